@@ -1,0 +1,1 @@
+//! The testbed: scenarios, link model, workloads, checker, simulator and namespace runner.

@@ -1,0 +1,3 @@
+//! The `nestgate` command line.
+
+fn main() {}

@@ -1,0 +1,319 @@
+//! The interface between a state machine and its driver.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use nestgate_policy::{Policy, Roster, SignedPolicy};
+use nestgate_wire::{Class, FlowEnd, FlowTuple, PolicyVersion, ResetReason, Timestamp, Transport};
+use serde::{Deserialize, Serialize};
+
+use crate::Status;
+
+/// What every role implements.
+///
+/// Call order, with `now` never decreasing:
+/// 1. Pass a batch of input to the `handle_*` methods, and to the methods of [`Edge`].
+/// 2. Call [`advance`](Self::advance).
+/// 3. Drain [`poll_event`](Self::poll_event). If handling the events passed more input, go to 2.
+/// 4. Drain [`poll_transmit`](Self::poll_transmit).
+/// 5. Wait for input or for [`poll_timeout`](Self::poll_timeout).
+pub trait Gateway {
+    /// Takes one UDP payload from the tunnel socket with index `socket`, and decrypts it in place.
+    /// A shop has one socket per uplink; hubs and connectors have socket 0.
+    fn handle_packet(
+        &mut self,
+        now: Timestamp,
+        socket: usize,
+        remote: SocketAddr,
+        packet: &mut [u8],
+    );
+
+    /// Reports an ICMP port-unreachable error for a packet sent to `remote`. A hub uses it to
+    /// distinguish an exited connector from a paused one.
+    fn handle_port_unreachable(&mut self, _now: Timestamp, _remote: SocketAddr) {}
+
+    /// Takes a result or an update from the store or the local disk.
+    fn handle_store_event(&mut self, now: Timestamp, event: StoreEvent);
+
+    /// Runs expired timers and schedules what the input so far allows to be sent.
+    fn advance(&mut self, now: Timestamp);
+
+    /// Returns the next event.
+    fn poll_event(&mut self) -> Option<Event>;
+
+    /// Appends the next batch of packets to `buffer`, and describes it.
+    fn poll_transmit(&mut self, now: Timestamp, buffer: &mut Vec<u8>) -> Option<Transmit>;
+
+    /// When to call [`advance`](Self::advance) if no input arrives. It paces packets, so the
+    /// driver's timer needs a precision of about 100 us.
+    fn poll_timeout(&self) -> Timestamp;
+
+    /// Starts to move work to other gateways. [`Event::Drained`] follows.
+    fn start_drain(&mut self, now: Timestamp);
+
+    /// Takes a snapshot for operators. Its cost grows with the number of peers.
+    fn get_status(&self, now: Timestamp) -> Status;
+}
+
+/// The application side of a shop or a connector.
+///
+/// Methods that take a closed or unknown [`FlowHandle`] do nothing.
+pub trait Edge: Gateway {
+    /// Opens a flow from a local application. Data can be written at once.
+    fn open_flow(&mut self, now: Timestamp, request: FlowRequest) -> Result<FlowHandle, Refusal>;
+
+    /// Aborts a flow. [`Event::FlowClosed`] follows.
+    fn reset_flow(&mut self, now: Timestamp, flow: FlowHandle, reason: ResetReason);
+
+    /// How many bytes [`write_stream`](Self::write_stream) accepts now. After it has returned 0,
+    /// [`Event::StreamWritable`] announces new capacity.
+    fn poll_write_capacity(&mut self, flow: FlowHandle) -> usize;
+
+    /// Appends application bytes, at most the write capacity.
+    fn write_stream(&mut self, now: Timestamp, flow: FlowHandle, data: &[u8]);
+
+    /// Marks the end of the local application's bytes (a TCP half-close).
+    fn finish_stream(&mut self, now: Timestamp, flow: FlowHandle);
+
+    /// The received bytes that are next in order.
+    fn peek_stream(&self, flow: FlowHandle) -> StreamView<'_>;
+
+    /// Removes `length` bytes that the driver has written to the application's socket.
+    fn consume_stream(&mut self, flow: FlowHandle, length: usize);
+
+    /// Reports that the first `offset` bytes, and the end of stream if `finished`, are in the
+    /// application host's receive queue. Only this acknowledges bytes to the sender.
+    fn confirm_delivery(&mut self, now: Timestamp, flow: FlowHandle, offset: u64, finished: bool);
+
+    /// Queues a datagram that the kernel received at `received_at`. The driver reports a refusal
+    /// to the sender as an ICMP error.
+    fn send_datagram(
+        &mut self,
+        now: Timestamp,
+        flow: FlowHandle,
+        received_at: Timestamp,
+        payload: &[u8],
+    ) -> Result<(), Refusal>;
+
+    /// Reports what became of an [`Event::Datagram`].
+    fn confirm_datagram(
+        &mut self,
+        now: Timestamp,
+        ticket: DatagramTicket,
+        outcome: DatagramOutcome,
+    );
+
+    /// Queues an IP packet from the TUN device.
+    fn send_ip_packet(&mut self, now: Timestamp, packet: &[u8]) -> Result<(), Refusal>;
+
+    /// The state of every open flow, for the flow log.
+    fn get_flow_records(&self) -> Vec<FlowRecord>;
+}
+
+/// Packets for one destination, appended to the driver's buffer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Transmit {
+    /// The index of the tunnel socket.
+    pub socket: usize,
+    /// The remote address.
+    pub destination: SocketAddr,
+    /// The number of bytes appended: at most 64 packets and 65,000 bytes, as UDP GSO requires.
+    pub length: usize,
+    /// The size of each UDP payload. Only the last one can be shorter.
+    pub segment_size: usize,
+}
+
+/// A request from a state machine to its driver.
+#[derive(Debug)]
+pub enum Event {
+    /// The far gateway opened a flow, and the policy allows it. The driver connects to
+    /// `tuple.destination`. `tuple.source` is unspecified or verified to belong to the opener.
+    FlowOpened {
+        /// The new flow.
+        flow: FlowHandle,
+        /// Its transport protocol.
+        transport: Transport,
+        /// Its addresses.
+        tuple: FlowTuple,
+        /// Its class.
+        class: Class,
+    },
+    /// [`Edge::peek_stream`] has new bytes or the end of stream.
+    StreamReadable(FlowHandle),
+    /// [`Edge::poll_write_capacity`] is above 0 again.
+    StreamWritable(FlowHandle),
+    /// A flow has ended and its handle is invalid. Unless the record says
+    /// [`FlowEnd::Finished`], the driver resets the application's TCP connection. The next
+    /// datagram of a closed UDP flow opens a new flow.
+    FlowClosed(Box<FlowRecord>),
+    /// A datagram for the application. The driver reads the clock directly before the write, drops
+    /// the datagram if `deadline` has passed, and calls [`Edge::confirm_datagram`] in either case.
+    Datagram {
+        /// The datagram's flow.
+        flow: FlowHandle,
+        /// The latest time of delivery.
+        deadline: Timestamp,
+        /// The UDP payload.
+        payload: Bytes,
+        /// The argument for [`Edge::confirm_datagram`].
+        ticket: DatagramTicket,
+    },
+    /// An accepted datagram expired or was lost. The driver reports it like a refusal.
+    DatagramUndelivered {
+        /// The datagram's flow.
+        flow: FlowHandle,
+        /// The length of the UDP payload.
+        length: usize,
+        /// The first 64 bytes of the payload, or all of a shorter one.
+        head: Vec<u8>,
+    },
+    /// A routed IP packet for the TUN device.
+    IpPacket(Bytes),
+    /// Work for the store or the local disk.
+    Store(StoreRequest),
+    /// This policy is in force from now on, for queued packets too. Flows that were refused with
+    /// [`Refusal::NotReady`] can be opened.
+    PolicyApplied {
+        /// The policy.
+        policy: Arc<Policy>,
+        /// A shop's group; `None` on hubs and connectors.
+        group: Option<String>,
+    },
+    /// The gateway has begun to acknowledge this version.
+    PolicyAcknowledged(PolicyVersion),
+    /// A drain is complete, and the process can exit.
+    Drained,
+}
+
+/// Work for the store or the local disk. Shops issue only `PersistPolicy`.
+#[derive(Clone, Debug)]
+pub enum StoreRequest {
+    /// Start a linearizable read of the current policy, and answer with
+    /// [`StoreEvent::PolicyRead`]. The answer may be omitted on failure: the request is repeated.
+    ReadPolicy {
+        /// Echoed in the answer.
+        request_id: u64,
+    },
+    /// Write the policy to the local disk, sync it, and answer with
+    /// [`StoreEvent::PolicyPersisted`].
+    PersistPolicy(SignedPolicy),
+    /// Record in the store that a gateway (this one, or a hub's shop) acknowledged a version.
+    RecordAcknowledgement {
+        /// The gateway's name.
+        gateway: String,
+        /// The acknowledged version.
+        version: PolicyVersion,
+    },
+}
+
+/// A result or an update from the store or the local disk.
+#[derive(Clone, Debug)]
+pub enum StoreEvent {
+    /// The answer to [`StoreRequest::ReadPolicy`].
+    PolicyRead {
+        /// The identifier of the request.
+        request_id: u64,
+        /// The current policy.
+        policy: SignedPolicy,
+    },
+    /// The store's watch reported a committed policy.
+    PolicyChanged(SignedPolicy),
+    /// The enrolled shops, at start and after each change (hubs and connectors only).
+    RosterChanged(Arc<Roster>),
+    /// The answer to [`StoreRequest::PersistPolicy`].
+    PolicyPersisted(PolicyVersion),
+}
+
+/// Identifies a flow within one gateway process. Handles are never reused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct FlowHandle(pub u64);
+
+/// A flow that a local application opens.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FlowRequest {
+    /// Its transport protocol.
+    pub transport: Transport,
+    /// Its addresses. A static port forward passes an unspecified source IP address.
+    pub tuple: FlowTuple,
+    /// The DSCP of its first packet.
+    pub dscp: u8,
+}
+
+/// Why a gateway does not accept a flow, a datagram or a packet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    /// The driver holds a TCP connection and retries after [`Event::PolicyApplied`].
+    #[error("no policy version is confirmed yet")]
+    NotReady,
+    /// The policy does not allow the flow.
+    #[error("the policy does not allow this flow")]
+    Denied,
+    /// No permitted path works, or none can meet the age limit.
+    #[error("no permitted path can deliver it in time")]
+    NoPath,
+    /// A queue or table is full.
+    #[error("a queue or table is at its limit")]
+    LimitReached,
+    /// The gateway is draining.
+    #[error("the gateway is draining")]
+    Draining,
+    /// The driver answers a routed packet with an ICMP packet-too-big error.
+    #[error("the packet exceeds the tunnel MTU of {mtu} bytes")]
+    TooBig {
+        /// The largest IP packet that the tunnel routes.
+        mtu: u16,
+    },
+}
+
+/// Received bytes of a stream.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct StreamView<'a> {
+    /// The bytes, in two consecutive slices.
+    pub slices: [&'a [u8]; 2],
+    /// Whether the end of stream follows these bytes.
+    pub finished: bool,
+}
+
+/// Identifies one received datagram.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DatagramTicket {
+    pub(crate) flow: FlowHandle,
+    pub(crate) sequence: u64,
+}
+
+/// What the driver did with a received datagram.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DatagramOutcome {
+    /// It was written before its deadline.
+    Delivered,
+    /// Its deadline had passed.
+    Expired,
+    /// The write failed.
+    Lost,
+}
+
+/// One line of the flow log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FlowRecord {
+    /// The flow's handle in this process.
+    pub flow: FlowHandle,
+    /// The name of the far gateway.
+    pub peer: String,
+    /// Whether a local application opened the flow.
+    pub opened_locally: bool,
+    /// Its transport protocol.
+    pub transport: Transport,
+    /// Its addresses.
+    pub tuple: FlowTuple,
+    /// Its class.
+    pub class: Class,
+    /// Bytes taken from the local application.
+    pub accepted_bytes: u64,
+    /// Of those, the bytes that the far gateway acknowledged as delivered.
+    pub acknowledged_bytes: u64,
+    /// Bytes that this gateway delivered to the local application, and so acknowledges.
+    pub delivered_bytes: u64,
+    /// How the flow ended; `None` while it is open.
+    pub end: Option<FlowEnd>,
+}

@@ -1,0 +1,134 @@
+//! The snapshot that operators see.
+
+use nestgate_wire::{LinkKind, PathState, PolicyVersion, Role};
+use serde::{Deserialize, Serialize};
+
+/// The state of one gateway worker.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    /// The gateway's name.
+    pub name: String,
+    /// Its role.
+    pub role: Role,
+    /// The policy version in force; `None` until one is confirmed.
+    pub policy_version: Option<PolicyVersion>,
+    /// Whether a drain has begun.
+    pub draining: bool,
+    /// Its outer tunnels.
+    pub tunnels: Vec<TunnelStatus>,
+    /// Its inner sessions. A hub has none.
+    pub sessions: Vec<SessionStatus>,
+    /// Traffic counters since the start, indexed by `Class as usize`.
+    pub classes: [ClassCounters; 4],
+    /// Counters of dropped tunnel packets since the start.
+    pub drops: DropCounters,
+    /// How often a shop has switched hubs.
+    pub hub_switch_count: u64,
+}
+
+/// One outer tunnel.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TunnelStatus {
+    /// The name of the far gateway.
+    pub peer: String,
+    /// Its role.
+    pub peer_role: Role,
+    /// `false` for a tunnel between a shop and a standby hub.
+    pub active: bool,
+    /// The tunnel's paths.
+    pub paths: Vec<PathStatus>,
+}
+
+/// One path, in the direction that this gateway sends.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PathStatus {
+    /// The index of the shop's uplink; 0 between a hub and a connector.
+    pub index: usize,
+    /// The kind of that uplink.
+    pub kind: Option<LinkKind>,
+    /// Whether the path works.
+    pub state: PathState,
+    /// The round-trip time with empty queues.
+    pub base_rtt_ms: f64,
+    /// The one-way queue delay.
+    pub queue_delay_ms: f64,
+    /// The queue delay that senders aim for.
+    pub queue_budget_ms: f64,
+    /// The recent rate of IP bytes arriving at the peer.
+    pub delivery_mbit: f64,
+    /// The delivery rate when the path last had a queue; `None` if it never had one.
+    pub capacity_mbit: Option<f64>,
+    /// Recent packet loss.
+    pub loss_pct: f64,
+    /// The largest IP packet that is known to pass.
+    pub mtu: u16,
+    /// Whether the path is fast enough for real-time datagrams.
+    pub realtime_capable: bool,
+    /// IP bytes sent.
+    pub sent_bytes: u64,
+    /// IP bytes received.
+    pub received_bytes: u64,
+}
+
+/// One inner session between a shop and a connector.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SessionStatus {
+    /// The name of the far gateway.
+    pub peer: String,
+    /// The name of the hub that relays the session.
+    pub hub: Option<String>,
+    /// Whether at least one subflow is usable.
+    pub connected: bool,
+    /// The number of open flows.
+    pub flow_count: usize,
+    /// The controller's rate per path.
+    pub rates_mbit: Vec<f64>,
+    /// The path that each class's messages and datagrams use, indexed by `Class as usize`.
+    pub pinned_paths: [Option<usize>; 4],
+}
+
+/// Traffic counters of one class.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClassCounters {
+    /// Flows opened from either side.
+    pub flows_opened: u64,
+    /// Flows that ended with a reset.
+    pub flows_reset: u64,
+    /// Stream bytes taken from local applications.
+    pub stream_bytes_accepted: u64,
+    /// Stream bytes delivered to local applications.
+    pub stream_bytes_delivered: u64,
+    /// Stream bytes that arrived more than once.
+    pub stream_bytes_duplicated: u64,
+    /// Stream bytes queued again because their path or hub failed.
+    pub stream_bytes_reinjected: u64,
+    /// The time that streams have waited for write capacity, in microseconds.
+    pub backpressure_micros: u64,
+    /// Local datagrams that the far gateway delivered.
+    pub datagrams_delivered: u64,
+    /// Local datagrams that were refused.
+    pub datagrams_refused: u64,
+    /// Local datagrams that exceeded their age limit at either gateway.
+    pub datagrams_expired: u64,
+    /// Local datagrams that the far gateway did not report.
+    pub datagrams_lost: u64,
+}
+
+/// Tunnel packets that were dropped, by cause.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DropCounters {
+    /// Truncated, or of an unknown type or protocol version.
+    pub malformed: u64,
+    /// From a key or for a key index that is not known.
+    pub unknown_peer: u64,
+    /// Failed authentication.
+    pub forged: u64,
+    /// Already received, or older than the replay window.
+    pub replayed: u64,
+    /// For a gateway or path that is not connected.
+    pub no_route: u64,
+    /// For a class that the policy denies on that path.
+    pub denied: u64,
+    /// A queue was full.
+    pub queue_full: u64,
+}

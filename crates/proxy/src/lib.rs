@@ -1,0 +1,1 @@
+//! The inner layer: QUIC subflows, reliable flows, datagrams and the coupled controller.

@@ -1,0 +1,1 @@
+//! Sockets, event loops, configuration, storage and the admin interface.

@@ -1,0 +1,1 @@
+//! The outer layer: an encrypted, measured multipath tunnel.
