@@ -1,3 +1,43 @@
 //! The `nestgate` command line.
+//!
+//! Each group of subcommands is a module with a clap `Command` enumeration and a function
+//! `run_command(Command) -> anyhow::Result<ExitCode>`.
 
-fn main() {}
+mod gateway;
+mod logging;
+
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+
+/// The exit status for invalid input and for failures that prevent a result. Clap uses it too.
+const ERROR_STATUS: u8 = 2;
+
+/// A multipath gateway cluster with coupled congestion control, and its testbed.
+#[derive(Parser)]
+#[command(name = "nestgate", version)]
+struct Arguments {
+    /// The format of log lines on standard error. NESTGATE_LOG sets the level (default: info).
+    #[arg(long, global = true, value_enum, default_value_t = logging::LogFormat::Text)]
+    log_format: logging::LogFormat,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    #[command(flatten)]
+    Gateway(gateway::Command),
+}
+
+fn main() -> ExitCode {
+    let arguments = Arguments::parse();
+    logging::initialize_logging(arguments.log_format);
+    let result = match arguments.command {
+        Command::Gateway(command) => gateway::run_command(command),
+    };
+    result.unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::from(ERROR_STATUS)
+    })
+}
