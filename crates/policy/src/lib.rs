@@ -1,17 +1,46 @@
 //! The policy document, classification, signatures and version rules.
+//!
+//! An operator writes a [`PolicyDocument`] in TOML. A push numbers and signs it as a
+//! [`SignedPolicy`]. Each gateway passes what it receives to a [`VersionTracker`], which says when
+//! a [`Policy`] comes into force. Shops are listed separately, in the [`Roster`].
 
-/// A validated policy.
-#[derive(Clone, Debug)]
-pub struct Policy;
-/// The enrolled shops.
-#[derive(Clone, Debug)]
-pub struct Roster;
-/// A signed policy.
-#[derive(Clone, Debug)]
-pub struct SignedPolicy;
-/// A hub.
-#[derive(Clone, Debug)]
-pub struct HubEntry;
-/// Verifies policy signatures.
-#[derive(Clone, Debug)]
-pub struct VerifyingKey;
+mod classify;
+mod document;
+mod roster;
+mod signed;
+mod syntax;
+mod tracker;
+mod validate;
+
+pub use classify::{Decision, Denial, FlowDescriptor, Policy};
+pub use document::{
+    ConnectorEntry, HubEntry, LinkRule, Opener, POLICY_SCHEMA, PolicyDocument, Rule, Service,
+};
+pub use roster::{MAX_PREFIXES_PER_SHOP, MAX_SHOPS, Roster, RosterError, ShopRecord};
+pub use signed::{MAX_SIGNED_POLICY_BYTES, SignedPolicy, SigningKey, VerifyingKey};
+pub use syntax::{
+    DocumentError, PortRange, Protocol, deserialize_prefixes, is_same_name, parse_prefix,
+    parse_toml, validate_name,
+};
+pub use tracker::{VersionAction, VersionTracker};
+pub use validate::{MAX_WORKERS, validate_hub};
+
+/// Why a policy is rejected.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum PolicyError {
+    /// The TOML text is invalid.
+    #[error(transparent)]
+    Document(#[from] DocumentError),
+    /// The signed policy exceeds [`MAX_SIGNED_POLICY_BYTES`].
+    #[error("the signed policy has {0} bytes; the limit is {MAX_SIGNED_POLICY_BYTES}")]
+    TooLarge(usize),
+    /// The bytes are not a signed policy.
+    #[error("the data is not a signed policy")]
+    Malformed,
+    /// Another release wrote the signed policy.
+    #[error("the signed policy has format {0}, which this release cannot read")]
+    UnsupportedFormat(u8),
+    /// The content was altered, or another key signed it.
+    #[error("the signature does not match the policy key")]
+    BadSignature,
+}

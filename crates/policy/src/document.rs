@@ -1,0 +1,221 @@
+//! The policy as operators write it. An empty list in a match field matches everything.
+
+use std::net::SocketAddr;
+
+use ipnet::IpNet;
+use nestgate_wire::{Class, LinkKind, PublicKey};
+use serde::{Deserialize, Serialize};
+
+use crate::{PortRange, Protocol, deserialize_prefixes};
+
+/// The value of `schema` that this release reads and writes.
+pub const POLICY_SCHEMA: u32 = 1;
+
+/// The content of a policy file. It has no version: a push assigns one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PolicyDocument {
+    /// The format version, [`POLICY_SCHEMA`].
+    pub schema: u32,
+    /// The class of a flow that no rule matches.
+    #[serde(default = "get_default_class")]
+    pub default_class: Class,
+    /// The hub pool.
+    #[serde(default, rename = "hub", skip_serializing_if = "Vec::is_empty")]
+    pub hubs: Vec<HubEntry>,
+    /// The connectors.
+    #[serde(default, rename = "connector", skip_serializing_if = "Vec::is_empty")]
+    pub connectors: Vec<ConnectorEntry>,
+    /// The destinations that shops may reach.
+    #[serde(default, rename = "service", skip_serializing_if = "Vec::is_empty")]
+    pub services: Vec<Service>,
+    /// Classification rules. The first match decides.
+    #[serde(default, rename = "rule", skip_serializing_if = "Vec::is_empty")]
+    pub rules: Vec<Rule>,
+    /// Permitted links and their preference.
+    #[serde(default, rename = "link_rule", skip_serializing_if = "Vec::is_empty")]
+    pub link_rules: Vec<LinkRule>,
+}
+
+impl PolicyDocument {
+    /// Serializes the document.
+    pub fn to_toml(&self) -> String {
+        toml::to_string(self).expect("every field has a TOML form")
+    }
+}
+
+impl Default for PolicyDocument {
+    fn default() -> Self {
+        Self {
+            schema: POLICY_SCHEMA,
+            default_class: get_default_class(),
+            hubs: Vec::new(),
+            connectors: Vec::new(),
+            services: Vec::new(),
+            rules: Vec::new(),
+            link_rules: Vec::new(),
+        }
+    }
+}
+
+/// A hub.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct HubEntry {
+    /// Its name, unique among all gateways.
+    pub name: String,
+    /// Its failure domain. A shop's standby hub is in another site where possible.
+    #[serde(default = "get_default_site")]
+    pub site: String,
+    /// Where shops reach worker 0. Worker `i` listens on the port plus `i`.
+    pub addresses: Vec<SocketAddr>,
+    /// Where connectors reach worker 0; empty if they use `addresses`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub connector_addresses: Vec<SocketAddr>,
+    /// Its identity.
+    pub key: PublicKey,
+    /// The number of workers.
+    #[serde(default = "get_default_worker_count")]
+    pub workers: u16,
+}
+
+impl HubEntry {
+    /// Where connectors reach worker 0.
+    pub fn get_connector_addresses(&self) -> &[SocketAddr] {
+        if self.connector_addresses.is_empty() {
+            &self.addresses
+        } else {
+            &self.connector_addresses
+        }
+    }
+}
+
+/// A connector.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ConnectorEntry {
+    /// Its name, unique among all gateways.
+    pub name: String,
+    /// Its identity.
+    pub key: PublicKey,
+}
+
+/// Data-centre addresses, and the pool of connectors that reaches them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Service {
+    /// Its name.
+    pub name: String,
+    /// The names of its connectors, spelled as in their entries.
+    pub connectors: Vec<String>,
+    /// Its addresses.
+    #[serde(deserialize_with = "deserialize_prefixes")]
+    pub prefixes: Vec<IpNet>,
+    /// The ports that shops may open flows to. ICMP is exempt.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub ports: Vec<PortRange>,
+    /// The groups of shops that may use it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub groups: Vec<String>,
+}
+
+/// Assigns a class to the flows that match all of its fields.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Rule {
+    /// Its name in the output of `nestgate explain`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub name: Option<String>,
+    /// Matches the shop's group.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub groups: Vec<String>,
+    /// Matches the IP protocol.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub protocol: Option<Protocol>,
+    /// Matches the address on the data-centre side.
+    #[serde(default, deserialize_with = "deserialize_prefixes")]
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub prefixes: Vec<IpNet>,
+    /// Matches the address on the shop's LAN.
+    #[serde(default, deserialize_with = "deserialize_prefixes")]
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub shop_prefixes: Vec<IpNet>,
+    /// Matches the port that the opener connected or sent to.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub ports: Vec<PortRange>,
+    /// Matches the opener's own port.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub source_ports: Vec<PortRange>,
+    /// Matches the DSCP of the flow's first packet.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub dscp: Vec<u8>,
+    /// Matches the side that opened the flow.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub opened_by: Option<Opener>,
+    /// The class of a matching flow.
+    pub class: Class,
+    /// Whether UDP datagrams have the real-time age limit. By default, voice and video do.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub realtime: Option<bool>,
+}
+
+impl Rule {
+    /// A rule that assigns `class` to every flow.
+    pub fn new(class: Class) -> Self {
+        Self {
+            name: None,
+            groups: Vec::new(),
+            protocol: None,
+            prefixes: Vec::new(),
+            shop_prefixes: Vec::new(),
+            ports: Vec::new(),
+            source_ports: Vec::new(),
+            dscp: Vec::new(),
+            opened_by: None,
+            class,
+            realtime: None,
+        }
+    }
+}
+
+/// The side that opens a flow.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Opener {
+    /// A device on the shop's LAN.
+    Shop,
+    /// An application beside a connector.
+    Service,
+}
+
+/// Restricts and ranks the links of some classes in some groups.
+///
+/// The denials of all matching entries apply. The first matching entry with `prefer` sets the order.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct LinkRule {
+    /// Matches the shop's group.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub groups: Vec<String>,
+    /// Matches the class.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub classes: Vec<Class>,
+    /// Link kinds that must not be used.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub deny: Vec<LinkKind>,
+    /// Link kinds in order of preference. Unlisted kinds share the last rank.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub prefer: Vec<LinkKind>,
+}
+
+fn get_default_class() -> Class {
+    Class::Bulk
+}
+
+fn get_default_site() -> String {
+    "default".to_owned()
+}
+
+fn get_default_worker_count() -> u16 {
+    1
+}

@@ -1,0 +1,226 @@
+//! The text forms that policy, configuration and inventory files share.
+
+use std::fmt;
+use std::net::IpAddr;
+use std::str::FromStr;
+
+use ipnet::IpNet;
+use serde::de::{DeserializeOwned, Error};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use toml::de::{DeTable, DeValue};
+
+/// The longest name of a gateway, site, group, service or rule, in bytes.
+const MAX_NAME_BYTES: usize = 128;
+
+/// An error in a TOML document.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub struct DocumentError {
+    /// The line, from 1, if the error has one.
+    pub line: Option<usize>,
+    /// The dotted path of the key, such as `hub.0.workers`. Empty for the whole document.
+    pub key: String,
+    /// The cause.
+    pub message: String,
+}
+
+impl DocumentError {
+    /// An error at the dotted path `key`, in which numbers are array indexes.
+    pub fn new(key: impl Into<String>, message: impl Into<String>) -> Self {
+        Self { line: None, key: key.into(), message: message.into() }
+    }
+
+    /// Sets the line to that of the key in `text`, or of its closest parent if the key is absent.
+    pub fn with_line_in(mut self, text: &str) -> Self {
+        self.line = list_key_spans(text)
+            .into_iter()
+            .filter(|(key, _)| format!("{}.", self.key).starts_with(&format!("{key}.")))
+            .max_by_key(|(key, _)| key.len())
+            .map(|(_, span)| get_line_number(text, span.start));
+        self
+    }
+}
+
+impl fmt::Display for DocumentError {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if let Some(line) = self.line {
+            write!(formatter, "line {line}: ")?;
+        }
+        // The line identifies the array element, so indexes are noise when there is one.
+        let is_shown = |part: &&str| self.line.is_none() || part.parse::<usize>().is_err();
+        let key: Vec<&str> = self.key.split('.').filter(is_shown).collect();
+        if !self.key.is_empty() {
+            write!(formatter, "`{}`: ", key.join("."))?;
+        }
+        formatter.write_str(&self.message)
+    }
+}
+
+/// Deserializes a TOML document. The error never quotes a whole line, which could hold a secret.
+pub fn parse_toml<T: DeserializeOwned>(text: &str) -> Result<T, DocumentError> {
+    toml::from_str(text).map_err(|error| {
+        let offset = error.span().filter(|span| span.end > 0).map(|span| span.start);
+        let key = list_key_spans(text)
+            .into_iter()
+            .filter(|(_, span)| offset.is_some_and(|offset| span.contains(&offset)))
+            .max_by_key(|(key, _)| key.len());
+        DocumentError {
+            line: offset.map(|offset| get_line_number(text, offset)),
+            key: key.map(|(key, _)| key).unwrap_or_default(),
+            message: error.message().to_owned(),
+        }
+    })
+}
+
+/// Checks the name of a gateway, site, group, service or rule.
+pub fn validate_name(name: &str) -> Result<(), String> {
+    if name.is_empty() || name.len() > MAX_NAME_BYTES {
+        return Err(format!("a name must have 1 to {MAX_NAME_BYTES} bytes, not {}", name.len()));
+    }
+    if name.chars().any(char::is_control) || name.trim() != name {
+        return Err(format!("the name {name:?} has a control character or surrounding spaces"));
+    }
+    Ok(())
+}
+
+/// Compares two names, ignoring letter case.
+pub fn is_same_name(left: &str, right: &str) -> bool {
+    left.chars().flat_map(char::to_lowercase).eq(right.chars().flat_map(char::to_lowercase))
+}
+
+/// Parses a CIDR prefix and clears its host bits. A bare address is a prefix of one host.
+pub fn parse_prefix(text: &str) -> Result<IpNet, String> {
+    let text = text.trim();
+    text.parse::<IpNet>()
+        .or_else(|_| text.parse::<IpAddr>().map(IpNet::from))
+        .map(|prefix| prefix.trunc())
+        .map_err(|_| format!("{text:?} is not an IP address or a prefix such as 10.1.0.0/16"))
+}
+
+/// Applies [`parse_prefix`] to an array, for `#[serde(deserialize_with)]`.
+pub fn deserialize_prefixes<'de, D: Deserializer<'de>>(input: D) -> Result<Vec<IpNet>, D::Error> {
+    let texts = Vec::<String>::deserialize(input)?;
+    texts.iter().map(|text| parse_prefix(text).map_err(D::Error::custom)).collect()
+}
+
+/// An inclusive range of ports, written `443` or `"10000-20000"`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(try_from = "toml::Value")]
+pub struct PortRange {
+    /// The lowest port.
+    pub first: u16,
+    /// The highest port.
+    pub last: u16,
+}
+
+impl PortRange {
+    /// Whether `port` is in the range.
+    pub fn contains(self, port: u16) -> bool {
+        (self.first..=self.last).contains(&port)
+    }
+}
+
+impl From<u16> for PortRange {
+    fn from(port: u16) -> Self {
+        Self { first: port, last: port }
+    }
+}
+
+impl TryFrom<toml::Value> for PortRange {
+    type Error = String;
+
+    fn try_from(value: toml::Value) -> Result<Self, String> {
+        let text = value.as_str().map_or_else(|| value.to_string(), str::to_owned);
+        let (first, last) = text.split_once('-').unwrap_or((&text, &text));
+        match (first.trim().parse(), last.trim().parse()) {
+            (Ok(first), Ok(last)) if 0 < first && first <= last => Ok(Self { first, last }),
+            _ => Err(format!("{value} is not a port (1 to 65535) or a range such as \"80-89\"")),
+        }
+    }
+}
+
+impl Serialize for PortRange {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if self.first == self.last {
+            return serializer.serialize_u16(self.first);
+        }
+        serializer.collect_str(&format_args!("{}-{}", self.first, self.last))
+    }
+}
+
+/// An IP protocol number, written as a number or as `tcp`, `udp`, `icmp` or `icmpv6`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(try_from = "toml::Value")]
+pub struct Protocol(pub u8);
+
+impl Protocol {
+    /// ICMP for IPv4.
+    pub const ICMP: Self = Self(1);
+    /// TCP.
+    pub const TCP: Self = Self(6);
+    /// UDP.
+    pub const UDP: Self = Self(17);
+    /// ICMP for IPv6.
+    pub const ICMPV6: Self = Self(58);
+
+    const NAMES: [(Self, &str); 4] =
+        [(Self::TCP, "tcp"), (Self::UDP, "udp"), (Self::ICMP, "icmp"), (Self::ICMPV6, "icmpv6")];
+}
+
+impl FromStr for Protocol {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let named = Self::NAMES.iter().find(|(_, name)| name.eq_ignore_ascii_case(text));
+        named.map(|(protocol, _)| *protocol).or(text.parse().ok().map(Self)).ok_or_else(|| {
+            format!("{text:?} is not tcp, udp, icmp, icmpv6 or a protocol number from 0 to 255")
+        })
+    }
+}
+
+impl TryFrom<toml::Value> for Protocol {
+    type Error = String;
+
+    fn try_from(value: toml::Value) -> Result<Self, String> {
+        value.as_str().map_or_else(|| value.to_string().parse(), str::parse)
+    }
+}
+
+impl fmt::Display for Protocol {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match Self::NAMES.iter().find(|(protocol, _)| protocol == self) {
+            Some((_, name)) => formatter.write_str(name),
+            None => self.0.fmt(formatter),
+        }
+    }
+}
+
+impl Serialize for Protocol {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(self)
+    }
+}
+
+/// The dotted path and byte range of every value that can be parsed in `text`.
+fn list_key_spans(text: &str) -> Vec<(String, std::ops::Range<usize>)> {
+    let (root, _) = DeTable::parse_recoverable(text);
+    let mut pending: Vec<_> =
+        root.get_ref().iter().map(|(key, value)| (key.get_ref().to_string(), value)).collect();
+    let mut spans = Vec::new();
+    while let Some((path, value)) = pending.pop() {
+        match value.get_ref() {
+            DeValue::Table(table) => pending.extend(
+                table.iter().map(|(key, value)| (format!("{path}.{}", key.get_ref()), value)),
+            ),
+            DeValue::Array(array) => pending.extend(
+                array.iter().enumerate().map(|(index, value)| (format!("{path}.{index}"), value)),
+            ),
+            _ => {}
+        }
+        spans.push((path, value.span()));
+    }
+    spans
+}
+
+fn get_line_number(text: &str, offset: usize) -> usize {
+    1 + text.bytes().take(offset).filter(|byte| *byte == b'\n').count()
+}

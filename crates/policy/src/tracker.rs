@@ -1,0 +1,90 @@
+//! The version rules: a gateway never acts on an older policy after acknowledging a newer one.
+
+use std::sync::Arc;
+
+use nestgate_wire::PolicyVersion;
+
+use crate::{Policy, PolicyError, SignedPolicy, VerifyingKey};
+
+/// Decides when a gateway persists and applies policy versions.
+///
+/// The disk may be older than a version that an earlier run acknowledged, so nothing is applied
+/// until [`handle_confirmation`](Self::handle_confirmation) gives a lower bound. Drain
+/// [`poll_action`](Self::poll_action) after each `handle_*` call.
+#[derive(Debug)]
+pub struct VersionTracker {
+    key: VerifyingKey,
+    newest: Option<(SignedPolicy, Arc<Policy>)>,
+    confirmed: Option<PolicyVersion>,
+    /// The highest version that the driver was asked to persist.
+    requested: PolicyVersion,
+    /// The disk holds this version or a higher one.
+    persisted: PolicyVersion,
+    applied: PolicyVersion,
+}
+
+/// What the owner of a [`VersionTracker`] does next.
+#[derive(Clone, Debug)]
+pub enum VersionAction {
+    /// Write this policy to the disk, then call [`VersionTracker::handle_persisted`].
+    Persist(SignedPolicy),
+    /// Put this policy in force, then acknowledge its version.
+    Apply(Arc<Policy>),
+}
+
+impl VersionTracker {
+    /// Starts with the policy on the local disk. One that fails verification counts as absent.
+    pub fn new(key: VerifyingKey, stored: Option<SignedPolicy>) -> Self {
+        let newest = stored.and_then(|signed| {
+            let policy = signed.verify(&key).ok()?;
+            Some((signed, Arc::new(policy)))
+        });
+        let persisted = newest.as_ref().map(|(signed, _)| signed.version()).unwrap_or_default();
+        let applied = PolicyVersion::default();
+        Self { key, newest, confirmed: None, requested: persisted, persisted, applied }
+    }
+
+    /// Takes a policy from the store or a peer. One that is not newer is ignored unverified.
+    pub fn handle_candidate(&mut self, signed: SignedPolicy) -> Result<(), PolicyError> {
+        if signed.version() > self.get_newest().map(SignedPolicy::version).unwrap_or_default() {
+            let policy = signed.verify(&self.key)?;
+            self.newest = Some((signed, Arc::new(policy)));
+        }
+        Ok(())
+    }
+
+    /// Takes the version returned by a linearizable read that began after this process started.
+    pub fn handle_confirmation(&mut self, version: PolicyVersion) {
+        self.confirmed = self.confirmed.max(Some(version));
+    }
+
+    /// Reports that `version`, or a higher one, is synced to the local disk.
+    pub fn handle_persisted(&mut self, version: PolicyVersion) {
+        self.persisted = self.persisted.max(version);
+    }
+
+    /// Whether the start-up read has been answered.
+    pub fn is_confirmed(&self) -> bool {
+        self.confirmed.is_some()
+    }
+
+    /// The newest verified policy, for peers that lag. It may not be in force yet.
+    pub fn get_newest(&self) -> Option<&SignedPolicy> {
+        self.newest.as_ref().map(|(signed, _)| signed)
+    }
+
+    /// Returns the next action. A version that is superseded before it is persisted is skipped.
+    pub fn poll_action(&mut self) -> Option<VersionAction> {
+        let (signed, policy) = self.newest.as_ref()?;
+        let version = signed.version();
+        if version > self.requested {
+            self.requested = version;
+            return Some(VersionAction::Persist(signed.clone()));
+        }
+        if version > self.applied && version <= self.persisted && version >= self.confirmed? {
+            self.applied = version;
+            return Some(VersionAction::Apply(Arc::clone(policy)));
+        }
+        None
+    }
+}

@@ -1,0 +1,155 @@
+//! The checks that a policy document must pass beyond its syntax.
+
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::{
+    DocumentError, HubEntry, LinkRule, POLICY_SCHEMA, PolicyDocument, Protocol, Rule, Service,
+    validate_name,
+};
+
+/// The most workers of one hub or connector.
+pub const MAX_WORKERS: u16 = 64;
+/// The most services. A shop keeps a session with one connector per service.
+const MAX_SERVICES: usize = 64;
+/// The most addresses of one hub on each side.
+const MAX_HUB_ADDRESSES: usize = 8;
+/// The highest DSCP: the field has six bits (RFC 2474).
+const MAX_DSCP: u8 = 63;
+
+/// Returns a [`DocumentError`] for the key `$path.$key` unless the condition holds.
+macro_rules! require {
+    ($condition:expr, $path:expr, $key:literal, $($message:tt)+) => {
+        if !$condition {
+            return Err(DocumentError::new(format!("{}.{}", $path, $key), format!($($message)+)));
+        }
+    };
+}
+
+pub(crate) fn validate_document(document: &PolicyDocument) -> Result<(), DocumentError> {
+    if document.schema != POLICY_SCHEMA {
+        let message = format!("this release reads schema {POLICY_SCHEMA}, not {}", document.schema);
+        return Err(DocumentError::new("schema", message));
+    }
+    if document.hubs.is_empty() {
+        // Shops receive the next version through a hub of this one.
+        return Err(DocumentError::new("hub", "the policy needs at least one [[hub]]"));
+    }
+    if document.services.len() > MAX_SERVICES {
+        let message = format!("the limit is {MAX_SERVICES} services");
+        return Err(DocumentError::new(format!("service.{MAX_SERVICES}"), message));
+    }
+    validate_identities(document)?;
+    for (index, hub) in document.hubs.iter().enumerate() {
+        validate_hub(hub, &format!("hub.{index}"))?;
+    }
+    let mut service_names = FxHashSet::default();
+    for (index, service) in document.services.iter().enumerate() {
+        let path = format!("service.{index}");
+        let is_unique = service_names.insert(service.name.to_lowercase());
+        require!(is_unique, path, "name", "another service is named {:?}", service.name);
+        validate_service(service, document, &path)?;
+    }
+    for (index, rule) in document.rules.iter().enumerate() {
+        validate_rule(rule, &format!("rule.{index}"))?;
+    }
+    for (index, rule) in document.link_rules.iter().enumerate() {
+        validate_link_rule(rule, &format!("link_rule.{index}"))?;
+    }
+    Ok(())
+}
+
+/// Checks one hub entry, whose dotted path in its document is `path`.
+pub fn validate_hub(hub: &HubEntry, path: &str) -> Result<(), DocumentError> {
+    validate_names([&hub.name], path, "name")?;
+    validate_names([&hub.site], path, "site")?;
+    let workers = hub.workers;
+    let is_in_range = (1..=MAX_WORKERS).contains(&workers);
+    require!(is_in_range, path, "workers", "expected 1 to {MAX_WORKERS}, not {workers}");
+    require!(!hub.addresses.is_empty(), path, "addresses", "a hub needs at least one address");
+    for (key, addresses) in
+        [("addresses", &hub.addresses), ("connector_addresses", &hub.connector_addresses)]
+    {
+        for (index, address) in addresses.iter().enumerate() {
+            let message = if index >= MAX_HUB_ADDRESSES {
+                format!("the limit is {MAX_HUB_ADDRESSES} addresses")
+            } else if address.ip().is_unspecified() || address.port() == 0 {
+                format!("{address} is not an address that other gateways can send to")
+            } else if address.port().checked_add(workers - 1).is_none() {
+                format!("{workers} workers starting at {address} need ports above 65535")
+            } else {
+                continue;
+            };
+            return Err(DocumentError::new(format!("{path}.{key}.{index}"), message));
+        }
+    }
+    Ok(())
+}
+
+fn validate_identities(document: &PolicyDocument) -> Result<(), DocumentError> {
+    let hubs = document.hubs.iter().enumerate();
+    let hubs = hubs.map(|(index, hub)| (format!("hub.{index}"), &hub.name, hub.key));
+    let connectors = document.connectors.iter().enumerate();
+    let connectors =
+        connectors.map(|(index, entry)| (format!("connector.{index}"), &entry.name, entry.key));
+    let mut names = FxHashSet::default();
+    let mut names_by_id = FxHashMap::default();
+    for (path, name, key) in hubs.chain(connectors) {
+        validate_names([name], &path, "name")?;
+        let is_unique = names.insert(name.to_lowercase());
+        require!(is_unique, path, "name", "another hub or connector is named {name:?}");
+        if let Some(other) = names_by_id.insert(key.derive_id(), name) {
+            let message = format!("{name:?} and {other:?} have the same key or key identifier");
+            return Err(DocumentError::new(format!("{path}.key"), message));
+        }
+    }
+    Ok(())
+}
+
+fn validate_service(
+    service: &Service,
+    document: &PolicyDocument,
+    path: &str,
+) -> Result<(), DocumentError> {
+    validate_names([&service.name], path, "name")?;
+    validate_names(&service.groups, path, "groups")?;
+    require!(!service.prefixes.is_empty(), path, "prefixes", "expected at least one prefix");
+    require!(!service.connectors.is_empty(), path, "connectors", "expected at least one name");
+    for (index, name) in service.connectors.iter().enumerate() {
+        let is_known = document.connectors.iter().any(|connector| connector.name == *name);
+        require!(is_known, path, "connectors", "no [[connector]] is named {name:?}");
+        let is_repeated = service.connectors[..index].contains(name);
+        require!(!is_repeated, path, "connectors", "{name:?} is listed twice");
+    }
+    Ok(())
+}
+
+fn validate_rule(rule: &Rule, path: &str) -> Result<(), DocumentError> {
+    validate_names(&rule.name, path, "name")?;
+    validate_names(&rule.groups, path, "groups")?;
+    for dscp in &rule.dscp {
+        require!(*dscp <= MAX_DSCP, path, "dscp", "expected 0 to {MAX_DSCP}, not {dscp}");
+    }
+    if let Some(protocol) = rule.protocol.filter(|protocol| *protocol != Protocol::UDP) {
+        let is_realtime = rule.realtime == Some(true);
+        require!(!is_realtime, path, "realtime", "only udp can be real-time, not {protocol}");
+    }
+    Ok(())
+}
+
+fn validate_link_rule(rule: &LinkRule, path: &str) -> Result<(), DocumentError> {
+    validate_names(&rule.groups, path, "groups")?;
+    for (index, kind) in rule.prefer.iter().enumerate() {
+        require!(!rule.deny.contains(kind), path, "prefer", "{kind} is also in `deny`");
+        require!(!rule.prefer[..index].contains(kind), path, "prefer", "{kind} is listed twice");
+    }
+    Ok(())
+}
+
+fn validate_names<'a>(
+    names: impl IntoIterator<Item = &'a String>,
+    path: &str,
+    key: &str,
+) -> Result<(), DocumentError> {
+    let result = names.into_iter().try_for_each(|name| validate_name(name));
+    result.map_err(|message| DocumentError::new(format!("{path}.{key}"), message))
+}
