@@ -1,1 +1,3 @@
 //! Sockets, event loops, configuration, storage and the admin interface.
+
+pub mod config;

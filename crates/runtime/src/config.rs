@@ -1,0 +1,236 @@
+//! The configuration files of gateways and of the operator's commands.
+//!
+//! [`ConfigFile::load`] validates a file and resolves its relative paths against its directory.
+
+mod file;
+mod validate;
+
+use std::net::{IpAddr, SocketAddr};
+use std::path::{Path, PathBuf};
+
+use nestgate_policy::{HubEntry, VerifyingKey};
+use nestgate_wire::{LinkKind, Role, SecretKey, Transport};
+use serde::{Deserialize, Serialize};
+
+pub use self::file::{
+    ConfigFile, generate_seed, read_key_file, read_text_file, write_private_file,
+};
+
+/// The value of `schema` that this release reads and writes.
+pub const CONFIG_SCHEMA: u32 = 1;
+
+/// The configuration of `nestgate shop`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ShopConfig {
+    /// The format version, [`CONFIG_SCHEMA`].
+    pub schema: u32,
+    /// The settings that every role has.
+    pub gateway: GatewayConfig,
+    /// The hubs that are known before the first policy.
+    #[serde(rename = "hub")]
+    pub hubs: Vec<HubEntry>,
+    /// One to [`MAX_PATHS`](nestgate_wire::MAX_PATHS) uplinks.
+    #[serde(rename = "uplink")]
+    pub uplinks: Vec<UplinkConfig>,
+    /// Transparent interception of LAN traffic; off if absent.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub intercept: Option<InterceptConfig>,
+    /// Static port forwards to services.
+    #[serde(default, rename = "forward", skip_serializing_if = "Vec::is_empty")]
+    pub forwards: Vec<ForwardConfig>,
+}
+
+/// The configuration of `nestgate hub`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct HubConfig {
+    /// The format version, [`CONFIG_SCHEMA`].
+    pub schema: u32,
+    /// The UDP address of worker 0. Worker `i` listens on the port plus `i`.
+    pub listen: SocketAddr,
+    /// The number of worker threads; the same as in the hub's policy entry.
+    #[serde(default = "get_default_worker_count")]
+    pub workers: u16,
+    /// The TCP address on which shops enroll; off if absent.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub enrollment_listen: Option<SocketAddr>,
+    /// The settings that every role has.
+    pub gateway: GatewayConfig,
+    /// The store.
+    pub store: StoreConfig,
+}
+
+/// The configuration of `nestgate connector`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ConnectorConfig {
+    /// The format version, [`CONFIG_SCHEMA`].
+    pub schema: u32,
+    /// The number of worker threads.
+    #[serde(default = "get_default_worker_count")]
+    pub workers: u16,
+    /// The source address of the tunnel sockets; by default the kernel selects it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub bind_address: Option<IpAddr>,
+    /// The settings that every role has.
+    pub gateway: GatewayConfig,
+    /// The store.
+    pub store: StoreConfig,
+    /// Transparent interception of traffic to the shops' prefixes; off if absent.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub intercept: Option<InterceptConfig>,
+    /// Static port forwards to addresses in shops.
+    #[serde(default, rename = "forward", skip_serializing_if = "Vec::is_empty")]
+    pub forwards: Vec<ForwardConfig>,
+}
+
+/// The configuration of the `policy`, `shops` and `explain` commands.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct OperatorConfig {
+    /// The format version, [`CONFIG_SCHEMA`].
+    pub schema: u32,
+    /// Verifies policy signatures.
+    pub policy_key: VerifyingKey,
+    /// The secret key that signs policies. Only pushes and rollbacks read it.
+    pub signing_key_file: PathBuf,
+    /// The store.
+    pub store: StoreConfig,
+}
+
+/// The `[gateway]` table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GatewayConfig {
+    /// The role that the rest of the file configures.
+    pub role: Role,
+    /// The gateway's name in the roster or the policy.
+    pub name: String,
+    /// The gateway's secret key.
+    pub key_file: PathBuf,
+    /// Verifies policy signatures.
+    pub policy_key: VerifyingKey,
+    /// Holds the last policy and other state. It is created if absent.
+    pub state_directory: PathBuf,
+    /// The Unix socket of `nestgate status` and `drain`; see [`Self::get_admin_socket`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub admin_socket: Option<PathBuf>,
+    /// The TCP address that serves Prometheus metrics; off if absent.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub metrics_address: Option<SocketAddr>,
+    /// The JSON-lines flow log of a shop or a connector; off if absent.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub flow_log: Option<PathBuf>,
+}
+
+impl GatewayConfig {
+    /// Reads the `[gateway]` table of any role's file, and ignores the other keys.
+    pub fn load(path: &Path) -> anyhow::Result<Self> {
+        file::load_gateway_table(path)
+    }
+
+    /// Reads `key_file`, which other users must not be able to read.
+    pub fn read_key(&self) -> anyhow::Result<SecretKey> {
+        read_key_file(&self.key_file)
+    }
+
+    /// `admin_socket`, or by default `admin.sock` in the state directory.
+    pub fn get_admin_socket(&self) -> PathBuf {
+        self.admin_socket.clone().unwrap_or_else(|| self.state_directory.join("admin.sock"))
+    }
+}
+
+/// One `[[uplink]]` of a shop. With neither `interface` nor `bind_address`, routing decides.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct UplinkConfig {
+    /// Its name in status output.
+    pub name: String,
+    /// What policies call it.
+    pub kind: LinkKind,
+    /// The network interface that its socket is bound to.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub interface: Option<String>,
+    /// The source address that its socket is bound to.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub bind_address: Option<IpAddr>,
+    /// Whether it carries a class only while no other permitted uplink works.
+    #[serde(default)]
+    pub metered: bool,
+    /// The contracted rates, for operators. Rate control does not use them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub nameplate_mbit: Option<Nameplate>,
+}
+
+impl UplinkConfig {
+    /// An unbound, unmetered uplink.
+    pub fn new(name: &str, kind: LinkKind) -> Self {
+        Self {
+            name: name.to_owned(),
+            kind,
+            interface: None,
+            bind_address: None,
+            metered: false,
+            nameplate_mbit: None,
+        }
+    }
+}
+
+/// The contracted rates of an uplink, in Mbit/s.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Nameplate {
+    /// From the shop.
+    pub up: f64,
+    /// To the shop.
+    pub down: f64,
+}
+
+/// The `[intercept]` table.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct InterceptConfig {
+    /// The interfaces on which the applications' packets arrive.
+    pub interfaces: Vec<String>,
+}
+
+/// One `[[forward]]`: a local port that leads to a fixed address at the far side.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ForwardConfig {
+    /// `tcp` or `udp`.
+    pub transport: Transport,
+    /// The local address.
+    pub listen: SocketAddr,
+    /// The address that the far gateway connects to.
+    pub destination: SocketAddr,
+}
+
+/// The `[store]` table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, rename_all = "snake_case")]
+pub enum StoreConfig {
+    /// A directory on a local file system, for a deployment on one machine.
+    Directory(PathBuf),
+    /// An etcd cluster.
+    Etcd(EtcdConfig),
+}
+
+/// The `[store.etcd]` table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct EtcdConfig {
+    /// The members' client URLs, such as `https://10.0.0.1:2379`.
+    pub endpoints: Vec<String>,
+    /// The PEM certificate of the authority that signed the members' certificates.
+    pub ca_file: PathBuf,
+    /// The client's PEM certificate.
+    pub certificate_file: PathBuf,
+    /// The client's PEM private key.
+    pub key_file: PathBuf,
+}
+
+fn get_default_worker_count() -> u16 {
+    1
+}

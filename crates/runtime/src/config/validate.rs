@@ -1,0 +1,131 @@
+//! The checks that a configuration must pass beyond its syntax.
+
+use nestgate_policy::{DocumentError, MAX_WORKERS, validate_name};
+use nestgate_wire::MAX_PATHS;
+
+use super::{
+    CONFIG_SCHEMA, ConnectorConfig, ForwardConfig, GatewayConfig, HubConfig, InterceptConfig,
+    ShopConfig, StoreConfig, UplinkConfig,
+};
+
+/// The longest interface name in bytes: `IFNAMSIZ` less its terminator.
+const MAX_INTERFACE_NAME_BYTES: usize = 15;
+
+type Validation = Result<(), DocumentError>;
+
+pub(super) fn validate_shop(config: &ShopConfig) -> Validation {
+    validate_gateway(config.schema, &config.gateway)?;
+    require(!config.hubs.is_empty(), "hub", "expected at least one [[hub]]")?;
+    for (index, hub) in config.hubs.iter().enumerate() {
+        nestgate_policy::validate_hub(hub, &format!("hub.{index}"))?;
+    }
+    let count = config.uplinks.len();
+    let message = format!("expected 1 to {MAX_PATHS} [[uplink]] tables, not {count}");
+    require((1..=MAX_PATHS).contains(&count), "uplink", message)?;
+    let lan_interfaces = config.intercept.as_ref().map_or(&[][..], |table| &table.interfaces);
+    for (index, uplink) in config.uplinks.iter().enumerate() {
+        validate_uplink(uplink, &config.uplinks[..index], lan_interfaces)?;
+    }
+    validate_ingress(config.intercept.as_ref(), &config.forwards)
+}
+
+pub(super) fn validate_hub(config: &HubConfig) -> Validation {
+    validate_gateway(config.schema, &config.gateway)?;
+    validate_worker_count(config.workers)?;
+    let port = config.listen.port();
+    let is_in_range = port != 0 && port.checked_add(config.workers - 1).is_some();
+    require(is_in_range, "listen", "the port of every worker must be from 1 to 65535")?;
+    require(config.gateway.flow_log.is_none(), "gateway.flow_log", "a hub sees no flows")?;
+    validate_store(&config.store)
+}
+
+pub(super) fn validate_connector(config: &ConnectorConfig) -> Validation {
+    validate_gateway(config.schema, &config.gateway)?;
+    validate_worker_count(config.workers)?;
+    validate_store(&config.store)?;
+    validate_ingress(config.intercept.as_ref(), &config.forwards)
+}
+
+pub(super) fn validate_schema(schema: u32) -> Validation {
+    let message = format!("this release reads schema {CONFIG_SCHEMA}, not {schema}");
+    require(schema == CONFIG_SCHEMA, "schema", message)
+}
+
+pub(super) fn validate_store(store: &StoreConfig) -> Validation {
+    let StoreConfig::Etcd(etcd) = store else { return Ok(()) };
+    let key = "store.etcd.endpoints";
+    require(!etcd.endpoints.is_empty(), key, "expected at least one URL")?;
+    etcd.endpoints.iter().try_for_each(|url| {
+        require(url.starts_with("https://"), key, format!("{url:?} does not start with https://"))
+    })
+}
+
+fn validate_gateway(schema: u32, gateway: &GatewayConfig) -> Validation {
+    validate_schema(schema)?;
+    validate_name(&gateway.name).map_err(|message| DocumentError::new("gateway.name", message))
+}
+
+fn validate_worker_count(count: u16) -> Validation {
+    let message = format!("expected 1 to {MAX_WORKERS}, not {count}");
+    require((1..=MAX_WORKERS).contains(&count), "workers", message)
+}
+
+fn validate_uplink(
+    uplink: &UplinkConfig,
+    earlier_uplinks: &[UplinkConfig],
+    lan_interfaces: &[String],
+) -> Validation {
+    let path = format!("uplink.{}", earlier_uplinks.len());
+    let name_key = format!("{path}.name");
+    validate_name(&uplink.name).map_err(|message| DocumentError::new(&name_key, message))?;
+    for other in earlier_uplinks {
+        let name = &other.name;
+        require(*name != uplink.name, &name_key, format!("another uplink is named {name:?}"))?;
+        let is_distinct =
+            other.interface != uplink.interface || other.bind_address != uplink.bind_address;
+        let message = format!("needs an `interface` or `bind_address` that differs from {name:?}");
+        require(is_distinct, &path, message)?;
+    }
+    if let Some(interface) = &uplink.interface {
+        let key = format!("{path}.interface");
+        validate_interface(interface, &key)?;
+        let message = format!("{interface:?} is also in `intercept.interfaces`");
+        require(!lan_interfaces.contains(interface), &key, message)?;
+    }
+    let is_positive = uplink.nameplate_mbit.is_none_or(|rates| rates.up > 0.0 && rates.down > 0.0);
+    require(is_positive, &format!("{path}.nameplate_mbit"), "`up` and `down` must be above 0")
+}
+
+fn validate_ingress(intercept: Option<&InterceptConfig>, forwards: &[ForwardConfig]) -> Validation {
+    for interface in intercept.iter().flat_map(|table| &table.interfaces) {
+        validate_interface(interface, "intercept.interfaces")?;
+    }
+    for (index, forward) in forwards.iter().enumerate() {
+        let ForwardConfig { transport, listen, destination } = *forward;
+        let is_repeated = forwards[..index]
+            .iter()
+            .any(|other| other.transport == transport && other.listen == listen);
+        let key = format!("forward.{index}.listen");
+        require(!is_repeated, &key, format!("another forward listens on {transport} {listen}"))?;
+        require(listen.port() != 0, &key, "the port must not be 0")?;
+        let is_specified = !destination.ip().is_unspecified() && destination.port() != 0;
+        let message = format!("{destination} is not an address to connect to");
+        require(is_specified, &format!("forward.{index}.destination"), message)?;
+    }
+    Ok(())
+}
+
+/// Accepts only characters that are literal in firewall rules and commands.
+fn validate_interface(name: &str, key: &str) -> Validation {
+    let is_valid = (1..=MAX_INTERFACE_NAME_BYTES).contains(&name.len())
+        && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"._-".contains(&byte));
+    let message = format!(
+        "{name:?} is not an interface name of 1 to {MAX_INTERFACE_NAME_BYTES} letters, digits, \
+         `.`, `_` or `-`"
+    );
+    require(is_valid, key, message)
+}
+
+fn require(condition: bool, key: &str, message: impl Into<String>) -> Validation {
+    if condition { Ok(()) } else { Err(DocumentError::new(key, message)) }
+}
