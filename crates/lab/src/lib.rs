@@ -1,1 +1,3 @@
 //! The testbed: scenarios, link model, workloads, checker, simulator and namespace runner.
+
+pub mod scenario;
