@@ -41,6 +41,20 @@ pub struct ShopConfig {
     pub forwards: Vec<ForwardConfig>,
 }
 
+impl ShopConfig {
+    /// A shop with no interception and no forwards.
+    pub fn new(gateway: GatewayConfig, hubs: Vec<HubEntry>, uplinks: Vec<UplinkConfig>) -> Self {
+        Self {
+            schema: CONFIG_SCHEMA,
+            gateway,
+            hubs,
+            uplinks,
+            intercept: None,
+            forwards: Vec::new(),
+        }
+    }
+}
+
 /// The configuration of `nestgate hub`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -125,6 +139,20 @@ pub struct GatewayConfig {
 }
 
 impl GatewayConfig {
+    /// A gateway whose key, `gateway.key`, and state, `state/`, are beside its configuration file.
+    pub fn new(role: Role, name: &str, policy_key: VerifyingKey) -> Self {
+        Self {
+            role,
+            name: name.to_owned(),
+            key_file: "gateway.key".into(),
+            policy_key,
+            state_directory: "state".into(),
+            admin_socket: None,
+            metrics_address: None,
+            flow_log: None,
+        }
+    }
+
     /// Reads the `[gateway]` table of any role's file, and ignores the other keys.
     pub fn load(path: &Path) -> anyhow::Result<Self> {
         file::load_gateway_table(path)

@@ -1,0 +1,241 @@
+//! Writes a whole deployment: keys, configuration files, the policy and the store.
+//!
+//! | path | content |
+//! | --- | --- |
+//! | `operator.toml`, `policy.key` | the operator's configuration and signing key |
+//! | `policy.toml` | policy version 1 |
+//! | `store/` | the store, unless it is etcd |
+//! | `NAME/config.toml`, `NAME/gateway.key`, `NAME/state/` | each gateway |
+
+use std::collections::HashSet;
+use std::fs;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use ipnet::IpNet;
+use nestgate_policy::{
+    ConnectorEntry, HubEntry, Policy, PolicyDocument, ShopRecord, SigningKey, VerifyingKey,
+};
+use nestgate_wire::{GatewayId, PolicyVersion, PublicKey, Role, SecretKey, hash_with_label};
+
+use crate::config::{
+    CONFIG_SCHEMA, ConfigFile, ConnectorConfig, GatewayConfig, HubConfig, OperatorConfig,
+    ShopConfig, StoreConfig, UplinkConfig, write_private_file,
+};
+use crate::store::{PushOptions, Store};
+
+/// The name of the configuration file in a gateway's directory.
+pub const CONFIG_FILE_NAME: &str = "config.toml";
+
+/// A deployment in memory. Add gateways, edit the public fields, then call
+/// [`write_files`](Self::write_files) and [`populate_store`](Self::populate_store).
+pub struct Deployment {
+    /// Policy version 1. `add_hub` and `add_connector` list their gateways in it.
+    pub policy: PolicyDocument,
+    /// The store. Its relative paths start at the deployment's directory.
+    pub store: StoreConfig,
+    /// The hubs. `write_files` sets their `store`.
+    pub hubs: Vec<HubConfig>,
+    /// The connectors. `write_files` sets their `store`.
+    pub connectors: Vec<ConnectorConfig>,
+    /// The shops. `write_files` gives the policy's hubs to those that have none.
+    pub shops: Vec<ShopConfig>,
+    /// The shops' identities.
+    pub roster: Vec<ShopRecord>,
+    directory: PathBuf,
+    seed: [u8; 32],
+    signing_key: SigningKey,
+    policy_key: VerifyingKey,
+    keys: Vec<(String, SecretKey)>,
+    ids: HashSet<GatewayId>,
+}
+
+impl Deployment {
+    /// An empty deployment in `directory`. Every key derives from `seed`, so the same calls give
+    /// the same deployment on every machine.
+    pub fn new(directory: &Path, seed: [u8; 32]) -> Self {
+        let signing_key = SigningKey::from_seed(hash_with_label(b"nestgate policy key", &seed));
+        Self {
+            policy: PolicyDocument::default(),
+            store: StoreConfig::Directory("store".into()),
+            hubs: Vec::new(),
+            connectors: Vec::new(),
+            shops: Vec::new(),
+            roster: Vec::new(),
+            directory: directory.to_owned(),
+            seed,
+            policy_key: signing_key.derive_verifying_key(),
+            signing_key,
+            keys: Vec::new(),
+            ids: HashSet::new(),
+        }
+    }
+
+    /// Adds a hub. With one address it listens on that; with several, on the first one's port of
+    /// every local address.
+    pub fn add_hub(
+        &mut self,
+        name: &str,
+        site: &str,
+        addresses: Vec<SocketAddr>,
+        workers: u16,
+    ) -> &mut HubConfig {
+        let (gateway, key) = self.add_gateway(Role::Hub, name);
+        let listen = match addresses[..] {
+            [address] => address,
+            _ => get_wildcard_address(&addresses),
+        };
+        let (name, site) = (name.to_owned(), site.to_owned());
+        let connector_addresses = Vec::new();
+        self.policy.hubs.push(HubEntry {
+            name,
+            site,
+            addresses,
+            connector_addresses,
+            key,
+            workers,
+        });
+        self.hubs.push_mut(HubConfig {
+            schema: CONFIG_SCHEMA,
+            listen,
+            workers,
+            enrollment_listen: None,
+            gateway,
+            store: self.store.clone(),
+        })
+    }
+
+    /// Adds a connector with one worker. It serves nothing until a service names it.
+    pub fn add_connector(&mut self, name: &str) -> &mut ConnectorConfig {
+        let (gateway, key) = self.add_gateway(Role::Connector, name);
+        self.policy.connectors.push(ConnectorEntry { name: name.to_owned(), key });
+        self.connectors.push_mut(ConnectorConfig {
+            schema: CONFIG_SCHEMA,
+            workers: 1,
+            bind_address: None,
+            gateway,
+            store: self.store.clone(),
+            intercept: None,
+            forwards: Vec::new(),
+        })
+    }
+
+    /// Adds an enrolled shop.
+    pub fn add_shop(
+        &mut self,
+        name: &str,
+        group: &str,
+        prefixes: Vec<IpNet>,
+        uplinks: Vec<UplinkConfig>,
+    ) -> &mut ShopConfig {
+        let (gateway, key) = self.add_gateway(Role::Shop, name);
+        self.roster.push(ShopRecord {
+            name: name.to_owned(),
+            key,
+            group: group.to_owned(),
+            prefixes,
+        });
+        self.shops.push_mut(ShopConfig::new(gateway, Vec::new(), uplinks))
+    }
+
+    /// The key that signs this deployment's policies.
+    pub fn get_signing_key(&self) -> &SigningKey {
+        &self.signing_key
+    }
+
+    /// The configuration file of the gateway named `name`.
+    pub fn get_config_path(&self, name: &str) -> PathBuf {
+        self.directory.join(name).join(CONFIG_FILE_NAME)
+    }
+
+    /// The operator's configuration file.
+    pub fn get_operator_config_path(&self) -> PathBuf {
+        self.directory.join("operator.toml")
+    }
+
+    /// Writes every file but the store's. It fails if a key file exists.
+    pub fn write_files(&self) -> anyhow::Result<()> {
+        Policy::new(PolicyVersion(1), self.policy.clone()).context("the policy")?;
+        create_directory(&self.directory)?;
+        let operator = OperatorConfig {
+            schema: CONFIG_SCHEMA,
+            policy_key: self.policy_key,
+            signing_key_file: "policy.key".into(),
+            store: self.store.clone(),
+        };
+        let key_path = self.directory.join(&operator.signing_key_file);
+        write_private_file(&key_path, &self.signing_key.to_base64())?;
+        operator.save(&self.get_operator_config_path())?;
+        fs::write(self.directory.join("policy.toml"), self.policy.to_toml())?;
+        for (name, key) in &self.keys {
+            ensure!(Path::new(name).file_name() == Some(name.as_ref()), "{name:?} is no file name");
+            create_directory(&self.directory.join(name).join("state"))?;
+            write_private_file(&self.directory.join(name).join("gateway.key"), &key.to_base64())?;
+        }
+        let store = self.resolve_store(Path::new(".."));
+        for hub in &self.hubs {
+            HubConfig { store: store.clone(), ..hub.clone() }
+                .save(&self.get_config_path(&hub.gateway.name))?;
+        }
+        for connector in &self.connectors {
+            ConnectorConfig { store: store.clone(), ..connector.clone() }
+                .save(&self.get_config_path(&connector.gateway.name))?;
+        }
+        for shop in &self.shops {
+            let hubs = if shop.hubs.is_empty() { &self.policy.hubs } else { &shop.hubs }.clone();
+            ShopConfig { hubs, ..shop.clone() }.save(&self.get_config_path(&shop.gateway.name))?;
+        }
+        Ok(())
+    }
+
+    /// Commits the roster and policy version 1 to an empty store. etcd must be running.
+    pub fn populate_store(&self) -> anyhow::Result<Store> {
+        let config = self.resolve_store(&self.directory);
+        if let StoreConfig::Directory(path) = &config {
+            create_directory(path)?;
+        }
+        let store = Store::open(&config)?;
+        let options = PushOptions { version: Some(PolicyVersion(1)), after_restore: None };
+        store.push_policy(&self.signing_key, &self.policy.to_toml(), options)?;
+        store.update_inventory(|inventory| {
+            inventory.shops = self.roster.iter().cloned().map(Into::into).collect();
+            Ok(())
+        })?;
+        Ok(store)
+    }
+
+    /// Derives a key whose identifier is unique in the deployment.
+    fn add_gateway(&mut self, role: Role, name: &str) -> (GatewayConfig, PublicKey) {
+        let mut seed = hash_with_label(&self.seed, name.as_bytes());
+        loop {
+            let key = SecretKey::from_seed(seed);
+            let public_key = key.derive_public_key();
+            if self.ids.insert(public_key.derive_id()) {
+                self.keys.push((name.to_owned(), key));
+                return (GatewayConfig::new(role, name, self.policy_key), public_key);
+            }
+            seed = hash_with_label(&self.seed, &seed);
+        }
+    }
+
+    fn resolve_store(&self, base_directory: &Path) -> StoreConfig {
+        let mut store = self.store.clone();
+        store.list_paths().into_iter().for_each(|path| *path = base_directory.join(&*path));
+        store
+    }
+}
+
+/// The first address's port on every local address. An IPv6 socket receives IPv4 too.
+pub fn get_wildcard_address(addresses: &[SocketAddr]) -> SocketAddr {
+    let ip = if addresses.iter().any(SocketAddr::is_ipv6) {
+        IpAddr::from(Ipv6Addr::UNSPECIFIED)
+    } else {
+        IpAddr::from(Ipv4Addr::UNSPECIFIED)
+    };
+    SocketAddr::new(ip, addresses.first().map_or(0, SocketAddr::port))
+}
+
+pub(crate) fn create_directory(path: &Path) -> anyhow::Result<()> {
+    fs::create_dir_all(path).with_context(|| format!("cannot create {}", path.display()))
+}

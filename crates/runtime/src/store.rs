@@ -1,0 +1,233 @@
+//! The store (signed policy, shop inventory and acknowledged versions) and the local disk.
+//!
+//! [`Store`] has blocking operations for commands. Gateways use [`start_store_client`], which runs
+//! them on threads of its own.
+//!
+//! | key | value |
+//! | --- | --- |
+//! | `state/policy` | the current signed policy |
+//! | `state/inventory` | every shop, so that an import is one atomic write |
+//! | `history/VERSION` | each superseded signed policy |
+//! | `acknowledgements/HASH` | the versions that one hub or connector reports |
+
+mod backend;
+mod client;
+mod directory;
+mod disk;
+mod etcd;
+mod inventory;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use nestgate_policy::{Policy, SignedPolicy, SigningKey};
+use nestgate_wire::{PolicyVersion, hash_with_label};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use self::backend::{Backend, Entry};
+pub use self::client::{StoreHandle, Waker, start_store_client};
+pub use self::disk::{load_stored_policy, replace_file};
+pub use self::inventory::{EnrollmentToken, Identity, Inventory, InventoryShop};
+use crate::config::StoreConfig;
+
+const POLICY_KEY: &str = "state/policy";
+const INVENTORY_KEY: &str = "state/inventory";
+const ACKNOWLEDGEMENT_PREFIX: &str = "acknowledgements/";
+/// The first byte of an encoded inventory or acknowledgement table.
+const RECORD_FORMAT: u8 = 1;
+/// How often a compare-and-swap is tried. Each failure means that another writer succeeded.
+const MAX_SWAP_ATTEMPTS: u64 = 100;
+
+/// The highest acknowledged version of each gateway, by name.
+pub type Acknowledgements = BTreeMap<String, PolicyVersion>;
+
+/// A connection to the store. Every read is linearizable.
+pub struct Store {
+    backend: Box<dyn Backend>,
+}
+
+/// How a push selects its version.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct PushOptions {
+    /// The version to assign, which must be above the current one. The default is the next.
+    pub version: Option<PolicyVersion>,
+    /// The highest version that was pushed before the store was restored from a backup.
+    /// Only a push with this option makes a restored store serve again.
+    pub after_restore: Option<PolicyVersion>,
+}
+
+/// A push named a version that is not above the current one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("version {requested} is stale: version {current} is already committed")]
+pub struct StaleVersion {
+    /// The version that the push named.
+    pub requested: PolicyVersion,
+    /// The highest committed version.
+    pub current: PolicyVersion,
+}
+
+/// The store may lack versions that gateways have acknowledged, so it serves nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "the store was copied or restored from a backup at version {0}; repeat later revocations, then \
+     run `nestgate policy push FILE --after-restore VERSION` with the latest policy and version"
+)]
+pub struct RestoredStore(pub PolicyVersion);
+
+impl Store {
+    /// Reads the credentials. It does not contact the store yet.
+    pub fn open(config: &StoreConfig) -> anyhow::Result<Self> {
+        let backend: Box<dyn Backend> = match config {
+            StoreConfig::Directory(path) => Box::new(directory::DirectoryBackend::new(path)),
+            StoreConfig::Etcd(config) => Box::new(etcd::EtcdBackend::new(config)?),
+        };
+        Ok(Self { backend })
+    }
+
+    /// The current policy, unverified. It fails with [`RestoredStore`] after a restore.
+    pub fn read_policy(&self) -> anyhow::Result<SignedPolicy> {
+        let entry = self.backend.read(POLICY_KEY)?;
+        let entry = entry.context("the store has no policy; run `nestgate policy push`")?;
+        let policy = decode_policy(&entry)?;
+        ensure!(!entry.is_restored, RestoredStore(policy.version()));
+        Ok(policy)
+    }
+
+    /// The current or a superseded policy, unverified.
+    pub fn read_policy_version(&self, version: PolicyVersion) -> anyhow::Result<SignedPolicy> {
+        let current = self.read_policy()?;
+        if current.version() == version {
+            return Ok(current);
+        }
+        let entry = self.backend.read(&format!("history/{version}"))?.with_context(|| {
+            format!("the store has no version {version}; the current one is {}", current.version())
+        })?;
+        decode_policy(&entry)
+    }
+
+    /// Validates, numbers, signs and commits `text`. Concurrent pushes get different versions.
+    /// It fails with [`StaleVersion`] or [`RestoredStore`] as described in [`PushOptions`].
+    pub fn push_policy(
+        &self,
+        key: &SigningKey,
+        text: &str,
+        options: PushOptions,
+    ) -> anyhow::Result<PolicyVersion> {
+        let verifying_key = key.derive_verifying_key();
+        let policy = SignedPolicy::sign(key, PolicyVersion(1), text).verify(&verifying_key)?;
+        self.read_inventory()?.check_against_policy(&policy)?;
+        self.update_entry(POLICY_KEY, |entry| {
+            let mut current = options.after_restore.unwrap_or_default();
+            if let Some(entry) = entry {
+                let previous = decode_policy(entry)?;
+                let is_blocked = entry.is_restored && options.after_restore.is_none();
+                ensure!(!is_blocked, RestoredStore(previous.version()));
+                previous.verify(&verifying_key).context("the store's current policy")?;
+                // Only committed versions enter the history, so concurrent writes are identical.
+                self.backend.write(&format!("history/{}", previous.version()), &entry.value)?;
+                current = current.max(previous.version());
+            }
+            let version = options.version.unwrap_or(PolicyVersion(current.0.saturating_add(1)));
+            ensure!(version > current, StaleVersion { requested: version, current });
+            Ok((Some(SignedPolicy::sign(key, version, text).as_bytes().to_vec()), version))
+        })
+    }
+
+    /// Every shop; empty before the first import.
+    pub fn read_inventory(&self) -> anyhow::Result<Inventory> {
+        decode_record(self.backend.read(INVENTORY_KEY)?.as_ref())
+    }
+
+    /// Commits the result of `modify` atomically, or nothing if `modify` or validation fails.
+    /// `modify` runs again if another writer intervenes.
+    pub fn update_inventory<T>(
+        &self,
+        mut modify: impl FnMut(&mut Inventory) -> anyhow::Result<T>,
+    ) -> anyhow::Result<T> {
+        self.update_entry(INVENTORY_KEY, |entry| {
+            let mut inventory: Inventory = decode_record(entry)?;
+            let output = modify(&mut inventory)?;
+            inventory.build_roster()?;
+            if let Some(entry) = self.backend.read(POLICY_KEY)? {
+                let signed = decode_policy(&entry)?;
+                inventory
+                    .check_against_policy(&Policy::parse(signed.version(), signed.get_text()?)?)?;
+            }
+            let value = encode_record(&inventory)?;
+            let is_changed = entry.is_none_or(|entry| entry.value != value);
+            Ok((is_changed.then_some(value), output))
+        })
+    }
+
+    /// The highest version that any hub or connector reports for each gateway.
+    pub fn read_acknowledgements(&self) -> anyhow::Result<Acknowledgements> {
+        let mut merged = Acknowledgements::new();
+        for entry in self.backend.list(ACKNOWLEDGEMENT_PREFIX)? {
+            merge_acknowledgements(&mut merged, decode_record::<Acknowledgements>(Some(&entry))?);
+        }
+        Ok(merged)
+    }
+
+    /// Adds to the table of the gateway named `reporter`, which is that table's only writer.
+    fn record_acknowledgements(
+        &self,
+        reporter: &str,
+        batch: Acknowledgements,
+    ) -> anyhow::Result<()> {
+        // Names can contain any character; keys are also file names.
+        let hash = hash_with_label(b"nestgate reporter v1", reporter.as_bytes());
+        let hash: String = hash[..16].iter().map(|byte| format!("{byte:02x}")).collect();
+        let key = format!("{ACKNOWLEDGEMENT_PREFIX}{hash}");
+        let mut table = decode_record(self.backend.read(&key)?.as_ref())?;
+        merge_acknowledgements(&mut table, batch);
+        self.backend.write(&key, &encode_record(&table)?)
+    }
+
+    /// Replaces the entry at `key` with the value, if any, that `compute` derives from it.
+    fn update_entry<T>(
+        &self,
+        key: &str,
+        mut compute: impl FnMut(Option<&Entry>) -> anyhow::Result<(Option<Vec<u8>>, T)>,
+    ) -> anyhow::Result<T> {
+        for attempt in 1..=MAX_SWAP_ATTEMPTS {
+            let entry = self.backend.read(key)?;
+            let (value, output) = compute(entry.as_ref())?;
+            let Some(value) = value else { return Ok(output) };
+            if self.backend.compare_and_swap(key, entry.map(|entry| entry.revision), &value)? {
+                return Ok(output);
+            }
+            std::thread::sleep(Duration::from_millis(rand::random_range(0..5 * attempt)));
+        }
+        bail!("other writers changed {key} {MAX_SWAP_ATTEMPTS} times; nothing was written")
+    }
+}
+
+fn merge_acknowledgements(
+    table: &mut Acknowledgements,
+    updates: impl IntoIterator<Item = (String, PolicyVersion)>,
+) {
+    for (gateway, version) in updates {
+        let highest = table.entry(gateway).or_default();
+        *highest = version.max(*highest);
+    }
+}
+
+fn decode_policy(entry: &Entry) -> anyhow::Result<SignedPolicy> {
+    SignedPolicy::from_bytes(entry.value.clone()).context("cannot decode a policy in the store")
+}
+
+fn encode_record(record: &impl Serialize) -> anyhow::Result<Vec<u8>> {
+    Ok(postcard::to_vec(&(RECORD_FORMAT, record))?)
+}
+
+fn decode_record<T: DeserializeOwned + Default>(entry: Option<&Entry>) -> anyhow::Result<T> {
+    match entry.map(|entry| &entry.value[..]) {
+        None => Ok(T::default()),
+        Some([RECORD_FORMAT, body @ ..]) => {
+            postcard::from_bytes(body).context("a record in the store is corrupt")
+        }
+        Some(_) => bail!("a record in the store has a format that this release cannot read"),
+    }
+}

@@ -1,0 +1,38 @@
+//! What the store needs from a key-value service.
+
+/// A stored value.
+pub(super) struct Entry {
+    pub(super) value: Vec<u8>,
+    /// Changes with every write of the key.
+    pub(super) revision: u64,
+    /// Whether the value was written to another instance of the store, and copied to this one.
+    pub(super) is_restored: bool,
+}
+
+/// Blocks until a key under `state/` may have changed since the watch started. It may return early.
+pub(super) type Watch = Box<dyn FnOnce()>;
+
+/// A linearizable key-value service whose writes are durable when they return.
+/// A key is `directory/name`.
+pub(super) trait Backend: Send + Sync {
+    fn read(&self, key: &str) -> anyhow::Result<Option<Entry>>;
+
+    /// Reads the revision without transferring the value.
+    fn read_revision(&self, key: &str) -> anyhow::Result<Option<u64>>;
+
+    /// Reads every key that starts with `prefix`, which is `directory/`.
+    fn list(&self, prefix: &str) -> anyhow::Result<Vec<Entry>>;
+
+    /// Writes a key that [`compare_and_swap`](Self::compare_and_swap) is never used on.
+    fn write(&self, key: &str, value: &[u8]) -> anyhow::Result<()>;
+
+    /// Writes only if the key's revision is `expected`, where `None` means absent.
+    fn compare_and_swap(
+        &self,
+        key: &str,
+        expected: Option<u64>,
+        value: &[u8],
+    ) -> anyhow::Result<bool>;
+
+    fn start_watch(&self) -> anyhow::Result<Watch>;
+}

@@ -1,0 +1,260 @@
+//! Serves the store requests of a gateway's workers without blocking them.
+//!
+//! The local disk, start-up reads, acknowledgements and the watch each have a thread, so that a
+//! store outage cannot delay a write to the disk. A shop has only the first.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use nestgate_node::{StoreEvent, StoreRequest};
+use nestgate_policy::{MAX_SHOPS, SignedPolicy};
+use nestgate_wire::PolicyVersion;
+
+use super::disk::PolicyFile;
+use super::{
+    Acknowledgements, INVENTORY_KEY, RestoredStore, Store, decode_record, merge_acknowledgements,
+};
+use crate::config::{GatewayConfig, StoreConfig};
+
+/// The most unanswered reads: one for every shop. Further ones are dropped, and shops repeat them.
+const MAX_PENDING_READS: usize = MAX_SHOPS;
+/// Acknowledgements collect for this long, so that a fleet's cost a few writes per hub.
+const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(100);
+/// The pause after a failed operation.
+const RETRY_DELAY: Duration = Duration::from_millis(250);
+
+/// Wakes a worker's event loop when [`StoreHandle::poll_event`] has a new event.
+pub type Waker = Box<dyn Fn() + Send + Sync>;
+
+/// One worker's access to the store and the local disk. The threads end after the last is dropped.
+pub struct StoreHandle {
+    worker_index: usize,
+    events: Receiver<StoreEvent>,
+    queues: Arc<RequestQueues>,
+}
+
+impl StoreHandle {
+    /// Queues a request. It never blocks.
+    ///
+    /// A write to the disk is retried until it succeeds. The gateway's own acknowledgement is
+    /// recorded once every worker has submitted it.
+    pub fn submit(&self, request: StoreRequest) {
+        // A send fails only if the queue is full, or if the gateway has no store.
+        match request {
+            StoreRequest::ReadPolicy { request_id } => {
+                let _ = self.queues.reads.try_send((self.worker_index, request_id));
+            }
+            StoreRequest::PersistPolicy(policy) => {
+                let _ = self.queues.writes.send((self.worker_index, policy));
+            }
+            StoreRequest::RecordAcknowledgement { gateway, version } => {
+                let _ = self.queues.acknowledgements.send((self.worker_index, gateway, version));
+            }
+        }
+    }
+
+    /// Returns the next answer to this worker's requests, or update from the store.
+    pub fn poll_event(&self) -> Option<StoreEvent> {
+        self.events.try_recv().ok()
+    }
+}
+
+/// Starts the client, and returns one handle per waker. It does not wait for the store.
+pub fn start_store_client(
+    gateway: &GatewayConfig,
+    store: Option<&StoreConfig>,
+    wakers: Vec<Waker>,
+) -> anyhow::Result<Vec<StoreHandle>> {
+    let file = PolicyFile::open(gateway)?;
+    let (senders, receivers): (Vec<_>, Vec<_>) = wakers.iter().map(|_| mpsc::channel()).unzip();
+    let (writes, write_queue) = mpsc::channel();
+    let (reads, read_queue) = mpsc::sync_channel(store.map_or(0, |_| MAX_PENDING_READS));
+    let (acknowledgements, acknowledgement_queue) = mpsc::channel();
+    let queues = Arc::new(RequestQueues { writes, reads, acknowledgements });
+    let client = Arc::new(Client {
+        workers: senders.into_iter().zip(wakers).collect(),
+        queues: Arc::downgrade(&queues),
+        disk_version: AtomicU64::new(file.get_version().0),
+    });
+    client.spawn_thread("store-disk", move |client| client.serve_writes(file, &write_queue))?;
+    if let Some(config) = store {
+        let store = Arc::new(Store::open(config)?);
+        let (reader, writer) = (Arc::clone(&store), Arc::clone(&store));
+        let name = gateway.name.clone();
+        client
+            .spawn_thread("store-read", move |client| client.serve_reads(&reader, &read_queue))?;
+        client.spawn_thread("store-report", move |client| {
+            client.serve_acknowledgements(&writer, &name, &acknowledgement_queue);
+        })?;
+        client.spawn_thread("store-watch", move |client| client.watch_store(&store))?;
+    }
+    let handles = receivers.into_iter().enumerate().map(|(worker_index, events)| StoreHandle {
+        worker_index,
+        events,
+        queues: Arc::clone(&queues),
+    });
+    Ok(handles.collect())
+}
+
+/// Each request starts with its worker's index. Writes and acknowledgements are bounded by their
+/// source: one per version and worker, and one per version and shop.
+struct RequestQueues {
+    writes: Sender<(usize, SignedPolicy)>,
+    reads: SyncSender<(usize, u64)>,
+    acknowledgements: Sender<(usize, String, PolicyVersion)>,
+}
+
+/// The state that the threads share.
+struct Client {
+    workers: Vec<(Sender<StoreEvent>, Waker)>,
+    /// Dangles once every handle is dropped.
+    queues: Weak<RequestQueues>,
+    disk_version: AtomicU64,
+}
+
+impl Client {
+    fn serve_writes(&self, mut file: PolicyFile, queue: &Receiver<(usize, SignedPolicy)>) {
+        for (worker_index, policy) in queue {
+            if self.retry_operation("persist the policy", || file.persist_policy(&policy)).is_some()
+            {
+                self.disk_version.store(file.get_version().0, Ordering::SeqCst);
+                self.send_event(worker_index, StoreEvent::PolicyPersisted(policy.version()));
+            }
+        }
+    }
+
+    fn serve_reads(&self, store: &Store, queue: &Receiver<(usize, u64)>) {
+        while let Ok(first) = queue.recv() {
+            // One read answers every request that arrived before it began, and no later one.
+            let batch: Vec<_> = [first].into_iter().chain(queue.try_iter()).collect();
+            match self.read_policy(store) {
+                Ok(policy) => batch.into_iter().for_each(|(worker_index, request_id)| {
+                    let policy = policy.clone();
+                    self.send_event(worker_index, StoreEvent::PolicyRead { request_id, policy });
+                }),
+                // The requests are repeated, and the watch thread reports the outage.
+                Err(error) => tracing::debug!("cannot read the policy: {error:#}"),
+            }
+        }
+    }
+
+    fn serve_acknowledgements(
+        &self,
+        store: &Store,
+        own_name: &str,
+        queue: &Receiver<(usize, String, PolicyVersion)>,
+    ) {
+        let mut worker_versions = vec![PolicyVersion::default(); self.workers.len()];
+        let mut batch = Acknowledgements::new();
+        while let Ok(first) = queue.recv() {
+            std::thread::sleep(ACKNOWLEDGEMENT_DELAY);
+            let mut first = Some(first);
+            self.retry_operation("record acknowledgements", || {
+                for (worker_index, gateway, mut version) in
+                    first.take().into_iter().chain(queue.try_iter())
+                {
+                    if gateway == own_name {
+                        worker_versions[worker_index] = version.max(worker_versions[worker_index]);
+                        version = worker_versions.iter().copied().min().unwrap_or(version);
+                    }
+                    merge_acknowledgements(
+                        &mut batch,
+                        (version.0 > 0).then_some((gateway, version)),
+                    );
+                }
+                store.record_acknowledgements(own_name, batch.clone())
+            });
+            batch.clear();
+        }
+    }
+
+    fn watch_store(&self, store: &Store) {
+        let mut published_policy = None;
+        let mut published_revision = None;
+        let mut publish_changes = || {
+            // The watch starts before the reads, so no change falls between them.
+            let watch = store.backend.start_watch()?;
+            let mut roster = None;
+            if Some(store.backend.read_revision(INVENTORY_KEY)?) != published_revision {
+                let entry = store.backend.read(INVENTORY_KEY)?;
+                let inventory: super::Inventory = decode_record(entry.as_ref())?;
+                roster = Some((entry.map(|entry| entry.revision), inventory.build_roster()?));
+            }
+            // This read is last because it also proves that the inventory is not from a backup.
+            let policy = self.read_policy(store)?;
+            if let Some((revision, roster)) = roster {
+                published_revision = Some(revision);
+                self.broadcast_event(&StoreEvent::RosterChanged(Arc::new(roster)));
+            }
+            if published_policy.as_ref() != Some(&policy) {
+                published_policy = Some(policy.clone());
+                self.broadcast_event(&StoreEvent::PolicyChanged(policy));
+            }
+            Ok(watch)
+        };
+        while let Some(wait_for_change) =
+            self.retry_operation("read the store", &mut publish_changes)
+        {
+            wait_for_change();
+        }
+    }
+
+    fn read_policy(&self, store: &Store) -> anyhow::Result<SignedPolicy> {
+        // Only committed versions reach the disk, so a later read of an intact store is no lower.
+        let disk_version = self.disk_version.load(Ordering::SeqCst);
+        let policy = store.read_policy()?;
+        ensure!(policy.version().0 >= disk_version, RestoredStore(policy.version()));
+        Ok(policy)
+    }
+
+    /// Repeats `operation` until it succeeds, or returns `None` once every handle is dropped.
+    /// Consecutive failures with the same message are logged once.
+    fn retry_operation<T>(
+        &self,
+        description: &str,
+        mut operation: impl FnMut() -> anyhow::Result<T>,
+    ) -> Option<T> {
+        let mut last_message = None;
+        while self.queues.strong_count() > 0 {
+            match operation().map_err(|error| format!("{error:#}")) {
+                Ok(output) => {
+                    if last_message.is_some() {
+                        tracing::info!("can {description} again");
+                    }
+                    return Some(output);
+                }
+                Err(message) if last_message.as_ref() == Some(&message) => {}
+                Err(message) => {
+                    tracing::warn!("cannot {description}, retrying: {message}");
+                    last_message = Some(message);
+                }
+            }
+            std::thread::sleep(RETRY_DELAY);
+        }
+        None
+    }
+
+    fn broadcast_event(&self, event: &StoreEvent) {
+        (0..self.workers.len()).for_each(|index| self.send_event(index, event.clone()));
+    }
+
+    fn send_event(&self, worker_index: usize, event: StoreEvent) {
+        let (sender, wake_worker) = &self.workers[worker_index];
+        if sender.send(event).is_ok() {
+            wake_worker();
+        }
+    }
+
+    fn spawn_thread(
+        self: &Arc<Self>,
+        name: &str,
+        run: impl FnOnce(&Self) + Send + 'static,
+    ) -> anyhow::Result<()> {
+        let client = Arc::clone(self);
+        let thread = std::thread::Builder::new().name(name.to_owned()).spawn(move || run(&client));
+        thread.map(drop).with_context(|| format!("cannot start the thread {name}"))
+    }
+}

@@ -1,0 +1,234 @@
+//! The store in etcd, through the JSON form of its v3 API, with mutual TLS.
+//!
+//! In that form bytes are base64, 64-bit integers are strings, and zero values are omitted. A range
+//! request is linearizable unless it asks to be serializable.
+
+use std::io::{BufRead, BufReader};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD as BASE64;
+use serde_json::{Value, json};
+use ureq::tls::{Certificate, ClientCert, PemItem, PrivateKey, RootCerts, TlsConfig, parse_pem};
+use ureq::{Agent, Body};
+
+use super::backend::{Backend, Entry, Watch};
+use crate::config::{EtcdConfig, read_key_file, read_text_file};
+
+const KEY_PREFIX: &str = "/nestgate/";
+/// The start of every value, with the format version. The cluster's identifier at the time of the
+/// write, a random nonce and the content follow.
+const MAGIC: &[u8; 8] = b"NGETCD\0\x01";
+/// After this long without a connection or a response, the next member is tried. It equals etcd's
+/// default election timeout, within which a healthy member answers many times over.
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(1);
+/// The same for writes, which can hold the whole inventory and wait for a majority's disks.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(3);
+/// The limit for transferring a body.
+const TRANSFER_TIMEOUT: Duration = Duration::from_secs(10);
+/// A watch on a paused or isolated member is silent, so it ends after this long, and a
+/// linearizable read follows.
+const WATCH_DURATION: Duration = Duration::from_secs(1);
+/// Above the base64 form of the largest inventory.
+const MAX_RESPONSE_BYTES: u64 = 64 << 20;
+/// Each member is tried this often, so that an operation outlasts a leader election.
+const ATTEMPTS_PER_MEMBER: usize = 2;
+
+pub(super) struct EtcdBackend {
+    agent: Agent,
+    endpoints: Vec<String>,
+    /// The index of the member to try first.
+    preferred_index: AtomicUsize,
+    /// From the last response.
+    cluster_id: AtomicU64,
+}
+
+impl EtcdBackend {
+    pub(super) fn new(config: &EtcdConfig) -> anyhow::Result<Self> {
+        let key: String = read_key_file(&config.key_file)?;
+        let key = PrivateKey::from_pem(key.as_bytes())
+            .with_context(|| format!("{} has no PEM private key", config.key_file.display()))?;
+        let chain = read_certificates(&config.certificate_file)?;
+        let tls = TlsConfig::builder()
+            .root_certs(RootCerts::new_with_certs(&read_certificates(&config.ca_file)?))
+            .client_cert(Some(ClientCert::new_with_certs(&chain, key)))
+            .unversioned_rustls_crypto_provider(Arc::new(
+                rustls::crypto::aws_lc_rs::default_provider(),
+            ));
+        let agent = Agent::config_builder()
+            .tls_config(tls.build())
+            .proxy(None)
+            .max_redirects(0)
+            .http_status_as_error(false)
+            .timeout_resolve(Some(RESPONSE_TIMEOUT))
+            .timeout_connect(Some(RESPONSE_TIMEOUT))
+            .timeout_global(Some(TRANSFER_TIMEOUT));
+        Ok(Self {
+            agent: agent.build().into(),
+            endpoints: config.endpoints.clone(),
+            preferred_index: AtomicUsize::new(0),
+            cluster_id: AtomicU64::new(0),
+        })
+    }
+
+    /// Sends `request` to the method `/v3/{method}` of the first member that answers.
+    pub(super) fn call_method(&self, method: &str, request: &Value) -> anyhow::Result<Value> {
+        let timeout = if method == "kv/range" { RESPONSE_TIMEOUT } else { WRITE_TIMEOUT };
+        self.try_members(|endpoint| {
+            let mut body =
+                self.post_request(endpoint, method, request, timeout, TRANSFER_TIMEOUT)?;
+            let bytes = body.with_config().limit(MAX_RESPONSE_BYTES).read_to_vec()?;
+            let response: Value = serde_json::from_slice(&bytes)?;
+            self.cluster_id
+                .store(get_integer(&response["header"]["cluster_id"]), Ordering::Relaxed);
+            Ok(response)
+        })
+    }
+
+    fn try_members<T>(&self, operation: impl Fn(&str) -> anyhow::Result<T>) -> anyhow::Result<T> {
+        let count = self.endpoints.len();
+        let mut failures = vec![String::new(); count];
+        let first = self.preferred_index.load(Ordering::Relaxed);
+        for index in (first..first + ATTEMPTS_PER_MEMBER * count).map(|index| index % count) {
+            let endpoint = self.endpoints[index].trim_end_matches('/');
+            match operation(endpoint) {
+                Ok(output) => {
+                    self.preferred_index.store(index, Ordering::Relaxed);
+                    return Ok(output);
+                }
+                Err(error) => failures[index] = format!("{endpoint}: {error:#}"),
+            }
+        }
+        bail!("no etcd member completed the request ({})", failures.join("; "))
+    }
+
+    fn post_request(
+        &self,
+        endpoint: &str,
+        method: &str,
+        request: &Value,
+        response_timeout: Duration,
+        body_timeout: Duration,
+    ) -> anyhow::Result<Body> {
+        let builder = self.agent.post(format!("{endpoint}/v3/{method}")).config();
+        let builder = builder.timeout_recv_response(Some(response_timeout));
+        let builder = builder.timeout_recv_body(Some(body_timeout)).build();
+        let response = builder.content_type("application/json").send(request.to_string())?;
+        let status = response.status();
+        let mut body = response.into_body();
+        if !status.is_success() {
+            let text = body.read_to_string()?;
+            let error: Value = serde_json::from_str(&text).unwrap_or_default();
+            bail!("{status}: {}", error["message"].as_str().unwrap_or(text.trim()));
+        }
+        Ok(body)
+    }
+
+    fn read_range(&self, request: &Value) -> anyhow::Result<Vec<Entry>> {
+        let response = self.call_method("kv/range", request)?;
+        let cluster_id = get_integer(&response["header"]["cluster_id"]);
+        let pairs = response["kvs"].as_array().into_iter().flatten();
+        pairs.map(|pair| decode_entry(pair, cluster_id)).collect()
+    }
+
+    fn encode_value(&self, content: &[u8]) -> String {
+        let cluster_id = self.cluster_id.load(Ordering::Relaxed).to_be_bytes();
+        BASE64.encode([[*MAGIC, cluster_id, rand::random()].as_flattened(), content].concat())
+    }
+}
+
+impl Backend for EtcdBackend {
+    fn read(&self, key: &str) -> anyhow::Result<Option<Entry>> {
+        Ok(self.read_range(&json!({ "key": encode_key(key) }))?.pop())
+    }
+
+    fn read_revision(&self, key: &str) -> anyhow::Result<Option<u64>> {
+        let request = json!({ "key": encode_key(key), "keys_only": true });
+        let response = self.call_method("kv/range", &request)?;
+        Ok(response["kvs"].get(0).map(|pair| get_integer(&pair["mod_revision"])))
+    }
+
+    fn list(&self, prefix: &str) -> anyhow::Result<Vec<Entry>> {
+        self.read_range(&encode_range(prefix))
+    }
+
+    fn write(&self, key: &str, value: &[u8]) -> anyhow::Result<()> {
+        let request = json!({ "key": encode_key(key), "value": self.encode_value(value) });
+        self.call_method("kv/put", &request).map(drop)
+    }
+
+    fn compare_and_swap(
+        &self,
+        key: &str,
+        expected: Option<u64>,
+        value: &[u8],
+    ) -> anyhow::Result<bool> {
+        let (key, value) = (encode_key(key), self.encode_value(value));
+        // etcd compares an absent key as revision 0.
+        let revision = expected.unwrap_or(0).to_string();
+        let request = json!({
+            "compare": [{ "key": key, "target": "MOD", "result": "EQUAL", "mod_revision": revision }],
+            "success": [{ "request_put": { "key": key, "value": value } }],
+            "failure": [{ "request_range": { "key": key } }],
+        });
+        let response = self
+            .call_method("kv/txn", &request)
+            .context("the write may or may not be committed")?;
+        // An attempt that timed out may have been committed. The nonce identifies it.
+        let current_value = &response["responses"][0]["response_range"]["kvs"][0]["value"];
+        Ok(response["succeeded"] == true || *current_value == value)
+    }
+
+    fn start_watch(&self) -> anyhow::Result<Watch> {
+        let request = json!({ "create_request": encode_range("state/") });
+        self.try_members(|endpoint| {
+            let body =
+                self.post_request(endpoint, "watch", &request, RESPONSE_TIMEOUT, WATCH_DURATION)?;
+            // Each message is one line. The first confirms the watch, and any other ends it.
+            let mut lines = BufReader::new(body.into_reader()).lines();
+            let first: Value = serde_json::from_str(&lines.next().context("empty response")??)?;
+            ensure!(first["result"]["created"] == true, "the watch was refused: {first}");
+            Ok(Box::new(move || drop(lines.next())) as Watch)
+        })
+    }
+}
+
+fn decode_entry(pair: &Value, cluster_id: u64) -> anyhow::Result<Entry> {
+    let bytes = BASE64.decode(pair["value"].as_str().unwrap_or_default())?;
+    match bytes.as_chunks().0 {
+        [magic, writer_cluster_id, _nonce, ..] if magic == MAGIC => Ok(Entry {
+            value: bytes[3 * MAGIC.len()..].to_vec(),
+            revision: get_integer(&pair["mod_revision"]),
+            is_restored: u64::from_be_bytes(*writer_cluster_id) != cluster_id,
+        }),
+        _ => bail!("a value under {KEY_PREFIX} in etcd has a format that this release cannot read"),
+    }
+}
+
+fn encode_key(key: &str) -> String {
+    BASE64.encode(format!("{KEY_PREFIX}{key}"))
+}
+
+/// The keys that start with `prefix`, which ends in `/`. The next byte value is `0`.
+fn encode_range(prefix: &str) -> Value {
+    json!({ "key": encode_key(prefix), "range_end": encode_key(&prefix.replace('/', "0")) })
+}
+
+fn get_integer(value: &Value) -> u64 {
+    value.as_str().and_then(|text| text.parse().ok()).unwrap_or(0)
+}
+
+fn read_certificates(path: &std::path::Path) -> anyhow::Result<Vec<Certificate<'static>>> {
+    let text = read_text_file(path)?;
+    let certificates: Vec<_> = parse_pem(text.as_bytes())
+        .filter_map(|item| match item {
+            Ok(PemItem::Certificate(certificate)) => Some(certificate),
+            _ => None,
+        })
+        .collect();
+    ensure!(!certificates.is_empty(), "{} has no PEM certificate", path.display());
+    Ok(certificates)
+}

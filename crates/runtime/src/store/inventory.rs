@@ -1,0 +1,115 @@
+//! Every shop that the operator has listed, whether it is enrolled or not.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Context, bail};
+use ipnet::IpNet;
+use nestgate_policy::{Policy, Roster, RosterError, ShopRecord, is_same_name};
+use nestgate_wire::PublicKey;
+use serde::{Deserialize, Serialize};
+
+/// The shops, from which the [`Roster`] is derived.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Inventory {
+    /// The shops, in the order of their first import.
+    pub shops: Vec<InventoryShop>,
+    /// Keys that no shop may have again.
+    pub revoked_keys: BTreeSet<PublicKey>,
+}
+
+/// One shop.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InventoryShop {
+    /// Its name, unique among all gateways.
+    pub name: String,
+    /// The group that policies select it by.
+    pub group: String,
+    /// Its LAN addresses.
+    pub prefixes: Vec<IpNet>,
+    /// Whether it may connect.
+    pub identity: Identity,
+    /// The last token that was issued for it.
+    pub token: Option<EnrollmentToken>,
+}
+
+/// The state of a shop's key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Identity {
+    /// It has no key yet.
+    Pending,
+    /// It may connect with this key.
+    Enrolled(PublicKey),
+    /// It may not connect, and other shops may have its prefixes.
+    Revoked,
+}
+
+/// What the store knows about a token. It is not enough to enroll.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EnrollmentToken {
+    /// The hash of the token's secret.
+    pub secret_hash: [u8; 32],
+    /// The expiry by the hub's clock, in seconds since the Unix epoch.
+    pub expires_at: u64,
+}
+
+impl Inventory {
+    /// Validates the inventory and lists its enrolled shops. An error has an index in `shops`.
+    pub fn build_roster(&self) -> Result<Roster, RosterError> {
+        Roster::index_prefixes(self.shops.iter().map(|shop| {
+            let prefixes =
+                if shop.identity == Identity::Revoked { &[][..] } else { &shop.prefixes };
+            (shop.name.as_str(), shop.group.as_str(), prefixes)
+        }))?;
+        let mut indexes = Vec::new();
+        let mut records = Vec::new();
+        for (index, shop) in self.shops.iter().enumerate() {
+            let Identity::Enrolled(key) = shop.identity else { continue };
+            let InventoryShop { name, group, prefixes, .. } = shop.clone();
+            if self.revoked_keys.contains(&key) {
+                return Err(RosterError { index, name, message: "its key is revoked".to_owned() });
+            }
+            indexes.push(index);
+            records.push(ShopRecord { name, key, group, prefixes });
+        }
+        Roster::new(records).map_err(|error| RosterError { index: indexes[error.index], ..error })
+    }
+
+    /// The index of the shop with this name, ignoring letter case.
+    pub fn find_index(&self, name: &str) -> anyhow::Result<usize> {
+        let index = self.shops.iter().position(|shop| is_same_name(&shop.name, name));
+        index.with_context(|| format!("no shop is named {name:?}"))
+    }
+
+    /// Changes the identity of the shop at `index`. A key that it loses is revoked for good.
+    pub fn set_identity(&mut self, index: usize, identity: Identity) {
+        let previous = std::mem::replace(&mut self.shops[index].identity, identity);
+        if let Identity::Enrolled(key) = previous
+            && previous != identity
+        {
+            self.revoked_keys.insert(key);
+        }
+    }
+
+    /// Rejects a shop that shares its name or identifier with a hub or a connector.
+    pub(super) fn check_against_policy(&self, policy: &Policy) -> anyhow::Result<()> {
+        let hubs = policy.hubs().iter().map(|hub| (&hub.name, hub.key));
+        let gateways = hubs.chain(policy.connectors().iter().map(|entry| (&entry.name, entry.key)));
+        let (names, ids): (BTreeSet<_>, BTreeSet<_>) =
+            gateways.map(|(name, key)| (name.to_lowercase(), key.derive_id())).unzip();
+        for shop in &self.shops {
+            if names.contains(&shop.name.to_lowercase()) {
+                bail!("shop {:?} has the name of a hub or a connector", shop.name);
+            }
+            if matches!(shop.identity, Identity::Enrolled(key) if ids.contains(&key.derive_id())) {
+                bail!("shop {:?} has the key or key identifier of a hub or a connector", shop.name);
+            }
+        }
+        Ok(())
+    }
+}
+
+impl From<ShopRecord> for InventoryShop {
+    fn from(ShopRecord { name, key, group, prefixes }: ShopRecord) -> Self {
+        Self { name, group, prefixes, identity: Identity::Enrolled(key), token: None }
+    }
+}
