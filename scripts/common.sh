@@ -1,0 +1,60 @@
+# shellcheck shell=bash
+# Installation functions for the other scripts. Sourcing this file changes to the repository root.
+# Each function does nothing if its programs are already installed.
+
+set -euo pipefail
+cd "$(dirname "${BASH_SOURCE[0]}")/.."
+export PATH="$PATH:${CARGO_HOME:-$HOME/.cargo}/bin:/usr/sbin:/sbin"
+
+run_as_root() {
+    if ((EUID == 0)); then "$@"; else sudo env "PATH=$PATH" "$@"; fi
+}
+
+# Installs those of the named Debian packages that are missing.
+install_packages() {
+    local package missing_packages=()
+    for package in "$@"; do
+        [[ $(dpkg-query --show --showformat '${db:Status-Status}' "$package" 2>/dev/null) == installed ]] ||
+            missing_packages+=("$package")
+    done
+    ((${#missing_packages[@]} > 0)) || return 0
+    run_as_root apt-get update --quiet
+    run_as_root env DEBIAN_FRONTEND=noninteractive \
+        apt-get install --quiet --yes --no-install-recommends "${missing_packages[@]}"
+}
+
+# Succeeds if the `rustc` on PATH is at least version $1.
+has_rust_version() {
+    local version
+    version=$(rustc --version 2>/dev/null | cut -d ' ' -f 2) &&
+        dpkg --compare-versions "$version" ge "$1"
+}
+
+# Installs what is needed to build `nestgate` and to run the lab.
+install_build_dependencies() {
+    local required_version
+    required_version=$(sed -n 's/^rust-version = "\(.*\)"/\1/p' Cargo.toml)
+    install_packages build-essential ca-certificates iproute2 libprotobuf-dev nftables protobuf-compiler
+    has_rust_version "$required_version" && return
+    # Debian's `rustc` is too old; the `-web` packages follow current releases.
+    command -v rustup >/dev/null || install_packages cargo-web rustc-web rustfmt-web rust-web-clippy
+    has_rust_version "$required_version" && return
+    echo "error: Rust $required_version or later is required; install it with rustup" >&2
+    exit 2
+}
+
+# Creates the virtual environment .venv from requirements.txt.
+install_python_environment() {
+    cmp --silent requirements.txt .venv/requirements.txt && return
+    install_packages python3 python3-venv
+    python3 -m venv .venv
+    .venv/bin/pip install --quiet --disable-pip-version-check --requirement requirements.txt
+    cp requirements.txt .venv/
+}
+
+install_test_dependencies() {
+    install_build_dependencies
+    install_packages etcd-client etcd-server ffmpeg iperf3 iputils-ping rsync sip-tester tcpdump
+    install_python_environment
+    cargo nextest --version >/dev/null 2>&1 || cargo install --locked cargo-nextest@0.9.143
+}
