@@ -1,0 +1,64 @@
+//! The `hub_cut` faults that are in effect.
+
+use crate::scenario::{CutPeer, FaultAction};
+
+/// One end of a packet's route, as far as cuts distinguish it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Endpoint {
+    /// Any shop.
+    Shop,
+    /// Any connector or application.
+    Application,
+    /// The hub with this index, or a process in its failure domain.
+    Hub(usize),
+}
+
+/// The `hub_cut` faults that are in effect.
+#[derive(Clone, Debug, Default)]
+pub struct HubCuts {
+    cuts: Vec<Cut>,
+}
+
+#[derive(Clone, Debug)]
+struct Cut {
+    fault_index: usize,
+    hubs: Vec<usize>,
+    peers: Vec<CutPeer>,
+    inbound: bool,
+    outbound: bool,
+}
+
+impl HubCuts {
+    /// Starts the fault with `fault_index` on the resolved `hubs`, if `action` is a cut.
+    pub fn start(&mut self, fault_index: usize, action: &FaultAction, hubs: &[usize]) {
+        if let FaultAction::HubCut { peers, inbound, outbound, .. } = action.clone() {
+            self.cuts.push(Cut { fault_index, hubs: hubs.to_vec(), peers, inbound, outbound });
+        }
+    }
+
+    /// Undoes the fault with `fault_index`.
+    pub fn stop(&mut self, fault_index: usize) {
+        self.cuts.retain(|cut| cut.fault_index != fault_index);
+    }
+
+    /// Whether packets from `source` to `destination` are dropped.
+    pub fn is_blocked(&self, source: Endpoint, destination: Endpoint) -> bool {
+        self.cuts.iter().any(|cut| {
+            (cut.outbound && cut.separates(source, destination))
+                || (cut.inbound && cut.separates(destination, source))
+        })
+    }
+}
+
+impl Cut {
+    fn separates(&self, inside: Endpoint, outside: Endpoint) -> bool {
+        let is_inside =
+            |endpoint| matches!(endpoint, Endpoint::Hub(hub) if self.hubs.contains(&hub));
+        let peer = match outside {
+            Endpoint::Shop => CutPeer::Shops,
+            Endpoint::Application => CutPeer::Apps,
+            Endpoint::Hub(_) => CutPeer::Peers,
+        };
+        is_inside(inside) && !is_inside(outside) && self.peers.contains(&peer)
+    }
+}
