@@ -1,5 +1,6 @@
 //! The snapshot that operators see.
 
+pub use nestgate_wire::{ClassCounters, DropCounters};
 use nestgate_wire::{LinkKind, PathState, PolicyVersion, Role};
 use serde::{Deserialize, Serialize};
 
@@ -85,50 +86,4 @@ pub struct SessionStatus {
     pub rates_mbit: Vec<f64>,
     /// The path that each class's messages and datagrams use, indexed by `Class as usize`.
     pub pinned_paths: [Option<usize>; 4],
-}
-
-/// Traffic counters of one class.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ClassCounters {
-    /// Flows opened from either side.
-    pub flows_opened: u64,
-    /// Flows that ended with a reset.
-    pub flows_reset: u64,
-    /// Stream bytes taken from local applications.
-    pub stream_bytes_accepted: u64,
-    /// Stream bytes delivered to local applications.
-    pub stream_bytes_delivered: u64,
-    /// Stream bytes that arrived more than once.
-    pub stream_bytes_duplicated: u64,
-    /// Stream bytes queued again because their path or hub failed.
-    pub stream_bytes_reinjected: u64,
-    /// The time that streams have waited for write capacity, in microseconds.
-    pub backpressure_micros: u64,
-    /// Local datagrams that the far gateway delivered.
-    pub datagrams_delivered: u64,
-    /// Local datagrams that were refused.
-    pub datagrams_refused: u64,
-    /// Local datagrams that exceeded their age limit at either gateway.
-    pub datagrams_expired: u64,
-    /// Local datagrams that the far gateway did not report.
-    pub datagrams_lost: u64,
-}
-
-/// Tunnel packets that were dropped, by cause.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct DropCounters {
-    /// Truncated, or of an unknown type or protocol version.
-    pub malformed: u64,
-    /// From a key or for a key index that is not known.
-    pub unknown_peer: u64,
-    /// Failed authentication.
-    pub forged: u64,
-    /// Already received, or older than the replay window.
-    pub replayed: u64,
-    /// For a gateway or path that is not connected.
-    pub no_route: u64,
-    /// For a class that the policy denies on that path.
-    pub denied: u64,
-    /// A queue was full.
-    pub queue_full: u64,
 }

@@ -1,1 +1,21 @@
 //! The outer layer: an encrypted, measured multipath tunnel.
+//!
+//! It never retransmits, never resequences and has no rate or window. It reports what it measures
+//! as a [`PathSignal`](nestgate_wire::PathSignal), and chooses paths from those signals.
+
+mod cipher;
+mod estimator;
+mod handshake;
+mod liveness;
+mod mtu;
+mod path;
+mod queue;
+mod receiver;
+mod replay;
+mod selector;
+mod tunnel;
+
+pub use handshake::{Greeting, Initiator, PendingResponse, Responder, SessionKeys};
+pub use path::{Path, PathAddress};
+pub use selector::{PathRules, PathSelector};
+pub use tunnel::{Batch, Received, Tunnel, TunnelKind};

@@ -17,6 +17,17 @@ impl fmt::Display for GatewayId {
     }
 }
 
+/// The hub that a shop has chosen. A higher counter fences every lower one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attachment {
+    /// Increases with each choice during one run of the shop.
+    pub counter: u32,
+    /// The active hub.
+    pub hub: GatewayId,
+    /// Whether the previous hub still relayed the packets in flight.
+    pub graceful: bool,
+}
+
 /// The number of a policy document. Committed versions start at 1.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,

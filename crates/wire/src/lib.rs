@@ -1,13 +1,27 @@
 //! Packet formats, identifiers and the path signal.
 
+mod counter;
 mod flow;
+pub mod frame;
 mod identifier;
 mod key;
+pub mod packet;
 mod signal;
 mod time;
 
+pub use counter::{ClassCounters, DropCause, DropCounters};
 pub use flow::{FlowEnd, FlowTuple, ResetReason, Transport};
-pub use identifier::{Class, GatewayId, LinkKind, MAX_PATHS, PolicyVersion, Role};
+pub use identifier::{Attachment, Class, GatewayId, LinkKind, MAX_PATHS, PolicyVersion, Role};
 pub use key::{KeyError, PublicKey, SecretKey, hash_with_label};
-pub use signal::PathState;
+pub use signal::{PathSignal, PathState, Routes};
 pub use time::Timestamp;
+
+/// Appends `message` to `buffer` in the postcard format.
+pub fn encode_message(message: &impl serde::Serialize, buffer: &mut Vec<u8>) {
+    postcard::to_extend(message, buffer).expect("protocol messages have known lengths");
+}
+
+/// Decodes a postcard message, and returns it with the bytes that follow it.
+pub fn decode_message<'a, T: serde::Deserialize<'a>>(bytes: &'a [u8]) -> Option<(T, &'a [u8])> {
+    postcard::take_from_bytes(bytes).ok()
+}

@@ -1,11 +1,100 @@
 //! What the outer layer tells the inner layer about a path.
 
+use serde::{Deserialize, Serialize};
+
+use crate::MAX_PATHS;
 use crate::identifier::named_enum;
+
+/// The outer layer's measurements of one path in one direction.
+///
+/// Times are seconds. Rates are bytes per second, and count each inner packet with
+/// [`RELAY_OVERHEAD`](crate::frame::RELAY_OVERHEAD).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct PathSignal {
+    /// Whether the path works.
+    pub state: PathState,
+    /// The round-trip time with empty queues.
+    pub base_rtt: f32,
+    /// The least queue delay of the packets in the latest report.
+    pub queue_delay: f32,
+    /// The greatest queue delay of those packets.
+    pub peak_queue_delay: f32,
+    /// The queue delay in the opposite direction.
+    pub return_queue_delay: f32,
+    /// The queue delay that the path shows without congestion.
+    pub jitter: f32,
+    /// The queue delay above `jitter` that senders aim for.
+    pub queue_budget: f32,
+    /// Whether the path carries real-time traffic in either direction.
+    pub carries_realtime: bool,
+    /// The time that the latest report covers; 0 if this signal has no new report.
+    pub sample_interval: f32,
+    /// The rate at which this sender's packets arrived in that time.
+    pub delivery_rate: f32,
+    /// The fraction of recent packets that was lost.
+    pub loss: f32,
+    /// The time since the newest reported packet was sent.
+    pub feedback_age: f32,
+    /// The longest time that the receiver waits before it reports.
+    pub feedback_interval: f32,
+    /// This sender's fraction of the shop's claim on the path. The weights of a path sum to 1.
+    pub weight: f32,
+    /// The largest inner packet that needs no fragmentation, in bytes.
+    pub max_inner_packet: u16,
+}
+
+impl PathSignal {
+    /// Whether the path carries packets.
+    pub fn is_up(&self) -> bool {
+        self.state == PathState::Up
+    }
+
+    /// The round-trip time with the present queues.
+    pub fn get_rtt(&self) -> f32 {
+        self.base_rtt + self.queue_delay + self.return_queue_delay
+    }
+
+    /// Whether every value is finite and in range, as a signal from the network must be.
+    pub fn is_valid(&self) -> bool {
+        let times = [
+            self.base_rtt,
+            self.queue_delay,
+            self.peak_queue_delay,
+            self.return_queue_delay,
+            self.jitter,
+            self.queue_budget,
+            self.sample_interval,
+            self.feedback_age,
+            self.feedback_interval,
+        ];
+        times.iter().all(|time| (0.0..=1e4).contains(time))
+            && (0.0..=1e12).contains(&self.delivery_rate)
+            && (0.0..=1.0).contains(&self.loss)
+            && (0.0..=1.0).contains(&self.weight)
+    }
+}
+
+/// The outer layer's choice of paths for one sender. Arrays are indexed by `Class as usize`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Routes {
+    /// The path of session control messages, which no policy restricts.
+    pub control: Option<usize>,
+    /// The path of each class's datagrams, and of payment and voice streams.
+    pub pinned: [Option<usize>; 4],
+    /// The working paths that each class may use now.
+    pub usable: [[bool; MAX_PATHS]; 4],
+    /// The paths that the policy forbids to each class.
+    pub denied: [[bool; MAX_PATHS]; 4],
+    /// The paths that can deliver a real-time datagram within its age limit.
+    pub realtime_capable: [bool; MAX_PATHS],
+}
 
 named_enum! {
     /// Whether a path carries packets, and if not, what is known about the cause.
+    #[derive(Default)]
     PathState[4] {
         /// No packet has been acknowledged yet.
+        #[default]
         Connecting = "connecting",
         /// Packets are acknowledged.
         Up = "up",

@@ -1,0 +1,244 @@
+//! Derives delay, rate and loss from feedback. Times are seconds, rates bytes per second.
+
+use nestgate_wire::frame::Feedback;
+use nestgate_wire::{PathSignal, Timestamp};
+
+/// The queue budget of a path with real-time traffic: a quarter of the 5 ms that a call may lose
+/// in a round trip, as both directions, bursts and jitter share that figure.
+const REALTIME_BUDGET: f64 = 0.0012;
+/// The queue budget of other paths, plus `BUDGET_PER_RTT` of the base RTT. A longer control loop
+/// needs a longer queue to keep the link busy.
+const ELASTIC_BUDGET: f64 = 0.008;
+const BUDGET_PER_RTT: f64 = 0.02;
+/// A rise of the delay between two reports from which a route change is considered.
+const MIN_STEP: f64 = 0.010;
+/// The length of each of the two windows for the serialization time.
+const SERIALIZATION_WINDOW: f64 = 10.0;
+/// The number of packets that the loss estimate averages, and the time after which they age out.
+const LOSS_PACKETS: f64 = 400.0;
+const LOSS_TIME: f64 = 2.0;
+
+/// The sender's estimates for one path.
+#[derive(Default)]
+pub(crate) struct Estimator {
+    previous: Option<Feedback>,
+    /// The latest forward delay in microseconds, unwrapped. It includes the clock offset.
+    forward_micros: i64,
+    /// The forward delay with an empty queue. It includes the clock offset.
+    base_forward: f64,
+    base_rtt: f64,
+    step: Option<Step>,
+    serialization: SerializationTime,
+    queue_delay: f64,
+    peak_queue_delay: f64,
+    return_queue_delay: f64,
+    /// The average difference between the greatest and least delay in a report.
+    spread: f64,
+    sample_interval: f64,
+    sample_rate: f64,
+    average_rate: f64,
+    capacity: Option<f64>,
+    sent_count: f64,
+    lost_count: f64,
+    /// When the newest reported packet was sent.
+    reported_at: Timestamp,
+}
+
+/// A sudden rise of the delay. If it lasts, the base delay has changed.
+struct Step {
+    started_at: Timestamp,
+    height: f64,
+    least_queue_delay: f64,
+    report_count: u32,
+}
+
+impl Estimator {
+    /// Takes feedback that reports new packets. `return_delay` is that of its own packet.
+    pub(crate) fn handle_feedback(
+        &mut self,
+        now: Timestamp,
+        feedback: Feedback,
+        return_delay: u32,
+    ) {
+        // The clock offset cancels in the sum of both directions.
+        let rtt = f64::from((feedback.delay.wrapping_add(return_delay) as i32).max(1)) / 1e6;
+        let sent_at = feedback.received_at.wrapping_sub(feedback.delay);
+        let age = ((now.as_micros() as u32).wrapping_sub(sent_at) as i32).max(0);
+        self.reported_at = now - std::time::Duration::from_micros(age as u64);
+        self.forward_micros +=
+            i64::from(feedback.delay.wrapping_sub(self.forward_micros as u32) as i32);
+        let forward = self.forward_micros as f64 / 1e6;
+        match self.previous.replace(feedback) {
+            Some(previous) => self.update_rate_and_loss(&previous, &feedback),
+            None => (self.base_forward, self.base_rtt) = (forward, rtt),
+        }
+        self.update_delays(now, &feedback, forward, rtt - forward);
+        self.follow_step(now);
+        if self.queue_delay > REALTIME_BUDGET + self.get_jitter()
+            && self.capacity.is_none_or(|capacity| self.average_rate > capacity / 4.0)
+        {
+            self.capacity = Some(self.average_rate);
+        }
+    }
+
+    /// Fills the measured fields of a signal.
+    pub(crate) fn make_signal(&self, now: Timestamp, carries_realtime: bool) -> PathSignal {
+        let elastic_budget = ELASTIC_BUDGET + BUDGET_PER_RTT * self.base_rtt;
+        PathSignal {
+            base_rtt: self.base_rtt as f32,
+            queue_delay: self.queue_delay as f32,
+            peak_queue_delay: self.peak_queue_delay as f32,
+            return_queue_delay: self.return_queue_delay as f32,
+            jitter: self.get_jitter() as f32,
+            queue_budget: if carries_realtime { REALTIME_BUDGET } else { elastic_budget } as f32,
+            carries_realtime,
+            sample_interval: self.sample_interval as f32,
+            delivery_rate: self.sample_rate as f32,
+            loss: (self.lost_count / self.sent_count.max(50.0)).clamp(0.0, 1.0) as f32,
+            feedback_age: (now - self.reported_at).as_secs_f32().min(1e3),
+            weight: 1.0,
+            ..PathSignal::default()
+        }
+    }
+
+    pub(crate) fn get_base_rtt(&self) -> f64 {
+        self.base_rtt
+    }
+
+    /// An upper estimate of the present round-trip time; `None` before the first feedback.
+    pub(crate) fn get_rtt_bound(&self) -> Option<f64> {
+        self.previous.map(|_| {
+            self.base_rtt
+                + self.peak_queue_delay
+                + self.return_queue_delay
+                + self.serialization.get()
+        })
+    }
+
+    /// In-order links add jitter as a floor under the delay. The floor is about twice the spread
+    /// within a report, after the 0.5 ms that the sender's own bursts cause.
+    pub(crate) fn get_jitter(&self) -> f64 {
+        (2.0 * (self.spread - 0.0005)).clamp(0.0, 0.008 + BUDGET_PER_RTT * self.base_rtt)
+    }
+
+    pub(crate) fn get_average_rate(&self) -> f64 {
+        self.average_rate
+    }
+
+    pub(crate) fn get_capacity(&self) -> Option<f64> {
+        self.capacity
+    }
+
+    /// Excludes the packets lost in an outage from the loss estimate.
+    pub(crate) fn clear_loss(&mut self) {
+        (self.sent_count, self.lost_count) = (0.0, 0.0);
+    }
+
+    fn update_rate_and_loss(&mut self, previous: &Feedback, feedback: &Feedback) {
+        let interval =
+            f64::from(feedback.received_at.wrapping_sub(previous.received_at).max(1)) / 1e6;
+        let byte_count = f64::from(feedback.byte_count.wrapping_sub(previous.byte_count));
+        self.sample_interval = interval;
+        self.sample_rate = (byte_count / interval).min(1e11);
+        self.average_rate += (self.sample_rate - self.average_rate) * (interval / 0.2).min(1.0);
+
+        let sent_count = f64::from(feedback.sequence.wrapping_sub(previous.sequence));
+        let received_count = f64::from(feedback.packet_count.wrapping_sub(previous.packet_count));
+        let decay = (-(sent_count / LOSS_PACKETS).max(interval.min(1.0) / LOSS_TIME)).exp();
+        self.sent_count = self.sent_count * decay + sent_count;
+        // A reordered packet counts as lost in one report, and as a negative loss in the next.
+        self.lost_count = self.lost_count * decay + sent_count - received_count;
+    }
+
+    fn update_delays(&mut self, now: Timestamp, feedback: &Feedback, forward: f64, backward: f64) {
+        let to_seconds = |(least, greatest): (i32, i32)| {
+            (forward + f64::from(least) / 1e6, forward + f64::from(greatest) / 1e6)
+        };
+        let small = feedback.small_delays.map(to_seconds);
+        let large = feedback.large_delays.map(to_seconds);
+        let least =
+            [small, large].iter().flatten().fold(forward, |least, range| least.min(range.0));
+
+        // Clock drift moves the two directions oppositely and leaves their sum unchanged. So the
+        // base RTT is a minimum, and its split is the nearest one that makes no queue negative.
+        self.base_rtt = self.base_rtt.min(least + backward).max(1e-6);
+        self.base_forward = self.base_forward.max(self.base_rtt - backward).min(least);
+        self.return_queue_delay = (backward + self.base_forward - self.base_rtt).clamp(0.0, 1e3);
+
+        if let Some((least, _)) = large {
+            self.serialization.update(now, least - self.base_forward, self.average_rate);
+        }
+        let serialization = self.serialization.get();
+        let large =
+            large.map(|(least, greatest)| (least - serialization, greatest - serialization));
+        let (least, greatest) = [small, large]
+            .into_iter()
+            .flatten()
+            .reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)))
+            .unwrap_or((forward, forward));
+        let queue_delay = (least - self.base_forward).clamp(0.0, 1e3);
+        if queue_delay - self.queue_delay > MIN_STEP && self.step.is_none() {
+            self.step = Some(Step {
+                started_at: now,
+                height: queue_delay - self.queue_delay,
+                least_queue_delay: queue_delay,
+                report_count: 0,
+            });
+        }
+        self.queue_delay = queue_delay;
+        self.peak_queue_delay = (greatest - self.base_forward).clamp(queue_delay, 1e3);
+        if let Some((least, greatest)) = large.filter(|range| range.1 > range.0) {
+            // The bound keeps a stall or a growing queue from being taken for jitter.
+            let spread = (greatest - least).min(2.0 * self.spread + 0.001);
+            self.spread += (spread - self.spread) / 32.0;
+        }
+    }
+
+    /// Raises the base delay after a step that neither drains nor grows. A queue builds as a
+    /// ramp, so the standing queue of a shared upstream never raises it.
+    fn follow_step(&mut self, now: Timestamp) {
+        let Some(step) = &mut self.step else { return };
+        step.least_queue_delay = step.least_queue_delay.min(self.queue_delay);
+        step.report_count += 1;
+        let rise = step.least_queue_delay;
+        if rise < 0.75 * step.height || rise > 1.25 * step.height + MIN_STEP {
+            self.step = None;
+        } else if step.report_count >= 4
+            && (now - step.started_at).as_secs_f64() > 1.0 + 4.0 * (self.base_rtt + rise)
+        {
+            let rise = rise.min(step.height);
+            self.base_forward += rise;
+            self.base_rtt += rise + self.return_queue_delay;
+            self.queue_delay -= rise;
+            self.peak_queue_delay -= rise;
+            self.return_queue_delay = 0.0;
+            self.step = None;
+        }
+    }
+}
+
+/// The extra delay of a large packet on an empty path: a windowed minimum, bounded by the time
+/// that 1,500 bytes take at the highest delivery rate seen.
+#[derive(Default)]
+struct SerializationTime {
+    window_started_at: Timestamp,
+    /// The least extra delay and the highest rate, in the current and the previous window.
+    windows: [Option<(f64, f64)>; 2],
+}
+
+impl SerializationTime {
+    fn update(&mut self, now: Timestamp, extra_delay: f64, rate: f64) {
+        if (now - self.window_started_at).as_secs_f64() > SERIALIZATION_WINDOW {
+            self.windows = [None, self.windows[0]];
+            self.window_started_at = now;
+        }
+        let window = self.windows[0].get_or_insert((extra_delay, rate));
+        *window = (window.0.min(extra_delay), window.1.max(rate));
+    }
+
+    fn get(&self) -> f64 {
+        let combined =
+            self.windows.into_iter().flatten().reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)));
+        combined.map_or(0.0, |(extra_delay, rate)| extra_delay.min(1500.0 / rate.max(3e4)).max(0.0))
+    }
+}

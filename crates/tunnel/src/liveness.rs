@@ -1,0 +1,169 @@
+//! Decides whether a path works, and when it needs a ping.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use nestgate_wire::{PathState, Timestamp};
+
+use crate::receiver::MAX_FEEDBACK_DELAY;
+
+/// Packets closer than this share an entry, so that one burst is one piece of evidence.
+const ENTRY_SPACING: Duration = Duration::from_millis(4);
+/// The most unacknowledged entries: 4 s of continuous sending.
+const MAX_ENTRIES: usize = 1024;
+/// A path fails when this many entries are overdue. At 1% loss each way, chance gives 8 in 10^6.
+const FAILURE_COUNT: usize = 3;
+/// A path fails only after this long without progress: over two feedback intervals.
+const MIN_SILENCE: Duration = Duration::from_millis(60);
+/// The interval between pings on a failed path grows to this, or to the keepalive interval.
+const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(250);
+/// A passive end stops pinging a failed path after this long, until it receives a packet.
+const PASSIVE_RETRY_LIMIT: Duration = Duration::from_secs(5);
+
+pub(crate) struct Liveness {
+    is_up: bool,
+    /// The sequence number and send time of unacknowledged packets that need feedback.
+    outstanding: VecDeque<(u64, Timestamp)>,
+    /// The longest time from sending a packet to receiving its feedback.
+    timeout: Duration,
+    /// The interval between pings on an idle path; `None` at the passive end.
+    keepalive: Option<Duration>,
+    sent_at: Option<Timestamp>,
+    progress_at: Option<Timestamp>,
+    received_at: Option<Timestamp>,
+    failed_at: Timestamp,
+}
+
+impl Liveness {
+    pub(crate) fn new(now: Timestamp) -> Self {
+        Self {
+            is_up: false,
+            outstanding: VecDeque::new(),
+            timeout: Duration::from_secs(1),
+            keepalive: None,
+            sent_at: None,
+            progress_at: None,
+            received_at: None,
+            failed_at: now,
+        }
+    }
+
+    pub(crate) fn get_state(&self, now: Timestamp) -> PathState {
+        let is_receiving = self.received_at.is_some_and(|at| {
+            at > self.failed_at && now - at < 2 * self.timeout + 4 * MAX_RETRY_INTERVAL
+        });
+        match self.progress_at {
+            _ if self.is_up => PathState::Up,
+            None => PathState::Connecting,
+            Some(_) if is_receiving => PathState::SendFailed,
+            Some(_) => PathState::Silent,
+        }
+    }
+
+    pub(crate) fn is_up(&self) -> bool {
+        self.is_up
+    }
+
+    /// Whether feedback is overdue, although the path may not have failed yet.
+    pub(crate) fn is_in_doubt(&self, now: Timestamp) -> bool {
+        !self.is_up || now >= self.get_overdue_time(0, MAX_FEEDBACK_DELAY + ENTRY_SPACING)
+    }
+
+    /// When feedback last acknowledged a new packet.
+    pub(crate) fn get_progress_time(&self) -> Option<Timestamp> {
+        self.progress_at
+    }
+
+    pub(crate) fn get_timeout(&self) -> Duration {
+        self.timeout
+    }
+
+    pub(crate) fn set_keepalive(&mut self, keepalive: Duration) {
+        self.keepalive = Some(keepalive);
+    }
+
+    /// Records a sent packet that needs feedback.
+    pub(crate) fn record_sent(&mut self, now: Timestamp, sequence: u64) {
+        self.sent_at = Some(now);
+        match self.outstanding.back() {
+            Some(&(_, at)) if now - at < ENTRY_SPACING => {}
+            _ if self.outstanding.len() == MAX_ENTRIES => {}
+            _ => self.outstanding.push_back((sequence, now)),
+        }
+    }
+
+    pub(crate) fn record_received(&mut self, now: Timestamp) {
+        self.received_at = Some(now);
+    }
+
+    /// Whether the answer to a ping should ask for feedback in turn. That keeps the passive end's
+    /// measurements fresh without a timer of its own.
+    pub(crate) fn should_return_ping(&self, now: Timestamp) -> bool {
+        let interval = if self.is_up { Duration::from_millis(900) } else { 5 * ENTRY_SPACING };
+        (self.keepalive.is_none() || !self.is_up)
+            && self.sent_at.is_none_or(|at| now - at >= interval)
+    }
+
+    /// Records feedback for every packet up to `sequence`. `rtt` and `jitter` are in seconds.
+    pub(crate) fn record_progress(&mut self, now: Timestamp, sequence: u64, rtt: f64, jitter: f64) {
+        while self.outstanding.pop_front_if(|entry| entry.0 <= sequence).is_some() {}
+        // The margin is RFC 9002's time threshold of 9/8, plus scheduling delay at both ends.
+        let timeout =
+            Duration::from_secs_f64(rtt * 1.125 + 2.0 * jitter + 0.003) + MAX_FEEDBACK_DELAY;
+        // It rises at once and falls slowly, so a link that stalls often gets a longer one.
+        self.timeout = match self.progress_at {
+            Some(at) if self.timeout > timeout => {
+                let weight = (now - at).as_secs_f64().clamp(0.01, 1.0);
+                self.timeout - (self.timeout - timeout).mul_f64(weight)
+            }
+            _ => timeout,
+        };
+        self.progress_at = Some(now);
+        self.is_up = true;
+    }
+
+    /// Fails the path if its deadline has passed, and returns whether it did.
+    pub(crate) fn check_failure(&mut self, now: Timestamp) -> bool {
+        let has_failed = now >= self.get_failure_time();
+        if has_failed {
+            self.is_up = false;
+            self.failed_at = now;
+        }
+        has_failed
+    }
+
+    pub(crate) fn get_failure_time(&self) -> Timestamp {
+        if self.is_up {
+            self.get_overdue_time(FAILURE_COUNT - 1, MIN_SILENCE)
+        } else {
+            Timestamp::MAX
+        }
+    }
+
+    /// When the next ping is due.
+    pub(crate) fn get_ping_time(&self) -> Timestamp {
+        let Some(sent_at) = self.sent_at else { return Timestamp::ZERO };
+        if !self.is_up {
+            let outage = sent_at - self.failed_at;
+            let limit = match self.keepalive {
+                None if outage > PASSIVE_RETRY_LIMIT => return Timestamp::MAX,
+                None => MAX_RETRY_INTERVAL,
+                Some(keepalive) => keepalive.max(MAX_RETRY_INTERVAL),
+            };
+            return sent_at + (outage / 8).clamp(10 * ENTRY_SPACING, limit);
+        }
+        let keepalive_at = self.keepalive.map_or(Timestamp::MAX, |keepalive| sent_at + keepalive);
+        if self.outstanding.len() >= FAILURE_COUNT {
+            return keepalive_at;
+        }
+        let overdue_at = self.get_overdue_time(0, Duration::ZERO);
+        keepalive_at.min(overdue_at.max(sent_at + 2 * ENTRY_SPACING))
+    }
+
+    fn get_overdue_time(&self, index: usize, silence: Duration) -> Timestamp {
+        self.outstanding.get(index).map_or(Timestamp::MAX, |&(_, sent_at)| {
+            let silence = silence + self.timeout / 8;
+            (sent_at + self.timeout).max(self.progress_at.unwrap_or_default() + silence)
+        })
+    }
+}

@@ -1,0 +1,354 @@
+//! One path of a tunnel: its sequence numbers, measurements, queues and timers.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use nestgate_wire::frame::{Feedback, Frame, RELAY_HEADER_LENGTH, RelayHeader};
+use nestgate_wire::packet::{DATA_OVERHEAD, DataHeader, MAX_UDP_PAYLOAD, Packet};
+use nestgate_wire::{DropCause, PathSignal, Timestamp};
+
+use crate::estimator::Estimator;
+use crate::handshake::SessionKeys;
+use crate::liveness::Liveness;
+use crate::mtu::MtuSearch;
+use crate::queue::{ClassQueues, Priority};
+use crate::receiver::{FeedbackCollector, MAX_FEEDBACK_DELAY};
+use crate::replay::{ReplayWindow, expand_counter};
+use crate::tunnel::{Batch, TunnelKind};
+
+/// A path counts as carrying real-time traffic for this long after such a packet. A silent call
+/// sends one every 400 ms.
+const REALTIME_HOLD: Duration = Duration::from_secs(2);
+/// The padding, in bytes, that a packet on an uplink may get to join a GSO batch.
+const MAX_UPLINK_PADDING: usize = 24;
+
+/// Where a path's packets go.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PathAddress {
+    /// The index of the local socket.
+    pub socket: usize,
+    /// The remote address.
+    pub remote: SocketAddr,
+}
+
+impl PathAddress {
+    /// Bytes of IP and UDP headers.
+    fn get_header_length(&self) -> usize {
+        if self.remote.ip().to_canonical().is_ipv4() { 28 } else { 48 }
+    }
+}
+
+/// One path of a tunnel.
+pub struct Path {
+    index: usize,
+    kind: TunnelKind,
+    address: PathAddress,
+    pub(crate) replay: ReplayWindow,
+    pub(crate) collector: FeedbackCollector,
+    /// The identifier and bytes of a first fragment that waits for the second.
+    pub(crate) fragment: Option<(u16, Vec<u8>)>,
+    estimator: Estimator,
+    liveness: Liveness,
+    mtu: MtuSearch,
+    queues: ClassQueues,
+    sent_sequence: u64,
+    reported_sequence: u64,
+    /// Whether a queued frame needs feedback.
+    is_eliciting: bool,
+    /// Whether an inner packet has been queued. Until then the MTU is not probed.
+    has_relayed: bool,
+    probe_size: Option<usize>,
+    realtime_until: Timestamp,
+    sent_bytes: u64,
+    received_bytes: u64,
+}
+
+impl Path {
+    pub(crate) fn new(
+        now: Timestamp,
+        index: usize,
+        kind: TunnelKind,
+        address: PathAddress,
+    ) -> Self {
+        Self {
+            index,
+            kind,
+            address,
+            replay: ReplayWindow::new(),
+            collector: FeedbackCollector::default(),
+            fragment: None,
+            estimator: Estimator::default(),
+            liveness: Liveness::new(now),
+            mtu: MtuSearch::new(MAX_UDP_PAYLOAD + 28 - address.get_header_length()),
+            queues: ClassQueues::default(),
+            sent_sequence: 0,
+            reported_sequence: 0,
+            is_eliciting: false,
+            has_relayed: kind == TunnelKind::Backbone,
+            probe_size: None,
+            realtime_until: Timestamp::ZERO,
+            sent_bytes: 0,
+            received_bytes: 0,
+        }
+    }
+
+    /// The present measurements, without a rate sample.
+    pub fn get_signal(&self, now: Timestamp) -> PathSignal {
+        PathSignal { sample_interval: 0.0, ..self.get_sampled_signal(now) }
+    }
+
+    /// Whether the path carries packets.
+    pub fn is_up(&self) -> bool {
+        self.liveness.is_up()
+    }
+
+    /// Whether the path has failed or its feedback is overdue.
+    pub fn is_in_doubt(&self, now: Timestamp) -> bool {
+        self.liveness.is_in_doubt(now)
+    }
+
+    /// When feedback last acknowledged a new packet.
+    pub fn get_progress_time(&self) -> Option<Timestamp> {
+        self.liveness.get_progress_time()
+    }
+
+    /// The round-trip time with empty queues; zero before the first feedback.
+    pub fn get_base_rtt(&self) -> Duration {
+        Duration::from_secs_f64(self.estimator.get_base_rtt())
+    }
+
+    /// Where packets go.
+    pub fn get_address(&self) -> PathAddress {
+        self.address
+    }
+
+    /// The largest IP packet that is known to pass.
+    pub fn get_mtu(&self) -> u16 {
+        (self.mtu.get_size() + self.address.get_header_length()) as u16
+    }
+
+    /// The average delivery rate, and the rate when the path last had a queue, in bytes per second.
+    pub fn get_rates(&self) -> (f64, Option<f64>) {
+        (self.estimator.get_average_rate(), self.estimator.get_capacity())
+    }
+
+    /// IP bytes sent and received.
+    pub fn get_byte_counts(&self) -> (u64, u64) {
+        (self.sent_bytes, self.received_bytes)
+    }
+
+    /// Makes this the active end, which pings the path when it has been idle for `interval`.
+    pub fn set_keepalive(&mut self, interval: Duration) {
+        self.liveness.set_keepalive(interval);
+    }
+
+    /// Queues a ping.
+    pub fn send_ping(&mut self) {
+        self.push_signalling(&Frame::Ping);
+        self.is_eliciting = true;
+    }
+
+    /// Queues an unreliable message of at most `MAX_INNER_PACKET` bytes.
+    pub fn send_message(&mut self, message: &[u8]) -> Result<(), DropCause> {
+        self.is_eliciting = true;
+        self.queues.push(Priority::Urgent, &Frame::Message(message), self.get_frame_capacity())
+    }
+
+    /// Queues an inner packet.
+    pub fn send_relay(
+        &mut self,
+        now: Timestamp,
+        header: RelayHeader,
+        packet: &[u8],
+    ) -> Result<(), DropCause> {
+        self.record_relay(now, header);
+        (self.is_eliciting, self.has_relayed) = (true, true);
+        let priority = Priority::for_relay(header.class, packet.len());
+        self.queues.push(priority, &Frame::Relay(header, packet), self.get_frame_capacity())
+    }
+
+    pub(crate) fn get_sampled_signal(&self, now: Timestamp) -> PathSignal {
+        PathSignal {
+            state: self.liveness.get_state(now),
+            feedback_interval: self.get_feedback_interval().as_secs_f32(),
+            max_inner_packet: (self.get_frame_capacity() - RELAY_HEADER_LENGTH) as u16,
+            ..self.estimator.make_signal(now, now < self.realtime_until)
+        }
+    }
+
+    pub(crate) fn set_address(&mut self, address: PathAddress) {
+        if address.get_header_length() != self.address.get_header_length() {
+            self.mtu = MtuSearch::new(MAX_UDP_PAYLOAD + 28 - address.get_header_length());
+        }
+        self.address = address;
+    }
+
+    pub(crate) fn record_relay(&mut self, now: Timestamp, header: RelayHeader) {
+        if header.realtime {
+            self.realtime_until = now + REALTIME_HOLD;
+        }
+    }
+
+    /// Records an authenticated packet of `size` bytes.
+    pub(crate) fn record_packet(&mut self, now: Timestamp, sequence: u64, delay: u32, size: usize) {
+        let newest = (sequence > self.replay.get_highest()).then_some(sequence as u32);
+        self.replay.insert(sequence);
+        self.collector.record_packet(now, newest, delay, size);
+        self.liveness.record_received(now);
+        self.received_bytes += (size + self.address.get_header_length()) as u64;
+    }
+
+    pub(crate) fn handle_ping(&mut self, now: Timestamp) {
+        self.collector.request_feedback(now);
+        if !self.is_eliciting && self.liveness.should_return_ping(now) {
+            self.send_ping();
+        }
+    }
+
+    /// Takes feedback whose own packet had `delay`, and returns whether it reports new packets.
+    pub(crate) fn handle_feedback(
+        &mut self,
+        now: Timestamp,
+        feedback: Feedback,
+        delay: u32,
+    ) -> bool {
+        let sequence = expand_counter(self.sent_sequence, feedback.sequence);
+        if sequence <= self.reported_sequence || sequence > self.sent_sequence {
+            return false;
+        }
+        self.reported_sequence = sequence;
+        self.estimator.handle_feedback(now, feedback, delay);
+        if !self.is_up() {
+            self.estimator.clear_loss();
+        }
+        let rtt = self.estimator.get_rtt_bound().unwrap_or_default();
+        self.liveness.record_progress(now, sequence, rtt, self.estimator.get_jitter());
+        self.mtu.handle_feedback(now, feedback.max_size.into(), self.liveness.get_timeout());
+        true
+    }
+
+    /// Runs the timers, and returns whether the path has just failed.
+    pub(crate) fn handle_timeout(&mut self, now: Timestamp) -> bool {
+        let has_failed = self.liveness.check_failure(now);
+        if !self.is_eliciting && now >= self.liveness.get_ping_time() {
+            self.send_ping();
+        }
+        if self.can_probe_mtu() && self.probe_size.is_none() {
+            self.probe_size = self.mtu.poll_probe(now, self.liveness.get_timeout());
+            if self.probe_size.is_some() {
+                // The ping shows that the path works, also if the probe is too large.
+                self.send_ping();
+            }
+        }
+        has_failed
+    }
+
+    pub(crate) fn poll_timeout(&self) -> Timestamp {
+        let probe_at =
+            if self.can_probe_mtu() { self.mtu.get_probe_time() } else { Timestamp::MAX };
+        let feedback_at = self.collector.get_deadline(self.get_feedback_interval());
+        self.liveness
+            .get_failure_time()
+            .min(self.liveness.get_ping_time())
+            .min(probe_at)
+            .min(feedback_at)
+    }
+
+    pub(crate) fn poll_transmit(
+        &mut self,
+        now: Timestamp,
+        keys: &SessionKeys,
+        buffer: &mut Vec<u8>,
+    ) -> Option<Batch> {
+        let interval = self.get_feedback_interval();
+        let has_small_packet =
+            self.queues.has_frames(Priority::Urgent) || self.queues.has_frames(Priority::Short);
+        if now >= self.collector.get_deadline(interval)
+            || (has_small_packet && self.collector.can_piggyback(now, interval))
+        {
+            let feedback = self.collector.take_feedback(now);
+            self.push_signalling(&Frame::Feedback(feedback));
+        }
+        let start = buffer.len();
+        let segment_size = if self.queues.is_empty() {
+            let size = self.probe_size.take()?;
+            let frames = |_: &mut ClassQueues, buffer: &mut Vec<u8>| Frame::Ping.encode(buffer);
+            self.write_packet(now, keys, size, buffer, frames);
+            size
+        } else {
+            self.write_queued_packets(now, keys, buffer)
+        };
+        Some(Batch { address: self.address, length: buffer.len() - start, segment_size })
+    }
+
+    /// Appends a batch, and returns its segment size.
+    fn write_queued_packets(
+        &mut self,
+        now: Timestamp,
+        keys: &SessionKeys,
+        buffer: &mut Vec<u8>,
+    ) -> usize {
+        let max_padding = match self.kind {
+            TunnelKind::Uplinks => MAX_UPLINK_PADDING,
+            TunnelKind::Backbone => usize::MAX,
+        };
+        let plan = self.queues.plan_batch(self.get_frame_capacity(), max_padding);
+        let segment_size = plan.longest + DATA_OVERHEAD;
+        if self.is_eliciting {
+            self.liveness.record_sent(now, self.sent_sequence + 1);
+            self.mtu.record_sent(now, segment_size);
+        }
+        let lengths = plan.get_lengths();
+        for (index, &length) in lengths.iter().enumerate() {
+            let size =
+                if index + 1 < lengths.len() { segment_size } else { length + DATA_OVERHEAD };
+            self.write_packet(now, keys, size, buffer, |queues, buffer| {
+                queues.pop_packet(length, buffer)
+            });
+        }
+        self.is_eliciting &= !self.queues.is_empty();
+        segment_size
+    }
+
+    /// Appends one packet, padded to `size` bytes.
+    fn write_packet(
+        &mut self,
+        now: Timestamp,
+        keys: &SessionKeys,
+        size: usize,
+        buffer: &mut Vec<u8>,
+        write_frames: impl FnOnce(&mut ClassQueues, &mut Vec<u8>),
+    ) {
+        self.sent_sequence += 1;
+        let start = buffer.len();
+        let (key_index, sequence) = (keys.remote.key_index, self.sent_sequence as u32);
+        Packet::Data(DataHeader { path: self.index, key_index, sequence }).encode(buffer);
+        buffer.extend((now.as_micros() as u32).to_be_bytes());
+        write_frames(&mut self.queues, buffer);
+        buffer.resize(start + size - nestgate_wire::packet::TAG_LENGTH, 0);
+        keys.send.seal(self.index, self.sent_sequence, buffer, start);
+        self.sent_bytes += (size + self.address.get_header_length()) as u64;
+    }
+
+    /// Queues a ping or feedback where it shares a packet with other small frames.
+    fn push_signalling(&mut self, frame: &Frame<'_>) {
+        let is_urgent = self.queues.has_frames(Priority::Urgent);
+        let priority = if is_urgent { Priority::Urgent } else { Priority::Short };
+        // A full queue already holds packets that serve the same purpose.
+        let _ = self.queues.push(priority, frame, self.get_frame_capacity());
+    }
+
+    fn can_probe_mtu(&self) -> bool {
+        self.has_relayed && self.is_up()
+    }
+
+    fn get_frame_capacity(&self) -> usize {
+        self.mtu.get_size() - DATA_OVERHEAD
+    }
+
+    /// Half the base RTT, so that feedback adds little to the control loop.
+    fn get_feedback_interval(&self) -> Duration {
+        let base_rtt = Duration::from_nanos((self.estimator.get_base_rtt() * 1e9) as u64);
+        (base_rtt / 2).clamp(Duration::from_millis(2), MAX_FEEDBACK_DELAY)
+    }
+}

@@ -1,0 +1,147 @@
+//! The class queues of one path, and the packing of frames into packets.
+
+use nestgate_wire::frame::{FRAGMENT_HEADER_LENGTH, Frame};
+use nestgate_wire::{Class, DropCause};
+
+/// The most bytes in one queue. Senders pace, so a queue holds the input of one event-loop turn.
+const MAX_QUEUE_BYTES: usize = 4 << 20;
+/// Video and bulk frames below this size (mostly QUIC ACKs) share packets at the end of a batch.
+const SHORT_FRAME: usize = 256;
+/// The most packets in a batch: 64 KB at full size, the limit of UDP GSO.
+const MAX_BATCH_PACKETS: usize = 44;
+
+/// The order in which frames leave.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Priority {
+    Urgent,
+    Video,
+    Bulk,
+    Short,
+}
+
+impl Priority {
+    pub(crate) fn for_relay(class: Class, length: usize) -> Self {
+        match class {
+            Class::Payment | Class::Voice => Self::Urgent,
+            _ if length < SHORT_FRAME => Self::Short,
+            Class::Video => Self::Video,
+            Class::Bulk => Self::Bulk,
+        }
+    }
+}
+
+/// Encoded frames that wait for a packet.
+#[derive(Default)]
+pub(crate) struct ClassQueues {
+    queues: [FrameQueue; 4],
+    next_fragment_id: u16,
+}
+
+#[derive(Default)]
+struct FrameQueue {
+    bytes: Vec<u8>,
+    lengths: Vec<u16>,
+    sent_bytes: usize,
+    sent_frames: usize,
+}
+
+/// The frame bytes of each packet of a batch.
+pub(crate) struct BatchPlan {
+    lengths: [usize; MAX_BATCH_PACKETS],
+    packet_count: usize,
+    /// Every packet but the last is padded to this.
+    pub(crate) longest: usize,
+}
+
+impl BatchPlan {
+    pub(crate) fn get_lengths(&self) -> &[usize] {
+        &self.lengths[..self.packet_count]
+    }
+}
+
+impl ClassQueues {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.queues.iter().all(|queue| queue.lengths.is_empty())
+    }
+
+    pub(crate) fn has_frames(&self, priority: Priority) -> bool {
+        !self.queues[priority as usize].lengths.is_empty()
+    }
+
+    /// Queues a frame, in two fragments if it exceeds `capacity`, the frame bytes of one packet.
+    pub(crate) fn push(
+        &mut self,
+        priority: Priority,
+        frame: &Frame<'_>,
+        capacity: usize,
+    ) -> Result<(), DropCause> {
+        let queue = &mut self.queues[priority as usize];
+        let start = queue.bytes.len();
+        if start > MAX_QUEUE_BYTES {
+            return Err(DropCause::QueueFull);
+        }
+        frame.encode(&mut queue.bytes);
+        let length = queue.bytes.len() - start;
+        if length <= capacity {
+            queue.lengths.push(length as u16);
+            return Ok(());
+        }
+        let encoded = queue.bytes.split_off(start);
+        let (first, second) = encoded.split_at(length.div_ceil(2));
+        let id = self.next_fragment_id;
+        self.next_fragment_id = id.wrapping_add(1);
+        for (last, payload) in [(false, first), (true, second)] {
+            Frame::Fragment { id, last, payload }.encode(&mut queue.bytes);
+            queue.lengths.push((FRAGMENT_HEADER_LENGTH + payload.len()) as u16);
+        }
+        Ok(())
+    }
+
+    /// Plans the next packets that can be sent as equal segments, with at most `max_padding` bytes
+    /// of padding each.
+    pub(crate) fn plan_batch(&self, capacity: usize, max_padding: usize) -> BatchPlan {
+        let mut frames = self
+            .queues
+            .iter()
+            .flat_map(|queue| &queue.lengths[queue.sent_frames..])
+            .map(|&length| usize::from(length))
+            .peekable();
+        let mut plan = BatchPlan { lengths: [0; MAX_BATCH_PACKETS], packet_count: 0, longest: 0 };
+        let mut shortest = usize::MAX;
+        while plan.packet_count < MAX_BATCH_PACKETS
+            && let Some(mut length) = frames.next()
+        {
+            while let Some(next) = frames.next_if(|next| length + next <= capacity) {
+                length += next;
+            }
+            if plan.longest.max(length).saturating_sub(shortest) > max_padding {
+                break;
+            }
+            plan.lengths[plan.packet_count] = length;
+            plan.packet_count += 1;
+            plan.longest = plan.longest.max(length);
+            shortest = shortest.min(length);
+        }
+        plan
+    }
+
+    /// Moves the frames of the next planned packet, `length` bytes, to `buffer`.
+    pub(crate) fn pop_packet(&mut self, mut length: usize, buffer: &mut Vec<u8>) {
+        for queue in &mut self.queues {
+            let start = queue.sent_bytes;
+            while length > 0
+                && let Some(&frame_length) = queue.lengths.get(queue.sent_frames)
+            {
+                queue.sent_frames += 1;
+                queue.sent_bytes += usize::from(frame_length);
+                length -= usize::from(frame_length);
+            }
+            buffer.extend_from_slice(&queue.bytes[start..queue.sent_bytes]);
+            if queue.sent_frames == queue.lengths.len() {
+                queue.bytes.clear();
+                queue.lengths.clear();
+                (queue.sent_bytes, queue.sent_frames) = (0, 0);
+            }
+        }
+    }
+}

@@ -1,0 +1,92 @@
+//! The receiving half of a path: it collects what the next [`Feedback`] reports.
+
+use std::time::Duration;
+
+use nestgate_wire::Timestamp;
+use nestgate_wire::frame::Feedback;
+
+/// UDP payloads from this size have a serialization time worth separating from queue delay.
+const LARGE_PACKET: usize = 1000;
+/// The longest wait before feedback. It exceeds the 20 ms between voice packets, so that during a
+/// call feedback needs no packet of its own.
+pub(crate) const MAX_FEEDBACK_DELAY: Duration = Duration::from_millis(25);
+
+#[derive(Default)]
+pub(crate) struct FeedbackCollector {
+    report: Feedback,
+    /// The least and greatest delay of small and of large packets.
+    delays: [Option<(u32, u32)>; 2],
+    /// When the oldest unreported packet that needs feedback arrived.
+    unreported_since: Option<Timestamp>,
+    unreported_large_count: u32,
+    is_requested: bool,
+    sent_at: Timestamp,
+}
+
+impl FeedbackCollector {
+    /// Records a packet. `newest` is its sequence number, if that is the highest so far.
+    pub(crate) fn record_packet(
+        &mut self,
+        now: Timestamp,
+        newest: Option<u32>,
+        delay: u32,
+        size: usize,
+    ) {
+        if let Some(sequence) = newest {
+            self.report.sequence = sequence;
+            self.report.delay = delay;
+            self.report.received_at = now.as_micros() as u32;
+        }
+        self.report.packet_count = self.report.packet_count.wrapping_add(1);
+        self.report.max_size = self.report.max_size.max(size as u16);
+        let is_large = size >= LARGE_PACKET;
+        self.unreported_large_count += u32::from(is_large);
+        let (least, greatest) = self.delays[usize::from(is_large)].get_or_insert((delay, delay));
+        if (delay.wrapping_sub(*least) as i32) < 0 {
+            *least = delay;
+        } else if (delay.wrapping_sub(*greatest) as i32) > 0 {
+            *greatest = delay;
+        }
+    }
+
+    /// Records a frame that needs feedback, and the inner bytes that it counts for.
+    pub(crate) fn record_frame(&mut self, now: Timestamp, byte_count: usize) {
+        self.report.byte_count = self.report.byte_count.wrapping_add(byte_count as u32);
+        self.unreported_since.get_or_insert(now);
+    }
+
+    /// Makes feedback due at once.
+    pub(crate) fn request_feedback(&mut self, now: Timestamp) {
+        self.record_frame(now, 0);
+        self.is_requested = true;
+    }
+
+    /// When feedback must leave. `interval` applies while the path is busy.
+    pub(crate) fn get_deadline(&self, interval: Duration) -> Timestamp {
+        match self.unreported_since {
+            None => Timestamp::MAX,
+            Some(since) if self.is_requested => since,
+            Some(since) if self.unreported_large_count >= 4 => since + interval,
+            Some(since) => since + MAX_FEEDBACK_DELAY,
+        }
+    }
+
+    /// Whether feedback is worth adding to a packet that leaves anyway.
+    pub(crate) fn can_piggyback(&self, now: Timestamp, interval: Duration) -> bool {
+        self.unreported_since.is_some() && now - self.sent_at >= interval / 2
+    }
+
+    pub(crate) fn take_feedback(&mut self, now: Timestamp) -> Feedback {
+        let relative = |delay: u32| delay.wrapping_sub(self.report.delay) as i32;
+        let [small_delays, large_delays] = self
+            .delays
+            .map(|delays| delays.map(|(least, greatest)| (relative(least), relative(greatest))));
+        let feedback = Feedback { small_delays, large_delays, ..self.report };
+        *self = Self {
+            report: Feedback { max_size: 0, ..self.report },
+            sent_at: now,
+            ..Self::default()
+        };
+        feedback
+    }
+}

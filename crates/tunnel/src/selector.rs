@@ -1,0 +1,190 @@
+//! Chooses the paths of one sender. Times are seconds.
+//!
+//! Pinned traffic leaves a failed path at once, leaves a degraded one with a probability
+//! proportional to the gain (Fischer and Vöcking, 2005), and returns after a hold-down.
+
+use std::time::Duration;
+
+use nestgate_wire::{Class, MAX_PATHS, PathSignal, Routes, Timestamp};
+use rand::RngExt;
+use rand::rngs::StdRng;
+
+/// The time between two chances to move: five round trips of a fiber path.
+const DECISION_INTERVAL: Duration = Duration::from_millis(100);
+/// A move must gain this much round-trip time, plus `MIN_RELATIVE_GAIN` of the present one.
+const MIN_GAIN: f32 = 0.008;
+const MIN_RELATIVE_GAIN: f32 = 0.1;
+/// The decisions for which a gain must last. Bulk traffic yields within that time.
+const MIN_GAIN_DECISIONS: u32 = 4;
+/// The cost of one level of the policy's preference, and of losing every packet.
+const PREFERENCE_COST: f32 = 0.050;
+const LOSS_COST: f32 = 1.0;
+/// Loss below this fraction is ordinary for a radio link.
+const TOLERATED_LOSS: f32 = 0.03;
+/// The hold-down of a path that was left. It doubles with each flap, up to the maximum.
+const MIN_HOLD_DOWN: Duration = Duration::from_secs(1);
+const MAX_HOLD_DOWN: Duration = Duration::from_secs(32);
+/// The age bound of a datagram is its forward delay plus the least return delay. Above this, less
+/// than 10 ms of the 150 ms limit would remain.
+const MAX_REALTIME_DELAY: f32 = 0.140;
+
+/// What the policy and the configuration say about one path.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct PathRules {
+    /// The preference of each class, lowest first; `None` if the class is denied.
+    pub preferences: [Option<u8>; 4],
+    /// Whether the path is used only while no unmetered path works.
+    pub metered: bool,
+}
+
+/// The path choices of one sender.
+#[derive(Default)]
+pub struct PathSelector {
+    /// One per class, and the last for session control.
+    pins: [Pin; 5],
+    histories: [PathHistory; MAX_PATHS],
+    next_decision_at: Timestamp,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Pin {
+    path: Option<usize>,
+    gain_decisions: u32,
+}
+
+#[derive(Clone, Copy, Default)]
+struct PathHistory {
+    was_up: bool,
+    hold_down: Duration,
+    left_at: Timestamp,
+    held_until: Timestamp,
+}
+
+impl PathHistory {
+    fn record_departure(&mut self, now: Timestamp) {
+        if now >= self.held_until {
+            let is_flap = now - self.left_at < 2 * MAX_HOLD_DOWN;
+            self.hold_down = if is_flap { 2 * self.hold_down } else { Duration::ZERO }
+                .clamp(MIN_HOLD_DOWN, MAX_HOLD_DOWN);
+        }
+        self.left_at = now;
+        self.held_until = now + self.hold_down;
+    }
+}
+
+impl PathSelector {
+    /// When [`select_routes`](Self::select_routes) can next move traffic between working paths.
+    pub fn get_decision_time(&self) -> Timestamp {
+        self.next_decision_at
+    }
+
+    /// Chooses the routes. Call it when a path's state or the rules change, and at the decision time.
+    pub fn select_routes(
+        &mut self,
+        now: Timestamp,
+        signals: &[PathSignal; MAX_PATHS],
+        rules: &[PathRules; MAX_PATHS],
+        rng: &mut StdRng,
+    ) -> Routes {
+        let is_decision = now >= self.next_decision_at;
+        if is_decision {
+            self.next_decision_at = now + DECISION_INTERVAL.mul_f32(rng.random_range(0.8..1.2));
+        }
+        for (history, signal) in self.histories.iter_mut().zip(signals) {
+            if history.was_up && !signal.is_up() {
+                history.record_departure(now);
+            } else if !history.was_up && signal.is_up() && !history.hold_down.is_zero() {
+                history.held_until = history.held_until.max(now + MIN_HOLD_DOWN);
+            }
+            history.was_up = signal.is_up();
+        }
+
+        let mut routes = Routes::default();
+        let working = || signals.iter().filter(|signal| signal.is_up());
+        let least_rtt = working().map(|signal| signal.base_rtt).fold(f32::MAX, f32::min);
+        routes.realtime_capable = signals.map(|signal| {
+            signal.is_up() && (signal.base_rtt + least_rtt) / 2.0 < MAX_REALTIME_DELAY
+        });
+        for slot in 0..self.pins.len() {
+            let preferences =
+                rules.map(|rules| rules.preferences.get(slot).copied().unwrap_or(Some(0)));
+            let is_working = |path: usize| signals[path].is_up() && preferences[path].is_some();
+            let has_unmetered = (0..MAX_PATHS).any(|path| is_working(path) && !rules[path].metered);
+            let costs: [Option<f32>; MAX_PATHS] = std::array::from_fn(|path| {
+                let is_usable = is_working(path) && !(has_unmetered && rules[path].metered);
+                let is_too_slow = slot == Class::Voice as usize && !routes.realtime_capable[path];
+                let preference = preferences[path].filter(|_| is_usable)?;
+                Some(
+                    compute_cost(&signals[path], preference)
+                        + if is_too_slow { 100.0 } else { 0.0 },
+                )
+            });
+            let path = self.move_pin(now, slot, &costs, is_decision, rng);
+            if slot < Class::ALL.len() {
+                routes.pinned[slot] = path;
+                routes.usable[slot] = costs.map(|cost| cost.is_some());
+                routes.denied[slot] = preferences.map(|preference| preference.is_none());
+            } else {
+                routes.control = path;
+            }
+        }
+        routes
+    }
+
+    fn move_pin(
+        &mut self,
+        now: Timestamp,
+        slot: usize,
+        costs: &[Option<f32>; MAX_PATHS],
+        is_decision: bool,
+        rng: &mut StdRng,
+    ) -> Option<usize> {
+        let pin = &mut self.pins[slot];
+        let candidates =
+            || costs.iter().enumerate().filter_map(|(path, cost)| Some((path, (*cost)?)));
+        let by_cost = |a: &(usize, f32), b: &(usize, f32)| a.1.total_cmp(&b.1);
+        let Some((path, cost)) = pin.path.and_then(|path| Some((path, costs[path]?))) else {
+            *pin = Pin { path: candidates().min_by(by_cost).map(|best| best.0), gain_decisions: 0 };
+            return pin.path;
+        };
+        // A hold-down never keeps traffic on a path that is too slow for a call.
+        let is_urgent = |other_cost: f32| cost > other_cost + MAX_REALTIME_DELAY;
+        let better = candidates()
+            .filter(|&(other, other_cost)| {
+                now >= self.histories[other].held_until || is_urgent(other_cost)
+            })
+            .min_by(by_cost)
+            .filter(|best| cost - best.1 > MIN_GAIN + MIN_RELATIVE_GAIN * cost);
+        match better {
+            Some((best, best_cost)) if is_decision || costs_differ_in_base(cost, best_cost) => {
+                pin.gain_decisions += 1;
+                if costs_differ_in_base(cost, best_cost)
+                    || (pin.gain_decisions >= MIN_GAIN_DECISIONS
+                        && rng.random::<f32>() < 1.0 - best_cost / cost)
+                {
+                    *pin = Pin { path: Some(best), gain_decisions: 0 };
+                    self.histories[path].record_departure(now);
+                }
+            }
+            Some(_) => {}
+            None => pin.gain_decisions = 0,
+        }
+        pin.path
+    }
+}
+
+/// Whether the present path is so much slower that it is a different kind of link: a satellite,
+/// where the traffic went only because nothing else worked.
+fn costs_differ_in_base(cost: f32, best_cost: f32) -> bool {
+    cost > best_cost + 3.0 * MAX_REALTIME_DELAY
+}
+
+/// The round-trip time that pinned traffic would see. The queue within the budget does not count,
+/// as the budget tightens when real-time traffic arrives.
+fn compute_cost(signal: &PathSignal, preference: u8) -> f32 {
+    signal.base_rtt
+        + (signal.queue_delay - signal.queue_budget).max(0.0)
+        + (signal.return_queue_delay - signal.queue_budget).max(0.0)
+        + LOSS_COST * (signal.loss - TOLERATED_LOSS).max(0.0)
+        + PREFERENCE_COST * f32::from(preference)
+}

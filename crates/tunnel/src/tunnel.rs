@@ -1,0 +1,243 @@
+//! One tunnel: its keys and paths.
+
+use nestgate_wire::frame::{Frame, RELAY_OVERHEAD, RelayHeader};
+use nestgate_wire::packet::DataHeader;
+use nestgate_wire::{DropCause, MAX_PATHS, PathSignal, Timestamp};
+
+use crate::handshake::{Greeting, SessionKeys};
+use crate::path::{Path, PathAddress};
+use crate::replay::expand_counter;
+
+/// What a tunnel runs over.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TunnelKind {
+    /// A shop's uplinks, where bytes are scarce.
+    Uplinks,
+    /// The network between a hub and a connector, where system calls cost more than padding.
+    Backbone,
+}
+
+/// Packets for one address, appended to the caller's buffer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Batch {
+    /// Where they go.
+    pub address: PathAddress,
+    /// The number of bytes appended.
+    pub length: usize,
+    /// The size of each packet but the last.
+    pub segment_size: usize,
+}
+
+/// What a packet held for the layer above.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Received<'a> {
+    /// An inner packet.
+    Relay(RelayHeader, &'a [u8]),
+    /// A message from the other end of the tunnel.
+    Message(&'a [u8]),
+    /// New measurements of the packet's path.
+    Signal(PathSignal),
+}
+
+/// An encrypted, unreliable tunnel over up to [`MAX_PATHS`] paths.
+///
+/// After input or queueing, and at [`poll_timeout`](Self::poll_timeout), call
+/// [`handle_timeout`](Self::handle_timeout) and drain [`poll_transmit`](Self::poll_transmit).
+pub struct Tunnel {
+    kind: TunnelKind,
+    keys: SessionKeys,
+    /// Still opens the packets that were in flight during a rekey.
+    previous_keys: Option<SessionKeys>,
+    paths: [Option<Box<Path>>; MAX_PATHS],
+}
+
+impl Tunnel {
+    /// Creates a tunnel without paths.
+    pub fn new(kind: TunnelKind, keys: SessionKeys) -> Self {
+        Self { kind, keys, previous_keys: None, paths: Default::default() }
+    }
+
+    /// What each side said in the latest handshake: the local and the remote greeting.
+    pub fn get_greetings(&self) -> (&Greeting, &Greeting) {
+        (&self.keys.local, &self.keys.remote)
+    }
+
+    /// Whether `keys` come from a handshake between the same two tunnel ends.
+    pub fn is_rekey(&self, keys: &SessionKeys) -> bool {
+        (keys.local.tunnel_id, keys.remote.tunnel_id)
+            == (self.keys.local.tunnel_id, self.keys.remote.tunnel_id)
+    }
+
+    /// Sends with `keys` from now on, and returns the key index that is no longer accepted.
+    pub fn rekey(&mut self, keys: SessionKeys) -> Option<u32> {
+        let retired = self.previous_keys.replace(std::mem::replace(&mut self.keys, keys));
+        retired.map(|keys| keys.local.key_index)
+    }
+
+    /// The key indexes that incoming packets may carry.
+    pub fn get_key_indexes(&self) -> impl Iterator<Item = u32> {
+        std::iter::once(&self.keys).chain(&self.previous_keys).map(|keys| keys.local.key_index)
+    }
+
+    /// Adds the path with `index`, or changes its address.
+    pub fn set_path_address(
+        &mut self,
+        now: Timestamp,
+        index: usize,
+        address: PathAddress,
+    ) -> &mut Path {
+        let path = self.paths[index]
+            .get_or_insert_with(|| Box::new(Path::new(now, index, self.kind, address)));
+        path.set_address(address);
+        path
+    }
+
+    /// The path with `index`.
+    pub fn get_path(&self, index: usize) -> Option<&Path> {
+        self.paths.get(index)?.as_deref()
+    }
+
+    /// The path with `index`, for sending.
+    pub fn get_path_mut(&mut self, index: usize) -> Option<&mut Path> {
+        self.paths.get_mut(index)?.as_deref_mut()
+    }
+
+    /// Every path with its index.
+    pub fn iter_paths(&self) -> impl Iterator<Item = (usize, &Path)> {
+        self.paths.iter().enumerate().filter_map(|(index, path)| Some((index, path.as_deref()?)))
+    }
+
+    /// Every path with its index, for sending.
+    pub fn iter_paths_mut(&mut self) -> impl Iterator<Item = (usize, &mut Path)> {
+        self.paths
+            .iter_mut()
+            .enumerate()
+            .filter_map(|(index, path)| Some((index, path.as_deref_mut()?)))
+    }
+
+    /// The index of the working path with the least base RTT.
+    pub fn find_fastest_path(&self) -> Option<usize> {
+        let working = self.iter_paths().filter(|(_, path)| path.is_up());
+        working.min_by_key(|(_, path)| path.get_base_rtt()).map(|(index, _)| index)
+    }
+
+    /// Whether `packet` is the first proof that the peer holds `keys`. It leaves `packet` intact.
+    ///
+    /// `continued` is the tunnel whose sequence numbers the peer continues after a rekey.
+    pub fn is_authentic(
+        keys: &SessionKeys,
+        continued: Option<&Self>,
+        header: DataHeader,
+        packet: &[u8],
+    ) -> bool {
+        let path = continued.and_then(|tunnel| tunnel.get_path(header.path));
+        let sequence =
+            expand_counter(path.map_or(0, |path| path.replay.get_highest()), header.sequence);
+        keys.receive.open(header.path, sequence, &mut packet.to_vec()).is_ok()
+    }
+
+    /// Decrypts a data packet in place, and passes its contents to `deliver`.
+    ///
+    /// The passive end gives the packet's `source`: the path is created, or follows a NAT rebinding.
+    pub fn handle_packet(
+        &mut self,
+        now: Timestamp,
+        header: DataHeader,
+        source: Option<PathAddress>,
+        packet: &mut [u8],
+        mut deliver: impl FnMut(Received<'_>),
+    ) -> Result<(), DropCause> {
+        let keys = std::iter::once(&self.keys)
+            .chain(&self.previous_keys)
+            .find(|keys| keys.local.key_index == header.key_index)
+            .ok_or(DropCause::UnknownPeer)?;
+        let replay = self.paths[header.path].as_ref().map(|path| &path.replay);
+        let highest = replay.map_or(0, |replay| replay.get_highest());
+        let sequence = expand_counter(highest, header.sequence);
+        if replay.is_some_and(|replay| !replay.is_new(sequence)) {
+            return Err(DropCause::Replayed);
+        }
+        let size = packet.len();
+        let plaintext = keys.receive.open(header.path, sequence, packet)?;
+        let (timestamp, frames) = plaintext.split_first_chunk().ok_or(DropCause::Malformed)?;
+        let path = match source {
+            Some(address) if sequence > highest => self.set_path_address(now, header.path, address),
+            _ => self.get_path_mut(header.path).ok_or(DropCause::NoRoute)?,
+        };
+        let delay = (now.as_micros() as u32).wrapping_sub(u32::from_be_bytes(*timestamp));
+        path.record_packet(now, sequence, delay, size);
+        handle_frames(now, path, delay, frames, &mut deliver)
+    }
+
+    /// Runs the timers, and returns whether a path has just failed.
+    pub fn handle_timeout(&mut self, now: Timestamp) -> bool {
+        self.iter_paths_mut()
+            .fold(false, |has_failed, (_, path)| path.handle_timeout(now) | has_failed)
+    }
+
+    /// Appends the next batch to `buffer`.
+    pub fn poll_transmit(&mut self, now: Timestamp, buffer: &mut Vec<u8>) -> Option<Batch> {
+        self.paths.iter_mut().flatten().find_map(|path| path.poll_transmit(now, &self.keys, buffer))
+    }
+
+    /// When the next timer expires.
+    pub fn poll_timeout(&self) -> Timestamp {
+        self.iter_paths().map(|(_, path)| path.poll_timeout()).min().unwrap_or(Timestamp::MAX)
+    }
+}
+
+fn handle_frames(
+    now: Timestamp,
+    path: &mut Path,
+    delay: u32,
+    mut frames: &[u8],
+    deliver: &mut impl FnMut(Received<'_>),
+) -> Result<(), DropCause> {
+    while let Some(frame) = Frame::parse(&mut frames)? {
+        match frame {
+            Frame::Ping => path.handle_ping(now),
+            Frame::Feedback(feedback) => {
+                if path.handle_feedback(now, feedback, delay) {
+                    deliver(Received::Signal(path.get_sampled_signal(now)));
+                }
+            }
+            Frame::Fragment { id, last: false, payload } => {
+                path.collector.record_frame(now, 0);
+                path.fragment = Some((id, payload.to_vec()));
+            }
+            Frame::Fragment { id, last: true, payload } => {
+                path.collector.record_frame(now, 0);
+                if let Some((_, mut whole)) = path.fragment.take_if(|first| first.0 == id) {
+                    whole.extend_from_slice(payload);
+                    let frame = Frame::parse(&mut &whole[..])?.ok_or(DropCause::Malformed)?;
+                    deliver_payload(now, path, frame, deliver)?;
+                }
+            }
+            Frame::Message(_) | Frame::Relay(..) => deliver_payload(now, path, frame, deliver)?,
+        }
+    }
+    Ok(())
+}
+
+fn deliver_payload(
+    now: Timestamp,
+    path: &mut Path,
+    frame: Frame<'_>,
+    deliver: &mut impl FnMut(Received<'_>),
+) -> Result<(), DropCause> {
+    match frame {
+        Frame::Message(message) => {
+            path.collector.record_frame(now, 0);
+            deliver(Received::Message(message));
+        }
+        Frame::Relay(header, packet) => {
+            path.collector.record_frame(now, packet.len() + RELAY_OVERHEAD);
+            path.record_relay(now, header);
+            deliver(Received::Relay(header, packet));
+        }
+        Frame::Ping | Frame::Feedback(_) | Frame::Fragment { .. } => {
+            return Err(DropCause::Malformed);
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,181 @@
+//! The frames inside an outer data packet.
+
+use serde::{Deserialize, Serialize};
+
+use crate::packet::{DATA_OVERHEAD, MAX_UDP_PAYLOAD};
+use crate::{Class, DropCause, GatewayId, decode_message, encode_message};
+
+/// Bytes of a relay frame before its payload.
+pub const RELAY_HEADER_LENGTH: usize = 7;
+/// Bytes of a fragment frame before its payload.
+pub const FRAGMENT_HEADER_LENGTH: usize = 5;
+/// The largest payload of a relay or message frame.
+pub const MAX_INNER_PACKET: usize = MAX_UDP_PAYLOAD - DATA_OVERHEAD - RELAY_HEADER_LENGTH;
+/// Bytes that IPv4, UDP and the outer layer add to an inner packet that travels alone.
+pub const RELAY_OVERHEAD: usize = 28 + DATA_OVERHEAD + RELAY_HEADER_LENGTH;
+
+const PADDING: u8 = 0;
+const PING: u8 = 1;
+const FEEDBACK: u8 = 2;
+const MESSAGE: u8 = 3;
+const FIRST_FRAGMENT: u8 = 4;
+const LAST_FRAGMENT: u8 = 5;
+/// The low five bits hold the real-time flag, the class and the path.
+const RELAY: u8 = 0x80;
+
+/// One frame. A zero byte starts padding, which extends to the end of the packet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Frame<'a> {
+    /// Asks for feedback at once.
+    Ping,
+    /// Reports the packets received on this path.
+    Feedback(Feedback),
+    /// An unreliable message between the two ends of the tunnel.
+    Message(&'a [u8]),
+    /// One half of an encoded frame that exceeds the path's MTU.
+    Fragment {
+        /// Equal in both halves.
+        id: u16,
+        /// Whether this is the second half.
+        last: bool,
+        /// The bytes of the half.
+        payload: &'a [u8],
+    },
+    /// An inner packet.
+    Relay(RelayHeader, &'a [u8]),
+}
+
+/// What a hub needs to forward an inner packet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RelayHeader {
+    /// The far end of the inner session, as seen from the shop or connector of this tunnel.
+    pub peer: GatewayId,
+    /// The index of the shop's uplink.
+    pub path: usize,
+    /// The packet's class. Payments, voice and session control share `Class::Payment`.
+    pub class: Class,
+    /// Whether the packet holds a real-time datagram.
+    pub realtime: bool,
+}
+
+/// A receiver's report. Counters are cumulative, and counters and clocks wrap at 2^32.
+///
+/// A delay is the receiver's clock at arrival minus the packet's timestamp, in microseconds, so it
+/// includes the offset between the clocks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Feedback {
+    /// The highest sequence number received.
+    pub sequence: u32,
+    /// The delay of that packet.
+    pub delay: u32,
+    /// The receiver's clock when that packet arrived.
+    pub received_at: u32,
+    /// Packets received.
+    pub packet_count: u32,
+    /// Bytes of inner packets received, each with [`RELAY_OVERHEAD`].
+    pub byte_count: u32,
+    /// The least and greatest delay of small packets since the last report, relative to `delay`.
+    pub small_delays: Option<(i32, i32)>,
+    /// The same for packets of 1,000 bytes or more.
+    pub large_delays: Option<(i32, i32)>,
+    /// The largest UDP payload since the last report.
+    pub max_size: u16,
+}
+
+impl<'a> Frame<'a> {
+    /// Removes the next frame from `bytes`.
+    pub fn parse(bytes: &mut &'a [u8]) -> Result<Option<Self>, DropCause> {
+        if bytes.first().is_none_or(|&kind| kind == PADDING) {
+            return Ok(None);
+        }
+        let (frame, rest) = Self::split_frame(bytes).ok_or(DropCause::Malformed)?;
+        *bytes = rest;
+        Ok(Some(frame))
+    }
+
+    /// Appends the frame. Payloads are at most [`MAX_INNER_PACKET`] bytes.
+    pub fn encode(&self, buffer: &mut Vec<u8>) {
+        let payload = match *self {
+            Self::Ping => return buffer.push(PING),
+            Self::Feedback(feedback) => {
+                buffer.push(FEEDBACK);
+                return encode_message(&feedback, buffer);
+            }
+            Self::Message(payload) => {
+                buffer.push(MESSAGE);
+                payload
+            }
+            Self::Fragment { id, last, payload } => {
+                buffer.push(if last { LAST_FRAGMENT } else { FIRST_FRAGMENT });
+                buffer.extend(id.to_be_bytes());
+                payload
+            }
+            Self::Relay(RelayHeader { peer, path, class, realtime }, payload) => {
+                buffer.push(RELAY | u8::from(realtime) << 4 | (class as u8) << 2 | path as u8);
+                buffer.extend(peer.0.to_be_bytes());
+                payload
+            }
+        };
+        buffer.extend((payload.len() as u16).to_be_bytes());
+        buffer.extend_from_slice(payload);
+    }
+
+    fn split_frame(bytes: &'a [u8]) -> Option<(Self, &'a [u8])> {
+        match *bytes {
+            [PING, ref rest @ ..] => Some((Self::Ping, rest)),
+            [FEEDBACK, ref rest @ ..] => {
+                decode_message(rest).map(|(feedback, rest)| (Self::Feedback(feedback), rest))
+            }
+            [MESSAGE, ref rest @ ..] => {
+                split_payload(rest).map(|(payload, rest)| (Self::Message(payload), rest))
+            }
+            [kind @ (FIRST_FRAGMENT | LAST_FRAGMENT), a, b, ref rest @ ..] => {
+                let (payload, rest) = split_payload(rest)?;
+                let id = u16::from_be_bytes([a, b]);
+                Some((Self::Fragment { id, last: kind == LAST_FRAGMENT, payload }, rest))
+            }
+            [kind @ RELAY..=0x9f, a, b, c, d, ref rest @ ..] => {
+                let (payload, rest) = split_payload(rest)?;
+                let header = RelayHeader {
+                    peer: GatewayId(u32::from_be_bytes([a, b, c, d])),
+                    path: usize::from(kind & 3),
+                    class: Class::ALL[usize::from(kind >> 2 & 3)],
+                    realtime: kind & 0x10 != 0,
+                };
+                Some((Self::Relay(header, payload), rest))
+            }
+            _ => None,
+        }
+    }
+}
+
+fn split_payload(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
+    let (length, rest) = bytes.split_first_chunk()?;
+    let length = usize::from(u16::from_be_bytes(*length));
+    rest.split_at_checked(length).filter(|_| length <= MAX_INNER_PACKET)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn frames_round_trip_and_truncation_is_an_error() {
+        let header =
+            RelayHeader { peer: GatewayId(5), path: 2, class: Class::Bulk, realtime: true };
+        for frame in [
+            Frame::Feedback(Feedback { large_delays: Some((-3, 4)), ..Feedback::default() }),
+            Frame::Message(b"message"),
+            Frame::Fragment { id: 9, last: true, payload: b"half" },
+            Frame::Relay(header, b"inner"),
+        ] {
+            let mut bytes = Vec::new();
+            frame.encode(&mut bytes);
+            assert_eq!(Frame::parse(&mut &bytes[..bytes.len() - 1]), Err(DropCause::Malformed));
+            bytes.extend([PADDING, 0xff]);
+            let mut rest = &bytes[..];
+            assert_eq!(Frame::parse(&mut rest), Ok(Some(frame)));
+            assert_eq!(Frame::parse(&mut rest), Ok(None));
+        }
+    }
+}

@@ -1,0 +1,122 @@
+//! The unencrypted headers of outer packets.
+
+use crate::{DropCause, MAX_PATHS};
+
+/// The version of both layers' protocols. Handshake packets carry it.
+pub const PROTOCOL_VERSION: u8 = 1;
+/// Bytes before the ciphertext of a data packet: type and path, key index, sequence number.
+pub const DATA_HEADER_LENGTH: usize = 9;
+/// Bytes of the AEAD tag, and of an initiation's checksum.
+pub const TAG_LENGTH: usize = 16;
+/// Bytes of a data packet that are not frames: the header, the timestamp and the tag.
+pub const DATA_OVERHEAD: usize = DATA_HEADER_LENGTH + 4 + TAG_LENGTH;
+/// The UDP payload size that every path must carry, as for QUIC (RFC 9000, section 14).
+pub const MIN_UDP_PAYLOAD: usize = 1200;
+/// The UDP payload size of a 1,500-byte IPv4 packet.
+pub const MAX_UDP_PAYLOAD: usize = 1472;
+
+const INITIATION: u8 = 0x10;
+const RESPONSE: u8 = 0x11;
+const DATA: u8 = 0x20;
+
+/// A parsed outer packet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Packet<'a> {
+    /// The first Noise IK message.
+    Initiation {
+        /// A hash of the responder's public key and `message`, which is cheap to check.
+        checksum: &'a [u8; TAG_LENGTH],
+        /// The Noise message.
+        message: &'a [u8],
+    },
+    /// The second Noise IK message.
+    Response {
+        /// The key index that the initiator chose.
+        key_index: u32,
+        /// The Noise message.
+        message: &'a [u8],
+    },
+    /// Encrypted frames.
+    Data(DataHeader),
+}
+
+/// The header of a data packet, which is also its associated data.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DataHeader {
+    /// The path index, below [`MAX_PATHS`].
+    pub path: usize,
+    /// The key index that the receiver chose.
+    pub key_index: u32,
+    /// The low 32 bits of the path's sequence number.
+    pub sequence: u32,
+}
+
+impl<'a> Packet<'a> {
+    /// Parses a UDP payload.
+    pub fn parse(bytes: &'a [u8]) -> Result<Self, DropCause> {
+        let packet = match *bytes {
+            _ if bytes.len() > MAX_UDP_PAYLOAD => None,
+            [INITIATION, PROTOCOL_VERSION, ref rest @ ..] => rest
+                .split_first_chunk()
+                .map(|(checksum, message)| Self::Initiation { checksum, message }),
+            [RESPONSE, PROTOCOL_VERSION, a, b, c, d, ref message @ ..] => {
+                Some(Self::Response { key_index: u32::from_be_bytes([a, b, c, d]), message })
+            }
+            [kind, a, b, c, d, e, f, g, h, ..] if bytes.len() >= DATA_OVERHEAD => {
+                let path = usize::from(kind ^ DATA);
+                (path < MAX_PATHS).then_some(Self::Data(DataHeader {
+                    path,
+                    key_index: u32::from_be_bytes([a, b, c, d]),
+                    sequence: u32::from_be_bytes([e, f, g, h]),
+                }))
+            }
+            _ => None,
+        };
+        packet.ok_or(DropCause::Malformed)
+    }
+
+    /// Appends a handshake packet, or the header of a data packet.
+    pub fn encode(&self, buffer: &mut Vec<u8>) {
+        match *self {
+            Self::Initiation { checksum, message } => {
+                buffer.extend([INITIATION, PROTOCOL_VERSION]);
+                buffer.extend(checksum);
+                buffer.extend(message);
+            }
+            Self::Response { key_index, message } => {
+                buffer.extend([RESPONSE, PROTOCOL_VERSION]);
+                buffer.extend(key_index.to_be_bytes());
+                buffer.extend(message);
+            }
+            Self::Data(header) => {
+                buffer.push(DATA | header.path as u8);
+                buffer.extend(header.key_index.to_be_bytes());
+                buffer.extend(header.sequence.to_be_bytes());
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn data_packet_needs_room_for_timestamp_and_tag() {
+        let packet = Packet::Data(DataHeader { path: 3, key_index: 7, sequence: 9 });
+        let mut bytes = Vec::new();
+        packet.encode(&mut bytes);
+        bytes.resize(DATA_OVERHEAD, 0);
+        assert_eq!(Packet::parse(&bytes), Ok(packet));
+        assert_eq!(Packet::parse(&bytes[..DATA_OVERHEAD - 1]), Err(DropCause::Malformed));
+    }
+
+    #[test]
+    fn other_protocol_version_is_rejected() {
+        let mut bytes = Vec::new();
+        Packet::Initiation { checksum: &[1; 16], message: &[2; 100] }.encode(&mut bytes);
+        assert!(Packet::parse(&bytes).is_ok());
+        bytes[1] += 1;
+        assert_eq!(Packet::parse(&bytes), Err(DropCause::Malformed));
+    }
+}
