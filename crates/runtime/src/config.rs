@@ -8,7 +8,8 @@ mod validate;
 use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 
-use nestgate_policy::{HubEntry, VerifyingKey};
+use ipnet::IpNet;
+use nestgate_policy::{HubEntry, PortRange, VerifyingKey, deserialize_prefixes};
 use nestgate_wire::{LinkKind, Role, SecretKey, Transport};
 use serde::{Deserialize, Serialize};
 
@@ -133,9 +134,12 @@ pub struct GatewayConfig {
     /// The TCP address that serves Prometheus metrics; off if absent.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub metrics_address: Option<SocketAddr>,
-    /// The JSON-lines flow log of a shop or a connector; off if absent.
+    /// The JSON-lines log of flows and policy versions; off if absent.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub flow_log: Option<PathBuf>,
+    /// The seconds after which a draining gateway resets its remaining flows and exits.
+    #[serde(default = "get_default_drain_timeout")]
+    pub drain_timeout_s: u32,
 }
 
 impl GatewayConfig {
@@ -150,6 +154,7 @@ impl GatewayConfig {
             admin_socket: None,
             metrics_address: None,
             flow_log: None,
+            drain_timeout_s: get_default_drain_timeout(),
         }
     }
 
@@ -216,11 +221,35 @@ pub struct Nameplate {
 }
 
 /// The `[intercept]` table.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct InterceptConfig {
-    /// The interfaces on which the applications' packets arrive.
+    /// The interfaces on which the applications' packets arrive; if empty, all but the uplinks.
+    /// Applications on the gateway's own host are always intercepted.
     pub interfaces: Vec<String>,
+    /// Destinations that are intercepted from the start, before the policy or the roster is known.
+    #[serde(deserialize_with = "deserialize_prefixes")]
+    pub prefixes: Vec<IpNet>,
+    /// Whether local applications see the far device's address as the source of its flows. Their
+    /// route to that address must lead through this gateway.
+    pub preserve_source: bool,
+    /// TCP ports whose connections are routed as IP packets. Both ends need the same list.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub routed_tcp_ports: Vec<PortRange>,
+    /// Whether a rule that rejects tunnel traffic stays in place after the gateway exits.
+    pub block_when_stopped: bool,
+}
+
+impl Default for InterceptConfig {
+    fn default() -> Self {
+        Self {
+            interfaces: Vec::new(),
+            prefixes: Vec::new(),
+            preserve_source: false,
+            routed_tcp_ports: Vec::new(),
+            block_when_stopped: true,
+        }
+    }
 }
 
 /// One `[[forward]]`: a local port that leads to a fixed address at the far side.
@@ -257,6 +286,10 @@ pub struct EtcdConfig {
     pub certificate_file: PathBuf,
     /// The client's PEM private key.
     pub key_file: PathBuf,
+}
+
+fn get_default_drain_timeout() -> u32 {
+    30
 }
 
 fn get_default_worker_count() -> u16 {

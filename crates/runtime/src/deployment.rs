@@ -39,7 +39,8 @@ pub struct Deployment {
     pub hubs: Vec<HubConfig>,
     /// The connectors. `write_files` sets their `store`.
     pub connectors: Vec<ConnectorConfig>,
-    /// The shops. `write_files` gives the policy's hubs to those that have none.
+    /// The shops. `write_files` gives the policy's hubs, and its service prefixes to intercept, to
+    /// those that have none.
     pub shops: Vec<ShopConfig>,
     /// The shops' identities.
     pub roster: Vec<ShopRecord>,
@@ -184,7 +185,15 @@ impl Deployment {
         }
         for shop in &self.shops {
             let hubs = if shop.hubs.is_empty() { &self.policy.hubs } else { &shop.hubs }.clone();
-            ShopConfig { hubs, ..shop.clone() }.save(&self.get_config_path(&shop.gateway.name))?;
+            let mut shop = ShopConfig { hubs, ..shop.clone() };
+            if let Some(intercept) =
+                shop.intercept.as_mut().filter(|table| table.prefixes.is_empty())
+            {
+                intercept
+                    .prefixes
+                    .extend(self.policy.services.iter().flat_map(|service| &service.prefixes));
+            }
+            shop.save(&self.get_config_path(&shop.gateway.name))?;
         }
         Ok(())
     }

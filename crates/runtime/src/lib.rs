@@ -1,5 +1,15 @@
 //! Sockets, event loops, configuration, storage and the admin interface.
 
+pub mod admin;
+mod clock;
 pub mod config;
 pub mod deployment;
+mod edge;
+pub mod event_log;
+pub mod gateway;
+pub mod intercept;
+mod socket;
 pub mod store;
+mod supervisor;
+mod tunnel_socket;
+mod worker;

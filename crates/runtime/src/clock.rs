@@ -1,0 +1,146 @@
+//! The gateway's clock, its timer, and the conversion of the kernel's receive timestamps.
+
+use std::io;
+use std::os::fd::AsFd;
+use std::time::Duration;
+
+use mio::{Interest, Registry, Token};
+use nestgate_wire::Timestamp;
+use nix::sys::time::TimeSpec;
+use nix::sys::timerfd::{self, Expiration, TimerFd, TimerFlags, TimerSetTimeFlags};
+use nix::time::{ClockId, clock_gettime};
+
+use crate::socket::register_source;
+
+/// The largest error of the measured wall-clock offset, and the smallest step that is detected
+/// without the kernel's notification, in nanoseconds.
+const OFFSET_TOLERANCE_NANOS: i64 = 100_000;
+
+/// Reads `CLOCK_BOOTTIME`, which also counts a suspend.
+pub(crate) fn get_time() -> Timestamp {
+    Timestamp::from_nanos(read_clock(ClockId::CLOCK_BOOTTIME) as u64)
+}
+
+pub(crate) fn read_clock(clock: ClockId) -> i64 {
+    to_nanos(clock_gettime(clock).expect("Linux supports this clock"))
+}
+
+pub(crate) fn to_nanos(time: TimeSpec) -> i64 {
+    time.tv_sec().saturating_mul(1_000_000_000).saturating_add(time.tv_nsec())
+}
+
+/// Wakes the event loop with the precision of a high-resolution timer; epoll's is 1 ms.
+pub(crate) struct Timer {
+    descriptor: TimerFd,
+    armed_for: Timestamp,
+}
+
+impl Timer {
+    pub(crate) fn new(registry: &Registry, token: Token) -> io::Result<Self> {
+        let descriptor = create_timer(timerfd::ClockId::CLOCK_BOOTTIME, registry, token)?;
+        Ok(Self { descriptor, armed_for: Timestamp::ZERO })
+    }
+
+    /// Ensures a wake-up at or before `deadline`, which is later than `now`. A pending earlier
+    /// expiry is kept, because reprogramming the timer costs more than a spurious wake-up.
+    pub(crate) fn arm(&mut self, now: Timestamp, deadline: Timestamp) -> io::Result<()> {
+        if self.armed_for <= now || deadline < self.armed_for {
+            let expiration = Expiration::OneShot(Duration::from_nanos(deadline.as_nanos()).into());
+            self.descriptor.set(expiration, TimerSetTimeFlags::TFD_TIMER_ABSTIME)?;
+            self.armed_for = deadline;
+        }
+        Ok(())
+    }
+}
+
+/// Converts `CLOCK_REALTIME` stamps. Both clocks are slewed alike, so only steps change the offset.
+pub(crate) struct WallClock {
+    /// Becomes readable when the wall clock is set.
+    step_notifier: TimerFd,
+    /// An upper bound of wall time minus boot time, so that conversions overstate an age.
+    offset_nanos: i64,
+    step_count: u64,
+}
+
+impl WallClock {
+    pub(crate) fn new(registry: &Registry, token: Token) -> io::Result<Self> {
+        let step_notifier = create_timer(timerfd::ClockId::CLOCK_REALTIME, registry, token)?;
+        let mut clock = Self { step_notifier, offset_nanos: 0, step_count: 0 };
+        clock.handle_step();
+        Ok(clock)
+    }
+
+    /// Measures the offset again, and renews the notification.
+    pub(crate) fn handle_step(&mut self) {
+        let never = Expiration::OneShot(TimeSpec::new(libc::time_t::MAX, 0));
+        let flags =
+            TimerSetTimeFlags::TFD_TIMER_ABSTIME | TimerSetTimeFlags::TFD_TIMER_CANCEL_ON_SET;
+        // After a step the call arms the timer and also reports ECANCELED (timerfd_create(2)).
+        let _ = self.step_notifier.set(never, flags);
+        self.step_count += 1;
+        self.offset_nanos = loop {
+            let (lower, upper) = measure_offset();
+            if upper - lower <= OFFSET_TOLERANCE_NANOS {
+                break upper;
+            }
+        };
+    }
+
+    /// Detects a step that happened since the event loop last polled. Call it after receiving.
+    pub(crate) fn detect_step(&mut self) {
+        let (lower, upper) = measure_offset();
+        if !(lower..=upper + OFFSET_TOLERANCE_NANOS).contains(&self.offset_nanos) {
+            self.handle_step();
+        }
+    }
+
+    /// A stamp is valid only if its socket has been empty since this count last changed.
+    pub(crate) fn get_step_count(&self) -> u64 {
+        self.step_count
+    }
+
+    pub(crate) fn convert_stamp(&self, wall_nanos: i64) -> Timestamp {
+        Timestamp::from_nanos(wall_nanos.saturating_sub(self.offset_nanos).max(0) as u64)
+    }
+}
+
+/// Returns bounds of wall time minus boot time.
+fn measure_offset() -> (i64, i64) {
+    let before = read_clock(ClockId::CLOCK_BOOTTIME);
+    let wall = read_clock(ClockId::CLOCK_REALTIME);
+    (wall - read_clock(ClockId::CLOCK_BOOTTIME), wall - before)
+}
+
+fn create_timer(clock: timerfd::ClockId, registry: &Registry, token: Token) -> io::Result<TimerFd> {
+    let timer = TimerFd::new(clock, TimerFlags::TFD_NONBLOCK | TimerFlags::TFD_CLOEXEC)?;
+    register_source(registry, &timer.as_fd(), token, Interest::READABLE)?;
+    Ok(timer)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn converted_stamp_never_understates_age() {
+        let poll = mio::Poll::new().unwrap();
+        let clock = WallClock::new(poll.registry(), Token(0)).unwrap();
+        let before = get_time();
+        let converted = clock.convert_stamp(read_clock(ClockId::CLOCK_REALTIME));
+        assert!(converted <= get_time());
+        assert!(before - converted <= Duration::from_nanos(OFFSET_TOLERANCE_NANOS as u64));
+    }
+
+    #[test]
+    fn changed_offset_counts_as_step() {
+        let poll = mio::Poll::new().unwrap();
+        let mut clock = WallClock::new(poll.registry(), Token(0)).unwrap();
+        clock.detect_step();
+        assert_eq!(clock.get_step_count(), 1);
+        for (step_nanos, expected_count) in [(3_600_000_000_000, 2), (-3_600_000_000_000, 3)] {
+            clock.offset_nanos += step_nanos;
+            clock.detect_step();
+            assert_eq!(clock.get_step_count(), expected_count);
+        }
+    }
+}

@@ -1,0 +1,321 @@
+//! The application side of shops and connectors.
+
+mod datagram;
+mod flow_log;
+mod listener;
+mod neighbor;
+mod raw;
+mod stream;
+mod tun;
+
+use std::io;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::sync::Arc;
+
+use anyhow::Context;
+use mio::Registry;
+use nestgate_node::{Edge, Event, FlowHandle, select_worker};
+use nestgate_policy::Roster;
+use nestgate_wire::{FlowTuple, ResetReason, Timestamp, Transport};
+use socket2::{Socket, Type};
+use tracing::{debug, warn};
+
+use self::datagram::{Datagrams, Delivery};
+use self::flow_log::FlowLog;
+use self::listener::Listeners;
+use self::raw::RawSockets;
+use self::stream::{Streams, configure_stream_socket};
+use self::tun::TunDevice;
+use crate::clock::get_time;
+use crate::config::{ForwardConfig, InterceptConfig};
+use crate::event_log::EventLog;
+use crate::intercept::{BYPASS_MARK, ProxyPorts, TUN_NAME_PREFIX, WorkerTarget};
+use crate::socket::{ReceiveBatch, create_socket, get_unspecified, set_option, set_transparent};
+use crate::worker::{Applications, Source};
+
+/// What the application side of one worker is told when it starts.
+pub(crate) struct EdgeSettings<'a> {
+    pub(crate) intercept: Option<&'a InterceptConfig>,
+    pub(crate) forwards: &'a [ForwardConfig],
+    pub(crate) worker_index: u16,
+    pub(crate) worker_count: u16,
+    pub(crate) log: EventLog,
+}
+
+/// The sockets between one worker and local applications.
+pub(crate) struct EdgeSockets {
+    registry: Registry,
+    options: SocketOptions,
+    listeners: Listeners,
+    streams: Streams,
+    datagrams: Datagrams,
+    raw: RawSockets,
+    tun: Option<TunDevice>,
+    /// Each forward, with the index of its socket while this worker serves it.
+    forwards: Vec<(ForwardConfig, Option<usize>)>,
+    roster: Option<Arc<Roster>>,
+    worker_index: u16,
+    worker_count: u16,
+    flow_log: FlowLog,
+}
+
+/// How a local application's flow reaches the gateway.
+#[derive(Clone, Copy)]
+enum Entrance {
+    Transparent,
+    Forward { destination: SocketAddr },
+}
+
+#[derive(Clone, Copy)]
+struct SocketOptions {
+    is_intercepting: bool,
+    preserves_source: bool,
+}
+
+impl EdgeSockets {
+    pub(crate) fn open(registry: &Registry, settings: EdgeSettings<'_>) -> anyhow::Result<Self> {
+        let options = SocketOptions {
+            is_intercepting: settings.intercept.is_some(),
+            preserves_source: settings.intercept.is_some_and(|config| config.preserve_source),
+        };
+        let mut sockets = Self {
+            registry: registry.try_clone()?,
+            options,
+            listeners: Listeners::default(),
+            streams: Streams::new(),
+            raw: RawSockets::open(options).context(
+                "[intercept] needs CAP_NET_ADMIN, CAP_NET_RAW and a loopback interface that is up",
+            )?,
+            datagrams: Datagrams::new(registry, options)?,
+            tun: None,
+            forwards: settings.forwards.iter().map(|forward| (forward.clone(), None)).collect(),
+            roster: None,
+            worker_index: settings.worker_index,
+            worker_count: settings.worker_count,
+            flow_log: FlowLog::new(settings.log, settings.worker_index),
+        };
+        sockets.open_forwards()?;
+        Ok(sockets)
+    }
+
+    /// Opens the TPROXY sockets and the TUN device, and returns where rules must send traffic.
+    pub(crate) fn open_interception(&mut self) -> anyhow::Result<WorkerTarget> {
+        let ports_v4 = self.open_proxy_ports(Ipv4Addr::LOCALHOST.into());
+        let ports_v4 = ports_v4.context("cannot open the TPROXY sockets")?;
+        let ports_v6 = self
+            .open_proxy_ports(Ipv6Addr::LOCALHOST.into())
+            .inspect_err(|error| warn!(%error, "IPv6 traffic is not intercepted"));
+        let name = format!("{TUN_NAME_PREFIX}{}", self.worker_index);
+        self.tun = TunDevice::open(&self.registry, &name)
+            .inspect_err(|error| {
+                warn!(%error, "cannot create a TUN device: all UDP is proxied, and protocols other than TCP and UDP are rejected");
+            })
+            .ok();
+        let tun_name = self.tun.is_some().then_some(name);
+        Ok(WorkerTarget { ports: [Some(ports_v4), ports_v6.ok()], tun_name })
+    }
+
+    fn open_proxy_ports(&mut self, loopback: IpAddr) -> io::Result<ProxyPorts> {
+        let address = SocketAddr::new(loopback, 0);
+        let (_, tcp) = self.open_listener(Transport::Tcp, address, Entrance::Transparent)?;
+        let (_, udp) = self.open_listener(Transport::Udp, address, Entrance::Transparent)?;
+        Ok(ProxyPorts { tcp, udp })
+    }
+
+    fn open_listener(
+        &mut self,
+        transport: Transport,
+        address: SocketAddr,
+        entrance: Entrance,
+    ) -> io::Result<(usize, u16)> {
+        match transport {
+            Transport::Tcp => self.listeners.open(&self.registry, self.options, address, entrance),
+            Transport::Udp => self.datagrams.open_listener(&self.registry, address, entrance),
+        }
+    }
+
+    /// Whether this worker serves the shop that `forward` leads to. Worker 0 serves unknown ones.
+    fn is_forward_owner(&self, forward: &ForwardConfig) -> bool {
+        let roster = self.roster.as_ref();
+        let shop = roster.and_then(|roster| roster.find_by_address(forward.destination.ip()));
+        let owner = shop.map_or(0, |shop| select_worker(shop.key.derive_id(), self.worker_count));
+        owner == self.worker_index
+    }
+
+    fn open_forwards(&mut self) -> anyhow::Result<()> {
+        for index in 0..self.forwards.len() {
+            let (forward, socket_index) = &self.forwards[index];
+            if socket_index.is_none() && self.is_forward_owner(forward) {
+                let ForwardConfig { transport, listen, destination } = *forward;
+                let (socket_index, _) = self
+                    .open_listener(transport, listen, Entrance::Forward { destination })
+                    .with_context(|| {
+                        format!("cannot listen on {transport} {listen} for [[forward]]")
+                    })?;
+                self.forwards[index].1 = Some(socket_index);
+            }
+        }
+        Ok(())
+    }
+
+    /// Closes the forwards that the roster has moved to another worker.
+    fn close_moved_forwards(&mut self, edge: &mut impl Edge) {
+        for index in 0..self.forwards.len() {
+            let is_moved = !self.is_forward_owner(&self.forwards[index].0);
+            let (forward, socket_index) = &mut self.forwards[index];
+            match (socket_index.take_if(|_| is_moved), forward.transport) {
+                (None, _) => {}
+                (Some(index), Transport::Tcp) => self.listeners.close(index),
+                (Some(index), Transport::Udp) => {
+                    for flow in self.datagrams.close_listener(index) {
+                        edge.reset_flow(get_time(), flow, ResetReason::Shutdown);
+                    }
+                }
+            }
+        }
+    }
+
+    fn connect_stream(&mut self, flow: FlowHandle, tuple: FlowTuple) -> io::Result<()> {
+        let family = tuple.destination.ip();
+        let socket = create_socket(family, Type::STREAM, None, self.options.get_mark())?;
+        configure_stream_socket(&socket)?;
+        if self.options.is_source_preserved(tuple) {
+            set_transparent(&socket, family)?;
+            // The device's port could still be in TIME_WAIT here, so `connect` selects another.
+            set_option(&socket, libc::SOL_IP, libc::IP_BIND_ADDRESS_NO_PORT, 1)?;
+            socket.bind(&SocketAddr::new(tuple.source.ip(), 0).into())?;
+        }
+        match socket.connect(&tuple.destination.into()) {
+            Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => Err(error),
+            _ => self.streams.insert(&self.registry, flow, socket, false),
+        }
+    }
+}
+
+impl<G: Edge> Applications<G> for EdgeSockets {
+    fn set_ready(&mut self, source: Source, event: &mio::event::Event) {
+        match source {
+            Source::Stream(index) => self.streams.set_ready(index, event),
+            Source::Datagram(index) => self.datagrams.set_ready(index),
+            Source::Listener(index) => self.listeners.set_ready(index),
+            Source::TunDevice => self.tun.iter_mut().for_each(|tun| tun.is_readable = true),
+            Source::ClockStep => self.datagrams.handle_clock_step(),
+            Source::Wakeup | Source::Tunnel(_) => {}
+        }
+    }
+
+    fn serve_sockets(&mut self, edge: &mut G, batch: &mut ReceiveBatch) {
+        self.datagrams.serve(edge, &self.raw, batch);
+        self.listeners.serve(edge, &self.registry, &mut self.streams);
+        self.streams.serve(edge);
+        if let Some(tun) = &mut self.tun {
+            tun.read_packets(edge, &self.raw);
+        }
+    }
+
+    fn handle_event(&mut self, edge: &mut G, event: Event) -> Option<Event> {
+        match event {
+            Event::FlowOpened { flow, transport, tuple, .. } => {
+                let result = match transport {
+                    Transport::Tcp => self.connect_stream(flow, tuple),
+                    Transport::Udp => self.datagrams.connect(&self.registry, flow, tuple),
+                };
+                if let Err(error) = result {
+                    debug!(destination = %tuple.destination, %error, "cannot connect");
+                    edge.reset_flow(get_time(), flow, ResetReason::ConnectFailed);
+                }
+            }
+            Event::StreamReadable(flow) | Event::StreamWritable(flow) => {
+                self.streams.schedule_flow(flow);
+            }
+            Event::FlowClosed(record) => {
+                self.streams.close(record.flow, record.end);
+                self.datagrams.close(record.flow);
+                self.flow_log.record_closed_flow(*record);
+            }
+            Event::Datagram { flow, deadline, payload, ticket } => {
+                self.datagrams.deliver(
+                    edge,
+                    &self.raw,
+                    Delivery { flow, deadline, payload, ticket },
+                );
+            }
+            Event::DatagramUndelivered { flow, length, head } => {
+                self.datagrams.report_loss(&self.raw, flow, length, &head);
+            }
+            Event::IpPacket(packet) => {
+                self.tun.iter_mut().for_each(|tun| tun.write_packet(&packet))
+            }
+            Event::PolicyApplied { .. } => {
+                self.listeners.resume();
+                return Some(event);
+            }
+            event => return Some(event),
+        }
+        None
+    }
+
+    fn set_roster(&mut self, roster: Arc<Roster>) {
+        self.roster = Some(roster);
+    }
+
+    fn handle_tick(&mut self, edge: &mut G) {
+        self.close_moved_forwards(edge);
+        if let Err(error) = self.open_forwards() {
+            warn!("{error:#}; retrying in a second");
+        }
+        self.listeners.resume();
+        self.datagrams.handle_tick();
+        self.flow_log.record_changed_flows(edge);
+    }
+
+    fn poll_timeout(&self) -> Timestamp {
+        if self.listeners.has_input() || self.tun.as_ref().is_some_and(|tun| tun.is_readable) {
+            return Timestamp::ZERO;
+        }
+        self.streams.poll_timeout().min(self.datagrams.poll_timeout())
+    }
+
+    fn reset_flows(&mut self, edge: &mut G) {
+        for record in edge.get_flow_records() {
+            edge.reset_flow(get_time(), record.flow, ResetReason::Shutdown);
+        }
+    }
+}
+
+impl Entrance {
+    /// The tuple of a flow from the application at `remote` to the socket address `local`.
+    fn build_tuple(self, remote: SocketAddr, local: SocketAddr) -> FlowTuple {
+        match self {
+            Self::Transparent => FlowTuple { source: remote, destination: local },
+            Self::Forward { destination } => {
+                let source = SocketAddr::new(get_unspecified(destination.ip()), remote.port());
+                FlowTuple { source, destination }
+            }
+        }
+    }
+}
+
+impl SocketOptions {
+    /// The mark that exempts the gateway's own packets from interception.
+    fn get_mark(self) -> Option<u32> {
+        self.is_intercepting.then_some(BYPASS_MARK)
+    }
+
+    fn is_source_preserved(self, tuple: FlowTuple) -> bool {
+        self.preserves_source && !tuple.source.ip().is_unspecified()
+    }
+
+    fn create_listener(
+        self,
+        address: SocketAddr,
+        kind: Type,
+        entrance: Entrance,
+    ) -> io::Result<Socket> {
+        let socket = create_socket(address.ip(), kind, None, self.get_mark())?;
+        if let Entrance::Transparent = entrance {
+            set_transparent(&socket, address.ip())?;
+        }
+        Ok(socket)
+    }
+}

@@ -1,0 +1,372 @@
+//! The UDP sockets of proxied datagram flows.
+//!
+//! All datagrams of a flow arrive on one socket, so the gateway reads them in their order.
+
+use std::collections::VecDeque;
+use std::io::{self, IoSlice};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use bytes::Bytes;
+use mio::{Interest, Registry};
+use nestgate_node::{DatagramOutcome, DatagramTicket, Edge, FlowHandle, FlowRequest, Refusal};
+use nestgate_wire::{FlowTuple, Timestamp, Transport};
+use rustc_hash::FxHashMap;
+use slab::Slab;
+use socket2::{Socket, Type};
+use tracing::debug;
+
+use super::neighbor::Neighbors;
+use super::raw::{RawSockets, send_from};
+use super::{Entrance, SocketOptions};
+use crate::clock::{WallClock, get_time};
+use crate::socket::{
+    ReceiveBatch, Received, create_socket, register_source, set_buffer_sizes, set_option,
+    to_ip_address,
+};
+use crate::worker::Source;
+
+/// Bytes per kernel buffer. It holds the keyframes of many cameras; old datagrams expire anyway.
+const KERNEL_BUFFER_SIZE: i32 = 4 << 20;
+/// The time after which an iteration of the event loop reads no more sockets.
+const ITERATION_BUDGET: Duration = Duration::from_micros(300);
+/// The time allowed between the deadline check and the arrival at the application's socket.
+const WRITE_ALLOWANCE: Duration = Duration::from_millis(1);
+/// The most datagrams that wait for address resolution. Further ones count as lost.
+const MAX_HELD_DATAGRAMS: usize = 1024;
+/// How often held datagrams are tried again.
+const RETRY_INTERVAL: Duration = Duration::from_millis(1);
+
+/// A datagram for a local application.
+pub(super) struct Delivery {
+    pub(super) flow: FlowHandle,
+    pub(super) deadline: Timestamp,
+    pub(super) payload: Bytes,
+    pub(super) ticket: DatagramTicket,
+}
+
+/// All datagram flows of a worker.
+pub(super) struct Datagrams {
+    options: SocketOptions,
+    sockets: Slab<DatagramSocket>,
+    /// Indexes of readable sockets; they can be stale.
+    ready: VecDeque<usize>,
+    flows: FxHashMap<FlowHandle, Flow>,
+    handles: FxHashMap<Addresses, FlowHandle>,
+    wall_clock: WallClock,
+    /// The step count for which all sockets were last marked readable.
+    step_count: u64,
+    neighbors: Neighbors,
+    /// Datagrams whose next hop has no link-layer address yet, in their order.
+    held: VecDeque<Delivery>,
+    retry_at: Timestamp,
+}
+
+struct DatagramSocket {
+    socket: Socket,
+    /// `None` for the connected socket of one flow.
+    entrance: Option<Entrance>,
+    is_queued: bool,
+    /// The wall clock's step count when the socket was last empty.
+    step_count: u64,
+}
+
+/// The addresses of a flow on the local network.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct Addresses {
+    application: SocketAddr,
+    /// The address that the application sends to.
+    gateway: SocketAddr,
+}
+
+struct Flow {
+    addresses: Addresses,
+    route: Route,
+    held_count: usize,
+}
+
+/// How datagrams are written to the application. The payload is a socket index.
+#[derive(Clone, Copy)]
+enum Route {
+    Raw,
+    Forward(usize),
+    Connected(usize),
+}
+
+impl Datagrams {
+    pub(super) fn new(registry: &Registry, options: SocketOptions) -> io::Result<Self> {
+        let wall_clock = WallClock::new(registry, Source::ClockStep.into())?;
+        Ok(Self {
+            options,
+            sockets: Slab::new(),
+            ready: VecDeque::new(),
+            flows: FxHashMap::default(),
+            handles: FxHashMap::default(),
+            step_count: wall_clock.get_step_count(),
+            wall_clock,
+            neighbors: Neighbors::open(options.get_mark())?,
+            held: VecDeque::new(),
+            retry_at: Timestamp::ZERO,
+        })
+    }
+
+    /// Receives on `address`. Returns the socket's index and its port.
+    pub(super) fn open_listener(
+        &mut self,
+        registry: &Registry,
+        address: SocketAddr,
+        entrance: Entrance,
+    ) -> io::Result<(usize, u16)> {
+        let socket = self.options.create_listener(address, Type::DGRAM, entrance)?;
+        configure_datagram_socket(&socket, address)?;
+        socket.bind(&address.into())?;
+        let port = to_ip_address(&socket.local_addr()?)?.port();
+        Ok((self.insert_socket(registry, socket, Some(entrance))?, port))
+    }
+
+    /// Closes a forward's socket. Returns its flows, which the caller resets.
+    pub(super) fn close_listener(&mut self, index: usize) -> Vec<FlowHandle> {
+        let is_affected = |flow: &Flow| matches!(flow.route, Route::Forward(used) if used == index);
+        let affected = self.flows.iter().filter(|(_, flow)| is_affected(flow));
+        let affected: Vec<_> = affected.map(|(handle, _)| *handle).collect();
+        affected.iter().for_each(|flow| self.close(*flow));
+        self.sockets.remove(index);
+        affected
+    }
+
+    /// Adds a flow that the far gateway opened.
+    pub(super) fn connect(
+        &mut self,
+        registry: &Registry,
+        flow: FlowHandle,
+        tuple: FlowTuple,
+    ) -> io::Result<()> {
+        let application = tuple.destination;
+        if self.options.is_source_preserved(tuple) {
+            self.insert_flow(flow, Addresses { application, gateway: tuple.source }, Route::Raw);
+            return Ok(());
+        }
+        let socket = create_socket(application.ip(), Type::DGRAM, None, self.options.get_mark())?;
+        configure_datagram_socket(&socket, application)?;
+        socket.connect(&application.into())?;
+        let gateway = to_ip_address(&socket.local_addr()?)?;
+        let route = Route::Connected(self.insert_socket(registry, socket, None)?);
+        self.insert_flow(flow, Addresses { application, gateway }, route);
+        Ok(())
+    }
+
+    pub(super) fn close(&mut self, handle: FlowHandle) {
+        let Some(flow) = self.flows.remove(&handle) else { return };
+        if self.handles.get(&flow.addresses) == Some(&handle) {
+            self.handles.remove(&flow.addresses);
+        }
+        if let Route::Connected(index) = flow.route {
+            self.sockets.remove(index);
+        }
+    }
+
+    pub(super) fn set_ready(&mut self, index: usize) {
+        if let Some(socket) = self.sockets.get_mut(index)
+            && !std::mem::replace(&mut socket.is_queued, true)
+        {
+            self.ready.push_back(index);
+        }
+    }
+
+    pub(super) fn handle_clock_step(&mut self) {
+        self.wall_clock.handle_step();
+    }
+
+    pub(super) fn handle_tick(&mut self) {
+        self.neighbors.remove_expired(get_time());
+    }
+
+    pub(super) fn poll_timeout(&self) -> Timestamp {
+        if !self.ready.is_empty() || self.step_count != self.wall_clock.get_step_count() {
+            Timestamp::ZERO
+        } else if self.held.is_empty() {
+            Timestamp::MAX
+        } else {
+            self.retry_at
+        }
+    }
+
+    /// Reads ready sockets for at most [`ITERATION_BUDGET`], and retries held datagrams.
+    pub(super) fn serve(
+        &mut self,
+        edge: &mut impl Edge,
+        raw: &RawSockets,
+        batch: &mut ReceiveBatch,
+    ) {
+        if self.step_count != self.wall_clock.get_step_count() {
+            // Empty every socket now, so that datagrams that arrive later are not expired.
+            self.step_count = self.wall_clock.get_step_count();
+            (0..self.sockets.capacity()).for_each(|index| self.set_ready(index));
+        }
+        let start = get_time();
+        while let Some(index) = self.ready.pop_front() {
+            self.read_socket(edge, raw, batch, index);
+            if get_time() - start >= ITERATION_BUDGET {
+                break;
+            }
+        }
+        if !self.held.is_empty() && start >= self.retry_at {
+            self.retry_at = start + RETRY_INTERVAL;
+            let held = std::mem::take(&mut self.held);
+            for delivery in &held {
+                self.flows.entry(delivery.flow).and_modify(|flow| flow.held_count = 0);
+            }
+            held.into_iter().for_each(|delivery| self.deliver(edge, raw, delivery));
+        }
+    }
+
+    /// Writes a datagram to its application, unless it is too old.
+    pub(super) fn deliver(&mut self, edge: &mut impl Edge, raw: &RawSockets, delivery: Delivery) {
+        let Some(flow) = self.flows.get_mut(&delivery.flow) else {
+            return edge.confirm_datagram(get_time(), delivery.ticket, DatagramOutcome::Lost);
+        };
+        // The kernel would keep the datagram for up to 3 s while it resolves the next hop.
+        let is_sendable = flow.held_count == 0
+            && self.neighbors.is_resolved(get_time(), flow.addresses.application.ip());
+        let is_expired = || get_time() + WRITE_ALLOWANCE > delivery.deadline;
+        let outcome = if is_sendable {
+            write_datagram(&self.sockets, raw, flow, &delivery.payload, is_expired)
+        } else if is_expired() {
+            DatagramOutcome::Expired
+        } else if self.held.len() < MAX_HELD_DATAGRAMS {
+            flow.held_count += 1;
+            return self.held.push_back(delivery);
+        } else {
+            DatagramOutcome::Lost
+        };
+        edge.confirm_datagram(get_time(), delivery.ticket, outcome);
+    }
+
+    /// Tells the application that a datagram of `flow` was not delivered.
+    pub(super) fn report_loss(
+        &self,
+        raw: &RawSockets,
+        flow: FlowHandle,
+        length: usize,
+        head: &[u8],
+    ) {
+        if let Some(Flow { addresses, .. }) = self.flows.get(&flow) {
+            raw.report_datagram(addresses.application, addresses.gateway, length, head);
+        }
+    }
+
+    fn insert_socket(
+        &mut self,
+        registry: &Registry,
+        socket: Socket,
+        entrance: Option<Entrance>,
+    ) -> io::Result<usize> {
+        let token = Source::Datagram(self.sockets.vacant_key()).into();
+        register_source(registry, &socket, token, Interest::READABLE)?;
+        let step_count = self.wall_clock.get_step_count();
+        Ok(self.sockets.insert(DatagramSocket { socket, entrance, is_queued: false, step_count }))
+    }
+
+    fn insert_flow(&mut self, handle: FlowHandle, addresses: Addresses, route: Route) {
+        self.handles.insert(addresses, handle);
+        self.flows.insert(handle, Flow { addresses, route, held_count: 0 });
+    }
+
+    fn read_socket(
+        &mut self,
+        edge: &mut impl Edge,
+        raw: &RawSockets,
+        batch: &mut ReceiveBatch,
+        index: usize,
+    ) {
+        let Some(socket) = self.sockets.get_mut(index) else { return };
+        let step_count = self.wall_clock.get_step_count();
+        socket.is_queued = batch.receive(&socket.socket);
+        self.wall_clock.detect_step();
+        let has_valid_stamps = socket.step_count == self.wall_clock.get_step_count();
+        if socket.is_queued {
+            self.ready.push_back(index);
+        } else {
+            socket.step_count = step_count;
+        }
+        let now = get_time();
+        for (received, payload) in batch.iter_mut() {
+            let Some(gateway) = received.local else { continue };
+            let addresses = Addresses { application: received.remote, gateway };
+            // A datagram that was queued across a clock step has an unknown age, so it expires.
+            let stamp = received.wall_nanos.filter(|_| has_valid_stamps);
+            let received_at = stamp
+                .map_or(Timestamp::ZERO, |stamp| self.wall_clock.convert_stamp(stamp).min(now));
+            let result = self
+                .find_or_open_flow(edge, now, index, addresses, received)
+                .and_then(|flow| edge.send_datagram(now, flow, received_at, payload));
+            if result.is_err() {
+                raw.report_datagram(received.remote, gateway, payload.len(), payload);
+            }
+        }
+    }
+
+    fn find_or_open_flow(
+        &mut self,
+        edge: &mut impl Edge,
+        now: Timestamp,
+        index: usize,
+        addresses: Addresses,
+        received: &Received,
+    ) -> Result<FlowHandle, Refusal> {
+        if let Some(flow) = self.handles.get(&addresses) {
+            return Ok(*flow);
+        }
+        let entrance = self.sockets[index].entrance.ok_or(Refusal::Denied)?;
+        let tuple = entrance.build_tuple(addresses.application, addresses.gateway);
+        let request = FlowRequest { transport: Transport::Udp, tuple, dscp: received.dscp };
+        let flow = edge.open_flow(now, request)?;
+        let route = match entrance {
+            Entrance::Transparent => Route::Raw,
+            Entrance::Forward { .. } => Route::Forward(index),
+        };
+        self.insert_flow(flow, addresses, route);
+        Ok(flow)
+    }
+}
+
+fn configure_datagram_socket(socket: &Socket, family: SocketAddr) -> io::Result<()> {
+    set_option(socket, libc::SOL_SOCKET, libc::SO_TIMESTAMPNS, 1)?;
+    // An IPv6 socket needs the IPv4 options too, for IPv4-mapped senders.
+    set_option(socket, libc::SOL_IP, libc::IP_RECVORIGDSTADDR, 1)?;
+    set_option(socket, libc::SOL_IP, libc::IP_RECVTOS, 1)?;
+    if family.is_ipv6() {
+        set_option(socket, libc::SOL_IPV6, libc::IPV6_RECVORIGDSTADDR, 1)?;
+        set_option(socket, libc::SOL_IPV6, libc::IPV6_RECVTCLASS, 1)?;
+    }
+    set_buffer_sizes(socket, KERNEL_BUFFER_SIZE)
+}
+
+fn write_datagram(
+    sockets: &Slab<DatagramSocket>,
+    raw: &RawSockets,
+    flow: &Flow,
+    payload: &[u8],
+    is_expired: impl Fn() -> bool,
+) -> DatagramOutcome {
+    let Addresses { application, gateway } = flow.addresses;
+    // An ICMP error for an earlier datagram fails one write on a connected socket.
+    for _ in 0..2 {
+        if is_expired() {
+            return DatagramOutcome::Expired;
+        }
+        let result = match flow.route {
+            Route::Raw => raw.send_datagram(gateway, application, payload),
+            Route::Forward(index) => {
+                let slices = [IoSlice::new(payload)];
+                send_from(&sockets[index].socket, gateway.ip(), application, &slices)
+            }
+            Route::Connected(index) => sockets[index].socket.send(payload).map(drop),
+        };
+        match result {
+            Ok(()) => return DatagramOutcome::Delivered,
+            Err(error) => debug!(%application, %error, "cannot write a datagram"),
+        }
+    }
+    DatagramOutcome::Lost
+}

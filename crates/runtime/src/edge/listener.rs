@@ -1,0 +1,127 @@
+//! Accepts the TCP connections of local applications.
+
+use std::io;
+use std::net::SocketAddr;
+
+use mio::{Interest, Registry};
+use nestgate_node::{Edge, FlowRequest, Refusal};
+use nestgate_wire::{ResetReason, Transport};
+use slab::Slab;
+use socket2::{Socket, Type};
+use tracing::{debug, warn};
+
+use super::stream::{Streams, configure_stream_socket};
+use super::{Entrance, SocketOptions};
+use crate::clock::get_time;
+use crate::socket::{get_syn_dscp, register_source, set_option, to_ip_address};
+use crate::worker::Source;
+
+/// The most connections that wait in the kernel, for example for the first policy.
+const BACKLOG: i32 = 4096;
+/// The most connections that one iteration of the event loop accepts per listener.
+const ACCEPT_BUDGET: usize = 16;
+
+#[derive(Default)]
+pub(super) struct Listeners(Slab<Listener>);
+
+struct Listener {
+    socket: Socket,
+    entrance: Entrance,
+    is_readable: bool,
+    /// A connection that waits for the first policy. Later ones wait in the backlog.
+    held: Option<(Socket, FlowRequest)>,
+}
+
+impl Listeners {
+    /// Listens on `address`. Returns the listener's index and its port.
+    pub(super) fn open(
+        &mut self,
+        registry: &Registry,
+        options: SocketOptions,
+        address: SocketAddr,
+        entrance: Entrance,
+    ) -> io::Result<(usize, u16)> {
+        let socket = options.create_listener(address, Type::STREAM, entrance)?;
+        configure_stream_socket(&socket)?;
+        set_option(&socket, libc::SOL_TCP, libc::TCP_SAVE_SYN, 1)?;
+        socket.set_reuse_address(true)?;
+        socket.bind(&address.into())?;
+        socket.listen(BACKLOG)?;
+        let port = to_ip_address(&socket.local_addr()?)?.port();
+        let token = Source::Listener(self.0.vacant_key()).into();
+        register_source(registry, &socket, token, Interest::READABLE)?;
+        Ok((self.0.insert(Listener { socket, entrance, is_readable: false, held: None }), port))
+    }
+
+    pub(super) fn close(&mut self, index: usize) {
+        self.0.remove(index);
+    }
+
+    pub(super) fn set_ready(&mut self, index: usize) {
+        if let Some(listener) = self.0.get_mut(index) {
+            listener.is_readable |= listener.held.is_none();
+        }
+    }
+
+    /// Tries again after a new policy or a lack of descriptors.
+    pub(super) fn resume(&mut self) {
+        self.0.iter_mut().for_each(|(_, listener)| listener.is_readable = true);
+    }
+
+    pub(super) fn has_input(&self) -> bool {
+        self.0.iter().any(|(_, listener)| listener.is_readable)
+    }
+
+    pub(super) fn serve(
+        &mut self,
+        edge: &mut impl Edge,
+        registry: &Registry,
+        streams: &mut Streams,
+    ) {
+        for (_, listener) in &mut self.0 {
+            for _ in 0..ACCEPT_BUDGET {
+                let Some((socket, request)) = listener.accept_connection() else { break };
+                match edge.open_flow(get_time(), request) {
+                    Ok(flow) => {
+                        if let Err(error) = streams.insert(registry, flow, socket, true) {
+                            warn!(%error, "cannot add a connection to epoll");
+                            edge.reset_flow(get_time(), flow, ResetReason::LimitReached);
+                        }
+                    }
+                    Err(Refusal::NotReady) => {
+                        (listener.held, listener.is_readable) = (Some((socket, request)), false);
+                    }
+                    // Dropping the socket resets the connection.
+                    Err(refusal) => debug!(?request.tuple, %refusal, "refused a connection"),
+                }
+            }
+        }
+    }
+}
+
+impl Listener {
+    fn accept_connection(&mut self) -> Option<(Socket, FlowRequest)> {
+        if !self.is_readable {
+            return None;
+        }
+        if let Some(connection) = self.held.take() {
+            return Some(connection);
+        }
+        let result = self.socket.accept4(libc::SOCK_NONBLOCK | libc::SOCK_CLOEXEC);
+        let result = result.and_then(|(socket, remote)| {
+            let local = to_ip_address(&socket.local_addr()?)?;
+            let tuple = self.entrance.build_tuple(to_ip_address(&remote)?, local);
+            let dscp = get_syn_dscp(&socket);
+            Ok((socket, FlowRequest { transport: Transport::Tcp, tuple, dscp }))
+        });
+        match result.as_ref().map_err(|error| (error, error.kind())) {
+            Ok(_) | Err((_, io::ErrorKind::ConnectionAborted)) => {}
+            Err((_, io::ErrorKind::WouldBlock)) => self.is_readable = false,
+            Err((error, _)) => {
+                warn!(%error, "cannot accept a connection; retrying within a second");
+                self.is_readable = false;
+            }
+        }
+        result.ok()
+    }
+}

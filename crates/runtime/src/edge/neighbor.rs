@@ -1,0 +1,139 @@
+//! Tells whether a packet would leave at once, or wait for ARP or neighbor discovery.
+
+use std::io::{self, Read};
+use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
+
+use nestgate_wire::Timestamp;
+use netlink_packet_core::{Emitable, NLM_F_REQUEST, NetlinkMessage, NetlinkPayload};
+use netlink_packet_route::RouteNetlinkMessage;
+use netlink_packet_route::neighbour::{NeighbourAttribute, NeighbourMessage};
+use netlink_packet_route::route::{
+    RouteAddress, RouteAttribute, RouteMessage, RouteType, RouteVia,
+};
+use rustc_hash::FxHashMap;
+use socket2::{Domain, Protocol, Socket, Type};
+use tracing::debug;
+
+use crate::socket::create_socket;
+
+/// How long a usable entry is trusted. The kernel probes an entry for 3 s before it fails.
+const RESOLVED_LIFETIME: Duration = Duration::from_millis(500);
+/// How often an unresolved address is queried again: the first, and the longest interval.
+const QUERY_INTERVALS: [Duration; 2] = [Duration::from_micros(500), Duration::from_millis(20)];
+/// The discard service (RFC 863). An empty datagram to it makes the kernel resolve the next hop.
+const DISCARD_PORT: u16 = 9;
+/// The neighbor states that have a link-layer address.
+const VALID_STATES: u16 = libc::NUD_PERMANENT
+    | libc::NUD_NOARP
+    | libc::NUD_REACHABLE
+    | libc::NUD_STALE
+    | libc::NUD_DELAY
+    | libc::NUD_PROBE;
+
+/// A cache of the kernel's answers, with at most one entry per application address in use.
+pub(super) struct Neighbors {
+    netlink: Socket,
+    mark: Option<u32>,
+    entries: FxHashMap<IpAddr, Entry>,
+}
+
+#[derive(Clone, Copy)]
+struct Entry {
+    /// When the address was first found unresolved; `None` if it is resolved.
+    unresolved_since: Option<Timestamp>,
+    expires_at: Timestamp,
+}
+
+impl Neighbors {
+    pub(super) fn open(mark: Option<u32>) -> io::Result<Self> {
+        let protocol = Protocol::from(libc::NETLINK_ROUTE);
+        let netlink =
+            Socket::new(Domain::from(libc::AF_NETLINK), Type::RAW.nonblocking(), Some(protocol))?;
+        Ok(Self { netlink, mark, entries: FxHashMap::default() })
+    }
+
+    /// Whether the next hop toward `address` is resolved. If it is not, resolution is started.
+    pub(super) fn is_resolved(&mut self, now: Timestamp, address: IpAddr) -> bool {
+        let previous = self.entries.get(&address).copied();
+        if let Some(entry) = previous.filter(|entry| now < entry.expires_at) {
+            return entry.unresolved_since.is_none();
+        }
+        // Without a route, the write itself fails at once.
+        let state =
+            self.query_next_hop(address).map_or(libc::NUD_NOARP, |hop| self.query_state(hop));
+        let mut entry = Entry { unresolved_since: None, expires_at: now + RESOLVED_LIFETIME };
+        if state & VALID_STATES == 0 {
+            if state != libc::NUD_INCOMPLETE
+                && let Err(error) = self.start_resolution(address)
+            {
+                debug!(%address, %error, "cannot start address resolution");
+            }
+            let since = previous.and_then(|entry| entry.unresolved_since).unwrap_or(now);
+            let interval = (now - since).clamp(QUERY_INTERVALS[0], QUERY_INTERVALS[1]);
+            entry = Entry { unresolved_since: Some(since), expires_at: now + interval };
+        }
+        self.entries.insert(address, entry);
+        entry.unresolved_since.is_none()
+    }
+
+    pub(super) fn remove_expired(&mut self, now: Timestamp) {
+        self.entries.retain(|_, entry| now < entry.expires_at);
+    }
+
+    fn start_resolution(&self, address: IpAddr) -> io::Result<usize> {
+        let socket = create_socket(address, Type::DGRAM, None, self.mark)?;
+        socket.send_to(&[], &SocketAddr::new(address, DISCARD_PORT).into())
+    }
+
+    /// Returns the interface index and the address of the next hop; `None` for a local address.
+    fn query_next_hop(&self, address: IpAddr) -> Option<(u32, IpAddr)> {
+        let mut request = RouteMessage::default();
+        request.header.address_family = address.into();
+        request.header.destination_prefix_length = if address.is_ipv4() { 32 } else { 128 };
+        request.attributes.push(RouteAttribute::Destination(address.into()));
+        request.attributes.extend(self.mark.map(RouteAttribute::Mark));
+        let RouteNetlinkMessage::NewRoute(route) =
+            self.query_kernel(RouteNetlinkMessage::GetRoute(request))?
+        else {
+            return None;
+        };
+        let (mut interface_index, mut next_hop) = (None, address);
+        for attribute in route.attributes {
+            match attribute {
+                RouteAttribute::Oif(index) => interface_index = Some(index),
+                RouteAttribute::Gateway(RouteAddress::Inet(hop)) => next_hop = hop.into(),
+                RouteAttribute::Gateway(RouteAddress::Inet6(hop))
+                | RouteAttribute::Via(RouteVia::Inet6(hop)) => next_hop = hop.into(),
+                _ => {}
+            }
+        }
+        (route.header.kind == RouteType::Unicast).then_some((interface_index?, next_hop))
+    }
+
+    fn query_state(&self, (interface_index, next_hop): (u32, IpAddr)) -> u16 {
+        let mut request = NeighbourMessage::default();
+        request.header.family = next_hop.into();
+        request.header.ifindex = interface_index;
+        request.attributes.push(NeighbourAttribute::Destination(next_hop.into()));
+        match self.query_kernel(RouteNetlinkMessage::GetNeighbour(request)) {
+            Some(RouteNetlinkMessage::NewNeighbour(entry)) => entry.header.state.into(),
+            _ => libc::NUD_NONE,
+        }
+    }
+
+    /// The kernel answers within the send call, with exactly one message.
+    fn query_kernel(&self, request: RouteNetlinkMessage) -> Option<RouteNetlinkMessage> {
+        let mut request = NetlinkMessage::from(request);
+        request.header.flags = NLM_F_REQUEST;
+        let mut bytes = Vec::new();
+        request.emit(&mut bytes).ok()?;
+        self.netlink.send(&bytes).ok()?;
+        let mut buffer = [0; 1024];
+        let length = (&self.netlink).read(&mut buffer).ok()?;
+        match NetlinkMessage::deserialize(&buffer[..length]).ok()?.payload {
+            NetlinkPayload::InnerMessage(answer) => Some(answer),
+            _ => None,
+        }
+    }
+}

@@ -1,0 +1,197 @@
+//! Raw sockets: UDP datagrams from a remote host's address, and ICMP errors.
+
+use std::io::{self, IoSlice};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::os::fd::AsRawFd;
+
+use etherparse::{
+    Icmpv4Header, Icmpv4Type, Icmpv6Header, Icmpv6Type, IpNumber, Ipv4Header, Ipv6Header,
+    UdpHeader, icmpv4, icmpv6,
+};
+use nix::sys::socket::{ControlMessage, MsgFlags, SockaddrStorage, sendmsg};
+use socket2::{Protocol, SockFilter, Socket, Type};
+use tracing::{debug, warn};
+
+use super::SocketOptions;
+use crate::intercept::REPLY_MARK;
+use crate::socket::{create_socket, set_buffer_sizes, set_transparent};
+
+/// The most bytes of a packet that an ICMP error quotes; it then fits in 576 bytes (RFC 1812).
+const MAX_QUOTE_LENGTH: usize = 520;
+/// Bytes of send buffer. Datagrams occupy it only until the device has sent them.
+const KERNEL_BUFFER_SIZE: i32 = 1 << 20;
+/// The hop limit in a reconstructed header.
+const QUOTED_HOP_LIMIT: u8 = 64;
+
+/// Why a packet was not carried.
+#[derive(Clone, Copy)]
+pub(super) enum IcmpError {
+    /// A soft error: sockets without `IP_RECVERR` ignore it, so phones do not hang up.
+    HostUnreachable,
+    TooBig {
+        mtu: u16,
+    },
+}
+
+/// Send-only sockets, indexed by `is_ipv6`; `None` without `CAP_NET_RAW` or that family.
+pub(super) struct RawSockets {
+    udp: [Option<Socket>; 2],
+    icmp: [Option<Socket>; 2],
+}
+
+impl RawSockets {
+    pub(super) fn open(options: SocketOptions) -> io::Result<Self> {
+        let (v4, v6) = (Ipv4Addr::LOCALHOST.into(), Ipv6Addr::LOCALHOST.into());
+        let icmp_v4 = open_raw_socket(v4, Protocol::ICMPV4, options.get_mark()).inspect_err(
+            |error| warn!(%error, "refused datagrams get no ICMP error: CAP_NET_RAW is missing"),
+        );
+        let icmp = [icmp_v4.ok(), open_raw_socket(v6, Protocol::ICMPV6, options.get_mark()).ok()];
+        let mut udp = [None, None];
+        if options.is_intercepting {
+            udp = [Some(open_udp_socket(v4)?), open_udp_socket(v6).ok()];
+        }
+        Ok(Self { udp, icmp })
+    }
+
+    /// Sends a datagram from `source`, which need not be local. No port is bound, so it cannot
+    /// conflict with a local application, and answers still reach the TPROXY socket in order.
+    pub(super) fn send_datagram(
+        &self,
+        source: SocketAddr,
+        destination: SocketAddr,
+        payload: &[u8],
+    ) -> io::Result<()> {
+        let socket = self.udp[usize::from(source.is_ipv6())].as_ref();
+        let mut header = build_udp_header(source, destination, payload.len())?;
+        let checksum = match (source.ip(), destination.ip()) {
+            (IpAddr::V4(from), IpAddr::V4(to)) => {
+                header.calc_checksum_ipv4_raw(from.octets(), to.octets(), payload)
+            }
+            (IpAddr::V6(from), IpAddr::V6(to)) => {
+                header.calc_checksum_ipv6_raw(from.octets(), to.octets(), payload)
+            }
+            _ => return Err(io::ErrorKind::InvalidInput.into()),
+        };
+        header.checksum = checksum.map_err(io::Error::other)?;
+        let header = header.to_bytes();
+        let slices = [IoSlice::new(&header), IoSlice::new(payload)];
+        let destination = SocketAddr::new(destination.ip(), 0);
+        send_from(socket.ok_or(io::ErrorKind::Unsupported)?, source.ip(), destination, &slices)
+    }
+
+    /// Tells `source` that its datagram of `length` bytes, starting with `head`, was not delivered.
+    pub(super) fn report_datagram(
+        &self,
+        source: SocketAddr,
+        destination: SocketAddr,
+        length: usize,
+        head: &[u8],
+    ) {
+        if let Some(mut quote) = build_quoted_headers(source, destination, length) {
+            quote.extend_from_slice(&head[..head.len().min(MAX_QUOTE_LENGTH)]);
+            self.report_packet(source.ip(), &quote, IcmpError::HostUnreachable);
+        }
+    }
+
+    /// Sends `sender` an ICMP error that quotes `packet`. The kernel would rate-limit its own.
+    pub(super) fn report_packet(&self, sender: IpAddr, packet: &[u8], error: IcmpError) {
+        let Some(socket) = &self.icmp[usize::from(sender.is_ipv6())] else { return };
+        let quote = &packet[..packet.len().min(MAX_QUOTE_LENGTH)];
+        let header = if sender.is_ipv4() {
+            let code = match error {
+                IcmpError::HostUnreachable => icmpv4::DestUnreachableHeader::Host,
+                IcmpError::TooBig { mtu } => {
+                    icmpv4::DestUnreachableHeader::FragmentationNeeded { next_hop_mtu: mtu }
+                }
+            };
+            let kind = Icmpv4Type::DestinationUnreachable(code);
+            Icmpv4Header::with_checksum(kind, quote).to_bytes().to_vec()
+        } else {
+            // The kernel computes ICMPv6 checksums.
+            let kind = match error {
+                IcmpError::HostUnreachable => {
+                    Icmpv6Type::DestinationUnreachable(icmpv6::DestUnreachableCode::Address)
+                }
+                IcmpError::TooBig { mtu } => Icmpv6Type::PacketTooBig { mtu: mtu.into() },
+            };
+            Icmpv6Header::new(kind).to_bytes().to_vec()
+        };
+        let slices = [IoSlice::new(&header), IoSlice::new(quote)];
+        if let Err(error) = socket.send_to_vectored(&slices, &SocketAddr::new(sender, 0).into()) {
+            debug!(%sender, %error, "cannot send an ICMP error");
+        }
+    }
+}
+
+/// Sends one message with the source address `source`.
+pub(super) fn send_from(
+    socket: &Socket,
+    source: IpAddr,
+    destination: SocketAddr,
+    slices: &[IoSlice<'_>],
+) -> io::Result<()> {
+    let destination = SockaddrStorage::from(destination);
+    let send = |control| {
+        sendmsg(socket.as_raw_fd(), slices, &[control], MsgFlags::empty(), Some(&destination))
+    };
+    match source {
+        IpAddr::V4(source) => send(ControlMessage::Ipv4PacketInfo(&libc::in_pktinfo {
+            ipi_ifindex: 0,
+            ipi_spec_dst: libc::in_addr { s_addr: u32::from(source).to_be() },
+            ipi_addr: libc::in_addr { s_addr: 0 },
+        }))?,
+        IpAddr::V6(source) => send(ControlMessage::Ipv6PacketInfo(&libc::in6_pktinfo {
+            ipi6_addr: libc::in6_addr { s6_addr: source.octets() },
+            ipi6_ifindex: 0,
+        }))?,
+    };
+    Ok(())
+}
+
+fn open_raw_socket(family: IpAddr, protocol: Protocol, mark: Option<u32>) -> io::Result<Socket> {
+    let socket = create_socket(family, Type::RAW, Some(protocol), mark)?;
+    let drop_packet = SockFilter::new((libc::BPF_RET | libc::BPF_K) as u16, 0, 0, 0);
+    socket.attach_filter(&[drop_packet])?;
+    set_buffer_sizes(&socket, KERNEL_BUFFER_SIZE)?;
+    Ok(socket)
+}
+
+fn open_udp_socket(loopback: IpAddr) -> io::Result<Socket> {
+    let socket = open_raw_socket(loopback, Protocol::UDP, Some(REPLY_MARK))?;
+    set_transparent(&socket, loopback)?;
+    // The kernel would clone every received UDP packet for an unbound raw socket.
+    socket.bind(&SocketAddr::new(loopback, 0).into())?;
+    Ok(socket)
+}
+
+fn build_udp_header(from: SocketAddr, to: SocketAddr, length: usize) -> io::Result<UdpHeader> {
+    let length = u16::try_from(UdpHeader::LEN + length).map_err(io::Error::other)?;
+    Ok(UdpHeader { source_port: from.port(), destination_port: to.port(), length, checksum: 0 })
+}
+
+/// Reconstructs the IP and UDP headers of a datagram with `length` bytes of payload.
+fn build_quoted_headers(from: SocketAddr, to: SocketAddr, length: usize) -> Option<Vec<u8>> {
+    let udp = build_udp_header(from, to, length).ok()?;
+    let mut quote = Vec::new();
+    match (from.ip(), to.ip()) {
+        (IpAddr::V4(from), IpAddr::V4(to)) => {
+            let (from, to) = (from.octets(), to.octets());
+            let header = Ipv4Header::new(udp.length, QUOTED_HOP_LIMIT, IpNumber::UDP, from, to);
+            header.ok()?.write(&mut quote).ok()?;
+        }
+        (IpAddr::V6(from), IpAddr::V6(to)) => {
+            let header = Ipv6Header {
+                payload_length: udp.length,
+                next_header: IpNumber::UDP,
+                hop_limit: QUOTED_HOP_LIMIT,
+                source: from.octets(),
+                destination: to.octets(),
+                ..Ipv6Header::default()
+            };
+            quote.extend(header.to_bytes());
+        }
+        _ => return None,
+    }
+    quote.extend(udp.to_bytes());
+    Some(quote)
+}

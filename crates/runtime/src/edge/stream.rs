@@ -1,0 +1,307 @@
+//! The TCP connections of proxied streams.
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+use std::io::{self, IoSlice, Read};
+use std::net::Shutdown;
+use std::time::Duration;
+
+use mio::{Interest, Registry};
+use nestgate_node::{Edge, FlowHandle};
+use nestgate_wire::{FlowEnd, ResetReason, Timestamp};
+use rustc_hash::FxHashMap;
+use slab::Slab;
+use socket2::{Socket, TcpKeepalive};
+use tracing::debug;
+
+use crate::clock::get_time;
+use crate::socket::{get_unacknowledged_length, register_source, set_buffer_sizes};
+use crate::worker::Source;
+
+/// Bytes per kernel buffer, which the kernel doubles: 2 Gbit/s at 2 ms of LAN round-trip time.
+const KERNEL_BUFFER_SIZE: i32 = 512 << 10;
+/// The most bytes that one turn of a stream moves in each direction.
+const TURN_SIZE: usize = 128 << 10;
+/// The time after which an iteration of the event loop gives no more turns to streams.
+const ITERATION_BUDGET: Duration = Duration::from_micros(200);
+/// The first and the longest interval between checks for the application's TCP acknowledgement.
+const CONFIRM_INTERVALS: [Duration; 2] = [Duration::from_millis(2), Duration::from_millis(64)];
+/// Detects a LAN device that lost power within about two minutes.
+const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
+    .with_time(Duration::from_secs(60))
+    .with_interval(Duration::from_secs(10))
+    .with_retries(6);
+
+/// Sets the options of an application connection. Accepted sockets inherit their listener's.
+pub(super) fn configure_stream_socket(socket: &Socket) -> io::Result<()> {
+    // Until a flow has ended cleanly, closing it, also by SIGKILL, must not look like its end.
+    socket.set_linger(Some(Duration::ZERO))?;
+    socket.set_tcp_nodelay(true)?;
+    socket.set_tcp_keepalive(&KEEPALIVE)?;
+    set_buffer_sizes(socket, KERNEL_BUFFER_SIZE)
+}
+
+/// All streams of a worker. The queues can hold stale indexes; a spurious turn is harmless.
+pub(super) struct Streams {
+    streams: Slab<Stream>,
+    indexes: FxHashMap<FlowHandle, usize>,
+    /// Streams that have become ready. They go first, so that a payment never waits for bulk.
+    ready: VecDeque<usize>,
+    /// Streams that used up their last turn.
+    backlogged: VecDeque<usize>,
+    confirm_timers: BinaryHeap<Reverse<(Timestamp, usize)>>,
+    buffer: Vec<u8>,
+}
+
+struct Stream {
+    flow: FlowHandle,
+    socket: Socket,
+    is_queued: bool,
+    is_connected: bool,
+    is_readable: bool,
+    is_writable: bool,
+    has_error: bool,
+    has_read_end: bool,
+    has_written_end: bool,
+    /// Sequence numbers written and confirmed. As in TCP, the end of stream counts as one.
+    written: u64,
+    confirmed: u64,
+    confirm_at: Option<Timestamp>,
+    confirm_interval: Duration,
+}
+
+impl Streams {
+    pub(super) fn new() -> Self {
+        Self {
+            streams: Slab::new(),
+            indexes: FxHashMap::default(),
+            ready: VecDeque::new(),
+            backlogged: VecDeque::new(),
+            confirm_timers: BinaryHeap::new(),
+            buffer: vec![0; TURN_SIZE],
+        }
+    }
+
+    /// Adds an accepted connection, or one whose `connect` is in progress.
+    pub(super) fn insert(
+        &mut self,
+        registry: &Registry,
+        flow: FlowHandle,
+        socket: Socket,
+        is_connected: bool,
+    ) -> io::Result<()> {
+        let entry = self.streams.vacant_entry();
+        let token = Source::Stream(entry.key()).into();
+        register_source(registry, &socket, token, Interest::READABLE | Interest::WRITABLE)?;
+        self.indexes.insert(flow, entry.key());
+        entry.insert(Stream {
+            flow,
+            socket,
+            is_queued: false,
+            is_connected,
+            is_readable: is_connected,
+            is_writable: is_connected,
+            has_error: false,
+            has_read_end: false,
+            has_written_end: false,
+            written: 0,
+            confirmed: 0,
+            confirm_at: None,
+            confirm_interval: CONFIRM_INTERVALS[0],
+        });
+        self.schedule_flow(flow);
+        Ok(())
+    }
+
+    /// Closes a flow's connection: normally after [`FlowEnd::Finished`], otherwise with a reset.
+    pub(super) fn close(&mut self, flow: FlowHandle, end: Option<FlowEnd>) {
+        let Some(index) = self.indexes.remove(&flow) else { return };
+        let stream = self.streams.remove(index);
+        if end == Some(FlowEnd::Finished)
+            && let Err(error) = stream.socket.set_linger(None)
+        {
+            debug!(%error, "cannot clear SO_LINGER");
+        }
+    }
+
+    pub(super) fn set_ready(&mut self, index: usize, event: &mio::event::Event) {
+        let Some(stream) = self.streams.get_mut(index) else { return };
+        stream.has_error |= event.is_error();
+        stream.is_connected |= event.is_writable() && !event.is_error();
+        stream.is_readable |= event.is_readable() || event.is_read_closed();
+        stream.is_writable |= event.is_writable();
+        self.schedule_stream(index);
+    }
+
+    pub(super) fn schedule_flow(&mut self, flow: FlowHandle) {
+        if let Some(&index) = self.indexes.get(&flow) {
+            self.schedule_stream(index);
+        }
+    }
+
+    pub(super) fn poll_timeout(&self) -> Timestamp {
+        if !self.ready.is_empty() || !self.backlogged.is_empty() {
+            return Timestamp::ZERO;
+        }
+        self.confirm_timers.peek().map_or(Timestamp::MAX, |Reverse((time, _))| *time)
+    }
+
+    /// Gives turns to streams for at most [`ITERATION_BUDGET`].
+    pub(super) fn serve(&mut self, edge: &mut impl Edge) {
+        let start = get_time();
+        while let Some(&Reverse((time, index))) = self.confirm_timers.peek()
+            && time <= start
+        {
+            self.confirm_timers.pop();
+            if let Some(stream) = self.streams.get_mut(index)
+                && stream.confirm_at.take_if(|expected| *expected == time).is_some()
+            {
+                stream.confirm_interval = (stream.confirm_interval * 4).min(CONFIRM_INTERVALS[1]);
+                self.schedule_stream(index);
+            }
+        }
+        // One backlogged stream joins each iteration, so that short flows cannot starve it.
+        self.ready.extend(self.backlogged.pop_front());
+        let mut now = start;
+        while now - start < ITERATION_BUDGET
+            && let Some(index) = self.ready.pop_front().or_else(|| self.backlogged.pop_front())
+        {
+            self.serve_stream(edge, now, index);
+            now = get_time();
+        }
+    }
+
+    fn schedule_stream(&mut self, index: usize) {
+        if !std::mem::replace(&mut self.streams[index].is_queued, true) {
+            self.ready.push_back(index);
+        }
+    }
+
+    fn serve_stream(&mut self, edge: &mut impl Edge, now: Timestamp, index: usize) {
+        let Some(stream) = self.streams.get_mut(index) else { return };
+        match stream.transfer(edge, now, &mut self.buffer) {
+            Ok(has_more) => stream.is_queued = has_more,
+            Err(error) => {
+                let (flow, is_connected) = (stream.flow, stream.is_connected);
+                debug!(flow = flow.0, %error, "the application's connection failed");
+                self.close(flow, None);
+                let reason = if is_connected {
+                    ResetReason::Application
+                } else {
+                    ResetReason::ConnectFailed
+                };
+                return edge.reset_flow(now, flow, reason);
+            }
+        }
+        if stream.is_queued {
+            self.backlogged.push_back(index);
+        } else if stream.confirmed < stream.written && stream.confirm_at.is_none() {
+            let time = now + stream.confirm_interval;
+            stream.confirm_at = Some(time);
+            self.confirm_timers.push(Reverse((time, index)));
+        }
+    }
+}
+
+impl Stream {
+    /// Takes one turn. Returns whether another turn could make progress.
+    fn transfer(
+        &mut self,
+        edge: &mut impl Edge,
+        now: Timestamp,
+        buffer: &mut [u8],
+    ) -> io::Result<bool> {
+        if self.has_error {
+            self.confirm_delivery(edge, now)?;
+            return Err(self.socket.take_error()?.unwrap_or(io::ErrorKind::ConnectionReset.into()));
+        }
+        if !self.is_connected {
+            return Ok(false);
+        }
+        let has_more_output = self.write_to_application(edge)?;
+        self.confirm_delivery(edge, now)?;
+        Ok(self.read_from_application(edge, now, buffer)? || has_more_output)
+    }
+
+    fn write_to_application(&mut self, edge: &mut impl Edge) -> io::Result<bool> {
+        if self.has_written_end {
+            return Ok(false);
+        }
+        let view = edge.peek_stream(self.flow);
+        let [first, second] = view.slices;
+        let (is_finished, remaining) = (view.finished, first.len() + second.len());
+        if remaining > 0 && self.is_writable {
+            let first = &first[..first.len().min(TURN_SIZE)];
+            let second = &second[..second.len().min(TURN_SIZE - first.len())];
+            let slices = [IoSlice::new(first), IoSlice::new(second)];
+            match self.socket.send_vectored_with_flags(&slices, libc::MSG_NOSIGNAL) {
+                Ok(length) => {
+                    edge.consume_stream(self.flow, length);
+                    self.add_written(length);
+                    // Consuming can expose further bytes without an event.
+                    let view = edge.peek_stream(self.flow);
+                    return Ok(view.finished || view.slices.iter().any(|slice| !slice.is_empty()));
+                }
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => self.is_writable = false,
+                Err(error) => return Err(error),
+            }
+        }
+        if remaining == 0 && is_finished {
+            self.socket.shutdown(Shutdown::Write)?;
+            self.has_written_end = true;
+            self.add_written(1);
+        }
+        Ok(false)
+    }
+
+    fn add_written(&mut self, length: usize) {
+        self.written += length as u64;
+        self.confirm_interval = CONFIRM_INTERVALS[0];
+    }
+
+    /// Confirms what the application's host has acknowledged. A returned `write` is not enough:
+    /// the bytes would be lost with this process.
+    fn confirm_delivery(&mut self, edge: &mut impl Edge, now: Timestamp) -> io::Result<()> {
+        if self.confirmed == self.written {
+            return Ok(());
+        }
+        let delivered = self.written.saturating_sub(get_unacknowledged_length(&self.socket)?);
+        if delivered > self.confirmed {
+            self.confirmed = delivered;
+            let is_finished = self.has_written_end && delivered == self.written;
+            edge.confirm_delivery(now, self.flow, delivered - u64::from(is_finished), is_finished);
+        }
+        Ok(())
+    }
+
+    fn read_from_application(
+        &mut self,
+        edge: &mut impl Edge,
+        now: Timestamp,
+        buffer: &mut [u8],
+    ) -> io::Result<bool> {
+        let mut budget = buffer.len();
+        while self.is_readable && !self.has_read_end {
+            if budget == 0 {
+                return Ok(true);
+            }
+            let capacity = edge.poll_write_capacity(self.flow).min(budget);
+            if capacity == 0 {
+                break;
+            }
+            match (&self.socket).read(&mut buffer[..capacity]) {
+                Ok(0) => {
+                    self.has_read_end = true;
+                    edge.finish_stream(now, self.flow);
+                }
+                Ok(length) => {
+                    edge.write_stream(now, self.flow, &buffer[..length]);
+                    budget -= length;
+                }
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => self.is_readable = false,
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(false)
+    }
+}

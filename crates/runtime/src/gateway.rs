@@ -1,0 +1,148 @@
+//! Runs a shop, a hub or a connector on real sockets.
+//!
+//! Each function takes the constructor of the state machine, and returns when the gateway has
+//! drained (SIGTERM or the admin socket), was interrupted (SIGINT) or has failed.
+
+use std::net::Ipv4Addr;
+use std::sync::Arc;
+
+use anyhow::Context;
+use nestgate_node::{ConnectorSettings, Edge, Gateway, HubSettings, ShopSettings, UplinkSettings};
+use nestgate_wire::{Role, Timestamp};
+
+use crate::clock::get_time;
+use crate::config::{ConnectorConfig, ForwardConfig, HubConfig, InterceptConfig, ShopConfig};
+use crate::edge::{EdgeSettings, EdgeSockets};
+use crate::intercept::{BYPASS_MARK, Interception, RuleInputs};
+use crate::supervisor::Supervisor;
+use crate::tunnel_socket::Binding;
+use crate::worker::EventLoop;
+
+/// Messages per `recvmmsg` call on a shop. Each has a 64 KiB buffer.
+const SHOP_BATCH_SIZE: usize = 8;
+/// Messages per `recvmmsg` call on a hub or a connector.
+const SERVER_BATCH_SIZE: usize = 32;
+
+/// Runs a shop.
+pub fn run_shop<G: Edge>(
+    config: &ShopConfig,
+    create_shop: impl Fn(Timestamp, ShopSettings) -> G + Sync,
+) -> anyhow::Result<()> {
+    let mut supervisor = Supervisor::new(&config.gateway, None)?;
+    let bindings = config.uplinks.iter().map(|uplink| Binding {
+        name: uplink.name.clone(),
+        interface: uplink.interface.clone(),
+        address: uplink.bind_address,
+        ..Binding::default()
+    });
+    let edge = EdgeConfig {
+        role: Role::Shop,
+        bindings: bindings.collect(),
+        intercept: config.intercept.as_ref(),
+        forwards: &config.forwards,
+        worker_count: 1,
+    };
+    let workers = edge.open_workers(&mut supervisor)?;
+    supervisor.run(workers, |gateway, _| {
+        let uplinks = config.uplinks.iter().map(|uplink| UplinkSettings {
+            name: uplink.name.clone(),
+            kind: uplink.kind,
+            metered: uplink.metered,
+        });
+        let settings =
+            ShopSettings { gateway, hubs: config.hubs.clone(), uplinks: uplinks.collect() };
+        create_shop(get_time(), settings)
+    })
+}
+
+/// Runs a hub.
+pub fn run_hub<G: Gateway>(
+    config: &HubConfig,
+    create_hub: impl Fn(Timestamp, HubSettings) -> G + Sync,
+) -> anyhow::Result<()> {
+    let supervisor = Supervisor::new(&config.gateway, Some(&config.store))?;
+    let address = config.listen.ip();
+    let open_worker = |index| {
+        let binding = Binding {
+            name: format!("worker {index}"),
+            address: (!address.is_unspecified()).then_some(address),
+            port: config.listen.port() + index,
+            ..Binding::default()
+        };
+        let context = || format!("cannot listen on {address}, UDP port {}", binding.port);
+        let mut event_loop = EventLoop::new(std::slice::from_ref(&binding), SERVER_BATCH_SIZE)?;
+        event_loop.listen(address).with_context(context)?;
+        if address.is_ipv6() && address.is_unspecified() {
+            event_loop.listen(Ipv4Addr::UNSPECIFIED.into()).with_context(context)?;
+        }
+        Ok((event_loop, ()))
+    };
+    let workers = (0..config.workers).map(open_worker).collect::<anyhow::Result<_>>()?;
+    supervisor.run(workers, |gateway, _| create_hub(get_time(), HubSettings { gateway }))
+}
+
+/// Runs a connector.
+pub fn run_connector<G: Edge>(
+    config: &ConnectorConfig,
+    create_connector: impl Fn(Timestamp, ConnectorSettings) -> G + Sync,
+) -> anyhow::Result<()> {
+    let mut supervisor = Supervisor::new(&config.gateway, Some(&config.store))?;
+    let binding =
+        Binding { name: "hubs".to_owned(), address: config.bind_address, ..Binding::default() };
+    let edge = EdgeConfig {
+        role: Role::Connector,
+        bindings: vec![binding],
+        intercept: config.intercept.as_ref(),
+        forwards: &config.forwards,
+        worker_count: config.workers,
+    };
+    let workers = edge.open_workers(&mut supervisor)?;
+    supervisor.run(workers, |gateway, worker_index| {
+        let settings = ConnectorSettings { gateway, worker_index, worker_count: config.workers };
+        create_connector(get_time(), settings)
+    })
+}
+
+/// What the configurations of a shop and of a connector have in common.
+struct EdgeConfig<'a> {
+    role: Role,
+    bindings: Vec<Binding>,
+    intercept: Option<&'a InterceptConfig>,
+    forwards: &'a [ForwardConfig],
+    worker_count: u16,
+}
+
+impl EdgeConfig<'_> {
+    fn open_workers(
+        mut self,
+        supervisor: &mut Supervisor<'_>,
+    ) -> anyhow::Result<Vec<(EventLoop, EdgeSockets)>> {
+        let Self { role, intercept, forwards, worker_count, .. } = self;
+        self.bindings.iter_mut().for_each(|binding| binding.mark = intercept.map(|_| BYPASS_MARK));
+        let batch_size = if role == Role::Shop { SHOP_BATCH_SIZE } else { SERVER_BATCH_SIZE };
+        let mut workers = Vec::new();
+        for worker_index in 0..worker_count {
+            let event_loop = EventLoop::new(&self.bindings, batch_size)?;
+            let log = supervisor.log.clone();
+            let settings = EdgeSettings { intercept, forwards, worker_index, worker_count, log };
+            let sockets = EdgeSockets::open(event_loop.get_registry(), settings)?;
+            workers.push((event_loop, sockets));
+        }
+        if let Some(config) = intercept {
+            let targets = workers.iter_mut().map(|(_, sockets)| sockets.open_interception());
+            let settings = &supervisor.settings;
+            let stored_policy = settings.stored_policy.as_ref();
+            let policy = stored_policy.and_then(|policy| policy.verify(&settings.policy_key).ok());
+            supervisor.interception = Some(Interception::new(RuleInputs {
+                role,
+                config: config.clone(),
+                uplink_interfaces: self.bindings.into_iter().filter_map(|b| b.interface).collect(),
+                workers: targets.collect::<anyhow::Result<_>>()?,
+                policy: policy.map(Arc::new),
+                group: None,
+                roster: None,
+            }));
+        }
+        Ok(workers)
+    }
+}

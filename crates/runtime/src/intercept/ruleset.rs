@@ -1,0 +1,226 @@
+//! The text of the nftables table.
+
+use std::fmt::Display;
+
+use ipnet::IpNet;
+use nestgate_policy::{Opener, PortRange, Protocol, Rule, is_same_name};
+use nestgate_wire::{Class, Role};
+
+use super::{BYPASS_MARK, BYPASS_MASK, PROXY_MARK, REPLY_MARK, RuleInputs, TUN_NAME_PREFIX};
+
+/// Deletes the table if it exists. What follows it in a file is applied in the same transaction.
+pub(super) const DELETE_TABLE: &str = "table inet nestgate\ndelete table inet nestgate\n";
+/// The most datagram flows with a preserved source whose answers are recognized.
+const MAX_REPLY_FLOWS: usize = 262_144;
+const REJECT: &str = "reject with icmpx host-unreachable";
+
+/// The nftables names of an address family.
+struct Family {
+    header: &'static str,
+    address_type: &'static str,
+    loopback: &'static str,
+    is_ipv6: bool,
+}
+
+const FAMILIES: [Family; 2] = [
+    Family { header: "ip", address_type: "ipv4_addr", loopback: "127.0.0.1", is_ipv6: false },
+    Family { header: "ip6", address_type: "ipv6_addr", loopback: "[::1]", is_ipv6: true },
+];
+
+/// The table of a running gateway. `prefixes` has one list per worker.
+pub(super) fn build_table(inputs: &RuleInputs, prefixes: &[Vec<IpNet>]) -> String {
+    let mut items = build_guard(prefixes);
+    for family @ Family { header, address_type, .. } in &FAMILIES {
+        let key = format!("{address_type} . inet_service");
+        items.push(format!(
+            "set replies_{header} {{ type {key} . {key}; flags dynamic, timeout; timeout 5m; size {MAX_REPLY_FLOWS}; }}"
+        ));
+        for (index, list) in prefixes.iter().enumerate().skip(1) {
+            items.push(family.build_set(&format!("worker{index}"), list));
+        }
+    }
+    let remember_replies = build_for_families(|header| {
+        format!(
+            "meta mark {REPLY_MARK} update @replies_{header} {{ {header} daddr . udp dport . {header} saddr . udp sport }}"
+        )
+    });
+    let output = [
+        remember_replies,
+        vec![format!("meta mark & {BYPASS_MASK} == {BYPASS_MARK} accept")],
+        build_for_tunnel_prefixes("fib daddr type != local jump classify"),
+    ];
+    let clamp_mss = "tcp flags & syn == syn tcp option maxseg size set rt mtu";
+    items.extend([
+        build_chain("classify", None, &build_classification(inputs)),
+        build_chain("intercept", None, &build_interception(inputs)),
+        build_chain(
+            "prerouting",
+            Some("filter hook prerouting priority mangle"),
+            &build_for_tunnel_prefixes("goto intercept"),
+        ),
+        build_chain("output", Some("route hook output priority mangle"), &output.concat()),
+        build_chain(
+            "clamp",
+            Some("filter hook forward priority mangle"),
+            &["iifname", "oifname"].map(|key| format!("{key} \"{TUN_NAME_PREFIX}*\" {clamp_mss}")),
+        ),
+    ]);
+    wrap_table(&items)
+}
+
+/// The table of a stopped gateway, which only rejects tunnel traffic.
+pub(super) fn build_guard_table(prefixes: &[Vec<IpNet>]) -> String {
+    wrap_table(&build_guard(prefixes))
+}
+
+fn build_guard(prefixes: &[Vec<IpNet>]) -> Vec<String> {
+    let all_prefixes = prefixes.concat();
+    let mut items = Vec::from(FAMILIES.map(|family| family.build_set("tunnel", &all_prefixes)));
+    let guard = [
+        format!("meta mark & {BYPASS_MASK} == {BYPASS_MARK} accept"),
+        format!("meta mark {PROXY_MARK} accept"),
+        format!("oifname \"{TUN_NAME_PREFIX}*\" accept"),
+        "fib daddr type local accept".to_owned(),
+        REJECT.to_owned(),
+    ];
+    items.push(build_chain("guard", None, &guard));
+    for hook in ["forward", "output"] {
+        let kind = format!("filter hook {hook} priority filter");
+        let rules = build_for_tunnel_prefixes("goto guard");
+        items.push(build_chain(&format!("guard_{hook}"), Some(&kind), &rules));
+    }
+    items
+}
+
+/// Hands marked packets to their worker's TPROXY socket, and lets the others reach a TUN device.
+fn build_interception(inputs: &RuleInputs) -> Vec<String> {
+    let mut rules = vec!["fib daddr type local accept".to_owned()];
+    rules.extend(inputs.uplink_interfaces.iter().map(|name| format!("iifname {name:?} drop")));
+    if !inputs.config.interfaces.is_empty() {
+        let others = inputs.config.interfaces.iter().map(|name| format!(" iifname != {name:?}"));
+        rules.push(format!("iifname != \"lo\"{} drop", others.collect::<String>()));
+    }
+    rules.extend(["jump classify".to_owned(), format!("meta mark != {PROXY_MARK} accept")]);
+    for (index, worker) in inputs.workers.iter().enumerate().rev() {
+        for (Family { header, loopback, .. }, ports) in FAMILIES.iter().zip(worker.ports) {
+            let set = if index == 0 { "tunnel".to_owned() } else { format!("worker{index}") };
+            for (protocol, port) in
+                ports.iter().flat_map(|ports| [("tcp", ports.tcp), ("udp", ports.udp)])
+            {
+                rules.push(format!(
+                    "{header} daddr @{set}_{header} meta l4proto {protocol} tproxy {header} to {loopback}:{port} accept"
+                ));
+            }
+        }
+    }
+    // No socket took the packet, so the gateway has crashed.
+    rules.extend(["meta l4proto tcp reject with tcp reset".to_owned(), REJECT.to_owned()]);
+    rules
+}
+
+/// Marks the packets that are proxied: TCP, and the UDP that the policy calls real-time.
+fn build_classification(inputs: &RuleInputs) -> Vec<String> {
+    let proxy = format!("meta mark set {PROXY_MARK} return");
+    let has_tun = inputs.workers.iter().all(|worker| worker.tun_name.is_some());
+    let mut rules = Vec::new();
+    if let Some(ports) = format_ports(&inputs.config.routed_tcp_ports).filter(|_| has_tun) {
+        rules.extend(["sport", "dport"].map(|field| format!("tcp {field} {ports} return")));
+    }
+    rules.extend([format!("meta l4proto tcp {proxy}"), "meta l4proto != udp return".to_owned()]);
+    let is_group_known = inputs.role != Role::Shop || inputs.group.is_some();
+    let Some(policy) = inputs.policy.as_ref().filter(|_| has_tun && is_group_known) else {
+        rules.push(proxy);
+        return rules;
+    };
+    rules.extend(build_for_families(|header| {
+        format!("{header} saddr . udp sport . {header} daddr . udp dport @replies_{header} {proxy}")
+    }));
+    let default_rule = Rule::new(policy.document().default_class);
+    for rule in policy.document().rules.iter().chain([&default_rule]) {
+        let is_realtime =
+            rule.realtime.unwrap_or(matches!(rule.class, Class::Voice | Class::Video));
+        let verdict = if is_realtime { &proxy } else { "return" };
+        let conditions = FAMILIES.iter().filter_map(|family| family.translate_rule(inputs, rule));
+        rules.extend(conditions.map(|condition| format!("{condition} {verdict}")));
+    }
+    rules
+}
+
+impl Family {
+    fn build_set(&self, name: &str, prefixes: &[IpNet]) -> String {
+        let Self { header, address_type, .. } = self;
+        let elements = self.format_prefixes(prefixes).map(|list| format!("elements = {list};"));
+        let elements = elements.unwrap_or_default();
+        format!("set {name}_{header} {{ type {address_type}; flags interval; {elements} }}")
+    }
+
+    /// The condition under which `rule` matches a local application's UDP packet; `None` if never.
+    fn translate_rule(&self, inputs: &RuleInputs, rule: &Rule) -> Option<String> {
+        let header = self.header;
+        let (opener, sources, destinations) = match inputs.role {
+            Role::Shop => (Opener::Shop, &rule.shop_prefixes, &rule.prefixes),
+            Role::Hub | Role::Connector => (Opener::Service, &rule.prefixes, &rule.shop_prefixes),
+        };
+        if rule.protocol.is_some_and(|protocol| protocol != Protocol::UDP)
+            || rule.opened_by.is_some_and(|expected| expected != opener)
+        {
+            return None;
+        }
+        let mut terms = vec![format!("meta nfproto ipv{}", if self.is_ipv6 { 6 } else { 4 })];
+        let is_listed = |group: &str| rule.groups.iter().any(|listed| is_same_name(listed, group));
+        match &inputs.group {
+            _ if rule.groups.is_empty() => {}
+            Some(group) if is_listed(group) => {}
+            _ => {
+                let shops = inputs.roster.as_ref()?.iter().filter(|shop| is_listed(&shop.group));
+                let prefixes: Vec<_> = shops.flat_map(|shop| shop.prefixes.clone()).collect();
+                terms.push(format!("{header} daddr {}", self.format_prefixes(&prefixes)?));
+            }
+        }
+        for (field, prefixes) in [("saddr", sources), ("daddr", destinations)] {
+            if !prefixes.is_empty() {
+                terms.push(format!("{header} {field} {}", self.format_prefixes(prefixes)?));
+            }
+        }
+        terms.extend(format_ports(&rule.source_ports).map(|ports| format!("udp sport {ports}")));
+        terms.extend(format_ports(&rule.ports).map(|ports| format!("udp dport {ports}")));
+        terms.extend(format_list(&rule.dscp).map(|values| format!("{header} dscp {values}")));
+        Some(terms.join(" "))
+    }
+
+    fn format_prefixes(&self, prefixes: &[IpNet]) -> Option<String> {
+        let mut prefixes = IpNet::aggregate(&prefixes.to_vec());
+        prefixes.retain(|prefix| prefix.addr().is_ipv6() == self.is_ipv6);
+        format_list(&prefixes)
+    }
+}
+
+fn format_ports(ranges: &[PortRange]) -> Option<String> {
+    let format_range = |PortRange { first, last }: &PortRange| {
+        if first == last { first.to_string() } else { format!("{first}-{last}") }
+    };
+    format_list(&ranges.iter().map(format_range).collect::<Vec<_>>())
+}
+
+/// An anonymous set; `None` if `values` is empty, which nftables does not allow.
+fn format_list(values: &[impl Display]) -> Option<String> {
+    let values: Vec<_> = values.iter().map(ToString::to_string).collect();
+    (!values.is_empty()).then(|| format!("{{ {} }}", values.join(", ")))
+}
+
+fn build_for_families(build_rule: impl Fn(&str) -> String) -> Vec<String> {
+    FAMILIES.iter().map(|family| build_rule(family.header)).collect()
+}
+
+fn build_for_tunnel_prefixes(statement: &str) -> Vec<String> {
+    build_for_families(|header| format!("{header} daddr @tunnel_{header} {statement}"))
+}
+
+fn build_chain(name: &str, kind: Option<&str>, rules: &[String]) -> String {
+    let kind = kind.map(|kind| format!("type {kind};")).unwrap_or_default();
+    format!("chain {name} {{ {kind}\n{}\n}}", rules.join("\n"))
+}
+
+fn wrap_table(items: &[String]) -> String {
+    format!("{DELETE_TABLE}table inet nestgate {{\n{}\n}}\n", items.join("\n"))
+}

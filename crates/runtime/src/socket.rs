@@ -1,0 +1,146 @@
+//! Linux socket calls that `socket2` and `nix` do not cover. All `unsafe` code is in this module.
+
+mod batch;
+
+use std::fs::{File, OpenOptions};
+use std::io;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::OpenOptionsExt;
+
+use libc::c_int;
+use mio::unix::SourceFd;
+use mio::{Interest, Registry, Token};
+use socket2::{Domain, Protocol, Socket, Type};
+
+pub(crate) use self::batch::{
+    Message, ReceiveBatch, Received, SEND_BATCH_SIZE, receive_error, send_messages,
+};
+
+/// Creates a non-blocking socket of the family of `address`, with an optional firewall mark.
+pub(crate) fn create_socket(
+    address: IpAddr,
+    kind: Type,
+    protocol: Option<Protocol>,
+    mark: Option<u32>,
+) -> io::Result<Socket> {
+    let domain = Domain::for_address(SocketAddr::new(address, 0));
+    let socket = Socket::new(domain, kind.nonblocking(), protocol)?;
+    if let Some(mark) = mark {
+        socket.set_mark(mark)?;
+    }
+    Ok(socket)
+}
+
+/// The wildcard address of the family of `address`.
+pub(crate) fn get_unspecified(address: IpAddr) -> IpAddr {
+    if address.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() }
+}
+
+/// Converts an IPv4-mapped address to IPv4, and clears the IPv6 flow label.
+pub(crate) fn canonicalize_address(mut address: SocketAddr) -> SocketAddr {
+    if let SocketAddr::V6(address) = &mut address {
+        address.set_flowinfo(0);
+    }
+    address.set_ip(address.ip().to_canonical());
+    address
+}
+
+/// The address of an IP socket address.
+pub(crate) fn to_ip_address(address: &socket2::SockAddr) -> io::Result<SocketAddr> {
+    let address = address.as_socket().ok_or(io::ErrorKind::InvalidData)?;
+    Ok(canonicalize_address(address))
+}
+
+/// Adds `source` to an epoll set, edge-triggered. Closing the descriptor removes it.
+pub(crate) fn register_source(
+    registry: &Registry,
+    source: &impl AsRawFd,
+    token: Token,
+    interest: Interest,
+) -> io::Result<()> {
+    registry.register(&mut SourceFd(&source.as_raw_fd()), token, interest)
+}
+
+/// Sets a socket option whose value is an integer.
+#[expect(unsafe_code)]
+pub(crate) fn set_option(
+    socket: &Socket,
+    level: c_int,
+    name: c_int,
+    value: c_int,
+) -> io::Result<()> {
+    let length = size_of::<c_int>() as libc::socklen_t;
+    // SAFETY: the pointer and the length describe `value`, which outlives the call.
+    let result = unsafe {
+        libc::setsockopt(socket.as_raw_fd(), level, name, (&raw const value).cast(), length)
+    };
+    check_result(result).map(drop)
+}
+
+/// Lets a socket use, and accept traffic for, addresses that are not local.
+pub(crate) fn set_transparent(socket: &Socket, family: IpAddr) -> io::Result<()> {
+    if family.is_ipv4() {
+        socket.set_ip_transparent_v4(true)
+    } else {
+        socket.set_ip_transparent_v6(true)
+    }
+}
+
+/// Sets both buffer sizes. Without `CAP_NET_ADMIN` in the initial user namespace, the kernel
+/// limits them to `net.core.rmem_max` and `net.core.wmem_max`.
+pub(crate) fn set_buffer_sizes(socket: &Socket, size: c_int) -> io::Result<()> {
+    let options =
+        [(libc::SO_RCVBUFFORCE, libc::SO_RCVBUF), (libc::SO_SNDBUFFORCE, libc::SO_SNDBUF)];
+    for (forced, limited) in options {
+        set_option(socket, libc::SOL_SOCKET, forced, size)
+            .or_else(|_| set_option(socket, libc::SOL_SOCKET, limited, size))?;
+    }
+    Ok(())
+}
+
+/// The sequence numbers that the TCP peer has not acknowledged (`SIOCOUTQ`). A FIN counts as one.
+#[expect(unsafe_code)]
+pub(crate) fn get_unacknowledged_length(socket: &Socket) -> io::Result<u64> {
+    let mut length: c_int = 0;
+    // SAFETY: SIOCOUTQ, which equals TIOCOUTQ, writes one `c_int`.
+    check_result(unsafe { libc::ioctl(socket.as_raw_fd(), libc::TIOCOUTQ, &raw mut length) })?;
+    Ok(length as u64)
+}
+
+/// The DSCP of the SYN of a connection whose listener has `TCP_SAVE_SYN`; 0 after a SYN cookie.
+#[expect(unsafe_code)]
+pub(crate) fn get_syn_dscp(socket: &Socket) -> u8 {
+    let mut headers = [0u8; 512];
+    let mut length = headers.len() as libc::socklen_t;
+    // SAFETY: the kernel writes at most `length` bytes to `headers`. A failure leaves zeros.
+    unsafe {
+        let value = headers.as_mut_ptr().cast();
+        libc::getsockopt(socket.as_raw_fd(), libc::SOL_TCP, libc::TCP_SAVED_SYN, value, &mut length)
+    };
+    match headers[0] >> 4 {
+        6 => (headers[0] & 0x0f) << 2 | headers[1] >> 6,
+        _ => headers[1] >> 2,
+    }
+}
+
+/// Creates a non-blocking TUN device, which exists until the file is closed.
+#[expect(unsafe_code)]
+pub(crate) fn create_tun_device(name: &str) -> io::Result<File> {
+    let mut options = OpenOptions::new();
+    let file =
+        options.read(true).write(true).custom_flags(libc::O_NONBLOCK).open("/dev/net/tun")?;
+    // SAFETY: all zeros is a valid `ifreq`.
+    let mut request: libc::ifreq = unsafe { std::mem::zeroed() };
+    for (target, byte) in request.ifr_name[..libc::IFNAMSIZ - 1].iter_mut().zip(name.bytes()) {
+        *target = byte as libc::c_char;
+    }
+    request.ifr_ifru.ifru_flags = (libc::IFF_TUN | libc::IFF_NO_PI) as libc::c_short;
+    // SAFETY: TUNSETIFF reads and writes one `ifreq`.
+    check_result(unsafe { libc::ioctl(file.as_raw_fd(), libc::TUNSETIFF, &raw mut request) })?;
+    Ok(file)
+}
+
+fn check_result(result: c_int) -> io::Result<usize> {
+    usize::try_from(result).map_err(|_| io::Error::last_os_error())
+}

@@ -1,0 +1,279 @@
+//! The main thread of a gateway: it starts the workers, and does the work that can block.
+
+use std::io;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixDatagram, UnixStream};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::sync::{Arc, Mutex};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use nestgate_node::{Event, Gateway, GatewaySettings};
+use nestgate_policy::{Policy, Roster};
+use nestgate_wire::PolicyVersion;
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use nix::sys::signal::{SigSet, Signal};
+use tracing::{error, info, warn};
+
+use crate::admin::AdminSocket;
+use crate::config::{GatewayConfig, StoreConfig, generate_seed};
+use crate::event_log::{EventLog, LogEvent};
+use crate::intercept::Interception;
+use crate::store::{Waker, load_stored_policy, start_store_client};
+use crate::worker::{Applications, Command, EventLoop, Notice, WorkerHandle};
+
+/// The pause after the interception rules could not be updated.
+const RULE_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// A message to the main thread.
+pub(crate) enum Notification {
+    PolicyApplied(Arc<Policy>, Option<String>),
+    RosterChanged(Arc<Roster>),
+    /// The stream stays open until the process exits.
+    DrainRequested(UnixStream),
+    Signal(Signal),
+    WorkerDrained(usize),
+    WorkerFailed(io::Error),
+}
+
+/// What a gateway process has before its workers start.
+pub(crate) struct Supervisor<'a> {
+    config: &'a GatewayConfig,
+    store: Option<&'a StoreConfig>,
+    pub(crate) settings: GatewaySettings,
+    pub(crate) log: EventLog,
+    pub(crate) interception: Option<Interception>,
+    log_writer: Option<JoinHandle<()>>,
+    admin_socket: AdminSocket,
+    sender: Sender<Notification>,
+    notifications: Receiver<Notification>,
+    drain_clients: Vec<UnixStream>,
+}
+
+impl<'a> Supervisor<'a> {
+    /// Call this before any thread starts, because threads inherit the signal mask.
+    pub(crate) fn new(
+        config: &'a GatewayConfig,
+        store: Option<&'a StoreConfig>,
+    ) -> anyhow::Result<Self> {
+        let (sender, notifications) = mpsc::channel();
+        start_signal_thread(sender.clone())?;
+        let (_, descriptor_limit) = getrlimit(Resource::RLIMIT_NOFILE)?;
+        setrlimit(Resource::RLIMIT_NOFILE, descriptor_limit, descriptor_limit)?;
+        let settings = GatewaySettings {
+            name: config.name.clone(),
+            key: config.read_key()?,
+            policy_key: config.policy_key,
+            stored_policy: load_stored_policy(config),
+            seed: [0; 32],
+        };
+        std::fs::create_dir_all(&config.state_directory).with_context(|| {
+            format!("cannot create state_directory {}", config.state_directory.display())
+        })?;
+        let admin_socket = AdminSocket::bind(config.get_admin_socket())?;
+        let (log, log_writer) = config.flow_log.as_deref().map(EventLog::open).transpose()?.unzip();
+        Ok(Self {
+            config,
+            store,
+            settings,
+            log: log.unwrap_or_default(),
+            interception: None,
+            log_writer,
+            admin_socket,
+            sender,
+            notifications,
+            drain_clients: Vec::new(),
+        })
+    }
+
+    /// Runs one state machine per worker until the gateway has drained or failed.
+    pub(crate) fn run<G: Gateway, A: Applications<G> + Send>(
+        mut self,
+        workers: Vec<(EventLoop, A)>,
+        create_gateway: impl Fn(GatewaySettings, u16) -> G + Sync,
+    ) -> anyhow::Result<()> {
+        let result = self.run_workers(workers, &create_gateway);
+        let removal = self.interception.map_or(Ok(()), Interception::remove_rules);
+        drop(self.log);
+        if let Some(writer) = self.log_writer {
+            writer.join().expect("the log writer does not panic");
+        }
+        info!("stopped");
+        result.and(removal)
+    }
+
+    fn run_workers<G: Gateway, A: Applications<G> + Send>(
+        &mut self,
+        workers: Vec<(EventLoop, A)>,
+        create_gateway: &(impl Fn(GatewaySettings, u16) -> G + Sync),
+    ) -> anyhow::Result<()> {
+        self.interception.as_mut().map_or(Ok(()), Interception::update_rules)?;
+        let handles: Vec<_> =
+            workers.iter().map(|(event_loop, _)| event_loop.get_handle()).collect();
+        let create_waker = |handle: WorkerHandle| Box::new(move || handle.wake()) as Waker;
+        let wakers = handles.iter().cloned().map(create_waker).collect();
+        let stores = start_store_client(self.config, self.store, wakers)?;
+        self.admin_socket.start_serving(handles.clone(), self.sender.clone())?;
+        let versions = &VersionLog::new(self.log.clone(), handles.len());
+        self.log.record_events([LogEvent::Started]);
+        info!(role = %self.config.role, name = self.config.name, workers = handles.len(), "started");
+        notify_service_manager("READY=1");
+        thread::scope(|scope| {
+            let mut workers = workers.into_iter().zip(stores).enumerate();
+            let started =
+                workers.try_for_each(|(index, ((event_loop, mut applications), store))| {
+                    let settings =
+                        GatewaySettings { seed: generate_seed(), ..self.settings.clone() };
+                    let sender = self.sender.clone();
+                    let builder = thread::Builder::new().name(format!("worker-{index}"));
+                    let run_worker = move || {
+                        let notify = |notice| versions.forward_notice(index, notice, &sender);
+                        let result = catch_unwind(AssertUnwindSafe(|| {
+                            let mut gateway = create_gateway(settings, index as u16);
+                            event_loop.run(&mut gateway, &mut applications, &store, notify)
+                        }));
+                        if let Err(error) = result.unwrap_or(Err(io::Error::other("it panicked"))) {
+                            let _ = sender.send(Notification::WorkerFailed(error));
+                        }
+                    };
+                    builder.spawn_scoped(scope, run_worker).map(drop)
+                });
+            let result =
+                started.map_err(Into::into).and_then(|()| self.supervise_workers(&handles));
+            handles.iter().for_each(|handle| handle.send_command(Command::Stop));
+            result
+        })
+    }
+
+    fn supervise_workers(&mut self, workers: &[WorkerHandle]) -> anyhow::Result<()> {
+        let mut drain_deadline: Option<Instant> = None;
+        let mut is_drained = vec![false; workers.len()];
+        let mut are_rules_current = true;
+        while !is_drained.iter().all(|is_drained| *is_drained) {
+            let until_deadline =
+                drain_deadline.map(|time| time.saturating_duration_since(Instant::now()));
+            if until_deadline == Some(Duration::ZERO) {
+                warn!(drain_timeout_s = self.config.drain_timeout_s, "the drain timed out");
+                break;
+            }
+            let timeouts = [until_deadline, (!are_rules_current).then_some(RULE_RETRY_DELAY)];
+            let timeout = timeouts.into_iter().flatten().min().unwrap_or(Duration::MAX);
+            let inputs = self.interception.as_mut().map(|interception| &mut interception.inputs);
+            match (self.notifications.recv_timeout(timeout), inputs) {
+                (Ok(Notification::PolicyApplied(policy, group)), Some(inputs)) => {
+                    (inputs.policy, inputs.group) = (Some(policy), group);
+                    are_rules_current = false;
+                }
+                (Ok(Notification::RosterChanged(roster)), Some(inputs)) => {
+                    (inputs.roster, are_rules_current) = (Some(roster), false);
+                }
+                (Ok(Notification::PolicyApplied(..) | Notification::RosterChanged(_)), None) => {}
+                (Ok(Notification::DrainRequested(client)), _) => {
+                    self.drain_clients.push(client);
+                    drain_deadline.get_or_insert_with(|| self.start_drain(workers));
+                }
+                (Ok(Notification::Signal(Signal::SIGTERM)), _) => {
+                    drain_deadline.get_or_insert_with(|| self.start_drain(workers));
+                }
+                (Ok(Notification::Signal(_)), _) => break,
+                (Ok(Notification::WorkerDrained(index)), _) => is_drained[index] = true,
+                (Ok(Notification::WorkerFailed(error)), _) => {
+                    return Err(error).context("a worker failed");
+                }
+                (Err(RecvTimeoutError::Timeout | RecvTimeoutError::Disconnected), _) => {}
+            }
+            if let Some(interception) = self.interception.as_mut().filter(|_| !are_rules_current) {
+                let result = interception.update_rules();
+                are_rules_current =
+                    result.inspect_err(|error| error!("{error:#}; retrying")).is_ok();
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the time at which the gateway exits even if work remains.
+    fn start_drain(&self, workers: &[WorkerHandle]) -> Instant {
+        info!(drain_timeout_s = self.config.drain_timeout_s, "draining");
+        notify_service_manager("STOPPING=1");
+        workers.iter().for_each(|worker| worker.send_command(Command::Drain));
+        Instant::now() + Duration::from_secs(self.config.drain_timeout_s.into())
+    }
+}
+
+/// Logs a policy version when the last worker reaches it. Workers call it, so times are exact.
+struct VersionLog {
+    log: EventLog,
+    applied: Mutex<Vec<PolicyVersion>>,
+    acknowledged: Mutex<Vec<PolicyVersion>>,
+}
+
+impl VersionLog {
+    fn new(log: EventLog, worker_count: usize) -> Self {
+        let create_versions = || Mutex::new(vec![PolicyVersion::default(); worker_count]);
+        Self { log, applied: create_versions(), acknowledged: create_versions() }
+    }
+
+    fn forward_notice(&self, index: usize, notice: Notice, supervisor: &Sender<Notification>) {
+        let notification = match notice {
+            Notice::Event(Event::PolicyApplied { policy, group }) => {
+                update_version(&self.applied, index, policy.version(), |version| {
+                    info!(%version, "applied a policy");
+                    self.log.record_events([LogEvent::PolicyApplied { version }]);
+                });
+                (index == 0).then_some(Notification::PolicyApplied(policy, group))
+            }
+            Notice::Event(Event::PolicyAcknowledged(version)) => {
+                update_version(&self.acknowledged, index, version, |version| {
+                    self.log.record_events([LogEvent::PolicyAcknowledged { version }]);
+                });
+                None
+            }
+            Notice::Event(Event::Drained) => Some(Notification::WorkerDrained(index)),
+            Notice::Event(_) => None,
+            Notice::Roster(roster) => (index == 0).then_some(Notification::RosterChanged(roster)),
+        };
+        // The supervisor outlives its workers.
+        let _ = notification.map(|notification| supervisor.send(notification));
+    }
+}
+
+/// Stores a worker's version, and reports the lowest of all workers if that has changed.
+fn update_version(
+    versions: &Mutex<Vec<PolicyVersion>>,
+    index: usize,
+    version: PolicyVersion,
+    report_version: impl FnOnce(PolicyVersion),
+) {
+    let mut versions = versions.lock().expect("no holder of this lock panics");
+    let previous = versions.iter().min().copied();
+    versions[index] = version;
+    versions.iter().min().copied().filter(|lowest| Some(*lowest) != previous).map(report_version);
+}
+
+fn start_signal_thread(supervisor: Sender<Notification>) -> io::Result<()> {
+    let signals = SigSet::from_iter([Signal::SIGTERM, Signal::SIGINT]);
+    signals.thread_block()?;
+    thread::Builder::new().name("signals".to_owned()).spawn(move || {
+        while signals
+            .wait()
+            .is_ok_and(|signal| supervisor.send(Notification::Signal(signal)).is_ok())
+        {}
+    })?;
+    Ok(())
+}
+
+/// Implements sd_notify(3), for units with `Type=notify`.
+fn notify_service_manager(state: &str) {
+    let Ok(path) = std::env::var("NOTIFY_SOCKET") else { return };
+    let address = match path.strip_prefix('@') {
+        Some(name) => SocketAddr::from_abstract_name(name),
+        None => SocketAddr::from_pathname(&path),
+    };
+    let result = address
+        .and_then(|address| UnixDatagram::unbound()?.send_to_addr(state.as_bytes(), &address));
+    if let Err(error) = result {
+        warn!(%error, path, "cannot notify the service manager");
+    }
+}

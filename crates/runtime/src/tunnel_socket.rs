@@ -1,0 +1,302 @@
+//! The UDP sockets of the outer tunnel.
+
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+
+use mio::{Interest, Registry};
+use nestgate_node::{Gateway, Transmit};
+use nix::net::if_::if_nametoindex;
+use socket2::{Socket, Type};
+use tracing::{info, warn};
+
+use crate::clock::get_time;
+use crate::socket::{
+    Message, ReceiveBatch, SEND_BATCH_SIZE, create_socket, get_unspecified, receive_error,
+    register_source, send_messages, set_buffer_sizes, set_option,
+};
+use crate::worker::Source;
+
+/// Bytes per kernel buffer: 20 ms at 3.35 Gbit/s. The kernel allocates only what is queued.
+const KERNEL_BUFFER_SIZE: i32 = 8 << 20;
+/// Queued bytes that trigger a `sendmmsg` call, so that they are still in the L2 cache.
+const FLUSH_THRESHOLD: usize = 128 << 10;
+/// The most entries of an error queue that one iteration of the event loop reads.
+const ERROR_BUDGET: usize = 64;
+/// With `IP_RECVERR`, an ICMP error for any peer fails the next send once, so sends are repeated.
+const MAX_SEND_ATTEMPTS: u32 = 4;
+
+/// Where one logical tunnel socket is bound.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Binding {
+    /// Its name in logs.
+    pub(crate) name: String,
+    pub(crate) interface: Option<String>,
+    /// The source address. It restricts the socket to that address family.
+    pub(crate) address: Option<IpAddr>,
+    /// The port of a hub, which receives ICMP errors; 0 elsewhere.
+    pub(crate) port: u16,
+    pub(crate) mark: Option<u32>,
+}
+
+/// The tunnel sockets of one worker. Each binding has one endpoint per address family.
+pub(crate) struct TunnelSockets {
+    endpoints: Vec<Endpoint>,
+    buffer: Vec<u8>,
+    /// Batches in `buffer`, with their offsets.
+    queue: Vec<(usize, Transmit)>,
+}
+
+struct Endpoint {
+    index: usize,
+    binding: Binding,
+    /// Opened by the first send, so that an absent interface or family blocks nothing.
+    socket: Option<Socket>,
+    /// The index of `binding.interface` when the socket was opened.
+    interface_index: Option<u32>,
+    is_readable: bool,
+    has_errors: bool,
+    is_segmenting: bool,
+    /// Whether opening or sending has failed since the last call of `check_interfaces`.
+    has_failed: bool,
+    is_failure_logged: bool,
+}
+
+impl TunnelSockets {
+    pub(crate) fn new(bindings: &[Binding]) -> Self {
+        let bindings = bindings.iter().flat_map(|binding| [binding, binding]);
+        let endpoints = bindings.enumerate().map(|(index, binding)| Endpoint {
+            index,
+            binding: binding.clone(),
+            socket: None,
+            interface_index: None,
+            is_readable: false,
+            has_errors: false,
+            is_segmenting: true,
+            has_failed: false,
+            is_failure_logged: false,
+        });
+        Self { endpoints: endpoints.collect(), buffer: Vec::new(), queue: Vec::new() }
+    }
+
+    /// Opens socket 0 in the family of `family` now, as a hub must.
+    pub(crate) fn listen(&mut self, registry: &Registry, family: IpAddr) -> io::Result<()> {
+        self.endpoints[usize::from(family.is_ipv6())].open(registry, family)
+    }
+
+    pub(crate) fn set_ready(&mut self, endpoint_index: usize, has_errors: bool) {
+        let endpoint = &mut self.endpoints[endpoint_index];
+        endpoint.is_readable = true;
+        endpoint.has_errors |= has_errors;
+    }
+
+    pub(crate) fn has_input(&self) -> bool {
+        self.endpoints.iter().any(|endpoint| endpoint.is_readable || endpoint.has_errors)
+    }
+
+    /// Passes one batch from each readable socket to `gateway`. Returns the number of packets.
+    pub(crate) fn receive(
+        &mut self,
+        gateway: &mut impl Gateway,
+        batch: &mut ReceiveBatch,
+    ) -> usize {
+        let mut packet_count = 0;
+        for endpoint in &mut self.endpoints {
+            let Some(socket) = &endpoint.socket else {
+                (endpoint.is_readable, endpoint.has_errors) = (false, false);
+                continue;
+            };
+            if endpoint.has_errors {
+                endpoint.has_errors = receive_errors(socket, gateway);
+            }
+            if endpoint.is_readable {
+                endpoint.is_readable = batch.receive(socket);
+                let now = get_time();
+                for (received, payload) in batch.iter_mut() {
+                    for packet in payload.chunks_mut(received.segment_size) {
+                        gateway.handle_packet(now, endpoint.index / 2, received.remote, packet);
+                        packet_count += 1;
+                    }
+                }
+            }
+        }
+        packet_count
+    }
+
+    /// Sends everything that `gateway` has scheduled. A packet that the kernel refuses is lost.
+    pub(crate) fn transmit(&mut self, gateway: &mut impl Gateway, registry: &Registry) {
+        let mut now = get_time();
+        while let Some(transmit) = gateway.poll_transmit(now, &mut self.buffer) {
+            self.queue.push((self.buffer.len() - transmit.length, transmit));
+            if self.queue.len() == SEND_BATCH_SIZE || self.buffer.len() >= FLUSH_THRESHOLD {
+                self.flush(registry);
+                now = get_time();
+            }
+        }
+        self.flush(registry);
+    }
+
+    /// Allows failed endpoints to open again, and closes those whose interface was replaced.
+    pub(crate) fn check_interfaces(&mut self) {
+        for endpoint in &mut self.endpoints {
+            if std::mem::take(&mut endpoint.has_failed)
+                && endpoint.binding.get_interface_index() != endpoint.interface_index
+            {
+                endpoint.socket = None;
+            }
+        }
+    }
+
+    fn flush(&mut self, registry: &Registry) {
+        let select_endpoint =
+            |transmit: &Transmit| transmit.socket * 2 + usize::from(transmit.destination.is_ipv6());
+        for run in self.queue.chunk_by(|a, b| select_endpoint(&a.1) == select_endpoint(&b.1)) {
+            let messages = run.iter().map(|(offset, transmit)| Message {
+                destination: transmit.destination,
+                payload: &self.buffer[*offset..][..transmit.length],
+                segment_size: transmit.segment_size.max(1),
+            });
+            self.endpoints[select_endpoint(&run[0].1)].send(registry, messages);
+        }
+        self.queue.clear();
+        self.buffer.clear();
+    }
+}
+
+/// Returns whether the error queue may hold more entries.
+fn receive_errors(socket: &Socket, gateway: &mut impl Gateway) -> bool {
+    for _ in 0..ERROR_BUDGET {
+        match receive_error(socket) {
+            Some((remote, libc::ECONNREFUSED)) => {
+                gateway.handle_port_unreachable(get_time(), remote)
+            }
+            Some(_) => {}
+            None => return false,
+        }
+    }
+    true
+}
+
+impl Binding {
+    fn get_interface_index(&self) -> Option<u32> {
+        if_nametoindex(self.interface.as_deref()?).ok()
+    }
+}
+
+impl Endpoint {
+    fn open(&mut self, registry: &Registry, family: IpAddr) -> io::Result<()> {
+        let Binding { interface, address, port, mark, .. } = &self.binding;
+        let socket = create_socket(family, Type::DGRAM, None, *mark)?;
+        // The tunnel probes the MTU itself: set DF, and ignore the kernel's path MTU cache.
+        if family.is_ipv4() {
+            set_option(&socket, libc::SOL_IP, libc::IP_MTU_DISCOVER, libc::IP_PMTUDISC_PROBE)?;
+            set_option(&socket, libc::SOL_IP, libc::IP_RECVERR, (*port != 0).into())?;
+        } else {
+            socket.set_only_v6(true)?;
+            set_option(
+                &socket,
+                libc::SOL_IPV6,
+                libc::IPV6_MTU_DISCOVER,
+                libc::IPV6_PMTUDISC_PROBE,
+            )?;
+            set_option(&socket, libc::SOL_IPV6, libc::IPV6_DONTFRAG, 1)?;
+            set_option(&socket, libc::SOL_IPV6, libc::IPV6_RECVERR, (*port != 0).into())?;
+        }
+        set_option(&socket, libc::SOL_UDP, libc::UDP_GRO, 1)?;
+        set_buffer_sizes(&socket, KERNEL_BUFFER_SIZE)?;
+        self.interface_index = self.binding.get_interface_index();
+        if let Some(interface) = interface {
+            socket.bind_device(Some(interface.as_bytes()))?;
+        }
+        socket.bind(&SocketAddr::new(address.unwrap_or(get_unspecified(family)), *port).into())?;
+        register_source(registry, &socket, Source::Tunnel(self.index).into(), Interest::READABLE)?;
+        (self.socket, self.is_segmenting) = (Some(socket), true);
+        Ok(())
+    }
+
+    fn send<'a>(
+        &mut self,
+        registry: &Registry,
+        mut messages: impl Iterator<Item = Message<'a>> + Clone,
+    ) {
+        let mut attempt_count = 0;
+        while let Some(first) = messages.clone().next() {
+            let family = first.destination.ip();
+            if self.binding.address.is_some_and(|address| address.is_ipv4() != family.is_ipv4()) {
+                return;
+            }
+            if self.socket.is_none()
+                && !self.has_failed
+                && let Err(error) = self.open(registry, family)
+            {
+                self.record_failure(&error);
+            }
+            let Some(socket) = &self.socket else { return };
+            let result = if self.is_segmenting {
+                send_messages(socket, messages.clone())
+            } else {
+                send_unsegmented(socket, first).map(|()| 1)
+            };
+            attempt_count += 1;
+            let handled_count = match result {
+                Ok(sent_count) => {
+                    self.record_success();
+                    sent_count
+                }
+                Err(error) if is_icmp_error(&error) && attempt_count < MAX_SEND_ATTEMPTS => {
+                    continue;
+                }
+                Err(error) => {
+                    self.handle_send_error(first, &error);
+                    1
+                }
+            };
+            attempt_count = 0;
+            messages.by_ref().take(handled_count).for_each(drop);
+        }
+    }
+
+    fn handle_send_error(&mut self, message: Message<'_>, error: &io::Error) {
+        let was_segmented = self.is_segmenting && message.payload.len() > message.segment_size;
+        match (error.raw_os_error(), &self.socket) {
+            // A device can reject GSO at any time. The batch was the cause if its parts pass.
+            (Some(libc::EIO | libc::EINVAL), Some(socket))
+                if was_segmented && send_unsegmented(socket, message).is_ok() =>
+            {
+                warn!(socket = self.binding.name, %error, "UDP segmentation offload is now off");
+                self.is_segmenting = false;
+            }
+            // A full queue or an oversized MTU probe is ordinary loss, which the tunnel measures.
+            (Some(libc::EAGAIN | libc::ENOBUFS | libc::EMSGSIZE), _) => {}
+            _ => self.record_failure(error),
+        }
+    }
+
+    fn record_failure(&mut self, error: &io::Error) {
+        self.has_failed = true;
+        if !std::mem::replace(&mut self.is_failure_logged, true) {
+            let family = ["IPv4", "IPv6"][self.index % 2];
+            warn!(socket = self.binding.name, family, %error, "cannot send tunnel packets");
+        }
+    }
+
+    fn record_success(&mut self) {
+        if self.is_failure_logged && !self.has_failed {
+            self.is_failure_logged = false;
+            info!(socket = self.binding.name, "sending tunnel packets again");
+        }
+    }
+}
+
+fn send_unsegmented(socket: &Socket, message: Message<'_>) -> io::Result<()> {
+    let packets = message.payload.chunks(message.segment_size);
+    send_messages(socket, packets.map(|payload| Message { payload, ..message })).map(drop)
+}
+
+/// Whether `error` can be the pending error that an ICMP message for another packet left.
+fn is_icmp_error(error: &io::Error) -> bool {
+    use libc::{EACCES, ECONNREFUSED, EHOSTUNREACH, EMSGSIZE, ENETUNREACH};
+    matches!(
+        error.raw_os_error(),
+        Some(ECONNREFUSED | EHOSTUNREACH | ENETUNREACH | EMSGSIZE | EACCES)
+    )
+}

@@ -1,0 +1,263 @@
+//! The event loop that drives one state machine. Every role runs it, once per worker thread.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::time::Duration;
+
+use mio::{Events, Poll, Registry, Token, Waker};
+use nestgate_node::{Event, Gateway, Status, StoreEvent};
+use nestgate_policy::Roster;
+use nestgate_wire::Timestamp;
+
+use crate::clock::{Timer, get_time};
+use crate::socket::ReceiveBatch;
+use crate::store::StoreHandle;
+use crate::tunnel_socket::{Binding, TunnelSockets};
+
+/// The period of housekeeping: interface checks, retries and flow log lines.
+const TICK_INTERVAL: Duration = Duration::from_secs(1);
+/// The most readiness events that one iteration takes from epoll.
+const EVENT_CAPACITY: usize = 256;
+
+/// What an epoll token refers to. The payload is an index.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Source {
+    /// The timer or the command channel.
+    Wakeup,
+    Tunnel(usize),
+    ClockStep,
+    TunDevice,
+    Listener(usize),
+    Stream(usize),
+    Datagram(usize),
+}
+
+impl From<Source> for Token {
+    fn from(source: Source) -> Self {
+        let (kind, index) = match source {
+            Source::Wakeup => (0, 0),
+            Source::Tunnel(index) => (1, index),
+            Source::ClockStep => (2, 0),
+            Source::TunDevice => (3, 0),
+            Source::Listener(index) => (4, index),
+            Source::Stream(index) => (5, index),
+            Source::Datagram(index) => (6, index),
+        };
+        Self(index << 3 | kind)
+    }
+}
+
+impl From<Token> for Source {
+    fn from(Token(token): Token) -> Self {
+        match token & 7 {
+            1 => Self::Tunnel(token >> 3),
+            2 => Self::ClockStep,
+            3 => Self::TunDevice,
+            4 => Self::Listener(token >> 3),
+            5 => Self::Stream(token >> 3),
+            6 => Self::Datagram(token >> 3),
+            _ => Self::Wakeup,
+        }
+    }
+}
+
+/// The sockets toward applications. A hub has none, and uses `()`.
+pub(crate) trait Applications<G> {
+    fn set_ready(&mut self, _source: Source, _event: &mio::event::Event) {}
+
+    /// Moves a bounded amount of data between the ready sockets and `gateway`.
+    fn serve_sockets(&mut self, _gateway: &mut G, _batch: &mut ReceiveBatch) {}
+
+    /// Acts on `event`, and returns it if it concerns the whole process.
+    fn handle_event(&mut self, _gateway: &mut G, event: Event) -> Option<Event> {
+        Some(event)
+    }
+
+    fn set_roster(&mut self, _roster: Arc<Roster>) {}
+
+    fn handle_tick(&mut self, _gateway: &mut G) {}
+
+    /// When to call [`serve_sockets`](Self::serve_sockets) if no socket becomes ready.
+    fn poll_timeout(&self) -> Timestamp {
+        Timestamp::MAX
+    }
+
+    /// Resets all flows, because the process exits.
+    fn reset_flows(&mut self, _gateway: &mut G) {}
+}
+
+impl<G> Applications<G> for () {}
+
+/// A request to a worker from another thread.
+pub(crate) enum Command {
+    GetStatus(Sender<Status>),
+    Drain,
+    Stop,
+}
+
+/// What a worker reports because it concerns the whole process.
+pub(crate) enum Notice {
+    Event(Event),
+    Roster(Arc<Roster>),
+}
+
+/// Sends commands to one worker.
+#[derive(Clone)]
+pub(crate) struct WorkerHandle {
+    sender: Sender<Command>,
+    waker: Arc<Waker>,
+}
+
+impl WorkerHandle {
+    /// Sends `command`, unless the worker has exited.
+    pub(crate) fn send_command(&self, command: Command) {
+        if self.sender.send(command).is_ok() {
+            self.wake();
+        }
+    }
+
+    pub(crate) fn wake(&self) {
+        self.waker.wake().expect("an eventfd accepts a write");
+    }
+}
+
+/// The role-independent I/O of one worker.
+pub(crate) struct EventLoop {
+    poll: Poll,
+    timer: Timer,
+    tunnels: TunnelSockets,
+    batch: ReceiveBatch,
+    commands: Receiver<Command>,
+    handle: WorkerHandle,
+}
+
+impl EventLoop {
+    /// `batch_size` is the most messages that one iteration reads from each UDP socket.
+    pub(crate) fn new(bindings: &[Binding], batch_size: usize) -> io::Result<Self> {
+        let poll = Poll::new()?;
+        let waker = Arc::new(Waker::new(poll.registry(), Source::Wakeup.into())?);
+        let (sender, commands) = mpsc::channel();
+        Ok(Self {
+            timer: Timer::new(poll.registry(), Source::Wakeup.into())?,
+            poll,
+            tunnels: TunnelSockets::new(bindings),
+            batch: ReceiveBatch::new(batch_size),
+            commands,
+            handle: WorkerHandle { sender, waker },
+        })
+    }
+
+    /// See [`TunnelSockets::listen`].
+    pub(crate) fn listen(&mut self, family: std::net::IpAddr) -> io::Result<()> {
+        self.tunnels.listen(self.poll.registry(), family)
+    }
+
+    pub(crate) fn get_registry(&self) -> &Registry {
+        self.poll.registry()
+    }
+
+    pub(crate) fn get_handle(&self) -> WorkerHandle {
+        self.handle.clone()
+    }
+
+    /// Runs until [`Command::Stop`].
+    pub(crate) fn run<G: Gateway>(
+        mut self,
+        gateway: &mut G,
+        applications: &mut impl Applications<G>,
+        store: &StoreHandle,
+        mut notify: impl FnMut(Notice),
+    ) -> io::Result<()> {
+        let mut events = Events::with_capacity(EVENT_CAPACITY);
+        let mut next_tick = get_time() + TICK_INTERVAL;
+        loop {
+            let is_stopping = self.handle_commands(gateway);
+            while let Some(event) = store.poll_event() {
+                if let StoreEvent::RosterChanged(roster) = &event {
+                    applications.set_roster(roster.clone());
+                    notify(Notice::Roster(roster.clone()));
+                }
+                gateway.handle_store_event(get_time(), event);
+            }
+            if self.tunnels.receive(gateway, &mut self.batch) > 0 {
+                // Datagrams reach their applications before any stream is served.
+                advance_gateway(gateway, applications, store, &mut notify);
+            }
+            applications.serve_sockets(gateway, &mut self.batch);
+            if get_time() >= next_tick {
+                next_tick = get_time() + TICK_INTERVAL;
+                self.tunnels.check_interfaces();
+                applications.handle_tick(gateway);
+            }
+            if is_stopping {
+                applications.reset_flows(gateway);
+            }
+            advance_gateway(gateway, applications, store, &mut notify);
+            self.tunnels.transmit(gateway, self.poll.registry());
+            if is_stopping {
+                return Ok(());
+            }
+            let deadline = gateway.poll_timeout().min(applications.poll_timeout()).min(next_tick);
+            self.wait_for_events(&mut events, deadline)?;
+            for event in &events {
+                match event.token().into() {
+                    Source::Wakeup => {}
+                    Source::Tunnel(index) => self.tunnels.set_ready(index, event.is_error()),
+                    source => applications.set_ready(source, event),
+                }
+            }
+        }
+    }
+
+    /// Returns whether the worker must stop.
+    fn handle_commands(&mut self, gateway: &mut impl Gateway) -> bool {
+        for command in self.commands.try_iter() {
+            match command {
+                // The requester may have timed out.
+                Command::GetStatus(reply) => drop(reply.send(gateway.get_status(get_time()))),
+                Command::Drain => gateway.start_drain(get_time()),
+                Command::Stop => return true,
+            }
+        }
+        false
+    }
+
+    fn wait_for_events(&mut self, events: &mut Events, deadline: Timestamp) -> io::Result<()> {
+        let now = get_time();
+        let is_busy = deadline <= now || self.tunnels.has_input();
+        if !is_busy {
+            self.timer.arm(now, deadline)?;
+        }
+        let mut timeout = is_busy.then_some(Duration::ZERO);
+        // After SIGCONT, epoll reports EINTR. Poll again, so that a clock step is not missed.
+        while let Err(error) = self.poll.poll(events, timeout) {
+            if error.kind() != io::ErrorKind::Interrupted {
+                return Err(error);
+            }
+            timeout = Some(Duration::ZERO);
+        }
+        Ok(())
+    }
+}
+
+/// Performs steps 2 and 3 of the call order of [`Gateway`].
+fn advance_gateway<G: Gateway>(
+    gateway: &mut G,
+    applications: &mut impl Applications<G>,
+    store: &StoreHandle,
+    notify: &mut impl FnMut(Notice),
+) {
+    let mut has_input = true;
+    while std::mem::take(&mut has_input) {
+        gateway.advance(get_time());
+        while let Some(event) = gateway.poll_event() {
+            has_input |= matches!(event, Event::Datagram { .. } | Event::FlowOpened { .. });
+            match applications.handle_event(gateway, event) {
+                Some(Event::Store(request)) => store.submit(request),
+                Some(event) => notify(Notice::Event(event)),
+                None => {}
+            }
+        }
+    }
+}
