@@ -278,8 +278,10 @@ pub struct StreamView<'a> {
 /// Identifies one received datagram.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct DatagramTicket {
-    pub(crate) flow: FlowHandle,
-    pub(crate) sequence: u64,
+    /// The datagram's flow.
+    pub flow: FlowHandle,
+    /// Its sequence number in the flow.
+    pub sequence: u64,
 }
 
 /// What the driver did with a received datagram.

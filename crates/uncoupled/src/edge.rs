@@ -1,0 +1,339 @@
+//! The shop and the connector: the two ends of the inner connections.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use bytes::Buf;
+use nestgate_node::{
+    ConnectorSettings, DatagramOutcome, DatagramTicket, Edge, Event, FlowHandle, FlowRecord,
+    FlowRequest, Gateway, GatewaySettings, Refusal, SessionStatus, ShopSettings, Status,
+    StoreEvent, StreamView, Transmit,
+};
+use nestgate_policy::{FlowDescriptor, SignedPolicy};
+use nestgate_wire::{
+    Class, FlowEnd, GatewayId, ResetReason, Role, Timestamp, Transport, hash_with_label,
+};
+use quinn_proto::Side;
+
+use crate::channel::{Channel, FLOW_BUFFER_BYTES, Flow};
+use crate::common::{Common, select_for_shop};
+use crate::frame::{Frame, FrameKind};
+use crate::quic::{Layer, QuicFactory};
+use crate::schedule::Schedule;
+use crate::tunnel::Tunnel;
+
+type ChannelKey = (GatewayId, Class);
+
+/// The control's shop or connector.
+pub struct EdgeGateway {
+    common: Common,
+    carrier: Carrier,
+    factory: QuicFactory,
+    /// At most one per class and shop in the roster.
+    channels: Schedule<ChannelKey, Channel>,
+    flow_channels: BTreeMap<FlowHandle, ChannelKey>,
+    flow_count: u64,
+    /// Whether `Event::PolicyApplied` has been emitted.
+    is_ready: bool,
+    now: Timestamp,
+}
+
+/// How inner packets reach the hub.
+enum Carrier {
+    Shop { tunnel: Tunnel, timeout: Timestamp, group: String },
+    Connector { hub_addresses: BTreeMap<GatewayId, SocketAddr> },
+}
+
+impl EdgeGateway {
+    /// Creates a shop.
+    pub fn new_shop(now: Timestamp, settings: ShopSettings) -> Self {
+        let id = settings.gateway.key.derive_public_key().derive_id();
+        let hub_address = select_for_shop(&settings.hubs, id).and_then(|hub| hub.addresses.first());
+        let seed = hash_with_label(b"outer", &settings.gateway.seed);
+        let factory = &mut QuicFactory::new(Layer::Outer, seed);
+        let tunnel = Tunnel::new(factory, id, settings.uplinks.len(), hub_address.copied());
+        let carrier = Carrier::Shop { tunnel, timeout: now, group: String::new() };
+        Self::new(now, Role::Shop, settings.gateway, carrier)
+    }
+
+    /// Creates a connector. It supports one worker.
+    pub fn new_connector(now: Timestamp, settings: ConnectorSettings) -> Self {
+        let carrier = Carrier::Connector { hub_addresses: BTreeMap::new() };
+        Self::new(now, Role::Connector, settings.gateway, carrier)
+    }
+
+    fn new(now: Timestamp, role: Role, settings: GatewaySettings, carrier: Carrier) -> Self {
+        Self {
+            factory: QuicFactory::new(Layer::Inner, settings.seed),
+            common: Common::new(now, role, settings),
+            carrier,
+            channels: Schedule::new(),
+            flow_channels: BTreeMap::new(),
+            flow_count: 0,
+            is_ready: false,
+            now,
+        }
+    }
+
+    fn create_channel(&mut self, key: ChannelKey, side: Side) {
+        self.channels.insert_if_absent(key, || Channel::new(self.factory.make_peer(side), key.1));
+    }
+
+    /// Handles a message that a shop received through its tunnel.
+    fn handle_message(&mut self, now: Timestamp, message: &[u8]) -> Option<()> {
+        let frame = Frame::decode(message)?;
+        match (frame.kind, &mut self.carrier) {
+            (FrameKind::Inner(class), _) => self
+                .channels
+                .get_mut((frame.gateway, class))?
+                .quic
+                .handle_packet(now, frame.payload),
+            (FrameKind::Policy, Carrier::Shop { group, .. }) => {
+                let policy_bytes;
+                (*group, policy_bytes) = postcard::from_bytes(frame.payload).ok()?;
+                self.is_ready &=
+                    !self.common.accept_policy(SignedPolicy::from_bytes(policy_bytes).ok()?);
+                for class in Class::ALL {
+                    self.create_channel((self.common.id, class), Side::Client);
+                }
+            }
+            _ => {}
+        }
+        Some(())
+    }
+
+    fn send_hellos(&mut self) {
+        let Some((_, policy)) = &self.common.policy else { return };
+        let frame = Frame { kind: FrameKind::Hello, gateway: self.common.id, payload: &[] };
+        for address in policy.hubs().iter().filter_map(|hub| hub.get_connector_addresses().first())
+        {
+            self.common.output.send_frame(0, *address, frame);
+        }
+    }
+
+    fn advance_channels(&mut self, now: Timestamp) {
+        let output = &mut self.common.output;
+        self.channels.advance_due(now, |key @ (shop, class), channel| {
+            channel.advance(now, &mut output.events, || {
+                self.flow_count += 1;
+                self.flow_channels.insert(FlowHandle(self.flow_count), key);
+                FlowHandle(self.flow_count)
+            });
+            channel.quic.flush_packets(now, |payload| {
+                let frame = Frame { kind: FrameKind::Inner(class), gateway: shop, payload };
+                match &mut self.carrier {
+                    Carrier::Shop { tunnel, .. } => tunnel.enqueue_message(class, frame.encode()),
+                    Carrier::Connector { hub_addresses } => {
+                        if let Some(address) = hub_addresses.get(&shop) {
+                            output.send_frame(0, *address, frame);
+                        }
+                    }
+                }
+            })
+        });
+    }
+
+    fn is_connected(&self) -> bool {
+        let is_established = |class| {
+            let channel = self.channels.get((self.common.id, class));
+            channel.is_some_and(|channel| channel.quic.is_established())
+        };
+        Class::ALL.into_iter().all(is_established)
+    }
+
+    fn classify_flow(&self, request: &FlowRequest) -> Result<ChannelKey, Refusal> {
+        let policy = self.common.get_policy().filter(|_| self.is_ready).ok_or(Refusal::NotReady)?;
+        let (source, destination) = (request.tuple.source, request.tuple.destination);
+        let (shop, group, shop_address, service_address) = match &self.carrier {
+            Carrier::Shop { group, .. } => (self.common.id, group, source, destination),
+            Carrier::Connector { .. } => {
+                let shop = self.common.roster.find_by_address(destination.ip());
+                let shop = shop.ok_or(Refusal::Denied)?;
+                (shop.key.derive_id(), &shop.group, destination, source)
+            }
+        };
+        let descriptor = FlowDescriptor {
+            protocol: match request.transport {
+                Transport::Tcp => 6,
+                Transport::Udp => 17,
+            },
+            shop_address,
+            service_address,
+            dscp: request.dscp,
+            opened_by_shop: shop == self.common.id,
+        };
+        Ok((shop, policy.classify(group, &descriptor).map_err(|_| Refusal::Denied)?.class))
+    }
+
+    fn get_flow(&self, handle: FlowHandle) -> Option<&Flow> {
+        self.channels.get(*self.flow_channels.get(&handle)?)?.flows.get(&handle)
+    }
+
+    fn update_flow(&mut self, handle: FlowHandle, update: impl FnOnce(&mut Flow)) {
+        let channel = self.flow_channels.get(&handle).and_then(|key| self.channels.get_mut(*key));
+        if let Some(flow) = channel.and_then(|channel| channel.flows.get_mut(&handle)) {
+            update(flow);
+        }
+    }
+}
+
+impl Gateway for EdgeGateway {
+    fn handle_packet(&mut self, now: Timestamp, _: usize, remote: SocketAddr, packet: &mut [u8]) {
+        let Some(frame) = Frame::decode(packet) else { return };
+        match (&mut self.carrier, frame.kind) {
+            (Carrier::Shop { tunnel, .. }, FrameKind::Outer(path_index)) => {
+                tunnel.handle_packet(now, path_index, remote, frame.payload);
+            }
+            (Carrier::Connector { hub_addresses }, FrameKind::Inner(class))
+                if self.common.roster.get(frame.gateway).is_some() =>
+            {
+                hub_addresses.insert(frame.gateway, remote);
+                self.create_channel((frame.gateway, class), Side::Server);
+                self.handle_message(now, packet);
+            }
+            _ => {}
+        }
+    }
+
+    fn handle_store_event(&mut self, _: Timestamp, event: StoreEvent) {
+        if self.common.handle_store_event(event) {
+            self.is_ready = true;
+            self.common.announce_policy(None);
+            self.send_hellos();
+        }
+    }
+
+    fn advance(&mut self, now: Timestamp) {
+        self.now = now;
+        let has_ticked = self.common.advance_tick(now);
+        match &mut self.carrier {
+            Carrier::Shop { tunnel, .. } => {
+                for message in tunnel.receive_messages(now) {
+                    self.handle_message(now, &message);
+                }
+            }
+            Carrier::Connector { .. } if has_ticked => self.send_hellos(),
+            Carrier::Connector { .. } => {}
+        }
+        self.advance_channels(now);
+
+        // quinn opens streams only after the handshake, so a shop holds flows until then.
+        let becomes_ready = !self.is_ready && self.is_connected();
+        if let Carrier::Shop { tunnel, timeout, group } = &mut self.carrier {
+            *timeout = tunnel.send_messages(now, &mut self.common.output);
+            if becomes_ready {
+                self.is_ready = true;
+                self.common.announce_policy(Some(group.clone()));
+            }
+        }
+    }
+
+    fn poll_event(&mut self) -> Option<Event> {
+        let event = self.common.output.events.pop_front()?;
+        if let Event::FlowClosed(record) = &event {
+            self.flow_channels.remove(&record.flow);
+        }
+        Some(event)
+    }
+
+    fn poll_transmit(&mut self, _: Timestamp, buffer: &mut Vec<u8>) -> Option<Transmit> {
+        self.common.output.poll_transmit(buffer)
+    }
+
+    fn poll_timeout(&self) -> Timestamp {
+        let tunnel_timeout = match self.carrier {
+            Carrier::Shop { timeout, .. } => timeout,
+            Carrier::Connector { .. } => Timestamp::MAX,
+        };
+        self.channels.poll_timeout().min(tunnel_timeout).min(self.common.next_tick).max(self.now)
+    }
+
+    fn start_drain(&mut self, _: Timestamp) {
+        self.common.output.events.push_back(Event::Drained);
+    }
+
+    fn get_status(&self, _: Timestamp) -> Status {
+        let mut status = self.common.get_status();
+        if let Carrier::Shop { .. } = self.carrier {
+            status.sessions.push(SessionStatus {
+                peer: String::new(),
+                hub: None,
+                connected: self.is_connected(),
+                flow_count: self.flow_channels.len(),
+                rates_mbit: Vec::new(),
+                pinned_paths: [None; 4],
+            });
+        }
+        status
+    }
+}
+
+impl Edge for EdgeGateway {
+    fn open_flow(&mut self, _: Timestamp, request: FlowRequest) -> Result<FlowHandle, Refusal> {
+        let key = self.classify_flow(&request)?;
+        let channel = self.channels.get_mut(key).ok_or(Refusal::NoPath)?;
+        self.flow_count += 1;
+        let handle = FlowHandle(self.flow_count);
+        channel.open_flow(handle, request.transport, request.tuple)?;
+        self.flow_channels.insert(handle, key);
+        Ok(handle)
+    }
+
+    fn reset_flow(&mut self, _: Timestamp, flow: FlowHandle, reason: ResetReason) {
+        self.update_flow(flow, |flow| flow.record.end = Some(FlowEnd::Reset(reason)));
+    }
+
+    fn poll_write_capacity(&mut self, flow: FlowHandle) -> usize {
+        self.get_flow(flow).map_or(0, |flow| FLOW_BUFFER_BYTES.saturating_sub(flow.unsent.len()))
+    }
+
+    fn write_stream(&mut self, _: Timestamp, flow: FlowHandle, data: &[u8]) {
+        self.update_flow(flow, |flow| {
+            flow.unsent.extend_from_slice(data);
+            flow.record.accepted_bytes += data.len() as u64;
+        });
+    }
+
+    fn finish_stream(&mut self, _: Timestamp, flow: FlowHandle) {
+        self.update_flow(flow, |flow| flow.write_finished = true);
+    }
+
+    fn peek_stream(&self, flow: FlowHandle) -> StreamView<'_> {
+        self.get_flow(flow)
+            .map(|flow| StreamView { slices: [&flow.received, &[]], finished: flow.read_finished })
+            .unwrap_or_default()
+    }
+
+    fn consume_stream(&mut self, flow: FlowHandle, length: usize) {
+        self.update_flow(flow, |flow| flow.received.advance(length));
+    }
+
+    fn confirm_delivery(&mut self, _: Timestamp, flow: FlowHandle, offset: u64, finished: bool) {
+        self.update_flow(flow, |flow| {
+            flow.record.delivered_bytes = offset;
+            flow.delivery_finished |= finished;
+        });
+    }
+
+    fn send_datagram(
+        &mut self,
+        _: Timestamp,
+        flow: FlowHandle,
+        _: Timestamp,
+        payload: &[u8],
+    ) -> Result<(), Refusal> {
+        let channel = self.flow_channels.get(&flow).and_then(|key| self.channels.get_mut(*key));
+        channel.ok_or(Refusal::NoPath)?.send_datagram(flow, payload)
+    }
+
+    fn confirm_datagram(&mut self, _: Timestamp, _: DatagramTicket, _: DatagramOutcome) {}
+
+    fn send_ip_packet(&mut self, _: Timestamp, _: &[u8]) -> Result<(), Refusal> {
+        Err(Refusal::Denied)
+    }
+
+    fn get_flow_records(&self) -> Vec<FlowRecord> {
+        let flows = self.channels.iter().flat_map(|(_, channel)| channel.flows.values());
+        flows.map(|flow| flow.record.clone()).collect()
+    }
+}

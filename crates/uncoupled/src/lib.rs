@@ -1,0 +1,23 @@
+//! The conventional nested design, kept as the control for benchmarks (`--stack uncoupled`).
+//!
+//! - The outer layer runs one stock QUIC connection per uplink between shop and hub. Each has its
+//!   own Cubic controller and retransmits what the link loses. A greedy scheduler gives every
+//!   packet to the path with the lowest RTT that has room in its window. Payments and voice have
+//!   strict priority in the queue before the scheduler.
+//! - The inner layer runs one stock QUIC connection per class between shop and connector, also
+//!   with Cubic. It gets no signal from the outer layer.
+//!
+//! It is for the lab only. It authenticates no peer, and it has no hub failover, link rules, routed
+//! IP, datagram age limit, delivery acknowledgement or traffic counters.
+
+mod channel;
+mod common;
+mod edge;
+mod frame;
+mod hub;
+mod quic;
+mod schedule;
+mod tunnel;
+
+pub use edge::EdgeGateway;
+pub use hub::Hub;
