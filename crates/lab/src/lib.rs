@@ -3,5 +3,6 @@
 pub mod history;
 pub mod link;
 pub mod scenario;
+pub mod sim;
 pub mod topology;
 pub mod workload;

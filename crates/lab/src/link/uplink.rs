@@ -80,6 +80,16 @@ impl UplinkQueue {
         self.recorder.flush(until, |start, end| self.fifo.capacity.get_bytes(start, end) as u64)
     }
 
+    /// Returns the capacity over time.
+    pub fn get_capacity(&self) -> &Capacity {
+        &self.fifo.capacity
+    }
+
+    /// Returns the time until the last queued packet has left.
+    pub fn get_backlog(&self, now: Timestamp) -> Duration {
+        self.fifo.busy_until - now
+    }
+
     fn decide_passage(&mut self, now: Timestamp, size: usize, ecn: u8) -> Passage {
         if self.is_blackholed(now) {
             return Passage::reject(DropCause::Blackhole);

@@ -47,6 +47,11 @@ impl Curve {
         self.points.iter().map(|&(_, value)| value).fold(f64::INFINITY, f64::min)
     }
 
+    /// Returns the highest value at any time.
+    pub fn get_maximum(&self) -> f64 {
+        self.points.iter().map(|&(_, value)| value).fold(f64::NEG_INFINITY, f64::max)
+    }
+
     fn find_next_point(&self, time: Timestamp) -> usize {
         self.points.partition_point(|&(point_time, _)| point_time <= time)
     }

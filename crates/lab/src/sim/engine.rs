@@ -1,0 +1,337 @@
+//! Advances all nodes through virtual time, in parallel and deterministically.
+//!
+//! Time advances in windows no longer than the shortest one-way delay of any uplink, so nothing
+//! that a shop or a hub sends can reach the other in the same window. Within a window, every shop
+//! runs on its own, while hubs and connectors exchange packets in shorter steps of their own
+//! one-way delay. Packets change hands between steps in a fixed order, so the number of threads
+//! has no effect on the result.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use nestgate_wire::{Role, Timestamp};
+use rayon::prelude::*;
+
+use super::deployment::Deployment;
+use super::fault::FaultInjector;
+use super::network::{AccessPacket, UpstreamStage};
+use super::node::{Environment, Input, Node};
+use super::queue::TimeQueue;
+use super::store::Store;
+use super::trace::StatusTrace;
+use super::{Observer, SimOptions};
+use crate::history::GatewayIndex;
+use crate::link::{HubCuts, SharedQueue, convert_millis};
+use crate::scenario::{Direction, Disk, Plan};
+
+/// The bounds of a window. Packets on an uplink with a shorter delay arrive up to the lower bound
+/// late; the store answers up to the upper bound late.
+const MIN_WINDOW: Duration = Duration::from_micros(50);
+const MAX_WINDOW: Duration = Duration::from_millis(10);
+/// The delay between a hub and a connector if `app_rtt_ms` is 0.
+const MIN_DATACENTER_DELAY: Duration = Duration::from_micros(1);
+/// The packets per step of hubs and connectors above which running them in parallel is faster.
+const PARALLEL_STEP_PACKETS: usize = 12;
+/// The time between samples of the byte counters that select fault targets.
+const RATE_SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
+/// The time between two deliveries of records to the observer.
+const FLUSH_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(super) struct Engine {
+    world: World,
+    faults: FaultInjector,
+    trace: Option<StatusTrace>,
+    /// Indexed by `2 * upstream + direction`.
+    upstreams: Vec<UpstreamStage>,
+    window: Duration,
+    is_datacenter_busy: bool,
+}
+
+/// Everything that a fault can change.
+pub(super) struct World {
+    pub(super) plan: Arc<Plan>,
+    pub(super) environment: Environment,
+    pub(super) store: Store,
+    pub(super) shops: Vec<Node>,
+    /// The hubs, then the connectors.
+    pub(super) datacenter: Vec<Node>,
+}
+
+/// What the engine does at fixed times.
+#[derive(Clone, Copy)]
+enum Task {
+    SampleRates,
+    SampleCounters,
+    SampleStatus(Duration),
+    Flush,
+}
+
+impl Engine {
+    pub(super) fn new(plan: Arc<Plan>, options: &SimOptions) -> anyhow::Result<Self> {
+        let app_delay = convert_millis(plan.scenario.hubs.app_rtt_ms / 2.0);
+        let environment = Environment {
+            deployment: Deployment::new(plan.clone(), options.stack)?,
+            cuts: HubCuts::default(),
+            datacenter_delay: app_delay.max(MIN_DATACENTER_DELAY),
+        };
+        let create_nodes = |role, count| -> Vec<Node> {
+            let indices = (0..count).into_par_iter();
+            indices.map(|index| Node::new(&environment, GatewayIndex { role, index })).collect()
+        };
+        let shops = create_nodes(Role::Shop, plan.shops.len());
+        let mut datacenter = create_nodes(Role::Hub, plan.hub_count);
+        datacenter.extend(create_nodes(Role::Connector, plan.connector_count));
+        let upstreams = (0..plan.upstreams.len()).flat_map(|upstream| {
+            Direction::ALL.map(|direction| UpstreamStage {
+                direction,
+                queue: SharedQueue::for_upstream(&plan, upstream, direction),
+                arrivals: TimeQueue::default(),
+            })
+        });
+        let shortest_delay_ms = plan.uplinks.iter().map(|uplink| {
+            let share = uplink.up_share.get_minimum().min(1.0 - uplink.up_share.get_maximum());
+            uplink.base_rtt_ms.get_minimum() * share
+        });
+        Ok(Self {
+            faults: FaultInjector::new(&plan),
+            trace: options
+                .trace
+                .as_ref()
+                .map(|trace| StatusTrace::create(&plan, trace))
+                .transpose()?,
+            upstreams: upstreams.collect(),
+            window: convert_millis(shortest_delay_ms.fold(1e3, f64::min))
+                .clamp(MIN_WINDOW, MAX_WINDOW),
+            is_datacenter_busy: false,
+            world: World {
+                store: Store::new(&environment, options.store),
+                plan,
+                environment,
+                shops,
+                datacenter,
+            },
+        })
+    }
+
+    pub(super) fn run(mut self, observer: &mut dyn Observer) -> anyhow::Result<()> {
+        let plan = self.world.plan.clone();
+        let mut tasks = TimeQueue::default();
+        tasks.push(Timestamp::ZERO, Task::SampleRates);
+        tasks.push(Timestamp::ZERO + FLUSH_INTERVAL, Task::Flush);
+        tasks.push(plan.to_timestamp(0.0), Task::SampleCounters);
+        tasks.push(plan.get_stop_time(), Task::SampleCounters);
+        if let Some(trace) = &self.trace {
+            tasks.push(Timestamp::ZERO, Task::SampleStatus(trace.interval));
+        }
+        let mut now = Timestamp::ZERO;
+        let mut deadline = plan.get_drain_deadline();
+        loop {
+            let just_after_now = now + Duration::from_nanos(1);
+            while let Some((_, (index, is_start))) = self.faults.schedule.pop_before(just_after_now)
+            {
+                if is_start {
+                    observer.handle_record(self.faults.start(&mut self.world, now, index))?;
+                } else {
+                    self.faults.stop(&mut self.world, now, index);
+                }
+            }
+            while let Some((_, task)) = tasks.pop_before(just_after_now) {
+                if let Some(interval) = self.run_task(now, task, observer)? {
+                    tasks.push(now + interval, task);
+                }
+                if now > plan.get_stop_time() && self.world.are_applications_idle() {
+                    // The last acknowledgements still have to reach the flow logs.
+                    deadline = deadline.min(now + FLUSH_INTERVAL);
+                }
+            }
+            if now >= deadline {
+                break;
+            }
+            let next_event = tasks.get_next_time().min(self.faults.schedule.get_next_time());
+            let end = (now + self.window).min(next_event).min(deadline);
+            self.run_window(now, end);
+            now = end;
+        }
+        self.world.list_nodes().for_each(|node| node.finish(now));
+        self.flush_records(now + FLUSH_INTERVAL, observer)?;
+        self.trace.map_or(Ok(()), StatusTrace::finish)
+    }
+
+    /// Returns the time until the task repeats.
+    fn run_task(
+        &mut self,
+        now: Timestamp,
+        task: Task,
+        observer: &mut dyn Observer,
+    ) -> anyhow::Result<Option<Duration>> {
+        Ok(match task {
+            Task::SampleRates => {
+                self.faults.sample_rates(&self.world, now);
+                Some(RATE_SAMPLE_INTERVAL)
+            }
+            Task::SampleCounters => {
+                self.world.list_nodes().for_each(|node| node.record_counters(now));
+                None
+            }
+            Task::SampleStatus(interval) => {
+                self.trace.iter_mut().try_for_each(|trace| trace.sample(&mut self.world, now))?;
+                Some(interval)
+            }
+            Task::Flush => {
+                // The downlinks lag one window behind.
+                self.flush_records(now - MAX_WINDOW, observer)?;
+                observer.handle_progress(self.world.plan.scenario.run.to_seconds(now));
+                Some(FLUSH_INTERVAL)
+            }
+        })
+    }
+
+    fn run_window(&mut self, start: Timestamp, end: Timestamp) {
+        let world = &mut self.world;
+        world.store.serve(&world.environment, start, &mut world.datacenter);
+        for stage in &mut self.upstreams {
+            // Shops have sent everything that reaches an upstream in this window. Hubs have no
+            // delay to it, so their packets are complete only up to the start of the window.
+            let limit = [end, start][stage.direction as usize];
+            while let Some((time, access)) = stage.offer_next(limit) {
+                world.deliver(stage.direction, time.ok_or(start), access);
+            }
+        }
+
+        let World { environment, shops, datacenter, .. } = world;
+        let is_parallel = rayon::current_num_threads() > 1;
+        let run_shop = |shop: &mut Node| {
+            shop.interfaces.run_downlinks(start, &mut shop.inbox);
+            shop.run_until(environment, end);
+        };
+        if is_parallel {
+            (self.is_datacenter_busy, ()) = rayon::join(
+                || run_datacenter(environment, datacenter, end, self.is_datacenter_busy),
+                || shops.par_iter_mut().with_max_len(4).for_each(run_shop),
+            );
+        } else {
+            run_datacenter(environment, datacenter, end, false);
+            shops.iter_mut().for_each(run_shop);
+        }
+
+        let shops = (0..world.shops.len()).map(|index| (Role::Shop, index, Direction::Up));
+        let hubs = (0..world.plan.hub_count).map(|index| (Role::Hub, index, Direction::Down));
+        for (role, index, direction) in shops.chain(hubs) {
+            let gateway = GatewayIndex { role, index };
+            let mut packets = std::mem::take(&mut world.get_node(gateway).outbox.access_packets);
+            for (time, access) in packets.drain(..) {
+                match world.plan.uplinks[access.uplink].upstream {
+                    Some(upstream) => {
+                        self.upstreams[2 * upstream + direction as usize]
+                            .arrivals
+                            .push(time, access);
+                    }
+                    None => world.deliver(direction, Ok(time), access),
+                }
+            }
+            world.get_node(gateway).outbox.access_packets = packets;
+        }
+    }
+
+    fn flush_records(
+        &mut self,
+        until: Timestamp,
+        observer: &mut dyn Observer,
+    ) -> anyhow::Result<()> {
+        for node in self.world.list_nodes() {
+            node.flush_records(until);
+            node.outbox.records.drain(..).try_for_each(|record| observer.handle_record(record))?;
+        }
+        let stages = self.upstreams.iter_mut();
+        let mut records = stages.filter_map(|stage| stage.queue.flush_record(until));
+        records.try_for_each(|record| observer.handle_record(record))
+    }
+}
+
+impl World {
+    pub(super) fn get_node(&mut self, gateway: GatewayIndex) -> &mut Node {
+        match gateway.role {
+            Role::Shop => &mut self.shops[gateway.index],
+            _ => &mut self.datacenter[get_datacenter_index(&self.plan, gateway)],
+        }
+    }
+
+    pub(super) fn start_node(&mut self, gateway: GatewayIndex, now: Timestamp, disk: Disk) {
+        if gateway.role == Role::Hub && disk != Disk::Kept {
+            self.store.handle_disk_loss(now, gateway.index);
+        }
+        let node = match gateway.role {
+            Role::Shop => &mut self.shops[gateway.index],
+            _ => &mut self.datacenter[get_datacenter_index(&self.plan, gateway)],
+        };
+        node.start(&self.environment, now, disk);
+    }
+
+    /// Passes a packet that has crossed its upstream to the next stage. `Err` has the time of its
+    /// loss there.
+    fn deliver(
+        &mut self,
+        direction: Direction,
+        time: Result<Timestamp, Timestamp>,
+        access: AccessPacket,
+    ) {
+        let AccessPacket { uplink, hub, packet } = access;
+        let (shop, socket) = (self.plan.uplinks[uplink].shop, self.plan.uplinks[uplink].socket);
+        let interfaces = &mut self.shops[shop].interfaces;
+        match (time, direction) {
+            (Ok(time), Direction::Up) => {
+                self.datacenter[hub].inbox.push(time, Input::Uplink { shop, packet })
+            }
+            (Ok(time), Direction::Down) => interfaces.downlink_offers.push(time, (socket, packet)),
+            (Err(time), _) => {
+                interfaces.uplinks[socket].queues[direction as usize].record_loss(time)
+            }
+        }
+    }
+
+    fn list_nodes(&mut self) -> impl Iterator<Item = &mut Node> {
+        self.shops.iter_mut().chain(&mut self.datacenter)
+    }
+
+    fn are_applications_idle(&mut self) -> bool {
+        self.list_nodes().flat_map(|node| &node.lan).all(|lan| lan.application.is_idle())
+    }
+}
+
+/// Runs hubs and connectors until `end`. Returns whether they have enough work for several threads.
+fn run_datacenter(
+    environment: &Environment,
+    nodes: &mut [Node],
+    end: Timestamp,
+    is_parallel: bool,
+) -> bool {
+    let (mut step_count, mut packet_count) = (0, 0);
+    while let Some(start) = nodes.iter().map(Node::get_next_time).min().filter(|&start| start < end)
+    {
+        let step_end = end.min(start + environment.datacenter_delay);
+        if is_parallel {
+            nodes
+                .par_iter_mut()
+                .with_max_len(1)
+                .for_each(|node| node.run_until(environment, step_end));
+        } else {
+            nodes.iter_mut().for_each(|node| node.run_until(environment, step_end));
+        }
+        step_count += 1;
+        for index in 0..nodes.len() {
+            let mut inputs = std::mem::take(&mut nodes[index].outbox.datacenter_inputs);
+            packet_count += inputs.len();
+            for (time, target, input) in inputs.drain(..) {
+                nodes[get_datacenter_index(&environment.deployment.plan, target)]
+                    .inbox
+                    .push(time, input);
+            }
+            nodes[index].outbox.datacenter_inputs = inputs;
+        }
+    }
+    packet_count > step_count * PARALLEL_STEP_PACKETS
+}
+
+fn get_datacenter_index(plan: &Plan, gateway: GatewayIndex) -> usize {
+    gateway.index + if gateway.role == Role::Connector { plan.hub_count } else { 0 }
+}

@@ -1,0 +1,175 @@
+//! Injects and undoes the faults that the link model does not take from the plan by itself.
+
+use nestgate_wire::{Role, Timestamp};
+use rustc_hash::FxHashMap;
+
+use super::engine::World;
+use super::node::Input;
+use super::process::ProcessInput;
+use super::queue::TimeQueue;
+use crate::history::{FaultRecord, GatewayIndex, Record};
+use crate::link::Endpoint;
+use crate::scenario::{Disk, FaultAction, FaultKind, HubTarget, Plan, ScheduledFault};
+use crate::topology::{ByteRates, HubSelector};
+
+pub(super) struct FaultInjector {
+    /// Each entry has the index of a fault in the plan, and whether it starts or ends.
+    pub(super) schedule: TimeQueue<(usize, bool)>,
+    hub_selector: HubSelector,
+    connector_rates: ByteRates,
+    /// The gateways of each fault that is in effect, by fault index.
+    active: FxHashMap<usize, Vec<GatewayIndex>>,
+    /// The disk damage of each stopped gateway.
+    damaged_disks: FxHashMap<GatewayIndex, Disk>,
+}
+
+impl FaultInjector {
+    pub(super) fn new(plan: &Plan) -> Self {
+        let mut schedule = TimeQueue::default();
+        for (index, fault) in plan.faults.iter().enumerate() {
+            schedule.push(fault.start, (index, true));
+            fault.end.into_iter().for_each(|end| schedule.push(end, (index, false)));
+        }
+        Self {
+            schedule,
+            hub_selector: HubSelector::default(),
+            connector_rates: ByteRates::default(),
+            active: FxHashMap::default(),
+            damaged_disks: FxHashMap::default(),
+        }
+    }
+
+    /// Samples the byte counters by which `busiest` and `successor` are resolved.
+    pub(super) fn sample_rates(&mut self, world: &World, now: Timestamp) {
+        let nodes = world.datacenter.iter();
+        let mut hub_bytes: Vec<_> = nodes.map(|node| node.interfaces.total_bytes).collect();
+        let connector_bytes = hub_bytes.split_off(world.plan.hub_count);
+        self.hub_selector.rates.record(now, hub_bytes);
+        self.connector_rates.record(now, connector_bytes);
+    }
+
+    /// Starts the fault with `index`, and returns its record.
+    pub(super) fn start(&mut self, world: &mut World, now: Timestamp, index: usize) -> Record {
+        let plan = world.plan.clone();
+        let fault = &plan.faults[index];
+        self.sample_rates(world, now);
+        let targets = self.resolve_targets(world, fault);
+        let list_indices = |role| -> Vec<usize> {
+            targets.iter().filter(|target| target.role == role).map(|target| target.index).collect()
+        };
+        let (hubs, connectors) = (list_indices(Role::Hub), list_indices(Role::Connector));
+        world.environment.cuts.start(index, &fault.action, &hubs);
+        for &target in &targets {
+            let node = world.get_node(target);
+            node.wake(now);
+            match &fault.action {
+                FaultAction::HubKill { disk, .. }
+                | FaultAction::ConnectorKill { disk }
+                | FaultAction::ShopRestart { disk, .. } => {
+                    node.stop(now);
+                    node.has_power &= target.role != Role::Hub;
+                    if *disk != Disk::Kept {
+                        self.damaged_disks.insert(target, *disk);
+                    }
+                }
+                FaultAction::HubDrain { .. } => {
+                    node.inbox.push(now, Input::Process(ProcessInput::Drain))
+                }
+                FaultAction::ClockStep { .. } => {
+                    node.lan.iter_mut().for_each(|lan| lan.handle_clock_step())
+                }
+                _ => node.pause_count += u32::from(is_pause(fault.kind)),
+            }
+        }
+        match &fault.action {
+            FaultAction::AppStopReading { shop, flows } => {
+                set_reading(world, now, *shop, flows, false)
+            }
+            FaultAction::PolicyPush { version, via } => {
+                let via = via.as_ref().and_then(|via| self.resolve_hubs(world, via, None).pop());
+                let mut policies = world.environment.deployment.policies.iter();
+                if let Some(policy) = policies.find(|policy| policy.version().0 == *version) {
+                    let origin = via.map_or(Endpoint::Application, Endpoint::Hub);
+                    world.store.push_policy(policy.clone(), origin);
+                }
+            }
+            _ => {}
+        }
+        if fault.kind != FaultKind::ClockStep {
+            self.active.insert(index, targets);
+        }
+        Record::Fault(FaultRecord { index, start: now, end: fault.end, hubs, connectors })
+    }
+
+    /// Undoes the fault with `index`.
+    pub(super) fn stop(&mut self, world: &mut World, now: Timestamp, index: usize) {
+        let plan = world.plan.clone();
+        let fault = &plan.faults[index];
+        world.environment.cuts.stop(index);
+        if let FaultAction::AppStopReading { shop, flows } = &fault.action {
+            set_reading(world, now, *shop, flows, true);
+        }
+        for target in self.active.remove(&index).unwrap_or_default() {
+            let node = world.get_node(target);
+            node.wake(now);
+            node.pause_count -= u32::from(is_pause(fault.kind));
+            let is_stopped_by_other = (self.active.iter()).any(|(&other, targets)| {
+                is_stop(plan.faults[other].kind) && targets.contains(&target)
+            });
+            if is_stop(fault.kind) && !is_stopped_by_other {
+                let disk = self.damaged_disks.remove(&target).unwrap_or_default();
+                world.start_node(target, now, disk);
+            }
+        }
+    }
+
+    fn resolve_targets(&mut self, world: &World, fault: &ScheduledFault) -> Vec<GatewayIndex> {
+        let (role, indices) = match (&fault.action, fault.action.get_failed_hubs()) {
+            (FaultAction::HubClockStep { hub, .. }, _) | (_, Some(hub)) => {
+                (Role::Hub, self.resolve_hubs(world, hub, fault.label.as_deref()))
+            }
+            (FaultAction::ConnectorKill { .. } | FaultAction::ConnectorPause, _) => {
+                let is_healthy = self.list_health(Role::Connector, world.plan.connector_count);
+                (Role::Connector, Vec::from_iter(self.connector_rates.find_busiest(&is_healthy)))
+            }
+            (action, _) => (Role::Shop, Vec::from_iter(action.get_shop())),
+        };
+        indices.into_iter().map(|index| GatewayIndex { role, index }).collect()
+    }
+
+    fn resolve_hubs(
+        &mut self,
+        world: &World,
+        target: &HubTarget,
+        label: Option<&str>,
+    ) -> Vec<usize> {
+        let is_healthy = self.list_health(Role::Hub, world.plan.hub_count);
+        self.hub_selector.resolve(&world.plan, target, label, &is_healthy)
+    }
+
+    fn list_health(&self, role: Role, count: usize) -> Vec<bool> {
+        let mut is_healthy = vec![true; count];
+        for target in self.active.values().flatten().filter(|target| target.role == role) {
+            is_healthy[target.index] = false;
+        }
+        is_healthy
+    }
+}
+
+fn is_pause(kind: FaultKind) -> bool {
+    matches!(kind, FaultKind::HubPause | FaultKind::ConnectorPause | FaultKind::ShopPause)
+}
+
+fn is_stop(kind: FaultKind) -> bool {
+    use FaultKind::{ConnectorKill, HubDrain, HubKill, ShopRestart};
+    matches!(kind, HubKill | HubDrain | ConnectorKill | ShopRestart)
+}
+
+fn set_reading(world: &mut World, now: Timestamp, shop: usize, flows: &[usize], enabled: bool) {
+    for node in world.datacenter.iter_mut().chain([&mut world.shops[shop]]) {
+        node.wake(now);
+        if let Some(lan) = &mut node.lan {
+            lan.application.set_reading(&mut lan.sockets, flows, enabled);
+        }
+    }
+}

@@ -1,0 +1,291 @@
+//! The application side of a shop's or a connector's driver.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use nestgate_node::{DatagramOutcome, Edge, Event, FlowHandle, FlowRequest, Refusal};
+use nestgate_wire::{FlowEnd, ResetReason, Timestamp, Transport};
+use rustc_hash::FxHashMap;
+
+use super::clock::LocalClock;
+use super::socket::{
+    HostSockets, INBOUND_BYTES, RECEIVE_QUEUE_BYTES, SEND_BUFFER_BYTES, SentDatagram, Stream,
+};
+use crate::history::Host;
+use crate::scenario::Plan;
+use crate::workload::{Application, SocketId};
+
+/// The listening UDP socket of the applications. Other sockets are numbered from 1.
+const LISTENING_SOCKET: SocketId = SocketId(0);
+
+/// The applications of one host, their sockets, and the driver's table of flows.
+pub(super) struct Lan {
+    pub(super) application: Application,
+    pub(super) sockets: HostSockets,
+    /// The TCP sockets whose application must be notified.
+    ready_sockets: VecDeque<SocketId>,
+    stream_sockets: FxHashMap<FlowHandle, SocketId>,
+    datagram_flows: FxHashMap<DatagramRoute, FlowHandle>,
+    datagram_routes: FxHashMap<FlowHandle, DatagramRoute>,
+}
+
+/// An application's UDP socket and, unless it is connected, the address of its peer.
+type DatagramRoute = (SocketId, Option<SocketAddr>);
+
+impl Lan {
+    pub(super) fn new(plan: &Arc<Plan>, host: Host) -> Self {
+        Self {
+            application: match host {
+                Host::Shop(shop) => Application::new_shop(plan.clone(), shop),
+                Host::Connector(index) => {
+                    Application::new_datacenter(plan.clone(), index, index, plan.connector_count)
+                }
+            },
+            sockets: HostSockets::new(plan.clone(), host),
+            ready_sockets: VecDeque::new(),
+            stream_sockets: FxHashMap::default(),
+            datagram_flows: FxHashMap::default(),
+            datagram_routes: FxHashMap::default(),
+        }
+    }
+
+    /// Runs the applications' timers and notifications.
+    pub(super) fn run_applications(&mut self, now: Timestamp) {
+        self.sockets.now = now;
+        while let Some(socket) = self.ready_sockets.pop_front() {
+            self.application.handle_ready(&mut self.sockets, socket);
+        }
+        if self.application.poll_timeout() <= now {
+            self.application.advance(&mut self.sockets);
+        }
+    }
+
+    /// Whether [`serve_sockets`](Self::serve_sockets) has work.
+    pub(super) fn has_input(&self) -> bool {
+        !self.sockets.dirty_streams.is_empty() || !self.sockets.sent_datagrams.is_empty()
+    }
+
+    /// Moves data between the sockets and the gateway.
+    pub(super) fn serve_sockets(&mut self, edge: &mut dyn Edge, clock: LocalClock) {
+        let now = clock.to_local(self.sockets.now);
+        while let Some(datagram) = self.sockets.sent_datagrams.pop_front() {
+            if self.forward_datagram(edge, clock, &datagram).is_none() {
+                self.application.handle_datagram_error(&datagram.payload);
+            }
+        }
+        while let Some(socket) = self.sockets.dirty_streams.pop_front() {
+            let Some(stream) = self.sockets.streams.get_mut(&socket) else { continue };
+            stream.is_dirty = false;
+            let was_reset = stream.is_reset;
+            if let Some(tuple) = stream.pending_tuple {
+                match edge.open_flow(now, FlowRequest { transport: Transport::Tcp, tuple, dscp: 0 })
+                {
+                    Ok(flow) => {
+                        (stream.flow, stream.pending_tuple) = (Some(flow), None);
+                        self.stream_sockets.insert(flow, socket);
+                    }
+                    Err(Refusal::NotReady) => continue,
+                    Err(_) => stream.reset(),
+                }
+            }
+            let is_ready = match stream.flow {
+                Some(flow) => {
+                    forward_outbound(edge, now, flow, stream)
+                        | forward_inbound(edge, now, flow, stream)
+                }
+                None => stream.is_reset && !was_reset,
+            };
+            if stream.is_closed_by_application && stream.flow.is_none() {
+                self.sockets.streams.remove(&socket);
+            } else if is_ready {
+                self.ready_sockets.push_back(socket);
+            }
+        }
+    }
+
+    /// Handles an event that concerns flows.
+    pub(super) fn handle_event(&mut self, edge: &mut dyn Edge, now: Timestamp, event: Event) {
+        match event {
+            Event::FlowOpened { flow, transport: Transport::Tcp, .. } => {
+                let (socket, _) = self.sockets.allocate_socket();
+                self.sockets
+                    .streams
+                    .insert(socket, Stream { flow: Some(flow), ..Stream::default() });
+                self.stream_sockets.insert(flow, socket);
+                self.sockets.mark_dirty(socket);
+                self.application.handle_accept(&mut self.sockets, socket);
+            }
+            Event::FlowOpened { flow, transport: Transport::Udp, .. } => {
+                let (_, source) = self.sockets.allocate_socket();
+                self.add_datagram_flow(flow, (LISTENING_SOCKET, Some(source)));
+            }
+            Event::StreamReadable(flow) | Event::StreamWritable(flow) => {
+                if let Some(&socket) = self.stream_sockets.get(&flow) {
+                    self.sockets.mark_dirty(socket);
+                }
+            }
+            Event::FlowClosed(record) => {
+                self.close_flow(record.flow, record.end == Some(FlowEnd::Finished));
+            }
+            Event::Datagram { flow, deadline, payload, ticket } => {
+                let outcome = match self.datagram_routes.get(&flow) {
+                    None => DatagramOutcome::Lost,
+                    Some(_) if now > deadline => DatagramOutcome::Expired,
+                    Some(&(socket, source)) => {
+                        let source = source
+                            .unwrap_or_else(|| self.sockets.datagram_tuples[&socket].destination);
+                        self.application.handle_datagram(
+                            self.sockets.now,
+                            socket,
+                            source,
+                            &payload,
+                        );
+                        DatagramOutcome::Delivered
+                    }
+                };
+                edge.confirm_datagram(now, ticket, outcome);
+            }
+            Event::DatagramUndelivered { head, .. } => {
+                self.application.handle_datagram_error(&head)
+            }
+            Event::PolicyApplied { .. } => {
+                for socket in self.list_streams(|stream| stream.pending_tuple.is_some()) {
+                    self.sockets.mark_dirty(socket);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Does what the kernel does when the gateway is killed: it resets every open connection.
+    pub(super) fn handle_gateway_exit(&mut self) {
+        self.sockets.is_gateway_alive = false;
+        self.sockets.sent_datagrams.clear();
+        self.stream_sockets.clear();
+        self.datagram_flows.clear();
+        self.datagram_routes.clear();
+        self.sockets.streams.retain(|_, stream| !stream.is_closed_by_application);
+        let is_open = |stream: &Stream| stream.flow.is_some() || stream.pending_tuple.is_some();
+        for socket in self.list_streams(is_open) {
+            self.sockets.streams.entry(socket).and_modify(Stream::reset);
+            self.ready_sockets.push_back(socket);
+        }
+    }
+
+    /// Invalidates the wall-clock receive timestamps of the waiting datagrams.
+    pub(super) fn handle_clock_step(&mut self) {
+        self.sockets.sent_datagrams.iter_mut().for_each(|datagram| datagram.received_at = None);
+    }
+
+    /// Returns `None` if the datagram is refused.
+    fn forward_datagram(
+        &mut self,
+        edge: &mut dyn Edge,
+        clock: LocalClock,
+        datagram: &SentDatagram,
+    ) -> Option<()> {
+        let now = clock.to_local(self.sockets.now);
+        let route = (datagram.socket, datagram.destination);
+        let flow = match self.datagram_flows.get(&route) {
+            Some(&flow) => flow,
+            None => {
+                let tuple = *self.sockets.datagram_tuples.get(&datagram.socket)?;
+                let request = FlowRequest { transport: Transport::Udp, tuple, dscp: 0 };
+                let flow = edge.open_flow(now, request).ok()?;
+                self.add_datagram_flow(flow, route);
+                flow
+            }
+        };
+        let received_at = datagram.received_at.map_or(Timestamp::ZERO, |time| clock.to_local(time));
+        edge.send_datagram(now, flow, received_at, &datagram.payload).ok()
+    }
+
+    fn add_datagram_flow(&mut self, flow: FlowHandle, route: DatagramRoute) {
+        self.datagram_flows.insert(route, flow);
+        self.datagram_routes.insert(flow, route);
+    }
+
+    fn close_flow(&mut self, flow: FlowHandle, is_finished: bool) {
+        if let Some(route) = self.datagram_routes.remove(&flow) {
+            self.datagram_flows.remove(&route);
+        }
+        let Some(socket) = self.stream_sockets.remove(&flow) else { return };
+        let Some(stream) = self.sockets.streams.get_mut(&socket) else { return };
+        if is_finished {
+            // The driver closes the socket normally, so the application reads an end of stream.
+            (stream.flow, stream.is_inbound_finished) = (None, true);
+        } else {
+            stream.reset();
+        }
+        self.ready_sockets.push_back(socket);
+        self.sockets.mark_dirty(socket);
+    }
+
+    fn list_streams(&self, is_selected: impl Fn(&Stream) -> bool) -> Vec<SocketId> {
+        let streams = self.sockets.streams.iter().filter(|(_, stream)| is_selected(stream));
+        let mut sockets: Vec<_> = streams.map(|(&socket, _)| socket).collect();
+        sockets.sort_unstable();
+        sockets
+    }
+}
+
+/// Passes the application's bytes to the gateway. Returns whether the socket became writable.
+fn forward_outbound(
+    edge: &mut dyn Edge,
+    now: Timestamp,
+    flow: FlowHandle,
+    stream: &mut Stream,
+) -> bool {
+    while !stream.outbound.is_empty() {
+        let (bytes, _) = stream.outbound.as_slices();
+        let length = bytes.len().min(edge.poll_write_capacity(flow));
+        if length == 0 {
+            break;
+        }
+        edge.write_stream(now, flow, &bytes[..length]);
+        stream.outbound.drain(..length);
+    }
+    if stream.outbound.is_empty() && stream.is_outbound_finished && !stream.is_finish_forwarded {
+        stream.is_finish_forwarded = true;
+        edge.finish_stream(now, flow);
+    }
+    // Linux wakes a writer when a third of the send buffer is free.
+    let is_writable = stream.outbound.len() <= SEND_BUFFER_BYTES * 2 / 3;
+    is_writable && std::mem::take(&mut stream.is_writer_blocked)
+}
+
+/// Passes the gateway's bytes to the application. Returns whether the socket became readable.
+fn forward_inbound(
+    edge: &mut dyn Edge,
+    now: Timestamp,
+    flow: FlowHandle,
+    stream: &mut Stream,
+) -> bool {
+    let previous = (stream.inbound.len(), stream.is_inbound_finished);
+    loop {
+        let view = edge.peek_stream(flow);
+        let available = view.slices[0].len() + view.slices[1].len();
+        let length = available.min(INBOUND_BYTES - stream.inbound.len());
+        let first_length = length.min(view.slices[0].len());
+        stream.inbound.extend(&view.slices[0][..first_length]);
+        stream.inbound.extend(&view.slices[1][..length - first_length]);
+        stream.is_inbound_finished |= view.finished && length == available;
+        if length == 0 {
+            break;
+        }
+        edge.consume_stream(flow, length);
+    }
+    if stream.is_closed_by_application && !stream.inbound.is_empty() {
+        edge.reset_flow(now, flow, ResetReason::Application);
+        stream.reset();
+        return false;
+    }
+    let queued = stream.inbound.len().min(RECEIVE_QUEUE_BYTES);
+    let is_finished = stream.is_inbound_finished && queued == stream.inbound.len();
+    let delivered = (stream.read_bytes + queued as u64, is_finished);
+    if std::mem::replace(&mut stream.confirmed, delivered) != delivered {
+        edge.confirm_delivery(now, flow, delivered.0, delivered.1);
+    }
+    (stream.inbound.len(), stream.is_inbound_finished) != previous
+}
