@@ -6,9 +6,10 @@
 mod gateway;
 mod logging;
 
+use std::io::Write;
 use std::process::ExitCode;
 
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, Parser, Subcommand};
 
 /// The exit status for invalid input and for failures that prevent a result. Clap uses it too.
 const ERROR_STATUS: u8 = 2;
@@ -26,6 +27,9 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Print a completion script for a shell.
+    #[command(display_order = 100)]
+    Completions { shell: clap_complete::Shell },
     #[command(flatten)]
     Gateway(gateway::Command),
 }
@@ -34,10 +38,19 @@ fn main() -> ExitCode {
     let arguments = Arguments::parse();
     logging::initialize_logging(arguments.log_format);
     let result = match arguments.command {
+        Command::Completions { shell } => print_completions(shell),
         Command::Gateway(command) => gateway::run_command(command),
     };
     result.unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
         ExitCode::from(ERROR_STATUS)
     })
+}
+
+fn print_completions(shell: clap_complete::Shell) -> anyhow::Result<ExitCode> {
+    // `generate` panics on a write error, so it writes to memory.
+    let mut script = Vec::new();
+    clap_complete::generate(shell, &mut Arguments::command(), "nestgate", &mut script);
+    std::io::stdout().write_all(&script)?;
+    Ok(ExitCode::SUCCESS)
 }

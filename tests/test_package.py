@@ -1,0 +1,43 @@
+"""The Debian package, unpacked outside the checkout."""
+
+import shutil
+import subprocess
+
+import pytest
+from conftest import NESTGATE, TESTS_DIRECTORY
+
+
+@pytest.fixture(scope="module")
+def package_root(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("package")
+    script = TESTS_DIRECTORY.parent / "scripts/build-package"
+    package = subprocess.check_output([script, NESTGATE, directory], text=True).strip()
+    subprocess.check_call(["dpkg-deb", "--extract", package, directory / "root"])
+    return directory / "root"
+
+
+def test_packaged_binary_passes_demo(package_root, tmp_path):
+    subprocess.check_call([package_root / "usr/bin/nestgate", "demo"], cwd=tmp_path)
+
+
+def test_bash_completes_subcommands(package_root):
+    script = f"""
+        source {package_root}/usr/share/bash-completion/completions/nestgate
+        COMP_WORDS=(nestgate conn) COMP_CWORD=1
+        _nestgate nestgate conn nestgate
+        echo "${{COMPREPLY[@]}}"
+    """
+    assert subprocess.check_output(["bash", "-c", script], text=True) == "connector\n"
+
+
+@pytest.mark.skipif(not shutil.which("systemd-analyze"), reason="systemd is not installed")
+@pytest.mark.parametrize("role", ["shop", "hub", "connector"])
+def test_unit_is_valid_and_hardened(package_root, role):
+    # The threshold is an exposure of 2.5 on systemd's scale from 0 to 10.
+    command = ["systemd-analyze", "security", "--offline=yes", "--threshold=25"]
+    result = subprocess.run(
+        [*command, f"--root={package_root}", f"nestgate@{role}.service"],
+        capture_output=True,
+        text=True,
+    )
+    assert (result.returncode, result.stderr) == (0, ""), result.stdout
