@@ -111,6 +111,18 @@ pub enum ApplicationEvent {
     DatagramRefused(u32),
 }
 
+impl ApplicationEvent {
+    /// When the application accepted a connection, or began to receive a batch of input.
+    pub fn get_receive_time(&self) -> Option<Timestamp> {
+        match self {
+            Self::Connection { event: ConnectionEvent::Accepted(time), .. } => Some(*time),
+            Self::Connection { event: ConnectionEvent::Read(batch), .. } => Some(batch.origin),
+            Self::DatagramsReceived(batch) => Some(batch.origin),
+            _ => None,
+        }
+    }
+}
+
 /// An event at one end of a connection.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ConnectionEvent {
@@ -269,6 +281,12 @@ pub struct HubTraffic {
 impl HubTraffic {
     /// The width of an interval.
     pub const BIN_NANOS: u64 = 250_000_000;
+
+    /// The interval, in seconds on the reference clock.
+    pub fn get_interval(&self) -> std::ops::Range<f64> {
+        let width = Self::BIN_NANOS as f64 / 1e9;
+        f64::from(self.bin) * width..f64::from(self.bin + 1) * width
+    }
 }
 
 /// One occurrence of a fault.

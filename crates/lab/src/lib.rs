@@ -1,7 +1,10 @@
 //! The testbed: scenarios, link model, workloads, checker, simulator and namespace runner.
 
+pub mod check;
 pub mod history;
 pub mod link;
+mod metric;
+pub mod report;
 pub mod scenario;
 pub mod sim;
 pub mod topology;

@@ -1,0 +1,130 @@
+//! Judges a history against the invariants and the scenario's checks.
+//!
+//! Records arrive as a stream. Those of one shop are kept in their compact encoding until the run
+//! ends; then each shop is decoded and judged by itself, in parallel.
+
+mod conditions;
+mod flow;
+mod invariant;
+mod judge;
+mod run;
+mod shop;
+mod window;
+
+use std::fs::{self, File};
+use std::io::{self, BufWriter};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Instant;
+
+use serde::Serialize;
+
+pub(crate) use self::conditions::to_timestamp;
+pub(crate) use self::flow::{Datagram, FlowHistory, StreamHistory};
+pub(crate) use self::run::{LinkHistory, RunHistory};
+pub(crate) use self::shop::ShopHistory;
+pub(crate) use self::window::Window;
+use crate::history::{GatewayEvent, HistoryWriter, LinkId, LinkSeries, Record};
+use crate::report::Report;
+use crate::scenario::Plan;
+
+/// The name of the history in the report directory.
+pub const HISTORY_FILE_NAME: &str = "history.bin";
+
+/// How a history was produced, and what to do with it.
+#[derive(Clone, Debug)]
+pub struct CheckOptions {
+    /// What ran the gateways.
+    pub runner: Runner,
+    /// The name of the stack under test, such as `coupled`.
+    pub stack: String,
+    /// If set, only checks with this `basis` are judged.
+    pub basis: Option<String>,
+    /// If set, the history, `report.json` and `report.html` are written there.
+    pub report_directory: Option<PathBuf>,
+}
+
+/// What ran the gateways.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Runner {
+    /// State machines in virtual time.
+    Simulator,
+    /// Processes in network namespaces on one machine.
+    Namespaces,
+    /// Processes on several machines.
+    Machines,
+}
+
+/// Takes the records of one run and produces its [`Report`].
+pub struct Checker {
+    options: CheckOptions,
+    created_at: Instant,
+    run: RunHistory,
+    /// The encoded records of each shop.
+    partitions: Vec<Vec<u8>>,
+    history_file: Option<HistoryWriter<BufWriter<File>>>,
+}
+
+impl Checker {
+    /// Creates the report directory, if any. `wall_budget_s` counts from this call.
+    pub fn new(plan: Arc<Plan>, options: CheckOptions) -> io::Result<Self> {
+        let history_file = options.report_directory.as_ref().map(|directory| {
+            fs::create_dir_all(directory)?;
+            let file = File::create(directory.join(HISTORY_FILE_NAME))?;
+            HistoryWriter::new(BufWriter::with_capacity(1 << 20, file))
+        });
+        Ok(Self {
+            history_file: history_file.transpose()?,
+            options,
+            created_at: Instant::now(),
+            partitions: vec![Vec::new(); plan.shops.len()],
+            run: RunHistory::new(plan),
+        })
+    }
+
+    /// Adds one record. It fails if the record names something that the plan does not have.
+    pub fn add_record(&mut self, record: &Record) -> io::Result<()> {
+        if let Some(file) = &mut self.history_file {
+            file.write_record(record)?;
+        }
+        let is_known = match self.find_shop(record) {
+            Some(shop) => match self.partitions.get_mut(shop) {
+                Some(partition) => postcard::to_extend(record, partition).is_ok(),
+                None => false,
+            },
+            None => self.run.add_record(record),
+        };
+        if !is_known {
+            return Err(io::Error::other(format!(
+                "a record does not fit the scenario: {record:?}"
+            )));
+        }
+        Ok(())
+    }
+
+    /// Judges the run, and writes the report files.
+    pub fn finish(mut self) -> io::Result<Report> {
+        self.history_file.map(HistoryWriter::finish).transpose()?;
+        self.run.sort();
+        let report = judge::judge_run(&self.run, &self.partitions, &self.options, self.created_at);
+        if let Some(directory) = &self.options.report_directory {
+            report.write_files(directory)?;
+        }
+        Ok(report)
+    }
+
+    /// Returns the shop of a record that concerns only one.
+    fn find_shop(&self, record: &Record) -> Option<usize> {
+        let plan = &self.run.plan;
+        match record {
+            Record::Application { flow, .. } => plan.flows.get(*flow).map(|flow| flow.shop),
+            Record::Link(LinkSeries { link: LinkId::Uplink { index, .. }, .. }) => {
+                plan.uplinks.get(*index).map(|uplink| uplink.shop)
+            }
+            Record::HubTraffic(traffic) if traffic.hub < plan.hub_count => Some(traffic.shop),
+            Record::Gateway { event: GatewayEvent::Flow { shop, .. }, .. } => Some(*shop),
+            _ => None,
+        }
+    }
+}

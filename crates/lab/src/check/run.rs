@@ -1,0 +1,205 @@
+//! The part of a history that does not belong to one shop's traffic.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+
+use nestgate_wire::Role;
+
+use super::Window;
+use crate::history::{
+    GatewayEvent, GatewayIndex, HarnessRecord, Host, LinkBin, LinkId, LinkSeries, Record,
+};
+use crate::scenario::{FaultAction, Plan};
+
+/// An application that misdelivers does so often, and the first cases suffice.
+const MAX_INCIDENT_COUNT: usize = 100_000;
+
+/// Faults, upstreams, gateway facts and the accuracy of the harness.
+pub(crate) struct RunHistory {
+    pub(crate) plan: Arc<Plan>,
+    /// In order of their start.
+    pub(crate) faults: Vec<InjectedFault>,
+    /// Indexed by upstream and direction.
+    pub(crate) upstreams: Vec<[LinkHistory; 2]>,
+    /// Each gateway's events in time order, without its flow log.
+    pub(crate) gateways: BTreeMap<GatewayIndex, Vec<(f64, GatewayEvent)>>,
+    pub(crate) harness: HarnessRecord,
+    /// Violations that need no analysis: the invariant's number, the time and a description.
+    pub(crate) incidents: Vec<(usize, f64, String)>,
+    pub(crate) not_run: BTreeSet<String>,
+    pub(crate) not_applied: BTreeSet<String>,
+}
+
+/// A fault as it happened.
+pub(crate) struct InjectedFault {
+    /// The index in the plan's faults.
+    pub(crate) index: usize,
+    pub(crate) action: FaultAction,
+    /// The end is infinite if the fault is never undone.
+    pub(crate) interval: Range<f64>,
+    pub(crate) hubs: Vec<usize>,
+    pub(crate) connectors: Vec<usize>,
+}
+
+/// The bins of one direction of a link, from the clock's origin.
+#[derive(Clone, Default)]
+pub(crate) struct LinkHistory {
+    pub(crate) bins: Vec<LinkBin>,
+    pub(crate) bin_width: f64,
+}
+
+impl RunHistory {
+    pub(super) fn new(plan: Arc<Plan>) -> Self {
+        Self {
+            faults: Vec::new(),
+            upstreams: vec![Default::default(); plan.upstreams.len()],
+            gateways: BTreeMap::new(),
+            harness: HarnessRecord::default(),
+            incidents: Vec::new(),
+            not_run: BTreeSet::new(),
+            not_applied: BTreeSet::new(),
+            plan,
+        }
+    }
+
+    /// Returns `false` if the record names something that the plan does not have.
+    pub(super) fn add_record(&mut self, record: &Record) -> bool {
+        match record {
+            Record::Link(
+                series @ LinkSeries { link: LinkId::Upstream { index, direction }, .. },
+            ) => {
+                let Some(upstream) = self.upstreams.get_mut(*index) else { return false };
+                upstream[*direction as usize].add_series(series);
+            }
+            Record::Fault(fault) => {
+                let Some(scheduled) = self.plan.faults.get(fault.index) else { return false };
+                let end = fault.end.map_or(f64::INFINITY, |end| end.as_secs_f64());
+                self.faults.push(InjectedFault {
+                    index: fault.index,
+                    action: scheduled.action.clone(),
+                    interval: fault.start.as_secs_f64()..end,
+                    hubs: fault.hubs.clone(),
+                    connectors: fault.connectors.clone(),
+                });
+            }
+            Record::Gateway { time, gateway, event: GatewayEvent::UnexpectedExit(detail) } => {
+                self.add_incident(7, time.as_secs_f64(), format!("{gateway} exited: {detail}"));
+            }
+            Record::Gateway { time, gateway, event } => {
+                self.gateways
+                    .entry(*gateway)
+                    .or_default()
+                    .push((time.as_secs_f64(), event.clone()));
+            }
+            Record::ClearText { time, shop } => {
+                let detail = format!("shop {shop}: an uplink carried payload in clear");
+                self.add_incident(7, time.as_secs_f64(), detail);
+            }
+            Record::Misdelivery { time, host, reliable, detail } => {
+                let detail = match host {
+                    Host::Shop(index) => format!("shop {index}: {detail}"),
+                    Host::Connector(index) => format!("connector {index}: {detail}"),
+                };
+                self.add_incident(if *reliable { 1 } else { 3 }, time.as_secs_f64(), detail);
+            }
+            Record::Harness(part) => {
+                let total = &mut self.harness;
+                total.lateness.merge(&part.lateness);
+                total.packet_count += part.packet_count;
+                total.dropped_packet_count += part.dropped_packet_count;
+                total.transit_lost_packet_count += part.transit_lost_packet_count;
+                total.clock_error_micros = total.clock_error_micros.max(part.clock_error_micros);
+            }
+            Record::NotRun(field) => drop(self.not_run.insert(field.clone())),
+            Record::NotApplied(field) => drop(self.not_applied.insert(field.clone())),
+            Record::Application { .. } | Record::Link(_) | Record::HubTraffic(_) => return false,
+        }
+        true
+    }
+
+    pub(super) fn sort(&mut self) {
+        self.faults.sort_by(|a, b| {
+            a.interval.start.total_cmp(&b.interval.start).then(a.index.cmp(&b.index))
+        });
+        for events in self.gateways.values_mut() {
+            events.sort_by(|a, b| a.0.total_cmp(&b.0));
+        }
+    }
+
+    /// Converts a time of the scenario file to seconds on the reference clock.
+    pub(crate) fn to_reference(&self, time_s: f64) -> f64 {
+        self.plan.to_timestamp(time_s).as_secs_f64()
+    }
+
+    /// The interval from the end of warm-up to the end of traffic.
+    pub(crate) fn get_default_interval(&self) -> Range<f64> {
+        self.to_reference(0.0)..self.plan.get_stop_time().as_secs_f64()
+    }
+
+    pub(crate) fn get_events(&self, role: Role, index: usize) -> &[(f64, GatewayEvent)] {
+        self.gateways.get(&GatewayIndex { role, index }).map_or(&[], Vec::as_slice)
+    }
+
+    /// Iterates over the events of each gateway with `role`.
+    pub(crate) fn list_gateways(&self, role: Role) -> impl Iterator<Item = &[(f64, GatewayEvent)]> {
+        let range = GatewayIndex { role, index: 0 }..=GatewayIndex { role, index: usize::MAX };
+        self.gateways.range(range).map(|(_, events)| events.as_slice())
+    }
+
+    /// Iterates over the faults that make hubs unavailable.
+    pub(crate) fn list_hub_failures(&self) -> impl Iterator<Item = &InjectedFault> {
+        self.faults.iter().filter(|fault| fault.action.get_failed_hubs().is_some())
+    }
+
+    fn add_incident(&mut self, invariant: usize, time: f64, detail: String) {
+        if self.incidents.len() < MAX_INCIDENT_COUNT {
+            self.incidents.push((invariant, time, detail));
+        }
+    }
+}
+
+impl LinkHistory {
+    /// Adds `series`. Several emulators can report parts of one link's traffic.
+    pub(super) fn add_series(&mut self, series: &LinkSeries) {
+        self.bin_width = series.link.get_bin_nanos() as f64 / 1e9;
+        let first_bin = series.first_bin as usize;
+        let bin_count = self.bins.len().max(first_bin + series.bins.len());
+        self.bins.resize_with(bin_count, LinkBin::default);
+        for (total, part) in self.bins[first_bin..].iter_mut().zip(&series.bins) {
+            total.offered_bytes += part.offered_bytes;
+            total.departed_bytes += part.departed_bytes;
+            total.lost_packets += part.lost_packets;
+            total.queue_delays.merge(&part.queue_delays);
+            total.capacity_bytes = total.capacity_bytes.max(part.capacity_bytes);
+        }
+    }
+
+    /// The indices of the bins that overlap `interval`.
+    pub(crate) fn find_bins(&self, interval: &Range<f64>) -> Range<usize> {
+        let end = ((interval.end / self.bin_width - 1e-9).ceil() as usize).min(self.bins.len());
+        ((interval.start / self.bin_width + 1e-9) as usize).min(end)..end
+    }
+
+    pub(crate) fn get_bin_interval(&self, index: usize) -> Range<f64> {
+        index as f64 * self.bin_width..(index + 1) as f64 * self.bin_width
+    }
+
+    /// Sums `get_value` over `interval`. A bin that is partly inside counts in proportion.
+    pub(crate) fn sum_interval(
+        &self,
+        interval: &Range<f64>,
+        get_value: fn(&LinkBin) -> u64,
+    ) -> f64 {
+        let get_share = |index: usize| {
+            let bin = self.get_bin_interval(index);
+            let overlap = bin.end.min(interval.end) - bin.start.max(interval.start);
+            get_value(&self.bins[index]) as f64 * overlap / self.bin_width
+        };
+        self.find_bins(interval).map(get_share).sum()
+    }
+
+    pub(crate) fn sum_window(&self, window: &Window, get_value: fn(&LinkBin) -> u64) -> f64 {
+        window.get_intervals().iter().map(|interval| self.sum_interval(interval, get_value)).sum()
+    }
+}

@@ -1,0 +1,270 @@
+//! The result of a run, and its files.
+
+mod html;
+mod table;
+mod timeline;
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::io;
+use std::path::Path;
+
+use nestgate_wire::Role;
+use serde::Serialize;
+
+pub(crate) use self::timeline::Timeline;
+use crate::check::{RunHistory, Runner};
+use crate::history::HarnessRecord;
+use crate::scenario::{Check, FaultKind};
+
+/// A run is void if the harness is later than this at p99.
+const MAX_LATENESS_MS: f64 = 2.0;
+/// A run is void if the harness drops more than this fraction of its packets.
+const MAX_DROP_FRACTION: f64 = 1e-5;
+
+/// The content of `report.json`. Its `Display` form is the table, with the verdict as last line.
+#[derive(Debug, Serialize)]
+pub struct Report {
+    /// The scenario's name.
+    pub scenario: String,
+    /// Its theme.
+    pub theme: String,
+    /// The seed of this run.
+    pub seed: u64,
+    /// What ran the gateways.
+    pub runner: Runner,
+    /// The stack under test.
+    pub stack: String,
+    /// 0 if everything holds, 1 if something fails, 2 if the run is void or a field was not run.
+    pub exit_status: u8,
+    /// One line that names the first failure.
+    pub verdict: String,
+    /// The seven invariants, in order.
+    pub invariants: Vec<InvariantResult>,
+    /// The scenario's checks, in order.
+    pub checks: Vec<CheckResult>,
+    /// What the runner could not honour.
+    pub not_run: Vec<String>,
+    /// What does not apply to the runner.
+    pub not_applied: Vec<String>,
+    /// Late datagrams that a frozen gateway had already checked; at most one per freeze.
+    pub frozen_write_count: usize,
+    /// The accuracy of the harness.
+    pub harness: HarnessSummary,
+    /// Figures that have no threshold.
+    pub figures: Figures,
+    /// The injected faults.
+    pub faults: Vec<FaultMark>,
+    /// The real time from set-up to verdict.
+    pub wall_time_s: f64,
+    /// The scenario's limit on that time.
+    pub wall_budget_s: Option<f64>,
+    #[serde(skip)]
+    pub(crate) timelines: Vec<Timeline>,
+}
+
+/// The result of one invariant.
+#[derive(Debug, Serialize)]
+pub struct InvariantResult {
+    /// Its number, from 1.
+    pub number: usize,
+    /// What it states.
+    pub title: &'static str,
+    /// How often it was violated.
+    pub violation_count: u64,
+    /// The earliest violations.
+    pub examples: Vec<Violation>,
+}
+
+/// One violation of an invariant.
+#[derive(Debug, Serialize)]
+pub struct Violation {
+    /// When it happened, counted from the end of warm-up.
+    pub time_s: f64,
+    /// What happened.
+    pub detail: String,
+}
+
+/// The result of one `[[check]]`.
+#[derive(Debug, Serialize)]
+pub struct CheckResult {
+    /// The check.
+    #[serde(flatten)]
+    pub check: Check,
+    /// Its effect on the verdict.
+    pub outcome: Outcome,
+    /// Whether the value is within the limits, also if the check is not judged.
+    pub holds: bool,
+    /// The worst or the pooled value. JSON has `null` for no samples and for infinity.
+    pub value: Option<f64>,
+    /// Why the check fails whatever its limits are.
+    pub note: Option<String>,
+    /// The shop that has the value, unless shops are pooled.
+    pub worst_shop: Option<String>,
+    /// The number of measured shops.
+    pub shop_count: usize,
+    /// Of those, the number that are outside the limits, unless shops are pooled.
+    pub failed_shop_count: usize,
+}
+
+/// The effect of a check on the verdict.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    /// It holds.
+    Passed,
+    /// It does not hold.
+    Failed,
+    /// `--basis` selects other checks.
+    NotJudged,
+    /// The runner cannot measure the metric.
+    NotApplicable,
+}
+
+/// The pooled accuracy of emulators and generators.
+#[derive(Debug, Serialize)]
+pub struct HarnessSummary {
+    /// Their lateness; `None` if none was recorded.
+    pub lateness_p99_ms: Option<f64>,
+    /// The packets that they handled.
+    pub packet_count: u64,
+    /// The packets that they dropped although the scenario did not say so.
+    pub dropped_packet_count: u64,
+    /// The packets that were lost between machines.
+    pub transit_lost_packet_count: u64,
+    /// The largest measured error of a machine's reference clock.
+    pub clock_error_ms: f64,
+}
+
+/// Figures from the end of warm-up to the end of traffic. Those per core need real processes.
+#[derive(Debug, Serialize)]
+pub struct Figures {
+    /// Delivered payload, in both directions together.
+    pub payload_gbit: f64,
+    /// Packets between shops and hubs, in both directions together.
+    pub hub_packets_per_s: f64,
+    /// `payload_gbit` per core that hubs used.
+    pub gbit_per_hub_core: Option<f64>,
+    /// `hub_packets_per_s` per core that hubs used.
+    pub packets_per_s_per_hub_core: Option<f64>,
+    /// `payload_gbit` per core that hubs and connectors used.
+    pub gbit_per_datacenter_core: Option<f64>,
+    /// `hub_packets_per_s` per core that hubs and connectors used.
+    pub packets_per_s_per_datacenter_core: Option<f64>,
+    /// The peak resident memory of the largest gateway of each role.
+    pub peak_rss_mb: BTreeMap<Role, f64>,
+    /// IP bytes offered to LTE uplinks.
+    pub lte_bytes: u64,
+    /// IP bytes offered to satellite uplinks.
+    pub satellite_bytes: u64,
+}
+
+/// One injected fault. Times count from the end of warm-up.
+#[derive(Debug, Serialize)]
+pub struct FaultMark {
+    /// Its kind.
+    pub kind: FaultKind,
+    /// When it started.
+    pub start_s: f64,
+    /// When it was undone.
+    pub end_s: Option<f64>,
+    /// The name of the targeted shop.
+    pub shop: Option<String>,
+    /// That shop's group.
+    pub group: Option<String>,
+    /// The targeted hubs.
+    pub hubs: Vec<usize>,
+    /// The targeted connectors.
+    pub connectors: Vec<usize>,
+}
+
+impl Report {
+    /// Writes `report.json` and `report.html`.
+    pub(crate) fn write_files(&self, directory: &Path) -> io::Result<()> {
+        fs::write(directory.join("report.json"), serde_json::to_string_pretty(self)? + "\n")?;
+        fs::write(directory.join("report.html"), html::render_page(self)?)
+    }
+
+    /// Returns the exit status and the verdict line.
+    pub(crate) fn decide_verdict(&self) -> (u8, String) {
+        let failure = self.describe_first_failure();
+        let suffix =
+            failure.as_ref().map(|text| format!("; also failed: {text}")).unwrap_or_default();
+        let (status, label, text) = if let Some(cause) = self.harness.find_void_cause() {
+            (2, "VOID", cause + &suffix)
+        } else if !self.not_run.is_empty() {
+            (2, "NOT RUN", self.not_run.join(", ") + &suffix)
+        } else if let Some(text) = failure {
+            (1, "FAIL", text)
+        } else {
+            let count = self.checks.iter().filter(|check| check.outcome == Outcome::Passed).count();
+            (0, "PASS", format!("{} invariants and {count} checks hold", self.invariants.len()))
+        };
+        (status, table::escape_controls(&format!("{label} {}: {text}", self.scenario)))
+    }
+
+    fn describe_first_failure(&self) -> Option<String> {
+        let invariant = self.invariants.iter().find_map(|invariant| {
+            let (number, count, first) =
+                (invariant.number, invariant.violation_count, invariant.examples.first()?);
+            Some(format!("invariant {number} has {count} violations, limit 0; {first}"))
+        });
+        let check =
+            self.checks.iter().find(|check| check.outcome == Outcome::Failed).map(|check| {
+                let (metric, value, limit) =
+                    (check.check.metric, check.format_value(), check.format_limit());
+                let details = [check.format_filters(), check.format_remark()];
+                let details =
+                    Vec::from_iter(details.into_iter().filter(|text| !text.is_empty())).join("; ");
+                let details = if details.is_empty() { details } else { format!(" [{details}]") };
+                format!("{metric} is {value}, limit {limit}{details}")
+            });
+        let overrun = self
+            .wall_budget_s
+            .filter(|&budget| self.wall_time_s > budget)
+            .map(|budget| format!("wall time is {:.1} s, limit <= {budget}", self.wall_time_s));
+        invariant.or(check).or(overrun)
+    }
+}
+
+impl HarnessSummary {
+    pub(crate) fn new(record: &HarnessRecord) -> Self {
+        Self {
+            lateness_p99_ms: record.lateness.get_quantile_ms(0.99),
+            packet_count: record.packet_count,
+            dropped_packet_count: record.dropped_packet_count,
+            transit_lost_packet_count: record.transit_lost_packet_count,
+            clock_error_ms: record.clock_error_micros as f64 / 1e3,
+        }
+    }
+
+    fn find_void_cause(&self) -> Option<String> {
+        let (dropped, total) = (self.dropped_packet_count, self.packet_count);
+        if let Some(ms) = self.lateness_p99_ms.filter(|&ms| ms > MAX_LATENESS_MS) {
+            Some(format!("the harness was {ms:.2} ms late at p99, limit {MAX_LATENESS_MS}"))
+        } else if dropped as f64 > total as f64 * MAX_DROP_FRACTION {
+            Some(format!("the harness dropped {dropped} of {total} packets, limit 1 in 100,000"))
+        } else {
+            None
+        }
+    }
+}
+
+impl FaultMark {
+    pub(crate) fn list(run: &RunHistory) -> Vec<Self> {
+        let warmup_s = run.plan.scenario.run.warmup_s;
+        let marks = run.faults.iter().map(|fault| {
+            let shop = fault.action.get_shop().map(|index| &run.plan.shops[index]);
+            Self {
+                kind: run.plan.faults[fault.index].kind,
+                start_s: fault.interval.start - warmup_s,
+                end_s: Some(fault.interval.end - warmup_s).filter(|end| end.is_finite()),
+                shop: shop.map(|shop| shop.name.clone()),
+                group: shop.map(|shop| shop.group.clone()),
+                hubs: fault.hubs.clone(),
+                connectors: fault.connectors.clone(),
+            }
+        });
+        marks.collect()
+    }
+}

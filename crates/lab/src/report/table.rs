@@ -1,0 +1,196 @@
+//! The report as text.
+
+use std::fmt;
+
+use super::{CheckResult, Outcome, Report, Violation};
+use crate::check::Runner;
+use crate::scenario::{Aggregation, SettleOn, ShopFilter};
+
+/// The terminal shows this many violations of each invariant; the files have more.
+const PRINTED_VIOLATION_COUNT: usize = 3;
+
+/// The cells of one table row.
+pub(super) type Row = [String; 7];
+
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(formatter, "{}\n", escape_controls(&self.format_title()))?;
+        for invariant in &self.invariants {
+            let outcome = if invariant.violation_count == 0 { "pass" } else { "FAIL" };
+            write!(formatter, "{outcome}    invariant {}: {}", invariant.number, invariant.title)?;
+            match invariant.violation_count {
+                0 => writeln!(formatter)?,
+                count => writeln!(formatter, " ({count} violations)")?,
+            }
+            for violation in invariant.examples.iter().take(PRINTED_VIOLATION_COUNT) {
+                writeln!(formatter, "          {}", escape_controls(&violation.to_string()))?;
+            }
+        }
+        writeln!(formatter)?;
+        let rows = self.list_rows().into_iter().map(|row| row.map(|cell| escape_controls(&cell)));
+        let rows = Vec::from_iter(rows);
+        let widths: [usize; 7] = std::array::from_fn(|column| {
+            rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0)
+        });
+        for row in rows.iter().filter(|_| !self.checks.is_empty()) {
+            let cells = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}"));
+            writeln!(formatter, "{}", Vec::from_iter(cells).join("  ").trim_end())?;
+        }
+        writeln!(formatter)?;
+        for line in self.list_notes() {
+            writeln!(formatter, "{}", escape_controls(&line))?;
+        }
+        formatter.write_str(&self.verdict)
+    }
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "at {:.3} s: {}", self.time_s, self.detail)
+    }
+}
+
+impl Report {
+    pub(super) fn format_title(&self) -> String {
+        let runner = match self.runner {
+            Runner::Simulator => "simulated",
+            Runner::Namespaces => "namespaces on one machine",
+            Runner::Machines => "several machines",
+        };
+        format!("{} ({runner}, stack {}, seed {})", self.scenario, self.stack, self.seed)
+    }
+
+    /// The table of checks, with its header.
+    pub(super) fn list_rows(&self) -> Vec<Row> {
+        let header = ["result", "basis", "metric", "value", "limit", "worst shop", "filters"];
+        let rows = self.checks.iter().map(|result| {
+            let outcome = match (result.outcome, result.holds) {
+                (Outcome::Passed, _) => "pass",
+                (Outcome::Failed, _) => "FAIL",
+                (Outcome::NotJudged, true) => "(pass)",
+                (Outcome::NotJudged, false) => "(fail)",
+                (Outcome::NotApplicable, _) => "n/a",
+            };
+            [
+                outcome.to_owned(),
+                result.check.basis.clone(),
+                result.check.metric.to_string(),
+                result.format_value(),
+                result.format_limit(),
+                result.format_remark(),
+                result.format_filters(),
+            ]
+        });
+        [header.map(str::to_owned)].into_iter().chain(rows).collect()
+    }
+
+    /// The figures without a threshold, and remarks on the run.
+    pub(super) fn list_notes(&self) -> Vec<String> {
+        let (figures, harness) = (&self.figures, &self.harness);
+        let mut lines = vec![format!(
+            "payload {} Mbit/s, {:.0} packets/s at the hubs; {} MB on LTE, {} MB on satellite",
+            format_number(figures.payload_gbit * 1e3),
+            figures.hub_packets_per_s,
+            format_number(figures.lte_bytes as f64 / 1e6),
+            format_number(figures.satellite_bytes as f64 / 1e6),
+        )];
+        for (name, gbit, packets) in [
+            ("hub", figures.gbit_per_hub_core, figures.packets_per_s_per_hub_core),
+            (
+                "hub or connector",
+                figures.gbit_per_datacenter_core,
+                figures.packets_per_s_per_datacenter_core,
+            ),
+        ] {
+            lines.extend(gbit.zip(packets).map(|(gbit, packets)| {
+                format!("per {name} core: {} Gbit/s, {packets:.0} packets/s", format_number(gbit))
+            }));
+        }
+        if !figures.peak_rss_mb.is_empty() {
+            let peaks = figures.peak_rss_mb.iter().map(|(role, mb)| format!("{role} {mb:.1} MB"));
+            lines.push(format!("peak memory: {}", Vec::from_iter(peaks).join(", ")));
+        }
+        if self.runner != Runner::Simulator {
+            lines.extend(harness.lateness_p99_ms.map(|ms| {
+                let (dropped, total) = (harness.dropped_packet_count, harness.packet_count);
+                format!("harness: {ms:.2} ms late at p99, dropped {dropped} of {total} packets")
+            }));
+        }
+        if self.runner == Runner::Machines {
+            let (lost, error_ms) = (harness.transit_lost_packet_count, harness.clock_error_ms);
+            lines.push(format!(
+                "between machines: {lost} packets lost, clock error {error_ms:.3} ms"
+            ));
+        }
+        if self.frozen_write_count > 0 {
+            let count = self.frozen_write_count;
+            lines
+                .push(format!("late datagrams that a frozen gateway had already checked: {count}"));
+        }
+        lines.extend(self.not_applied.iter().map(|field| format!("not applied: {field}")));
+        lines.extend(self.not_run.iter().map(|field| format!("not run: {field}")));
+        lines
+    }
+}
+
+impl CheckResult {
+    pub(super) fn format_value(&self) -> String {
+        self.value.map_or_else(|| "-".to_owned(), format_number)
+    }
+
+    pub(super) fn format_limit(&self) -> String {
+        match (self.check.min, self.check.max) {
+            (Some(min), Some(max)) => format!("{min}..{max}"),
+            (Some(min), None) => format!(">= {min}"),
+            (None, max) => format!("<= {}", max.unwrap_or(f64::INFINITY)),
+        }
+    }
+
+    /// The worst shop, how many shops fail, and the note.
+    pub(super) fn format_remark(&self) -> String {
+        let failures = (self.failed_shop_count > 0)
+            .then(|| format!("{} of {} fail", self.failed_shop_count, self.shop_count));
+        let parts = [self.worst_shop.clone(), failures, self.note.clone()];
+        Vec::from_iter(parts.into_iter().flatten()).join(", ")
+    }
+
+    pub(super) fn format_filters(&self) -> String {
+        let check = &self.check;
+        let settled =
+            if check.settle_on == SettleOn::Faults { "settled on faults" } else { "settled" };
+        let parts = [
+            check.groups.as_ref().map(|groups| groups.join(",")),
+            (check.classes.as_ref())
+                .map(|c| Vec::from_iter(c.iter().map(|c| c.as_str())).join(",")),
+            check.link_kind.map(|kind| format!("link {kind}")),
+            check.upstream.as_ref().map(|name| format!("upstream {name}")),
+            check.direction.map(|direction| direction.as_str().to_owned()),
+            check.version.map(|version| format!("version {version}")),
+            check.window_s.map(|[start, end]| format!("{start}..{end} s")),
+            (check.shops == ShopFilter::Bystanders).then(|| "bystanders".to_owned()),
+            (check.over == Aggregation::Pooled).then(|| "pooled".to_owned()),
+            check.settled.then(|| settled.to_owned()),
+        ];
+        Vec::from_iter(parts.into_iter().flatten()).join(" ")
+    }
+}
+
+/// Keeps text from a scenario file on one line, and out of the terminal's control.
+pub(super) fn escape_controls(text: &str) -> String {
+    let escape =
+        |c: char| if c.is_control() { c.escape_default().to_string() } else { c.to_string() };
+    text.chars().map(escape).collect()
+}
+
+/// Formats with four significant digits and at most three decimals.
+fn format_number(number: f64) -> String {
+    let decimal_count = match number.abs() {
+        _ if number.fract() == 0.0 => 0,
+        1000.0.. => 0,
+        100.0.. => 1,
+        10.0.. => 2,
+        _ => 3,
+    };
+    // Adding 0 turns the -0 of an empty sum into 0.
+    format!("{:.decimal_count$}", number + 0.0)
+}
