@@ -128,3 +128,6 @@ impl Checker {
         }
     }
 }
+
+#[cfg(test)]
+pub(crate) mod tests;

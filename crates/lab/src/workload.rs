@@ -428,3 +428,6 @@ impl Context<'_> {
         self.sockets.close(socket);
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,214 @@
+//! Each test changes a correct history so that it breaks one invariant and no other.
+
+use serde_json::json;
+
+use super::*;
+
+/// A call, a payment and an upload of 1,000 bytes that is still open.
+fn create_history() -> History {
+    let mut history = History::new();
+    history.adopt_policy(0, 0.0, 1);
+    history.add_datagrams(CALL, UP, |_| Fate::DelayMs(10.0));
+    history.add_event(TILL, DOWN, ApplicationEvent::PaymentSeen(0));
+    history.open_connection(UPLOAD, 1.0);
+    history.write(UPLOAD, 1.0, 1000);
+    history.read(UPLOAD, 1.1, 1000);
+    history.add_flow_log(Role::Shop, 2.0, json!({ "acknowledged_bytes": 1000 }));
+    history.add_flow_log(Role::Connector, 2.0, json!({ "delivered_bytes": 1000 }));
+    history
+}
+
+#[track_caller]
+fn assert_violates(expected: &[usize], change: impl FnOnce(&mut History)) {
+    let mut history = create_history();
+    change(&mut history);
+    let report = history.judge(create_options());
+    let violated = report.invariants.iter().filter(|invariant| invariant.violation_count > 0);
+    assert_eq!(Vec::from_iter(violated.map(|invariant| invariant.number)), expected, "{report}");
+    assert_eq!(report.exit_status, u8::from(!expected.is_empty()), "{report}");
+}
+
+#[test]
+fn correct_history_breaks_nothing() {
+    assert_violates(&[], |history| {
+        history.add_connection_event(UPLOAD, UP, ConnectionEvent::WriteFinished);
+        history.add_connection_event(UPLOAD, DOWN, ConnectionEvent::ReadFinished);
+    });
+}
+
+#[test]
+fn invariant_1_detects_wrong_extra_and_repeated_bytes() {
+    assert_violates(&[1], |h| h.add_connection_event(UPLOAD, DOWN, ConnectionEvent::Corrupted(5)));
+    assert_violates(&[1], |h| h.read(UPLOAD, 2.0, 1));
+    assert_violates(&[1], |h| h.open_connection(UPLOAD, 2.0));
+    assert_violates(&[1], |h| h.add_event(TILL, DOWN, ApplicationEvent::PaymentSeen(0)));
+}
+
+#[test]
+fn invariant_1_detects_an_early_end_of_stream() {
+    assert_violates(&[1], |h| h.add_connection_event(UPLOAD, DOWN, ConnectionEvent::ReadFinished));
+    assert_violates(&[1], |history| {
+        history.write(UPLOAD, 2.0, 1);
+        history.add_connection_event(UPLOAD, UP, ConnectionEvent::WriteFinished);
+        history.add_connection_event(UPLOAD, DOWN, ConnectionEvent::ReadFinished);
+    });
+}
+
+#[test]
+fn invariant_2_requires_an_error_at_the_sender_for_lost_bytes() {
+    assert_violates(&[2], |history| history.write(UPLOAD, 2.0, 1));
+    for (failed_end, expected) in [(UP, &[][..]), (DOWN, &[2])] {
+        assert_violates(expected, |history| {
+            history.write(UPLOAD, 2.0, 1);
+            history.add_connection_event(
+                UPLOAD,
+                failed_end,
+                ConnectionEvent::Failed(to_timestamp(3.0)),
+            );
+        });
+    }
+}
+
+#[test]
+fn invariant_2_detects_an_early_acknowledgement_despite_an_error() {
+    for (role, field) in [(Role::Shop, "acknowledged_bytes"), (Role::Connector, "delivered_bytes")]
+    {
+        assert_violates(&[2], |history| {
+            history.write(UPLOAD, 2.0, 1);
+            history.add_connection_event(UPLOAD, UP, ConnectionEvent::Failed(to_timestamp(3.0)));
+            history.add_flow_log(role, 3.0, json!({ field: 1001 }));
+        });
+    }
+}
+
+#[test]
+fn invariant_3_detects_duplicates_reordering_and_misdelivery() {
+    assert_violates(&[3], |history| history.receive_datagram(CALL, UP, 499, 11.0));
+    assert_violates(&[3], |history| history.receive_datagram(CALL, UP, 500, 11.0));
+    assert_violates(&[3], |history| {
+        history.add_datagram(CALL, DOWN, 1, 100, Fate::DelayMs(10.0));
+        history.add_datagram(CALL, DOWN, 0, 100, Fate::DelayMs(40.0));
+    });
+    assert_violates(&[3], |history| {
+        let (time, detail) = (to_timestamp(1.0), "corrupted".to_owned());
+        history.records.push(Record::Misdelivery {
+            time,
+            host: Host::Shop(1),
+            reliable: false,
+            detail,
+        });
+    });
+}
+
+#[test]
+fn invariant_4_allows_only_the_measured_harness_error() {
+    for (delay_ms, lateness_micros, expected) in
+        [(150.0, 0, &[][..]), (150.001, 0, &[4]), (150.9, 1000, &[]), (151.1, 1000, &[4])]
+    {
+        assert_violates(expected, |history| {
+            history.add_datagram(CALL, DOWN, 0, 100, Fate::DelayMs(delay_ms));
+            history.add_lateness(Duration::from_micros(lateness_micros));
+        });
+    }
+}
+
+#[test]
+fn invariant_4_allows_one_write_of_a_frozen_receiver() {
+    for (late_count, expected) in [(1, &[][..]), (2, &[4])] {
+        assert_violates(expected, |history| {
+            history.add_fault("at_s = 1.05; kind = 'shop_pause'; for_s = 2", &[]);
+            for sequence in 50..50 + late_count {
+                history.add_datagram(CALL, DOWN, sequence, 100, Fate::DelayMs(2051.0));
+            }
+            assert_eq!(history.judge(create_options()).frozen_write_count, 1);
+        });
+    }
+    // A datagram that was sent during the freeze cannot have been checked before it.
+    assert_violates(&[4], |history| {
+        history.add_fault("at_s = 1; kind = 'shop_pause'; for_s = 2", &[]);
+        history.add_datagram(CALL, DOWN, 100, 100, Fate::DelayMs(1001.0));
+    });
+}
+
+#[test]
+fn invariant_5_requires_a_refusal_after_the_detection_time() {
+    // The hub fails at 1 s and the base RTT is 20 ms, so the rule applies after 2.02 s.
+    for (sequence, fate, expected) in
+        [(100, Fate::Dropped, &[][..]), (102, Fate::Dropped, &[5]), (102, Fate::Refused, &[])]
+    {
+        assert_violates(expected, |history| {
+            history.add_fault("at_s = 1; kind = 'hub_kill'; hub = 'busiest'", &[0]);
+            history.add_datagram(CALL, DOWN, sequence, 100, fate);
+        });
+    }
+}
+
+#[test]
+fn invariant_5_lets_one_link_loss_explain_one_datagram() {
+    for (dropped_count, expected) in [(1, &[][..]), (2, &[5])] {
+        assert_violates(expected, |history| {
+            history.add_fault("at_s = 1; kind = 'hub_kill'; hub = 'busiest'", &[0]);
+            history.add_link(get_uplink(0), 8, |recorder, time_s| {
+                if time_s == 4.0 {
+                    recorder.record_loss(to_timestamp(time_s));
+                }
+            });
+            for sequence in 200..200 + dropped_count {
+                history.add_datagram(CAMERA, UP, sequence, 100, Fate::Dropped);
+            }
+        });
+    }
+}
+
+#[test]
+fn invariant_5_detects_a_silent_drop_of_a_large_datagram() {
+    assert_violates(&[5], |history| history.add_datagram(CAMERA, UP, 0, 3000, Fate::Dropped));
+    assert_violates(&[], |history| history.add_datagram(CAMERA, UP, 0, 3000, Fate::Refused));
+}
+
+#[test]
+fn invariant_6_detects_versions_that_go_down_or_are_not_in_force() {
+    for event in [GatewayEvent::PolicyApplied, GatewayEvent::PolicyAcknowledged] {
+        assert_violates(&[6], |history| {
+            history.adopt_policy(0, 3.0, 2);
+            history.add_gateway_event(Role::Shop, 0, 4.0, event(PolicyVersion(1)));
+        });
+    }
+    assert_violates(&[6], |history| {
+        history.add_gateway_event(
+            Role::Shop,
+            0,
+            4.0,
+            GatewayEvent::PolicyAcknowledged(PolicyVersion(2)),
+        );
+    });
+}
+
+#[test]
+fn invariant_6_detects_traffic_on_a_denied_link() {
+    for (uplink, expected) in [(0, &[][..]), (1, &[6])] {
+        assert_violates(expected, |history| {
+            history.adopt_policy(0, 3.0, 2);
+            history.write(UPLOAD, 4.0, 50_000);
+            history.read(UPLOAD, 5.0, 50_000);
+            history.add_link(get_uplink(uplink), 8, |r, time_s| {
+                r.record_offer(to_timestamp(time_s), 1000)
+            });
+        });
+    }
+}
+
+#[test]
+fn invariant_7_detects_clear_text_and_exits() {
+    assert_violates(&[7], |h| {
+        h.records.push(Record::ClearText { time: to_timestamp(1.0), shop: 0 })
+    });
+    assert_violates(&[7], |history| {
+        history.add_gateway_event(
+            Role::Hub,
+            1,
+            1.0,
+            GatewayEvent::UnexpectedExit("signal 6".to_owned()),
+        );
+    });
+}
