@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use nestgate_policy::{Policy, Roster, SignedPolicy};
+use nestgate_tunnel::{Batch, PathAddress};
 use nestgate_wire::{Class, FlowEnd, FlowTuple, PolicyVersion, ResetReason, Timestamp, Transport};
 use serde::{Deserialize, Serialize};
 
@@ -318,4 +319,18 @@ pub struct FlowRecord {
     pub delivered_bytes: u64,
     /// How the flow ended; `None` while it is open.
     pub end: Option<FlowEnd>,
+}
+
+impl Transmit {
+    /// Appends one packet to `buffer`.
+    pub(crate) fn append_packet(address: PathAddress, packet: &[u8], buffer: &mut Vec<u8>) -> Self {
+        buffer.extend_from_slice(packet);
+        Batch { address, length: packet.len(), segment_size: packet.len() }.into()
+    }
+}
+
+impl From<Batch> for Transmit {
+    fn from(Batch { address, length, segment_size }: Batch) -> Self {
+        Self { socket: address.socket, destination: address.remote, length, segment_size }
+    }
 }

@@ -3,10 +3,24 @@
 //! Nothing here reads a clock, opens a socket or draws system randomness. A driver (the runtime or
 //! the simulator) operates each machine through [`Gateway`] and [`Edge`].
 
+mod agenda;
 mod api;
+mod authorization;
+mod connector;
+mod dialer;
+mod edge;
+mod hub;
+mod message;
+mod policy_agent;
+mod rendezvous;
 mod settings;
+mod shares;
+mod shop;
 mod status;
 
 pub use api::*;
+pub use connector::Connector;
+pub use hub::Hub;
 pub use settings::*;
+pub use shop::Shop;
 pub use status::*;

@@ -1,8 +1,11 @@
 //! The snapshot that operators see.
 
+use nestgate_tunnel::{Tunnel, is_realtime_capable};
 pub use nestgate_wire::{ClassCounters, DropCounters};
-use nestgate_wire::{LinkKind, PathState, PolicyVersion, Role};
+use nestgate_wire::{LinkKind, MAX_PATHS, PathState, PolicyVersion, Role, Timestamp};
 use serde::{Deserialize, Serialize};
+
+use crate::message::Uplink;
 
 /// The state of one gateway worker.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -86,4 +89,38 @@ pub struct SessionStatus {
     pub rates_mbit: Vec<f64>,
     /// The path that each class's messages and datagrams use, indexed by `Class as usize`.
     pub pinned_paths: [Option<usize>; 4],
+}
+
+impl TunnelStatus {
+    pub(crate) fn new(
+        now: Timestamp,
+        peer: &str,
+        peer_role: Role,
+        active: bool,
+        tunnel: Option<&Tunnel>,
+        uplinks: &[Option<Uplink>; MAX_PATHS],
+    ) -> Self {
+        let paths = || tunnel.into_iter().flat_map(Tunnel::iter_paths);
+        let signals: Vec<_> = paths().map(|(_, path)| path.get_signal(now)).collect();
+        let paths = paths().zip(&signals).map(|((index, path), signal)| {
+            let ((delivery_rate, capacity), (sent_bytes, received_bytes)) =
+                (path.get_rates(), path.get_byte_counts());
+            PathStatus {
+                index,
+                kind: uplinks[index].map(|uplink| uplink.kind),
+                state: signal.state,
+                base_rtt_ms: f64::from(signal.base_rtt) * 1e3,
+                queue_delay_ms: f64::from(signal.queue_delay) * 1e3,
+                queue_budget_ms: f64::from(signal.queue_budget + signal.jitter) * 1e3,
+                delivery_mbit: delivery_rate * 8e-6,
+                capacity_mbit: capacity.map(|capacity| capacity * 8e-6),
+                loss_pct: f64::from(signal.loss) * 100.0,
+                mtu: path.get_mtu(),
+                realtime_capable: is_realtime_capable(signal, &signals),
+                sent_bytes,
+                received_bytes,
+            }
+        });
+        Self { peer: peer.to_owned(), peer_role, active, paths: paths.collect() }
+    }
 }

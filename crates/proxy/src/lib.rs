@@ -1,1 +1,30 @@
 //! The inner layer: QUIC subflows, reliable flows, datagrams and the coupled controller.
+//!
+//! A [`Session`] joins one shop and one connector. It has one QUIC connection (a subflow) per path
+//! and scheduling class, and no connection ever changes its path. Flows have their own offsets
+//! above QUIC, so they outlive subflows, paths and hubs.
+
+mod chunk;
+mod clock;
+mod controller;
+mod datagram;
+mod flow_table;
+mod message;
+mod pacer;
+mod reassembler;
+mod routed;
+mod scheduler;
+mod send_buffer;
+mod session;
+mod stream;
+mod subflow;
+mod subflow_set;
+mod tls;
+
+pub use datagram::{DatagramRefusal, ReceivedDatagram, UndeliveredDatagram};
+pub use flow_table::{FlowId, FlowProfile, FlowSummary, FlowTable, MAX_FLOWS};
+pub use message::FlowOpening;
+pub use routed::ROUTED_MTU;
+pub use session::{InnerPacket, Session, SessionEvent};
+pub use subflow::is_handshake_start;
+pub use tls::{Credentials, Side};

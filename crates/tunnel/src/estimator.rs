@@ -101,6 +101,10 @@ impl Estimator {
         }
     }
 
+    pub(crate) fn get_queue_delay(&self) -> f64 {
+        self.queue_delay
+    }
+
     pub(crate) fn get_base_rtt(&self) -> f64 {
         self.base_rtt
     }

@@ -17,5 +17,5 @@ mod tunnel;
 
 pub use handshake::{Greeting, Initiator, PendingResponse, Responder, SessionKeys};
 pub use path::{Path, PathAddress};
-pub use selector::{PathRules, PathSelector};
+pub use selector::{PathRules, PathSelector, is_realtime_capable};
 pub use tunnel::{Batch, Received, Tunnel, TunnelKind};

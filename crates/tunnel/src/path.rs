@@ -22,6 +22,9 @@ const REALTIME_HOLD: Duration = Duration::from_secs(2);
 /// The padding, in bytes, that a packet on an uplink may get to join a GSO batch.
 const MAX_UPLINK_PADDING: usize = 24;
 
+/// The delay, in seconds, that a busy event loop adds without being overloaded.
+const SCHEDULING_DELAY: f64 = 0.003;
+
 /// Where a path's packets go.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PathAddress {
@@ -40,6 +43,8 @@ impl PathAddress {
 
 /// One path of a tunnel.
 pub struct Path {
+    /// Whether messages avoid this path while another one works.
+    pub is_metered: bool,
     index: usize,
     kind: TunnelKind,
     address: PathAddress,
@@ -71,6 +76,7 @@ impl Path {
         address: PathAddress,
     ) -> Self {
         Self {
+            is_metered: false,
             index,
             kind,
             address,
@@ -140,6 +146,17 @@ impl Path {
     /// Makes this the active end, which pings the path when it has been idle for `interval`.
     pub fn set_keepalive(&mut self, interval: Duration) {
         self.liveness.set_keepalive(interval);
+    }
+
+    /// Adds the queue delay of the next leg to the next feedback, so that the sender's signal covers
+    /// both legs.
+    pub fn set_onward_delay(&mut self, delay: Duration) {
+        self.collector.onward_delay = delay.as_micros() as u32;
+    }
+
+    /// The queue delay that is not explained by the scheduling of the two processes.
+    pub fn get_congestion_delay(&self) -> Duration {
+        Duration::from_nanos(((self.estimator.get_queue_delay() - SCHEDULING_DELAY) * 1e9) as u64)
     }
 
     /// Queues a ping.

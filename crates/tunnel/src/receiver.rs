@@ -21,6 +21,8 @@ pub(crate) struct FeedbackCollector {
     unreported_large_count: u32,
     is_requested: bool,
     sent_at: Timestamp,
+    /// The queue delay that packets meet after this end, in microseconds.
+    pub(crate) onward_delay: u32,
 }
 
 impl FeedbackCollector {
@@ -77,7 +79,9 @@ impl FeedbackCollector {
     }
 
     pub(crate) fn take_feedback(&mut self, now: Timestamp) -> Feedback {
-        let relative = |delay: u32| delay.wrapping_sub(self.report.delay) as i32;
+        let relative = |delay: u32| {
+            delay.wrapping_add(self.onward_delay).wrapping_sub(self.report.delay) as i32
+        };
         let [small_delays, large_delays] = self
             .delays
             .map(|delays| delays.map(|(least, greatest)| (relative(least), relative(greatest))));

@@ -99,12 +99,8 @@ impl PathSelector {
             history.was_up = signal.is_up();
         }
 
-        let mut routes = Routes::default();
-        let working = || signals.iter().filter(|signal| signal.is_up());
-        let least_rtt = working().map(|signal| signal.base_rtt).fold(f32::MAX, f32::min);
-        routes.realtime_capable = signals.map(|signal| {
-            signal.is_up() && (signal.base_rtt + least_rtt) / 2.0 < MAX_REALTIME_DELAY
-        });
+        let realtime_capable = signals.map(|signal| is_realtime_capable(&signal, signals));
+        let mut routes = Routes { realtime_capable, ..Routes::default() };
         for slot in 0..self.pins.len() {
             let preferences =
                 rules.map(|rules| rules.preferences.get(slot).copied().unwrap_or(Some(0)));
@@ -171,6 +167,13 @@ impl PathSelector {
         }
         pin.path
     }
+}
+
+/// Whether a path, one of `signals`, can deliver a real-time datagram within its age limit.
+pub fn is_realtime_capable(signal: &PathSignal, signals: &[PathSignal]) -> bool {
+    let working = signals.iter().filter(|other| other.is_up());
+    let least_rtt = working.map(|other| other.base_rtt).fold(f32::MAX, f32::min);
+    signal.is_up() && (signal.base_rtt + least_rtt) / 2.0 < MAX_REALTIME_DELAY
 }
 
 /// Whether the present path is so much slower that it is a different kind of link: a satellite,

@@ -115,10 +115,12 @@ impl Tunnel {
             .filter_map(|(index, path)| Some((index, path.as_deref_mut()?)))
     }
 
-    /// The index of the working path with the least base RTT.
-    pub fn find_fastest_path(&self) -> Option<usize> {
+    /// The index of the working path with the least base RTT, unmetered if there is one.
+    pub fn find_control_path(&self) -> Option<usize> {
         let working = self.iter_paths().filter(|(_, path)| path.is_up());
-        working.min_by_key(|(_, path)| path.get_base_rtt()).map(|(index, _)| index)
+        working
+            .min_by_key(|(_, path)| (path.is_metered, path.get_base_rtt()))
+            .map(|(index, _)| index)
     }
 
     /// Whether `packet` is the first proof that the peer holds `keys`. It leaves `packet` intact.

@@ -1,0 +1,490 @@
+//! The connector: the data-centre end of the inner tunnels.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use nestgate_policy::{Policy, ShopRecord};
+use nestgate_proxy::Side;
+use nestgate_tunnel::{Path, PathAddress, Received};
+use nestgate_wire::frame::RelayHeader;
+use nestgate_wire::packet::Packet;
+use nestgate_wire::{
+    DropCause, DropCounters, GatewayId, MAX_PATHS, PathSignal, PathState, ResetReason, Role,
+    Timestamp,
+};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use slab::Slab;
+
+use crate::authorization::FlowKey;
+use crate::dialer::{Dialer, LocalIdentity};
+use crate::edge::{Drain, Peer, SESSION_TIMEOUT, SessionTable, implement_edge};
+use crate::hub::LEG_KEEPALIVE;
+use crate::message::{DownlinkSignal, Message, ShopProfile};
+use crate::policy_agent::PolicyAgent;
+use crate::{
+    ConnectorSettings, Event, Gateway, Refusal, Status, StoreEvent, Transmit, TunnelStatus,
+    select_worker,
+};
+
+/// The time between invitations, drain announcements and checks of session timeouts.
+const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
+/// A shop with open flows reports every second. After this long, it may have lost the session.
+const SILENCE_BEFORE_INVITATION: Duration = Duration::from_secs(2);
+/// The time that a drain gives open streams to finish.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// One worker of a connector.
+pub struct Connector {
+    identity: LocalIdentity,
+    policy: PolicyAgent,
+    legs: Slab<Leg>,
+    sessions: SessionTable<Downlink>,
+    /// The first leg that may have packets to send.
+    transmit_cursor: usize,
+    read_at: Timestamp,
+    maintenance_at: Timestamp,
+    drain: Drain,
+    drops: DropCounters,
+    rng: StdRng,
+}
+
+/// The tunnel to one hub worker.
+struct Leg {
+    dialer: Dialer,
+    worker_index: u16,
+    worker_count: u16,
+    condition: LegCondition,
+}
+
+/// What a leg adds to the signals of its shops.
+#[derive(Clone, Copy, Default)]
+struct LegCondition {
+    is_up: bool,
+    base_rtt: f32,
+    queue_delay: f32,
+}
+
+/// How a shop is reached.
+#[derive(Default)]
+struct Downlink {
+    leg: Option<usize>,
+    /// The attach counter that the shop has authenticated.
+    attach_counter: Option<u32>,
+    /// The latest signal of each path with the leg that it came from. A signal can arrive before
+    /// the attachment that it belongs to.
+    signals: [Option<(usize, DownlinkSignal)>; MAX_PATHS],
+}
+
+impl Connector {
+    /// Creates a worker. It connects to its hubs when the store has confirmed a policy.
+    pub fn new(now: Timestamp, settings: ConnectorSettings) -> Self {
+        let ConnectorSettings { gateway, worker_index, worker_count } = settings;
+        let mut rng = StdRng::from_seed(gateway.seed);
+        Self {
+            policy: PolicyAgent::new(&gateway),
+            sessions: SessionTable::new(Side::Connector, &gateway.name, &gateway.key, &mut rng),
+            identity: LocalIdentity {
+                key: gateway.key,
+                role: Role::Connector,
+                run_id: rng.random(),
+                worker_index,
+                worker_count,
+                metered_sockets: vec![false],
+            },
+            legs: Slab::new(),
+            transmit_cursor: 0,
+            read_at: now,
+            maintenance_at: now,
+            drain: Drain::default(),
+            drops: DropCounters::default(),
+            rng,
+        }
+    }
+
+    fn find_session(&mut self, now: Timestamp, key: &FlowKey) -> Result<usize, Refusal> {
+        let roster =
+            self.policy.get_policy().and(self.policy.roster.as_ref()).ok_or(Refusal::NotReady)?;
+        let record = roster.find_by_address(key.tuple.destination.ip()).ok_or(Refusal::Denied)?;
+        let id = record.key.derive_id();
+        if select_worker(id, self.identity.worker_count) != self.identity.worker_index {
+            return Err(Refusal::Denied);
+        }
+        Ok(self.sessions.find_index(id).unwrap_or_else(|| {
+            self.maintenance_at = now;
+            insert_session(now, &mut self.sessions, record)
+        }))
+    }
+
+    fn receive_packet(
+        &mut self,
+        now: Timestamp,
+        source: PathAddress,
+        bytes: &mut [u8],
+    ) -> Result<(), DropCause> {
+        let packet = Packet::parse(bytes)?;
+        let (index, leg) = self
+            .legs
+            .iter_mut()
+            .find(|(_, leg)| leg.dialer.is_recipient(&packet))
+            .ok_or(DropCause::UnknownPeer)?;
+        let mut receiver = LegReceiver {
+            now,
+            leg: index,
+            condition: leg.condition,
+            sessions: &mut self.sessions,
+            policy: &self.policy,
+        };
+        leg.dialer.handle_packet(now, &self.identity, source, bytes, |_, item| {
+            if let Err(cause) = receiver.handle_item(item) {
+                self.drops.record(cause);
+            }
+        })?;
+        self.update_leg(now, index);
+        Ok(())
+    }
+
+    /// Takes a leg's latest measurements. If its state has changed, so has that of its shops' paths.
+    fn update_leg(&mut self, now: Timestamp, index: usize) {
+        let leg = &mut self.legs[index];
+        let was_up = leg.condition.is_up;
+        let condition = leg.dialer.get_path_mut(0).map_or_else(LegCondition::default, |path| {
+            path.set_keepalive(LEG_KEEPALIVE);
+            let (base_rtt, queue_delay) =
+                (path.get_base_rtt().as_secs_f32(), path.get_congestion_delay().as_secs_f32());
+            LegCondition { is_up: path.is_up(), base_rtt, queue_delay }
+        });
+        leg.condition = condition;
+        if condition.is_up != was_up {
+            tracing::info!(hub = leg.dialer.name, is_up = condition.is_up, "hub state changed");
+            for session in self.sessions.list_indexes() {
+                if self.sessions.peers[session].state.leg == Some(index) {
+                    self.sessions.update(session, |peer| replay_signals(now, peer, condition));
+                }
+            }
+        }
+    }
+
+    fn apply_policy(&mut self, now: Timestamp, policy: &Policy) {
+        self.legs.retain(|_, leg| {
+            let entry = policy.hubs().iter().find(|hub| {
+                hub.key.derive_id() == leg.dialer.hub && hub.workers == leg.worker_count
+            });
+            entry
+                .inspect(|hub| leg.dialer.update_entry(Role::Connector, hub, leg.worker_index))
+                .is_some()
+        });
+        for (_, peer) in &mut self.sessions.peers {
+            peer.state.leg.take_if(|leg| !self.legs.contains(*leg));
+        }
+        for hub in policy.hubs() {
+            if self.legs.iter().all(|(_, leg)| leg.dialer.hub != hub.key.derive_id()) {
+                for worker_index in 0..hub.workers {
+                    let dialer =
+                        Dialer::new(now, Role::Connector, hub, worker_index, &mut self.rng);
+                    self.legs.insert(Leg {
+                        dialer,
+                        worker_index,
+                        worker_count: hub.workers,
+                        condition: LegCondition::default(),
+                    });
+                }
+            }
+        }
+    }
+
+    /// Ends the sessions of revoked shops, and follows changes of groups and prefixes.
+    fn apply_roster(&mut self, now: Timestamp) {
+        let Some(roster) = self.policy.roster.clone() else { return };
+        for index in self.sessions.list_indexes() {
+            let peer = &mut self.sessions.peers[index];
+            match roster.get(peer.id).map(ShopProfile::from_record) {
+                None => self.sessions.remove(index, ResetReason::Denied),
+                Some(profile) if profile == peer.shop => {}
+                Some(profile) => {
+                    peer.shop = profile;
+                    self.sessions.apply_policy(now, index);
+                }
+            }
+        }
+    }
+
+    fn maintain(&mut self, now: Timestamp) {
+        for index in self.sessions.list_indexes() {
+            let peer = &self.sessions.peers[index];
+            let silence = now - peer.session.get_receive_time();
+            let is_waiting =
+                peer.session.flows.get_flow_count() > 0 && silence > SILENCE_BEFORE_INVITATION;
+            if silence > SESSION_TIMEOUT {
+                self.sessions.remove(index, ResetReason::PeerTimeout);
+            } else if is_waiting || peer.state.leg.is_none() {
+                let is_shops_leg =
+                    |leg: &Leg| leg.worker_index == select_worker(peer.id, leg.worker_count);
+                send_to_hubs(&mut self.legs, &Message::Invite(peer.id), is_shops_leg);
+            }
+        }
+        if self.sessions.is_draining {
+            send_to_hubs(&mut self.legs, &Message::Draining, |_| true);
+            self.drain.advance(now, &mut self.sessions);
+        }
+    }
+}
+
+implement_edge!(Connector);
+
+impl Gateway for Connector {
+    fn handle_packet(
+        &mut self,
+        now: Timestamp,
+        socket: usize,
+        remote: SocketAddr,
+        packet: &mut [u8],
+    ) {
+        if let Err(cause) = self.receive_packet(now, PathAddress { socket, remote }, packet) {
+            self.drops.record(cause);
+        }
+    }
+
+    fn handle_store_event(&mut self, now: Timestamp, event: StoreEvent) {
+        let is_roster = matches!(event, StoreEvent::RosterChanged(_));
+        self.policy.handle_store_event(event);
+        if is_roster {
+            self.apply_roster(now);
+        }
+    }
+
+    fn advance(&mut self, now: Timestamp) {
+        self.read_at = if self.policy.is_confirmed() {
+            Timestamp::MAX
+        } else {
+            self.policy.request_read(now, &mut self.sessions.events)
+        };
+        while self.policy.roster.is_some()
+            && let Some(policy) = self.policy.poll_policy(&mut self.sessions.events)
+        {
+            self.apply_policy(now, &policy);
+            self.sessions.set_policy(now, policy);
+            self.policy.acknowledge(None, &mut self.sessions.events);
+        }
+        for index in 0..self.legs.capacity() {
+            if self
+                .legs
+                .get_mut(index)
+                .is_some_and(|leg| leg.dialer.handle_timeout(now, &self.identity, &mut self.rng))
+            {
+                self.update_leg(now, index);
+            }
+        }
+        if now >= self.maintenance_at {
+            self.maintenance_at = now + MAINTENANCE_INTERVAL;
+            self.maintain(now);
+        }
+        self.sessions.advance(now, |shop, downlink, packet| {
+            let header = RelayHeader {
+                peer: shop,
+                path: packet.path,
+                class: packet.class,
+                realtime: packet.realtime,
+            };
+            let path = downlink.leg.and_then(|leg| self.legs.get_mut(leg)?.dialer.get_path_mut(0));
+            if let Err(cause) = path
+                .ok_or(DropCause::NoRoute)
+                .and_then(|path| path.send_relay(now, header, packet.payload))
+            {
+                self.drops.record(cause);
+            }
+        });
+        self.transmit_cursor = 0;
+    }
+
+    fn poll_event(&mut self) -> Option<Event> {
+        self.sessions.events.pop_front()
+    }
+
+    fn poll_transmit(&mut self, now: Timestamp, buffer: &mut Vec<u8>) -> Option<Transmit> {
+        while self.transmit_cursor < self.legs.capacity() {
+            if let Some(transmit) = self
+                .legs
+                .get_mut(self.transmit_cursor)
+                .and_then(|leg| leg.dialer.poll_transmit(now, buffer))
+            {
+                return Some(transmit);
+            }
+            self.transmit_cursor += 1;
+        }
+        None
+    }
+
+    fn poll_timeout(&self) -> Timestamp {
+        let timeout = self.sessions.poll_timeout().min(self.read_at).min(self.maintenance_at);
+        self.legs.iter().map(|(_, leg)| leg.dialer.poll_timeout()).fold(timeout, Timestamp::min)
+    }
+
+    fn start_drain(&mut self, now: Timestamp) {
+        self.drain.start(now, DRAIN_TIMEOUT, &mut self.sessions);
+        self.maintenance_at = now;
+    }
+
+    fn get_status(&self, now: Timestamp) -> Status {
+        let get_hub_name =
+            |peer: &Peer<Downlink>| Some(self.legs.get(peer.state.leg?)?.dialer.name.clone());
+        let tunnels = self.legs.iter().map(|(_, Leg { dialer, .. })| {
+            TunnelStatus::new(
+                now,
+                &dialer.name,
+                Role::Hub,
+                true,
+                dialer.tunnel.as_ref(),
+                &[None; MAX_PATHS],
+            )
+        });
+        Status {
+            name: self.policy.get_name().to_owned(),
+            role: Role::Connector,
+            policy_version: self.policy.get_version(),
+            draining: self.sessions.is_draining,
+            tunnels: tunnels.collect(),
+            sessions: self
+                .sessions
+                .peers
+                .iter()
+                .map(|(_, peer)| peer.get_status(get_hub_name(peer)))
+                .collect(),
+            classes: self.sessions.sum_counters(),
+            drops: self.drops,
+            hub_switch_count: 0,
+        }
+    }
+}
+
+/// Passes what one leg receives to the sessions.
+struct LegReceiver<'a> {
+    now: Timestamp,
+    leg: usize,
+    condition: LegCondition,
+    sessions: &'a mut SessionTable<Downlink>,
+    policy: &'a PolicyAgent,
+}
+
+impl LegReceiver<'_> {
+    fn handle_item(&mut self, item: Received<'_>) -> Result<(), DropCause> {
+        match item {
+            Received::Relay(header, packet) => self.handle_relay(header, packet),
+            Received::Message(bytes) => match Message::parse(bytes)? {
+                Message::Signal(signal) => self.handle_signal(signal),
+                _ => Err(DropCause::Malformed),
+            },
+            Received::Signal(_) => Ok(()),
+        }
+    }
+
+    fn handle_relay(&mut self, header: RelayHeader, packet: &[u8]) -> Result<(), DropCause> {
+        let index = self.find_session(header.peer)?;
+        let Self { now, leg, condition, .. } = *self;
+        let peer = &mut self.sessions.peers[index];
+        // Handshakes are answered through the hub that relayed them. After a shop's restart, only
+        // its old session would speak against that, and that session is silent.
+        let is_unattached = peer.state.attach_counter.is_none()
+            || now - peer.session.get_receive_time() > SILENCE_BEFORE_INVITATION;
+        if is_unattached
+            && peer.state.leg != Some(leg)
+            && nestgate_proxy::is_handshake_start(packet)
+        {
+            (peer.state.leg, peer.state.attach_counter) = (Some(leg), None);
+            replay_signals(now, peer, condition);
+        }
+        self.sessions.update(index, |peer| {
+            peer.session.handle_packet(now, header.path, header.class, packet)
+        });
+        let peer = &mut self.sessions.peers[index];
+        if let Some(attachment) = peer.new_attachment.take() {
+            // A shop sends a new attachment only through the hub that it names.
+            tracing::debug!(shop = peer.name, ?attachment, "shop attached");
+            (peer.state.leg, peer.state.attach_counter) = (Some(leg), Some(attachment.counter));
+            replay_signals(now, peer, condition);
+        }
+        Ok(())
+    }
+
+    fn handle_signal(&mut self, signal: DownlinkSignal) -> Result<(), DropCause> {
+        let index = self.find_session(signal.shop)?;
+        let Self { now, leg, condition, .. } = *self;
+        let (peer, path) = (&mut self.sessions.peers[index], usize::from(signal.path));
+        let is_current = peer.state.leg == Some(leg)
+            && peer.state.attach_counter.is_none_or(|counter| signal.attach_counter >= counter);
+        let is_newest = peer.state.signals[path]
+            .is_none_or(|(_, known)| signal.attach_counter >= known.attach_counter);
+        if is_newest || is_current || peer.state.leg.is_none() {
+            peer.state.signals[path] = Some((leg, signal));
+        }
+        if peer.uplinks[path].replace(signal.uplink) != Some(signal.uplink) {
+            self.sessions.apply_policy(now, index);
+        }
+        if is_current {
+            self.sessions.update(index, |peer| {
+                peer.handle_signal(now, path, add_leg(signal.signal, condition))
+            });
+        }
+        Ok(())
+    }
+
+    fn find_session(&mut self, shop: GatewayId) -> Result<usize, DropCause> {
+        if let Some(index) = self.sessions.find_index(shop) {
+            return Ok(index);
+        }
+        let record = self
+            .policy
+            .roster
+            .as_ref()
+            .and_then(|roster| roster.get(shop))
+            .ok_or(DropCause::UnknownPeer)?;
+        Ok(insert_session(self.now, self.sessions, record))
+    }
+}
+
+fn insert_session(
+    now: Timestamp,
+    sessions: &mut SessionTable<Downlink>,
+    record: &ShopRecord,
+) -> usize {
+    sessions.insert(
+        now,
+        &record.name,
+        record.key,
+        ShopProfile::from_record(record),
+        Downlink::default(),
+    )
+}
+
+/// Gives a session the latest signals of its leg again, without their rate samples.
+fn replay_signals(now: Timestamp, peer: &mut Peer<Downlink>, condition: LegCondition) {
+    for (path, latest) in peer.state.signals.into_iter().enumerate() {
+        if let Some((_, latest)) = latest.filter(|latest| peer.state.leg == Some(latest.0)) {
+            peer.handle_signal(
+                now,
+                path,
+                add_leg(PathSignal { sample_interval: 0.0, ..latest.signal }, condition),
+            );
+        }
+    }
+}
+
+/// Extends a signal of the hub's downlink to the whole way from the connector.
+fn add_leg(signal: PathSignal, leg: LegCondition) -> PathSignal {
+    PathSignal {
+        state: if leg.is_up { signal.state } else { PathState::Silent },
+        base_rtt: signal.base_rtt + leg.base_rtt,
+        queue_delay: signal.queue_delay + leg.queue_delay,
+        peak_queue_delay: signal.peak_queue_delay + leg.queue_delay,
+        feedback_age: signal.feedback_age + leg.base_rtt + leg.queue_delay,
+        ..signal
+    }
+}
+
+fn send_to_hubs(legs: &mut Slab<Leg>, message: &Message, is_selected: impl Fn(&Leg) -> bool) {
+    let paths = legs
+        .iter_mut()
+        .filter(|(_, leg)| is_selected(leg))
+        .filter_map(|(_, leg)| leg.dialer.get_path_mut(0));
+    paths.filter(|path| Path::is_up(path)).for_each(|path| message.send_on(path));
+}

@@ -1,0 +1,308 @@
+//! The tunnel from a shop or a connector to one hub worker, and the handshakes that keep it alive.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use nestgate_policy::HubEntry;
+use nestgate_tunnel::{Greeting, Initiator, Path, PathAddress, Received, Tunnel, TunnelKind};
+use nestgate_wire::packet::Packet;
+use nestgate_wire::{DropCause, GatewayId, Role, SecretKey, Timestamp};
+use rand::RngExt;
+use rand::rngs::StdRng;
+
+use crate::Transmit;
+
+/// Keys are replaced after this long. At 10 Gbit/s that is 2^37 AES blocks.
+const REKEY_INTERVAL: Duration = Duration::from_secs(1800);
+/// A tunnel with no working path for this long gets a handshake, as the hub may have restarted.
+const OUTAGE_BEFORE_HANDSHAKE: Duration = Duration::from_millis(400);
+/// The first and the longest time between initiations, and the longest for a hub that is needed now.
+const MIN_RETRY: Duration = Duration::from_millis(150);
+const MAX_RETRY: Duration = Duration::from_secs(4);
+const MAX_URGENT_RETRY: Duration = Duration::from_millis(600);
+/// An initiation is repeated unchanged for this long, so that repetitions cost the hub nothing.
+const INITIATION_LIFETIME: Duration = Duration::from_secs(10);
+/// A failed path tries the hub's next address after this long.
+const ADDRESS_INTERVAL: Duration = Duration::from_millis(500);
+
+/// What a gateway says about itself to every hub.
+pub(crate) struct LocalIdentity {
+    pub(crate) key: SecretKey,
+    pub(crate) role: Role,
+    pub(crate) run_id: u64,
+    pub(crate) worker_index: u16,
+    pub(crate) worker_count: u16,
+    /// For each socket, whether its bytes are metered.
+    pub(crate) metered_sockets: Vec<bool>,
+}
+
+pub(crate) struct Dialer {
+    pub(crate) hub: GatewayId,
+    pub(crate) name: String,
+    pub(crate) tunnel: Option<Tunnel>,
+    /// Whether traffic waits for this hub. Initiations are then frequent, and use metered sockets.
+    pub(crate) is_urgent: bool,
+    hub_key: [u8; 32],
+    addresses: Vec<SocketAddr>,
+    tunnel_id: u64,
+    handshake: Option<(Initiator, Timestamp)>,
+    /// The sockets and addresses to which the initiation must still be sent.
+    unsent_initiations: Vec<PathAddress>,
+    retry_interval: Duration,
+    retry_at: Timestamp,
+    rekey_at: Timestamp,
+    working_at: Timestamp,
+    next_address_at: Timestamp,
+}
+
+impl Dialer {
+    pub(crate) fn new(
+        now: Timestamp,
+        role: Role,
+        hub: &HubEntry,
+        worker_index: u16,
+        rng: &mut StdRng,
+    ) -> Self {
+        Self {
+            hub: hub.key.derive_id(),
+            name: hub.name.clone(),
+            tunnel: None,
+            is_urgent: true,
+            hub_key: hub.key.exchange,
+            addresses: list_addresses(role, hub, worker_index),
+            tunnel_id: rng.random(),
+            handshake: None,
+            unsent_initiations: Vec::new(),
+            retry_interval: MIN_RETRY,
+            retry_at: now,
+            rekey_at: now,
+            working_at: now,
+            next_address_at: now,
+        }
+    }
+
+    /// Takes the hub's entry in a newer policy. Working paths keep their addresses.
+    pub(crate) fn update_entry(&mut self, role: Role, hub: &HubEntry, worker_index: u16) {
+        self.addresses = list_addresses(role, hub, worker_index);
+        self.name.clone_from(&hub.name);
+    }
+
+    pub(crate) fn get_path(&self, index: usize) -> Option<&Path> {
+        self.tunnel.as_ref()?.get_path(index)
+    }
+
+    pub(crate) fn get_path_mut(&mut self, index: usize) -> Option<&mut Path> {
+        self.tunnel.as_mut()?.get_path_mut(index)
+    }
+
+    pub(crate) fn is_working(&self) -> bool {
+        self.tunnel.as_ref().is_some_and(|tunnel| tunnel.iter_paths().any(|(_, path)| path.is_up()))
+    }
+
+    /// Whether `packet` carries one of this dialer's key indexes.
+    pub(crate) fn is_recipient(&self, packet: &Packet<'_>) -> bool {
+        match *packet {
+            Packet::Initiation { .. } => false,
+            Packet::Response { key_index, .. } => {
+                let is_pending = self
+                    .handshake
+                    .as_ref()
+                    .is_some_and(|handshake| handshake.0.get_key_index() == key_index);
+                is_pending || self.has_key_index(key_index)
+            }
+            Packet::Data(header) => self.has_key_index(header.key_index),
+        }
+    }
+
+    /// Takes a packet for which [`is_recipient`](Self::is_recipient) holds. `deliver` gets the path
+    /// index with each item.
+    pub(crate) fn handle_packet(
+        &mut self,
+        now: Timestamp,
+        identity: &LocalIdentity,
+        source: PathAddress,
+        bytes: &mut [u8],
+        mut deliver: impl FnMut(usize, Received<'_>),
+    ) -> Result<(), DropCause> {
+        match Packet::parse(bytes)? {
+            Packet::Initiation { .. } => Err(DropCause::Malformed),
+            // The response also arrives on the slower uplinks.
+            Packet::Response { key_index, .. } if self.has_key_index(key_index) => Ok(()),
+            Packet::Response { message, .. } => {
+                self.handle_response(now, identity, source, message)
+            }
+            Packet::Data(header) => {
+                let tunnel = self.tunnel.as_mut().ok_or(DropCause::UnknownPeer)?;
+                let is_up = tunnel.get_path(header.path).ok_or(DropCause::NoRoute)?.is_up();
+                // A failed path adopts whichever of the hub's addresses answers.
+                let source = Some(source).filter(|source| {
+                    !is_up
+                        && source.socket == header.path
+                        && self.addresses.contains(&source.remote)
+                });
+                tunnel.handle_packet(now, header, source, bytes, |item| deliver(header.path, item))
+            }
+        }
+    }
+
+    /// Runs the timers, and returns whether a path has just failed.
+    pub(crate) fn handle_timeout(
+        &mut self,
+        now: Timestamp,
+        identity: &LocalIdentity,
+        rng: &mut StdRng,
+    ) -> bool {
+        if self.is_working() {
+            self.working_at = now;
+        }
+        if self.is_working() && now < self.rekey_at {
+            (self.handshake, self.retry_interval) = (None, MIN_RETRY);
+        } else if now >= self.get_initiation_time() {
+            self.queue_initiations(now, identity, rng);
+        }
+        let Some(tunnel) = &mut self.tunnel else { return false };
+        if now >= self.next_address_at {
+            self.next_address_at = now + ADDRESS_INTERVAL;
+            for socket in 0..identity.metered_sockets.len() {
+                let Some(failed) = tunnel.get_path(socket).filter(|path| !path.is_up()) else {
+                    continue;
+                };
+                let position = self
+                    .addresses
+                    .iter()
+                    .position(|&address| address == failed.get_address().remote);
+                let next = position.map_or(0, |position| (position + 1) % self.addresses.len());
+                if let Some(&remote) = self.addresses.get(next) {
+                    tunnel.set_path_address(now, socket, PathAddress { socket, remote });
+                }
+            }
+        }
+        tunnel.handle_timeout(now)
+    }
+
+    pub(crate) fn poll_transmit(
+        &mut self,
+        now: Timestamp,
+        buffer: &mut Vec<u8>,
+    ) -> Option<Transmit> {
+        if let (Some(address), Some((initiator, _))) =
+            (self.unsent_initiations.pop(), &self.handshake)
+        {
+            return Some(Transmit::append_packet(address, initiator.get_packet(), buffer));
+        }
+        self.tunnel.as_mut()?.poll_transmit(now, buffer).map(Transmit::from)
+    }
+
+    pub(crate) fn poll_timeout(&self) -> Timestamp {
+        self.tunnel
+            .as_ref()
+            .map_or(Timestamp::MAX, Tunnel::poll_timeout)
+            .min(self.get_initiation_time())
+    }
+
+    fn has_key_index(&self, key_index: u32) -> bool {
+        self.tunnel
+            .as_ref()
+            .is_some_and(|tunnel| tunnel.get_key_indexes().any(|index| index == key_index))
+    }
+
+    fn get_initiation_time(&self) -> Timestamp {
+        let needed_at = match self.tunnel {
+            Some(_) if self.is_working() => self.rekey_at,
+            Some(_) => self.working_at + OUTAGE_BEFORE_HANDSHAKE,
+            None => Timestamp::ZERO,
+        };
+        let limit = if self.is_urgent { MAX_URGENT_RETRY } else { MAX_RETRY };
+        needed_at.max(self.retry_at - self.retry_interval.saturating_sub(limit))
+    }
+
+    fn queue_initiations(&mut self, now: Timestamp, identity: &LocalIdentity, rng: &mut StdRng) {
+        self.retry_interval = self
+            .retry_interval
+            .mul_f32(rng.random_range(1.3..1.7))
+            .min(MAX_RETRY.mul_f32(rng.random_range(0.8..1.0)));
+        self.retry_at = now + self.retry_interval;
+        if self.handshake.as_ref().is_none_or(|handshake| now - handshake.1 > INITIATION_LIFETIME) {
+            let LocalIdentity { role, run_id, worker_index, worker_count, .. } = *identity;
+            let greeting = Greeting {
+                role,
+                run_id,
+                tunnel_id: self.tunnel_id,
+                key_index: rng.random(),
+                worker_index,
+                worker_count,
+            };
+            self.handshake = Initiator::new(&identity.key, &self.hub_key, greeting, rng)
+                .map(|initiator| (initiator, now));
+        }
+        let use_metered =
+            (self.is_urgent && !self.is_working()) || !identity.metered_sockets.contains(&false);
+        let is_usable = |socket: usize| {
+            let is_only_path =
+                self.tunnel.as_ref().and_then(Tunnel::find_control_path) == Some(socket);
+            use_metered || is_only_path || !identity.metered_sockets[socket]
+        };
+        let sockets = (0..identity.metered_sockets.len()).filter(|&socket| is_usable(socket));
+        let addresses = sockets.flat_map(|socket| {
+            self.addresses.iter().map(move |&remote| PathAddress { socket, remote })
+        });
+        self.unsent_initiations = addresses.collect();
+    }
+
+    fn handle_response(
+        &mut self,
+        now: Timestamp,
+        identity: &LocalIdentity,
+        source: PathAddress,
+        message: &[u8],
+    ) -> Result<(), DropCause> {
+        let (initiator, started_at) = self.handshake.as_mut().ok_or(DropCause::UnknownPeer)?;
+        let keys = initiator.handle_response(message)?;
+        // The first feedback takes no longer than the handshake took.
+        self.working_at = now + (now - *started_at).min(Duration::from_secs(1));
+        (self.handshake, self.rekey_at) = (None, now + REKEY_INTERVAL);
+        self.next_address_at = self.working_at + ADDRESS_INTERVAL;
+        let tunnel = match &mut self.tunnel {
+            Some(tunnel) if tunnel.is_rekey(&keys) => {
+                tunnel.rekey(keys);
+                tunnel
+            }
+            tunnel => {
+                let kind = if identity.role == Role::Shop {
+                    TunnelKind::Uplinks
+                } else {
+                    TunnelKind::Backbone
+                };
+                tunnel.insert(Tunnel::new(kind, keys))
+            }
+        };
+        // The source is not authenticated, so it only selects among the configured addresses.
+        let remote = self
+            .addresses
+            .iter()
+            .find(|&&address| address == source.remote)
+            .or(self.addresses.first());
+        let remote = *remote.ok_or(DropCause::NoRoute)?;
+        for (socket, &is_metered) in identity.metered_sockets.iter().enumerate() {
+            let is_up = tunnel.get_path(socket).is_some_and(Path::is_up);
+            if !is_up {
+                tunnel.set_path_address(now, socket, PathAddress { socket, remote }).is_metered =
+                    is_metered;
+            }
+            if let Some(path) =
+                tunnel.get_path_mut(socket).filter(|_| !is_up || socket == source.socket)
+            {
+                path.send_ping();
+            }
+        }
+        Ok(())
+    }
+}
+
+fn list_addresses(role: Role, hub: &HubEntry, worker_index: u16) -> Vec<SocketAddr> {
+    let addresses = if role == Role::Shop { &hub.addresses } else { hub.get_connector_addresses() };
+    addresses
+        .iter()
+        .map(|address| SocketAddr::new(address.ip(), address.port().wrapping_add(worker_index)))
+        .collect()
+}

@@ -1,0 +1,166 @@
+//! The hub's side of the handshake, at a pace that leaves most of the core to forwarding.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use nestgate_tunnel::{Greeting, PathAddress, Responder, SessionKeys};
+use nestgate_wire::packet::TAG_LENGTH;
+use nestgate_wire::{DropCause, GatewayId, Role, SecretKey, Timestamp};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use rustc_hash::FxHashMap;
+
+use crate::Transmit;
+
+/// A handshake takes about 0.3 ms, so this spacing limits them to a third of a core.
+const HANDSHAKE_SPACING: Duration = Duration::from_millis(1);
+/// The most initiations that wait: four seconds of work.
+const MAX_QUEUED: usize = 4096;
+/// Keys that no data packet confirms are dropped after this long. With the spacing, that limits
+/// their number to 15,000.
+const PENDING_LIFETIME: Duration = Duration::from_secs(15);
+
+type Checksum = [u8; TAG_LENGTH];
+
+/// Keys that wait for the initiator's first data packet.
+pub(super) struct PendingKeys {
+    pub(super) peer: GatewayId,
+    pub(super) keys: SessionKeys,
+    /// Whether they continue a tunnel that the hub had when it answered.
+    pub(super) is_rekey: bool,
+}
+
+/// The hub's decision about an initiator.
+pub(super) struct Admission {
+    /// The hub's identifier of the tunnel that the handshake continues.
+    pub(super) continued_tunnel_id: Option<u64>,
+}
+
+pub(super) struct Acceptor {
+    responder: Responder,
+    run_id: u64,
+    queue: VecDeque<(PathAddress, Checksum, Vec<u8>)>,
+    next_handshake_at: Timestamp,
+    pub(super) pending: FxHashMap<u32, PendingKeys>,
+    /// The response to each recent initiation, or why it has none. A repetition costs no key
+    /// exchange. The standard hasher resists checksums that are chosen to collide.
+    responses: std::collections::HashMap<Checksum, Result<Vec<u8>, DropCause>>,
+    expiries: VecDeque<(Timestamp, Checksum, u32)>,
+    outbox: VecDeque<(PathAddress, Vec<u8>)>,
+    rng: StdRng,
+}
+
+impl Acceptor {
+    pub(super) fn new(key: &SecretKey, seed: [u8; 32]) -> Self {
+        let mut rng = StdRng::from_seed(seed);
+        Self {
+            responder: Responder::new(key),
+            run_id: rng.random(),
+            queue: VecDeque::new(),
+            next_handshake_at: Timestamp::ZERO,
+            pending: FxHashMap::default(),
+            responses: Default::default(),
+            expiries: VecDeque::new(),
+            outbox: VecDeque::new(),
+            rng,
+        }
+    }
+
+    pub(super) fn handle_initiation(
+        &mut self,
+        source: PathAddress,
+        checksum: &Checksum,
+        message: &[u8],
+    ) -> Result<(), DropCause> {
+        if !self.responder.verify_checksum(checksum, message) {
+            return Err(DropCause::Forged);
+        }
+        if self.queue.len().max(self.outbox.len()) >= MAX_QUEUED {
+            return Err(DropCause::QueueFull);
+        }
+        self.repeat_response(source, checksum).unwrap_or_else(|| {
+            self.queue.push_back((source, *checksum, message.to_vec()));
+            Ok(())
+        })
+    }
+
+    /// Forgets the refusals, as their initiators may have been enrolled since.
+    pub(super) fn clear_refusals(&mut self) {
+        self.responses.retain(|_, response| response.is_ok());
+    }
+
+    /// Answers the next initiation if that is due. `admit` authorizes a public key, and
+    /// `is_in_use` says which key indexes the hub's tunnels have.
+    pub(super) fn process_initiation(
+        &mut self,
+        now: Timestamp,
+        admit: impl FnOnce(&[u8; 32], &Greeting) -> Option<Admission>,
+        is_in_use: impl Fn(u32) -> bool,
+    ) -> Result<(), DropCause> {
+        while let Some((_, checksum, key_index)) =
+            self.expiries.pop_front_if(|expiry| expiry.0 <= now)
+        {
+            self.responses.remove(&checksum);
+            self.pending.remove(&key_index);
+        }
+        let Some((source, checksum, message)) =
+            self.queue.pop_front_if(|_| now >= self.next_handshake_at)
+        else {
+            return Ok(());
+        };
+        if let Some(result) = self.repeat_response(source, &checksum) {
+            return result;
+        }
+        self.next_handshake_at = now + HANDSHAKE_SPACING;
+        let mut key_index = self.rng.random();
+        while is_in_use(key_index) || self.pending.contains_key(&key_index) {
+            key_index = self.rng.random();
+        }
+        let response =
+            self.responder.read_initiation(&message, &mut self.rng).and_then(|initiation| {
+                let continued = admit(&initiation.key, &initiation.greeting)
+                    .ok_or(DropCause::UnknownPeer)?
+                    .continued_tunnel_id;
+                let peer = GatewayId::from_exchange_key(&initiation.key);
+                let tunnel_id = continued.unwrap_or_else(|| self.rng.random());
+                let greeting = Greeting {
+                    role: Role::Hub,
+                    run_id: self.run_id,
+                    tunnel_id,
+                    key_index,
+                    worker_index: 0,
+                    worker_count: 1,
+                };
+                let (keys, response) = initiation.accept(greeting)?;
+                self.pending
+                    .insert(key_index, PendingKeys { peer, keys, is_rekey: continued.is_some() });
+                Ok(response)
+            });
+        self.responses.insert(checksum, response);
+        self.expiries.push_back((now + PENDING_LIFETIME, checksum, key_index));
+        self.repeat_response(source, &checksum).unwrap_or(Ok(()))
+    }
+
+    pub(super) fn poll_transmit(&mut self, buffer: &mut Vec<u8>) -> Option<Transmit> {
+        self.outbox
+            .pop_front()
+            .map(|(address, response)| Transmit::append_packet(address, &response, buffer))
+    }
+
+    pub(super) fn poll_timeout(&self) -> Timestamp {
+        if self.queue.is_empty() { Timestamp::MAX } else { self.next_handshake_at }
+    }
+
+    fn repeat_response(
+        &mut self,
+        source: PathAddress,
+        checksum: &Checksum,
+    ) -> Option<Result<(), DropCause>> {
+        Some(
+            self.responses
+                .get(checksum)?
+                .clone()
+                .map(|response| self.outbox.push_back((source, response))),
+        )
+    }
+}

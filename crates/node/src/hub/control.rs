@@ -1,0 +1,185 @@
+//! The hub's answers to shops: connector states, policy versions and start-up confirmations.
+
+use nestgate_tunnel::Path;
+use nestgate_wire::{PolicyVersion, Timestamp};
+
+use super::{Confirmation, Hub};
+use crate::message::{Answer, ConnectorReport, ConnectorState, Message, Query, ShopProfile};
+use crate::{Event, StoreRequest};
+
+/// The number of times that a change is announced, one maintenance interval apart at most.
+pub(super) const ANNOUNCEMENT_COUNT: u8 = 2;
+
+impl Hub {
+    pub(super) fn handle_shop_message(
+        &mut self,
+        now: Timestamp,
+        index: usize,
+        path: usize,
+        message: Message,
+    ) {
+        let shop = &mut self.shops.peers[index];
+        match message {
+            Message::Query(query) if query.number > shop.state.query.number => {
+                self.handle_query(now, index, path, query)
+            }
+            message => {
+                self.policy.handle_transfer(message, &mut shop.state.download, &mut shop.tunnel)
+            }
+        }
+    }
+
+    pub(super) fn handle_connector_message(&mut self, index: usize, message: &Message) {
+        let leg = &mut self.connectors.table.peers[index];
+        match *message {
+            Message::Draining => leg.state.is_draining = true,
+            Message::Invite(shop) => {
+                let is_active =
+                    |&shop: &usize| self.shops.peers[shop].state.query.attach_counter.is_some();
+                if let Some(shop) = self.shops.find_index(shop).filter(is_active) {
+                    Message::Invite(leg.key.id).send(&mut self.shops.touch(shop).tunnel);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Tells the shops that watch a connector if its state has changed.
+    pub(super) fn update_connector_state(&mut self, now: Timestamp, index: usize) {
+        let leg = &mut self.connectors.table.peers[index];
+        let path = leg.tunnel.get_path(0);
+        let state = match (path.is_some_and(Path::is_up), leg.state.is_draining) {
+            (true, false) => ConnectorState::Up,
+            (true, true) => ConnectorState::Draining,
+            _ if leg.state.unreachable_at > path.and_then(Path::get_progress_time) => {
+                ConnectorState::Exited
+            }
+            _ => ConnectorState::Silent,
+        };
+        if std::mem::replace(&mut leg.state.state, state) != state {
+            tracing::info!(connector = leg.name, ?state, "connector state changed");
+            let connector = leg.key.id;
+            self.announce(now, |query| {
+                query.connectors.iter().any(|watched| watched.0 == connector)
+            });
+        }
+    }
+
+    /// Sends unsolicited answers to the active shops whose latest query is selected.
+    pub(super) fn announce(&mut self, now: Timestamp, is_selected: impl Fn(&Query) -> bool) {
+        for (_, shop) in &mut self.shops.peers {
+            if shop.state.query.attach_counter.is_some() && is_selected(&shop.state.query) {
+                shop.state.announcement_count = ANNOUNCEMENT_COUNT;
+                self.announcement_at = now;
+            }
+        }
+    }
+
+    /// Returns whether announcements are left.
+    pub(super) fn send_announcements(&mut self, now: Timestamp) -> bool {
+        let mut has_more = false;
+        for index in self.shops.list_indexes() {
+            let count = &mut self.shops.peers[index].state.announcement_count;
+            if *count > 0 {
+                *count -= 1;
+                has_more |= *count > 0;
+                self.make_answer(now, index).send(&mut self.shops.touch(index).tunnel);
+                self.send_all_signals(now, index);
+            }
+        }
+        has_more
+    }
+
+    /// Confirms `version` to the shops whose nonces arrived before the read began.
+    pub(super) fn handle_read(&mut self, now: Timestamp, request_id: u64, version: PolicyVersion) {
+        self.has_waiting_shops = false;
+        for index in self.shops.list_indexes() {
+            let state = &mut self.shops.peers[index].state;
+            let Some(Confirmation::Waiting { nonce, first_request_id }) = state.confirmation else {
+                continue;
+            };
+            if request_id >= first_request_id {
+                state.confirmation = Some(Confirmation::Read { nonce, version });
+                self.make_answer(now, index).send(&mut self.shops.touch(index).tunnel);
+            } else {
+                self.has_waiting_shops = true;
+            }
+        }
+    }
+
+    fn handle_query(&mut self, now: Timestamp, index: usize, path: usize, query: Query) {
+        let shop = &mut self.shops.peers[index];
+        let state = &mut shop.state;
+        if let Some(version) = query
+            .acknowledged_version
+            .filter(|_| query.acknowledged_version > state.query.acknowledged_version)
+        {
+            self.events.push_back(Event::Store(StoreRequest::RecordAcknowledgement {
+                gateway: shop.name.clone(),
+                version,
+            }));
+        }
+        let known_nonce = state
+            .confirmation
+            .map(|(Confirmation::Waiting { nonce, .. } | Confirmation::Read { nonce, .. })| nonce);
+        if query.nonce != known_nonce {
+            let first_request_id = self.policy.get_next_request_id();
+            state.confirmation =
+                query.nonce.map(|nonce| Confirmation::Waiting { nonce, first_request_id });
+            self.has_waiting_shops |= query.nonce.is_some();
+        }
+        for (path_index, path) in shop.tunnel.iter_paths_mut() {
+            path.is_metered = query.uplinks[path_index].is_some_and(|uplink| uplink.metered);
+        }
+        self.policy.request_parts(&mut state.download, query.newest_version, &mut shop.tunnel);
+        state.shares.set_connectors(
+            query.connectors.iter().filter(|watched| watched.1).map(|watched| watched.0),
+        );
+        state.query = query;
+        let answer = self.make_answer(now, index);
+        self.shops.peers[index]
+            .tunnel
+            .get_path_mut(path)
+            .into_iter()
+            .for_each(|path| answer.send_on(path));
+        self.send_all_signals(now, index);
+    }
+
+    fn make_answer(&mut self, now: Timestamp, index: usize) -> Message {
+        let shop = &mut self.shops.peers[index];
+        shop.state.answer_count += 1;
+        let (state, legs) = (&shop.state, &self.connectors.table.peers);
+        let reports = state.query.connectors.iter().filter_map(|&(id, _)| {
+            let leg = &legs[self.connectors.find_leg(id, shop.key)?];
+            let path = leg.tunnel.get_path(0)?;
+            // A standby must not claim a connector that the active hub has just found silent.
+            let is_doubtful =
+                state.query.attach_counter.is_none() && path.is_up() && path.is_in_doubt(now);
+            Some(ConnectorReport {
+                id,
+                state: if is_doubtful { ConnectorState::Silent } else { leg.state.state },
+                run_id: leg.tunnel.get_greetings().1.run_id as u32,
+                rtt_micros: path.get_base_rtt().as_micros() as u32,
+            })
+        });
+        let profile = self
+            .policy
+            .roster
+            .as_ref()
+            .and_then(|roster| roster.get(shop.key))
+            .map(ShopProfile::from_record);
+        Message::Answer(Answer {
+            query_number: state.query.number,
+            number: state.answer_count,
+            newest_version: self.policy.get_newest_version(),
+            confirmation: match state.confirmation {
+                Some(Confirmation::Read { nonce, version }) => Some((nonce, version)),
+                _ => None,
+            },
+            profile: profile.filter(|profile| profile.compute_hash() != state.query.profile_hash),
+            connectors: reports.collect(),
+            has_connectors: legs.iter().any(|(_, leg)| leg.state.state.is_reachable()),
+            is_draining: self.drain_started_at.is_some(),
+        })
+    }
+}

@@ -1,0 +1,409 @@
+//! The hub: it relays inner packets between outer tunnels. It holds no flow state, so losing it
+//! loses nothing.
+
+mod acceptor;
+mod control;
+
+mod peers;
+mod relay;
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use nestgate_tunnel::{Greeting, PathAddress, Tunnel, TunnelKind};
+use nestgate_wire::packet::{DataHeader, Packet};
+use nestgate_wire::{
+    DropCause, DropCounters, GatewayId, MAX_PATHS, PolicyVersion, Role, Timestamp,
+};
+use rustc_hash::FxHashMap;
+
+use self::acceptor::{Acceptor, Admission, PendingKeys};
+use self::peers::PeerTable;
+use crate::message::{ConnectorState, Query};
+use crate::policy_agent::{PolicyAgent, PolicyDownload};
+use crate::shares::PathShares;
+use crate::{Event, Gateway, HubSettings, Status, StoreEvent, Transmit, TunnelStatus};
+
+/// The time between pings on an idle leg between hub and connector. A cut shows within 120 ms.
+pub(crate) const LEG_KEEPALIVE: Duration = Duration::from_millis(30);
+/// The time between two announcements of one change.
+const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(30);
+/// The time between checks of silent shops and of a drain.
+const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(500);
+/// The tunnel of a shop that is silent for this long is dropped.
+const SHOP_TIMEOUT: Duration = Duration::from_secs(20 * 60);
+/// A drain ends when no shop has used the hub for `DRAIN_QUIET_TIME`, which covers the packets in
+/// flight on a satellite, or after `DRAIN_TIMEOUT`.
+const DRAIN_QUIET_TIME: Duration = Duration::from_millis(1500);
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// One worker of a hub.
+pub struct Hub {
+    policy: PolicyAgent,
+    acceptor: Acceptor,
+    shops: PeerTable<GatewayId, ShopState>,
+    connectors: ConnectorTable,
+    events: VecDeque<Event>,
+    /// Whether a shop waits for a read of the store.
+    has_waiting_shops: bool,
+    read_at: Timestamp,
+    announcement_at: Timestamp,
+    maintenance_at: Timestamp,
+    drain_started_at: Option<Timestamp>,
+    /// During a drain: when a shop last had this hub as its active one.
+    active_at: Option<Timestamp>,
+    drops: DropCounters,
+}
+
+#[derive(Default)]
+struct ShopState {
+    /// The latest query.
+    query: Query,
+    answer_count: u32,
+    /// The unsolicited answers that are still to be sent.
+    announcement_count: u8,
+    confirmation: Option<Confirmation>,
+    download: PolicyDownload,
+    shares: PathShares,
+    received_at: Timestamp,
+}
+
+/// The progress of the read that lets a starting shop act on a policy.
+#[derive(Clone, Copy)]
+enum Confirmation {
+    Waiting { nonce: u64, first_request_id: u64 },
+    Read { nonce: u64, version: PolicyVersion },
+}
+
+struct ConnectorTable {
+    table: PeerTable<ConnectorKey, LegState>,
+    worker_counts: FxHashMap<GatewayId, u16>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct ConnectorKey {
+    id: GatewayId,
+    worker_index: u16,
+}
+
+#[derive(Default)]
+struct LegState {
+    /// What shops have been told.
+    state: ConnectorState,
+    is_draining: bool,
+    unreachable_at: Option<Timestamp>,
+}
+
+impl Hub {
+    /// Creates a worker. It answers handshakes when the store has confirmed a policy.
+    pub fn new(now: Timestamp, settings: HubSettings) -> Self {
+        let gateway = settings.gateway;
+        Self {
+            policy: PolicyAgent::new(&gateway),
+            acceptor: Acceptor::new(&gateway.key, gateway.seed),
+            shops: PeerTable::new(TunnelKind::Uplinks),
+            connectors: ConnectorTable {
+                table: PeerTable::new(TunnelKind::Backbone),
+                worker_counts: FxHashMap::default(),
+            },
+            events: VecDeque::new(),
+            has_waiting_shops: false,
+            read_at: now,
+            announcement_at: Timestamp::MAX,
+            maintenance_at: now,
+            drain_started_at: None,
+            active_at: None,
+            drops: DropCounters::default(),
+        }
+    }
+
+    fn is_ready(&self) -> bool {
+        self.policy.get_policy().is_some() && self.policy.roster.is_some()
+    }
+
+    fn receive_packet(
+        &mut self,
+        now: Timestamp,
+        source: PathAddress,
+        packet: &mut [u8],
+    ) -> Result<(), DropCause> {
+        let header = match Packet::parse(packet)? {
+            Packet::Initiation { checksum, message } => {
+                return self.acceptor.handle_initiation(source, checksum, message);
+            }
+            Packet::Response { .. } => return Err(DropCause::Malformed),
+            Packet::Data(header) => header,
+        };
+        if let Some(index) = self.connectors.table.find_by_key_index(header.key_index) {
+            self.receive_from_connector(now, index, header, source, packet)
+        } else if let Some(index) = self.shops.find_by_key_index(header.key_index) {
+            self.receive_from_shop(now, index, header, source, packet)
+        } else {
+            self.confirm_keys(header, packet)?;
+            self.receive_packet(now, source, packet)
+        }
+    }
+
+    /// Installs the keys of a handshake if `packet` proves that the initiator has them.
+    fn confirm_keys(&mut self, header: DataHeader, packet: &[u8]) -> Result<(), DropCause> {
+        let pending = self.acceptor.pending.get(&header.key_index).ok_or(DropCause::UnknownPeer)?;
+        let greeting = pending.keys.remote;
+        let continued = find_tunnel(&self.shops, &self.connectors, pending.peer, &greeting)
+            .filter(|tunnel| tunnel.is_rekey(&pending.keys));
+        if pending.is_rekey != continued.is_some() {
+            return Err(DropCause::UnknownPeer);
+        }
+        if !Tunnel::is_authentic(&pending.keys, continued, header, packet) {
+            return Err(DropCause::Forged);
+        }
+        let PendingKeys { peer, keys, .. } =
+            self.acceptor.pending.remove(&header.key_index).ok_or(DropCause::UnknownPeer)?;
+        let (name, _) =
+            find_member(&self.policy, peer, greeting.role).ok_or(DropCause::UnknownPeer)?;
+        if greeting.role == Role::Shop {
+            self.shops.install_keys(peer, name, keys);
+        } else {
+            self.connectors.worker_counts.insert(peer, greeting.worker_count);
+            self.connectors.table.install_keys(
+                ConnectorKey { id: peer, worker_index: greeting.worker_index },
+                name,
+                keys,
+            );
+        }
+        Ok(())
+    }
+
+    fn answer_initiation(&mut self, now: Timestamp) {
+        let admit = |key: &[u8; 32], greeting: &Greeting| {
+            let id = GatewayId::from_exchange_key(key);
+            let has_valid_workers = greeting.worker_index < greeting.worker_count
+                && greeting.worker_count <= nestgate_policy::MAX_WORKERS;
+            find_member(&self.policy, id, greeting.role)
+                .filter(|member| member.1 == *key && has_valid_workers)?;
+            let greetings =
+                find_tunnel(&self.shops, &self.connectors, id, greeting).map(Tunnel::get_greetings);
+            let continued = greetings.filter(|(_, remote)| remote.tunnel_id == greeting.tunnel_id);
+            Some(Admission { continued_tunnel_id: continued.map(|(local, _)| local.tunnel_id) })
+        };
+        let is_in_use = |key_index| {
+            self.shops
+                .find_by_key_index(key_index)
+                .or(self.connectors.table.find_by_key_index(key_index))
+                .is_some()
+        };
+        if let Err(cause) = self.acceptor.process_initiation(now, admit, is_in_use) {
+            self.drops.record(cause);
+        }
+    }
+
+    /// Closes the tunnels of gateways that the policy or the roster no longer lists.
+    fn remove_revoked_peers(&mut self) {
+        self.acceptor.clear_refusals();
+        for index in self.shops.list_indexes() {
+            if find_member(&self.policy, self.shops.peers[index].key, Role::Shop).is_none() {
+                tracing::info!(
+                    shop = self.shops.peers[index].name,
+                    "closed the tunnel of a revoked shop"
+                );
+                self.shops.remove(index);
+            }
+        }
+        for index in self.connectors.table.list_indexes() {
+            if find_member(&self.policy, self.connectors.table.peers[index].key.id, Role::Connector)
+                .is_none()
+            {
+                self.connectors.table.remove(index);
+            }
+        }
+    }
+
+    fn maintain(&mut self, now: Timestamp) {
+        let mut has_active_shops = false;
+        for index in self.shops.list_indexes() {
+            let state = &self.shops.peers[index].state;
+            has_active_shops |=
+                state.query.attach_counter.is_some() && now - state.received_at < DRAIN_TIMEOUT;
+            if now - state.received_at > SHOP_TIMEOUT {
+                self.shops.remove(index);
+            }
+        }
+        let (Some(started_at), Some(active_at)) = (self.drain_started_at, &mut self.active_at)
+        else {
+            return;
+        };
+        if has_active_shops {
+            *active_at = now;
+        }
+        if now - *active_at >= DRAIN_QUIET_TIME || now - started_at >= DRAIN_TIMEOUT {
+            self.active_at = None;
+            self.events.push_back(Event::Drained);
+        }
+    }
+}
+
+impl Gateway for Hub {
+    fn handle_packet(
+        &mut self,
+        now: Timestamp,
+        socket: usize,
+        remote: SocketAddr,
+        packet: &mut [u8],
+    ) {
+        if let Err(cause) = self.receive_packet(now, PathAddress { socket, remote }, packet) {
+            self.drops.record(cause);
+        }
+    }
+
+    fn handle_port_unreachable(&mut self, now: Timestamp, remote: SocketAddr) {
+        for index in self.connectors.table.list_indexes() {
+            let leg = &mut self.connectors.table.peers[index];
+            if leg.tunnel.get_path(0).is_some_and(|path| path.get_address().remote == remote) {
+                leg.state.unreachable_at = Some(now);
+                self.update_connector_state(now, index);
+            }
+        }
+    }
+
+    fn handle_store_event(&mut self, now: Timestamp, event: StoreEvent) {
+        let is_roster = matches!(event, StoreEvent::RosterChanged(_));
+        if let Some((request_id, version)) = self.policy.handle_store_event(event) {
+            self.handle_read(now, request_id, version);
+        }
+        if is_roster {
+            self.remove_revoked_peers();
+        }
+    }
+
+    fn advance(&mut self, now: Timestamp) {
+        let needs_read = self.has_waiting_shops || !self.policy.is_confirmed();
+        self.read_at = if needs_read {
+            self.policy.request_read(now, &mut self.events)
+        } else {
+            Timestamp::MAX
+        };
+        while let Some(policy) = self.policy.poll_policy(&mut self.events) {
+            self.remove_revoked_peers();
+            self.policy.acknowledge(None, &mut self.events);
+            self.announce(now, |query| query.newest_version < policy.version());
+        }
+        if self.is_ready() {
+            self.answer_initiation(now);
+        }
+        if now >= self.maintenance_at {
+            self.maintenance_at = now + MAINTENANCE_INTERVAL;
+            self.maintain(now);
+        }
+        for index in self.shops.handle_timeouts(now) {
+            self.send_all_signals(now, index);
+        }
+        for index in self.connectors.table.handle_timeouts(now) {
+            self.update_connector_state(now, index);
+        }
+        if now >= self.announcement_at {
+            self.announcement_at = if self.send_announcements(now) {
+                now + ANNOUNCEMENT_INTERVAL
+            } else {
+                Timestamp::MAX
+            };
+        }
+    }
+
+    fn poll_event(&mut self) -> Option<Event> {
+        self.events.pop_front()
+    }
+
+    fn poll_transmit(&mut self, now: Timestamp, buffer: &mut Vec<u8>) -> Option<Transmit> {
+        let transmit = self.connectors.table.poll_transmit(now, buffer);
+        transmit
+            .or_else(|| self.shops.poll_transmit(now, buffer))
+            .or_else(|| self.acceptor.poll_transmit(buffer))
+    }
+
+    fn poll_timeout(&self) -> Timestamp {
+        let handshake_at =
+            if self.is_ready() { self.acceptor.poll_timeout() } else { Timestamp::MAX };
+        let tunnels_at =
+            self.shops.agenda.poll_timeout().min(self.connectors.table.agenda.poll_timeout());
+        tunnels_at
+            .min(handshake_at)
+            .min(self.read_at)
+            .min(self.announcement_at)
+            .min(self.maintenance_at)
+    }
+
+    fn start_drain(&mut self, now: Timestamp) {
+        if self.drain_started_at.is_none() {
+            (self.drain_started_at, self.active_at) = (Some(now), Some(now));
+            self.announce(now, |_| true);
+        }
+    }
+
+    fn get_status(&self, now: Timestamp) -> Status {
+        let shops = self.shops.peers.iter().map(|(_, shop)| {
+            let query = &shop.state.query;
+            TunnelStatus::new(
+                now,
+                &shop.name,
+                Role::Shop,
+                query.attach_counter.is_some(),
+                Some(&shop.tunnel),
+                &query.uplinks,
+            )
+        });
+        let legs = self.connectors.table.peers.iter();
+        let legs = legs.map(|(_, leg)| {
+            TunnelStatus::new(
+                now,
+                &leg.name,
+                Role::Connector,
+                true,
+                Some(&leg.tunnel),
+                &[None; MAX_PATHS],
+            )
+        });
+        Status {
+            name: self.policy.get_name().to_owned(),
+            role: Role::Hub,
+            policy_version: self.policy.get_version(),
+            draining: self.drain_started_at.is_some(),
+            tunnels: shops.chain(legs).collect(),
+            sessions: Vec::new(),
+            classes: Default::default(),
+            drops: self.drops,
+            hub_switch_count: 0,
+        }
+    }
+}
+
+/// The name and X25519 key of the enrolled shop, or the policy's connector, with `id`.
+fn find_member(policy: &PolicyAgent, id: GatewayId, role: Role) -> Option<(&str, [u8; 32])> {
+    match role {
+        Role::Shop => {
+            policy.roster.as_ref()?.get(id).map(|shop| (shop.name.as_str(), shop.key.exchange))
+        }
+        Role::Connector => {
+            let connector = policy
+                .get_policy()?
+                .connectors()
+                .iter()
+                .find(|connector| connector.key.derive_id() == id)?;
+            Some((&connector.name, connector.key.exchange))
+        }
+        Role::Hub => None,
+    }
+}
+
+fn find_tunnel<'a>(
+    shops: &'a PeerTable<GatewayId, ShopState>,
+    connectors: &'a ConnectorTable,
+    id: GatewayId,
+    greeting: &Greeting,
+) -> Option<&'a Tunnel> {
+    match greeting.role {
+        Role::Shop => shops.get_tunnel(id),
+        Role::Hub | Role::Connector => {
+            connectors.table.get_tunnel(ConnectorKey { id, worker_index: greeting.worker_index })
+        }
+    }
+}

@@ -1,0 +1,124 @@
+//! A hub's tunnels to its shops and connectors.
+
+use std::hash::Hash;
+
+use nestgate_tunnel::{SessionKeys, Tunnel, TunnelKind};
+use nestgate_wire::Timestamp;
+use rustc_hash::FxHashMap;
+use slab::Slab;
+
+use crate::Transmit;
+use crate::agenda::Agenda;
+
+pub(super) struct HubPeer<Key, State> {
+    pub(super) key: Key,
+    pub(super) name: String,
+    pub(super) tunnel: Tunnel,
+    pub(super) state: State,
+}
+
+/// The peers of one role.
+pub(super) struct PeerTable<Key, State> {
+    pub(super) peers: Slab<HubPeer<Key, State>>,
+    pub(super) agenda: Agenda,
+    indexes: FxHashMap<Key, usize>,
+    key_indexes: FxHashMap<u32, usize>,
+    kind: TunnelKind,
+}
+
+impl<Key: Copy + Eq + Hash, State: Default> PeerTable<Key, State> {
+    pub(super) fn new(kind: TunnelKind) -> Self {
+        Self {
+            peers: Slab::new(),
+            agenda: Agenda::default(),
+            indexes: FxHashMap::default(),
+            key_indexes: FxHashMap::default(),
+            kind,
+        }
+    }
+
+    pub(super) fn find_index(&self, key: Key) -> Option<usize> {
+        self.indexes.get(&key).copied()
+    }
+
+    pub(super) fn find_by_key_index(&self, key_index: u32) -> Option<usize> {
+        self.key_indexes.get(&key_index).copied()
+    }
+
+    pub(super) fn get_tunnel(&self, key: Key) -> Option<&Tunnel> {
+        Some(&self.peers[self.find_index(key)?].tunnel)
+    }
+
+    /// The peer at `index`, scheduled for sending.
+    pub(super) fn touch(&mut self, index: usize) -> &mut HubPeer<Key, State> {
+        self.agenda.mark_ready(index);
+        &mut self.peers[index]
+    }
+
+    pub(super) fn list_indexes(&self) -> Vec<usize> {
+        self.peers.iter().map(|(index, _)| index).collect()
+    }
+
+    /// Puts confirmed keys into use: in the tunnel that they continue, or in a new one.
+    pub(super) fn install_keys(&mut self, key: Key, name: &str, keys: SessionKeys) {
+        let key_index = keys.local.key_index;
+        let index = match self.find_index(key) {
+            Some(index) if self.peers[index].tunnel.is_rekey(&keys) => {
+                if let Some(retired) = self.peers[index].tunnel.rekey(keys) {
+                    self.key_indexes.remove(&retired);
+                }
+                index
+            }
+            replaced => {
+                replaced.into_iter().for_each(|index| self.remove(index));
+                tracing::debug!(peer = name, "tunnel established");
+                let tunnel = Tunnel::new(self.kind, keys);
+                self.peers.insert(HubPeer {
+                    key,
+                    name: name.to_owned(),
+                    tunnel,
+                    state: State::default(),
+                })
+            }
+        };
+        self.indexes.insert(key, index);
+        self.key_indexes.insert(key_index, index);
+    }
+
+    pub(super) fn remove(&mut self, index: usize) {
+        let peer = self.peers.remove(index);
+        self.indexes.remove(&peer.key);
+        for key_index in peer.tunnel.get_key_indexes() {
+            self.key_indexes.remove(&key_index);
+        }
+    }
+
+    /// Runs the timers of the peers that have work, and returns those with a path that has just failed.
+    pub(super) fn handle_timeouts(&mut self, now: Timestamp) -> Vec<usize> {
+        self.agenda.expire_timers(now);
+        let ready = (0..).map_while(|position| self.agenda.get_ready(position));
+        ready
+            .filter(|&index| {
+                self.peers.get_mut(index).is_some_and(|peer| peer.tunnel.handle_timeout(now))
+            })
+            .collect()
+    }
+
+    pub(super) fn poll_transmit(
+        &mut self,
+        now: Timestamp,
+        buffer: &mut Vec<u8>,
+    ) -> Option<Transmit> {
+        loop {
+            let mut tunnel =
+                self.peers.get_mut(self.agenda.get_ready(0)?).map(|peer| &mut peer.tunnel);
+            if let Some(batch) =
+                tunnel.as_mut().and_then(|tunnel| tunnel.poll_transmit(now, buffer))
+            {
+                return Some(batch.into());
+            }
+            self.agenda
+                .complete_first(tunnel.map_or(Timestamp::MAX, |tunnel| tunnel.poll_timeout()));
+        }
+    }
+}

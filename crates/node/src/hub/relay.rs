@@ -1,0 +1,160 @@
+//! The hub's forwarding path: inner packets in both directions, and downlink signals.
+
+use std::time::Duration;
+
+use nestgate_tunnel::{PathAddress, Received};
+use nestgate_wire::frame::RelayHeader;
+use nestgate_wire::packet::DataHeader;
+use nestgate_wire::{DropCause, GatewayId, PathSignal, Timestamp};
+
+use super::{ConnectorKey, ConnectorTable, Hub, LEG_KEEPALIVE, ShopState};
+use crate::message::{DownlinkSignal, Message};
+use crate::select_worker;
+
+impl Hub {
+    pub(super) fn receive_from_shop(
+        &mut self,
+        now: Timestamp,
+        index: usize,
+        header: DataHeader,
+        source: PathAddress,
+        packet: &mut [u8],
+    ) -> Result<(), DropCause> {
+        let shop = self.shops.touch(index);
+        let (shop_id, state) = (shop.key, &mut shop.state);
+        let (mut messages, mut onward_delay) = (Vec::new(), Duration::ZERO);
+        shop.tunnel.handle_packet(now, header, Some(source), packet, |item| {
+            let result = match item {
+                Received::Relay(relay, payload) => {
+                    let leg = self
+                        .connectors
+                        .find_leg(relay.peer, shop_id)
+                        .and_then(|leg| self.connectors.table.touch(leg).tunnel.get_path_mut(0));
+                    leg.ok_or(DropCause::NoRoute).and_then(|leg| {
+                        onward_delay = leg.get_congestion_delay();
+                        leg.send_relay(now, RelayHeader { peer: shop_id, ..relay }, payload)
+                    })
+                }
+                Received::Message(bytes) => {
+                    Message::parse(bytes).map(|message| messages.push(message))
+                }
+                Received::Signal(signal) => {
+                    send_signal(now, shop_id, state, header.path, signal, &mut self.connectors);
+                    Ok(())
+                }
+            };
+            result.unwrap_or_else(|cause| self.drops.record(cause));
+        })?;
+        state.received_at = now;
+        if !onward_delay.is_zero()
+            && let Some(path) = shop.tunnel.get_path_mut(header.path)
+        {
+            path.set_onward_delay(onward_delay);
+        }
+        for message in messages {
+            self.handle_shop_message(now, index, header.path, message);
+        }
+        Ok(())
+    }
+
+    pub(super) fn receive_from_connector(
+        &mut self,
+        now: Timestamp,
+        index: usize,
+        header: DataHeader,
+        source: PathAddress,
+        packet: &mut [u8],
+    ) -> Result<(), DropCause> {
+        if header.path != 0 {
+            return Err(DropCause::Malformed);
+        }
+        let leg = self.connectors.table.touch(index);
+        let (connector, mut messages) = (leg.key.id, Vec::new());
+        leg.tunnel.handle_packet(now, header, Some(source), packet, |item| {
+            let result = match item {
+                Received::Relay(relay, payload) => {
+                    self.shops.find_index(relay.peer).ok_or(DropCause::NoRoute).and_then(|shop| {
+                        let shop = self.shops.touch(shop);
+
+                        shop.state.shares.record_packet(
+                            now,
+                            connector,
+                            relay.path,
+                            relay.class,
+                            payload.len(),
+                        );
+                        let path =
+                            shop.tunnel.get_path_mut(relay.path).ok_or(DropCause::NoRoute)?;
+                        path.send_relay(now, RelayHeader { peer: connector, ..relay }, payload)
+                    })
+                }
+                Received::Message(bytes) => {
+                    Message::parse(bytes).map(|message| messages.push(message))
+                }
+                Received::Signal(_) => Ok(()),
+            };
+            result.unwrap_or_else(|cause| self.drops.record(cause));
+        })?;
+        if let Some(path) = leg.tunnel.get_path_mut(0) {
+            path.set_keepalive(LEG_KEEPALIVE);
+        }
+        for message in messages {
+            self.handle_connector_message(index, &message);
+        }
+        self.update_connector_state(now, index);
+        Ok(())
+    }
+
+    /// Sends the state of every path of a shop to its connectors.
+    pub(super) fn send_all_signals(&mut self, now: Timestamp, index: usize) {
+        let shop = &mut self.shops.peers[index];
+        for (path_index, path) in shop.tunnel.iter_paths() {
+            send_signal(
+                now,
+                shop.key,
+                &mut shop.state,
+                path_index,
+                path.get_signal(now),
+                &mut self.connectors,
+            );
+        }
+    }
+}
+
+impl ConnectorTable {
+    /// The tunnel to the worker of `connector` that serves `shop`.
+    pub(super) fn find_leg(&self, connector: GatewayId, shop: GatewayId) -> Option<usize> {
+        let worker_index = select_worker(shop, *self.worker_counts.get(&connector)?);
+        self.table.find_index(ConnectorKey { id: connector, worker_index })
+    }
+}
+
+fn send_signal(
+    now: Timestamp,
+    shop: GatewayId,
+    state: &mut ShopState,
+    path: usize,
+    signal: PathSignal,
+    connectors: &mut ConnectorTable,
+) {
+    let (Some(attach_counter), Some(uplink)) =
+        (state.query.attach_counter, state.query.uplinks[path])
+    else {
+        return;
+    };
+    for (connector, signal) in state.shares.divide_signal(now, path, signal) {
+        let leg = connectors
+            .find_leg(connector, shop)
+            .and_then(|leg| connectors.table.touch(leg).tunnel.get_path_mut(0));
+        if let Some(leg) = leg {
+            Message::Signal(DownlinkSignal {
+                shop,
+                attach_counter,
+                path: path as u8,
+                uplink,
+                signal,
+            })
+            .send_on(leg);
+        }
+    }
+}

@@ -1,0 +1,165 @@
+//! The unreliable messages between a hub and its shops and connectors. Senders repeat what matters.
+
+use ipnet::IpNet;
+use nestgate_tunnel::{Path, Tunnel};
+use nestgate_wire::frame::MAX_INNER_PACKET;
+use nestgate_wire::{
+    DropCause, GatewayId, LinkKind, MAX_PATHS, PathSignal, PolicyVersion, decode_message,
+    encode_message,
+};
+use serde::{Deserialize, Serialize};
+
+/// The most connectors in a query, so that the answer fits one packet.
+pub(crate) const MAX_WATCHED_CONNECTORS: usize = 40;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Message {
+    /// Shop to hub.
+    Query(Query),
+    /// Hub to shop, after a query and when something changes.
+    Answer(Answer),
+    /// Hub to connector.
+    Signal(DownlinkSignal),
+    /// Connector to hub, with a shop's identifier; hub to shop, with the connector's. The shop
+    /// opens a session.
+    Invite(GatewayId),
+    /// Connector to hub: shops should open new flows elsewhere.
+    Draining,
+    /// Either way between shop and hub: asks for parts of a policy from `offset`.
+    PolicyRequest { version: PolicyVersion, offset: u32 },
+    /// A part of a signed policy of `length` bytes.
+    PolicyPart { version: PolicyVersion, length: u32, offset: u32, bytes: Vec<u8> },
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Query {
+    /// Increases with each query to this hub.
+    pub(crate) number: u32,
+    /// The attach counter, if this hub is the active one.
+    pub(crate) attach_counter: Option<u32>,
+    pub(crate) uplinks: [Option<Uplink>; MAX_PATHS],
+    /// The connectors to report on, and whether the shop has a session with each.
+    pub(crate) connectors: Vec<(GatewayId, bool)>,
+    /// The newest policy that the shop holds, and the one that it has applied.
+    pub(crate) newest_version: PolicyVersion,
+    pub(crate) acknowledged_version: Option<PolicyVersion>,
+    /// Asks for a linearizable read of the policy that begins after this query.
+    pub(crate) nonce: Option<u64>,
+    /// The hash of the profile that the shop knows.
+    pub(crate) profile_hash: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Answer {
+    /// The number of the latest query, and of this answer.
+    pub(crate) query_number: u32,
+    pub(crate) number: u32,
+    pub(crate) newest_version: PolicyVersion,
+    /// A nonce, and the version that the read found.
+    pub(crate) confirmation: Option<(u64, PolicyVersion)>,
+    /// Present if the query had another hash.
+    pub(crate) profile: Option<ShopProfile>,
+    pub(crate) connectors: Vec<ConnectorReport>,
+    /// Whether the hub reaches any connector.
+    pub(crate) has_connectors: bool,
+    pub(crate) is_draining: bool,
+}
+
+/// What the roster says about a shop.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ShopProfile {
+    pub(crate) group: String,
+    pub(crate) prefixes: Vec<IpNet>,
+}
+
+impl ShopProfile {
+    pub(crate) fn from_record(record: &nestgate_policy::ShopRecord) -> Self {
+        Self { group: record.group.clone(), prefixes: record.prefixes.clone() }
+    }
+
+    pub(crate) fn compute_hash(&self) -> u32 {
+        let mut bytes = Vec::new();
+        encode_message(self, &mut bytes);
+        u32::from_be_bytes(nestgate_wire::hash_with_label(b"profile", &bytes).as_chunks().0[0]) | 1
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Uplink {
+    pub(crate) kind: LinkKind,
+    /// Whether it is used only while no other uplink works.
+    pub(crate) metered: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ConnectorReport {
+    pub(crate) id: GatewayId,
+    pub(crate) state: ConnectorState,
+    /// Changes when the connector restarts.
+    pub(crate) run_id: u32,
+    /// The base RTT between hub and connector.
+    pub(crate) rtt_micros: u32,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum ConnectorState {
+    /// It does not answer. It may be paused or cut off, and may still have its flows.
+    #[default]
+    Silent,
+    Up,
+    Draining,
+    /// It does not answer, and its host says that its port is closed.
+    Exited,
+}
+
+impl ConnectorState {
+    pub(crate) fn is_reachable(self) -> bool {
+        matches!(self, Self::Up | Self::Draining)
+    }
+}
+
+/// The state of one path from a hub to a shop.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct DownlinkSignal {
+    pub(crate) shop: GatewayId,
+    pub(crate) attach_counter: u32,
+    pub(crate) path: u8,
+    pub(crate) uplink: Uplink,
+    pub(crate) signal: PathSignal,
+}
+
+impl Message {
+    pub(crate) fn parse(bytes: &[u8]) -> Result<Self, DropCause> {
+        let is_valid = |message: &Self| match message {
+            Self::Query(query) => query.connectors.len() <= MAX_WATCHED_CONNECTORS,
+            Self::Signal(signal) => {
+                usize::from(signal.path) < MAX_PATHS && signal.signal.is_valid()
+            }
+            _ => true,
+        };
+        decode_message(bytes)
+            .map(|(message, _)| message)
+            .filter(is_valid)
+            .ok_or(DropCause::Malformed)
+    }
+
+    /// Queues the message on `path`. Like any loss, a full queue is repaired by repetition.
+    pub(crate) fn send_on(&self, path: &mut Path) {
+        let mut bytes = Vec::with_capacity(96);
+        encode_message(self, &mut bytes);
+        if bytes.len() > MAX_INNER_PACKET || path.send_message(&bytes).is_err() {
+            tracing::debug!(length = bytes.len(), "dropped a tunnel message");
+        }
+    }
+
+    /// Queues the message on the path that the tunnel prefers, or on all if none works.
+    pub(crate) fn send(&self, tunnel: &mut Tunnel) {
+        let preferred = tunnel.find_control_path();
+        for (_, path) in tunnel
+            .iter_paths_mut()
+            .filter(|(index, _)| preferred.is_none_or(|preferred| preferred == *index))
+        {
+            self.send_on(path);
+        }
+    }
+}

@@ -1,0 +1,221 @@
+//! Obtains, persists and applies policy versions, for every role.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use nestgate_policy::{
+    MAX_SIGNED_POLICY_BYTES, Policy, Roster, SignedPolicy, VersionAction, VersionTracker,
+};
+use nestgate_tunnel::Tunnel;
+use nestgate_wire::{PolicyVersion, Timestamp};
+
+use crate::message::Message;
+use crate::{Event, GatewaySettings, StoreEvent, StoreRequest};
+
+/// The time after which an unanswered read of the store is repeated.
+const READ_TIMEOUT: Duration = Duration::from_millis(500);
+/// The least time between two reads, so that shops that start together share them.
+const READ_SPACING: Duration = Duration::from_millis(20);
+/// The bytes in one part of a policy, and the parts sent for one request.
+const PART_LENGTH: usize = 1100;
+const PARTS_PER_REQUEST: usize = 8;
+
+pub(crate) struct PolicyAgent {
+    name: String,
+    tracker: VersionTracker,
+    policy: Option<Arc<Policy>>,
+    pub(crate) roster: Option<Arc<Roster>>,
+    next_request_id: u64,
+    /// When the latest read began, and whether it is unanswered.
+    latest_read: (Timestamp, bool),
+}
+
+impl PolicyAgent {
+    pub(crate) fn new(settings: &GatewaySettings) -> Self {
+        Self {
+            name: settings.name.clone(),
+            tracker: VersionTracker::new(
+                settings.policy_key.clone(),
+                settings.stored_policy.clone(),
+            ),
+            policy: None,
+            roster: None,
+            next_request_id: 0,
+            latest_read: (Timestamp::ZERO, false),
+        }
+    }
+
+    pub(crate) fn get_name(&self) -> &str {
+        &self.name
+    }
+
+    /// The policy in force.
+    pub(crate) fn get_policy(&self) -> Option<&Arc<Policy>> {
+        self.policy.as_ref()
+    }
+
+    pub(crate) fn get_version(&self) -> Option<PolicyVersion> {
+        self.policy.as_ref().map(|policy| policy.version())
+    }
+
+    /// The version of the newest verified policy, in force or not; 0 if there is none.
+    pub(crate) fn get_newest_version(&self) -> PolicyVersion {
+        self.tracker.get_newest().map_or(PolicyVersion(0), SignedPolicy::version)
+    }
+
+    pub(crate) fn is_confirmed(&self) -> bool {
+        self.tracker.is_confirmed()
+    }
+
+    pub(crate) fn handle_confirmation(&mut self, version: PolicyVersion) {
+        self.tracker.handle_confirmation(version);
+    }
+
+    /// The identifier that the next read of the store will have.
+    pub(crate) fn get_next_request_id(&self) -> u64 {
+        self.next_request_id
+    }
+
+    /// Starts a read of the store if one is due, and returns when to call again.
+    pub(crate) fn request_read(
+        &mut self,
+        now: Timestamp,
+        events: &mut VecDeque<Event>,
+    ) -> Timestamp {
+        let (started_at, is_unanswered) = self.latest_read;
+        let due_at = started_at + if is_unanswered { READ_TIMEOUT } else { READ_SPACING };
+        if now < due_at && self.next_request_id > 0 {
+            return due_at;
+        }
+        events
+            .push_back(Event::Store(StoreRequest::ReadPolicy { request_id: self.next_request_id }));
+        self.next_request_id += 1;
+        self.latest_read = (now, true);
+        now + READ_TIMEOUT
+    }
+
+    /// Returns the request identifier and version of a completed read.
+    pub(crate) fn handle_store_event(&mut self, event: StoreEvent) -> Option<(u64, PolicyVersion)> {
+        match event {
+            StoreEvent::PolicyRead { request_id, policy } => {
+                let version = policy.version();
+                self.latest_read.1 &= request_id + 1 != self.next_request_id;
+                self.handle_candidate(policy).then(|| self.tracker.handle_confirmation(version))?;
+                return Some((request_id, version));
+            }
+            StoreEvent::PolicyChanged(policy) => drop(self.handle_candidate(policy)),
+            StoreEvent::RosterChanged(roster) => self.roster = Some(roster),
+            StoreEvent::PolicyPersisted(version) => self.tracker.handle_persisted(version),
+        }
+        None
+    }
+
+    /// Returns a policy that must be applied now. The caller applies it, then calls
+    /// [`acknowledge`](Self::acknowledge).
+    pub(crate) fn poll_policy(&mut self, events: &mut VecDeque<Event>) -> Option<Arc<Policy>> {
+        loop {
+            match self.tracker.poll_action()? {
+                VersionAction::Persist(signed) => {
+                    events.push_back(Event::Store(StoreRequest::PersistPolicy(signed)))
+                }
+                VersionAction::Apply(policy) => return Some(self.policy.insert(policy).clone()),
+            }
+        }
+    }
+
+    /// Announces the policy in force. A shop gives its group, and leaves the store to its hub.
+    pub(crate) fn acknowledge(&self, group: Option<&str>, events: &mut VecDeque<Event>) {
+        let Some(policy) = self.policy.clone() else { return };
+        let version = policy.version();
+        tracing::info!(%version, "policy applied");
+        events.push_back(Event::PolicyApplied { policy, group: group.map(str::to_owned) });
+        events.push_back(Event::PolicyAcknowledged(version));
+        if group.is_none() {
+            events.push_back(Event::Store(StoreRequest::RecordAcknowledgement {
+                gateway: self.name.clone(),
+                version,
+            }));
+        }
+    }
+
+    /// Asks a peer that holds `offered` for the next parts, if that version is newer.
+    pub(crate) fn request_parts(
+        &self,
+        download: &mut PolicyDownload,
+        offered: PolicyVersion,
+        tunnel: &mut Tunnel,
+    ) {
+        if offered > self.get_newest_version() {
+            if download.version != offered {
+                *download = PolicyDownload { version: offered, ..PolicyDownload::default() };
+            }
+            download.requested_end = download.bytes.len() + PARTS_PER_REQUEST * PART_LENGTH;
+            Message::PolicyRequest { version: offered, offset: download.bytes.len() as u32 }
+                .send(tunnel);
+        }
+    }
+
+    /// Takes a `PolicyRequest` or `PolicyPart`, and ignores other messages.
+    pub(crate) fn handle_transfer(
+        &mut self,
+        message: Message,
+        download: &mut PolicyDownload,
+        tunnel: &mut Tunnel,
+    ) {
+        match message {
+            Message::PolicyRequest { version, offset } => {
+                let Some(signed) =
+                    self.tracker.get_newest().filter(|signed| signed.version() == version)
+                else {
+                    return;
+                };
+                let (length, rest) =
+                    (signed.as_bytes().len() as u32, signed.as_bytes().get(offset as usize..));
+                for (index, part) in
+                    rest.unwrap_or_default().chunks(PART_LENGTH).take(PARTS_PER_REQUEST).enumerate()
+                {
+                    let offset = offset + (index * PART_LENGTH) as u32;
+                    Message::PolicyPart { version, length, offset, bytes: part.to_vec() }
+                        .send(tunnel);
+                }
+            }
+            Message::PolicyPart { version, length, offset, bytes } => {
+                let is_next =
+                    (version, offset as usize) == (download.version, download.bytes.len());
+                if !is_next || length as usize > MAX_SIGNED_POLICY_BYTES {
+                    return;
+                }
+                download.bytes.extend(bytes);
+                if download.bytes.len() >= length as usize {
+                    match SignedPolicy::from_bytes(std::mem::take(download).bytes) {
+                        Ok(signed) => drop(self.handle_candidate(signed)),
+                        Err(error) => {
+                            tracing::warn!(%error, %version, "received a malformed policy")
+                        }
+                    }
+                } else if download.bytes.len() >= download.requested_end {
+                    self.request_parts(download, version, tunnel);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Returns whether the policy is valid or not newer.
+    fn handle_candidate(&mut self, signed: SignedPolicy) -> bool {
+        let version = signed.version();
+        self.tracker
+            .handle_candidate(signed)
+            .inspect_err(|error| tracing::warn!(%error, %version, "rejected a policy"))
+            .is_ok()
+    }
+}
+
+/// The parts of a policy received from one peer.
+#[derive(Default)]
+pub(crate) struct PolicyDownload {
+    version: PolicyVersion,
+    bytes: Vec<u8>,
+    requested_end: usize,
+}

@@ -1,0 +1,262 @@
+//! The shop's control loop: queries to its hubs, the choice of hub, and the state of its connectors.
+
+use std::time::Duration;
+
+use nestgate_tunnel::Tunnel;
+use nestgate_wire::{Attachment, GatewayId, ResetReason, Timestamp, Transport};
+
+use super::Shop;
+use super::failover::Switch;
+use crate::edge::SESSION_TIMEOUT;
+use crate::message::{Answer, ConnectorState, MAX_WATCHED_CONNECTORS, Message, Query};
+
+/// The time between runs of the control loop: during a comparison of hubs, while something is
+/// pending, and otherwise.
+const COMPARISON_INTERVAL: Duration = Duration::from_millis(10);
+const BUSY_INTERVAL: Duration = Duration::from_millis(50);
+const IDLE_INTERVAL: Duration = Duration::from_millis(250);
+/// The time between queries to the active hub and to a standby.
+const ACTIVE_QUERY_INTERVAL: Duration = Duration::from_secs(1);
+const STANDBY_QUERY_INTERVAL: Duration = Duration::from_secs(2);
+/// The time between pings on an idle path. The first bounds the detection of a dead hub while flows
+/// are open. The standby's stays under common NAT timeouts. The metered ones cost 0.6 MB a day.
+const CONTROL_PATH_KEEPALIVE: Duration = Duration::from_millis(100);
+const ACTIVE_KEEPALIVE: Duration = Duration::from_secs(1);
+const STANDBY_KEEPALIVE: Duration = Duration::from_secs(8);
+const METERED_ACTIVE_KEEPALIVE: Duration = Duration::from_secs(60);
+const METERED_STANDBY_KEEPALIVE: Duration = Duration::from_secs(300);
+/// While other connectors work, datagram flows leave a silent one after the first time, and its
+/// streams are reset after the second.
+const DATAGRAM_MOVE_DELAY: Duration = Duration::from_secs(1);
+const CONNECTOR_TIMEOUT: Duration = Duration::from_secs(30);
+
+impl Shop {
+    pub(super) fn run_control_loop(&mut self, now: Timestamp) {
+        self.apply_new_policies(now);
+        let active = self.get_active_hub();
+        self.hubs.update_links(now, active, &mut self.rng);
+        let connectors: Vec<_> = self.sessions.peers.iter().map(|(_, peer)| peer.id).collect();
+        if let Some(switch) =
+            self.failover.decide(now, &mut self.hubs, active, &connectors, &mut self.rng)
+        {
+            self.switch_hub(now, &switch);
+        }
+        self.review_sessions(now);
+        self.shares.set_connectors(self.sessions.peers.iter().map(|(_, peer)| peer.id));
+        self.drain.advance(now, &mut self.sessions);
+        let is_waiting = self.send_queries(now);
+        self.control_at = now
+            + match self.failover.is_comparing(now) {
+                true => COMPARISON_INTERVAL,
+                false if is_waiting || self.attachment.is_none() => BUSY_INTERVAL,
+                false => IDLE_INTERVAL,
+            };
+    }
+
+    pub(super) fn handle_message(&mut self, now: Timestamp, position: usize, message: Message) {
+        self.control_at = now;
+        match message {
+            Message::Answer(answer) => self.handle_answer(now, position, answer),
+            Message::Invite(connector) => drop(self.open_session(now, connector)),
+            message => {
+                if let Some(tunnel) = &mut self.hubs.links[position].dialer.tunnel {
+                    self.policy.handle_transfer(message, &mut self.download, tunnel);
+                }
+            }
+        }
+    }
+
+    fn handle_answer(&mut self, now: Timestamp, position: usize, mut answer: Answer) {
+        let is_active =
+            self.get_active_hub().is_none_or(|hub| hub == self.hubs.links[position].dialer.hub);
+        let link = &mut self.hubs.links[position];
+        if link.answer.as_ref().is_some_and(|known| known.number >= answer.number) {
+            return;
+        }
+        if let Some((_, version)) =
+            answer.confirmation.filter(|confirmation| confirmation.0 == self.nonce)
+        {
+            self.policy.handle_confirmation(version);
+        }
+        if let Some(tunnel) = &mut link.dialer.tunnel {
+            self.policy.request_parts(&mut self.download, answer.newest_version, tunnel);
+        }
+        let profile = answer
+            .profile
+            .take()
+            .filter(|profile| is_active && self.profile.as_ref() != Some(profile));
+        let is_complete = answer.query_number == link.query_count;
+        (link.answer, link.answered_at) = (Some(answer), now);
+        if is_active && is_complete && self.attachment.is_some() {
+            link.needs_query |= self.services.update(link);
+        }
+        if let Some(profile) = profile {
+            self.profile_hash = profile.compute_hash();
+            self.profile = Some(profile);
+            self.apply_policy(now);
+        }
+    }
+
+    fn apply_new_policies(&mut self, now: Timestamp) {
+        while self.profile.is_some() && self.policy.poll_policy(&mut self.sessions.events).is_some()
+        {
+            self.apply_policy(now);
+        }
+    }
+
+    /// Applies the policy in force with the present profile.
+    fn apply_policy(&mut self, now: Timestamp) {
+        let (Some(policy), Some(profile)) = (self.policy.get_policy(), &self.profile) else {
+            return;
+        };
+        self.hubs.set_policy_hubs(policy.hubs());
+        self.services.set_policy(self.id, policy, &profile.group);
+        self.sessions.peers.iter_mut().for_each(|(_, peer)| peer.shop.clone_from(profile));
+        self.sessions.set_policy(now, policy.clone());
+        self.policy.acknowledge(Some(&profile.group), &mut self.sessions.events);
+        self.hubs.links.iter_mut().for_each(|link| link.needs_query = true);
+    }
+
+    fn switch_hub(&mut self, now: Timestamp, &Switch { hub, graceful }: &Switch) {
+        let counter = self.attachment.map_or(0, |previous| previous.counter + 1);
+        let attachment = *self.attachment.insert(Attachment { counter, hub, graceful });
+        self.hubs.links.iter_mut().for_each(|link| link.needs_query = true);
+        if let Some(link) = self.hubs.find_link_mut(hub) {
+            tracing::info!(hub = link.dialer.name, graceful, "active hub changed");
+            // A standby's paths are pinged rarely, so one may have failed unnoticed.
+            link.dialer
+                .tunnel
+                .iter_mut()
+                .flat_map(Tunnel::iter_paths_mut)
+                .for_each(|(_, path)| path.send_ping());
+        }
+        for index in self.sessions.list_indexes() {
+            self.sessions.update(index, |peer| peer.session.set_attachment(now, attachment));
+        }
+        self.refresh_signals(now);
+    }
+
+    /// Opens the sessions that services need, and ends those whose connectors are gone.
+    fn review_sessions(&mut self, now: Timestamp) {
+        let current: Vec<GatewayId> = self.services.iter_current().collect();
+        for &connector in &current {
+            self.open_session(now, connector);
+        }
+        let link = self
+            .get_active_hub()
+            .and_then(|hub| self.hubs.find_link(hub))
+            .filter(|link| link.dialer.is_working());
+        let has_connectors =
+            link.and_then(|link| link.answer.as_ref()).is_some_and(|answer| answer.has_connectors);
+        for index in self.sessions.list_indexes() {
+            let peer = &mut self.sessions.peers[index];
+            let report = link.and_then(|link| link.find_report(peer.id)).copied();
+            let state = report.map_or(ConnectorState::Silent, |report| report.state);
+            let is_replaced = !current.contains(&peer.id);
+            if state.is_reachable() || !has_connectors {
+                peer.state.reachable_at = now;
+            }
+            let silence = now - peer.state.reachable_at.max(peer.session.get_receive_time());
+            let has_exited = state == ConnectorState::Exited
+                && peer.state.run_id == report.map(|report| report.run_id);
+            if has_exited {
+                self.sessions.remove(index, ResetReason::PeerLost);
+            } else if self.services.find_connector(peer.id).is_none() {
+                self.sessions.remove(index, ResetReason::Denied);
+            } else if (is_replaced && silence > CONNECTOR_TIMEOUT)
+                || now - peer.session.get_receive_time() > SESSION_TIMEOUT
+            {
+                self.sessions.remove(index, ResetReason::PeerTimeout);
+            } else if is_replaced
+                && (state == ConnectorState::Draining || silence > DATAGRAM_MOVE_DELAY)
+            {
+                self.sessions.reset_flows(index, Some(Transport::Udp), ResetReason::PeerTimeout);
+            } else if let Some(report) = report.filter(|_| state.is_reachable()) {
+                peer.state.leg_rtt = report.rtt_micros as f32 / 1e6;
+                if peer
+                    .state
+                    .run_id
+                    .replace(report.run_id)
+                    .is_some_and(|run_id| run_id != report.run_id)
+                {
+                    self.sessions.update(index, |peer| peer.session.reconnect());
+                }
+            }
+        }
+        self.refresh_signals(now);
+    }
+
+    /// Sets keepalives and sends the queries that are due. Returns whether an answer is awaited.
+    fn send_queries(&mut self, now: Timestamp) -> bool {
+        let mut connectors: Vec<_> =
+            self.sessions.peers.iter().map(|(_, peer)| (peer.id, true)).collect();
+        for watched in self.services.iter_watched() {
+            if connectors.iter().all(|known| known.0 != watched) {
+                connectors.push((watched, false));
+            }
+        }
+        connectors.truncate(MAX_WATCHED_CONNECTORS);
+        let mut is_waiting = false;
+        for link in &mut self.hubs.links {
+            let Some(tunnel) = &mut link.dialer.tunnel else { continue };
+            let attach_counter = self
+                .attachment
+                .filter(|attachment| attachment.hub == link.dialer.hub)
+                .map(|attachment| attachment.counter);
+            let rtt = set_keepalives(tunnel, attach_counter.is_some(), self.sessions.has_flows());
+            let is_unanswered = link.answer.as_ref().is_none_or(|answer| {
+                answer.query_number != link.query_count
+                    || answer.newest_version > self.policy.get_newest_version()
+            });
+            let interval = match rtt {
+                Some(rtt) if is_unanswered || !self.policy.is_confirmed() => {
+                    2 * BUSY_INTERVAL + rtt
+                }
+                Some(_) if attach_counter.is_some() => ACTIVE_QUERY_INTERVAL,
+                Some(_) => STANDBY_QUERY_INTERVAL,
+                None if link.query_count == 0 => Duration::ZERO,
+                None => continue,
+            };
+            is_waiting |= is_unanswered;
+            if std::mem::take(&mut link.needs_query) || now >= link.queried_at + interval {
+                (link.query_count, link.queried_at) = (link.query_count + 1, now);
+                let query = Query {
+                    number: link.query_count,
+                    attach_counter,
+                    uplinks: self.uplinks,
+                    connectors: connectors.clone(),
+                    newest_version: self.policy.get_newest_version(),
+                    acknowledged_version: self.policy.get_version(),
+                    nonce: (!self.policy.is_confirmed()).then_some(self.nonce),
+                    profile_hash: self.profile_hash,
+                };
+                Message::Query(query).send(tunnel);
+            }
+        }
+        is_waiting
+    }
+}
+
+/// Returns the base RTT of the tunnel's control path, if it has one.
+fn set_keepalives(tunnel: &mut Tunnel, is_active: bool, has_flows: bool) -> Option<Duration> {
+    let control = tunnel.find_control_path();
+    let has_unmetered =
+        control.and_then(|index| tunnel.get_path(index)).is_some_and(|path| !path.is_metered);
+    for (index, path) in tunnel.iter_paths_mut() {
+        path.set_keepalive(match (is_active, path.is_metered && has_unmetered) {
+            (true, true) => METERED_ACTIVE_KEEPALIVE,
+            (false, true) => METERED_STANDBY_KEEPALIVE,
+            (true, false)
+                if has_flows
+                    && !path.is_metered
+                    && control.is_none_or(|control| control == index) =>
+            {
+                CONTROL_PATH_KEEPALIVE
+            }
+            (true, false) => ACTIVE_KEEPALIVE,
+            (false, false) if control.is_none() => ACTIVE_KEEPALIVE,
+            (false, false) => STANDBY_KEEPALIVE,
+        });
+    }
+    Some(tunnel.get_path(control?)?.get_base_rtt())
+}

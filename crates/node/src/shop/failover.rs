@@ -1,0 +1,274 @@
+//! Decides when a shop changes its active hub.
+//!
+//! Silence alone does not show whether the hub or the uplink has failed. So the shop asks all its
+//! hubs at once, and switches only if another one reaches what the active one does not.
+
+use std::time::Duration;
+
+use nestgate_tunnel::Path;
+use nestgate_wire::{GatewayId, MAX_PATHS, Timestamp};
+use rand::RngExt;
+use rand::rngs::StdRng;
+
+use super::hub_pool::{HubLink, HubPool};
+
+/// The time between two rounds of a comparison, and the time by which the active hub's answer may
+/// trail another's. Each grows by an eighth of the RTT.
+const ROUND_INTERVAL: Duration = Duration::from_millis(30);
+const ANSWER_MARGIN: Duration = Duration::from_millis(50);
+/// A comparison without a result ends after this long plus three RTTs.
+const COMPARISON_TIMEOUT: Duration = Duration::from_secs(1);
+/// An uplink is as good as another if its base RTT is within this.
+const RTT_TOLERANCE: Duration = Duration::from_millis(10);
+/// At the start, a more preferred hub gets this long to answer too.
+const START_WAIT: Duration = Duration::from_millis(300);
+/// Shops leave a draining hub within this time, and return to a preferred one within this range.
+const DRAIN_SPREAD: Duration = Duration::from_secs(2);
+const RETURN_DELAY: std::ops::Range<Duration> = Duration::from_secs(10)..Duration::from_secs(60);
+
+/// A decision to change the active hub.
+pub(super) struct Switch {
+    pub(super) hub: GatewayId,
+    /// Whether the previous hub still works.
+    pub(super) graceful: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Failover {
+    /// A comparison for each uplink on which the active hub is in doubt.
+    uplinks: [Option<Comparison>; MAX_PATHS],
+    /// A comparison while the active hub does not reach a connector.
+    connectors: Option<Comparison>,
+    /// The hub of a voluntary move, and its time.
+    planned: Option<(GatewayId, Timestamp)>,
+}
+
+/// Simultaneous probes of every hub.
+struct Comparison {
+    started_at: Timestamp,
+    ends_at: Timestamp,
+    next_round_at: Timestamp,
+    /// When another hub first answered.
+    answered_at: Option<Timestamp>,
+}
+
+enum Step {
+    Wait,
+    Probe,
+    Switch,
+}
+
+impl Comparison {
+    fn new(now: Timestamp, rtt: Duration) -> Self {
+        Self {
+            started_at: now,
+            ends_at: now + COMPARISON_TIMEOUT + 3 * rtt,
+            next_round_at: now,
+            answered_at: None,
+        }
+    }
+
+    /// `evidence_at` is when another hub last showed that it is better.
+    fn advance(&mut self, now: Timestamp, rtt: Duration, evidence_at: Option<Timestamp>) -> Step {
+        if now >= self.ends_at {
+            if evidence_at.is_none_or(|at| at <= self.ends_at) {
+                return Step::Wait;
+            }
+            *self = Self::new(now, rtt);
+        }
+        match evidence_at {
+            Some(at) if at >= self.started_at + rtt => {
+                if now >= *self.answered_at.get_or_insert(now) + ANSWER_MARGIN + rtt / 8 {
+                    return Step::Switch;
+                }
+            }
+            _ => self.answered_at = None,
+        }
+        if now < self.next_round_at {
+            return Step::Wait;
+        }
+        self.next_round_at = now + ROUND_INTERVAL + rtt / 8;
+        Step::Probe
+    }
+}
+
+impl Failover {
+    /// Whether a comparison is running, so that [`decide`](Self::decide) is needed every few
+    /// milliseconds.
+    pub(super) fn is_comparing(&self, now: Timestamp) -> bool {
+        self.uplinks
+            .iter()
+            .chain([&self.connectors])
+            .flatten()
+            .any(|comparison| now < comparison.ends_at)
+    }
+
+    /// Queues the probes that are due, and returns a decision. `connectors` have sessions.
+    pub(super) fn decide(
+        &mut self,
+        now: Timestamp,
+        pool: &mut HubPool,
+        active: Option<GatewayId>,
+        connectors: &[GatewayId],
+        rng: &mut StdRng,
+    ) -> Option<Switch> {
+        let links = &mut pool.links[..];
+        let switch = match links.iter().position(|link| active == Some(link.dialer.hub)) {
+            None => choose_first_hub(now, links).map(|hub| Switch { hub, graceful: false }),
+            Some(active) => (0..MAX_PATHS)
+                .find_map(|uplink| self.compare_uplink(now, links, active, uplink, connectors))
+                .or_else(|| self.compare_connectors(now, links, active, connectors))
+                .map(|hub| Switch { hub, graceful: false })
+                .or_else(|| {
+                    self.plan_move(now, links, active, connectors, rng)
+                        .map(|hub| Switch { hub, graceful: true })
+                }),
+        };
+        switch.inspect(|_| *self = Self::default())
+    }
+
+    fn compare_uplink(
+        &mut self,
+        now: Timestamp,
+        links: &mut [HubLink],
+        active: usize,
+        uplink: usize,
+        connectors: &[GatewayId],
+    ) -> Option<GatewayId> {
+        let active_dialer = &links[active].dialer;
+        let rtts =
+            links.iter().filter_map(|link| link.dialer.get_path(uplink)).map(Path::get_base_rtt);
+        let rtt = rtts.filter(|rtt| !rtt.is_zero()).min();
+        let is_good = |other: usize| {
+            let is_fast = |path: &Path| {
+                other == uplink || rtt.is_none_or(|rtt| path.get_base_rtt() <= rtt + RTT_TOLERANCE)
+            };
+            let is_free = |path: &Path| {
+                !path.is_metered
+                    || active_dialer.get_path(uplink).is_some_and(|doubted| doubted.is_metered)
+            };
+            active_dialer
+                .get_path(other)
+                .is_some_and(|path| !path.is_in_doubt(now) && is_fast(path) && is_free(path))
+        };
+        let Some(rtt) = rtt.filter(|_| !(0..MAX_PATHS).any(is_good)) else {
+            self.uplinks[uplink] = None;
+            return None;
+        };
+        let comparison = self.uplinks[uplink].get_or_insert_with(|| Comparison::new(now, rtt));
+        let get_answer_time = |link: &HubLink| {
+            link.dialer.get_path(uplink).filter(|path| path.is_up())?.get_progress_time()
+        };
+        let active_reach = count_reached(&links[active], connectors);
+        let is_candidate = |link: &HubLink| {
+            let is_useful = !active_dialer.is_working()
+                || (link.is_healthy() && count_reached(link, connectors) >= active_reach);
+            link.answer.is_some()
+                && is_useful
+                && get_answer_time(link) >= Some(comparison.started_at + rtt)
+        };
+        let best = find_best(links, active, connectors, is_candidate);
+        let has_failed = !active_dialer.get_path(uplink).is_some_and(Path::is_up);
+        match comparison.advance(now, rtt, best.and_then(|best| get_answer_time(&links[best]))) {
+            Step::Switch if has_failed => return best.map(|best| links[best].dialer.hub),
+            Step::Probe => links
+                .iter_mut()
+                .filter_map(|link| link.dialer.get_path_mut(uplink))
+                .for_each(Path::send_ping),
+            Step::Switch | Step::Wait => {}
+        }
+        None
+    }
+
+    fn compare_connectors(
+        &mut self,
+        now: Timestamp,
+        links: &mut [HubLink],
+        active: usize,
+        connectors: &[GatewayId],
+    ) -> Option<GatewayId> {
+        let active_link = &links[active];
+        let active_reach = count_reached(active_link, connectors);
+        let path = active_link
+            .dialer
+            .tunnel
+            .as_ref()
+            .and_then(|tunnel| tunnel.get_path(tunnel.find_control_path()?));
+        let Some(rtt) = path.map(Path::get_base_rtt).filter(|_| active_reach < connectors.len())
+        else {
+            self.connectors = None;
+            return None;
+        };
+        let comparison = self.connectors.get_or_insert_with(|| Comparison::new(now, rtt));
+        let is_candidate = |link: &HubLink| {
+            link.is_healthy()
+                && count_reached(link, connectors) > active_reach
+                && link.answered_at >= comparison.started_at + rtt
+        };
+        let best = find_best(links, active, connectors, is_candidate);
+        match comparison.advance(now, rtt, best.map(|best| links[best].answered_at)) {
+            Step::Switch => return best.map(|best| links[best].dialer.hub),
+            Step::Probe => links.iter_mut().for_each(|link| link.needs_query = true),
+            Step::Wait => {}
+        }
+        None
+    }
+
+    /// Leaves a draining hub, or returns to a more preferred one, after a random delay.
+    fn plan_move(
+        &mut self,
+        now: Timestamp,
+        links: &[HubLink],
+        active: usize,
+        connectors: &[GatewayId],
+        rng: &mut StdRng,
+    ) -> Option<GatewayId> {
+        let active_link = &links[active];
+        let is_draining = active_link.answer.as_ref().is_some_and(|answer| answer.is_draining);
+        let is_as_good = |link: &HubLink| {
+            let is_up =
+                |link: &HubLink, uplink| link.dialer.get_path(uplink).is_some_and(Path::is_up);
+            link.is_healthy()
+                && count_reached(link, connectors) >= count_reached(active_link, connectors)
+                && (is_draining
+                    || (0..MAX_PATHS)
+                        .all(|uplink| is_up(link, uplink) || !is_up(active_link, uplink)))
+        };
+        let candidates = if is_draining { links } else { &links[..active] };
+        let Some(target) =
+            candidates.iter().find(|link| is_as_good(link)).map(|link| link.dialer.hub)
+        else {
+            self.planned = None;
+            return None;
+        };
+        self.planned
+            .take_if(|&mut (hub, at)| hub != target || (is_draining && at > now + DRAIN_SPREAD));
+        let delays = if is_draining { Duration::ZERO..DRAIN_SPREAD } else { RETURN_DELAY };
+        let (hub, at) =
+            *self.planned.get_or_insert_with(|| (target, now + rng.random_range(delays)));
+        (now >= at).then_some(hub)
+    }
+}
+
+fn choose_first_hub(now: Timestamp, links: &[HubLink]) -> Option<GatewayId> {
+    let position = links.iter().position(HubLink::is_healthy)?;
+    (position == 0 || now - links[position].changed_at >= START_WAIT)
+        .then_some(links[position].dialer.hub)
+}
+
+/// The candidate that reaches the most connectors, and of those the most preferred.
+fn find_best(
+    links: &[HubLink],
+    active: usize,
+    connectors: &[GatewayId],
+    is_candidate: impl Fn(&HubLink) -> bool,
+) -> Option<usize> {
+    let candidates =
+        (0..links.len()).rev().filter(|&index| index != active && is_candidate(&links[index]));
+    candidates
+        .max_by_key(|&index| (count_reached(&links[index], connectors), links[index].is_healthy()))
+}
+
+fn count_reached(link: &HubLink, connectors: &[GatewayId]) -> usize {
+    connectors.iter().filter(|&&connector| link.reaches(connector)).count()
+}

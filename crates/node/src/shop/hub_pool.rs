@@ -1,0 +1,165 @@
+//! The hubs that a shop knows, and the tunnels that it keeps: one active, one standby.
+
+use std::time::Duration;
+
+use nestgate_policy::HubEntry;
+use nestgate_wire::{GatewayId, Role, Timestamp};
+use rand::rngs::StdRng;
+
+use crate::dialer::Dialer;
+use crate::message::{Answer, ConnectorReport};
+use crate::rendezvous::compute_rank;
+use crate::select_worker;
+
+/// The number of healthy hubs to keep tunnels with.
+const HEALTHY_HUB_COUNT: usize = 2;
+/// A hub that is not healthy gets this long before the next is dialled too: with a working active
+/// hub, and without one.
+const DIAL_GRACE: Duration = Duration::from_secs(2);
+const URGENT_DIAL_GRACE: Duration = Duration::from_millis(250);
+/// A tunnel that is no longer needed stays this long, for the packets in flight.
+const LINGER: Duration = Duration::from_secs(3);
+
+/// The tunnel to one hub, and what that hub has said.
+pub(super) struct HubLink {
+    pub(super) dialer: Dialer,
+    pub(super) answer: Option<Answer>,
+    /// The tunnel identifier that `answer` and the query numbers belong to.
+    pub(super) remote_tunnel_id: u64,
+    pub(super) answered_at: Timestamp,
+    pub(super) query_count: u32,
+    pub(super) queried_at: Timestamp,
+    pub(super) needs_query: bool,
+    /// When the link became healthy or unhealthy.
+    pub(super) changed_at: Timestamp,
+    was_healthy: bool,
+    needed_at: Timestamp,
+}
+
+impl HubLink {
+    /// Whether the hub answers, reaches a connector and is not draining.
+    pub(super) fn is_healthy(&self) -> bool {
+        self.dialer.is_working()
+            && self
+                .answer
+                .as_ref()
+                .is_some_and(|answer| answer.has_connectors && !answer.is_draining)
+    }
+
+    pub(super) fn find_report(&self, connector: GatewayId) -> Option<&ConnectorReport> {
+        self.answer.as_ref()?.connectors.iter().find(|report| report.id == connector)
+    }
+
+    pub(super) fn reaches(&self, connector: GatewayId) -> bool {
+        self.find_report(connector).is_some_and(|report| report.state.is_reachable())
+    }
+}
+
+pub(super) struct HubPool {
+    shop: GatewayId,
+    /// The hubs of the configuration file. No policy removes them, so none cuts the control channel.
+    configured: Vec<HubEntry>,
+    /// Every known hub, most preferred first.
+    entries: Vec<(GatewayId, HubEntry)>,
+    /// In the order of `entries`.
+    pub(super) links: Vec<HubLink>,
+}
+
+impl HubPool {
+    pub(super) fn new(shop: GatewayId, configured: Vec<HubEntry>) -> Self {
+        let mut pool = Self { shop, configured, entries: Vec::new(), links: Vec::new() };
+        pool.set_policy_hubs(&[]);
+        pool
+    }
+
+    /// Orders the hubs by rendezvous hash, with a second choice from another site if there is one.
+    /// Hubs that only the configuration lists come last.
+    pub(super) fn set_policy_hubs(&mut self, hubs: &[HubEntry]) {
+        let is_listed = |hub: &HubEntry| hubs.iter().any(|listed| listed.key == hub.key);
+        let all = hubs.iter().chain(self.configured.iter().filter(|hub| !is_listed(hub)));
+        self.entries = all.map(|hub| (hub.key.derive_id(), hub.clone())).collect();
+        self.entries
+            .sort_by_cached_key(|(id, hub)| (!is_listed(hub), compute_rank(self.shop, *id)));
+        let candidates =
+            &self.entries[..if hubs.is_empty() { self.entries.len() } else { hubs.len() }];
+        if let Some(position) =
+            candidates.iter().position(|(_, hub)| hub.site != candidates[0].1.site)
+        {
+            self.entries[1..=position].rotate_right(1);
+        }
+        for link in &mut self.links {
+            if let Some((_, hub)) = self.entries.iter().find(|entry| entry.0 == link.dialer.hub) {
+                link.dialer.update_entry(Role::Shop, hub, select_worker(self.shop, hub.workers));
+            }
+        }
+        self.sort_links();
+    }
+
+    pub(super) fn find_link(&self, hub: GatewayId) -> Option<&HubLink> {
+        self.links.iter().find(|link| link.dialer.hub == hub)
+    }
+
+    pub(super) fn find_link_mut(&mut self, hub: GatewayId) -> Option<&mut HubLink> {
+        self.links.iter_mut().find(|link| link.dialer.hub == hub)
+    }
+
+    /// Dials hubs in order until two are healthy, and drops the tunnels after those.
+    pub(super) fn update_links(
+        &mut self,
+        now: Timestamp,
+        active: Option<GatewayId>,
+        rng: &mut StdRng,
+    ) {
+        for link in &mut self.links {
+            if link.was_healthy != link.is_healthy() {
+                link.changed_at = now;
+            }
+            link.was_healthy = link.is_healthy();
+            if active == Some(link.dialer.hub) {
+                link.needed_at = now;
+            }
+        }
+        let is_urgent = !self.links.iter().any(HubLink::is_healthy);
+        let grace = if is_urgent && active.is_some() { URGENT_DIAL_GRACE } else { DIAL_GRACE };
+        let mut usable_count = 0;
+        for (id, hub) in &self.entries {
+            if usable_count == HEALTHY_HUB_COUNT {
+                break;
+            }
+            let position =
+                self.links.iter().position(|link| link.dialer.hub == *id).unwrap_or_else(|| {
+                    self.links.push(HubLink {
+                        dialer: Dialer::new(
+                            now,
+                            Role::Shop,
+                            hub,
+                            select_worker(self.shop, hub.workers),
+                            rng,
+                        ),
+                        answer: None,
+                        remote_tunnel_id: 0,
+                        answered_at: now,
+                        query_count: 0,
+                        queried_at: now,
+                        needs_query: true,
+                        changed_at: now,
+                        was_healthy: false,
+                        needed_at: now,
+                    });
+                    self.links.len() - 1
+                });
+            let link = &mut self.links[position];
+            link.needed_at = now;
+            usable_count += usize::from(link.is_healthy() || now - link.changed_at < grace);
+        }
+        self.links.retain(|link| now - link.needed_at < LINGER);
+        self.links.iter_mut().for_each(|link| link.dialer.is_urgent = is_urgent);
+        self.sort_links();
+    }
+
+    fn sort_links(&mut self) {
+        let find_position =
+            |link: &HubLink| self.entries.iter().position(|entry| entry.0 == link.dialer.hub);
+        self.links.sort_by_key(|link| find_position(link).unwrap_or(usize::MAX));
+    }
+}

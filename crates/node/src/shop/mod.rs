@@ -1,0 +1,362 @@
+//! The shop: one end of both layers.
+
+mod control;
+mod failover;
+mod hub_pool;
+mod services;
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use nestgate_proxy::Side;
+use nestgate_tunnel::{PathAddress, Received};
+use nestgate_wire::frame::RelayHeader;
+use nestgate_wire::packet::Packet;
+use nestgate_wire::{
+    Attachment, DropCause, DropCounters, GatewayId, MAX_PATHS, PathSignal, PathState, Role,
+    Timestamp,
+};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
+use self::failover::Failover;
+use self::hub_pool::HubPool;
+use self::services::Services;
+use crate::authorization::FlowKey;
+use crate::dialer::LocalIdentity;
+use crate::edge::{Drain, SessionTable, implement_edge};
+use crate::message::{Message, ShopProfile, Uplink};
+use crate::policy_agent::{PolicyAgent, PolicyDownload};
+use crate::shares::PathShares;
+use crate::{Event, Gateway, Refusal, ShopSettings, Status, StoreEvent, Transmit, TunnelStatus};
+
+/// The time that a drain gives open streams to finish.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// A shop gateway.
+pub struct Shop {
+    id: GatewayId,
+    identity: LocalIdentity,
+    uplinks: [Option<Uplink>; MAX_PATHS],
+    policy: PolicyAgent,
+    download: PolicyDownload,
+    /// Identifies the read of the store that confirms the policy for this run.
+    nonce: u64,
+    /// What the hubs' roster says about this shop, and its hash.
+    profile: Option<ShopProfile>,
+    profile_hash: u32,
+    hubs: HubPool,
+    failover: Failover,
+    attachment: Option<Attachment>,
+    services: Services,
+    shares: PathShares,
+    sessions: SessionTable<ConnectorView>,
+    control_at: Timestamp,
+    /// Which paths to the active hub were in doubt when the control loop last ran.
+    doubts: [bool; MAX_PATHS],
+    drain: Drain,
+    drops: DropCounters,
+    rng: StdRng,
+}
+
+/// What the active hub has said about the connector of a session.
+struct ConnectorView {
+    run_id: Option<u32>,
+    /// The base RTT between hub and connector, in seconds.
+    leg_rtt: f32,
+    reachable_at: Timestamp,
+}
+
+impl ConnectorView {
+    /// Extends a signal of an uplink to the whole way to the connector. The hub has already added
+    /// the leg's queue delay.
+    fn add_leg(&self, signal: PathSignal) -> PathSignal {
+        PathSignal { base_rtt: signal.base_rtt + self.leg_rtt, ..signal }
+    }
+}
+
+impl Shop {
+    /// Creates a shop. It carries traffic when a hub has confirmed the policy.
+    pub fn new(now: Timestamp, settings: ShopSettings) -> Self {
+        let ShopSettings { gateway, hubs, uplinks } = settings;
+        let mut rng = StdRng::from_seed(gateway.seed);
+        let id = gateway.key.derive_public_key().derive_id();
+        let uplinks = std::array::from_fn(|index| {
+            uplinks.get(index).map(|uplink| Uplink { kind: uplink.kind, metered: uplink.metered })
+        });
+        let mut hubs = HubPool::new(id, hubs);
+        if let Some(stored) = gateway
+            .stored_policy
+            .as_ref()
+            .and_then(|stored| stored.verify(&gateway.policy_key).ok())
+        {
+            // An unconfirmed policy serves only as a list of addresses to dial.
+            hubs.set_policy_hubs(stored.hubs());
+        }
+        Self {
+            id,
+            uplinks,
+            policy: PolicyAgent::new(&gateway),
+            download: PolicyDownload::default(),
+            nonce: rng.random(),
+            profile: None,
+            profile_hash: 0,
+            hubs,
+            failover: Failover::default(),
+            attachment: None,
+            services: Services::default(),
+            shares: PathShares::default(),
+            sessions: SessionTable::new(Side::Shop, &gateway.name, &gateway.key, &mut rng),
+            identity: LocalIdentity {
+                key: gateway.key,
+                role: Role::Shop,
+                run_id: rng.random(),
+                worker_index: 0,
+                worker_count: 1,
+                metered_sockets: uplinks
+                    .iter()
+                    .flatten()
+                    .map(|uplink: &Uplink| uplink.metered)
+                    .collect(),
+            },
+            control_at: now,
+            doubts: [false; MAX_PATHS],
+            drain: Drain::default(),
+            drops: DropCounters::default(),
+            rng,
+        }
+    }
+
+    fn get_active_hub(&self) -> Option<GatewayId> {
+        self.attachment.map(|attachment| attachment.hub)
+    }
+
+    fn find_session(&mut self, now: Timestamp, key: &FlowKey) -> Result<usize, Refusal> {
+        let (policy, profile) =
+            self.policy.get_policy().zip(self.profile.as_ref()).ok_or(Refusal::NotReady)?;
+        let decision = key.classify(policy, profile, true).ok_or(Refusal::Denied)?;
+        if !self.sessions.has_flows() {
+            // The keepalive interval depends on it.
+            self.control_at = now;
+        }
+        self.services
+            .get_current(decision.service)
+            .and_then(|connector| self.open_session(now, connector))
+            .ok_or(Refusal::Denied)
+    }
+
+    /// The session with `connector`, which is created if the policy allows it.
+    fn open_session(&mut self, now: Timestamp, connector: GatewayId) -> Option<usize> {
+        if let Some(index) = self.sessions.find_index(connector) {
+            return Some(index);
+        }
+        let entry = self.services.find_connector(connector)?;
+        let view = ConnectorView { run_id: None, leg_rtt: 0.0, reachable_at: now };
+        let index = self.sessions.insert(now, &entry.name, entry.key, self.profile.clone()?, view);
+        let peer = &mut self.sessions.peers[index];
+        peer.uplinks = self.uplinks;
+        self.attachment
+            .into_iter()
+            .for_each(|attachment| peer.session.set_attachment(now, attachment));
+        self.sessions.apply_policy(now, index);
+        self.hubs.links.iter_mut().for_each(|link| link.needs_query = true);
+        self.control_at = now;
+        Some(index)
+    }
+
+    /// Tells the sessions about every path whose state differs from what they know.
+    fn refresh_signals(&mut self, now: Timestamp) {
+        let link = self.get_active_hub().and_then(|hub| self.hubs.find_link(hub));
+        for index in self.sessions.list_indexes() {
+            for path in 0..MAX_PATHS {
+                let peer = &self.sessions.peers[index];
+                let is_reachable = link.is_some_and(|link| link.reaches(peer.id));
+                let signal = link
+                    .and_then(|link| link.dialer.get_path(path))
+                    .map(|path| path.get_signal(now));
+                let signal = signal.unwrap_or_default();
+                let signal = PathSignal {
+                    state: if is_reachable { signal.state } else { PathState::Silent },
+                    ..signal
+                };
+                if signal.is_up() != peer.session.get_signal(path).is_up() {
+                    self.sessions.update(index, |peer| {
+                        peer.handle_signal(now, path, peer.state.add_leg(signal))
+                    });
+                }
+            }
+        }
+    }
+
+    fn receive_packet(
+        &mut self,
+        now: Timestamp,
+        source: PathAddress,
+        bytes: &mut [u8],
+    ) -> Result<(), DropCause> {
+        let packet = Packet::parse(bytes)?;
+        let position = self
+            .hubs
+            .links
+            .iter()
+            .position(|link| link.dialer.is_recipient(&packet))
+            .ok_or(DropCause::UnknownPeer)?;
+        let is_active = self.get_active_hub() == Some(self.hubs.links[position].dialer.hub);
+        let link = &mut self.hubs.links[position];
+        let (mut messages, mut signal) = (Vec::new(), None);
+        link.dialer.handle_packet(now, &self.identity, source, bytes, |path, item| {
+            let result = match item {
+                Received::Relay(header, payload) => {
+                    self.sessions.find_index(header.peer).ok_or(DropCause::NoRoute).map(|index| {
+                        self.sessions.update(index, |peer| {
+                            peer.session.handle_packet(now, header.path, header.class, payload)
+                        });
+                    })
+                }
+                Received::Message(bytes) => {
+                    Message::parse(bytes).map(|message| messages.push(message))
+                }
+                Received::Signal(new_signal) => {
+                    signal = Some((path, new_signal));
+                    Ok(())
+                }
+            };
+            result.unwrap_or_else(|cause| self.drops.record(cause));
+        })?;
+        let remote_tunnel_id =
+            link.dialer.tunnel.as_ref().map_or(0, |tunnel| tunnel.get_greetings().1.tunnel_id);
+        if std::mem::replace(&mut link.remote_tunnel_id, remote_tunnel_id) != remote_tunnel_id {
+            (link.answer, link.query_count, self.control_at) = (None, 0, now);
+        }
+        if let Some((path, signal)) = signal.filter(|_| is_active) {
+            for (connector, signal) in self.shares.divide_signal(now, path, signal) {
+                if let Some(index) =
+                    self.sessions.find_index(connector).filter(|_| link.reaches(connector))
+                {
+                    self.sessions.update(index, |peer| {
+                        peer.handle_signal(now, path, peer.state.add_leg(signal))
+                    });
+                }
+            }
+        }
+        for message in messages {
+            self.handle_message(now, position, message);
+        }
+        Ok(())
+    }
+}
+
+implement_edge!(Shop);
+
+impl Gateway for Shop {
+    fn handle_packet(
+        &mut self,
+        now: Timestamp,
+        socket: usize,
+        remote: SocketAddr,
+        packet: &mut [u8],
+    ) {
+        if let Err(cause) = self.receive_packet(now, PathAddress { socket, remote }, packet) {
+            self.drops.record(cause);
+        }
+    }
+
+    fn handle_store_event(&mut self, now: Timestamp, event: StoreEvent) {
+        self.policy.handle_store_event(event);
+        self.control_at = now;
+    }
+
+    fn advance(&mut self, now: Timestamp) {
+        let mut has_failure = false;
+        for link in &mut self.hubs.links {
+            has_failure |= link.dialer.handle_timeout(now, &self.identity, &mut self.rng);
+        }
+        let link = self.get_active_hub().and_then(|hub| self.hubs.find_link(hub));
+        let doubts = std::array::from_fn(|path| {
+            link.and_then(|link| link.dialer.get_path(path))
+                .is_some_and(|path| path.is_in_doubt(now))
+        });
+        if has_failure
+            || std::mem::replace(&mut self.doubts, doubts) != doubts
+            || now >= self.control_at
+        {
+            self.run_control_loop(now);
+        }
+        let mut dialer = self
+            .get_active_hub()
+            .and_then(|hub| self.hubs.find_link_mut(hub))
+            .map(|link| &mut link.dialer);
+        self.sessions.advance(now, |connector, _, packet| {
+            self.shares.record_packet(
+                now,
+                connector,
+                packet.path,
+                packet.class,
+                packet.payload.len(),
+            );
+            let header = RelayHeader {
+                peer: connector,
+                path: packet.path,
+                class: packet.class,
+                realtime: packet.realtime,
+            };
+            let path = dialer.as_mut().and_then(|dialer| dialer.get_path_mut(packet.path));
+            if let Err(cause) = path
+                .ok_or(DropCause::NoRoute)
+                .and_then(|path| path.send_relay(now, header, packet.payload))
+            {
+                self.drops.record(cause);
+            }
+        });
+    }
+
+    fn poll_event(&mut self) -> Option<Event> {
+        self.sessions.events.pop_front()
+    }
+
+    fn poll_transmit(&mut self, now: Timestamp, buffer: &mut Vec<u8>) -> Option<Transmit> {
+        self.hubs.links.iter_mut().find_map(|link| link.dialer.poll_transmit(now, buffer))
+    }
+
+    fn poll_timeout(&self) -> Timestamp {
+        let timeout = self.sessions.poll_timeout().min(self.control_at);
+        self.hubs.links.iter().map(|link| link.dialer.poll_timeout()).fold(timeout, Timestamp::min)
+    }
+
+    fn start_drain(&mut self, now: Timestamp) {
+        self.drain.start(now, DRAIN_TIMEOUT, &mut self.sessions);
+        self.control_at = now;
+    }
+
+    fn get_status(&self, now: Timestamp) -> Status {
+        let active = self.get_active_hub();
+        let active_name =
+            active.and_then(|hub| self.hubs.find_link(hub)).map(|link| link.dialer.name.clone());
+        let tunnels = self.hubs.links.iter().map(|link| &link.dialer).map(|dialer| {
+            TunnelStatus::new(
+                now,
+                &dialer.name,
+                Role::Hub,
+                active == Some(dialer.hub),
+                dialer.tunnel.as_ref(),
+                &self.uplinks,
+            )
+        });
+        Status {
+            name: self.policy.get_name().to_owned(),
+            role: Role::Shop,
+            policy_version: self.policy.get_version(),
+            draining: self.sessions.is_draining,
+            tunnels: tunnels.collect(),
+            sessions: self
+                .sessions
+                .peers
+                .iter()
+                .map(|(_, peer)| peer.get_status(active_name.clone()))
+                .collect(),
+            classes: self.sessions.sum_counters(),
+            drops: self.drops,
+            hub_switch_count: self.attachment.map_or(0, |attachment| attachment.counter.into()),
+        }
+    }
+}

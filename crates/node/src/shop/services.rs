@@ -1,0 +1,90 @@
+//! Which connector a shop uses for each service.
+
+use nestgate_policy::{ConnectorEntry, Policy, is_same_name};
+use nestgate_wire::GatewayId;
+
+use super::hub_pool::HubLink;
+use crate::message::ConnectorState;
+use crate::rendezvous::compute_rank;
+
+/// The number of working connectors per service whose state the shop follows.
+const WATCHED_PER_SERVICE: usize = 2;
+
+#[derive(Default)]
+pub(super) struct Services {
+    /// Indexed like the policy's services. A service that the shop may not use has no connectors.
+    pools: Vec<Pool>,
+}
+
+struct Pool {
+    /// Most preferred first.
+    connectors: Vec<(GatewayId, ConnectorEntry)>,
+    /// The index of the connector that gets new flows.
+    current: usize,
+    /// The number of connectors that the queries name.
+    watched_count: usize,
+}
+
+impl Services {
+    pub(super) fn set_policy(&mut self, shop: GatewayId, policy: &Policy, group: &str) {
+        let pools = policy.services().iter().enumerate().map(|(index, service)| {
+            let is_member = |entry: &&ConnectorEntry| {
+                service.connectors.iter().any(|name| is_same_name(name, &entry.name))
+            };
+            let members = policy
+                .connectors()
+                .iter()
+                .filter(is_member)
+                .filter(|_| policy.is_service_allowed(group, index));
+            let mut connectors: Vec<_> =
+                members.map(|entry| (entry.key.derive_id(), entry.clone())).collect();
+            connectors.sort_by_cached_key(|(id, _)| compute_rank(shop, *id));
+            Pool { connectors, current: 0, watched_count: WATCHED_PER_SERVICE }
+        });
+        self.pools = pools.collect();
+    }
+
+    /// Follows the active hub's answer. If it reaches no connector of a service, nothing changes.
+    /// Returns whether more connectors must be watched.
+    pub(super) fn update(&mut self, link: &HubLink) -> bool {
+        let mut has_grown = false;
+        for pool in &mut self.pools {
+            let is_up = |index: &usize| {
+                link.find_report(pool.connectors[*index].0)
+                    .is_some_and(|report| report.state == ConnectorState::Up)
+            };
+            let working: Vec<_> =
+                (0..pool.connectors.len()).filter(is_up).take(WATCHED_PER_SERVICE).collect();
+            pool.current = working.first().copied().unwrap_or(pool.current);
+            let watched_count =
+                working.get(WATCHED_PER_SERVICE - 1).map_or(pool.connectors.len(), |last| last + 1);
+            has_grown |= watched_count > pool.watched_count;
+            pool.watched_count = watched_count;
+        }
+        has_grown
+    }
+
+    pub(super) fn get_current(&self, service: usize) -> Option<GatewayId> {
+        let pool = self.pools.get(service)?;
+        pool.connectors.get(pool.current).map(|connector| connector.0)
+    }
+
+    pub(super) fn iter_current(&self) -> impl Iterator<Item = GatewayId> {
+        (0..self.pools.len()).filter_map(|service| self.get_current(service))
+    }
+
+    pub(super) fn iter_watched(&self) -> impl Iterator<Item = GatewayId> {
+        self.pools.iter().flat_map(|pool| {
+            pool.connectors.iter().take(pool.watched_count).map(|connector| connector.0)
+        })
+    }
+
+    /// A connector of a service that the shop may use.
+    pub(super) fn find_connector(&self, id: GatewayId) -> Option<&ConnectorEntry> {
+        self.pools
+            .iter()
+            .flat_map(|pool| &pool.connectors)
+            .find(|connector| connector.0 == id)
+            .map(|connector| &connector.1)
+    }
+}

@@ -1,0 +1,95 @@
+//! The messages of a session.
+
+use nestgate_wire::{Attachment, FlowTuple, ResetReason, Transport};
+use serde::{Deserialize, Serialize};
+
+use crate::FlowId;
+
+/// What the opener of a flow says about it. Each end classifies it by its own policy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FlowOpening {
+    /// Its transport protocol.
+    pub transport: Transport,
+    /// Its addresses.
+    pub tuple: FlowTuple,
+    /// The DSCP of its first packet.
+    pub dscp: u8,
+}
+
+/// A reliable message. These form the bytes of flow 0, so they arrive once and in order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum ControlMessage {
+    Open(FlowId, FlowOpening),
+    /// The sender's stream ends after `length` bytes.
+    Finish {
+        flow: FlowId,
+        length: u64,
+    },
+    /// The application's host has `offset` bytes, and the end of stream if `finished`.
+    Delivered {
+        flow: FlowId,
+        offset: u64,
+        finished: bool,
+    },
+    /// The flow is closed. Without a reason, it is a datagram flow that went idle.
+    Close(FlowId, Option<ResetReason>),
+}
+
+/// The longest encoding of a [`ControlMessage`].
+pub(crate) const MAX_CONTROL_MESSAGE: usize = 64;
+
+/// The start of a QUIC DATAGRAM frame.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum DatagramHeader {
+    Report(Report),
+    /// An application's datagram, or a fragment of it, follows.
+    Application(ApplicationHeader),
+    /// A routed IP packet follows.
+    Routed,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ApplicationHeader {
+    pub(crate) flow: FlowId,
+    /// Increases across all flows of the session.
+    pub(crate) sequence: u64,
+    /// The latest time of delivery on the receiver's clock, in units of 2^16 ns.
+    pub(crate) deadline: u64,
+    /// The index of this fragment and the number of fragments, if there are several.
+    pub(crate) fragment: Option<(u8, u8)>,
+}
+
+/// The sender's state. Every field is cumulative, so a lost report needs no retransmission.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Report {
+    /// The sender's clock in microseconds.
+    pub(crate) clock: u64,
+    /// The shop's choice of hub, or the latest choice that the connector knows.
+    pub(crate) attachment: Option<Attachment>,
+    /// Whether the shop waits for the connector to confirm the attachment.
+    pub(crate) needs_answer: bool,
+    /// The bytes of flow 0 received in order.
+    pub(crate) control_offset: u64,
+    /// One entry for each usable subflow.
+    pub(crate) subflows: Vec<SubflowReceipt>,
+    /// The latest datagrams that were delivered or expired.
+    pub(crate) datagrams: Vec<DatagramReceipt>,
+}
+
+/// The bytes received in order on a subflow. It says which chunks need no reinjection, and is no
+/// acknowledgement of delivery.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct SubflowReceipt {
+    pub(crate) index: u8,
+    pub(crate) generation: u8,
+    pub(crate) stream: u64,
+    pub(crate) offset: u64,
+}
+
+/// Consecutive datagrams with the same outcome.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct DatagramReceipt {
+    pub(crate) first: u64,
+    pub(crate) count: u64,
+    pub(crate) expired: bool,
+}

@@ -1,0 +1,151 @@
+//! Enforces the controller's rate and window on one path. Times are seconds, sizes bytes.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use nestgate_wire::Timestamp;
+
+/// Credit from a late timer is kept for this long.
+const MAX_CREDIT_TIME: f64 = 0.001;
+/// Payments and voice never wait for elastic traffic, so they can overdraw the credit. Elastic
+/// traffic repays at most this much.
+const MAX_DEBT: f64 = 80_000.0;
+/// The burst of payments, and that of voice, which leaves without pacing.
+const PRIORITY_BURST: f64 = 16_000.0;
+/// The most entries of the send history, and the least time between two.
+const MAX_HISTORY: usize = 8192;
+const HISTORY_SPACING: Duration = Duration::from_micros(250);
+
+/// What the controller allows on a path.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Allowance {
+    /// The rate of all traffic.
+    pub(crate) rate: f64,
+    /// The rate of payments, and that of voice.
+    pub(crate) priority_rate: f64,
+    /// The most unreported bytes before elastic traffic stops.
+    pub(crate) window: f64,
+    /// The time's worth of elastic traffic that leaves back to back.
+    pub(crate) burst_time: f64,
+}
+
+/// The traffic that has a credit of its own.
+#[derive(Clone, Copy)]
+pub(crate) enum PriorityTraffic {
+    Payments,
+    Voice,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Totals {
+    at: Timestamp,
+    sent_bytes: f64,
+    backlog_time: f64,
+}
+
+#[derive(Default)]
+pub(crate) struct Pacer {
+    allowance: Allowance,
+    credit: f64,
+    priority_credits: [f64; 2],
+    /// Whether traffic is waiting for this pacer.
+    pub(crate) has_backlog: bool,
+    totals: Totals,
+    /// The totals after each send that no feedback covers yet.
+    history: VecDeque<Totals>,
+    reported: Totals,
+}
+
+impl Pacer {
+    pub(crate) fn set_allowance(&mut self, now: Timestamp, allowance: Allowance) {
+        self.refill(now);
+        self.allowance = allowance;
+    }
+
+    /// Adds the credit earned since the last call.
+    pub(crate) fn refill(&mut self, now: Timestamp) {
+        let elapsed = (now.as_nanos() - self.totals.at.as_nanos()) as f64 / 1e9;
+        let Allowance { rate, priority_rate, .. } = self.allowance;
+        self.credit = (self.credit + rate * elapsed).min(rate * MAX_CREDIT_TIME);
+        self.priority_credits = self
+            .priority_credits
+            .map(|credit| (credit + priority_rate * elapsed).min(PRIORITY_BURST));
+        self.totals.at = now;
+        if self.has_backlog {
+            self.totals.backlog_time += elapsed;
+        }
+    }
+
+    /// The number of elastic packets of `packet_size` that may leave now.
+    pub(crate) fn get_burst(&self, packet_size: usize) -> usize {
+        let room = self.get_window_room();
+        if self.credit < 0.0 || room <= 0.0 {
+            return 0;
+        }
+        let bytes = (self.credit + self.allowance.rate * self.allowance.burst_time).min(room);
+        (bytes as usize / packet_size).max(1)
+    }
+
+    /// When elastic traffic may leave; never, if it waits for feedback.
+    pub(crate) fn get_send_time(&self) -> Timestamp {
+        if self.get_window_room() > 0.0 {
+            self.get_repayment_time(self.credit, self.allowance.rate)
+        } else {
+            Timestamp::MAX
+        }
+    }
+
+    /// When `traffic` may leave.
+    pub(crate) fn get_priority_send_time(&self, traffic: PriorityTraffic) -> Timestamp {
+        self.get_repayment_time(
+            self.priority_credits[traffic as usize],
+            self.allowance.priority_rate,
+        )
+    }
+
+    pub(crate) fn charge_priority(&mut self, traffic: PriorityTraffic, bytes: usize) {
+        self.priority_credits[traffic as usize] -= bytes as f64;
+    }
+
+    /// Records a packet of any class.
+    pub(crate) fn record_sent(&mut self, bytes: usize) {
+        let max_debt = MAX_DEBT.min(self.allowance.window);
+        self.credit = (self.credit - bytes as f64).max(-max_debt);
+        self.totals.sent_bytes += bytes as f64;
+        let is_full = self.history.len() == MAX_HISTORY;
+        match self.history.back_mut() {
+            Some(last) if is_full || self.totals.at - last.at < HISTORY_SPACING => {
+                last.sent_bytes = self.totals.sent_bytes
+            }
+            _ => self.history.push_back(self.totals),
+        }
+    }
+
+    /// Records that the packets sent until `sent_at` have left the path. Returns the fraction of
+    /// their sending time with a backlog.
+    pub(crate) fn record_reported(&mut self, sent_at: Timestamp) -> f64 {
+        let previous = self.reported;
+        while let Some(totals) =
+            self.history.pop_front_if(|totals| totals.at <= sent_at + HISTORY_SPACING)
+        {
+            self.reported = totals;
+        }
+        let elapsed = (self.reported.at - previous.at).as_secs_f64();
+        if elapsed > 0.0 {
+            (self.reported.backlog_time - previous.backlog_time) / elapsed
+        } else {
+            0.0
+        }
+    }
+
+    fn get_window_room(&self) -> f64 {
+        self.allowance.window - (self.totals.sent_bytes - self.reported.sent_bytes)
+    }
+
+    fn get_repayment_time(&self, credit: f64, rate: f64) -> Timestamp {
+        if credit >= 0.0 {
+            return self.totals.at;
+        }
+        self.totals.at + Duration::from_nanos((-credit / rate * 1e9) as u64 + 1)
+    }
+}

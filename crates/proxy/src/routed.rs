@@ -1,0 +1,231 @@
+//! The queues of routed IP packets: flow queueing with CoDel (RFC 8290), and L4S marking.
+//!
+//! The controller decides how much routed traffic may leave in all. These queues tell each flow's
+//! own endpoints, by marks or drops, how fast that flow may be.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use nestgate_wire::Timestamp;
+use rustc_hash::FxHashMap;
+
+/// The largest routed IP packet. It fits one QUIC DATAGRAM frame on a 1,500-byte path.
+pub const ROUTED_MTU: usize = 1400;
+/// CoDel's target and interval (RFC 8289), and the threshold for L4S marks (RFC 9332).
+const TARGET: Duration = Duration::from_millis(5);
+const INTERVAL: Duration = Duration::from_millis(100);
+const L4S_THRESHOLD: Duration = Duration::from_millis(1);
+/// A flow that ignores marks loses the packets that wait longer than this.
+const MAX_SOJOURN: Duration = Duration::from_millis(500);
+/// The most bytes and flow queues of one class. Above the first, the longest queue loses packets.
+const MAX_BYTES: usize = 4 << 20;
+const BUCKET_COUNT: u64 = 1024;
+
+const NOT_ECT: u8 = 0;
+const ECT_1: u8 = 1;
+const CE: u8 = 3;
+
+/// The routed packets of one class.
+#[derive(Default)]
+pub(crate) struct RoutedQueue {
+    flows: FxHashMap<u64, FlowQueue>,
+    /// Flows that have just become active go first, so that sparse flows see no queue.
+    new_flows: VecDeque<u64>,
+    old_flows: VecDeque<u64>,
+    byte_count: usize,
+}
+
+#[derive(Default)]
+struct FlowQueue {
+    packets: VecDeque<(Timestamp, Vec<u8>)>,
+    byte_count: usize,
+    deficit: isize,
+    is_active: bool,
+    /// When the next classic signal is due, while the delay is above the target.
+    next_signal_at: Option<Timestamp>,
+    signal_count: u32,
+    signalled_at: Timestamp,
+}
+
+impl RoutedQueue {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.byte_count == 0
+    }
+
+    /// Queues a valid IP packet of the flow with `flow_hash`.
+    pub(crate) fn push(&mut self, now: Timestamp, flow_hash: u64, packet: &[u8]) {
+        let bucket = flow_hash % BUCKET_COUNT;
+        let flow = self.flows.entry(bucket).or_default();
+        flow.packets.push_back((now, packet.to_vec()));
+        flow.byte_count += packet.len();
+        self.byte_count += packet.len();
+        if !std::mem::replace(&mut flow.is_active, true) {
+            flow.deficit = ROUTED_MTU as isize;
+            self.new_flows.push_back(bucket);
+        }
+        if self.byte_count > MAX_BYTES
+            && let Some(longest) = self.flows.values_mut().max_by_key(|flow| flow.byte_count)
+        {
+            // Dropping many at once keeps the search rare, as in RFC 8290, section 4.1.
+            for _ in 0..longest.packets.len().div_ceil(2).min(64) {
+                self.byte_count -= longest.pop_packet().map_or(0, |packet| packet.1.len());
+            }
+        }
+    }
+
+    /// The next packet. `rtt` is the path's, which bounds how fast endpoints can react.
+    pub(crate) fn pop(&mut self, now: Timestamp, rtt: Duration) -> Option<Vec<u8>> {
+        loop {
+            let is_new = !self.new_flows.is_empty();
+            let list = if is_new { &mut self.new_flows } else { &mut self.old_flows };
+            let bucket = *list.front()?;
+            let flow = self.flows.get_mut(&bucket)?;
+            if flow.deficit > 0
+                && let Some((queued_at, mut packet)) = flow.pop_packet()
+            {
+                self.byte_count -= packet.len();
+                if flow.apply_signal(now, now - queued_at, INTERVAL.max(rtt), &mut packet) {
+                    flow.deficit -= packet.len() as isize;
+                    return Some(packet);
+                }
+                continue;
+            }
+            list.pop_front();
+            flow.is_active = is_new || flow.deficit <= 0;
+            if flow.deficit <= 0 {
+                flow.deficit += ROUTED_MTU as isize;
+            }
+            if flow.is_active {
+                self.old_flows.push_back(bucket);
+            }
+        }
+    }
+}
+
+impl FlowQueue {
+    fn pop_packet(&mut self) -> Option<(Timestamp, Vec<u8>)> {
+        self.packets.pop_front().inspect(|packet| self.byte_count -= packet.1.len())
+    }
+
+    /// Marks `packet` if its flow is too fast. Returns `false` if it must be dropped instead.
+    fn apply_signal(
+        &mut self,
+        now: Timestamp,
+        sojourn: Duration,
+        interval: Duration,
+        packet: &mut [u8],
+    ) -> bool {
+        let has_standing_queue = self.byte_count > ROUTED_MTU;
+        if sojourn > MAX_SOJOURN {
+            return false;
+        }
+        let ecn = get_ecn(packet);
+        let is_signalled = if ecn == ECT_1 {
+            has_standing_queue && sojourn > L4S_THRESHOLD
+        } else {
+            self.run_codel(now, has_standing_queue && sojourn > TARGET.max(interval / 20), interval)
+        };
+        if is_signalled && ecn != NOT_ECT {
+            mark_congestion(packet);
+        }
+        !is_signalled || ecn != NOT_ECT
+    }
+
+    fn run_codel(&mut self, now: Timestamp, is_above_target: bool, interval: Duration) -> bool {
+        if !is_above_target {
+            self.next_signal_at = None;
+            return false;
+        }
+        let Some(due_at) = self.next_signal_at else {
+            let is_recent = now - self.signalled_at < 16 * interval;
+            self.signal_count = if is_recent { self.signal_count / 2 } else { 0 };
+            self.next_signal_at = Some(now + interval);
+            return false;
+        };
+        if now >= due_at {
+            self.signal_count += 1;
+            self.signalled_at = now;
+            self.next_signal_at =
+                Some(due_at + interval.div_f64(f64::from(self.signal_count).sqrt()));
+        }
+        now >= due_at
+    }
+}
+
+fn is_ipv4(packet: &[u8]) -> bool {
+    packet[0] >> 4 == 4
+}
+
+fn get_ecn(packet: &[u8]) -> u8 {
+    if is_ipv4(packet) { packet[1] & 3 } else { packet[1] >> 4 & 3 }
+}
+
+/// Sets CE, and updates the IPv4 header checksum (RFC 1624, equation 3).
+fn mark_congestion(packet: &mut [u8]) {
+    if !is_ipv4(packet) {
+        packet[1] |= CE << 4;
+        return;
+    }
+    let read_word =
+        |packet: &[u8], index: usize| u16::from_be_bytes([packet[index], packet[index + 1]]);
+    let old_word = read_word(packet, 0);
+    packet[1] |= CE;
+    let mut sum =
+        u32::from(!read_word(packet, 10)) + u32::from(!old_word) + u32::from(read_word(packet, 0));
+    while sum > 0xffff {
+        sum = (sum & 0xffff) + (sum >> 16);
+    }
+    packet[10..12].copy_from_slice(&(!(sum as u16)).to_be_bytes());
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn sum_header(packet: &[u8]) -> u32 {
+        packet[..20].chunks(2).map(|word| u32::from(word[0]) << 8 | u32::from(word[1])).sum::<u32>()
+            % 0xffff
+    }
+
+    /// Offers twice the service rate for 400 ms, and returns the packets that leave.
+    fn overload(ecn: u8) -> Vec<Vec<u8>> {
+        let mut packet = vec![7; 1000];
+        packet[..2].copy_from_slice(&[0x45, ecn]);
+        let (mut queue, mut output) = (RoutedQueue::default(), Vec::new());
+        for millis in 0..400u16 {
+            let now = Timestamp::from_nanos(u64::from(millis) * 1_000_000);
+            for index in [2 * millis, 2 * millis + 1] {
+                packet[20..22].copy_from_slice(&index.to_be_bytes());
+                queue.push(now, 1, &packet);
+            }
+            output.extend(queue.pop(now, Duration::ZERO));
+        }
+        assert!(output.iter().all(|output| sum_header(output) == sum_header(&packet)));
+        output
+    }
+
+    #[test]
+    fn each_kind_of_flow_gets_its_own_signal() {
+        let count_marks =
+            |packets: Vec<Vec<u8>>| packets.iter().filter(|packet| get_ecn(packet) == CE).count();
+        let get_last_index =
+            |packets: Vec<Vec<u8>>| u16::from_be_bytes([packets[399][20], packets[399][21]]);
+        assert!(count_marks(overload(ECT_1)) > 390);
+        assert!((2..10).contains(&count_marks(overload(2))));
+        assert_eq!(get_last_index(overload(2)), 399);
+        assert_eq!(count_marks(overload(NOT_ECT)), 0);
+        assert!(get_last_index(overload(NOT_ECT)) > 400);
+    }
+
+    #[test]
+    fn sparse_flow_passes_a_flood() {
+        let mut queue = RoutedQueue::default();
+        for _ in 0..10_000 {
+            queue.push(Timestamp::ZERO, 1, &[0x45; 1400]);
+        }
+        assert!(queue.byte_count <= MAX_BYTES);
+        queue.pop(Timestamp::ZERO, Duration::ZERO);
+        queue.push(Timestamp::ZERO, 2, &[0x45; 84]);
+        assert_eq!(queue.pop(Timestamp::ZERO, Duration::ZERO).unwrap().len(), 84);
+    }
+}

@@ -1,0 +1,359 @@
+//! Decides what each path sends next, within what its controller allows.
+//!
+//! Control, voice and payments leave at once on their pinned paths. Video and bulk share the rest
+//! of every path. A slow path takes bytes from further ahead in a flow, so that the pieces arrive in
+//! order, and takes none of a flow that the faster paths will finish first.
+
+use std::time::Duration;
+
+use nestgate_wire::frame::RELAY_OVERHEAD;
+use nestgate_wire::{Class, MAX_PATHS, Routes, Timestamp, encode_message};
+
+use crate::chunk::{bound_header_length, encode_chunk_header};
+use crate::controller::PathController;
+use crate::datagram::DatagramSender;
+use crate::flow_table::{FlowId, FlowTable};
+use crate::message::DatagramHeader;
+use crate::pacer::{Pacer, PriorityTraffic};
+use crate::routed::RoutedQueue;
+use crate::session::InnerPacket;
+use crate::subflow::{MAX_CONTROL_PACKET, SentChunk, Subflow};
+use crate::subflow_set::{SUBFLOW_CLASSES, SubflowIndex, SubflowSet, reinject};
+use crate::tls::MAX_QUIC_PACKET;
+
+/// Video gets this many bytes for each byte of bulk when both wait. Bulk is shed first, but never
+/// stalls.
+const VIDEO_WEIGHT: f64 = 15.0;
+/// The most packets written at once: one GSO batch.
+const MAX_BURST_PACKETS: usize = 44;
+/// The time constant of a path's average video rate, in seconds.
+const VIDEO_AVERAGE_TIME: f64 = 0.5;
+/// A chunk shorter than this is not worth its header.
+const MIN_CHUNK: usize = 32;
+
+/// The sending state of one path.
+#[derive(Default)]
+pub(crate) struct PathSender {
+    pub(crate) controller: PathController,
+    pub(crate) pacer: Pacer,
+    /// Bulk goes before video while this is positive.
+    bulk_credit: f64,
+    /// Decaying sum of the video bytes sent, and when it was last decayed.
+    video_bytes: (f64, Timestamp),
+    /// Per class, whether routed packets go before streams next.
+    is_routed_turn: [bool; 4],
+}
+
+impl PathSender {
+    /// The rate that `class` can expect on this path.
+    fn get_class_rate(&self, class: Class) -> f64 {
+        let rate = self.controller.get_estimate();
+        let video_rate =
+            if class == Class::Bulk { self.video_bytes.0 / VIDEO_AVERAGE_TIME } else { 0.0 };
+        (rate - video_rate).max(rate / (1.0 + VIDEO_WEIGHT))
+    }
+
+    pub(crate) fn decay_video_rate(&mut self, now: Timestamp) {
+        let (bytes, at) = self.video_bytes;
+        self.video_bytes = (bytes * (-(now - at).as_secs_f64() / VIDEO_AVERAGE_TIME).exp(), now);
+    }
+}
+
+/// One turn of sending for one session.
+pub(crate) struct Scheduler<'a, Emit> {
+    pub(crate) now: Timestamp,
+    pub(crate) routes: &'a Routes,
+    pub(crate) paths: &'a mut [PathSender; MAX_PATHS],
+    pub(crate) subflows: &'a mut SubflowSet,
+    pub(crate) flows: &'a mut FlowTable,
+    pub(crate) datagrams: &'a mut DatagramSender,
+    pub(crate) routed: &'a mut [RoutedQueue; 4],
+    pub(crate) buffer: &'a mut Vec<u8>,
+    pub(crate) emit: Emit,
+    /// When there is more to send without new input.
+    pub(crate) timeout: Timestamp,
+}
+
+impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
+    /// Sends all that is allowed now, and returns when to run again.
+    pub(crate) fn run(mut self) -> Timestamp {
+        let mut order: [usize; MAX_PATHS] = std::array::from_fn(|path| path);
+        order.sort_by(|&a, &b| {
+            self.paths[a]
+                .controller
+                .signal
+                .base_rtt
+                .total_cmp(&self.paths[b].controller.signal.base_rtt)
+        });
+        for class in [Class::Video, Class::Bulk] {
+            if self.flows.get_scheduled_count(class) > 0 {
+                let leads = (0..MAX_PATHS)
+                    .filter(|&path| self.can_use(path, class))
+                    .map(|path| self.compute_lead(path, class));
+                let total_rate: f64 =
+                    self.paths.iter().map(|path| path.controller.get_coupled_rate()).sum();
+                // The lead with a margin, and 2 ms of data between two reads of the application's socket.
+                self.flows.read_ahead[class as usize] =
+                    (1.25 * leads.fold(0.0, f64::max) + 0.002 * total_rate) as usize;
+            }
+        }
+        for path in order {
+            if !self.subflows.has_subflows(path) {
+                continue;
+            }
+            self.paths[path].pacer.refill(self.now);
+            let has_priority_backlog = self.send_priority_traffic(path);
+            let has_elastic_backlog = self.send_elastic_traffic(path);
+            self.paths[path].pacer.has_backlog = has_priority_backlog || has_elastic_backlog;
+        }
+        self.timeout
+    }
+
+    /// Returns whether traffic is left waiting.
+    fn send_priority_traffic(&mut self, path: usize) -> bool {
+        let index = SubflowIndex::new(path, Class::Payment);
+        let mut has_backlog = false;
+        let mut is_realtime = false;
+        while self.routes.control == Some(path) && self.write_control(index) {
+            // The last control chunk shares its packet with the first datagram or payment.
+            if self.flows.control.send.get_unsent_length() > 0 {
+                self.flush(index, false);
+            }
+        }
+        for (class, traffic) in
+            [(Class::Voice, PriorityTraffic::Voice), (Class::Payment, PriorityTraffic::Payments)]
+        {
+            while self.routes.pinned[class as usize] == Some(path) && self.has_work(path, class) {
+                let send_at = self.paths[path].pacer.get_priority_send_time(traffic);
+                if send_at > self.now {
+                    self.timeout = self.timeout.min(send_at);
+                    has_backlog = true;
+                    break;
+                }
+                is_realtime |= self.write_next(path, class, 1);
+                let bytes = self.flush(index, is_realtime);
+                self.paths[path].pacer.charge_priority(traffic, bytes);
+            }
+        }
+        self.flush(index, false);
+        has_backlog
+    }
+
+    /// Returns whether traffic is left waiting.
+    fn send_elastic_traffic(&mut self, path: usize) -> bool {
+        let packet_size = self.get_packet_size(path) + 1 + RELAY_OVERHEAD;
+        let mut has_backlog = false;
+        for class in &SUBFLOW_CLASSES[1..] {
+            has_backlog |= self.flush_paced(SubflowIndex::new(path, *class), packet_size);
+        }
+        loop {
+            let class = match (self.has_work(path, Class::Video), self.has_work(path, Class::Bulk))
+            {
+                _ if has_backlog => break,
+                (false, false) => return false,
+                (true, true) if self.paths[path].bulk_credit > 0.0 => Class::Bulk,
+                (true, _) => Class::Video,
+                (false, true) => Class::Bulk,
+            };
+            let burst = self.paths[path].pacer.get_burst(packet_size);
+            if burst == 0 {
+                break;
+            }
+            let is_realtime = self.write_next(path, class, burst);
+            let bytes = self.flush(SubflowIndex::new(path, class), is_realtime) as f64;
+            let sender = &mut self.paths[path];
+            if class == Class::Video {
+                sender.video_bytes.0 += bytes;
+                sender.bulk_credit =
+                    (sender.bulk_credit + bytes / VIDEO_WEIGHT).min(packet_size as f64);
+            } else if sender.bulk_credit > 0.0 {
+                sender.bulk_credit -= bytes;
+            }
+        }
+        self.timeout = self.timeout.min(self.paths[path].pacer.get_send_time());
+        true
+    }
+
+    fn can_use(&self, path: usize, class: Class) -> bool {
+        self.routes.usable[class as usize][path]
+            && self.subflows.is_usable(SubflowIndex::new(path, class))
+    }
+
+    fn has_work(&mut self, path: usize, class: Class) -> bool {
+        let has_packets = self.routes.pinned[class as usize] == Some(path)
+            && (self.datagrams.has_queued(class) || !self.routed[class as usize].is_empty());
+        (has_packets || self.flows.get_scheduled_count(class) > 0)
+            && self.can_use(path, class)
+            && (has_packets
+                || self.flows.find_sendable_flow(class, self.compute_skip(path, class)).is_some())
+    }
+
+    /// The bytes of `class` that faster paths deliver before a byte sent on `path` arrives.
+    fn compute_lead(&self, path: usize, class: Class) -> f64 {
+        let delay = self.paths[path].controller.get_forward_delay();
+        let others = (0..MAX_PATHS).filter(|&other| other != path && self.can_use(other, class));
+        others
+            .map(|other| &self.paths[other])
+            .map(|other| {
+                other.get_class_rate(class)
+                    * (delay - other.controller.get_forward_delay()).max(0.0)
+            })
+            .sum()
+    }
+
+    /// The unsent bytes of each flow that `path` leaves to faster paths.
+    fn compute_skip(&self, path: usize, class: Class) -> usize {
+        match class {
+            Class::Payment | Class::Voice => 0,
+            Class::Video | Class::Bulk => {
+                self.compute_lead(path, class) as usize
+                    / self.flows.get_scheduled_count(class).max(1)
+            }
+        }
+    }
+
+    /// The largest QUIC packet that `path` carries without fragmentation.
+    fn get_packet_size(&self, path: usize) -> usize {
+        usize::from(self.paths[path].controller.signal.max_inner_packet)
+            .clamp(1000, MAX_QUIC_PACKET + 1)
+            - 1
+    }
+
+    /// Gives the subflow up to `burst` packets of `class`. Returns whether they are real-time.
+    fn write_next(&mut self, path: usize, class: Class, burst: usize) -> bool {
+        let (index, now) = (SubflowIndex::new(path, class), self.now);
+        let skip = self.compute_skip(path, class);
+        let packet_size = self.get_packet_size(path);
+        let sender = &mut self.paths[path];
+        let Some(subflow) = self.subflows.get_usable(index) else { return false };
+        if self.routes.pinned[class as usize] == Some(path) {
+            let rtt = Duration::from_secs_f32(sender.controller.signal.base_rtt);
+            if let Some((frame, is_realtime)) = self.datagrams.pop_frame(now, class, rtt / 2) {
+                subflow.send_datagram(now, frame, is_realtime);
+                return is_realtime;
+            }
+            let is_routed_turn = &mut sender.is_routed_turn[class as usize];
+            *is_routed_turn =
+                !*is_routed_turn || self.flows.find_sendable_flow(class, skip).is_none();
+            if *is_routed_turn && !self.routed[class as usize].is_empty() {
+                for packet in
+                    std::iter::from_fn(|| self.routed[class as usize].pop(now, rtt)).take(burst)
+                {
+                    let mut frame = Vec::with_capacity(packet.len() + 1);
+                    encode_message(&DatagramHeader::Routed, &mut frame);
+                    frame.extend(packet);
+                    subflow.send_datagram(now, frame.into(), false);
+                }
+                return false;
+            }
+        }
+        // QUIC fills packets to its own maximum, so a smaller MTU needs one write per packet.
+        let packet_count =
+            if packet_size == MAX_QUIC_PACKET { burst.min(MAX_BURST_PACKETS) } else { 1 };
+        let mut writer = ChunkWriter::new(subflow, packet_count, packet_size);
+        while writer.has_room()
+            && let Some(id) = self.flows.find_sendable_flow(class, skip)
+        {
+            writer.add_chunk(self.flows, id, skip);
+            self.flows.end_turn(now, class);
+        }
+        writer.finish(now, self.flows);
+        false
+    }
+
+    /// Gives the subflow one packet of the control flow. Returns whether there was any.
+    fn write_control(&mut self, index: SubflowIndex) -> bool {
+        let packet_size = self.get_packet_size(index.get_path());
+        let has_unsent = self.flows.control.send.get_unsent_length() > 0;
+        let Some(subflow) = self.subflows.get_usable(index).filter(|_| has_unsent) else {
+            return false;
+        };
+        let mut writer = ChunkWriter::new(subflow, 1, packet_size);
+        writer.add_chunk(self.flows, FlowId::CONTROL, 0);
+        writer.finish(self.now, self.flows);
+        true
+    }
+
+    /// Sends every packet that a subflow has, and returns their bytes.
+    fn flush(&mut self, index: SubflowIndex, realtime: bool) -> usize {
+        self.transmit(index, realtime, |_| MAX_BURST_PACKETS).0
+    }
+
+    /// Sends a subflow's ACKs at once, and its retransmissions as the pacer allows. Returns whether
+    /// retransmissions may be left.
+    fn flush_paced(&mut self, index: SubflowIndex, packet_size: usize) -> bool {
+        self.transmit(index, false, |pacer| pacer.get_burst(packet_size).min(MAX_BURST_PACKETS)).1
+    }
+
+    fn transmit(
+        &mut self,
+        index: SubflowIndex,
+        realtime: bool,
+        get_burst: impl Fn(&Pacer) -> usize,
+    ) -> (usize, bool) {
+        let (path, class) = (index.get_path(), index.get_class());
+        let pacer = &mut self.paths[path].pacer;
+        let (slot, credentials) = self.subflows.get_slot(index);
+        let (mut total_bytes, mut is_throttled) = (0, false);
+        for subflow in slot.current.iter_mut().chain(&mut slot.candidate) {
+            while subflow.needs_poll || self.now >= subflow.poll_timeout() {
+                let burst = get_burst(pacer);
+                if burst == 0 && subflow.is_throttled && self.now < subflow.poll_timeout() {
+                    break;
+                }
+                // QUIC does not say whether its next packet is an ACK or a retransmission. Without
+                // credit, the subflow is polled until it yields one packet of data.
+                let mut has_data = false;
+                subflow.transmit(self.now, credentials, burst.max(1), self.buffer, |payload| {
+                    has_data |= payload.len() > MAX_CONTROL_PACKET;
+                    total_bytes += payload.len() + RELAY_OVERHEAD;
+                    pacer.record_sent(payload.len() + RELAY_OVERHEAD);
+                    (self.emit)(InnerPacket { path, class, realtime, payload });
+                });
+                subflow.is_throttled = has_data && subflow.is_usable();
+            }
+            is_throttled |= subflow.is_throttled;
+            self.timeout = self.timeout.min(subflow.poll_timeout());
+        }
+        (total_bytes, is_throttled)
+    }
+}
+
+/// Collects the chunks that fill a number of packets.
+struct ChunkWriter<'a> {
+    subflow: &'a mut Subflow,
+    bytes: Vec<u8>,
+    capacity: usize,
+}
+
+impl<'a> ChunkWriter<'a> {
+    fn new(subflow: &'a mut Subflow, packet_count: usize, packet_size: usize) -> Self {
+        let capacity = packet_count * (packet_size - subflow.get_packet_overhead());
+        Self { subflow, bytes: Vec::new(), capacity }
+    }
+
+    fn has_room(&self) -> bool {
+        self.bytes.len() + 2 * MIN_CHUNK < self.capacity
+    }
+
+    fn add_chunk(&mut self, flows: &mut FlowTable, flow: FlowId, skip: usize) {
+        let Some(send) = flows.get_stream_mut(flow).map(|stream| &mut stream.send) else { return };
+        let header_length = bound_header_length(flow, send.get_end());
+        let Some(range) = send.take_unsent(skip, self.capacity - self.bytes.len() - header_length)
+        else {
+            return;
+        };
+        let length = (range.end - range.start) as usize;
+        self.bytes.reserve(header_length + length);
+        encode_chunk_header(flow, range.start, length, &mut self.bytes);
+        send.copy_range(range.clone(), &mut self.bytes);
+        let stream_end = self.subflow.get_written_length() + self.bytes.len() as u64;
+        self.subflow.sent_chunks.push_back(SentChunk { flow, range, stream_end });
+    }
+
+    fn finish(self, now: Timestamp, flows: &mut FlowTable) {
+        if !self.bytes.is_empty() && !self.subflow.write_stream(now, self.bytes) {
+            reinject(self.subflow.restart_stream(), flows);
+        }
+    }
+}

@@ -1,0 +1,154 @@
+//! The bytes of a stream from the application's write until their acknowledgement.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+/// An empty buffer larger than this releases its memory.
+const RETAINED_CAPACITY: usize = 128 << 10;
+
+#[derive(Default)]
+pub(crate) struct SendBuffer {
+    /// The offset of the first byte of `data`. Every earlier byte is acknowledged.
+    start: u64,
+    data: VecDeque<u8>,
+    /// Sorted, disjoint ranges that no subflow holds.
+    unsent: VecDeque<Range<u64>>,
+    unsent_length: usize,
+}
+
+impl SendBuffer {
+    pub(crate) fn get_start(&self) -> u64 {
+        self.start
+    }
+
+    pub(crate) fn get_end(&self) -> u64 {
+        self.start + self.data.len() as u64
+    }
+
+    pub(crate) fn get_length(&self) -> usize {
+        self.data.len()
+    }
+
+    pub(crate) fn get_unsent_length(&self) -> usize {
+        self.unsent_length
+    }
+
+    pub(crate) fn append(&mut self, data: &[u8]) {
+        let start = self.get_end();
+        self.data.extend(data);
+        self.mark_unsent(start..self.get_end());
+    }
+
+    /// Takes at most `max_length` consecutive unsent bytes, after the first `skip` unsent bytes.
+    pub(crate) fn take_unsent(&mut self, skip: usize, max_length: usize) -> Option<Range<u64>> {
+        if skip >= self.unsent_length || max_length == 0 {
+            return None;
+        }
+        let (mut index, mut skip) = (0, skip as u64);
+        while skip >= self.unsent[index].end - self.unsent[index].start {
+            skip -= self.unsent[index].end - self.unsent[index].start;
+            index += 1;
+        }
+        let whole = self.unsent[index].clone();
+        // A gap shorter than the chunk would become a short packet of its own.
+        let start = if skip < max_length as u64 { whole.start } else { whole.start + skip };
+        let taken = start..whole.end.min(start + max_length as u64);
+        match (whole.start < taken.start, taken.end < whole.end) {
+            (false, false) => drop(self.unsent.remove(index)),
+            (false, true) => self.unsent[index].start = taken.end,
+            (true, has_tail) => {
+                self.unsent[index].end = taken.start;
+                if has_tail {
+                    self.unsent.insert(index + 1, taken.end..whole.end);
+                }
+            }
+        }
+        self.unsent_length -= (taken.end - taken.start) as usize;
+        Some(taken)
+    }
+
+    /// Returns a taken range to the unsent bytes. Returns its length without acknowledged bytes.
+    pub(crate) fn mark_unsent(&mut self, range: Range<u64>) -> usize {
+        let range = range.start.max(self.start)..range.end;
+        if range.is_empty() {
+            return 0;
+        }
+        let length = (range.end - range.start) as usize;
+        self.unsent_length += length;
+        let index = self.unsent.partition_point(|other| other.start < range.start);
+        match index.checked_sub(1).filter(|&previous| self.unsent[previous].end == range.start) {
+            Some(previous) => self.unsent[previous].end = range.end,
+            None => self.unsent.insert(index, range),
+        }
+        length
+    }
+
+    /// Appends the bytes of a range that has just been taken.
+    pub(crate) fn copy_range(&self, range: Range<u64>, output: &mut Vec<u8>) {
+        let (start, end) = ((range.start - self.start) as usize, (range.end - self.start) as usize);
+        let (front, back) = self.data.as_slices();
+        output.extend_from_slice(&front[start.min(front.len())..end.min(front.len())]);
+        output.extend_from_slice(
+            &back[start.saturating_sub(front.len())..end.saturating_sub(front.len())],
+        );
+    }
+
+    /// Releases the bytes before `offset`, which is at most the end. Returns their number.
+    pub(crate) fn acknowledge(&mut self, offset: u64) -> usize {
+        let length = offset.saturating_sub(self.start) as usize;
+        self.data.drain(..length);
+        self.start += length as u64;
+        while let Some(first) = self.unsent.front_mut().filter(|first| first.start < offset) {
+            self.unsent_length -= (first.end.min(offset) - first.start) as usize;
+            first.start = offset;
+            if first.end <= offset {
+                self.unsent.pop_front();
+            }
+        }
+        release_if_empty(&mut self.data);
+        length
+    }
+}
+
+/// Frees a large buffer that has become empty.
+pub(crate) fn release_if_empty(buffer: &mut VecDeque<u8>) {
+    if buffer.is_empty() {
+        // Restarts at the front, so that a flow with little backlog touches few pages.
+        buffer.clear();
+        buffer.shrink_to(RETAINED_CAPACITY);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn every_unacknowledged_byte_is_unsent_or_taken_exactly_once(
+            steps in prop::collection::vec((0..4u8, 0..60usize, 1..40usize), 0..200),
+        ) {
+            let (mut buffer, mut taken) = (SendBuffer::default(), Vec::new());
+            for (operation, a, b) in steps {
+                match operation {
+                    0 => buffer.append(&(buffer.get_end()..).take(a).map(|offset| offset as u8).collect::<Vec<_>>()),
+                    1 => if let Some(range) = buffer.take_unsent(a, b) {
+                        let mut bytes = Vec::new();
+                        buffer.copy_range(range.clone(), &mut bytes);
+                        prop_assert!(bytes.into_iter().eq(range.clone().map(|offset| offset as u8)));
+                        taken.push(range);
+                    },
+                    2 if !taken.is_empty() => drop(buffer.mark_unsent(taken.swap_remove(a % taken.len()))),
+                    _ => drop(buffer.acknowledge((buffer.get_start() + b as u64 / 4).min(buffer.get_end()))),
+                }
+                let unsent = buffer.unsent.iter().cloned().flatten();
+                prop_assert_eq!(unsent.clone().count(), buffer.get_unsent_length());
+                let mut offsets: Vec<_> = taken.iter().cloned().flatten().filter(|&offset| offset >= buffer.start).chain(unsent).collect();
+                offsets.sort_unstable();
+                prop_assert!(offsets.into_iter().eq(buffer.get_start()..buffer.get_end()));
+            }
+        }
+    }
+}

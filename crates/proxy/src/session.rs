@@ -1,0 +1,507 @@
+//! One session between a shop and a connector.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use nestgate_wire::{
+    Attachment, Class, ClassCounters, FlowEnd, MAX_PATHS, PathSignal, PublicKey, ResetReason,
+    Routes, Timestamp, decode_message, encode_message,
+};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+
+use crate::chunk::StreamItem;
+use crate::datagram::{
+    DatagramRefusal, DatagramSender, ReceiptLog, ReceivedDatagram, UndeliveredDatagram,
+};
+use crate::flow_table::{FlowId, FlowSummary, FlowTable};
+use crate::message::{DatagramHeader, FlowOpening, Report};
+use crate::routed::RoutedQueue;
+use crate::scheduler::{PathSender, Scheduler};
+use crate::subflow::Incoming;
+use crate::subflow_set::{SUBFLOW_CLASSES, SubflowIndex, SubflowSet};
+use crate::tls::{Credentials, Side};
+
+/// The time between reports: while the peer has not confirmed an attachment, while stream bytes
+/// arrive, while only datagrams arrive, while flows are open, and when idle.
+const ATTACH_INTERVAL: Duration = Duration::from_millis(30);
+const STREAM_REPORT_INTERVAL: Duration = Duration::from_millis(100);
+const DATAGRAM_REPORT_INTERVAL: Duration = Duration::from_millis(300);
+const OPEN_REPORT_INTERVAL: Duration = Duration::from_secs(1);
+const IDLE_REPORT_INTERVAL: Duration = Duration::from_secs(20);
+/// A report also leaves after this many stream bytes, which bounds needless reinjection and keeps
+/// a fast flow's window open.
+const REPORT_BYTES: u64 = 256 << 10;
+/// The time between checks of subflows, idle flows and datagrams without a receipt.
+const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
+/// The number of earlier instances of the peer that are refused.
+const MAX_RETIRED_INSTANCES: usize = 32;
+
+/// The peer sent something that a correct implementation never sends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct ProtocolError(pub(crate) &'static str);
+
+/// A packet for the outer layer.
+#[derive(Clone, Copy, Debug)]
+pub struct InnerPacket<'a> {
+    /// The index of the shop's uplink.
+    pub path: usize,
+    /// The class of its subflow.
+    pub class: Class,
+    /// Whether it holds a real-time datagram.
+    pub realtime: bool,
+    /// A QUIC packet, followed by the generation of its subflow.
+    pub payload: &'a [u8],
+}
+
+/// What a session tells its owner.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum SessionEvent {
+    /// The peer opened a flow. The owner accepts or resets it.
+    Opened(FlowId, FlowOpening),
+    /// A stream has new bytes, or its end.
+    Readable(FlowId),
+    /// A stream has write capacity again.
+    Writable(FlowId),
+    /// A flow has ended.
+    Closed(Box<FlowSummary>, FlowEnd),
+    /// A datagram has arrived.
+    Datagram(ReceivedDatagram),
+    /// A datagram of this end expired or was lost.
+    Undelivered(UndeliveredDatagram),
+    /// A routed IP packet has arrived. Its contents are not checked.
+    Routed(Bytes),
+    /// At the connector: the shop has chosen a hub.
+    Attached(Attachment),
+}
+
+/// One end of a session.
+///
+/// After any input, drain [`poll_event`](Self::poll_event) and call [`advance`](Self::advance).
+pub struct Session {
+    /// The session's flows.
+    pub flows: FlowTable,
+    subflows: SubflowSet,
+    paths: [PathSender; MAX_PATHS],
+    routes: Routes,
+    datagrams: DatagramSender,
+    routed: [RoutedQueue; 4],
+    peer: PeerState,
+    retired_instances: VecDeque<u64>,
+    attachment: Option<Attachment>,
+    /// Whether the peer must be told the attachment.
+    is_attachment_unconfirmed: bool,
+    received_at: Timestamp,
+    maintenance_at: Timestamp,
+    incoming: Vec<Incoming>,
+    rng: StdRng,
+}
+
+/// What is known of, and owed to, one instance of the peer.
+#[derive(Default)]
+struct PeerState {
+    instance: Option<u64>,
+    receipts: ReceiptLog,
+    /// Stream bytes received since the last report.
+    unreported_bytes: u64,
+    /// `None` makes a report due at once.
+    reported_at: Option<Timestamp>,
+}
+
+impl Session {
+    /// Creates a session with the gateway that holds `peer_key`.
+    pub fn new(
+        now: Timestamp,
+        credentials: Arc<Credentials>,
+        peer_key: PublicKey,
+        rng: &mut StdRng,
+    ) -> Self {
+        let mut paths: [PathSender; MAX_PATHS] = Default::default();
+        for path in &mut paths {
+            path.pacer.set_allowance(now, path.controller.get_allowance(now));
+        }
+        Self {
+            flows: FlowTable::new(credentials.side),
+            subflows: SubflowSet::new(credentials, peer_key, StdRng::from_rng(rng)),
+            paths,
+            routes: Routes::default(),
+            datagrams: DatagramSender::default(),
+            routed: Default::default(),
+            peer: PeerState::default(),
+            retired_instances: VecDeque::new(),
+            attachment: None,
+            is_attachment_unconfirmed: false,
+            received_at: now,
+            maintenance_at: now,
+            incoming: Vec::new(),
+            rng: StdRng::from_rng(rng),
+        }
+    }
+
+    /// Takes the outer layer's measurements of a path.
+    pub fn handle_signal(&mut self, now: Timestamp, path: usize, signal: PathSignal) {
+        let total_rate = self.paths.iter().map(|path| path.controller.get_coupled_rate()).sum();
+        let PathSender { controller, pacer, .. } = &mut self.paths[path];
+        let has_resumed = signal.is_up() && !controller.signal.is_up();
+        let age =
+            if has_resumed { Duration::ZERO } else { Duration::from_secs_f32(signal.feedback_age) };
+        let backlog = pacer.record_reported(now - age);
+        let _span = tracing::trace_span!("path", path).entered();
+        controller.handle_signal(now, signal, backlog, total_rate, &mut self.rng);
+        pacer.set_allowance(now, controller.get_allowance(now));
+        if has_resumed {
+            self.subflows.resume_path(now, path);
+            self.maintenance_at = now;
+        }
+    }
+
+    /// The latest signal of a path.
+    pub fn get_signal(&self, path: usize) -> &PathSignal {
+        &self.paths[path].controller.signal
+    }
+
+    /// Takes the outer layer's choice of paths. Chunks on a path that has failed go to the others,
+    /// and chunks on a path that is now denied are withdrawn.
+    pub fn set_routes(&mut self, routes: Routes) {
+        if std::mem::replace(&mut self.routes, routes) == routes {
+            return;
+        }
+        for index in SubflowIndex::iter_all() {
+            let path = index.get_path();
+            let has_failed = !self.paths[path].controller.signal.is_up();
+            self.subflows.reinject_chunks(index, &mut self.flows, |class| match class {
+                Some(class) => {
+                    routes.denied[class as usize][path]
+                        || (has_failed && routes.pinned[class as usize].is_some())
+                }
+                None => has_failed && routes.control.is_some(),
+            });
+        }
+    }
+
+    /// The routes in force.
+    pub fn get_routes(&self) -> &Routes {
+        &self.routes
+    }
+
+    /// At the shop: sends through another hub from now on, and tells the connector.
+    pub fn set_attachment(&mut self, now: Timestamp, attachment: Attachment) {
+        let previous = self.attachment.replace(attachment);
+        (self.is_attachment_unconfirmed, self.peer.reported_at) = (true, None);
+        if previous.is_some() && !attachment.graceful {
+            for path in 0..MAX_PATHS {
+                for class in SUBFLOW_CLASSES {
+                    self.subflows.reinject_chunks(
+                        SubflowIndex::new(path, class),
+                        &mut self.flows,
+                        |_| true,
+                    );
+                }
+                self.paths[path].pacer.record_reported(now);
+                self.subflows.resume_path(now, path);
+            }
+            self.maintenance_at = now;
+        }
+    }
+
+    /// Takes a packet of the subflow with `path` and `class`.
+    pub fn handle_packet(&mut self, now: Timestamp, path: usize, class: Class, payload: &[u8]) {
+        let Some((&generation, packet)) = payload.split_last() else { return };
+        let index = SubflowIndex::new(path, class);
+        let Some((subflow, credentials)) = self.subflows.find(index, generation) else {
+            return self.subflows.accept(
+                now,
+                index,
+                generation,
+                &self.paths[path].controller.signal,
+                packet,
+            );
+        };
+        let mut incoming = std::mem::take(&mut self.incoming);
+        let result = subflow.handle_packet(now, credentials, packet, &mut incoming);
+        let mut instance = subflow.peer_instance;
+        let result = result.and_then(|()| {
+            incoming.drain(..).try_for_each(|item| match item {
+                Incoming::Stream(StreamItem::Instance(announced)) => {
+                    if instance.is_none() && self.accept_instance(announced) {
+                        self.subflows.verify(index, generation, announced, &mut self.flows);
+                        instance = Some(announced);
+                    }
+                    Ok(())
+                }
+                item if instance.is_some() => self.handle_incoming(now, class, item),
+                _ => Ok(()),
+            })
+        });
+        incoming.clear();
+        self.incoming = incoming;
+        if let Err(ProtocolError(subject)) = result {
+            tracing::warn!(subject, "the peer violated the session protocol");
+            self.reset(ResetReason::ProtocolError);
+        }
+    }
+
+    /// Queues a datagram that the kernel received at `received_at`.
+    pub fn send_datagram(
+        &mut self,
+        now: Timestamp,
+        flow: FlowId,
+        received_at: Timestamp,
+        payload: &[u8],
+    ) -> Result<(), DatagramRefusal> {
+        let profile = self.flows.touch_datagram_flow(now, flow).ok_or(DatagramRefusal::NoPath)?;
+        let path = self.routes.pinned[profile.class as usize];
+        let result =
+            match path.filter(|&path| !profile.realtime || self.routes.realtime_capable[path]) {
+                Some(_) => self.datagrams.push(flow, profile, received_at, payload),
+                None => Err(DatagramRefusal::NoPath),
+            };
+        self.datagrams.counters[profile.class as usize].datagrams_refused +=
+            u64::from(result.is_err());
+        result
+    }
+
+    /// Records that a received datagram was delivered, or had expired.
+    pub fn confirm_datagram(&mut self, sequence: u64, expired: bool) {
+        self.peer.receipts.record(sequence, expired);
+    }
+
+    /// Queues a valid IP packet of at most [`ROUTED_MTU`](crate::ROUTED_MTU) bytes.
+    pub fn send_routed(
+        &mut self,
+        now: Timestamp,
+        class: Class,
+        flow_hash: u64,
+        packet: &[u8],
+    ) -> Result<(), DatagramRefusal> {
+        self.routes.pinned[class as usize].ok_or(DatagramRefusal::NoPath)?;
+        self.routed[class as usize].push(now, flow_hash, packet);
+        Ok(())
+    }
+
+    /// Ends every flow with `reason`, and starts again as a new instance.
+    pub fn reset(&mut self, reason: ResetReason) {
+        self.subflows.remove_all(&mut self.flows);
+        self.subflows.renew_instance();
+        self.discard_peer_state(reason);
+    }
+
+    /// At the shop: replaces every subflow, which shows whether the connector still has its flows.
+    pub fn reconnect(&mut self) {
+        self.subflows.remove_all(&mut self.flows);
+        self.maintenance_at = Timestamp::ZERO;
+    }
+
+    /// Runs timers, passes the packets that may leave to `emit`, and returns when to call again.
+    /// `buffer` is scratch space.
+    pub fn advance(
+        &mut self,
+        now: Timestamp,
+        buffer: &mut Vec<u8>,
+        emit: impl FnMut(InnerPacket<'_>),
+    ) -> Timestamp {
+        if now >= self.maintenance_at {
+            self.maintenance_at = now + MAINTENANCE_INTERVAL;
+            self.subflows.maintain(
+                now,
+                self.paths.each_ref().map(|path| &path.controller.signal),
+                &mut self.flows,
+            );
+            self.datagrams.handle_timeout(now);
+            self.flows.close_idle_flows(now);
+            self.paths.iter_mut().for_each(|path| path.decay_video_rate(now));
+        }
+        self.flows.advanced_at = now;
+        let report_at = self.send_report(now);
+        let scheduler = Scheduler {
+            now,
+            routes: &self.routes,
+            paths: &mut self.paths,
+            subflows: &mut self.subflows,
+            flows: &mut self.flows,
+            datagrams: &mut self.datagrams,
+            routed: &mut self.routed,
+            buffer,
+            emit,
+            timeout: self.maintenance_at.min(report_at),
+        };
+        scheduler.run()
+    }
+
+    /// Returns the next event.
+    pub fn poll_event(&mut self) -> Option<SessionEvent> {
+        self.datagrams
+            .undelivered
+            .pop_front()
+            .map(SessionEvent::Undelivered)
+            .or_else(|| self.flows.events.pop_front())
+    }
+
+    /// Whether a subflow is usable.
+    pub fn is_connected(&self) -> bool {
+        SubflowIndex::iter_all().any(|index| self.subflows.is_usable(index))
+    }
+
+    /// When authenticated data last arrived, or when the session was created.
+    pub fn get_receive_time(&self) -> Timestamp {
+        self.received_at
+    }
+
+    /// The controller's capacity estimate of each path, in bytes per second.
+    pub fn get_rates(&self) -> [f64; MAX_PATHS] {
+        self.paths.each_ref().map(|path| path.controller.get_estimate())
+    }
+
+    /// Adds this session's counters to `totals`.
+    pub fn add_counters(&self, totals: &mut [ClassCounters; 4]) {
+        for (index, total) in totals.iter_mut().enumerate() {
+            *total += self.flows.counters[index];
+            *total += self.datagrams.counters[index];
+        }
+    }
+
+    /// Returns whether `instance` is the peer's present one. A new one means that the peer has
+    /// lost its flows, so they end here too, and nothing is replayed.
+    fn accept_instance(&mut self, instance: u64) -> bool {
+        if self.retired_instances.contains(&instance) {
+            return false;
+        }
+        if let Some(previous) = self.peer.instance.filter(|&previous| previous != instance) {
+            self.retired_instances.truncate(MAX_RETIRED_INSTANCES - 1);
+            self.retired_instances.push_front(previous);
+            self.subflows.remove_instance(previous);
+            self.discard_peer_state(ResetReason::PeerLost);
+        }
+        (self.peer.instance, self.peer.reported_at) = (Some(instance), None);
+        true
+    }
+
+    fn discard_peer_state(&mut self, reason: ResetReason) {
+        self.datagrams.handle_timeout(Timestamp::MAX);
+        self.datagrams.peer_clock = Default::default();
+        self.flows.clear(reason);
+        self.peer = PeerState::default();
+        self.maintenance_at = Timestamp::ZERO;
+        match self.subflows.credentials.side {
+            Side::Shop => self.is_attachment_unconfirmed = true,
+            Side::Connector => self.attachment = None,
+        }
+    }
+
+    fn handle_incoming(
+        &mut self,
+        now: Timestamp,
+        class: Class,
+        item: Incoming,
+    ) -> Result<(), ProtocolError> {
+        match item {
+            Incoming::Stream(StreamItem::Data(flow, offset, data)) => {
+                self.received_at = now;
+                self.peer.unreported_bytes += data.len() as u64;
+                self.flows.receive_chunk(now, flow, offset, data)?;
+            }
+            Incoming::Stream(StreamItem::Instance(_)) => {}
+            Incoming::Duplicate(length) => {
+                self.flows.counters[class as usize].stream_bytes_duplicated += length as u64
+            }
+            Incoming::Datagram(frame) => {
+                self.received_at = now;
+                let (header, payload) =
+                    decode_message(&frame).ok_or(ProtocolError("datagram header"))?;
+                let payload = frame.slice_ref(payload);
+                match header {
+                    DatagramHeader::Report(report) => self.handle_report(now, report)?,
+                    DatagramHeader::Application(header) => {
+                        let datagram = self.flows.receive_datagram(now, header, payload);
+                        self.flows.events.extend(datagram.map(SessionEvent::Datagram));
+                    }
+                    DatagramHeader::Routed => {
+                        self.flows.events.push_back(SessionEvent::Routed(payload))
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_report(&mut self, now: Timestamp, report: Report) -> Result<(), ProtocolError> {
+        if report.control_offset > self.flows.control.send.get_end() {
+            return Err(ProtocolError("receipt for unsent control messages"));
+        }
+        self.flows.control.send.acknowledge(report.control_offset);
+        self.datagrams.peer_clock.record_sample(now, report.clock);
+        self.subflows.handle_receipts(now, &report.subflows);
+        for receipt in report.datagrams {
+            self.datagrams.handle_receipt(receipt);
+        }
+        match (self.subflows.credentials.side, report.attachment) {
+            (Side::Shop, confirmed) => {
+                self.is_attachment_unconfirmed &= confirmed != self.attachment
+            }
+            (Side::Connector, Some(attachment)) => {
+                if self.attachment.is_none_or(|known| attachment.counter > known.counter) {
+                    self.set_attachment(now, attachment);
+                    self.flows.events.push_back(SessionEvent::Attached(attachment));
+                }
+                self.is_attachment_unconfirmed = false;
+                if report.needs_answer {
+                    self.peer.reported_at = None;
+                }
+            }
+            (Side::Connector, None) => {}
+        }
+        Ok(())
+    }
+
+    /// Sends a report if one is due, and returns when the next one is.
+    fn send_report(&mut self, now: Timestamp) -> Timestamp {
+        let preferred = self.routes.control.into_iter();
+        let working = (0..MAX_PATHS).filter(|&path| self.paths[path].controller.signal.is_up());
+        let index = preferred
+            .chain(working)
+            .map(|path| SubflowIndex::new(path, Class::Payment))
+            .find(|&index| self.subflows.is_usable(index));
+        let Some(index) = index else { return Timestamp::MAX };
+        if now >= self.get_report_time() {
+            self.flows.announce_deliveries();
+            let report = Report {
+                clock: now.as_micros(),
+                attachment: self.attachment,
+                needs_answer: self.is_attachment_unconfirmed,
+                control_offset: self.flows.control.get_received_offset(),
+                subflows: self.subflows.make_receipts(),
+                datagrams: self.peer.receipts.take_receipts(),
+            };
+            let mut frame = Vec::new();
+            encode_message(&DatagramHeader::Report(report), &mut frame);
+            if let Some(subflow) = self.subflows.get_usable(index) {
+                subflow.send_datagram(now, frame.into(), false);
+            }
+            (self.peer.reported_at, self.peer.unreported_bytes) = (Some(now), 0);
+        }
+        self.get_report_time()
+    }
+
+    fn get_report_time(&self) -> Timestamp {
+        let Some(reported_at) = self.peer.reported_at else { return Timestamp::ZERO };
+        let interval = if self.peer.unreported_bytes.max(self.flows.unannounced_bytes)
+            >= REPORT_BYTES
+            || self.peer.receipts.is_full()
+        {
+            Duration::ZERO
+        } else if self.is_attachment_unconfirmed {
+            ATTACH_INTERVAL
+        } else if self.peer.unreported_bytes > 0 || self.flows.has_unannounced_deliveries() {
+            STREAM_REPORT_INTERVAL
+        } else if !self.peer.receipts.is_empty() {
+            DATAGRAM_REPORT_INTERVAL
+        } else if self.flows.get_flow_count() > 0 {
+            OPEN_REPORT_INTERVAL
+        } else {
+            IDLE_REPORT_INTERVAL
+        };
+        reported_at + interval
+    }
+}

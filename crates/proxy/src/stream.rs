@@ -1,0 +1,94 @@
+//! Both directions of one reliable flow.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use nestgate_wire::Timestamp;
+
+use crate::reassembler::Reassembler;
+use crate::send_buffer::{SendBuffer, release_if_empty};
+use crate::session::ProtocolError;
+
+/// The most unacknowledged bytes of a flow. A sender keeps bytes until they are delivered, so this
+/// also bounds the receiver. It covers 70 Mbit/s while a loss on a 600 ms path is repaired.
+pub(crate) const FLOW_WINDOW: usize = 10 << 20;
+/// The most out-of-order pieces of a flow: its window in pieces of 100 bytes.
+const MAX_PIECES: usize = FLOW_WINDOW / 100;
+
+#[derive(Default)]
+pub(crate) struct Stream {
+    pub(crate) send: SendBuffer,
+    /// Whether the local application has ended its bytes.
+    pub(crate) is_send_finished: bool,
+    pub(crate) is_finish_acknowledged: bool,
+    /// Whether the flow is in its class's round-robin queue.
+    pub(crate) is_scheduled: bool,
+    /// When the application was told that there is no write capacity.
+    pub(crate) blocked_at: Option<Timestamp>,
+
+    reassembler: Reassembler,
+    /// Bytes in order that the driver has not consumed.
+    pub(crate) readable: VecDeque<u8>,
+    /// All bytes held for the application, in order or not.
+    held_length: usize,
+    final_length: Option<u64>,
+    /// The bytes in the application host's receive queue, and whether the end of stream is too.
+    pub(crate) delivered: (u64, bool),
+    /// The value of `delivered` that the sender was last told.
+    pub(crate) announced: (u64, bool),
+}
+
+impl Stream {
+    pub(crate) fn get_received_offset(&self) -> u64 {
+        self.reassembler.get_offset()
+    }
+
+    pub(crate) fn get_consumed_offset(&self) -> u64 {
+        self.get_received_offset() - self.readable.len() as u64
+    }
+
+    pub(crate) fn get_held_length(&self) -> usize {
+        self.held_length
+    }
+
+    /// Whether every byte up to the end of stream has arrived.
+    pub(crate) fn is_receive_finished(&self) -> bool {
+        self.final_length == Some(self.get_received_offset())
+    }
+
+    /// Whether both directions are delivered to their ends, and the sender has been told.
+    pub(crate) fn is_complete(&self) -> bool {
+        self.is_finish_acknowledged && self.announced.1
+    }
+
+    /// Takes received bytes, and returns how many were new.
+    pub(crate) fn receive(&mut self, offset: u64, data: Bytes) -> Result<usize, ProtocolError> {
+        let limit = self
+            .final_length
+            .unwrap_or(u64::MAX)
+            .min(self.get_consumed_offset() + FLOW_WINDOW as u64);
+        if offset + data.len() as u64 > limit || self.reassembler.get_piece_count() > MAX_PIECES {
+            return Err(ProtocolError("data beyond the flow's window or end"));
+        }
+        let new_count =
+            self.reassembler.insert(offset, data, |piece| self.readable.extend(&piece[..]));
+        self.held_length += new_count;
+        Ok(new_count)
+    }
+
+    pub(crate) fn set_final_length(&mut self, length: u64) -> Result<(), ProtocolError> {
+        if length < self.get_received_offset() || self.final_length.replace(length).is_some() {
+            return Err(ProtocolError("end of stream"));
+        }
+        Ok(())
+    }
+
+    /// Removes at most `length` readable bytes, and returns their number.
+    pub(crate) fn consume(&mut self, length: usize) -> usize {
+        let length = length.min(self.readable.len());
+        self.readable.drain(..length);
+        release_if_empty(&mut self.readable);
+        self.held_length -= length;
+        length
+    }
+}

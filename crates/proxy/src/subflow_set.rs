@@ -1,0 +1,279 @@
+//! The subflows of one session: it creates them, replaces broken ones, and returns the chunks of a
+//! failed one to their flows.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use nestgate_wire::{Class, MAX_PATHS, PathSignal, PublicKey, Timestamp};
+use rand::RngExt;
+use rand::rngs::StdRng;
+
+use crate::flow_table::FlowTable;
+use crate::message::SubflowReceipt;
+use crate::subflow::{SentChunk, Subflow, SubflowSettings};
+use crate::tls::{Credentials, Side};
+
+/// The classes that have a subflow on each path. Voice and control use that of payments.
+pub(crate) const SUBFLOW_CLASSES: [Class; 3] = [Class::Payment, Class::Video, Class::Bulk];
+const SUBFLOW_COUNT: usize = MAX_PATHS * SUBFLOW_CLASSES.len();
+/// On a working path, a subflow gets a ping after this long without an answer, plus two RTTs. The
+/// shop replaces it after `REPLACEMENT_FACTOR` times as long.
+const ANSWER_TIMEOUT: Duration = Duration::from_millis(700);
+const REPLACEMENT_FACTOR: u32 = 4;
+
+/// The path and class of a subflow.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct SubflowIndex(usize);
+
+impl SubflowIndex {
+    pub(crate) fn new(path: usize, class: Class) -> Self {
+        Self(path * SUBFLOW_CLASSES.len() + (class as usize).saturating_sub(1))
+    }
+
+    pub(crate) fn iter_all() -> impl Iterator<Item = Self> {
+        (0..SUBFLOW_COUNT).map(Self)
+    }
+
+    pub(crate) fn get_path(self) -> usize {
+        self.0 / SUBFLOW_CLASSES.len()
+    }
+
+    pub(crate) fn get_class(self) -> Class {
+        SUBFLOW_CLASSES[self.0 % SUBFLOW_CLASSES.len()]
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Slot {
+    pub(crate) current: Option<Box<Subflow>>,
+    /// At the connector: a handshake that replaces `current` when it completes.
+    pub(crate) candidate: Option<Box<Subflow>>,
+    next_generation: u8,
+    /// The shop starts no handshake before this.
+    next_connect_at: Timestamp,
+}
+
+pub(crate) struct SubflowSet {
+    pub(crate) credentials: Arc<Credentials>,
+    /// Identifies the state of this end's flows. It changes whenever this end discards that state
+    /// by its own decision, so that the peer cannot continue a flow that no longer exists.
+    pub(crate) local_instance: u64,
+    peer_key: PublicKey,
+    slots: [Slot; SUBFLOW_COUNT],
+    rng: StdRng,
+}
+
+impl SubflowSet {
+    pub(crate) fn new(credentials: Arc<Credentials>, peer_key: PublicKey, mut rng: StdRng) -> Self {
+        let slots =
+            std::array::from_fn(|_| Slot { next_generation: rng.random(), ..Slot::default() });
+        Self { credentials, local_instance: rng.random(), peer_key, slots, rng }
+    }
+
+    pub(crate) fn renew_instance(&mut self) {
+        self.local_instance = self.rng.random();
+    }
+
+    /// Drops every subflow, and returns its chunks to their flows.
+    pub(crate) fn remove_all(&mut self, flows: &mut FlowTable) {
+        for slot in &mut self.slots {
+            reinject(
+                slot.current.take().into_iter().flat_map(|subflow| subflow.sent_chunks),
+                flows,
+            );
+            (slot.candidate, slot.next_connect_at) = (None, Timestamp::ZERO);
+        }
+    }
+
+    /// Drops the subflows of an earlier instance of the peer.
+    pub(crate) fn remove_instance(&mut self, peer_instance: u64) {
+        for slot in &mut self.slots {
+            if slot
+                .current
+                .take_if(|subflow| subflow.peer_instance == Some(peer_instance))
+                .is_some()
+            {
+                slot.next_connect_at = Timestamp::ZERO;
+            }
+        }
+    }
+
+    pub(crate) fn get_slot(&mut self, index: SubflowIndex) -> (&mut Slot, &Credentials) {
+        (&mut self.slots[index.0], &self.credentials)
+    }
+
+    pub(crate) fn get_usable(&mut self, index: SubflowIndex) -> Option<&mut Subflow> {
+        self.slots[index.0].current.as_deref_mut().filter(|subflow| subflow.is_usable())
+    }
+
+    pub(crate) fn is_usable(&self, index: SubflowIndex) -> bool {
+        self.slots[index.0].current.as_ref().is_some_and(|subflow| subflow.is_usable())
+    }
+
+    pub(crate) fn has_subflows(&self, path: usize) -> bool {
+        let slots = &self.slots[path * SUBFLOW_CLASSES.len()..][..SUBFLOW_CLASSES.len()];
+        slots.iter().any(|slot| slot.current.is_some() || slot.candidate.is_some())
+    }
+
+    /// The subflow with `generation`.
+    pub(crate) fn find(
+        &mut self,
+        index: SubflowIndex,
+        generation: u8,
+    ) -> Option<(&mut Subflow, &Credentials)> {
+        let slot = &mut self.slots[index.0];
+        let subflow = slot
+            .current
+            .iter_mut()
+            .chain(&mut slot.candidate)
+            .find(|subflow| subflow.generation == generation)?;
+        Some((subflow, &self.credentials))
+    }
+
+    /// At the connector, answers the first packet of a handshake.
+    pub(crate) fn accept(
+        &mut self,
+        now: Timestamp,
+        index: SubflowIndex,
+        generation: u8,
+        signal: &PathSignal,
+        packet: &[u8],
+    ) {
+        if self.credentials.side == Side::Connector
+            && let Some(subflow) =
+                Subflow::accept(now, &self.make_settings(generation, signal), packet)
+        {
+            self.slots[index.0].candidate = Some(subflow);
+        }
+    }
+
+    /// Records the peer's instance on a subflow, which makes it the current one of its slot.
+    pub(crate) fn verify(
+        &mut self,
+        index: SubflowIndex,
+        generation: u8,
+        peer_instance: u64,
+        flows: &mut FlowTable,
+    ) {
+        let slot = &mut self.slots[index.0];
+        if let Some(candidate) = slot.candidate.take_if(|subflow| subflow.generation == generation)
+            && let Some(replaced) = slot.current.replace(candidate)
+        {
+            reinject(replaced.sent_chunks, flows);
+        }
+        if let Some(subflow) = &mut slot.current {
+            subflow.peer_instance = Some(peer_instance);
+        }
+    }
+
+    /// Returns a subflow's unconfirmed chunks to their flows, if `is_affected` holds for one.
+    pub(crate) fn reinject_chunks(
+        &mut self,
+        index: SubflowIndex,
+        flows: &mut FlowTable,
+        is_affected: impl Fn(Option<Class>) -> bool,
+    ) {
+        if let Some(subflow) = &mut self.slots[index.0].current
+            && subflow.sent_chunks.iter().any(|chunk| is_affected(flows.get_class(chunk.flow)))
+        {
+            reinject(subflow.restart_stream(), flows);
+        }
+    }
+
+    /// Restarts loss recovery on a path that works again, or runs through another hub.
+    pub(crate) fn resume_path(&mut self, now: Timestamp, path: usize) {
+        for class in SUBFLOW_CLASSES {
+            let slot = &mut self.slots[SubflowIndex::new(path, class).0];
+            if self.credentials.side == Side::Shop
+                && slot.current.take_if(|subflow| subflow.peer_instance.is_none()).is_some()
+            {
+                slot.next_connect_at = now;
+            }
+            if let Some(subflow) = &mut slot.current {
+                subflow.unanswered_since = Some(now);
+                subflow.send_ping();
+            }
+        }
+    }
+
+    /// Replaces closed and unanswered subflows, and at the shop connects the missing ones.
+    pub(crate) fn maintain(
+        &mut self,
+        now: Timestamp,
+        signals: [&PathSignal; MAX_PATHS],
+        flows: &mut FlowTable,
+    ) {
+        let is_shop = self.credentials.side == Side::Shop;
+        for index in SubflowIndex::iter_all() {
+            let signal = signals[index.get_path()];
+            let timeout = ANSWER_TIMEOUT + Duration::from_secs_f32(2.0 * signal.get_rtt());
+            let is_expired =
+                |since: Timestamp| signal.is_up() && now - since > REPLACEMENT_FACTOR * timeout;
+            let slot = &mut self.slots[index.0];
+            slot.candidate.take_if(|subflow| {
+                subflow.is_closed() || now - subflow.created_at > 4 * REPLACEMENT_FACTOR * timeout
+            });
+            let removed = slot.current.take_if(|subflow| {
+                let waiting_since = if subflow.peer_instance.is_none() {
+                    Some(subflow.created_at)
+                } else {
+                    subflow.unanswered_since
+                };
+                subflow.is_closed() || (is_shop && waiting_since.is_some_and(is_expired))
+            });
+            if let Some(removed) = removed {
+                reinject(removed.sent_chunks, flows);
+            }
+            if let Some(subflow) = &mut slot.current {
+                if signal.is_up()
+                    && subflow.unanswered_since.is_some_and(|since| now - since > timeout)
+                {
+                    subflow.send_ping();
+                }
+            } else if is_shop && signal.is_up() && now >= slot.next_connect_at {
+                slot.next_connect_at = now + timeout;
+                slot.next_generation = slot.next_generation.wrapping_add(1);
+                let generation = slot.next_generation;
+                self.slots[index.0].current =
+                    Subflow::connect(now, &self.make_settings(generation, signal));
+            }
+        }
+    }
+
+    pub(crate) fn make_receipts(&self) -> Vec<SubflowReceipt> {
+        self.slots
+            .iter()
+            .enumerate()
+            .filter_map(|(index, slot)| slot.current.as_ref()?.make_receipt(index))
+            .collect()
+    }
+
+    /// Takes the receipts of a report. A subflow that the connector lacks must get an answer, or
+    /// the shop replaces it.
+    pub(crate) fn handle_receipts(&mut self, now: Timestamp, receipts: &[SubflowReceipt]) {
+        for (index, slot) in self.slots.iter_mut().enumerate() {
+            let Some(subflow) = &mut slot.current else { continue };
+            match receipts.iter().find(|receipt| usize::from(receipt.index) == index) {
+                Some(receipt) => subflow.handle_receipt(receipt),
+                None => drop(subflow.unanswered_since.get_or_insert(now)),
+            }
+        }
+    }
+
+    fn make_settings(&mut self, generation: u8, signal: &PathSignal) -> SubflowSettings<'_> {
+        SubflowSettings {
+            credentials: &self.credentials,
+            peer_key: &self.peer_key,
+            local_instance: self.local_instance,
+            generation,
+            rtt: Duration::from_secs_f32(signal.get_rtt()),
+            seed: self.rng.random(),
+        }
+    }
+}
+
+pub(crate) fn reinject(chunks: impl IntoIterator<Item = SentChunk>, flows: &mut FlowTable) {
+    for chunk in chunks {
+        flows.reinject_chunk(chunk.flow, chunk.range);
+    }
+}
