@@ -35,10 +35,7 @@ impl PolicyAgent {
     pub(crate) fn new(settings: &GatewaySettings) -> Self {
         Self {
             name: settings.name.clone(),
-            tracker: VersionTracker::new(
-                settings.policy_key.clone(),
-                settings.stored_policy.clone(),
-            ),
+            tracker: VersionTracker::new(settings.policy_key, settings.stored_policy.clone()),
             policy: None,
             roster: None,
             next_request_id: 0,
