@@ -5,6 +5,7 @@
 
 mod gateway;
 mod logging;
+mod status;
 
 use std::io::Write;
 use std::process::ExitCode;
@@ -32,6 +33,8 @@ enum Command {
     Completions { shell: clap_complete::Shell },
     #[command(flatten)]
     Gateway(gateway::Command),
+    #[command(flatten)]
+    Status(status::Command),
 }
 
 fn main() -> ExitCode {
@@ -40,6 +43,7 @@ fn main() -> ExitCode {
     let result = match arguments.command {
         Command::Completions { shell } => print_completions(shell),
         Command::Gateway(command) => gateway::run_command(command),
+        Command::Status(command) => status::run_command(command),
     };
     result.unwrap_or_else(|error| {
         eprintln!("error: {error:#}");

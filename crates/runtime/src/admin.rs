@@ -2,20 +2,28 @@
 //!
 //! A client sends one line, `status` or `drain`, and reads until the end of the stream.
 
+mod http;
+mod metrics;
+
 use std::fs::{self, Permissions};
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::os::unix::fs::{FileTypeExt, PermissionsExt};
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::mpsc::{self, Sender};
 use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use nestgate_node::Status;
+use nestgate_node::{ClassCounters, DropCounters, Status};
+use serde::{Deserialize, Serialize};
 use tracing::debug;
 
+pub(crate) use self::http::start_http_server;
+pub use self::http::{fetch_remote_snapshot, read_token};
 use crate::supervisor::Notification;
+use crate::usage::{Meter, UplinkUsage};
 use crate::worker::{Command, WorkerHandle};
 
 /// The longest wait for a client, a gateway or a worker.
@@ -23,8 +31,22 @@ const TIMEOUT: Duration = Duration::from_secs(5);
 /// The longest request in bytes.
 const MAX_REQUEST_LENGTH: u64 = 64;
 
-/// Returns one snapshot per worker of the gateway that listens on `socket_path`.
+/// The state of a gateway process.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Snapshot {
+    /// The state of each worker.
+    pub workers: Vec<Status>,
+    /// A shop's uplinks, in path order.
+    pub uplinks: Vec<UplinkUsage>,
+}
+
+/// Returns the state of each worker of the gateway that listens on `socket_path`.
 pub fn fetch_status(socket_path: &Path) -> anyhow::Result<Vec<Status>> {
+    Ok(fetch_snapshot(socket_path)?.workers)
+}
+
+/// Returns the state of the gateway that listens on `socket_path`.
+pub fn fetch_snapshot(socket_path: &Path) -> anyhow::Result<Snapshot> {
     let mut answer = Vec::new();
     let result = send_request(socket_path, "status")?.read_to_end(&mut answer);
     let context = || format!("the gateway at {} did not answer", socket_path.display());
@@ -93,20 +115,14 @@ impl AdminSocket {
     /// Serves one client at a time on a new thread.
     pub(crate) fn start_serving(
         &self,
-        workers: Vec<WorkerHandle>,
+        source: SnapshotSource,
         supervisor: Sender<Notification>,
     ) -> io::Result<()> {
         let listener = self.listener.try_clone()?;
         thread::Builder::new().name("admin".to_owned()).spawn(move || {
-            for stream in listener.incoming() {
-                if let Err(error) =
-                    stream.and_then(|stream| serve_client(stream, &workers, &supervisor))
-                {
-                    debug!(%error, "an admin request failed");
-                    // A lack of descriptors fails every `accept` at once.
-                    thread::sleep(Duration::from_millis(10));
-                }
-            }
+            serve_connections(listener.incoming(), |stream| {
+                serve_client(stream, &source, &supervisor)
+            });
         })?;
         Ok(())
     }
@@ -121,7 +137,7 @@ impl Drop for AdminSocket {
 
 fn serve_client(
     mut stream: UnixStream,
-    workers: &[WorkerHandle],
+    source: &SnapshotSource,
     supervisor: &Sender<Notification>,
 ) -> io::Result<()> {
     stream.set_read_timeout(Some(TIMEOUT))?;
@@ -129,9 +145,9 @@ fn serve_client(
     let mut request = String::new();
     BufReader::new((&stream).take(MAX_REQUEST_LENGTH)).read_line(&mut request)?;
     match request.trim() {
-        "status" => stream.write_all(&serde_json::to_vec(&collect_status(workers)?)?),
+        "status" => stream.write_all(&serde_json::to_vec(&source.collect_snapshot()?)?),
         "drain" => {
-            let notification = Notification::DrainRequested(stream.try_clone()?);
+            let notification = Notification::DrainRequested(Some(stream.try_clone()?));
             stream.write_all(b"draining\n")?;
             supervisor.send(notification).map_err(|_| io::ErrorKind::BrokenPipe.into())
         }
@@ -139,12 +155,61 @@ fn serve_client(
     }
 }
 
-/// Asks every worker for a snapshot.
-pub(crate) fn collect_status(workers: &[WorkerHandle]) -> io::Result<Vec<Status>> {
-    let request_status = |worker: &WorkerHandle| {
-        let (reply, answer) = mpsc::channel();
-        worker.send_command(Command::GetStatus(reply));
-        answer.recv_timeout(TIMEOUT).map_err(io::Error::other)
-    };
-    workers.iter().map(request_status).collect()
+fn serve_connections<Stream>(
+    incoming: impl Iterator<Item = io::Result<Stream>>,
+    serve_stream: impl Fn(Stream) -> io::Result<()>,
+) {
+    for stream in incoming {
+        if let Err(error) = stream.and_then(&serve_stream) {
+            debug!(%error, "an admin request failed");
+            // A lack of descriptors fails every `accept` at once.
+            thread::sleep(Duration::from_millis(10));
+        }
+    }
+}
+
+/// What the serving threads read a [`Snapshot`] from.
+#[derive(Clone)]
+pub(crate) struct SnapshotSource {
+    pub(crate) workers: Vec<WorkerHandle>,
+    pub(crate) meters: Vec<Arc<Meter>>,
+}
+
+impl SnapshotSource {
+    fn collect_snapshot(&self) -> io::Result<Snapshot> {
+        let request_status = |worker: &WorkerHandle| {
+            let (reply, answer) = mpsc::channel();
+            worker.send_command(Command::GetStatus(reply));
+            answer.recv_timeout(TIMEOUT).map_err(io::Error::other)
+        };
+        Ok(Snapshot {
+            workers: self.workers.iter().map(request_status).collect::<io::Result<_>>()?,
+            uplinks: self.meters.iter().map(|meter| meter.get_usage()).collect(),
+        })
+    }
+}
+
+/// Each cause of dropped tunnel packets, with its count.
+pub fn list_drops(drops: &DropCounters) -> [(&'static str, u64); 7] {
+    let DropCounters { malformed, unknown_peer, forged, replayed, no_route, denied, queue_full } =
+        *drops;
+    [
+        ("malformed", malformed),
+        ("unknown_peer", unknown_peer),
+        ("forged", forged),
+        ("replayed", replayed),
+        ("no_route", no_route),
+        ("denied", denied),
+        ("queue_full", queue_full),
+    ]
+}
+
+/// Each outcome of local datagrams, with its count.
+pub fn list_datagram_outcomes(counters: &ClassCounters) -> [(&'static str, u64); 4] {
+    [
+        ("delivered", counters.datagrams_delivered),
+        ("refused", counters.datagrams_refused),
+        ("expired", counters.datagrams_expired),
+        ("lost", counters.datagrams_lost),
+    ]
 }

@@ -131,9 +131,12 @@ pub struct GatewayConfig {
     /// The Unix socket of `nestgate status` and `drain`; see [`Self::get_admin_socket`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub admin_socket: Option<PathBuf>,
-    /// The TCP address that serves Prometheus metrics; off if absent.
+    /// The TCP address that serves Prometheus metrics and the status over HTTP; off if absent.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub metrics_address: Option<SocketAddr>,
+    /// The bearer token that clients of `metrics_address` need. Only loopback may omit it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub metrics_token_file: Option<PathBuf>,
     /// The JSON-lines log of flows and policy versions; off if absent.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub flow_log: Option<PathBuf>,
@@ -153,6 +156,7 @@ impl GatewayConfig {
             state_directory: "state".into(),
             admin_socket: None,
             metrics_address: None,
+            metrics_token_file: None,
             flow_log: None,
             drain_timeout_s: get_default_drain_timeout(),
         }
@@ -191,6 +195,9 @@ pub struct UplinkConfig {
     /// Whether it carries a class only while no other permitted uplink works.
     #[serde(default)]
     pub metered: bool,
+    /// The data plan in MB per calendar month. Bulk is shed from 80% of it, and video from 100%.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub monthly_budget_mb: Option<u64>,
     /// The contracted rates, for operators. Rate control does not use them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub nameplate_mbit: Option<Nameplate>,
@@ -205,6 +212,7 @@ impl UplinkConfig {
             interface: None,
             bind_address: None,
             metered: false,
+            monthly_budget_mb: None,
             nameplate_mbit: None,
         }
     }

@@ -16,6 +16,7 @@ use crate::edge::{EdgeSettings, EdgeSockets};
 use crate::intercept::{BYPASS_MARK, Interception, RuleInputs};
 use crate::supervisor::Supervisor;
 use crate::tunnel_socket::Binding;
+use crate::usage::UsageFile;
 use crate::worker::EventLoop;
 
 /// Messages per `recvmmsg` call on a shop. Each has a 64 KiB buffer.
@@ -29,7 +30,9 @@ pub fn run_shop<G: Edge>(
     create_shop: impl Fn(Timestamp, ShopSettings) -> G + Sync,
 ) -> anyhow::Result<()> {
     let mut supervisor = Supervisor::new(&config.gateway, None)?;
-    let bindings = config.uplinks.iter().map(|uplink| Binding {
+    let meters = &supervisor.usage.insert(UsageFile::load(config)).meters;
+    let bindings = config.uplinks.iter().zip(meters).map(|(uplink, meter)| Binding {
+        meter: Some(meter.clone()),
         name: uplink.name.clone(),
         interface: uplink.interface.clone(),
         address: uplink.bind_address,

@@ -4,7 +4,7 @@ use std::io;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram, UnixStream};
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::sync::mpsc::{self, Receiver, Sender};
 use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
@@ -15,25 +15,30 @@ use nestgate_policy::{Policy, Roster};
 use nestgate_wire::PolicyVersion;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::sys::signal::{SigSet, Signal};
+use time::OffsetDateTime;
 use tracing::{error, info, warn};
 
-use crate::admin::AdminSocket;
+use crate::admin::{AdminSocket, SnapshotSource, start_http_server};
 use crate::config::{GatewayConfig, StoreConfig, generate_seed};
 use crate::event_log::{EventLog, LogEvent};
 use crate::intercept::Interception;
 use crate::store::{Waker, load_stored_policy, start_store_client};
+use crate::usage::UsageFile;
 use crate::worker::{Applications, Command, EventLoop, Notice, WorkerHandle};
 
 /// The pause after the interception rules could not be updated.
 const RULE_RETRY_DELAY: Duration = Duration::from_secs(1);
 
+/// How often the uplinks' byte counts are saved. A power loss forgets at most this much.
+const USAGE_SAVE_INTERVAL: Duration = Duration::from_secs(60);
+
 /// A message to the main thread.
 pub(crate) enum Notification {
     PolicyApplied(Arc<Policy>, Option<String>),
     RosterChanged(Arc<Roster>),
-    /// The stream stays open until the process exits.
-    DrainRequested(UnixStream),
-    Signal(Signal),
+    /// An admin client's stream stays open until the process exits.
+    DrainRequested(Option<UnixStream>),
+    Interrupted,
     WorkerDrained(usize),
     WorkerFailed(io::Error),
 }
@@ -45,6 +50,7 @@ pub(crate) struct Supervisor<'a> {
     pub(crate) settings: GatewaySettings,
     pub(crate) log: EventLog,
     pub(crate) interception: Option<Interception>,
+    pub(crate) usage: Option<UsageFile>,
     log_writer: Option<JoinHandle<()>>,
     admin_socket: AdminSocket,
     sender: Sender<Notification>,
@@ -80,6 +86,7 @@ impl<'a> Supervisor<'a> {
             settings,
             log: log.unwrap_or_default(),
             interception: None,
+            usage: None,
             log_writer,
             admin_socket,
             sender,
@@ -95,6 +102,7 @@ impl<'a> Supervisor<'a> {
         create_gateway: impl Fn(GatewaySettings, u16) -> G + Sync,
     ) -> anyhow::Result<()> {
         let result = self.run_workers(workers, &create_gateway);
+        self.save_usage();
         let removal = self.interception.map_or(Ok(()), Interception::remove_rules);
         drop(self.log);
         if let Some(writer) = self.log_writer {
@@ -115,7 +123,12 @@ impl<'a> Supervisor<'a> {
         let create_waker = |handle: WorkerHandle| Box::new(move || handle.wake()) as Waker;
         let wakers = handles.iter().cloned().map(create_waker).collect();
         let stores = start_store_client(self.config, self.store, wakers)?;
-        self.admin_socket.start_serving(handles.clone(), self.sender.clone())?;
+        let meters = self.usage.iter().flat_map(|file| file.meters.clone()).collect();
+        let source = SnapshotSource { workers: handles.clone(), meters };
+        if let Some(address) = self.config.metrics_address {
+            start_http_server(address, self.config.metrics_token_file.as_deref(), &source)?;
+        }
+        self.admin_socket.start_serving(source, self.sender.clone())?;
         let versions = &VersionLog::new(self.log.clone(), handles.len());
         self.log.record_events([LogEvent::Started]);
         info!(role = %self.config.role, name = self.config.name, workers = handles.len(), "started");
@@ -148,49 +161,63 @@ impl<'a> Supervisor<'a> {
     }
 
     fn supervise_workers(&mut self, workers: &[WorkerHandle]) -> anyhow::Result<()> {
-        let mut drain_deadline: Option<Instant> = None;
+        let mut drain_deadline = None;
         let mut is_drained = vec![false; workers.len()];
-        let mut are_rules_current = true;
-        while !is_drained.iter().all(|is_drained| *is_drained) {
-            let until_deadline =
-                drain_deadline.map(|time| time.saturating_duration_since(Instant::now()));
-            if until_deadline == Some(Duration::ZERO) {
+        let mut update_rules_at = None;
+        let mut save_usage_at = Instant::now();
+        while is_drained.contains(&false) {
+            let now = Instant::now();
+            if drain_deadline.is_some_and(|deadline| deadline <= now) {
                 warn!(drain_timeout_s = self.config.drain_timeout_s, "the drain timed out");
                 break;
             }
-            let timeouts = [until_deadline, (!are_rules_current).then_some(RULE_RETRY_DELAY)];
-            let timeout = timeouts.into_iter().flatten().min().unwrap_or(Duration::MAX);
+            if update_rules_at.take_if(|time| *time <= now).is_some()
+                && let Some(Err(error)) = self.interception.as_mut().map(Interception::update_rules)
+            {
+                error!("{error:#}; retrying");
+                update_rules_at = Some(now + RULE_RETRY_DELAY);
+            }
+            if save_usage_at <= now {
+                self.save_usage();
+                save_usage_at = now + USAGE_SAVE_INTERVAL;
+            }
+            let deadline = [drain_deadline, update_rules_at]
+                .into_iter()
+                .flatten()
+                .fold(save_usage_at, Instant::min);
+            let Ok(notification) = self.notifications.recv_timeout(deadline - now) else {
+                continue;
+            };
             let inputs = self.interception.as_mut().map(|interception| &mut interception.inputs);
-            match (self.notifications.recv_timeout(timeout), inputs) {
-                (Ok(Notification::PolicyApplied(policy, group)), Some(inputs)) => {
-                    (inputs.policy, inputs.group) = (Some(policy), group);
-                    are_rules_current = false;
+            match (notification, inputs) {
+                (Notification::PolicyApplied(policy, group), Some(inputs)) => {
+                    (inputs.policy, inputs.group, update_rules_at) =
+                        (Some(policy), group, Some(now));
                 }
-                (Ok(Notification::RosterChanged(roster)), Some(inputs)) => {
-                    (inputs.roster, are_rules_current) = (Some(roster), false);
+                (Notification::RosterChanged(roster), Some(inputs)) => {
+                    (inputs.roster, update_rules_at) = (Some(roster), Some(now));
                 }
-                (Ok(Notification::PolicyApplied(..) | Notification::RosterChanged(_)), None) => {}
-                (Ok(Notification::DrainRequested(client)), _) => {
-                    self.drain_clients.push(client);
+                (Notification::PolicyApplied(..) | Notification::RosterChanged(_), None) => {}
+                (Notification::DrainRequested(client), _) => {
+                    self.drain_clients.extend(client);
                     drain_deadline.get_or_insert_with(|| self.start_drain(workers));
                 }
-                (Ok(Notification::Signal(Signal::SIGTERM)), _) => {
-                    drain_deadline.get_or_insert_with(|| self.start_drain(workers));
-                }
-                (Ok(Notification::Signal(_)), _) => break,
-                (Ok(Notification::WorkerDrained(index)), _) => is_drained[index] = true,
-                (Ok(Notification::WorkerFailed(error)), _) => {
+                (Notification::Interrupted, _) => break,
+                (Notification::WorkerDrained(index), _) => is_drained[index] = true,
+                (Notification::WorkerFailed(error), _) => {
                     return Err(error).context("a worker failed");
                 }
-                (Err(RecvTimeoutError::Timeout | RecvTimeoutError::Disconnected), _) => {}
-            }
-            if let Some(interception) = self.interception.as_mut().filter(|_| !are_rules_current) {
-                let result = interception.update_rules();
-                are_rules_current =
-                    result.inspect_err(|error| error!("{error:#}; retrying")).is_ok();
             }
         }
         Ok(())
+    }
+
+    fn save_usage(&mut self) {
+        if let Some(Err(error)) =
+            self.usage.as_mut().map(|file| file.save(OffsetDateTime::now_utc()))
+        {
+            warn!("{error:#}");
+        }
     }
 
     /// Returns the time at which the gateway exits even if work remains.
@@ -256,10 +283,12 @@ fn start_signal_thread(supervisor: Sender<Notification>) -> io::Result<()> {
     let signals = SigSet::from_iter([Signal::SIGTERM, Signal::SIGINT]);
     signals.thread_block()?;
     thread::Builder::new().name("signals".to_owned()).spawn(move || {
-        while signals
-            .wait()
-            .is_ok_and(|signal| supervisor.send(Notification::Signal(signal)).is_ok())
-        {}
+        while let Ok(signal) = signals.wait() {
+            let _ = supervisor.send(match signal {
+                Signal::SIGTERM => Notification::DrainRequested(None),
+                _ => Notification::Interrupted,
+            });
+        }
     })?;
     Ok(())
 }

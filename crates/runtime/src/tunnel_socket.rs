@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
 
 use mio::{Interest, Registry};
 use nestgate_node::{Gateway, Transmit};
@@ -14,6 +15,7 @@ use crate::socket::{
     Message, ReceiveBatch, SEND_BATCH_SIZE, create_socket, get_unspecified, receive_error,
     register_source, send_messages, set_buffer_sizes, set_option,
 };
+use crate::usage::Meter;
 use crate::worker::Source;
 
 /// Bytes per kernel buffer: 20 ms at 3.35 Gbit/s. The kernel allocates only what is queued.
@@ -36,6 +38,7 @@ pub(crate) struct Binding {
     /// The port of a hub, which receives ICMP errors; 0 elsewhere.
     pub(crate) port: u16,
     pub(crate) mark: Option<u32>,
+    pub(crate) meter: Option<Arc<Meter>>,
 }
 
 /// The tunnel sockets of one worker. Each binding has one endpoint per address family.
@@ -112,6 +115,7 @@ impl TunnelSockets {
                 endpoint.is_readable = batch.receive(socket);
                 let now = get_time();
                 for (received, payload) in batch.iter_mut() {
+                    endpoint.binding.count_packets(received.remote, payload, received.segment_size);
                     for packet in payload.chunks_mut(received.segment_size) {
                         gateway.handle_packet(now, endpoint.index / 2, received.remote, packet);
                         packet_count += 1;
@@ -177,6 +181,12 @@ fn receive_errors(socket: &Socket, gateway: &mut impl Gateway) -> bool {
 }
 
 impl Binding {
+    fn count_packets(&self, remote: SocketAddr, payload: &[u8], segment_size: usize) {
+        if let Some(meter) = &self.meter {
+            meter.add_packets(remote.is_ipv6(), payload.len(), segment_size);
+        }
+    }
+
     fn get_interface_index(&self) -> Option<u32> {
         if_nametoindex(self.interface.as_deref()?).ok()
     }
@@ -240,6 +250,11 @@ impl Endpoint {
             let handled_count = match result {
                 Ok(sent_count) => {
                     self.record_success();
+                    for Message { destination, payload, segment_size } in
+                        messages.clone().take(sent_count)
+                    {
+                        self.binding.count_packets(destination, payload, segment_size);
+                    }
                     sent_count
                 }
                 Err(error) if is_icmp_error(&error) && attempt_count < MAX_SEND_ATTEMPTS => {
@@ -299,4 +314,62 @@ fn is_icmp_error(error: &io::Error) -> bool {
         error.raw_os_error(),
         Some(ECONNREFUSED | EHOSTUNREACH | ENETUNREACH | EMSGSIZE | EACCES)
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::UdpSocket;
+
+    use super::*;
+
+    fn send_batch(sockets: &mut TunnelSockets, registry: &Registry, destinations: &[SocketAddr]) {
+        for &destination in destinations {
+            let transmit = Transmit { socket: 0, destination, length: 5, segment_size: 2 };
+            sockets.queue.push((sockets.buffer.len(), transmit));
+            sockets.buffer.extend(b"aabbc");
+        }
+        sockets.flush(registry);
+    }
+
+    fn assert_batch_received(receiver: &UdpSocket) {
+        receiver.set_read_timeout(Some(std::time::Duration::from_secs(10))).unwrap();
+        for expected in ["aa", "bb", "c"] {
+            let mut buffer = [0; 8];
+            let length = receiver.recv(&mut buffer).unwrap();
+            assert_eq!(&buffer[..length], expected.as_bytes());
+        }
+    }
+
+    /// Field case 5. The kernel rejects GSO with EINVAL on a socket without checksums.
+    #[test]
+    fn rejected_batch_is_resent_unsegmented() {
+        let (poll, receiver) = (mio::Poll::new().unwrap(), UdpSocket::bind("127.0.0.1:0").unwrap());
+        let mut sockets = TunnelSockets::new(&[Binding::default()]);
+        for is_rejected in [false, true, true] {
+            send_batch(&mut sockets, poll.registry(), &[receiver.local_addr().unwrap()]);
+            assert_batch_received(&receiver);
+            assert_eq!(sockets.endpoints[0].is_segmenting, !is_rejected);
+            let socket = sockets.endpoints[0].socket.as_ref().unwrap();
+            set_option(socket, libc::SOL_SOCKET, libc::SO_NO_CHECK, 1).unwrap();
+        }
+    }
+
+    #[test]
+    fn icmp_error_for_one_peer_loses_no_packet_of_another() {
+        let poll = mio::Poll::new().unwrap();
+        let [receiver, exited] = [(); 2].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
+        let (live_address, exited_address) =
+            (receiver.local_addr().unwrap(), exited.local_addr().unwrap());
+        let mut sockets = TunnelSockets::new(&[Binding::default()]);
+        sockets.listen(poll.registry(), live_address.ip()).unwrap();
+        let socket = sockets.endpoints[0].socket.as_ref().unwrap().try_clone().unwrap();
+        set_option(&socket, libc::SOL_IP, libc::IP_RECVERR, 1).unwrap();
+        drop(exited);
+        for destinations in [&[exited_address][..], &[live_address, exited_address, live_address]] {
+            send_batch(&mut sockets, poll.registry(), destinations);
+        }
+        assert_batch_received(&receiver);
+        assert_batch_received(&receiver);
+        assert_eq!(receive_error(&socket), Some((exited_address, libc::ECONNREFUSED)));
+    }
 }

@@ -184,7 +184,9 @@ fn check_role(text: &str, expected: Option<Role>) -> Result<(), DocumentError> {
 
 fn list_gateway_paths(gateway: &mut GatewayConfig) -> Vec<&mut PathBuf> {
     let required = [&mut gateway.key_file, &mut gateway.state_directory];
-    required.into_iter().chain(&mut gateway.admin_socket).chain(&mut gateway.flow_log).collect()
+    let optional =
+        [&mut gateway.admin_socket, &mut gateway.metrics_token_file, &mut gateway.flow_log];
+    required.into_iter().chain(optional.into_iter().flatten()).collect()
 }
 
 fn resolve_paths(paths: Vec<&mut PathBuf>, config_path: &Path) {

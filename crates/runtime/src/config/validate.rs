@@ -62,7 +62,10 @@ pub(super) fn validate_store(store: &StoreConfig) -> Validation {
 
 fn validate_gateway(schema: u32, gateway: &GatewayConfig) -> Validation {
     validate_schema(schema)?;
-    validate_name(&gateway.name).map_err(|message| DocumentError::new("gateway.name", message))
+    validate_name(&gateway.name).map_err(|message| DocumentError::new("gateway.name", message))?;
+    let is_local = gateway.metrics_address.is_none_or(|address| address.ip().is_loopback());
+    let message = "an address other than loopback needs `metrics_token_file`";
+    require(is_local || gateway.metrics_token_file.is_some(), "gateway.metrics_address", message)
 }
 
 fn validate_worker_count(count: u16) -> Validation {

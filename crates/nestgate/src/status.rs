@@ -1,0 +1,192 @@
+//! `nestgate status`, `drain` and `doctor`.
+
+mod render;
+
+use std::io::{self, IsTerminal, Write};
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use nestgate_runtime::admin::{
+    Snapshot, fetch_remote_snapshot, fetch_snapshot, read_token, request_drain,
+};
+use nestgate_runtime::config::{ConfigFile, GatewayConfig, OperatorConfig};
+use nestgate_runtime::doctor::{Severity, check_host};
+use nestgate_runtime::store::Store;
+use nestgate_wire::Role;
+
+/// The time between the samples of `--watch`.
+const WATCH_INTERVAL: Duration = Duration::from_secs(1);
+/// The time between the two samples from which a single table derives rates.
+const RATE_INTERVAL: Duration = Duration::from_millis(250);
+/// Clears a terminal, and moves its cursor to the top.
+const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
+
+#[derive(clap::Subcommand)]
+pub(crate) enum Command {
+    /// Show the paths, traffic and policy versions of one gateway, or of the fleet through its hubs.
+    ///
+    /// The exit status is 1 if some gateways did not answer, and 2 if none did.
+    Status(StatusArguments),
+    /// Move the work of a local gateway elsewhere, and wait until it has exited.
+    Drain {
+        /// The gateway's configuration file.
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+    },
+    /// Check whether this host can run a gateway. The exit status is 1 if it cannot.
+    Doctor {
+        /// The gateway's configuration file.
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+    },
+}
+
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("gateways").required(true).multiple(true))]
+pub(crate) struct StatusArguments {
+    /// The configuration files of gateways on this host.
+    #[arg(long, value_name = "FILE", num_args = 1.., group = "gateways")]
+    config: Vec<PathBuf>,
+    /// The `metrics_address` of gateways on other hosts.
+    #[arg(long, value_name = "ADDRESS", num_args = 1.., group = "gateways")]
+    remote: Vec<SocketAddr>,
+    /// The operator's configuration file: ask every hub in the policy, at its connector address.
+    #[arg(long, value_name = "FILE", group = "gateways")]
+    fleet: Option<PathBuf>,
+    /// The port of the hubs' `metrics_address`, for --fleet.
+    #[arg(long, default_value_t = 9464)]
+    port: u16,
+    /// The file with the remote gateways' `metrics_token_file` token.
+    #[arg(long, value_name = "FILE")]
+    token_file: Option<PathBuf>,
+    /// List every peer of the hubs, instead of those with a fault.
+    #[arg(long)]
+    all: bool,
+    /// List only this peer of the hubs.
+    #[arg(long, value_name = "NAME")]
+    peer: Option<String>,
+    /// Refresh every second.
+    #[arg(long)]
+    watch: bool,
+    /// Print one JSON array per sample, with an element per gateway.
+    #[arg(long)]
+    json: bool,
+}
+
+enum Target {
+    Local(PathBuf),
+    Remote(SocketAddr),
+}
+
+/// The answers of all targets at one time.
+struct Sample {
+    time: Instant,
+    snapshots: Vec<Snapshot>,
+    errors: Vec<anyhow::Error>,
+}
+
+pub(crate) fn run_command(command: Command) -> anyhow::Result<ExitCode> {
+    match command {
+        Command::Status(arguments) => show_status(&arguments),
+        Command::Drain { config } => {
+            let gateway = GatewayConfig::load(&config)?;
+            let drain = request_drain(&gateway.get_admin_socket())?;
+            println!("draining {} for at most {} s", gateway.name, gateway.drain_timeout_s);
+            drain.wait_for_exit()?;
+            println!("{} has stopped", gateway.name);
+            Ok(ExitCode::SUCCESS)
+        }
+        Command::Doctor { config } => {
+            let mut has_error = false;
+            for finding in check_host(&config)? {
+                match (finding.result, finding.severity) {
+                    (Ok(()), _) => println!("ok       {}", finding.subject),
+                    (Err(error), Severity::Warning) => {
+                        println!("warning  {}: {error:#}", finding.subject)
+                    }
+                    (Err(error), Severity::Error) => {
+                        println!("error    {}: {error:#}", finding.subject);
+                        has_error = true;
+                    }
+                }
+            }
+            Ok(ExitCode::from(u8::from(has_error)))
+        }
+    }
+}
+
+fn show_status(arguments: &StatusArguments) -> anyhow::Result<ExitCode> {
+    let targets = list_targets(arguments)?;
+    let token = arguments.token_file.as_deref().map(read_token).transpose()?;
+    let mut sample = take_sample(&targets, token.as_deref());
+    let mut previous = None;
+    let has_rates = |snapshot: &Snapshot| snapshot.workers.iter().any(|w| w.role != Role::Hub);
+    if !arguments.json && sample.snapshots.iter().any(has_rates) {
+        thread::sleep(RATE_INTERVAL);
+        previous = Some(std::mem::replace(&mut sample, take_sample(&targets, token.as_deref())));
+    }
+    loop {
+        let text = if arguments.json {
+            serde_json::to_string(&sample.snapshots)? + "\n"
+        } else {
+            let is_redrawn = arguments.watch && io::stdout().is_terminal();
+            let prefix = if is_redrawn { CLEAR_SCREEN } else { "" };
+            format!("{prefix}{}", render::render_sample(&sample, previous.as_ref(), arguments))
+        };
+        match io::stdout().write_all(text.as_bytes()) {
+            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => {
+                return Ok(ExitCode::SUCCESS);
+            }
+            result => result?,
+        }
+        sample.errors.iter().for_each(|error| eprintln!("error: {error:#}"));
+        if !arguments.watch {
+            let status =
+                u8::from(!sample.errors.is_empty()) + u8::from(sample.snapshots.is_empty());
+            return Ok(ExitCode::from(status));
+        }
+        thread::sleep(WATCH_INTERVAL);
+        previous = Some(std::mem::replace(&mut sample, take_sample(&targets, token.as_deref())));
+    }
+}
+
+fn list_targets(arguments: &StatusArguments) -> anyhow::Result<Vec<Target>> {
+    let mut targets: Vec<_> = arguments.remote.iter().copied().map(Target::Remote).collect();
+    for path in &arguments.config {
+        targets.push(Target::Local(GatewayConfig::load(path)?.get_admin_socket()));
+    }
+    if let Some(path) = &arguments.fleet {
+        let operator = OperatorConfig::load(path)?;
+        let signed = Store::open(&operator.store)?.read_policy();
+        let signed = signed.context("cannot list the hubs; name them with --remote")?;
+        for hub in signed.verify(&operator.policy_key)?.hubs() {
+            let address = hub.get_connector_addresses().first();
+            let address = address.map(|address| SocketAddr::new(address.ip(), arguments.port));
+            targets.extend(address.map(Target::Remote));
+        }
+    }
+    Ok(targets)
+}
+
+fn take_sample(targets: &[Target], token: Option<&str>) -> Sample {
+    let mut sample = Sample { time: Instant::now(), snapshots: Vec::new(), errors: Vec::new() };
+    thread::scope(|scope| {
+        let fetch_target = |target: &Target| match target {
+            Target::Local(socket_path) => fetch_snapshot(socket_path),
+            Target::Remote(address) => fetch_remote_snapshot(*address, token),
+        };
+        let threads: Vec<_> =
+            targets.iter().map(|target| scope.spawn(move || fetch_target(target))).collect();
+        for thread in threads {
+            match thread.join().expect("fetching does not panic") {
+                Ok(snapshot) => sample.snapshots.push(snapshot),
+                Err(error) => sample.errors.push(error),
+            }
+        }
+    });
+    sample
+}

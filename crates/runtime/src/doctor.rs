@@ -1,0 +1,251 @@
+//! Checks whether a host can run a gateway. It changes nothing in the host's network namespace.
+
+use std::fs;
+use std::net::{SocketAddr, TcpListener, UdpSocket};
+use std::path::Path;
+use std::thread;
+
+use anyhow::{Context, anyhow, bail, ensure};
+use nestgate_policy::Policy;
+use nestgate_wire::{PublicKey, Role, Transport};
+use nix::net::if_::if_nametoindex;
+use nix::sched::{CloneFlags, unshare};
+use nix::sys::resource::{Resource, getrlimit};
+use nix::unistd::{AccessFlags, access};
+use socket2::{Protocol, Type};
+
+use crate::admin::{fetch_status, read_token};
+use crate::config::{
+    ConfigFile, ConnectorConfig, ForwardConfig, GatewayConfig, HubConfig, InterceptConfig,
+    ShopConfig, StoreConfig, UplinkConfig,
+};
+use crate::intercept::run_tool;
+use crate::socket::{create_socket, create_tun_device, get_unspecified};
+use crate::store::Store;
+
+/// The smallest socket buffer limit of a hub or a connector in bytes: 10 ms at 3.35 Gbit/s.
+const MIN_BUFFER_LIMIT: u64 = 4 << 20;
+/// The smallest descriptor limit of a connector: one hub's share of the fleet has 5,250 flows.
+const MIN_DESCRIPTOR_LIMIT: u64 = 16_384;
+/// Uses each nftables feature that interception needs.
+const PROBE_TABLE: &str = "table inet nestgate_probe { chain probe { \
+    type filter hook prerouting priority mangle; fib daddr type local accept; \
+    meta l4proto tcp tproxy ip to 127.0.0.1:1; reject with icmpx host-unreachable; }; }";
+
+/// How much a failed check matters.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Severity {
+    /// The gateway runs, with the stated restriction.
+    Warning,
+    /// The gateway does not start, or carries no traffic.
+    Error,
+}
+
+/// The result of one check.
+pub struct Finding {
+    /// What was checked.
+    pub subject: String,
+    /// How much a failure matters.
+    pub severity: Severity,
+    /// The cause and the remedy of a failure.
+    pub result: anyhow::Result<()>,
+}
+
+/// Checks the gateway that the file at `config_path` describes. An invalid file is an error.
+pub fn check_host(config_path: &Path) -> anyhow::Result<Vec<Finding>> {
+    let gateway = GatewayConfig::load(config_path)?;
+    let is_running = fetch_status(&gateway.get_admin_socket()).is_ok();
+    let mut doctor = Doctor { findings: Vec::new(), is_running };
+    doctor.check_gateway(&gateway);
+    match gateway.role {
+        Role::Shop => {
+            let config = ShopConfig::load(config_path)?;
+            let hubs: Vec<_> = config.hubs.iter().flat_map(|hub| hub.addresses.clone()).collect();
+            config.uplinks.iter().for_each(|uplink| doctor.check_uplink(uplink, &hubs));
+            doctor.check_edge(config.intercept.as_ref(), &config.forwards);
+        }
+        Role::Hub => {
+            let config = HubConfig::load(config_path)?;
+            for port in (0..config.workers).map(|index| config.listen.port() + index) {
+                doctor.check_port(Transport::Udp, SocketAddr::new(config.listen.ip(), port));
+            }
+            doctor.check_server(&gateway, &config.store, |policy| {
+                let entry = policy.hubs().iter().find(|hub| hub.name == gateway.name);
+                let entry = entry.context("the policy has no [[hub]] with this name")?;
+                let (listed, configured) = (entry.workers, config.workers);
+                ensure!(
+                    listed == configured,
+                    "`workers` is {listed} in the policy but {configured} here"
+                );
+                Ok(entry.key)
+            });
+        }
+        Role::Connector => {
+            let config = ConnectorConfig::load(config_path)?;
+            doctor.check_server(&gateway, &config.store, |policy| {
+                let entry = policy.connectors().iter().find(|entry| entry.name == gateway.name);
+                Ok(entry.context("the policy has no [[connector]] with this name")?.key)
+            });
+            doctor.add_finding(Severity::Warning, "descriptor limit", check_descriptor_limit());
+            doctor.check_edge(config.intercept.as_ref(), &config.forwards);
+        }
+    }
+    Ok(doctor.findings)
+}
+
+struct Doctor {
+    findings: Vec<Finding>,
+    is_running: bool,
+}
+
+impl Doctor {
+    fn add_finding(&mut self, severity: Severity, subject: &str, result: anyhow::Result<()>) {
+        self.findings.push(Finding { subject: subject.to_owned(), severity, result });
+    }
+
+    fn check_gateway(&mut self, gateway: &GatewayConfig) {
+        self.add_finding(Severity::Error, "key_file", gateway.read_key().map(drop));
+        let directory = gateway.state_directory.ancestors().find(|path| path.exists());
+        let directory = directory.unwrap_or(Path::new("."));
+        let result = access(directory, AccessFlags::W_OK)
+            .with_context(|| format!("cannot write to {}", directory.display()));
+        self.add_finding(Severity::Error, "state_directory", result);
+        if let Some(path) = &gateway.metrics_token_file {
+            self.add_finding(Severity::Error, "metrics_token_file", read_token(path).map(drop));
+        }
+        gateway
+            .metrics_address
+            .into_iter()
+            .for_each(|address| self.check_port(Transport::Tcp, address));
+    }
+
+    fn check_port(&mut self, transport: Transport, address: SocketAddr) {
+        let result = match transport {
+            _ if self.is_running => return,
+            Transport::Tcp => TcpListener::bind(address).map(drop),
+            Transport::Udp => UdpSocket::bind(address).map(drop),
+        };
+        self.add_finding(
+            Severity::Error,
+            &format!("{transport} {address}"),
+            result.context("cannot listen"),
+        );
+    }
+
+    fn check_server(
+        &mut self,
+        gateway: &GatewayConfig,
+        store: &StoreConfig,
+        find_key: impl FnOnce(&Policy) -> anyhow::Result<PublicKey>,
+    ) {
+        let check_policy = || {
+            let policy = Store::open(store)?.read_policy()?.verify(&gateway.policy_key)?;
+            let is_listed = find_key(&policy)? == gateway.read_key()?.derive_public_key();
+            ensure!(is_listed, "the policy lists another key for {:?}", gateway.name);
+            Ok(())
+        };
+        self.add_finding(Severity::Error, "store and policy", check_policy());
+        for name in ["net/core/rmem_max", "net/core/wmem_max"] {
+            let result = expect_setting(name, |limit| limit >= MIN_BUFFER_LIMIT, MIN_BUFFER_LIMIT);
+            let result =
+                result.context("without CAP_NET_ADMIN, bursts overflow the socket buffers");
+            self.add_finding(Severity::Warning, &name.replace('/', "."), result);
+        }
+    }
+
+    /// An uplink that does not work is only a warning: the shop adds it when it appears.
+    fn check_uplink(&mut self, uplink: &UplinkConfig, hubs: &[SocketAddr]) {
+        let check_routes = || {
+            let mut options = Vec::new();
+            if let Some(interface) = &uplink.interface {
+                if_nametoindex(interface.as_str())
+                    .with_context(|| format!("no interface {interface}"))?;
+                let read_filter = |name| read_setting(&format!("net/ipv4/conf/{name}/rp_filter"));
+                ensure!(
+                    read_filter("all")?.max(read_filter(interface)?) != 1,
+                    "strict reverse-path filtering drops answers; set net.ipv4.conf.{interface}.rp_filter=2"
+                );
+                options.extend(["oif".to_owned(), interface.clone()]);
+            }
+            options.extend(
+                uplink.bind_address.iter().flat_map(|ip| ["from".to_owned(), ip.to_string()]),
+            );
+            // Without `fibmatch`, the kernel assumes that a destination without a route is on-link.
+            let has_route = |hub: &SocketAddr| {
+                let address = hub.ip().to_string();
+                let arguments = ["route", "get", "fibmatch", &address].into_iter();
+                let arguments: Vec<_> =
+                    arguments.chain(options.iter().map(String::as_str)).collect();
+                run_tool("ip", &arguments, "").is_ok()
+            };
+            ensure!(
+                hubs.iter().any(has_route),
+                "no route to any hub; add a default route with its own metric"
+            );
+            Ok(())
+        };
+        self.add_finding(Severity::Warning, &format!("uplink {}", uplink.name), check_routes());
+    }
+
+    fn check_edge(&mut self, intercept: Option<&InterceptConfig>, forwards: &[ForwardConfig]) {
+        forwards.iter().for_each(|forward| self.check_port(forward.transport, forward.listen));
+        let any_address = get_unspecified([0, 0, 0, 0].into());
+        let raw_socket = create_socket(any_address, Type::RAW, Some(Protocol::ICMPV4), None);
+        let result =
+            raw_socket.map(drop).context("CAP_NET_RAW is needed to report refused datagrams");
+        let severity = intercept.map_or(Severity::Warning, |_| Severity::Error);
+        self.add_finding(severity, "raw sockets", result);
+        let Some(intercept) = intercept else { return };
+        self.add_finding(Severity::Error, "iproute2", run_tool("ip", &["-V"], "").map(drop));
+        let result = run_tool("nft", &["--check", "-f", "-"], PROBE_TABLE).map(drop);
+        let result =
+            result.context("CAP_NET_ADMIN and the modules nft_tproxy and nft_fib_inet are needed");
+        self.add_finding(Severity::Error, "nftables", result);
+        self.add_finding(Severity::Warning, "TUN device", check_tun_device());
+        for name in ["net/ipv4/ip_forward", "net/ipv6/conf/all/forwarding"] {
+            let result = expect_setting(name, |value| value == 1, 1);
+            let result = result.context("ping and DNS from other hosts are not routed");
+            self.add_finding(Severity::Warning, &name.replace('/', "."), result);
+        }
+        for interface in &intercept.interfaces {
+            let result = if_nametoindex(interface.as_str()).map(drop).context("it does not exist");
+            self.add_finding(Severity::Warning, &format!("interface {interface}"), result);
+        }
+    }
+}
+
+fn check_tun_device() -> anyhow::Result<()> {
+    let create_device = || {
+        // Without CAP_SYS_ADMIN the device exists in the host's namespace for a moment, down.
+        let _ = unshare(CloneFlags::CLONE_NEWNET);
+        create_tun_device("probe%d").map(drop)
+    };
+    let result = thread::spawn(create_device).join().map_err(|_| anyhow!("the check panicked"))?;
+    result.context("all UDP will be proxied, and ping will not pass")
+}
+
+fn check_descriptor_limit() -> anyhow::Result<()> {
+    let (_, limit) = getrlimit(Resource::RLIMIT_NOFILE)?;
+    ensure!(
+        limit >= MIN_DESCRIPTOR_LIMIT,
+        "each flow needs a descriptor, and the hard limit is {limit}"
+    );
+    Ok(())
+}
+
+fn expect_setting(
+    name: &str,
+    is_valid: impl Fn(u64) -> bool,
+    suggestion: u64,
+) -> anyhow::Result<()> {
+    match read_setting(name)? {
+        value if is_valid(value) => Ok(()),
+        value => bail!("it is {value}; run `sysctl -w {}={suggestion}`", name.replace('/', ".")),
+    }
+}
+
+fn read_setting(name: &str) -> anyhow::Result<u64> {
+    let path = format!("/proc/sys/{name}");
+    let text = fs::read_to_string(&path).with_context(|| format!("cannot read {path}"))?;
+    Ok(text.trim().parse()?)
+}

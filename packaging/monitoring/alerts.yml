@@ -1,0 +1,60 @@
+# Prometheus alert rules. They expect the scrape job to be named "nestgate".
+groups:
+  - name: nestgate
+    rules:
+      - alert: NestgateGatewayDown
+        expr: up{job="nestgate"} == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer scrapes."
+      - alert: NestgateNoPolicy
+        expr: nestgate_policy_version == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has no confirmed policy and carries nothing. Check the store."
+      - alert: NestgatePolicyBehind
+        expr: 0 < nestgate_policy_version < scalar(max(nestgate_policy_version))
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} still applies policy version {{ $value }}."
+      - alert: NestgatePaymentsReset
+        expr: increase(nestgate_flows_reset_total{class="payment"}[5m]) > 5
+        labels: { severity: critical }
+        annotations:
+          summary: "Payment flows at {{ $labels.instance }} end with resets. The flow log has the reasons."
+      - alert: NestgateVoiceUndelivered
+        expr: |
+          sum without (outcome) (rate(nestgate_datagrams_total{class="voice", outcome!="delivered"}[5m]))
+            / sum without (outcome) (rate(nestgate_datagrams_total{class="voice"}[5m])) > 0.01
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the voice from {{ $labels.instance }} is not delivered."
+      - alert: NestgatePathsDown
+        expr: |
+          sum by (kind) (nestgate_paths{peer_role="shop", state!="up"})
+            / sum by (kind) (nestgate_paths{peer_role="shop"}) > 0.05
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the shops' {{ $labels.kind }} uplinks are down."
+      - alert: NestgateHubWithoutConnector
+        expr: nestgate_workers{role="hub"} unless on (instance) nestgate_paths{peer_role="connector", state="up"}
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} reaches no connector."
+      - alert: NestgateForgedPackets
+        expr: rate(nestgate_dropped_packets_total{cause="forged"}[5m]) > 10
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} receives packets that fail authentication."
+      - alert: NestgateBudgetNearlyUsed
+        expr: nestgate_uplink_used_bytes / nestgate_uplink_budget_bytes > 0.8
+        labels: { severity: warning }
+        annotations:
+          summary: "Uplink {{ $labels.uplink }} of {{ $labels.instance }} sheds bulk to stay in its monthly budget."
