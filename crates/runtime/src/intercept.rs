@@ -6,7 +6,7 @@
 mod ruleset;
 
 use std::collections::BTreeSet;
-use std::io::Write;
+use std::io::{self, Read, Write};
 use std::process::{Command, Stdio};
 use std::sync::Arc;
 
@@ -15,10 +15,11 @@ use ipnet::IpNet;
 use nestgate_node::select_worker;
 use nestgate_policy::{Policy, Roster};
 use nestgate_wire::Role;
-use tracing::{debug, info};
+use tracing::{debug, info, warn};
 
 use self::ruleset::{DELETE_TABLE, build_guard_table, build_table};
 use crate::config::InterceptConfig;
+use crate::socket::create_netlink_socket;
 
 /// Marks the gateway's own packets, which use the host's ordinary routes.
 pub(crate) const BYPASS_MARK: u32 = 0x6e67_0000;
@@ -36,6 +37,8 @@ const TUN_TABLE: (u32, u32) = (28264, 91);
 pub(crate) const TUN_NAME_PREFIX: &str = "nestgate";
 /// The MTU of the TUN devices. The kernel fragments or refuses larger packets.
 const TUN_MTU: u16 = 1400;
+/// systemd-networkd removes the routes and rules of other programs, except for the kernel's.
+const OWNER: &str = "protocol kernel";
 /// The option of `ip` for each address family, indexed by `is_ipv6`.
 const FAMILY_OPTIONS: [&str; 2] = ["-4", "-6"];
 
@@ -97,6 +100,17 @@ impl Interception {
         Ok(())
     }
 
+    /// Whether the installed table has disappeared, as it does in a firewall reload. If so, the
+    /// next [`update_rules`](Self::update_rules) installs it again.
+    pub(crate) fn detect_removed_table(&mut self) -> bool {
+        let is_removed = !self.installed_table.is_empty() && is_table_absent().unwrap_or(false);
+        if is_removed {
+            warn!("another program removed the nftables table; installing it again");
+            self.installed_table.clear();
+        }
+        is_removed
+    }
+
     /// Removes the rules, except for the guard if `block_when_stopped` is set.
     pub(crate) fn remove_rules(self) -> anyhow::Result<()> {
         if self.installed_routes.is_none() {
@@ -135,7 +149,8 @@ impl Interception {
             for (prefix, index) in routes.difference(installed).filter(is_in_family) {
                 // Local applications need a route even without a TUN device.
                 let device = self.inputs.workers[*index].tun_name.as_deref().unwrap_or("lo");
-                commands.push(format!("route replace {prefix} dev {device} table {table}\n"));
+                commands
+                    .push(format!("route replace {prefix} dev {device} table {table} {OWNER}\n"));
             }
             if !commands.is_empty() {
                 run_tool("ip", &[option, "-batch", "-"], &commands.concat())?;
@@ -150,10 +165,12 @@ impl Interception {
         let devices = self.inputs.workers.iter().filter_map(|worker| worker.tun_name.as_ref());
         let devices = devices.map(|name| format!("link set {name} mtu {TUN_MTU} up\n"));
         let rules = [
-            format!("route replace local default dev lo table {proxy_table}\n"),
-            format!("rule add priority {proxy_priority} fwmark {PROXY_MARK} table {proxy_table}\n"),
+            format!("route replace local default dev lo table {proxy_table} {OWNER}\n"),
             format!(
-                "rule add priority {tun_priority} not fwmark {BYPASS_MARK}/{BYPASS_MASK} table {tun_table}\n"
+                "rule add priority {proxy_priority} fwmark {PROXY_MARK} table {proxy_table} {OWNER}\n"
+            ),
+            format!(
+                "rule add priority {tun_priority} not fwmark {BYPASS_MARK}/{BYPASS_MASK} table {tun_table} {OWNER}\n"
             ),
         ];
         devices.chain(rules).collect()
@@ -177,6 +194,31 @@ impl RuleInputs {
         }
         prefixes.iter().map(IpNet::aggregate).collect()
     }
+}
+
+/// Asks the kernel directly, because running `nft` this often would cost milliseconds of CPU time.
+fn is_table_absent() -> io::Result<bool> {
+    const NAME: &[u8; 12] = b"nestgate\0\0\0\0";
+    const NFTA_TABLE_NAME: u16 = 1;
+    let kind = (libc::NFNL_SUBSYS_NFTABLES << 8 | libc::NFT_MSG_GETTABLE) as u16;
+    let request = [
+        // nlmsghdr: length, type, flags, sequence number and port.
+        &36u32.to_ne_bytes()[..],
+        &kind.to_ne_bytes(),
+        &(libc::NLM_F_REQUEST as u16).to_ne_bytes(),
+        &[0; 8],
+        // nfgenmsg, and one attribute: length, type and value.
+        &[libc::NFPROTO_INET as u8, 0, 0, 0],
+        &16u16.to_ne_bytes(),
+        &NFTA_TABLE_NAME.to_ne_bytes(),
+        NAME,
+    ];
+    let socket = create_netlink_socket(libc::NETLINK_NETFILTER)?;
+    socket.send(&request.concat())?;
+    let mut answer = [0; 20];
+    (&socket).read_exact(&mut answer)?;
+    let is_error = answer[4..6] == (libc::NLMSG_ERROR as u16).to_ne_bytes();
+    Ok(is_error && answer[16..] == (-libc::ENOENT).to_ne_bytes())
 }
 
 /// Removes everything that a shop or a connector has installed in this network namespace.

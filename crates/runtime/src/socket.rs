@@ -32,6 +32,10 @@ pub(crate) fn create_socket(
     Ok(socket)
 }
 
+pub(crate) fn create_netlink_socket(protocol: c_int) -> io::Result<Socket> {
+    Socket::new(libc::AF_NETLINK.into(), Type::RAW.nonblocking(), Some(protocol.into()))
+}
+
 /// The wildcard address of the family of `address`.
 pub(crate) fn get_unspecified(address: IpAddr) -> IpAddr {
     if address.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() }

@@ -32,6 +32,9 @@ const RULE_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// How often the uplinks' byte counts are saved. A power loss forgets at most this much.
 const USAGE_SAVE_INTERVAL: Duration = Duration::from_secs(60);
 
+/// The longest time between two checks of the nftables table.
+const CHECK_INTERVAL: Duration = Duration::from_secs(2);
+
 /// A message to the main thread.
 pub(crate) enum Notification {
     PolicyApplied(Arc<Policy>, Option<String>),
@@ -171,6 +174,9 @@ impl<'a> Supervisor<'a> {
                 warn!(drain_timeout_s = self.config.drain_timeout_s, "the drain timed out");
                 break;
             }
+            if self.interception.as_mut().is_some_and(Interception::detect_removed_table) {
+                update_rules_at = Some(now);
+            }
             if update_rules_at.take_if(|time| *time <= now).is_some()
                 && let Some(Err(error)) = self.interception.as_mut().map(Interception::update_rules)
             {
@@ -184,7 +190,7 @@ impl<'a> Supervisor<'a> {
             let deadline = [drain_deadline, update_rules_at]
                 .into_iter()
                 .flatten()
-                .fold(save_usage_at, Instant::min);
+                .fold(now + CHECK_INTERVAL, Instant::min);
             let Ok(notification) = self.notifications.recv_timeout(deadline - now) else {
                 continue;
             };

@@ -12,10 +12,10 @@ use netlink_packet_route::route::{
     RouteAddress, RouteAttribute, RouteMessage, RouteType, RouteVia,
 };
 use rustc_hash::FxHashMap;
-use socket2::{Domain, Protocol, Socket, Type};
+use socket2::{Socket, Type};
 use tracing::debug;
 
-use crate::socket::create_socket;
+use crate::socket::{create_netlink_socket, create_socket};
 
 /// How long a usable entry is trusted. The kernel probes an entry for 3 s before it fails.
 const RESOLVED_LIFETIME: Duration = Duration::from_millis(500);
@@ -47,9 +47,7 @@ struct Entry {
 
 impl Neighbors {
     pub(super) fn open(mark: Option<u32>) -> io::Result<Self> {
-        let protocol = Protocol::from(libc::NETLINK_ROUTE);
-        let netlink =
-            Socket::new(Domain::from(libc::AF_NETLINK), Type::RAW.nonblocking(), Some(protocol))?;
+        let netlink = create_netlink_socket(libc::NETLINK_ROUTE)?;
         Ok(Self { netlink, mark, entries: FxHashMap::default() })
     }
 

@@ -89,6 +89,9 @@ fn build_guard(prefixes: &[Vec<IpNet>]) -> Vec<String> {
         let rules = build_for_tunnel_prefixes("goto guard");
         items.push(build_chain(&format!("guard_{hook}"), Some(&kind), &rules));
     }
+    // Another program may have removed the routing rule that keeps these packets on the host.
+    let backstop = [format!("meta mark {PROXY_MARK} oifname != \"lo\" drop")];
+    items.push(build_chain("backstop", Some("filter hook postrouting priority filter"), &backstop));
     items
 }
 
