@@ -36,10 +36,18 @@ install_build_dependencies() {
     required_version=$(sed -n 's/^rust-version = "\(.*\)"/\1/p' Cargo.toml)
     install_packages build-essential ca-certificates iproute2 libprotobuf-dev nftables protobuf-compiler
     has_rust_version "$required_version" && return
-    # Debian's `rustc` is too old; the `-web` packages follow current releases.
-    command -v rustup >/dev/null || install_packages cargo-web rustc-web rustfmt-web rust-web-clippy
+    # Debian's `rustc` is too old. Debian 12 has a current one among its security updates, and
+    # later releases have `rustup`.
+    if command -v rustup >/dev/null || ! grep --quiet '^12\.' /etc/debian_version; then
+        command -v rustup >/dev/null || install_packages rustup
+        export RUSTUP_TOOLCHAIN=$required_version
+        rustup toolchain install "$required_version" --profile minimal --component clippy,rustfmt
+    else
+        install_packages cargo-web rustc-web rustfmt-web rust-web-clippy
+    fi
     has_rust_version "$required_version" && return
-    echo "error: Rust $required_version or later is required; install it with rustup" >&2
+    echo "error: Rust $required_version or later is required; upgrade rustc-web from" \
+        "the bookworm-security repository, or install rustup" >&2
     exit 2
 }
 
