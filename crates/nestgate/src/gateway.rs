@@ -1,9 +1,12 @@
-//! `nestgate shop`, `nestgate hub` and `nestgate connector`.
+//! `nestgate shop`, `hub`, `connector` and `cleanup`.
 
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::bail;
+use nestgate_node::{Connector, Hub, Shop};
+use nestgate_runtime::config::{ConfigFile, ConnectorConfig, HubConfig, ShopConfig};
+use nestgate_runtime::gateway::{run_connector, run_hub, run_shop};
+use nestgate_runtime::intercept::remove_all_rules;
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
@@ -13,6 +16,10 @@ pub(crate) enum Command {
     Hub(GatewayArguments),
     /// Run a connector.
     Connector(GatewayArguments),
+    /// Remove the firewall and routing rules that a stopped shop or connector has left.
+    ///
+    /// Traffic for the tunnel then follows the host's ordinary routes, unencrypted.
+    Cleanup,
 }
 
 #[derive(clap::Args)]
@@ -23,7 +30,13 @@ pub(crate) struct GatewayArguments {
 }
 
 pub(crate) fn run_command(command: Command) -> anyhow::Result<ExitCode> {
-    let (Command::Shop(arguments) | Command::Hub(arguments) | Command::Connector(arguments)) =
-        command;
-    bail!("cannot run {}: the gateway roles are not implemented yet", arguments.config.display())
+    match command {
+        Command::Shop(arguments) => run_shop(&ShopConfig::load(&arguments.config)?, Shop::new),
+        Command::Hub(arguments) => run_hub(&HubConfig::load(&arguments.config)?, Hub::new),
+        Command::Connector(arguments) => {
+            run_connector(&ConnectorConfig::load(&arguments.config)?, Connector::new)
+        }
+        Command::Cleanup => remove_all_rules(),
+    }?;
+    Ok(ExitCode::SUCCESS)
 }
