@@ -47,7 +47,8 @@ impl Roster {
         for (index, shop) in shops.iter().enumerate() {
             if let Some(other) = indexes_by_id.insert(shop.key.derive_id(), index) {
                 let message = format!("has the key or key identifier of {:?}", shops[other].name);
-                return Err(RosterError { index, name: shop.name.clone(), message });
+                let name = shop.name.clone();
+                return Err(RosterError { index, other_index: Some(other), name, message });
             }
         }
         Ok(Self { shops, indexes_by_id, prefixes })
@@ -62,7 +63,8 @@ impl Roster {
         let mut lowercase_names = FxHashSet::default();
         let mut sorted = Vec::new();
         for (index, (name, group, prefixes)) in shops.enumerate() {
-            let create_error = |message| RosterError { index, name: name.to_owned(), message };
+            let create_error =
+                |message| RosterError { index, other_index: None, name: name.to_owned(), message };
             validate_name(name).map_err(create_error)?;
             validate_name(group).map_err(|cause| create_error(format!("group: {cause}")))?;
             if index >= MAX_SHOPS {
@@ -86,7 +88,7 @@ impl Roster {
         pair.sort_by_key(|(_, index)| *index);
         let [(other_prefix, other), (prefix, index)] = pair;
         let message = format!("prefix {prefix} overlaps {other_prefix} of {:?}", names[other]);
-        Err(RosterError { index, name: names[index].to_owned(), message })
+        Err(RosterError { index, other_index: Some(other), name: names[index].to_owned(), message })
     }
 
     /// The shop with this identifier. The caller compares the whole key to authenticate a peer.
@@ -114,6 +116,8 @@ impl Roster {
 pub struct RosterError {
     /// The shop's index in the input.
     pub index: usize,
+    /// The index of the earlier shop, if its key or a prefix conflicts.
+    pub other_index: Option<usize>,
     /// The shop's name.
     pub name: String,
     /// The cause.

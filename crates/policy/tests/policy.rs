@@ -1,0 +1,202 @@
+//! Parsing, validation, classification and signatures.
+
+#![cfg(test)]
+
+use nestgate_policy::{
+    Denial, FlowDescriptor, MAX_SIGNED_POLICY_BYTES, Policy, PolicyError, Protocol, SignedPolicy,
+    SigningKey,
+};
+use nestgate_wire::{Class, LinkKind, PolicyVersion, SecretKey};
+use proptest::prelude::*;
+
+const TEMPLATE: &str = r#"schema = 1
+
+[[hub]]
+name = "hub-1"
+addresses = ["192.0.2.1:7000"]
+key = "HUB_KEY"
+
+[[connector]]
+name = "connector-1"
+key = "CONNECTOR_KEY"
+
+[[service]]
+name = "general"
+connectors = ["connector-1"]
+prefixes = ["10.0.0.0/16", "fd00::/64"]
+
+[[service]]
+name = "cards"
+connectors = ["connector-1"]
+prefixes = ["10.0.5.7", "10.9.0.0/24"]
+ports = [8583]
+groups = ["flagship"]
+
+[[rule]]
+protocol = "TCP"
+ports = [8583]
+class = "payment"
+
+[[rule]]
+dscp = [46]
+class = "voice"
+
+[[rule]]
+protocol = 17
+shop_prefixes = ["10.128.0.64/26"]
+ports = ["5000-5010"]
+opened_by = "service"
+class = "video"
+realtime = false
+
+[[link_rule]]
+classes = ["payment"]
+prefer = ["lte", "fiber"]
+
+[[link_rule]]
+groups = ["kiosk"]
+deny = ["lte"]
+"#;
+
+fn build_text() -> String {
+    let format_key = |seed| SecretKey::from_seed([seed; 32]).derive_public_key().to_string();
+    TEMPLATE.replace("HUB_KEY", &format_key(1)).replace("CONNECTOR_KEY", &format_key(2))
+}
+
+fn parse_policy(text: &str) -> Result<Policy, PolicyError> {
+    Policy::parse(PolicyVersion(1), text)
+}
+
+fn build_flow(protocol: Protocol, service_address: &str) -> FlowDescriptor {
+    FlowDescriptor {
+        protocol: protocol.0,
+        shop_address: "10.128.0.70:5005".parse().unwrap(),
+        service_address: service_address.parse().unwrap(),
+        dscp: 0,
+        opened_by_shop: true,
+    }
+}
+
+#[test]
+fn longest_allowed_prefix_selects_the_service() {
+    let policy = parse_policy(&build_text()).unwrap();
+    let select_service = |group, protocol, address| {
+        policy.classify(group, &build_flow(protocol, address)).map(|decision| decision.service)
+    };
+    let tcp = Protocol::TCP;
+    assert_eq!(select_service("Flagship", tcp, "10.0.5.7:8583"), Ok(1));
+    assert_eq!(select_service("kiosk", tcp, "10.0.5.7:8583"), Ok(0));
+    assert_eq!(select_service("kiosk", tcp, "[::ffff:10.0.0.1]:80"), Ok(0));
+    assert_eq!(select_service("kiosk", tcp, "[fd00::1]:80"), Ok(0));
+    assert_eq!(select_service("flagship", Protocol::ICMP, "10.9.0.1:0"), Ok(1));
+    let (group_denial, port_denial) =
+        (Denial::GroupNotAllowed { service: 1 }, Denial::PortNotAllowed { service: 1 });
+    assert_eq!(select_service("kiosk", tcp, "10.9.0.1:8583"), Err(group_denial));
+    assert_eq!(select_service("flagship", tcp, "10.9.0.1:22"), Err(port_denial));
+    assert_eq!(select_service("flagship", tcp, "10.1.0.0:80"), Err(Denial::NoService));
+    assert_eq!(select_service("flagship", tcp, "0.0.0.0:80"), Err(Denial::NoService));
+    assert!(policy.is_service_allowed("flagship", 1));
+    assert!(!policy.is_service_allowed("kiosk", 1));
+    assert!(!policy.is_service_allowed("flagship", 2));
+}
+
+#[test]
+fn first_matching_rule_selects_the_class() {
+    let policy = parse_policy(&build_text()).unwrap();
+    let classify_flow = |flow| {
+        let decision = policy.classify("default", &flow).unwrap();
+        (decision.class, decision.realtime, decision.rule)
+    };
+    let (tcp, udp) =
+        (build_flow(Protocol::TCP, "10.0.0.1:8583"), build_flow(Protocol::UDP, "10.0.0.1:8583"));
+    assert_eq!(classify_flow(FlowDescriptor { dscp: 46, ..tcp }), (Class::Payment, false, Some(0)));
+    assert_eq!(classify_flow(FlowDescriptor { dscp: 46, ..udp }), (Class::Voice, true, Some(1)));
+    assert_eq!(classify_flow(udp), (Class::Bulk, false, None));
+    let reverse = FlowDescriptor { opened_by_shop: false, ..udp };
+    assert_eq!(classify_flow(reverse), (Class::Video, false, Some(2)));
+    let forward = FlowDescriptor { service_address: "0.0.0.0:9".parse().unwrap(), ..reverse };
+    assert_eq!(classify_flow(forward), (Class::Video, false, Some(2)));
+    let marked_stream = FlowDescriptor { dscp: 46, opened_by_shop: false, ..tcp };
+    assert_eq!(classify_flow(marked_stream), (Class::Voice, false, Some(1)));
+}
+
+#[test]
+fn later_denial_overrides_earlier_preference() {
+    let policy = parse_policy(&build_text()).unwrap();
+    let get_ranks =
+        |group, class| LinkKind::ALL.map(|kind| policy.get_link_preference(group, class, kind));
+    assert_eq!(get_ranks("default", Class::Bulk), [Some(0); 3]);
+    assert_eq!(get_ranks("default", Class::Payment), [Some(1), Some(0), Some(2)]);
+    assert_eq!(get_ranks("kiosk", Class::Payment), [Some(1), None, Some(2)]);
+}
+
+#[test]
+fn document_survives_serialization_and_windows_editors() {
+    let policy = parse_policy(&build_text()).unwrap();
+    assert_eq!(parse_policy(&policy.document().to_toml()).unwrap(), policy);
+    let windows_text = format!("\u{feff}{}", build_text().replace('\n', "\r\n"));
+    assert_eq!(parse_policy(&windows_text).unwrap(), policy);
+}
+
+#[test]
+fn errors_name_the_line_key_and_cause() {
+    for (original, replacement, expected) in [
+        ("schema = 1", "schema = 2", "line 1: `schema`: this release reads schema 1, not 2"),
+        ("dscp = [46]", "dcsp = [46]", "line 30: unknown field `dcsp`"),
+        ("dscp = [46]", "dscp = [64]", "line 30: `rule.dscp`: expected 0 to 63, not 64"),
+        ("\"voice\"", "\"Voice\"", "line 31: `rule.class`: unknown variant `Voice`"),
+        ("5000-5010", "5010-5000", "line 36: `rule.ports`: \"5010-5000\" is not a port"),
+        ("10.0.5.7", "10.0.5", "line 20: `service.prefixes`: \"10.0.5\" is not an IP address"),
+        ("[\"connector-1\"]", "[\"x\"]", "line 14: `service.connectors`: no [[connector]] is"),
+        ("\"cards\"", "\"General\"", "line 18: `service.name`: another service"),
+        ("name = \"connector-1\"", "name = \"HUB-1\"", "line 9: `connector.name`: another hub"),
+        ("192.0.2.1", "0.0.0.0", "line 5: `hub.addresses`: 0.0.0.0:7000 is not an address"),
+        (":7000\"]", ":65535\"]\nworkers = 2", "line 5: `hub.addresses`: 2 workers"),
+        ("\"payment\"\n", "\"payment\"\nrealtime = true\n", "line 28: `rule.realtime`: only udp"),
+    ] {
+        let text = build_text().replacen(original, replacement, 1);
+        let message = parse_policy(&text).unwrap_err().to_string();
+        assert!(message.starts_with(expected), "{replacement}: {message}");
+    }
+    assert!(parse_policy("schema = 1").unwrap_err().to_string().contains("at least one [[hub]]"));
+}
+
+#[test]
+fn signature_covers_every_byte() {
+    let key = SigningKey::from_seed([3; 32]);
+    let verifying_key = key.derive_verifying_key().to_string().parse().unwrap();
+    let signed = SignedPolicy::sign(&key, PolicyVersion(7), &build_text());
+    let verify_bytes = |bytes| SignedPolicy::from_bytes(bytes)?.verify(&verifying_key);
+    assert_eq!(verify_bytes(signed.as_bytes().to_vec()).unwrap().version(), PolicyVersion(7));
+    for index in 0..signed.as_bytes().len() {
+        let mut bytes = signed.as_bytes().to_vec();
+        assert!(verify_bytes(bytes[..index].to_vec()).is_err(), "truncated at {index}");
+        bytes[index] ^= 1;
+        assert!(verify_bytes(bytes).is_err(), "altered at {index}");
+    }
+    let other_key = SigningKey::from_seed([4; 32]).derive_verifying_key();
+    assert_eq!(signed.verify(&other_key), Err(PolicyError::BadSignature));
+}
+
+#[test]
+fn size_limit_is_exact() {
+    let key = SigningKey::from_seed([3; 32]);
+    let sign_text = |padding| {
+        SignedPolicy::sign(&key, PolicyVersion(1), &(build_text() + &"#".repeat(padding)))
+    };
+    let padding = MAX_SIGNED_POLICY_BYTES - sign_text(0).as_bytes().len();
+    assert!(sign_text(padding).verify(&key.derive_verifying_key()).is_ok());
+    let error = sign_text(padding + 1).verify(&key.derive_verifying_key());
+    assert_eq!(error, Err(PolicyError::TooLarge(MAX_SIGNED_POLICY_BYTES + 1)));
+}
+
+proptest! {
+    #[test]
+    fn error_lines_are_inside_the_text(start in 0..800_usize, length in 0..9_usize, insertion in "\\PC{0,4}") {
+        let mut text = build_text();
+        text.replace_range(start..start + length, &insertion);
+        if let Err(PolicyError::Document(error)) = parse_policy(&text) {
+            prop_assert!(error.line.is_none_or(|line| line <= text.lines().count() + 1));
+        }
+    }
+}
