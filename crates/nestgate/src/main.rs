@@ -6,6 +6,7 @@
 mod gateway;
 mod logging;
 mod status;
+mod operator;
 
 use std::io::Write;
 use std::process::ExitCode;
@@ -35,6 +36,7 @@ enum Command {
     Gateway(gateway::Command),
     #[command(flatten)]
     Status(status::Command),
+    Operator(operator::Command),
 }
 
 fn main() -> ExitCode {
@@ -44,6 +46,7 @@ fn main() -> ExitCode {
         Command::Completions { shell } => print_completions(shell),
         Command::Gateway(command) => gateway::run_command(command),
         Command::Status(command) => status::run_command(command),
+        Command::Operator(command) => operator::run_command(command),
     };
     result.unwrap_or_else(|error| {
         eprintln!("error: {error:#}");

@@ -16,12 +16,13 @@ use anyhow::{Context, ensure};
 use ipnet::IpNet;
 use nestgate_policy::{
     ConnectorEntry, HubEntry, Policy, PolicyDocument, ShopRecord, SigningKey, VerifyingKey,
+    validate_name,
 };
 use nestgate_wire::{GatewayId, PolicyVersion, PublicKey, Role, SecretKey, hash_with_label};
 
 use crate::config::{
     CONFIG_SCHEMA, ConfigFile, ConnectorConfig, GatewayConfig, HubConfig, OperatorConfig,
-    ShopConfig, StoreConfig, UplinkConfig, write_private_file,
+    ShopConfig, StoreConfig, UplinkConfig, generate_seed, write_private_file,
 };
 use crate::store::{PushOptions, Store};
 
@@ -71,6 +72,13 @@ impl Deployment {
             keys: Vec::new(),
             ids: HashSet::new(),
         }
+    }
+
+    /// Starts additions to an existing deployment, for which only
+    /// [`write_gateway_files`](Self::write_gateway_files) is meaningful.
+    pub fn extend(directory: &Path, operator: &OperatorConfig) -> Self {
+        let (store, policy_key) = (operator.store.clone(), operator.policy_key);
+        Self { store, policy_key, ..Self::new(directory, generate_seed()) }
     }
 
     /// Adds a hub. With one address it listens on that; with several, on the first one's port of
@@ -155,9 +163,18 @@ impl Deployment {
         self.directory.join("operator.toml")
     }
 
+    /// Checks the policy and the gateways' configurations.
+    pub fn validate(&self) -> anyhow::Result<()> {
+        Policy::new(PolicyVersion(1), self.policy.clone()).context("the policy")?;
+        for shop in &self.shops {
+            self.complete_shop(shop).validate().with_context(|| shop.gateway.name.clone())?;
+        }
+        Ok(())
+    }
+
     /// Writes every file but the store's. It fails if a key file exists.
     pub fn write_files(&self) -> anyhow::Result<()> {
-        Policy::new(PolicyVersion(1), self.policy.clone()).context("the policy")?;
+        self.validate()?;
         create_directory(&self.directory)?;
         let operator = OperatorConfig {
             schema: CONFIG_SCHEMA,
@@ -169,31 +186,29 @@ impl Deployment {
         write_private_file(&key_path, &self.signing_key.to_base64())?;
         operator.save(&self.get_operator_config_path())?;
         fs::write(self.directory.join("policy.toml"), self.policy.to_toml())?;
+        self.write_gateway_files()
+    }
+
+    /// Writes each gateway's directory. With etcd, it can be copied to another machine by itself.
+    pub fn write_gateway_files(&self) -> anyhow::Result<()> {
         for (name, key) in &self.keys {
+            validate_name(name).map_err(anyhow::Error::msg)?;
             ensure!(Path::new(name).file_name() == Some(name.as_ref()), "{name:?} is no file name");
             create_directory(&self.directory.join(name).join("state"))?;
             write_private_file(&self.directory.join(name).join("gateway.key"), &key.to_base64())?;
         }
-        let store = self.resolve_store(Path::new(".."));
         for hub in &self.hubs {
-            HubConfig { store: store.clone(), ..hub.clone() }
-                .save(&self.get_config_path(&hub.gateway.name))?;
+            let name = &hub.gateway.name;
+            HubConfig { store: self.install_store(name)?, ..hub.clone() }
+                .save(&self.get_config_path(name))?;
         }
         for connector in &self.connectors {
-            ConnectorConfig { store: store.clone(), ..connector.clone() }
-                .save(&self.get_config_path(&connector.gateway.name))?;
+            let name = &connector.gateway.name;
+            ConnectorConfig { store: self.install_store(name)?, ..connector.clone() }
+                .save(&self.get_config_path(name))?;
         }
         for shop in &self.shops {
-            let hubs = if shop.hubs.is_empty() { &self.policy.hubs } else { &shop.hubs }.clone();
-            let mut shop = ShopConfig { hubs, ..shop.clone() };
-            if let Some(intercept) =
-                shop.intercept.as_mut().filter(|table| table.prefixes.is_empty())
-            {
-                intercept
-                    .prefixes
-                    .extend(self.policy.services.iter().flat_map(|service| &service.prefixes));
-            }
-            shop.save(&self.get_config_path(&shop.gateway.name))?;
+            self.complete_shop(shop).save(&self.get_config_path(&shop.gateway.name))?;
         }
         Ok(())
     }
@@ -228,6 +243,32 @@ impl Deployment {
         }
     }
 
+    fn complete_shop(&self, shop: &ShopConfig) -> ShopConfig {
+        let hubs = if shop.hubs.is_empty() { &self.policy.hubs } else { &shop.hubs };
+        let mut shop = ShopConfig { hubs: hubs.clone(), ..shop.clone() };
+        if let Some(intercept) = shop.intercept.as_mut().filter(|table| table.prefixes.is_empty()) {
+            intercept
+                .prefixes
+                .extend(self.policy.services.iter().flat_map(|service| &service.prefixes));
+        }
+        shop
+    }
+
+    /// Returns the store as the gateway `name` sees it, and copies etcd's credentials to it.
+    fn install_store(&self, name: &str) -> anyhow::Result<StoreConfig> {
+        if let StoreConfig::Directory(_) = self.store {
+            return Ok(self.resolve_store(Path::new("..")));
+        }
+        let mut store = self.resolve_store(&self.directory);
+        for path in store.list_paths() {
+            let file_name = PathBuf::from(path.file_name().unwrap_or_default());
+            fs::copy(&*path, self.directory.join(name).join(&file_name))
+                .with_context(|| format!("cannot copy {}", path.display()))?;
+            *path = file_name;
+        }
+        Ok(store)
+    }
+
     fn resolve_store(&self, base_directory: &Path) -> StoreConfig {
         let mut store = self.store.clone();
         store.list_paths().into_iter().for_each(|path| *path = base_directory.join(&*path));
@@ -236,7 +277,7 @@ impl Deployment {
 }
 
 /// The first address's port on every local address. An IPv6 socket receives IPv4 too.
-pub fn get_wildcard_address(addresses: &[SocketAddr]) -> SocketAddr {
+fn get_wildcard_address(addresses: &[SocketAddr]) -> SocketAddr {
     let ip = if addresses.iter().any(SocketAddr::is_ipv6) {
         IpAddr::from(Ipv6Addr::UNSPECIFIED)
     } else {
@@ -245,6 +286,7 @@ pub fn get_wildcard_address(addresses: &[SocketAddr]) -> SocketAddr {
     SocketAddr::new(ip, addresses.first().map_or(0, SocketAddr::port))
 }
 
-pub(crate) fn create_directory(path: &Path) -> anyhow::Result<()> {
+/// Creates a directory and its parents.
+pub fn create_directory(path: &Path) -> anyhow::Result<()> {
     fs::create_dir_all(path).with_context(|| format!("cannot create {}", path.display()))
 }

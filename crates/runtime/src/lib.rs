@@ -6,6 +6,7 @@ pub mod config;
 pub mod deployment;
 pub mod doctor;
 mod edge;
+pub mod enrollment;
 pub mod event_log;
 pub mod gateway;
 pub mod intercept;

@@ -15,7 +15,9 @@ mod client;
 mod directory;
 mod disk;
 mod etcd;
+mod import;
 mod inventory;
+mod member;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -28,8 +30,10 @@ use serde::de::DeserializeOwned;
 
 use self::backend::{Backend, Entry};
 pub use self::client::{StoreHandle, Waker, start_store_client};
-pub use self::disk::{load_stored_policy, replace_file};
+pub use self::disk::{load_stored_policy, replace_file, sync_file};
+pub use self::import::{ImportSummary, ShopImport};
 pub use self::inventory::{EnrollmentToken, Identity, Inventory, InventoryShop};
+pub use self::member::{EtcdMember, create_etcd_cluster};
 use crate::config::StoreConfig;
 
 const POLICY_KEY: &str = "state/policy";
@@ -177,9 +181,7 @@ impl Store {
         batch: Acknowledgements,
     ) -> anyhow::Result<()> {
         // Names can contain any character; keys are also file names.
-        let hash = hash_with_label(b"nestgate reporter v1", reporter.as_bytes());
-        let hash: String = hash[..16].iter().map(|byte| format!("{byte:02x}")).collect();
-        let key = format!("{ACKNOWLEDGEMENT_PREFIX}{hash}");
+        let key = format!("{ACKNOWLEDGEMENT_PREFIX}{}", hash_to_hex(reporter.as_bytes()));
         let mut table = decode_record(self.backend.read(&key)?.as_ref())?;
         merge_acknowledgements(&mut table, batch);
         self.backend.write(&key, &encode_record(&table)?)
@@ -212,6 +214,11 @@ fn merge_acknowledgements(
         let highest = table.entry(gateway).or_default();
         *highest = version.max(*highest);
     }
+}
+
+fn hash_to_hex(input: &[u8]) -> String {
+    let hash = hash_with_label(b"nestgate store v1", input);
+    hash[..16].iter().map(|byte| format!("{byte:02x}")).collect()
 }
 
 fn decode_policy(entry: &Entry) -> anyhow::Result<SignedPolicy> {

@@ -144,13 +144,13 @@ pub fn read_key_file<K: FromStr<Err: std::fmt::Display>>(path: &Path) -> anyhow:
 }
 
 /// Creates a file that only its owner can read. It never replaces an existing file.
-pub fn write_private_file(path: &Path, content: &str) -> anyhow::Result<File> {
+pub fn write_private_file(path: &Path, content: &str) -> anyhow::Result<()> {
     File::options()
         .write(true)
         .create_new(true)
         .mode(0o600)
         .open(path)
-        .and_then(|mut file| writeln!(file, "{}", content.trim_end()).map(|()| file))
+        .and_then(|mut file| writeln!(file, "{}", content.trim_end()))
         .with_context(|| format!("cannot create {}", path.display()))
 }
 

@@ -18,6 +18,8 @@ use super::disk::{replace_file, sync_parent_directory};
 const MAGIC: &[u8; 8] = b"NGSTORE\x01";
 /// A poll costs a few microseconds, and needs none of the 128 inotify instances that a user has.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// A watch ends after this long, so that its thread can exit with the gateway's workers.
+const WATCH_DURATION: Duration = Duration::from_secs(5);
 /// Far above the duration of two fsync calls: only a paused writer holds the lock this long.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(20);
 const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(2);
@@ -140,7 +142,7 @@ impl Backend for DirectoryBackend {
             [super::POLICY_KEY, super::INVENTORY_KEY].map(|key| backend.read_revision(key).ok())
         };
         let initial = read_revisions();
-        let deadline = Instant::now() + Duration::from_secs(5);
+        let deadline = Instant::now() + WATCH_DURATION;
         Ok(Box::new(move || {
             while read_revisions() == initial && Instant::now() < deadline {
                 std::thread::sleep(POLL_INTERVAL);

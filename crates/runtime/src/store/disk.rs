@@ -50,6 +50,14 @@ pub fn replace_file(
     write_and_rename().with_context(|| format!("cannot write {}", path.display()))
 }
 
+/// Makes the content and the name of the file at `path` durable.
+pub fn sync_file(path: &Path) -> anyhow::Result<()> {
+    File::open(path)
+        .and_then(|file| file.sync_all())
+        .and_then(|()| sync_parent_directory(path))
+        .with_context(|| format!("cannot sync {}", path.display()))
+}
+
 /// Makes the directory entry of `path` durable.
 pub(super) fn sync_parent_directory(path: &Path) -> io::Result<()> {
     File::open(get_parent_directory(path))?.sync_all()

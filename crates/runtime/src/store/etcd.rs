@@ -148,7 +148,8 @@ impl Backend for EtcdBackend {
     fn read_revision(&self, key: &str) -> anyhow::Result<Option<u64>> {
         let request = json!({ "key": encode_key(key), "keys_only": true });
         let response = self.call_method("kv/range", &request)?;
-        Ok(response["kvs"].get(0).map(|pair| get_integer(&pair["mod_revision"])))
+        let cluster_id = get_integer(&response["header"]["cluster_id"]);
+        Ok(response["kvs"].get(0).map(|pair| get_revision(pair, cluster_id)))
     }
 
     fn list(&self, prefix: &str) -> anyhow::Result<Vec<Entry>> {
@@ -168,7 +169,8 @@ impl Backend for EtcdBackend {
     ) -> anyhow::Result<bool> {
         let (key, value) = (encode_key(key), self.encode_value(value));
         // etcd compares an absent key as revision 0.
-        let revision = expected.unwrap_or(0).to_string();
+        let cluster_id = self.cluster_id.load(Ordering::Relaxed);
+        let revision = expected.map_or(0, |revision| (revision ^ cluster_id) as i64).to_string();
         let request = json!({
             "compare": [{ "key": key, "target": "MOD", "result": "EQUAL", "mod_revision": revision }],
             "success": [{ "request_put": { "key": key, "value": value } }],
@@ -201,7 +203,7 @@ fn decode_entry(pair: &Value, cluster_id: u64) -> anyhow::Result<Entry> {
     match bytes.as_chunks().0 {
         [magic, writer_cluster_id, _nonce, ..] if magic == MAGIC => Ok(Entry {
             value: bytes[3 * MAGIC.len()..].to_vec(),
-            revision: get_integer(&pair["mod_revision"]),
+            revision: get_revision(pair, cluster_id),
             is_restored: u64::from_be_bytes(*writer_cluster_id) != cluster_id,
         }),
         _ => bail!("a value under {KEY_PREFIX} in etcd has a format that this release cannot read"),
@@ -215,6 +217,11 @@ fn encode_key(key: &str) -> String {
 /// The keys that start with `prefix`, which ends in `/`. The next byte value is `0`.
 fn encode_range(prefix: &str) -> Value {
     json!({ "key": encode_key(prefix), "range_end": encode_key(&prefix.replace('/', "0")) })
+}
+
+/// A restored cluster reuses revision numbers, so the cluster's identifier is mixed in.
+fn get_revision(pair: &Value, cluster_id: u64) -> u64 {
+    get_integer(&pair["mod_revision"]) ^ cluster_id
 }
 
 fn get_integer(value: &Value) -> u64 {

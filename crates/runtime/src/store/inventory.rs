@@ -50,6 +50,8 @@ pub struct EnrollmentToken {
     pub secret_hash: [u8; 32],
     /// The expiry by the hub's clock, in seconds since the Unix epoch.
     pub expires_at: u64,
+    /// Whether a device has enrolled with it.
+    pub is_used: bool,
 }
 
 impl Inventory {
@@ -66,12 +68,17 @@ impl Inventory {
             let Identity::Enrolled(key) = shop.identity else { continue };
             let InventoryShop { name, group, prefixes, .. } = shop.clone();
             if self.revoked_keys.contains(&key) {
-                return Err(RosterError { index, name, message: "its key is revoked".to_owned() });
+                let message = "its key is revoked".to_owned();
+                return Err(RosterError { index, other_index: None, name, message });
             }
             indexes.push(index);
             records.push(ShopRecord { name, key, group, prefixes });
         }
-        Roster::new(records).map_err(|error| RosterError { index: indexes[error.index], ..error })
+        Roster::new(records).map_err(|error| RosterError {
+            index: indexes[error.index],
+            other_index: error.other_index.map(|index| indexes[index]),
+            ..error
+        })
     }
 
     /// The index of the shop with this name, ignoring letter case.
@@ -88,6 +95,12 @@ impl Inventory {
         {
             self.revoked_keys.insert(key);
         }
+    }
+
+    /// Revokes the key and the token of the shop at `index`.
+    pub fn revoke_shop(&mut self, index: usize) {
+        self.set_identity(index, Identity::Revoked);
+        self.shops[index].token = None;
     }
 
     /// Rejects a shop that shares its name or identifier with a hub or a connector.

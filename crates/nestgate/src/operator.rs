@@ -1,0 +1,113 @@
+//! The commands that create a deployment and change its policy, shops and store.
+
+mod enroll;
+mod explain;
+mod init;
+mod policy;
+mod shop_arguments;
+mod shops;
+mod store;
+
+use std::io::{ErrorKind, Write};
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::Context;
+use nestgate_policy::{Policy, SignedPolicy, SigningKey};
+use nestgate_runtime::config::{ConfigFile, OperatorConfig, read_text_file};
+use nestgate_runtime::store::Store;
+use nestgate_wire::PolicyVersion;
+
+#[derive(clap::Subcommand)]
+pub(crate) enum Command {
+    /// Write the keys, configuration files, policy and store of a new deployment.
+    Init(init::InitArguments),
+    /// Write the directory of a new hub or connector, and print its policy entry.
+    Provision(init::ProvisionArguments),
+    /// Validate, compare, push and roll back policies.
+    Policy(policy::Arguments),
+    /// Import, list and revoke shops, and issue enrollment tokens.
+    Shops(shops::Arguments),
+    /// On a shop's device: create its key, register it with a token, and write its configuration.
+    Enroll(enroll::Arguments),
+    /// Say which service, rule, class and links a flow gets, and why.
+    Explain(explain::Arguments),
+    /// Run and repair the members of an etcd store.
+    #[command(subcommand)]
+    Store(store::Command),
+}
+
+pub(crate) fn run_command(command: Command) -> anyhow::Result<ExitCode> {
+    let result = match command {
+        Command::Policy(arguments) => return policy::run_command(arguments),
+        Command::Explain(arguments) => return explain::explain_flow(&arguments),
+        Command::Init(arguments) => init::create_deployment(&arguments),
+        Command::Provision(arguments) => init::provision_gateway(&arguments),
+        Command::Shops(arguments) => shops::run_command(arguments),
+        Command::Enroll(arguments) => enroll::enroll_shop(&arguments),
+        Command::Store(command) => store::run_command(command),
+    };
+    result.map(|()| ExitCode::SUCCESS)
+}
+
+#[derive(clap::Args)]
+struct OperatorArguments {
+    /// The operator's configuration file.
+    #[arg(long, global = true, value_name = "FILE", default_value = "operator.toml")]
+    config: PathBuf,
+}
+
+/// The operator's configuration, and the store that it names.
+struct Operator {
+    config: OperatorConfig,
+    store: Store,
+}
+
+impl Operator {
+    fn open(arguments: &OperatorArguments) -> anyhow::Result<Self> {
+        let config = OperatorConfig::load(&arguments.config)?;
+        Ok(Self { store: Store::open(&config.store)?, config })
+    }
+
+    fn read_policy(&self) -> anyhow::Result<Policy> {
+        self.verify_policy(&self.store.read_policy()?)
+    }
+
+    fn verify_policy(&self, signed: &SignedPolicy) -> anyhow::Result<Policy> {
+        let policy = signed.verify(&self.config.policy_key);
+        policy.with_context(|| format!("policy version {} in the store", signed.version()))
+    }
+}
+
+/// Reads a policy file, and makes every check that a gateway would, the size limit included.
+fn read_policy_file(path: &Path) -> anyhow::Result<(String, Policy)> {
+    let text = read_text_file(path)?.replace("\r\n", "\n");
+    let key = SigningKey::from_seed([0; 32]);
+    let signed = SignedPolicy::sign(&key, PolicyVersion::default(), &text);
+    let policy = signed.verify(&key.derive_verifying_key());
+    Ok((text, policy.with_context(|| path.display().to_string())?))
+}
+
+/// Writes a line to standard output. A reader that has stopped, such as `head`, is no error.
+fn print_line(text: impl std::fmt::Display) -> anyhow::Result<()> {
+    match writeln!(std::io::stdout(), "{text}") {
+        Err(error) if error.kind() == ErrorKind::BrokenPipe => Ok(()),
+        result => result.context("cannot write to standard output"),
+    }
+}
+
+/// Prints rows in left-aligned columns.
+fn print_table<const N: usize>(header: [&str; N], rows: Vec<[String; N]>) -> anyhow::Result<()> {
+    let rows = [vec![header.map(str::to_owned)], rows].concat();
+    let widths: [usize; N] = std::array::from_fn(|column| {
+        rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0)
+    });
+    rows.iter().try_for_each(|row| {
+        let cells = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  "));
+        print_line(cells.collect::<String>().trim_end())
+    })
+}
+
+fn join_items(items: impl IntoIterator<Item = impl ToString>, separator: &str) -> String {
+    items.into_iter().map(|item| item.to_string()).collect::<Vec<_>>().join(separator)
+}

@@ -1,0 +1,54 @@
+//! `nestgate enroll`.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use nestgate_runtime::config::{
+    ConfigFile, GatewayConfig, ShopConfig, generate_seed, read_key_file, read_text_file,
+    write_private_file,
+};
+use nestgate_runtime::deployment::{CONFIG_FILE_NAME, create_directory};
+use nestgate_runtime::enrollment::{Token, enroll_device};
+use nestgate_runtime::store::sync_file;
+use nestgate_wire::{Role, SecretKey};
+
+use super::print_line;
+use super::shop_arguments::ShopArguments;
+
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    /// The directory for the key and the configuration.
+    directory: PathBuf,
+    /// The file with the token from `nestgate shops token`.
+    #[arg(long, value_name = "FILE", default_value = "/dev/stdin")]
+    token_file: PathBuf,
+    #[command(flatten)]
+    shop: ShopArguments,
+}
+
+pub(super) fn enroll_shop(arguments: &Arguments) -> anyhow::Result<()> {
+    let config_path = arguments.directory.join(CONFIG_FILE_NAME);
+    ensure!(!config_path.exists(), "{} exists; move it away first", config_path.display());
+    let token = read_text_file(&arguments.token_file)?.parse::<Token>();
+    let token = token.with_context(|| arguments.token_file.display().to_string())?;
+    let mut gateway = GatewayConfig::new(Role::Shop, "", token.policy_key);
+    create_directory(&arguments.directory)?;
+    let key = load_or_create_key(&arguments.directory.join(&gateway.key_file))?;
+    let enrollment = enroll_device(&token, &key)?;
+    gateway.name = enrollment.name;
+    let mut config = ShopConfig::new(gateway, enrollment.hubs, Vec::new());
+    arguments.shop.configure_shop(&mut config, &enrollment.service_prefixes);
+    config.save(&config_path).context("the key is enrolled; repeat the command to finish")?;
+    sync_file(&config_path)?;
+    let (name, path) = (&config.gateway.name, config_path.display());
+    print_line(format_args!("enrolled as {name}; start it with: nestgate shop --config {path}"))
+}
+
+/// The key is durable before the token is spent, and a repeated attempt uses it again.
+fn load_or_create_key(path: &Path) -> anyhow::Result<SecretKey> {
+    if !path.exists() {
+        write_private_file(path, &SecretKey::from_seed(generate_seed()).to_base64())?;
+    }
+    sync_file(path)?;
+    read_key_file(path)
+}

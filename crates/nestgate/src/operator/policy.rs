@@ -1,0 +1,254 @@
+//! `nestgate policy`.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+use anyhow::ensure;
+use nestgate_policy::{Policy, SigningKey, is_same_name};
+use nestgate_runtime::config::read_key_file;
+use nestgate_runtime::store::{Identity, PushOptions, StaleVersion};
+use nestgate_wire::{Class, LinkKind, PolicyVersion, Role};
+use serde_json::json;
+
+use super::{Operator, OperatorArguments, join_items, print_line, print_table, read_policy_file};
+
+const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// The most lagging gateways that the table names. The JSON form has all of them.
+const MAX_LISTED_GATEWAYS: usize = 20;
+
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    #[command(flatten)]
+    operator: OperatorArguments,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Check a policy file. It needs no store.
+    Validate { file: PathBuf },
+    /// Compare the current policy with a file. The exit status is 1 if they differ.
+    Diff { file: PathBuf },
+    /// Print the text of the current or an earlier version.
+    Show { version: Option<u64> },
+    /// Number, sign and commit a policy file.
+    Push {
+        file: PathBuf,
+        /// The number to assign (default: the next). The exit status is 1 if it is stale.
+        #[arg(long, value_name = "NUMBER")]
+        version: Option<u64>,
+        /// Make a restored store serve again. NUMBER is the highest version ever pushed.
+        #[arg(long, value_name = "NUMBER")]
+        after_restore: Option<u64>,
+        /// Push even if no current hub remains.
+        #[arg(long)]
+        force: bool,
+    },
+    /// Push the text of an earlier version under the next number.
+    Rollback {
+        /// The earlier version.
+        version: u64,
+        /// Push even if no current hub remains.
+        #[arg(long)]
+        force: bool,
+    },
+    /// Show which gateways have acknowledged the current version.
+    Status {
+        /// Wait this long (such as 10s) for all of them. The exit status is 1 on timeout.
+        #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+        wait: Option<Duration>,
+        /// Print JSON.
+        #[arg(long)]
+        json: bool,
+    },
+}
+
+pub(super) fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let open_operator = || Operator::open(&arguments.operator);
+    match arguments.command {
+        Command::Validate { file } => validate_file(&file),
+        Command::Diff { file } => print_difference(&open_operator()?, &file),
+        Command::Show { version } => {
+            print_line(read_version_text(&open_operator()?, version)?.1.trim_end())?;
+            Ok(ExitCode::SUCCESS)
+        }
+        Command::Push { file, version, after_restore, force } => {
+            let (text, policy) = read_policy_file(&file)?;
+            let options = PushOptions {
+                version: version.map(PolicyVersion),
+                after_restore: after_restore.map(PolicyVersion),
+            };
+            push_policy(&open_operator()?, &text, &policy, options, force)
+        }
+        Command::Rollback { version, force } => {
+            let operator = open_operator()?;
+            let (policy, text) = read_version_text(&operator, Some(version))?;
+            push_policy(&operator, &text, &policy, PushOptions::default(), force)
+        }
+        Command::Status { wait, json } => print_status(&open_operator()?, wait, json),
+    }
+}
+
+fn validate_file(file: &Path) -> anyhow::Result<ExitCode> {
+    let (_, policy) = read_policy_file(file)?;
+    warn_about_denied_classes(&policy);
+    let document = policy.document();
+    print_line(format_args!(
+        "valid: hubs {}, connectors {}, services {}, rules {}, link rules {}",
+        document.hubs.len(),
+        document.connectors.len(),
+        document.services.len(),
+        document.rules.len(),
+        document.link_rules.len()
+    ))?;
+    Ok(ExitCode::SUCCESS)
+}
+
+fn print_difference(operator: &Operator, file: &Path) -> anyhow::Result<ExitCode> {
+    let (text, _) = read_policy_file(file)?;
+    let (current, current_text) = read_version_text(operator, None)?;
+    let current_label = format!("version {}", current.version());
+    if text == current_text {
+        print_line(format_args!("no difference from {current_label}"))?;
+        return Ok(ExitCode::SUCCESS);
+    }
+    let difference = similar::TextDiff::from_lines(&current_text, &text);
+    let label = file.display().to_string();
+    print_line(difference.unified_diff().header(&current_label, &label).to_string().trim_end())?;
+    Ok(ExitCode::FAILURE)
+}
+
+fn push_policy(
+    operator: &Operator,
+    text: &str,
+    policy: &Policy,
+    options: PushOptions,
+    force: bool,
+) -> anyhow::Result<ExitCode> {
+    let key_file = &operator.config.signing_key_file;
+    let key: SigningKey = read_key_file(key_file)?;
+    let is_matching = key.derive_verifying_key() == operator.config.policy_key;
+    ensure!(is_matching, "{} is not the secret key of `policy_key`", key_file.display());
+    // An empty or restored store has no current policy. The push itself reports other failures.
+    if let (false, Ok(current)) = (force, operator.read_policy()) {
+        ensure!(
+            has_common_hub(&current, policy),
+            "no hub of version {} keeps its key and an address, so shops could not fetch this \
+             policy; replace the hubs in two pushes, or pass --force",
+            current.version()
+        );
+    }
+    match operator.store.push_policy(&key, text, options) {
+        Ok(version) => print_line(format_args!("pushed version {version}"))?,
+        Err(error) if error.is::<StaleVersion>() => {
+            eprintln!("refused: {error}");
+            return Ok(ExitCode::FAILURE);
+        }
+        Err(error) => return Err(error),
+    }
+    warn_about_denied_classes(policy);
+    // The push is committed, so a failure to read the shops must not change the exit status.
+    let shops = operator.store.read_inventory().unwrap_or_default().shops;
+    for group in list_groups(policy) {
+        if !shops.is_empty() && !shops.iter().any(|shop| is_same_name(&shop.group, group)) {
+            eprintln!("warning: no shop is in the group {group:?}");
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn print_status(
+    operator: &Operator,
+    wait: Option<Duration>,
+    json: bool,
+) -> anyhow::Result<ExitCode> {
+    let policy = operator.read_policy()?;
+    let version = policy.version();
+    let shops = operator.store.read_inventory()?.shops;
+    let shops = shops.iter().filter(|shop| matches!(shop.identity, Identity::Enrolled(_)));
+    let gateways: Vec<(Role, &String)> = (policy.hubs().iter().map(|hub| (Role::Hub, &hub.name)))
+        .chain(policy.connectors().iter().map(|connector| (Role::Connector, &connector.name)))
+        .chain(shops.map(|shop| (Role::Shop, &shop.name)))
+        .collect();
+    let start = Instant::now();
+    let (acknowledgements, lagging) = loop {
+        let acknowledgements = operator.store.read_acknowledgements()?;
+        let mut lagging = gateways.clone();
+        lagging.retain(|(_, name)| acknowledgements.get(*name) < Some(&version));
+        if lagging.is_empty() || start.elapsed() >= wait.unwrap_or_default() {
+            break (acknowledgements, lagging);
+        }
+        std::thread::sleep(STATUS_POLL_INTERVAL);
+    };
+    if json {
+        let entries = gateways.iter().map(|(role, name)| {
+            json!({ "name": name, "role": role, "acknowledged": acknowledgements.get(*name) })
+        });
+        let gateways: Vec<_> = entries.collect();
+        print_line(json!({ "version": version, "lagging": lagging.len(), "gateways": gateways }))?;
+    } else {
+        print_line(format_args!("current version: {version}"))?;
+        let rows = Role::ALL.map(|role| {
+            let [total, behind] = [&gateways, &lagging]
+                .map(|list| list.iter().filter(|(listed, _)| *listed == role).count());
+            [role.to_string(), (total - behind).to_string(), behind.to_string()]
+        });
+        print_table(["ROLE", "ACKNOWLEDGED", "LAGGING"], rows.into())?;
+        for (role, name) in lagging.iter().take(MAX_LISTED_GATEWAYS) {
+            let version = acknowledgements.get(*name).map_or("none".to_owned(), |v| v.to_string());
+            print_line(format_args!("lagging: {role} {name} (acknowledged: {version})"))?;
+        }
+        if lagging.len() > MAX_LISTED_GATEWAYS {
+            print_line(format_args!("and {} more", lagging.len() - MAX_LISTED_GATEWAYS))?;
+        }
+    }
+    Ok(if wait.is_some() && !lagging.is_empty() { ExitCode::FAILURE } else { ExitCode::SUCCESS })
+}
+
+/// Reads and verifies a version, by default the current one.
+fn read_version_text(
+    operator: &Operator,
+    version: Option<u64>,
+) -> anyhow::Result<(Policy, String)> {
+    let signed = match version {
+        Some(version) => operator.store.read_policy_version(PolicyVersion(version))?,
+        None => operator.store.read_policy()?,
+    };
+    Ok((operator.verify_policy(&signed)?, signed.get_text()?.to_owned()))
+}
+
+fn has_common_hub(current: &Policy, next: &Policy) -> bool {
+    current.hubs().iter().any(|old| {
+        let mut same_key = next.hubs().iter().filter(|new| new.key == old.key);
+        same_key.any(|new| new.addresses.iter().any(|address| old.addresses.contains(address)))
+    })
+}
+
+fn warn_about_denied_classes(policy: &Policy) {
+    // No group has an empty name, so it stands for the groups that the policy does not name.
+    for group in list_groups(policy).into_iter().chain([""]) {
+        let is_denied = |class: &Class| {
+            LinkKind::ALL
+                .iter()
+                .all(|kind| policy.get_link_preference(group, *class, *kind).is_none())
+        };
+        let classes = join_items(Class::ALL.into_iter().filter(is_denied), ", ");
+        match group {
+            _ if classes.is_empty() => {}
+            "" => eprintln!("warning: every link kind is denied to {classes}"),
+            _ => eprintln!("warning: every link kind is denied to {classes} in {group:?}"),
+        }
+    }
+}
+
+fn list_groups(policy: &Policy) -> BTreeSet<&str> {
+    let document = policy.document();
+    (document.services.iter().flat_map(|service| &service.groups))
+        .chain(document.rules.iter().flat_map(|rule| &rule.groups))
+        .chain(document.link_rules.iter().flat_map(|rule| &rule.groups))
+        .map(String::as_str)
+        .collect()
+}

@@ -1,0 +1,157 @@
+//! `nestgate shops`.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::Context;
+use nestgate_runtime::config::read_text_file;
+use nestgate_runtime::enrollment::issue_token;
+use nestgate_runtime::store::{Identity, ImportSummary, ShopImport};
+use serde_json::json;
+
+use super::{Operator, OperatorArguments, join_items, print_line, print_table};
+
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    #[command(flatten)]
+    operator: OperatorArguments,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Add or update the shops in a CSV file: all of them, or none if a row is invalid.
+    Import {
+        /// A table with the columns name and prefixes, and optionally group and key.
+        file: PathBuf,
+        /// Skip the column with this header. Repeatable.
+        #[arg(long, value_name = "HEADER")]
+        ignore_column: Vec<String>,
+        /// Report the effect without changing the store.
+        #[arg(long)]
+        dry_run: bool,
+    },
+    /// List the shops.
+    List {
+        /// Print JSON.
+        #[arg(long)]
+        json: bool,
+    },
+    /// Revoke shops' keys and tokens. Hubs close their tunnels.
+    Revoke {
+        #[arg(required = true, value_name = "NAME")]
+        names: Vec<String>,
+    },
+    /// Issue one-time enrollment tokens. Each replaces its shop's previous token.
+    Token {
+        /// The shop whose token is printed.
+        #[arg(required_unless_present = "all_pending", conflicts_with = "all_pending")]
+        name: Option<String>,
+        /// Issue a token for every shop that has no key, and print CSV.
+        #[arg(long)]
+        all_pending: bool,
+        /// How long the token is valid.
+        #[arg(long, value_name = "DURATION", default_value = "7days")]
+        #[arg(value_parser = humantime::parse_duration)]
+        lifetime: Duration,
+    },
+}
+
+pub(super) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    let operator = Operator::open(&arguments.operator)?;
+    match arguments.command {
+        Command::Import { file, ignore_column, dry_run } => {
+            import_shops(&operator, &file, &ignore_column, dry_run)
+        }
+        Command::List { json } => list_shops(&operator, json),
+        Command::Revoke { names } => {
+            operator.store.update_inventory(|inventory| {
+                for name in &names {
+                    inventory.revoke_shop(inventory.find_index(name)?);
+                }
+                Ok(())
+            })?;
+            print_line(format_args!("revoked {}", names.join(", ")))
+        }
+        Command::Token { name, lifetime, .. } => issue_tokens(&operator, name.as_deref(), lifetime),
+    }
+}
+
+fn import_shops(
+    operator: &Operator,
+    file: &Path,
+    ignored_columns: &[String],
+    dry_run: bool,
+) -> anyhow::Result<()> {
+    let describe_failure = || format!("nothing was imported: {}", file.display());
+    let text = read_text_file(file)?;
+    let import = ShopImport::parse(&text, ignored_columns).with_context(describe_failure)?;
+    let ImportSummary { added, updated, unchanged, revoked } = if dry_run {
+        import.merge_into(&mut operator.store.read_inventory()?).with_context(describe_failure)?
+    } else {
+        let store = &operator.store;
+        store.update_inventory(|shops| import.merge_into(shops).with_context(describe_failure))?
+    };
+    if revoked > 0 {
+        eprintln!("warning: listed shops that remain revoked: {revoked}");
+    }
+    let prefix = if dry_run { "dry run: " } else { "" };
+    print_line(format_args!("{prefix}{added} added, {updated} updated, {unchanged} unchanged"))
+}
+
+fn list_shops(operator: &Operator, json: bool) -> anyhow::Result<()> {
+    let shops = operator.store.read_inventory()?.shops;
+    let acknowledgements = operator.store.read_acknowledgements()?;
+    let entries = shops.iter().map(|shop| {
+        let (state, key) = match shop.identity {
+            Identity::Pending => ("pending", None),
+            Identity::Enrolled(key) => ("enrolled", Some(key)),
+            Identity::Revoked => ("revoked", None),
+        };
+        (shop, state, key, acknowledgements.get(&shop.name))
+    });
+    if json {
+        let entries = entries.map(|(shop, state, key, version)| {
+            let open_token = shop.token.filter(|token| !token.is_used);
+            json!({
+                "name": shop.name, "group": shop.group, "state": state, "prefixes": shop.prefixes,
+                "key": key, "acknowledged": version,
+                "token_expires_at": open_token.map(|token| token.expires_at),
+            })
+        });
+        return print_line(entries.collect::<serde_json::Value>());
+    }
+    let rows = entries.map(|(shop, state, _, version)| {
+        let version = version.map_or("-".to_owned(), ToString::to_string);
+        let prefixes = join_items(&shop.prefixes, " ");
+        [shop.name.clone(), shop.group.clone(), state.to_owned(), version, prefixes]
+    });
+    print_table(["NAME", "GROUP", "STATE", "POLICY", "PREFIXES"], rows.collect())
+}
+
+/// Issues a token for the shop named `name`, or for every pending shop.
+fn issue_tokens(operator: &Operator, name: Option<&str>, lifetime: Duration) -> anyhow::Result<()> {
+    let policy = operator.read_policy()?;
+    let policy_key = operator.config.policy_key;
+    let rows = operator.store.update_inventory(|inventory| {
+        let indexes = match name {
+            Some(name) => vec![inventory.find_index(name)?],
+            None => (0..inventory.shops.len())
+                .filter(|index| inventory.shops[*index].identity == Identity::Pending)
+                .collect(),
+        };
+        let rows = indexes.into_iter().map(|index| {
+            let token = issue_token(inventory, index, &policy, policy_key, lifetime);
+            [inventory.shops[index].name.clone(), token.to_text()]
+        });
+        Ok(rows.collect::<Vec<_>>())
+    })?;
+    if let (Some(_), [[_, token]]) = (name, &rows[..]) {
+        return print_line(token);
+    }
+    let mut writer = csv::Writer::from_writer(std::io::stdout());
+    writer.write_record(["name", "token"])?;
+    rows.iter().try_for_each(|row| writer.write_record(row))?;
+    Ok(writer.flush()?)
+}

@@ -1,0 +1,125 @@
+//! The store on real etcd members. It needs `etcd` and `etcdctl` in `PATH`.
+
+use std::fs;
+use std::process::Command;
+
+use crate::fixture::{
+    Fixture, Process, allocate_address, assert_nothing_is_served, wait_for_version, wait_until,
+};
+use crate::shops::build_inventory;
+use crate::store::{check_client, check_concurrent_pushes};
+
+/// Starts a new cluster, and gives it policy version 1 and one shop.
+fn start_cluster(member_count: usize) -> (Fixture, Vec<Process>) {
+    let options: String =
+        (0..member_count).map(|_| format!(" --etcd {}", allocate_address())).collect();
+    let fixture = Fixture::new(&options);
+    let members = (1..=member_count)
+        .map(|number| {
+            fixture.start_process(&format!("store run etcd/member-{number} --new-cluster"))
+        })
+        .collect();
+    wait_for_quorum(&fixture);
+    fixture.assert_output("policy push policy.toml", 0, "pushed version 1");
+    fixture.run_command("shops import shops.csv");
+    (fixture, members)
+}
+
+fn wait_for_quorum(fixture: &Fixture) {
+    wait_until("etcd has a leader", || fixture.is_successful("shops list"));
+}
+
+fn send_signal(process: &Process, signal: &str) {
+    let script = format!("kill -{signal} {}", process.0.id());
+    assert!(Command::new("sh").args(["-c", &script]).status().unwrap().success());
+}
+
+#[test]
+fn etcd_numbers_concurrent_pushes_and_serves_workers() {
+    let (fixture, _members) = start_cluster(3);
+    check_concurrent_pushes(&fixture);
+    check_client(&fixture);
+}
+
+#[test]
+fn etcd_holds_the_largest_inventory() {
+    let (fixture, _members) = start_cluster(1);
+    fixture.write_file("large.csv", build_inventory(19_999));
+    fixture.assert_output("shops import large.csv", 0, "19999 added");
+    assert_eq!(fixture.run_command("shops list").lines().count(), 1 + 20_000);
+    fixture.write_file("extra.csv", "name,prefixes\nextra,192.0.2.0/24\n");
+    fixture.assert_output("shops import extra.csv", 2, "line 2: shop \"extra\": exceeds the limit");
+}
+
+#[test]
+fn credentials_of_another_cluster_are_refused() {
+    let (fixture, _members) = start_cluster(1);
+    let other = Fixture::new(&format!("--etcd {}", allocate_address()));
+    for names in [&["etcd.pem", "etcd.key"][..], &["etcd-ca.pem"]] {
+        let paths: Vec<_> = names.iter().map(|name| format!("etcd/client/{name}")).collect();
+        let originals: Vec<_> = paths.iter().map(|path| fixture.read_file(path)).collect();
+        paths.iter().for_each(|path| fixture.write_file(path, other.read_file(path)));
+        fixture.assert_output("policy show", 2, "no etcd member completed the request");
+        paths.iter().zip(originals).for_each(|(path, text)| fixture.write_file(path, text));
+        fixture.run_command("policy show");
+    }
+}
+
+#[test]
+fn paused_member_is_skipped_and_a_minority_serves_nothing() {
+    let (fixture, members) = start_cluster(3);
+    let running = fixture.start_client("hub-1", 1);
+    wait_for_version(&running[0], 1);
+    send_signal(&members[0], "STOP");
+    wait_for_quorum(&fixture);
+    fixture.assert_output("policy push policy.toml", 0, "pushed version 2");
+    wait_for_version(&running[0], 2);
+
+    // Member 1 has version 1, and may believe that it is the leader.
+    send_signal(&members[1], "STOP");
+    send_signal(&members[2], "STOP");
+    send_signal(&members[0], "CONT");
+    let starting = fixture.start_client("hub-2", 1);
+    assert_nothing_is_served(&starting[0]);
+    send_signal(&members[1], "CONT");
+    wait_for_version(&starting[0], 2);
+}
+
+#[test]
+fn member_with_a_lost_disk_rejoins_as_a_learner() {
+    let (fixture, mut members) = start_cluster(3);
+    drop(members.remove(0));
+    fs::remove_dir_all(fixture.get_path("etcd/member-1/data")).unwrap();
+    fixture.assert_output("store run etcd/member-1", 2, "has no data");
+    wait_for_quorum(&fixture);
+    fixture.assert_output("policy push policy.toml", 0, "pushed version 2");
+
+    fixture.run_command("store rejoin etcd/member-1");
+    let rejoined = fixture.start_process("store run etcd/member-1");
+    fixture.run_command("store promote etcd/member-1");
+    drop(rejoined);
+    let _restarted = fixture.start_process("store run etcd/member-1");
+    // The majority now depends on the vote of member 1.
+    drop(members.remove(0));
+    wait_for_quorum(&fixture);
+    fixture.assert_output("policy push policy.toml", 0, "pushed version 3");
+}
+
+#[test]
+fn restored_cluster_serves_nothing_until_the_next_push() {
+    let (fixture, members) = start_cluster(1);
+    fixture.run_command("store backup etcd/member-1 snapshot.db");
+    fixture.run_command("policy push policy.toml --version 5");
+    drop(members);
+    fixture.assert_output("store restore etcd/member-1 snapshot.db", 2, "is not empty");
+    fs::remove_dir_all(fixture.get_path("etcd/member-1/data")).unwrap();
+    fixture.run_command("store restore etcd/member-1 snapshot.db");
+    let _member = fixture.start_process("store run etcd/member-1");
+    wait_for_quorum(&fixture);
+
+    let handles = fixture.start_client("hub-1", 1);
+    assert_nothing_is_served(&handles[0]);
+    fixture.assert_output("policy status", 2, "restored from a backup at version 1");
+    fixture.assert_output("policy push policy.toml --after-restore 5", 0, "pushed version 6");
+    wait_for_version(&handles[0], 6);
+}

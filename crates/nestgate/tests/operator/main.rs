@@ -1,0 +1,11 @@
+//! The operator's commands and the store, through the `nestgate` binary and real etcd members.
+
+#![cfg(test)]
+
+mod config;
+mod enrollment;
+mod etcd;
+mod fixture;
+mod policy;
+mod shops;
+mod store;

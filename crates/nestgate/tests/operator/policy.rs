@@ -1,0 +1,92 @@
+//! `nestgate policy`, `explain`, `init` and `provision`.
+
+use crate::fixture::Fixture;
+
+const LINK_RULE: &str = "\n[[link_rule]]\nclasses = [\"voice\"]\ndeny = [\"satellite\"]\n";
+
+#[test]
+fn policy_is_compared_pushed_and_rolled_back() {
+    let fixture = Fixture::new("");
+    let original = fixture.read_file("policy.toml");
+    fixture.write_file("windows.toml", format!("\u{feff}{}", original.replace('\n', "\r\n")));
+    fixture.assert_output("policy diff windows.toml", 0, "no difference from version 1");
+    fixture.append_to_file("policy.toml", LINK_RULE);
+    fixture.assert_output("policy validate policy.toml", 0, "link rules 1");
+    fixture.assert_output("policy diff policy.toml", 1, "+deny = [\"satellite\"]");
+    fixture.assert_output("policy push policy.toml --version 4", 0, "pushed version 4");
+    fixture.assert_output("policy push policy.toml --version 4", 1, "version 4 is stale");
+    fixture.assert_output("policy rollback 3", 2, "no version 3; the current one is 4");
+    fixture.assert_output("policy rollback 1", 0, "pushed version 5");
+    assert_eq!(fixture.run_command("policy show"), original);
+    fixture.assert_output("policy status --wait 100ms", 1, "lagging: shop shop-1");
+    fixture.assert_output("policy status --json", 0, "\"lagging\":4");
+}
+
+#[test]
+fn unsafe_pushes_change_nothing() {
+    let (fixture, other) = (Fixture::new(""), Fixture::new(""));
+    let original = fixture.read_file("policy.toml");
+    for (text, expected) in [
+        (original.replace("dscp", "dcsp"), "next.toml: line "),
+        (original.replace("hub-2", "Shop-1"), "shop \"shop-1\" has the name of a hub"),
+        (other.read_file("policy.toml"), "no hub of version 1 keeps its key"),
+    ] {
+        fixture.write_file("next.toml", text);
+        fixture.assert_output("policy push next.toml", 2, expected);
+    }
+    let key = fixture.read_file("policy.key");
+    fixture.write_file("policy.key", other.read_file("policy.key"));
+    fixture.assert_output("policy push policy.toml", 2, "is not the secret key of `policy_key`");
+    fixture.write_file("policy.key", key);
+    fixture.assert_output("policy push next.toml --force", 0, "pushed version 2");
+}
+
+#[test]
+fn push_warns_about_unknown_groups_and_denied_classes() {
+    let fixture = Fixture::new("");
+    let rule = "[[link_rule]]\ngroups = [\"kiosks\"]\ndeny = [\"fiber\", \"lte\", \"satellite\"]\n";
+    fixture.append_to_file("policy.toml", rule);
+    fixture.assert_output("policy validate policy.toml", 0, "denied to payment, voice");
+    fixture.assert_output("policy push policy.toml", 0, "no shop is in the group \"kiosks\"");
+}
+
+#[test]
+fn explain_gives_the_rule_class_links_and_denial() {
+    let fixture = Fixture::new("--service 10.0.0.0/16 --shops 2");
+    fixture.append_to_file("policy.toml", LINK_RULE);
+    let call = "explain --from 10.128.1.9 --to 10.0.0.5:4000 --protocol udp --dscp 46";
+    fixture.assert_output(call, 0, "shop:    shop-2 (group default)");
+    fixture.assert_output(call, 0, "voice: rule 2 (marked voice) is the first that matches");
+    fixture.assert_output(call, 0, "links:   fiber or lte or satellite\n");
+    fixture.assert_output(&format!("{call} --policy policy.toml"), 0, "lte; never satellite");
+    fixture.assert_output("explain --from 10.0.0.5 --to 10.128.0.9:22", 0, "by the service");
+    fixture.assert_output("explain --from 10.128.0.9 --to 10.128.1.9:22", 1, "in no service's");
+    fixture.assert_output(&format!("{call} --shop shop-1"), 1, "not in the shop's prefixes");
+    fixture.assert_output("explain --to 10.0.0.5:80", 2, "pass --shop");
+}
+
+#[test]
+fn provisioned_gateways_enter_the_policy() {
+    let fixture = Fixture::new("");
+    for gateway in ["hub hub-3 --address 127.0.0.1:7200 --site north", "connector connector-2"] {
+        let command = format!("provision {gateway}");
+        fixture.append_to_file("policy.toml", &fixture.run_command(&command));
+        fixture.assert_output(&command, 2, "gateway.key: File exists");
+    }
+    fixture.assert_output("policy validate policy.toml", 0, "hubs 3, connectors 2");
+    fixture.run_command("policy push policy.toml");
+    let (old, new) = (fixture.load_hub_config("hub-1"), fixture.load_hub_config("hub-3"));
+    assert_eq!(old.gateway.policy_key, new.gateway.policy_key);
+    let key = new.gateway.read_key().unwrap().derive_public_key();
+    fixture.assert_output("policy show", 0, &key.to_string());
+    crate::fixture::wait_for_version(&fixture.start_client("hub-3", 1)[0], 2);
+}
+
+#[test]
+fn init_writes_nothing_after_an_error() {
+    let fixture = Fixture::new("");
+    fixture.assert_output("init .", 2, "is not empty");
+    fixture.assert_output("init new --uplink fiber --uplink lte", 2, "needs an `interface`");
+    fixture.assert_output("init new --shops 3 --shop-range 10.1.0.0/23", 2, "is too small");
+    assert!(!fixture.get_path("new").exists());
+}

@@ -1,0 +1,150 @@
+//! The gateways' store client, and what both backends must guarantee.
+
+use std::fs;
+use std::process::Command;
+use std::time::Duration;
+
+use nestgate_node::{StoreEvent, StoreRequest};
+use nestgate_policy::SignedPolicy;
+use nestgate_runtime::store::{Store, load_stored_policy};
+use nestgate_wire::PolicyVersion;
+
+use crate::fixture::{
+    Fixture, assert_nothing_is_served, wait_for_event, wait_for_version, wait_until,
+};
+
+/// Pushes eight texts at once to a store that is at version 1.
+pub(crate) fn check_concurrent_pushes(fixture: &Fixture) {
+    let mut versions: Vec<u64> = std::thread::scope(|scope| {
+        let push_text = |index: u64| {
+            // Pairs of pushes have the same text, and so the same signature for a given version.
+            let text = format!("{}# push {}\n", fixture.read_file("policy.toml"), index / 2);
+            fixture.write_file(&format!("{index}.toml"), &text);
+            let output = fixture.run_command(&format!("policy push {index}.toml"));
+            let version = output.trim().strip_prefix("pushed version ").unwrap().parse().unwrap();
+            assert_eq!(fixture.run_command(&format!("policy show {version}")), text);
+            version
+        };
+        let threads: Vec<_> = (0..8).map(|index| scope.spawn(move || push_text(index))).collect();
+        threads.into_iter().map(|thread| thread.join().unwrap()).collect()
+    });
+    versions.sort_unstable();
+    assert_eq!(versions, Vec::from_iter(2..=9));
+}
+
+/// Checks reads, the watch and acknowledgements with two workers.
+pub(crate) fn check_client(fixture: &Fixture) {
+    let handles = fixture.start_client("hub-1", 2);
+    for handle in &handles {
+        wait_for_event(handle, |event| has_shop_count(event, 1));
+    }
+    fixture.run_command("policy push policy.toml --version 20");
+    handles.iter().for_each(|handle| wait_for_version(handle, 20));
+    handles[1].submit(StoreRequest::ReadPolicy { request_id: 7 });
+    wait_for_event(
+        &handles[1],
+        |event| matches!(event, StoreEvent::PolicyRead { request_id: 7, policy } if policy.version().0 == 20),
+    );
+    assert!(handles[0].poll_event().is_none());
+
+    let submit_acknowledgement = |worker_index: usize, gateway: &str, version| {
+        let (gateway, version) = (gateway.to_owned(), PolicyVersion(version));
+        handles[worker_index].submit(StoreRequest::RecordAcknowledgement { gateway, version });
+    };
+    let is_lagging = |name| fixture.run_command("policy status").contains(name);
+    submit_acknowledgement(0, "hub-1", 20);
+    submit_acknowledgement(0, "shop-1", 20);
+    wait_until("the shop's acknowledgement", || !is_lagging("shop-1"));
+    assert!(is_lagging("hub-1"), "worker 1 has not applied the version");
+    submit_acknowledgement(1, "shop-1", 1);
+    submit_acknowledgement(1, "hub-1", 20);
+    wait_until("the hub's acknowledgement", || !is_lagging("hub-1"));
+    assert!(!is_lagging("shop-1"), "a late acknowledgement lowered the version");
+
+    fixture.run_command("shops revoke shop-1");
+    wait_for_event(&handles[0], |event| has_shop_count(event, 0));
+}
+
+fn has_shop_count(event: &StoreEvent, count: usize) -> bool {
+    matches!(event, StoreEvent::RosterChanged(roster) if roster.iter().len() == count)
+}
+
+fn read_version(fixture: &Fixture, version: u64) -> SignedPolicy {
+    let store = Store::open(&fixture.load_hub_config("hub-1").store).unwrap();
+    store.read_policy_version(PolicyVersion(version)).unwrap()
+}
+
+fn persist_version(fixture: &Fixture, version: u64) {
+    let handles = fixture.start_client("hub-1", 1);
+    handles[0].submit(StoreRequest::PersistPolicy(read_version(fixture, version)));
+    wait_for_event(
+        &handles[0],
+        |event| matches!(event, StoreEvent::PolicyPersisted(persisted) if persisted.0 == version),
+    );
+}
+
+fn copy_files(fixture: &Fixture, source: &str, destination: &str) {
+    let paths = [source, destination].map(|name| fixture.get_path(name));
+    assert!(Command::new("cp").arg("-aT").args(paths).status().unwrap().success());
+}
+
+#[test]
+fn directory_numbers_concurrent_pushes_and_serves_workers() {
+    let fixture = Fixture::new("");
+    check_concurrent_pushes(&fixture);
+    check_client(&fixture);
+}
+
+#[test]
+fn disk_keeps_the_highest_version_and_ignores_corruption() {
+    let fixture = Fixture::new("");
+    let gateway = fixture.load_hub_config("hub-1").gateway;
+    fixture.run_command("policy push policy.toml");
+    persist_version(&fixture, 2);
+    persist_version(&fixture, 1);
+    let stored = load_stored_policy(&gateway).unwrap();
+    assert_eq!(stored.version(), PolicyVersion(2));
+    fixture.write_file("hub-1/state/policy.signed", &stored.as_bytes()[..200]);
+    assert_eq!(load_stored_policy(&gateway), None);
+    persist_version(&fixture, 2);
+    assert_eq!(load_stored_policy(&gateway), Some(stored));
+}
+
+#[test]
+fn failed_write_is_not_reported_and_is_retried() {
+    let fixture = Fixture::new("");
+    let gateway = fixture.load_hub_config("hub-1").gateway;
+    let wakers = vec![Box::new(|| ()) as _];
+    let handles = nestgate_runtime::store::start_store_client(&gateway, None, wakers).unwrap();
+    fs::remove_dir(&gateway.state_directory).unwrap();
+    handles[0].submit(StoreRequest::PersistPolicy(read_version(&fixture, 1)));
+    std::thread::sleep(Duration::from_millis(300));
+    assert!(handles[0].poll_event().is_none());
+    fs::create_dir(&gateway.state_directory).unwrap();
+    wait_for_event(&handles[0], |event| matches!(event, StoreEvent::PolicyPersisted(_)));
+}
+
+#[test]
+fn restored_directory_serves_nothing_until_the_next_push() {
+    let fixture = Fixture::new("");
+    copy_files(&fixture, "store", "backup");
+    fixture.run_command("policy push policy.toml --version 5");
+    copy_files(&fixture, "backup", "store");
+    let handles = fixture.start_client("hub-1", 1);
+    assert_nothing_is_served(&handles[0]);
+    fixture.assert_output("policy push policy.toml", 2, "restored from a backup at version 1");
+    fixture.assert_output("policy push policy.toml --after-restore 5", 0, "pushed version 6");
+    wait_for_version(&handles[0], 6);
+}
+
+#[test]
+fn store_below_the_local_disk_serves_nothing() {
+    let fixture = Fixture::new("");
+    // A hard link keeps the file's identity, as a snapshot of the whole file system does.
+    fs::hard_link(fixture.get_path("store/state/policy"), fixture.get_path("snapshot")).unwrap();
+    fixture.run_command("policy push policy.toml");
+    persist_version(&fixture, 2);
+    fs::rename(fixture.get_path("snapshot"), fixture.get_path("store/state/policy")).unwrap();
+    fixture.assert_output("policy status", 0, "current version: 1");
+    assert_nothing_is_served(&fixture.start_client("hub-1", 1)[0]);
+}

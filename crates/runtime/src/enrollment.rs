@@ -1,0 +1,78 @@
+//! Enrollment: a device registers a key of its own making, using a one-time token.
+//!
+//! The device connects over TCP to a hub named in the token, and they exchange the two messages of
+//! Noise IK. The first has the token's secret and the device's public key; the second has the
+//! outcome. Only the hub reads a clock, so the device's can be wrong.
+
+mod channel;
+mod service;
+mod token;
+
+use std::net::TcpStream;
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use nestgate_policy::HubEntry;
+use nestgate_wire::{PublicKey, SecretKey};
+use serde::{Deserialize, Serialize};
+
+use self::channel::Channel;
+pub use self::service::start_enrollment_service;
+pub use self::token::{Token, issue_token};
+
+/// Covers two retransmissions of a SYN over a satellite link.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// Covers the hub's queue of store writes.
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// What an enrolled device needs for its configuration.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Enrollment {
+    /// The shop's name.
+    pub name: String,
+    /// The hubs to contact before the first policy.
+    pub hubs: Vec<HubEntry>,
+    /// The prefixes of the services that the shop may use.
+    pub service_prefixes: Vec<ipnet::IpNet>,
+}
+
+/// Registers `key` with the first of the token's hubs that answers. Repeating it with the same key
+/// succeeds, so a lost response does not waste the token.
+pub fn enroll_device(token: &Token, key: &SecretKey) -> anyhow::Result<Enrollment> {
+    let request = Request { secret: token.secret, key: key.derive_public_key() };
+    let mut failures = Vec::new();
+    for (hub_key, addresses) in &token.hubs {
+        for address in addresses {
+            let exchange_messages = || {
+                let stream = TcpStream::connect_timeout(address, CONNECT_TIMEOUT)?;
+                let mut channel = Channel::new(stream, key, Some(hub_key))?;
+                channel.send_message(&request)?;
+                channel.receive_message(RESPONSE_TIMEOUT).context("no valid response")
+            };
+            match exchange_messages() {
+                Ok(Response::Enrolled(enrollment)) => return Ok(enrollment),
+                Ok(Response::Refused(reason)) => bail!("the hub refused the token: {reason}"),
+                Ok(Response::Unavailable) => {
+                    failures.push(format!("{address}: the hub cannot update the store"));
+                }
+                Err(error) => failures.push(format!("{address}: {error:#}")),
+            }
+        }
+    }
+    bail!("no hub completed the enrollment ({})", failures.join("; "))
+}
+
+#[derive(Serialize, Deserialize)]
+struct Request {
+    secret: token::Secret,
+    key: PublicKey,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Response {
+    Enrolled(Enrollment),
+    /// No hub would accept the token.
+    Refused(String),
+    /// Another hub may succeed.
+    Unavailable,
+}

@@ -1,0 +1,110 @@
+//! The hub's side of enrollment. It shares nothing with the forwarding threads.
+
+use std::net::{TcpListener, TcpStream};
+use std::sync::{Arc, Mutex, PoisonError};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use nestgate_policy::VerifyingKey;
+use nestgate_wire::SecretKey;
+
+use super::channel::Channel;
+use super::token::{TokenRefusal, redeem_token};
+use super::{Enrollment, Request, Response};
+use crate::config::HubConfig;
+use crate::store::Store;
+
+/// The most open connections, each with a thread. Further ones are closed at once.
+const MAX_CONNECTIONS: usize = 64;
+/// A device sends its request as soon as it has connected.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+/// The most hubs in a response, which must fit one Noise message.
+const MAX_BOOTSTRAP_HUBS: usize = 32;
+/// The pause after a failed `accept`, such as for lack of descriptors.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// Serves `enrollment_listen`, if it is set, until the process exits.
+pub fn start_enrollment_service(config: &HubConfig) -> anyhow::Result<()> {
+    let Some(address) = config.enrollment_listen else { return Ok(()) };
+    let listener = TcpListener::bind(address)
+        .with_context(|| format!("cannot bind `enrollment_listen` {address}"))?;
+    let service = Arc::new(Service {
+        key: config.gateway.read_key()?,
+        policy_key: config.gateway.policy_key,
+        store: Mutex::new(Store::open(&config.store)?),
+    });
+    let builder = thread::Builder::new().name("enrollment".to_owned());
+    builder.spawn(move || accept_connections(&listener, &service))?;
+    Ok(())
+}
+
+struct Service {
+    key: SecretKey,
+    policy_key: VerifyingKey,
+    /// The lock limits the service to one core, and keeps its writes from conflicting.
+    store: Mutex<Store>,
+}
+
+fn accept_connections(listener: &TcpListener, service: &Arc<Service>) {
+    for stream in listener.incoming() {
+        let Ok(stream) = stream else {
+            thread::sleep(ACCEPT_RETRY_DELAY);
+            continue;
+        };
+        // This thread holds one reference, and each connection another.
+        if Arc::strong_count(service) > MAX_CONNECTIONS {
+            continue;
+        }
+        let service = Arc::clone(service);
+        let result = thread::Builder::new().spawn(move || {
+            if let Err(error) = service.serve_connection(stream) {
+                tracing::debug!("an enrollment connection failed: {error:#}");
+            }
+        });
+        if let Err(error) = result {
+            tracing::warn!("cannot start an enrollment thread: {error}");
+        }
+    }
+}
+
+impl Service {
+    fn serve_connection(&self, stream: TcpStream) -> anyhow::Result<()> {
+        let remote = stream.peer_addr()?;
+        let mut channel = Channel::new(stream, &self.key, None)?;
+        let request: Request = channel.receive_message(REQUEST_TIMEOUT)?;
+        let is_own_key = channel.get_peer_key() == Some(&request.key.exchange[..]);
+        ensure!(is_own_key, "the request has a key other than the handshake's");
+        let response = match self.enroll_shop(&request) {
+            Ok(enrollment) => {
+                tracing::info!(shop = enrollment.name, %remote, "enrolled a shop");
+                Response::Enrolled(enrollment)
+            }
+            Err(error) => {
+                tracing::warn!(%remote, "refused an enrollment token: {error:#}");
+                let refusal = error.downcast_ref::<TokenRefusal>();
+                refusal.map_or(Response::Unavailable, |cause| Response::Refused(cause.to_string()))
+            }
+        };
+        channel.send_message(&response)
+    }
+
+    fn enroll_shop(&self, request: &Request) -> anyhow::Result<Enrollment> {
+        let store = self.store.lock().unwrap_or_else(PoisonError::into_inner);
+        // A restored store fails here: it may have tokens that were used or revoked since.
+        let policy = store.read_policy()?.verify(&self.policy_key)?;
+        let shop = store.update_inventory(|inventory| {
+            let index = redeem_token(inventory, &request.secret, request.key)?;
+            Ok(inventory.shops[index].clone())
+        })?;
+        let services = policy.services().iter().enumerate();
+        Ok(Enrollment {
+            hubs: policy.hubs().iter().take(MAX_BOOTSTRAP_HUBS).cloned().collect(),
+            service_prefixes: services
+                .filter(|(index, _)| policy.is_service_allowed(&shop.group, *index))
+                .flat_map(|(_, service)| service.prefixes.clone())
+                .collect(),
+            name: shop.name,
+        })
+    }
+}
