@@ -13,6 +13,7 @@ use nestgate_wire::{Role, Timestamp};
 use crate::clock::get_time;
 use crate::config::{ConnectorConfig, ForwardConfig, HubConfig, InterceptConfig, ShopConfig};
 use crate::edge::{EdgeSettings, EdgeSockets};
+use crate::enrollment::start_enrollment_service;
 use crate::intercept::{BYPASS_MARK, Interception, RuleInputs};
 use crate::supervisor::Supervisor;
 use crate::tunnel_socket::Binding;
@@ -64,6 +65,7 @@ pub fn run_hub<G: Gateway>(
     create_hub: impl Fn(Timestamp, HubSettings) -> G + Sync,
 ) -> anyhow::Result<()> {
     let supervisor = Supervisor::new(&config.gateway, Some(&config.store))?;
+    start_enrollment_service(config)?;
     let address = config.listen.ip();
     let open_worker = |index| {
         let binding = Binding {
