@@ -1,4 +1,5 @@
-//! The policy as operators write it. An empty list in a match field matches everything.
+//! The policy as operators write it. A match field that is absent, or empty in memory, matches
+//! everything.
 
 use std::net::SocketAddr;
 
@@ -6,6 +7,7 @@ use ipnet::IpNet;
 use nestgate_wire::{Class, LinkKind, PublicKey};
 use serde::{Deserialize, Serialize};
 
+use crate::syntax::{deserialize_prefix_selector, deserialize_selector};
 use crate::{PortRange, Protocol, deserialize_prefixes};
 
 /// The value of `schema` that this release reads and writes.
@@ -113,9 +115,11 @@ pub struct Service {
     pub prefixes: Vec<IpNet>,
     /// The ports that shops may open flows to. ICMP is exempt.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[serde(deserialize_with = "deserialize_selector")]
     pub ports: Vec<PortRange>,
     /// The groups of shops that may use it.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[serde(deserialize_with = "deserialize_selector")]
     pub groups: Vec<String>,
 }
 
@@ -128,26 +132,30 @@ pub struct Rule {
     pub name: Option<String>,
     /// Matches the shop's group.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[serde(deserialize_with = "deserialize_selector")]
     pub groups: Vec<String>,
     /// Matches the IP protocol.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub protocol: Option<Protocol>,
     /// Matches the address on the data-centre side.
-    #[serde(default, deserialize_with = "deserialize_prefixes")]
+    #[serde(default, deserialize_with = "deserialize_prefix_selector")]
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub prefixes: Vec<IpNet>,
     /// Matches the address on the shop's LAN.
-    #[serde(default, deserialize_with = "deserialize_prefixes")]
+    #[serde(default, deserialize_with = "deserialize_prefix_selector")]
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub shop_prefixes: Vec<IpNet>,
     /// Matches the port that the opener connected or sent to.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[serde(deserialize_with = "deserialize_selector")]
     pub ports: Vec<PortRange>,
     /// Matches the opener's own port.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[serde(deserialize_with = "deserialize_selector")]
     pub source_ports: Vec<PortRange>,
     /// Matches the DSCP of the flow's first packet.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[serde(deserialize_with = "deserialize_selector")]
     pub dscp: Vec<u8>,
     /// Matches the side that opened the flow.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -196,9 +204,11 @@ pub enum Opener {
 pub struct LinkRule {
     /// Matches the shop's group.
     #[serde(skip_serializing_if = "Vec::is_empty")]
+    #[serde(deserialize_with = "deserialize_selector")]
     pub groups: Vec<String>,
     /// Matches the class.
     #[serde(skip_serializing_if = "Vec::is_empty")]
+    #[serde(deserialize_with = "deserialize_selector")]
     pub classes: Vec<Class>,
     /// Link kinds that must not be used.
     #[serde(skip_serializing_if = "Vec::is_empty")]

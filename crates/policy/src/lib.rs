@@ -19,8 +19,8 @@ pub use document::{
 pub use roster::{MAX_PREFIXES_PER_SHOP, MAX_SHOPS, Roster, RosterError, ShopRecord};
 pub use signed::{MAX_SIGNED_POLICY_BYTES, SignedPolicy, SigningKey, VerifyingKey};
 pub use syntax::{
-    DocumentError, PortRange, Protocol, deserialize_prefixes, is_same_name, parse_prefix,
-    parse_toml, validate_name,
+    DocumentError, PortRange, Protocol, deserialize_prefixes, is_same_name, normalize_name,
+    parse_prefix, parse_toml, validate_name,
 };
 pub use tracker::{VersionAction, VersionTracker};
 pub use validate::{MAX_WORKERS, validate_hub};

@@ -7,7 +7,7 @@ use nestgate_wire::{GatewayId, PublicKey};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
-use crate::validate_name;
+use crate::{normalize_name, validate_name};
 
 /// The most shops in one deployment: twice the planned growth to 10,000.
 pub const MAX_SHOPS: usize = 20_000;
@@ -60,7 +60,7 @@ impl Roster {
         shops: impl Iterator<Item = (&'a str, &'a str, &'a [IpNet])>,
     ) -> Result<Vec<(IpNet, usize)>, RosterError> {
         let mut names = Vec::new();
-        let mut lowercase_names = FxHashSet::default();
+        let mut normalized_names = FxHashSet::default();
         let mut sorted = Vec::new();
         for (index, (name, group, prefixes)) in shops.enumerate() {
             let create_error =
@@ -73,7 +73,7 @@ impl Roster {
             if prefixes.len() > MAX_PREFIXES_PER_SHOP {
                 return Err(create_error(format!("has over {MAX_PREFIXES_PER_SHOP} prefixes")));
             }
-            if !lowercase_names.insert(name.to_lowercase()) {
+            if !normalized_names.insert(normalize_name(name)) {
                 return Err(create_error("another shop has this name".to_owned()));
             }
             names.push(name);

@@ -8,6 +8,7 @@ use ipnet::IpNet;
 use serde::de::{DeserializeOwned, Error};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use toml::de::{DeTable, DeValue};
+use unicode_normalization::UnicodeNormalization;
 
 /// The longest name of a gateway, site, group, service or rule, in bytes.
 const MAX_NAME_BYTES: usize = 128;
@@ -82,9 +83,19 @@ pub fn validate_name(name: &str) -> Result<(), String> {
     Ok(())
 }
 
-/// Compares two names, ignoring letter case.
+/// The form in which names are compared. It removes the differences that keyboards and
+/// spreadsheets introduce: letter case, composed accents, no-break spaces and full-width letters.
+pub fn normalize_name(name: &str) -> String {
+    name.nfkc().flat_map(char::to_lowercase).collect()
+}
+
+/// Compares two names in the form of [`normalize_name`].
 pub fn is_same_name(left: &str, right: &str) -> bool {
-    left.chars().flat_map(char::to_lowercase).eq(right.chars().flat_map(char::to_lowercase))
+    if left.is_ascii() && right.is_ascii() {
+        // Classification calls this for every routed packet, so the usual case does not allocate.
+        return left.eq_ignore_ascii_case(right);
+    }
+    normalize_name(left) == normalize_name(right)
 }
 
 /// Parses a CIDR prefix and clears its host bits. A bare address is a prefix of one host.
@@ -98,8 +109,30 @@ pub fn parse_prefix(text: &str) -> Result<IpNet, String> {
 
 /// Applies [`parse_prefix`] to an array, for `#[serde(deserialize_with)]`.
 pub fn deserialize_prefixes<'de, D: Deserializer<'de>>(input: D) -> Result<Vec<IpNet>, D::Error> {
-    let texts = Vec::<String>::deserialize(input)?;
-    texts.iter().map(|text| parse_prefix(text).map_err(D::Error::custom)).collect()
+    parse_prefixes(&Vec::deserialize(input)?)
+}
+
+/// Reads a list whose absence matches everything. An empty one is an error: whoever deleted its
+/// last element meant to match less.
+pub(crate) fn deserialize_selector<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
+    input: D,
+) -> Result<Vec<T>, D::Error> {
+    let values = Vec::deserialize(input)?;
+    if values.is_empty() {
+        return Err(D::Error::custom("the list is empty; to match everything, remove the key"));
+    }
+    Ok(values)
+}
+
+/// [`deserialize_selector`] for prefixes.
+pub(crate) fn deserialize_prefix_selector<'de, D: Deserializer<'de>>(
+    input: D,
+) -> Result<Vec<IpNet>, D::Error> {
+    parse_prefixes(&deserialize_selector(input)?)
+}
+
+fn parse_prefixes<E: Error>(texts: &[String]) -> Result<Vec<IpNet>, E> {
+    texts.iter().map(|text| parse_prefix(text).map_err(E::custom)).collect()
 }
 
 /// An inclusive range of ports, written `443` or `"10000-20000"`.

@@ -4,7 +4,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::{
     DocumentError, HubEntry, LinkRule, POLICY_SCHEMA, PolicyDocument, Protocol, Rule, Service,
-    validate_name,
+    normalize_name, validate_name,
 };
 
 /// The most workers of one hub or connector.
@@ -45,7 +45,7 @@ pub(crate) fn validate_document(document: &PolicyDocument) -> Result<(), Documen
     let mut service_names = FxHashSet::default();
     for (index, service) in document.services.iter().enumerate() {
         let path = format!("service.{index}");
-        let is_unique = service_names.insert(service.name.to_lowercase());
+        let is_unique = service_names.insert(normalize_name(&service.name));
         require!(is_unique, path, "name", "another service is named {:?}", service.name);
         validate_service(service, document, &path)?;
     }
@@ -95,7 +95,7 @@ fn validate_identities(document: &PolicyDocument) -> Result<(), DocumentError> {
     let mut names_by_id = FxHashMap::default();
     for (path, name, key) in hubs.chain(connectors) {
         validate_names([name], &path, "name")?;
-        let is_unique = names.insert(name.to_lowercase());
+        let is_unique = names.insert(normalize_name(name));
         require!(is_unique, path, "name", "another hub or connector is named {name:?}");
         if let Some(other) = names_by_id.insert(key.derive_id(), name) {
             let message = format!("{name:?} and {other:?} have the same key or key identifier");

@@ -85,6 +85,7 @@ fn longest_allowed_prefix_selects_the_service() {
     };
     let tcp = Protocol::TCP;
     assert_eq!(select_service("Flagship", tcp, "10.0.5.7:8583"), Ok(1));
+    assert_eq!(select_service("ｆlagship", tcp, "10.0.5.7:8583"), Ok(1));
     assert_eq!(select_service("kiosk", tcp, "10.0.5.7:8583"), Ok(0));
     assert_eq!(select_service("kiosk", tcp, "[::ffff:10.0.0.1]:80"), Ok(0));
     assert_eq!(select_service("kiosk", tcp, "[fd00::1]:80"), Ok(0));
@@ -145,6 +146,7 @@ fn errors_name_the_line_key_and_cause() {
         ("dscp = [46]", "dcsp = [46]", "line 30: unknown field `dcsp`"),
         ("dscp = [46]", "dscp = [64]", "line 30: `rule.dscp`: expected 0 to 63, not 64"),
         ("\"voice\"", "\"Voice\"", "line 31: `rule.class`: unknown variant `Voice`"),
+        ("[\"flagship\"]", "[]", "line 22: `service.groups`: the list is empty"),
         ("5000-5010", "5010-5000", "line 36: `rule.ports`: \"5010-5000\" is not a port"),
         ("10.0.5.7", "10.0.5", "line 20: `service.prefixes`: \"10.0.5\" is not an IP address"),
         ("[\"connector-1\"]", "[\"x\"]", "line 14: `service.connectors`: no [[connector]] is"),

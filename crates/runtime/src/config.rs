@@ -274,12 +274,32 @@ pub struct ForwardConfig {
 
 /// The `[store]` table.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields, rename_all = "snake_case")]
+#[serde(try_from = "StoreTable", rename_all = "snake_case")]
 pub enum StoreConfig {
     /// A directory on a local file system, for a deployment on one machine.
     Directory(PathBuf),
     /// An etcd cluster.
     Etcd(EtcdConfig),
+}
+
+/// Gives a clearer error than the enumeration does when the table has both keys, or neither.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct StoreTable {
+    directory: Option<PathBuf>,
+    etcd: Option<EtcdConfig>,
+}
+
+impl TryFrom<StoreTable> for StoreConfig {
+    type Error = &'static str;
+
+    fn try_from(table: StoreTable) -> Result<Self, Self::Error> {
+        match (table.directory, table.etcd) {
+            (Some(path), None) => Ok(Self::Directory(path)),
+            (None, Some(etcd)) => Ok(Self::Etcd(etcd)),
+            _ => Err("expected either `directory` or a [store.etcd] table"),
+        }
+    }
 }
 
 /// The `[store.etcd]` table.

@@ -37,6 +37,7 @@ fn spreadsheet_forms_give_the_same_inventory() {
     for content in [
         format!("\u{feff}{}", CLEAN.replace('\n', "\r\n")).into_bytes(),
         CLEAN.replace('\n', "\r").into_bytes(),
+        CLEAN.replace("öln ", "o\u{308}ln\u{a0}").into_bytes(),
         unicode_text.encode_utf16().flat_map(u16::to_le_bytes).collect(),
         "sep=;\nShops, 2027;;;\n;;;\n;PREFIXES; Name ;Group;\n\n;\"10.1.0.0/24\nfd00:1::/64\";\
          KÖLN MITTE\u{a0};flagship;\n;;;\n;10.1.1.0/24;Oslo, S;kiosk"

@@ -52,7 +52,12 @@ pub(super) fn validate_schema(schema: u32) -> Validation {
 }
 
 pub(super) fn validate_store(store: &StoreConfig) -> Validation {
-    let StoreConfig::Etcd(etcd) = store else { return Ok(()) };
+    let etcd = match store {
+        StoreConfig::Directory(path) => {
+            return require(!path.as_os_str().is_empty(), "store.directory", "the path is empty");
+        }
+        StoreConfig::Etcd(etcd) => etcd,
+    };
     let key = "store.etcd.endpoints";
     require(!etcd.endpoints.is_empty(), key, "expected at least one URL")?;
     etcd.endpoints.iter().try_for_each(|url| {

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use ipnet::IpNet;
-use nestgate_policy::{MAX_SHOPS, parse_prefix, validate_name};
+use nestgate_policy::{MAX_SHOPS, normalize_name, parse_prefix, validate_name};
 use nestgate_wire::PublicKey;
 
 use super::{Identity, Inventory, InventoryShop};
@@ -62,7 +62,7 @@ impl ShopImport {
         let mut lines_by_name = HashMap::new();
         for (line, cells) in records {
             let row = parse_row(line, &cells, &columns).with_context(|| format!("line {line}"))?;
-            if let Some(other) = lines_by_name.insert(row.name.to_lowercase(), line) {
+            if let Some(other) = lines_by_name.insert(normalize_name(&row.name), line) {
                 bail!("line {line}: shop {:?} is also on line {other}", row.name);
             }
             ensure!(rows.len() < MAX_SHOPS, "line {line}: the limit is {MAX_SHOPS} shops");
@@ -75,12 +75,12 @@ impl ShopImport {
     /// Adds or updates each listed shop, and leaves the others as they are. After an error,
     /// `inventory` must be discarded.
     pub fn merge_into(&self, inventory: &mut Inventory) -> anyhow::Result<ImportSummary> {
-        let names = inventory.shops.iter().map(|shop| shop.name.to_lowercase());
+        let names = inventory.shops.iter().map(|shop| normalize_name(&shop.name));
         let indexes_by_name: HashMap<_, _> = names.zip(0..).collect();
         let mut lines_by_index = HashMap::new();
         let mut summary = ImportSummary::default();
         for row in &self.rows {
-            let index = indexes_by_name.get(&row.name.to_lowercase()).copied();
+            let index = indexes_by_name.get(&normalize_name(&row.name)).copied();
             let shop = merge_row(row, index.map(|index: usize| &inventory.shops[index]), inventory)
                 .with_context(|| format!("line {}", row.line))?;
             summary.revoked += usize::from(shop.identity == Identity::Revoked);
@@ -224,5 +224,5 @@ fn find_column(header: &str) -> Option<Column> {
 }
 
 fn normalize_header(header: &str) -> String {
-    header.to_lowercase().chars().filter(|character| character.is_alphanumeric()).collect()
+    normalize_name(header).chars().filter(|character| character.is_alphanumeric()).collect()
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, bail};
 use ipnet::IpNet;
-use nestgate_policy::{Policy, Roster, RosterError, ShopRecord, is_same_name};
+use nestgate_policy::{Policy, Roster, RosterError, ShopRecord, is_same_name, normalize_name};
 use nestgate_wire::PublicKey;
 use serde::{Deserialize, Serialize};
 
@@ -108,9 +108,9 @@ impl Inventory {
         let hubs = policy.hubs().iter().map(|hub| (&hub.name, hub.key));
         let gateways = hubs.chain(policy.connectors().iter().map(|entry| (&entry.name, entry.key)));
         let (names, ids): (BTreeSet<_>, BTreeSet<_>) =
-            gateways.map(|(name, key)| (name.to_lowercase(), key.derive_id())).unzip();
+            gateways.map(|(name, key)| (normalize_name(name), key.derive_id())).unzip();
         for shop in &self.shops {
-            if names.contains(&shop.name.to_lowercase()) {
+            if names.contains(&normalize_name(&shop.name)) {
                 bail!("shop {:?} has the name of a hub or a connector", shop.name);
             }
             if matches!(shop.identity, Identity::Enrolled(key) if ids.contains(&key.derive_id())) {
