@@ -35,7 +35,6 @@ pub(super) fn validate_hub(config: &HubConfig) -> Validation {
     let port = config.listen.port();
     let is_in_range = port != 0 && port.checked_add(config.workers - 1).is_some();
     require(is_in_range, "listen", "the port of every worker must be from 1 to 65535")?;
-    require(config.gateway.flow_log.is_none(), "gateway.flow_log", "a hub sees no flows")?;
     validate_store(&config.store)
 }
 
