@@ -1,0 +1,66 @@
+# The store: one key-value interface, etcd over JSON, and detecting restores
+
+## Problem
+
+Promise 4 rests on one linearizable read at start-up, and on pushes never sharing a number. That has
+to hold on a directory and on etcd, and after a restore from backup. An import of 4,200 shops has to
+be atomic.
+
+## Choices
+
+**One interface for both backends**: read, list, write, single-key compare-and-swap and watch.
+Numbering, history and the inventory are written once above it, and one test body runs against both.
+History needs no transaction: a push copies the *current* version to `history/N` before its swap, so
+only committed versions get there and concurrent writers write identical bytes.
+
+**etcd's JSON gateway, with a blocking HTTP client.** `etcd-client` needs `protoc` at build time, and
+tokio and tonic in every gateway. The gateway costs base64, a third more bytes. It works with client
+certificates if the member's own certificate also permits client authentication. The price is that
+etcd's role-based authentication cannot be used. gRPC was not built, so there is no comparison.
+
+**The inventory is one value**: 469 kB for 4,200 enrolled shops. One key per shop would make an
+enrollment cheap, but etcd limits a transaction to 128 operations by default, so an import would not
+be atomic. A revocation rewrites it all in 36 ms (directory) or 137 ms (three etcd members on one
+busy machine), process start included. The cost is that each enrollment makes every hub and connector
+fetch it again, and adds a copy to etcd's history until the next compaction. That suits people
+installing devices; a script that enrolls thousands within five minutes would approach etcd's 2 GB quota.
+
+**The directory is polled** every 50 ms. A user has 128 inotify instances, and a poll reads two
+24-byte headers. Only a compare-and-swap takes the lock, so a hub that is paused while it reads or
+records acknowledgements blocks nobody.
+
+**Acknowledgements** are one table per hub, written at most every 100 ms. `policy status` reads one
+value per hub and connector instead of one per shop.
+
+## Detecting a restore
+
+A backup cannot know that it is one, so each value records the identity of the store that it was
+written to: etcd's cluster identifier, or the file's inode and creation time. A mismatch blocks reads
+until `policy push --after-restore N`. etcd derives that identifier from the peer URLs and the cluster
+token, so `store restore` sets the token to the snapshot's hash: equal on all members, and necessarily
+different from the token inside the snapshot.
+
+A rollback of whole disks keeps every identity. The second check covers part of that: a hub or
+connector whose own disk is above the store's version treats the store as restored. If the store and
+that disk are both old, nothing can tell; the manual says so.
+
+The cost is that a copied directory store needs one push before it serves.
+
+## Faults found while writing it
+
+- A swap that times out may have been committed, and its retry on another member then fails the
+  comparison. Reading the value back is not enough: Ed25519 is deterministic, so two pushes of the same
+  text produce the same bytes and would both claim the number. Each etcd value has a nonce. If a third
+  writer gets in before the retry, the push is committed twice, under two numbers.
+- A restored etcd cluster reuses revision numbers, so a running hub could take a later revocation
+  for the inventory that it already had. The cluster identifier is mixed into the revision.
+- A rename is visible before the directory is synced, so a gateway could acknowledge a version that
+  a power loss then removed from the store. Readers sync the directory.
+
+## The tests can fail
+
+| deliberate fault | caught by |
+| --- | --- |
+| apply without the start-up confirmation | `versions_increase_and_converge`, `disk_above_the_confirmed_version_wins` |
+| apply before the version is on disk | `versions_increase_and_converge` |
+| serializable etcd reads and no nonce, in one run | `paused_member_is_skipped_and_a_minority_serves_nothing`, `etcd_numbers_concurrent_pushes_and_serves_workers` |
