@@ -5,8 +5,8 @@
 
 mod gateway;
 mod logging;
-mod status;
 mod operator;
+mod status;
 
 use std::io::Write;
 use std::process::ExitCode;
@@ -36,6 +36,7 @@ enum Command {
     Gateway(gateway::Command),
     #[command(flatten)]
     Status(status::Command),
+    #[command(flatten)]
     Operator(operator::Command),
 }
 
