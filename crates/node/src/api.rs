@@ -50,6 +50,10 @@ pub trait Gateway {
     /// driver's timer needs a precision of about 100 us.
     fn poll_timeout(&self) -> Timestamp;
 
+    /// At a shop: keeps the classes after `lowest_class` off an uplink, in both directions, as if
+    /// the policy denied them. The driver uses it to enforce a monthly budget.
+    fn set_uplink_limit(&mut self, _now: Timestamp, _uplink: usize, _lowest_class: Class) {}
+
     /// Starts to move work to other gateways. [`Event::Drained`] follows.
     fn start_drain(&mut self, now: Timestamp);
 

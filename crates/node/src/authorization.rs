@@ -73,7 +73,8 @@ impl FlowKey {
         let (shop_address, service_address) =
             if is_from_shop { (source, destination) } else { (destination, source) };
         let is_forward = is_from_shop && !self.is_routed && source.ip().is_unspecified();
-        if !is_forward && !shop.prefixes.iter().any(|prefix| prefix.contains(&shop_address.ip())) {
+        let is_own_address = shop.prefixes.iter().any(|prefix| prefix.contains(&shop_address.ip()));
+        if !(is_forward || is_own_address) || destination.ip().is_unspecified() {
             return None;
         }
         let classify = |opened_by_shop| {
@@ -99,10 +100,12 @@ impl FlowKey {
     ) -> Option<FlowProfile> {
         let Decision { class, realtime, service, .. } =
             self.classify(policy, shop, is_from_shop)?;
-        let is_member = policy.services()[service]
-            .connectors
-            .iter()
-            .any(|name| nestgate_policy::is_same_name(name, connector));
+        // A connector's static port forward has no service address, so any of its services allows it.
+        let is_forward = !is_from_shop && self.tuple.source.ip().is_unspecified();
+        let is_member = policy.services().iter().enumerate().any(|(index, candidate)| {
+            (index == service || (is_forward && policy.is_service_allowed(&shop.group, index)))
+                && candidate.connectors.iter().any(|name| name == connector)
+        });
         is_member.then_some(FlowProfile { class, realtime })
     }
 }
@@ -114,8 +117,10 @@ pub(crate) fn make_path_rules(
     uplinks: &[Option<Uplink>; MAX_PATHS],
 ) -> [PathRules; MAX_PATHS] {
     uplinks.map(|uplink| {
-        uplink.map_or_else(PathRules::default, |Uplink { kind, metered }| PathRules {
-            preferences: Class::ALL.map(|class| policy.get_link_preference(group, class, kind)),
+        uplink.map_or_else(PathRules::default, |Uplink { kind, metered, lowest_class }| PathRules {
+            preferences: Class::ALL.map(|class| {
+                policy.get_link_preference(group, class, kind).filter(|_| class <= lowest_class)
+            }),
             metered,
         })
     })

@@ -53,7 +53,11 @@ impl<State> Peer<State> {
     pub(crate) fn get_status(&self, hub: Option<String>) -> SessionStatus {
         let rates =
             self.session.get_rates().into_iter().take(self.uplinks.iter().flatten().count());
+        let mut counters = [ClassCounters::default(); 4];
+        self.session.add_counters(&mut counters);
         SessionStatus {
+            delivered_bytes: counters.iter().map(|class| class.stream_bytes_delivered).sum(),
+            duplicated_bytes: counters.iter().map(|class| class.stream_bytes_duplicated).sum(),
             peer: self.name.clone(),
             hub,
             connected: self.session.is_connected(),

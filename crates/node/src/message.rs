@@ -4,7 +4,7 @@ use ipnet::IpNet;
 use nestgate_tunnel::{Path, Tunnel};
 use nestgate_wire::frame::MAX_INNER_PACKET;
 use nestgate_wire::{
-    DropCause, GatewayId, LinkKind, MAX_PATHS, PathSignal, PolicyVersion, decode_message,
+    Class, DropCause, GatewayId, LinkKind, MAX_PATHS, PathSignal, PolicyVersion, decode_message,
     encode_message,
 };
 use serde::{Deserialize, Serialize};
@@ -89,6 +89,8 @@ pub(crate) struct Uplink {
     pub(crate) kind: LinkKind,
     /// Whether it is used only while no other uplink works.
     pub(crate) metered: bool,
+    /// The classes after this one must not use it.
+    pub(crate) lowest_class: Class,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

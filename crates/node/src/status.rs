@@ -85,6 +85,10 @@ pub struct SessionStatus {
     pub connected: bool,
     /// The number of open flows.
     pub flow_count: usize,
+    /// Stream bytes of this session that were delivered to local applications.
+    pub delivered_bytes: u64,
+    /// Stream bytes of this session that arrived more than once.
+    pub duplicated_bytes: u64,
     /// The controller's rate per path.
     pub rates_mbit: Vec<f64>,
     /// The path that each class's messages and datagrams use, indexed by `Class as usize`.

@@ -256,6 +256,8 @@ impl Gateway for EdgeGateway {
         let mut status = self.common.get_status();
         if let Carrier::Shop { .. } = self.carrier {
             status.sessions.push(SessionStatus {
+                delivered_bytes: 0,
+                duplicated_bytes: 0,
                 peer: String::new(),
                 hub: None,
                 connected: self.is_connected(),

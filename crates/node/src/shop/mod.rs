@@ -13,7 +13,7 @@ use nestgate_tunnel::{PathAddress, Received};
 use nestgate_wire::frame::RelayHeader;
 use nestgate_wire::packet::Packet;
 use nestgate_wire::{
-    Attachment, DropCause, DropCounters, GatewayId, MAX_PATHS, PathSignal, PathState, Role,
+    Attachment, Class, DropCause, DropCounters, GatewayId, MAX_PATHS, PathSignal, PathState, Role,
     Timestamp,
 };
 use rand::rngs::StdRng;
@@ -82,7 +82,11 @@ impl Shop {
         let mut rng = StdRng::from_seed(gateway.seed);
         let id = gateway.key.derive_public_key().derive_id();
         let uplinks = std::array::from_fn(|index| {
-            uplinks.get(index).map(|uplink| Uplink { kind: uplink.kind, metered: uplink.metered })
+            uplinks.get(index).map(|uplink| Uplink {
+                kind: uplink.kind,
+                metered: uplink.metered,
+                lowest_class: Class::Bulk,
+            })
         });
         let mut hubs = HubPool::new(id, hubs);
         if let Some(stored) = gateway
@@ -321,6 +325,18 @@ impl Gateway for Shop {
     fn poll_timeout(&self) -> Timestamp {
         let timeout = self.sessions.poll_timeout().min(self.control_at);
         self.hubs.links.iter().map(|link| link.dialer.poll_timeout()).fold(timeout, Timestamp::min)
+    }
+
+    fn set_uplink_limit(&mut self, now: Timestamp, uplink: usize, lowest_class: Class) {
+        let Some(Some(uplink)) = self.uplinks.get_mut(uplink) else { return };
+        if std::mem::replace(&mut uplink.lowest_class, lowest_class) != lowest_class {
+            for index in self.sessions.list_indexes() {
+                self.sessions.peers[index].uplinks = self.uplinks;
+                self.sessions.apply_policy(now, index);
+            }
+            self.hubs.links.iter_mut().for_each(|link| link.needs_query = true);
+            self.control_at = now;
+        }
     }
 
     fn start_drain(&mut self, now: Timestamp) {

@@ -1,6 +1,6 @@
 //! Which connector a shop uses for each service.
 
-use nestgate_policy::{ConnectorEntry, Policy, is_same_name};
+use nestgate_policy::{ConnectorEntry, Policy};
 use nestgate_wire::GatewayId;
 
 use super::hub_pool::HubLink;
@@ -28,9 +28,7 @@ struct Pool {
 impl Services {
     pub(super) fn set_policy(&mut self, shop: GatewayId, policy: &Policy, group: &str) {
         let pools = policy.services().iter().enumerate().map(|(index, service)| {
-            let is_member = |entry: &&ConnectorEntry| {
-                service.connectors.iter().any(|name| is_same_name(name, &entry.name))
-            };
+            let is_member = |entry: &&ConnectorEntry| service.connectors.contains(&entry.name);
             let members = policy
                 .connectors()
                 .iter()
