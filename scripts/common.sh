@@ -34,7 +34,7 @@ has_rust_version() {
 install_build_dependencies() {
     local required_version
     required_version=$(sed -n 's/^rust-version = "\(.*\)"/\1/p' Cargo.toml)
-    install_packages build-essential ca-certificates iproute2 libprotobuf-dev nftables protobuf-compiler
+    install_packages build-essential ca-certificates iproute2 nftables
     has_rust_version "$required_version" && return
     # Debian's `rustc` is too old. Debian 12 has a current one among its security updates, and
     # later releases have `rustup`.
