@@ -1,0 +1,155 @@
+//! Proxied datagrams, and routed IP packets.
+
+use std::io::ErrorKind;
+use std::net::{SocketAddr, UdpSocket};
+use std::thread;
+use std::time::Duration;
+
+use nestgate_runtime::config::ForwardConfig;
+use nestgate_wire::Transport;
+use nix::sys::signal::Signal;
+use nix::sys::socket::{setsockopt, sockopt};
+
+use crate::cluster::*;
+
+/// Longer than the age limit of real-time datagrams.
+const PAUSE: Duration = Duration::from_millis(300);
+
+#[test]
+fn datagrams_pass_from_either_side_in_both_families() {
+    for preserve_source in [false, true] {
+        let cluster = Cluster::start(|deployment| {
+            for table in
+                [&mut deployment.shops[0].intercept, &mut deployment.connectors[0].intercept]
+            {
+                table.as_mut().unwrap().preserve_source = preserve_source;
+            }
+        });
+        for family in 0..2 {
+            let ends = [(&cluster.lan, DEVICE[family]), (&cluster.server, SERVER[family])];
+            for (opener, acceptor) in [(ends[0], ends[1]), (ends[1], ends[0])] {
+                let client = opener.0.bind_udp(opener.1, 0);
+                let server = acceptor.0.bind_udp(acceptor.1, VOICE_PORT);
+                client.connect(server.local_addr().unwrap()).unwrap();
+                for length in [0, 172, 3000] {
+                    let source = exchange_datagram(&client, &server, length);
+                    assert_eq!(source == client.local_addr().unwrap(), preserve_source);
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn forward_carries_datagrams() {
+    let destination = build_address(SERVER[0], VOICE_PORT);
+    let cluster = Cluster::start(|deployment| {
+        let listen = build_address("::", 7000);
+        deployment.shops[0].forwards.push(ForwardConfig {
+            transport: Transport::Udp,
+            listen,
+            destination,
+        });
+    });
+    let server = cluster.server.bind_udp(SERVER[0], VOICE_PORT);
+    for (device, gateway) in DEVICE.into_iter().zip(["10.1.0.1", "fd01::1"]) {
+        let client = cluster.lan.bind_udp(device, 0);
+        client.connect(build_address(gateway, 7000)).unwrap();
+        exchange_datagram(&client, &server, 172);
+    }
+}
+
+#[test]
+fn other_udp_is_routed_with_fragmentation_and_packet_too_big() {
+    let cluster = Cluster::start(|_| {});
+    for (device, server) in DEVICE.into_iter().zip(SERVER) {
+        let ping = cluster.lan.run_program("ping", &["-c1", "-Mdo", "-s1440", server]);
+        let output = String::from_utf8_lossy(&ping.stdout);
+        assert!(output.replace(' ', "").contains("mtu=1400"), "{output}");
+        let (client, server) =
+            (cluster.lan.bind_udp(device, 0), cluster.server.bind_udp(server, 53));
+        client.connect(server.local_addr().unwrap()).unwrap();
+        for length in [60, 3000] {
+            assert_eq!(exchange_datagram(&client, &server, length), client.local_addr().unwrap());
+        }
+    }
+}
+
+/// Promise 3. The kernel's own ICMP errors are limited to about one a second.
+#[test]
+fn every_refused_datagram_gets_an_icmp_error() {
+    let mut cluster = Cluster::create(|_| {});
+    cluster.start_gateway("shop");
+    for (device, server) in DEVICE.into_iter().zip(SERVER) {
+        let client = cluster.lan.bind_udp(device, 0);
+        setsockopt(&client, sockopt::Ipv4RecvErr, &true).unwrap();
+        if device.contains(':') {
+            setsockopt(&client, sockopt::Ipv6RecvErr, &true).unwrap();
+        }
+        for _ in 0..100 {
+            client.send_to(b"voice", build_address(server, VOICE_PORT)).unwrap();
+            assert_eq!(client.recv(&mut [0]).unwrap_err().kind(), ErrorKind::HostUnreachable);
+        }
+    }
+}
+
+/// Promise 2: age includes the time in either gateway's socket buffers.
+#[test]
+fn datagram_expires_in_a_paused_gateway() {
+    let cluster = Cluster::start(|_| {});
+    let (client, server) = open_call(&cluster);
+    for name in ["shop", "connector"] {
+        cluster.send_signal(name, Signal::SIGSTOP);
+        thread::sleep(PAUSE / 6);
+        client.send(b"stale").unwrap();
+        thread::sleep(PAUSE);
+        cluster.send_signal(name, Signal::SIGCONT);
+        exchange_datagram(&client, &server, 172);
+    }
+}
+
+/// Promise 2: the kernel would queue the datagram until the repeated ARP request is answered.
+#[test]
+fn datagram_does_not_wait_for_arp() {
+    let cluster = Cluster::start(|_| {});
+    cluster.server.run_script("ip link set servers arp off");
+    cluster.connector.run_script("ip neighbor flush all");
+    let (client, server) =
+        (cluster.lan.bind_udp(DEVICE[0], 0), cluster.server.bind_udp(SERVER[0], VOICE_PORT));
+    client.connect(server.local_addr().unwrap()).unwrap();
+    client.send(b"stale").unwrap();
+    thread::sleep(PAUSE);
+    cluster.server.run_script("ip link set servers arp on");
+    exchange_datagram(&client, &server, 172);
+}
+
+fn open_call(cluster: &Cluster) -> (UdpSocket, UdpSocket) {
+    let server = cluster.server.bind_udp(SERVER[0], VOICE_PORT);
+    let client = cluster.lan.bind_udp(DEVICE[0], 0);
+    client.connect(server.local_addr().unwrap()).unwrap();
+    exchange_datagram(&client, &server, 172);
+    (client, server)
+}
+
+/// Repeats a request until it is echoed, and returns the source address that `server` saw. It
+/// fails if a datagram arrives that is neither this request nor an earlier call's.
+fn exchange_datagram(client: &UdpSocket, server: &UdpSocket, length: usize) -> SocketAddr {
+    let mut buffer = vec![0; 65_536];
+    let mut receive_payload = |socket: &UdpSocket| loop {
+        socket.set_read_timeout(Some(PAUSE)).unwrap();
+        let (received_length, source) = socket.recv_from(&mut buffer).ok()?;
+        assert_eq!(buffer[..received_length], build_payload(received_length));
+        if received_length == length {
+            return Some(source);
+        }
+    };
+    let mut source = None;
+    wait_until("the datagram is echoed", || {
+        source = client.send(&build_payload(length)).ok().and_then(|_| receive_payload(server));
+        source.is_some_and(|source| {
+            server.send_to(&build_payload(length), source).is_ok()
+                && receive_payload(client).is_some()
+        })
+    });
+    source.unwrap()
+}

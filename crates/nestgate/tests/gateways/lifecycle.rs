@@ -1,0 +1,118 @@
+//! Crashes, exits, drains and interface changes.
+
+use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
+use nestgate_runtime::admin::request_drain;
+use nestgate_wire::PathState;
+use nix::sys::signal::Signal;
+
+use crate::cluster::*;
+
+#[test]
+fn tunnel_traffic_never_leaves_in_clear_and_rules_are_repaired() {
+    let mut cluster = Cluster::start(|_| {});
+    cluster.hub.run_script(
+        "nft 'table inet observer { counter leaked {}; chain prerouting { type filter hook prerouting priority 0;
+            ip daddr 10.9.0.0/24 counter name leaked; ip6 daddr fd09::/64 counter name leaked; }; }'",
+    );
+    let has_leaked = |cluster: &Cluster| {
+        for (namespace, server) in
+            [&cluster.lan, &cluster.shop].into_iter().flat_map(|n| SERVER.map(|s| (n, s)))
+        {
+            let socket = namespace.bind_udp(if server.contains(':') { "::" } else { "0.0.0.0" }, 0);
+            for port in [53, VOICE_PORT] {
+                // The guard can fail the send of a local application.
+                let _ = socket.send_to(b"secret", build_address(server, port));
+            }
+            namespace.run_program("ping", &["-c1", "-W0.1", server]);
+            let _ = namespace
+                .enter(|| TcpStream::connect_timeout(&build_address(server, 80), TIMEOUT / 300));
+        }
+        !cluster.hub.run_script("nft list counter inet observer leaked").contains("packets 0 ")
+    };
+    let list_rules = |cluster: &Cluster| cluster.shop.run_script("ip -4 rule; ip -6 rule");
+    let running_rules = list_rules(&cluster);
+
+    cluster.send_signal("shop", Signal::SIGKILL);
+    cluster.wait_for_exit("shop");
+    assert!(!has_leaked(&cluster));
+    cluster.start_gateway("shop");
+    cluster.wait_until_routed();
+    assert_eq!(list_rules(&cluster), running_rules);
+    cluster.shop.run_script("nft flush ruleset");
+    assert!(!has_leaked(&cluster));
+    wait_until("the table is restored", || !cluster.shop.run_script("nft list tables").is_empty());
+    let (client, server) = cluster.open_stream();
+    exchange_bytes(&client, &server, 1000);
+
+    cluster.send_signal("shop", Signal::SIGTERM);
+    assert!(cluster.wait_for_exit("shop").success());
+    assert!(!has_leaked(&cluster));
+    assert_eq!(list_rules(&cluster), cluster.lan.run_script("ip -4 rule; ip -6 rule"));
+
+    cluster.shop.run_script(&format!("{NESTGATE} cleanup"));
+    assert_eq!(cluster.shop.run_script("nft list ruleset"), "");
+    assert!(has_leaked(&cluster), "the observer must be able to see a leak");
+}
+
+/// Field case 6.
+#[test]
+fn uplink_rejoins_after_every_kind_of_interface_change() {
+    let cluster = Cluster::start(|_| {});
+    let wait_for_lte = |is_expected_up: bool| {
+        wait_until("the LTE path changes its state", || {
+            let tunnels = cluster.get_shop_status().tunnels;
+            let paths = &tunnels.iter().find(|tunnel| tunnel.active).unwrap().paths;
+            (paths[1].state == PathState::Up) == is_expected_up
+        });
+    };
+    let count_descriptors =
+        || fs::read_dir(format!("/proc/{}/fd", cluster.get_pid("shop"))).unwrap().count();
+    wait_for_lte(true);
+    let (client, server) = cluster.open_stream();
+    let initial_count = count_descriptors();
+    for subnet in [3, 6, 7] {
+        cluster.shop.run_script("ip link delete lte");
+        wait_for_lte(false);
+        cluster.shop.connect_to(&cluster.hub, "lte", subnet);
+        wait_for_lte(true);
+    }
+    cluster.shop.run_script("ip link set lte down");
+    wait_for_lte(false);
+    cluster.shop.run_script(
+        "ip address flush dev lte; ip link set lte up
+        ip address add 10.7.0.3/24 dev lte; ip route add default via 10.7.0.1 metric 7
+        ip address add fd07::3/64 dev lte; ip route add default via fd07::1 metric 7
+        ip link delete fiber",
+    );
+    wait_for_lte(true);
+    wait_until("no descriptor has leaked", || count_descriptors() <= initial_count);
+    exchange_bytes(&client, &server, 100_000);
+}
+
+#[test]
+fn rolling_restart_of_hubs_resets_no_flow() {
+    let mut cluster = Cluster::start(|_| {});
+    let (mut client, mut server) = cluster.open_stream();
+    for name in ["hub-0", "hub-1"] {
+        let config = cluster.deployment.get_config_path(name);
+        cluster.hub.run_script(&format!("{NESTGATE} drain --config {}", config.display()));
+        assert!(cluster.wait_for_exit(name).success());
+        client.write_all(b"x").unwrap();
+        server.read_exact(&mut [0]).unwrap();
+        cluster.start_gateway(name);
+    }
+    exchange_bytes(&client, &server, 100_000);
+}
+
+#[test]
+fn draining_connector_finishes_its_flows() {
+    let mut cluster =
+        Cluster::start(|deployment| deployment.connectors[0].gateway.drain_timeout_s = 3600);
+    let (client, server) = cluster.open_stream();
+    request_drain(&cluster.get_admin_socket("connector")).unwrap();
+    exchange_bytes(&client, &server, 1_000_000);
+    assert!(cluster.wait_for_exit("connector").success());
+}

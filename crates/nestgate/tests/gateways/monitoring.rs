@@ -1,0 +1,123 @@
+//! `status`, `doctor`, and metrics as a real Prometheus sees them.
+
+use std::fs;
+use std::process::{Command, Stdio};
+
+use nestgate_runtime::config::write_private_file;
+use nestgate_runtime::deployment::Deployment;
+use serde_json::{Value, json};
+
+use crate::cluster::*;
+
+const TOKEN: &str = "0123456789abcdef";
+const MONITORING_DIRECTORY: &str =
+    concat!(env!("CARGO_MANIFEST_DIR"), "/../../packaging/monitoring");
+
+/// Starts a cluster whose hubs and connector serve HTTP on port 9464.
+fn start_monitored_cluster() -> Cluster {
+    let mut cluster = Cluster::create(|Deployment { hubs, connectors, .. }| {
+        let hubs = hubs.iter_mut().map(|hub| (hub.listen.ip(), &mut hub.gateway));
+        for (ip, gateway) in hubs.chain([([10, 4, 0, 2].into(), &mut connectors[0].gateway)]) {
+            gateway.metrics_address = Some((ip, 9464).into());
+            gateway.metrics_token_file = Some("../token".into());
+        }
+    });
+    write_private_file(&cluster.directory.path().join("token"), TOKEN).unwrap();
+    cluster.start_all_gateways();
+    cluster
+}
+
+#[test]
+fn status_shows_one_gateway_or_the_fleet_and_needs_the_token() {
+    let cluster = start_monitored_cluster();
+    let directory = cluster.directory.path().display();
+    let run_status = |options: &str| {
+        let script = format!("cd {directory}; {NESTGATE} status {options} 2>&1 || echo exit $?");
+        cluster.hub.run_script(&script)
+    };
+    cluster.shop.run_script("ip link set lte down");
+    let fleet_options = "--fleet operator.toml --token-file token";
+    wait_until("the fleet shows the fault", || {
+        run_status(fleet_options).contains("Shops: 1 with a failed path")
+    });
+    wait_until("the shop names the uplink and the cause", || {
+        let output = run_status("--config shop/config.toml");
+        output.lines().any(|line| line.contains(" lte ") && line.contains("silent"))
+    });
+    let output = run_status(&format!("{fleet_options} --json"));
+    let snapshots: Value = serde_json::from_str(output.lines().next().unwrap()).unwrap();
+    assert_eq!(snapshots[1]["workers"][1]["policy_version"], 1);
+
+    write_private_file(&cluster.directory.path().join("wrong"), &TOKEN.to_uppercase()).unwrap();
+    for options in ["--fleet operator.toml", "--fleet operator.toml --token-file wrong"] {
+        let output = run_status(options);
+        assert!(output.contains("401 Unauthorized") && output.ends_with("exit 2\n"), "{output}");
+    }
+}
+
+#[test]
+fn prometheus_scrapes_every_metric_of_the_dashboard_and_evaluates_the_alerts() {
+    let mut cluster = start_monitored_cluster();
+    let config = json!({
+        "global": { "scrape_interval": "1s", "evaluation_interval": "1s" },
+        "rule_files": [format!("{MONITORING_DIRECTORY}/alerts.yml")],
+        "scrape_configs": [{
+            "job_name": "nestgate",
+            "authorization": { "credentials_file": "token" },
+            "static_configs": [{ "targets": ["10.5.0.1:9464", "[fd05::1]:9464", "10.4.0.2:9464"] }],
+        }],
+    });
+    fs::write(cluster.directory.path().join("prometheus.yml"), config.to_string()).unwrap();
+    let mut command = Command::new("prometheus");
+    command.args(["--config.file=prometheus.yml", "--storage.tsdb.path=data"]);
+    command.current_dir(cluster.directory.path()).stderr(Stdio::null());
+    cluster.processes.insert("prometheus", cluster.hub.enter(|| command.spawn()).unwrap());
+    let has_result = |query: &str| {
+        let arguments = ["query", "instant", "http://127.0.0.1:9090", query];
+        let output = cluster.hub.run_program("promtool", &arguments);
+        output.status.success() && String::from_utf8_lossy(&output.stdout).contains("=>")
+    };
+
+    wait_until("all gateways are scraped", || {
+        has_result("count(nestgate_policy_version == 1) == 3")
+    });
+    let dashboard = fs::read(format!("{MONITORING_DIRECTORY}/grafana-dashboard.json")).unwrap();
+    let dashboard: Value = serde_json::from_slice(&dashboard).unwrap();
+    for panel in dashboard["panels"].as_array().unwrap() {
+        let query = panel["targets"][0]["expr"].as_str().unwrap();
+        let query = query.replace("$instance", ".*").replace("$__rate_interval", "1m");
+        wait_until(&query, || has_result(&query));
+    }
+    assert!(!has_result("ALERTS"));
+    cluster.shop.run_script("ip link set lte down");
+    wait_until("an alert is pending", || {
+        has_result(r#"ALERTS{alertname="NestgatePathsDown",kind="lte"}"#)
+    });
+}
+
+#[test]
+fn doctor_names_each_fault_of_a_host() {
+    let cluster = Cluster::create(|deployment| deployment.hubs[1].workers = 3);
+    let run_doctor = |namespace: &Namespace, name: &str| {
+        let config = cluster.deployment.get_config_path(name);
+        let output =
+            namespace.run_program(NESTGATE, &["doctor", "--config", config.to_str().unwrap()]);
+        (output.status.code().unwrap(), String::from_utf8(output.stdout).unwrap())
+    };
+    let (status, output) = run_doctor(&cluster.shop, "shop");
+    assert!(status == 0 && output.lines().all(|line| line.starts_with("ok")), "{output}");
+    assert_eq!(run_doctor(&cluster.connector, "connector").0, 0);
+
+    cluster.shop.run_script(
+        "ip route del default dev lte; ip -6 route del default dev lte
+        echo 1 > /proc/sys/net/ipv4/conf/fiber/rp_filter; echo 0 > /proc/sys/net/ipv4/ip_forward",
+    );
+    let (_, output) = run_doctor(&cluster.shop, "shop");
+    for expected in ["uplink lte: no route", "fiber.rp_filter=2", "net.ipv4.ip_forward=1"] {
+        assert!(output.contains(expected), "{output}");
+    }
+    let _occupied = cluster.hub.bind_udp("fd05::1", 4501);
+    let (status, output) = run_doctor(&cluster.hub, "hub-1");
+    assert!(status == 1 && output.contains("[fd05::1]:4501: cannot listen"), "{output}");
+    assert!(output.contains("`workers` is 2 in the policy but 3 here"), "{output}");
+}
