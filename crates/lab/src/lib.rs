@@ -1,6 +1,7 @@
 //! The testbed: scenarios, link model, workloads, checker, simulator and namespace runner.
 
 pub mod check;
+pub mod fuzz;
 pub mod history;
 pub mod link;
 mod metric;

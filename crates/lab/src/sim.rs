@@ -17,7 +17,9 @@ mod stack;
 mod store;
 mod trace;
 
+use std::fmt;
 use std::path::PathBuf;
+use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,7 +27,9 @@ use anyhow::Context;
 
 use self::engine::Engine;
 pub use self::stack::Stack;
+use crate::check::{CheckOptions, Checker, Runner};
 use crate::history::Record;
+use crate::report::Report;
 use crate::scenario::Plan;
 
 /// How to run a simulation.
@@ -71,6 +75,21 @@ pub enum StoreModel {
     Etcd,
 }
 
+impl FromStr for StoreModel {
+    type Err = &'static str;
+
+    fn from_str(name: &str) -> Result<Self, Self::Err> {
+        let mut models = [Self::File, Self::Etcd].into_iter();
+        models.find(|model| model.to_string() == name).ok_or("expected file or etcd")
+    }
+}
+
+impl fmt::Display for StoreModel {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(if *self == Self::File { "file" } else { "etcd" })
+    }
+}
+
 /// A CSV file with one row per sample, sending gateway and path of the chosen shops.
 #[derive(Clone, Debug)]
 pub struct TraceOptions {
@@ -82,27 +101,32 @@ pub struct TraceOptions {
     pub interval: Duration,
 }
 
-/// Receives the history of a simulation.
-pub trait Observer: Send {
-    /// Takes the next record.
-    fn handle_record(&mut self, record: Record) -> anyhow::Result<()>;
-
-    /// Reports the virtual time, in seconds after the end of warm-up, once per virtual second.
-    fn handle_progress(&mut self, _time_s: f64) {}
+/// Runs `plan` and judges its history. `basis` and `report_directory` are as in [`CheckOptions`].
+pub fn judge_simulation(
+    plan: Arc<Plan>,
+    options: &SimOptions,
+    basis: Option<String>,
+    report_directory: Option<PathBuf>,
+    report_progress: &(dyn Fn(f64) + Sync),
+) -> anyhow::Result<Report> {
+    let stack = options.stack.name.to_owned();
+    let check_options = CheckOptions { runner: Runner::Simulator, stack, basis, report_directory };
+    let mut checker =
+        Checker::new(plan.clone(), check_options).context("cannot create the report")?;
+    simulate(plan, options, &mut |record| Ok(checker.add_record(&record)?), report_progress)?;
+    checker.finish().context("cannot write the report")
 }
 
-impl Observer for Vec<Record> {
-    fn handle_record(&mut self, record: Record) -> anyhow::Result<()> {
-        self.push(record);
-        Ok(())
-    }
-}
+/// Takes each record of a history.
+pub type RecordSink<'a> = dyn FnMut(Record) -> anyhow::Result<()> + Send + 'a;
 
-/// Runs `plan` to the end of its drain.
+/// Runs `plan` to the end of its drain. `report_progress` gets the scenario time in seconds, once
+/// per virtual second.
 pub fn simulate(
     plan: Arc<Plan>,
     options: &SimOptions,
-    observer: &mut dyn Observer,
+    sink: &mut RecordSink<'_>,
+    report_progress: &(dyn Fn(f64) + Sync),
 ) -> anyhow::Result<()> {
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
     let thread_count = options.thread_count.unwrap_or(core_count.min(1 + plan.shops.len() / 3));
@@ -111,7 +135,10 @@ pub fn simulate(
         .num_threads(thread_count.max(1))
         .build_scoped(
             |thread| tracing::dispatcher::with_default(&dispatch, || thread.run()),
-            |pool| pool.install(|| Engine::new(plan, options)?.run(observer)),
+            |pool| pool.install(|| Engine::new(plan, options)?.run(sink, report_progress)),
         )
         .context("cannot start the simulator's threads")?
 }
+
+#[cfg(test)]
+mod tests;

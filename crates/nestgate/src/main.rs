@@ -4,6 +4,7 @@
 //! `run_command(Command) -> anyhow::Result<ExitCode>`.
 
 mod gateway;
+mod lab;
 mod logging;
 mod operator;
 mod status;
@@ -38,6 +39,8 @@ enum Command {
     Status(status::Command),
     #[command(flatten)]
     Operator(operator::Command),
+    #[command(flatten)]
+    Lab(lab::Command),
 }
 
 fn main() -> ExitCode {
@@ -48,6 +51,7 @@ fn main() -> ExitCode {
         Command::Gateway(command) => gateway::run_command(command),
         Command::Status(command) => status::run_command(command),
         Command::Operator(command) => operator::run_command(command),
+        Command::Lab(command) => lab::run_command(command),
     };
     result.unwrap_or_else(|error| {
         eprintln!("error: {error:#}");

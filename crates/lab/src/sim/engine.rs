@@ -19,7 +19,7 @@ use super::node::{Environment, Input, Node};
 use super::queue::TimeQueue;
 use super::store::Store;
 use super::trace::StatusTrace;
-use super::{Observer, SimOptions};
+use super::{RecordSink, SimOptions};
 use crate::history::GatewayIndex;
 use crate::link::{HubCuts, SharedQueue, convert_millis};
 use crate::scenario::{Direction, Disk, Plan};
@@ -34,7 +34,7 @@ const MIN_DATACENTER_DELAY: Duration = Duration::from_micros(1);
 const PARALLEL_STEP_PACKETS: usize = 12;
 /// The time between samples of the byte counters that select fault targets.
 const RATE_SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
-/// The time between two deliveries of records to the observer.
+/// The time between two deliveries of records to the sink.
 const FLUSH_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) struct Engine {
@@ -113,7 +113,11 @@ impl Engine {
         })
     }
 
-    pub(super) fn run(mut self, observer: &mut dyn Observer) -> anyhow::Result<()> {
+    pub(super) fn run(
+        mut self,
+        sink: &mut RecordSink<'_>,
+        report_progress: &dyn Fn(f64),
+    ) -> anyhow::Result<()> {
         let plan = self.world.plan.clone();
         let mut tasks = TimeQueue::default();
         tasks.push(Timestamp::ZERO, Task::SampleRates);
@@ -130,14 +134,17 @@ impl Engine {
             while let Some((_, (index, is_start))) = self.faults.schedule.pop_before(just_after_now)
             {
                 if is_start {
-                    observer.handle_record(self.faults.start(&mut self.world, now, index))?;
+                    sink(self.faults.start(&mut self.world, now, index))?;
                 } else {
                     self.faults.stop(&mut self.world, now, index);
                 }
             }
             while let Some((_, task)) = tasks.pop_before(just_after_now) {
-                if let Some(interval) = self.run_task(now, task, observer)? {
+                if let Some(interval) = self.run_task(now, task, sink)? {
                     tasks.push(now + interval, task);
+                }
+                if matches!(task, Task::Flush) {
+                    report_progress(plan.scenario.run.to_seconds(now));
                 }
                 if now > plan.get_stop_time() && self.world.are_applications_idle() {
                     // The last acknowledgements still have to reach the flow logs.
@@ -153,7 +160,7 @@ impl Engine {
             now = end;
         }
         self.world.list_nodes().for_each(|node| node.finish(now));
-        self.flush_records(now + FLUSH_INTERVAL, observer)?;
+        self.flush_records(now + FLUSH_INTERVAL, sink)?;
         self.trace.map_or(Ok(()), StatusTrace::finish)
     }
 
@@ -162,7 +169,7 @@ impl Engine {
         &mut self,
         now: Timestamp,
         task: Task,
-        observer: &mut dyn Observer,
+        sink: &mut RecordSink<'_>,
     ) -> anyhow::Result<Option<Duration>> {
         Ok(match task {
             Task::SampleRates => {
@@ -179,8 +186,7 @@ impl Engine {
             }
             Task::Flush => {
                 // The downlinks lag one window behind.
-                self.flush_records(now - MAX_WINDOW, observer)?;
-                observer.handle_progress(self.world.plan.scenario.run.to_seconds(now));
+                self.flush_records(now - MAX_WINDOW, sink)?;
                 Some(FLUSH_INTERVAL)
             }
         })
@@ -233,18 +239,14 @@ impl Engine {
         }
     }
 
-    fn flush_records(
-        &mut self,
-        until: Timestamp,
-        observer: &mut dyn Observer,
-    ) -> anyhow::Result<()> {
+    fn flush_records(&mut self, until: Timestamp, sink: &mut RecordSink<'_>) -> anyhow::Result<()> {
         for node in self.world.list_nodes() {
             node.flush_records(until);
-            node.outbox.records.drain(..).try_for_each(|record| observer.handle_record(record))?;
+            node.outbox.records.drain(..).try_for_each(&mut *sink)?;
         }
         let stages = self.upstreams.iter_mut();
         let mut records = stages.filter_map(|stage| stage.queue.flush_record(until));
-        records.try_for_each(|record| observer.handle_record(record))
+        records.try_for_each(&mut *sink)
     }
 }
 

@@ -1,6 +1,7 @@
 //! The gateway implementations that the simulator can run.
 
 use nestgate_node::{ConnectorSettings, Edge, Gateway, HubSettings, ShopSettings};
+use nestgate_uncoupled::EdgeGateway;
 use nestgate_wire::Timestamp;
 
 /// The constructors of one implementation of the three roles.
@@ -16,22 +17,20 @@ pub struct Stack {
     pub create_connector: fn(Timestamp, ConnectorSettings) -> Box<dyn Edge + Send>,
 }
 
-/// Builds a [`Stack`] from a crate that exports `Shop`, `Hub` and `Connector`.
-#[allow(unused_macros)]
-macro_rules! define_stack {
-    ($name:literal, $implementation:ident) => {
-        Stack {
-            name: $name,
-            create_shop: |now, settings| Box::new($implementation::Shop::new(now, settings)),
-            create_hub: |now, settings| Box::new($implementation::Hub::new(now, settings)),
-            create_connector: |now, settings| {
-                Box::new($implementation::Connector::new(now, settings))
-            },
-        }
-    };
-}
-
-const STACKS: &[Stack] = &[];
+const STACKS: &[Stack] = &[
+    Stack {
+        name: "coupled",
+        create_shop: |now, settings| Box::new(nestgate_node::Shop::new(now, settings)),
+        create_hub: |now, settings| Box::new(nestgate_node::Hub::new(now, settings)),
+        create_connector: |now, settings| Box::new(nestgate_node::Connector::new(now, settings)),
+    },
+    Stack {
+        name: "uncoupled",
+        create_shop: |now, settings| Box::new(EdgeGateway::new_shop(now, settings)),
+        create_hub: |now, settings| Box::new(nestgate_uncoupled::Hub::new(now, settings)),
+        create_connector: |now, settings| Box::new(EdgeGateway::new_connector(now, settings)),
+    },
+];
 
 impl Stack {
     /// Returns the stack with this name.

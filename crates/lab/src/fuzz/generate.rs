@@ -1,0 +1,328 @@
+//! Draws a small scenario from a seed.
+//!
+//! Every fault is undone and every denial lifted before the end of traffic, so a correct gateway
+//! can deliver every accepted byte during the drain.
+
+use std::fmt::Write;
+use std::path::Path;
+
+use nestgate_wire::{Class, LinkKind};
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
+
+use crate::scenario::{Check, FaultKind, Metric, Scenario, Service};
+
+const DURATION_S: f64 = 14.0;
+/// Faults start before this time and last at most [`MAX_FAULT_S`].
+const LAST_FAULT_S: f64 = 8.0;
+const MAX_FAULT_S: f64 = 4.0;
+/// The promised limit on a stall when one hub fails.
+const FAILOVER_LIMIT_MS: f64 = 3000.0;
+const TRAFFIC_NAMES: [&str; 7] = ["till", "kiosk", "call", "camera", "preview", "sync", "files"];
+
+/// Appends a formatted line to the generator's text.
+macro_rules! add_line {
+    ($generator:expr, $($arguments:tt)*) => {{
+        let line = format!($($arguments)*);
+        writeln!($generator.text, "{line}").expect("writing to a string cannot fail");
+    }};
+}
+
+/// Draws the scenario of `seed`.
+pub fn generate_scenario(seed: u64) -> Scenario {
+    let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
+    let is_failover_test = rng.random_bool(0.25);
+    let hub_count = rng.random_range(1 + usize::from(is_failover_test)..=5);
+    let mut generator = Generator { rng, text: String::new(), is_failover_test, hub_count };
+    generator.add_header(seed);
+    let link_count = generator.rng.random_range(1..=4);
+    (0..link_count).for_each(|index| generator.add_link(index));
+    generator.add_upstream();
+    generator.add_traffic();
+    let group_count = generator.rng.random_range(1..=2);
+    (0..group_count).for_each(|index| generator.add_group(index, link_count));
+    generator.add_policies();
+    if is_failover_test {
+        let kind = generator.choose(&["hub_kill", "hub_pause", "hub_cut", "hub_drain"]);
+        generator.add_fault(kind, link_count, group_count);
+    } else {
+        for _ in 0..generator.rng.random_range(1..=7) {
+            let kind = generator.choose(&[
+                "hub_kill",
+                "hub_kill",
+                "hub_pause",
+                "hub_cut",
+                "hub_cut",
+                "hub_drain",
+                "connector_kill",
+                "connector_pause",
+                "shop_restart",
+                "shop_pause",
+                "uplink_blackhole",
+                "uplink_blackhole",
+                "nat_rebind",
+                "clock_step",
+                "policy_push",
+                "policy_push",
+                "app_stop_reading",
+            ]);
+            generator.add_fault(kind, link_count, group_count);
+        }
+    }
+    let mut scenario = Scenario::parse(&generator.text, Path::new("generated.toml"))
+        .expect("the generator writes valid scenarios");
+    add_checks(&mut scenario, is_failover_test);
+    scenario
+}
+
+struct Generator {
+    rng: Xoshiro256PlusPlus,
+    text: String,
+    /// Whether the scenario has steady links and one hub fault, so that the 3 s promise applies.
+    is_failover_test: bool,
+    hub_count: usize,
+}
+
+impl Generator {
+    fn add_header(&mut self, seed: u64) {
+        add_line!(self, "schema = 1\nname = 'fuzz-{seed}'\nseed = {seed}");
+        let warmup_s = if self.is_failover_test { 8 } else { self.choose(&[0, 2, 4]) };
+        add_line!(self, "[run]\nwarmup_s = {warmup_s}\nduration_s = {DURATION_S}\ndrain_s = 300");
+        add_line!(self, "[hubs]\ncount = {}", self.hub_count);
+        add_line!(self, "sites = {}", self.rng.random_range(1..=self.hub_count.min(3)));
+        add_line!(self, "app_rtt_ms = {}\npeer_rtt_ms = 2", self.choose(&[0.2, 1.0, 4.0]));
+        add_line!(self, "[connectors]\ncount = {}", self.rng.random_range(1..=3));
+    }
+
+    fn add_link(&mut self, index: usize) {
+        let (kind, min_rtt_ms, max_rtt_ms) = self.choose(&[
+            ("fiber", 4.0, 40.0),
+            ("fiber", 4.0, 40.0),
+            ("lte", 40.0, 130.0),
+            ("lte", 100.0, 400.0),
+            ("satellite", 500.0, 620.0),
+        ]);
+        add_line!(self, "[link.link{index}]\nkind = '{kind}'");
+        add_line!(self, "base_rtt_ms = {}", self.draw(min_rtt_ms, max_rtt_ms));
+        add_line!(self, "up_share = {}", self.choose(&[0.5, 0.5, 0.15, 0.85]));
+        add_line!(self, "mtu = {}", self.choose(&[1500, 1500, 1492, 1400, 1280]));
+        add_line!(self, "metered = {}", self.rng.random_bool(0.1));
+        if self.rng.random_bool(0.4) {
+            add_line!(self, "nat_idle_s = {}", self.choose(&[20, 30]));
+        }
+        for direction in ["up", "down"] {
+            add_line!(self, "{direction}.rate_mbit = {}", self.draw(0.8, 6.0));
+            add_line!(self, "{direction}.buffer_ms = {}", self.choose(&[20, 100, 300, 800]));
+            add_line!(self, "{direction}.jitter_ms = {}", self.choose(&[0, 0, 2, 10]));
+            if self.is_rough(0.5) {
+                add_line!(self, "{direction}.loss_pct = {}", self.choose(&[0.1, 1.0, 5.0]));
+                add_line!(self, "{direction}.loss_burst = {}", self.choose(&[1, 1, 4]));
+                add_line!(self, "{direction}.duplicate_pct = {}", self.choose(&[0, 3, 20]));
+                add_line!(self, "{direction}.reorder_pct = {}", self.choose(&[0, 2, 25]));
+            }
+        }
+        if self.is_rough(0.2) {
+            add_line!(
+                self,
+                "walk = {{ every_ms = 200, max_step_pct = 20, min_pct = 40, max_pct = 130 }}"
+            );
+        }
+        while self.is_rough(0.3) {
+            add_line!(self, "[[link.link{index}.change]]\nat_s = {}", self.draw(0.1, DURATION_S));
+            add_line!(self, "ramp_s = {}", self.choose(&[0, 0, 2]));
+            let (key, min, max) = self.choose(&[
+                ("up_mbit", 0.5, 6.0),
+                ("down_mbit", 0.5, 6.0),
+                ("base_rtt_ms", 10.0, 600.0),
+                ("up_share", 0.1, 0.9),
+                ("loss_pct", 0.1, 5.0),
+                ("mtu", 1280.0, 1500.0),
+            ]);
+            let value = self.draw(min, max);
+            add_line!(self, "{key} = {}", if key == "mtu" { value.round() } else { value });
+        }
+    }
+
+    fn add_upstream(&mut self) {
+        add_line!(self, "[upstream.isp]\nbuffer_ms = {}", self.choose(&[30, 200]));
+        add_line!(self, "up_mbit = {}\ndown_mbit = {}", self.draw(3.0, 12.0), self.draw(3.0, 12.0));
+        if self.is_rough(0.3) {
+            add_line!(self, "[[upstream.isp.change]]\nat_s = {}", self.draw(0.1, DURATION_S));
+            add_line!(self, "extra_rtt_ms = {}", self.draw(5.0, 200.0));
+        }
+        if self.is_rough(0.2) {
+            add_line!(self, "[[cross_traffic]]\nupstream = 'isp'\nkind = 'cubic'\nflows = 2");
+            add_line!(self, "direction = '{}'", self.choose(&["up", "down"]));
+        }
+    }
+
+    fn add_traffic(&mut self) {
+        for name in TRAFFIC_NAMES {
+            add_line!(self, "[traffic.{name}]");
+            add_line!(
+                self,
+                "opened_by = '{}'",
+                self.choose(&["shop", "shop", "shop", "connector"])
+            );
+            if self.is_rough(0.2) {
+                add_line!(self, "start_s = {}", self.draw(0.1, LAST_FAULT_S));
+            }
+            match name {
+                "till" | "kiosk" => self.add_payment_fields(name == "kiosk"),
+                "call" => {
+                    add_line!(self, "class = 'voice'\nservice = 'realtime'\ninterval_ms = 20");
+                    add_line!(self, "datagram_bytes = [60, {}]", self.choose(&[172, 172, 400]));
+                    if self.rng.random_bool(0.3) {
+                        add_line!(self, "talk_s = 1\nsilence_s = 1.5");
+                    }
+                }
+                "camera" | "preview" => {
+                    add_line!(
+                        self,
+                        "class = 'video'\nfps = 10\nrate_mbit = {}",
+                        self.draw(0.1, 0.6)
+                    );
+                    add_line!(self, "keyframe_every_s = 2\nkeyframe_kb = 12");
+                    if name == "camera" {
+                        add_line!(self, "service = 'reliable'");
+                    } else {
+                        let size = self.choose(&[600, 1200, 1472, 4000]);
+                        add_line!(self, "service = 'realtime'\ndatagram_bytes = {size}");
+                    }
+                }
+                _ => {
+                    add_line!(self, "class = 'bulk'\nservice = 'reliable'");
+                    add_line!(self, "direction = '{}'", self.choose(&["up", "down"]));
+                    let sizes_kb = if name == "sync" { "[300, 5000]" } else { "[0.01, 100]" };
+                    let pace = self.choose(&["greedy = true", "rate_mbit = 0.3"]);
+                    add_line!(self, "file_kb = {sizes_kb}\n{pace}");
+                }
+            }
+        }
+    }
+
+    fn add_payment_fields(&mut self, is_per_request: bool) {
+        add_line!(self, "class = 'payment'\nservice = 'reliable'\ntimeout_s = 60");
+        add_line!(self, "request_bytes = [100, 3000]\nresponse_bytes = [100, 3000]");
+        add_line!(self, "server_ms = [1, 50]\nper_min = {}", self.choose(&[30, 120]));
+        if is_per_request {
+            add_line!(self, "connection = 'per-request'\nhandshake_bytes = [[300, 2500]]");
+        }
+    }
+
+    fn add_group(&mut self, index: usize, link_count: usize) {
+        add_line!(self, "[[shops]]\ngroup = 'group{index}'\ncount = {}", self.choose(&[1, 1, 2]));
+        if self.rng.random_bool(0.5) {
+            let drift_ppm = self.rng.random_range(-200..=200);
+            add_line!(self, "clock = {{ offset_ms = 3600000, drift_ppm = {drift_ppm} }}");
+        }
+        add_line!(self, "flows.till = {}", self.rng.random_range(1..=2));
+        for name in &TRAFFIC_NAMES[1..] {
+            if self.rng.random_bool(0.45) {
+                add_line!(self, "flows.{name} = {}", self.choose(&[1, 1, 2]));
+            }
+        }
+        for _ in 0..self.choose(&[1, 2, 2, 3, 4]) {
+            add_line!(
+                self,
+                "[[shops.uplinks]]\nlink = 'link{}'",
+                self.rng.random_range(0..link_count)
+            );
+            if self.rng.random_bool(0.2) {
+                add_line!(self, "upstream = 'isp'");
+            }
+        }
+    }
+
+    fn add_policies(&mut self) {
+        add_line!(self, "[[policy]]\nversion = 1");
+        for version in 2..=4 {
+            let class = self.choose(&[Class::Voice, Class::Video, Class::Bulk]);
+            let kind = self.choose(&LinkKind::ALL);
+            add_line!(self, "[[policy]]\nversion = {version}\ndeny.{class} = ['{kind}']");
+        }
+        add_line!(self, "[[policy]]\nversion = 5");
+        add_line!(
+            self,
+            "[[fault]]\nkind = 'policy_push'\nversion = 5\nat_s = {}",
+            DURATION_S - 1.0
+        );
+    }
+
+    fn add_fault(&mut self, kind: &str, link_count: usize, group_count: usize) {
+        add_line!(self, "[[fault]]\nkind = '{kind}'\nat_s = {}", self.draw(0.05, LAST_FAULT_S));
+        if !["nat_rebind", "clock_step", "policy_push"].contains(&kind) {
+            let min_s = if self.is_failover_test { MAX_FAULT_S - 0.5 } else { 0.03 };
+            add_line!(self, "for_s = {}", self.draw(min_s, MAX_FAULT_S));
+        }
+        if kind.starts_with("hub_") {
+            let target =
+                self.choose(&["busiest", "busiest", "busiest", "all", "site:0", "index:0"]);
+            add_line!(self, "hub = '{}'", if self.is_failover_test { "busiest" } else { target });
+        } else if !kind.starts_with("connector_") && kind != "policy_push" {
+            add_line!(self, "groups = ['group{}']", self.rng.random_range(0..group_count));
+        }
+        match kind {
+            "hub_kill" | "connector_kill" | "shop_restart" => {
+                add_line!(self, "disk = '{}'", self.choose(&["kept", "stale", "lost"]));
+            }
+            "hub_cut" => {
+                let peers =
+                    self.choose(&["'shops'", "'apps'", "'shops', 'apps', 'peers'", "'peers'"]);
+                add_line!(
+                    self,
+                    "drop = [{peers}]\ndirection = '{}'",
+                    self.choose(&["in", "out", "both"])
+                );
+            }
+            "uplink_blackhole" => {
+                add_line!(self, "link = 'link{}'", self.rng.random_range(0..link_count));
+                add_line!(self, "direction = '{}'", self.choose(&["up", "down", "both"]));
+            }
+            "nat_rebind" => add_line!(self, "new = '{}'", self.choose(&["port", "address"])),
+            "clock_step" => add_line!(self, "by_ms = {}", self.choose(&[-3_600_000, 3_600_000])),
+            "policy_push" => add_line!(self, "version = {}", self.rng.random_range(2..=4)),
+            "app_stop_reading" => {
+                add_line!(self, "traffic = '{}'", self.choose(&["camera", "sync", "files"]));
+            }
+            _ => {}
+        }
+    }
+
+    /// Decides whether to add an impairment. A failover test has none.
+    fn is_rough(&mut self, probability: f64) -> bool {
+        self.rng.random_bool(probability) && !self.is_failover_test
+    }
+
+    fn choose<T: Copy>(&mut self, options: &[T]) -> T {
+        options[self.rng.random_range(0..options.len())]
+    }
+
+    /// Draws from the log-uniform distribution, rounded to three decimals.
+    fn draw(&mut self, min: f64, max: f64) -> f64 {
+        (min * (max / min).powf(self.rng.random()) * 1e3).round() / 1e3
+    }
+}
+
+/// Adds the promises that go beyond the invariants, where the scenario's faults allow them.
+fn add_checks(scenario: &mut Scenario, is_failover_test: bool) {
+    let create_check =
+        |metric, max| Check { basis: "brief".into(), max: Some(max), ..Check::new(metric) };
+    let is_edge_killed = |kind| matches!(kind, FaultKind::ConnectorKill | FaultKind::ShopRestart);
+    if !scenario.faults.iter().any(|fault| is_edge_killed(fault.kind)) {
+        // A policy may deny every link of a shop to the other classes.
+        let has_denials = scenario.faults.iter().any(|fault| fault.version.is_some_and(|v| v < 5));
+        let reliable = scenario.traffic.values().filter(|t| t.service == Service::Reliable);
+        let mut classes: Vec<_> = reliable.map(|traffic| traffic.class).collect();
+        classes.retain(|&class| class == Class::Payment || !has_denials);
+        classes.sort_unstable();
+        classes.dedup();
+        scenario
+            .checks
+            .push(Check { classes: Some(classes), ..create_check(Metric::FlowResets, 0.0) });
+    }
+    if is_failover_test {
+        let check = create_check(Metric::StallMaxMs, FAILOVER_LIMIT_MS);
+        scenario.checks.push(Check { classes: Some(vec![Class::Payment]), ..check });
+    }
+}

@@ -1,0 +1,42 @@
+use std::path::Path;
+
+use super::*;
+use crate::history::{ApplicationEvent, GatewayEvent};
+use crate::scenario::Scenario;
+
+fn record_history(seed: u64, thread_count: usize, log_path: Option<PathBuf>) -> Vec<Record> {
+    let text = include_str!("../../../../scenarios/hub-faults.toml");
+    let mut scenario = Scenario::parse(text, Path::new("test.toml")).unwrap();
+    scenario.shops.iter_mut().for_each(|group| group.count = 1);
+    (scenario.seed, scenario.run.warmup_s, scenario.run.duration_s) = (seed, 2.0, 14.0);
+    let options = SimOptions {
+        thread_count: Some(thread_count),
+        log_filter: log_path.as_ref().map(|_| "debug".to_owned()),
+        log_path,
+        ..SimOptions::new(Stack::find("uncoupled").unwrap())
+    };
+    let mut history = Vec::new();
+    let mut sink = |record| {
+        history.push(record);
+        Ok(())
+    };
+    simulate(Arc::new(Plan::new(scenario).unwrap()), &options, &mut sink, &|_| ()).unwrap();
+    history
+}
+
+#[test]
+fn one_seed_gives_one_history_for_any_thread_count_and_log_level() {
+    let history = record_history(1, 1, None);
+    let is_completed_payment = |record: &Record| {
+        matches!(record, Record::Application { event: ApplicationEvent::Payment(payment), .. }
+            if payment.completion.is_some())
+    };
+    let is_exit = |record: &Record| {
+        matches!(record, Record::Gateway { event: GatewayEvent::UnexpectedExit(_), .. })
+    };
+    assert!(history.iter().any(is_completed_payment));
+    assert_eq!(history.iter().find(|record| is_exit(record)), None);
+    let log = tempfile::NamedTempFile::new().unwrap();
+    assert!(history == record_history(1, 4, Some(log.path().to_owned())));
+    assert!(history != record_history(2, 1, None));
+}
