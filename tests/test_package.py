@@ -31,7 +31,7 @@ def test_bash_completes_subcommands(package_root):
 
 
 @pytest.mark.skipif(not shutil.which("systemd-analyze"), reason="systemd is not installed")
-@pytest.mark.parametrize("role", ["shop", "hub", "connector"])
+@pytest.mark.parametrize("role", ["shop", "hub", "connector", "etcd"])
 def test_unit_is_valid_and_hardened(package_root, role):
     # The threshold is an exposure of 2.5 on systemd's scale from 0 to 10.
     command = ["systemd-analyze", "security", "--offline=yes", "--threshold=25"]
