@@ -3,7 +3,7 @@
 use std::fs;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::PathBuf;
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Command};
 use std::time::{Duration, Instant};
 
 use nestgate_node::{StoreEvent, StoreRequest};
@@ -63,7 +63,9 @@ impl Fixture {
     }
 
     pub(crate) fn start_process(&self, arguments: &str) -> Process {
-        Process(self.build_command(arguments).stderr(Stdio::null()).spawn().unwrap())
+        let log =
+            fs::File::options().create(true).append(true).open(self.get_path("processes.log"));
+        Process(self.build_command(arguments).stderr(log.unwrap()).spawn().unwrap())
     }
 
     pub(crate) fn load_hub_config(&self, name: &str) -> HubConfig {
@@ -77,10 +79,18 @@ impl Fixture {
         start_store_client(&config.gateway, Some(&config.store), wakers).unwrap()
     }
 
-    fn build_command(&self, arguments: &str) -> Command {
+    pub(crate) fn build_command(&self, arguments: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_nestgate"));
         command.args(arguments.split_whitespace()).current_dir(self.directory.path());
         command
+    }
+}
+
+impl Drop for Fixture {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            eprintln!("{}", fs::read_to_string(self.get_path("processes.log")).unwrap_or_default());
+        }
     }
 }
 

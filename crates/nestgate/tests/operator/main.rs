@@ -2,6 +2,7 @@
 
 #![cfg(test)]
 
+mod cluster;
 mod config;
 mod enrollment;
 mod etcd;
