@@ -5,6 +5,7 @@ pub mod fuzz;
 pub mod history;
 pub mod link;
 mod metric;
+pub mod namespace;
 pub mod report;
 pub mod scenario;
 pub mod sim;

@@ -1,11 +1,14 @@
 //! `nestgate lab` and `nestgate demo`.
 
+mod run;
 mod sim;
+mod topology;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
 
+use nestgate_lab::namespace::{self, Stack, StoreKind};
 use nestgate_lab::scenario::{Plan, Scenario};
 
 #[derive(clap::Subcommand)]
@@ -13,12 +16,21 @@ pub(crate) enum Command {
     /// Run scenarios on emulated links, or keep a topology running for your own programs.
     #[command(subcommand)]
     Lab(LabCommand),
+    /// Run a built-in scenario of under a minute: saturated links, a call, payments and a hub crash.
+    Demo(run::DemoArguments),
 }
 
 #[derive(clap::Subcommand)]
 pub(crate) enum LabCommand {
     #[command(flatten)]
+    Run(run::Command),
+    #[command(flatten)]
     Simulation(sim::Command),
+    #[command(flatten)]
+    Topology(topology::Command),
+    /// Run one traffic generator of `lab run`.
+    #[command(hide = true)]
+    Generate,
 }
 
 #[derive(clap::Args)]
@@ -30,9 +42,32 @@ struct ScenarioArguments {
     seed: Option<u64>,
 }
 
+/// How the gateways run in namespaces.
+#[derive(clap::Args)]
+struct GatewayArguments {
+    /// The gateways under test.
+    #[arg(long, value_name = "NAME", default_value = "coupled")]
+    stack: Stack,
+    /// The store: `file` stands outside the hubs' failure domains, `etcd` runs inside them.
+    #[arg(long, value_name = "file|etcd", default_value = "file")]
+    store: StoreKind,
+    /// The worker threads of each hub.
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    hub_workers: u16,
+    /// The worker threads of each connector.
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    connector_workers: u16,
+}
+
 pub(crate) fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
+        Command::Demo(arguments) => run::run_demo(arguments),
+        Command::Lab(LabCommand::Run(command)) => run::run_command(command),
         Command::Lab(LabCommand::Simulation(command)) => sim::run_command(command),
+        Command::Lab(LabCommand::Topology(command)) => topology::run_command(command),
+        Command::Lab(LabCommand::Generate) => {
+            namespace::run_generator().map(|()| ExitCode::SUCCESS)
+        }
     }
 }
 
@@ -41,5 +76,18 @@ impl ScenarioArguments {
         let mut scenario = Scenario::load(&self.file)?;
         scenario.seed = self.seed.unwrap_or(scenario.seed);
         Ok(Arc::new(Plan::new(scenario)?))
+    }
+}
+
+impl GatewayArguments {
+    fn to_options(&self, log_directory: Option<PathBuf>) -> namespace::Options {
+        namespace::Options {
+            stack: self.stack,
+            store: self.store,
+            hub_worker_count: self.hub_workers,
+            connector_worker_count: self.connector_workers,
+            log_directory,
+            machines: None,
+        }
     }
 }

@@ -1,0 +1,62 @@
+//! Runs a scenario on real gateway processes in network namespaces.
+//!
+//! A command first starts itself again in a [`Sandbox`]. There, [`run_scenario`] runs a scenario
+//! and passes on its records, and [`serve_lab`] keeps a topology running for [`RunningLab`].
+
+mod channel;
+mod clock;
+mod cluster;
+mod emulator;
+mod fault;
+mod generator;
+mod machine_record;
+mod monitor;
+mod netns;
+mod network;
+mod placement;
+mod process;
+mod progress;
+mod run;
+mod sandbox;
+mod session;
+mod stack;
+mod store;
+mod system;
+mod testbed;
+
+use std::path::PathBuf;
+use std::sync::{Mutex, MutexGuard, PoisonError, mpsc};
+
+pub use self::cluster::Machines;
+pub use self::generator::run_generator;
+pub use self::machine_record::{MachineRecords, record_machine};
+pub use self::run::run_scenario;
+pub use self::sandbox::{Sandbox, run_self_in_sandbox};
+pub use self::session::{LabDescription, NodeAction, NodeDescription, RunningLab, serve_lab};
+pub use self::stack::Stack;
+pub use self::store::StoreKind;
+use crate::history::Record;
+
+/// How a scenario's gateways run.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// The programs that run as gateways.
+    pub stack: Stack,
+    /// The store.
+    pub store: StoreKind,
+    /// The worker threads of each hub.
+    pub hub_worker_count: u16,
+    /// The worker threads of each connector.
+    pub connector_worker_count: u16,
+    /// Receives the gateways' logs and status snapshots.
+    pub log_directory: Option<PathBuf>,
+    /// The machines that share the run; `None` for this machine alone.
+    pub machines: Option<Machines>,
+}
+
+/// Takes batches of records from any thread.
+type RecordSender = mpsc::Sender<Vec<Record>>;
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

@@ -1,0 +1,363 @@
+//! The stages that a packet passes between two interfaces, and their records.
+
+use std::net::{SocketAddr, SocketAddrV4};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use nestgate_wire::{Role, Timestamp};
+use rustc_hash::FxHashMap;
+
+use super::Outages;
+use super::packet::{End, Packet};
+use crate::history::{GatewayIndex, HubRecorder, Record};
+use crate::link::{Arrival, Endpoint, Nat, SharedQueue, UplinkQueue, convert_millis};
+use crate::namespace::clock::ReferenceClock;
+use crate::namespace::network::get_link_gateway;
+use crate::namespace::placement::Placement;
+use crate::namespace::{RecordSender, lock};
+use crate::scenario::{Direction, Plan};
+use crate::topology::{AddressOwner, find_address_owner, get_uplink_address};
+use crate::workload::contains_marker;
+
+/// A step on a packet's route. A packet from a shop takes them in this order, and a packet to a
+/// shop takes the first three in reverse.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Stage {
+    Uplink,
+    Upstream,
+    Hub,
+    /// The link between a hub and a connector or another hub.
+    Datacenter,
+    Delivery,
+}
+
+/// The ends of a packet's route.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Route {
+    pub(super) source: AddressOwner,
+    pub(super) destination: AddressOwner,
+    access: Option<Access>,
+}
+
+/// The parts of a route between a shop and a hub.
+#[derive(Clone, Copy, Debug)]
+struct Access {
+    shop: usize,
+    uplink: usize,
+    upstream: Option<usize>,
+    hub: usize,
+    direction: Direction,
+}
+
+/// A packet on its way to a stage.
+#[derive(Clone, Debug)]
+pub(super) struct Transit {
+    pub(super) packet: Packet,
+    pub(super) route: Route,
+    pub(super) stage: Stage,
+}
+
+/// What all shards share. Arrays are indexed by `Direction as usize`.
+pub(super) struct SharedLinks {
+    plan: Arc<Plan>,
+    placement: Placement,
+    clock: ReferenceClock,
+    upstreams: Vec<[Mutex<SharedQueue>; 2]>,
+    hubs: Vec<[Mutex<SharedQueue>; 2]>,
+    pub(super) hub_bytes: Vec<AtomicU64>,
+    pub(super) connector_bytes: Vec<AtomicU64>,
+}
+
+/// One shard's links.
+pub(super) struct Links {
+    pub(super) clock: ReferenceClock,
+    pub(super) outages: Outages,
+    shared: Arc<SharedLinks>,
+    /// Whether this shard flushes the upstreams' records.
+    is_first_shard: bool,
+    uplinks: FxHashMap<usize, Uplink>,
+    hub_recorder: HubRecorder,
+    records: Vec<Record>,
+    record_sender: Option<RecordSender>,
+}
+
+struct Uplink {
+    queues: [UplinkQueue; 2],
+    nat: Option<Nat>,
+    /// Limits the clear-text records to one per flush.
+    has_clear_text: bool,
+}
+
+impl SharedLinks {
+    pub(super) fn new(plan: Arc<Plan>, placement: Placement, clock: ReferenceClock) -> Self {
+        let create_upstream = |index| {
+            Direction::ALL
+                .map(|direction| Mutex::new(SharedQueue::for_upstream(&plan, index, direction)))
+        };
+        let create_hub = |_| Direction::ALL.map(|_| Mutex::new(SharedQueue::for_hub(&plan)));
+        let create_counters = |count| (0..count).map(|_| AtomicU64::new(0)).collect();
+        Self {
+            upstreams: (0..plan.upstreams.len()).map(create_upstream).collect(),
+            hubs: (0..plan.hub_count).map(create_hub).collect(),
+            hub_bytes: create_counters(plan.hub_count),
+            connector_bytes: create_counters(plan.connector_count),
+            plan,
+            placement,
+            clock,
+        }
+    }
+}
+
+impl Links {
+    pub(super) fn new(
+        shared: Arc<SharedLinks>,
+        shard: usize,
+        shard_count: usize,
+        record_sender: Option<RecordSender>,
+    ) -> Self {
+        let (plan, placement) = (&shared.plan, shared.placement);
+        let is_own = |index: usize| {
+            placement.is_local(GatewayIndex { role: Role::Shop, index })
+                && index / placement.get_shop_stride() % shard_count == shard
+        };
+        let create_uplink = |index| Uplink {
+            queues: Direction::ALL.map(|direction| UplinkQueue::new(plan, index, direction)),
+            nat: Nat::new(plan, index),
+            has_clear_text: false,
+        };
+        let own_uplinks = (0..plan.uplinks.len()).filter(|&index| is_own(plan.uplinks[index].shop));
+        Self {
+            uplinks: own_uplinks.map(|index| (index, create_uplink(index))).collect(),
+            clock: shared.clock,
+            outages: Outages::default(),
+            is_first_shard: shard == 0,
+            hub_recorder: HubRecorder::default(),
+            records: Vec::new(),
+            record_sender,
+            shared,
+        }
+    }
+
+    /// Returns the route of a packet that `source` sent, or `None` if it leads nowhere.
+    pub(super) fn find_route(&self, source: AddressOwner, packet: &Packet) -> Option<Route> {
+        let plan = &self.shared.plan;
+        let address = *packet.get_endpoint(End::Destination).ip();
+        let destination = find_address_owner(address.into())?;
+        let create_access = |shop: usize, socket: usize, hub: usize, direction| {
+            let uplink = plan.shops.get(shop)?.uplinks.clone().nth(socket)?;
+            let upstream = plan.uplinks[uplink].upstream;
+            (hub < plan.hub_count).then_some(Access { shop, uplink, upstream, hub, direction })
+        };
+        let is_datacenter_node = |owner| match owner {
+            AddressOwner::Hub(hub) => hub < plan.hub_count,
+            AddressOwner::Connector(connector) => connector < plan.connector_count,
+            AddressOwner::Uplink { .. } => false,
+        };
+        let access = match (source, destination) {
+            (AddressOwner::Uplink { shop, socket }, AddressOwner::Hub(hub)) => {
+                Some(create_access(shop, socket, hub, Direction::Up)?)
+            }
+            (AddressOwner::Hub(hub), AddressOwner::Uplink { shop, socket }) => {
+                Some(create_access(shop, socket, hub, Direction::Down)?)
+            }
+            _ if is_datacenter_node(source) && is_datacenter_node(destination) => None,
+            _ => return None,
+        };
+        Some(Route { source, destination, access })
+    }
+
+    /// Records a payload marker in a packet on the uplink `owner`, whether it has a route or not.
+    pub(super) fn scan_packet(&mut self, time: Timestamp, owner: AddressOwner, packet: &Packet) {
+        if let AddressOwner::Uplink { shop, socket } = owner
+            && contains_marker(packet.get_payload())
+            && let Some(shop_plan) = self.shared.plan.shops.get(shop)
+            && let Some(uplink) = self.uplinks.get_mut(&(shop_plan.uplinks.start + socket))
+            && !std::mem::replace(&mut uplink.has_clear_text, true)
+        {
+            self.records.push(Record::ClearText { time, shop });
+        }
+    }
+
+    /// Returns the other machine that runs a packet's next stage, and a number that selects the
+    /// shard there.
+    pub(super) fn find_remote_owner(&self, transit: &Transit) -> Option<(usize, usize)> {
+        let placement = self.shared.placement;
+        let get_machine = |role, index| placement.get_machine(GatewayIndex { role, index });
+        let Route { source, destination, access } = transit.route;
+        let machine = match (transit.stage, access) {
+            (Stage::Uplink, Some(access)) => get_machine(Role::Shop, access.shop),
+            (Stage::Upstream, Some(access)) => placement.get_upstream_machine(access.upstream?),
+            (Stage::Hub, Some(access)) => get_machine(Role::Hub, access.hub),
+            _ => placement.get_machine(get_link_gateway(destination)),
+        };
+        let shard_key = match access {
+            Some(access) => access.shop / placement.get_shop_stride(),
+            None => get_link_gateway(source).index,
+        };
+        (machine != placement.machine).then_some((machine, shard_key))
+    }
+
+    /// Passes a packet through its stage at `time`, and advances it to the next stage. Returns
+    /// when it arrives there, or `None` if it is lost.
+    pub(super) fn pass_stage(&mut self, time: Timestamp, transit: &mut Transit) -> Option<Arrival> {
+        let (stage, route) = (transit.stage, transit.route);
+        transit.stage = route.get_next_stage(stage);
+        let packet = &mut transit.packet;
+        let (length, ecn) = (packet.as_bytes().len(), packet.get_ecn());
+        let arrival = match (stage, route.access) {
+            (Stage::Uplink, Some(access)) => self.pass_uplink(time, access, route, packet)?,
+            (Stage::Upstream, Some(access)) => {
+                let upstream = &self.shared.upstreams[access.upstream?][access.direction as usize];
+                let result = lock(upstream).offer(time, length, ecn).result;
+                if let (Err(_), Some(uplink)) = (result, self.uplinks.get_mut(&access.uplink)) {
+                    uplink.queues[access.direction as usize].record_loss(time);
+                }
+                result.ok()?
+            }
+            _ if self.is_blocked(route) => return None,
+            (Stage::Hub, Some(Access { hub, shop, direction, .. })) => {
+                self.hub_recorder.record_packet(time, hub, shop, length);
+                self.shared.hub_bytes[hub].fetch_add(length as u64, Ordering::Relaxed);
+                lock(&self.shared.hubs[hub][direction as usize])
+                    .offer(time, length, ecn)
+                    .result
+                    .ok()?
+            }
+            _ => {
+                let time = time + self.pass_datacenter(route, length);
+                Arrival { time, ecn, is_duplicated: false }
+            }
+        };
+        packet.set_ecn(arrival.ecn);
+        Some(arrival)
+    }
+
+    /// Applies the NAT to a packet that has arrived. Returns whether its node receives it.
+    pub(super) fn accept_delivery(&mut self, time: Timestamp, transit: &mut Transit) -> bool {
+        let Transit { packet, route, .. } = transit;
+        if self.is_disconnected(route.destination) {
+            return false;
+        }
+        let access = route.access.filter(|access| access.direction == Direction::Down);
+        let uplink = access.and_then(|access| self.uplinks.get_mut(&access.uplink));
+        let Some(Uplink { nat: Some(nat), queues, .. }) = uplink else { return true };
+        if let (true, AddressOwner::Uplink { shop, socket }) =
+            (packet.is_later_fragment(), route.destination)
+        {
+            // It has no port to look up, and is useless unless the first fragment passed.
+            packet.set_endpoint(
+                End::Destination,
+                SocketAddrV4::new(get_uplink_address(shop, socket), 0),
+            );
+            return true;
+        }
+        let [remote, public] = get_endpoints(packet);
+        let Some(SocketAddr::V4(local)) = nat.translate_inbound(time, remote, public) else {
+            queues[Direction::Down as usize].record_loss(time);
+            return false;
+        };
+        packet.set_endpoint(End::Destination, local);
+        true
+    }
+
+    pub(super) fn is_disconnected(&self, owner: AddressOwner) -> bool {
+        self.outages.disconnected.contains(&get_link_gateway(owner))
+    }
+
+    /// Sends the records of the time before `until`, and `extra_record`.
+    pub(super) fn flush_records(&mut self, until: Timestamp, extra_record: Option<Record>) {
+        let mut records = std::mem::take(&mut self.records);
+        for uplink in self.uplinks.values_mut() {
+            uplink.has_clear_text = false;
+            records.extend(uplink.queues.iter_mut().map(|queue| queue.flush_record(until)));
+        }
+        let placement = self.shared.placement;
+        for (index, upstream) in self.shared.upstreams.iter().enumerate() {
+            if self.is_first_shard && placement.get_upstream_machine(index) == placement.machine {
+                records.extend(upstream.iter().filter_map(|queue| lock(queue).flush_record(until)));
+            }
+        }
+        records.extend(self.hub_recorder.flush().chain(extra_record));
+        if let Some(sender) = &self.record_sender {
+            _ = sender.send(records);
+        }
+    }
+
+    fn pass_uplink(
+        &mut self,
+        time: Timestamp,
+        access: Access,
+        route: Route,
+        packet: &mut Packet,
+    ) -> Option<Arrival> {
+        if access.direction == Direction::Down {
+            self.scan_packet(time, route.destination, packet);
+        }
+        let uplink = self.uplinks.get_mut(&access.uplink)?;
+        if let (Some(nat), Direction::Up) = (&mut uplink.nat, access.direction) {
+            let [local, remote] = get_endpoints(packet);
+            if let SocketAddr::V4(public) = nat.translate_outbound(time, local, remote) {
+                packet.set_endpoint(End::Source, public);
+            }
+        }
+        let queue = &mut uplink.queues[access.direction as usize];
+        queue.offer(time, packet.as_bytes().len(), packet.get_ecn()).result.ok()
+    }
+
+    /// Counts a packet between two data-centre nodes, and returns its one-way delay.
+    fn pass_datacenter(&self, route: Route, length: usize) -> Duration {
+        let plan = &self.shared.plan;
+        let hubs = &plan.scenario.hubs;
+        let rtt_ms = match (route.source, route.destination) {
+            (AddressOwner::Connector(connector), _) | (_, AddressOwner::Connector(connector)) => {
+                self.shared.connector_bytes[connector].fetch_add(length as u64, Ordering::Relaxed);
+                hubs.app_rtt_ms
+            }
+            (AddressOwner::Hub(first), AddressOwner::Hub(second))
+                if hubs.sites > 1 && plan.get_hub_site(first) == plan.get_hub_site(second) =>
+            {
+                0.0
+            }
+            _ => hubs.peer_rtt_ms,
+        };
+        convert_millis(rtt_ms / 2.0)
+    }
+
+    fn is_blocked(&self, route: Route) -> bool {
+        let to_endpoint = |owner| match owner {
+            AddressOwner::Uplink { .. } => Endpoint::Shop,
+            AddressOwner::Hub(hub) => Endpoint::Hub(hub),
+            AddressOwner::Connector(_) => Endpoint::Application,
+        };
+        self.is_disconnected(route.destination)
+            || self
+                .outages
+                .cuts
+                .is_blocked(to_endpoint(route.source), to_endpoint(route.destination))
+    }
+}
+
+impl Route {
+    pub(super) fn get_first_stage(&self) -> Stage {
+        match self.access.map(|access| access.direction) {
+            Some(Direction::Up) => Stage::Uplink,
+            Some(Direction::Down) => Stage::Hub,
+            None => Stage::Datacenter,
+        }
+    }
+
+    fn get_next_stage(&self, stage: Stage) -> Stage {
+        let Some(Access { direction, upstream, .. }) = self.access else { return Stage::Delivery };
+        let last_stage = [Stage::Hub, Stage::Uplink][direction as usize];
+        match stage {
+            _ if stage == last_stage => Stage::Delivery,
+            Stage::Uplink | Stage::Hub if upstream.is_some() => Stage::Upstream,
+            _ => last_stage,
+        }
+    }
+}
+
+fn get_endpoints(packet: &Packet) -> [SocketAddr; 2] {
+    [End::Source, End::Destination].map(|end| packet.get_endpoint(end).into())
+}

@@ -1,0 +1,257 @@
+//! The event loop of one emulator thread.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::os::fd::AsFd;
+use std::sync::mpsc::{Receiver, TryRecvError};
+use std::thread;
+use std::time::Duration;
+
+use nestgate_wire::Timestamp;
+use slab::Slab;
+
+use super::Outages;
+use super::links::{Links, Stage, Transit};
+use super::packet::Packet;
+use super::socket::{BATCH_SIZE, Delivery, Frame, PacketSocket};
+use super::transport::{RemotePacket, Transport};
+use crate::history::{HarnessRecord, Record};
+use crate::namespace::network::{find_interface_owner, get_interface_index};
+use crate::namespace::system;
+
+/// If a packet is due within this time, the shard sleeps without watching its sockets. That spares
+/// the sending gateway a wake-up call per packet, which would inflate its CPU time.
+const POLLING_THRESHOLD: Duration = Duration::from_micros(120);
+/// The shortest sleep. Packets that become due during it share one wake-up.
+const MIN_SLEEP: Duration = Duration::from_micros(40);
+/// The longest wait, which bounds the reaction to commands while no packet moves.
+const MAX_WAIT: Duration = Duration::from_millis(20);
+const FLUSH_INTERVAL: Duration = Duration::from_secs(1);
+/// Records stay open this long for packets that are read late or come from another machine.
+const FLUSH_LAG: Duration = Duration::from_millis(200);
+/// The most packets that are sent before the sockets are read again.
+const MAX_DELIVERY_COUNT: usize = 256;
+/// The most packets in flight in one shard, about 3 GB. Further ones count as the emulator's drops.
+const MAX_PACKET_COUNT: usize = 2_000_000;
+
+pub(super) enum Command {
+    /// Switch to these links at the origin of their clock.
+    Replace(Box<Links>),
+    SetOutages(Outages),
+}
+
+pub(super) struct Shard {
+    socket: PacketSocket,
+    commands: Receiver<Command>,
+    next_links: Option<Box<Links>>,
+    next_flush: Timestamp,
+    pipeline: Pipeline,
+    deliveries: Vec<Delivery>,
+    due_times: Vec<Timestamp>,
+}
+
+/// The packets in flight.
+struct Pipeline {
+    links: Links,
+    transport: Option<Transport>,
+    packets: Slab<Transit>,
+    /// Each packet's due time, a sequence number that keeps the order, and its key in `packets`.
+    schedule: BinaryHeap<Reverse<(Timestamp, u64, usize)>>,
+    next_sequence: u64,
+    accuracy: HarnessRecord,
+}
+
+impl Shard {
+    pub(super) fn new(
+        socket: PacketSocket,
+        transport: Option<Transport>,
+        links: Links,
+        commands: Receiver<Command>,
+    ) -> Self {
+        let pipeline = Pipeline {
+            links,
+            transport,
+            packets: Slab::new(),
+            schedule: BinaryHeap::new(),
+            next_sequence: 0,
+            accuracy: HarnessRecord::default(),
+        };
+        Self {
+            socket,
+            commands,
+            next_links: None,
+            next_flush: Timestamp::ZERO,
+            pipeline,
+            deliveries: Vec::new(),
+            due_times: Vec::new(),
+        }
+    }
+
+    /// Runs until the command channel closes.
+    pub(super) fn run(mut self) {
+        system::request_precise_scheduling(system::EMULATOR_PRIORITY);
+        while self.handle_commands() {
+            let frame_count =
+                self.socket.receive_frames(|frame| self.pipeline.handle_frame(&frame));
+            let has_remote_backlog = self.pipeline.receive_remote_packets();
+            self.deliver_due_packets();
+            let now = self.pipeline.links.clock.get_time();
+            if now >= self.next_flush {
+                self.next_flush = now + FLUSH_INTERVAL;
+                self.pipeline.links.flush_records(now - FLUSH_LAG, None);
+            }
+            if frame_count < BATCH_SIZE && !has_remote_backlog {
+                self.wait_for_work();
+            }
+        }
+        let Pipeline { mut links, transport, mut accuracy, .. } = self.pipeline;
+        accuracy.dropped_packet_count += self.socket.take_drop_count();
+        accuracy.transit_lost_packet_count =
+            transport.map_or(0, |transport| transport.count_lost());
+        links.flush_records(links.clock.get_time() + FLUSH_LAG, Some(Record::Harness(accuracy)));
+    }
+
+    /// Returns `false` when the emulator stops.
+    fn handle_commands(&mut self) -> bool {
+        loop {
+            match self.commands.try_recv() {
+                Ok(Command::Replace(links)) => self.next_links = Some(links),
+                Ok(Command::SetOutages(outages)) => self.pipeline.links.outages = outages,
+                Err(TryRecvError::Disconnected) => return false,
+                Err(TryRecvError::Empty) => break,
+            }
+        }
+        if let Some(links) = self.next_links.take_if(|next| next.clock.get_time() > Timestamp::ZERO)
+        {
+            self.pipeline.replace_links(*links);
+            self.socket.take_drop_count();
+            self.next_flush = Timestamp::ZERO;
+        }
+        true
+    }
+
+    fn deliver_due_packets(&mut self) {
+        let pipeline = &mut self.pipeline;
+        let clock = pipeline.links.clock;
+        // A short stage, such as a hub's rate cap, can end before the next wake-up would.
+        let mut now = clock.get_time();
+        while self.deliveries.len() < MAX_DELIVERY_COUNT {
+            let due = pipeline.pop_due(now).or_else(|| {
+                now = clock.get_time();
+                pipeline.pop_due(now)
+            });
+            let Some((time, mut transit)) = due else { break };
+            if transit.stage != Stage::Delivery {
+                pipeline.pass_stage(time, transit);
+            } else if pipeline.links.accept_delivery(time, &mut transit) {
+                let interface_index = get_interface_index(transit.route.destination);
+                self.deliveries.push(Delivery { interface_index, packet: transit.packet });
+                self.due_times.push(time);
+            }
+        }
+        if let Some(transport) = &mut pipeline.transport {
+            transport.flush();
+        }
+        let accuracy = &mut pipeline.accuracy;
+        let mut due_times = self.due_times.drain(..);
+        let refused_count = self.socket.send_packets(&mut self.deliveries, |packet_count| {
+            let now = clock.get_time();
+            due_times
+                .by_ref()
+                .take(packet_count)
+                .for_each(|time| accuracy.lateness.record(now - time));
+        });
+        accuracy.dropped_packet_count += refused_count as u64;
+        self.deliveries.clear();
+    }
+
+    fn wait_for_work(&self) {
+        let Pipeline { links, schedule, transport, .. } = &self.pipeline;
+        let next_time = schedule.peek().map_or(Timestamp::MAX, |Reverse((time, ..))| *time);
+        let delay = links.clock.get_delay(next_time);
+        if delay > POLLING_THRESHOLD {
+            let descriptors = transport.iter().map(AsFd::as_fd).chain([self.socket.as_fd()]);
+            system::wait_for_input(descriptors, delay.min(MAX_WAIT));
+        } else if !delay.is_zero() {
+            thread::sleep(delay.max(MIN_SLEEP));
+        }
+    }
+}
+
+impl Pipeline {
+    fn handle_frame(&mut self, frame: &Frame<'_>) {
+        let source = find_interface_owner(frame.interface_index);
+        let Some(source) = source.filter(|&source| !self.links.is_disconnected(source)) else {
+            return;
+        };
+        let time = self.links.clock.convert_wall_time(frame.wall_time_ns);
+        for packet in Packet::split(frame.bytes, frame.segment_size).into_iter().flatten() {
+            self.accuracy.packet_count += 1;
+            self.links.scan_packet(time, source, &packet);
+            if let Some(route) = self.links.find_route(source, &packet) {
+                self.pass_stage(time, Transit { packet, route, stage: route.get_first_stage() });
+            }
+        }
+    }
+
+    /// Returns whether more packets may be waiting.
+    fn receive_remote_packets(&mut self) -> bool {
+        let Some(transport) = &mut self.transport else { return false };
+        let (packets, has_backlog) = transport.receive_packets();
+        for RemotePacket { monotonic_time_ns, source, stage, packet } in packets {
+            if let Some(route) = self.links.find_route(source, &packet) {
+                let time = self.links.clock.convert_monotonic_time(monotonic_time_ns);
+                self.insert(time, Transit { packet, route, stage });
+            }
+        }
+        has_backlog
+    }
+
+    fn pass_stage(&mut self, time: Timestamp, mut transit: Transit) {
+        let Some(arrival) = self.links.pass_stage(time, &mut transit) else { return };
+        if arrival.is_duplicated {
+            self.forward(arrival.time, transit.clone());
+        }
+        self.forward(arrival.time, transit);
+    }
+
+    /// Schedules a packet's next stage. Another machine gets the packet at once, so the link's
+    /// delay hides the time in transit.
+    fn forward(&mut self, time: Timestamp, transit: Transit) {
+        if let Some(transport) = &mut self.transport
+            && let Some((machine, shard_key)) = self.links.find_remote_owner(&transit)
+        {
+            let monotonic_time_ns = self.links.clock.to_monotonic_time(time);
+            let Transit { packet, route, stage } = transit;
+            let packet = RemotePacket { monotonic_time_ns, source: route.source, stage, packet };
+            return transport.send_packet(machine, shard_key, &packet);
+        }
+        self.insert(time, transit);
+    }
+
+    fn insert(&mut self, time: Timestamp, transit: Transit) {
+        if self.packets.len() >= MAX_PACKET_COUNT {
+            self.accuracy.dropped_packet_count += 1;
+            return;
+        }
+        self.next_sequence += 1;
+        self.schedule.push(Reverse((time, self.next_sequence, self.packets.insert(transit))));
+    }
+
+    fn pop_due(&mut self, now: Timestamp) -> Option<(Timestamp, Transit)> {
+        self.schedule.peek().filter(|Reverse((time, ..))| *time <= now)?;
+        let Reverse((time, _, key)) = self.schedule.pop()?;
+        Some((time, self.packets.remove(key)))
+    }
+
+    fn replace_links(&mut self, links: Links) {
+        let old_links = std::mem::replace(&mut self.links, links);
+        let convert =
+            |time| self.links.clock.convert_monotonic_time(old_links.clock.to_monotonic_time(time));
+        self.schedule = (self.schedule.drain())
+            .map(|Reverse((time, sequence, key))| Reverse((convert(time), sequence, key)))
+            .collect();
+        self.links.outages = old_links.outages;
+        self.accuracy = HarnessRecord::default();
+    }
+}

@@ -1,0 +1,158 @@
+//! Carries emulated packets between machines in UDP datagrams, so that only each machine's own
+//! address has to be routed.
+
+use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4, UdpSocket};
+use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::Arc;
+
+use anyhow::Context;
+use bytes::{Buf, BufMut};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::links::Stage;
+use super::packet::Packet;
+use super::socket::{BATCH_SIZE, SOCKET_BUFFER_SIZE};
+use crate::namespace::network::{find_interface_owner, get_interface_index};
+use crate::namespace::system;
+use crate::topology::AddressOwner;
+
+/// A datagram is sent once it has this many bytes. With one more packet it fits a jumbo frame.
+const FULL_DATAGRAM_LENGTH: usize = 7400;
+/// The stages that can follow a transfer, indexed by their code.
+const STAGES: [Stage; 4] = [Stage::Uplink, Stage::Upstream, Stage::Hub, Stage::Delivery];
+
+/// The emulators of all machines.
+#[derive(Debug)]
+pub(in crate::namespace) struct Peers {
+    /// This machine's index.
+    pub(in crate::namespace) machine: usize,
+    /// The address of each machine's shard 0, and its number of shards.
+    pub(in crate::namespace) shards: Vec<(SocketAddrV4, usize)>,
+    /// This machine's monotonic clock minus that of machine 0, whose time the datagrams carry.
+    pub(in crate::namespace) clock_offset_ns: i64,
+}
+
+/// A packet whose next stage is on another machine.
+pub(super) struct RemotePacket {
+    /// When it reaches `stage`, on the local monotonic clock.
+    pub(super) monotonic_time_ns: i64,
+    pub(super) source: AddressOwner,
+    pub(super) stage: Stage,
+    pub(super) packet: Packet,
+}
+
+pub(super) struct Transport {
+    peers: Arc<Peers>,
+    peer_addresses: FxHashSet<Ipv4Addr>,
+    socket: UdpSocket,
+    /// The number of packets so far and the open datagram, for each destination.
+    outputs: FxHashMap<SocketAddrV4, (u64, Vec<u8>)>,
+    pending_destinations: Vec<SocketAddrV4>,
+    /// The highest packet number and the number of received packets, for each source.
+    inputs: FxHashMap<SocketAddrV4, (u64, u64)>,
+    buffer: Vec<u8>,
+}
+
+impl Transport {
+    pub(super) fn bind(peers: Arc<Peers>, shard: usize) -> anyhow::Result<Self> {
+        let port = get_shard_address(peers.shards[peers.machine].0, shard).port();
+        let socket = UdpSocket::bind((Ipv4Addr::UNSPECIFIED, port))
+            .with_context(|| format!("cannot bind UDP port {port}"))?;
+        socket.set_nonblocking(true)?;
+        system::set_buffer_sizes(&socket, SOCKET_BUFFER_SIZE)?;
+        Ok(Self {
+            peer_addresses: peers.shards.iter().map(|(address, _)| *address.ip()).collect(),
+            peers,
+            socket,
+            outputs: FxHashMap::default(),
+            pending_destinations: Vec::new(),
+            inputs: FxHashMap::default(),
+            buffer: vec![0; 65_536],
+        })
+    }
+
+    /// Queues a packet until the next [`flush`](Self::flush).
+    pub(super) fn send_packet(&mut self, machine: usize, shard_key: usize, packet: &RemotePacket) {
+        let (address, shard_count) = self.peers.shards[machine];
+        let destination = get_shard_address(address, shard_key % shard_count);
+        let (packet_count, datagram) = self.outputs.entry(destination).or_default();
+        if datagram.is_empty() {
+            self.pending_destinations.push(destination);
+            datagram.put_u64(*packet_count);
+        }
+        *packet_count += 1;
+        datagram.put_i64(packet.monotonic_time_ns - self.peers.clock_offset_ns);
+        datagram.put_u32(get_interface_index(packet.source));
+        datagram.put_u8(STAGES.iter().position(|&stage| stage == packet.stage).unwrap_or(0) as u8);
+        datagram.put_u16(packet.packet.as_bytes().len() as u16);
+        datagram.put_slice(packet.packet.as_bytes());
+        if datagram.len() >= FULL_DATAGRAM_LENGTH {
+            send_datagram(&self.socket, destination, datagram);
+        }
+    }
+
+    pub(super) fn flush(&mut self) {
+        for destination in self.pending_destinations.drain(..) {
+            let datagram = &mut self.outputs.entry(destination).or_default().1;
+            send_datagram(&self.socket, destination, datagram);
+        }
+    }
+
+    /// Returns the packets of some waiting datagrams, and whether more may be waiting.
+    pub(super) fn receive_packets(&mut self) -> (Vec<RemotePacket>, bool) {
+        let mut packets = Vec::new();
+        for _ in 0..BATCH_SIZE {
+            let Ok((length, SocketAddr::V4(source))) = self.socket.recv_from(&mut self.buffer)
+            else {
+                return (packets, false);
+            };
+            let mut datagram = &self.buffer[..length];
+            let first_number = datagram.try_get_u64().ok();
+            let Some(first_number) =
+                first_number.filter(|_| self.peer_addresses.contains(source.ip()))
+            else {
+                continue;
+            };
+            let previous_count = packets.len();
+            let offset_ns = self.peers.clock_offset_ns;
+            packets.extend(std::iter::from_fn(|| parse_packet(&mut datagram, offset_ns)));
+            let packet_count = (packets.len() - previous_count) as u64;
+            let (highest_number, received_count) = self.inputs.entry(source).or_default();
+            *highest_number = first_number.saturating_add(packet_count).max(*highest_number);
+            *received_count += packet_count;
+        }
+        (packets, true)
+    }
+
+    /// Returns how many packets from other machines did not arrive.
+    pub(super) fn count_lost(&self) -> u64 {
+        self.inputs.values().map(|(highest, received)| highest.saturating_sub(*received)).sum()
+    }
+}
+
+impl AsFd for Transport {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.socket.as_fd()
+    }
+}
+
+fn get_shard_address(first: SocketAddrV4, shard: usize) -> SocketAddrV4 {
+    SocketAddrV4::new(*first.ip(), first.port().wrapping_add(shard as u16))
+}
+
+fn send_datagram(socket: &UdpSocket, destination: SocketAddrV4, datagram: &mut Vec<u8>) {
+    if !datagram.is_empty() {
+        // The receiver counts a datagram that could not be sent as lost.
+        _ = socket.send_to(datagram, destination);
+        datagram.clear();
+    }
+}
+
+fn parse_packet(datagram: &mut &[u8], clock_offset_ns: i64) -> Option<RemotePacket> {
+    let monotonic_time_ns = datagram.try_get_i64().ok()?.checked_add(clock_offset_ns)?.max(0);
+    let source = find_interface_owner(datagram.try_get_u32().ok()?)?;
+    let stage = *STAGES.get(usize::from(datagram.try_get_u8().ok()?))?;
+    let length = usize::from(datagram.try_get_u16().ok()?);
+    let packet = Packet::split(datagram.split_off(..length)?, 0)?.next()?;
+    Some(RemotePacket { monotonic_time_ns, source, stage, packet })
+}

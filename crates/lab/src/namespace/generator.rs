@@ -1,0 +1,174 @@
+//! The generator processes, which run the workload's applications on real sockets.
+//!
+//! They are processes, not threads, because a large scenario has more sockets than one process may
+//! open. Each reads [`Request`]s on standard input and writes [`Response`]s to standard output.
+
+mod event_loop;
+mod sockets;
+
+use std::io::BufReader;
+use std::path::PathBuf;
+use std::process::{Child, ChildStdin, Command, Stdio};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::{self, JoinHandle};
+
+use anyhow::Context;
+use nestgate_wire::Role;
+use serde::{Deserialize, Serialize};
+
+pub use self::event_loop::run_generator;
+use super::channel::{read_message, write_message};
+use super::clock::ReferenceClock;
+use super::network::Network;
+use super::{RecordSender, system};
+use crate::history::{Host, Record};
+use crate::scenario::Plan;
+
+/// The most flows that are planned for one process, well below the usual hard limit on descriptors.
+const MAX_FLOWS_PER_PROCESS: usize = 3000;
+/// With more cores, each side of the tunnel gets one process for this many.
+const CORES_PER_PROCESS: usize = 5;
+/// Fewer flows do not justify another process.
+const MIN_FLOWS_PER_PROCESS: usize = 20;
+
+/// The first message to a generator.
+#[derive(Serialize, Deserialize)]
+struct Job {
+    scenario_text: String,
+    scenario_path: PathBuf,
+    hosts: Vec<HostJob>,
+}
+
+/// The applications of one host in one generator.
+#[derive(Clone, Serialize, Deserialize)]
+struct HostJob {
+    host: Host,
+    namespace_path: PathBuf,
+    /// This process's index among those of the host, and their number.
+    shard: (usize, usize),
+}
+
+/// A later message to a generator.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Request {
+    Start(ReferenceClock),
+    SetReading { flows: Vec<usize>, is_enabled: bool },
+    Finish,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Response {
+    Listening,
+    Records { records: Vec<Record>, is_idle: bool },
+    Finished,
+}
+
+/// The generators of this machine.
+pub(super) struct Generators {
+    processes: Vec<GeneratorProcess>,
+}
+
+struct GeneratorProcess {
+    child: Child,
+    input: ChildStdin,
+    is_idle: Arc<AtomicBool>,
+    reader: JoinHandle<anyhow::Result<()>>,
+}
+
+impl Generators {
+    /// Starts the processes, and returns when their sockets listen.
+    pub(super) fn start(
+        plan: &Plan,
+        network: &Network,
+        records: &RecordSender,
+    ) -> anyhow::Result<Self> {
+        let scenario_text = plan.scenario.to_toml();
+        let processes = super::netns::map_in_parallel(&assign_hosts(plan, network), |hosts| {
+            let job = Job {
+                scenario_text: scenario_text.clone(),
+                scenario_path: plan.scenario.path.clone(),
+                hosts: hosts.clone(),
+            };
+            GeneratorProcess::start(&job, records.clone()).context("cannot start a generator")
+        })?;
+        Ok(Self { processes })
+    }
+
+    pub(super) fn send_request(&mut self, request: &Request) -> anyhow::Result<()> {
+        let mut inputs = self.processes.iter_mut().map(|process| &mut process.input);
+        inputs.try_for_each(|input| write_message(input, request)).context("a generator exited")
+    }
+
+    /// Whether every flow has ended.
+    pub(super) fn is_idle(&self) -> bool {
+        self.processes.iter().all(|process| process.is_idle.load(Ordering::Relaxed))
+    }
+
+    /// Collects the last records, and stops the processes.
+    pub(super) fn finish(mut self) -> anyhow::Result<()> {
+        self.send_request(&Request::Finish)?;
+        let mut children = Vec::new();
+        for GeneratorProcess { child, input, reader, .. } in self.processes {
+            reader.join().expect("the reader does not panic").context("a generator exited")?;
+            children.push((child, input));
+        }
+        // Only now may sockets close, or another generator would record the resets.
+        children.into_iter().try_for_each(|(mut child, _)| Ok(child.kill()?))
+    }
+}
+
+impl GeneratorProcess {
+    fn start(job: &Job, record_sender: RecordSender) -> anyhow::Result<Self> {
+        let mut command = Command::new(std::env::current_exe()?);
+        command.args(["lab", "generate"]).stdin(Stdio::piped()).stdout(Stdio::piped());
+        let mut child = command.spawn()?;
+        let mut input = child.stdin.take().context("no input pipe")?;
+        let mut output = BufReader::new(child.stdout.take().context("no output pipe")?);
+        write_message(&mut input, job)?;
+        read_message::<Response>(&mut output)?;
+        let is_idle = Arc::new(AtomicBool::new(false));
+        let idle_flag = is_idle.clone();
+        let reader = thread::spawn(move || {
+            while let Response::Records { records, is_idle } = read_message(&mut output)? {
+                idle_flag.store(is_idle, Ordering::Relaxed);
+                _ = record_sender.send(records);
+            }
+            Ok(())
+        });
+        Ok(Self { child, input, is_idle, reader })
+    }
+}
+
+/// Distributes the hosts over processes. Shops share processes, and a connector has several.
+fn assign_hosts(plan: &Plan, network: &Network) -> Vec<Vec<HostJob>> {
+    let list_hosts = |role| {
+        let nodes = network.nodes.iter().filter(move |(gateway, _)| gateway.role == role);
+        nodes.map(|(gateway, node)| (gateway.index, node.get_application_namespace().get_path()))
+    };
+    let count_processes = |flow_count: usize, core_count: usize| {
+        (core_count / CORES_PER_PROCESS)
+            .min(flow_count / MIN_FLOWS_PER_PROCESS)
+            .max(flow_count.div_ceil(MAX_FLOWS_PER_PROCESS))
+            .max(1)
+    };
+    let core_count = system::get_core_count();
+    let flow_count = list_hosts(Role::Shop).map(|(shop, _)| plan.shops[shop].flows.len()).sum();
+    let mut jobs = vec![Vec::new(); count_processes(flow_count, core_count)];
+    for (position, (shop, namespace_path)) in list_hosts(Role::Shop).enumerate() {
+        let index = position % jobs.len();
+        jobs[index].push(HostJob { host: Host::Shop(shop), namespace_path, shard: (0, 1) });
+    }
+    let cores_per_connector = core_count / list_hosts(Role::Connector).count().max(1);
+    // When connectors fail, the others take their flows.
+    let flow_count = plan.flows.len().min(2 * plan.flows.len() / plan.connector_count);
+    let shard_count = count_processes(flow_count, cores_per_connector);
+    for (connector, namespace_path) in list_hosts(Role::Connector) {
+        jobs.extend((0..shard_count).map(|index| {
+            let (host, namespace_path) = (Host::Connector(connector), namespace_path.clone());
+            vec![HostJob { host, namespace_path, shard: (index, shard_count) }]
+        }));
+    }
+    jobs.retain(|hosts| !hosts.is_empty());
+    jobs
+}

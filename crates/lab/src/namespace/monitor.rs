@@ -1,0 +1,203 @@
+//! Records what the gateways report, and what they use.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader, BufWriter, Write};
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::mpsc::{self, RecvTimeoutError, Sender};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use nestgate_node::{ClassCounters, Status};
+use nestgate_runtime::admin::fetch_status;
+use nestgate_runtime::event_log::{LogEvent, LogLine};
+use nestgate_wire::{Role, Timestamp};
+use serde_json::json;
+
+use super::clock::ReferenceClock;
+use super::netns::map_in_parallel;
+use super::network::get_gateway_name;
+use super::stack::{ADMIN_SOCKET_NAME, FLOW_LOG_NAME};
+use super::testbed::{Gateway, Gateways, Testbed};
+use super::{RecordSender, system};
+use crate::history::{GatewayEvent, GatewayIndex, Record};
+use crate::scenario::Plan;
+
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+/// Up to this many gateways, `status.jsonl` has every sample. Above it, only those at the end of
+/// warm-up and of traffic, because a snapshot stalls a large hub.
+const MAX_GATEWAYS_FOR_STATUS_SERIES: usize = 100;
+
+/// A thread that samples the gateways of this machine.
+pub(super) struct Monitor {
+    stop_sender: Sender<()>,
+    thread: JoinHandle<anyhow::Result<()>>,
+}
+
+struct Sampler {
+    plan: Arc<Plan>,
+    gateways: Arc<Gateways>,
+    clock: ReferenceClock,
+    records: RecordSender,
+    status_log: Option<BufWriter<File>>,
+}
+
+impl Monitor {
+    pub(super) fn start(
+        testbed: &Testbed,
+        clock: ReferenceClock,
+        records: RecordSender,
+    ) -> anyhow::Result<Self> {
+        let status_path =
+            testbed.options.log_directory.as_ref().map(|path| path.join("status.jsonl"));
+        let mut sampler = Sampler {
+            plan: testbed.plan.clone(),
+            gateways: testbed.gateways.clone(),
+            clock,
+            records,
+            status_log: status_path.map(File::create).transpose()?.map(BufWriter::new),
+        };
+        let (stop_sender, stop_receiver) = mpsc::channel();
+        let thread = thread::spawn(move || {
+            for (time, needs_status) in sampler.list_sample_times() {
+                if stop_receiver.recv_timeout(clock.get_delay(time))
+                    != Err(RecvTimeoutError::Timeout)
+                {
+                    break;
+                }
+                sampler.sample_processes();
+                if needs_status {
+                    sampler.sample_status()?;
+                }
+            }
+            sampler.sample_processes();
+            Ok(sampler.status_log.map_or(Ok(()), |mut log| log.flush())?)
+        });
+        Ok(Self { stop_sender, thread })
+    }
+
+    /// Takes the last sample.
+    pub(super) fn finish(self) -> anyhow::Result<()> {
+        drop(self.stop_sender);
+        self.thread.join().expect("the monitor does not panic")
+    }
+}
+
+impl Sampler {
+    /// Lists the times of the samples, and whether each includes the gateways' status.
+    fn list_sample_times(&self) -> BTreeMap<Timestamp, bool> {
+        let has_series =
+            self.status_log.is_some() && self.gateways.len() <= MAX_GATEWAYS_FOR_STATUS_SERIES;
+        (0..)
+            .map(|count| (Timestamp::ZERO + SAMPLE_INTERVAL * count, has_series))
+            .take_while(|(time, _)| *time <= self.plan.get_drain_deadline())
+            .chain([(self.plan.to_timestamp(0.0), true), (self.plan.get_stop_time(), true)])
+            .collect()
+    }
+
+    fn sample_processes(&self) {
+        let records = self.gateways.iter().filter_map(|(&gateway, Gateway { process, .. })| {
+            let read_usage = || {
+                let host_pid = process.get_host_pid()?;
+                Some(GatewayEvent::Usage {
+                    cpu_micros: system::read_cpu_micros(host_pid)?,
+                    peak_rss_bytes: system::read_peak_memory(host_pid)?,
+                })
+            };
+            let event = process
+                .poll_unexpected_exit()
+                .map(GatewayEvent::UnexpectedExit)
+                .or_else(read_usage)?;
+            Some(Record::Gateway { time: self.clock.get_time(), gateway, event })
+        });
+        _ = self.records.send(records.collect());
+    }
+
+    fn sample_status(&mut self) -> anyhow::Result<()> {
+        for (&index, gateway) in
+            self.gateways.iter().filter(|(_, gateway)| gateway.process.is_responsive())
+        {
+            // A fault can stop the gateway at any moment.
+            let Ok(workers) = fetch_status(&gateway.directory.join(ADMIN_SOCKET_NAME)) else {
+                continue;
+            };
+            let time = self.clock.get_time();
+            if let Some(log) = &mut self.status_log {
+                let time_s = self.plan.scenario.run.to_seconds(time);
+                writeln!(log, "{}", json!({ "time_s": time_s, "workers": workers }))?;
+            }
+            let event = GatewayEvent::Counters(Box::new(sum_counters(&workers)?));
+            _ = self.records.send(vec![Record::Gateway { time, gateway: index, event }]);
+        }
+        Ok(())
+    }
+}
+
+/// Converts the flow logs of stopped gateways to records, and keeps copies in `log_directory`.
+pub(super) fn collect_flow_logs(
+    gateways: &Gateways,
+    clock: ReferenceClock,
+    log_directory: Option<&Path>,
+    records: &RecordSender,
+) -> anyhow::Result<()> {
+    map_in_parallel(&Vec::from_iter(gateways), |&(&index, gateway)| {
+        _ = records.send(convert_flow_log(index, gateway, clock));
+        let path = gateway.directory.join(FLOW_LOG_NAME);
+        if let Some(directory) = log_directory.filter(|_| path.exists()) {
+            fs::copy(path, directory.join(format!("{}-{FLOW_LOG_NAME}", get_gateway_name(index))))?;
+        }
+        Ok(())
+    })
+    .map(drop)
+}
+
+/// Iterates over a gateway's flow log, without a line that a kill has truncated.
+pub(super) fn read_flow_log(gateway: &Gateway) -> impl Iterator<Item = LogLine> {
+    let file = File::open(gateway.directory.join(FLOW_LOG_NAME));
+    let lines =
+        file.into_iter().flat_map(|file| BufReader::new(file).lines().map_while(Result::ok));
+    lines.filter_map(|line| serde_json::from_str(&line).ok())
+}
+
+/// Returns the policy events, and the last line of each flow.
+fn convert_flow_log(index: GatewayIndex, gateway: &Gateway, clock: ReferenceClock) -> Vec<Record> {
+    let mut records = Vec::new();
+    let mut flows = BTreeMap::new();
+    for LogLine { monotonic_ns, event, .. } in read_flow_log(gateway) {
+        let time = clock.convert_monotonic_time(monotonic_ns as i64);
+        let create_record = |event| Record::Gateway { time, gateway: index, event };
+        match event {
+            LogEvent::Started => records.extend(std::mem::take(&mut flows).into_values()),
+            LogEvent::PolicyApplied { version } => {
+                records.push(create_record(GatewayEvent::PolicyApplied(version)));
+            }
+            LogEvent::PolicyAcknowledged { version } => {
+                records.push(create_record(GatewayEvent::PolicyAcknowledged(version)));
+            }
+            LogEvent::Flow { worker, record } => {
+                let peer_index = record.peer.rsplit('-').next().and_then(|text| text.parse().ok());
+                let shop = if index.role == Role::Shop { Some(index.index) } else { peer_index };
+                let Some(shop) = shop else { continue };
+                let key = (worker, record.flow);
+                flows.insert(
+                    key,
+                    create_record(GatewayEvent::Flow { shop, record: Box::new(record) }),
+                );
+            }
+        }
+    }
+    records.extend(flows.into_values());
+    records
+}
+
+/// Adds the workers' counters field by field.
+fn sum_counters(workers: &[Status]) -> anyhow::Result<[ClassCounters; 4]> {
+    let mut sums = <[BTreeMap<String, u64>; 4]>::default();
+    for (class, counters) in workers.iter().flat_map(|status| status.classes.iter().enumerate()) {
+        for (name, value) in serde_json::from_value::<BTreeMap<String, u64>>(json!(counters))? {
+            *sums[class].entry(name).or_default() += value;
+        }
+    }
+    Ok(serde_json::from_value(json!(sums))?)
+}

@@ -1,0 +1,98 @@
+//! A program in a node that can be killed, frozen and started again.
+
+use std::fs::{self, File};
+use std::path::PathBuf;
+use std::process::{Child, Command, ExitStatus, Stdio};
+use std::sync::{Arc, Mutex};
+
+use anyhow::Context;
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+
+use super::netns::NetworkNamespace;
+use super::{lock, system};
+
+/// How much of a log an error message quotes.
+const QUOTED_LINE_COUNT: usize = 5;
+
+pub(super) struct Process {
+    pub(super) namespace: Arc<NetworkNamespace>,
+    /// Receives standard output and standard error.
+    log_path: PathBuf,
+    instance: Mutex<Option<Instance>>,
+}
+
+struct Instance {
+    child: Child,
+    host_pid: u32,
+    is_paused: bool,
+    is_exit_expected: bool,
+}
+
+impl Process {
+    pub(super) fn new(namespace: Arc<NetworkNamespace>, log_path: PathBuf) -> Self {
+        Self { namespace, log_path, instance: Mutex::new(None) }
+    }
+
+    /// Starts `command`, in place of the running program if there is one.
+    pub(super) fn start(&self, mut command: Command) -> anyhow::Result<()> {
+        self.kill();
+        let log = File::options().create(true).append(true).open(&self.log_path);
+        let log = log.with_context(|| format!("cannot open {}", self.log_path.display()))?;
+        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        let child = self.namespace.spawn(&mut command)?;
+        let host_pid = system::get_host_pid(&child)?;
+        let instance = Instance { child, host_pid, is_paused: false, is_exit_expected: false };
+        *lock(&self.instance) = Some(instance);
+        Ok(())
+    }
+
+    /// Sends `SIGKILL`, and waits until the program has exited.
+    pub(super) fn kill(&self) {
+        if let Some(mut instance) = lock(&self.instance).take() {
+            _ = instance.child.kill();
+            _ = instance.child.wait();
+        }
+    }
+
+    /// Sends `SIGSTOP` or `SIGCONT`.
+    pub(super) fn set_paused(&self, is_paused: bool) {
+        if let Some(instance) = lock(&self.instance).as_mut() {
+            instance.is_paused = is_paused;
+            let signal = if is_paused { Signal::SIGSTOP } else { Signal::SIGCONT };
+            _ = kill(Pid::from_raw(instance.child.id() as i32), signal);
+        }
+    }
+
+    /// Announces that the program will exit with status 0.
+    pub(super) fn expect_exit(&self) {
+        if let Some(instance) = lock(&self.instance).as_mut() {
+            instance.is_exit_expected = true;
+        }
+    }
+
+    /// Returns the running program's process ID outside the sandbox.
+    pub(super) fn get_host_pid(&self) -> Option<u32> {
+        lock(&self.instance).as_ref().map(|instance| instance.host_pid)
+    }
+
+    /// Whether the program runs and is not frozen.
+    pub(super) fn is_responsive(&self) -> bool {
+        lock(&self.instance).as_ref().is_some_and(|instance| !instance.is_paused)
+    }
+
+    /// Reaps the program if it has exited. Returns a description, once, if that was unexpected.
+    pub(super) fn poll_unexpected_exit(&self) -> Option<String> {
+        let mut instance = lock(&self.instance);
+        let status = instance.as_mut()?.child.try_wait().ok()??;
+        let is_expected = instance.take()?.is_exit_expected && status.success();
+        (!is_expected).then(|| self.describe_exit(status))
+    }
+
+    fn describe_exit(&self, status: ExitStatus) -> String {
+        let log = fs::read_to_string(&self.log_path).unwrap_or_default();
+        let lines: Vec<_> = log.lines().collect();
+        let last_lines = lines[lines.len().saturating_sub(QUOTED_LINE_COUNT)..].join(" | ");
+        format!("{status}; its log ends with: {last_lines}")
+    }
+}

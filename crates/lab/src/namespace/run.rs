@@ -1,0 +1,157 @@
+//! One run of a scenario, from set-up to the last record.
+
+use std::sync::{Arc, mpsc};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use nestgate_wire::{Role, Timestamp};
+
+use super::clock::{ReferenceClock, read_monotonic_time_ns};
+use super::fault::FaultInjector;
+use super::generator::{Generators, Request};
+use super::monitor::{Monitor, collect_flow_logs};
+use super::progress::Progress;
+use super::testbed::Testbed;
+use super::{Options, RecordSender, Sandbox};
+use crate::history::{HarnessRecord, Record};
+use crate::scenario::{FaultKind, Plan};
+
+/// The time for every emulator and generator to prepare for the start of warm-up.
+const START_DELAY: Duration = Duration::from_millis(300);
+/// How often the machines add their byte counts.
+const STEP_INTERVAL: Duration = Duration::from_millis(100);
+/// The drain ends when all applications have been idle for this long. It exceeds the interval at
+/// which gateways log open flows, and the delay of a connection that is still being forwarded.
+const IDLE_TIME: Duration = Duration::from_millis(1200);
+
+/// Runs this machine's part of a scenario, and passes every record to `handle_record`.
+pub fn run_scenario(
+    sandbox: &Sandbox,
+    plan: Arc<Plan>,
+    options: Options,
+    mut handle_record: impl FnMut(&Record) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    let (sender, receiver) = mpsc::channel::<Vec<Record>>();
+    thread::scope(|scope| {
+        let runner = scope.spawn(move || run_testbed(sandbox, plan, options, &sender));
+        // After an error, other threads can still hold senders, so the channel stays open.
+        loop {
+            let is_last_pass = runner.is_finished();
+            receiver.try_iter().flatten().try_for_each(|record| handle_record(&record))?;
+            if is_last_pass {
+                return runner.join().expect("the runner does not panic");
+            }
+            thread::sleep(STEP_INTERVAL / 5);
+        }
+    })
+}
+
+fn run_testbed(
+    sandbox: &Sandbox,
+    plan: Arc<Plan>,
+    options: Options,
+    records: &RecordSender,
+) -> anyhow::Result<()> {
+    let setup_start = Instant::now();
+    eprintln!(
+        "{}: {} shops, {} hubs, {} connectors, {} flows",
+        plan.scenario.name,
+        plan.shops.len(),
+        plan.hub_count,
+        plan.connector_count,
+        plan.flows.len()
+    );
+    let mut testbed = Testbed::start(sandbox, plan.clone(), options)?;
+    let mut generators = Generators::start(&plan, &testbed.network, records)?;
+    let clock = agree_on_start(&mut testbed)?;
+    generators.send_request(&Request::Start(clock))?;
+    testbed.emulator.start_run(plan.clone(), clock, records);
+    let monitor = Monitor::start(&testbed, clock, records.clone())?;
+    eprintln!("the gateways are ready after {:.1} s", setup_start.elapsed().as_secs_f64());
+
+    run_schedule(&mut testbed, &mut generators, clock, records)?;
+
+    monitor.finish()?;
+    // A frozen gateway acknowledges nothing that the applications no longer read, and resets no
+    // connection.
+    testbed.gateways.values().for_each(|gateway| gateway.process.set_paused(true));
+    testbed.cluster.synchronize()?;
+    testbed.emulator.stop();
+    generators.finish()?;
+    let log_directory = testbed.options.log_directory.as_deref();
+    collect_flow_logs(&testbed.gateways, clock, log_directory, records)?;
+    _ = records.send(vec![measure_clock_error(&mut testbed)?]);
+    if testbed.placement.machine == 0 {
+        _ = records.send(list_unapplied_fields(&plan));
+    }
+    Ok(())
+}
+
+/// Returns this machine's view of the reference clock, whose origin machine 0 chooses.
+fn agree_on_start(testbed: &mut Testbed) -> anyhow::Result<ReferenceClock> {
+    testbed.cluster.synchronize()?;
+    let origin_ns = read_monotonic_time_ns() as u64 + START_DELAY.as_nanos() as u64;
+    let proposal = if testbed.placement.machine == 0 { origin_ns } else { 0 };
+    let origin_ns = testbed.cluster.sum(vec![proposal])?[0] as i64;
+    Ok(ReferenceClock { origin_ns: origin_ns + testbed.clock_offset.offset_ns })
+}
+
+/// Injects the faults until the drain ends. The sequence of steps depends only on the plan and on
+/// sums over all machines, so it is the same on each.
+fn run_schedule(
+    testbed: &mut Testbed,
+    generators: &mut Generators,
+    clock: ReferenceClock,
+    records: &RecordSender,
+) -> anyhow::Result<()> {
+    let plan = testbed.plan.clone();
+    let mut injector = FaultInjector::new(&plan, clock, records.clone());
+    let mut progress = Progress::new(&plan);
+    let mut last_activity = plan.get_stop_time();
+    let mut time = Timestamp::ZERO;
+    while time < plan.get_drain_deadline().min(last_activity + IDLE_TIME) {
+        time += STEP_INTERVAL;
+        while injector.poll_timeout() <= time {
+            thread::sleep(clock.get_delay(injector.poll_timeout()));
+            if let Some((index, gateways)) = injector.run_step(testbed, generators)? {
+                progress.print_fault(index, &gateways);
+            }
+        }
+        thread::sleep(clock.get_delay(time));
+        let counts = [
+            vec![u64::from(!generators.is_idle())],
+            testbed.emulator.get_byte_counts(Role::Hub),
+            testbed.emulator.get_byte_counts(Role::Connector),
+        ];
+        let sums = testbed.cluster.sum(counts.concat())?;
+        let (hub_bytes, connector_bytes) = sums[1..].split_at(plan.hub_count);
+        injector.record_traffic(time, hub_bytes, connector_bytes);
+        progress.print_status(time, hub_bytes);
+        if sums[0] > 0 {
+            last_activity = last_activity.max(time);
+        }
+    }
+    progress.clear_line();
+    Ok(())
+}
+
+/// Bounds the error of the clock offset over the run: that of the first measurement, or that of a
+/// second one plus the drift between the two.
+fn measure_clock_error(testbed: &mut Testbed) -> anyhow::Result<Record> {
+    testbed.cluster.synchronize()?;
+    let (first, last) = (testbed.clock_offset, testbed.cluster.measure_clock_offset()?);
+    let error_ns = first.error_ns.max((last.offset_ns - first.offset_ns).abs() + last.error_ns);
+    let clock_error_micros = (error_ns as u64).div_ceil(1000);
+    Ok(Record::Harness(HarnessRecord { clock_error_micros, ..HarnessRecord::default() }))
+}
+
+/// Namespaces cannot give a process its own wall clock.
+fn list_unapplied_fields(plan: &Plan) -> Vec<Record> {
+    let has_clock = plan.scenario.shops.iter().any(|group| group.clock.is_some());
+    let has_step = plan.faults.iter().any(|fault| fault.kind == FaultKind::ClockStep);
+    let fields = [("clock", has_clock), ("clock_step", has_step)].into_iter();
+    fields
+        .filter(|(_, is_used)| *is_used)
+        .map(|(name, _)| Record::NotApplied(name.to_owned()))
+        .collect()
+}

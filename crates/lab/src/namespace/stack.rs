@@ -1,0 +1,131 @@
+//! What runs as the gateways: the only module that knows their programs and files.
+
+use std::ffi::OsString;
+use std::net::SocketAddr;
+use std::path::Path;
+use std::str::FromStr;
+
+use nestgate_runtime::config::{GatewayConfig, InterceptConfig, UplinkConfig};
+use nestgate_runtime::deployment::Deployment;
+use nestgate_wire::{Role, hash_with_label};
+
+use super::Options;
+use super::network::{LAN_INTERFACE, get_gateway_name, get_wan_interface};
+use crate::history::GatewayIndex;
+use crate::scenario::{Nameplate, Plan, UplinkPlan};
+use crate::topology::{self, APPLICATION_PREFIX, HUB_PORT};
+
+/// The files in a gateway's directory. They are outside its state directory, which faults replace.
+pub(super) const FLOW_LOG_NAME: &str = "flows.jsonl";
+pub(super) const ADMIN_SOCKET_NAME: &str = "admin.sock";
+
+/// The value of `--stack`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stack {
+    /// The product.
+    Coupled,
+    /// No gateways, only the links. It serves to calibrate them under `lab up`.
+    None,
+}
+
+impl Stack {
+    const NAMES: [(Self, &str); 2] = [(Self::Coupled, "coupled"), (Self::None, "none")];
+
+    /// Returns the name on the command line and in reports.
+    pub fn get_name(self) -> &'static str {
+        Self::NAMES.iter().find(|(stack, _)| *stack == self).map_or("", |(_, name)| name)
+    }
+
+    /// Whether the gateways have a flow log, an admin socket and a policy.
+    pub(super) fn is_nestgate(self) -> bool {
+        self == Self::Coupled
+    }
+
+    /// Returns the program and arguments that run in a gateway's namespace; empty for none.
+    pub(super) fn build_command_line(
+        self,
+        gateway: GatewayIndex,
+        deployment: &Deployment,
+    ) -> anyhow::Result<Vec<OsString>> {
+        Ok(match self {
+            Self::Coupled => vec![
+                std::env::current_exe()?.into(),
+                gateway.role.to_string().into(),
+                "--config".into(),
+                deployment.get_config_path(&get_gateway_name(gateway)).into(),
+            ],
+            Self::None => Vec::new(),
+        })
+    }
+}
+
+impl FromStr for Stack {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let entry = Self::NAMES.iter().find(|(_, name)| name.eq_ignore_ascii_case(text));
+        let names = Self::NAMES.map(|(_, name)| name).join(", ");
+        entry.map(|(stack, _)| *stack).ok_or_else(|| format!("expected one of: {names}"))
+    }
+}
+
+/// Builds the deployment of all machines. Its keys derive from the scenario's seed.
+pub(super) fn build_deployment(plan: &Plan, options: &Options, directory: &Path) -> Deployment {
+    let mut deployment = Deployment::new(directory, derive_key_seed(plan));
+    let get_name = |role, index| get_gateway_name(GatewayIndex { role, index });
+    for hub in 0..plan.hub_count {
+        let site = topology::get_site_name(plan.get_hub_site(hub));
+        let addresses = vec![SocketAddr::from((topology::get_hub_address(hub), HUB_PORT))];
+        let name = get_name(Role::Hub, hub);
+        let config = deployment.add_hub(&name, &site, addresses, options.hub_worker_count);
+        config.listen = SocketAddr::from(([0; 4], HUB_PORT));
+        set_lab_paths(&mut config.gateway);
+        deployment.policy.hubs[hub].connector_addresses =
+            vec![(topology::get_hub_inner_address(hub), HUB_PORT).into()];
+    }
+    for connector in 0..plan.connector_count {
+        let config = deployment.add_connector(&get_name(Role::Connector, connector));
+        config.workers = options.connector_worker_count;
+        config.intercept = Some(InterceptConfig::default());
+        set_lab_paths(&mut config.gateway);
+    }
+    for (index, shop) in plan.shops.iter().enumerate() {
+        let uplinks = plan.uplinks[shop.uplinks.clone()].iter().map(build_uplink_config).collect();
+        let prefixes = vec![topology::get_lan_prefix(index).into()];
+        let config =
+            deployment.add_shop(&get_name(Role::Shop, index), &shop.group, prefixes, uplinks);
+        config.intercept = Some(InterceptConfig {
+            interfaces: vec![LAN_INTERFACE.to_owned()],
+            prefixes: vec![APPLICATION_PREFIX.into()],
+            ..InterceptConfig::default()
+        });
+        set_lab_paths(&mut config.gateway);
+    }
+    topology::set_policy_rules(&mut deployment.policy, &plan.scenario.policies[0]);
+    deployment
+}
+
+pub(super) fn derive_key_seed(plan: &Plan) -> [u8; 32] {
+    hash_with_label(b"nestgate lab keys", &plan.scenario.seed.to_le_bytes())
+}
+
+fn set_lab_paths(config: &mut GatewayConfig) {
+    config.flow_log = Some(FLOW_LOG_NAME.into());
+    config.admin_socket = Some(ADMIN_SOCKET_NAME.into());
+}
+
+fn build_uplink_config(uplink: &UplinkPlan) -> UplinkConfig {
+    let profile = &uplink.profile;
+    let (up, down) = match profile.nameplate_mbit {
+        Some(Nameplate::Symmetric(rate)) => (rate, rate),
+        Some(Nameplate::Asymmetric { up, down }) => (up, down),
+        None => (profile.up.rate_mbit, profile.down.rate_mbit),
+    };
+    let interface = get_wan_interface(uplink.socket);
+    UplinkConfig {
+        metered: profile.metered,
+        nameplate_mbit: Some(nestgate_runtime::config::Nameplate { up, down }),
+        interface: Some(interface.clone()),
+        ..UplinkConfig::new(&interface, uplink.kind)
+    }
+}

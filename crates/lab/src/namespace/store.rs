@@ -1,0 +1,160 @@
+//! The lab's store: a directory, or etcd members inside the hubs' failure domains.
+
+use std::net::SocketAddr;
+use std::path::Path;
+use std::str::FromStr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use nestgate_runtime::config::{ConfigFile, OperatorConfig, StoreConfig};
+use nestgate_runtime::deployment::Deployment;
+use nestgate_runtime::store::{EtcdMember, PushOptions, StaleVersion, Store, create_etcd_cluster};
+use nestgate_wire::PolicyVersion;
+
+use super::process::Process;
+use super::stack::derive_key_seed;
+use crate::scenario::{Plan, PolicySpec};
+use crate::topology::{get_hub_inner_address, set_policy_rules};
+
+const ETCD_CLIENT_PORT: u16 = 2379;
+/// How long an operation is retried while the store has no leader or no majority.
+const STORE_TIMEOUT: Duration = Duration::from_secs(60);
+const RETRY_DELAY: Duration = Duration::from_millis(50);
+
+/// The value of `--store`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StoreKind {
+    /// A directory on each machine, outside the hubs' failure domains.
+    File,
+    /// etcd, with members beside the first hubs.
+    Etcd,
+}
+
+impl FromStr for StoreKind {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        match text.to_ascii_lowercase().as_str() {
+            "file" => Ok(Self::File),
+            "etcd" => Ok(Self::Etcd),
+            _ => Err("expected file or etcd"),
+        }
+    }
+}
+
+/// The etcd member beside one hub.
+pub(super) struct StoreMember {
+    pub(super) process: Process,
+    member: EtcdMember,
+    /// Incremented by each kill, which cancels a rejoin in progress.
+    kill_count: AtomicU64,
+}
+
+/// Writes the members' directories, and points `deployment` to them. Member `i` belongs to hub `i`,
+/// and consecutive hubs are in different sites.
+pub(super) fn provision_etcd(
+    plan: &Plan,
+    deployment: &mut Deployment,
+    directory: &Path,
+) -> anyhow::Result<Vec<EtcdMember>> {
+    let addresses: Vec<_> = (0..count_members(plan))
+        .map(|hub| SocketAddr::from((get_hub_inner_address(hub), ETCD_CLIENT_PORT)))
+        .collect();
+    let (members, config) = create_etcd_cluster(directory, &addresses, derive_key_seed(plan))?;
+    deployment.store = StoreConfig::Etcd(config);
+    Ok(members)
+}
+
+pub(super) fn count_members(plan: &Plan) -> usize {
+    match plan.hub_count {
+        ..3 => 1,
+        3..5 => 3,
+        5.. => 5,
+    }
+}
+
+impl StoreMember {
+    /// Starts a member of a new cluster.
+    pub(super) fn start(member: EtcdMember, process: Process) -> anyhow::Result<Arc<Self>> {
+        process.start(member.build_command(true)?).context("--store etcd needs etcd")?;
+        Ok(Arc::new(Self { process, member, kill_count: AtomicU64::new(0) }))
+    }
+
+    pub(super) fn kill(&self) {
+        self.kill_count.fetch_add(1, Ordering::Relaxed);
+        self.process.kill();
+    }
+
+    /// Starts the member again. With a stale or lost disk it rejoins as a learner, as
+    /// `nestgate store rejoin` does, which blocks until a majority is reachable.
+    pub(super) fn restart(&self, is_disk_current: bool) -> anyhow::Result<()> {
+        if is_disk_current {
+            return self.process.start(self.member.build_command(false)?);
+        }
+        let kill_count = self.kill_count.load(Ordering::Relaxed);
+        self.process.namespace.run(|| {
+            self.member.prepare_rejoin(STORE_TIMEOUT)?;
+            if self.kill_count.load(Ordering::Relaxed) != kill_count {
+                return Ok(());
+            }
+            self.process.start(self.member.build_command(false)?)?;
+            self.member.promote(STORE_TIMEOUT)
+        })
+    }
+}
+
+/// Commits the roster and the scenario's first policy. With etcd, the calling thread must be in a
+/// namespace that reaches the members.
+pub(super) fn populate_store(plan: &Plan, deployment: &Deployment) -> anyhow::Result<()> {
+    let store = open_store(deployment, None)?;
+    if matches!(deployment.store, StoreConfig::Etcd(_)) {
+        retry_until_timeout(|| store.read_inventory()).context("etcd did not start")?;
+    }
+    deployment.populate_store()?;
+    push_policy(deployment, &plan.scenario.policies[0], None)
+}
+
+/// Pushes a version as an operator would, first through the etcd member of the hub `via`. A refusal
+/// of a stale version is a success.
+pub(super) fn push_policy(
+    deployment: &Deployment,
+    spec: &PolicySpec,
+    via: Option<usize>,
+) -> anyhow::Result<()> {
+    let mut document = deployment.policy.clone();
+    set_policy_rules(&mut document, spec);
+    let store = open_store(deployment, via)?;
+    retry_until_timeout(|| {
+        let options =
+            PushOptions { version: Some(PolicyVersion(spec.version)), after_restore: None };
+        match store.push_policy(deployment.get_signing_key(), &document.to_toml(), options) {
+            Err(error) if !error.is::<StaleVersion>() => Err(error),
+            _ => Ok(()),
+        }
+    })
+}
+
+fn open_store(deployment: &Deployment, via: Option<usize>) -> anyhow::Result<Store> {
+    let mut config = OperatorConfig::load(&deployment.get_operator_config_path())?.store;
+    match (&mut config, via) {
+        (StoreConfig::Directory(path), _) => std::fs::create_dir_all(path)?,
+        (StoreConfig::Etcd(etcd), Some(hub)) if hub < etcd.endpoints.len() => {
+            etcd.endpoints.rotate_left(hub);
+        }
+        (StoreConfig::Etcd(_), _) => {}
+    }
+    Store::open(&config)
+}
+
+fn retry_until_timeout<T>(operation: impl Fn() -> anyhow::Result<T>) -> anyhow::Result<T> {
+    let start = Instant::now();
+    loop {
+        match operation() {
+            Err(_) if start.elapsed() < STORE_TIMEOUT => thread::sleep(RETRY_DELAY),
+            result => return result,
+        }
+    }
+}

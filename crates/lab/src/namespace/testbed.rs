@@ -1,0 +1,263 @@
+//! This machine's part of a running topology: namespaces, emulator, store and gateways.
+
+use std::collections::BTreeMap;
+use std::ffi::OsString;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use std::{fs, thread};
+
+use anyhow::{Context, bail};
+use nestgate_runtime::deployment::Deployment;
+use nestgate_runtime::event_log::LogEvent;
+use nestgate_wire::{Role, hash_with_label};
+use tracing::warn;
+
+use super::cluster::{ClockOffset, Cluster};
+use super::emulator::{Emulator, Outages, Peers};
+use super::monitor::read_flow_log;
+use super::netns::{NetworkNamespace, map_in_parallel};
+use super::network::{Network, get_gateway_name};
+use super::placement::Placement;
+use super::process::Process;
+use super::store::{self, StoreKind, StoreMember};
+use super::{Options, Sandbox, stack};
+use crate::history::GatewayIndex;
+use crate::scenario::{Disk, Plan};
+
+/// How long the gateways may take to apply their first policy. The run then starts regardless.
+const READY_TIMEOUT: Duration = Duration::from_secs(60);
+const READY_POLL_INTERVAL: Duration = Duration::from_millis(20);
+const STATE_DIRECTORY_NAME: &str = "state";
+const STALE_STATE_DIRECTORY_NAME: &str = "stale-state";
+
+pub(super) struct Testbed {
+    pub(super) plan: Arc<Plan>,
+    pub(super) options: Options,
+    pub(super) placement: Placement,
+    pub(super) cluster: Cluster,
+    pub(super) clock_offset: ClockOffset,
+    pub(super) network: Network,
+    pub(super) emulator: Emulator,
+    pub(super) deployment: Arc<Deployment>,
+    pub(super) gateways: Arc<Gateways>,
+    outages: Outages,
+}
+
+pub(super) type Gateways = BTreeMap<GatewayIndex, Gateway>;
+
+pub(super) struct Gateway {
+    pub(super) process: Process,
+    /// Holds its configuration, state, flow log and admin socket.
+    pub(super) directory: PathBuf,
+    command_line: Vec<OsString>,
+    store_member: Option<Arc<StoreMember>>,
+}
+
+impl Testbed {
+    /// Builds the topology, and returns when the gateways of every machine are ready.
+    pub(super) fn start(
+        sandbox: &Sandbox,
+        plan: Arc<Plan>,
+        options: Options,
+    ) -> anyhow::Result<Self> {
+        let (machine, machine_count) = (options.machines.as_ref())
+            .map_or((0, 1), |machines| (machines.index, machines.addresses.len()));
+        let mut cluster = match &options.machines {
+            Some(machines) => Cluster::connect(machines, compute_fingerprint(&plan, &options))?,
+            None => Cluster::default(),
+        };
+        let placement = Placement::new(&plan, machine, machine_count);
+        let network = Network::create(&plan, &placement.list_local_gateways(&plan))?;
+        let mut shard_counts = vec![0; machine_count];
+        shard_counts[machine] = Emulator::choose_shard_count(&plan) as u64;
+        let shard_counts = cluster.sum(shard_counts)?.into_iter().map(|count| count as usize);
+        let clock_offset = cluster.measure_clock_offset()?;
+        let peers = options.machines.as_ref().map(|machines| Peers {
+            machine,
+            shards: machines.addresses.iter().copied().zip(shard_counts).collect(),
+            clock_offset_ns: clock_offset.offset_ns,
+        });
+        let emulator = Emulator::start(&plan, placement, &network.emulator_namespace, peers)?;
+        let (deployment, gateways) = provision_gateways(sandbox, &plan, &options, &network)?;
+        let mut testbed = Self {
+            plan,
+            options,
+            placement,
+            cluster,
+            clock_offset,
+            network,
+            emulator,
+            deployment: Arc::new(deployment),
+            gateways: Arc::new(gateways),
+            outages: Outages::default(),
+        };
+        testbed.cluster.synchronize()?;
+        let populate = || store::populate_store(&testbed.plan, &testbed.deployment);
+        testbed.get_operator_namespace().map(|namespace| namespace.run(populate)).transpose()?;
+        for role in [Role::Hub, Role::Connector, Role::Shop] {
+            testbed.cluster.synchronize()?;
+            testbed.start_gateways(role)?;
+        }
+        testbed.cluster.synchronize()?;
+        Ok(testbed)
+    }
+
+    /// Returns the namespace from which this machine writes to the store, if it does. With etcd the
+    /// operator stands beside connector 0.
+    pub(super) fn get_operator_namespace(&self) -> Option<Arc<NetworkNamespace>> {
+        let is_operator = |gateway: &GatewayIndex| match self.options.store {
+            StoreKind::File => gateway.role != Role::Shop,
+            StoreKind::Etcd => *gateway == GatewayIndex { role: Role::Connector, index: 0 },
+        };
+        let (_, node) = self.network.nodes.iter().find(|(gateway, _)| is_operator(gateway))?;
+        Some(node.namespace.clone())
+    }
+
+    /// Changes the outages that the emulator applies.
+    pub(super) fn update_outages(&mut self, update: impl FnOnce(&mut Outages)) {
+        update(&mut self.outages);
+        self.emulator.set_outages(&self.outages);
+    }
+
+    /// Kills a gateway. A hub loses power, so its host falls silent and its etcd member dies too.
+    pub(super) fn kill_gateway(&mut self, index: GatewayIndex) {
+        if index.role == Role::Hub {
+            self.update_outages(|outages| _ = outages.disconnected.insert(index));
+        }
+        if let Some(gateway) = self.gateways.get(&index) {
+            gateway.process.kill();
+            gateway.store_member.iter().for_each(|member| member.kill());
+        }
+    }
+
+    /// Starts a gateway that [`kill_gateway`](Self::kill_gateway) has stopped.
+    pub(super) fn restart_gateway(
+        &mut self,
+        index: GatewayIndex,
+        disk: Disk,
+    ) -> anyhow::Result<()> {
+        if self.outages.disconnected.contains(&index) {
+            self.update_outages(|outages| _ = outages.disconnected.remove(&index));
+        }
+        let Some(gateway) = self.gateways.get(&index) else { return Ok(()) };
+        let state_directory = gateway.directory.join(STATE_DIRECTORY_NAME);
+        if disk != Disk::Kept {
+            fs::remove_dir_all(&state_directory)?;
+            fs::create_dir(&state_directory)?;
+        }
+        if disk == Disk::Stale {
+            copy_files(&gateway.directory.join(STALE_STATE_DIRECTORY_NAME), &state_directory)?;
+        }
+        if let Some(member) = gateway.store_member.clone() {
+            thread::spawn(move || {
+                if let Err(error) = member.restart(disk == Disk::Kept) {
+                    warn!("the etcd member of {index} did not rejoin: {error:#}");
+                }
+            });
+        }
+        gateway.start()
+    }
+
+    /// Freezes or resumes a gateway, with its etcd member.
+    pub(super) fn set_paused(&self, index: GatewayIndex, is_paused: bool) {
+        if let Some(gateway) = self.gateways.get(&index) {
+            gateway.process.set_paused(is_paused);
+            gateway.store_member.iter().for_each(|member| member.process.set_paused(is_paused));
+        }
+    }
+
+    fn start_gateways(&self, role: Role) -> anyhow::Result<()> {
+        let gateways: Vec<_> =
+            self.gateways.iter().filter(|(index, _)| index.role == role).collect();
+        map_in_parallel(&gateways, |(_, gateway)| gateway.start())?;
+        let deadline = Instant::now() + READY_TIMEOUT;
+        for (index, gateway) in gateways.into_iter().filter(|_| self.options.stack.is_nestgate()) {
+            while !gateway.has_acknowledged_policy() {
+                if let Some(description) = gateway.process.poll_unexpected_exit() {
+                    bail!("{index} did not start: {description}");
+                }
+                if Instant::now() > deadline {
+                    warn!("{index} has no policy after {READY_TIMEOUT:?}");
+                    break;
+                }
+                thread::sleep(READY_POLL_INTERVAL);
+            }
+            let [state, stale_state] = [STATE_DIRECTORY_NAME, STALE_STATE_DIRECTORY_NAME]
+                .map(|name| gateway.directory.join(name));
+            copy_files(&state, &stale_state)?;
+        }
+        Ok(())
+    }
+}
+
+impl Gateway {
+    pub(super) fn start(&self) -> anyhow::Result<()> {
+        let Some((program, arguments)) = self.command_line.split_first() else { return Ok(()) };
+        let mut command = Command::new(program);
+        command.args(arguments);
+        self.process.start(command)
+    }
+
+    fn has_acknowledged_policy(&self) -> bool {
+        read_flow_log(self).any(|line| matches!(line.event, LogEvent::PolicyAcknowledged { .. }))
+    }
+}
+
+/// Identifies everything that the machines of one run must agree on.
+pub(super) fn compute_fingerprint(plan: &Plan, options: &Options) -> [u8; 32] {
+    let Options { stack, store, hub_worker_count, connector_worker_count, machines, .. } = options;
+    let machine_count = machines.as_ref().map(|machines| machines.addresses.len());
+    let settings = (stack, store, hub_worker_count, connector_worker_count, machine_count);
+    hash_with_label(format!("{settings:?}").as_bytes(), plan.scenario.to_toml().as_bytes())
+}
+
+/// Writes the deployment, and starts this machine's etcd members.
+fn provision_gateways(
+    sandbox: &Sandbox,
+    plan: &Plan,
+    options: &Options,
+    network: &Network,
+) -> anyhow::Result<(Deployment, Gateways)> {
+    let directory = &sandbox.work_directory;
+    let log_directory = options.log_directory.clone().unwrap_or_else(|| directory.join("logs"));
+    fs::create_dir_all(&log_directory)
+        .with_context(|| format!("cannot create {}", log_directory.display()))?;
+    let mut deployment = stack::build_deployment(plan, options, directory);
+    let members = match options.store {
+        StoreKind::File => Vec::new(),
+        StoreKind::Etcd => store::provision_etcd(plan, &mut deployment, &directory.join("etcd"))?,
+    };
+    deployment.write_files()?;
+    let mut gateways = Gateways::new();
+    for (&index, node) in &network.nodes {
+        let name = get_gateway_name(index);
+        let create_process = |log_name: String| {
+            let log_path = log_directory.join(log_name);
+            fs::write(&log_path, "").map(|()| Process::new(node.namespace.clone(), log_path))
+        };
+        let member = members.get(index.index).filter(|_| index.role == Role::Hub).cloned();
+        let start_member =
+            |member| StoreMember::start(member, create_process(format!("{name}-etcd.log"))?);
+        let gateway = Gateway {
+            store_member: member.map(start_member).transpose()?,
+            process: create_process(format!("{name}.log"))?,
+            command_line: options.stack.build_command_line(index, &deployment)?,
+            directory: directory.join(&name),
+        };
+        gateways.insert(index, gateway);
+    }
+    Ok((deployment, gateways))
+}
+
+/// Copies the files directly in `source`; a state directory has no subdirectories.
+fn copy_files(source: &Path, destination: &Path) -> anyhow::Result<()> {
+    fs::create_dir_all(destination)?;
+    for entry in fs::read_dir(source).into_iter().flatten() {
+        let entry = entry?;
+        fs::copy(entry.path(), destination.join(entry.file_name()))
+            .with_context(|| format!("cannot copy {}", entry.path().display()))?;
+    }
+    Ok(())
+}

@@ -1,0 +1,4 @@
+//! Tests of the namespace runner, through the command line.
+
+mod calibration;
+mod fixture;
