@@ -124,6 +124,7 @@ impl Checker {
             }
             Record::HubTraffic(traffic) if traffic.hub < plan.hub_count => Some(traffic.shop),
             Record::Gateway { event: GatewayEvent::Flow { shop, .. }, .. } => Some(*shop),
+            Record::Gateway { event: GatewayEvent::Session(counters), .. } => Some(counters.shop),
             _ => None,
         }
     }

@@ -8,13 +8,13 @@ mod file;
 mod histogram;
 mod recorder;
 
-use nestgate_node::{ClassCounters, FlowRecord};
+use nestgate_node::FlowRecord;
 use nestgate_wire::{FlowTuple, PolicyVersion, Role, Timestamp};
 use serde::{Deserialize, Serialize};
 
 pub use self::file::{HistoryReader, HistoryWriter};
 pub use self::histogram::Histogram;
-pub use self::recorder::{HubRecorder, LinkRecorder};
+pub use self::recorder::{HubRecorder, LinkRecorder, list_session_records};
 use crate::scenario::Direction;
 
 /// One entry of a history.
@@ -334,9 +334,8 @@ pub enum GatewayEvent {
         /// The line.
         record: Box<FlowRecord>,
     },
-    /// Its counters since the process started, summed over workers. Sample at least at the end of
-    /// warm-up and at the end of traffic.
-    Counters(Box<[ClassCounters; 4]>),
+    /// The counters of one of its sessions; see [`list_session_records`].
+    Session(SessionCounters),
     /// Its resource use since the process started. Sample about once per second.
     Usage {
         /// User and system CPU time.
@@ -346,6 +345,19 @@ pub enum GatewayEvent {
     },
     /// It exited or panicked although no fault or teardown stopped it.
     UnexpectedExit(String),
+}
+
+/// Stream bytes that one end of a session has received since the session started.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SessionCounters {
+    /// The index of the session's shop.
+    pub shop: usize,
+    /// The index of the session's connector.
+    pub connector: usize,
+    /// Bytes delivered to applications.
+    pub delivered_bytes: u64,
+    /// Bytes that arrived more than once.
+    pub duplicated_bytes: u64,
 }
 
 /// The accuracy of a part of the harness.

@@ -1,12 +1,16 @@
 //! The decoded history of one shop.
 
+use std::collections::BTreeMap;
+
 use nestgate_node::FlowRecord;
-use nestgate_wire::Timestamp;
+use nestgate_wire::{Role, Timestamp};
 
 use super::run::{InjectedFault, LinkHistory};
 use super::{FlowHistory, RunHistory};
-use crate::history::{GatewayEvent, GatewayIndex, Host, HubTraffic, LinkId, Record};
-use crate::scenario::{FlowPlan, ShopPlan, UplinkPlan};
+use crate::history::{
+    GatewayEvent, GatewayIndex, Host, HubTraffic, LinkId, Record, SessionCounters,
+};
+use crate::scenario::{Direction, FlowPlan, ShopPlan, UplinkPlan};
 
 /// One shop's flows, uplinks and flow log.
 pub(crate) struct ShopHistory<'a> {
@@ -19,6 +23,8 @@ pub(crate) struct ShopHistory<'a> {
     pub(crate) hub_traffic: Vec<HubTraffic>,
     /// The flow-log lines of the gateways at both ends, with their times.
     pub(crate) flow_log: Vec<(f64, GatewayIndex, FlowRecord)>,
+    /// The counters of each session over time, by received direction and connector.
+    pub(crate) sessions: BTreeMap<(Direction, usize), Vec<(f64, SessionCounters)>>,
     /// The faults that target this shop, and those that target no single shop.
     pub(crate) faults: Vec<&'a InjectedFault>,
     /// When the applications beside a connector received data of this shop, in time order.
@@ -44,6 +50,7 @@ impl<'a> ShopHistory<'a> {
                 .collect(),
             hub_traffic: Vec::new(),
             flow_log: Vec::new(),
+            sessions: BTreeMap::new(),
             faults: run.faults.iter().filter(is_relevant).collect(),
             connector_activity: Vec::new(),
         };
@@ -82,6 +89,12 @@ impl<'a> ShopHistory<'a> {
             Record::HubTraffic(traffic) => self.hub_traffic.push(traffic),
             Record::Gateway { time, gateway, event: GatewayEvent::Flow { record, .. } } => {
                 self.flow_log.push((time.as_secs_f64(), gateway, *record));
+            }
+            Record::Gateway { time, gateway, event: GatewayEvent::Session(counters) } => {
+                let direction =
+                    if gateway.role == Role::Shop { Direction::Down } else { Direction::Up };
+                let samples = self.sessions.entry((direction, counters.connector)).or_default();
+                samples.push((time.as_secs_f64(), counters));
             }
             _ => {}
         }

@@ -240,7 +240,7 @@ impl History {
         let mut line = serde_json::json!({
             "flow": 7, "peer": "peer", "opened_locally": role == Role::Shop, "transport": "tcp",
             "tuple": create_tuple(UPLOAD), "class": "bulk", "accepted_bytes": 0,
-            "acknowledged_bytes": 0, "delivered_bytes": 0, "duplicated_bytes": 0,
+            "acknowledged_bytes": 0, "delivered_bytes": 0,
         });
         line.as_object_mut().unwrap().extend(fields.as_object().unwrap().clone());
         let record = serde_json::from_value(line).unwrap();

@@ -1,12 +1,15 @@
-//! Turns per-packet events of the link emulator into binned records.
+//! Turns the link emulator's per-packet events, and gateways' status, into records.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use nestgate_wire::Timestamp;
+use nestgate_node::Status;
+use nestgate_wire::{Role, Timestamp};
 use rustc_hash::FxHashMap;
 
-use super::{HubTraffic, LinkBin, LinkId, LinkSeries, Record};
+use super::{
+    GatewayEvent, GatewayIndex, HubTraffic, LinkBin, LinkId, LinkSeries, Record, SessionCounters,
+};
 
 /// Records one direction of an uplink or an upstream.
 ///
@@ -97,4 +100,23 @@ impl HubRecorder {
             Record::HubTraffic(HubTraffic { hub, shop, bin, bytes, packets })
         })
     }
+}
+
+/// Extracts the session counters from the status of one worker of `gateway`. Sample them at least at
+/// the end of warm-up and at the end of traffic.
+pub fn list_session_records(
+    time: Timestamp,
+    gateway: GatewayIndex,
+    status: &Status,
+) -> impl Iterator<Item = Record> {
+    status.sessions.iter().filter_map(move |session| {
+        // Every gateway of the lab is named ROLE-INDEX.
+        let peer = session.peer.rsplit_once('-')?.1.parse().ok()?;
+        let (shop, connector) =
+            if gateway.role == Role::Shop { (gateway.index, peer) } else { (peer, gateway.index) };
+        let (delivered_bytes, duplicated_bytes) =
+            (session.delivered_bytes, session.duplicated_bytes);
+        let counters = SessionCounters { shop, connector, delivered_bytes, duplicated_bytes };
+        Some(Record::Gateway { time, gateway, event: GatewayEvent::Session(counters) })
+    })
 }

@@ -1,12 +1,11 @@
 //! Metrics from facts about gateway processes.
 
-use nestgate_node::ClassCounters;
-use nestgate_wire::{Class, Role};
+use nestgate_wire::Role;
 
 use super::{Measurement, Selection};
 use crate::check::{RunHistory, Window};
-use crate::history::GatewayEvent;
-use crate::scenario::{Direction, FaultAction};
+use crate::history::{GatewayEvent, SessionCounters};
+use crate::scenario::FaultAction;
 
 /// The CPU seconds per second of each gateway with `role`.
 pub(crate) fn get_cores(
@@ -57,45 +56,30 @@ pub(super) fn measure_acknowledgement(selection: &Selection<'_>) -> Option<Measu
     delays.reduce(f64::max).map(Measurement::Max)
 }
 
+/// The counters are per session, so `classes` has no effect.
 pub(super) fn measure_duplicates(selection: &Selection<'_>) -> Option<Measurement> {
-    let shop = selection.shop;
-    let sum_counter = |events, get_value: fn(&ClassCounters) -> u64| {
-        sum_increase(events, &selection.window, |event| {
-            let GatewayEvent::Counters(counters) = event else { return None };
-            let classes = selection.check.classes.as_deref().unwrap_or(&Class::ALL);
-            Some(classes.iter().map(|&class| get_value(&counters[class as usize])).sum())
-        })
+    let sum_sessions = |get_value: fn(&SessionCounters) -> u64| {
+        let sessions = (selection.shop.sessions.iter()).filter(|((direction, _), _)| {
+            selection.check.direction.is_none_or(|d| d == *direction)
+        });
+        let increases = sessions.filter_map(|(_, samples)| {
+            sum_increase(samples, &selection.window, |counters| Some(get_value(counters)))
+        });
+        increases.reduce(|a, b| a + b)
     };
-    let (mut duplicated_bytes, mut delivered_bytes) = (0.0, 0.0);
-    for direction in selection.list_directions() {
-        let receivers: Vec<_> = if direction == Direction::Up as usize {
-            shop.run.list_gateways(Role::Connector).collect()
-        } else {
-            vec![shop.run.get_events(Role::Shop, shop.index)]
-        };
-        let sum_receivers = |get_value| {
-            receivers
-                .iter()
-                .filter_map(|events| sum_counter(events, get_value))
-                .reduce(|a, b| a + b)
-        };
-        let ratio = sum_receivers(|counters| counters.stream_bytes_duplicated)?
-            / sum_receivers(|counters| counters.stream_bytes_delivered)?.max(1.0);
-        let reliable = selection.list_flows().filter(|(_, flow)| !flow.connections.is_empty());
-        let bytes: f64 =
-            reliable.map(|(_, flow)| flow.sum_payload(direction, &selection.window)).sum();
-        duplicated_bytes += ratio * bytes;
-        delivered_bytes += bytes;
-    }
-    Some(Measurement::Ratio(100.0 * duplicated_bytes, delivered_bytes))
+    let duplicated_bytes = sum_sessions(|counters| counters.duplicated_bytes)?;
+    Some(Measurement::Ratio(
+        100.0 * duplicated_bytes,
+        sum_sessions(|counters| counters.delivered_bytes)?,
+    ))
 }
 
 /// How much a sampled counter grew inside `window`, interpolated between samples. The counter
 /// starts at 0 with each process.
-fn sum_increase(
-    events: &[(f64, GatewayEvent)],
+fn sum_increase<T>(
+    events: &[(f64, T)],
     window: &Window,
-    get_value: impl Fn(&GatewayEvent) -> Option<u64>,
+    get_value: impl Fn(&T) -> Option<u64>,
 ) -> Option<f64> {
     let samples = events.iter().filter_map(|(time, event)| Some((*time, get_value(event)?)));
     let increases = samples.scan((0.0, 0), |previous, (time, value)| {

@@ -189,8 +189,11 @@ impl Node {
         if self.lan.is_some()
             && let Some(status) = self.get_status(now)
         {
-            let event = GatewayEvent::Counters(Box::new(status.classes));
-            self.outbox.records.push(Record::Gateway { time: now, gateway: self.gateway, event });
+            self.outbox.records.extend(crate::history::list_session_records(
+                now,
+                self.gateway,
+                &status,
+            ));
         }
     }
 

@@ -300,3 +300,17 @@ fn process_metrics_survive_a_restart() {
     history.assert_metric("hub_rss_mb", "", 30.0);
     history.assert_metric("shop_rss_mb", "", 12.0);
 }
+
+#[test]
+fn spurious_retransmits_are_counted_per_shop_at_both_ends() {
+    let mut history = History::new();
+    for (role, shop, delivered_bytes, duplicated_bytes) in
+        [(Role::Connector, 0, 9000, 10), (Role::Shop, 0, 1000, 40), (Role::Connector, 1, 40_000, 0)]
+    {
+        let counters = SessionCounters { shop, connector: 0, delivered_bytes, duplicated_bytes };
+        history.add_gateway_event(role, 0, 10.0, GatewayEvent::Session(counters));
+    }
+    history.assert_metric("spurious_retransmit_pct", "", 0.5);
+    history.assert_metric("spurious_retransmit_pct", "direction = 'down'", 4.0);
+    history.assert_metric("spurious_retransmit_pct", "over = 'pooled'", 0.1);
+}
