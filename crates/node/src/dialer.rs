@@ -145,7 +145,7 @@ impl Dialer {
         }
     }
 
-    /// Runs the timers, and returns whether a path has just failed.
+    /// Runs the timers, and returns whether a path has just failed or come into doubt.
     pub(crate) fn handle_timeout(
         &mut self,
         now: Timestamp,

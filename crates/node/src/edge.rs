@@ -46,7 +46,8 @@ pub(crate) struct Peer<State> {
 
 impl<State> Peer<State> {
     pub(crate) fn handle_signal(&mut self, now: Timestamp, path: usize, signal: PathSignal) {
-        self.needs_routes |= self.session.get_signal(path).is_up() != signal.is_up();
+        self.needs_routes |=
+            self.session.get_signal(path).get_condition() != signal.get_condition();
         self.session.handle_signal(now, path, signal);
     }
 

@@ -229,7 +229,17 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
         if self.routes.pinned[class as usize] == Some(path) {
             let rtt = Duration::from_secs_f32(sender.controller.signal.base_rtt);
             if let Some((frame, is_realtime)) = self.datagrams.pop_frame(now, class, rtt / 2) {
-                subflow.send_datagram(now, frame, is_realtime);
+                subflow.send_datagram(now, frame.clone(), is_realtime);
+                if let Some(other) =
+                    self.routes.voice_copy.filter(|_| is_realtime && class == Class::Voice)
+                {
+                    // The receiver's order check drops the later of the two.
+                    let index = SubflowIndex::new(other, class);
+                    if let Some(subflow) = self.subflows.get_usable(index) {
+                        subflow.send_datagram(now, frame, true);
+                        self.flush(index, false);
+                    }
+                }
                 return is_realtime;
             }
             let is_routed_turn = &mut sender.is_routed_turn[class as usize];
@@ -328,7 +338,8 @@ struct ChunkWriter<'a> {
 
 impl<'a> ChunkWriter<'a> {
     fn new(subflow: &'a mut Subflow, packet_count: usize, packet_size: usize) -> Self {
-        let capacity = packet_count * (packet_size - subflow.get_packet_overhead());
+        // Unless a STREAM frame fills its packet exactly, quinn reserves 8 bytes for its length.
+let capacity = packet_count * (packet_size - subflow.get_packet_overhead()) - 8;
         Self { subflow, bytes: Vec::new(), capacity }
     }
 

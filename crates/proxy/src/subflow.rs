@@ -196,7 +196,7 @@ impl Subflow {
     }
 
     /// The bytes that QUIC adds to stream data in one packet: the short header with a two-byte
-    /// packet number, the tag, and the STREAM frame's type, identifier, offset and length.
+    /// packet number, the tag, and the STREAM frame's type, identifier and offset.
     pub(crate) fn get_packet_overhead(&self) -> usize {
         let measure_varint = |value: u64| match value {
             0..64 => 1,
@@ -206,7 +206,7 @@ impl Subflow {
         let (id, written) = self
             .send_stream
             .map_or((0, 0), |(id, written)| (VarInt::from(id).into_inner(), written));
-        3 + 16 + 1 + measure_varint(id) + measure_varint(written + (1 << 20)) + 2
+        3 + 16 + 1 + measure_varint(id) + measure_varint(written + (1 << 20))
     }
 
     pub(crate) fn get_written_length(&self) -> u64 {

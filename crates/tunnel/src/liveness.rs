@@ -22,6 +22,8 @@ const PASSIVE_RETRY_LIMIT: Duration = Duration::from_secs(5);
 
 pub(crate) struct Liveness {
     is_up: bool,
+    /// Whether feedback is overdue on a path that is still up.
+    is_overdue: bool,
     /// The sequence number and send time of unacknowledged packets that need feedback.
     outstanding: VecDeque<(u64, Timestamp)>,
     /// The longest time from sending a packet to receiving its feedback.
@@ -38,6 +40,7 @@ impl Liveness {
     pub(crate) fn new(now: Timestamp) -> Self {
         Self {
             is_up: false,
+            is_overdue: false,
             outstanding: VecDeque::new(),
             timeout: Duration::from_secs(1),
             keepalive: None,
@@ -65,8 +68,8 @@ impl Liveness {
     }
 
     /// Whether feedback is overdue, although the path may not have failed yet.
-    pub(crate) fn is_in_doubt(&self, now: Timestamp) -> bool {
-        !self.is_up || now >= self.get_overdue_time(0, MAX_FEEDBACK_DELAY + ENTRY_SPACING)
+    pub(crate) fn is_in_doubt(&self) -> bool {
+        !self.is_up || self.is_overdue
     }
 
     /// When feedback last acknowledged a new packet.
@@ -119,24 +122,24 @@ impl Liveness {
             _ => timeout,
         };
         self.progress_at = Some(now);
-        self.is_up = true;
+        (self.is_up, self.is_overdue) = (true, false);
     }
 
-    /// Fails the path if its deadline has passed, and returns whether it did.
-    pub(crate) fn check_failure(&mut self, now: Timestamp) -> bool {
-        let has_failed = now >= self.get_failure_time();
-        if has_failed {
+    /// Doubts or fails the path if a deadline has passed, and returns whether it did.
+    pub(crate) fn check_deadline(&mut self, now: Timestamp) -> bool {
+        let has_expired = now >= self.get_deadline();
+        if has_expired && std::mem::replace(&mut self.is_overdue, true) {
             self.is_up = false;
             self.failed_at = now;
         }
-        has_failed
+        has_expired
     }
 
-    pub(crate) fn get_failure_time(&self) -> Timestamp {
-        if self.is_up {
-            self.get_overdue_time(FAILURE_COUNT - 1, MIN_SILENCE)
-        } else {
-            Timestamp::MAX
+    pub(crate) fn get_deadline(&self) -> Timestamp {
+        match (self.is_up, self.is_overdue) {
+            (false, _) => Timestamp::MAX,
+            (true, false) => self.get_overdue_time(0, MAX_FEEDBACK_DELAY + ENTRY_SPACING),
+            (true, true) => self.get_overdue_time(FAILURE_COUNT - 1, MIN_SILENCE),
         }
     }
 

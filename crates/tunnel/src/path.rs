@@ -109,8 +109,8 @@ impl Path {
     }
 
     /// Whether the path has failed or its feedback is overdue.
-    pub fn is_in_doubt(&self, now: Timestamp) -> bool {
-        self.liveness.is_in_doubt(now)
+    pub fn is_in_doubt(&self) -> bool {
+        self.liveness.is_in_doubt()
     }
 
     /// When feedback last acknowledged a new packet.
@@ -187,6 +187,7 @@ impl Path {
     pub(crate) fn get_sampled_signal(&self, now: Timestamp) -> PathSignal {
         PathSignal {
             state: self.liveness.get_state(now),
+            is_in_doubt: self.is_in_doubt(),
             feedback_interval: self.get_feedback_interval().as_secs_f32(),
             max_inner_packet: (self.get_frame_capacity() - RELAY_HEADER_LENGTH) as u16,
             ..self.estimator.make_signal(now, now < self.realtime_until)
@@ -244,9 +245,9 @@ impl Path {
         true
     }
 
-    /// Runs the timers, and returns whether the path has just failed.
+    /// Runs the timers, and returns whether the path has just failed or come into doubt.
     pub(crate) fn handle_timeout(&mut self, now: Timestamp) -> bool {
-        let has_failed = self.liveness.check_failure(now);
+        let has_changed = self.liveness.check_deadline(now);
         if !self.is_eliciting && now >= self.liveness.get_ping_time() {
             self.send_ping();
         }
@@ -257,7 +258,7 @@ impl Path {
                 self.send_ping();
             }
         }
-        has_failed
+        has_changed
     }
 
     pub(crate) fn poll_timeout(&self) -> Timestamp {
@@ -265,7 +266,7 @@ impl Path {
             if self.can_probe_mtu() { self.mtu.get_probe_time() } else { Timestamp::MAX };
         let feedback_at = self.collector.get_deadline(self.get_feedback_interval());
         self.liveness
-            .get_failure_time()
+            .get_deadline()
             .min(self.liveness.get_ping_time())
             .min(probe_at)
             .min(feedback_at)

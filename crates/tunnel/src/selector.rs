@@ -116,6 +116,14 @@ impl PathSelector {
                 )
             });
             let path = self.move_pin(now, slot, &costs, is_decision, rng);
+            if slot == Class::Voice as usize && path.is_some_and(|path| signals[path].is_in_doubt) {
+                let is_sound =
+                    |other: &usize| realtime_capable[*other] && !signals[*other].is_in_doubt;
+                let others = (0..MAX_PATHS)
+                    .filter(is_sound)
+                    .filter_map(|other| Some((other, costs[other]?)));
+                routes.voice_copy = others.min_by(|a, b| a.1.total_cmp(&b.1)).map(|best| best.0);
+            }
             if slot < Class::ALL.len() {
                 routes.pinned[slot] = path;
                 routes.usable[slot] = costs.map(|cost| cost.is_some());

@@ -171,10 +171,10 @@ impl Tunnel {
         handle_frames(now, path, delay, frames, &mut deliver)
     }
 
-    /// Runs the timers, and returns whether a path has just failed.
+    /// Runs the timers, and returns whether a path has just failed or come into doubt.
     pub fn handle_timeout(&mut self, now: Timestamp) -> bool {
         self.iter_paths_mut()
-            .fold(false, |has_failed, (_, path)| path.handle_timeout(now) | has_failed)
+            .fold(false, |has_changed, (_, path)| path.handle_timeout(now) | has_changed)
     }
 
     /// Appends the next batch to `buffer`.

@@ -13,6 +13,8 @@ use crate::identifier::named_enum;
 pub struct PathSignal {
     /// Whether the path works.
     pub state: PathState,
+    /// Whether feedback is overdue, although the path may not have failed yet.
+    pub is_in_doubt: bool,
     /// The round-trip time with empty queues.
     pub base_rtt: f32,
     /// The least queue delay of the packets in the latest report.
@@ -49,6 +51,11 @@ impl PathSignal {
         self.state == PathState::Up
     }
 
+    /// Whether the path is up, and whether it is up but in doubt. Routes depend on both.
+    pub fn get_condition(&self) -> (bool, bool) {
+        (self.is_up(), self.is_up() && self.is_in_doubt)
+    }
+
     /// The round-trip time with the present queues.
     pub fn get_rtt(&self) -> f32 {
         self.base_rtt + self.queue_delay + self.return_queue_delay
@@ -81,6 +88,8 @@ pub struct Routes {
     pub control: Option<usize>,
     /// The path of each class's datagrams, and of payment and voice streams.
     pub pinned: [Option<usize>; 4],
+    /// The path that carries a copy of each voice datagram while the pinned one is in doubt.
+    pub voice_copy: Option<usize>,
     /// The working paths that each class may use now.
     pub usable: [[bool; MAX_PATHS]; 4],
     /// The paths that the policy forbids to each class.

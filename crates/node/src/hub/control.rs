@@ -83,7 +83,7 @@ impl Hub {
             if *count > 0 {
                 *count -= 1;
                 has_more |= *count > 0;
-                self.make_answer(now, index).send(&mut self.shops.touch(index).tunnel);
+                self.make_answer(index).send(&mut self.shops.touch(index).tunnel);
                 self.send_all_signals(now, index);
             }
         }
@@ -91,7 +91,7 @@ impl Hub {
     }
 
     /// Confirms `version` to the shops whose nonces arrived before the read began.
-    pub(super) fn handle_read(&mut self, now: Timestamp, request_id: u64, version: PolicyVersion) {
+    pub(super) fn handle_read(&mut self, request_id: u64, version: PolicyVersion) {
         self.has_waiting_shops = false;
         for index in self.shops.list_indexes() {
             let state = &mut self.shops.peers[index].state;
@@ -100,7 +100,7 @@ impl Hub {
             };
             if request_id >= first_request_id {
                 state.confirmation = Some(Confirmation::Read { nonce, version });
-                self.make_answer(now, index).send(&mut self.shops.touch(index).tunnel);
+                self.make_answer(index).send(&mut self.shops.touch(index).tunnel);
             } else {
                 self.has_waiting_shops = true;
             }
@@ -136,7 +136,7 @@ impl Hub {
             query.connectors.iter().filter(|watched| watched.1).map(|watched| watched.0),
         );
         state.query = query;
-        let answer = self.make_answer(now, index);
+        let answer = self.make_answer(index);
         self.shops.peers[index]
             .tunnel
             .get_path_mut(path)
@@ -145,7 +145,7 @@ impl Hub {
         self.send_all_signals(now, index);
     }
 
-    fn make_answer(&mut self, now: Timestamp, index: usize) -> Message {
+    fn make_answer(&mut self, index: usize) -> Message {
         let shop = &mut self.shops.peers[index];
         shop.state.answer_count += 1;
         let (state, legs) = (&shop.state, &self.connectors.table.peers);
@@ -154,7 +154,7 @@ impl Hub {
             let path = leg.tunnel.get_path(0)?;
             // A standby must not claim a connector that the active hub has just found silent.
             let is_doubtful =
-                state.query.attach_counter.is_none() && path.is_up() && path.is_in_doubt(now);
+                state.query.attach_counter.is_none() && path.is_up() && path.is_in_doubt();
             Some(ConnectorReport {
                 id,
                 state: if is_doubtful { ConnectorState::Silent } else { leg.state.state },

@@ -265,10 +265,10 @@ impl Gateway for Hub {
         }
     }
 
-    fn handle_store_event(&mut self, now: Timestamp, event: StoreEvent) {
+    fn handle_store_event(&mut self, _now: Timestamp, event: StoreEvent) {
         let is_roster = matches!(event, StoreEvent::RosterChanged(_));
         if let Some((request_id, version)) = self.policy.handle_store_event(event) {
-            self.handle_read(now, request_id, version);
+            self.handle_read(request_id, version);
         }
         if is_roster {
             self.remove_revoked_peers();

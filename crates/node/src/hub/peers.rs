@@ -93,7 +93,7 @@ impl<Key: Copy + Eq + Hash, State: Default> PeerTable<Key, State> {
         }
     }
 
-    /// Runs the timers of the peers that have work, and returns those with a path that has just failed.
+    /// Runs the timers of the peers that have work, and returns those with a path that has just failed or come into doubt.
     pub(super) fn handle_timeouts(&mut self, now: Timestamp) -> Vec<usize> {
         self.agenda.expire_timers(now);
         let ready = (0..).map_while(|position| self.agenda.get_ready(position));

@@ -149,7 +149,7 @@ impl Failover {
             };
             active_dialer
                 .get_path(other)
-                .is_some_and(|path| !path.is_in_doubt(now) && is_fast(path) && is_free(path))
+                .is_some_and(|path| !path.is_in_doubt() && is_fast(path) && is_free(path))
         };
         let Some(rtt) = rtt.filter(|_| !(0..MAX_PATHS).any(is_good)) else {
             self.uplinks[uplink] = None;

@@ -183,7 +183,7 @@ impl Shop {
                     state: if is_reachable { signal.state } else { PathState::Silent },
                     ..signal
                 };
-                if signal.is_up() != peer.session.get_signal(path).is_up() {
+                if signal.get_condition() != peer.session.get_signal(path).get_condition() {
                     self.sessions.update(index, |peer| {
                         peer.handle_signal(now, path, peer.state.add_leg(signal))
                     });
@@ -271,16 +271,15 @@ impl Gateway for Shop {
     }
 
     fn advance(&mut self, now: Timestamp) {
-        let mut has_failure = false;
+        let mut has_changed = false;
         for link in &mut self.hubs.links {
-            has_failure |= link.dialer.handle_timeout(now, &self.identity, &mut self.rng);
+            has_changed |= link.dialer.handle_timeout(now, &self.identity, &mut self.rng);
         }
         let link = self.get_active_hub().and_then(|hub| self.hubs.find_link(hub));
         let doubts = std::array::from_fn(|path| {
-            link.and_then(|link| link.dialer.get_path(path))
-                .is_some_and(|path| path.is_in_doubt(now))
+            link.and_then(|link| link.dialer.get_path(path)).is_some_and(|path| path.is_in_doubt())
         });
-        if has_failure
+        if has_changed
             || std::mem::replace(&mut self.doubts, doubts) != doubts
             || now >= self.control_at
         {
