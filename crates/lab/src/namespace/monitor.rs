@@ -9,7 +9,6 @@ use std::sync::mpsc::{self, RecvTimeoutError, Sender};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use nestgate_node::{ClassCounters, Status};
 use nestgate_runtime::admin::fetch_status;
 use nestgate_runtime::event_log::{LogEvent, LogLine};
 use nestgate_wire::{Role, Timestamp};
@@ -21,7 +20,7 @@ use super::network::get_gateway_name;
 use super::stack::{ADMIN_SOCKET_NAME, FLOW_LOG_NAME};
 use super::testbed::{Gateway, Gateways, Testbed};
 use super::{RecordSender, system};
-use crate::history::{GatewayEvent, GatewayIndex, Record};
+use crate::history::{GatewayEvent, GatewayIndex, Record, list_session_records};
 use crate::scenario::Plan;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
@@ -127,8 +126,9 @@ impl Sampler {
                 let time_s = self.plan.scenario.run.to_seconds(time);
                 writeln!(log, "{}", json!({ "time_s": time_s, "workers": workers }))?;
             }
-            let event = GatewayEvent::Counters(Box::new(sum_counters(&workers)?));
-            _ = self.records.send(vec![Record::Gateway { time, gateway: index, event }]);
+            let records =
+                workers.iter().flat_map(|status| list_session_records(time, index, status));
+            _ = self.records.send(records.collect());
         }
         Ok(())
     }
@@ -189,15 +189,4 @@ fn convert_flow_log(index: GatewayIndex, gateway: &Gateway, clock: ReferenceCloc
     }
     records.extend(flows.into_values());
     records
-}
-
-/// Adds the workers' counters field by field.
-fn sum_counters(workers: &[Status]) -> anyhow::Result<[ClassCounters; 4]> {
-    let mut sums = <[BTreeMap<String, u64>; 4]>::default();
-    for (class, counters) in workers.iter().flat_map(|status| status.classes.iter().enumerate()) {
-        for (name, value) in serde_json::from_value::<BTreeMap<String, u64>>(json!(counters))? {
-            *sums[class].entry(name).or_default() += value;
-        }
-    }
-    Ok(serde_json::from_value(json!(sums))?)
 }
