@@ -16,6 +16,8 @@ impl PacketKey {
 
     /// Encrypts the packet that starts at `start` and ends with `buffer`, and appends its tag.
     pub(crate) fn seal(&self, path: usize, sequence: u64, buffer: &mut Vec<u8>, start: usize) {
+        #[cfg(fuzzing)]
+        nestgate_wire::fuzzing::corrupt_plaintext("Packet", buffer, start + DATA_HEADER_LENGTH);
         let (header, body) = buffer[start..].split_at_mut(DATA_HEADER_LENGTH);
         let tag = self
             .0

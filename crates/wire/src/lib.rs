@@ -3,6 +3,8 @@
 mod counter;
 mod flow;
 pub mod frame;
+#[cfg(fuzzing)]
+pub mod fuzzing;
 mod identifier;
 mod key;
 pub mod packet;
@@ -18,7 +20,11 @@ pub use time::Timestamp;
 
 /// Appends `message` to `buffer` in the postcard format.
 pub fn encode_message(message: &impl serde::Serialize, buffer: &mut Vec<u8>) {
+    #[cfg(fuzzing)]
+    let start = buffer.len();
     postcard::to_extend(message, buffer).expect("protocol messages have known lengths");
+    #[cfg(fuzzing)]
+    fuzzing::corrupt_plaintext(std::any::type_name_of_val(message), buffer, start);
 }
 
 /// Decodes a postcard message, and returns it with the bytes that follow it.
