@@ -92,7 +92,12 @@ impl EtcdBackend {
         let count = self.endpoints.len();
         let mut failures = vec![String::new(); count];
         let first = self.preferred_index.load(Ordering::Relaxed);
-        for index in (first..first + ATTEMPTS_PER_MEMBER * count).map(|index| index % count) {
+        for attempt in 0..ATTEMPTS_PER_MEMBER * count {
+            if attempt > 0 && attempt % count == 0 {
+                // Members that are starting refuse connections at once, with no timeout to wait out.
+                std::thread::sleep(RESPONSE_TIMEOUT);
+            }
+            let index = (first + attempt) % count;
             let endpoint = self.endpoints[index].trim_end_matches('/');
             match operation(endpoint) {
                 Ok(output) => {
