@@ -16,9 +16,9 @@ use anyhow::Context;
 use mio::Registry;
 use nestgate_node::{Edge, Event, FlowHandle, select_worker};
 use nestgate_policy::Roster;
-use nestgate_wire::{FlowTuple, ResetReason, Timestamp, Transport};
+use nestgate_wire::{Class, FlowTuple, ResetReason, Timestamp, Transport};
 use socket2::{Socket, Type};
-use tracing::{debug, warn};
+use tracing::{debug, info, warn};
 
 use self::datagram::{Datagrams, Delivery};
 use self::flow_log::FlowLog;
@@ -31,6 +31,7 @@ use crate::config::{ForwardConfig, InterceptConfig};
 use crate::event_log::EventLog;
 use crate::intercept::{BYPASS_MARK, ProxyPorts, TUN_NAME_PREFIX, WorkerTarget};
 use crate::socket::{ReceiveBatch, create_socket, get_unspecified, set_option, set_transparent};
+use crate::usage::Meter;
 use crate::worker::{Applications, Source};
 
 /// What the application side of one worker is told when it starts.
@@ -40,6 +41,8 @@ pub(crate) struct EdgeSettings<'a> {
     pub(crate) worker_index: u16,
     pub(crate) worker_count: u16,
     pub(crate) log: EventLog,
+    /// One per uplink of a shop.
+    pub(crate) meters: Vec<Arc<Meter>>,
 }
 
 /// The sockets between one worker and local applications.
@@ -57,6 +60,8 @@ pub(crate) struct EdgeSockets {
     worker_index: u16,
     worker_count: u16,
     flow_log: FlowLog,
+    /// Each uplink's meter, and the limit that the state machine was last given.
+    uplinks: Vec<(Arc<Meter>, Class)>,
 }
 
 /// How a local application's flow reaches the gateway.
@@ -92,6 +97,7 @@ impl EdgeSockets {
             roster: None,
             worker_index: settings.worker_index,
             worker_count: settings.worker_count,
+            uplinks: settings.meters.into_iter().map(|meter| (meter, Class::Bulk)).collect(),
             flow_log: FlowLog::new(settings.log, settings.worker_index),
         };
         sockets.open_forwards()?;
@@ -171,6 +177,17 @@ impl EdgeSockets {
                         edge.reset_flow(get_time(), flow, ResetReason::Shutdown);
                     }
                 }
+            }
+        }
+    }
+
+    fn apply_budgets(&mut self, edge: &mut impl Edge) {
+        for (index, (meter, applied_class)) in self.uplinks.iter_mut().enumerate() {
+            let usage = meter.get_usage();
+            let lowest_class = usage.get_lowest_class();
+            if std::mem::replace(applied_class, lowest_class) != lowest_class {
+                info!(uplink = usage.name, usage.used_bytes, %lowest_class, "the monthly budget changed the permitted classes");
+                edge.set_uplink_limit(get_time(), index, lowest_class);
             }
         }
     }
@@ -260,6 +277,7 @@ impl<G: Edge> Applications<G> for EdgeSockets {
     }
 
     fn handle_tick(&mut self, edge: &mut G) {
+        self.apply_budgets(edge);
         self.close_moved_forwards(edge);
         if let Err(error) = self.open_forwards() {
             warn!("{error:#}; retrying in a second");

@@ -129,7 +129,9 @@ impl EdgeConfig<'_> {
         for worker_index in 0..worker_count {
             let event_loop = EventLoop::new(&self.bindings, batch_size)?;
             let log = supervisor.log.clone();
-            let settings = EdgeSettings { intercept, forwards, worker_index, worker_count, log };
+            let meters = self.bindings.iter().filter_map(|binding| binding.meter.clone()).collect();
+            let settings =
+                EdgeSettings { intercept, forwards, worker_index, worker_count, log, meters };
             let sockets = EdgeSockets::open(event_loop.get_registry(), settings)?;
             workers.push((event_loop, sockets));
         }

@@ -170,7 +170,7 @@ impl EventLoop {
         mut notify: impl FnMut(Notice),
     ) -> io::Result<()> {
         let mut events = Events::with_capacity(EVENT_CAPACITY);
-        let mut next_tick = get_time() + TICK_INTERVAL;
+        let mut next_tick = Timestamp::ZERO;
         loop {
             let is_stopping = self.handle_commands(gateway);
             while let Some(event) = store.poll_event() {

@@ -1,11 +1,13 @@
 //! Crashes, exits, drains and interface changes.
 
 use std::fs;
-use std::io::{Read, Write};
-use std::net::TcpStream;
+use std::io::{ErrorKind, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::time::Duration;
 
-use nestgate_runtime::admin::request_drain;
-use nestgate_wire::PathState;
+use nestgate_policy::{PortRange, Rule};
+use nestgate_runtime::admin::{fetch_snapshot, request_drain};
+use nestgate_wire::{Class, PathState};
 use nix::sys::signal::Signal;
 
 use crate::cluster::*;
@@ -115,4 +117,33 @@ fn draining_connector_finishes_its_flows() {
     request_drain(&cluster.get_admin_socket("connector")).unwrap();
     exchange_bytes(&client, &server, 1_000_000);
     assert!(cluster.wait_for_exit("connector").success());
+}
+
+#[test]
+fn exhausted_budget_sheds_bulk_but_not_payments_also_after_a_restart() {
+    const PAYMENT_PORT: u16 = 8583;
+    let mut cluster = Cluster::start(|deployment| {
+        deployment.shops[0].uplinks.truncate(1);
+        deployment.shops[0].uplinks[0].monthly_budget_mb = Some(1);
+        let ports = vec![PortRange { first: PAYMENT_PORT, last: PAYMENT_PORT }];
+        deployment.policy.rules.push(Rule { ports, ..Rule::new(Class::Payment) });
+    });
+    let (client, server) = cluster.open_stream();
+    exchange_bytes(&client, &server, 350_000);
+    let usage = fetch_snapshot(&cluster.get_admin_socket("shop")).unwrap().uplinks.remove(0);
+    assert!((700_000..800_000).contains(&usage.used_bytes), "{usage:?}");
+    let payment_address = build_address(SERVER[0], PAYMENT_PORT);
+    let listener = cluster.server.enter(|| TcpListener::bind(payment_address)).unwrap();
+    exchange_bytes(&cluster.lan.connect_tcp(payment_address), &accept_stream(&listener), 200_000);
+
+    cluster.send_signal("shop", Signal::SIGINT);
+    cluster.wait_for_exit("shop");
+    cluster.start_gateway("shop");
+    let bulk_listener = cluster.server.listen_tcp(SERVER[0]);
+    let mut bulk = cluster.lan.connect_tcp(bulk_listener.local_addr().unwrap());
+    bulk.write_all(b"bulk").unwrap();
+    exchange_bytes(&cluster.lan.connect_tcp(payment_address), &accept_stream(&listener), 1000);
+    let mut bulk_server = accept_stream(&bulk_listener);
+    bulk_server.set_read_timeout(Some(Duration::from_secs(1))).unwrap();
+    assert_eq!(bulk_server.read(&mut [0]).unwrap_err().kind(), ErrorKind::WouldBlock);
 }
