@@ -18,6 +18,7 @@ mod process;
 mod progress;
 mod run;
 mod sandbox;
+mod scheduling;
 mod session;
 mod stack;
 mod store;

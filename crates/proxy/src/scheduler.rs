@@ -339,7 +339,7 @@ struct ChunkWriter<'a> {
 impl<'a> ChunkWriter<'a> {
     fn new(subflow: &'a mut Subflow, packet_count: usize, packet_size: usize) -> Self {
         // Unless a STREAM frame fills its packet exactly, quinn reserves 8 bytes for its length.
-let capacity = packet_count * (packet_size - subflow.get_packet_overhead()) - 8;
+        let capacity = packet_count * (packet_size - subflow.get_packet_overhead()) - 8;
         Self { subflow, bytes: Vec::new(), capacity }
     }
 

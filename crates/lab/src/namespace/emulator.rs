@@ -26,14 +26,11 @@ use self::transport::Transport;
 use super::clock::ReferenceClock;
 use super::netns::NetworkNamespace;
 use super::placement::Placement;
-use super::{RecordSender, system};
+use super::{RecordSender, scheduling};
 use crate::history::GatewayIndex;
 use crate::link::HubCuts;
 use crate::scenario::Plan;
 use crate::topology::{SHOP_INDEX_MASK, SHOP_INDEX_SHIFT, UPLINK_PREFIX};
-
-/// A shard uses at most a core, and gateways and generators need the others.
-const CORES_PER_SHARD: usize = 3;
 
 /// The faults that the link model does not take from the plan.
 #[derive(Clone, Debug, Default)]
@@ -52,7 +49,7 @@ pub(super) struct Emulator {
 impl Emulator {
     /// Returns the number of shards for this machine.
     pub(super) fn choose_shard_count(plan: &Plan) -> usize {
-        (system::get_core_count() / CORES_PER_SHARD).clamp(1, plan.shops.len() + 1)
+        scheduling::get_max_shard_count().min(plan.shops.len() + 1)
     }
 
     /// Starts to forward packets, with none of the plan's faults and without records.
@@ -74,9 +71,14 @@ impl Emulator {
             let links = Links::new(shared.clone(), index, shard_count, None);
             let (sender, receiver) = mpsc::channel();
             let shard = Shard::new(socket, transport, links, receiver);
+            let run = move || {
+                scheduling::configure_shard_thread(index);
+                shard.run();
+            };
             let thread = thread::Builder::new().name(format!("emulator-{index}"));
-            shards.push((sender, thread.spawn(move || shard.run())?));
+            shards.push((sender, thread.spawn(run)?));
         }
+        scheduling::reserve_emulator_cores(shard_count);
         Ok(Self { placement, shared, shards })
     }
 

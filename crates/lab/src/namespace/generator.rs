@@ -21,7 +21,7 @@ pub use self::event_loop::run_generator;
 use super::channel::{read_message, write_message};
 use super::clock::ReferenceClock;
 use super::network::Network;
-use super::{RecordSender, system};
+use super::{RecordSender, scheduling};
 use crate::history::{Host, Record};
 use crate::scenario::Plan;
 
@@ -152,7 +152,7 @@ fn assign_hosts(plan: &Plan, network: &Network) -> Vec<Vec<HostJob>> {
             .max(flow_count.div_ceil(MAX_FLOWS_PER_PROCESS))
             .max(1)
     };
-    let core_count = system::get_core_count();
+    let core_count = scheduling::get_core_count();
     let flow_count = list_hosts(Role::Shop).map(|(shop, _)| plan.shops[shop].flows.len()).sum();
     let mut jobs = vec![Vec::new(); count_processes(flow_count, core_count)];
     for (position, (shop, namespace_path)) in list_hosts(Role::Shop).enumerate() {

@@ -11,7 +11,7 @@ use std::thread;
 use anyhow::{Context, ensure};
 use nix::sched::{CloneFlags, setns, unshare};
 
-use super::system;
+use super::{scheduling, system};
 
 /// A network namespace. It exists while this handle, a process or a socket refers to it.
 #[derive(Debug)]
@@ -99,7 +99,7 @@ pub(super) fn map_in_parallel<T: Sync, U: Send>(
     };
     let mut results = Vec::new();
     thread::scope(|scope| {
-        let thread_count = system::get_core_count().min(items.len());
+        let thread_count = scheduling::get_core_count().min(items.len());
         let threads: Vec<_> = (0..thread_count).map(|_| scope.spawn(process_items)).collect();
         threads.into_iter().try_for_each(|thread| {
             results.extend(thread.join().expect("the function does not panic")?);

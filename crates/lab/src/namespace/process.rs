@@ -10,7 +10,7 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
 use super::netns::NetworkNamespace;
-use super::{lock, system};
+use super::{lock, scheduling, system};
 
 /// How much of a log an error message quotes.
 const QUOTED_LINE_COUNT: usize = 5;
@@ -40,7 +40,10 @@ impl Process {
         let log = File::options().create(true).append(true).open(&self.log_path);
         let log = log.with_context(|| format!("cannot open {}", self.log_path.display()))?;
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
-        let child = self.namespace.spawn(&mut command)?;
+        let child = self.namespace.run(|| {
+            scheduling::configure_gateway_thread();
+            self.namespace.spawn(&mut command)
+        })?;
         let host_pid = system::get_host_pid(&child)?;
         let instance = Instance { child, host_pid, is_paused: false, is_exit_expected: false };
         *lock(&self.instance) = Some(instance);

@@ -1,39 +1,17 @@
-//! Process, scheduler and socket calls.
+//! Process and socket calls.
 
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command};
 use std::sync::OnceLock;
 use std::time::Duration;
-use std::{fs, io, thread};
+use std::{fs, io};
 
 use anyhow::Context;
 use nix::poll::{PollFd, PollFlags, ppoll};
 use nix::sys::prctl;
 use nix::sys::signal::Signal;
 use nix::sys::socket::{setsockopt, sockopt};
-
-/// The `SCHED_FIFO` priority of the emulator, which preempts the generators.
-pub(super) const EMULATOR_PRIORITY: i32 = 2;
-/// The `SCHED_FIFO` priority of the generators, which preempt the gateways.
-pub(super) const GENERATOR_PRIORITY: i32 = 1;
-
-/// Returns the number of cores that this process may use.
-pub(super) fn get_core_count() -> usize {
-    thread::available_parallelism().map_or(1, usize::from)
-}
-
-/// Makes the calling thread's timers precise. Without `CAP_SYS_NICE` the thread keeps the normal
-/// policy, and the measured lateness shows whether that suffices.
-pub(super) fn request_precise_scheduling(priority: i32) {
-    _ = prctl::set_timerslack(1);
-    let parameters = libc::sched_param { sched_priority: priority };
-    #[expect(unsafe_code)]
-    // SAFETY: the call only reads `parameters`.
-    unsafe {
-        libc::sched_setscheduler(0, libc::SCHED_FIFO | libc::SCHED_RESET_ON_FORK, &parameters);
-    }
-}
 
 /// Waits until one of `descriptors` is readable, with a timeout of nanosecond resolution.
 pub(super) fn wait_for_input<'a>(

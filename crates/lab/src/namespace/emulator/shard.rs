@@ -89,7 +89,6 @@ impl Shard {
 
     /// Runs until the command channel closes.
     pub(super) fn run(mut self) {
-        system::request_precise_scheduling(system::EMULATOR_PRIORITY);
         while self.handle_commands() {
             let frame_count =
                 self.socket.receive_frames(|frame| self.pipeline.handle_frame(&frame));

@@ -15,7 +15,7 @@ use super::sockets::SocketTable;
 use super::{HostJob, Job, Request, Response};
 use crate::history::{HarnessRecord, Host, Record};
 use crate::namespace::channel::{read_message, write_message};
-use crate::namespace::system;
+use crate::namespace::{scheduling, system};
 use crate::scenario::{Plan, Scenario};
 use crate::workload::Application;
 
@@ -47,7 +47,7 @@ pub fn run_generator() -> anyhow::Result<()> {
         let mut output = io::stdout().lock();
         response_receiver.iter().try_for_each(|response| write_message(&mut output, &response))
     });
-    system::request_precise_scheduling(system::GENERATOR_PRIORITY);
+    scheduling::configure_generator_thread();
     thread::sleep(clock.get_delay(Timestamp::ZERO));
     let timeouts = applications.iter().map(Application::poll_timeout).collect();
     let mut generator = Generator { poll, sockets, applications, timeouts, responses };

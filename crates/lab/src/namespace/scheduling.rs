@@ -1,0 +1,78 @@
+//! Gives the lab's processes their cores and priorities.
+//!
+//! Real gateways have a machine each. Real-time priority approximates that: a thread that wakes
+//! gets any core that runs no other real-time thread, whereas the normal scheduler stops looking
+//! for an idle core on a busy machine (see `journal/link-emulator.md`). Without `CAP_SYS_NICE` the
+//! priorities stay as they are.
+
+use std::sync::LazyLock;
+
+use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
+use nix::sys::prctl;
+use nix::unistd::Pid;
+
+/// One of this many cores is reserved for the emulator. With fewer cores, all are shared.
+const CORES_PER_EMULATOR_CORE: usize = 4;
+/// Real-time priorities. The emulator preempts the generators, and they preempt the gateways.
+const GATEWAY_PRIORITY: i32 = 1;
+const GENERATOR_PRIORITY: i32 = 2;
+const EMULATOR_PRIORITY: i32 = 3;
+const CALLING_THREAD: Pid = Pid::from_raw(0);
+
+/// The cores that the lab may use, read before [`reserve_emulator_cores`] narrows them.
+static CORES: LazyLock<Vec<usize>> = LazyLock::new(|| {
+    let set = sched_getaffinity(CALLING_THREAD).unwrap_or_default();
+    (0..CpuSet::count()).filter(|&core| set.is_set(core) == Ok(true)).collect()
+});
+
+/// Returns the number of cores that the lab may use.
+pub(super) fn get_core_count() -> usize {
+    CORES.len().max(1)
+}
+
+/// Returns the most emulator shards that this machine should run.
+pub(super) fn get_max_shard_count() -> usize {
+    (CORES.len() / CORES_PER_EMULATOR_CORE).max(1)
+}
+
+/// Keeps the calling thread, and the threads and processes that it starts, off the shards' cores.
+pub(super) fn reserve_emulator_cores(shard_count: usize) {
+    if CORES.len() >= CORES_PER_EMULATOR_CORE {
+        set_cores(&CORES[..CORES.len() - shard_count]);
+    }
+}
+
+/// Prepares the calling thread to run a shard.
+pub(super) fn configure_shard_thread(shard: usize) {
+    if CORES.len() >= CORES_PER_EMULATOR_CORE {
+        set_cores(&[CORES[CORES.len() - 1 - shard]]);
+    }
+    _ = prctl::set_timerslack(1);
+    set_realtime_priority(EMULATOR_PRIORITY);
+}
+
+/// Prepares the calling thread to run a generator.
+pub(super) fn configure_generator_thread() {
+    _ = prctl::set_timerslack(1);
+    set_realtime_priority(GENERATOR_PRIORITY);
+}
+
+/// Prepares the calling thread to start a gateway, which inherits its priority.
+pub(super) fn configure_gateway_thread() {
+    set_realtime_priority(GATEWAY_PRIORITY);
+}
+
+fn set_cores(cores: &[usize]) {
+    let mut set = CpuSet::new();
+    cores.iter().for_each(|&core| _ = set.set(core));
+    _ = sched_setaffinity(CALLING_THREAD, &set);
+}
+
+fn set_realtime_priority(priority: i32) {
+    let parameters = libc::sched_param { sched_priority: priority };
+    #[expect(unsafe_code)]
+    // SAFETY: the call only reads `parameters`. On Linux it affects only the calling thread.
+    unsafe {
+        libc::sched_setscheduler(0, libc::SCHED_RR, &parameters);
+    }
+}
