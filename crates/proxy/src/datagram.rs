@@ -204,6 +204,20 @@ impl DatagramSender {
         }
     }
 
+    /// Drops the queued datagrams of a closed flow, and counts all without a receipt as lost.
+    pub(crate) fn abandon_flow(&mut self, flow: FlowId) {
+        for (queue, bytes) in self.queues.iter_mut().zip(&mut self.queued_bytes) {
+            queue.retain(|queued| queued.flow != flow);
+            *bytes = queue.iter().map(|queued| queued.payload.len()).sum();
+        }
+        let entries = (self.first_sequence..).zip(&self.ledger);
+        let sequences: Vec<_> = entries
+            .filter(|(_, entry)| entry.as_ref().is_some_and(|entry| entry.datagram.flow == flow))
+            .map(|(sequence, _)| sequence)
+            .collect();
+        sequences.into_iter().for_each(|sequence| self.resolve(sequence, Outcome::Lost));
+    }
+
     fn expire_queued(&mut self, class: Class, time: Timestamp) {
         while let Some(queued) =
             self.queues[class as usize].pop_front_if(|queued| queued.expires_at <= time)

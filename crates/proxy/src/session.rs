@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use nestgate_wire::{
     Attachment, Class, ClassCounters, FlowEnd, MAX_PATHS, PathSignal, PublicKey, ResetReason,
-    Routes, Timestamp, decode_message, encode_message,
+    Routes, Timestamp, Transport, decode_message, encode_message,
 };
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -332,6 +332,12 @@ impl Session {
 
     /// Returns the next event.
     pub fn poll_event(&mut self) -> Option<SessionEvent> {
+        // The owner forgets a closed flow, so its datagrams need their outcomes first.
+        if let Some(SessionEvent::Closed(summary, _)) = self.flows.events.front()
+            && summary.opening.transport == Transport::Udp
+        {
+            self.datagrams.abandon_flow(summary.flow);
+        }
         self.datagrams
             .undelivered
             .pop_front()
