@@ -10,12 +10,20 @@ use nestgate_wire::{Class, LinkKind};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
-use crate::scenario::{Check, FaultKind, Metric, Scenario, Service};
+use crate::scenario::{Check, Fault, FaultKind, LinkProfile, Metric, Scenario, ShopGroup};
 
-const DURATION_S: f64 = 14.0;
-/// Faults start before this time and last at most [`MAX_FAULT_S`].
+/// Faults and link changes start before this time.
 const LAST_FAULT_S: f64 = 8.0;
+/// The longest fault: usually, and in the scenarios that outlast NAT and connector timeouts.
 const MAX_FAULT_S: f64 = 4.0;
+const MAX_LONG_FAULT_S: f64 = 70.0;
+/// The time that gateways get to recover after the last fault, and the time that is then judged.
+const RECOVERY_S: f64 = 5.0;
+const JUDGED_S: f64 = 8.0;
+/// In that time, a stream with data must make progress this often.
+const RECOVERED_STALL_LIMIT_MS: f64 = 6000.0;
+/// A shop resets the streams of a connector that is silent for this long while others work.
+const CONNECTOR_TIMEOUT_S: f64 = 30.0;
 /// The promised limit on a stall when one hub fails.
 const FAILOVER_LIMIT_MS: f64 = 3000.0;
 const TRAFFIC_NAMES: [&str; 7] = ["till", "kiosk", "call", "camera", "preview", "sync", "files"];
@@ -33,7 +41,10 @@ pub fn generate_scenario(seed: u64) -> Scenario {
     let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
     let is_failover_test = rng.random_bool(0.25);
     let hub_count = rng.random_range(1 + usize::from(is_failover_test)..=5);
-    let mut generator = Generator { rng, text: String::new(), is_failover_test, hub_count };
+    let is_long = !is_failover_test && rng.random_bool(0.1);
+    let max_fault_s = if is_long { MAX_LONG_FAULT_S } else { MAX_FAULT_S };
+    let text = String::new();
+    let mut generator = Generator { rng, text, is_failover_test, hub_count, max_fault_s };
     generator.add_header(seed);
     let link_count = generator.rng.random_range(1..=4);
     (0..link_count).for_each(|index| generator.add_link(index));
@@ -71,6 +82,10 @@ pub fn generate_scenario(seed: u64) -> Scenario {
     }
     let mut scenario = Scenario::parse(&generator.text, Path::new("generated.toml"))
         .expect("the generator writes valid scenarios");
+    let end_s = scenario.faults.iter().map(get_end_s).fold(LAST_FAULT_S, f64::max).ceil();
+    // The first fault is the push that lifts every denial.
+    scenario.faults[0].at_s = end_s;
+    scenario.run.duration_s = end_s + RECOVERY_S + JUDGED_S;
     add_checks(&mut scenario, is_failover_test);
     scenario
 }
@@ -81,13 +96,14 @@ struct Generator {
     /// Whether the scenario has steady links and one hub fault, so that the 3 s promise applies.
     is_failover_test: bool,
     hub_count: usize,
+    max_fault_s: f64,
 }
 
 impl Generator {
     fn add_header(&mut self, seed: u64) {
         add_line!(self, "schema = 1\nname = 'fuzz-{seed}'\nseed = {seed}");
         let warmup_s = if self.is_failover_test { 8 } else { self.choose(&[0, 2, 4]) };
-        add_line!(self, "[run]\nwarmup_s = {warmup_s}\nduration_s = {DURATION_S}\ndrain_s = 300");
+        add_line!(self, "[run]\nwarmup_s = {warmup_s}\nduration_s = 1\ndrain_s = 300");
         add_line!(self, "[hubs]\ncount = {}", self.hub_count);
         add_line!(self, "sites = {}", self.rng.random_range(1..=self.hub_count.min(3)));
         add_line!(self, "app_rtt_ms = {}\npeer_rtt_ms = 2", self.choose(&[0.2, 1.0, 4.0]));
@@ -128,7 +144,7 @@ impl Generator {
             );
         }
         while self.is_rough(0.3) {
-            add_line!(self, "[[link.link{index}.change]]\nat_s = {}", self.draw(0.1, DURATION_S));
+            add_line!(self, "[[link.link{index}.change]]\nat_s = {}", self.draw(0.1, LAST_FAULT_S));
             add_line!(self, "ramp_s = {}", self.choose(&[0, 0, 2]));
             let (key, min, max) = self.choose(&[
                 ("up_mbit", 0.5, 6.0),
@@ -147,7 +163,7 @@ impl Generator {
         add_line!(self, "[upstream.isp]\nbuffer_ms = {}", self.choose(&[30, 200]));
         add_line!(self, "up_mbit = {}\ndown_mbit = {}", self.draw(3.0, 12.0), self.draw(3.0, 12.0));
         if self.is_rough(0.3) {
-            add_line!(self, "[[upstream.isp.change]]\nat_s = {}", self.draw(0.1, DURATION_S));
+            add_line!(self, "[[upstream.isp.change]]\nat_s = {}", self.draw(0.1, LAST_FAULT_S));
             add_line!(self, "extra_rtt_ms = {}", self.draw(5.0, 200.0));
         }
         if self.is_rough(0.2) {
@@ -242,18 +258,22 @@ impl Generator {
             add_line!(self, "[[policy]]\nversion = {version}\ndeny.{class} = ['{kind}']");
         }
         add_line!(self, "[[policy]]\nversion = 5");
-        add_line!(
-            self,
-            "[[fault]]\nkind = 'policy_push'\nversion = 5\nat_s = {}",
-            DURATION_S - 1.0
-        );
+        add_line!(self, "[[fault]]\nkind = 'policy_push'\nversion = 5\nat_s = 0");
     }
 
     fn add_fault(&mut self, kind: &str, link_count: usize, group_count: usize) {
-        add_line!(self, "[[fault]]\nkind = '{kind}'\nat_s = {}", self.draw(0.05, LAST_FAULT_S));
+        add_line!(
+            self,
+            "[[fault]]\nkind = '{kind}'\nat_s = {}",
+            self.draw(1.0, LAST_FAULT_S + 1.0) - 1.0
+        );
         if !["nat_rebind", "clock_step", "policy_push"].contains(&kind) {
-            let min_s = if self.is_failover_test { MAX_FAULT_S - 0.5 } else { 0.03 };
-            add_line!(self, "for_s = {}", self.draw(min_s, MAX_FAULT_S));
+            let min_s = self.max_fault_s * if self.is_failover_test { 0.9 } else { 0.01 };
+            add_line!(self, "for_s = {}", self.draw(min_s, self.max_fault_s));
+        }
+        if self.is_rough(0.15) {
+            add_line!(self, "repeat = {}", self.rng.random_range(2..=5));
+            add_line!(self, "every_s = {}", self.draw(0.1, 2.0));
         }
         if kind.starts_with("hub_") {
             let target =
@@ -304,25 +324,50 @@ impl Generator {
     }
 }
 
+fn get_end_s(fault: &Fault) -> f64 {
+    let repetition_count = f64::from(fault.repeat.unwrap_or(1) - 1);
+    fault.at_s + repetition_count * fault.every_s.unwrap_or(0.0) + fault.for_s.unwrap_or(0.0)
+}
+
 /// Adds the promises that go beyond the invariants, where the scenario's faults allow them.
 fn add_checks(scenario: &mut Scenario, is_failover_test: bool) {
-    let create_check =
-        |metric, max| Check { basis: "brief".into(), max: Some(max), ..Check::new(metric) };
-    let is_edge_killed = |kind| matches!(kind, FaultKind::ConnectorKill | FaultKind::ShopRestart);
-    if !scenario.faults.iter().any(|fault| is_edge_killed(fault.kind)) {
-        // A policy may deny every link of a shop to the other classes.
-        let has_denials = scenario.faults.iter().any(|fault| fault.version.is_some_and(|v| v < 5));
-        let reliable = scenario.traffic.values().filter(|t| t.service == Service::Reliable);
-        let mut classes: Vec<_> = reliable.map(|traffic| traffic.class).collect();
-        classes.retain(|&class| class == Class::Payment || !has_denials);
-        classes.sort_unstable();
-        classes.dedup();
-        scenario
-            .checks
-            .push(Check { classes: Some(classes), ..create_check(Metric::FlowResets, 0.0) });
+    let create_check = |metric, classes: &[Class], max| Check {
+        classes: Some(classes.to_vec()),
+        max: Some(max),
+        ..Check::new(metric)
+    };
+    let mut checks = Vec::new();
+    let can_reset_flows = |fault: &Fault| match fault.kind {
+        FaultKind::ConnectorKill | FaultKind::ShopRestart => true,
+        FaultKind::ConnectorPause => get_end_s(fault) > CONNECTOR_TIMEOUT_S - 1.0,
+        _ => false,
+    };
+    if !scenario.faults.iter().any(can_reset_flows) {
+        checks.push(create_check(Metric::FlowResets, &Class::ALL, 0.0));
     }
     if is_failover_test {
-        let check = create_check(Metric::StallMaxMs, FAILOVER_LIMIT_MS);
-        scenario.checks.push(Check { classes: Some(vec![Class::Payment]), ..check });
+        checks.push(create_check(Metric::StallMaxMs, &[Class::Payment], FAILOVER_LIMIT_MS));
     }
+    let window_s = Some([scenario.run.duration_s - JUDGED_S, scenario.run.duration_s]);
+    if scenario.cross_traffic.is_empty() {
+        let check = create_check(Metric::StallMaxMs, &[Class::Payment], RECOVERED_STALL_LIMIT_MS);
+        checks.push(Check { window_s, ..check });
+    }
+    let is_fast =
+        |link: &LinkProfile| link.base_rtt_ms < 80.0 && link.changes.is_empty() && !link.metered;
+    let can_call = |group: &&ShopGroup| {
+        let mut direct_uplinks = group.uplinks.iter().filter(|uplink| uplink.upstream.is_none());
+        group.flows.contains_key("call")
+            && direct_uplinks.any(|uplink| is_fast(&scenario.links[&uplink.link]))
+    };
+    for group in scenario.shops.iter().filter(can_call) {
+        let groups = Some(vec![group.group.clone()]);
+        checks.push(Check {
+            window_s,
+            groups,
+            min: Some(50.0),
+            ..Check::new(Metric::VoiceDeliveredPct)
+        });
+    }
+    scenario.checks = checks;
 }
