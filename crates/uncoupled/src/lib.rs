@@ -1,9 +1,9 @@
 //! The conventional nested design, kept as the control for benchmarks (`--stack uncoupled`).
 //!
 //! - The outer layer runs one stock QUIC connection per uplink between shop and hub. Each has its
-//!   own Cubic controller and retransmits what the link loses. A greedy scheduler gives every
-//!   packet to the path with the lowest RTT that has room in its window. Payments and voice have
-//!   strict priority in the queue before the scheduler.
+//!   own Cubic controller and retransmits what the link loses. A greedy scheduler sprays video
+//!   and bulk packets over all paths that have room in their windows. Payments and voice have
+//!   strict priority, and take the path with the lowest RTT.
 //! - The inner layer runs one stock QUIC connection per class between shop and connector, also
 //!   with Cubic. It gets no signal from the outer layer.
 //!

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
 use nestgate_policy::MAX_SIGNED_POLICY_BYTES;
@@ -16,6 +17,8 @@ use crate::quic::{QuicFactory, QuicPeer, ReadState, read_stream};
 const MAX_QUEUED_PACKETS: usize = 500;
 /// The largest message is a policy with its header.
 const MAX_MESSAGE_BYTES: usize = MAX_SIGNED_POLICY_BYTES + 1024;
+/// A path that is silent for its RTT plus this gets no new messages: TCP's minimum RTO on Linux.
+const SILENCE_MARGIN: Duration = Duration::from_millis(200);
 
 /// One end of the tunnel between a shop and its hub.
 ///
@@ -25,11 +28,15 @@ pub(crate) struct Tunnel {
     side: Side,
     paths: Vec<Path>,
     queues: [VecDeque<Bytes>; 4],
+    /// The path that is next in the rotation of sprayed messages.
+    next_path: usize,
 }
 
 struct Path {
     quic: QuicPeer,
     remote: Option<SocketAddr>,
+    /// When the first message was written after the last packet arrived.
+    silent_since: Option<Timestamp>,
     /// A message of which the window has taken a part, or nothing yet.
     unsent: Option<(StreamId, Bytes)>,
     incomplete: BTreeMap<StreamId, BytesMut>,
@@ -47,6 +54,7 @@ impl Tunnel {
         let make_path = |_| Path {
             quic: factory.make_peer(side),
             remote: hub_address,
+            silent_since: None,
             unsent: None,
             incomplete: BTreeMap::new(),
         };
@@ -55,6 +63,7 @@ impl Tunnel {
             side,
             paths: (0..path_count).map(make_path).collect(),
             queues: Default::default(),
+            next_path: 0,
         }
     }
 
@@ -67,6 +76,7 @@ impl Tunnel {
     ) {
         if let Some(path) = self.paths.get_mut(usize::from(path_index)) {
             path.remote = Some(remote);
+            path.silent_since = None;
             path.quic.handle_packet(now, packet);
         }
     }
@@ -92,16 +102,16 @@ impl Tunnel {
         messages
     }
 
-    /// Fills the window of each path in the order of increasing RTT, and returns the next timeout.
+    /// Schedules queued messages until every window is full, and returns the next timeout.
     pub(crate) fn send_messages(&mut self, now: Timestamp, output: &mut Output) -> Timestamp {
-        let mut paths: Vec<_> = self
-            .paths
-            .iter_mut()
-            .filter_map(|path| Some((path.quic.get_connection()?.rtt(), path)))
-            .collect();
-        paths.sort_by_key(|(rtt, _)| *rtt);
-        for (_, path) in paths {
-            path.write_messages(&mut self.queues);
+        self.paths.iter_mut().for_each(Path::write_unsent);
+        for class in Class::ALL {
+            while !self.queues[class as usize].is_empty()
+                && let Some(index) = self.select_path(now, class)
+                && let Some(message) = self.queues[class as usize].pop_front()
+            {
+                self.paths[index].write_message(now, message);
+            }
         }
 
         let mut timeout = Timestamp::MAX;
@@ -114,6 +124,21 @@ impl Tunnel {
             }));
         }
         timeout
+    }
+
+    /// Among the paths with room in their windows: the fastest for payments and voice, and the
+    /// next in rotation for video and bulk.
+    fn select_path(&mut self, now: Timestamp, class: Class) -> Option<usize> {
+        let path_count = self.paths.len();
+        let paths = self.paths.iter_mut().enumerate();
+        let candidates = paths.filter_map(|(index, path)| Some((path.poll_rtt(now)?, index)));
+        if matches!(class, Class::Payment | Class::Voice) {
+            return candidates.min().map(|(_, index)| index);
+        }
+        let (_, index) = candidates
+            .min_by_key(|(_, index)| (index + path_count - self.next_path) % path_count)?;
+        self.next_path = (index + 1) % path_count;
+        Some(index)
     }
 }
 
@@ -132,23 +157,30 @@ impl Path {
         });
     }
 
-    /// Takes messages in the order of their classes until the congestion window is full.
-    fn write_messages(&mut self, queues: &mut [VecDeque<Bytes>; 4]) {
+    /// The smoothed RTT, if the path can take a message.
+    fn poll_rtt(&mut self, now: Timestamp) -> Option<Duration> {
+        let rtt = self.quic.get_connection().filter(|_| self.unsent.is_none())?.rtt();
+        self.silent_since.is_none_or(|since| now - since < rtt + SILENCE_MARGIN).then_some(rtt)
+    }
+
+    /// Drops `message` if the path has no stream identifier left.
+    fn write_message(&mut self, now: Timestamp, message: Bytes) {
+        let stream = self.quic.get_connection().and_then(|quic| quic.streams().open(Dir::Uni));
+        self.unsent = stream.map(|stream| (stream, message));
+        self.silent_since.get_or_insert(now);
+        self.write_unsent();
+    }
+
+    /// Writes as much of `unsent` as the congestion window allows.
+    fn write_unsent(&mut self) {
         let Some(connection) = self.quic.get_connection() else { return };
+        let Some((stream, message)) = &mut self.unsent else { return };
         connection.set_send_window(connection.congestion_state().window());
-        loop {
-            if let Some((stream, message)) = &mut self.unsent {
-                let mut sender = connection.send_stream(*stream);
-                message.advance(sender.write(message).unwrap_or(0));
-                if !message.is_empty() {
-                    return;
-                }
-                sender.finish().ok();
-                self.unsent = None;
-            }
-            let Some(queue) = queues.iter_mut().find(|queue| !queue.is_empty()) else { return };
-            let Some(stream) = connection.streams().open(Dir::Uni) else { return };
-            self.unsent = queue.pop_front().map(|message| (stream, message));
+        let mut sender = connection.send_stream(*stream);
+        message.advance(sender.write(message).unwrap_or(0));
+        if message.is_empty() {
+            sender.finish().ok();
+            self.unsent = None;
         }
     }
 }
