@@ -11,6 +11,7 @@ use nestgate_wire::{Role, hash_with_label};
 
 use super::Options;
 use super::network::{LAN_INTERFACE, get_gateway_name, get_wan_interface};
+use super::peer::Peer;
 use crate::history::GatewayIndex;
 use crate::scenario::{Nameplate, Plan, UplinkPlan};
 use crate::topology::{self, APPLICATION_PREFIX, HUB_PORT};
@@ -24,19 +25,30 @@ pub(super) const ADMIN_SOCKET_NAME: &str = "admin.sock";
 pub enum Stack {
     /// The product.
     Coupled,
+    /// The conventional nested design, as the control.
+    Uncoupled,
+    /// A tunnel from another project.
+    Peer(Peer),
     /// No gateways, only the links. It serves to calibrate them under `lab up`.
     None,
 }
 
 impl Stack {
-    const NAMES: [(Self, &str); 2] = [(Self::Coupled, "coupled"), (Self::None, "none")];
+    const NAMES: [(Self, &str); 6] = [
+        (Self::Coupled, "coupled"),
+        (Self::Uncoupled, "uncoupled"),
+        (Self::Peer(Peer::WireGuard), "wireguard"),
+        (Self::Peer(Peer::ShapedWireGuard), "wireguard-shaped"),
+        (Self::Peer(Peer::Mptcp), "mptcp"),
+        (Self::None, "none"),
+    ];
 
     /// Returns the name on the command line and in reports.
     pub fn get_name(self) -> &'static str {
         Self::NAMES.iter().find(|(stack, _)| *stack == self).map_or("", |(_, name)| name)
     }
 
-    /// Whether the gateways have a flow log, an admin socket and a policy.
+    /// Whether the gateways support drains and policy pushes.
     pub(super) fn is_nestgate(self) -> bool {
         self == Self::Coupled
     }
@@ -44,16 +56,25 @@ impl Stack {
     /// Returns the program and arguments that run in a gateway's namespace; empty for none.
     pub(super) fn build_command_line(
         self,
+        plan: &Plan,
         gateway: GatewayIndex,
         deployment: &Deployment,
     ) -> anyhow::Result<Vec<OsString>> {
+        let config_path = deployment.get_config_path(&get_gateway_name(gateway));
         Ok(match self {
-            Self::Coupled => vec![
-                std::env::current_exe()?.into(),
-                gateway.role.to_string().into(),
-                "--config".into(),
-                deployment.get_config_path(&get_gateway_name(gateway)).into(),
-            ],
+            Self::Coupled | Self::Uncoupled => {
+                let mut command_line = vec![
+                    std::env::current_exe()?.into(),
+                    gateway.role.to_string().into(),
+                    "--config".into(),
+                    config_path.into(),
+                ];
+                command_line.extend((self == Self::Uncoupled).then(|| "--uncoupled".into()));
+                command_line
+            }
+            Self::Peer(peer) => {
+                peer.build_command_line(plan, gateway, &config_path.with_file_name(""))
+            }
             Self::None => Vec::new(),
         })
     }

@@ -19,10 +19,11 @@ use super::emulator::{Emulator, Outages, Peers};
 use super::monitor::read_flow_log;
 use super::netns::{NetworkNamespace, map_in_parallel};
 use super::network::{Network, get_gateway_name};
+use super::peer::READY_FILE_NAME;
 use super::placement::Placement;
 use super::process::Process;
 use super::store::{self, StoreKind, StoreMember};
-use super::{Options, Sandbox, stack};
+use super::{Options, Sandbox, Stack, stack};
 use crate::history::GatewayIndex;
 use crate::scenario::{Disk, Plan};
 
@@ -173,13 +174,13 @@ impl Testbed {
             self.gateways.iter().filter(|(index, _)| index.role == role).collect();
         map_in_parallel(&gateways, |(_, gateway)| gateway.start())?;
         let deadline = Instant::now() + READY_TIMEOUT;
-        for (index, gateway) in gateways.into_iter().filter(|_| self.options.stack.is_nestgate()) {
-            while !gateway.has_acknowledged_policy() {
+        for (index, gateway) in gateways {
+            while !gateway.is_ready(self.options.stack) {
                 if let Some(description) = gateway.process.poll_unexpected_exit() {
                     bail!("{index} did not start: {description}");
                 }
                 if Instant::now() > deadline {
-                    warn!("{index} has no policy after {READY_TIMEOUT:?}");
+                    warn!("{index} is not ready after {READY_TIMEOUT:?}");
                     break;
                 }
                 thread::sleep(READY_POLL_INTERVAL);
@@ -200,8 +201,17 @@ impl Gateway {
         self.process.start(command)
     }
 
-    fn has_acknowledged_policy(&self) -> bool {
-        read_flow_log(self).any(|line| matches!(line.event, LogEvent::PolicyAcknowledged { .. }))
+    fn is_ready(&self, stack: Stack) -> bool {
+        let has_logged =
+            |is_match: fn(&LogEvent) -> bool| read_flow_log(self).any(|line| is_match(&line.event));
+        match stack {
+            Stack::Coupled => {
+                has_logged(|event| matches!(event, LogEvent::PolicyAcknowledged { .. }))
+            }
+            Stack::Uncoupled => has_logged(|event| matches!(event, LogEvent::PolicyApplied { .. })),
+            Stack::Peer(_) => self.directory.join(READY_FILE_NAME).exists(),
+            Stack::None => true,
+        }
     }
 }
 
@@ -243,7 +253,7 @@ fn provision_gateways(
         let gateway = Gateway {
             store_member: member.map(start_member).transpose()?,
             process: create_process(format!("{name}.log"))?,
-            command_line: options.stack.build_command_line(index, &deployment)?,
+            command_line: options.stack.build_command_line(plan, index, &deployment)?,
             directory: directory.join(&name),
         };
         gateways.insert(index, gateway);
