@@ -15,10 +15,12 @@ use crate::chunk::{ChunkParser, StreamItem};
 use crate::message::SubflowReceipt;
 use crate::reassembler::Reassembler;
 use crate::session::ProtocolError;
-use crate::tls::Credentials;
+use crate::tls::{Credentials, MAX_ACK_DELAY, Recovery};
 
 /// quinn-proto needs a remote address. This one (RFC 5737) never reaches a socket.
 const PEER_ADDRESS: SocketAddr = SocketAddr::V4(SocketAddrV4::new(Ipv4Addr::new(192, 0, 2, 1), 1));
+/// Set in the first byte of handshake packets (RFC 9000, section 17.2).
+const LONG_HEADER_BIT: u8 = 0x80;
 /// A 1-RTT packet longer than this holds more than ACKs and other control frames.
 pub(crate) const MAX_CONTROL_PACKET: usize = 100;
 /// The most out-of-order pieces of a subflow's stream: 128 MB in full packets.
@@ -68,6 +70,9 @@ pub(crate) struct Subflow {
     receive_stream: Option<(StreamId, Reassembler, ChunkParser)>,
     timeout: Timestamp,
     datagram_sent_at: Timestamp,
+    /// When to send the ping that repairs the ACK timer. In quinn-proto 0.11, an ACK in a handshake
+    /// packet stops the timer for 1-RTT packets too, and only a sent 1-RTT ACK lets it start again.
+    ack_repair_at: Timestamp,
 }
 
 /// What is needed to create a subflow.
@@ -76,7 +81,7 @@ pub(crate) struct SubflowSettings<'a> {
     pub(crate) peer_key: &'a PublicKey,
     pub(crate) local_instance: u64,
     pub(crate) generation: u8,
-    pub(crate) rtt: Duration,
+    pub(crate) recovery: Recovery,
     pub(crate) seed: [u8; 32],
 }
 
@@ -86,7 +91,7 @@ impl Subflow {
         let credentials = settings.credentials;
         let mut endpoint =
             Endpoint::new(credentials.endpoint.clone(), None, false, Some(settings.seed));
-        let config = credentials.make_client_config(settings.peer_key, settings.rtt)?;
+        let config = credentials.make_client_config(settings.peer_key, settings.recovery)?;
         let (_, connection) =
             endpoint.connect(credentials.to_instant(now), config, PEER_ADDRESS, "nestgate").ok()?;
         Some(Self::new(now, settings, endpoint, connection))
@@ -100,7 +105,7 @@ impl Subflow {
     ) -> Option<Box<Self>> {
         let credentials = settings.credentials;
         let config = is_handshake_start(packet)
-            .then(|| credentials.make_server_config(settings.peer_key, settings.rtt))??;
+            .then(|| credentials.make_server_config(settings.peer_key, settings.recovery))??;
         let mut endpoint = Endpoint::new(
             credentials.endpoint.clone(),
             Some(Arc::new(config)),
@@ -136,6 +141,7 @@ impl Subflow {
             receive_stream: None,
             timeout: Timestamp::MAX,
             datagram_sent_at: Timestamp::ZERO,
+            ack_repair_at: Timestamp::MAX,
         });
         subflow.open_stream();
         subflow
@@ -188,7 +194,7 @@ impl Subflow {
             incoming.push(Incoming::Datagram(datagram));
             has_new_data = true;
         }
-        let is_short_header = packet.first().is_some_and(|first| first & 0x80 == 0);
+        let is_short_header = packet.first().is_some_and(|first| first & LONG_HEADER_BIT == 0);
         if !has_new_data && is_short_header && packet.len() > MAX_CONTROL_PACKET {
             incoming.push(Incoming::Duplicate(packet.len() - self.get_packet_overhead()));
         }
@@ -290,9 +296,19 @@ impl Subflow {
         if now >= self.timeout {
             self.connection.handle_timeout(instant);
         }
+        if now >= self.ack_repair_at {
+            self.ack_repair_at = Timestamp::MAX;
+            if !self.connection.is_handshaking() {
+                self.connection.ping();
+            }
+        }
         buffer.clear();
         let transmit = self.connection.poll_transmit(instant, max_packets, buffer);
         if let Some(transmit) = &transmit {
+            if buffer.first().is_some_and(|first| first & LONG_HEADER_BIT != 0) {
+                // quinn adds an ACK to other frames once per RTT or maximum ACK delay.
+                self.ack_repair_at = now + self.connection.rtt() + 2 * MAX_ACK_DELAY;
+            }
             buffer.push(0);
             let segment_size = transmit.segment_size.unwrap_or(transmit.size);
             for start in (0..transmit.size).step_by(segment_size) {
@@ -306,7 +322,8 @@ impl Subflow {
         self.timeout = self
             .connection
             .poll_timeout()
-            .map_or(Timestamp::MAX, |at| credentials.to_timestamp(at));
+            .map_or(Timestamp::MAX, |at| credentials.to_timestamp(at))
+            .min(self.ack_repair_at);
     }
 
     fn open_stream(&mut self) {

@@ -11,7 +11,7 @@ use rand::rngs::StdRng;
 use crate::flow_table::FlowTable;
 use crate::message::SubflowReceipt;
 use crate::subflow::{SentChunk, Subflow, SubflowSettings};
-use crate::tls::{Credentials, Side};
+use crate::tls::{Credentials, Recovery, Side};
 
 /// The classes that have a subflow on each path. Voice and control use that of payments.
 pub(crate) const SUBFLOW_CLASSES: [Class; 3] = [Class::Payment, Class::Video, Class::Bulk];
@@ -141,7 +141,7 @@ impl SubflowSet {
     ) {
         if self.credentials.side == Side::Connector
             && let Some(subflow) =
-                Subflow::accept(now, &self.make_settings(generation, signal), packet)
+                Subflow::accept(now, &self.make_settings(index, generation, signal), packet)
         {
             self.slots[index.0].candidate = Some(subflow);
         }
@@ -235,7 +235,7 @@ impl SubflowSet {
                 slot.next_generation = slot.next_generation.wrapping_add(1);
                 let generation = slot.next_generation;
                 self.slots[index.0].current =
-                    Subflow::connect(now, &self.make_settings(generation, signal));
+                    Subflow::connect(now, &self.make_settings(index, generation, signal));
             }
         }
     }
@@ -260,13 +260,21 @@ impl SubflowSet {
         }
     }
 
-    fn make_settings(&mut self, generation: u8, signal: &PathSignal) -> SubflowSettings<'_> {
+    fn make_settings(
+        &mut self,
+        index: SubflowIndex,
+        generation: u8,
+        signal: &PathSignal,
+    ) -> SubflowSettings<'_> {
         SubflowSettings {
             credentials: &self.credentials,
             peer_key: &self.peer_key,
             local_instance: self.local_instance,
             generation,
-            rtt: Duration::from_secs_f32(signal.get_rtt()),
+            recovery: Recovery {
+                rtt: Duration::from_secs_f32(signal.get_rtt()),
+                tolerates_reordering: index.get_class() != Class::Payment,
+            },
             seed: self.rng.random(),
         }
     }

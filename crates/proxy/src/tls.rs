@@ -84,7 +84,7 @@ impl Credentials {
     pub(crate) fn make_client_config(
         &self,
         peer: &PublicKey,
-        rtt: Duration,
+        recovery: Recovery,
     ) -> Option<ClientConfig> {
         let mut tls = rustls::ClientConfig::builder_with_provider(self.provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])
@@ -97,14 +97,14 @@ impl Credentials {
         tls.alpn_protocols = vec![ALPN.to_vec()];
         tls.resumption = Resumption::disabled();
         let mut config = ClientConfig::new(Arc::new(QuicClientConfig::try_from(tls).ok()?));
-        config.transport_config(make_transport_config(rtt));
+        config.transport_config(make_transport_config(recovery));
         Some(config)
     }
 
     pub(crate) fn make_server_config(
         &self,
         peer: &PublicKey,
-        rtt: Duration,
+        recovery: Recovery,
     ) -> Option<ServerConfig> {
         let mut tls = rustls::ServerConfig::builder_with_provider(self.provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])
@@ -118,7 +118,7 @@ impl Credentials {
         let mut tokens = ValidationTokenConfig::default();
         tokens.sent(0);
         config
-            .transport_config(make_transport_config(rtt))
+            .transport_config(make_transport_config(recovery))
             .migration(false)
             .validation_token_config(tokens);
         Some(config)
@@ -133,17 +133,18 @@ fn encode_public_key(key: &PublicKey) -> SubjectPublicKeyInfoDer<'static> {
     public_key_to_spki(&alg_id::ED25519, key.signing)
 }
 
-fn make_transport_config(rtt: Duration) -> Arc<TransportConfig> {
+fn make_transport_config(recovery: Recovery) -> Arc<TransportConfig> {
+    let (time_threshold, packet_threshold) = recovery.compute_thresholds();
     // QUIC ACKs drive only loss recovery, so few are needed. A gap still gets one at once.
     let mut ack_frequency = AckFrequencyConfig::default();
     ack_frequency
         .ack_eliciting_threshold(VarInt::from_u32(120))
-        .max_ack_delay(Some(Duration::from_millis(40)))
-        .reordering_threshold(VarInt::from_u32(PACKET_THRESHOLD - 1));
+        .max_ack_delay(Some(MAX_ACK_DELAY))
+        .reordering_threshold(VarInt::from_u32(packet_threshold - 1));
     let mut config = TransportConfig::default();
     config
         .congestion_controller_factory(Arc::new(NoController))
-        .initial_rtt(rtt.max(Duration::from_millis(50)))
+        .initial_rtt(recovery.rtt.max(Duration::from_millis(50)))
         .initial_mtu(MAX_QUIC_PACKET as u16)
         .min_mtu(MAX_QUIC_PACKET as u16)
         .mtu_discovery_config(None)
@@ -153,7 +154,8 @@ fn make_transport_config(rtt: Duration) -> Arc<TransportConfig> {
         .stream_receive_window(QUIC_WINDOW.into())
         .receive_window(QUIC_WINDOW.into())
         .send_window(QUIC_WINDOW.into())
-        .packet_threshold(PACKET_THRESHOLD)
+        .packet_threshold(packet_threshold)
+        .time_threshold(time_threshold)
         .ack_frequency_config(Some(ack_frequency))
         .allow_spin(false);
     Arc::new(config)
@@ -162,6 +164,36 @@ fn make_transport_config(rtt: Duration) -> Arc<TransportConfig> {
 /// The reordering that QUIC tolerates, in packets: more than one batch, in which the outer layer
 /// moves short packets to the end. The time threshold of 9/8 RTT detects loss at low rates.
 const PACKET_THRESHOLD: u32 = 48;
+const TIME_THRESHOLD: f32 = 1.125;
+/// The longest time that a receiver holds an ACK.
+pub(crate) const MAX_ACK_DELAY: Duration = Duration::from_millis(40);
+/// The reordering that video and bulk tolerate: about two retransmissions of an LTE radio, or this
+/// many packets, which keeps recovery quick above 400 Mbit/s.
+const REORDERING_DELAY: Duration = Duration::from_millis(16);
+const REORDERING_PACKETS: u32 = 512;
+/// The time threshold multiplies the RTT, which can grow later, so it has this limit.
+const MAX_TIME_THRESHOLD: f32 = 4.0;
+
+/// How a subflow detects loss. quinn fixes the thresholds when a connection starts.
+#[derive(Clone, Copy)]
+pub(crate) struct Recovery {
+    /// The path's RTT; zero if it is unknown.
+    pub(crate) rtt: Duration,
+    /// Whether to retransmit later, in exchange for fewer spurious retransmissions.
+    pub(crate) tolerates_reordering: bool,
+}
+
+impl Recovery {
+    /// Returns the time threshold, in RTTs, and the packet threshold (RFC 9002, section 6.1).
+    fn compute_thresholds(self) -> (f32, u32) {
+        if !self.tolerates_reordering || self.rtt.is_zero() {
+            return (TIME_THRESHOLD, PACKET_THRESHOLD);
+        }
+        // A late packet that fills a gap waits for the next regular ACK.
+        let factor = 1.0 + (REORDERING_DELAY + MAX_ACK_DELAY).div_duration_f32(self.rtt);
+        (factor.clamp(TIME_THRESHOLD, MAX_TIME_THRESHOLD), REORDERING_PACKETS)
+    }
+}
 
 /// Replaces QUIC's congestion controller. A window above `u32::MAX` also disables quinn's pacer.
 struct NoController;

@@ -17,6 +17,8 @@ const HEALTHY_HUB_COUNT: usize = 2;
 /// hub, and without one.
 const DIAL_GRACE: Duration = Duration::from_secs(2);
 const URGENT_DIAL_GRACE: Duration = Duration::from_millis(250);
+/// The same for a hub that has answered before, so that a second failure finds a new standby.
+const REPLACEMENT_DIAL_GRACE: Duration = Duration::from_millis(500);
 /// A tunnel that is no longer needed stays this long, for the packets in flight.
 const LINGER: Duration = Duration::from_secs(3);
 
@@ -150,6 +152,8 @@ impl HubPool {
                 });
             let link = &mut self.links[position];
             link.needed_at = now;
+            let grace =
+                if link.answer.is_some() { grace.min(REPLACEMENT_DIAL_GRACE) } else { grace };
             usable_count += usize::from(link.is_healthy() || now - link.changed_at < grace);
         }
         self.links.retain(|link| now - link.needed_at < LINGER);
