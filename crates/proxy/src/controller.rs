@@ -12,6 +12,8 @@ use nestgate_wire::{PathSignal, Timestamp};
 use rand::RngExt;
 use rand::rngs::StdRng;
 
+use crate::foreign_queue::{ForeignQueue, Observation};
+use crate::loss::LossClassifier;
 use crate::pacer::Allowance;
 
 /// The bytes that a shop keeps queued above the budget: one packet.
@@ -29,8 +31,19 @@ const EMPTY_FRACTION: f64 = 0.6;
 /// The greatest growth per loop delay, with and without real-time traffic on the path.
 const MAX_REALTIME_GROWTH: f64 = 0.2;
 const MAX_GROWTH: f64 = 0.6;
-/// Loss up to this fraction is taken as random, and does not lower the rate.
-const RANDOM_LOSS: f64 = 0.03;
+
+/// The first growth per loop delay adds this fraction of the target to the queue.
+const FIRST_STEP: f64 = 0.25;
+/// On a path with real-time traffic, a queue delay above this is a spike: 5 ms under the promise.
+/// The caution settles where spikes take `SPIKE_FRACTION` of the time, half of what a 99th
+/// percentile allows. Without spikes it falls from 1 to 0 in `CAUTION_DECAY_TIME`.
+const SPIKE_DELAY: f64 = 0.025;
+const SPIKE_FRACTION: f64 = 0.005;
+const CAUTION_DECAY_TIME: f64 = 200.0;
+/// One spike raises the caution for at most this long.
+const MAX_SPIKE_TIME: f64 = 0.15;
+/// Full caution removes this fraction of the greatest growth.
+const CAUTIOUS_GROWTH_CUT: f64 = 0.8;
 /// The window covers the loop delay, the target and this much scheduling delay.
 const WINDOW_SLACK: f64 = 0.008;
 /// The mean time between drains, which let the outer layer see the base delay. At 200 ppm of
@@ -44,26 +57,17 @@ pub(crate) struct PathController {
     /// The delivery rate, averaged over one loop delay.
     delivered: f64,
     target: f64,
-    /// The present growth per loop delay. It doubles with each loop in which the queue stays empty.
-    growth: f64,
+    /// The loop delays for which the queue has been empty while traffic waited.
+    empty_loops: f64,
     is_starting: bool,
-    /// Queue delay that does not respond to this sender: a longer route, or foreign traffic.
-    foreign_delay: f64,
-    backoff: Option<Backoff>,
+    /// From 0 to 1: how far elastic traffic gives way to real-time traffic on an unsteady link.
+    caution: f64,
+    /// The time for which the present delay spike has raised the caution.
+    spike_time: f64,
+    foreign: ForeignQueue,
+    loss: LossClassifier,
     drain_until: Timestamp,
     next_drain_at: Timestamp,
-}
-
-/// A period in which the queue is above the target.
-struct Backoff {
-    /// The estimate when the queue last fell, or first exceeded the target.
-    initial_estimate: f64,
-    round_started_at: Timestamp,
-    /// The least queue delay in this round, and the greatest such value of the earlier rounds.
-    least_queue: f64,
-    peak_queue: f64,
-    /// Rounds that have ended with an estimate well below the initial one.
-    reduced_rounds: u32,
 }
 
 impl Default for PathController {
@@ -73,10 +77,12 @@ impl Default for PathController {
             estimate: INITIAL_RATE,
             delivered: 0.0,
             target: 0.0,
-            growth: 0.0,
+            empty_loops: 0.0,
             is_starting: true,
-            foreign_delay: 0.0,
-            backoff: None,
+            caution: 0.0,
+            spike_time: 0.0,
+            foreign: ForeignQueue::default(),
+            loss: LossClassifier::default(),
             drain_until: Timestamp::ZERO,
             next_drain_at: Timestamp::ZERO,
         }
@@ -96,7 +102,7 @@ impl PathController {
     /// The one-way delay that a packet sent now will have.
     pub(crate) fn get_forward_delay(&self) -> f64 {
         f64::from(self.signal.base_rtt) / 2.0
-            + f64::from(self.signal.queue_delay).min(self.foreign_delay + self.target)
+            + f64::from(self.signal.queue_delay).min(self.foreign.get_delay() + self.target)
     }
 
     /// Takes a signal. `backlog` is the fraction of the reported time in which traffic waited for
@@ -111,17 +117,16 @@ impl PathController {
     ) {
         let is_sample = signal.sample_interval > 0.0 && self.signal.is_up() && signal.is_up();
         self.signal = signal;
-        self.foreign_delay = self.foreign_delay.min(f64::from(signal.queue_delay));
-        // A shallow buffer drops packets before the queue reaches a loose budget.
-        let budget =
-            f64::from(signal.queue_budget) * (1.0 - f64::from(signal.loss) / RANDOM_LOSS).max(0.15);
-        let coupled_rate = total_rate.max(self.estimate);
-        self.target = budget.max(0.001)
-            + f64::from(signal.jitter)
-            + ALPHA * f64::from(signal.weight) / coupled_rate;
+        self.foreign.limit_delay(f64::from(signal.queue_delay));
+        let budget = self.get_budget();
+        let jitter = f64::from(signal.jitter) * (1.0 - self.get_caution());
+        self.target =
+            budget + jitter + ALPHA * f64::from(signal.weight) / total_rate.max(self.estimate);
         if is_sample {
+            self.loss.observe(now, &signal, self.get_loop_delay(), self.delivered);
+            self.update_caution();
             self.update_estimate(now, backlog);
-            self.test_queue_response(now);
+            self.check_foreign_queue(now);
             self.schedule_drain(now, backlog, rng);
         }
         tracing::trace!(
@@ -129,11 +134,11 @@ impl PathController {
             queue = signal.queue_delay,
             peak = signal.peak_queue_delay,
             target = self.target,
-            foreign = self.foreign_delay,
+            foreign = self.foreign.get_delay(),
             estimate = self.estimate,
             sample = signal.delivery_rate,
             interval = signal.sample_interval,
-            growth = self.growth,
+            caution = self.caution,
             loss = signal.loss,
             backlog,
         );
@@ -142,22 +147,40 @@ impl PathController {
     /// What may be sent from `now` until the next signal.
     pub(crate) fn get_allowance(&self, now: Timestamp) -> Allowance {
         let (queue, loop_delay) = (self.get_queue(), self.get_loop_delay());
-        let correction = ((self.target - queue) / (DRAIN_LOOPS * loop_delay)).clamp(-0.5, 0.1);
+        let correction =
+            ((self.target - queue) / (DRAIN_LOOPS * loop_delay)).clamp(-0.5, 0.1);
         let rate = self.estimate * if now < self.drain_until { 0.5 } else { 1.0 + correction };
-        let window_time =
-            loop_delay - queue + self.target + WINDOW_SLACK + f64::from(self.signal.jitter);
+        let floor = self.foreign.get_rate_floor(now);
+        let slack = (WINDOW_SLACK + f64::from(self.signal.jitter))
+            * (1.0 - self.get_caution());
+        let window = (self.estimate * (loop_delay - queue + self.target + slack))
+            .max(floor * (loop_delay + slack));
         // Above this queue delay, voice and payments themselves overload the path.
         let priority_gain = if queue < self.target + 0.040 { 1.25 } else { 1.0 + correction };
         Allowance {
-            rate: rate.max(MIN_RATE),
+            rate: rate.max(floor).max(MIN_RATE),
             priority_rate: (self.estimate * priority_gain).max(MIN_PRIORITY_RATE),
-            window: self.estimate * window_time + 2.0 * ALPHA,
-            burst_time: f64::from(self.signal.queue_budget).min(0.008) / 2.0,
+            window: window + 2.0 * ALPHA,
+            burst_time: self.get_budget().min(0.008) / 2.0,
         }
     }
 
+    /// A shallow buffer drops packets before the queue reaches a loose budget, so congestion loss
+    /// tightens it.
+    fn get_budget(&self) -> f64 {
+        (f64::from(self.signal.queue_budget) * self.loss.get_budget_factor()).max(0.001)
+    }
+
+    fn get_caution(&self) -> f64 {
+        if self.signal.carries_realtime { self.caution } else { 0.0 }
+    }
+
+    /// The queue delay that the controller holds at the target.
     fn get_queue(&self) -> f64 {
-        f64::from(self.signal.queue_delay) - self.foreign_delay
+        let PathSignal { queue_delay, peak_queue_delay, .. } = self.signal;
+        f64::from(queue_delay)
+            + self.get_caution() * f64::from(peak_queue_delay - queue_delay)
+            - self.foreign.get_delay()
     }
 
     /// The time from a change of the rate until a signal shows its effect.
@@ -165,92 +188,93 @@ impl PathController {
         f64::from(self.signal.get_rtt() + self.signal.feedback_interval).max(0.004)
     }
 
+    /// Raises the caution during delay spikes and lowers it otherwise, so that spikes take
+    /// `SPIKE_FRACTION` of the time.
+    fn update_caution(&mut self) {
+        let interval = f64::from(self.signal.sample_interval).min(0.05);
+        let is_spike =
+            f64::from(self.signal.peak_queue_delay) - self.foreign.get_delay() > SPIKE_DELAY;
+        self.spike_time = if is_spike { self.spike_time + interval } else { 0.0 };
+        // One long spike is a single change of the link, and no sign that it is unsteady.
+        let is_counted = is_spike
+            && self.signal.carries_realtime
+            && !self.is_starting
+            && self.spike_time <= MAX_SPIKE_TIME;
+        let change = if is_counted { 1.0 / SPIKE_FRACTION } else { -1.0 };
+        self.caution = (self.caution + change * interval / CAUTION_DECAY_TIME).clamp(0.0, 1.0);
+    }
+
     fn update_estimate(&mut self, now: Timestamp, backlog: f64) {
         let (queue, loop_delay) = (self.get_queue(), self.get_loop_delay());
-        let loss = f64::from(self.signal.loss);
+
         let loops = (f64::from(self.signal.sample_interval) / loop_delay).min(1.0);
-        let sample = f64::from(self.signal.delivery_rate);
+        let sample = f64::from(self.signal.delivery_rate) / (1.0 - self.loss.get_random_loss());
         self.delivered += (sample - self.delivered) * loops;
-        if now < self.drain_until + Duration::from_secs_f64(loop_delay) {
+        let loops_since_drain = (now - self.drain_until).as_secs_f64() / loop_delay;
+        if loops_since_drain < 1.0 {
             return;
         }
 
-        if queue < EMPTY_FRACTION * self.target && loss < RANDOM_LOSS {
-            // The first step is the one whose queue fits the target if the guess is wrong.
-            let max_growth = if self.signal.carries_realtime && !self.is_starting {
-                MAX_REALTIME_GROWTH
-            } else {
-                MAX_GROWTH
-            };
-            let min_growth =
-                if self.is_starting { max_growth } else { 0.5 * self.target / loop_delay };
-            self.growth = (self.growth * (loops * backlog).exp2()).max(min_growth).min(max_growth);
-            // Delivery lags the rate by two loops. An estimate beyond that is not being tested.
-            let limit = self.delivered / backlog.max(0.1) * (1.05 + self.growth).powi(2);
-            let grown = self.estimate * (1.0 + self.growth * loops * backlog);
-            self.estimate = self.estimate.max(grown.min(limit));
+        if queue < EMPTY_FRACTION * self.target && !self.loss.is_congestion() {
+            // After a drain, the correction alone refills the queue.
+            if loops_since_drain > 1.0 + 2.0 * DRAIN_LOOPS {
+                self.grow_estimate(loops * backlog, backlog);
+            }
             return;
         }
-        self.growth = 0.0;
-        self.is_starting &= backlog < 0.5 || queue < self.target;
+        self.empty_loops = 0.0;
+        self.is_starting &= backlog < 0.5 || (queue < self.target && !self.loss.is_congestion());
         // Without a backlog, the delivery rate says little unless the queue is well over target.
         let excess = (queue - self.target).max(0.0);
         let confidence = if backlog > 0.9 { 1.0 } else { excess / (excess + 0.020) };
         let speed = 1.0 + (excess / (2.0 * self.target + 0.004)).min(2.0);
-        let sample = sample / (1.0 - loss.min(RANDOM_LOSS));
+
         self.estimate += (sample - self.estimate) * (loops * speed * confidence).min(1.0);
-        self.estimate = self.estimate.max(MIN_RATE);
+        self.estimate = self.estimate.max(self.foreign.get_rate_floor(now)).max(MIN_RATE);
     }
 
-    /// If the rate has fallen far and the queue has not, this sender does not cause the queue. The
-    /// delay is then set aside, and the rate restored.
-    fn test_queue_response(&mut self, now: Timestamp) {
-        let (queue, loop_delay) = (self.get_queue(), self.get_loop_delay());
-        let estimate = self.estimate;
-        if queue < self.target {
-            self.backoff = None;
-            return;
+    /// The first step is one whose queue fits the target if the guess is wrong. Steps double while
+    /// the queue stays empty.
+    fn grow_estimate(&mut self, loops: f64, backlog: f64) {
+        self.empty_loops += loops;
+        let growth = if self.is_starting {
+            MAX_GROWTH
+        } else {
+            let max_growth =
+                if self.signal.carries_realtime { MAX_REALTIME_GROWTH } else { MAX_GROWTH };
+            let first_step = FIRST_STEP * self.target / self.get_loop_delay();
+            (first_step * self.empty_loops.exp2())
+                .min(max_growth * (1.0 - CAUTIOUS_GROWTH_CUT * self.get_caution()))
+        };
+        // Delivery lags the rate by two loops. An estimate beyond that is not being tested.
+        let limit = self.delivered / backlog.max(0.1) * (1.05 + growth).powi(2);
+        self.estimate = self.estimate.max((self.estimate * (1.0 + growth * loops)).min(limit));
+    }
+
+    fn check_foreign_queue(&mut self, now: Timestamp) {
+        let observation = Observation {
+            queue_delay: f64::from(self.signal.queue_delay),
+            target: self.target,
+            loop_delay: self.get_loop_delay(),
+            rate: self.estimate.max(self.delivered),
+            has_congestion_loss: self.loss.is_congestion(),
+        };
+        if let Some(rate) = self.foreign.observe(now, &observation) {
+            // The next samples still show the reduced rate, like those after a drain.
+            (self.estimate, self.drain_until) = (rate, now);
         }
-        let backoff = self.backoff.get_or_insert(Backoff {
-            initial_estimate: estimate,
-            round_started_at: now,
-            least_queue: queue,
-            peak_queue: 0.0,
-            reduced_rounds: 0,
-        });
-        backoff.least_queue = backoff.least_queue.min(queue);
-        if (now - backoff.round_started_at).as_secs_f64() < loop_delay {
-            return;
-        }
-        if backoff.least_queue < 0.8 * backoff.peak_queue
-            || f64::from(self.signal.loss) > RANDOM_LOSS
-        {
-            (backoff.initial_estimate, backoff.reduced_rounds, backoff.peak_queue) =
-                (estimate, 0, 0.0);
-        } else if self.delivered < 0.7 * backoff.initial_estimate
-            && estimate < 0.7 * backoff.initial_estimate
-        {
-            backoff.reduced_rounds += 1;
-        }
-        if backoff.reduced_rounds >= 3 {
-            self.foreign_delay += backoff.least_queue;
-            self.estimate = backoff.initial_estimate;
-            self.drain_until = now;
-            self.backoff = None;
-            return;
-        }
-        backoff.peak_queue = backoff.peak_queue.max(backoff.least_queue);
-        (backoff.round_started_at, backoff.least_queue) = (now, f64::MAX);
     }
 
     fn schedule_drain(&mut self, now: Timestamp, backlog: f64, rng: &mut StdRng) {
-        let is_empty = f64::from(self.signal.queue_delay) < f64::from(self.signal.jitter) + 0.0002;
-        if now >= self.next_drain_at && backlog > 0.9 && !is_empty {
-            // Half the rate for this long removes the target's queue, and as much again.
-            self.drain_until = now + Duration::from_secs_f64((4.0 * self.target).min(0.1));
+        if now < self.next_drain_at {
+            return;
         }
-        if now >= self.next_drain_at {
-            self.next_drain_at = now + DRAIN_INTERVAL.mul_f64(rng.random_range(0.75..1.25));
+        self.next_drain_at = now + DRAIN_INTERVAL.mul_f64(rng.random_range(0.75..1.25));
+        if backlog > 0.9
+            && f64::from(self.signal.queue_delay) > f64::from(self.signal.jitter) + 0.0002
+        {
+            // Half the rate for this long removes the target's queue, and half as much again.
+            self.drain_until = now + Duration::from_secs_f64((3.0 * self.target).min(0.1));
         }
     }
 }

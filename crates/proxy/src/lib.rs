@@ -9,6 +9,8 @@ mod clock;
 mod controller;
 mod datagram;
 mod flow_table;
+mod foreign_queue;
+mod loss;
 mod message;
 mod pacer;
 mod reassembler;

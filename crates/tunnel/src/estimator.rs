@@ -36,6 +36,7 @@ pub(crate) struct Estimator {
     spread: f64,
     sample_interval: f64,
     sample_rate: f64,
+    sample_packets: (u16, u16),
     average_rate: f64,
     capacity: Option<f64>,
     sent_count: f64,
@@ -96,6 +97,7 @@ impl Estimator {
             delivery_rate: self.sample_rate as f32,
             loss: (self.lost_count / self.sent_count.max(50.0)).clamp(0.0, 1.0) as f32,
             feedback_age: (now - self.reported_at).as_secs_f32().min(1e3),
+            sample_packets: self.sample_packets,
             weight: 1.0,
             ..PathSignal::default()
         }
@@ -148,6 +150,7 @@ impl Estimator {
 
         let sent_count = f64::from(feedback.sequence.wrapping_sub(previous.sequence));
         let received_count = f64::from(feedback.packet_count.wrapping_sub(previous.packet_count));
+        self.sample_packets = (sent_count as u16, (sent_count - received_count) as u16);
         let decay = (-(sent_count / LOSS_PACKETS).max(interval.min(1.0) / LOSS_TIME)).exp();
         self.sent_count = self.sent_count * decay + sent_count;
         // A reordered packet counts as lost in one report, and as a negative loss in the next.
@@ -169,9 +172,9 @@ impl Estimator {
         self.base_forward = self.base_forward.max(self.base_rtt - backward).min(least);
         self.return_queue_delay = (backward + self.base_forward - self.base_rtt).clamp(0.0, 1e3);
 
-        if let Some((least, _)) = large {
-            self.serialization.update(now, least - self.base_forward, self.average_rate);
-        }
+        let get_excess =
+            |range: Option<(f64, f64)>| range.map_or(f64::MAX, |range| range.0 - self.base_forward);
+        self.serialization.update(now, get_excess(small), get_excess(large), self.average_rate);
         let serialization = self.serialization.get();
         let large =
             large.map(|(least, greatest)| (least - serialization, greatest - serialization));
@@ -221,28 +224,62 @@ impl Estimator {
     }
 }
 
-/// The extra delay of a large packet on an empty path: a windowed minimum, bounded by the time
-/// that 1,500 bytes take at the highest delivery rate seen.
+/// The extra delay of a large packet: the difference between the least recent delays of large and
+/// small packets, which a standing queue does not change. It is at most the time that 1,500 bytes
+/// take at the highest recent delivery rate.
 #[derive(Default)]
 struct SerializationTime {
     window_started_at: Timestamp,
-    /// The least extra delay and the highest rate, in the current and the previous window.
-    windows: [Option<(f64, f64)>; 2],
+    /// The current and the previous window.
+    windows: [Window; 2],
+}
+
+#[derive(Clone, Copy)]
+struct Window {
+    least_small_delay: f64,
+    least_large_delay: f64,
+    highest_rate: f64,
+}
+
+impl Default for Window {
+    fn default() -> Self {
+        // The rate is 240 kbit/s, the slowest link on which a large packet is worth sending.
+        Self { least_small_delay: f64::MAX, least_large_delay: f64::MAX, highest_rate: 3e4 }
+    }
+}
+
+impl Window {
+    fn merge(self, other: Self) -> Self {
+        Self {
+            least_small_delay: self.least_small_delay.min(other.least_small_delay),
+            least_large_delay: self.least_large_delay.min(other.least_large_delay),
+            highest_rate: self.highest_rate.max(other.highest_rate),
+        }
+    }
 }
 
 impl SerializationTime {
-    fn update(&mut self, now: Timestamp, extra_delay: f64, rate: f64) {
+    fn update(
+        &mut self,
+        now: Timestamp,
+        least_small_delay: f64,
+        least_large_delay: f64,
+        highest_rate: f64,
+    ) {
         if (now - self.window_started_at).as_secs_f64() > SERIALIZATION_WINDOW {
-            self.windows = [None, self.windows[0]];
+            self.windows = [Window::default(), self.windows[0]];
             self.window_started_at = now;
         }
-        let window = self.windows[0].get_or_insert((extra_delay, rate));
-        *window = (window.0.min(extra_delay), window.1.max(rate));
+        self.windows[0] =
+            self.windows[0].merge(Window { least_small_delay, least_large_delay, highest_rate });
     }
 
     fn get(&self) -> f64 {
-        let combined =
-            self.windows.into_iter().flatten().reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)));
-        combined.map_or(0.0, |(extra_delay, rate)| extra_delay.min(1500.0 / rate.max(3e4)).max(0.0))
+        let Window { least_small_delay, least_large_delay, highest_rate } =
+            self.windows[0].merge(self.windows[1]);
+        if least_large_delay == f64::MAX {
+            return 0.0;
+        }
+        (least_large_delay - least_small_delay).clamp(0.0, 1500.0 / highest_rate)
     }
 }

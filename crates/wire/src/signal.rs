@@ -35,6 +35,8 @@ pub struct PathSignal {
     pub delivery_rate: f32,
     /// The fraction of recent packets that was lost.
     pub loss: f32,
+    /// The packets that the latest report covers, and how many of them were lost.
+    pub sample_packets: (u16, u16),
     /// The time since the newest reported packet was sent.
     pub feedback_age: f32,
     /// The longest time that the receiver waits before it reports.
