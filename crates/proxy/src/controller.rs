@@ -147,12 +147,10 @@ impl PathController {
     /// What may be sent from `now` until the next signal.
     pub(crate) fn get_allowance(&self, now: Timestamp) -> Allowance {
         let (queue, loop_delay) = (self.get_queue(), self.get_loop_delay());
-        let correction =
-            ((self.target - queue) / (DRAIN_LOOPS * loop_delay)).clamp(-0.5, 0.1);
+        let correction = ((self.target - queue) / (DRAIN_LOOPS * loop_delay)).clamp(-0.5, 0.1);
         let rate = self.estimate * if now < self.drain_until { 0.5 } else { 1.0 + correction };
         let floor = self.foreign.get_rate_floor(now);
-        let slack = (WINDOW_SLACK + f64::from(self.signal.jitter))
-            * (1.0 - self.get_caution());
+        let slack = (WINDOW_SLACK + f64::from(self.signal.jitter)) * (1.0 - self.get_caution());
         let window = (self.estimate * (loop_delay - queue + self.target + slack))
             .max(floor * (loop_delay + slack));
         // Above this queue delay, voice and payments themselves overload the path.
@@ -178,8 +176,7 @@ impl PathController {
     /// The queue delay that the controller holds at the target.
     fn get_queue(&self) -> f64 {
         let PathSignal { queue_delay, peak_queue_delay, .. } = self.signal;
-        f64::from(queue_delay)
-            + self.get_caution() * f64::from(peak_queue_delay - queue_delay)
+        f64::from(queue_delay) + self.get_caution() * f64::from(peak_queue_delay - queue_delay)
             - self.foreign.get_delay()
     }
 

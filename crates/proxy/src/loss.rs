@@ -62,7 +62,8 @@ impl LossClassifier {
         now: Timestamp,
         signal: &PathSignal,
         loop_delay: f64,
-        delivered: f64) {
+        delivered: f64,
+    ) {
         self.round.0 += f64::from(signal.sample_packets.0);
         self.round.1 += f64::from(signal.sample_packets.1);
         let (sent_count, lost_count) = self.round;
@@ -72,17 +73,26 @@ impl LossClassifier {
             > expected_count + 2.0 * expected_count.sqrt() + LOSS_MARGIN * sent_count + 1.0;
         self.is_congestion |= has_excess;
         let elapsed = (now - self.round_started_at).as_secs_f64();
-if sent_count < ROUND_PACKETS || elapsed < loop_delay { return; }
+        if sent_count < ROUND_PACKETS || elapsed < loop_delay {
+            return;
+        }
         (self.round, self.round_started_at, self.is_congestion) = ((0.0, 0.0), now, has_excess);
         self.peak_rate = delivered.max(self.peak_rate * (1.0 - elapsed / PEAK_TIME));
         // The outer layer's average subtracts packets that were only reordered.
         let loss = (lost_count / sent_count).min(2.0 * f64::from(signal.loss));
-        let is_underused = delivered < TEST_FRACTION * self.peak_rate && signal.queue_delay < signal.queue_budget + signal.jitter;
+        let is_underused = delivered < TEST_FRACTION * self.peak_rate
+            && signal.queue_delay < signal.queue_budget + signal.jitter;
         let limit = if is_underused { MAX_RANDOM_LOSS } else { self.random_loss.max(LOSS_MARGIN) };
         if is_underused || !has_excess {
-            self.random_loss += (loss - self.random_loss) * (sent_count / AVERAGE_PACKETS).min(0.25);
+            self.random_loss +=
+                (loss - self.random_loss) * (sent_count / AVERAGE_PACKETS).min(0.25);
             self.random_loss = self.random_loss.min(limit);
         }
-        self.budget_factor = if has_excess { self.budget_factor / 2.0 } else { self.budget_factor + BUDGET_RECOVERY }.clamp(0.1, 1.0);
+        self.budget_factor = if has_excess {
+            self.budget_factor / 2.0
+        } else {
+            self.budget_factor + BUDGET_RECOVERY
+        }
+        .clamp(0.1, 1.0);
     }
 }
