@@ -13,7 +13,7 @@ fn record_history(seed: u64, thread_count: usize, log_path: Option<PathBuf>) -> 
         thread_count: Some(thread_count),
         log_filter: log_path.as_ref().map(|_| "debug".to_owned()),
         log_path,
-        ..SimOptions::new(Stack::find("uncoupled").unwrap())
+        ..SimOptions::new(Stack::find("coupled").unwrap())
     };
     let mut history = Vec::new();
     let mut sink = |record| {

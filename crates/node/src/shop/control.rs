@@ -15,9 +15,8 @@ use crate::message::{Answer, ConnectorState, MAX_WATCHED_CONNECTORS, Message, Qu
 const COMPARISON_INTERVAL: Duration = Duration::from_millis(10);
 const BUSY_INTERVAL: Duration = Duration::from_millis(50);
 const IDLE_INTERVAL: Duration = Duration::from_millis(250);
-/// The time between queries to the active hub and to a standby.
-const ACTIVE_QUERY_INTERVAL: Duration = Duration::from_secs(1);
-const STANDBY_QUERY_INTERVAL: Duration = Duration::from_secs(2);
+/// The time between queries to each hub. It bounds the detection of a dead standby.
+const QUERY_INTERVAL: Duration = Duration::from_secs(1);
 /// The time between pings on an idle path. The first bounds the detection of a dead hub while flows
 /// are open. The standby's stays under common NAT timeouts. The metered ones cost 0.6 MB a day.
 const CONTROL_PATH_KEEPALIVE: Duration = Duration::from_millis(100);
@@ -212,8 +211,7 @@ impl Shop {
                 Some(rtt) if is_unanswered || !self.policy.is_confirmed() => {
                     2 * BUSY_INTERVAL + rtt
                 }
-                Some(_) if attach_counter.is_some() => ACTIVE_QUERY_INTERVAL,
-                Some(_) => STANDBY_QUERY_INTERVAL,
+                Some(_) => QUERY_INTERVAL,
                 None if link.query_count == 0 => Duration::ZERO,
                 None => continue,
             };

@@ -1,0 +1,197 @@
+//! The three roles together, in cases that scenario files cannot express.
+
+#![allow(clippy::unwrap_used)]
+
+mod network;
+
+use nestgate_node::Refusal;
+use nestgate_wire::packet::Packet as WirePacket;
+use nestgate_wire::{DropCounters, FlowEnd, ResetReason, Transport};
+
+use self::network::{CONNECTORS, HUB, LINK_BYTES_PER_S, NEIGHBOR, Network, Packet, SHOP, STRANGER};
+
+/// Starts a network in which the shop uploads to the first connector.
+fn start_upload() -> Network {
+    let mut network = Network::new();
+    network.open_flow(SHOP, Transport::Tcp, "10.0.3.9:4000", "172.16.1.9:80").unwrap();
+    network.run_for(3.0);
+    network
+}
+
+/// Runs for `seconds`, and returns the share of a link's rate that `gateway` read as payload.
+fn measure_goodput(network: &mut Network, gateway: usize, seconds: f64) -> f64 {
+    let start_bytes = network.sum_flows(gateway, |flow| flow.read_bytes);
+    network.run_for(seconds);
+    let bytes = network.sum_flows(gateway, |flow| flow.read_bytes) - start_bytes;
+    bytes as f64 / seconds / LINK_BYTES_PER_S
+}
+
+fn create_ip_packet(source: [u8; 4], destination: [u8; 4]) -> Vec<u8> {
+    let mut packet = Vec::new();
+    let builder = etherparse::PacketBuilder::ipv4(source, destination, 64).udp(4000, 53);
+    builder.write(&mut packet, b"query").unwrap();
+    packet
+}
+
+#[test]
+fn unknown_shop_is_dropped_and_counted() {
+    let mut network = start_upload();
+    assert!(network.get_drops(HUB).unknown_peer > 0);
+    assert!(!network.last_packets.contains_key(&(HUB, STRANGER)));
+    let result = network.open_flow(STRANGER, Transport::Tcp, "10.0.5.9:4000", "172.16.1.9:80");
+    assert_eq!(result, Err(Refusal::NotReady));
+    assert!(measure_goodput(&mut network, CONNECTORS[0], 2.0) > 0.8);
+}
+
+#[test]
+fn forged_replayed_and_truncated_packets_are_dropped_and_counted_by_every_role() {
+    let mut network = start_upload();
+    for route in [(SHOP, HUB), (HUB, SHOP), (CONNECTORS[0], HUB), (HUB, CONNECTORS[0])] {
+        let original = network.last_packets[&route].clone();
+        network.run_for(0.5);
+        // The copies come from another address, which must not redirect the path.
+        let original = Packet { source: STRANGER, ..original };
+        let before = network.get_drops(route.1);
+        network.deliver_packet(original.clone());
+        let expected = DropCounters { replayed: before.replayed + 1, ..before };
+        assert_eq!(network.get_drops(route.1), expected, "replay on {route:?}");
+
+        // A sequence number that was never used passes the replay window, but not authentication.
+        let Ok(WirePacket::Data(mut header)) = WirePacket::parse(&original.bytes) else {
+            panic!("expected a data packet on {route:?}");
+        };
+        header.sequence += 100_000;
+        let mut bytes = Vec::new();
+        WirePacket::Data(header).encode(&mut bytes);
+        bytes.extend(&original.bytes[bytes.len()..]);
+        network.deliver_packet(Packet { bytes: bytes.clone(), ..original });
+        let expected = DropCounters { forged: before.forged + 1, ..expected };
+        assert_eq!(network.get_drops(route.1), expected, "forgery on {route:?}");
+
+        for length in 0..bytes.len() {
+            network.deliver_packet(Packet { bytes: bytes[..length].to_vec(), ..original });
+        }
+        let after = network.get_drops(route.1);
+        assert!(after.malformed > expected.malformed);
+        let truncated_count = after.malformed - expected.malformed + after.forged - expected.forged;
+        assert_eq!(truncated_count, bytes.len() as u64, "truncation on {route:?}");
+    }
+    assert!(measure_goodput(&mut network, CONNECTORS[0], 2.0) > 0.8);
+    assert!(!network.last_packets.keys().any(|route| route.1 == STRANGER));
+}
+
+#[test]
+fn rekeying_under_load_loses_no_packet() {
+    let get_key_index =
+        |network: &Network, route| match WirePacket::parse(&network.last_packets[&route].bytes) {
+            Ok(WirePacket::Data(header)) => header.key_index,
+            _ => panic!("expected a data packet on {route:?}"),
+        };
+    let routes = [(SHOP, HUB), (HUB, SHOP), (CONNECTORS[0], HUB), (HUB, CONNECTORS[0])];
+    let mut network = Network::new();
+    // Keys are replaced after 1,800 s.
+    network.run_for(1790.0);
+    network.open_flow(SHOP, Transport::Tcp, "10.0.3.9:4000", "172.16.1.9:80").unwrap();
+    network.open_flow(CONNECTORS[0], Transport::Tcp, "172.16.1.9:4000", "10.0.3.9:80").unwrap();
+    let call = network.open_flow(SHOP, Transport::Udp, "10.0.3.9:4000", "172.16.1.9:5004").unwrap();
+    network.run_for(4.0);
+    let old_key_indexes = routes.map(|route| get_key_index(&network, route));
+    let list_drops = |network: &mut Network| {
+        let hub_drops = DropCounters { unknown_peer: 0, ..network.get_drops(HUB) };
+        [hub_drops, network.get_drops(SHOP), network.get_drops(CONNECTORS[0])]
+    };
+    let old_drops = list_drops(&mut network);
+    for _ in 0..4000 {
+        let now = network.now;
+        network.get_edge(SHOP).send_datagram(now, call, now, &[0; 100]).unwrap();
+        network.run_for(0.002);
+    }
+    network.run_for(0.2);
+    for (route, old_key_index) in routes.into_iter().zip(old_key_indexes) {
+        assert_ne!(get_key_index(&network, route), old_key_index, "{route:?}");
+    }
+    assert_eq!(network.sum_flows(CONNECTORS[0], |flow| flow.datagram_count as u64), 4000);
+    assert_eq!(list_drops(&mut network), old_drops);
+    assert!(network.flows.values().all(|flow| flow.end.is_none()));
+}
+
+#[test]
+fn two_connectors_share_one_downlink_without_a_standing_queue() {
+    let mut network = Network::new();
+    for connector in CONNECTORS {
+        let source = format!("172.16.{connector}.9:4000");
+        network.open_flow(connector, Transport::Tcp, &source, "10.0.3.9:80").unwrap();
+        network.run_for(5.0);
+    }
+    let call = network.open_flow(CONNECTORS[0], Transport::Udp, "172.16.1.9:4000", "10.0.3.9:5004");
+    let list_read_bytes = |network: &Network| -> Vec<u64> {
+        network
+            .flows
+            .iter()
+            .filter(|(key, _)| key.0 == SHOP)
+            .map(|(_, flow)| flow.read_bytes)
+            .collect()
+    };
+    let mut start_bytes = Vec::new();
+    for tick in 0..750 {
+        if tick == 250 {
+            (start_bytes, network.max_queue_delay) =
+                (list_read_bytes(&network), Default::default());
+        }
+        let now = network.now;
+        network.get_edge(CONNECTORS[0]).send_datagram(now, call.unwrap(), now, &[0; 172]).unwrap();
+        network.run_for(0.02);
+    }
+    let end_bytes = list_read_bytes(&network);
+    let shares =
+        [0, 1].map(|flow| (end_bytes[flow] - start_bytes[flow]) as f64 / 10.0 / LINK_BYTES_PER_S);
+    assert!(shares[0] + shares[1] > 0.8 && shares[0].min(shares[1]) > 0.25, "{shares:?}");
+    assert!(network.max_queue_delay.as_millis() < 30, "{:?}", network.max_queue_delay);
+}
+
+#[test]
+fn shop_refuses_foreign_sources_and_destinations_outside_its_services() {
+    let mut network = Network::new();
+    for (source, destination) in [
+        ("10.0.4.9:4000", "172.16.1.9:80"),
+        ("10.0.3.9:4000", "10.0.4.9:80"),
+        ("10.0.3.9:4000", "172.16.9.9:80"),
+    ] {
+        assert_eq!(
+            network.open_flow(SHOP, Transport::Tcp, source, destination),
+            Err(Refusal::Denied)
+        );
+    }
+}
+
+#[test]
+fn connector_refuses_a_shop_that_uses_another_shops_addresses() {
+    let mut network = Network::new();
+    // The shop learns its prefixes from the hub, so this roster disables the shop's own check.
+    network.set_roster(HUB, &[(SHOP, NEIGHBOR)]);
+    network.run_for(3.0);
+    let flow = network.open_flow(SHOP, Transport::Tcp, "10.0.4.9:4000", "172.16.1.9:80").unwrap();
+    let (now, packet) = (network.now, create_ip_packet([10, 0, 4, 9], [172, 16, 1, 9]));
+    network.get_edge(SHOP).send_ip_packet(now, &packet).unwrap();
+    network.run_for(1.0);
+    assert_eq!(network.flows[&(SHOP, flow)].end, Some(FlowEnd::Reset(ResetReason::Denied)));
+    assert_eq!((network.flows.len(), network.routed_packet_count), (1, 0));
+
+    network.set_roster(CONNECTORS[0], &[(SHOP, NEIGHBOR)]);
+    let now = network.now;
+    network.get_edge(SHOP).send_ip_packet(now, &packet).unwrap();
+    network.run_for(1.0);
+    assert_eq!(network.routed_packet_count, 1);
+}
+
+#[test]
+fn revocation_stops_a_shop_at_the_hub_and_resets_its_flows_at_the_connector() {
+    let mut network = start_upload();
+    network.set_roster(HUB, &[(NEIGHBOR, NEIGHBOR)]);
+    network.run_for(0.1);
+    assert_eq!(measure_goodput(&mut network, CONNECTORS[0], 10.0), 0.0);
+    network.set_roster(CONNECTORS[0], &[(NEIGHBOR, NEIGHBOR)]);
+    network.run_for(0.1);
+    let (_, flow) = network.flows.iter().find(|(key, _)| key.0 == CONNECTORS[0]).unwrap();
+    assert_eq!(flow.end, Some(FlowEnd::Reset(ResetReason::Denied)));
+}

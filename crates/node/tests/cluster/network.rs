@@ -1,0 +1,299 @@
+//! A hub, two connectors with one service each, and shops, joined by in-memory links.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use nestgate_node::{
+    Connector, ConnectorSettings, DatagramOutcome, Edge, Event, FlowHandle, FlowRequest, Gateway,
+    GatewaySettings, Hub, HubSettings, Refusal, Shop, ShopSettings, StoreEvent, StoreRequest,
+    UplinkSettings,
+};
+use nestgate_policy::{Roster, ShopRecord, SignedPolicy, SigningKey};
+use nestgate_wire::{
+    DropCounters, FlowEnd, FlowTuple, LinkKind, PolicyVersion, SecretKey, Timestamp, Transport,
+};
+
+/// The indices of the gateways. The roster lists neither `STRANGER` nor its key.
+pub(crate) const HUB: usize = 0;
+pub(crate) const CONNECTORS: [usize; 2] = [1, 2];
+pub(crate) const SHOP: usize = 3;
+pub(crate) const NEIGHBOR: usize = 4;
+pub(crate) const STRANGER: usize = 5;
+/// The rate of each direction of a shop's link: 10 Mbit/s.
+pub(crate) const LINK_BYTES_PER_S: f64 = 1.25e6;
+const LINK_DELAY: Duration = Duration::from_millis(10);
+const LEG_DELAY: Duration = Duration::from_micros(200);
+
+#[derive(Clone)]
+pub(crate) struct Packet {
+    pub(crate) source: usize,
+    pub(crate) destination: usize,
+    pub(crate) bytes: Vec<u8>,
+}
+
+/// One end of a flow. A stream's byte at each offset is that offset modulo 251.
+#[derive(Default)]
+pub(crate) struct FlowState {
+    /// Whether this end writes as fast as it can.
+    pub(crate) is_greedy: bool,
+    pub(crate) written_bytes: u64,
+    pub(crate) read_bytes: u64,
+    pub(crate) datagram_count: usize,
+    pub(crate) end: Option<FlowEnd>,
+}
+
+pub(crate) struct Network {
+    pub(crate) now: Timestamp,
+    pub(crate) flows: BTreeMap<(usize, FlowHandle), FlowState>,
+    pub(crate) routed_packet_count: usize,
+    /// The latest packet for each source and destination.
+    pub(crate) last_packets: BTreeMap<(usize, usize), Packet>,
+    /// The longest wait in a link's queue.
+    pub(crate) max_queue_delay: Duration,
+    hub: Hub,
+    /// The gateways from index 1.
+    edges: Vec<Box<dyn Edge>>,
+    policy: SignedPolicy,
+    in_flight: BTreeMap<(Timestamp, u64), Packet>,
+    packet_count: u64,
+    busy_until: BTreeMap<(usize, usize), Timestamp>,
+}
+
+impl Network {
+    /// Starts every gateway. Shop `i` has the prefix 10.0.`i`.0/24, and connector `i` serves
+    /// 172.16.`i`.0/24. Port 5004 is voice.
+    pub(crate) fn new() -> Self {
+        let now = Timestamp::ZERO + Duration::from_secs(100);
+        let get_public_key = |index| create_key(index).derive_public_key();
+        let mut text = format!(
+            "schema = 1\n[[rule]]\nports = [5004]\nclass = 'voice'\n\
+             [[hub]]\nname = 'gateway-0'\naddresses = ['{}']\nkey = '{}'\n",
+            get_address(HUB),
+            get_public_key(HUB)
+        );
+        for index in CONNECTORS {
+            text += &format!(
+                "[[connector]]\nname = 'gateway-{index}'\nkey = '{}'\n\
+                 [[service]]\nname = 'service-{index}'\nconnectors = ['gateway-{index}']\n\
+                 prefixes = ['172.16.{index}.0/24']\n",
+                get_public_key(index)
+            );
+        }
+        let signing_key = SigningKey::from_seed([9; 32]);
+        let policy_key = signing_key.derive_verifying_key();
+        let policy = SignedPolicy::sign(&signing_key, PolicyVersion(1), &text);
+        let hubs = policy.verify(&policy_key).unwrap().hubs().to_vec();
+        let create_settings = |index: usize| GatewaySettings {
+            name: format!("gateway-{index}"),
+            key: create_key(index),
+            policy_key,
+            stored_policy: None,
+            seed: [index as u8 + 100; 32],
+        };
+        let mut edges: Vec<Box<dyn Edge>> = Vec::new();
+        for gateway in CONNECTORS.map(create_settings) {
+            let settings = ConnectorSettings { gateway, worker_index: 0, worker_count: 1 };
+            edges.push(Box::new(Connector::new(now, settings)));
+        }
+        for gateway in [SHOP, NEIGHBOR, STRANGER].map(create_settings) {
+            let uplink =
+                UplinkSettings { name: "wan".into(), kind: LinkKind::Fiber, metered: false };
+            let settings = ShopSettings { gateway, hubs: hubs.clone(), uplinks: vec![uplink] };
+            edges.push(Box::new(Shop::new(now, settings)));
+        }
+        let mut network = Self {
+            now,
+            flows: BTreeMap::new(),
+            routed_packet_count: 0,
+            last_packets: BTreeMap::new(),
+            max_queue_delay: Duration::ZERO,
+            hub: Hub::new(now, HubSettings { gateway: create_settings(HUB) }),
+            edges,
+            policy,
+            in_flight: BTreeMap::new(),
+            packet_count: 0,
+            busy_until: BTreeMap::new(),
+        };
+        for index in 0..SHOP {
+            network.set_roster(index, &[(SHOP, SHOP), (NEIGHBOR, NEIGHBOR)]);
+        }
+        network.run_for(2.0);
+        network
+    }
+
+    /// Gives `gateway` a roster. Each entry has a shop and the third octet of its prefix.
+    pub(crate) fn set_roster(&mut self, gateway: usize, shops: &[(usize, usize)]) {
+        let records = shops.iter().map(|&(shop, octet)| ShopRecord {
+            name: format!("gateway-{shop}"),
+            key: create_key(shop).derive_public_key(),
+            group: "shops".into(),
+            prefixes: vec![format!("10.0.{octet}.0/24").parse().unwrap()],
+        });
+        let event = StoreEvent::RosterChanged(Arc::new(Roster::new(records.collect()).unwrap()));
+        let now = self.now;
+        self.get_gateway(gateway).handle_store_event(now, event);
+    }
+
+    /// Opens a flow. The opener of a stream writes greedily.
+    pub(crate) fn open_flow(
+        &mut self,
+        gateway: usize,
+        transport: Transport,
+        source: &str,
+        destination: &str,
+    ) -> Result<FlowHandle, Refusal> {
+        let (source, destination) = (source.parse().unwrap(), destination.parse().unwrap());
+        let request = FlowRequest { transport, tuple: FlowTuple { source, destination }, dscp: 0 };
+        let flow = self.edges[gateway - 1].open_flow(self.now, request)?;
+        self.flows.entry((gateway, flow)).or_default().is_greedy = transport == Transport::Tcp;
+        Ok(flow)
+    }
+
+    pub(crate) fn get_edge(&mut self, index: usize) -> &mut dyn Edge {
+        self.edges[index - 1].as_mut()
+    }
+
+    pub(crate) fn get_gateway(&mut self, index: usize) -> &mut dyn Gateway {
+        if index == HUB { &mut self.hub } else { self.get_edge(index) }
+    }
+
+    pub(crate) fn get_drops(&mut self, index: usize) -> DropCounters {
+        let now = self.now;
+        self.get_gateway(index).get_status(now).drops
+    }
+
+    /// Sums a value over the flows of one gateway.
+    pub(crate) fn sum_flows(&self, gateway: usize, get_value: fn(&FlowState) -> u64) -> u64 {
+        self.flows.iter().filter(|(key, _)| key.0 == gateway).map(|(_, flow)| get_value(flow)).sum()
+    }
+
+    /// Hands a packet to its destination at once.
+    pub(crate) fn deliver_packet(&mut self, mut packet: Packet) {
+        let (now, remote) = (self.now, get_address(packet.source));
+        self.get_gateway(packet.destination).handle_packet(now, 0, remote, &mut packet.bytes);
+    }
+
+    pub(crate) fn run_for(&mut self, seconds: f64) {
+        let end = self.now + Duration::from_secs_f64(seconds);
+        let mut has_input = [true; STRANGER + 1];
+        while self.now < end {
+            while let Some(entry) = self.in_flight.first_entry().filter(|e| e.key().0 <= self.now) {
+                let packet = entry.remove();
+                has_input[packet.destination] = true;
+                self.deliver_packet(packet);
+            }
+            let mut next = end;
+            for (index, has_input) in has_input.iter_mut().enumerate() {
+                if std::mem::take(has_input) || self.get_gateway(index).poll_timeout() <= self.now {
+                    self.run_gateway(index);
+                }
+                next = next.min(self.get_gateway(index).poll_timeout());
+            }
+            next = self.in_flight.keys().next().map_or(next, |key| key.0.min(next));
+            self.now = next.max(self.now + Duration::from_micros(20));
+        }
+    }
+
+    fn run_gateway(&mut self, index: usize) {
+        let now = self.now;
+        loop {
+            self.write_streams(index);
+            self.get_gateway(index).advance(now);
+            let events: Vec<_> =
+                std::iter::from_fn(|| self.get_gateway(index).poll_event()).collect();
+            if events.is_empty() {
+                break;
+            }
+            events.into_iter().for_each(|event| self.handle_event(index, event));
+        }
+        let mut buffer = Vec::new();
+        while let Some(transmit) = self.get_gateway(index).poll_transmit(now, &mut buffer) {
+            let destination = usize::from(transmit.destination.port() - get_address(0).port());
+            for bytes in buffer.chunks(transmit.segment_size) {
+                self.send_packet(Packet { source: index, destination, bytes: bytes.to_vec() });
+            }
+            buffer.clear();
+        }
+    }
+
+    fn send_packet(&mut self, packet: Packet) {
+        let route = (packet.source, packet.destination);
+        let arrival = if route.0.max(route.1) >= SHOP {
+            let busy_until = self.busy_until.entry(route).or_default();
+            self.max_queue_delay = self.max_queue_delay.max(*busy_until - self.now);
+            let duration =
+                Duration::from_secs_f64((packet.bytes.len() + 28) as f64 / LINK_BYTES_PER_S);
+            *busy_until = self.now.max(*busy_until) + duration;
+            *busy_until + LINK_DELAY
+        } else {
+            self.now + LEG_DELAY
+        };
+        self.packet_count += 1;
+        self.last_packets.insert(route, packet.clone());
+        self.in_flight.insert((arrival, self.packet_count), packet);
+    }
+
+    fn write_streams(&mut self, index: usize) {
+        for (&(_, flow), state) in
+            self.flows.iter_mut().filter(|(key, s)| key.0 == index && s.is_greedy)
+        {
+            let edge = &mut self.edges[index - 1];
+            while let capacity @ 1.. = edge.poll_write_capacity(flow) {
+                let data: Vec<_> =
+                    (state.written_bytes..).take(capacity).map(get_stream_byte).collect();
+                edge.write_stream(self.now, flow, &data);
+                state.written_bytes += capacity as u64;
+            }
+        }
+    }
+
+    fn handle_event(&mut self, index: usize, event: Event) {
+        let now = self.now;
+        match event {
+            Event::Store(StoreRequest::ReadPolicy { request_id }) => {
+                let event = StoreEvent::PolicyRead { request_id, policy: self.policy.clone() };
+                self.get_gateway(index).handle_store_event(now, event);
+            }
+            Event::Store(StoreRequest::PersistPolicy(policy)) => {
+                let event = StoreEvent::PolicyPersisted(policy.version());
+                self.get_gateway(index).handle_store_event(now, event);
+            }
+            Event::FlowOpened { flow, .. } => {
+                self.flows.insert((index, flow), FlowState::default());
+            }
+            Event::StreamReadable(flow) => {
+                let state = self.flows.get_mut(&(index, flow)).unwrap();
+                let edge = &mut self.edges[index - 1];
+                let data = edge.peek_stream(flow).slices.concat();
+                assert!((state.read_bytes..).map(get_stream_byte).zip(&data).all(|(a, b)| a == *b));
+                state.read_bytes += data.len() as u64;
+                edge.consume_stream(flow, data.len());
+                edge.confirm_delivery(now, flow, state.read_bytes, false);
+            }
+            Event::Datagram { flow, ticket, deadline, .. } => {
+                assert!(now <= deadline);
+                self.flows.get_mut(&(index, flow)).unwrap().datagram_count += 1;
+                self.get_edge(index).confirm_datagram(now, ticket, DatagramOutcome::Delivered);
+            }
+            Event::FlowClosed(record) => {
+                self.flows.get_mut(&(index, record.flow)).unwrap().end = record.end
+            }
+            Event::IpPacket(_) => self.routed_packet_count += 1,
+            _ => {}
+        }
+    }
+}
+
+fn create_key(index: usize) -> SecretKey {
+    SecretKey::from_seed([index as u8; 32])
+}
+
+fn get_address(index: usize) -> SocketAddr {
+    ([192, 0, 2, index as u8 + 1], 4500 + index as u16).into()
+}
+
+fn get_stream_byte(offset: u64) -> u8 {
+    (offset % 251) as u8
+}
