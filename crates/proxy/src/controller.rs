@@ -18,6 +18,12 @@ use crate::pacer::Allowance;
 
 /// The bytes that a shop keeps queued above the budget: one packet.
 const ALPHA: f64 = 1500.0;
+/// Above this delay (under 3 Mbit/s), the term grows only with the cube root: 10 ms at 200 kbit/s.
+const MAX_LINEAR_DELAY: f64 = 0.004;
+/// A rate is measured over at least this many bytes: four packets.
+const MIN_SAMPLE_BYTES: f64 = 6000.0;
+/// A report with this many bytes shows the queue that a burst builds. Fewer packets show jitter.
+const MIN_BURST_BYTES: f64 = 12_000.0;
 /// 1 Mbit/s at the start, and never under two packets in 200 ms.
 const INITIAL_RATE: f64 = 125_000.0;
 const MIN_RATE: f64 = 12_500.0;
@@ -120,8 +126,11 @@ impl PathController {
         self.foreign.limit_delay(f64::from(signal.queue_delay));
         let budget = self.get_budget();
         let jitter = f64::from(signal.jitter) * (1.0 - self.get_caution());
-        self.target =
-            budget + jitter + ALPHA * f64::from(signal.weight) / total_rate.max(self.estimate);
+        self.target = budget
+            + jitter
+            + compute_fairness_delay(
+                total_rate.max(self.estimate) / f64::from(signal.weight).max(0.01),
+            );
         if is_sample {
             self.loss.observe(now, &signal, self.get_loop_delay(), self.delivered);
             self.update_caution();
@@ -151,8 +160,8 @@ impl PathController {
         let rate = self.estimate * if now < self.drain_until { 0.5 } else { 1.0 + correction };
         let floor = self.foreign.get_rate_floor(now);
         let slack = (WINDOW_SLACK + f64::from(self.signal.jitter)) * (1.0 - self.get_caution());
-        let window = (self.estimate * (loop_delay - queue + self.target + slack))
-            .max(floor * (loop_delay + slack));
+        let window_time = self.get_feedback_delay() + slack;
+        let window = (self.estimate * (window_time - queue + self.target)).max(floor * window_time);
         // Above this queue delay, voice and payments themselves overload the path.
         let priority_gain = if queue < self.target + 0.040 { 1.25 } else { 1.0 + correction };
         Allowance {
@@ -182,6 +191,11 @@ impl PathController {
 
     /// The time from a change of the rate until a signal shows its effect.
     fn get_loop_delay(&self) -> f64 {
+        self.get_feedback_delay().max(MIN_SAMPLE_BYTES / self.estimate)
+    }
+
+    /// The longest time from sending a packet until a signal reports it.
+    fn get_feedback_delay(&self) -> f64 {
         f64::from(self.signal.get_rtt() + self.signal.feedback_interval).max(0.004)
     }
 
@@ -212,6 +226,9 @@ impl PathController {
             return;
         }
 
+        if backlog < 0.9 && self.limit_bursts(loops) {
+            return;
+        }
         if queue < EMPTY_FRACTION * self.target && !self.loss.is_congestion() {
             // After a drain, the correction alone refills the queue.
             if loops_since_drain > 1.0 + 2.0 * DRAIN_LOOPS {
@@ -230,8 +247,25 @@ impl PathController {
         self.estimate = self.estimate.max(self.foreign.get_rate_floor(now)).max(MIN_RATE);
     }
 
-    /// The first step is one whose queue fits the target if the guess is wrong. Steps double while
-    /// the queue stays empty.
+    /// A sender that pauses between bursts always sees an empty queue at their starts. If the queue
+    /// grows beyond the budget during a burst, this lowers the estimate and returns `true`.
+    fn limit_bursts(&mut self, loops: f64) -> bool {
+        let PathSignal { delivery_rate, sample_interval, queue_delay, peak_queue_delay, .. } =
+            self.signal;
+        let bytes = f64::from(delivery_rate * sample_interval);
+        let excess = f64::from(peak_queue_delay - queue_delay) - 1.25 * self.get_budget();
+        let is_too_fast =
+            bytes >= MIN_BURST_BYTES && excess > 0.0 && f64::from(queue_delay) < self.target;
+        if is_too_fast {
+            let link_rate = bytes / (bytes / self.estimate + excess);
+            self.estimate += (link_rate - self.estimate) * loops;
+            self.empty_loops = 0.0;
+        }
+        is_too_fast
+    }
+
+    /// The first step is one whose queue fits the target if the guess is wrong. Once its effect
+    /// can be seen, steps double while the queue stays empty.
     fn grow_estimate(&mut self, loops: f64, backlog: f64) {
         self.empty_loops += loops;
         let growth = if self.is_starting {
@@ -240,7 +274,7 @@ impl PathController {
             let max_growth =
                 if self.signal.carries_realtime { MAX_REALTIME_GROWTH } else { MAX_GROWTH };
             let first_step = FIRST_STEP * self.target / self.get_loop_delay();
-            (first_step * self.empty_loops.exp2())
+            (first_step * (self.empty_loops - 1.0).max(0.0).exp2())
                 .min(max_growth * (1.0 - CAUTIOUS_GROWTH_CUT * self.get_caution()))
         };
         // Delivery lags the rate by two loops. An estimate beyond that is not being tested.
@@ -273,5 +307,17 @@ impl PathController {
             // Half the rate for this long removes the target's queue, and half as much again.
             self.drain_until = now + Duration::from_secs_f64((3.0 * self.target).min(0.1));
         }
+    }
+}
+
+/// The queue delay that a shop with `total_rate` adds to its targets. It falls with the rate, so
+/// shops that see the same queue converge on the same rate.
+fn compute_fairness_delay(total_rate: f64) -> f64 {
+    let delay = ALPHA / total_rate;
+    // One packet each from thousands of slow senders would be a queue of 60 ms or more.
+    if delay > MAX_LINEAR_DELAY {
+        MAX_LINEAR_DELAY * (delay / MAX_LINEAR_DELAY).cbrt()
+    } else {
+        delay
     }
 }

@@ -53,9 +53,14 @@ impl PathSignal {
         self.state == PathState::Up
     }
 
-    /// Whether the path is up, and whether it is up but in doubt. Routes depend on both.
+    /// Whether feedback is overdue, or the queue has taken half of a datagram's age limit.
+    pub fn endangers_voice(&self) -> bool {
+        self.is_in_doubt || self.queue_delay > 0.075
+    }
+
+    /// Whether the path is up, and whether it is up but endangers voice. Routes depend on both.
     pub fn get_condition(&self) -> (bool, bool) {
-        (self.is_up(), self.is_up() && self.is_in_doubt)
+        (self.is_up(), self.is_up() && self.endangers_voice())
     }
 
     /// The round-trip time with the present queues.
