@@ -14,6 +14,7 @@ use std::net::Ipv4Addr;
 use std::sync::Arc;
 
 use nestgate_wire::{MAX_PATHS, Role};
+use tracing::debug;
 
 use super::netns::{NetworkNamespace, map_in_parallel};
 use crate::history::GatewayIndex;
@@ -64,6 +65,7 @@ impl Network {
             ("ipv4/ip_forward", "0"),
         ])?;
         let nodes = map_in_parallel(gateways, |&gateway| Ok((gateway, Node::create(gateway)?)))?;
+        debug!("created the namespaces");
         let mut script = String::new();
         for (gateway, node) in &nodes {
             for (socket, owner) in list_links(plan, *gateway).into_iter().enumerate() {
@@ -74,6 +76,7 @@ impl Network {
             }
         }
         emulator_namespace.run_ip_script(&script)?;
+        debug!("created the links");
         map_in_parallel(&nodes, |(gateway, node)| node.configure(plan, *gateway))?;
         Ok(Self { emulator_namespace, nodes: nodes.into_iter().collect() })
     }

@@ -6,6 +6,7 @@ use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::{Arc, Mutex};
 
 use anyhow::Context;
+use nestgate_wire::Role;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
@@ -17,6 +18,7 @@ const QUOTED_LINE_COUNT: usize = 5;
 
 pub(super) struct Process {
     pub(super) namespace: Arc<NetworkNamespace>,
+    role: Role,
     /// Receives standard output and standard error.
     log_path: PathBuf,
     instance: Mutex<Option<Instance>>,
@@ -30,8 +32,8 @@ struct Instance {
 }
 
 impl Process {
-    pub(super) fn new(namespace: Arc<NetworkNamespace>, log_path: PathBuf) -> Self {
-        Self { namespace, log_path, instance: Mutex::new(None) }
+    pub(super) fn new(namespace: Arc<NetworkNamespace>, role: Role, log_path: PathBuf) -> Self {
+        Self { namespace, role, log_path, instance: Mutex::new(None) }
     }
 
     /// Starts `command`, in place of the running program if there is one.
@@ -41,7 +43,7 @@ impl Process {
         let log = log.with_context(|| format!("cannot open {}", self.log_path.display()))?;
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         let child = self.namespace.run(|| {
-            scheduling::configure_gateway_thread();
+            scheduling::configure_gateway_thread(self.role);
             self.namespace.spawn(&mut command)
         })?;
         let host_pid = system::get_host_pid(&child)?;

@@ -7,16 +7,18 @@
 
 use std::sync::LazyLock;
 
+use nestgate_wire::Role;
 use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
 use nix::sys::prctl;
 use nix::unistd::Pid;
 
 /// One of this many cores is reserved for the emulator. With fewer cores, all are shared.
 const CORES_PER_EMULATOR_CORE: usize = 4;
-/// Real-time priorities. The emulator preempts the generators, and they preempt the gateways.
-const GATEWAY_PRIORITY: i32 = 1;
-const GENERATOR_PRIORITY: i32 = 2;
-const EMULATOR_PRIORITY: i32 = 3;
+/// Real-time priorities. A hub or a connector must not queue behind a thousand shops.
+const SHOP_PRIORITY: i32 = 1;
+const DATACENTER_PRIORITY: i32 = 2;
+const GENERATOR_PRIORITY: i32 = 3;
+const EMULATOR_PRIORITY: i32 = 4;
 const CALLING_THREAD: Pid = Pid::from_raw(0);
 
 /// The cores that the lab may use, read before [`reserve_emulator_cores`] narrows them.
@@ -58,8 +60,8 @@ pub(super) fn configure_generator_thread() {
 }
 
 /// Prepares the calling thread to start a gateway, which inherits its priority.
-pub(super) fn configure_gateway_thread() {
-    set_realtime_priority(GATEWAY_PRIORITY);
+pub(super) fn configure_gateway_thread(role: Role) {
+    set_realtime_priority(if role == Role::Shop { SHOP_PRIORITY } else { DATACENTER_PRIORITY });
 }
 
 fn set_cores(cores: &[usize]) {

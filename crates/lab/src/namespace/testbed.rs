@@ -12,7 +12,7 @@ use anyhow::{Context, bail};
 use nestgate_runtime::deployment::Deployment;
 use nestgate_runtime::event_log::LogEvent;
 use nestgate_wire::{Role, hash_with_label};
-use tracing::warn;
+use tracing::{debug, warn};
 
 use super::cluster::{ClockOffset, Cluster};
 use super::emulator::{Emulator, Outages, Peers};
@@ -71,6 +71,7 @@ impl Testbed {
         };
         let placement = Placement::new(&plan, machine, machine_count);
         let network = Network::create(&plan, &placement.list_local_gateways(&plan))?;
+        debug!("configured the network");
         let mut shard_counts = vec![0; machine_count];
         shard_counts[machine] = Emulator::choose_shard_count(&plan) as u64;
         let shard_counts = cluster.sum(shard_counts)?.into_iter().map(|count| count as usize);
@@ -94,12 +95,14 @@ impl Testbed {
             gateways: Arc::new(gateways),
             outages: Outages::default(),
         };
+        debug!("wrote the deployment");
         testbed.cluster.synchronize()?;
         let populate = || store::populate_store(&testbed.plan, &testbed.deployment);
         testbed.get_operator_namespace().map(|namespace| namespace.run(populate)).transpose()?;
         for role in [Role::Hub, Role::Connector, Role::Shop] {
             testbed.cluster.synchronize()?;
             testbed.start_gateways(role)?;
+            debug!(%role, "started the gateways");
         }
         testbed.cluster.synchronize()?;
         Ok(testbed)
@@ -245,7 +248,8 @@ fn provision_gateways(
         let name = get_gateway_name(index);
         let create_process = |log_name: String| {
             let log_path = log_directory.join(log_name);
-            fs::write(&log_path, "").map(|()| Process::new(node.namespace.clone(), log_path))
+            fs::write(&log_path, "")
+                .map(|()| Process::new(node.namespace.clone(), index.role, log_path))
         };
         let member = members.get(index.index).filter(|_| index.role == Role::Hub).cloned();
         let start_member =

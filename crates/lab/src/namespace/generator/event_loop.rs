@@ -21,6 +21,10 @@ use crate::workload::Application;
 
 /// The longest wait, which bounds the reaction to a request.
 const MAX_WAIT: Duration = Duration::from_millis(10);
+/// While sockets or timers are busy, the loop runs at this period and sockets do not wake it. A
+/// wake-up costs more than a datagram, and the gateway that writes would pay for it. Datagram delays
+/// are unaffected, because they run from the call to the kernel's receive timestamp.
+const BUSY_PERIOD: Duration = Duration::from_micros(300);
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 /// The most socket events that are handled before the timers run again.
 const MAX_EVENT_COUNT: usize = 32;
@@ -69,7 +73,7 @@ impl Generator {
     fn run(&mut self, requests: &Receiver<Request>) -> anyhow::Result<()> {
         let clock = self.sockets.clock;
         let mut events = Events::with_capacity(MAX_EVENT_COUNT);
-        let mut next_report = Timestamp::ZERO;
+        let (mut next_report, mut pass_start) = (Timestamp::ZERO, Timestamp::ZERO);
         loop {
             match requests.try_recv() {
                 Ok(Request::Finish) => return Ok(()),
@@ -94,9 +98,13 @@ impl Generator {
             }
             let timeout = self.timeouts.iter().copied().min().unwrap_or(Timestamp::MAX);
             let delay = clock.get_delay(timeout).min(MAX_WAIT);
-            if !delay.is_zero() && events.iter().count() < MAX_EVENT_COUNT {
+            let is_busy = !events.is_empty() || delay < BUSY_PERIOD;
+            if !is_busy {
                 system::wait_for_input([self.poll.registry().as_fd()], delay);
+            } else if events.iter().count() < MAX_EVENT_COUNT {
+                thread::sleep(clock.get_delay(pass_start + BUSY_PERIOD));
             }
+            pass_start = clock.get_time();
             self.poll.poll(&mut events, Some(Duration::ZERO))?;
             for event in &events {
                 if let Some(host) = self.sockets.find_host(event.token()) {
