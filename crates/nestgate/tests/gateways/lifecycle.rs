@@ -122,19 +122,32 @@ fn draining_connector_finishes_its_flows() {
 #[test]
 fn exhausted_budget_sheds_bulk_but_not_payments_also_after_a_restart() {
     const PAYMENT_PORT: u16 = 8583;
-    let mut cluster = Cluster::start(|deployment| {
+    let mut cluster = Cluster::create(|deployment| {
         deployment.shops[0].uplinks.truncate(1);
-        deployment.shops[0].uplinks[0].monthly_budget_mb = Some(1);
+        deployment.shops[0].uplinks[0].monthly_budget_mb = Some(2);
         let ports = vec![PortRange { first: PAYMENT_PORT, last: PAYMENT_PORT }];
         deployment.policy.rules.push(Rule { ports, ..Rule::new(Class::Payment) });
     });
+    // Without segmentation offload, the kernel counts the headers of every packet.
+    for namespace in [&cluster.shop, &cluster.hub] {
+        namespace.run_script(
+            "ethtool --offload fiber tx-udp-segmentation off gro off
+            nft 'table inet observer { counter received {}; chain prerouting {
+                type filter hook prerouting priority raw; iifname fiber meta l4proto udp counter name received; }; }'",
+        );
+    }
+    cluster.start_all_gateways();
     let (client, server) = cluster.open_stream();
     exchange_bytes(&client, &server, 350_000);
-    let usage = fetch_snapshot(&cluster.get_admin_socket("shop")).unwrap().uplinks.remove(0);
-    assert!((700_000..800_000).contains(&usage.used_bytes), "{usage:?}");
+    wait_until("used_bytes is within 0.5% of the kernel's count", || {
+        let usage = fetch_snapshot(&cluster.get_admin_socket("shop")).unwrap().uplinks.remove(0);
+        let kernel_bytes = read_received_bytes(&cluster.shop) + read_received_bytes(&cluster.hub);
+        assert!(kernel_bytes > 700_000, "{kernel_bytes}");
+        usage.used_bytes.abs_diff(kernel_bytes) <= kernel_bytes / 200
+    });
     let payment_address = build_address(SERVER[0], PAYMENT_PORT);
     let listener = cluster.server.enter(|| TcpListener::bind(payment_address)).unwrap();
-    exchange_bytes(&cluster.lan.connect_tcp(payment_address), &accept_stream(&listener), 200_000);
+    exchange_bytes(&cluster.lan.connect_tcp(payment_address), &accept_stream(&listener), 700_000);
 
     cluster.send_signal("shop", Signal::SIGINT);
     cluster.wait_for_exit("shop");
@@ -146,4 +159,10 @@ fn exhausted_budget_sheds_bulk_but_not_payments_also_after_a_restart() {
     let mut bulk_server = accept_stream(&bulk_listener);
     bulk_server.set_read_timeout(Some(Duration::from_secs(1))).unwrap();
     assert_eq!(bulk_server.read(&mut [0]).unwrap_err().kind(), ErrorKind::WouldBlock);
+}
+
+fn read_received_bytes(namespace: &Namespace) -> u64 {
+    let output = namespace.run_script("nft --json list counter inet observer received");
+    let listing: serde_json::Value = serde_json::from_str(&output).unwrap();
+    listing["nftables"][1]["counter"]["bytes"].as_u64().unwrap()
 }
