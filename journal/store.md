@@ -64,3 +64,18 @@ The cost is that a copied directory store needs one push before it serves.
 | apply without the start-up confirmation | `versions_increase_and_converge`, `disk_above_the_confirmed_version_wins` |
 | apply before the version is on disk | `versions_increase_and_converge` |
 | serializable etcd reads and no nonce, in one run | `paused_member_is_skipped_and_a_minority_serves_nothing`, `etcd_numbers_concurrent_pushes_and_serves_workers` |
+
+## A member with an old disk
+
+Raft is unsafe if a member forgets a log entry: it and a lagging member can elect a leader that lacks a
+committed version. The first design refused only an empty disk, and left an old one to three manual commands.
+
+| option | result |
+| --- | --- |
+| a start counter, on the disk and in the cluster | misses a snapshot taken during the last run, which is the usual one |
+| the data's inode and creation time | detects copies, but no block-level rollback |
+| members compare their logs before any votes | safe with one old disk in every case, but needs a protocol beside etcd's, and all members up |
+| **always rejoin as a learner when the others have a quorum; otherwise check the inode** | chosen: it does not need to detect anything in the common case |
+
+The cost is a transfer of the database at each restart, and two voters instead of three until the promotion.
+`old_copy_and_lagging_member_cannot_form_a_majority` builds the unsafe election.

@@ -2,9 +2,8 @@
 
 use std::net::SocketAddr;
 use std::path::Path;
+use std::process::Command;
 use std::str::FromStr;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -16,7 +15,7 @@ use nestgate_wire::PolicyVersion;
 
 use super::process::Process;
 use super::stack::derive_key_seed;
-use crate::scenario::{Plan, PolicySpec};
+use crate::scenario::{Disk, Plan, PolicySpec};
 use crate::topology::{get_hub_inner_address, set_policy_rules};
 
 const ETCD_CLIENT_PORT: u16 = 2379;
@@ -49,8 +48,6 @@ impl FromStr for StoreKind {
 pub(super) struct StoreMember {
     pub(super) process: Process,
     member: EtcdMember,
-    /// Incremented by each kill, which cancels a rejoin in progress.
-    kill_count: AtomicU64,
 }
 
 /// Writes the members' directories, and points `deployment` to them. Member `i` belongs to hub `i`,
@@ -78,31 +75,21 @@ pub(super) fn count_members(plan: &Plan) -> usize {
 
 impl StoreMember {
     /// Starts a member of a new cluster.
-    pub(super) fn start(member: EtcdMember, process: Process) -> anyhow::Result<Arc<Self>> {
-        process.start(member.build_command(true)?).context("--store etcd needs etcd")?;
-        Ok(Arc::new(Self { process, member, kill_count: AtomicU64::new(0) }))
+    pub(super) fn start(member: EtcdMember, process: Process) -> anyhow::Result<Self> {
+        let command = process.namespace.run(|| member.prepare_start(true))?;
+        process.start(command).context("--store etcd needs etcd")?;
+        Ok(Self { process, member })
     }
 
-    pub(super) fn kill(&self) {
-        self.kill_count.fetch_add(1, Ordering::Relaxed);
-        self.process.kill();
-    }
-
-    /// Starts the member again. With a stale or lost disk it rejoins as a learner, as
-    /// `nestgate store rejoin` does, which blocks until a majority is reachable.
-    pub(super) fn restart(&self, is_disk_current: bool) -> anyhow::Result<()> {
-        if is_disk_current {
-            return self.process.start(self.member.build_command(false)?);
+    /// Starts the member again, as its service does. A stale disk is deleted like a lost one,
+    /// because the member treats a copy of its data as no data.
+    pub(super) fn restart(&self, disk: Disk) -> anyhow::Result<()> {
+        if disk != Disk::Kept && self.member.get_data_directory().exists() {
+            std::fs::remove_dir_all(self.member.get_data_directory())?;
         }
-        let kill_count = self.kill_count.load(Ordering::Relaxed);
-        self.process.namespace.run(|| {
-            self.member.prepare_rejoin(STORE_TIMEOUT)?;
-            if self.kill_count.load(Ordering::Relaxed) != kill_count {
-                return Ok(());
-            }
-            self.process.start(self.member.build_command(false)?)?;
-            self.member.promote(STORE_TIMEOUT)
-        })
+        let mut command = Command::new(std::env::current_exe()?);
+        command.args(["store", "run"]).arg(self.member.get_directory());
+        self.process.start(command)
     }
 }
 

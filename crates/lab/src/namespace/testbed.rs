@@ -53,7 +53,7 @@ pub(super) struct Gateway {
     /// Holds its configuration, state, flow log and admin socket.
     pub(super) directory: PathBuf,
     command_line: Vec<OsString>,
-    store_member: Option<Arc<StoreMember>>,
+    store_member: Option<StoreMember>,
 }
 
 impl Testbed {
@@ -132,7 +132,7 @@ impl Testbed {
         }
         if let Some(gateway) = self.gateways.get(&index) {
             gateway.process.kill();
-            gateway.store_member.iter().for_each(|member| member.kill());
+            gateway.store_member.iter().for_each(|member| member.process.kill());
         }
     }
 
@@ -154,13 +154,7 @@ impl Testbed {
         if disk == Disk::Stale {
             copy_files(&gateway.directory.join(STALE_STATE_DIRECTORY_NAME), &state_directory)?;
         }
-        if let Some(member) = gateway.store_member.clone() {
-            thread::spawn(move || {
-                if let Err(error) = member.restart(disk == Disk::Kept) {
-                    warn!("the etcd member of {index} did not rejoin: {error:#}");
-                }
-            });
-        }
+        gateway.store_member.iter().try_for_each(|member| member.restart(disk))?;
         gateway.start()
     }
 

@@ -1,7 +1,8 @@
 //! `nestgate store`.
 
-use std::os::unix::process::CommandExt;
+use std::os::unix::process::{CommandExt, parent_id};
 use std::path::PathBuf;
+use std::process;
 use std::time::Duration;
 
 use anyhow::Context;
@@ -9,22 +10,27 @@ use nestgate_runtime::store::EtcdMember;
 
 use super::print_line;
 
-/// Covers an election, etcd's five seconds of required connectivity and a snapshot transfer.
-const MEMBERSHIP_TIMEOUT: Duration = Duration::from_secs(60);
+/// The pause between attempts to promote a learner.
+const PROMOTION_RETRY_DELAY: Duration = Duration::from_millis(250);
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
     /// Run an etcd member from a directory that `nestgate init --etcd` wrote.
+    ///
+    /// If the other members have a quorum, it catches up as a learner before it votes. If not, it
+    /// starts with its data, or waits for them if that is absent or a copy.
     Run {
         member: PathBuf,
         /// Allow a start with no data. Pass it only at the cluster's first start.
         #[arg(long)]
         new_cluster: bool,
+        /// Accept a copy of the data as current, such as after a move to another disk.
+        #[arg(long)]
+        trust_disk: bool,
     },
-    /// Make a stopped member whose disk is lost or old a learner, and delete its data.
-    Rejoin { member: PathBuf },
-    /// Wait until a running learner has caught up, and let it vote.
-    Promote { member: PathBuf },
+    /// Let the member that runs as the parent process vote once it has caught up.
+    #[command(hide = true)]
+    Promote { member: PathBuf, parent_pid: u32 },
     /// Save a snapshot of a running member.
     Backup { member: PathBuf, snapshot: PathBuf },
     /// Rebuild a member from a snapshot, after the loss of a majority. Repeat it for every member.
@@ -33,17 +39,27 @@ pub(crate) enum Command {
 
 pub(super) fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
-        Command::Run { member, new_cluster } => {
-            let error = EtcdMember::load(&member)?.build_command(new_cluster)?.exec();
-            Err(error).context("cannot run etcd; install the etcd-server package")
+        Command::Run { member: directory, new_cluster, trust_disk } => {
+            let member = EtcdMember::load(&directory)?;
+            if trust_disk {
+                member.record_identity()?;
+            }
+            let mut etcd = member.prepare_start(new_cluster)?;
+            // This process becomes etcd, so that signals and the service manager reach it directly.
+            let mut promoter = process::Command::new(std::env::current_exe()?);
+            promoter.args(["store", "promote"]).arg(directory).arg(process::id().to_string());
+            promoter.spawn().context("cannot start the promotion")?;
+            Err(etcd.exec()).context("cannot run etcd; install the etcd-server package")
         }
-        Command::Rejoin { member } => {
-            EtcdMember::load(&member)?.prepare_rejoin(MEMBERSHIP_TIMEOUT)?;
-            print_line("added as a learner; start the member, then run `nestgate store promote`")
-        }
-        Command::Promote { member } => {
-            EtcdMember::load(&member)?.promote(MEMBERSHIP_TIMEOUT)?;
-            print_line("the member has caught up, and votes")
+        Command::Promote { member, parent_pid } => {
+            let member = EtcdMember::load(&member)?;
+            while parent_id() == parent_pid
+                && let Err(error) = member.promote()
+            {
+                tracing::debug!("cannot promote the member yet: {error:#}");
+                std::thread::sleep(PROMOTION_RETRY_DELAY);
+            }
+            Ok(())
         }
         Command::Backup { member, snapshot } => {
             EtcdMember::load(&member)?.save_backup(&snapshot)?;

@@ -7,7 +7,7 @@ use crate::fixture::{
     Fixture, Process, allocate_address, assert_nothing_is_served, wait_for_version, wait_until,
 };
 use crate::shops::build_inventory;
-use crate::store::{check_client, check_concurrent_pushes};
+use crate::store::{check_client, check_concurrent_pushes, copy_files};
 
 /// Starts a new cluster, and gives it policy version 1 and one shop.
 fn start_cluster(member_count: usize) -> (Fixture, Vec<Process>) {
@@ -19,7 +19,11 @@ fn start_cluster(member_count: usize) -> (Fixture, Vec<Process>) {
             fixture.start_process(&format!("store run etcd/member-{number} --new-cluster"))
         })
         .collect();
-    wait_for_quorum(&fixture);
+    wait_until("every member votes", || count_promotions(&fixture) == member_count);
+    for number in 1..=member_count {
+        let command = format!("store backup etcd/member-{number} empty.db");
+        wait_until("every member serves", || fixture.is_successful(&command));
+    }
     fixture.assert_output("policy push policy.toml", 0, "pushed version 1");
     fixture.run_command("shops import shops.csv");
     (fixture, members)
@@ -85,24 +89,76 @@ fn paused_member_is_skipped_and_a_minority_serves_nothing() {
     wait_for_version(&starting[0], 2);
 }
 
-#[test]
-fn member_with_a_lost_disk_rejoins_as_a_learner() {
-    let (fixture, mut members) = start_cluster(3);
-    drop(members.remove(0));
-    fs::remove_dir_all(fixture.get_path("etcd/member-1/data")).unwrap();
-    fixture.assert_output("store run etcd/member-1", 2, "has no data");
-    wait_for_quorum(&fixture);
-    fixture.assert_output("policy push policy.toml", 0, "pushed version 2");
+/// Stops member 1, copies its data to `old-data`, and lets it catch up again.
+fn copy_data_of_first_member(fixture: &Fixture, members: &mut [Process]) {
+    members[0].kill();
+    copy_files(fixture, "etcd/member-1/data", "old-data");
+    restart_first_member(fixture, members);
+}
 
-    fixture.run_command("store rejoin etcd/member-1");
-    let rejoined = fixture.start_process("store run etcd/member-1");
-    fixture.run_command("store promote etcd/member-1");
-    drop(rejoined);
-    let _restarted = fixture.start_process("store run etcd/member-1");
+fn start_member(fixture: &Fixture, number: usize) -> Process {
+    fixture.start_process(&format!("store run etcd/member-{number}"))
+}
+
+#[track_caller]
+fn restart_first_member(fixture: &Fixture, members: &mut [Process]) {
+    let expected = count_promotions(fixture) + 1;
+    members[0] = start_member(fixture, 1);
+    wait_until("the learner is promoted", || count_promotions(fixture) == expected);
+}
+
+fn count_promotions(fixture: &Fixture) -> usize {
+    fixture.read_file("processes.log").matches("the member votes").count()
+}
+
+#[test]
+fn member_with_a_lost_or_rolled_back_disk_catches_up_before_it_votes() {
+    let (fixture, mut members) = start_cluster(3);
+    fixture.assert_output("store run etcd/member-1", 2, "the member runs");
+    copy_data_of_first_member(&fixture, &mut members);
+    fixture.assert_output("policy push policy.toml", 0, "pushed version 2");
+    for is_lost in [false, true] {
+        members[0].kill();
+        // The identity file stays, as it does when a whole disk is rolled back.
+        fs::remove_dir_all(fixture.get_path("etcd/member-1/data/etcd")).unwrap();
+        if !is_lost {
+            copy_files(&fixture, "old-data/etcd", "etcd/member-1/data/etcd");
+        }
+        restart_first_member(&fixture, &mut members);
+    }
     // The majority now depends on the vote of member 1.
-    drop(members.remove(0));
+    members[1].kill();
     wait_for_quorum(&fixture);
     fixture.assert_output("policy push policy.toml", 0, "pushed version 3");
+}
+
+#[test]
+fn old_copy_and_lagging_member_cannot_form_a_majority() {
+    let (fixture, mut members) = start_cluster(3);
+    copy_data_of_first_member(&fixture, &mut members);
+    members[1].kill();
+    wait_for_quorum(&fixture);
+    fixture.assert_output("policy push policy.toml", 0, "pushed version 2");
+    members.iter_mut().for_each(Process::kill);
+    fs::remove_dir_all(fixture.get_path("etcd/member-1/data")).unwrap();
+    copy_files(&fixture, "old-data", "etcd/member-1/data");
+
+    // Only member 3 still has version 2.
+    let _members = [1, 2].map(|number| start_member(&fixture, number));
+    wait_until("member 1 waits", || fixture.read_file("processes.log").contains("is a copy"));
+    fixture.assert_output("policy status", 2, "no etcd member completed the request");
+    let _member = start_member(&fixture, 3);
+    wait_for_quorum(&fixture);
+    fixture.assert_output("policy status", 0, "current version: 2");
+}
+
+#[test]
+fn cluster_restarts_after_every_member_is_killed() {
+    let (fixture, members) = start_cluster(3);
+    drop(members);
+    let _members = [1, 2, 3].map(|number| start_member(&fixture, number));
+    wait_for_quorum(&fixture);
+    fixture.assert_output("policy push policy.toml", 0, "pushed version 2");
 }
 
 #[test]

@@ -97,9 +97,15 @@ impl Drop for Fixture {
 /// A child process that is killed on drop.
 pub(crate) struct Process(pub(crate) Child);
 
+impl Process {
+    pub(crate) fn kill(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
 impl Drop for Process {
     fn drop(&mut self) {
-        let _ = self.0.kill().and_then(|()| self.0.wait());
+        self.kill();
     }
 }
 

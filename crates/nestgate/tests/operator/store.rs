@@ -83,7 +83,7 @@ fn persist_version(fixture: &Fixture, version: u64) {
     );
 }
 
-fn copy_files(fixture: &Fixture, source: &str, destination: &str) {
+pub(crate) fn copy_files(fixture: &Fixture, source: &str, destination: &str) {
     let paths = [source, destination].map(|name| fixture.get_path(name));
     assert!(Command::new("cp").arg("-aT").args(paths).status().unwrap().success());
 }

@@ -2,16 +2,15 @@
 //!
 //! Only a compare-and-swap takes the lock, so a paused reader blocks nobody.
 
-use std::fs::{self, File, Metadata, TryLockError};
+use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind, Read, Write};
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 
 use super::backend::{Backend, Entry, Watch};
-use super::disk::{replace_file, sync_parent_directory};
+use super::disk::{get_file_identity, replace_file, sync_parent_directory};
 
 /// The start of every file, with the format version. The revision, the file's identity when it was
 /// written and the value follow.
@@ -149,10 +148,4 @@ impl Backend for DirectoryBackend {
             }
         }))
     }
-}
-
-/// Combines the inode number and the creation time, which a rename keeps and a copy changes.
-fn get_file_identity(metadata: &Metadata) -> [u8; 8] {
-    let created = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-    (metadata.ino().rotate_left(32) ^ created.unwrap_or_default().as_nanos() as u64).to_be_bytes()
 }

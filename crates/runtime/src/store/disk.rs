@@ -1,9 +1,10 @@
 //! Durable files, and the gateway's own copy of the policy.
 
-use std::fs::{self, File, Permissions};
+use std::fs::{self, File, Metadata, Permissions};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
 
 use anyhow::Context;
 use nestgate_policy::SignedPolicy;
@@ -61,6 +62,12 @@ pub fn sync_file(path: &Path) -> anyhow::Result<()> {
 /// Makes the directory entry of `path` durable.
 pub(super) fn sync_parent_directory(path: &Path) -> io::Result<()> {
     File::open(get_parent_directory(path))?.sync_all()
+}
+
+/// Combines the inode number and the creation time, which a rename keeps and a copy changes.
+pub(super) fn get_file_identity(metadata: &Metadata) -> [u8; 8] {
+    let created = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    (metadata.ino().rotate_left(32) ^ created.unwrap_or_default().as_nanos() as u64).to_be_bytes()
 }
 
 /// The only writer of the policy in a state directory.

@@ -1,32 +1,25 @@
-//! Creates, starts and repairs the members of an etcd cluster that holds the store.
+//! Creates, starts and backs up the members of an etcd cluster that holds the store.
 //!
 //! A member's directory is self-contained: `member.toml`, its certificates, and `data/`, which is
 //! the disk that can be lost.
 
 mod certificate;
+mod recovery;
 
 use std::fs;
-use std::io::ErrorKind;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::time::{Duration, Instant};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use nestgate_policy::parse_toml;
 use serde::{Deserialize, Serialize};
-use serde_json::{Value, json};
 
 use self::certificate::Authority;
-use super::etcd::EtcdBackend;
-use super::replace_file;
 use crate::config::{CONFIG_SCHEMA, EtcdConfig, read_text_file};
-use crate::deployment::create_directory;
 
 /// etcd's default of 1.5 MiB holds an inventory of about 10,000 shops.
 const MAX_REQUEST_BYTES: usize = 16 << 20;
-/// The pause between attempts to change the membership.
-const RETRY_DELAY: Duration = Duration::from_millis(250);
 
 /// Writes the certificates and the directories `member-1`, `member-2`, ... and `client` into
 /// `directory`. Each member serves clients at its address, and peers on the next port.
@@ -74,81 +67,14 @@ impl EtcdMember {
         Ok(Self { directory: std::path::absolute(directory)?, index, addresses: file.members })
     }
 
+    /// The directory that [`load`](Self::load) reads.
+    pub fn get_directory(&self) -> &Path {
+        &self.directory
+    }
+
     /// The directory that holds everything the member writes.
     pub fn get_data_directory(&self) -> PathBuf {
         self.directory.join("data")
-    }
-
-    /// The command that runs the member.
-    ///
-    /// A member with no data has forgotten its votes, so it starts only in a new cluster
-    /// (`is_new_cluster`) or after [`prepare_rejoin`](Self::prepare_rejoin).
-    pub fn build_command(&self, is_new_cluster: bool) -> anyhow::Result<Command> {
-        // etcd ignores the initial cluster once it has a write-ahead log.
-        let (state, initial_cluster) = match fs::read_to_string(self.get_rejoin_path()) {
-            Ok(initial_cluster) => ("existing", initial_cluster),
-            Err(_) if is_new_cluster => ("new", self.format_initial_cluster()),
-            Err(_) if self.get_etcd_directory().join("member/wal").exists() => {
-                ("existing", self.format_initial_cluster())
-            }
-            Err(_) => bail!(
-                "{} has no data: pass --new-cluster at the cluster's first start, or run \
-                 `nestgate store rejoin` if its disk was lost",
-                self.directory.display()
-            ),
-        };
-        let client_url = format!("https://{}", self.addresses[self.index]);
-        let credentials = build_client_config(&self.directory, [].iter());
-        let mut command = Command::new("etcd");
-        self.add_identity_arguments(&mut command, &initial_cluster);
-        command
-            .args(["--initial-cluster-state", state, "--listen-peer-urls", &self.get_peer_url()])
-            .args(["--listen-client-urls", &client_url, "--advertise-client-urls", &client_url])
-            .args(["--auto-compaction-mode=revision", "--auto-compaction-retention=100"])
-            // A host with several addresses may not connect from the one in its certificate.
-            .arg("--experimental-peer-skip-client-san-verification")
-            .args(["--pre-vote", "--logger=zap", "--log-level=warn"])
-            .arg(format!("--max-request-bytes={MAX_REQUEST_BYTES}"));
-        for prefix in ["--", "--peer-"] {
-            command.arg(format!("{prefix}client-cert-auth"));
-            command.arg(format!("{prefix}trusted-ca-file")).arg(&credentials.ca_file);
-            command.arg(format!("{prefix}cert-file")).arg(&credentials.certificate_file);
-            command.arg(format!("{prefix}key-file")).arg(&credentials.key_file);
-        }
-        Ok(command)
-    }
-
-    /// Replaces this stopped member with a learner, which does not vote, and deletes its data.
-    /// A majority must be running. Next, start the member and call [`promote`](Self::promote).
-    pub fn prepare_rejoin(&self, timeout: Duration) -> anyhow::Result<()> {
-        let peers = self.connect_to_peers()?;
-        let members = retry_until_timeout(timeout, || {
-            if let Some(member) = self.find_own_entry(&peers)? {
-                peers.call_method("cluster/member/remove", &json!({ "ID": member["ID"] }))?;
-            }
-            let request = json!({ "peerURLs": [self.get_peer_url()], "isLearner": true });
-            Ok(peers.call_method("cluster/member/add", &request)?["members"].take())
-        })?;
-        let initial_cluster = self.format_members(|url| {
-            members.as_array().into_iter().flatten().any(|member| member["peerURLs"][0] == url)
-        });
-        self.clear_data_directory()?;
-        replace_file(&self.get_rejoin_path(), |file| {
-            std::io::Write::write_all(file, initial_cluster.as_bytes())
-        })
-    }
-
-    /// Waits until this learner has caught up, and makes it a voting member.
-    pub fn promote(&self, timeout: Duration) -> anyhow::Result<()> {
-        let peers = self.connect_to_peers()?;
-        retry_until_timeout(timeout, || {
-            let member = self.find_own_entry(&peers)?.context("it is not in the cluster")?;
-            if member["isLearner"] == true {
-                peers.call_method("cluster/member/promote", &json!({ "ID": member["ID"] }))?;
-            }
-            Ok(())
-        })?;
-        ignore_not_found(fs::remove_file(self.get_rejoin_path()))
     }
 
     /// Saves a snapshot of this running member.
@@ -164,7 +90,7 @@ impl EtcdMember {
     /// snapshot. The result is a cluster with another identifier, which clients detect.
     pub fn restore_backup(&self, snapshot: &Path) -> anyhow::Result<()> {
         let data_directory = self.get_data_directory();
-        let is_empty = !self.get_etcd_directory().exists() && !self.get_rejoin_path().exists();
+        let is_empty = !self.get_etcd_directory().exists();
         ensure!(is_empty, "{} is not empty; move it away first", data_directory.display());
         let bytes =
             fs::read(snapshot).with_context(|| format!("cannot read {}", snapshot.display()))?;
@@ -173,7 +99,35 @@ impl EtcdMember {
         let mut command = Command::new("etcdctl");
         command.args(["snapshot", "restore"]).arg(snapshot);
         self.add_identity_arguments(&mut command, &self.format_initial_cluster());
-        run_etcdctl(command.args(["--initial-cluster-token", &token]))
+        run_etcdctl(command.args(["--initial-cluster-token", &token]))?;
+        self.record_identity()
+    }
+
+    fn build_command(&self, state: &str, initial_cluster: &str) -> Command {
+        let client_url = format!("https://{}", self.addresses[self.index]);
+        let credentials = build_client_config(&self.directory, [].iter());
+        let mut command = Command::new("etcd");
+        self.add_identity_arguments(&mut command, initial_cluster);
+        command
+            .args(["--initial-cluster-state", state, "--listen-peer-urls", &self.get_peer_url()])
+            .args(["--listen-client-urls", &client_url, "--advertise-client-urls", &client_url])
+            // Each enrollment writes the inventory again. Compaction by revision runs only every
+            // five minutes, in which a script can reach etcd's quota of 2 GB.
+            .args(["--auto-compaction-mode=periodic", "--auto-compaction-retention=15s"])
+            // The check would keep a member out while any other is down. A member removes only
+            // itself, while it is stopped, and adds only a learner: neither can cost the quorum.
+            .arg("--strict-reconfig-check=false")
+            // A host with several addresses may not connect from the one in its certificate.
+            .arg("--experimental-peer-skip-client-san-verification")
+            .args(["--pre-vote", "--logger=zap", "--log-level=warn"])
+            .arg(format!("--max-request-bytes={MAX_REQUEST_BYTES}"));
+        for prefix in ["--", "--peer-"] {
+            command.arg(format!("{prefix}client-cert-auth"));
+            command.arg(format!("{prefix}trusted-ca-file")).arg(&credentials.ca_file);
+            command.arg(format!("{prefix}cert-file")).arg(&credentials.certificate_file);
+            command.arg(format!("{prefix}key-file")).arg(&credentials.key_file);
+        }
+        command
     }
 
     fn add_identity_arguments(&self, command: &mut Command, initial_cluster: &str) {
@@ -185,24 +139,6 @@ impl EtcdMember {
         ]);
         command.args(["--initial-advertise-peer-urls", &self.get_peer_url()]);
         command.arg("--data-dir").arg(self.get_etcd_directory());
-    }
-
-    fn connect_to_peers(&self) -> anyhow::Result<EtcdBackend> {
-        ensure!(self.addresses.len() > 1, "a cluster of one member needs a restore from backup");
-        let own_address = self.addresses[self.index];
-        let others = self.addresses.iter().filter(|address| **address != own_address);
-        EtcdBackend::new(&build_client_config(&self.directory, others))
-    }
-
-    fn find_own_entry(&self, peers: &EtcdBackend) -> anyhow::Result<Option<Value>> {
-        let response = peers.call_method("cluster/member/list", &json!({}))?;
-        let mut members = response["members"].as_array().into_iter().flatten();
-        Ok(members.find(|member| member["peerURLs"][0] == self.get_peer_url()).cloned())
-    }
-
-    fn clear_data_directory(&self) -> anyhow::Result<()> {
-        ignore_not_found(fs::remove_dir_all(self.get_etcd_directory()))?;
-        create_directory(&self.get_data_directory())
     }
 
     fn format_initial_cluster(&self) -> String {
@@ -225,11 +161,6 @@ impl EtcdMember {
 
     fn get_etcd_directory(&self) -> PathBuf {
         self.get_data_directory().join("etcd")
-    }
-
-    /// Holds the initial cluster from `prepare_rejoin` until `promote`.
-    fn get_rejoin_path(&self) -> PathBuf {
-        self.get_data_directory().join("rejoin")
     }
 }
 
@@ -262,31 +193,9 @@ fn format_peer_url(address: SocketAddr) -> String {
     format!("https://{}", SocketAddr::new(address.ip(), address.port().saturating_add(1)))
 }
 
-/// etcd refuses membership changes until every member has been connected for five seconds, and a
-/// promotion until the learner has caught up.
-fn retry_until_timeout<T>(
-    timeout: Duration,
-    operation: impl Fn() -> anyhow::Result<T>,
-) -> anyhow::Result<T> {
-    let start = Instant::now();
-    loop {
-        match operation() {
-            Err(_) if start.elapsed() < timeout => std::thread::sleep(RETRY_DELAY),
-            result => return result.with_context(|| format!("timeout after {timeout:?}")),
-        }
-    }
-}
-
 fn run_etcdctl(command: &mut Command) -> anyhow::Result<()> {
     let output = command.output().context("cannot run etcdctl; install the etcd-client package")?;
     let message = String::from_utf8_lossy(&output.stderr);
     ensure!(output.status.success(), "etcdctl failed: {}", message.trim());
     Ok(())
-}
-
-fn ignore_not_found(result: std::io::Result<()>) -> anyhow::Result<()> {
-    match result {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-        result => result.context("cannot delete the member's data"),
-    }
 }
