@@ -35,6 +35,8 @@ fn status_shows_one_gateway_or_the_fleet_and_needs_the_token() {
         let script = format!("cd {directory}; {NESTGATE} status {options} 2>&1 || echo exit $?");
         cluster.hub.run_script(&script)
     };
+    // The path must fail while it is idle, after the start-up probes.
+    std::thread::sleep(std::time::Duration::from_secs(2));
     cluster.shop.run_script("ip link set lte down");
     let fleet_options = "--fleet operator.toml --token-file token";
     wait_until("the fleet shows the fault", || {

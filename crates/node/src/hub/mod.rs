@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use nestgate_tunnel::{Greeting, PathAddress, Tunnel, TunnelKind};
+use nestgate_tunnel::{Greeting, Path, PathAddress, Tunnel, TunnelKind};
 use nestgate_wire::packet::{DataHeader, Packet};
 use nestgate_wire::{
     DropCause, DropCounters, GatewayId, MAX_PATHS, PolicyVersion, Role, Timestamp,
@@ -33,6 +33,10 @@ const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(30);
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(500);
 /// The tunnel of a shop that is silent for this long is dropped.
 const SHOP_TIMEOUT: Duration = Duration::from_secs(20 * 60);
+/// An active shop pings an idle path every second, and a metered one every minute. After this long
+/// without feedback the hub pings, so that its status shows a path that failed while it was idle.
+const IDLE_PATH_TIMEOUT: Duration = Duration::from_secs(4);
+const METERED_IDLE_PATH_TIMEOUT: Duration = Duration::from_secs(150);
 /// A drain ends when no shop has used the hub for `DRAIN_QUIET_TIME`, which covers the packets in
 /// flight on a satellite, or after `DRAIN_TIMEOUT`.
 const DRAIN_QUIET_TIME: Duration = Duration::from_millis(1500);
@@ -218,6 +222,18 @@ impl Hub {
         }
     }
 
+    fn ping_silent_paths(&mut self, now: Timestamp, index: usize) {
+        let is_silent = |path: &Path| {
+            let timeout =
+                if path.is_metered { METERED_IDLE_PATH_TIMEOUT } else { IDLE_PATH_TIMEOUT };
+            path.is_up() && path.get_progress_time().is_some_and(|time| now - time > timeout)
+        };
+        if self.shops.peers[index].tunnel.iter_paths().any(|(_, path)| is_silent(path)) {
+            let paths = self.shops.touch(index).tunnel.iter_paths_mut();
+            paths.filter(|(_, path)| is_silent(path)).for_each(|(_, path)| path.send_ping());
+        }
+    }
+
     fn maintain(&mut self, now: Timestamp) {
         let mut has_active_shops = false;
         for index in self.shops.list_indexes() {
@@ -226,6 +242,8 @@ impl Hub {
                 state.query.attach_counter.is_some() && now - state.received_at < DRAIN_TIMEOUT;
             if now - state.received_at > SHOP_TIMEOUT {
                 self.shops.remove(index);
+            } else if state.query.attach_counter.is_some() {
+                self.ping_silent_paths(now, index);
             }
         }
         let (Some(started_at), Some(active_at)) = (self.drain_started_at, &mut self.active_at)
