@@ -1,4 +1,4 @@
-//! `nestgate shop`, `hub`, `connector` and `cleanup`.
+//! `nestgate shop`, `hub`, `connector`, `guard` and `cleanup`.
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use nestgate_node::{Connector, Hub, Shop};
 use nestgate_runtime::config::{ConfigFile, ConnectorConfig, HubConfig, ShopConfig};
 use nestgate_runtime::gateway::{run_connector, run_hub, run_shop};
-use nestgate_runtime::intercept::remove_all_rules;
+use nestgate_runtime::intercept::{install_guard, remove_all_rules};
 use nestgate_uncoupled::EdgeGateway;
 
 #[derive(clap::Subcommand)]
@@ -17,6 +17,12 @@ pub(crate) enum Command {
     Hub(GatewayArguments),
     /// Run a connector.
     Connector(GatewayArguments),
+    /// Reject the tunnel traffic of a shop or a connector until it starts. Run it at boot.
+    Guard {
+        /// The gateway's configuration file.
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+    },
     /// Remove the firewall and routing rules that a stopped shop or connector has left.
     ///
     /// Traffic for the tunnel then follows the host's ordinary routes, unencrypted.
@@ -49,6 +55,7 @@ pub(crate) fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Connector(arguments) => {
             run_connector(&ConnectorConfig::load(&arguments.config)?, Connector::new)
         }
+        Command::Guard { config } => install_guard(&config),
         Command::Cleanup => remove_all_rules(),
     }?;
     Ok(ExitCode::SUCCESS)

@@ -7,6 +7,7 @@ mod ruleset;
 
 use std::collections::BTreeSet;
 use std::io::{self, Read, Write};
+use std::path::Path;
 use std::process::{Command, Stdio};
 use std::sync::Arc;
 
@@ -18,8 +19,9 @@ use nestgate_wire::Role;
 use tracing::{debug, info, warn};
 
 use self::ruleset::{DELETE_TABLE, build_guard_table, build_table};
-use crate::config::InterceptConfig;
+use crate::config::{ConfigFile, ConnectorConfig, GatewayConfig, InterceptConfig, ShopConfig};
 use crate::socket::create_netlink_socket;
+use crate::store::load_stored_policy;
 
 /// Marks the gateway's own packets, which use the host's ordinary routes.
 pub(crate) const BYPASS_MARK: u32 = 0x6e67_0000;
@@ -218,7 +220,31 @@ fn is_table_absent() -> io::Result<bool> {
     let mut answer = [0; 20];
     (&socket).read_exact(&mut answer)?;
     let is_error = answer[4..6] == (libc::NLMSG_ERROR as u16).to_ne_bytes();
-    Ok(is_error && answer[16..] == (-libc::ENOENT).to_ne_bytes())
+    match i32::from_ne_bytes(answer.as_chunks().0[4]).wrapping_neg() {
+        _ if !is_error => Ok(false),
+        libc::ENOENT => Ok(true),
+        code => Err(io::Error::from_raw_os_error(code)),
+    }
+}
+
+/// Rejects the tunnel traffic of the gateway at `config_path` until that gateway starts. It does
+/// nothing if the table exists, or if the gateway does not block traffic when it is stopped.
+pub fn install_guard(config_path: &Path) -> anyhow::Result<()> {
+    let gateway = GatewayConfig::load(config_path)?;
+    let config = match gateway.role {
+        Role::Shop => ShopConfig::load(config_path)?.intercept,
+        Role::Connector => ConnectorConfig::load(config_path)?.intercept,
+        Role::Hub => None,
+    };
+    let Some(config) = config.filter(|config| config.block_when_stopped) else { return Ok(()) };
+    if !is_table_absent().context("cannot list the nftables tables")? {
+        return Ok(());
+    }
+    let policy = load_stored_policy(&gateway).filter(|_| gateway.role == Role::Shop);
+    let policy = policy.map(|policy| policy.verify(&gateway.policy_key)).transpose()?;
+    let services = policy.iter().flat_map(|policy| policy.services());
+    let prefixes = [config.prefixes, services.flat_map(|it| it.prefixes.clone()).collect()];
+    run_tool("nft", &["-f", "-"], &build_guard_table(&prefixes)).map(drop)
 }
 
 /// Removes everything that a shop or a connector has installed in this network namespace.

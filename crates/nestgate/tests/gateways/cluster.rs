@@ -170,11 +170,7 @@ impl Cluster {
 
     /// Starts a gateway, and waits until its admin socket answers.
     pub(crate) fn start_gateway(&mut self, name: &'static str) {
-        let (namespace, role) = match name {
-            "shop" => (&self.shop, name),
-            "connector" => (&self.connector, name),
-            _ => (&self.hub, "hub"),
-        };
+        let (namespace, role) = (self.get_namespace(name), name.split('-').next().unwrap());
         let mut command = Command::new(NESTGATE);
         command.args([role, "--config"]).arg(self.deployment.get_config_path(name));
         self.processes.insert(name, namespace.enter(|| command.spawn()).unwrap());
@@ -191,6 +187,14 @@ impl Cluster {
         for namespace in [&self.shop, &self.connector] {
             let list_rules = || namespace.run_script("nft list chain inet nestgate classify");
             wait_until("the policy's rules exist", || list_rules().contains("dport"));
+        }
+    }
+
+    pub(crate) fn get_namespace(&self, name: &str) -> &Namespace {
+        match name {
+            "shop" => &self.shop,
+            "connector" => &self.connector,
+            _ => &self.hub,
         }
     }
 

@@ -1,10 +1,12 @@
 //! Crashes, exits, drains and interface changes.
 
-use std::fs;
-use std::io::{ErrorKind, Read, Write};
-use std::net::{TcpListener, TcpStream};
+use std::io::{self, ErrorKind, Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::sync::mpsc;
 use std::time::Duration;
+use std::{fs, thread};
 
+use nestgate_node::PathStatus;
 use nestgate_policy::{PortRange, Rule};
 use nestgate_runtime::admin::{fetch_snapshot, request_drain};
 use nestgate_wire::{Class, PathState};
@@ -54,6 +56,19 @@ fn tunnel_traffic_never_leaves_in_clear_and_rules_are_repaired() {
     assert!(!has_leaked(&cluster));
     assert_eq!(list_rules(&cluster), cluster.lan.run_script("ip -4 rule; ip -6 rule"));
 
+    // A reboot removes every rule, as `cleanup` does.
+    let config = cluster.deployment.get_config_path("shop");
+    let guard = format!("{NESTGATE} guard --config {}", config.display());
+    cluster.shop.run_script(&format!("{NESTGATE} cleanup; {guard}"));
+    assert!(!has_leaked(&cluster));
+    cluster.start_gateway("shop");
+    cluster.wait_until_routed();
+    cluster.shop.run_script(&guard);
+    let (client, server) = cluster.open_stream();
+    exchange_bytes(&client, &server, 1000);
+    cluster.send_signal("shop", Signal::SIGINT);
+    cluster.wait_for_exit("shop");
+
     cluster.shop.run_script(&format!("{NESTGATE} cleanup"));
     assert_eq!(cluster.shop.run_script("nft list ruleset"), "");
     assert!(has_leaked(&cluster), "the observer must be able to see a leak");
@@ -95,18 +110,38 @@ fn uplink_rejoins_after_every_kind_of_interface_change() {
 }
 
 #[test]
-fn rolling_restart_of_hubs_resets_no_flow() {
+fn rolling_restart_of_hubs_under_load_resets_no_flow() {
     let mut cluster = Cluster::start(|_| {});
-    let (mut client, mut server) = cluster.open_stream();
-    for name in ["hub-0", "hub-1"] {
-        let config = cluster.deployment.get_config_path(name);
-        cluster.hub.run_script(&format!("{NESTGATE} drain --config {}", config.display()));
-        assert!(cluster.wait_for_exit(name).success());
-        client.write_all(b"x").unwrap();
-        server.read_exact(&mut [0]).unwrap();
-        cluster.start_gateway(name);
-    }
-    exchange_bytes(&client, &server, 100_000);
+    let (client, server) = cluster.open_stream();
+    let block = build_payload(10_000);
+    thread::scope(|scope| {
+        // Dropping the sender, also in a panic, ends the load.
+        let (stop_sender, stop_receiver) = mpsc::channel::<()>();
+        let (mut client, block) = (&client, &block);
+        scope.spawn(|| io::copy(&mut &server, &mut &server));
+        scope.spawn(move || {
+            let mut echo = vec![0; block.len()];
+            while stop_receiver.try_recv() == Err(mpsc::TryRecvError::Empty) {
+                client.write_all(block).unwrap();
+                client.read_exact(&mut echo).unwrap();
+                assert!(echo == *block);
+            }
+            client.shutdown(Shutdown::Write).unwrap();
+        });
+        for name in ["hub-0", "hub-1"] {
+            wait_until("the shop has a standby", || {
+                let tunnels = cluster.get_shop_status().tunnels;
+                let is_up = |path: &PathStatus| path.state == PathState::Up;
+                tunnels.iter().filter(|tunnel| tunnel.paths.iter().any(is_up)).count() == 2
+            });
+            let config = cluster.deployment.get_config_path(name);
+            cluster.hub.run_script(&format!("{NESTGATE} drain --config {}", config.display()));
+            assert!(cluster.wait_for_exit(name).success());
+            cluster.start_gateway(name);
+        }
+        drop(stop_sender);
+    });
+    assert!(cluster.get_shop_status().hub_switch_count > 0);
 }
 
 #[test]
