@@ -6,7 +6,9 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use ipnet::IpNet;
 use nestgate_policy::{MAX_SHOPS, MAX_WORKERS, PortRange, Protocol, Rule, Service, parse_prefix};
-use nestgate_runtime::config::{ConfigFile, OperatorConfig, StoreConfig, generate_seed};
+use nestgate_runtime::config::{
+    ConfigFile, InterceptConfig, OperatorConfig, StoreConfig, generate_seed,
+};
 use nestgate_runtime::deployment::Deployment;
 use nestgate_runtime::store::create_etcd_cluster;
 use nestgate_wire::Class;
@@ -148,7 +150,9 @@ fn plan_deployment(arguments: &InitArguments) -> anyhow::Result<Deployment> {
     }
     let connectors: Vec<_> = (1..=arguments.connectors).map(|n| format!("connector-{n}")).collect();
     for name in &connectors {
-        deployment.add_connector(name);
+        // Routed packets, such as ping and DNS, leave the tunnel through its TUN device.
+        deployment.add_connector(name).intercept =
+            (!arguments.shop.lan.is_empty()).then(InterceptConfig::default);
     }
     let ShopArguments { lan, forward, .. } = &arguments.shop;
     ensure!(lan.is_empty() || !arguments.service.is_empty(), "--lan needs --service");
