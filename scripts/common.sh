@@ -62,8 +62,8 @@ install_python_environment() {
 
 install_test_dependencies() {
     install_build_dependencies
-    install_packages bind9-dnsutils dnsmasq-base etcd-client etcd-server ethtool ffmpeg iperf3 \
-        iputils-ping openssl prometheus rsync sip-tester tcpdump
+    install_packages bind9-dnsutils dnsmasq-base etcd-client etcd-server ethtool faketime ffmpeg \
+        iperf3 iputils-ping openssl prometheus rsync sip-tester tcpdump
     install_python_environment
     cargo nextest --version >/dev/null 2>&1 || cargo install --locked cargo-nextest@0.9.143
 }

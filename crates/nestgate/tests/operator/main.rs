@@ -7,6 +7,7 @@ mod config;
 mod enrollment;
 mod etcd;
 mod fixture;
+mod fleet;
 mod policy;
 mod shops;
 mod store;

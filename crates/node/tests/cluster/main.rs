@@ -2,13 +2,14 @@
 
 #![allow(clippy::unwrap_used)]
 
+mod field;
 mod network;
 
 use nestgate_node::Refusal;
 use nestgate_wire::packet::Packet as WirePacket;
 use nestgate_wire::{DropCounters, FlowEnd, ResetReason, Transport};
 
-use self::network::{CONNECTORS, HUB, LINK_BYTES_PER_S, NEIGHBOR, Network, Packet, SHOP, STRANGER};
+use self::network::{CONNECTORS, HUB, NEIGHBOR, Network, Packet, SHOP, STRANGER};
 
 /// Starts a network in which the shop uploads to the first connector.
 fn start_upload() -> Network {
@@ -23,13 +24,13 @@ fn measure_goodput(network: &mut Network, gateway: usize, seconds: f64) -> f64 {
     let start_bytes = network.sum_flows(gateway, |flow| flow.read_bytes);
     network.run_for(seconds);
     let bytes = network.sum_flows(gateway, |flow| flow.read_bytes) - start_bytes;
-    bytes as f64 / seconds / LINK_BYTES_PER_S
+    bytes as f64 / seconds / network.link_bytes_per_s
 }
 
-fn create_ip_packet(source: [u8; 4], destination: [u8; 4]) -> Vec<u8> {
+fn create_ip_packet(source: [u8; 4], destination: [u8; 4], payload: &[u8]) -> Vec<u8> {
     let mut packet = Vec::new();
     let builder = etherparse::PacketBuilder::ipv4(source, destination, 64).udp(4000, 53);
-    builder.write(&mut packet, b"query").unwrap();
+    builder.write(&mut packet, payload).unwrap();
     packet
 }
 
@@ -143,8 +144,8 @@ fn two_connectors_share_one_downlink_without_a_standing_queue() {
         network.run_for(0.02);
     }
     let end_bytes = list_read_bytes(&network);
-    let shares =
-        [0, 1].map(|flow| (end_bytes[flow] - start_bytes[flow]) as f64 / 10.0 / LINK_BYTES_PER_S);
+    let shares = [0, 1]
+        .map(|flow| (end_bytes[flow] - start_bytes[flow]) as f64 / 10.0 / network.link_bytes_per_s);
     assert!(shares[0] + shares[1] > 0.8 && shares[0].min(shares[1]) > 0.25, "{shares:?}");
     assert!(network.max_queue_delay.as_millis() < 30, "{:?}", network.max_queue_delay);
 }
@@ -171,7 +172,7 @@ fn connector_refuses_a_shop_that_uses_another_shops_addresses() {
     network.set_roster(HUB, &[(SHOP, NEIGHBOR)]);
     network.run_for(3.0);
     let flow = network.open_flow(SHOP, Transport::Tcp, "10.0.4.9:4000", "172.16.1.9:80").unwrap();
-    let (now, packet) = (network.now, create_ip_packet([10, 0, 4, 9], [172, 16, 1, 9]));
+    let (now, packet) = (network.now, create_ip_packet([10, 0, 4, 9], [172, 16, 1, 9], b"query"));
     network.get_edge(SHOP).send_ip_packet(now, &packet).unwrap();
     network.run_for(1.0);
     assert_eq!(network.flows[&(SHOP, flow)].end, Some(FlowEnd::Reset(ResetReason::Denied)));

@@ -21,8 +21,6 @@ pub(crate) const CONNECTORS: [usize; 2] = [1, 2];
 pub(crate) const SHOP: usize = 3;
 pub(crate) const NEIGHBOR: usize = 4;
 pub(crate) const STRANGER: usize = 5;
-/// The rate of each direction of a shop's link: 10 Mbit/s.
-pub(crate) const LINK_BYTES_PER_S: f64 = 1.25e6;
 const LINK_DELAY: Duration = Duration::from_millis(10);
 const LEG_DELAY: Duration = Duration::from_micros(200);
 
@@ -38,6 +36,8 @@ pub(crate) struct Packet {
 pub(crate) struct FlowState {
     /// Whether this end writes as fast as it can.
     pub(crate) is_greedy: bool,
+    /// Whether this end has sent its end of stream, which it does after the other end.
+    pub(crate) is_finished: bool,
     pub(crate) written_bytes: u64,
     pub(crate) read_bytes: u64,
     pub(crate) datagram_count: usize,
@@ -52,6 +52,10 @@ pub(crate) struct Network {
     pub(crate) last_packets: BTreeMap<(usize, usize), Packet>,
     /// The longest wait in a link's queue.
     pub(crate) max_queue_delay: Duration,
+    /// The rate of each direction of a shop's link; at first 10 Mbit/s.
+    pub(crate) link_bytes_per_s: f64,
+    /// Packets up to this length bypass a link's queue.
+    pub(crate) max_priority_length: usize,
     hub: Hub,
     /// The gateways from index 1.
     edges: Vec<Box<dyn Edge>>,
@@ -109,6 +113,8 @@ impl Network {
             routed_packet_count: 0,
             last_packets: BTreeMap::new(),
             max_queue_delay: Duration::ZERO,
+            link_bytes_per_s: 1.25e6,
+            max_priority_length: 0,
             hub: Hub::new(now, HubSettings { gateway: create_settings(HUB) }),
             edges,
             policy,
@@ -224,9 +230,10 @@ impl Network {
             let busy_until = self.busy_until.entry(route).or_default();
             self.max_queue_delay = self.max_queue_delay.max(*busy_until - self.now);
             let duration =
-                Duration::from_secs_f64((packet.bytes.len() + 28) as f64 / LINK_BYTES_PER_S);
+                Duration::from_secs_f64((packet.bytes.len() + 28) as f64 / self.link_bytes_per_s);
             *busy_until = self.now.max(*busy_until) + duration;
-            *busy_until + LINK_DELAY
+            let has_priority = packet.bytes.len() <= self.max_priority_length;
+            (if has_priority { self.now + duration } else { *busy_until }) + LINK_DELAY
         } else {
             self.now + LEG_DELAY
         };
@@ -266,11 +273,15 @@ impl Network {
             Event::StreamReadable(flow) => {
                 let state = self.flows.get_mut(&(index, flow)).unwrap();
                 let edge = &mut self.edges[index - 1];
-                let data = edge.peek_stream(flow).slices.concat();
+                let view = edge.peek_stream(flow);
+                let (data, is_finished) = (view.slices.concat(), view.finished);
                 assert!((state.read_bytes..).map(get_stream_byte).zip(&data).all(|(a, b)| a == *b));
                 state.read_bytes += data.len() as u64;
                 edge.consume_stream(flow, data.len());
-                edge.confirm_delivery(now, flow, state.read_bytes, false);
+                edge.confirm_delivery(now, flow, state.read_bytes, is_finished);
+                if is_finished && !std::mem::replace(&mut state.is_finished, true) {
+                    edge.finish_stream(now, flow);
+                }
             }
             Event::Datagram { flow, ticket, deadline, .. } => {
                 assert!(now <= deadline);
@@ -286,7 +297,7 @@ impl Network {
     }
 }
 
-fn create_key(index: usize) -> SecretKey {
+pub(crate) fn create_key(index: usize) -> SecretKey {
     SecretKey::from_seed([index as u8; 32])
 }
 

@@ -1,0 +1,164 @@
+//! Times the operator's commands while 4,200 shops are connected to 12 hub processes.
+//!
+//! The shops are state machines in this process, each with a UDP socket. Run it with
+//! `cargo test --test operator fleet -- --ignored --nocapture`.
+
+use std::fmt::Write;
+use std::net::UdpSocket;
+use std::os::fd::AsRawFd;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, LazyLock};
+use std::time::{Duration, Instant};
+
+use mio::unix::SourceFd;
+use nestgate_node::{
+    Event, Gateway, GatewaySettings, Shop, ShopSettings, StoreEvent, StoreRequest, UplinkSettings,
+};
+use nestgate_runtime::config::{ConfigFile, ShopConfig, write_private_file};
+use nestgate_wire::{LinkKind, SecretKey, Timestamp};
+
+use crate::fixture::{Fixture, allocate_address, wait_until};
+
+const SHOP_COUNT: usize = 4200;
+const HUB_COUNT: usize = 12;
+const THREAD_COUNT: usize = 4;
+const STATUS_COMMAND: &str = "status --fleet operator.toml --token-file token";
+
+#[test]
+#[ignore = "a measurement, which needs several cores"]
+fn fleet_commands_are_timed() {
+    let hubs: Vec<_> = (0..HUB_COUNT).map(|_| allocate_address()).collect();
+    let mut options: String = hubs.iter().map(|address| format!(" --hub {address}")).collect();
+    (0..3).for_each(|_| write!(options, " --etcd {}", allocate_address()).unwrap());
+    let fixture = &Fixture::new(&options);
+    let start_member =
+        |n| fixture.start_process(&format!("store run etcd/member-{n} --new-cluster"));
+    let mut processes = Vec::from([1, 2, 3].map(start_member));
+    wait_until("etcd has a leader", || fixture.is_successful("policy push policy.toml"));
+    write_private_file(&fixture.get_path("token"), "0123456789abcdef").unwrap();
+    for (number, address) in (1..).zip(&hubs) {
+        let name = format!("hub-{number}/config.toml");
+        let table = format!(
+            "[gateway]\nmetrics_address = '{}:9464'\nmetrics_token_file = '../token'",
+            address.ip()
+        );
+        fixture.write_file(&name, fixture.read_file(&name).replace("[gateway]", &table));
+        processes.push(fixture.start_process(&format!("hub --config {name}")));
+    }
+    processes.push(fixture.start_process("connector --config connector-1/config.toml"));
+    write_inventory(fixture, "default");
+    fixture.run_command("shops import shops.csv");
+
+    let config = Arc::new(ShopConfig::load(&fixture.get_path("shop-1/config.toml")).unwrap());
+    let is_stopped = Arc::new(AtomicBool::new(false));
+    for first_index in 0..THREAD_COUNT {
+        let (config, is_stopped) = (config.clone(), is_stopped.clone());
+        std::thread::spawn(move || run_shops(&config, first_index, &is_stopped));
+    }
+    let wait_for_shops = |count: usize| {
+        let expected = format!("Shops: {count} healthy\n");
+        wait_until(&expected, || fixture.run_command(STATUS_COMMAND).contains(&expected));
+    };
+    print_duration("start until all are connected", || wait_for_shops(SHOP_COUNT));
+    for round in 0..5 {
+        print_duration("status --fleet", || _ = fixture.run_command(STATUS_COMMAND));
+        write_inventory(fixture, &format!("group-{round}"));
+        for command in
+            ["policy push policy.toml", "policy status --wait 60s", "shops import shops.csv"]
+        {
+            print_duration(command, || _ = fixture.run_command(command));
+        }
+    }
+    print_duration("shops revoke, until no hub has its tunnel", || {
+        fixture.run_command("shops revoke store-0");
+        let command = format!("{STATUS_COMMAND} --peer store-0");
+        wait_until("the tunnels close", || !fixture.run_command(&command).contains("store-0"));
+    });
+    is_stopped.store(true, Ordering::Relaxed);
+}
+
+fn print_duration(description: &str, operation: impl FnOnce()) {
+    let start = Instant::now();
+    operation();
+    println!("{description}: {:.0?}", start.elapsed());
+}
+
+fn get_time() -> Timestamp {
+    static START: LazyLock<Instant> = LazyLock::new(Instant::now);
+    Timestamp::ZERO + Duration::from_secs(100) + START.elapsed()
+}
+
+fn create_key(index: usize) -> SecretKey {
+    SecretKey::from_seed(nestgate_wire::hash_with_label(b"fleet", &index.to_be_bytes()))
+}
+
+fn write_inventory(fixture: &Fixture, group: &str) {
+    let mut text = "name,group,prefixes,key\n".to_owned();
+    for index in 0..SHOP_COUNT {
+        let (high, low, key) = (index / 256, index % 256, create_key(index).derive_public_key());
+        writeln!(text, "store-{index},{group},10.{high}.{low}.0/24,{key}").unwrap();
+    }
+    fixture.write_file("shops.csv", text);
+}
+
+fn create_shop(config: &ShopConfig, index: usize) -> Shop {
+    let gateway = GatewaySettings {
+        name: format!("store-{index}"),
+        key: create_key(index),
+        policy_key: config.gateway.policy_key,
+        stored_policy: None,
+        seed: rand::random(),
+    };
+    let uplink = UplinkSettings { name: "fiber".into(), kind: LinkKind::Fiber, metered: false };
+    Shop::new(
+        get_time(),
+        ShopSettings { gateway, hubs: config.hubs.clone(), uplinks: vec![uplink] },
+    )
+}
+
+/// Runs every `THREAD_COUNT`th shop from `first_index`.
+fn run_shops(config: &ShopConfig, first_index: usize, is_stopped: &AtomicBool) {
+    let (mut poll, mut events) = (mio::Poll::new().unwrap(), mio::Events::with_capacity(2048));
+    let mut shops = Vec::new();
+    for index in (first_index..SHOP_COUNT).step_by(THREAD_COUNT) {
+        let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+        socket.set_nonblocking(true).unwrap();
+        let (descriptor, token) = (socket.as_raw_fd(), mio::Token(shops.len()));
+        poll.registry()
+            .register(&mut SourceFd(&descriptor), token, mio::Interest::READABLE)
+            .unwrap();
+        shops.push((create_shop(config, index), socket));
+    }
+    while !is_stopped.load(Ordering::Relaxed) {
+        poll.poll(&mut events, Some(Duration::from_millis(2))).unwrap();
+        for event in &events {
+            let (shop, socket) = &mut shops[event.token().0];
+            run_shop(shop, socket);
+        }
+        let now = get_time();
+        let expired = shops.iter_mut().filter(|(shop, _)| shop.poll_timeout() <= now);
+        expired.for_each(|(shop, socket)| run_shop(shop, socket));
+    }
+}
+
+fn run_shop(shop: &mut Shop, socket: &UdpSocket) {
+    let mut packet = [0; 1500];
+    while let Ok((length, remote)) = socket.recv_from(&mut packet) {
+        shop.handle_packet(get_time(), 0, remote, &mut packet[..length]);
+    }
+    let now = get_time();
+    shop.advance(now);
+    while let Some(event) = shop.poll_event() {
+        if let Event::Store(StoreRequest::PersistPolicy(policy)) = event {
+            shop.handle_store_event(now, StoreEvent::PolicyPersisted(policy.version()));
+            shop.advance(now);
+        }
+    }
+    let mut buffer = Vec::new();
+    while let Some(transmit) = shop.poll_transmit(now, &mut buffer) {
+        for packet in buffer.chunks(transmit.segment_size) {
+            socket.send_to(packet, transmit.destination).unwrap();
+        }
+        buffer.clear();
+    }
+}
