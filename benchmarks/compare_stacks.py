@@ -1,0 +1,110 @@
+"""Runs one scenario under each stack, and writes one Markdown table and one plot."""
+
+import argparse
+import statistics
+from dataclasses import dataclass
+from pathlib import Path
+
+from lab_runner import (
+    DEFAULT_BINARY,
+    VOID_STATUS,
+    Report,
+    format_table,
+    format_value,
+    get_check_value,
+    read_report,
+    run_scenario,
+)
+from matplotlib.figure import Figure
+
+STACKS = ["coupled", "uncoupled", "wireguard", "wireguard-shaped", "mptcp"]
+MARKERS = "o", "X", "s", "D", "^"
+DELAY_METRIC = "voice_added_rtt_p99_ms"
+GOODPUT_METRIC = "goodput_pct"
+DELAY_PROMISE_MS = 30
+MAX_ATTEMPTS = 3
+
+
+@dataclass
+class Row:
+    """One `[[check]]` of the scenario, with each stack's value in each run."""
+
+    title: str
+    metric: str
+    groups: list[str]
+    values: dict[str, list[float]]
+
+
+def run_stack(binary: Path, scenario: Path, stack: str, directory: Path) -> Report:
+    """A void run, in which the harness was late, is repeated."""
+    for attempt in range(MAX_ATTEMPTS):
+        run_scenario(binary, scenario, ["--stack", stack], directory / f"attempt-{attempt}")
+        report = read_report(directory / f"attempt-{attempt}")
+        if report["exit_status"] != VOID_STATUS:
+            return report
+    raise SystemExit(f"stack {stack} gave no valid run in {MAX_ATTEMPTS} attempts")
+
+
+def add_report(rows: dict[str, Row], report: Report) -> None:
+    for check in report["checks"]:
+        title = check["basis"]
+        row = rows.setdefault(title, Row(title, check["metric"], check.get("groups") or [], {}))
+        row.values.setdefault(report["stack"], []).append(get_check_value(check))
+
+
+def format_cell(values: list[float]) -> str:
+    """The median, and the range if the runs differ."""
+    low, median, high = map(format_value, (min(values), statistics.median(values), max(values)))
+    return median if low == high else f"{median} ({low} to {high})"
+
+
+def format_rows(rows: list[Row], stacks: list[str]) -> str:
+    cells = [[row.title, *(format_cell(row.values[stack]) for stack in stacks)] for row in rows]
+    return format_table(["", *stacks], cells)
+
+
+def save_plot(rows: list[Row], path: Path) -> None:
+    """Plots voice delay against goodput, for each group of shops that has both."""
+    pairs = [
+        (delay, goodput)
+        for delay in rows
+        for goodput in rows
+        if (delay.metric, goodput.metric) == (DELAY_METRIC, GOODPUT_METRIC)
+        and delay.groups == goodput.groups
+    ]
+    figure = Figure(figsize=(3.6 * len(pairs), 3.8), layout="constrained")
+    panels = figure.subplots(1, len(pairs), sharey=True, squeeze=False)[0]
+    for panel, (delay, goodput) in zip(panels, pairs, strict=True):
+        for stack, marker in zip(delay.values, MARKERS, strict=False):
+            panel.plot(goodput.values[stack], delay.values[stack], marker, label=stack, alpha=0.8)
+        panel.axhline(DELAY_PROMISE_MS, color="gray", linestyle="--", label="30 ms promise")
+        panel.set(title=delay.title.partition(":")[0], xlabel="goodput (% of all links)")
+        panel.set(xlim=(0, 100), yscale="log")
+        panel.yaxis.set_major_formatter("{x:g}")
+        panel.grid(alpha=0.3)
+    panels[0].set_ylabel("voice delay added, p99 (ms)")
+    figure.legend(*panels[0].get_legend_handles_labels(), loc="outside lower center", ncols=6)
+    figure.savefig(path, dpi=100)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--binary", type=Path, default=DEFAULT_BINARY)
+    parser.add_argument("--scenario", type=Path, default=Path(__file__).parent / "comparison.toml")
+    parser.add_argument("--stacks", nargs="+", choices=STACKS, default=STACKS)
+    parser.add_argument("--rounds", type=int, default=3, help="runs per stack, taken in turn")
+    parser.add_argument("--output-directory", type=Path, default=Path("reports/comparison"))
+    arguments = parser.parse_args()
+    rows: dict[str, Row] = {}
+    for round_index in range(arguments.rounds):
+        for stack in arguments.stacks:
+            directory = arguments.output_directory / f"{stack}-{round_index}"
+            add_report(rows, run_stack(arguments.binary, arguments.scenario, stack, directory))
+    table = format_rows(list(rows.values()), arguments.stacks)
+    print(table, end="")
+    (arguments.output_directory / "comparison.md").write_text(table)
+    save_plot(list(rows.values()), arguments.output_directory / "comparison.png")
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,49 @@
+"""Runs `nestgate lab` for the benchmarks, and formats their Markdown tables."""
+
+import json
+import math
+import subprocess
+import sys
+from pathlib import Path
+from typing import Any
+
+DEFAULT_BINARY = Path("target/release/nestgate")
+# `lab run` exits with 1 if a check fails, which is a result here, and with 2 if it has no result.
+VOID_STATUS = 2
+
+Report = dict[str, Any]
+
+
+def run_scenario(binary: Path, scenario: Path, options: list[str], directory: Path) -> None:
+    """Writes the report and `output.txt` to `directory`, and prints the verdict."""
+    directory.mkdir(parents=True, exist_ok=True)
+    (directory / "report.json").unlink(missing_ok=True)
+    command = [str(binary), "lab", "run", str(scenario), "--report-dir", str(directory), *options]
+    with (directory / "output.txt").open("w") as output:
+        subprocess.run(command, stdout=output, stderr=subprocess.STDOUT, check=False)
+    print(f"{directory}: {read_report(directory)['verdict']}", file=sys.stderr)
+
+
+def read_report(directory: Path) -> Report:
+    """A run that ended without a report counts as void, with its last line as the verdict."""
+    if (directory / "report.json").exists():
+        report: Report = json.loads((directory / "report.json").read_text())
+        return report
+    last_line = (directory / "output.txt").read_text().strip().rpartition("\n")[2]
+    return {"exit_status": VOID_STATUS, "verdict": last_line, "checks": []}
+
+
+def get_check_value(check: Report) -> float:
+    """The report has `null` for no samples and for infinity."""
+    return math.inf if check["value"] is None else float(check["value"])
+
+
+def format_value(value: float) -> str:
+    if math.isinf(value):
+        return "none"
+    return f"{value:,.{0 if value.is_integer() or value >= 100 else 2 if value < 3 else 1}f}"
+
+
+def format_table(header: list[str], rows: list[list[str]]) -> str:
+    lines = [header, ["---"] * len(header), *rows]
+    return "".join(f"| {' | '.join(cells)} |\n" for cells in lines)
