@@ -54,6 +54,9 @@ impl Credentials {
             kx_groups: vec![aws_lc_rs::kx_group::X25519],
             ..aws_lc_rs::default_provider()
         };
+        // AWS-LC seeds its generator from CPU jitter on first use, which takes about 50 ms. In the
+        // first handshake, that would stall the worker. A failure recurs there, and is handled.
+        let _ = provider.secure_random.fill(&mut [0]);
         let document =
             key.derive_signing_key().to_pkcs8v1().expect("an Ed25519 key has a PKCS #8 form");
         let signing_key = aws_lc_rs::sign::any_eddsa_type(&document.as_ref().into())
