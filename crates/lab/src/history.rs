@@ -371,6 +371,25 @@ pub struct HarnessRecord {
     pub dropped_packet_count: u64,
     /// Packets lost between machines.
     pub transit_lost_packet_count: u64,
+    /// The one-way delay of the datagrams from other machines.
+    pub transit_delay: Histogram,
     /// The measured error of its machine's reference clock.
     pub clock_error_micros: u64,
+}
+
+impl HarnessRecord {
+    /// Logs the record at the debug level, which shows the part that made a run void.
+    pub(crate) fn log_summary(&self) {
+        let get_quantiles = |histogram: &Histogram| {
+            [0.5, 0.9, 0.99].map(|quantile| histogram.get_quantile_ms(quantile).unwrap_or(0.0))
+        };
+        tracing::debug!(
+            thread = std::thread::current().name(),
+            self.packet_count,
+            self.dropped_packet_count,
+            lateness_ms = ?get_quantiles(&self.lateness),
+            transit_delay_ms = ?get_quantiles(&self.transit_delay),
+            "accuracy at p50, p90 and p99"
+        );
+    }
 }

@@ -132,6 +132,8 @@ pub struct HarnessSummary {
     pub dropped_packet_count: u64,
     /// The packets that were lost between machines.
     pub transit_lost_packet_count: u64,
+    /// The one-way delay between machines; `None` on one machine.
+    pub transit_delay_p99_ms: Option<f64>,
     /// The largest measured error of a machine's reference clock.
     pub clock_error_ms: f64,
 }
@@ -234,6 +236,7 @@ impl HarnessSummary {
             packet_count: record.packet_count,
             dropped_packet_count: record.dropped_packet_count,
             transit_lost_packet_count: record.transit_lost_packet_count,
+            transit_delay_p99_ms: record.transit_delay.get_quantile_ms(0.99),
             clock_error_ms: record.clock_error_micros as f64 / 1e3,
         }
     }

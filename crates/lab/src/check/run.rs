@@ -109,6 +109,7 @@ impl RunHistory {
                 total.packet_count += part.packet_count;
                 total.dropped_packet_count += part.dropped_packet_count;
                 total.transit_lost_packet_count += part.transit_lost_packet_count;
+                total.transit_delay.merge(&part.transit_delay);
                 total.clock_error_micros = total.clock_error_micros.max(part.clock_error_micros);
             }
             Record::NotRun(field) => drop(self.not_run.insert(field.clone())),

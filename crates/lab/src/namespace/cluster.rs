@@ -1,10 +1,13 @@
 //! Keeps the machines of one run in step, and measures the offsets of their clocks.
 //!
-//! Machine 0 accepts one TCP connection from each other machine. The only operation is a sum of
+//! Machine 0 accepts one TCP connection from each other machine. The main operation is a sum of
 //! integer vectors that every machine calls in the same order, so all of them reach the same
 //! decisions from the same data. No message names a program or a file.
 
+use std::fs::File;
+use std::io::{self, Read, Take};
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4, TcpListener, TcpStream};
+use std::path::Path;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -17,7 +20,7 @@ use super::clock::read_monotonic_time_ns;
 const TIMEOUT: Duration = Duration::from_secs(300);
 const RETRY_DELAY: Duration = Duration::from_millis(20);
 /// The number of round trips in one clock measurement, of which the fastest counts.
-const PROBE_COUNT: usize = 24;
+const PROBE_COUNT: usize = 200;
 
 /// The machines of a run.
 #[derive(Clone, Debug)]
@@ -27,6 +30,9 @@ pub struct Machines {
     /// Every machine's address. Machine 0 listens on its TCP port, and emulator shard `i` of each
     /// machine on the UDP port plus `i`.
     pub addresses: Vec<SocketAddrV4>,
+    /// How many of the first machines run the hubs, connectors and upstreams. By default each of
+    /// those has its own machine, on at most half of all machines.
+    pub datacenter_count: Option<usize>,
 }
 
 /// The offset of this machine's monotonic clock from that of machine 0.
@@ -48,7 +54,12 @@ pub(super) struct Cluster {
 impl Cluster {
     /// Connects the machines, and checks that all have the same `fingerprint`.
     pub(super) fn connect(machines: &Machines, fingerprint: [u8; 32]) -> anyhow::Result<Self> {
-        let Machines { index, addresses } = machines;
+        let Machines { index, addresses, datacenter_count } = machines;
+        ensure!(
+            datacenter_count.is_none_or(|count| (1..addresses.len()).contains(&count)),
+            "--datacenter-machines must be at least 1, and less than the {} machines",
+            addresses.len()
+        );
         ensure!(*index < addresses.len(), "--machine-index {index} is not in the address list");
         let deadline = Instant::now() + TIMEOUT;
         if *index > 0 {
@@ -109,14 +120,19 @@ impl Cluster {
 
     /// Measures the offset from round trips (Cristian, 1989).
     pub(super) fn measure_clock_offset(&mut self) -> anyhow::Result<ClockOffset> {
-        let is_follower = self.is_follower;
+        if !self.is_follower {
+            return self
+                .serve_followers(|_, stream| {
+                    (0..PROBE_COUNT).try_for_each(|_| {
+                        read_message::<()>(stream)?;
+                        write_message(stream, &read_monotonic_time_ns())
+                    })
+                })
+                .map(|()| ClockOffset::default());
+        }
         let mut samples = Vec::new();
         self.for_each_peer(|stream| {
             (0..PROBE_COUNT).try_for_each(|_| {
-                if !is_follower {
-                    read_message::<()>(stream)?;
-                    return write_message(stream, &read_monotonic_time_ns());
-                }
                 let start_ns = read_monotonic_time_ns();
                 write_message(stream, &())?;
                 let remote_ns: i64 = read_message(stream)?;
@@ -129,25 +145,64 @@ impl Cluster {
         Ok(samples.into_iter().min_by_key(|sample| sample.error_ns).unwrap_or_default())
     }
 
+    /// Sends the file at `path` to machine 0, which passes each other machine's index and file to
+    /// `store_file`.
+    pub(super) fn gather_files(
+        mut self,
+        path: &Path,
+        store_file: impl Fn(usize, &mut Take<&mut TcpStream>) -> anyhow::Result<()> + Sync,
+    ) -> anyhow::Result<()> {
+        if self.is_follower {
+            let mut file = File::open(path)?;
+            self.for_each_peer(|stream| {
+                write_message(stream, &file.metadata()?.len())?;
+                Ok(io::copy(&mut file, stream).map(drop)?)
+            })?;
+        } else {
+            self.serve_followers(|machine, stream| {
+                let length = read_message(stream)?;
+                store_file(machine, &mut stream.take(length))
+            })?;
+        }
+        self.synchronize()
+    }
+
+    /// Runs `exchange` with every other machine at once, given its index.
+    fn serve_followers(
+        &mut self,
+        exchange: impl Fn(usize, &mut TcpStream) -> anyhow::Result<()> + Sync,
+    ) -> anyhow::Result<()> {
+        let serve = |(machine, stream): &mut (usize, TcpStream)| {
+            exchange(*machine, stream).with_context(|| describe_failure(*machine))
+        };
+        thread::scope(|scope| {
+            let threads: Vec<_> =
+                self.peers.iter_mut().map(|peer| scope.spawn(move || serve(peer))).collect();
+            threads.into_iter().try_for_each(|thread| thread.join().expect("no exchange panics"))
+        })
+    }
+
     fn for_each_peer(
         &mut self,
         mut exchange: impl FnMut(&mut TcpStream) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
-        self.peers.iter_mut().try_for_each(|(peer, stream)| {
-            exchange(stream).with_context(|| format!("lost the connection to machine {peer}"))
+        self.peers.iter_mut().try_for_each(|(machine, stream)| {
+            exchange(stream).with_context(|| describe_failure(*machine))
         })
     }
 }
 
-fn configure_stream(stream: &TcpStream) -> std::io::Result<()> {
+fn describe_failure(machine: usize) -> String {
+    format!("the exchange with machine {machine} failed")
+}
+
+fn configure_stream(stream: &TcpStream) -> io::Result<()> {
     stream.set_nodelay(true)?;
+    stream.set_write_timeout(Some(TIMEOUT))?;
     stream.set_read_timeout(Some(TIMEOUT))
 }
 
-fn retry_until<T>(
-    deadline: Instant,
-    operation: impl Fn() -> std::io::Result<T>,
-) -> std::io::Result<T> {
+fn retry_until<T>(deadline: Instant, operation: impl Fn() -> io::Result<T>) -> io::Result<T> {
     loop {
         match operation() {
             Err(_) if Instant::now() < deadline => thread::sleep(RETRY_DELAY),

@@ -1,7 +1,7 @@
 //! The file that each machine of a run writes, and `lab merge` reads.
 
 use std::fs::{self, File};
-use std::io::{BufReader, BufWriter};
+use std::io::{self, BufReader, BufWriter, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -9,6 +9,7 @@ use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 
 use super::channel::{read_message, write_message};
+use super::cluster::Cluster;
 use super::testbed::compute_fingerprint;
 use super::{Options, Sandbox, run_scenario};
 use crate::history::{HistoryReader, HistoryWriter, Record};
@@ -25,15 +26,15 @@ struct Header {
     scenario_text: String,
 }
 
-/// Runs this machine's part of a scenario, and writes `machine-INDEX.record` in `directory`. The
-/// file gets that name only when it is complete. Returns its path.
+/// Runs this machine's part of a scenario, and writes `machine-INDEX.record` in `directory`.
+/// Machine 0 also receives the records of all others there. Returns the path of this machine's.
 pub fn record_machine(
     sandbox: &Sandbox,
     plan: Arc<Plan>,
     options: Options,
     directory: &Path,
 ) -> anyhow::Result<PathBuf> {
-    let machines = options.machines.as_ref().context("no machines are listed")?;
+    let machines = options.machines.clone().context("no machines are listed")?;
     let header = Header {
         machine: machines.index,
         machine_count: machines.addresses.len(),
@@ -42,15 +43,35 @@ pub fn record_machine(
         scenario_path: plan.scenario.path.clone(),
         scenario_text: plan.scenario.to_toml(),
     };
-    let path = directory.join(format!("machine-{}.record", header.machine));
+    let path = write_record(directory, header.machine, |mut output| {
+        write_message(&mut output, &header)?;
+        let mut writer = HistoryWriter::new(output)?;
+        run_scenario(sandbox, plan, options, |record| Ok(writer.write_record(record)?))
+    })?;
+    Cluster::connect(&machines, header.fingerprint)?.gather_files(&path, |machine, input| {
+        let copy_record = |output: &mut BufWriter<File>| {
+            io::copy(input, output)?;
+            ensure!(input.limit() == 0, "the last {} bytes did not arrive", input.limit());
+            Ok(())
+        };
+        write_record(directory, machine, copy_record).map(drop)
+    })?;
+    Ok(path)
+}
+
+/// Writes the record of `machine`, which gets its name only when it is complete. Returns its path.
+fn write_record(
+    directory: &Path,
+    machine: usize,
+    write_content: impl FnOnce(&mut BufWriter<File>) -> anyhow::Result<()>,
+) -> anyhow::Result<PathBuf> {
+    let path = directory.join(format!("machine-{machine}.record"));
     let partial_path = path.with_extension("partial");
     let file = fs::create_dir_all(directory).and_then(|()| File::create(&partial_path));
     let mut output =
         BufWriter::new(file.with_context(|| format!("cannot create {}", partial_path.display()))?);
-    write_message(&mut output, &header)?;
-    let mut writer = HistoryWriter::new(output)?;
-    run_scenario(sandbox, plan, options, |record| Ok(writer.write_record(record)?))?;
-    writer.finish()?;
+    write_content(&mut output)?;
+    output.flush()?;
     fs::rename(partial_path, &path)?;
     Ok(path)
 }

@@ -24,9 +24,9 @@ use crate::history::{GatewayEvent, GatewayIndex, Record, list_session_records};
 use crate::scenario::Plan;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
-/// Up to this many gateways, `status.jsonl` has every sample. Above it, only those at the end of
+/// Up to this many shops, `status.jsonl` has every sample. Above it, only those at the end of
 /// warm-up and of traffic, because a snapshot stalls a large hub.
-const MAX_GATEWAYS_FOR_STATUS_SERIES: usize = 100;
+const MAX_SHOPS_FOR_STATUS_SERIES: usize = 100;
 
 /// A thread that samples the gateways of this machine.
 pub(super) struct Monitor {
@@ -87,7 +87,7 @@ impl Sampler {
     /// Lists the times of the samples, and whether each includes the gateways' status.
     fn list_sample_times(&self) -> BTreeMap<Timestamp, bool> {
         let has_series =
-            self.status_log.is_some() && self.gateways.len() <= MAX_GATEWAYS_FOR_STATUS_SERIES;
+            self.status_log.is_some() && self.plan.shops.len() <= MAX_SHOPS_FOR_STATUS_SERIES;
         (0..)
             .map(|count| (Timestamp::ZERO + SAMPLE_INTERVAL * count, has_series))
             .take_while(|(time, _)| *time <= self.plan.get_drain_deadline())

@@ -1,17 +1,18 @@
 //! Anonymous network namespaces.
 
-use std::fs::{self, File};
-use std::io::Write;
+use std::fs::File;
+use std::io::{ErrorKind, Write};
 use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
 
 use anyhow::{Context, ensure};
 use nix::sched::{CloneFlags, setns, unshare};
 
-use super::{scheduling, system};
+use super::{lock, scheduling, system};
 
 /// A network namespace. It exists while this handle, a process or a socket refers to it.
 #[derive(Debug)]
@@ -25,14 +26,7 @@ impl NetworkNamespace {
         run_in_thread(|| {
             unshare(CloneFlags::CLONE_NEWNET)
                 .context("cannot create a network namespace; see user.max_net_namespaces")?;
-            for (name, value) in sysctls {
-                let path = Path::new("/proc/sys/net").join(name);
-                // A kernel without IPv6 lacks some of the files.
-                if path.exists() {
-                    fs::write(&path, value)
-                        .with_context(|| format!("cannot write {}", path.display()))?;
-                }
-            }
+            write_sysctls(sysctls)?;
             Self::open(Path::new("/proc/thread-self/ns/net"))
         })
     }
@@ -108,6 +102,23 @@ pub(super) fn map_in_parallel<T: Sync, U: Send>(
     })?;
     results.sort_by_key(|(index, _)| *index);
     Ok(results.into_iter().map(|(_, result)| result).collect())
+}
+
+fn write_sysctls(sysctls: &[(&str, &str)]) -> anyhow::Result<()> {
+    /// A lookup in `/proc/sys/net` takes one global spin lock once per existing namespace, so
+    /// concurrent lookups are far slower than serial ones.
+    static LOOKUP_LOCK: Mutex<()> = Mutex::new(());
+    let _guard = lock(&LOOKUP_LOCK);
+    for (name, value) in sysctls {
+        let path = Path::new("/proc/sys/net").join(name);
+        let file = File::options().write(true).open(&path);
+        match file.and_then(|mut file| file.write_all(value.as_bytes())) {
+            // A kernel without IPv6 lacks some of the files.
+            Err(error) if error.kind() == ErrorKind::NotFound => {}
+            result => result.with_context(|| format!("cannot write {}", path.display()))?,
+        }
+    }
+    Ok(())
 }
 
 fn run_in_thread<T: Send>(function: impl FnOnce() -> T + Send) -> T {

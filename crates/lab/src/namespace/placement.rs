@@ -2,15 +2,16 @@
 
 use nestgate_wire::Role;
 
+use super::Machines;
 use crate::history::GatewayIndex;
 use crate::scenario::Plan;
 
-/// Assigns hubs, connectors and upstreams to the first machines, one each if they are at most half
-/// of all machines, and shops to the remaining ones.
+/// Assigns hubs, connectors and upstreams to the first machines, and shops to the remaining ones.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Placement {
     /// This machine's index.
     pub(super) machine: usize,
+    pub(super) machine_count: usize,
     hub_count: usize,
     connector_count: usize,
     datacenter_machine_count: usize,
@@ -18,11 +19,15 @@ pub(super) struct Placement {
 }
 
 impl Placement {
-    pub(super) fn new(plan: &Plan, machine: usize, machine_count: usize) -> Self {
+    pub(super) fn new(plan: &Plan, machines: Option<&Machines>) -> Self {
+        let (machine, machine_count) =
+            machines.map_or((0, 1), |machines| (machines.index, machines.addresses.len()));
         let part_count = plan.hub_count + plan.connector_count + plan.upstreams.len();
-        let datacenter_machine_count = part_count.min(machine_count / 2);
+        let datacenter_machine_count = (machines.and_then(|machines| machines.datacenter_count))
+            .unwrap_or(part_count.min(machine_count / 2));
         Self {
             machine,
+            machine_count,
             hub_count: plan.hub_count,
             connector_count: plan.connector_count,
             datacenter_machine_count,

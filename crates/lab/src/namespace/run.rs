@@ -5,6 +5,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use nestgate_wire::{Role, Timestamp};
+use tracing::debug;
 
 use super::clock::{ReferenceClock, read_monotonic_time_ns};
 use super::fault::FaultInjector;
@@ -67,7 +68,11 @@ fn run_testbed(
     generators.send_request(&Request::Start(clock))?;
     testbed.emulator.start_run(plan.clone(), clock, records);
     let monitor = Monitor::start(&testbed, clock, records.clone())?;
-    eprintln!("the gateways are ready after {:.1} s", setup_start.elapsed().as_secs_f64());
+    eprintln!(
+        "the gateways are ready after {:.1} s; the shops started in {:.1} s",
+        setup_start.elapsed().as_secs_f64(),
+        testbed.shop_start_duration.as_secs_f64()
+    );
 
     run_schedule(&mut testbed, &mut generators, clock, records)?;
 
@@ -141,6 +146,7 @@ fn measure_clock_error(testbed: &mut Testbed) -> anyhow::Result<Record> {
     testbed.cluster.synchronize()?;
     let (first, last) = (testbed.clock_offset, testbed.cluster.measure_clock_offset()?);
     let error_ns = first.error_ns.max((last.offset_ns - first.offset_ns).abs() + last.error_ns);
+    debug!(?first, ?last, "measured the clock offset");
     let clock_error_micros = (error_ns as u64).div_ceil(1000);
     Ok(Record::Harness(HarnessRecord { clock_error_micros, ..HarnessRecord::default() }))
 }

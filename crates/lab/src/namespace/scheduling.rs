@@ -34,7 +34,7 @@ pub(super) fn get_core_count() -> usize {
 
 /// Returns the most emulator shards that this machine should run.
 pub(super) fn get_max_shard_count() -> usize {
-    (CORES.len() / CORES_PER_EMULATOR_CORE).max(1)
+    get_core_count().div_ceil(CORES_PER_EMULATOR_CORE)
 }
 
 /// Keeps the calling thread, and the threads and processes that it starts, off the shards' cores.

@@ -43,6 +43,8 @@ pub(super) struct Testbed {
     pub(super) emulator: Emulator,
     pub(super) deployment: Arc<Deployment>,
     pub(super) gateways: Arc<Gateways>,
+    /// The time from the start of the first shop until the shops of all machines were ready.
+    pub(super) shop_start_duration: Duration,
     outages: Outages,
 }
 
@@ -63,13 +65,12 @@ impl Testbed {
         plan: Arc<Plan>,
         options: Options,
     ) -> anyhow::Result<Self> {
-        let (machine, machine_count) = (options.machines.as_ref())
-            .map_or((0, 1), |machines| (machines.index, machines.addresses.len()));
         let mut cluster = match &options.machines {
             Some(machines) => Cluster::connect(machines, compute_fingerprint(&plan, &options))?,
             None => Cluster::default(),
         };
-        let placement = Placement::new(&plan, machine, machine_count);
+        let placement = Placement::new(&plan, options.machines.as_ref());
+        let Placement { machine, machine_count, .. } = placement;
         let network = Network::create(&plan, &placement.list_local_gateways(&plan))?;
         debug!("configured the network");
         let mut shard_counts = vec![0; machine_count];
@@ -93,18 +94,22 @@ impl Testbed {
             emulator,
             deployment: Arc::new(deployment),
             gateways: Arc::new(gateways),
+            shop_start_duration: Duration::ZERO,
             outages: Outages::default(),
         };
         debug!("wrote the deployment");
         testbed.cluster.synchronize()?;
         let populate = || store::populate_store(&testbed.plan, &testbed.deployment);
         testbed.get_operator_namespace().map(|namespace| namespace.run(populate)).transpose()?;
-        for role in [Role::Hub, Role::Connector, Role::Shop] {
-            testbed.cluster.synchronize()?;
-            testbed.start_gateways(role)?;
-            debug!(%role, "started the gateways");
-        }
+        debug!("populated the store");
         testbed.cluster.synchronize()?;
+        for role in [Role::Hub, Role::Connector, Role::Shop] {
+            let start = Instant::now();
+            testbed.start_gateways(role)?;
+            testbed.cluster.synchronize()?;
+            debug!(%role, "started the gateways");
+            testbed.shop_start_duration = start.elapsed();
+        }
         Ok(testbed)
     }
 
@@ -215,8 +220,9 @@ impl Gateway {
 /// Identifies everything that the machines of one run must agree on.
 pub(super) fn compute_fingerprint(plan: &Plan, options: &Options) -> [u8; 32] {
     let Options { stack, store, hub_worker_count, connector_worker_count, machines, .. } = options;
-    let machine_count = machines.as_ref().map(|machines| machines.addresses.len());
-    let settings = (stack, store, hub_worker_count, connector_worker_count, machine_count);
+    let counts =
+        machines.as_ref().map(|machines| (machines.addresses.len(), machines.datacenter_count));
+    let settings = (stack, store, hub_worker_count, connector_worker_count, counts);
     hash_with_label(format!("{settings:?}").as_bytes(), plan.scenario.to_toml().as_bytes())
 }
 

@@ -118,8 +118,10 @@ impl Report {
         }
         if self.runner == Runner::Machines {
             let (lost, error_ms) = (harness.transit_lost_packet_count, harness.clock_error_ms);
+            let delay_ms = harness.transit_delay_p99_ms.unwrap_or(0.0);
             lines.push(format!(
-                "between machines: {lost} packets lost, clock error {error_ms:.3} ms"
+                "between machines: {lost} packets lost, {delay_ms:.2} ms one way at p99, \
+                 clock error {error_ms:.3} ms"
             ));
         }
         if self.frozen_write_count > 0 {

@@ -107,6 +107,7 @@ impl Shard {
         accuracy.dropped_packet_count += self.socket.take_drop_count();
         accuracy.transit_lost_packet_count =
             transport.map_or(0, |transport| transport.count_lost());
+        accuracy.log_summary();
         links.flush_records(links.clock.get_time() + FLUSH_LAG, Some(Record::Harness(accuracy)));
     }
 
@@ -196,7 +197,7 @@ impl Pipeline {
     /// Returns whether more packets may be waiting.
     fn receive_remote_packets(&mut self) -> bool {
         let Some(transport) = &mut self.transport else { return false };
-        let (packets, has_backlog) = transport.receive_packets();
+        let (packets, has_backlog) = transport.receive_packets(&mut self.accuracy.transit_delay);
         for RemotePacket { monotonic_time_ns, source, stage, packet } in packets {
             if let Some(route) = self.links.find_route(source, &packet) {
                 let time = self.links.clock.convert_monotonic_time(monotonic_time_ns);

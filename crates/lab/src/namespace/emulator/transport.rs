@@ -4,6 +4,7 @@
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4, UdpSocket};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Context;
 use bytes::{Buf, BufMut};
@@ -12,6 +13,8 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::links::Stage;
 use super::packet::Packet;
 use super::socket::{BATCH_SIZE, SOCKET_BUFFER_SIZE};
+use crate::history::Histogram;
+use crate::namespace::clock::read_monotonic_time_ns;
 use crate::namespace::network::{find_interface_owner, get_interface_index};
 use crate::namespace::system;
 use crate::topology::AddressOwner;
@@ -79,6 +82,7 @@ impl Transport {
         if datagram.is_empty() {
             self.pending_destinations.push(destination);
             datagram.put_u64(*packet_count);
+            datagram.put_i64(read_monotonic_time_ns() - self.peers.clock_offset_ns);
         }
         *packet_count += 1;
         datagram.put_i64(packet.monotonic_time_ns - self.peers.clock_offset_ns);
@@ -98,8 +102,9 @@ impl Transport {
         }
     }
 
-    /// Returns the packets of some waiting datagrams, and whether more may be waiting.
-    pub(super) fn receive_packets(&mut self) -> (Vec<RemotePacket>, bool) {
+    /// Returns the packets of some waiting datagrams, and whether more may be waiting. Records
+    /// the time in transit of each datagram in `delays`.
+    pub(super) fn receive_packets(&mut self, delays: &mut Histogram) -> (Vec<RemotePacket>, bool) {
         let mut packets = Vec::new();
         for _ in 0..BATCH_SIZE {
             let Ok((length, SocketAddr::V4(source))) = self.socket.recv_from(&mut self.buffer)
@@ -107,14 +112,16 @@ impl Transport {
                 return (packets, false);
             };
             let mut datagram = &self.buffer[..length];
-            let first_number = datagram.try_get_u64().ok();
-            let Some(first_number) =
-                first_number.filter(|_| self.peer_addresses.contains(source.ip()))
+            let header = datagram.try_get_u64().ok().zip(datagram.try_get_i64().ok());
+            let Some((first_number, send_time_ns)) =
+                header.filter(|_| self.peer_addresses.contains(source.ip()))
             else {
                 continue;
             };
             let previous_count = packets.len();
             let offset_ns = self.peers.clock_offset_ns;
+            let delay_ns = (read_monotonic_time_ns() - offset_ns).saturating_sub(send_time_ns);
+            delays.record(Duration::from_nanos(delay_ns.max(0) as u64));
             packets.extend(std::iter::from_fn(|| parse_packet(&mut datagram, offset_ns)));
             let packet_count = (packets.len() - previous_count) as u64;
             let (highest_number, received_count) = self.inputs.entry(source).or_default();

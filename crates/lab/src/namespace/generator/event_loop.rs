@@ -123,6 +123,7 @@ impl Generator {
             accuracy.lateness.merge(&self.applications[host].take_lateness());
         }
         (accuracy.packet_count, accuracy.dropped_packet_count) = self.sockets.count_datagrams();
+        accuracy.log_summary();
         self.report(Some(Record::Harness(accuracy)));
         _ = self.responses.send(Response::Finished);
     }
