@@ -49,8 +49,8 @@ pub struct Options {
     pub store: StoreKind,
     /// The worker threads of each hub.
     pub hub_worker_count: u16,
-    /// The worker threads of each connector.
-    pub connector_worker_count: u16,
+    /// The worker threads of each connector; by default in proportion to its shops.
+    pub connector_worker_count: Option<u16>,
     /// Receives the gateways' logs and status snapshots.
     pub log_directory: Option<PathBuf>,
     /// The machines that share the run; `None` for this machine alone.

@@ -54,9 +54,9 @@ struct GatewayArguments {
     /// The worker threads of each hub.
     #[arg(long, value_name = "N", default_value_t = 1)]
     hub_workers: u16,
-    /// The worker threads of each connector.
-    #[arg(long, value_name = "N", default_value_t = 1)]
-    connector_workers: u16,
+    /// The worker threads of each connector. [default: one for every 100 of its shops]
+    #[arg(long, value_name = "N")]
+    connector_workers: Option<u16>,
 }
 
 pub(crate) fn run_command(command: Command) -> anyhow::Result<ExitCode> {

@@ -21,6 +21,7 @@ mod status;
 pub use api::*;
 pub use connector::Connector;
 pub use hub::Hub;
+pub use rendezvous::compute_rank;
 pub use settings::*;
 pub use shop::Shop;
 pub use status::*;

@@ -55,15 +55,15 @@ impl Emulator {
     /// Starts to forward packets, with none of the plan's faults and without records.
     pub(super) fn start(
         plan: &Plan,
-        placement: Placement,
+        placement: &Placement,
         namespace: &NetworkNamespace,
         peers: Option<Peers>,
     ) -> anyhow::Result<Self> {
         let shard_count = Self::choose_shard_count(plan);
-        let program = build_shard_program(placement.get_shop_stride() as u32);
+        let program = build_shard_program();
         let sockets = namespace.run(|| PacketSocket::open_group(shard_count, &program))?;
         let plan = Arc::new(Plan { faults: Vec::new(), ..plan.clone() });
-        let shared = Arc::new(SharedLinks::new(plan, placement, ReferenceClock::start()));
+        let shared = Arc::new(SharedLinks::new(plan, placement.clone(), ReferenceClock::start()));
         let peers = peers.map(Arc::new);
         let mut shards = Vec::new();
         for (index, socket) in sockets.into_iter().enumerate() {
@@ -79,7 +79,7 @@ impl Emulator {
             shards.push((sender, thread.spawn(run)?));
         }
         scheduling::reserve_emulator_cores(shard_count);
-        Ok(Self { placement, shared, shards })
+        Ok(Self { placement: placement.clone(), shared, shards })
     }
 
     /// At the origin of `clock`, replaces the links with new ones that follow the plan's schedule
@@ -90,7 +90,7 @@ impl Emulator {
         clock: ReferenceClock,
         records: &RecordSender,
     ) {
-        self.shared = Arc::new(SharedLinks::new(plan, self.placement, clock));
+        self.shared = Arc::new(SharedLinks::new(plan, self.placement.clone(), clock));
         for (index, (sender, _)) in self.shards.iter().enumerate() {
             let links =
                 Links::new(self.shared.clone(), index, self.shards.len(), Some(records.clone()));
@@ -124,9 +124,9 @@ impl Emulator {
 
 /// Builds the classic BPF program that selects a packet's shard: by the shop if either address is
 /// an uplink's, and otherwise by both addresses.
-fn build_shard_program(shop_stride: u32) -> Vec<libc::sock_filter> {
+fn build_shard_program() -> Vec<libc::sock_filter> {
     use libc::{BPF_A, BPF_MUL, BPF_RET, BPF_RSH, BPF_TAX, BPF_X};
-    use libc::{BPF_ABS, BPF_ADD, BPF_ALU, BPF_AND, BPF_DIV, BPF_JEQ, BPF_JMP, BPF_LD, BPF_MISC};
+    use libc::{BPF_ABS, BPF_ADD, BPF_ALU, BPF_AND, BPF_JEQ, BPF_JMP, BPF_LD, BPF_MISC};
 
     let build = |code: u32, k: u32| libc::sock_filter { code: code as u16, jt: 0, jf: 0, k };
     let [load_source, load_destination] =
@@ -137,7 +137,6 @@ fn build_shard_program(shop_stride: u32) -> Vec<libc::sock_filter> {
             load_address,
             build(BPF_ALU | BPF_RSH, SHOP_INDEX_SHIFT),
             build(BPF_ALU | BPF_AND, SHOP_INDEX_MASK),
-            build(BPF_ALU | BPF_DIV, shop_stride),
             build(BPF_RET | BPF_A, 0),
         ];
         let mask = build(BPF_ALU | BPF_AND, UPLINK_PREFIX.netmask().to_bits());

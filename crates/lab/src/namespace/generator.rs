@@ -28,7 +28,7 @@ use crate::scenario::Plan;
 /// The most flows that are planned for one process, well below the usual hard limit on descriptors.
 const MAX_FLOWS_PER_PROCESS: usize = 3000;
 /// With more cores, each side of the tunnel gets one process for this many.
-const CORES_PER_PROCESS: usize = 5;
+const CORES_PER_PROCESS: usize = 4;
 /// Fewer flows do not justify another process.
 const MIN_FLOWS_PER_PROCESS: usize = 20;
 
@@ -147,7 +147,7 @@ fn assign_hosts(plan: &Plan, network: &Network) -> Vec<Vec<HostJob>> {
         nodes.map(|(gateway, node)| (gateway.index, node.get_application_namespace().get_path()))
     };
     let count_processes = |flow_count: usize, core_count: usize| {
-        (core_count / CORES_PER_PROCESS)
+        (core_count.div_ceil(CORES_PER_PROCESS))
             .min(flow_count / MIN_FLOWS_PER_PROCESS)
             .max(flow_count.div_ceil(MAX_FLOWS_PER_PROCESS))
             .max(1)

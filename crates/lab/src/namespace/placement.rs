@@ -1,5 +1,9 @@
 //! Which machine runs which part of a scenario.
 
+use std::sync::Arc;
+
+use nestgate_node::compute_rank;
+use nestgate_runtime::deployment::Deployment;
 use nestgate_wire::Role;
 
 use super::Machines;
@@ -7,7 +11,7 @@ use crate::history::GatewayIndex;
 use crate::scenario::Plan;
 
 /// Assigns hubs, connectors and upstreams to the first machines, and shops to the remaining ones.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct Placement {
     /// This machine's index.
     pub(super) machine: usize,
@@ -15,30 +19,32 @@ pub(super) struct Placement {
     hub_count: usize,
     connector_count: usize,
     datacenter_machine_count: usize,
-    shop_machine_count: usize,
+    /// The machine of each shop, counted from the first one that has shops.
+    shop_machines: Arc<[usize]>,
 }
 
 impl Placement {
-    pub(super) fn new(plan: &Plan, machines: Option<&Machines>) -> Self {
+    pub(super) fn new(plan: &Plan, deployment: &Deployment, machines: Option<&Machines>) -> Self {
         let (machine, machine_count) =
             machines.map_or((0, 1), |machines| (machines.index, machines.addresses.len()));
         let part_count = plan.hub_count + plan.connector_count + plan.upstreams.len();
         let datacenter_machine_count = (machines.and_then(|machines| machines.datacenter_count))
             .unwrap_or(part_count.min(machine_count / 2));
+        let shop_machine_count = machine_count - datacenter_machine_count;
         Self {
             machine,
             machine_count,
             hub_count: plan.hub_count,
             connector_count: plan.connector_count,
             datacenter_machine_count,
-            shop_machine_count: machine_count - datacenter_machine_count,
+            shop_machines: assign_shops(plan, deployment, shop_machine_count).into(),
         }
     }
 
     /// Returns the machine of a gateway, with its applications and its uplinks.
     pub(super) fn get_machine(&self, gateway: GatewayIndex) -> usize {
         match gateway.role {
-            Role::Shop => self.datacenter_machine_count + gateway.index % self.shop_machine_count,
+            Role::Shop => self.datacenter_machine_count + self.shop_machines[gateway.index],
             Role::Hub => self.get_datacenter_machine(gateway.index),
             Role::Connector => self.get_datacenter_machine(self.hub_count + gateway.index),
         }
@@ -49,21 +55,16 @@ impl Placement {
         self.get_datacenter_machine(self.hub_count + self.connector_count + upstream)
     }
 
-    /// Consecutive shops of one machine have consecutive values of `shop / get_shop_stride()`.
-    pub(super) fn get_shop_stride(&self) -> usize {
-        self.shop_machine_count
-    }
-
     pub(super) fn is_local(&self, gateway: GatewayIndex) -> bool {
         self.get_machine(gateway) == self.machine
     }
 
     /// Lists this machine's hubs, connectors and shops, in that order.
-    pub(super) fn list_local_gateways(&self, plan: &Plan) -> Vec<GatewayIndex> {
+    pub(super) fn list_local_gateways(&self) -> Vec<GatewayIndex> {
         let counts = [
-            (Role::Hub, plan.hub_count),
-            (Role::Connector, plan.connector_count),
-            (Role::Shop, plan.shops.len()),
+            (Role::Hub, self.hub_count),
+            (Role::Connector, self.connector_count),
+            (Role::Shop, self.shop_machines.len()),
         ];
         (counts.into_iter())
             .flat_map(|(role, count)| (0..count).map(move |index| GatewayIndex { role, index }))
@@ -74,4 +75,24 @@ impl Placement {
     fn get_datacenter_machine(&self, part: usize) -> usize {
         part % self.datacenter_machine_count.max(1)
     }
+}
+
+/// Gives every machine about the same number of flows. Shops that prefer the same hub share
+/// machines, so that a hub's packets go to few machines and fill large datagrams.
+fn assign_shops(plan: &Plan, deployment: &Deployment, machine_count: usize) -> Vec<usize> {
+    let hubs: Vec<_> = deployment.policy.hubs.iter().map(|hub| hub.key.derive_id()).collect();
+    let mut order: Vec<_> = (0..plan.shops.len()).collect();
+    order.sort_by_cached_key(|&index| {
+        let shop = deployment.roster[index].key.derive_id();
+        // The pseudo-random identifier interleaves the groups.
+        (hubs.iter().min_by_key(|&&hub| compute_rank(shop, hub)).map(|hub| hub.0), shop.0)
+    });
+    let total_weight = plan.flows.len() + plan.shops.len();
+    let mut machines = vec![0; plan.shops.len()];
+    let mut cumulative_weight = 0;
+    for index in order {
+        machines[index] = cumulative_weight * machine_count / total_weight;
+        cumulative_weight += plan.shops[index].flows.len() + 1;
+    }
+    machines
 }

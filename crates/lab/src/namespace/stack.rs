@@ -19,6 +19,8 @@ use crate::topology::{self, APPLICATION_PREFIX, HUB_PORT};
 /// The files in a gateway's directory. They are outside its state directory, which faults replace.
 pub(super) const FLOW_LOG_NAME: &str = "flows.jsonl";
 pub(super) const ADMIN_SOCKET_NAME: &str = "admin.sock";
+/// An operator sizes a connector by its load, and so does the lab.
+const SHOPS_PER_CONNECTOR_WORKER: usize = 100;
 
 /// The value of `--stack`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -104,9 +106,11 @@ pub(super) fn build_deployment(plan: &Plan, options: &Options, directory: &Path)
         deployment.policy.hubs[hub].connector_addresses =
             vec![(topology::get_hub_inner_address(hub), HUB_PORT).into()];
     }
+    let default_worker_count =
+        plan.shops.len().div_ceil(plan.connector_count * SHOPS_PER_CONNECTOR_WORKER).max(1);
     for connector in 0..plan.connector_count {
         let config = deployment.add_connector(&get_name(Role::Connector, connector));
-        config.workers = options.connector_worker_count;
+        config.workers = options.connector_worker_count.unwrap_or(default_worker_count as u16);
         config.intercept = Some(InterceptConfig::default());
         set_lab_paths(&mut config.gateway);
     }

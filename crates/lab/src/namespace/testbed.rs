@@ -69,9 +69,10 @@ impl Testbed {
             Some(machines) => Cluster::connect(machines, compute_fingerprint(&plan, &options))?,
             None => Cluster::default(),
         };
-        let placement = Placement::new(&plan, options.machines.as_ref());
+        let mut deployment = stack::build_deployment(&plan, &options, &sandbox.work_directory);
+        let placement = Placement::new(&plan, &deployment, options.machines.as_ref());
         let Placement { machine, machine_count, .. } = placement;
-        let network = Network::create(&plan, &placement.list_local_gateways(&plan))?;
+        let network = Network::create(&plan, &placement.list_local_gateways())?;
         debug!("configured the network");
         let mut shard_counts = vec![0; machine_count];
         shard_counts[machine] = Emulator::choose_shard_count(&plan) as u64;
@@ -82,8 +83,8 @@ impl Testbed {
             shards: machines.addresses.iter().copied().zip(shard_counts).collect(),
             clock_offset_ns: clock_offset.offset_ns,
         });
-        let emulator = Emulator::start(&plan, placement, &network.emulator_namespace, peers)?;
-        let (deployment, gateways) = provision_gateways(sandbox, &plan, &options, &network)?;
+        let emulator = Emulator::start(&plan, &placement, &network.emulator_namespace, peers)?;
+        let gateways = provision_gateways(sandbox, &plan, &options, &network, &mut deployment)?;
         let mut testbed = Self {
             plan,
             options,
@@ -232,15 +233,15 @@ fn provision_gateways(
     plan: &Plan,
     options: &Options,
     network: &Network,
-) -> anyhow::Result<(Deployment, Gateways)> {
+    deployment: &mut Deployment,
+) -> anyhow::Result<Gateways> {
     let directory = &sandbox.work_directory;
     let log_directory = options.log_directory.clone().unwrap_or_else(|| directory.join("logs"));
     fs::create_dir_all(&log_directory)
         .with_context(|| format!("cannot create {}", log_directory.display()))?;
-    let mut deployment = stack::build_deployment(plan, options, directory);
     let members = match options.store {
         StoreKind::File => Vec::new(),
-        StoreKind::Etcd => store::provision_etcd(plan, &mut deployment, &directory.join("etcd"))?,
+        StoreKind::Etcd => store::provision_etcd(plan, deployment, &directory.join("etcd"))?,
     };
     deployment.write_files()?;
     let mut gateways = Gateways::new();
@@ -257,12 +258,12 @@ fn provision_gateways(
         let gateway = Gateway {
             store_member: member.map(start_member).transpose()?,
             process: create_process(format!("{name}.log"))?,
-            command_line: options.stack.build_command_line(plan, index, &deployment)?,
+            command_line: options.stack.build_command_line(plan, index, deployment)?,
             directory: directory.join(&name),
         };
         gateways.insert(index, gateway);
     }
-    Ok((deployment, gateways))
+    Ok(gateways)
 }
 
 /// Copies the files directly in `source`; a state directory has no subdirectories.

@@ -10,15 +10,20 @@ use rustc_hash::FxHashMap;
 
 use super::Outages;
 use super::packet::{End, Packet};
+use super::transport::RemoteShard;
 use crate::history::{GatewayIndex, HubRecorder, Record};
 use crate::link::{Arrival, Endpoint, Nat, SharedQueue, UplinkQueue, convert_millis};
 use crate::namespace::clock::ReferenceClock;
 use crate::namespace::network::get_link_gateway;
 use crate::namespace::placement::Placement;
 use crate::namespace::{RecordSender, lock};
-use crate::scenario::{Direction, Plan};
+use crate::scenario::{Direction, Plan, UplinkPlan};
 use crate::topology::{AddressOwner, find_address_owner, get_uplink_address};
 use crate::workload::contains_marker;
+
+/// A packet may wait for others to the same machine for a third of the delay that hides its transfer.
+const DELAY_PER_BATCH_INTERVAL: u32 = 3;
+const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(3);
 
 /// A step on a packet's route. A packet from a shop takes them in this order, and a packet to a
 /// shop takes the first three in reverse.
@@ -63,6 +68,10 @@ pub(super) struct SharedLinks {
     plan: Arc<Plan>,
     placement: Placement,
     clock: ReferenceClock,
+    /// The least one-way delays of an uplink, and between a hub and a connector. They hide the time
+    /// that a packet takes to another machine.
+    uplink_delay: Duration,
+    application_delay: Duration,
     upstreams: Vec<[Mutex<SharedQueue>; 2]>,
     hubs: Vec<[Mutex<SharedQueue>; 2]>,
     pub(super) hub_bytes: Vec<AtomicU64>,
@@ -97,7 +106,14 @@ impl SharedLinks {
         };
         let create_hub = |_| Direction::ALL.map(|_| Mutex::new(SharedQueue::for_hub(&plan)));
         let create_counters = |count| (0..count).map(|_| AtomicU64::new(0)).collect();
+        let least_delay_ms = (plan.uplinks.iter())
+            .map(|UplinkPlan { base_rtt_ms, up_share, .. }| {
+                base_rtt_ms.get_minimum() * up_share.get_minimum().min(1.0 - up_share.get_maximum())
+            })
+            .reduce(f64::min);
         Self {
+            uplink_delay: convert_millis(least_delay_ms.unwrap_or(0.0)),
+            application_delay: convert_millis(plan.scenario.hubs.app_rtt_ms / 2.0),
             upstreams: (0..plan.upstreams.len()).map(create_upstream).collect(),
             hubs: (0..plan.hub_count).map(create_hub).collect(),
             hub_bytes: create_counters(plan.hub_count),
@@ -116,10 +132,10 @@ impl Links {
         shard_count: usize,
         record_sender: Option<RecordSender>,
     ) -> Self {
-        let (plan, placement) = (&shared.plan, shared.placement);
+        let (plan, placement) = (&shared.plan, &shared.placement);
         let is_own = |index: usize| {
             placement.is_local(GatewayIndex { role: Role::Shop, index })
-                && index / placement.get_shop_stride() % shard_count == shard
+                && index % shard_count == shard
         };
         let create_uplink = |index| Uplink {
             queues: Direction::ALL.map(|direction| UplinkQueue::new(plan, index, direction)),
@@ -179,10 +195,9 @@ impl Links {
         }
     }
 
-    /// Returns the other machine that runs a packet's next stage, and a number that selects the
-    /// shard there.
-    pub(super) fn find_remote_owner(&self, transit: &Transit) -> Option<(usize, usize)> {
-        let placement = self.shared.placement;
+    /// Returns the shard that runs a packet's next stage, if it is on another machine.
+    pub(super) fn find_remote_shard(&self, transit: &Transit) -> Option<RemoteShard> {
+        let placement = &self.shared.placement;
         let get_machine = |role, index| placement.get_machine(GatewayIndex { role, index });
         let Route { source, destination, access } = transit.route;
         let machine = match (transit.stage, access) {
@@ -191,11 +206,26 @@ impl Links {
             (Stage::Hub, Some(access)) => get_machine(Role::Hub, access.hub),
             _ => placement.get_machine(get_link_gateway(destination)),
         };
-        let shard_key = match access {
-            Some(access) => access.shop / placement.get_shop_stride(),
-            None => get_link_gateway(source).index,
+        let (shard_key, delay) = match access {
+            Some(access) if access.upstream.is_some() => {
+                (access.shop, self.shared.uplink_delay / 2)
+            }
+            Some(access) => (access.shop, self.shared.uplink_delay),
+            None => (get_link_gateway(source).index, self.shared.application_delay),
         };
-        (machine != placement.machine).then_some((machine, shard_key))
+        let batch_interval = (delay / DELAY_PER_BATCH_INTERVAL).min(MAX_BATCH_INTERVAL);
+        (machine != placement.machine).then_some(RemoteShard { machine, shard_key, batch_interval })
+    }
+
+    /// Returns when to run the stage that a packet reaches at `time`. An upstream's machine gets
+    /// half of the uplink's delay for the transfer before it, and half for the one after it.
+    pub(super) fn get_run_time(&self, time: Timestamp, transit: &Transit) -> Timestamp {
+        let is_remote = self.shared.placement.machine_count > 1 && transit.stage == Stage::Upstream;
+        match transit.route.access.filter(|_| is_remote).map(|access| access.direction) {
+            Some(Direction::Up) => time - self.shared.uplink_delay / 2,
+            Some(Direction::Down) => time + self.shared.uplink_delay / 2,
+            None => time,
+        }
     }
 
     /// Passes a packet through its stage at `time`, and advances it to the next stage. Returns
@@ -272,7 +302,7 @@ impl Links {
             uplink.has_clear_text = false;
             records.extend(uplink.queues.iter_mut().map(|queue| queue.flush_record(until)));
         }
-        let placement = self.shared.placement;
+        let placement = &self.shared.placement;
         for (index, upstream) in self.shared.upstreams.iter().enumerate() {
             if self.is_first_shard && placement.get_upstream_machine(index) == placement.machine {
                 records.extend(upstream.iter().filter_map(|queue| lock(queue).flush_record(until)));

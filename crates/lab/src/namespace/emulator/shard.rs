@@ -54,8 +54,9 @@ pub(super) struct Shard {
 struct Pipeline {
     links: Links,
     transport: Option<Transport>,
-    packets: Slab<Transit>,
-    /// Each packet's due time, a sequence number that keeps the order, and its key in `packets`.
+    /// Each packet with the time at which it reaches its stage.
+    packets: Slab<(Timestamp, Transit)>,
+    /// When each packet's stage runs, a sequence number that keeps the order, and its key in `packets`.
     schedule: BinaryHeap<Reverse<(Timestamp, u64, usize)>>,
     next_sequence: u64,
     accuracy: HarnessRecord,
@@ -150,7 +151,7 @@ impl Shard {
             }
         }
         if let Some(transport) = &mut pipeline.transport {
-            transport.flush();
+            transport.flush(clock.to_monotonic_time(now));
         }
         let accuracy = &mut pipeline.accuracy;
         let mut due_times = self.due_times.drain(..);
@@ -168,7 +169,9 @@ impl Shard {
     fn wait_for_work(&self) {
         let Pipeline { links, schedule, transport, .. } = &self.pipeline;
         let next_time = schedule.peek().map_or(Timestamp::MAX, |Reverse((time, ..))| *time);
-        let delay = links.clock.get_delay(next_time);
+        let flush_time = transport.as_ref().and_then(Transport::poll_timeout);
+        let flush_time = flush_time.map(|time_ns| links.clock.convert_monotonic_time(time_ns));
+        let delay = links.clock.get_delay(flush_time.unwrap_or(Timestamp::MAX).min(next_time));
         if delay > POLLING_THRESHOLD {
             let descriptors = transport.iter().map(AsFd::as_fd).chain([self.socket.as_fd()]);
             system::wait_for_input(descriptors, delay.min(MAX_WAIT));
@@ -215,16 +218,16 @@ impl Pipeline {
         self.forward(arrival.time, transit);
     }
 
-    /// Schedules a packet's next stage. Another machine gets the packet at once, so the link's
+    /// Schedules a packet's next stage. Another machine gets the packet in advance, so the link's
     /// delay hides the time in transit.
     fn forward(&mut self, time: Timestamp, transit: Transit) {
         if let Some(transport) = &mut self.transport
-            && let Some((machine, shard_key)) = self.links.find_remote_owner(&transit)
+            && let Some(shard) = self.links.find_remote_shard(&transit)
         {
             let monotonic_time_ns = self.links.clock.to_monotonic_time(time);
             let Transit { packet, route, stage } = transit;
             let packet = RemotePacket { monotonic_time_ns, source: route.source, stage, packet };
-            return transport.send_packet(machine, shard_key, &packet);
+            return transport.send_packet(shard, &packet);
         }
         self.insert(time, transit);
     }
@@ -235,13 +238,15 @@ impl Pipeline {
             return;
         }
         self.next_sequence += 1;
-        self.schedule.push(Reverse((time, self.next_sequence, self.packets.insert(transit))));
+        let run_time = self.links.get_run_time(time, &transit);
+        let key = self.packets.insert((time, transit));
+        self.schedule.push(Reverse((run_time, self.next_sequence, key)));
     }
 
     fn pop_due(&mut self, now: Timestamp) -> Option<(Timestamp, Transit)> {
         self.schedule.peek().filter(|Reverse((time, ..))| *time <= now)?;
-        let Reverse((time, _, key)) = self.schedule.pop()?;
-        Some((time, self.packets.remove(key)))
+        let Reverse((.., key)) = self.schedule.pop()?;
+        Some(self.packets.remove(key))
     }
 
     fn replace_links(&mut self, links: Links) {
@@ -251,6 +256,7 @@ impl Pipeline {
         self.schedule = (self.schedule.drain())
             .map(|Reverse((time, sequence, key))| Reverse((convert(time), sequence, key)))
             .collect();
+        self.packets.iter_mut().for_each(|(_, (time, _))| *time = convert(*time));
         self.links.outages = old_links.outages;
         self.accuracy = HarnessRecord::default();
     }

@@ -1,6 +1,8 @@
 //! Carries emulated packets between machines in UDP datagrams, so that only each machine's own
 //! address has to be routed.
 
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4, UdpSocket};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
@@ -44,13 +46,28 @@ pub(super) struct RemotePacket {
     pub(super) packet: Packet,
 }
 
+/// Where a [`RemotePacket`] goes.
+#[derive(Clone, Copy)]
+pub(super) struct RemoteShard {
+    pub(super) machine: usize,
+    /// Selects the shard on that machine.
+    pub(super) shard_key: usize,
+    /// The longest time that the packet may wait for others.
+    pub(super) batch_interval: Duration,
+}
+
+/// A destination and a batch interval.
+type DatagramKey = (SocketAddrV4, Duration);
+
 pub(super) struct Transport {
     peers: Arc<Peers>,
     peer_addresses: FxHashSet<Ipv4Addr>,
     socket: UdpSocket,
-    /// The number of packets so far and the open datagram, for each destination.
-    outputs: FxHashMap<SocketAddrV4, (u64, Vec<u8>)>,
-    pending_destinations: Vec<SocketAddrV4>,
+    /// The number of packets so far, for each destination.
+    packet_counts: FxHashMap<SocketAddrV4, u64>,
+    /// The open datagrams: the number of the last packet, the time of the first, and the packets.
+    datagrams: FxHashMap<DatagramKey, Vec<u8>>,
+    deadlines: BinaryHeap<Reverse<(i64, DatagramKey)>>,
     /// The highest packet number and the number of received packets, for each source.
     inputs: FxHashMap<SocketAddrV4, (u64, u64)>,
     buffer: Vec<u8>,
@@ -67,24 +84,31 @@ impl Transport {
             peer_addresses: peers.shards.iter().map(|(address, _)| *address.ip()).collect(),
             peers,
             socket,
-            outputs: FxHashMap::default(),
-            pending_destinations: Vec::new(),
+            packet_counts: FxHashMap::default(),
+            datagrams: FxHashMap::default(),
+            deadlines: BinaryHeap::new(),
             inputs: FxHashMap::default(),
             buffer: vec![0; 65_536],
         })
     }
 
-    /// Queues a packet until the next [`flush`](Self::flush).
-    pub(super) fn send_packet(&mut self, machine: usize, shard_key: usize, packet: &RemotePacket) {
-        let (address, shard_count) = self.peers.shards[machine];
-        let destination = get_shard_address(address, shard_key % shard_count);
-        let (packet_count, datagram) = self.outputs.entry(destination).or_default();
+    /// Adds a packet to the open datagram for `shard`.
+    pub(super) fn send_packet(&mut self, shard: RemoteShard, packet: &RemotePacket) {
+        let (address, shard_count) = self.peers.shards[shard.machine];
+        let destination = get_shard_address(address, shard.shard_key % shard_count);
+        let key = (destination, shard.batch_interval);
+        let datagram = self.datagrams.entry(key).or_default();
         if datagram.is_empty() {
-            self.pending_destinations.push(destination);
-            datagram.put_u64(*packet_count);
-            datagram.put_i64(read_monotonic_time_ns() - self.peers.clock_offset_ns);
+            // Aligned deadlines share their wake-ups.
+            let now_ns = read_monotonic_time_ns();
+            let interval_ns = (shard.batch_interval.as_nanos() as i64).max(1);
+            self.deadlines.push(Reverse(((now_ns / interval_ns + 1) * interval_ns, key)));
+            datagram.put_u64(0);
+            datagram.put_i64(now_ns - self.peers.clock_offset_ns);
         }
+        let packet_count = self.packet_counts.entry(destination).or_default();
         *packet_count += 1;
+        datagram[..size_of::<u64>()].copy_from_slice(&packet_count.to_be_bytes());
         datagram.put_i64(packet.monotonic_time_ns - self.peers.clock_offset_ns);
         datagram.put_u32(get_interface_index(packet.source));
         datagram.put_u8(STAGES.iter().position(|&stage| stage == packet.stage).unwrap_or(0) as u8);
@@ -95,15 +119,23 @@ impl Transport {
         }
     }
 
-    pub(super) fn flush(&mut self) {
-        for destination in self.pending_destinations.drain(..) {
-            let datagram = &mut self.outputs.entry(destination).or_default().1;
-            send_datagram(&self.socket, destination, datagram);
+    /// Returns when to call [`flush`](Self::flush), on the monotonic clock.
+    pub(super) fn poll_timeout(&self) -> Option<i64> {
+        self.deadlines.peek().map(|Reverse((deadline_ns, _))| *deadline_ns)
+    }
+
+    /// Sends the datagrams whose batch interval has ended.
+    pub(super) fn flush(&mut self, now_ns: i64) {
+        while let Some(&Reverse((deadline_ns, key))) = self.deadlines.peek()
+            && deadline_ns <= now_ns
+        {
+            self.deadlines.pop();
+            send_datagram(&self.socket, key.0, self.datagrams.entry(key).or_default());
         }
     }
 
     /// Returns the packets of some waiting datagrams, and whether more may be waiting. Records
-    /// the time in transit of each datagram in `delays`.
+    /// the time since the first packet of each datagram was queued in `delays`.
     pub(super) fn receive_packets(&mut self, delays: &mut Histogram) -> (Vec<RemotePacket>, bool) {
         let mut packets = Vec::new();
         for _ in 0..BATCH_SIZE {
@@ -113,7 +145,7 @@ impl Transport {
             };
             let mut datagram = &self.buffer[..length];
             let header = datagram.try_get_u64().ok().zip(datagram.try_get_i64().ok());
-            let Some((first_number, send_time_ns)) =
+            let Some((last_number, send_time_ns)) =
                 header.filter(|_| self.peer_addresses.contains(source.ip()))
             else {
                 continue;
@@ -125,7 +157,7 @@ impl Transport {
             packets.extend(std::iter::from_fn(|| parse_packet(&mut datagram, offset_ns)));
             let packet_count = (packets.len() - previous_count) as u64;
             let (highest_number, received_count) = self.inputs.entry(source).or_default();
-            *highest_number = first_number.saturating_add(packet_count).max(*highest_number);
+            *highest_number = last_number.max(*highest_number);
             *received_count += packet_count;
         }
         (packets, true)
