@@ -197,8 +197,11 @@ def main() -> None:
     trace_sweeps = {trace.name: make_trace_sweep(trace) for trace in arguments.traces or []}
     directory = arguments.output_directory
     directory.mkdir(parents=True, exist_ok=True)
+    binary = arguments.binary.resolve()
+    if not binary.is_file():
+        parser.error(f"{binary} does not exist; run `cargo build --release` or set --binary")
     for title, cases in (trace_sweeps or make_link_sweeps(arguments.seed)).items():
-        print(make_table(arguments.binary, title, cases, directory, arguments.jobs), flush=True)
+        print(make_table(binary, title, cases, directory, arguments.jobs), flush=True)
 
 
 if __name__ == "__main__":
