@@ -15,6 +15,9 @@ const MAX_ENTRIES: usize = 1024;
 const FAILURE_COUNT: usize = 3;
 /// A path fails only after this long without progress: over two feedback intervals.
 const MIN_SILENCE: Duration = Duration::from_millis(60);
+/// The longest timeout: a satellite with full buffers in both directions. Feedback that takes
+/// longer comes from a peer that was paused, and says nothing about the path.
+const MAX_TIMEOUT: Duration = Duration::from_millis(2500);
 /// The interval between pings on a failed path grows to this, or to the keepalive interval.
 const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// A passive end stops pinging a failed path after this long, until it receives a packet.
@@ -115,6 +118,7 @@ impl Liveness {
             Duration::from_secs_f64(rtt * 1.125 + 2.0 * jitter + 0.003) + MAX_FEEDBACK_DELAY;
         // It rises at once and falls slowly, so a link that stalls often gets a longer one.
         self.timeout = match self.progress_at {
+            _ if timeout > MAX_TIMEOUT => self.timeout,
             Some(at) if self.timeout > timeout => {
                 let weight = (now - at).as_secs_f64().clamp(0.01, 1.0);
                 self.timeout - (self.timeout - timeout).mul_f64(weight)
@@ -168,5 +172,25 @@ impl Liveness {
             let silence = silence + self.timeout / 8;
             (sent_at + self.timeout).max(self.progress_at.unwrap_or_default() + silence)
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn feedback_from_a_paused_peer_does_not_delay_the_detection_of_its_next_failure() {
+        let mut now = Timestamp::ZERO;
+        let mut liveness = Liveness::new(now);
+        liveness.record_progress(now, 1, 0.020, 0.0);
+        now += Duration::from_secs(40);
+        liveness.record_progress(now, 2, 40.0, 0.0);
+        for sequence in 3..23 {
+            liveness.record_sent(now, sequence);
+            now += Duration::from_millis(10);
+            liveness.check_deadline(now);
+        }
+        assert!(!liveness.is_up());
     }
 }
