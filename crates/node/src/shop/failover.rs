@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use nestgate_tunnel::Path;
+use nestgate_tunnel::{Path, Tunnel};
 use nestgate_wire::{GatewayId, MAX_PATHS, Timestamp};
 use rand::RngExt;
 use rand::rngs::StdRng;
@@ -18,6 +18,9 @@ const ROUND_INTERVAL: Duration = Duration::from_millis(30);
 const ANSWER_MARGIN: Duration = Duration::from_millis(50);
 /// A comparison without a result ends after this long plus three RTTs.
 const COMPARISON_TIMEOUT: Duration = Duration::from_secs(1);
+/// While the active hub answers on another uplink, it is left only after one has failed for this
+/// long. Random loss rarely hides every answer of so many rounds.
+const LIVE_HUB_MARGIN: Duration = Duration::from_millis(750);
 /// An uplink is as good as another if its base RTT is within this.
 const RTT_TOLERANCE: Duration = Duration::from_millis(10);
 /// At the start, a more preferred hub gets this long to answer too.
@@ -147,9 +150,15 @@ impl Failover {
                 !path.is_metered
                     || active_dialer.get_path(uplink).is_some_and(|doubted| doubted.is_metered)
             };
-            active_dialer
-                .get_path(other)
-                .is_some_and(|path| !path.is_in_doubt() && is_fast(path) && is_free(path))
+            // An idle path shows a dead hub only after its next keepalive.
+            let is_recent = |path: &Path| {
+                let answered_at = active_dialer.get_path(uplink).and_then(Path::get_progress_time);
+                other == uplink
+                    || path.get_progress_time() >= answered_at.map(|at| at + path.get_base_rtt())
+            };
+            active_dialer.get_path(other).is_some_and(|path| {
+                !path.is_in_doubt() && is_fast(path) && is_free(path) && is_recent(path)
+            })
         };
         let Some(rtt) = rtt.filter(|_| !(0..MAX_PATHS).any(is_good)) else {
             self.uplinks[uplink] = None;
@@ -168,13 +177,16 @@ impl Failover {
                 && get_answer_time(link) >= Some(comparison.started_at + rtt)
         };
         let best = find_best(links, active, connectors, is_candidate);
-        let has_failed = !active_dialer.get_path(uplink).is_some_and(Path::is_up);
+        let is_alive =
+            (0..MAX_PATHS).filter_map(|other| active_dialer.get_path(other)).any(|path| {
+                !path.is_in_doubt()
+                    && path.get_progress_time() >= Some(comparison.started_at + path.get_base_rtt())
+            });
+        let has_failed = !active_dialer.get_path(uplink).is_some_and(Path::is_up)
+            && (!is_alive || now >= comparison.started_at + LIVE_HUB_MARGIN);
         match comparison.advance(now, rtt, best.and_then(|best| get_answer_time(&links[best]))) {
             Step::Switch if has_failed => return best.map(|best| links[best].dialer.hub),
-            Step::Probe => links
-                .iter_mut()
-                .filter_map(|link| link.dialer.get_path_mut(uplink))
-                .for_each(Path::send_ping),
+            Step::Probe => send_probes(links, active, uplink),
             Step::Switch | Step::Wait => {}
         }
         None
@@ -247,6 +259,17 @@ impl Failover {
         let (hub, at) =
             *self.planned.get_or_insert_with(|| (target, now + rng.random_range(delays)));
         (now >= at).then_some(hub)
+    }
+}
+
+/// Pings every hub on `uplink`, and the active one on its other unmetered uplinks too.
+fn send_probes(links: &mut [HubLink], active: usize, uplink: usize) {
+    for (position, link) in links.iter_mut().enumerate() {
+        for (index, path) in link.dialer.tunnel.iter_mut().flat_map(Tunnel::iter_paths_mut) {
+            if index == uplink || (position == active && path.is_up() && !path.is_metered) {
+                path.send_ping();
+            }
+        }
     }
 }
 
