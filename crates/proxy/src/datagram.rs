@@ -15,8 +15,8 @@ const REALTIME_AGE_LIMIT: Duration = Duration::from_millis(148);
 /// The age limit of other datagrams, such as DNS queries over a satellite.
 const ORDINARY_AGE_LIMIT: Duration = Duration::from_secs(2);
 /// A datagram with no receipt this long after its age limit is reported as lost. It covers two
-/// reports and the return delay of a satellite.
-const RECEIPT_TIMEOUT: Duration = Duration::from_millis(1200);
+/// reports and a return delay of 230 ms, and gives a real-time sender its error within 1 s.
+const RECEIPT_TIMEOUT: Duration = Duration::from_millis(830);
 /// The payload bytes of a fragment: with all headers it fits a 1,280-byte IPv4 path.
 const FRAGMENT_LENGTH: usize = 1150;
 /// The largest payload that is sent whole.
@@ -193,13 +193,17 @@ impl DatagramSender {
         }
     }
 
+    /// When the oldest datagram without a receipt counts as lost.
+    pub(crate) fn poll_timeout(&self) -> Timestamp {
+        self.ledger.front().and_then(Option::as_ref).map_or(Timestamp::MAX, |entry| entry.lost_at)
+    }
+
     /// Gives an outcome to the datagrams that are too old at `now`.
     pub(crate) fn handle_timeout(&mut self, now: Timestamp) {
         for class in Class::ALL {
             self.expire_queued(class, now);
         }
-        while self.ledger.front().and_then(Option::as_ref).is_some_and(|entry| entry.lost_at <= now)
-        {
+        while !self.ledger.is_empty() && self.poll_timeout() <= now {
             self.resolve(self.first_sequence, Outcome::Lost);
         }
     }

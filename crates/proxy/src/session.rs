@@ -34,7 +34,7 @@ const IDLE_REPORT_INTERVAL: Duration = Duration::from_secs(20);
 /// A report also leaves after this many stream bytes, which bounds needless reinjection and keeps
 /// a fast flow's window open.
 const REPORT_BYTES: u64 = 256 << 10;
-/// The time between checks of subflows, idle flows and datagrams without a receipt.
+/// The time between checks of subflows and idle flows.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
 /// The number of earlier instances of the peer that are refused.
 const MAX_RETIRED_INSTANCES: usize = 32;
@@ -86,6 +86,8 @@ pub struct Session {
     subflows: SubflowSet,
     paths: [PathSender; MAX_PATHS],
     routes: Routes,
+    /// `routes` without the subflows that cannot carry data now. Maintenance updates it.
+    adjusted_routes: Routes,
     datagrams: DatagramSender,
     routed: [RoutedQueue; 4],
     peer: PeerState,
@@ -93,6 +95,8 @@ pub struct Session {
     attachment: Option<Attachment>,
     /// Whether the peer must be told the attachment.
     is_attachment_unconfirmed: bool,
+    /// When this end last began to send through another hub.
+    attached_at: Timestamp,
     received_at: Timestamp,
     maintenance_at: Timestamp,
     incoming: Vec<Incoming>,
@@ -127,12 +131,14 @@ impl Session {
             subflows: SubflowSet::new(credentials, peer_key, StdRng::from_rng(rng)),
             paths,
             routes: Routes::default(),
+            adjusted_routes: Routes::default(),
             datagrams: DatagramSender::default(),
             routed: Default::default(),
             peer: PeerState::default(),
             retired_instances: VecDeque::new(),
             attachment: None,
             is_attachment_unconfirmed: false,
+            attached_at: Timestamp::ZERO,
             received_at: now,
             maintenance_at: now,
             incoming: Vec::new(),
@@ -141,7 +147,11 @@ impl Session {
     }
 
     /// Takes the outer layer's measurements of a path.
-    pub fn handle_signal(&mut self, now: Timestamp, path: usize, signal: PathSignal) {
+    pub fn handle_signal(&mut self, now: Timestamp, path: usize, mut signal: PathSignal) {
+        // A sample that began before the change of hub includes the time that it was a standby.
+        if signal.feedback_age + signal.sample_interval > (now - self.attached_at).as_secs_f32() {
+            signal.sample_interval = 0.0;
+        }
         let total_rate = self.paths.iter().map(|path| path.controller.get_coupled_rate()).sum();
         let PathSender { controller, pacer, .. } = &mut self.paths[path];
         let has_resumed = signal.is_up() && !controller.signal.is_up();
@@ -168,6 +178,7 @@ impl Session {
         if std::mem::replace(&mut self.routes, routes) == routes {
             return;
         }
+        self.maintenance_at = Timestamp::ZERO;
         for index in SubflowIndex::iter_all() {
             let path = index.get_path();
             let has_failed = !self.paths[path].controller.signal.is_up();
@@ -190,6 +201,9 @@ impl Session {
     pub fn set_attachment(&mut self, now: Timestamp, attachment: Attachment) {
         let previous = self.attachment.replace(attachment);
         (self.is_attachment_unconfirmed, self.peer.reported_at) = (true, None);
+        if previous.is_some() {
+            self.attached_at = now;
+        }
         if previous.is_some() && !attachment.graceful {
             for path in 0..MAX_PATHS {
                 for class in SUBFLOW_CLASSES {
@@ -227,7 +241,7 @@ impl Session {
                 Incoming::Stream(StreamItem::Instance(announced)) => {
                     if instance.is_none() && self.accept_instance(announced) {
                         self.subflows.verify(index, generation, announced, &mut self.flows);
-                        instance = Some(announced);
+                        (instance, self.maintenance_at) = (Some(announced), now);
                     }
                     Ok(())
                 }
@@ -304,20 +318,21 @@ impl Session {
     ) -> Timestamp {
         if now >= self.maintenance_at {
             self.maintenance_at = now + MAINTENANCE_INTERVAL;
-            self.subflows.maintain(
-                now,
-                self.paths.each_ref().map(|path| &path.controller.signal),
-                &mut self.flows,
-            );
-            self.datagrams.handle_timeout(now);
+            let signals = self.paths.each_ref().map(|path| &path.controller.signal);
+            self.subflows.maintain(now, signals, &mut self.flows);
+            self.adjusted_routes = self.subflows.adjust_routes(now, &self.routes, signals);
             self.flows.close_idle_flows(now);
             self.paths.iter_mut().for_each(|path| path.decay_video_rate(now));
         }
+        if now >= self.datagrams.poll_timeout() {
+            self.datagrams.handle_timeout(now);
+        }
         self.flows.advanced_at = now;
-        let report_at = self.send_report(now);
+        let timeout =
+            self.send_report(now).min(self.maintenance_at).min(self.datagrams.poll_timeout());
         let scheduler = Scheduler {
             now,
-            routes: &self.routes,
+            routes: &self.adjusted_routes,
             paths: &mut self.paths,
             subflows: &mut self.subflows,
             flows: &mut self.flows,
@@ -325,7 +340,7 @@ impl Session {
             routed: &mut self.routed,
             buffer,
             emit,
-            timeout: self.maintenance_at.min(report_at),
+            timeout,
         };
         scheduler.run()
     }
@@ -438,7 +453,10 @@ impl Session {
         }
         self.flows.control.send.acknowledge(report.control_offset);
         self.datagrams.peer_clock.record_sample(now, report.clock);
-        self.subflows.handle_receipts(now, &report.subflows);
+        let signals = self.paths.each_ref().map(|path| &path.controller.signal);
+        if self.subflows.handle_receipts(now, &report, &self.routes, signals, &mut self.flows) {
+            self.maintenance_at = now;
+        }
         for receipt in report.datagrams {
             self.datagrams.handle_receipt(receipt);
         }

@@ -58,6 +58,8 @@ pub(crate) struct Subflow {
     /// When a packet was first sent after the latest one received.
     pub(crate) unanswered_since: Option<Timestamp>,
     pub(crate) sent_chunks: VecDeque<SentChunk>,
+    /// The peer's clock in the first report that left the oldest of `sent_chunks` without a receipt.
+    pub(crate) stalled_since: Option<Timestamp>,
     /// Whether the connection may have packets to send.
     pub(crate) needs_poll: bool,
     /// Whether the connection may have retransmissions that wait for the pacer.
@@ -132,6 +134,7 @@ impl Subflow {
             created_at: now,
             unanswered_since: None,
             sent_chunks: VecDeque::new(),
+            stalled_since: None,
             needs_poll: true,
             is_throttled: false,
             local_instance: settings.local_instance,
@@ -248,6 +251,15 @@ impl Subflow {
         self.needs_poll = true;
     }
 
+    /// Discards QUIC's RTT estimate if it exceeds `limit`. One ACK from a peer that was paused
+    /// inflates the estimate, and with it the timeouts of the next hundred packets.
+    pub(crate) fn limit_rtt(&mut self, now: Timestamp, credentials: &Credentials, limit: Duration) {
+        if self.connection.rtt() > limit {
+            self.connection.path_changed(credentials.to_instant(now));
+            self.send_ping();
+        }
+    }
+
     /// Abandons the stream, so that QUIC retransmits none of it, and starts the next one. Returns
     /// the chunks that the peer may lack.
     pub(crate) fn restart_stream(&mut self) -> VecDeque<SentChunk> {
@@ -257,6 +269,7 @@ impl Subflow {
             self.needs_poll = true;
         }
         self.open_stream();
+        self.stalled_since = None;
         std::mem::take(&mut self.sent_chunks)
     }
 
@@ -266,15 +279,16 @@ impl Subflow {
         Some(SubflowReceipt { index: index as u8, generation, stream: id.index(), offset })
     }
 
+    /// Takes the peer's receipt for this connection.
     pub(crate) fn handle_receipt(&mut self, receipt: &SubflowReceipt) {
-        if receipt.generation == self.generation
-            && self.send_stream.is_some_and(|(id, _)| id.index() == receipt.stream)
-        {
+        if self.send_stream.is_some_and(|(id, _)| id.index() == receipt.stream) {
             while self
                 .sent_chunks
                 .pop_front_if(|chunk| chunk.stream_end <= receipt.offset)
                 .is_some()
-            {}
+            {
+                self.stalled_since = None;
+            }
         }
     }
 

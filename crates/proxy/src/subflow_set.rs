@@ -4,12 +4,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use nestgate_wire::{Class, MAX_PATHS, PathSignal, PublicKey, Timestamp};
+use nestgate_wire::{Class, MAX_PATHS, PathSignal, PublicKey, Routes, Timestamp};
 use rand::RngExt;
 use rand::rngs::StdRng;
 
 use crate::flow_table::FlowTable;
-use crate::message::SubflowReceipt;
+use crate::message::{Report, SubflowReceipt};
 use crate::subflow::{SentChunk, Subflow, SubflowSettings};
 use crate::tls::{Credentials, Recovery, Side};
 
@@ -20,6 +20,19 @@ const SUBFLOW_COUNT: usize = MAX_PATHS * SUBFLOW_CLASSES.len();
 /// shop replaces it after `REPLACEMENT_FACTOR` times as long.
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(700);
 const REPLACEMENT_FACTOR: u32 = 4;
+/// A subflow's stream is restarted when reports leave its oldest chunk without a receipt for the
+/// longer of these. QUIC's own recovery has had three probe timeouts by then.
+const MIN_STALL_TIMEOUT: Duration = Duration::from_secs(2);
+const STALL_TIMEOUT_RTTS: f32 = 8.0;
+/// The first limit for video and bulk while another path can take over. The subflow then gets no
+/// data for `SUSPENSION_TIME`.
+const MIN_ELASTIC_STALL_TIMEOUT: Duration = Duration::from_millis(400);
+const SUSPENSION_TIME: Duration = Duration::from_secs(2);
+/// QUIC's RTT estimate is wrong if it exceeds twice the outer layer's by this much, which is more
+/// than any delay of an ACK.
+const RTT_MARGIN: Duration = Duration::from_millis(100);
+/// A new subflow assumes no longer RTT than this. After a peer's pause, one signal shows its length.
+const MAX_INITIAL_RTT: Duration = Duration::from_secs(1);
 
 /// The path and class of a subflow.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,6 +64,8 @@ pub(crate) struct Slot {
     next_generation: u8,
     /// The shop starts no handshake before this.
     next_connect_at: Timestamp,
+    /// Until then, other paths carry this class if they can.
+    suspended_until: Timestamp,
 }
 
 pub(crate) struct SubflowSet {
@@ -190,7 +205,7 @@ impl SubflowSet {
                 slot.next_connect_at = now;
             }
             if let Some(subflow) = &mut slot.current {
-                subflow.unanswered_since = Some(now);
+                (subflow.unanswered_since, subflow.stalled_since) = (Some(now), None);
                 subflow.send_ping();
             }
         }
@@ -206,7 +221,8 @@ impl SubflowSet {
         let is_shop = self.credentials.side == Side::Shop;
         for index in SubflowIndex::iter_all() {
             let signal = signals[index.get_path()];
-            let timeout = ANSWER_TIMEOUT + Duration::from_secs_f32(2.0 * signal.get_rtt());
+            let rtt = Duration::from_secs_f32(signal.get_rtt());
+            let timeout = ANSWER_TIMEOUT + 2 * rtt;
             let is_expired =
                 |since: Timestamp| signal.is_up() && now - since > REPLACEMENT_FACTOR * timeout;
             let slot = &mut self.slots[index.0];
@@ -224,13 +240,15 @@ impl SubflowSet {
             if let Some(removed) = removed {
                 reinject(removed.sent_chunks, flows);
             }
+            if !signal.is_up() {
+                continue;
+            }
             if let Some(subflow) = &mut slot.current {
-                if signal.is_up()
-                    && subflow.unanswered_since.is_some_and(|since| now - since > timeout)
-                {
+                subflow.limit_rtt(now, &self.credentials, 2 * rtt + RTT_MARGIN);
+                if subflow.unanswered_since.is_some_and(|since| now - since > timeout) {
                     subflow.send_ping();
                 }
-            } else if is_shop && signal.is_up() && now >= slot.next_connect_at {
+            } else if is_shop && now >= slot.next_connect_at {
                 slot.next_connect_at = now + timeout;
                 slot.next_generation = slot.next_generation.wrapping_add(1);
                 let generation = slot.next_generation;
@@ -248,16 +266,95 @@ impl SubflowSet {
             .collect()
     }
 
-    /// Takes the receipts of a report. A subflow that the connector lacks must get an answer, or
-    /// the shop replaces it.
-    pub(crate) fn handle_receipts(&mut self, now: Timestamp, receipts: &[SubflowReceipt]) {
-        for (index, slot) in self.slots.iter_mut().enumerate() {
-            let Some(subflow) = &mut slot.current else { continue };
-            match receipts.iter().find(|receipt| usize::from(receipt.index) == index) {
-                Some(receipt) => subflow.handle_receipt(receipt),
-                None => drop(subflow.unanswered_since.get_or_insert(now)),
+    /// Moves traffic off the paths whose subflows are missing or suspended, where it has another.
+    pub(crate) fn adjust_routes(
+        &self,
+        now: Timestamp,
+        routes: &Routes,
+        signals: [&PathSignal; MAX_PATHS],
+    ) -> Routes {
+        let mut adjusted = *routes;
+        for class in Class::ALL {
+            for path in (0..MAX_PATHS).filter(|&path| !self.is_ready(now, path, class)) {
+                let Some(other) = self.find_alternative(now, path, class, routes, signals) else {
+                    continue;
+                };
+                adjusted.usable[class as usize][path] = false;
+                if routes.pinned[class as usize] == Some(path) {
+                    adjusted.pinned[class as usize] = Some(other);
+                }
+                if class == Class::Payment && routes.control == Some(path) {
+                    adjusted.control = Some(other);
+                }
             }
         }
+        adjusted
+    }
+
+    /// Takes the receipts of a report, and restarts the streams that have stalled on working paths.
+    /// Returns whether there were any.
+    pub(crate) fn handle_receipts(
+        &mut self,
+        now: Timestamp,
+        report: &Report,
+        routes: &Routes,
+        signals: [&PathSignal; MAX_PATHS],
+        flows: &mut FlowTable,
+    ) -> bool {
+        let mut has_restarted = false;
+        // On the peer's clock, a pause of this end does not look like a stall.
+        let reported_at = Timestamp::from_nanos(report.clock.saturating_mul(1000));
+        for index in SubflowIndex::iter_all() {
+            let Some(subflow) = &mut self.slots[index.0].current else { continue };
+            let key = (index.0 as u8, subflow.generation);
+            match report.subflows.iter().find(|receipt| (receipt.index, receipt.generation) == key)
+            {
+                Some(receipt) => subflow.handle_receipt(receipt),
+                // The peer lacks this connection. It must answer, or the shop replaces it.
+                None => drop(subflow.unanswered_since.get_or_insert(now)),
+            }
+            let (path, class) = (index.get_path(), index.get_class());
+            if subflow.sent_chunks.is_empty() || !signals[path].is_up() {
+                continue;
+            }
+            let stall_time = reported_at - *subflow.stalled_since.get_or_insert(reported_at);
+            let can_suspend = class != Class::Payment
+                && self.find_alternative(now, path, class, routes, signals).is_some();
+            let timeout = Duration::from_secs_f32(STALL_TIMEOUT_RTTS * signals[path].get_rtt())
+                .max(if can_suspend { MIN_ELASTIC_STALL_TIMEOUT } else { MIN_STALL_TIMEOUT });
+            if stall_time > timeout {
+                tracing::info!(path, %class, ?stall_time, "restarted a subflow that made no progress");
+                self.reinject_chunks(index, flows, |_| true);
+                if can_suspend {
+                    self.slots[index.0].suspended_until = now + SUSPENSION_TIME;
+                }
+                has_restarted = true;
+            }
+        }
+        has_restarted
+    }
+
+    fn is_ready(&self, now: Timestamp, path: usize, class: Class) -> bool {
+        let index = SubflowIndex::new(path, class);
+        self.is_usable(index) && now >= self.slots[index.0].suspended_until
+    }
+
+    /// The fastest other path that can carry all that `path` carries of `class`.
+    fn find_alternative(
+        &self,
+        now: Timestamp,
+        path: usize,
+        class: Class,
+        routes: &Routes,
+        signals: [&PathSignal; MAX_PATHS],
+    ) -> Option<usize> {
+        let candidates = (0..MAX_PATHS).filter(|&other| {
+            other != path
+                && routes.usable[class as usize][other]
+                && (routes.realtime_capable[other] || !routes.realtime_capable[path])
+                && self.is_ready(now, other, class)
+        });
+        candidates.min_by(|&a, &b| signals[a].base_rtt.total_cmp(&signals[b].base_rtt))
     }
 
     fn make_settings(
@@ -272,7 +369,7 @@ impl SubflowSet {
             local_instance: self.local_instance,
             generation,
             recovery: Recovery {
-                rtt: Duration::from_secs_f32(signal.get_rtt()),
+                rtt: Duration::from_secs_f32(signal.get_rtt()).min(MAX_INITIAL_RTT),
                 tolerates_reordering: index.get_class() != Class::Payment,
             },
             seed: self.rng.random(),

@@ -1,0 +1,142 @@
+//! Two ends of a session, joined by paths whose faults the outer layer does not report.
+
+#![allow(clippy::unwrap_used)]
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use nestgate_proxy::{
+    Credentials, FlowOpening, FlowProfile, InnerPacket, Session, SessionEvent, Side,
+};
+use nestgate_wire::{
+    Class, FlowTuple, MAX_PATHS, PathSignal, PathState, Routes, SecretKey, Timestamp, Transport,
+};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+
+const SHOP: usize = 0;
+const CONNECTOR: usize = 1;
+/// The one-way delay of each path.
+const DELAYS: [Duration; 2] = [Duration::from_millis(10), Duration::from_millis(30)];
+const PROFILE: FlowProfile = FlowProfile { class: Class::Bulk, realtime: false };
+
+/// The receiver, path, class and payload.
+type Packet = (usize, usize, Class, Vec<u8>);
+
+struct Pair {
+    now: Timestamp,
+    sessions: [Session; 2],
+    /// By arrival time and sequence number.
+    in_flight: BTreeMap<(Timestamp, usize), Packet>,
+    packet_count: usize,
+    /// The stream bytes that each end has read.
+    read_lengths: [usize; 2],
+}
+
+impl Pair {
+    fn new() -> Self {
+        let now = Timestamp::ZERO + Duration::from_secs(100);
+        let keys = [1, 2].map(|seed| SecretKey::from_seed([seed; 32]));
+        let mut rng = StdRng::seed_from_u64(1);
+        let sessions = [(SHOP, Side::Shop), (CONNECTOR, Side::Connector)].map(|(end, side)| {
+            let credentials = Arc::new(Credentials::new(side, &keys[end]));
+            Session::new(now, credentials, keys[1 - end].derive_public_key(), &mut rng)
+        });
+        let in_flight = BTreeMap::new();
+        let mut pair = Self { now, sessions, in_flight, packet_count: 0, read_lengths: [0; 2] };
+        let usable: [bool; MAX_PATHS] = std::array::from_fn(|path| path < DELAYS.len());
+        let routes = Routes {
+            control: Some(0),
+            pinned: [Some(0); 4],
+            usable: [usable; 4],
+            ..Routes::default()
+        };
+        pair.sessions.iter_mut().for_each(|session| session.set_routes(routes));
+        pair.run_for(1000, |_, _| false);
+        pair
+    }
+
+    fn start_transfer(&mut self, sender: usize, length: usize) {
+        let address = "192.0.2.1:1".parse().unwrap();
+        let tuple = FlowTuple { source: address, destination: address };
+        let opening = FlowOpening { transport: Transport::Tcp, tuple, dscp: 0 };
+        let flows = &mut self.sessions[sender].flows;
+        let flow = flows.open_flow(self.now, opening, PROFILE).unwrap();
+        flows.write_stream(flow, &vec![7; length]);
+    }
+
+    /// `is_dropped` gets the sender of each packet.
+    fn run_for(&mut self, millis: u32, is_dropped: impl Fn(usize, &InnerPacket<'_>) -> bool) {
+        for _ in 0..millis {
+            self.now += Duration::from_millis(1);
+            let now = self.now;
+            while let Some(entry) = self.in_flight.first_entry().filter(|e| e.key().0 <= now) {
+                let (receiver, path, class, payload) = entry.remove();
+                self.sessions[receiver].handle_packet(now, path, class, &payload);
+            }
+            for (end, session) in self.sessions.iter_mut().enumerate() {
+                for (path, delay) in DELAYS.into_iter().enumerate() {
+                    session.handle_signal(now, path, make_signal(2 * delay));
+                }
+                self.read_lengths[end] += read_streams(session);
+                session.advance(now, &mut Vec::new(), |packet| {
+                    self.packet_count += 1;
+                    if !is_dropped(end, &packet) {
+                        self.in_flight.insert(
+                            (now + DELAYS[packet.path], self.packet_count),
+                            (1 - end, packet.path, packet.class, packet.payload.to_vec()),
+                        );
+                    }
+                });
+            }
+        }
+    }
+}
+
+fn make_signal(rtt: Duration) -> PathSignal {
+    PathSignal {
+        state: PathState::Up,
+        base_rtt: rtt.as_secs_f32(),
+        queue_budget: 0.008,
+        weight: 1.0,
+        max_inner_packet: u16::MAX,
+        ..PathSignal::default()
+    }
+}
+
+/// Accepts every flow and reads every stream. Returns the number of bytes.
+fn read_streams(session: &mut Session) -> usize {
+    let mut total_length = 0;
+    while let Some(event) = session.poll_event() {
+        match event {
+            SessionEvent::Opened(flow, _) => session.flows.accept_flow(flow, PROFILE),
+            SessionEvent::Readable(flow) => {
+                let (slices, _) = session.flows.peek_stream(flow).unwrap();
+                let length = slices[0].len() + slices[1].len();
+                session.flows.consume_stream(flow, length);
+                total_length += length;
+            }
+            _ => {}
+        }
+    }
+    total_length
+}
+
+#[test]
+fn chunks_of_a_stalled_subflow_move_to_another_path() {
+    for (sender, receiver) in [(CONNECTOR, SHOP), (SHOP, CONNECTOR)] {
+        let mut pair = Pair::new();
+        // ACKs and pings pass, so the connection looks alive to both ends.
+        let is_dropped = |end: usize, packet: &InnerPacket<'_>| {
+            (end, packet.path, packet.class) == (sender, 1, Class::Bulk)
+                && packet.payload.len() > 100
+        };
+        pair.start_transfer(sender, 50_000);
+        pair.run_for(20_000, is_dropped);
+        assert_eq!(pair.read_lengths[receiver], 50_000);
+        let mut counters = Default::default();
+        pair.sessions[sender].add_counters(&mut counters);
+        assert!(counters[Class::Bulk as usize].stream_bytes_reinjected > 0);
+    }
+}
