@@ -84,9 +84,11 @@ impl Shop {
             .profile
             .take()
             .filter(|profile| is_active && self.profile.as_ref() != Some(profile));
-        let is_complete = answer.query_number == link.query_count;
+        // An answer to an earlier query may lack connectors, but an exit cannot wait for the next.
+        let is_decisive = answer.query_number == link.query_count
+            || answer.connectors.iter().any(|report| report.state == ConnectorState::Exited);
         (link.answer, link.answered_at) = (Some(answer), now);
-        if is_active && is_complete && self.attachment.is_some() {
+        if is_active && is_decisive && self.attachment.is_some() {
             link.needs_query |= self.services.update(link);
         }
         if let Some(profile) = profile {
@@ -156,8 +158,11 @@ impl Shop {
                 peer.state.reachable_at = now;
             }
             let silence = now - peer.state.reachable_at.max(peer.session.get_receive_time());
-            let has_exited = state == ConnectorState::Exited
-                && peer.state.run_id == report.map(|report| report.run_id);
+            // A session that has seen no run yet waits for a restart only if it has no successor.
+            let has_exited = report.is_some_and(|report| {
+                report.state == ConnectorState::Exited
+                    && peer.state.run_id.map_or(is_replaced, |run_id| run_id == report.run_id)
+            });
             if has_exited {
                 self.sessions.remove(index, ResetReason::PeerLost);
             } else if self.services.find_connector(peer.id).is_none() {
