@@ -7,6 +7,7 @@ mod gateway;
 mod lab;
 mod logging;
 mod operator;
+mod output;
 mod status;
 
 use std::io::Write;

@@ -8,7 +8,6 @@ mod shop_arguments;
 mod shops;
 mod store;
 
-use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
@@ -86,28 +85,4 @@ fn read_policy_file(path: &Path) -> anyhow::Result<(String, Policy)> {
     let signed = SignedPolicy::sign(&key, PolicyVersion::default(), &text);
     let policy = signed.verify(&key.derive_verifying_key());
     Ok((text, policy.with_context(|| path.display().to_string())?))
-}
-
-/// Writes a line to standard output. A reader that has stopped, such as `head`, is no error.
-fn print_line(text: impl std::fmt::Display) -> anyhow::Result<()> {
-    match writeln!(std::io::stdout(), "{text}") {
-        Err(error) if error.kind() == ErrorKind::BrokenPipe => Ok(()),
-        result => result.context("cannot write to standard output"),
-    }
-}
-
-/// Prints rows in left-aligned columns.
-fn print_table<const N: usize>(header: [&str; N], rows: Vec<[String; N]>) -> anyhow::Result<()> {
-    let rows = [vec![header.map(str::to_owned)], rows].concat();
-    let widths: [usize; N] = std::array::from_fn(|column| {
-        rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0)
-    });
-    rows.iter().try_for_each(|row| {
-        let cells = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  "));
-        print_line(cells.collect::<String>().trim_end())
-    })
-}
-
-fn join_items(items: impl IntoIterator<Item = impl ToString>, separator: &str) -> String {
-    items.into_iter().map(|item| item.to_string()).collect::<Vec<_>>().join(separator)
 }

@@ -12,8 +12,8 @@ use nestgate_runtime::enrollment::{Token, enroll_device};
 use nestgate_runtime::store::sync_file;
 use nestgate_wire::{Role, SecretKey};
 
-use super::print_line;
 use super::shop_arguments::ShopArguments;
+use crate::output::print_line;
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {

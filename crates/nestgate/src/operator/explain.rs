@@ -5,11 +5,14 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
-use nestgate_policy::{Decision, Denial, FlowDescriptor, Policy, Protocol};
+use nestgate_policy::{Decision, Denial, FlowDescriptor, Policy, Protocol, is_same_name};
+use nestgate_runtime::admin::{Snapshot, fetch_remote_snapshot, fetch_snapshot, read_token};
+use nestgate_runtime::config::GatewayConfig;
 use nestgate_runtime::store::{Identity, InventoryShop};
-use nestgate_wire::{Class, LinkKind};
+use nestgate_wire::{Class, LinkKind, PathState};
 
-use super::{Operator, OperatorArguments, join_items, print_line, read_policy_file};
+use super::{Operator, OperatorArguments, read_policy_file};
+use crate::output::{join_items, print_line};
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
@@ -33,6 +36,15 @@ pub(crate) struct Arguments {
     /// Use this policy file instead of the current version.
     #[arg(long, value_name = "FILE")]
     policy: Option<PathBuf>,
+    /// The shop's configuration file, if it runs on this host: show its uplinks now.
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["policy", "remote"])]
+    gateway: Option<PathBuf>,
+    /// The shop's `metrics_address`: show its uplinks now.
+    #[arg(long, value_name = "ADDRESS", conflicts_with = "policy")]
+    remote: Option<SocketAddr>,
+    /// The file with the token of --remote.
+    #[arg(long, value_name = "FILE", requires = "remote")]
+    token_file: Option<PathBuf>,
 }
 
 /// Prints the decision. The exit status is 1 if the flow cannot be carried.
@@ -66,17 +78,69 @@ pub(super) fn explain_flow(arguments: &Arguments) -> anyhow::Result<ExitCode> {
         "policy:  {origin}\nshop:    {} (group {})\nflow:    {} to {}, opened by {opener}",
         shop.name, shop.group, arguments.protocol, arguments.to
     ))?;
-    match describe_decision(&policy, shop, &flow) {
-        Ok(description) => print_line(description).map(|()| ExitCode::SUCCESS),
-        Err(cause) => print_line(format_args!("denied:  {cause}")).map(|()| ExitCode::FAILURE),
+    let (decision, description) = match describe_decision(&policy, shop, &flow) {
+        Ok(result) => result,
+        Err(cause) => {
+            return print_line(format_args!("denied:  {cause}")).map(|()| ExitCode::FAILURE);
+        }
+    };
+    print_line(description)?;
+    let token = arguments.token_file.as_deref().map(read_token).transpose()?;
+    let snapshot = match (&arguments.gateway, arguments.remote) {
+        (Some(path), _) => fetch_snapshot(&GatewayConfig::load(path)?.get_admin_socket())?,
+        (_, Some(address)) => fetch_remote_snapshot(address, token.as_deref())?,
+        (None, None) => return Ok(ExitCode::SUCCESS),
+    };
+    let is_striped = is_striped(&flow, decision.class);
+    print_line(describe_uplinks(&snapshot, &policy, shop, &decision, is_striped)?)?;
+    Ok(ExitCode::SUCCESS)
+}
+
+/// Says what each uplink of the running shop does with the flow's upstream packets, and why.
+fn describe_uplinks(
+    snapshot: &Snapshot,
+    policy: &Policy,
+    shop: &InventoryShop,
+    &Decision { class, service, realtime, .. }: &Decision,
+    is_striped: bool,
+) -> anyhow::Result<String> {
+    let status = snapshot.workers.iter().find(|status| is_same_name(&status.name, &shop.name));
+    let status = status.with_context(|| format!("that gateway is not the shop {:?}", shop.name))?;
+    let connectors = &policy.services()[service].connectors;
+    let session = status.sessions.iter().find(|session| connectors.contains(&session.peer));
+    let tunnel = status.tunnels.iter().find(|tunnel| tunnel.active);
+    let (Some(session), Some(tunnel)) = (session, tunnel) else {
+        return Ok("now:     the shop has no session with a connector of the service".to_owned());
+    };
+    let mut text = format!("now:     through {} to {}", tunnel.peer, session.peer);
+    for (path, usage) in
+        tunnel.paths.iter().filter_map(|it| Some((it, snapshot.uplinks.get(it.index)?)))
+    {
+        let get_preference = |kind| policy.get_link_preference(&shop.group, class, kind);
+        let verdict = match path.state {
+            _ if path.kind.and_then(get_preference).is_none() => "unused: a link rule denies it",
+            _ if class > usage.get_lowest_class() => "unused: its monthly budget sheds the class",
+            state if state != PathState::Up => "unused: it has failed",
+            _ if realtime && !is_striped && !path.realtime_capable => "unused: too slow for 150 ms",
+            _ if session.pinned_paths[class as usize] == Some(path.index) => "the first choice",
+            _ if is_striped => "used too, unless it is metered or delays the stream",
+            _ => "standby: it is slower, metered, less preferred or held down after a failure",
+        };
+        let (name, state, rtt) = (&usage.name, path.state, path.base_rtt_ms);
+        text += &format!("\n         {name} ({state}, {rtt:.1} ms): {verdict}");
     }
+    Ok(text)
+}
+
+fn is_striped(flow: &FlowDescriptor, class: Class) -> bool {
+    Protocol(flow.protocol) == Protocol::TCP && matches!(class, Class::Video | Class::Bulk)
 }
 
 fn describe_decision(
     policy: &Policy,
     shop: &InventoryShop,
     flow: &FlowDescriptor,
-) -> Result<String, String> {
+) -> Result<(Decision, String), String> {
     if shop.identity == Identity::Revoked {
         return Err("the shop is revoked".to_owned());
     }
@@ -84,7 +148,7 @@ fn describe_decision(
     if !source.is_unspecified() && !has_address(shop, flow.shop_address) {
         return Err(format!("{source} is not in the shop's prefixes"));
     }
-    let Decision { class, service, realtime, rule } =
+    let decision @ Decision { class, service, realtime, rule } =
         policy.classify(&shop.group, flow).map_err(|denial| match denial {
             Denial::NoService => denial.to_string(),
             Denial::GroupNotAllowed { service } | Denial::PortNotAllowed { service } => {
@@ -98,19 +162,18 @@ fn describe_decision(
         None => "no rule matches, so `default_class` applies".to_owned(),
     };
     let carriage = match Protocol(flow.protocol) {
-        Protocol::TCP if matches!(class, Class::Payment | Class::Voice) => {
-            "a reliable stream on the best working link"
-        }
-        Protocol::TCP => "a reliable stream, striped over the working links",
+        _ if is_striped(flow, class) => "a reliable stream, striped over the working links",
+        Protocol::TCP => "a reliable stream on the best working link",
         _ if realtime => "ordered datagrams, dropped at 150 ms, on the best link fast enough",
         _ => "IP packets or datagrams with no real-time age limit, on one link",
     };
-    Ok(format!(
+    let description = format!(
         "service: {} (connectors {})\nclass:   {class}: {reason}\nlinks:   {}\npath:    {carriage}",
         service.name,
         service.connectors.join(", "),
         describe_links(policy, &shop.group, class)?
-    ))
+    );
+    Ok((decision, description))
 }
 
 fn describe_links(policy: &Policy, group: &str, class: Class) -> Result<String, String> {

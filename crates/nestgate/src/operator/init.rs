@@ -13,8 +13,9 @@ use nestgate_runtime::deployment::Deployment;
 use nestgate_runtime::store::create_etcd_cluster;
 use nestgate_wire::Class;
 
+use super::OperatorArguments;
 use super::shop_arguments::{ShopArguments, parse_forward};
-use super::{OperatorArguments, join_items, print_line};
+use crate::output::{join_items, print_line};
 
 /// Lets a deployment with no options carry a first connection on one machine, without privileges.
 const EXAMPLE_FORWARD: &str = "tcp/127.0.0.1:8081=127.0.0.1:8080";

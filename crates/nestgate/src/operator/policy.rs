@@ -12,7 +12,8 @@ use nestgate_runtime::store::{Identity, PushOptions, StaleVersion};
 use nestgate_wire::{Class, LinkKind, PolicyVersion, Role};
 use serde_json::json;
 
-use super::{Operator, OperatorArguments, join_items, print_line, print_table, read_policy_file};
+use super::{Operator, OperatorArguments, read_policy_file};
+use crate::output::{format_table, join_items, print_line};
 
 const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The most lagging gateways that the table names. The JSON form has all of them.
@@ -196,7 +197,7 @@ fn print_status(
                 .map(|list| list.iter().filter(|(listed, _)| *listed == role).count());
             [role.to_string(), (total - behind).to_string(), behind.to_string()]
         });
-        print_table(["ROLE", "ACKNOWLEDGED", "LAGGING"], rows.into())?;
+        print_line(format_table("ROLE|ACKNOWLEDGED|LAGGING", rows))?;
         for (role, name) in lagging.iter().take(MAX_LISTED_GATEWAYS) {
             let version = acknowledgements.get(*name).map_or("none".to_owned(), |v| v.to_string());
             print_line(format_args!("lagging: {role} {name} (acknowledged: {version})"))?;

@@ -9,7 +9,8 @@ use nestgate_runtime::enrollment::issue_token;
 use nestgate_runtime::store::{Identity, ImportSummary, ShopImport};
 use serde_json::json;
 
-use super::{Operator, OperatorArguments, join_items, print_line, print_table};
+use super::{Operator, OperatorArguments};
+use crate::output::{format_table, join_items, print_line};
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
@@ -87,7 +88,7 @@ fn import_shops(
     let describe_failure = || format!("nothing was imported: {}", file.display());
     let text = read_text_file(file)?;
     let import = ShopImport::parse(&text, ignored_columns).with_context(describe_failure)?;
-    let ImportSummary { added, updated, unchanged, revoked } = if dry_run {
+    let ImportSummary { added, updated, unchanged, revoked, new_groups } = if dry_run {
         import.merge_into(&mut operator.store.read_inventory()?).with_context(describe_failure)?
     } else {
         let store = &operator.store;
@@ -95,6 +96,10 @@ fn import_shops(
     };
     if revoked > 0 {
         eprintln!("warning: listed shops that remain revoked: {revoked}");
+    }
+    if !new_groups.is_empty() {
+        // A misspelled group would escape the rules of the intended one.
+        eprintln!("new groups: {new_groups:?}");
     }
     let prefix = if dry_run { "dry run: " } else { "" };
     print_line(format_args!("{prefix}{added} added, {updated} updated, {unchanged} unchanged"))
@@ -127,7 +132,7 @@ fn list_shops(operator: &Operator, json: bool) -> anyhow::Result<()> {
         let prefixes = join_items(&shop.prefixes, " ");
         [shop.name.clone(), shop.group.clone(), state.to_owned(), version, prefixes]
     });
-    print_table(["NAME", "GROUP", "STATE", "POLICY", "PREFIXES"], rows.collect())
+    print_line(format_table("NAME|GROUP|STATE|POLICY|PREFIXES", rows))
 }
 
 /// Issues a token for the shop named `name`, or for every pending shop.

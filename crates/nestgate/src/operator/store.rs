@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::Context;
 use nestgate_runtime::store::EtcdMember;
 
-use super::print_line;
+use crate::output::print_line;
 
 /// The pause between attempts to promote a learner.
 const PROMOTION_RETRY_DELAY: Duration = Duration::from_millis(250);

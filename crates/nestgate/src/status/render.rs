@@ -2,13 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use comfy_table::Table;
-use comfy_table::presets::NOTHING;
 use nestgate_node::{ClassCounters, PathStatus, Status, TunnelStatus};
 use nestgate_runtime::admin::{Snapshot, list_datagram_outcomes, list_drops};
 use nestgate_wire::{Class, PathState, Role};
 
 use super::{Sample, StatusArguments};
+use crate::output::format_table;
 
 /// The most path rows of hubs and connectors without `--all`.
 const MAX_FAULT_ROWS: usize = 40;
@@ -230,15 +229,9 @@ fn has_fault(tunnel: &TunnelStatus) -> bool {
     tunnel.paths.iter().any(|path| path.state != PathState::Up)
 }
 
-/// `header` separates its columns with `|`. Without rows the result is empty.
+/// Without rows the result is empty.
 fn render_table(header: &str, rows: Vec<Row>) -> String {
-    if rows.is_empty() {
-        return String::new();
-    }
-    let mut table = Table::new();
-    table.load_style(NOTHING).set_header(header.split('|')).add_rows(rows);
-    table.column_iter_mut().for_each(|column| _ = column.set_padding((0, 2)));
-    table.trim_fmt()
+    if rows.is_empty() { String::new() } else { format_table(header, rows) }
 }
 
 /// Sums the counts per name, and lists those above 0.

@@ -46,6 +46,19 @@ fn status_shows_one_gateway_or_the_fleet_and_needs_the_token() {
         let output = run_status("--config shop/config.toml");
         output.lines().any(|line| line.contains(" lte ") && line.contains("silent"))
     });
+    let explanation = cluster.hub.run_script(&format!(
+        "cd {directory}; {NESTGATE} explain --from 10.1.0.2 --to 10.9.0.2:{VOICE_PORT} --protocol udp \
+            --gateway shop/config.toml"
+    ));
+    let has_line = |start: &str, end: &str| {
+        explanation.lines().any(|line| line.trim().starts_with(start) && line.ends_with(end))
+    };
+    assert!(
+        has_line("class:   voice", "matches") && has_line("lte", "it has failed"),
+        "{explanation}"
+    );
+    let output = run_status("--config shop/config.toml --json --watch | head -2");
+    assert_eq!(output.lines().filter(|line| line.contains("\"workers\"")).count(), 2, "{output}");
     let output = run_status(&format!("{fleet_options} --json"));
     let snapshots: Value = serde_json::from_str(output.lines().next().unwrap()).unwrap();
     assert_eq!(snapshots[1]["workers"][1]["policy_version"], 1);

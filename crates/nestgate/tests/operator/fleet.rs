@@ -80,7 +80,7 @@ fn fleet_commands_are_timed() {
 fn print_duration(description: &str, operation: impl FnOnce()) {
     let start = Instant::now();
     operation();
-    println!("{description}: {:.0?}", start.elapsed());
+    println!("{description}: {} ms", start.elapsed().as_millis());
 }
 
 fn get_time() -> Timestamp {

@@ -26,7 +26,7 @@ fn spreadsheet_forms_give_the_same_inventory() {
     let fixture = Fixture::new("--shops 0");
     fixture.write_file("shops.csv", CLEAN);
     fixture.assert_output("shops import shops.csv --dry-run", 0, "dry run: 2 added");
-    fixture.assert_output("shops import shops.csv", 0, "2 added");
+    fixture.assert_output("shops import shops.csv", 0, r#"new groups: ["flagship", "kiosk"]"#);
     fixture.assert_output(
         "shops list",
         0,

@@ -1,6 +1,6 @@
 //! Merges a CSV file, as spreadsheets save it, into the inventory.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use anyhow::{Context, anyhow, bail, ensure};
 use ipnet::IpNet;
@@ -28,7 +28,7 @@ pub struct ShopImport {
 }
 
 /// How many rows had each effect.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ImportSummary {
     /// Shops that were not in the inventory.
     pub added: usize,
@@ -38,6 +38,8 @@ pub struct ImportSummary {
     pub unchanged: usize,
     /// Of all rows, those whose shop remains revoked.
     pub revoked: usize,
+    /// The groups that had no shop before, in normalized form.
+    pub new_groups: Vec<String>,
 }
 
 impl ShopImport {
@@ -78,6 +80,10 @@ impl ShopImport {
         let names = inventory.shops.iter().map(|shop| normalize_name(&shop.name));
         let indexes_by_name: HashMap<_, _> = names.zip(0..).collect();
         let mut lines_by_index = HashMap::new();
+        let list_groups = |inventory: &Inventory| -> BTreeSet<_> {
+            inventory.shops.iter().map(|shop| normalize_name(&shop.group)).collect()
+        };
+        let old_groups = list_groups(inventory);
         let mut summary = ImportSummary::default();
         for row in &self.rows {
             let index = indexes_by_name.get(&normalize_name(&row.name)).copied();
@@ -104,6 +110,7 @@ impl ShopImport {
                 None => error.into(),
             }
         })?;
+        summary.new_groups = list_groups(inventory).difference(&old_groups).cloned().collect();
         Ok(summary)
     }
 }
