@@ -6,7 +6,8 @@
 //! | key | value |
 //! | --- | --- |
 //! | `state/policy` | the current signed policy |
-//! | `state/inventory` | every shop, so that an import is one atomic write |
+//! | `state/inventory` | the name of the base inventory, and the changes since |
+//! | `inventory/GENERATION-NONCE` | a base inventory |
 //! | `history/VERSION` | each superseded signed policy |
 //! | `acknowledgements/HASH` | the versions that one hub or connector reports |
 
@@ -17,9 +18,11 @@ mod disk;
 mod etcd;
 mod import;
 mod inventory;
+mod inventory_patch;
 mod member;
 
 use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
@@ -50,6 +53,8 @@ pub type Acknowledgements = BTreeMap<String, PolicyVersion>;
 /// A connection to the store. Every read is linearizable.
 pub struct Store {
     backend: Box<dyn Backend>,
+    /// The key and the content of the base inventory that was read last.
+    inventory_base: Mutex<(String, Arc<Inventory>)>,
 }
 
 /// How a push selects its version.
@@ -87,7 +92,7 @@ impl Store {
             StoreConfig::Directory(path) => Box::new(directory::DirectoryBackend::new(path)),
             StoreConfig::Etcd(config) => Box::new(etcd::EtcdBackend::new(config)?),
         };
-        Ok(Self { backend })
+        Ok(Self { backend, inventory_base: Mutex::default() })
     }
 
     /// The current policy, unverified. It fails with [`RestoredStore`] after a restore.
@@ -122,9 +127,10 @@ impl Store {
         let verifying_key = key.derive_verifying_key();
         let policy = SignedPolicy::sign(key, PolicyVersion(1), text).verify(&verifying_key)?;
         self.read_inventory()?.check_against_policy(&policy)?;
-        self.update_entry(POLICY_KEY, |entry| {
+        retry_swap(POLICY_KEY, || {
+            let entry = self.backend.read(POLICY_KEY)?;
             let mut current = options.after_restore.unwrap_or_default();
-            if let Some(entry) = entry {
+            if let Some(entry) = &entry {
                 let previous = decode_policy(entry)?;
                 let is_blocked = entry.is_restored && options.after_restore.is_none();
                 ensure!(!is_blocked, RestoredStore(previous.version()));
@@ -135,13 +141,18 @@ impl Store {
             }
             let version = options.version.unwrap_or(PolicyVersion(current.0.saturating_add(1)));
             ensure!(version > current, StaleVersion { requested: version, current });
-            Ok((Some(SignedPolicy::sign(key, version, text).as_bytes().to_vec()), version))
+            let (revision, signed) =
+                (entry.map(|entry| entry.revision), SignedPolicy::sign(key, version, text));
+            Ok(self
+                .backend
+                .compare_and_swap(POLICY_KEY, revision, signed.as_bytes())?
+                .then_some(version))
         })
     }
 
     /// Every shop; empty before the first import.
     pub fn read_inventory(&self) -> anyhow::Result<Inventory> {
-        decode_record(self.backend.read(INVENTORY_KEY)?.as_ref())
+        Ok(self.read_inventory_state()?.inventory)
     }
 
     /// Commits the result of `modify` atomically, or nothing if `modify` or validation fails.
@@ -150,8 +161,9 @@ impl Store {
         &self,
         mut modify: impl FnMut(&mut Inventory) -> anyhow::Result<T>,
     ) -> anyhow::Result<T> {
-        self.update_entry(INVENTORY_KEY, |entry| {
-            let mut inventory: Inventory = decode_record(entry)?;
+        retry_swap(INVENTORY_KEY, || {
+            let state = self.read_inventory_state()?;
+            let mut inventory = state.inventory.clone();
             let output = modify(&mut inventory)?;
             inventory.build_roster()?;
             if let Some(entry) = self.backend.read(POLICY_KEY)? {
@@ -159,9 +171,9 @@ impl Store {
                 inventory
                     .check_against_policy(&Policy::parse(signed.version(), signed.get_text()?)?)?;
             }
-            let value = encode_record(&inventory)?;
-            let is_changed = entry.is_none_or(|entry| entry.value != value);
-            Ok((is_changed.then_some(value), output))
+            let is_committed =
+                inventory == state.inventory || self.swap_inventory(&state, &inventory)?;
+            Ok(is_committed.then_some(output))
         })
     }
 
@@ -186,24 +198,20 @@ impl Store {
         merge_acknowledgements(&mut table, batch);
         self.backend.write(&key, &encode_record(&table)?)
     }
+}
 
-    /// Replaces the entry at `key` with the value, if any, that `compute` derives from it.
-    fn update_entry<T>(
-        &self,
-        key: &str,
-        mut compute: impl FnMut(Option<&Entry>) -> anyhow::Result<(Option<Vec<u8>>, T)>,
-    ) -> anyhow::Result<T> {
-        for attempt in 1..=MAX_SWAP_ATTEMPTS {
-            let entry = self.backend.read(key)?;
-            let (value, output) = compute(entry.as_ref())?;
-            let Some(value) = value else { return Ok(output) };
-            if self.backend.compare_and_swap(key, entry.map(|entry| entry.revision), &value)? {
-                return Ok(output);
-            }
-            std::thread::sleep(Duration::from_millis(rand::random_range(0..5 * attempt)));
+/// Repeats `swap` while it returns `None`, which means that another writer has changed `key`.
+fn retry_swap<T>(
+    key: &str,
+    mut swap: impl FnMut() -> anyhow::Result<Option<T>>,
+) -> anyhow::Result<T> {
+    for attempt in 1..=MAX_SWAP_ATTEMPTS {
+        if let Some(output) = swap()? {
+            return Ok(output);
         }
-        bail!("other writers changed {key} {MAX_SWAP_ATTEMPTS} times; nothing was written")
+        std::thread::sleep(Duration::from_millis(rand::random_range(0..5 * attempt)));
     }
+    bail!("other writers changed {key} {MAX_SWAP_ATTEMPTS} times; nothing was written")
 }
 
 fn merge_acknowledgements(

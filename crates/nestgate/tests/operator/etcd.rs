@@ -7,7 +7,9 @@ use crate::fixture::{
     Fixture, Process, allocate_address, assert_nothing_is_served, wait_for_version, wait_until,
 };
 use crate::shops::build_inventory;
-use crate::store::{check_client, check_concurrent_pushes, copy_files};
+use crate::store::{
+    check_client, check_concurrent_inventory_updates, check_concurrent_pushes, copy_files,
+};
 
 /// Starts a new cluster, and gives it policy version 1 and one shop.
 fn start_cluster(member_count: usize) -> (Fixture, Vec<Process>) {
@@ -43,6 +45,7 @@ fn etcd_numbers_concurrent_pushes_and_serves_workers() {
     let (fixture, _members) = start_cluster(3);
     check_concurrent_pushes(&fixture);
     check_client(&fixture);
+    check_concurrent_inventory_updates(&fixture);
 }
 
 #[test]

@@ -6,12 +6,13 @@ use std::time::Duration;
 
 use nestgate_node::{StoreEvent, StoreRequest};
 use nestgate_policy::SignedPolicy;
-use nestgate_runtime::store::{Store, load_stored_policy};
+use nestgate_runtime::store::{Inventory, Store, load_stored_policy};
 use nestgate_wire::PolicyVersion;
 
 use crate::fixture::{
     Fixture, assert_nothing_is_served, wait_for_event, wait_for_version, wait_until,
 };
+use crate::shops::build_inventory;
 
 /// Pushes eight texts at once to a store that is at version 1.
 pub(crate) fn check_concurrent_pushes(fixture: &Fixture) {
@@ -30,6 +31,30 @@ pub(crate) fn check_concurrent_pushes(fixture: &Fixture) {
     });
     versions.sort_unstable();
     assert_eq!(versions, Vec::from_iter(2..=9));
+}
+
+/// Changes 200 shops one at a time from four clients, which replaces the base inventory three times.
+pub(crate) fn check_concurrent_inventory_updates(fixture: &Fixture) {
+    fixture.write_file("large.csv", build_inventory(200));
+    fixture.run_command("shops import large.csv");
+    let open_store = || Store::open(&fixture.load_hub_config("hub-1").store).unwrap();
+    let mut expected = open_store().read_inventory().unwrap();
+    (1..=200).for_each(|index| expected.revoke_shop(index));
+    std::thread::scope(|scope| {
+        for first_index in 1..=4 {
+            scope.spawn(move || {
+                let store = open_store();
+                for index in (first_index..=200).step_by(4) {
+                    let revoke_shop = |inventory: &mut Inventory| {
+                        inventory.revoke_shop(index);
+                        Ok(())
+                    };
+                    store.update_inventory(revoke_shop).unwrap();
+                }
+            });
+        }
+    });
+    assert!(open_store().read_inventory().unwrap() == expected);
 }
 
 /// Checks reads, the watch and acknowledgements with two workers.
@@ -93,6 +118,10 @@ fn directory_numbers_concurrent_pushes_and_serves_workers() {
     let fixture = Fixture::new("");
     check_concurrent_pushes(&fixture);
     check_client(&fixture);
+    check_concurrent_inventory_updates(&fixture);
+    assert!(fs::metadata(fixture.get_path("store/state/inventory")).unwrap().len() < 10_000);
+    // Each of the four writers can have proposed a base for the last generation.
+    assert!((1..=4).contains(&fs::read_dir(fixture.get_path("store/inventory")).unwrap().count()));
 }
 
 #[test]

@@ -57,7 +57,7 @@ pub fn fetch_remote_snapshot(address: SocketAddr, token: Option<&str>) -> anyhow
         ensure!(code == 200, "HTTP status {code} {reason}");
         Ok(serde_json::from_slice(&bytes[head_length..])?)
     };
-    fetch().with_context(|| format!("cannot read the status of {address}"))
+    fetch().with_context(|| format!("cannot read the status at the metrics_address {address}"))
 }
 
 pub(crate) fn start_http_server(

@@ -34,5 +34,8 @@ pub(super) trait Backend: Send + Sync {
         value: &[u8],
     ) -> anyhow::Result<bool>;
 
+    /// Deletes the keys that start with `prefix`, and whose name sorts before `end`.
+    fn delete_range(&self, prefix: &str, end: &str) -> anyhow::Result<()>;
+
     fn start_watch(&self) -> anyhow::Result<Watch>;
 }

@@ -14,9 +14,7 @@ use nestgate_policy::{MAX_SHOPS, SignedPolicy};
 use nestgate_wire::PolicyVersion;
 
 use super::disk::PolicyFile;
-use super::{
-    Acknowledgements, INVENTORY_KEY, RestoredStore, Store, decode_record, merge_acknowledgements,
-};
+use super::{Acknowledgements, INVENTORY_KEY, RestoredStore, Store, merge_acknowledgements};
 use crate::config::{GatewayConfig, StoreConfig};
 
 /// The most unanswered reads: one for every shop. Further ones are dropped, and shops repeat them.
@@ -179,9 +177,8 @@ impl Client {
             let watch = store.backend.start_watch()?;
             let mut roster = None;
             if Some(store.backend.read_revision(INVENTORY_KEY)?) != published_revision {
-                let entry = store.backend.read(INVENTORY_KEY)?;
-                let inventory: super::Inventory = decode_record(entry.as_ref())?;
-                roster = Some((entry.map(|entry| entry.revision), inventory.build_roster()?));
+                let state = store.read_inventory_state()?;
+                roster = Some((state.revision, state.inventory.build_roster()?));
             }
             // This read is last because it also proves that the inventory is not from a backup.
             let policy = self.read_policy(store)?;

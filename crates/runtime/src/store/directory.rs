@@ -53,6 +53,18 @@ impl DirectoryBackend {
         }
     }
 
+    /// The files of the keys that start with `prefix`, without the temporary ones of writers.
+    fn list_files(&self, prefix: &str) -> anyhow::Result<Vec<PathBuf>> {
+        let mut files = match fs::read_dir(self.root.join(prefix)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                return self.check_root().map(|()| Vec::new());
+            }
+            result => result?.collect::<io::Result<Vec<_>>>()?,
+        };
+        files.retain(|file| !file.file_name().as_encoded_bytes().starts_with(b"."));
+        Ok(files.iter().map(fs::DirEntry::path).collect())
+    }
+
     fn check_root(&self) -> anyhow::Result<()> {
         ensure!(self.root.is_dir(), "the store directory {} does not exist", self.root.display());
         Ok(())
@@ -89,21 +101,8 @@ impl Backend for DirectoryBackend {
     }
 
     fn list(&self, prefix: &str) -> anyhow::Result<Vec<Entry>> {
-        let files = match fs::read_dir(self.root.join(prefix)) {
-            Err(error) if error.kind() == ErrorKind::NotFound => {
-                return self.check_root().map(|()| Vec::new());
-            }
-            result => result?,
-        };
-        let mut entries = Vec::new();
-        for file in files {
-            let file = file?;
-            let is_temporary = file.file_name().as_encoded_bytes().starts_with(b".");
-            if !is_temporary {
-                entries.extend(self.read_file(&file.path(), u64::MAX)?);
-            }
-        }
-        Ok(entries)
+        let paths = self.list_files(prefix)?;
+        paths.iter().filter_map(|path| self.read_file(path, u64::MAX).transpose()).collect()
     }
 
     fn write(&self, key: &str, value: &[u8]) -> anyhow::Result<()> {
@@ -133,6 +132,15 @@ impl Backend for DirectoryBackend {
             return Ok(false);
         }
         self.write(key, value).map(|()| true)
+    }
+
+    fn delete_range(&self, prefix: &str, end: &str) -> anyhow::Result<()> {
+        let end = self.root.join(prefix).join(end);
+        Ok(self
+            .list_files(prefix)?
+            .iter()
+            .filter(|path| **path < end)
+            .try_for_each(fs::remove_file)?)
     }
 
     fn start_watch(&self) -> anyhow::Result<Watch> {

@@ -189,6 +189,12 @@ impl Backend for EtcdBackend {
         Ok(response["succeeded"] == true || *current_value == value)
     }
 
+    fn delete_range(&self, prefix: &str, end: &str) -> anyhow::Result<()> {
+        let range_end = encode_key(&format!("{prefix}{end}"));
+        let request = json!({ "key": encode_key(prefix), "range_end": range_end });
+        self.call_method("kv/deleterange", &request).map(drop)
+    }
+
     fn start_watch(&self) -> anyhow::Result<Watch> {
         let request = json!({ "create_request": encode_range("state/") });
         self.try_members(|endpoint| {

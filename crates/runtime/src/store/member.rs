@@ -111,8 +111,7 @@ impl EtcdMember {
         command
             .args(["--initial-cluster-state", state, "--listen-peer-urls", &self.get_peer_url()])
             .args(["--listen-client-urls", &client_url, "--advertise-client-urls", &client_url])
-            // Each enrollment writes the inventory again. Compaction by revision runs only every
-            // five minutes, in which a script can reach etcd's quota of 2 GB.
+            // Compaction by revision runs only every five minutes, and imports are large.
             .args(["--auto-compaction-mode=periodic", "--auto-compaction-retention=15s"])
             // The check would keep a member out while any other is down. A member removes only
             // itself, while it is stopped, and adds only a learner: neither can cost the quorum.
