@@ -44,6 +44,16 @@ impl Agenda {
         }
     }
 
+    /// Calls `is_selected` for every peer that is ready at `now`, and returns those it selects.
+    pub(crate) fn select_ready(
+        &mut self,
+        now: Timestamp,
+        mut is_selected: impl FnMut(usize) -> bool,
+    ) -> Vec<usize> {
+        self.expire_timers(now);
+        self.ready.iter().copied().filter(|&index| is_selected(index)).collect()
+    }
+
     /// The ready peer at `position`. The first is the next to be completed.
     pub(crate) fn get_ready(&self, position: usize) -> Option<usize> {
         self.ready.get(position).copied()

@@ -1,11 +1,13 @@
 //! The connector: the data-centre end of the inner tunnels.
 
+mod legs;
+
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use nestgate_policy::{Policy, ShopRecord};
+use nestgate_policy::ShopRecord;
 use nestgate_proxy::Side;
-use nestgate_tunnel::{Path, PathAddress, Received};
+use nestgate_tunnel::{PathAddress, Received};
 use nestgate_wire::frame::RelayHeader;
 use nestgate_wire::packet::Packet;
 use nestgate_wire::{
@@ -14,12 +16,11 @@ use nestgate_wire::{
 };
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use slab::Slab;
 
+use self::legs::{Leg, LegCondition, LegTable};
 use crate::authorization::FlowKey;
-use crate::dialer::{Dialer, LocalIdentity};
+use crate::dialer::LocalIdentity;
 use crate::edge::{Drain, Peer, SESSION_TIMEOUT, SessionTable, implement_edge};
-use crate::hub::LEG_KEEPALIVE;
 use crate::message::{DownlinkSignal, Message, ShopProfile};
 use crate::policy_agent::PolicyAgent;
 use crate::{
@@ -38,31 +39,13 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
 pub struct Connector {
     identity: LocalIdentity,
     policy: PolicyAgent,
-    legs: Slab<Leg>,
+    hubs: LegTable,
     sessions: SessionTable<Downlink>,
-    /// The first leg that may have packets to send.
-    transmit_cursor: usize,
     read_at: Timestamp,
     maintenance_at: Timestamp,
     drain: Drain,
     drops: DropCounters,
     rng: StdRng,
-}
-
-/// The tunnel to one hub worker.
-struct Leg {
-    dialer: Dialer,
-    worker_index: u16,
-    worker_count: u16,
-    condition: LegCondition,
-}
-
-/// What a leg adds to the signals of its shops.
-#[derive(Clone, Copy, Default)]
-struct LegCondition {
-    is_up: bool,
-    base_rtt: f32,
-    queue_delay: f32,
 }
 
 /// How a shop is reached.
@@ -92,8 +75,7 @@ impl Connector {
                 worker_count,
                 metered_sockets: vec![false],
             },
-            legs: Slab::new(),
-            transmit_cursor: 0,
+            hubs: LegTable::default(),
             read_at: now,
             maintenance_at: now,
             drain: Drain::default(),
@@ -123,11 +105,7 @@ impl Connector {
         bytes: &mut [u8],
     ) -> Result<(), DropCause> {
         let packet = Packet::parse(bytes)?;
-        let (index, leg) = self
-            .legs
-            .iter_mut()
-            .find(|(_, leg)| leg.dialer.is_recipient(&packet))
-            .ok_or(DropCause::UnknownPeer)?;
+        let (index, leg) = self.hubs.find_recipient(&packet).ok_or(DropCause::UnknownPeer)?;
         let mut receiver = LegReceiver {
             now,
             leg: index,
@@ -146,48 +124,13 @@ impl Connector {
 
     /// Takes a leg's latest measurements. If its state has changed, so has that of its shops' paths.
     fn update_leg(&mut self, now: Timestamp, index: usize) {
-        let leg = &mut self.legs[index];
-        let was_up = leg.condition.is_up;
-        let condition = leg.dialer.get_path_mut(0).map_or_else(LegCondition::default, |path| {
-            path.set_keepalive(LEG_KEEPALIVE);
-            let (base_rtt, queue_delay) =
-                (path.get_base_rtt().as_secs_f32(), path.get_congestion_delay().as_secs_f32());
-            LegCondition { is_up: path.is_up(), base_rtt, queue_delay }
-        });
-        leg.condition = condition;
-        if condition.is_up != was_up {
+        let leg = &mut self.hubs.legs[index];
+        if leg.update_condition() {
+            let condition = leg.condition;
             tracing::info!(hub = leg.dialer.name, is_up = condition.is_up, "hub state changed");
             for session in self.sessions.list_indexes() {
                 if self.sessions.peers[session].state.leg == Some(index) {
                     self.sessions.update(session, |peer| replay_signals(now, peer, condition));
-                }
-            }
-        }
-    }
-
-    fn apply_policy(&mut self, now: Timestamp, policy: &Policy) {
-        self.legs.retain(|_, leg| {
-            let entry = policy.hubs().iter().find(|hub| {
-                hub.key.derive_id() == leg.dialer.hub && hub.workers == leg.worker_count
-            });
-            entry
-                .inspect(|hub| leg.dialer.update_entry(Role::Connector, hub, leg.worker_index))
-                .is_some()
-        });
-        for (_, peer) in &mut self.sessions.peers {
-            peer.state.leg.take_if(|leg| !self.legs.contains(*leg));
-        }
-        for hub in policy.hubs() {
-            if self.legs.iter().all(|(_, leg)| leg.dialer.hub != hub.key.derive_id()) {
-                for worker_index in 0..hub.workers {
-                    let dialer =
-                        Dialer::new(now, Role::Connector, hub, worker_index, &mut self.rng);
-                    self.legs.insert(Leg {
-                        dialer,
-                        worker_index,
-                        worker_count: hub.workers,
-                        condition: LegCondition::default(),
-                    });
                 }
             }
         }
@@ -220,11 +163,11 @@ impl Connector {
             } else if is_waiting || peer.state.leg.is_none() {
                 let is_shops_leg =
                     |leg: &Leg| leg.worker_index == select_worker(peer.id, leg.worker_count);
-                send_to_hubs(&mut self.legs, &Message::Invite(peer.id), is_shops_leg);
+                self.hubs.send_message(&Message::Invite(peer.id), is_shops_leg);
             }
         }
         if self.sessions.is_draining {
-            send_to_hubs(&mut self.legs, &Message::Draining, |_| true);
+            self.hubs.send_message(&Message::Draining, |_| true);
             self.drain.advance(now, &mut self.sessions);
         }
     }
@@ -262,18 +205,16 @@ impl Gateway for Connector {
         while self.policy.roster.is_some()
             && let Some(policy) = self.policy.poll_policy(&mut self.sessions.events)
         {
-            self.apply_policy(now, &policy);
+            self.hubs.set_hubs(now, policy.hubs(), &mut self.rng, |removed| {
+                for (_, peer) in &mut self.sessions.peers {
+                    peer.state.leg.take_if(|leg| *leg == removed);
+                }
+            });
             self.sessions.set_policy(now, policy);
             self.policy.acknowledge(None, &mut self.sessions.events);
         }
-        for index in 0..self.legs.capacity() {
-            if self
-                .legs
-                .get_mut(index)
-                .is_some_and(|leg| leg.dialer.handle_timeout(now, &self.identity, &mut self.rng))
-            {
-                self.update_leg(now, index);
-            }
+        for index in self.hubs.handle_timeouts(now, &self.identity, &mut self.rng) {
+            self.update_leg(now, index);
         }
         if now >= self.maintenance_at {
             self.maintenance_at = now + MAINTENANCE_INTERVAL;
@@ -286,7 +227,7 @@ impl Gateway for Connector {
                 class: packet.class,
                 realtime: packet.realtime,
             };
-            let path = downlink.leg.and_then(|leg| self.legs.get_mut(leg)?.dialer.get_path_mut(0));
+            let path = downlink.leg.and_then(|leg| self.hubs.touch_path(leg));
             if let Err(cause) = path
                 .ok_or(DropCause::NoRoute)
                 .and_then(|path| path.send_relay(now, header, packet.payload))
@@ -294,7 +235,6 @@ impl Gateway for Connector {
                 self.drops.record(cause);
             }
         });
-        self.transmit_cursor = 0;
     }
 
     fn poll_event(&mut self) -> Option<Event> {
@@ -302,22 +242,12 @@ impl Gateway for Connector {
     }
 
     fn poll_transmit(&mut self, now: Timestamp, buffer: &mut Vec<u8>) -> Option<Transmit> {
-        while self.transmit_cursor < self.legs.capacity() {
-            if let Some(transmit) = self
-                .legs
-                .get_mut(self.transmit_cursor)
-                .and_then(|leg| leg.dialer.poll_transmit(now, buffer))
-            {
-                return Some(transmit);
-            }
-            self.transmit_cursor += 1;
-        }
-        None
+        self.hubs.poll_transmit(now, buffer)
     }
 
     fn poll_timeout(&self) -> Timestamp {
         let timeout = self.sessions.poll_timeout().min(self.read_at).min(self.maintenance_at);
-        self.legs.iter().map(|(_, leg)| leg.dialer.poll_timeout()).fold(timeout, Timestamp::min)
+        timeout.min(self.hubs.agenda.poll_timeout())
     }
 
     fn start_drain(&mut self, now: Timestamp) {
@@ -327,8 +257,8 @@ impl Gateway for Connector {
 
     fn get_status(&self, now: Timestamp) -> Status {
         let get_hub_name =
-            |peer: &Peer<Downlink>| Some(self.legs.get(peer.state.leg?)?.dialer.name.clone());
-        let tunnels = self.legs.iter().map(|(_, Leg { dialer, .. })| {
+            |peer: &Peer<Downlink>| Some(self.hubs.legs.get(peer.state.leg?)?.dialer.name.clone());
+        let tunnels = self.hubs.legs.iter().map(|(_, Leg { dialer, .. })| {
             TunnelStatus::new(
                 now,
                 &dialer.name,
@@ -479,12 +409,4 @@ fn add_leg(signal: PathSignal, leg: LegCondition) -> PathSignal {
         feedback_age: signal.feedback_age + leg.base_rtt + leg.queue_delay,
         ..signal
     }
-}
-
-fn send_to_hubs(legs: &mut Slab<Leg>, message: &Message, is_selected: impl Fn(&Leg) -> bool) {
-    let paths = legs
-        .iter_mut()
-        .filter(|(_, leg)| is_selected(leg))
-        .filter_map(|(_, leg)| leg.dialer.get_path_mut(0));
-    paths.filter(|path| Path::is_up(path)).for_each(|path| message.send_on(path));
 }

@@ -93,15 +93,11 @@ impl<Key: Copy + Eq + Hash, State: Default> PeerTable<Key, State> {
         }
     }
 
-    /// Runs the timers of the peers that have work, and returns those with a path that has just failed or come into doubt.
+    /// Runs the timers, and returns the peers with a path that has just failed or come into doubt.
     pub(super) fn handle_timeouts(&mut self, now: Timestamp) -> Vec<usize> {
-        self.agenda.expire_timers(now);
-        let ready = (0..).map_while(|position| self.agenda.get_ready(position));
-        ready
-            .filter(|&index| {
-                self.peers.get_mut(index).is_some_and(|peer| peer.tunnel.handle_timeout(now))
-            })
-            .collect()
+        self.agenda.select_ready(now, |index| {
+            self.peers.get_mut(index).is_some_and(|peer| peer.tunnel.handle_timeout(now))
+        })
     }
 
     pub(super) fn poll_transmit(

@@ -1,0 +1,139 @@
+//! A connector's tunnels to the workers of its hubs.
+
+use nestgate_policy::HubEntry;
+use nestgate_tunnel::Path;
+use nestgate_wire::packet::Packet;
+use nestgate_wire::{Role, Timestamp};
+use rand::rngs::StdRng;
+use slab::Slab;
+
+use crate::Transmit;
+use crate::agenda::Agenda;
+use crate::dialer::{Dialer, LocalIdentity};
+use crate::hub::LEG_KEEPALIVE;
+use crate::message::Message;
+
+/// The tunnel to one hub worker.
+pub(super) struct Leg {
+    pub(super) dialer: Dialer,
+    pub(super) worker_index: u16,
+    pub(super) worker_count: u16,
+    pub(super) condition: LegCondition,
+}
+
+/// What a leg adds to the signals of its shops.
+#[derive(Clone, Copy, Default)]
+pub(super) struct LegCondition {
+    pub(super) is_up: bool,
+    pub(super) base_rtt: f32,
+    pub(super) queue_delay: f32,
+}
+
+impl Leg {
+    /// Takes the latest measurements, and returns whether the leg has failed or recovered.
+    pub(super) fn update_condition(&mut self) -> bool {
+        let was_up = self.condition.is_up;
+        self.condition = self.dialer.get_path_mut(0).map_or_else(LegCondition::default, |path| {
+            path.set_keepalive(LEG_KEEPALIVE);
+            let (base_rtt, queue_delay) =
+                (path.get_base_rtt().as_secs_f32(), path.get_congestion_delay().as_secs_f32());
+            LegCondition { is_up: path.is_up(), base_rtt, queue_delay }
+        });
+        self.condition.is_up != was_up
+    }
+}
+
+/// A turn of the event loop visits only the legs that have work.
+#[derive(Default)]
+pub(super) struct LegTable {
+    pub(super) legs: Slab<Leg>,
+    pub(super) agenda: Agenda,
+}
+
+impl LegTable {
+    /// Keeps one leg to each worker of `hubs`. Calls `handle_removal` with the index of every other.
+    pub(super) fn set_hubs(
+        &mut self,
+        now: Timestamp,
+        hubs: &[HubEntry],
+        rng: &mut StdRng,
+        mut handle_removal: impl FnMut(usize),
+    ) {
+        self.legs.retain(|index, leg| {
+            let entry = hubs.iter().find(|hub| {
+                hub.key.derive_id() == leg.dialer.hub && hub.workers == leg.worker_count
+            });
+            match entry {
+                Some(hub) => leg.dialer.update_entry(Role::Connector, hub, leg.worker_index),
+                None => handle_removal(index),
+            }
+            entry.is_some()
+        });
+        for hub in hubs {
+            if self.legs.iter().all(|(_, leg)| leg.dialer.hub != hub.key.derive_id()) {
+                for worker_index in 0..hub.workers {
+                    self.agenda.mark_ready(self.legs.insert(Leg {
+                        dialer: Dialer::new(now, Role::Connector, hub, worker_index, rng),
+                        worker_index,
+                        worker_count: hub.workers,
+                        condition: LegCondition::default(),
+                    }));
+                }
+            }
+        }
+    }
+
+    /// The leg that `packet` belongs to, scheduled for sending.
+    pub(super) fn find_recipient(&mut self, packet: &Packet<'_>) -> Option<(usize, &mut Leg)> {
+        let (index, leg) = self.legs.iter_mut().find(|(_, leg)| leg.dialer.is_recipient(packet))?;
+        self.agenda.mark_ready(index);
+        Some((index, leg))
+    }
+
+    /// The path of the leg at `index`, scheduled for sending.
+    pub(super) fn touch_path(&mut self, index: usize) -> Option<&mut Path> {
+        self.agenda.mark_ready(index);
+        self.legs.get_mut(index)?.dialer.get_path_mut(0)
+    }
+
+    /// Queues `message` on the selected legs that work.
+    pub(super) fn send_message(&mut self, message: &Message, is_selected: impl Fn(&Leg) -> bool) {
+        for (index, leg) in self.legs.iter_mut().filter(|(_, leg)| is_selected(leg)) {
+            if let Some(path) = leg.dialer.get_path_mut(0).filter(|path| path.is_up()) {
+                message.send_on(path);
+                self.agenda.mark_ready(index);
+            }
+        }
+    }
+
+    /// Runs the timers, and returns the legs that have just failed or come into doubt.
+    pub(super) fn handle_timeouts(
+        &mut self,
+        now: Timestamp,
+        identity: &LocalIdentity,
+        rng: &mut StdRng,
+    ) -> Vec<usize> {
+        self.agenda.select_ready(now, |index| {
+            self.legs
+                .get_mut(index)
+                .is_some_and(|leg| leg.dialer.handle_timeout(now, identity, rng))
+        })
+    }
+
+    pub(super) fn poll_transmit(
+        &mut self,
+        now: Timestamp,
+        buffer: &mut Vec<u8>,
+    ) -> Option<Transmit> {
+        loop {
+            let mut timeout = Timestamp::MAX;
+            if let Some(leg) = self.legs.get_mut(self.agenda.get_ready(0)?) {
+                match leg.dialer.poll_transmit(now, buffer) {
+                    Some(transmit) => return Some(transmit),
+                    None => timeout = leg.dialer.poll_timeout(),
+                }
+            }
+            self.agenda.complete_first(timeout);
+        }
+    }
+}
