@@ -38,6 +38,7 @@ struct Job {
     scenario_text: String,
     scenario_path: PathBuf,
     hosts: Vec<HostJob>,
+    is_realtime: bool,
 }
 
 /// The applications of one host in one generator.
@@ -89,6 +90,7 @@ impl Generators {
                 scenario_text: scenario_text.clone(),
                 scenario_path: plan.scenario.path.clone(),
                 hosts: hosts.clone(),
+                is_realtime: scheduling::is_realtime(),
             };
             GeneratorProcess::start(&job, records.clone()).context("cannot start a generator")
         })?;

@@ -4,8 +4,12 @@
 //! gets any core that runs no other real-time thread, whereas the normal scheduler stops looking
 //! for an idle core on a busy machine (see `journal/link-emulator.md`). Without `CAP_SYS_NICE` the
 //! priorities stay as they are.
+//!
+//! A run on several machines uses nice values and no reserved cores instead, because real-time
+//! threads starve the threads that carry a virtual machine's network (see `journal/fleet.md`).
 
 use std::sync::LazyLock;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use nestgate_wire::Role;
 use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
@@ -14,11 +18,13 @@ use nix::unistd::Pid;
 
 /// One of this many cores is reserved for the emulator. With fewer cores, all are shared.
 const CORES_PER_EMULATOR_CORE: usize = 4;
-/// Real-time priorities. A hub or a connector must not queue behind a thousand shops.
+/// Priorities. A hub or a connector must not queue behind a thousand shops.
 const SHOP_PRIORITY: i32 = 1;
 const DATACENTER_PRIORITY: i32 = 2;
 const GENERATOR_PRIORITY: i32 = 3;
 const EMULATOR_PRIORITY: i32 = 4;
+/// Without real-time scheduling, each priority above the lowest lowers the nice value by this.
+const NICE_STEP: i32 = 3;
 const CALLING_THREAD: Pid = Pid::from_raw(0);
 
 /// The cores that the lab may use, read before [`reserve_emulator_cores`] narrows them.
@@ -26,6 +32,17 @@ static CORES: LazyLock<Vec<usize>> = LazyLock::new(|| {
     let set = sched_getaffinity(CALLING_THREAD).unwrap_or_default();
     (0..CpuSet::count()).filter(|&core| set.is_set(core) == Ok(true)).collect()
 });
+
+static IS_REALTIME: AtomicBool = AtomicBool::new(true);
+
+/// Selects the scheduler for the threads that this process configures afterwards.
+pub(super) fn set_realtime(is_realtime: bool) {
+    IS_REALTIME.store(is_realtime, Ordering::Relaxed);
+}
+
+pub(super) fn is_realtime() -> bool {
+    IS_REALTIME.load(Ordering::Relaxed)
+}
 
 /// Returns the number of cores that the lab may use.
 pub(super) fn get_core_count() -> usize {
@@ -39,29 +56,29 @@ pub(super) fn get_max_shard_count() -> usize {
 
 /// Keeps the calling thread, and the threads and processes that it starts, off the shards' cores.
 pub(super) fn reserve_emulator_cores(shard_count: usize) {
-    if CORES.len() >= CORES_PER_EMULATOR_CORE {
+    if is_realtime() && CORES.len() >= CORES_PER_EMULATOR_CORE {
         set_cores(&CORES[..CORES.len() - shard_count]);
     }
 }
 
 /// Prepares the calling thread to run a shard.
 pub(super) fn configure_shard_thread(shard: usize) {
-    if CORES.len() >= CORES_PER_EMULATOR_CORE {
+    if is_realtime() && CORES.len() >= CORES_PER_EMULATOR_CORE {
         set_cores(&[CORES[CORES.len() - 1 - shard]]);
     }
     _ = prctl::set_timerslack(1);
-    set_realtime_priority(EMULATOR_PRIORITY);
+    set_priority(EMULATOR_PRIORITY);
 }
 
 /// Prepares the calling thread to run a generator.
 pub(super) fn configure_generator_thread() {
     _ = prctl::set_timerslack(1);
-    set_realtime_priority(GENERATOR_PRIORITY);
+    set_priority(GENERATOR_PRIORITY);
 }
 
 /// Prepares the calling thread to start a gateway, which inherits its priority.
 pub(super) fn configure_gateway_thread(role: Role) {
-    set_realtime_priority(if role == Role::Shop { SHOP_PRIORITY } else { DATACENTER_PRIORITY });
+    set_priority(if role == Role::Shop { SHOP_PRIORITY } else { DATACENTER_PRIORITY });
 }
 
 fn set_cores(cores: &[usize]) {
@@ -70,11 +87,15 @@ fn set_cores(cores: &[usize]) {
     _ = sched_setaffinity(CALLING_THREAD, &set);
 }
 
-fn set_realtime_priority(priority: i32) {
+fn set_priority(priority: i32) {
     let parameters = libc::sched_param { sched_priority: priority };
     #[expect(unsafe_code)]
-    // SAFETY: the call only reads `parameters`. On Linux it affects only the calling thread.
+    // SAFETY: the calls only read their arguments. On Linux they affect only the calling thread.
     unsafe {
-        libc::sched_setscheduler(0, libc::SCHED_RR, &parameters);
+        if is_realtime() {
+            libc::sched_setscheduler(0, libc::SCHED_RR, &parameters);
+        } else {
+            libc::setpriority(libc::PRIO_PROCESS, 0, (SHOP_PRIORITY - priority) * NICE_STEP);
+        }
     }
 }

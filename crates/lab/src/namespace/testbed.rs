@@ -23,7 +23,7 @@ use super::peer::READY_FILE_NAME;
 use super::placement::Placement;
 use super::process::Process;
 use super::store::{self, StoreKind, StoreMember};
-use super::{Options, Sandbox, Stack, stack};
+use super::{Options, Sandbox, Stack, scheduling, stack};
 use crate::history::GatewayIndex;
 use crate::scenario::{Disk, Plan};
 
@@ -65,6 +65,7 @@ impl Testbed {
         plan: Arc<Plan>,
         options: Options,
     ) -> anyhow::Result<Self> {
+        scheduling::set_realtime(options.machines.is_none());
         let mut cluster = match &options.machines {
             Some(machines) => Cluster::connect(machines, compute_fingerprint(&plan, &options))?,
             None => Cluster::default(),
@@ -75,7 +76,7 @@ impl Testbed {
         let network = Network::create(&plan, &placement.list_local_gateways())?;
         debug!("configured the network");
         let mut shard_counts = vec![0; machine_count];
-        shard_counts[machine] = Emulator::choose_shard_count(&plan) as u64;
+        shard_counts[machine] = Emulator::choose_shard_count(&plan, &placement) as u64;
         let shard_counts = cluster.sum(shard_counts)?.into_iter().map(|count| count as usize);
         let clock_offset = cluster.measure_clock_offset()?;
         let peers = options.machines.as_ref().map(|machines| Peers {

@@ -24,6 +24,8 @@ use crate::namespace::system;
 const POLLING_THRESHOLD: Duration = Duration::from_micros(120);
 /// The shortest sleep. Packets that become due during it share one wake-up.
 const MIN_SLEEP: Duration = Duration::from_micros(40);
+/// With coarse timing, a shard that has work runs once per this period.
+const COARSE_PERIOD: Duration = Duration::from_micros(300);
 /// The longest wait, which bounds the reaction to commands while no packet moves.
 const MAX_WAIT: Duration = Duration::from_millis(20);
 const FLUSH_INTERVAL: Duration = Duration::from_secs(1);
@@ -45,6 +47,7 @@ pub(super) struct Shard {
     commands: Receiver<Command>,
     next_links: Option<Box<Links>>,
     next_flush: Timestamp,
+    is_coarse: bool,
     pipeline: Pipeline,
     deliveries: Vec<Delivery>,
     due_times: Vec<Timestamp>,
@@ -68,6 +71,7 @@ impl Shard {
         transport: Option<Transport>,
         links: Links,
         commands: Receiver<Command>,
+        is_coarse: bool,
     ) -> Self {
         let pipeline = Pipeline {
             links,
@@ -82,6 +86,7 @@ impl Shard {
             commands,
             next_links: None,
             next_flush: Timestamp::ZERO,
+            is_coarse,
             pipeline,
             deliveries: Vec::new(),
             due_times: Vec::new(),
@@ -91,6 +96,7 @@ impl Shard {
     /// Runs until the command channel closes.
     pub(super) fn run(mut self) {
         while self.handle_commands() {
+            let pass_start = self.pipeline.links.clock.get_time();
             let frame_count =
                 self.socket.receive_frames(|frame| self.pipeline.handle_frame(&frame));
             let has_remote_backlog = self.pipeline.receive_remote_packets();
@@ -101,6 +107,9 @@ impl Shard {
                 self.pipeline.links.flush_records(now - FLUSH_LAG, None);
             }
             if frame_count < BATCH_SIZE && !has_remote_backlog {
+                if self.is_coarse {
+                    thread::sleep(self.pipeline.links.clock.get_delay(pass_start + COARSE_PERIOD));
+                }
                 self.wait_for_work();
             }
         }

@@ -51,6 +51,7 @@ pub fn run_generator() -> anyhow::Result<()> {
         let mut output = io::stdout().lock();
         response_receiver.iter().try_for_each(|response| write_message(&mut output, &response))
     });
+    scheduling::set_realtime(job.is_realtime);
     scheduling::configure_generator_thread();
     thread::sleep(clock.get_delay(Timestamp::ZERO));
     let timeouts = applications.iter().map(Application::poll_timeout).collect();
