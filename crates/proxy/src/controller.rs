@@ -6,11 +6,10 @@
 //! layer's budget plus `ALPHA / total_rate`. That last term couples the paths: a shop keeps `ALPHA`
 //! bytes queued in all, however many of its paths cross a bottleneck.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use nestgate_wire::{PathSignal, Timestamp};
-use rand::RngExt;
-use rand::rngs::StdRng;
 
 use crate::foreign_queue::{ForeignQueue, Observation};
 use crate::loss::LossClassifier;
@@ -33,7 +32,10 @@ const MIN_PRIORITY_RATE: f64 = 64_000.0;
 /// above 2/pi, and free of overshoot above e.
 const DRAIN_LOOPS: f64 = 2.0;
 /// Under this fraction of the target, the queue counts as empty and the estimate grows.
-const EMPTY_FRACTION: f64 = 0.6;
+const EMPTY_FRACTION: f64 = 0.45;
+/// Jitter delays single packets, so it stays empty for this many packets unless it exceeds twice
+/// the target.
+const FILTER_PACKETS: f64 = 6.0;
 /// The greatest growth per loop delay, with and without real-time traffic on the path.
 const MAX_REALTIME_GROWTH: f64 = 0.2;
 const MAX_GROWTH: f64 = 0.6;
@@ -48,13 +50,14 @@ const SPIKE_FRACTION: f64 = 0.005;
 const CAUTION_DECAY_TIME: f64 = 200.0;
 /// One spike raises the caution for at most this long.
 const MAX_SPIKE_TIME: f64 = 0.15;
-/// Full caution removes this fraction of the greatest growth.
+/// Full caution removes these fractions of the greatest growth and of the allowance for jitter.
 const CAUTIOUS_GROWTH_CUT: f64 = 0.8;
+const CAUTIOUS_JITTER_CUT: f64 = 0.5;
 /// The window covers the loop delay, the target and this much scheduling delay.
 const WINDOW_SLACK: f64 = 0.008;
-/// The mean time between drains, which let the outer layer see the base delay. At 200 ppm of
-/// clock drift the error in between stays under the tightest budget.
-const DRAIN_INTERVAL: Duration = Duration::from_secs(4);
+/// A drain pauses elastic traffic for this many times the target, and at most `MAX_DRAIN_TIME`.
+const DRAIN_TARGETS: f64 = 1.5;
+const MAX_DRAIN_TIME: f64 = 0.05;
 
 /// The controller of one path.
 pub(crate) struct PathController {
@@ -65,6 +68,8 @@ pub(crate) struct PathController {
     target: f64,
     /// The loop delays for which the queue has been empty while traffic waited.
     empty_loops: f64,
+    /// The packets reported since the queue was last empty.
+    queued_packets: f64,
     is_starting: bool,
     /// From 0 to 1: how far elastic traffic gives way to real-time traffic on an unsteady link.
     caution: f64,
@@ -72,8 +77,10 @@ pub(crate) struct PathController {
     spike_time: f64,
     foreign: ForeignQueue,
     loss: LossClassifier,
-    drain_until: Timestamp,
-    next_drain_at: Timestamp,
+    /// The present or next drain.
+    drain: Range<Timestamp>,
+    /// Until one loop delay after this, samples show a reduced rate and not the capacity.
+    disturbed_until: Timestamp,
 }
 
 impl Default for PathController {
@@ -84,13 +91,14 @@ impl Default for PathController {
             delivered: 0.0,
             target: 0.0,
             empty_loops: 0.0,
+            queued_packets: 0.0,
             is_starting: true,
             caution: 0.0,
             spike_time: 0.0,
             foreign: ForeignQueue::default(),
             loss: LossClassifier::default(),
-            drain_until: Timestamp::ZERO,
-            next_drain_at: Timestamp::ZERO,
+            drain: Range::default(),
+            disturbed_until: Timestamp::ZERO,
         }
     }
 }
@@ -119,24 +127,21 @@ impl PathController {
         signal: PathSignal,
         backlog: f64,
         total_rate: f64,
-        rng: &mut StdRng,
     ) {
         let is_sample = signal.sample_interval > 0.0 && self.signal.is_up() && signal.is_up();
         self.signal = signal;
         self.foreign.limit_delay(f64::from(signal.queue_delay));
-        let budget = self.get_budget();
-        let jitter = f64::from(signal.jitter) * (1.0 - self.get_caution());
-        self.target = budget
-            + jitter
-            + compute_fairness_delay(
-                total_rate.max(self.estimate) / f64::from(signal.weight).max(0.01),
-            );
+
+        let shop_rate = total_rate.max(self.estimate) / f64::from(signal.weight).max(0.01);
+        self.target = self.get_budget()
+            + (self.get_jitter_allowance() + compute_fairness_delay(shop_rate))
+                * self.loss.get_budget_factor();
         if is_sample {
-            self.loss.observe(now, &signal, self.get_loop_delay(), self.delivered);
+            self.loss.observe(now, &signal, self.get_loop_delay());
             self.update_caution();
+            self.schedule_drain(now, backlog);
             self.update_estimate(now, backlog);
             self.check_foreign_queue(now);
-            self.schedule_drain(now, backlog, rng);
         }
         tracing::trace!(
             base_rtt = signal.base_rtt,
@@ -155,11 +160,13 @@ impl PathController {
 
     /// What may be sent from `now` until the next signal.
     pub(crate) fn get_allowance(&self, now: Timestamp) -> Allowance {
-        let (queue, loop_delay) = (self.get_queue(), self.get_loop_delay());
-        let correction = ((self.target - queue) / (DRAIN_LOOPS * loop_delay)).clamp(-0.5, 0.1);
-        let rate = self.estimate * if now < self.drain_until { 0.5 } else { 1.0 + correction };
+        let queue = self.get_queue();
+
+        let correction =
+            ((self.target - queue) / (DRAIN_LOOPS * self.get_loop_delay())).clamp(-0.5, 0.1);
+        let rate = self.estimate * (1.0 + correction);
         let floor = self.foreign.get_rate_floor(now);
-        let slack = (WINDOW_SLACK + f64::from(self.signal.jitter)) * (1.0 - self.get_caution());
+        let slack = WINDOW_SLACK * (1.0 - self.get_caution()) + self.get_jitter_allowance();
         let window_time = self.get_feedback_delay() + slack;
         let window = (self.estimate * (window_time - queue + self.target)).max(floor * window_time);
         // Above this queue delay, voice and payments themselves overload the path.
@@ -168,6 +175,7 @@ impl PathController {
             rate: rate.max(floor).max(MIN_RATE),
             priority_rate: (self.estimate * priority_gain).max(MIN_PRIORITY_RATE),
             window: window + 2.0 * ALPHA,
+            pause: (self.drain.start, self.drain.end),
             burst_time: self.get_budget().min(0.008) / 2.0,
         }
     }
@@ -176,6 +184,10 @@ impl PathController {
     /// tightens it.
     fn get_budget(&self) -> f64 {
         (f64::from(self.signal.queue_budget) * self.loss.get_budget_factor()).max(0.001)
+    }
+
+    fn get_jitter_allowance(&self) -> f64 {
+        f64::from(self.signal.jitter) * (1.0 - CAUTIOUS_JITTER_CUT * self.get_caution())
     }
 
     fn get_caution(&self) -> f64 {
@@ -221,7 +233,7 @@ impl PathController {
         let loops = (f64::from(self.signal.sample_interval) / loop_delay).min(1.0);
         let sample = f64::from(self.signal.delivery_rate) / (1.0 - self.loss.get_random_loss());
         self.delivered += (sample - self.delivered) * loops;
-        let loops_since_drain = (now - self.drain_until).as_secs_f64() / loop_delay;
+        let loops_since_drain = (now - self.disturbed_until).as_secs_f64() / loop_delay;
         if loops_since_drain < 1.0 {
             return;
         }
@@ -229,7 +241,13 @@ impl PathController {
         if backlog < 0.9 && self.limit_bursts(loops) {
             return;
         }
-        if queue < EMPTY_FRACTION * self.target && !self.loss.is_congestion() {
+        self.queued_packets = if queue < EMPTY_FRACTION * self.target {
+            0.0
+        } else {
+            self.queued_packets + f64::from(self.signal.sample_packets.0)
+        };
+        let is_empty = self.queued_packets < FILTER_PACKETS && queue < 2.0 * self.target;
+        if is_empty && !self.loss.is_congestion() {
             // After a drain, the correction alone refills the queue.
             if loops_since_drain > 1.0 + 2.0 * DRAIN_LOOPS {
                 self.grow_estimate(loops * backlog, backlog);
@@ -277,6 +295,8 @@ impl PathController {
             (first_step * (self.empty_loops - 1.0).max(0.0).exp2())
                 .min(max_growth * (1.0 - CAUTIOUS_GROWTH_CUT * self.get_caution()))
         };
+        // Voice and payments can exceed the estimate, which would leave nothing for other traffic.
+        self.estimate = self.estimate.max(self.delivered);
         // Delivery lags the rate by two loops. An estimate beyond that is not being tested.
         let limit = self.delivered / backlog.max(0.1) * (1.05 + growth).powi(2);
         self.estimate = self.estimate.max((self.estimate * (1.0 + growth * loops)).min(limit));
@@ -286,26 +306,33 @@ impl PathController {
         let observation = Observation {
             queue_delay: f64::from(self.signal.queue_delay),
             target: self.target,
+            headroom: f64::from(self.signal.elastic_budget - self.signal.queue_budget),
             loop_delay: self.get_loop_delay(),
             rate: self.estimate.max(self.delivered),
             has_congestion_loss: self.loss.is_congestion(),
         };
         if let Some(rate) = self.foreign.observe(now, &observation) {
             // The next samples still show the reduced rate, like those after a drain.
-            (self.estimate, self.drain_until) = (rate, now);
+            (self.estimate, self.disturbed_until) = (rate, now);
         }
     }
 
-    fn schedule_drain(&mut self, now: Timestamp, backlog: f64, rng: &mut StdRng) {
-        if now < self.next_drain_at {
-            return;
+    /// All senders drain at the same instant, because one alone cannot empty a shared queue.
+    fn schedule_drain(&mut self, now: Timestamp, backlog: f64) {
+        let PathSignal { queue_delay, jitter, time_to_drain, .. } = self.signal;
+        if !self.drain.is_empty() && now >= self.drain.start {
+            self.disturbed_until = self.disturbed_until.max(self.drain.end);
         }
-        self.next_drain_at = now + DRAIN_INTERVAL.mul_f64(rng.random_range(0.75..1.25));
-        if backlog > 0.9
-            && f64::from(self.signal.queue_delay) > f64::from(self.signal.jitter) + 0.0002
-        {
-            // Half the rate for this long removes the target's queue, and half as much again.
-            self.drain_until = now + Duration::from_secs_f64((3.0 * self.target).min(0.1));
+        if !self.drain.contains(&now) {
+            let has_queue = backlog > 0.9 && queue_delay > jitter + 0.0002;
+            let duration = if has_queue {
+                DRAIN_TARGETS * (self.target + self.foreign.get_delay())
+            } else {
+                0.0
+            };
+            let start = now + Duration::from_secs_f32(time_to_drain);
+
+            self.drain = start..start + Duration::from_secs_f64(duration.min(MAX_DRAIN_TIME));
         }
     }
 }

@@ -27,6 +27,8 @@ const RECOVERY_FRACTION: f64 = 0.1;
 pub(crate) struct Observation {
     pub(crate) queue_delay: f64,
     pub(crate) target: f64,
+    /// How much higher the target is for a shop without real-time traffic.
+    pub(crate) headroom: f64,
     pub(crate) loop_delay: f64,
     /// The greater of the controller's estimate and the delivery rate.
     pub(crate) rate: f64,
@@ -77,7 +79,7 @@ impl ForeignQueue {
 
     /// Returns the rate to restore if the queue has just proved foreign.
     pub(crate) fn observe(&mut self, now: Timestamp, observation: &Observation) -> Option<f64> {
-        let Observation { queue_delay, target, loop_delay, rate, has_congestion_loss } =
+        let Observation { queue_delay, target, headroom, loop_delay, rate, has_congestion_loss } =
             *observation;
         let queue = queue_delay - self.delay;
         self.hold.take_if(|_| queue_delay < target);
@@ -116,6 +118,11 @@ impl ForeignQueue {
             return None;
         }
         let test = self.test.take()?;
+        if self.delay < headroom && self.delay + test.least_queue < target + 2.0 * headroom {
+            // Shops without a call keep this queue. Only an equal target gives an equal share.
+            self.delay = headroom;
+            return Some(test.initial_rate);
+        }
         let held_rate =
             self.hold.map_or(0.0, |hold| hold.max_rate).max(HELD_FRACTION * test.initial_rate);
         self.hold = Some(Hold { rate: held_rate, max_rate: held_rate, until: now + HOLD_DURATION });

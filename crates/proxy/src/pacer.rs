@@ -27,6 +27,8 @@ pub(crate) struct Allowance {
     pub(crate) window: f64,
     /// The time's worth of elastic traffic that leaves back to back.
     pub(crate) burst_time: f64,
+    /// The start and end of a period in which no credit accrues.
+    pub(crate) pause: (Timestamp, Timestamp),
 }
 
 /// The traffic that has a credit of its own.
@@ -65,8 +67,9 @@ impl Pacer {
     /// Adds the credit earned since the last call.
     pub(crate) fn refill(&mut self, now: Timestamp) {
         let elapsed = (now.as_nanos() - self.totals.at.as_nanos()) as f64 / 1e9;
-        let Allowance { rate, priority_rate, .. } = self.allowance;
-        self.credit = (self.credit + rate * elapsed).min(rate * MAX_CREDIT_TIME);
+        let Allowance { rate, priority_rate, pause, .. } = self.allowance;
+        let paused = (now.min(pause.1) - self.totals.at.max(pause.0)).as_secs_f64();
+        self.credit = (self.credit + rate * (elapsed - paused)).min(rate * MAX_CREDIT_TIME);
         self.priority_credits = self
             .priority_credits
             .map(|credit| (credit + priority_rate * elapsed).min(PRIORITY_BURST));
@@ -88,10 +91,15 @@ impl Pacer {
 
     /// When elastic traffic may leave; never, if it waits for feedback.
     pub(crate) fn get_send_time(&self) -> Timestamp {
-        if self.get_window_room() > 0.0 {
-            self.get_repayment_time(self.credit, self.allowance.rate)
+        if self.get_window_room() <= 0.0 {
+            return Timestamp::MAX;
+        }
+        let send_at = self.get_repayment_time(self.credit, self.allowance.rate);
+        let (start, end) = self.allowance.pause;
+        if self.credit < 0.0 && send_at > start {
+            send_at + (end - start.max(self.totals.at))
         } else {
-            Timestamp::MAX
+            send_at
         }
     }
 
@@ -147,5 +155,27 @@ impl Pacer {
             return self.totals.at;
         }
         self.totals.at + Duration::from_nanos((-credit / rate * 1e9) as u64 + 1)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pause_postpones_the_send_time() {
+        let at = |millis| Timestamp::ZERO + Duration::from_millis(millis);
+        let mut pacer = Pacer::default();
+        let pause = (at(5), at(25));
+        pacer.set_allowance(
+            at(0),
+            Allowance { rate: 1e5, window: 1e6, pause, ..Allowance::default() },
+        );
+        pacer.record_sent(1000);
+        assert_eq!(pacer.get_send_time().as_micros(), 30_000);
+        pacer.refill(at(29));
+        assert_eq!(pacer.get_burst(1000), 0);
+        pacer.refill(at(31));
+        assert_eq!(pacer.get_burst(1000), 1);
     }
 }

@@ -100,7 +100,6 @@ pub struct Session {
     received_at: Timestamp,
     maintenance_at: Timestamp,
     incoming: Vec<Incoming>,
-    rng: StdRng,
 }
 
 /// What is known of, and owed to, one instance of the peer.
@@ -142,7 +141,6 @@ impl Session {
             received_at: now,
             maintenance_at: now,
             incoming: Vec::new(),
-            rng: StdRng::from_rng(rng),
         }
     }
 
@@ -159,7 +157,7 @@ impl Session {
             if has_resumed { Duration::ZERO } else { Duration::from_secs_f32(signal.feedback_age) };
         let backlog = pacer.record_reported(now - age);
         let _span = tracing::trace_span!("path", path).entered();
-        controller.handle_signal(now, signal, backlog, total_rate, &mut self.rng);
+        controller.handle_signal(now, signal, backlog, total_rate);
         pacer.set_allowance(now, controller.get_allowance(now));
         if has_resumed {
             self.subflows.resume_path(now, path);

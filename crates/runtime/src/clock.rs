@@ -2,10 +2,11 @@
 
 use std::io;
 use std::os::fd::AsFd;
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use mio::{Interest, Registry, Token};
-use nestgate_wire::Timestamp;
+use nestgate_wire::{DRAIN_PERIOD, Timestamp};
 use nix::sys::time::TimeSpec;
 use nix::sys::timerfd::{self, Expiration, TimerFd, TimerFlags, TimerSetTimeFlags};
 use nix::time::{ClockId, clock_gettime};
@@ -16,9 +17,16 @@ use crate::socket::register_source;
 /// without the kernel's notification, in nanoseconds.
 const OFFSET_TOLERANCE_NANOS: i64 = 100_000;
 
-/// Reads `CLOCK_BOOTTIME`, which also counts a suspend.
+/// What the gateway's clock adds to `CLOCK_BOOTTIME` to have the phase of the wall clock within
+/// [`DRAIN_PERIOD`], in nanoseconds. Hubs with correct wall clocks thus drain together.
+static PHASE_NANOS: LazyLock<i64> = LazyLock::new(|| {
+    let offset = read_clock(ClockId::CLOCK_REALTIME) - read_clock(ClockId::CLOCK_BOOTTIME);
+    offset.rem_euclid(DRAIN_PERIOD.as_nanos() as i64)
+});
+
+/// Reads the gateway's clock. It runs with `CLOCK_BOOTTIME`, which also counts a suspend.
 pub(crate) fn get_time() -> Timestamp {
-    Timestamp::from_nanos(read_clock(ClockId::CLOCK_BOOTTIME) as u64)
+    Timestamp::from_nanos((*PHASE_NANOS + read_clock(ClockId::CLOCK_BOOTTIME)) as u64)
 }
 
 pub(crate) fn read_clock(clock: ClockId) -> i64 {
@@ -45,7 +53,8 @@ impl Timer {
     /// expiry is kept, because reprogramming the timer costs more than a spurious wake-up.
     pub(crate) fn arm(&mut self, now: Timestamp, deadline: Timestamp) -> io::Result<()> {
         if self.armed_for <= now || deadline < self.armed_for {
-            let expiration = Expiration::OneShot(Duration::from_nanos(deadline.as_nanos()).into());
+            let boot_time = Duration::from_nanos(deadline.as_nanos() - *PHASE_NANOS as u64);
+            let expiration = Expiration::OneShot(boot_time.into());
             self.descriptor.set(expiration, TimerSetTimeFlags::TFD_TIMER_ABSTIME)?;
             self.armed_for = deadline;
         }
@@ -57,7 +66,7 @@ impl Timer {
 pub(crate) struct WallClock {
     /// Becomes readable when the wall clock is set.
     step_notifier: TimerFd,
-    /// An upper bound of wall time minus boot time, so that conversions overstate an age.
+    /// An upper bound of wall time minus gateway time, so that conversions overstate an age.
     offset_nanos: i64,
     step_count: u64,
 }
@@ -104,11 +113,11 @@ impl WallClock {
     }
 }
 
-/// Returns bounds of wall time minus boot time.
+/// Returns bounds of wall time minus gateway time.
 fn measure_offset() -> (i64, i64) {
-    let before = read_clock(ClockId::CLOCK_BOOTTIME);
+    let before = get_time().as_nanos() as i64;
     let wall = read_clock(ClockId::CLOCK_REALTIME);
-    (wall - read_clock(ClockId::CLOCK_BOOTTIME), wall - before)
+    (wall - get_time().as_nanos() as i64, wall - before)
 }
 
 fn create_timer(clock: timerfd::ClockId, registry: &Registry, token: Token) -> io::Result<TimerFd> {

@@ -1,7 +1,8 @@
 //! Derives delay, rate and loss from feedback. Times are seconds, rates bytes per second.
 
 use nestgate_wire::frame::Feedback;
-use nestgate_wire::{PathSignal, Timestamp};
+
+use nestgate_wire::{DRAIN_PERIOD, PathSignal, Timestamp};
 
 /// The queue budget of a path with real-time traffic: a quarter of the 5 ms that a call may lose
 /// in a round trip, as both directions, bursts and jitter share that figure.
@@ -12,6 +13,8 @@ const ELASTIC_BUDGET: f64 = 0.008;
 const BUDGET_PER_RTT: f64 = 0.02;
 /// A rise of the delay between two reports from which a route change is considered.
 const MIN_STEP: f64 = 0.010;
+/// A queue grows by this much per second at the greatest overload that the controllers cause.
+const MAX_RAMP_SLOPE: f64 = 0.2;
 /// The length of each of the two windows for the serialization time.
 const SERIALIZATION_WINDOW: f64 = 10.0;
 /// The number of packets that the loss estimate averages, and the time after which they age out.
@@ -34,6 +37,8 @@ pub(crate) struct Estimator {
     return_queue_delay: f64,
     /// The average difference between the greatest and least delay in a report.
     spread: f64,
+    /// The least delay in the latest report, if it had only small packets.
+    small_only_delay: Option<f64>,
     sample_interval: f64,
     sample_rate: f64,
     sample_packets: (u16, u16),
@@ -85,13 +90,16 @@ impl Estimator {
     /// Fills the measured fields of a signal.
     pub(crate) fn make_signal(&self, now: Timestamp, carries_realtime: bool) -> PathSignal {
         let elastic_budget = ELASTIC_BUDGET + BUDGET_PER_RTT * self.base_rtt;
+        let queue_budget = if carries_realtime { REALTIME_BUDGET } else { elastic_budget };
         PathSignal {
             base_rtt: self.base_rtt as f32,
             queue_delay: self.queue_delay as f32,
             peak_queue_delay: self.peak_queue_delay as f32,
             return_queue_delay: self.return_queue_delay as f32,
-            jitter: self.get_jitter() as f32,
-            queue_budget: if carries_realtime { REALTIME_BUDGET } else { elastic_budget } as f32,
+            // The sender's bursts take half of its budget, and their spread is no jitter.
+            jitter: (self.get_jitter() - queue_budget.min(ELASTIC_BUDGET)).max(0.0) as f32,
+            queue_budget: queue_budget as f32,
+            elastic_budget: elastic_budget as f32,
             carries_realtime,
             sample_interval: self.sample_interval as f32,
             delivery_rate: self.sample_rate as f32,
@@ -101,6 +109,12 @@ impl Estimator {
             weight: 1.0,
             ..PathSignal::default()
         }
+    }
+
+    /// The time until the next multiple of [`DRAIN_PERIOD`] on the local or the peer's clock.
+    pub(crate) fn get_time_to_drain(&self, now: Timestamp, uses_peer_clock: bool) -> f32 {
+        let offset = if uses_peer_clock { self.base_forward - self.base_rtt / 2.0 } else { 0.0 };
+        (-(now.as_secs_f64() + offset)).rem_euclid(DRAIN_PERIOD.as_secs_f64()) as f32
     }
 
     pub(crate) fn get_queue_delay(&self) -> f64 {
@@ -184,7 +198,8 @@ impl Estimator {
             .reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)))
             .unwrap_or((forward, forward));
         let queue_delay = (least - self.base_forward).clamp(0.0, 1e3);
-        if queue_delay - self.queue_delay > MIN_STEP && self.step.is_none() {
+        let max_ramp = MAX_RAMP_SLOPE * self.sample_interval.min(0.1);
+        if queue_delay - self.queue_delay > MIN_STEP + max_ramp && self.step.is_none() {
             self.step = Some(Step {
                 started_at: now,
                 height: queue_delay - self.queue_delay,
@@ -194,10 +209,18 @@ impl Estimator {
         }
         self.queue_delay = queue_delay;
         self.peak_queue_delay = (greatest - self.base_forward).clamp(queue_delay, 1e3);
-        if let Some((least, greatest)) = large.filter(|range| range.1 > range.0) {
+        // A slow sender has no two large packets in one report, so consecutive reports serve.
+        let small_only_delay = (large.is_none() && self.sample_interval < 0.1).then_some(least);
+        let change = std::mem::replace(&mut self.small_only_delay, small_only_delay)
+            .zip(small_only_delay)
+            .map(|(previous, latest)| (latest - previous).abs());
+        if let Some(spread) =
+            large.map(|range| range.1 - range.0).filter(|&spread| spread > 0.0).or(change)
+        {
             // The bound keeps a stall or a growing queue from being taken for jitter.
-            let spread = (greatest - least).min(2.0 * self.spread + 0.001);
-            self.spread += (spread - self.spread) / 32.0;
+            let spread = spread.min(2.0 * self.spread + 0.001);
+            // Jitter is in every report and scheduling noise in some, so low values weigh more.
+            self.spread += (spread - self.spread) / if spread > self.spread { 64.0 } else { 16.0 };
         }
     }
 

@@ -54,6 +54,11 @@ impl Liveness {
         }
     }
 
+    /// Whether this end dialed the hub.
+    pub(crate) fn is_active_end(&self) -> bool {
+        self.keepalive.is_some()
+    }
+
     pub(crate) fn get_state(&self, now: Timestamp) -> PathState {
         let is_receiving = self.received_at.is_some_and(|at| {
             at > self.failed_at && now - at < 2 * self.timeout + 4 * MAX_RETRY_INTERVAL

@@ -189,6 +189,7 @@ impl Path {
             state: self.liveness.get_state(now),
             is_in_doubt: self.is_in_doubt(),
             feedback_interval: self.get_feedback_interval().as_secs_f32(),
+            time_to_drain: self.estimator.get_time_to_drain(now, self.liveness.is_active_end()),
             max_inner_packet: (self.get_frame_capacity() - RELAY_HEADER_LENGTH) as u16,
             ..self.estimator.make_signal(now, now < self.realtime_until)
         }

@@ -50,6 +50,8 @@ pub struct PathSelector {
 struct Pin {
     path: Option<usize>,
     gain_decisions: u32,
+    /// The failed path that this traffic had to leave. A return to it needs no lasting gain.
+    evicted_from: Option<usize>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -69,6 +71,15 @@ impl PathHistory {
         }
         self.left_at = now;
         self.held_until = now + self.hold_down;
+    }
+
+    /// Without loss, the failure was a stall, often of the other gateway. One stall is no flap.
+    fn record_recovery(&mut self, now: Timestamp, has_loss: bool) {
+        self.held_until = if has_loss {
+            self.held_until.max(now + MIN_HOLD_DOWN)
+        } else {
+            self.held_until - MIN_HOLD_DOWN
+        };
     }
 }
 
@@ -94,7 +105,7 @@ impl PathSelector {
             if history.was_up && !signal.is_up() {
                 history.record_departure(now);
             } else if !history.was_up && signal.is_up() && !history.hold_down.is_zero() {
-                history.held_until = history.held_until.max(now + MIN_HOLD_DOWN);
+                history.record_recovery(now, signal.sample_packets.1 > 0);
             }
             history.was_up = signal.is_up();
         }
@@ -150,7 +161,11 @@ impl PathSelector {
             || costs.iter().enumerate().filter_map(|(path, cost)| Some((path, (*cost)?)));
         let by_cost = |a: &(usize, f32), b: &(usize, f32)| a.1.total_cmp(&b.1);
         let Some((path, cost)) = pin.path.and_then(|path| Some((path, costs[path]?))) else {
-            *pin = Pin { path: candidates().min_by(by_cost).map(|best| best.0), gain_decisions: 0 };
+            *pin = Pin {
+                path: candidates().min_by(by_cost).map(|best| best.0),
+                gain_decisions: 0,
+                evicted_from: pin.evicted_from.or(pin.path),
+            };
             return pin.path;
         };
         // A hold-down never keeps traffic on a path that is too slow for a call.
@@ -165,10 +180,11 @@ impl PathSelector {
             Some((best, best_cost)) if is_decision || costs_differ_in_base(cost, best_cost) => {
                 pin.gain_decisions += 1;
                 if costs_differ_in_base(cost, best_cost)
-                    || (pin.gain_decisions >= MIN_GAIN_DECISIONS
+                    || ((pin.gain_decisions >= MIN_GAIN_DECISIONS
+                        || pin.evicted_from == Some(best))
                         && rng.random::<f32>() < 1.0 - best_cost / cost)
                 {
-                    *pin = Pin { path: Some(best), gain_decisions: 0 };
+                    *pin = Pin { path: Some(best), ..Pin::default() };
                     self.histories[path].record_departure(now);
                 }
             }

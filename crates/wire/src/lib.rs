@@ -15,7 +15,7 @@ pub use counter::{ClassCounters, DropCause, DropCounters};
 pub use flow::{FlowEnd, FlowTuple, ResetReason, Transport};
 pub use identifier::{Attachment, Class, GatewayId, LinkKind, MAX_PATHS, PolicyVersion, Role};
 pub use key::{KeyError, PublicKey, SecretKey, hash_with_label};
-pub use signal::{PathSignal, PathState, Routes};
+pub use signal::{DRAIN_PERIOD, PathSignal, PathState, Routes};
 pub use time::Timestamp;
 
 /// Appends `message` to `buffer` in the postcard format.

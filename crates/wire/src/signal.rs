@@ -1,9 +1,16 @@
 //! What the outer layer tells the inner layer about a path.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::MAX_PATHS;
 use crate::identifier::named_enum;
+
+/// The time between two drains, in which all senders empty their queues so that the base delay
+/// shows. At 200 ppm of clock drift the error in between stays under the tightest budget. It is a
+/// power of two in microseconds, so the wrap of a 32-bit timestamp keeps its phase.
+pub const DRAIN_PERIOD: Duration = Duration::from_micros(1 << 22);
 
 /// The outer layer's measurements of one path in one direction.
 ///
@@ -27,6 +34,8 @@ pub struct PathSignal {
     pub jitter: f32,
     /// The queue delay above `jitter` that senders aim for.
     pub queue_budget: f32,
+    /// The queue budget that the path has without real-time traffic.
+    pub elastic_budget: f32,
     /// Whether the path carries real-time traffic in either direction.
     pub carries_realtime: bool,
     /// The time that the latest report covers; 0 if this signal has no new report.
@@ -41,6 +50,8 @@ pub struct PathSignal {
     pub feedback_age: f32,
     /// The longest time that the receiver waits before it reports.
     pub feedback_interval: f32,
+    /// The time until the hub's clock next reaches a multiple of [`DRAIN_PERIOD`].
+    pub time_to_drain: f32,
     /// This sender's fraction of the shop's claim on the path. The weights of a path sum to 1.
     pub weight: f32,
     /// The largest inner packet that needs no fragmentation, in bytes.
@@ -77,9 +88,11 @@ impl PathSignal {
             self.return_queue_delay,
             self.jitter,
             self.queue_budget,
+            self.elastic_budget,
             self.sample_interval,
             self.feedback_age,
             self.feedback_interval,
+            self.time_to_drain,
         ];
         times.iter().all(|time| (0.0..=1e4).contains(time))
             && (0.0..=1e12).contains(&self.delivery_rate)

@@ -117,7 +117,12 @@ impl Node {
                 Role::Shop => deployment.plan.shops[self.gateway.index].clock.drift_ppm,
                 Role::Hub | Role::Connector => 0.0,
             };
-            let offset_nanos = MIN_UPTIME_NANOS + offset_nanos % MAX_CLOCK_OFFSET_NANOS;
+            let mut offset_nanos = MIN_UPTIME_NANOS + offset_nanos % MAX_CLOCK_OFFSET_NANOS;
+            if self.gateway.role == Role::Hub {
+                // The runtime gives the clock the phase of the wall clock, which NTP sets on a hub.
+                offset_nanos =
+                    offset_nanos.next_multiple_of(nestgate_wire::DRAIN_PERIOD.as_nanos() as u64);
+            }
             self.clock = LocalClock::new(offset_nanos, drift_ppm);
         }
         self.disk = match disk {
