@@ -15,6 +15,9 @@ use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser, Subcommand};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// The exit status for invalid input and for failures that prevent a result. Clap uses it too.
 const ERROR_STATUS: u8 = 2;
 

@@ -10,37 +10,44 @@ use nestgate_wire::Timestamp;
 pub(crate) struct Agenda {
     ready: VecDeque<usize>,
     entries: Vec<Entry>,
-    /// A timer that moves later stays here and fires early, so a busy peer costs no heap operation
-    /// per packet.
+    /// A timer that moves later stays here until it is the first, so a busy peer costs no heap
+    /// operation per packet.
     timers: BinaryHeap<Reverse<(Timestamp, usize)>>,
 }
 
 #[derive(Clone, Copy)]
 struct Entry {
     is_ready: bool,
+    /// When the peer needs work.
     timer: Timestamp,
+    /// The time of its valid item in `timers`, which is at most `timer`.
+    queued_at: Timestamp,
 }
 
 impl Agenda {
     pub(crate) fn mark_ready(&mut self, index: usize) {
-        if index >= self.entries.len() {
-            self.entries.resize(index + 1, Entry { is_ready: false, timer: Timestamp::MAX });
-        }
-        if !std::mem::replace(&mut self.entries[index].is_ready, true) {
+        if !std::mem::replace(&mut self.get_entry(index).is_ready, true) {
             self.ready.push_back(index);
+        }
+    }
+
+    /// Makes a peer ready at `timer` or earlier.
+    pub(crate) fn set_timer(&mut self, index: usize, timer: Timestamp) {
+        let entry = self.get_entry(index);
+        entry.timer = entry.timer.min(timer);
+        if timer < entry.queued_at {
+            entry.queued_at = timer;
+            self.timers.push(Reverse((timer, index)));
         }
     }
 
     /// Marks the peers whose timers have expired.
     pub(crate) fn expire_timers(&mut self, now: Timestamp) {
-        while let Some(&Reverse((timer, index))) =
-            self.timers.peek().filter(|first| first.0.0 <= now)
-        {
+        while let Some((_, index)) = self.find_first_timer().filter(|first| first.0 <= now) {
             self.timers.pop();
-            if self.entries[index].timer == timer {
-                self.entries[index].timer = Timestamp::MAX;
-                self.mark_ready(index);
-            }
+            let entry = &mut self.entries[index];
+            (entry.timer, entry.queued_at) = (Timestamp::MAX, Timestamp::MAX);
+            self.mark_ready(index);
         }
     }
 
@@ -63,10 +70,10 @@ impl Agenda {
     pub(crate) fn complete_first(&mut self, timer: Timestamp) {
         let Some(index) = self.ready.pop_front() else { return };
         let entry = &mut self.entries[index];
-        entry.is_ready = false;
-        if timer < entry.timer {
-            entry.timer = timer;
-            self.timers.push(Reverse((timer, index)));
+        (entry.is_ready, entry.timer) = (false, Timestamp::MAX);
+        self.set_timer(index, timer);
+        if self.ready.is_empty() {
+            self.find_first_timer();
         }
     }
 
@@ -76,5 +83,51 @@ impl Agenda {
         } else {
             Timestamp::ZERO
         }
+    }
+
+    /// Requeues the timers that have moved, until the first item is exact, and returns that item.
+    fn find_first_timer(&mut self) -> Option<(Timestamp, usize)> {
+        loop {
+            let Reverse((queued_at, index)) = *self.timers.peek()?;
+            let entry = &mut self.entries[index];
+            if (entry.timer, entry.queued_at) == (queued_at, queued_at) {
+                return Some((queued_at, index));
+            }
+            self.timers.pop();
+            if entry.queued_at == queued_at {
+                entry.queued_at = Timestamp::MAX;
+                let timer = entry.timer;
+                self.set_timer(index, timer);
+            }
+        }
+    }
+
+    fn get_entry(&mut self, index: usize) -> &mut Entry {
+        if index >= self.entries.len() {
+            let idle = Entry { is_ready: false, timer: Timestamp::MAX, queued_at: Timestamp::MAX };
+            self.entries.resize(index + 1, idle);
+        }
+        &mut self.entries[index]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn postponed_timer_causes_no_early_wakeup() {
+        let mut agenda = Agenda::default();
+        for (index, nanos) in [(0, 10), (1, 20), (0, 30)] {
+            agenda.mark_ready(index);
+            agenda.complete_first(Timestamp::from_nanos(nanos));
+        }
+        for (index, nanos) in [(1, 20), (0, 30)] {
+            assert_eq!(agenda.poll_timeout(), Timestamp::from_nanos(nanos));
+            agenda.expire_timers(Timestamp::from_nanos(nanos));
+            assert_eq!((agenda.get_ready(0), agenda.get_ready(1)), (Some(index), None));
+            agenda.complete_first(Timestamp::MAX);
+        }
+        assert_eq!(agenda.poll_timeout(), Timestamp::MAX);
     }
 }

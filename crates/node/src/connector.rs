@@ -221,12 +221,7 @@ impl Gateway for Connector {
             self.maintain(now);
         }
         self.sessions.advance(now, |shop, downlink, packet| {
-            let header = RelayHeader {
-                peer: shop,
-                path: packet.path,
-                class: packet.class,
-                realtime: packet.realtime,
-            };
+            let header = packet.make_header(shop);
             let path = downlink.leg.and_then(|leg| self.hubs.touch_path(leg));
             if let Err(cause) = path
                 .ok_or(DropCause::NoRoute)
@@ -323,9 +318,7 @@ impl LegReceiver<'_> {
             (peer.state.leg, peer.state.attach_counter) = (Some(leg), None);
             replay_signals(now, peer, condition);
         }
-        self.sessions.update(index, |peer| {
-            peer.session.handle_packet(now, header.path, header.class, packet)
-        });
+        self.sessions.receive_packet(now, index, header, packet);
         let peer = &mut self.sessions.peers[index];
         if let Some(attachment) = peer.new_attachment.take() {
             // A shop sends a new attachment only through the hub that it names.

@@ -10,9 +10,10 @@ use nestgate_proxy::{
     InnerPacket, ROUTED_MTU, Session, SessionEvent, Side,
 };
 use nestgate_tunnel::{PathRules, PathSelector};
+use nestgate_wire::frame::RelayHeader;
 use nestgate_wire::{
-    Attachment, ClassCounters, FlowEnd, GatewayId, MAX_PATHS, PathSignal, PublicKey, ResetReason,
-    SecretKey, Timestamp, Transport,
+    Attachment, Class, ClassCounters, FlowEnd, GatewayId, MAX_PATHS, PathSignal, PublicKey,
+    ResetReason, SecretKey, Timestamp, Transport,
 };
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -21,6 +22,7 @@ use slab::Slab;
 
 use crate::agenda::Agenda;
 use crate::authorization::{FlowKey, make_path_rules};
+use crate::inbox::Inbox;
 use crate::message::{ShopProfile, Uplink};
 use crate::{DatagramTicket, Event, FlowHandle, FlowRecord, FlowRequest, Refusal, SessionStatus};
 
@@ -38,6 +40,7 @@ pub(crate) struct Peer<State> {
     /// An attachment that the role has not handled yet.
     pub(crate) new_attachment: Option<Attachment>,
     pub(crate) state: State,
+    inbox: Inbox,
     selector: PathSelector,
     rules: [PathRules; MAX_PATHS],
     needs_routes: bool,
@@ -65,6 +68,12 @@ impl<State> Peer<State> {
             flow_count: self.session.flows.get_flow_count(),
             rates_mbit: rates.map(|rate| rate * 8e-6).collect(),
             pinned_paths: self.session.get_routes().pinned,
+        }
+    }
+
+    fn drain_inbox(&mut self, now: Timestamp) {
+        for (path, class, packet) in self.inbox.drain() {
+            self.session.handle_packet(now, path, class, packet);
         }
     }
 
@@ -166,6 +175,7 @@ impl<State> SessionTable<State> {
             uplinks: Default::default(),
             new_attachment: None,
             state,
+            inbox: Inbox::default(),
             selector: PathSelector::default(),
             rules: Default::default(),
             needs_routes: true,
@@ -195,6 +205,25 @@ impl<State> SessionTable<State> {
         self.agenda.mark_ready(index);
         self.handle_events(index);
         result
+    }
+
+    /// Passes an inner packet to a session, at once unless it is deferrable.
+    pub(crate) fn receive_packet(
+        &mut self,
+        now: Timestamp,
+        index: usize,
+        header: RelayHeader,
+        payload: &[u8],
+    ) {
+        let RelayHeader { path, class, .. } = header;
+        let inbox = &mut self.peers[index].inbox;
+        if matches!(class, Class::Payment | Class::Voice) {
+            self.update(index, |peer| peer.session.handle_packet(now, path, class, payload.into()));
+        } else if inbox.push(now, header, payload) {
+            self.update(index, |peer| peer.drain_inbox(now));
+        } else {
+            self.agenda.set_timer(index, inbox.get_deadline());
+        }
     }
 
     /// Applies a policy to every session, before any of them sends again.
@@ -271,13 +300,16 @@ impl<State> SessionTable<State> {
                 self.agenda.complete_first(Timestamp::MAX);
                 continue;
             };
+            if now >= peer.inbox.get_deadline() {
+                peer.drain_inbox(now);
+            }
             if peer.needs_routes || now >= peer.selector.get_decision_time() {
                 peer.update_routes(now, &mut self.rng);
             }
             let timeout = peer
                 .session
                 .advance(now, &mut self.buffer, |packet| emit(peer.id, &peer.state, packet));
-            self.agenda.complete_first(timeout);
+            self.agenda.complete_first(timeout.min(peer.inbox.get_deadline()));
             self.handle_events(index);
         }
     }

@@ -10,6 +10,7 @@ mod connector;
 mod dialer;
 mod edge;
 mod hub;
+mod inbox;
 mod message;
 mod policy_agent;
 mod rendezvous;

@@ -32,6 +32,9 @@ const MAX_HELD_BYTES: usize = 2 * (SESSION_WINDOW + MAX_FLOWS * MIN_FLOW_WINDOW)
 const MIN_READ_AHEAD: usize = 128 << 10;
 /// A blocked writer is woken when it can write this much.
 const MIN_WRITE: usize = 16 << 10;
+/// The bytes of a video flow's turn. Frames then arrive whole instead of interleaved, which is earlier
+/// on average and takes the receiver one write each.
+const VIDEO_TURN_SIZE: usize = 16 << 10;
 /// A datagram flow ends after this long without a datagram (RFC 4787, REQ-5).
 const DATAGRAM_IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -106,6 +109,8 @@ pub struct FlowTable {
     highest_remote_id: u64,
     /// The flows with unsent bytes, per class, in round-robin order.
     schedules: [VecDeque<FlowId>; 4],
+    /// The bytes that video has sent since its schedule last rotated.
+    video_turn_bytes: usize,
     /// The unsent bytes that each class needs to keep its slow paths busy.
     pub(crate) read_ahead: [usize; 4],
     /// The flows with deliveries that the peer has not been told, and their bytes.
@@ -128,6 +133,7 @@ impl FlowTable {
             next_local_id: if side == Side::Shop { 2 } else { 1 },
             highest_remote_id: 0,
             schedules: Default::default(),
+            video_turn_bytes: 0,
             read_ahead: [0; 4],
             unannounced: Vec::new(),
             unannounced_bytes: 0,
@@ -368,8 +374,22 @@ impl FlowTable {
         None
     }
 
-    /// Ends the turn of the flow that [`find_sendable_flow`](Self::find_sendable_flow) returned.
-    pub(crate) fn end_turn(&mut self, now: Timestamp, class: Class) {
+    /// Charges `length` bytes to the flow that [`find_sendable_flow`](Self::find_sendable_flow)
+    /// returned, and ends its turn if that is used up.
+    pub(crate) fn charge_turn(
+        &mut self,
+        now: Timestamp,
+        class: Class,
+        length: usize,
+        is_drained: bool,
+    ) {
+        if class == Class::Video {
+            self.video_turn_bytes += length;
+            if self.video_turn_bytes < VIDEO_TURN_SIZE && !is_drained {
+                return;
+            }
+            self.video_turn_bytes = 0;
+        }
         let Some(id) = self.schedules[class as usize].pop_front() else { return };
         if let Some(flow) = self.flows.get_mut(&id) {
             flow.stream.is_scheduled = false;

@@ -5,8 +5,14 @@ use std::time::Duration;
 
 use nestgate_wire::Timestamp;
 
-/// Credit from a late timer is kept for this long.
+/// An idle sender keeps this much time's credit.
 const MAX_CREDIT_TIME: f64 = 0.001;
+/// A sender whose timer is late keeps this much, so that a busy host loses no rate and sends larger
+/// bursts instead.
+const MAX_LATE_CREDIT_TIME: f64 = 0.006;
+/// On a busy host, a wake-up costs more than the packets of a burst. So a burst lasts this many times
+/// the timer's average lateness, up to `MAX_LATE_CREDIT_TIME`. An idle host is 0.1 ms late or less.
+const BURST_PER_LATENESS: f64 = 6.0;
 /// Payments and voice never wait for elastic traffic, so they can overdraw the credit. Elastic
 /// traffic repays at most this much.
 const MAX_DEBT: f64 = 80_000.0;
@@ -52,6 +58,10 @@ pub(crate) struct Pacer {
     priority_credits: [f64; 2],
     /// Whether traffic is waiting for this pacer.
     pub(crate) has_backlog: bool,
+    /// The average time by which the timer is late.
+    lateness: f64,
+    /// Whether the latest packet filled the window.
+    is_window_full: bool,
     totals: Totals,
     /// The totals after each send that no feedback covers yet.
     history: VecDeque<Totals>,
@@ -69,7 +79,15 @@ impl Pacer {
         let elapsed = (now.as_nanos() - self.totals.at.as_nanos()) as f64 / 1e9;
         let Allowance { rate, priority_rate, pause, .. } = self.allowance;
         let paused = (now.min(pause.1) - self.totals.at.max(pause.0)).as_secs_f64();
-        self.credit = (self.credit + rate * (elapsed - paused)).min(rate * MAX_CREDIT_TIME);
+        let was_waiting_for_timer = self.has_backlog && self.credit < 0.0 && !self.is_window_full;
+        let credit = self.credit + rate * (elapsed - paused);
+        if was_waiting_for_timer && credit >= 0.0 {
+            let lateness = (credit / rate).min(MAX_LATE_CREDIT_TIME);
+            self.lateness += (lateness.min(2.0 * self.lateness + 0.0005) - self.lateness) / 16.0;
+            self.credit = lateness * rate;
+        } else if elapsed > 0.0 {
+            self.credit = credit.min(rate * MAX_CREDIT_TIME);
+        }
         self.priority_credits = self
             .priority_credits
             .map(|credit| (credit + priority_rate * elapsed).min(PRIORITY_BURST));
@@ -85,7 +103,9 @@ impl Pacer {
         if self.credit < 0.0 || room <= 0.0 {
             return 0;
         }
-        let bytes = (self.credit + self.allowance.rate * self.allowance.burst_time).min(room);
+        let Allowance { rate, burst_time, .. } = self.allowance;
+        let busy_burst_time = (BURST_PER_LATENESS * self.lateness).min(MAX_LATE_CREDIT_TIME);
+        let bytes = (self.credit + rate * burst_time).max(rate * busy_burst_time).min(room);
         (bytes as usize / packet_size).max(1)
     }
 
@@ -120,6 +140,7 @@ impl Pacer {
         let max_debt = MAX_DEBT.min(self.allowance.window);
         self.credit = (self.credit - bytes as f64).max(-max_debt);
         self.totals.sent_bytes += bytes as f64;
+        self.is_window_full = self.get_window_room() <= 0.0;
         let is_full = self.history.len() == MAX_HISTORY;
         match self.history.back_mut() {
             Some(last) if is_full || self.totals.at - last.at < HISTORY_SPACING => {
@@ -177,5 +198,34 @@ mod tests {
         assert_eq!(pacer.get_burst(1000), 0);
         pacer.refill(at(31));
         assert_eq!(pacer.get_burst(1000), 1);
+    }
+
+    /// Runs a backlogged sender of 1,000 packets a second for 2 s. Returns its packets and its bursts.
+    fn count_packets_and_bursts(lateness: Duration) -> (usize, usize) {
+        let mut pacer = Pacer { has_backlog: true, ..Pacer::default() };
+        let mut now = Timestamp::ZERO;
+        let allowance = Allowance { rate: 1.5e6, window: 1e9, ..Allowance::default() };
+        pacer.set_allowance(now, allowance);
+        let (mut packet_count, mut burst_count) = (0, 0);
+        while now < Timestamp::ZERO + Duration::from_secs(2) {
+            pacer.refill(now);
+            while let burst @ 1.. = pacer.get_burst(1500) {
+                pacer.record_sent(burst * 1500);
+                packet_count += burst;
+            }
+            burst_count += 1;
+            now = pacer.get_send_time() + lateness;
+        }
+        (packet_count, burst_count)
+    }
+
+    #[test]
+    fn late_timer_lengthens_bursts_and_keeps_the_rate() {
+        for (lateness_micros, expected_bursts) in [(0, 1990..2010), (2000, 300..400)] {
+            let (packet_count, burst_count) =
+                count_packets_and_bursts(Duration::from_micros(lateness_micros));
+            assert!((1990..2010).contains(&packet_count), "{packet_count} packets");
+            assert!(expected_bursts.contains(&burst_count), "{burst_count} bursts");
+        }
     }
 }

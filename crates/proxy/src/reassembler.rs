@@ -28,6 +28,12 @@ impl Reassembler {
         mut data: Bytes,
         mut emit: impl FnMut(Bytes),
     ) -> usize {
+        if start == self.offset && self.pieces.is_empty() && !data.is_empty() {
+            let length = data.len();
+            self.offset += length as u64;
+            emit(data);
+            return length;
+        }
         let mut new_count = 0;
         while !data.is_empty() {
             let previous = self.pieces.range(..=start).next_back();

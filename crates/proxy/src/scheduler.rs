@@ -59,6 +59,32 @@ impl PathSender {
     }
 }
 
+/// What the packets of one flush hold.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Content {
+    /// A real-time datagram.
+    Realtime,
+    /// Other data that an application may wait for.
+    Message,
+    /// Stream data whose last packet holds the end of what an application has written.
+    StreamTail,
+    /// Stream data that more data of the same flows follows.
+    StreamBody,
+    /// The ACKs and retransmissions of video or bulk.
+    Recovery,
+}
+
+impl Content {
+    fn is_deferrable(self, packet_length: usize) -> bool {
+        match self {
+            Self::Realtime | Self::Message => false,
+            Self::StreamTail => packet_length > MAX_QUIC_PACKET,
+            Self::StreamBody => packet_length > MAX_CONTROL_PACKET,
+            Self::Recovery => packet_length <= MAX_CONTROL_PACKET,
+        }
+    }
+}
+
 /// One turn of sending for one session.
 pub(crate) struct Scheduler<'a, Emit> {
     pub(crate) now: Timestamp,
@@ -113,11 +139,10 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
     fn send_priority_traffic(&mut self, path: usize) -> bool {
         let index = SubflowIndex::new(path, Class::Payment);
         let mut has_backlog = false;
-        let mut is_realtime = false;
         while self.routes.control == Some(path) && self.write_control(index) {
             // The last control chunk shares its packet with the first datagram or payment.
             if self.flows.control.send.get_unsent_length() > 0 {
-                self.flush(index, false);
+                self.flush(index, Content::Message);
             }
         }
         for (class, traffic) in
@@ -130,12 +155,12 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
                     has_backlog = true;
                     break;
                 }
-                is_realtime |= self.write_next(path, class, 1);
-                let bytes = self.flush(index, is_realtime);
+                let content = self.write_next(path, class, 1);
+                let bytes = self.flush(index, content);
                 self.paths[path].pacer.charge_priority(traffic, bytes);
             }
         }
-        self.flush(index, false);
+        self.flush(index, Content::Message);
         has_backlog
     }
 
@@ -159,8 +184,8 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
             if burst == 0 {
                 break;
             }
-            let is_realtime = self.write_next(path, class, burst);
-            let bytes = self.flush(SubflowIndex::new(path, class), is_realtime) as f64;
+            let content = self.write_next(path, class, burst);
+            let bytes = self.flush(SubflowIndex::new(path, class), content) as f64;
             let sender = &mut self.paths[path];
             if class == Class::Video {
                 sender.video_bytes.0 += bytes;
@@ -219,13 +244,13 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
             - 1
     }
 
-    /// Gives the subflow up to `burst` packets of `class`. Returns whether they are real-time.
-    fn write_next(&mut self, path: usize, class: Class, burst: usize) -> bool {
+    /// Gives the subflow up to `burst` packets of `class`.
+    fn write_next(&mut self, path: usize, class: Class, burst: usize) -> Content {
         let (index, now) = (SubflowIndex::new(path, class), self.now);
         let skip = self.compute_skip(path, class);
         let packet_size = self.get_packet_size(path);
         let sender = &mut self.paths[path];
-        let Some(subflow) = self.subflows.get_usable(index) else { return false };
+        let Some(subflow) = self.subflows.get_usable(index) else { return Content::Message };
         if self.routes.pinned[class as usize] == Some(path) {
             let rtt = Duration::from_secs_f32(sender.controller.signal.base_rtt);
             if let Some((frame, is_realtime)) = self.datagrams.pop_frame(now, class, rtt / 2) {
@@ -237,10 +262,10 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
                     let index = SubflowIndex::new(other, class);
                     if let Some(subflow) = self.subflows.get_usable(index) {
                         subflow.send_datagram(now, frame, true);
-                        self.flush(index, false);
+                        self.flush(index, Content::Message);
                     }
                 }
-                return is_realtime;
+                return if is_realtime { Content::Realtime } else { Content::Message };
             }
             let is_routed_turn = &mut sender.is_routed_turn[class as usize];
             *is_routed_turn =
@@ -254,7 +279,7 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
                     frame.extend(packet);
                     subflow.send_datagram(now, frame.into(), false);
                 }
-                return false;
+                return Content::Message;
             }
         }
         // QUIC fills packets to its own maximum, so a smaller MTU needs one write per packet.
@@ -264,11 +289,21 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
         while writer.has_room()
             && let Some(id) = self.flows.find_sendable_flow(class, skip)
         {
+            let start = writer.bytes.len();
             writer.add_chunk(self.flows, id, skip);
-            self.flows.end_turn(now, class);
+            let is_drained = self
+                .flows
+                .get_stream_mut(id)
+                .is_none_or(|stream| stream.send.get_unsent_length() <= skip);
+            self.flows.charge_turn(now, class, writer.bytes.len() - start, is_drained);
         }
+        let content = match class {
+            Class::Payment | Class::Voice => Content::Message,
+            Class::Video | Class::Bulk if writer.has_tail => Content::StreamTail,
+            Class::Video | Class::Bulk => Content::StreamBody,
+        };
         writer.finish(now, self.flows);
-        false
+        content
     }
 
     /// Gives the subflow one packet of the control flow. Returns whether there was any.
@@ -285,20 +320,23 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
     }
 
     /// Sends every packet that a subflow has, and returns their bytes.
-    fn flush(&mut self, index: SubflowIndex, realtime: bool) -> usize {
-        self.transmit(index, realtime, |_| MAX_BURST_PACKETS).0
+    fn flush(&mut self, index: SubflowIndex, content: Content) -> usize {
+        self.transmit(index, content, |_| MAX_BURST_PACKETS).0
     }
 
     /// Sends a subflow's ACKs at once, and its retransmissions as the pacer allows. Returns whether
     /// retransmissions may be left.
     fn flush_paced(&mut self, index: SubflowIndex, packet_size: usize) -> bool {
-        self.transmit(index, false, |pacer| pacer.get_burst(packet_size).min(MAX_BURST_PACKETS)).1
+        self.transmit(index, Content::Recovery, |pacer| {
+            pacer.get_burst(packet_size).min(MAX_BURST_PACKETS)
+        })
+        .1
     }
 
     fn transmit(
         &mut self,
         index: SubflowIndex,
-        realtime: bool,
+        content: Content,
         get_burst: impl Fn(&Pacer) -> usize,
     ) -> (usize, bool) {
         let (path, class) = (index.get_path(), index.get_class());
@@ -313,12 +351,14 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
                 }
                 // QUIC does not say whether its next packet is an ACK or a retransmission. Without
                 // credit, the subflow is polled until it yields one packet of data.
-                let mut has_data = false;
+                let (mut has_data, is_usable) = (false, subflow.is_usable());
                 subflow.transmit(self.now, credentials, burst.max(1), self.buffer, |payload| {
                     has_data |= payload.len() > MAX_CONTROL_PACKET;
                     total_bytes += payload.len() + RELAY_OVERHEAD;
                     pacer.record_sent(payload.len() + RELAY_OVERHEAD);
-                    (self.emit)(InnerPacket { path, class, realtime, payload });
+                    let realtime = content == Content::Realtime;
+                    let deferrable = is_usable && content.is_deferrable(payload.len());
+                    (self.emit)(InnerPacket { path, class, realtime, deferrable, payload });
                 });
                 subflow.is_throttled = has_data && subflow.is_usable();
             }
@@ -334,13 +374,15 @@ struct ChunkWriter<'a> {
     subflow: &'a mut Subflow,
     bytes: Vec<u8>,
     capacity: usize,
+    /// Whether a chunk holds the last unsent bytes of its flow.
+    has_tail: bool,
 }
 
 impl<'a> ChunkWriter<'a> {
     fn new(subflow: &'a mut Subflow, packet_count: usize, packet_size: usize) -> Self {
         // Unless a STREAM frame fills its packet exactly, quinn reserves 8 bytes for its length.
         let capacity = packet_count * (packet_size - subflow.get_packet_overhead()) - 8;
-        Self { subflow, bytes: Vec::new(), capacity }
+        Self { subflow, bytes: Vec::new(), capacity, has_tail: false }
     }
 
     fn has_room(&self) -> bool {
@@ -355,6 +397,7 @@ impl<'a> ChunkWriter<'a> {
             return;
         };
         let length = (range.end - range.start) as usize;
+        self.has_tail |= send.get_unsent_length() == 0;
         self.bytes.reserve(header_length + length);
         encode_chunk_header(flow, range.start, length, &mut self.bytes);
         send.copy_range(range.clone(), &mut self.bytes);

@@ -3,14 +3,18 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-/// An empty buffer larger than this releases its memory.
-const RETAINED_CAPACITY: usize = 128 << 10;
+/// Bytes are kept in blocks, so that memory follows the backlog and growth copies nothing.
+const BLOCK_SIZE: usize = if cfg!(test) { 16 } else { 8 << 10 };
 
 #[derive(Default)]
 pub(crate) struct SendBuffer {
-    /// The offset of the first byte of `data`. Every earlier byte is acknowledged.
+    /// Every byte before this offset is acknowledged.
     start: u64,
-    data: VecDeque<u8>,
+    end: u64,
+    /// All but the last are full.
+    blocks: VecDeque<Vec<u8>>,
+    /// The offset of the first byte of the first block.
+    blocks_start: u64,
     /// Sorted, disjoint ranges that no subflow holds.
     unsent: VecDeque<Range<u64>>,
     unsent_length: usize,
@@ -22,21 +26,28 @@ impl SendBuffer {
     }
 
     pub(crate) fn get_end(&self) -> u64 {
-        self.start + self.data.len() as u64
+        self.end
     }
 
     pub(crate) fn get_length(&self) -> usize {
-        self.data.len()
+        (self.end - self.start) as usize
     }
 
     pub(crate) fn get_unsent_length(&self) -> usize {
         self.unsent_length
     }
 
-    pub(crate) fn append(&mut self, data: &[u8]) {
-        let start = self.get_end();
-        self.data.extend(data);
-        self.mark_unsent(start..self.get_end());
+    pub(crate) fn append(&mut self, mut data: &[u8]) {
+        let start = self.end;
+        self.end += data.len() as u64;
+        self.mark_unsent(start..self.end);
+        if let Some(last) = self.blocks.back_mut() {
+            let (head, tail) = data.split_at(data.len().min(BLOCK_SIZE - last.len()));
+            last.reserve_exact(BLOCK_SIZE - last.len());
+            last.extend_from_slice(head);
+            data = tail;
+        }
+        self.blocks.extend(data.chunks(BLOCK_SIZE).map(<[u8]>::to_vec));
     }
 
     /// Takes at most `max_length` consecutive unsent bytes, after the first `skip` unsent bytes.
@@ -85,18 +96,19 @@ impl SendBuffer {
 
     /// Appends the bytes of a range that has just been taken.
     pub(crate) fn copy_range(&self, range: Range<u64>, output: &mut Vec<u8>) {
-        let (start, end) = ((range.start - self.start) as usize, (range.end - self.start) as usize);
-        let (front, back) = self.data.as_slices();
-        output.extend_from_slice(&front[start.min(front.len())..end.min(front.len())]);
-        output.extend_from_slice(
-            &back[start.saturating_sub(front.len())..end.saturating_sub(front.len())],
-        );
+        let mut position = (range.start - self.blocks_start) as usize;
+        let end = (range.end - self.blocks_start) as usize;
+        while position < end {
+            let tail = &self.blocks[position / BLOCK_SIZE][position % BLOCK_SIZE..];
+            let length = tail.len().min(end - position);
+            output.extend_from_slice(&tail[..length]);
+            position += length;
+        }
     }
 
     /// Releases the bytes before `offset`, which is at most the end. Returns their number.
     pub(crate) fn acknowledge(&mut self, offset: u64) -> usize {
         let length = offset.saturating_sub(self.start) as usize;
-        self.data.drain(..length);
         self.start += length as u64;
         while let Some(first) = self.unsent.front_mut().filter(|first| first.start < offset) {
             self.unsent_length -= (first.end.min(offset) - first.start) as usize;
@@ -105,17 +117,12 @@ impl SendBuffer {
                 self.unsent.pop_front();
             }
         }
-        release_if_empty(&mut self.data);
+        while let Some(block) =
+            self.blocks.pop_front_if(|block| self.blocks_start + block.len() as u64 <= self.start)
+        {
+            self.blocks_start += block.len() as u64;
+        }
         length
-    }
-}
-
-/// Frees a large buffer that has become empty.
-pub(crate) fn release_if_empty(buffer: &mut VecDeque<u8>) {
-    if buffer.is_empty() {
-        // Restarts at the front, so that a flow with little backlog touches few pages.
-        buffer.clear();
-        buffer.shrink_to(RETAINED_CAPACITY);
     }
 }
 

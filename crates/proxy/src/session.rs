@@ -4,10 +4,11 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
+use nestgate_wire::frame::RelayHeader;
 use nestgate_wire::{
-    Attachment, Class, ClassCounters, FlowEnd, MAX_PATHS, PathSignal, PublicKey, ResetReason,
-    Routes, Timestamp, Transport, decode_message, encode_message,
+    Attachment, Class, ClassCounters, FlowEnd, GatewayId, MAX_PATHS, PathSignal, PublicKey,
+    ResetReason, Routes, Timestamp, Transport, decode_message, encode_message,
 };
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -52,8 +53,18 @@ pub struct InnerPacket<'a> {
     pub class: Class,
     /// Whether it holds a real-time datagram.
     pub realtime: bool,
+    /// See [`RelayHeader::deferrable`].
+    pub deferrable: bool,
     /// A QUIC packet, followed by the generation of its subflow.
     pub payload: &'a [u8],
+}
+
+impl InnerPacket<'_> {
+    /// The header with which a hub relays the packet to `peer`.
+    pub fn make_header(&self, peer: GatewayId) -> RelayHeader {
+        let Self { path, class, realtime, deferrable, .. } = *self;
+        RelayHeader { peer, path, class, realtime, deferrable }
+    }
 }
 
 /// What a session tells its owner.
@@ -219,8 +230,15 @@ impl Session {
     }
 
     /// Takes a packet of the subflow with `path` and `class`.
-    pub fn handle_packet(&mut self, now: Timestamp, path: usize, class: Class, payload: &[u8]) {
-        let Some((&generation, packet)) = payload.split_last() else { return };
+    pub fn handle_packet(
+        &mut self,
+        now: Timestamp,
+        path: usize,
+        class: Class,
+        mut packet: BytesMut,
+    ) {
+        let Some(&generation) = packet.last() else { return };
+        packet.truncate(packet.len() - 1);
         let index = SubflowIndex::new(path, class);
         let Some((subflow, credentials)) = self.subflows.find(index, generation) else {
             return self.subflows.accept(
@@ -228,7 +246,7 @@ impl Session {
                 index,
                 generation,
                 &self.paths[path].controller.signal,
-                packet,
+                &packet,
             );
         };
         let mut incoming = std::mem::take(&mut self.incoming);

@@ -6,12 +6,14 @@ use bytes::Bytes;
 use nestgate_wire::Timestamp;
 
 use crate::reassembler::Reassembler;
-use crate::send_buffer::{SendBuffer, release_if_empty};
+use crate::send_buffer::SendBuffer;
 use crate::session::ProtocolError;
 
 /// The most unacknowledged bytes of a flow. A sender keeps bytes until they are delivered, so this
 /// also bounds the receiver. It covers 70 Mbit/s while a loss on a 600 ms path is repaired.
 pub(crate) const FLOW_WINDOW: usize = 10 << 20;
+/// An empty receive buffer keeps this many bytes of memory.
+const RETAINED_CAPACITY: usize = 64 << 10;
 /// The most out-of-order pieces of a flow: its window in pieces of 100 bytes.
 const MAX_PIECES: usize = FLOW_WINDOW / 100;
 
@@ -87,7 +89,14 @@ impl Stream {
     pub(crate) fn consume(&mut self, length: usize) -> usize {
         let length = length.min(self.readable.len());
         self.readable.drain(..length);
-        release_if_empty(&mut self.readable);
+        if self.readable.is_empty() {
+            // Restarts at the front, so that a flow with little backlog touches few pages.
+            self.readable.clear();
+            // The next input is probably as large as this one, and regrowth costs page faults.
+            if self.readable.capacity() > (8 * length).max(RETAINED_CAPACITY) {
+                self.readable.shrink_to(self.readable.capacity() / 4);
+            }
+        }
         self.held_length -= length;
         length
     }

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use nestgate_wire::{PublicKey, Timestamp};
 use quinn_proto::{Connection, DatagramEvent, Dir, Endpoint, Event, StreamId, VarInt};
 
@@ -49,29 +49,33 @@ pub(crate) struct SentChunk {
     pub(crate) stream_end: u64,
 }
 
+/// Every turn of the scheduler reads the fields up to `datagram_sent_at`, so they share a cache line.
+#[repr(C, align(64))]
 pub(crate) struct Subflow {
     /// Distinguishes this connection from earlier ones with the same path and class.
     pub(crate) generation: u8,
     /// The peer's session instance. Nothing is sent or accepted before it is known.
     pub(crate) peer_instance: Option<u64>,
+    /// Whether the connection may have packets to send.
+    pub(crate) needs_poll: bool,
+    /// Whether the connection may have retransmissions that wait for the pacer.
+    pub(crate) is_throttled: bool,
+    /// Whether the connection is open and has a stream to write to.
+    is_writable: bool,
+    timeout: Timestamp,
+    datagram_sent_at: Timestamp,
     pub(crate) created_at: Timestamp,
     /// When a packet was first sent after the latest one received.
     pub(crate) unanswered_since: Option<Timestamp>,
     pub(crate) sent_chunks: VecDeque<SentChunk>,
     /// The peer's clock in the first report that left the oldest of `sent_chunks` without a receipt.
     pub(crate) stalled_since: Option<Timestamp>,
-    /// Whether the connection may have packets to send.
-    pub(crate) needs_poll: bool,
-    /// Whether the connection may have retransmissions that wait for the pacer.
-    pub(crate) is_throttled: bool,
     local_instance: u64,
     endpoint: Endpoint,
     connection: Connection,
     /// The current stream, and the bytes written to it.
     send_stream: Option<(StreamId, u64)>,
     receive_stream: Option<(StreamId, Reassembler, ChunkParser)>,
-    timeout: Timestamp,
-    datagram_sent_at: Timestamp,
     /// When to send the ping that repairs the ACK timer. In quinn-proto 0.11, an ACK in a handshake
     /// packet stops the timer for 1-RTT packets too, and only a sent 1-RTT ACK lets it start again.
     ack_repair_at: Timestamp,
@@ -137,6 +141,7 @@ impl Subflow {
             stalled_since: None,
             needs_poll: true,
             is_throttled: false,
+            is_writable: false,
             local_instance: settings.local_instance,
             endpoint,
             connection,
@@ -155,7 +160,7 @@ impl Subflow {
     }
 
     pub(crate) fn is_usable(&self) -> bool {
-        self.peer_instance.is_some() && self.send_stream.is_some() && !self.is_closed()
+        self.peer_instance.is_some() && self.is_writable
     }
 
     /// Takes a QUIC packet, and appends what it held to `incoming`.
@@ -163,18 +168,13 @@ impl Subflow {
         &mut self,
         now: Timestamp,
         credentials: &Credentials,
-        packet: &[u8],
+        packet: BytesMut,
         incoming: &mut Vec<Incoming>,
     ) -> Result<(), ProtocolError> {
+        let is_short_header = packet.first().is_some_and(|first| first & LONG_HEADER_BIT == 0);
+        let length = packet.len();
         let instant = credentials.to_instant(now);
-        match self.endpoint.handle(
-            instant,
-            PEER_ADDRESS,
-            None,
-            None,
-            packet.into(),
-            &mut Vec::new(),
-        ) {
+        match self.endpoint.handle(instant, PEER_ADDRESS, None, None, packet, &mut Vec::new()) {
             Some(DatagramEvent::ConnectionEvent(_, event)) => self.connection.handle_event(event),
             Some(DatagramEvent::NewConnection(other)) => self.endpoint.ignore(other),
             Some(DatagramEvent::Response(_)) | None => return Ok(()),
@@ -197,9 +197,8 @@ impl Subflow {
             incoming.push(Incoming::Datagram(datagram));
             has_new_data = true;
         }
-        let is_short_header = packet.first().is_some_and(|first| first & LONG_HEADER_BIT == 0);
-        if !has_new_data && is_short_header && packet.len() > MAX_CONTROL_PACKET {
-            incoming.push(Incoming::Duplicate(packet.len() - self.get_packet_overhead()));
+        if !has_new_data && is_short_header && length > MAX_CONTROL_PACKET {
+            incoming.push(Incoming::Duplicate(length - self.get_packet_overhead()));
         }
         Ok(())
     }
@@ -333,6 +332,7 @@ impl Subflow {
             }
         }
         self.needs_poll = transmit.is_some();
+        self.update_writable();
         self.timeout = self
             .connection
             .poll_timeout()
@@ -347,6 +347,11 @@ impl Subflow {
             let written = self.connection.send_stream(id).write(&self.local_instance.to_be_bytes());
             self.send_stream = written.ok().filter(|&length| length == 8).map(|_| (id, 8));
         }
+        self.update_writable();
+    }
+
+    fn update_writable(&mut self) {
+        self.is_writable = self.send_stream.is_some() && !self.is_closed();
     }
 
     /// Reads the peer's newest stream, and returns whether it had new bytes.

@@ -73,7 +73,7 @@ impl Pair {
             let now = self.now;
             while let Some(entry) = self.in_flight.first_entry().filter(|e| e.key().0 <= now) {
                 let (receiver, path, class, payload) = entry.remove();
-                self.sessions[receiver].handle_packet(now, path, class, &payload);
+                self.sessions[receiver].handle_packet(now, path, class, payload[..].into());
             }
             for (end, session) in self.sessions.iter_mut().enumerate() {
                 for (path, delay) in DELAYS.into_iter().enumerate() {

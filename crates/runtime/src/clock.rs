@@ -49,10 +49,17 @@ impl Timer {
         Ok(Self { descriptor, armed_for: Timestamp::ZERO })
     }
 
-    /// Ensures a wake-up at or before `deadline`, which is later than `now`. A pending earlier
-    /// expiry is kept, because reprogramming the timer costs more than a spurious wake-up.
-    pub(crate) fn arm(&mut self, now: Timestamp, deadline: Timestamp) -> io::Result<()> {
-        if self.armed_for <= now || deadline < self.armed_for {
+    /// Ensures a wake-up at or before `deadline`, which is later than `now`. With
+    /// `keeps_earlier`, a pending earlier expiry is kept, which suits a loop that is about to wake
+    /// up anyway.
+    pub(crate) fn arm(
+        &mut self,
+        now: Timestamp,
+        deadline: Timestamp,
+        keeps_earlier: bool,
+    ) -> io::Result<()> {
+        let is_pending = keeps_earlier && now < self.armed_for && self.armed_for < deadline;
+        if !is_pending && self.armed_for != deadline {
             let boot_time = Duration::from_nanos(deadline.as_nanos() - *PHASE_NANOS as u64);
             let expiration = Expiration::OneShot(boot_time.into());
             self.descriptor.set(expiration, TimerSetTimeFlags::TFD_TIMER_ABSTIME)?;

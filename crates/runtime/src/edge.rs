@@ -221,10 +221,10 @@ impl<G: Edge> Applications<G> for EdgeSockets {
         }
     }
 
-    fn serve_sockets(&mut self, edge: &mut G, batch: &mut ReceiveBatch) {
+    fn serve_sockets(&mut self, edge: &mut G, batch: &mut ReceiveBatch, is_loaded: bool) {
         self.datagrams.serve(edge, &self.raw, batch);
         self.listeners.serve(edge, &self.registry, &mut self.streams);
-        self.streams.serve(edge);
+        self.streams.serve(edge, is_loaded);
         if let Some(tun) = &mut self.tun {
             tun.read_packets(edge, &self.raw);
         }

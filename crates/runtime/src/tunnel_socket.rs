@@ -22,6 +22,11 @@ use crate::worker::Source;
 const KERNEL_BUFFER_SIZE: i32 = 8 << 20;
 /// Queued bytes that trigger a `sendmmsg` call, so that they are still in the L2 cache.
 const FLUSH_THRESHOLD: usize = 128 << 10;
+/// The bytes that one iteration of the event loop reads from a socket. Decrypted data is then
+/// still in the L2 cache when it is sent on, and voice waits for at most about 0.3 ms of work.
+const RECEIVE_BUDGET: usize = 256 << 10;
+/// What a shorter message counts for in [`RECEIVE_BUDGET`], in bytes.
+const MIN_MESSAGE_COST: usize = 1024;
 /// The most entries of an error queue that one iteration of the event loop reads.
 const ERROR_BUDGET: usize = 64;
 /// With `IP_RECVERR`, an ICMP error for any peer fails the next send once, so sends are repeated.
@@ -56,6 +61,8 @@ struct Endpoint {
     socket: Option<Socket>,
     /// The index of `binding.interface` when the socket was opened.
     interface_index: Option<u32>,
+    /// The average size of recent messages, which GRO makes vary from one packet to 64 KiB.
+    message_cost: usize,
     is_readable: bool,
     has_errors: bool,
     is_segmenting: bool,
@@ -72,6 +79,7 @@ impl TunnelSockets {
             binding: binding.clone(),
             socket: None,
             interface_index: None,
+            message_cost: MIN_MESSAGE_COST,
             is_readable: false,
             has_errors: false,
             is_segmenting: true,
@@ -96,34 +104,9 @@ impl TunnelSockets {
         self.endpoints.iter().any(|endpoint| endpoint.is_readable || endpoint.has_errors)
     }
 
-    /// Passes one batch from each readable socket to `gateway`. Returns the number of packets.
-    pub(crate) fn receive(
-        &mut self,
-        gateway: &mut impl Gateway,
-        batch: &mut ReceiveBatch,
-    ) -> usize {
-        let mut packet_count = 0;
-        for endpoint in &mut self.endpoints {
-            let Some(socket) = &endpoint.socket else {
-                (endpoint.is_readable, endpoint.has_errors) = (false, false);
-                continue;
-            };
-            if endpoint.has_errors {
-                endpoint.has_errors = receive_errors(socket, gateway);
-            }
-            if endpoint.is_readable {
-                endpoint.is_readable = batch.receive(socket);
-                let now = get_time();
-                for (received, payload) in batch.iter_mut() {
-                    endpoint.binding.count_packets(received.remote, payload, received.segment_size);
-                    for packet in payload.chunks_mut(received.segment_size) {
-                        gateway.handle_packet(now, endpoint.index / 2, received.remote, packet);
-                        packet_count += 1;
-                    }
-                }
-            }
-        }
-        packet_count
+    /// Passes a bounded amount from each readable socket to `gateway`.
+    pub(crate) fn receive(&mut self, gateway: &mut impl Gateway, batch: &mut ReceiveBatch) {
+        self.endpoints.iter_mut().for_each(|endpoint| endpoint.receive(gateway, batch));
     }
 
     /// Sends everything that `gateway` has scheduled. A packet that the kernel refuses is lost.
@@ -221,6 +204,33 @@ impl Endpoint {
         register_source(registry, &socket, Source::Tunnel(self.index).into(), Interest::READABLE)?;
         (self.socket, self.is_segmenting) = (Some(socket), true);
         Ok(())
+    }
+
+    fn receive(&mut self, gateway: &mut impl Gateway, batch: &mut ReceiveBatch) {
+        let Some(socket) = &self.socket else {
+            (self.is_readable, self.has_errors) = (false, false);
+            return;
+        };
+        if self.has_errors {
+            self.has_errors = receive_errors(socket, gateway);
+        }
+        let mut cost = 0;
+        while self.is_readable && cost < RECEIVE_BUDGET {
+            self.is_readable =
+                batch.receive(socket, (RECEIVE_BUDGET - cost).div_ceil(self.message_cost));
+            let now = get_time();
+            for (received, payload) in batch.iter_mut() {
+                self.binding.count_packets(received.remote, payload, received.segment_size);
+                cost += payload.len().max(MIN_MESSAGE_COST);
+                self.message_cost =
+                    (self.message_cost * 7 + payload.len().max(MIN_MESSAGE_COST)) / 8;
+                for packet in payload.chunks_mut(received.segment_size) {
+                    gateway.handle_packet(now, self.index / 2, received.remote, packet);
+                }
+            }
+            // A call that only cleared an ICMP error counts too.
+            cost += usize::from(self.is_readable) * MIN_MESSAGE_COST;
+        }
     }
 
     fn send<'a>(

@@ -19,6 +19,8 @@ use crate::tunnel_socket::{Binding, TunnelSockets};
 const TICK_INTERVAL: Duration = Duration::from_secs(1);
 /// The most readiness events that one iteration takes from epoll.
 const EVENT_CAPACITY: usize = 256;
+/// The least time between the iterations of a loaded worker. Voice waits half of it on average.
+const MIN_CYCLE: Duration = Duration::from_micros(400);
 
 /// What an epoll token refers to. The payload is an index.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -67,7 +69,7 @@ pub(crate) trait Applications<G> {
     fn set_ready(&mut self, _source: Source, _event: &mio::event::Event) {}
 
     /// Moves a bounded amount of data between the ready sockets and `gateway`.
-    fn serve_sockets(&mut self, _gateway: &mut G, _batch: &mut ReceiveBatch) {}
+    fn serve_sockets(&mut self, _gateway: &mut G, _batch: &mut ReceiveBatch, _is_loaded: bool) {}
 
     /// Acts on `event`, and returns it if it concerns the whole process.
     fn handle_event(&mut self, _gateway: &mut G, event: Event) -> Option<Event> {
@@ -126,6 +128,7 @@ impl WorkerHandle {
 pub(crate) struct EventLoop {
     poll: Poll,
     timer: Timer,
+    cycle: Cycle,
     tunnels: TunnelSockets,
     batch: ReceiveBatch,
     commands: Receiver<Command>,
@@ -141,6 +144,7 @@ impl EventLoop {
         Ok(Self {
             timer: Timer::new(poll.registry(), Source::Wakeup.into())?,
             poll,
+            cycle: Cycle::new(),
             tunnels: TunnelSockets::new(bindings),
             batch: ReceiveBatch::new(batch_size),
             commands,
@@ -180,11 +184,10 @@ impl EventLoop {
                 }
                 gateway.handle_store_event(get_time(), event);
             }
-            if self.tunnels.receive(gateway, &mut self.batch) > 0 {
-                // Datagrams reach their applications before any stream is served.
-                advance_gateway(gateway, applications, store, &mut notify);
-            }
-            applications.serve_sockets(gateway, &mut self.batch);
+            self.tunnels.receive(gateway, &mut self.batch);
+            // Datagrams reach their applications before any stream is served.
+            handle_events(gateway, applications, store, &mut notify);
+            applications.serve_sockets(gateway, &mut self.batch, self.cycle.is_loaded());
             if get_time() >= next_tick {
                 next_tick = get_time() + TICK_INTERVAL;
                 self.tunnels.check_interfaces();
@@ -193,7 +196,10 @@ impl EventLoop {
             if is_stopping {
                 applications.reset_flows(gateway);
             }
-            advance_gateway(gateway, applications, store, &mut notify);
+            gateway.advance(get_time());
+            while handle_events(gateway, applications, store, &mut notify) {
+                gateway.advance(get_time());
+            }
             self.tunnels.transmit(gateway, self.poll.registry());
             if is_stopping {
                 return Ok(());
@@ -224,10 +230,13 @@ impl EventLoop {
     }
 
     fn wait_for_events(&mut self, events: &mut Events, deadline: Timestamp) -> io::Result<()> {
-        let now = get_time();
+        let mut now = get_time();
+        if deadline > now && !self.tunnels.has_input() {
+            now = self.cycle.wait_for_end(now);
+        }
         let is_busy = deadline <= now || self.tunnels.has_input();
         if !is_busy {
-            self.timer.arm(now, deadline)?;
+            self.timer.arm(now, deadline, self.cycle.is_loaded())?;
         }
         let mut timeout = is_busy.then_some(Duration::ZERO);
         // After SIGCONT, epoll reports EINTR. Poll again, so that a clock step is not missed.
@@ -237,27 +246,58 @@ impl EventLoop {
             }
             timeout = Some(Duration::ZERO);
         }
+        self.cycle.start(get_time());
         Ok(())
     }
 }
 
-/// Performs steps 2 and 3 of the call order of [`Gateway`].
-fn advance_gateway<G: Gateway>(
+/// Limits how often a loaded worker wakes up, like a network card's interrupt moderation.
+struct Cycle {
+    started_at: Timestamp,
+    /// The moving average of the time between the starts of iterations.
+    average: Duration,
+}
+
+impl Cycle {
+    fn new() -> Self {
+        Self { started_at: get_time(), average: 4 * MIN_CYCLE }
+    }
+
+    fn start(&mut self, now: Timestamp) {
+        let length = (now - self.started_at).min(8 * MIN_CYCLE);
+        *self = Self { started_at: now, average: (self.average * 31 + length) / 32 };
+    }
+
+    fn is_loaded(&self) -> bool {
+        self.average < 2 * MIN_CYCLE
+    }
+
+    /// Sleeps outside epoll, so that arriving packets cause no wake-up. Returns the time.
+    fn wait_for_end(&self, now: Timestamp) -> Timestamp {
+        let remaining = MIN_CYCLE - (now - self.started_at).min(MIN_CYCLE);
+        if !self.is_loaded() || remaining < MIN_CYCLE / 4 {
+            return now;
+        }
+        std::thread::sleep(remaining);
+        get_time()
+    }
+}
+
+/// Drains the events of `gateway`, and returns whether one of them led to new input for it.
+fn handle_events<G: Gateway>(
     gateway: &mut G,
     applications: &mut impl Applications<G>,
     store: &StoreHandle,
     notify: &mut impl FnMut(Notice),
-) {
-    let mut has_input = true;
-    while std::mem::take(&mut has_input) {
-        gateway.advance(get_time());
-        while let Some(event) = gateway.poll_event() {
-            has_input |= matches!(event, Event::Datagram { .. } | Event::FlowOpened { .. });
-            match applications.handle_event(gateway, event) {
-                Some(Event::Store(request)) => store.submit(request),
-                Some(event) => notify(Notice::Event(event)),
-                None => {}
-            }
+) -> bool {
+    let mut has_input = false;
+    while let Some(event) = gateway.poll_event() {
+        has_input |= matches!(event, Event::Datagram { .. } | Event::FlowOpened { .. });
+        match applications.handle_event(gateway, event) {
+            Some(Event::Store(request)) => store.submit(request),
+            Some(event) => notify(Notice::Event(event)),
+            None => {}
         }
     }
+    has_input
 }

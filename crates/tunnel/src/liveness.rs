@@ -89,8 +89,9 @@ impl Liveness {
         self.timeout
     }
 
-    pub(crate) fn set_keepalive(&mut self, keepalive: Duration) {
-        self.keepalive = Some(keepalive);
+    /// Returns whether the interval has changed.
+    pub(crate) fn set_keepalive(&mut self, keepalive: Duration) -> bool {
+        self.keepalive.replace(keepalive) != Some(keepalive)
     }
 
     /// Records a sent packet that needs feedback.

@@ -12,7 +12,7 @@ use crate::handshake::SessionKeys;
 use crate::liveness::Liveness;
 use crate::mtu::MtuSearch;
 use crate::queue::{ClassQueues, Priority};
-use crate::receiver::{FeedbackCollector, MAX_FEEDBACK_DELAY};
+use crate::receiver::FeedbackCollector;
 use crate::replay::{ReplayWindow, expand_counter};
 use crate::tunnel::{Batch, TunnelKind};
 
@@ -21,6 +21,10 @@ use crate::tunnel::{Batch, TunnelKind};
 const REALTIME_HOLD: Duration = Duration::from_secs(2);
 /// The padding, in bytes, that a packet on an uplink may get to join a GSO batch.
 const MAX_UPLINK_PADDING: usize = 24;
+
+/// The longest time that a QUIC ACK waits on an uplink for another packet to share: the interval
+/// between voice packets.
+const MAX_ACK_WAIT: Duration = Duration::from_millis(20);
 
 /// The delay, in seconds, that a busy event loop adds without being overloaded.
 const SCHEDULING_DELAY: f64 = 0.003;
@@ -56,6 +60,10 @@ pub struct Path {
     liveness: Liveness,
     mtu: MtuSearch,
     queues: ClassQueues,
+    /// When the queued frames must leave.
+    send_at: Timestamp,
+    /// The first timer of `liveness` and `mtu`, so that a packet need not read their state.
+    check_at: Timestamp,
     sent_sequence: u64,
     reported_sequence: u64,
     /// Whether a queued frame needs feedback.
@@ -87,6 +95,8 @@ impl Path {
             liveness: Liveness::new(now),
             mtu: MtuSearch::new(MAX_UDP_PAYLOAD + 28 - address.get_header_length()),
             queues: ClassQueues::default(),
+            send_at: Timestamp::MAX,
+            check_at: Timestamp::ZERO,
             sent_sequence: 0,
             reported_sequence: 0,
             is_eliciting: false,
@@ -145,7 +155,9 @@ impl Path {
 
     /// Makes this the active end, which pings the path when it has been idle for `interval`.
     pub fn set_keepalive(&mut self, interval: Duration) {
-        self.liveness.set_keepalive(interval);
+        if self.liveness.set_keepalive(interval) {
+            self.update_check_time();
+        }
     }
 
     /// Adds the queue delay of the next leg to the next feedback, so that the sender's signal covers
@@ -167,7 +179,7 @@ impl Path {
 
     /// Queues an unreliable message of at most `MAX_INNER_PACKET` bytes.
     pub fn send_message(&mut self, message: &[u8]) -> Result<(), DropCause> {
-        self.is_eliciting = true;
+        (self.is_eliciting, self.send_at) = (true, Timestamp::ZERO);
         self.queues.push(Priority::Urgent, &Frame::Message(message), self.get_frame_capacity())
     }
 
@@ -179,8 +191,15 @@ impl Path {
         packet: &[u8],
     ) -> Result<(), DropCause> {
         self.record_relay(now, header);
-        (self.is_eliciting, self.has_relayed) = (true, true);
+        self.is_eliciting = true;
+        if !std::mem::replace(&mut self.has_relayed, true) {
+            self.update_check_time();
+        }
         let priority = Priority::for_relay(header.class, packet.len());
+        let can_wait =
+            header.deferrable && priority == Priority::Short && self.kind == TunnelKind::Uplinks;
+        self.send_at =
+            self.send_at.min(if can_wait { now + MAX_ACK_WAIT } else { Timestamp::ZERO });
         self.queues.push(priority, &Frame::Relay(header, packet), self.get_frame_capacity())
     }
 
@@ -188,7 +207,7 @@ impl Path {
         PathSignal {
             state: self.liveness.get_state(now),
             is_in_doubt: self.is_in_doubt(),
-            feedback_interval: self.get_feedback_interval().as_secs_f32(),
+            feedback_interval: self.collector.predict_interval(self.estimator.get_average_rate()),
             time_to_drain: self.estimator.get_time_to_drain(now, self.liveness.is_active_end()),
             max_inner_packet: (self.get_frame_capacity() - RELAY_HEADER_LENGTH) as u16,
             ..self.estimator.make_signal(now, now < self.realtime_until)
@@ -198,6 +217,7 @@ impl Path {
     pub(crate) fn set_address(&mut self, address: PathAddress) {
         if address.get_header_length() != self.address.get_header_length() {
             self.mtu = MtuSearch::new(MAX_UDP_PAYLOAD + 28 - address.get_header_length());
+            self.update_check_time();
         }
         self.address = address;
     }
@@ -237,20 +257,29 @@ impl Path {
         }
         self.reported_sequence = sequence;
         self.estimator.handle_feedback(now, feedback, delay);
+        self.collector.set_base_rtt(self.get_base_rtt());
         if !self.is_up() {
             self.estimator.clear_loss();
         }
         let rtt = self.estimator.get_rtt_bound().unwrap_or_default();
         self.liveness.record_progress(now, sequence, rtt, self.estimator.get_jitter());
         self.mtu.handle_feedback(now, feedback.max_size.into(), self.liveness.get_timeout());
+        self.update_check_time();
         true
     }
 
     /// Runs the timers, and returns whether the path has just failed or come into doubt.
     pub(crate) fn handle_timeout(&mut self, now: Timestamp) -> bool {
+        if now < self.check_at {
+            return false;
+        }
         let has_changed = self.liveness.check_deadline(now);
-        if !self.is_eliciting && now >= self.liveness.get_ping_time() {
-            self.send_ping();
+        if now >= self.liveness.get_ping_time() {
+            if self.is_eliciting {
+                self.send_at = Timestamp::ZERO;
+            } else {
+                self.send_ping();
+            }
         }
         if self.can_probe_mtu() && self.probe_size.is_none() {
             self.probe_size = self.mtu.poll_probe(now, self.liveness.get_timeout());
@@ -259,18 +288,13 @@ impl Path {
                 self.send_ping();
             }
         }
+        self.update_check_time();
         has_changed
     }
 
-    pub(crate) fn poll_timeout(&self) -> Timestamp {
-        let probe_at =
-            if self.can_probe_mtu() { self.mtu.get_probe_time() } else { Timestamp::MAX };
-        let feedback_at = self.collector.get_deadline(self.get_feedback_interval());
-        self.liveness
-            .get_deadline()
-            .min(self.liveness.get_ping_time())
-            .min(probe_at)
-            .min(feedback_at)
+    /// When the path's next timer expires.
+    pub fn poll_timeout(&self) -> Timestamp {
+        self.collector.get_deadline().min(self.send_at).min(self.check_at)
     }
 
     pub(crate) fn poll_transmit(
@@ -279,17 +303,17 @@ impl Path {
         keys: &SessionKeys,
         buffer: &mut Vec<u8>,
     ) -> Option<Batch> {
-        let interval = self.get_feedback_interval();
-        let has_small_packet =
-            self.queues.has_frames(Priority::Urgent) || self.queues.has_frames(Priority::Short);
-        if now >= self.collector.get_deadline(interval)
-            || (has_small_packet && self.collector.can_piggyback(now, interval))
+        if now >= self.collector.get_deadline()
+            || (now >= self.send_at && self.collector.can_piggyback(now))
         {
             let feedback = self.collector.take_feedback(now);
             self.push_signalling(&Frame::Feedback(feedback));
         }
         let start = buffer.len();
-        let segment_size = if self.queues.is_empty() {
+        if self.queues.is_empty() {
+            self.send_at = Timestamp::MAX;
+        }
+        let segment_size = if now < self.send_at {
             let size = self.probe_size.take()?;
             let frames = |_: &mut ClassQueues, buffer: &mut Vec<u8>| Frame::Ping.encode(buffer);
             self.write_packet(now, keys, size, buffer, frames);
@@ -316,6 +340,7 @@ impl Path {
         if self.is_eliciting {
             self.liveness.record_sent(now, self.sent_sequence + 1);
             self.mtu.record_sent(now, segment_size);
+            self.update_check_time();
         }
         let lengths = plan.get_lengths();
         for (index, &length) in lengths.iter().enumerate() {
@@ -353,8 +378,16 @@ impl Path {
     fn push_signalling(&mut self, frame: &Frame<'_>) {
         let is_urgent = self.queues.has_frames(Priority::Urgent);
         let priority = if is_urgent { Priority::Urgent } else { Priority::Short };
+        self.send_at = Timestamp::ZERO;
         // A full queue already holds packets that serve the same purpose.
         let _ = self.queues.push(priority, frame, self.get_frame_capacity());
+    }
+
+    fn update_check_time(&mut self) {
+        let probe_at =
+            if self.can_probe_mtu() { self.mtu.get_probe_time() } else { Timestamp::MAX };
+        self.check_at =
+            self.liveness.get_deadline().min(self.liveness.get_ping_time()).min(probe_at);
     }
 
     fn can_probe_mtu(&self) -> bool {
@@ -363,11 +396,5 @@ impl Path {
 
     fn get_frame_capacity(&self) -> usize {
         self.mtu.get_size() - DATA_OVERHEAD
-    }
-
-    /// Half the base RTT, so that feedback adds little to the control loop.
-    fn get_feedback_interval(&self) -> Duration {
-        let base_rtt = Duration::from_nanos((self.estimator.get_base_rtt() * 1e9) as u64);
-        (base_rtt / 2).clamp(Duration::from_millis(2), MAX_FEEDBACK_DELAY)
     }
 }

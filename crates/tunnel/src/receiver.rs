@@ -10,6 +10,11 @@ const LARGE_PACKET: usize = 1000;
 /// The longest wait before feedback. It exceeds the 20 ms between voice packets, so that during a
 /// call feedback needs no packet of its own.
 pub(crate) const MAX_FEEDBACK_DELAY: Duration = Duration::from_millis(25);
+const MIN_FEEDBACK_DELAY: Duration = Duration::from_millis(2);
+
+/// Feedback leaves before `MAX_FEEDBACK_DELAY` only if it reports this many large packets. A
+/// packet of its own costs a hub as much as relaying four.
+const BUSY_PACKET_COUNT: u32 = 16;
 
 #[derive(Default)]
 pub(crate) struct FeedbackCollector {
@@ -20,12 +25,26 @@ pub(crate) struct FeedbackCollector {
     unreported_since: Option<Timestamp>,
     unreported_large_count: u32,
     is_requested: bool,
+    /// The wait on a busy path, if it is above `MIN_FEEDBACK_DELAY`.
+    busy_wait: Duration,
     sent_at: Timestamp,
     /// The queue delay that packets meet after this end, in microseconds.
     pub(crate) onward_delay: u32,
 }
 
 impl FeedbackCollector {
+    /// A busy path reports after half the base RTT, so that feedback adds little to the control loop.
+    pub(crate) fn set_base_rtt(&mut self, base_rtt: Duration) {
+        self.busy_wait = (base_rtt / 2).min(MAX_FEEDBACK_DELAY);
+    }
+
+    /// The time between the peer's reports, in seconds, if this end sends `rate` bytes per second.
+    pub(crate) fn predict_interval(&self, rate: f64) -> f32 {
+        let fill_time = f64::from(BUSY_PACKET_COUNT) * 1500.0 / rate.max(1.0);
+        let busy_wait = self.busy_wait.max(MIN_FEEDBACK_DELAY);
+        fill_time.clamp(busy_wait.as_secs_f64(), MAX_FEEDBACK_DELAY.as_secs_f64()) as f32
+    }
+
     /// Records a packet. `newest` is its sequence number, if that is the highest so far.
     pub(crate) fn record_packet(
         &mut self,
@@ -63,19 +82,26 @@ impl FeedbackCollector {
         self.is_requested = true;
     }
 
-    /// When feedback must leave. `interval` applies while the path is busy.
-    pub(crate) fn get_deadline(&self, interval: Duration) -> Timestamp {
+    /// When feedback must leave.
+    pub(crate) fn get_deadline(&self) -> Timestamp {
         match self.unreported_since {
             None => Timestamp::MAX,
             Some(since) if self.is_requested => since,
-            Some(since) if self.unreported_large_count >= 4 => since + interval,
-            Some(since) => since + MAX_FEEDBACK_DELAY,
+            Some(since) => since + self.get_wait(),
         }
     }
 
     /// Whether feedback is worth adding to a packet that leaves anyway.
-    pub(crate) fn can_piggyback(&self, now: Timestamp, interval: Duration) -> bool {
-        self.unreported_since.is_some() && now - self.sent_at >= interval / 2
+    pub(crate) fn can_piggyback(&self, now: Timestamp) -> bool {
+        self.unreported_since.is_some() && now - self.sent_at >= self.get_wait() * 2 / 3
+    }
+
+    fn get_wait(&self) -> Duration {
+        if self.unreported_large_count >= BUSY_PACKET_COUNT {
+            self.busy_wait.max(MIN_FEEDBACK_DELAY)
+        } else {
+            MAX_FEEDBACK_DELAY
+        }
     }
 
     pub(crate) fn take_feedback(&mut self, now: Timestamp) -> Feedback {
@@ -89,6 +115,7 @@ impl FeedbackCollector {
         *self = Self {
             report: Feedback { max_size: 0, ..self.report },
             sent_at: now,
+            busy_wait: self.busy_wait,
             ..Self::default()
         };
         feedback

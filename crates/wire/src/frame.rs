@@ -20,7 +20,7 @@ const FEEDBACK: u8 = 2;
 const MESSAGE: u8 = 3;
 const FIRST_FRAGMENT: u8 = 4;
 const LAST_FRAGMENT: u8 = 5;
-/// The low five bits hold the real-time flag, the class and the path.
+/// The low six bits hold the deferrable flag, the real-time flag, the class and the path.
 const RELAY: u8 = 0x80;
 
 /// One frame. A zero byte starts padding, which extends to the end of the packet.
@@ -56,6 +56,9 @@ pub struct RelayHeader {
     pub class: Class,
     /// Whether the packet holds a real-time datagram.
     pub realtime: bool,
+    /// Whether no application waits for the packet: it holds only QUIC ACKs, or stream data that
+    /// more data follows. A gateway may then hold it briefly, to handle it together with others.
+    pub deferrable: bool,
 }
 
 /// A receiver's report. Counters are cumulative, and counters and clocks wrap at 2^32.
@@ -110,8 +113,9 @@ impl<'a> Frame<'a> {
                 buffer.extend(id.to_be_bytes());
                 payload
             }
-            Self::Relay(RelayHeader { peer, path, class, realtime }, payload) => {
-                buffer.push(RELAY | u8::from(realtime) << 4 | (class as u8) << 2 | path as u8);
+            Self::Relay(RelayHeader { peer, path, class, realtime, deferrable }, payload) => {
+                let flags = u8::from(deferrable) << 5 | u8::from(realtime) << 4;
+                buffer.push(RELAY | flags | (class as u8) << 2 | path as u8);
                 buffer.extend(peer.0.to_be_bytes());
                 payload
             }
@@ -134,13 +138,14 @@ impl<'a> Frame<'a> {
                 let id = u16::from_be_bytes([a, b]);
                 Some((Self::Fragment { id, last: kind == LAST_FRAGMENT, payload }, rest))
             }
-            [kind @ RELAY..=0x9f, a, b, c, d, ref rest @ ..] => {
+            [kind @ RELAY..=0xbf, a, b, c, d, ref rest @ ..] => {
                 let (payload, rest) = split_payload(rest)?;
                 let header = RelayHeader {
                     peer: GatewayId(u32::from_be_bytes([a, b, c, d])),
                     path: usize::from(kind & 3),
                     class: Class::ALL[usize::from(kind >> 2 & 3)],
                     realtime: kind & 0x10 != 0,
+                    deferrable: kind & 0x20 != 0,
                 };
                 Some((Self::Relay(header, payload), rest))
             }
@@ -161,8 +166,13 @@ mod tests {
 
     #[test]
     fn frames_round_trip_and_truncation_is_an_error() {
-        let header =
-            RelayHeader { peer: GatewayId(5), path: 2, class: Class::Bulk, realtime: true };
+        let header = RelayHeader {
+            peer: GatewayId(5),
+            path: 2,
+            class: Class::Bulk,
+            realtime: true,
+            deferrable: true,
+        };
         for frame in [
             Frame::Feedback(Feedback { large_delays: Some((-3, 4)), ..Feedback::default() }),
             Frame::Message(b"message"),

@@ -20,7 +20,7 @@ impl Hub {
         source: PathAddress,
         packet: &mut [u8],
     ) -> Result<(), DropCause> {
-        let shop = self.shops.touch(index);
+        let shop = &mut self.shops.peers[index];
         let (shop_id, state) = (shop.key, &mut shop.state);
         let (mut messages, mut onward_delay) = (Vec::new(), Duration::ZERO);
         shop.tunnel.handle_packet(now, header, Some(source), packet, |item| {
@@ -46,12 +46,14 @@ impl Hub {
             result.unwrap_or_else(|cause| self.drops.record(cause));
         })?;
         state.received_at = now;
-        if !onward_delay.is_zero()
-            && let Some(path) = shop.tunnel.get_path_mut(header.path)
-        {
-            path.set_onward_delay(onward_delay);
+        if let Some(path) = shop.tunnel.get_path_mut(header.path) {
+            if !onward_delay.is_zero() {
+                path.set_onward_delay(onward_delay);
+            }
+            self.shops.agenda.set_timer(index, path.poll_timeout());
         }
         for message in messages {
+            self.shops.agenda.mark_ready(index);
             self.handle_shop_message(now, index, header.path, message);
         }
         Ok(())

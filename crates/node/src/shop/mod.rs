@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use nestgate_proxy::Side;
 use nestgate_tunnel::{PathAddress, Received};
-use nestgate_wire::frame::RelayHeader;
 use nestgate_wire::packet::Packet;
 use nestgate_wire::{
     Attachment, Class, DropCause, DropCounters, GatewayId, MAX_PATHS, PathSignal, PathState, Role,
@@ -210,13 +209,11 @@ impl Shop {
         let (mut messages, mut signal) = (Vec::new(), None);
         link.dialer.handle_packet(now, &self.identity, source, bytes, |path, item| {
             let result = match item {
-                Received::Relay(header, payload) => {
-                    self.sessions.find_index(header.peer).ok_or(DropCause::NoRoute).map(|index| {
-                        self.sessions.update(index, |peer| {
-                            peer.session.handle_packet(now, header.path, header.class, payload)
-                        });
-                    })
-                }
+                Received::Relay(header, payload) => self
+                    .sessions
+                    .find_index(header.peer)
+                    .ok_or(DropCause::NoRoute)
+                    .map(|index| self.sessions.receive_packet(now, index, header, payload)),
                 Received::Message(bytes) => {
                     Message::parse(bytes).map(|message| messages.push(message))
                 }
@@ -297,12 +294,7 @@ impl Gateway for Shop {
                 packet.class,
                 packet.payload.len(),
             );
-            let header = RelayHeader {
-                peer: connector,
-                path: packet.path,
-                class: packet.class,
-                realtime: packet.realtime,
-            };
+            let header = packet.make_header(connector);
             let path = dialer.as_mut().and_then(|dialer| dialer.get_path_mut(packet.path));
             if let Err(cause) = path
                 .ok_or(DropCause::NoRoute)

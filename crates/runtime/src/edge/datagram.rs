@@ -281,7 +281,7 @@ impl Datagrams {
     ) {
         let Some(socket) = self.sockets.get_mut(index) else { return };
         let step_count = self.wall_clock.get_step_count();
-        socket.is_queued = batch.receive(&socket.socket);
+        socket.is_queued = batch.receive(&socket.socket, usize::MAX);
         self.wall_clock.detect_step();
         let has_valid_stamps = socket.step_count == self.wall_clock.get_step_count();
         if socket.is_queued {

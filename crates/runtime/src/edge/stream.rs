@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 use std::io::{self, IoSlice, Read};
 use std::net::Shutdown;
+use std::ops::Range;
 use std::time::Duration;
 
 use mio::{Interest, Registry};
@@ -21,11 +22,18 @@ use crate::worker::Source;
 /// Bytes per kernel buffer, which the kernel doubles: 2 Gbit/s at 2 ms of LAN round-trip time.
 const KERNEL_BUFFER_SIZE: i32 = 512 << 10;
 /// The most bytes that one turn of a stream moves in each direction.
-const TURN_SIZE: usize = 128 << 10;
+const TURN_SIZE: usize = 256 << 10;
 /// The time after which an iteration of the event loop gives no more turns to streams.
-const ITERATION_BUDGET: Duration = Duration::from_micros(200);
+const ITERATION_BUDGET: Duration = Duration::from_micros(400);
 /// The first and the longest interval between checks for the application's TCP acknowledgement.
 const CONFIRM_INTERVALS: [Duration; 2] = [Duration::from_millis(2), Duration::from_millis(64)];
+/// A loaded worker reads a slow one-way stream at this interval, so that its bytes cross the hub in
+/// larger batches.
+const SLOW_READ_INTERVAL: Duration = Duration::from_millis(40);
+/// The lengths of a read, in bytes, that mark a stream as slow: from two packets to 4 Mbit/s.
+const SLOW_READ_LENGTHS: Range<usize> = 2800..20_000;
+/// A stream is one-way after this many bytes without an answer, which no payment reaches.
+const ONE_WAY_LENGTH: usize = 256 << 10;
 /// Detects a LAN device that lost power within about two minutes.
 const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
     .with_time(Duration::from_secs(60))
@@ -49,7 +57,7 @@ pub(super) struct Streams {
     ready: VecDeque<usize>,
     /// Streams that used up their last turn.
     backlogged: VecDeque<usize>,
-    confirm_timers: BinaryHeap<Reverse<(Timestamp, usize)>>,
+    timers: BinaryHeap<Reverse<(Timestamp, usize)>>,
     buffer: Vec<u8>,
 }
 
@@ -61,12 +69,19 @@ struct Stream {
     is_readable: bool,
     is_writable: bool,
     has_error: bool,
+    /// Whether a short read can leave input behind: an end of stream, or data after an urgent mark.
+    needs_full_drain: bool,
     has_read_end: bool,
     has_written_end: bool,
     /// Sequence numbers written and confirmed. As in TCP, the end of stream counts as one.
     written: u64,
     confirmed: u64,
-    confirm_at: Option<Timestamp>,
+    /// The bytes read since the last write.
+    unanswered_length: usize,
+    /// The socket is not read before this.
+    read_at: Timestamp,
+    /// The time of this stream's valid entry in `timers`.
+    timer: Option<Timestamp>,
     confirm_interval: Duration,
 }
 
@@ -77,7 +92,7 @@ impl Streams {
             indexes: FxHashMap::default(),
             ready: VecDeque::new(),
             backlogged: VecDeque::new(),
-            confirm_timers: BinaryHeap::new(),
+            timers: BinaryHeap::new(),
             buffer: vec![0; TURN_SIZE],
         }
     }
@@ -92,7 +107,12 @@ impl Streams {
     ) -> io::Result<()> {
         let entry = self.streams.vacant_entry();
         let token = Source::Stream(entry.key()).into();
-        register_source(registry, &socket, token, Interest::READABLE | Interest::WRITABLE)?;
+        register_source(
+            registry,
+            &socket,
+            token,
+            Interest::READABLE | Interest::WRITABLE | Interest::PRIORITY,
+        )?;
         self.indexes.insert(flow, entry.key());
         entry.insert(Stream {
             flow,
@@ -102,11 +122,14 @@ impl Streams {
             is_readable: is_connected,
             is_writable: is_connected,
             has_error: false,
+            needs_full_drain: false,
             has_read_end: false,
             has_written_end: false,
             written: 0,
             confirmed: 0,
-            confirm_at: None,
+            unanswered_length: 0,
+            read_at: Timestamp::ZERO,
+            timer: None,
             confirm_interval: CONFIRM_INTERVALS[0],
         });
         self.schedule_flow(flow);
@@ -129,6 +152,7 @@ impl Streams {
         stream.has_error |= event.is_error();
         stream.is_connected |= event.is_writable() && !event.is_error();
         stream.is_readable |= event.is_readable() || event.is_read_closed();
+        stream.needs_full_drain |= event.is_read_closed() || event.is_priority();
         stream.is_writable |= event.is_writable();
         self.schedule_stream(index);
     }
@@ -143,18 +167,18 @@ impl Streams {
         if !self.ready.is_empty() || !self.backlogged.is_empty() {
             return Timestamp::ZERO;
         }
-        self.confirm_timers.peek().map_or(Timestamp::MAX, |Reverse((time, _))| *time)
+        self.timers.peek().map_or(Timestamp::MAX, |Reverse((time, _))| *time)
     }
 
     /// Gives turns to streams for at most [`ITERATION_BUDGET`].
-    pub(super) fn serve(&mut self, edge: &mut impl Edge) {
+    pub(super) fn serve(&mut self, edge: &mut impl Edge, is_loaded: bool) {
         let start = get_time();
-        while let Some(&Reverse((time, index))) = self.confirm_timers.peek()
+        while let Some(&Reverse((time, index))) = self.timers.peek()
             && time <= start
         {
-            self.confirm_timers.pop();
+            self.timers.pop();
             if let Some(stream) = self.streams.get_mut(index)
-                && stream.confirm_at.take_if(|expected| *expected == time).is_some()
+                && stream.timer.take_if(|expected| *expected == time).is_some()
             {
                 stream.confirm_interval = (stream.confirm_interval * 4).min(CONFIRM_INTERVALS[1]);
                 self.schedule_stream(index);
@@ -166,7 +190,7 @@ impl Streams {
         while now - start < ITERATION_BUDGET
             && let Some(index) = self.ready.pop_front().or_else(|| self.backlogged.pop_front())
         {
-            self.serve_stream(edge, now, index);
+            self.serve_stream(edge, now, index, is_loaded);
             now = get_time();
         }
     }
@@ -177,8 +201,15 @@ impl Streams {
         }
     }
 
-    fn serve_stream(&mut self, edge: &mut impl Edge, now: Timestamp, index: usize) {
+    fn serve_stream(
+        &mut self,
+        edge: &mut impl Edge,
+        now: Timestamp,
+        index: usize,
+        is_loaded: bool,
+    ) {
         let Some(stream) = self.streams.get_mut(index) else { return };
+        let unanswered_length = stream.unanswered_length;
         match stream.transfer(edge, now, &mut self.buffer) {
             Ok(has_more) => stream.is_queued = has_more,
             Err(error) => {
@@ -193,12 +224,23 @@ impl Streams {
                 return edge.reset_flow(now, flow, reason);
             }
         }
+        let read_length = stream.unanswered_length.saturating_sub(unanswered_length);
+        if is_loaded
+            && !stream.is_readable
+            && unanswered_length >= ONE_WAY_LENGTH
+            && SLOW_READ_LENGTHS.contains(&read_length)
+        {
+            stream.read_at = now + SLOW_READ_INTERVAL;
+        }
+        let confirm_at = (stream.confirmed < stream.written).then(|| now + stream.confirm_interval);
+        let read_at = (stream.is_readable && now < stream.read_at).then_some(stream.read_at);
         if stream.is_queued {
             self.backlogged.push_back(index);
-        } else if stream.confirmed < stream.written && stream.confirm_at.is_none() {
-            let time = now + stream.confirm_interval;
-            stream.confirm_at = Some(time);
-            self.confirm_timers.push(Reverse((time, index)));
+        } else if let Some(time) = confirm_at.into_iter().chain(read_at).min()
+            && stream.timer.is_none_or(|armed_for| time < armed_for)
+        {
+            stream.timer = Some(time);
+            self.timers.push(Reverse((time, index)));
         }
     }
 }
@@ -256,6 +298,7 @@ impl Stream {
 
     fn add_written(&mut self, length: usize) {
         self.written += length as u64;
+        (self.unanswered_length, self.read_at) = (0, Timestamp::ZERO);
         self.confirm_interval = CONFIRM_INTERVALS[0];
     }
 
@@ -281,7 +324,10 @@ impl Stream {
         buffer: &mut [u8],
     ) -> io::Result<bool> {
         let mut budget = buffer.len();
-        while self.is_readable && !self.has_read_end {
+        while self.is_readable
+            && !self.has_read_end
+            && (now >= self.read_at || self.needs_full_drain)
+        {
             if budget == 0 {
                 return Ok(true);
             }
@@ -297,6 +343,9 @@ impl Stream {
                 Ok(length) => {
                     edge.write_stream(now, self.flow, &buffer[..length]);
                     budget -= length;
+                    self.unanswered_length = self.unanswered_length.saturating_add(length);
+                    // A short read has emptied the socket, and epoll reports further data.
+                    self.is_readable = length == capacity || self.needs_full_drain;
                 }
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => self.is_readable = false,
                 Err(error) => return Err(error),

@@ -27,7 +27,6 @@ type ControlBuffer = [u64; 16];
 pub(crate) struct ReceiveBatch {
     buffers: Vec<u8>,
     received: Vec<Received>,
-    capacity: usize,
 }
 
 /// The metadata of one datagram or GRO batch.
@@ -50,15 +49,17 @@ impl ReceiveBatch {
     pub(crate) fn new(capacity: usize) -> Self {
         let capacity = capacity.min(MAX_RECEIVE_BATCH_SIZE);
         let buffers = vec![0; capacity * BUFFER_SIZE];
-        Self { buffers, received: Vec::with_capacity(capacity), capacity }
+        Self { buffers, received: Vec::with_capacity(capacity) }
     }
 
-    /// Replaces the content with queued datagrams. Returns whether the socket may hold more.
-    pub(crate) fn receive(&mut self, socket: &Socket) -> bool {
+    /// Replaces the content with at most `max_count` queued messages. Returns whether the socket
+    /// may hold more.
+    pub(crate) fn receive(&mut self, socket: &Socket, max_count: usize) -> bool {
         self.received.clear();
-        let buffers = self.buffers.chunks_exact_mut(BUFFER_SIZE);
+        let buffers = self.buffers.chunks_exact_mut(BUFFER_SIZE).take(max_count);
+        let capacity = buffers.len();
         match receive_messages(socket, buffers, 0, |received| self.received.push(received)) {
-            Ok(count) => count == self.capacity,
+            Ok(count) => count == capacity,
             // Any other error is the pending error of an ICMP message, which the call has cleared.
             Err(error) => error.kind() != io::ErrorKind::WouldBlock,
         }
