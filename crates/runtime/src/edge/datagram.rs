@@ -36,6 +36,10 @@ const WRITE_ALLOWANCE: Duration = Duration::from_millis(1);
 const MAX_HELD_DATAGRAMS: usize = 1024;
 /// How often held datagrams are tried again.
 const RETRY_INTERVAL: Duration = Duration::from_millis(1);
+/// The socket of a closed flow refuses each datagram for this long. Afterwards the application gets
+/// only the kernel's rate-limited port-unreachable errors.
+const LINGER_TIME: Duration = Duration::from_secs(3);
+const MAX_LINGERING_SOCKETS: usize = 4096;
 
 /// A datagram for a local application.
 pub(super) struct Delivery {
@@ -60,6 +64,8 @@ pub(super) struct Datagrams {
     /// Datagrams whose next hop has no link-layer address yet, in their order.
     held: VecDeque<Delivery>,
     retry_at: Timestamp,
+    /// The connected sockets of closed flows, with the times at which they are closed.
+    lingering: VecDeque<(Timestamp, usize)>,
 }
 
 struct DatagramSocket {
@@ -107,6 +113,7 @@ impl Datagrams {
             neighbors: Neighbors::open(options.get_mark())?,
             held: VecDeque::new(),
             retry_at: Timestamp::ZERO,
+            lingering: VecDeque::new(),
         })
     }
 
@@ -161,7 +168,10 @@ impl Datagrams {
             self.handles.remove(&flow.addresses);
         }
         if let Route::Connected(index) = flow.route {
-            self.sockets.remove(index);
+            self.lingering.push_back((get_time() + LINGER_TIME, index));
+            if self.lingering.len() > MAX_LINGERING_SOCKETS {
+                self.close_lingering_socket(Timestamp::MAX);
+            }
         }
     }
 
@@ -179,6 +189,7 @@ impl Datagrams {
 
     pub(super) fn handle_tick(&mut self) {
         self.neighbors.remove_expired(get_time());
+        while self.close_lingering_socket(get_time()) {}
     }
 
     pub(super) fn poll_timeout(&self) -> Timestamp {
@@ -253,6 +264,12 @@ impl Datagrams {
         if let Some(Flow { addresses, .. }) = self.flows.get(&flow) {
             raw.report_datagram(addresses.application, addresses.gateway, length, head);
         }
+    }
+
+    /// Closes the oldest lingering socket if it is due at `now`, and returns whether it did.
+    fn close_lingering_socket(&mut self, now: Timestamp) -> bool {
+        let due = self.lingering.pop_front_if(|(close_at, _)| *close_at <= now);
+        due.map(|(_, index)| self.sockets.remove(index)).is_some()
     }
 
     fn insert_socket(
