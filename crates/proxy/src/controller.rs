@@ -7,11 +7,8 @@
 //! bytes queued in all, however many of its paths cross a bottleneck.
 
 use std::ops::Range;
-mod alternatives;
-
 use std::time::Duration;
 
-use nestgate_wire::variant::get_choice;
 use nestgate_wire::{PathSignal, Timestamp};
 
 use crate::foreign_queue::{ForeignQueue, Observation};
@@ -84,7 +81,6 @@ pub(crate) struct PathController {
     drain: Range<Timestamp>,
     /// Until one loop delay after this, samples show a reduced rate and not the capacity.
     disturbed_until: Timestamp,
-    alternative: alternatives::AlternativeState,
 }
 
 impl Default for PathController {
@@ -103,7 +99,6 @@ impl Default for PathController {
             loss: LossClassifier::default(),
             drain: Range::default(),
             disturbed_until: Timestamp::ZERO,
-            alternative: Default::default(),
         }
     }
 }
@@ -135,7 +130,6 @@ impl PathController {
     ) {
         let is_sample = signal.sample_interval > 0.0 && self.signal.is_up() && signal.is_up();
         self.signal = signal;
-        let total_rate = if get_choice("subflows") == "independent" { 0.0 } else { total_rate };
         self.foreign.limit_delay(f64::from(signal.queue_delay));
 
         let shop_rate = total_rate.max(self.estimate) / f64::from(signal.weight).max(0.01);
@@ -144,18 +138,10 @@ impl PathController {
                 * self.loss.get_budget_factor();
         if is_sample {
             self.loss.observe(now, &signal, self.get_loop_delay());
-            // Both need the queue delay, which marks do not carry.
-            let has_delay = get_choice("rule") != "marks";
-            if has_delay {
-                self.update_caution();
-            }
+            self.update_caution();
             self.schedule_drain(now, backlog);
-            if !self.update_alternative(now, backlog) {
-                self.update_estimate(now, backlog);
-            }
-            if has_delay {
-                self.check_foreign_queue(now);
-            }
+            self.update_estimate(now, backlog);
+            self.check_foreign_queue(now);
         }
         tracing::trace!(
             base_rtt = signal.base_rtt,
@@ -185,14 +171,13 @@ impl PathController {
         let window = (self.estimate * (window_time - queue + self.target)).max(floor * window_time);
         // Above this queue delay, voice and payments themselves overload the path.
         let priority_gain = if queue < self.target + 0.040 { 1.25 } else { 1.0 + correction };
-        let allowance = Allowance {
+        Allowance {
             rate: rate.max(floor).max(MIN_RATE),
             priority_rate: (self.estimate * priority_gain).max(MIN_PRIORITY_RATE),
             window: window + 2.0 * ALPHA,
             pause: (self.drain.start, self.drain.end),
             burst_time: self.get_budget().min(0.008) / 2.0,
-        };
-        self.apply_alternative(now, allowance)
+        }
     }
 
     /// A shallow buffer drops packets before the queue reaches a loose budget, so congestion loss
@@ -329,7 +314,6 @@ impl PathController {
         if let Some(rate) = self.foreign.observe(now, &observation) {
             // The next samples still show the reduced rate, like those after a drain.
             (self.estimate, self.disturbed_until) = (rate, now);
-            self.alternative.rate = rate;
         }
     }
 

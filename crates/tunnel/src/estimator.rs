@@ -1,10 +1,7 @@
 //! Derives delay, rate and loss from feedback. Times are seconds, rates bytes per second.
 
-mod alternatives;
-
 use nestgate_wire::frame::Feedback;
 
-use nestgate_wire::variant::get_parameter;
 use nestgate_wire::{DRAIN_PERIOD, PathSignal, Timestamp};
 
 /// The queue budget of a path with real-time traffic: a quarter of the 5 ms that a call may lose
@@ -34,7 +31,6 @@ pub(crate) struct Estimator {
     base_forward: f64,
     base_rtt: f64,
     step: Option<Step>,
-    minima: alternatives::WindowedMinima,
     serialization: SerializationTime,
     queue_delay: f64,
     peak_queue_delay: f64,
@@ -142,8 +138,7 @@ impl Estimator {
     /// In-order links add jitter as a floor under the delay. The floor is about twice the spread
     /// within a report, after the 0.5 ms that the sender's own bursts cause.
     pub(crate) fn get_jitter(&self) -> f64 {
-        (get_parameter("jitter", 2.0) * (self.spread - 0.0005))
-            .clamp(0.0, 0.008 + BUDGET_PER_RTT * self.base_rtt)
+        (2.0 * (self.spread - 0.0005)).clamp(0.0, 0.008 + BUDGET_PER_RTT * self.base_rtt)
     }
 
     pub(crate) fn get_average_rate(&self) -> f64 {
@@ -190,12 +185,11 @@ impl Estimator {
         self.base_rtt = self.base_rtt.min(least + backward).max(1e-6);
         self.base_forward = self.base_forward.max(self.base_rtt - backward).min(least);
         self.return_queue_delay = (backward + self.base_forward - self.base_rtt).clamp(0.0, 1e3);
-        self.apply_alternative(now, least, backward);
 
         let get_excess =
             |range: Option<(f64, f64)>| range.map_or(f64::MAX, |range| range.0 - self.base_forward);
         self.serialization.update(now, get_excess(small), get_excess(large), self.average_rate);
-        let serialization = self.serialization.get() * get_parameter("serialization", 1.0);
+        let serialization = self.serialization.get();
         let large =
             large.map(|(least, greatest)| (least - serialization, greatest - serialization));
         let (least, greatest) = [small, large]

@@ -5,7 +5,6 @@
 
 use std::time::Duration;
 
-use nestgate_wire::variant::{get_choice, get_parameter};
 use nestgate_wire::{Class, MAX_PATHS, PathSignal, Routes, Timestamp};
 use rand::RngExt;
 use rand::rngs::StdRng;
@@ -51,8 +50,6 @@ pub struct PathSelector {
 struct Pin {
     path: Option<usize>,
     gain_decisions: u32,
-    /// The cost at the previous decision with a gain.
-    cost: f32,
     /// The failed path that this traffic had to leave. A return to it needs no lasting gain.
     evicted_from: Option<usize>,
 }
@@ -129,22 +126,12 @@ impl PathSelector {
                         + if is_too_slow { 100.0 } else { 0.0 },
                 )
             });
-            let path = self.move_pin(now, slot, &costs, signals, is_decision, rng);
-            let needs_copy = match get_choice("copy") {
-                "never" => false,
-                "overdue" => path.is_some_and(|path| signals[path].is_in_doubt),
-                "always" => true,
-                _ => path.is_some_and(|path| signals[path].endangers_voice()),
-            };
-            if slot == Class::Voice as usize && needs_copy {
-                let is_sound = |&other: &usize| {
-                    let PathSignal { queue_delay, queue_budget, jitter, .. } = signals[other];
-                    realtime_capable[other]
-                        && !signals[other].endangers_voice()
-                        && path != Some(other)
-                        && f64::from(queue_delay - queue_budget - jitter)
-                            < get_parameter("spare", f64::MAX)
-                };
+            let path = self.move_pin(now, slot, &costs, is_decision, rng);
+            if slot == Class::Voice as usize
+                && path.is_some_and(|path| signals[path].endangers_voice())
+            {
+                let is_sound =
+                    |other: &usize| realtime_capable[*other] && !signals[*other].endangers_voice();
                 let others = (0..MAX_PATHS)
                     .filter(is_sound)
                     .filter_map(|other| Some((other, costs[other]?)));
@@ -166,7 +153,6 @@ impl PathSelector {
         now: Timestamp,
         slot: usize,
         costs: &[Option<f32>; MAX_PATHS],
-        signals: &[PathSignal; MAX_PATHS],
         is_decision: bool,
         rng: &mut StdRng,
     ) -> Option<usize> {
@@ -178,17 +164,10 @@ impl PathSelector {
             *pin = Pin {
                 path: candidates().min_by(by_cost).map(|best| best.0),
                 gain_decisions: 0,
-                cost: 0.0,
                 evicted_from: pin.evicted_from.or(pin.path),
             };
             return pin.path;
         };
-        if get_choice("moves") == "greedy" {
-            if is_decision {
-                pin.path = candidates().min_by(by_cost).map(|best| best.0);
-            }
-            return pin.path;
-        }
         // A hold-down never keeps traffic on a path that is too slow for a call.
         let is_urgent = |other_cost: f32| cost > other_cost + MAX_REALTIME_DELAY;
         let better = candidates()
@@ -199,35 +178,14 @@ impl PathSelector {
             .filter(|best| cost - best.1 > MIN_GAIN + MIN_RELATIVE_GAIN * cost);
         match better {
             Some((best, best_cost)) if is_decision || costs_differ_in_base(cost, best_cost) => {
-                let is_damped = get_choice("moves") == "damped";
-                let is_falling = cost < std::mem::replace(&mut pin.cost, cost) - 0.002;
-                if is_damped && is_falling && !costs_differ_in_base(cost, best_cost) {
-                    return pin.path;
-                }
                 pin.gain_decisions += 1;
-                // A gain in base RTT does not shrink as other shops move, unless the path was left before.
-                let is_static = signals[path].base_rtt > best_cost + MIN_GAIN
-                    && self.histories[best].hold_down.is_zero();
-                let probability = match get_choice("moves") {
-                    "hysteresis" => 1.0,
-                    "damped" if !is_static => {
-                        get_parameter("probability", 0.03) as f32 * (1.0 - best_cost / cost)
-                    }
-                    _ => 1.0 - best_cost / cost,
-                };
                 if costs_differ_in_base(cost, best_cost)
                     || ((pin.gain_decisions >= MIN_GAIN_DECISIONS
                         || pin.evicted_from == Some(best))
-                        && rng.random::<f32>() < probability)
+                        && rng.random::<f32>() < 1.0 - best_cost / cost)
                 {
                     *pin = Pin { path: Some(best), ..Pin::default() };
-                    let history = &mut self.histories[path];
-                    history.record_departure(now);
-                    let spread = get_parameter("spread", 0.0);
-                    if spread > 0.0 {
-                        history.held_until +=
-                            history.hold_down.mul_f64(spread * rng.random::<f64>());
-                    }
+                    self.histories[path].record_departure(now);
                 }
             }
             Some(_) => {}

@@ -10,7 +10,6 @@ mod key;
 pub mod packet;
 mod signal;
 mod time;
-pub mod variant;
 
 pub use counter::{ClassCounters, DropCause, DropCounters};
 pub use flow::{FlowEnd, FlowTuple, ResetReason, Transport};
