@@ -1,0 +1,42 @@
+# The link emulator of the namespace lab
+
+## Problem
+
+Scenarios need order-preserving jitter, capacity traces, rate walks, NATs that rebind, silent MTUs,
+one queue shared by thousands of uplinks, and a record of every queue. The simulator must have the
+same links, and a run must be able to span machines between which only host addresses are routed.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| netem and tbf on veth pairs | Rejected without building it. It has no traces or rebinding NAT, would be a second link model beside the simulator's, and cannot share a queue between machines. |
+| A user-space emulator on packet sockets | Chosen. All veth pairs end in one namespace. A fanout program gives each thread the packets of its shops, and GSO batches pass in both directions. |
+
+The model is given the kernel's receive timestamp and returns an arrival time. A late read then changes
+no queue, and the only error is a late delivery, which is measured. Calibration is in docs/lab.md.
+
+## Scheduling
+
+With the normal scheduler on a busy machine, gateways waited for a core a quarter of the time while other
+cores were idle, which added 100 ms to voice. Real-time priority fixed that, and `reference-shop` then had
+0.19 ms of lateness at p99. Hubs and connectors rank above shops, or they queue behind a thousand of them.
+On several machines the same choice was wrong: see [fleet.md](fleet.md).
+
+## Wake-ups are the cost
+
+On the nested virtual machines used here, a profile of 120 shops with calls had no hot function of ours. It
+had 14% in `finish_task_switch` and 4% in waking the reader of a socket: programming a timer and
+interrupting another core both leave the guest. So the lab avoids wake-ups where no measurement needs them.
+
+- A busy generator runs every 0.3 ms and is not woken by its sockets. Datagram delays still end at the
+  kernel's receive timestamp.
+- An emulator thread with a packet due within 0.12 ms does not watch its socket. In large runs it works every
+  0.3 ms, which raised its median lateness from 0.10 to 0.24 ms.
+
+## Set-up
+
+The first run of 1,050 shops took 54 s to set up. The guess was the routing lock, for 3,150 veth pairs. The
+profile showed 44% of all cycles in one spin lock under `proc_sys_compare` instead. Every network namespace
+has its own entry named `ipv4` in `/proc/sys/net`, all in one hash chain, and each comparison takes a global
+lock. Sixteen threads walked that chain at once. The lookups are now serial, and half as many.
