@@ -88,7 +88,8 @@ impl Flow {
     fn new(now: Timestamp) -> Box<Self> {
         Box::new(Self {
             opening: None,
-            profile: FlowProfile { class: Class::Bulk, realtime: false },
+            // Datagrams can share a packet with the opening, and must keep their order too.
+            profile: FlowProfile { class: Class::Bulk, realtime: true },
             stream: Stream::default(),
             datagrams: DatagramReceiver::default(),
             datagram_at: now,
@@ -560,5 +561,24 @@ fn schedule_flow(schedules: &mut [VecDeque<FlowId>; 4], id: FlowId, flow: &mut F
         && !std::mem::replace(&mut flow.stream.is_scheduled, true)
     {
         schedules[flow.profile.class as usize].push_back(id);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use nestgate_wire::FlowTuple;
+
+    use super::*;
+
+    #[test]
+    fn duplicate_datagram_is_dropped_before_its_flow_is_accepted() {
+        let (mut table, now, flow) = (FlowTable::new(Side::Shop), Timestamp::ZERO, FlowId(1));
+        let address = "192.0.2.1:1".parse().unwrap();
+        let tuple = FlowTuple { source: address, destination: address };
+        let opening = FlowOpening { transport: Transport::Udp, tuple, dscp: 0 };
+        table.handle_control_message(now, ControlMessage::Open(flow, opening)).unwrap();
+        let header = ApplicationHeader { flow, sequence: 0, deadline: 0, fragment: None };
+        assert!(table.receive_datagram(now, header, Bytes::new()).is_some());
+        assert!(table.receive_datagram(now, header, Bytes::new()).is_none());
     }
 }
