@@ -176,6 +176,7 @@ impl PathController {
             priority_rate: (self.estimate * priority_gain).max(MIN_PRIORITY_RATE),
             window: window + 2.0 * ALPHA,
             pause: (self.drain.start, self.drain.end),
+            is_shallow: self.loss.get_budget_factor() < 1.0,
             burst_time: self.get_budget().min(0.008) / 2.0,
         }
     }

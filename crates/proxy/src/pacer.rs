@@ -18,6 +18,8 @@ const BURST_PER_LATENESS: f64 = 6.0;
 const MAX_DEBT: f64 = 80_000.0;
 /// The burst of payments, and that of voice, which leaves without pacing.
 const PRIORITY_BURST: f64 = 16_000.0;
+/// A packet from this size can fill a shallow buffer. Voice packets are smaller.
+const LARGE_PACKET: usize = 600;
 /// The most entries of the send history, and the least time between two.
 const MAX_HISTORY: usize = 8192;
 const HISTORY_SPACING: Duration = Duration::from_micros(250);
@@ -35,6 +37,8 @@ pub(crate) struct Allowance {
     pub(crate) burst_time: f64,
     /// The start and end of a period in which no credit accrues.
     pub(crate) pause: (Timestamp, Timestamp),
+    /// Whether the link's buffer may hold only one packet, so that payments leave one by one.
+    pub(crate) is_shallow: bool,
 }
 
 /// The traffic that has a credit of its own.
@@ -56,6 +60,8 @@ pub(crate) struct Pacer {
     allowance: Allowance,
     credit: f64,
     priority_credits: [f64; 2],
+    /// On a shallow link: when the latest large packet has left the buffer.
+    pub(crate) busy_until: Timestamp,
     /// Whether traffic is waiting for this pacer.
     pub(crate) has_backlog: bool,
     /// The average time by which the timer is late.
@@ -125,10 +131,12 @@ impl Pacer {
 
     /// When `traffic` may leave.
     pub(crate) fn get_priority_send_time(&self, traffic: PriorityTraffic) -> Timestamp {
-        self.get_repayment_time(
-            self.priority_credits[traffic as usize],
-            self.allowance.priority_rate,
-        )
+        let credit = self.priority_credits[traffic as usize];
+        let send_at = self.get_repayment_time(credit, self.allowance.priority_rate);
+        match traffic {
+            PriorityTraffic::Payments => send_at.max(self.busy_until),
+            PriorityTraffic::Voice => send_at,
+        }
     }
 
     pub(crate) fn charge_priority(&mut self, traffic: PriorityTraffic, bytes: usize) {
@@ -141,6 +149,10 @@ impl Pacer {
         self.credit = (self.credit - bytes as f64).max(-max_debt);
         self.totals.sent_bytes += bytes as f64;
         self.is_window_full = self.get_window_room() <= 0.0;
+        if self.allowance.is_shallow && bytes >= LARGE_PACKET {
+            self.busy_until =
+                self.get_repayment_time(-(bytes as f64), self.allowance.priority_rate);
+        }
         let is_full = self.history.len() == MAX_HISTORY;
         match self.history.back_mut() {
             Some(last) if is_full || self.totals.at - last.at < HISTORY_SPACING => {

@@ -160,7 +160,13 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
                 self.paths[path].pacer.charge_priority(traffic, bytes);
             }
         }
-        self.flush(index, Content::Message);
+        // What is left may be a retransmission, which must not meet a full buffer again.
+        let busy_until = self.paths[path].pacer.busy_until;
+        if busy_until > self.now {
+            self.timeout = self.timeout.min(busy_until);
+        } else {
+            self.flush(index, Content::Message);
+        }
         has_backlog
     }
 
