@@ -1,0 +1,70 @@
+# The simulator and its fuzzer
+
+## Problem
+
+Real-time runs need free cores, differ from run to run, and cannot give a process its own clock. Failover bugs depend on
+the order of events within a few milliseconds, so they need thousands of runs that can be repeated exactly.
+
+## Design
+
+`lab sim` runs the product's own `Shop`, `Hub` and `Connector`, with real encryption and real QUIC, on the link model,
+workloads and checker of the namespace runner. Only the driver is modelled: sockets, disk, clocks and the store.
+
+Time advances in windows no longer than the shortest one-way delay of an uplink. Nothing that a shop sends can reach a
+hub in the same window, so all shops run in parallel. Hubs and connectors step among themselves at their own one-way
+delay. Packets change hands in a fixed order, so one seed gives one history on any number of threads; a test compares
+the histories of 1 and 4 threads.
+
+| option | result |
+| --- | --- |
+| A fluid or packet model of the gateways | Rejected. The bugs below are in the code, and in quinn, not in the design. |
+| Null ciphers | Rejected. AES is 9% of the profile, and invariant 7 looks for clear text. |
+| Hubs and connectors always on separate threads | 24 s against 14 s for a part of `herding`: a 0.1 ms step holds too few packets. They run in parallel only above 12 packets per step. |
+
+The simulator gives computation no time. It cannot show what a saturated core does, and it models the runtime's sockets
+instead of running them. Two bugs in the table below were visible only on real processes for these reasons.
+
+## Speed
+
+A packet costs 14 to 45 µs in small scenarios, and 80 µs with 400 shops on a fully loaded machine, where it misses the
+cache at every step. The profile of that run is flat:
+
+| part | share |
+| --- | --- |
+| quinn and rustls | 16% |
+| `node` | 16% |
+| allocator | 12% |
+| `tunnel` | 11% |
+| simulator, link model, workloads, checker | 10% |
+| AES-GCM | 9% |
+| `proxy` | 7% |
+| handshakes, kernel, other | 19% |
+
+So the simulator's own code could gain at most a tenth. One item was a product bug: a connector ran the timers of all
+its legs on every turn, about 8% with 12 hubs. Merging a busy hub's wake-ups might gain a fifth, but would add delay
+that the product does not have, and was not built.
+
+## What the fuzzer checks
+
+`lab fuzz` draws up to 4 shops, 5 hubs, 3 connectors, 4 link profiles and 7 faults. A failing scenario is reduced by
+removing one fault, group, flow, uplink or impairment at a time while the same check fails.
+
+The first version judged only the invariants, and 800 seeds found one bug. That was too weak: a gateway that stalls
+until the drain breaks no invariant. Each scenario now also requires no reset unless an edge was killed, progress of
+payments and calls from 5 s after the last fault, and, in a quarter of the seeds, a stall under 3 s for one hub fault on
+steady links. Faults of up to 70 s outlast the NAT and connector timeouts.
+
+## Bugs found
+
+| found by | symptom | cause |
+| --- | --- | --- |
+| fuzzer | Datagrams of a closed flow were never refused | The flow's handle was removed before their outcomes. |
+| fuzzer, 3 of 600 seeds | A session stalled for 10 to 40 s after its handshake | quinn-proto stops the delayed-ACK timer when a handshake packet carries an ACK. A ping now restarts it. |
+| fuzzer, seeds 837 and 1046 | A failure went unnoticed for 42 s | Feedback from a peer that had been paused for 39 s set the liveness timeout to 44 s. |
+| fuzzer, seed 973 | Failover on three satellite links took 3.2 s | An idle path with the same RTT counted as proof that the hub was alive until its next keepalive. |
+| fuzzer, seeds 912, 1397, 1624 | A shop was killed while it still owed a refusal | A lost datagram was reported after up to 1.6 s; the promise allows 1 s. |
+| fuzzer, seed 1496 | Payments waited 7 s beside two idle paths | They stayed pinned to a path whose subflow was still in its handshake. |
+| `field/rolling-restart` | Bulk stalled for 0.3 to 6.6 s after a graceful move | The new hub's first rate sample covered its time as a standby. |
+| `field/one-direction-fails` | A shop changed hubs 8 times in 30 s | 50% loss on fiber looked like a dead hub, although it answered on LTE. |
+| real processes | A new flow hung on a dead connector | The exit was announced while a query was in flight, and the application reconnected within 1 ms. |
+| real processes | Datagrams vanished after a shop's restart | The connector closed the flow's socket at once, and the kernel rate-limits its own ICMP errors. |
