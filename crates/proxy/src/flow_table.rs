@@ -1,18 +1,17 @@
-//! The flows of one session, and the control flow that opens, acknowledges and closes them.
+//! The flows of one session, their buffers and their turns to send.
+
+mod control;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use nestgate_wire::{
-    Class, ClassCounters, FlowEnd, ResetReason, Timestamp, Transport, decode_message,
-    encode_message,
-};
+use nestgate_wire::{Class, ClassCounters, FlowEnd, ResetReason, Timestamp, Transport};
 use serde::{Deserialize, Serialize};
 
 use crate::datagram::{DatagramReceiver, ReceivedDatagram};
-use crate::message::{ApplicationHeader, ControlMessage, FlowOpening, MAX_CONTROL_MESSAGE};
+use crate::message::{ApplicationHeader, ControlMessage, FlowOpening};
 use crate::session::{ProtocolError, SessionEvent};
 use crate::stream::{FLOW_WINDOW, Stream};
 use crate::tls::Side;
@@ -339,18 +338,6 @@ impl FlowTable {
         }
     }
 
-    pub(crate) fn has_unannounced_deliveries(&self) -> bool {
-        !self.unannounced.is_empty()
-    }
-
-    /// Queues an acknowledgement for every flow with new deliveries.
-    pub(crate) fn announce_deliveries(&mut self) {
-        self.unannounced_bytes = 0;
-        while let Some(id) = self.unannounced.pop() {
-            self.announce_delivery(id);
-        }
-    }
-
     /// The number of flows of `class` that have unsent bytes.
     pub(crate) fn get_scheduled_count(&self, class: Class) -> usize {
         self.schedules[class as usize].len()
@@ -420,64 +407,6 @@ impl FlowTable {
         }
     }
 
-    fn read_control_messages(&mut self, now: Timestamp) -> Result<(), ProtocolError> {
-        loop {
-            let bytes = self.control.readable.make_contiguous();
-            let Some((message, rest)) = decode_message(bytes) else {
-                let is_incomplete = bytes.len() < MAX_CONTROL_MESSAGE;
-                return if is_incomplete { Ok(()) } else { Err(ProtocolError("control message")) };
-            };
-            let length = bytes.len() - rest.len();
-            self.control.consume(length);
-            self.handle_control_message(now, message)?;
-        }
-    }
-
-    fn handle_control_message(
-        &mut self,
-        now: Timestamp,
-        message: ControlMessage,
-    ) -> Result<(), ProtocolError> {
-        match message {
-            ControlMessage::Open(id, opening) => {
-                if self.is_local(id)
-                    || id.0 <= self.highest_remote_id
-                    || self.flows.len() > MAX_FLOWS + MAX_EARLY_FLOWS
-                {
-                    return Err(ProtocolError("flow opening"));
-                }
-                self.highest_remote_id = id.0;
-                let flow = self.flows.entry(id).or_insert_with(|| Flow::new(now));
-                flow.opening = Some(opening);
-                self.events.push_back(SessionEvent::Opened(id, opening));
-                if !flow.stream.readable.is_empty() {
-                    self.events.push_back(SessionEvent::Readable(id));
-                }
-            }
-            ControlMessage::Finish { flow: id, length } => {
-                if let Some(flow) = self.flows.get_mut(&id) {
-                    flow.stream.set_final_length(length)?;
-                    self.events.push_back(SessionEvent::Readable(id));
-                }
-            }
-            ControlMessage::Delivered { flow: id, offset, finished } => {
-                let Some(flow) = self.flows.get_mut(&id) else { return Ok(()) };
-                let end = flow.stream.send.get_end();
-                if offset > end || (finished && !(flow.stream.is_send_finished && offset == end)) {
-                    return Err(ProtocolError("acknowledgement of unsent data"));
-                }
-                self.unacknowledged_bytes -= flow.stream.send.acknowledge(offset);
-                flow.stream.is_finish_acknowledged |= finished;
-                self.wake_writer(now, id);
-                self.remove_if_complete(id);
-            }
-            ControlMessage::Close(id, reason) => {
-                self.remove_flow(id, reason.map_or(FlowEnd::Finished, FlowEnd::Reset));
-            }
-        }
-        Ok(())
-    }
-
     fn get_write_capacity(&self, id: FlowId) -> usize {
         let Some(flow) = self.flows.get(&id) else { return 0 };
         let (class, send) = (flow.profile.class as usize, &flow.stream.send);
@@ -499,15 +428,6 @@ impl FlowTable {
             self.counters[flow.profile.class as usize].backpressure_micros +=
                 (now - blocked_at).as_micros() as u64;
             self.events.push_back(SessionEvent::Writable(id));
-        }
-    }
-
-    fn announce_delivery(&mut self, id: FlowId) {
-        let Some(flow) = self.flows.get_mut(&id) else { return };
-        let (offset, finished) = flow.stream.delivered;
-        if std::mem::replace(&mut flow.stream.announced, (offset, finished)) != (offset, finished) {
-            self.send_control(ControlMessage::Delivered { flow: id, offset, finished });
-            self.remove_if_complete(id);
         }
     }
 
@@ -545,12 +465,6 @@ impl FlowTable {
         })
     }
 
-    fn send_control(&mut self, message: ControlMessage) {
-        let mut bytes = Vec::with_capacity(MAX_CONTROL_MESSAGE);
-        encode_message(&message, &mut bytes);
-        self.control.send.append(&bytes);
-    }
-
     fn is_local(&self, id: FlowId) -> bool {
         id.0.is_multiple_of(2) == (self.side == Side::Shop)
     }
@@ -561,24 +475,5 @@ fn schedule_flow(schedules: &mut [VecDeque<FlowId>; 4], id: FlowId, flow: &mut F
         && !std::mem::replace(&mut flow.stream.is_scheduled, true)
     {
         schedules[flow.profile.class as usize].push_back(id);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use nestgate_wire::FlowTuple;
-
-    use super::*;
-
-    #[test]
-    fn duplicate_datagram_is_dropped_before_its_flow_is_accepted() {
-        let (mut table, now, flow) = (FlowTable::new(Side::Shop), Timestamp::ZERO, FlowId(1));
-        let address = "192.0.2.1:1".parse().unwrap();
-        let tuple = FlowTuple { source: address, destination: address };
-        let opening = FlowOpening { transport: Transport::Udp, tuple, dscp: 0 };
-        table.handle_control_message(now, ControlMessage::Open(flow, opening)).unwrap();
-        let header = ApplicationHeader { flow, sequence: 0, deadline: 0, fragment: None };
-        assert!(table.receive_datagram(now, header, Bytes::new()).is_some());
-        assert!(table.receive_datagram(now, header, Bytes::new()).is_none());
     }
 }

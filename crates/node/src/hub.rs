@@ -3,7 +3,6 @@
 
 mod acceptor;
 mod control;
-
 mod peers;
 mod relay;
 

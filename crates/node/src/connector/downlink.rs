@@ -1,0 +1,145 @@
+//! Which hub a connector uses to reach each shop. The attach counter fences every earlier one.
+
+use nestgate_policy::ShopRecord;
+use nestgate_tunnel::Received;
+use nestgate_wire::frame::RelayHeader;
+use nestgate_wire::{DropCause, GatewayId, MAX_PATHS, PathSignal, PathState, Timestamp};
+
+use super::SILENCE_BEFORE_INVITATION;
+use super::legs::LegCondition;
+use crate::edge::{Peer, SessionTable};
+use crate::message::{DownlinkSignal, Message, ShopProfile};
+use crate::policy_agent::PolicyAgent;
+
+/// How a shop is reached.
+#[derive(Default)]
+pub(super) struct Downlink {
+    pub(super) leg: Option<usize>,
+    /// The attach counter that the shop has authenticated.
+    attach_counter: Option<u32>,
+    /// The latest signal of each path with the leg that it came from. A signal can arrive before
+    /// the attachment that it belongs to.
+    signals: [Option<(usize, DownlinkSignal)>; MAX_PATHS],
+}
+
+/// Passes what one leg receives to the sessions.
+pub(super) struct LegReceiver<'a> {
+    pub(super) now: Timestamp,
+    pub(super) leg: usize,
+    pub(super) condition: LegCondition,
+    pub(super) sessions: &'a mut SessionTable<Downlink>,
+    pub(super) policy: &'a PolicyAgent,
+}
+
+impl LegReceiver<'_> {
+    pub(super) fn handle_item(&mut self, item: Received<'_>) -> Result<(), DropCause> {
+        match item {
+            Received::Relay(header, packet) => self.handle_relay(header, packet),
+            Received::Message(bytes) => match Message::parse(bytes)? {
+                Message::Signal(signal) => self.handle_signal(signal),
+                _ => Err(DropCause::Malformed),
+            },
+            Received::Signal(_) => Ok(()),
+        }
+    }
+
+    fn handle_relay(&mut self, header: RelayHeader, packet: &[u8]) -> Result<(), DropCause> {
+        let index = self.find_session(header.peer)?;
+        let Self { now, leg, condition, .. } = *self;
+        let peer = &mut self.sessions.peers[index];
+        // Handshakes are answered through the hub that relayed them. After a shop's restart, only
+        // its old session would speak against that, and that session is silent.
+        let is_unattached = peer.state.attach_counter.is_none()
+            || now - peer.session.get_receive_time() > SILENCE_BEFORE_INVITATION;
+        if is_unattached
+            && peer.state.leg != Some(leg)
+            && nestgate_proxy::is_handshake_start(packet)
+        {
+            (peer.state.leg, peer.state.attach_counter) = (Some(leg), None);
+            replay_signals(now, peer, condition);
+        }
+        self.sessions.receive_packet(now, index, header, packet);
+        let peer = &mut self.sessions.peers[index];
+        if let Some(attachment) = peer.new_attachment.take() {
+            // A shop sends a new attachment only through the hub that it names.
+            tracing::debug!(shop = peer.name, ?attachment, "shop attached");
+            (peer.state.leg, peer.state.attach_counter) = (Some(leg), Some(attachment.counter));
+            replay_signals(now, peer, condition);
+        }
+        Ok(())
+    }
+
+    fn handle_signal(&mut self, signal: DownlinkSignal) -> Result<(), DropCause> {
+        let index = self.find_session(signal.shop)?;
+        let Self { now, leg, condition, .. } = *self;
+        let (peer, path) = (&mut self.sessions.peers[index], usize::from(signal.path));
+        let is_current = peer.state.leg == Some(leg)
+            && peer.state.attach_counter.is_none_or(|counter| signal.attach_counter >= counter);
+        let is_newest = peer.state.signals[path]
+            .is_none_or(|(_, known)| signal.attach_counter >= known.attach_counter);
+        if is_newest || is_current || peer.state.leg.is_none() {
+            peer.state.signals[path] = Some((leg, signal));
+        }
+        if peer.uplinks[path].replace(signal.uplink) != Some(signal.uplink) {
+            self.sessions.apply_policy(now, index);
+        }
+        if is_current {
+            self.sessions.update(index, |peer| {
+                peer.handle_signal(now, path, add_leg(signal.signal, condition))
+            });
+        }
+        Ok(())
+    }
+
+    fn find_session(&mut self, shop: GatewayId) -> Result<usize, DropCause> {
+        if let Some(index) = self.sessions.find_index(shop) {
+            return Ok(index);
+        }
+        let record = self
+            .policy
+            .roster
+            .as_ref()
+            .and_then(|roster| roster.get(shop))
+            .ok_or(DropCause::UnknownPeer)?;
+        Ok(insert_session(self.now, self.sessions, record))
+    }
+}
+
+pub(super) fn insert_session(
+    now: Timestamp,
+    sessions: &mut SessionTable<Downlink>,
+    record: &ShopRecord,
+) -> usize {
+    sessions.insert(
+        now,
+        &record.name,
+        record.key,
+        ShopProfile::from_record(record),
+        Downlink::default(),
+    )
+}
+
+/// Gives a session the latest signals of its leg again, without their rate samples.
+pub(super) fn replay_signals(now: Timestamp, peer: &mut Peer<Downlink>, condition: LegCondition) {
+    for (path, latest) in peer.state.signals.into_iter().enumerate() {
+        if let Some((_, latest)) = latest.filter(|latest| peer.state.leg == Some(latest.0)) {
+            peer.handle_signal(
+                now,
+                path,
+                add_leg(PathSignal { sample_interval: 0.0, ..latest.signal }, condition),
+            );
+        }
+    }
+}
+
+/// Extends a signal of the hub's downlink to the whole way from the connector.
+fn add_leg(signal: PathSignal, leg: LegCondition) -> PathSignal {
+    PathSignal {
+        state: if leg.is_up { signal.state } else { PathState::Silent },
+        base_rtt: signal.base_rtt + leg.base_rtt,
+        queue_delay: signal.queue_delay + leg.queue_delay,
+        peak_queue_delay: signal.peak_queue_delay + leg.queue_delay,
+        feedback_age: signal.feedback_age + leg.base_rtt + leg.queue_delay,
+        ..signal
+    }
+}

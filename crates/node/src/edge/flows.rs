@@ -1,0 +1,165 @@
+//! Authorizes the flows of all sessions, and maps them to the handles and events of the driver.
+
+use nestgate_proxy::{
+    FlowId, FlowOpening, FlowProfile, FlowTable, ROUTED_MTU, Session, SessionEvent, Side,
+};
+use nestgate_wire::{ResetReason, Timestamp};
+
+use super::SessionTable;
+use crate::authorization::FlowKey;
+use crate::{DatagramTicket, Event, FlowHandle, FlowRecord, Refusal};
+
+impl<State> SessionTable<State> {
+    pub(crate) fn open_flow(
+        &mut self,
+        now: Timestamp,
+        index: usize,
+        opening: FlowOpening,
+    ) -> Result<FlowHandle, Refusal> {
+        if self.is_draining {
+            return Err(Refusal::Draining);
+        }
+        let profile =
+            self.authorize(index, &FlowKey::from_opening(&opening), true).ok_or(Refusal::Denied)?;
+        let id = self.update(index, |peer| peer.session.flows.open_flow(now, opening, profile));
+        Ok(self.register_flow(index, id.ok_or(Refusal::LimitReached)?))
+    }
+
+    pub(crate) fn send_ip_packet(
+        &mut self,
+        now: Timestamp,
+        index: usize,
+        key: &FlowKey,
+        packet: &[u8],
+    ) -> Result<(), Refusal> {
+        let profile = self.authorize(index, key, true).ok_or(Refusal::Denied)?;
+        if packet.len() > ROUTED_MTU {
+            return Err(Refusal::TooBig { mtu: ROUTED_MTU as u16 });
+        }
+        Ok(self.update(index, |peer| {
+            peer.session.send_routed(now, profile.class, key.compute_hash(), packet)
+        })?)
+    }
+
+    /// Calls `change` with the session and identifier of an open flow.
+    pub(crate) fn update_flow<T>(
+        &mut self,
+        flow: FlowHandle,
+        change: impl FnOnce(&mut Session, FlowId) -> T,
+    ) -> Option<T> {
+        let (index, id) = *self.flows.get(&flow)?;
+        Some(self.update(index, |peer| change(&mut peer.session, id)))
+    }
+
+    /// The table and identifier of an open flow, for calls that give the session no work.
+    pub(crate) fn find_flow_mut(&mut self, flow: FlowHandle) -> Option<(&mut FlowTable, FlowId)> {
+        self.flows.get(&flow).map(|&(index, id)| (&mut self.peers[index].session.flows, id))
+    }
+
+    pub(crate) fn peek_stream(&self, flow: FlowHandle) -> Option<([&[u8]; 2], bool)> {
+        let (index, id) = *self.flows.get(&flow)?;
+        self.peers[index].session.flows.peek_stream(id)
+    }
+
+    pub(crate) fn get_flow_records(&self) -> Vec<FlowRecord> {
+        let records = self.peers.iter().flat_map(|(_, peer)| {
+            let summaries = peer.session.flows.iter_summaries();
+            summaries.filter_map(|summary| {
+                Some(peer.make_record(&summary, *peer.handles.get(&summary.flow)?, None))
+            })
+        });
+        records.collect()
+    }
+
+    pub(super) fn authorize(
+        &self,
+        index: usize,
+        key: &FlowKey,
+        is_local: bool,
+    ) -> Option<FlowProfile> {
+        let peer = &self.peers[index];
+        let is_shop = self.side == Side::Shop;
+        let connector = if is_shop { &peer.name } else { &self.name };
+        key.authorize(self.policy.as_ref()?, &peer.shop, connector, is_local == is_shop)
+    }
+
+    fn register_flow(&mut self, index: usize, id: FlowId) -> FlowHandle {
+        let handle = FlowHandle(self.next_handle);
+        self.next_handle += 1;
+        self.flows.insert(handle, (index, id));
+        self.peers[index].handles.insert(id, handle);
+        handle
+    }
+
+    pub(super) fn handle_events(&mut self, index: usize) {
+        while let Some(event) = self.peers[index].session.poll_event() {
+            let event = self.translate_event(index, event);
+            let is_repeated = matches!(
+                (&event, self.events.back()),
+                (Some(Event::StreamReadable(flow)), Some(Event::StreamReadable(previous))) if flow == previous
+            );
+            self.events.extend(event.filter(|_| !is_repeated));
+        }
+    }
+
+    fn translate_event(&mut self, index: usize, event: SessionEvent) -> Option<Event> {
+        let peer = &mut self.peers[index];
+        Some(match event {
+            SessionEvent::Opened(id, opening) => return self.handle_opening(index, id, opening),
+            SessionEvent::Readable(id) => Event::StreamReadable(*peer.handles.get(&id)?),
+            SessionEvent::Writable(id) => Event::StreamWritable(*peer.handles.get(&id)?),
+            SessionEvent::Closed(summary, end) => {
+                let handle = peer.handles.remove(&summary.flow)?;
+                self.flows.remove(&handle);
+                Event::FlowClosed(Box::new(peer.make_record(&summary, handle, Some(end))))
+            }
+            SessionEvent::Datagram(datagram) => {
+                let flow = *peer.handles.get(&datagram.flow)?;
+                let ticket = DatagramTicket { flow, sequence: datagram.sequence };
+                Event::Datagram {
+                    flow,
+                    deadline: datagram.deadline,
+                    payload: datagram.payload,
+                    ticket,
+                }
+            }
+            SessionEvent::Undelivered(datagram) => Event::DatagramUndelivered {
+                flow: *peer.handles.get(&datagram.flow)?,
+                length: datagram.length,
+                head: datagram.head,
+            },
+            SessionEvent::Routed(packet) => {
+                self.authorize(index, &FlowKey::from_packet(&packet)?, false)?;
+                Event::IpPacket(packet)
+            }
+            SessionEvent::Attached(attachment) => {
+                peer.new_attachment = Some(attachment);
+                return None;
+            }
+        })
+    }
+
+    fn handle_opening(&mut self, index: usize, id: FlowId, opening: FlowOpening) -> Option<Event> {
+        let profile = self.authorize(index, &FlowKey::from_opening(&opening), false);
+        let peer = &mut self.peers[index];
+        match profile {
+            Some(profile) if peer.handles.len() < 2 * nestgate_proxy::MAX_FLOWS => {
+                peer.session.flows.accept_flow(id, profile);
+                let (transport, tuple) = (opening.transport, opening.tuple);
+                Some(Event::FlowOpened {
+                    flow: self.register_flow(index, id),
+                    transport,
+                    tuple,
+                    class: profile.class,
+                })
+            }
+            _ => {
+                let reason =
+                    if profile.is_some() { ResetReason::LimitReached } else { ResetReason::Denied };
+                tracing::debug!(peer = peer.name, ?opening, %reason, "refused a flow");
+                peer.session.flows.reset_flow(id, reason);
+                None
+            }
+        }
+    }
+}

@@ -1,0 +1,127 @@
+//! The [`Edge`](crate::Edge) interface, which is the same for shops and connectors.
+
+use nestgate_proxy::{DatagramRefusal, FlowOpening};
+
+use crate::{FlowRequest, Refusal};
+
+impl From<DatagramRefusal> for Refusal {
+    fn from(refusal: DatagramRefusal) -> Self {
+        match refusal {
+            DatagramRefusal::NoPath => Self::NoPath,
+            DatagramRefusal::QueueFull => Self::LimitReached,
+        }
+    }
+}
+
+impl From<FlowRequest> for FlowOpening {
+    fn from(FlowRequest { transport, tuple, dscp }: FlowRequest) -> Self {
+        Self { transport, tuple, dscp }
+    }
+}
+
+/// Implements [`Edge`](crate::Edge) for a role that has a `sessions` field, and a `find_session`
+/// method that selects the session for a [`FlowKey`].
+macro_rules! implement_edge {
+    ($role:ty) => {
+        const _: () = {
+            use nestgate_wire::{ResetReason, Timestamp};
+            use $crate::authorization::FlowKey;
+            use $crate::{
+                DatagramOutcome, DatagramTicket, FlowHandle, FlowRecord, FlowRequest, Refusal,
+                StreamView,
+            };
+
+            impl $crate::Edge for $role {
+                fn open_flow(
+                    &mut self,
+                    now: Timestamp,
+                    request: FlowRequest,
+                ) -> Result<FlowHandle, Refusal> {
+                    let index = self.find_session(now, &FlowKey::from_opening(&request.into()))?;
+                    self.sessions.open_flow(now, index, request.into())
+                }
+
+                fn reset_flow(&mut self, _now: Timestamp, flow: FlowHandle, reason: ResetReason) {
+                    self.sessions
+                        .update_flow(flow, |session, id| session.flows.reset_flow(id, reason));
+                }
+
+                fn poll_write_capacity(&mut self, flow: FlowHandle) -> usize {
+                    self.sessions
+                        .find_flow_mut(flow)
+                        .map_or(0, |(flows, id)| flows.poll_write_capacity(id))
+                }
+
+                fn write_stream(&mut self, _now: Timestamp, flow: FlowHandle, data: &[u8]) {
+                    self.sessions
+                        .update_flow(flow, |session, id| session.flows.write_stream(id, data));
+                }
+
+                fn finish_stream(&mut self, _now: Timestamp, flow: FlowHandle) {
+                    self.sessions.update_flow(flow, |session, id| session.flows.finish_stream(id));
+                }
+
+                fn peek_stream(&self, flow: FlowHandle) -> StreamView<'_> {
+                    let (slices, finished) = self.sessions.peek_stream(flow).unwrap_or_default();
+                    StreamView { slices, finished }
+                }
+
+                fn consume_stream(&mut self, flow: FlowHandle, length: usize) {
+                    if let Some((flows, id)) = self.sessions.find_flow_mut(flow) {
+                        flows.consume_stream(id, length);
+                    }
+                }
+
+                fn confirm_delivery(
+                    &mut self,
+                    _now: Timestamp,
+                    flow: FlowHandle,
+                    offset: u64,
+                    finished: bool,
+                ) {
+                    self.sessions.update_flow(flow, |session, id| {
+                        session.flows.confirm_delivery(id, offset, finished)
+                    });
+                }
+
+                fn send_datagram(
+                    &mut self,
+                    now: Timestamp,
+                    flow: FlowHandle,
+                    received_at: Timestamp,
+                    payload: &[u8],
+                ) -> Result<(), Refusal> {
+                    let result = self.sessions.update_flow(flow, |session, id| {
+                        session.send_datagram(now, id, received_at, payload)
+                    });
+                    Ok(result.ok_or(Refusal::NoPath)??)
+                }
+
+                fn confirm_datagram(
+                    &mut self,
+                    _now: Timestamp,
+                    ticket: DatagramTicket,
+                    outcome: DatagramOutcome,
+                ) {
+                    if outcome != DatagramOutcome::Lost {
+                        let expired = outcome == DatagramOutcome::Expired;
+                        self.sessions.update_flow(ticket.flow, |session, _| {
+                            session.confirm_datagram(ticket.sequence, expired)
+                        });
+                    }
+                }
+
+                fn send_ip_packet(&mut self, now: Timestamp, packet: &[u8]) -> Result<(), Refusal> {
+                    let key = FlowKey::from_packet(packet).ok_or(Refusal::Denied)?;
+                    let index = self.find_session(now, &key)?;
+                    self.sessions.send_ip_packet(now, index, &key, packet)
+                }
+
+                fn get_flow_records(&self) -> Vec<FlowRecord> {
+                    self.sessions.get_flow_records()
+                }
+            }
+        };
+    };
+}
+pub(crate) use implement_edge;

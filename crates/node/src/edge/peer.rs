@@ -1,0 +1,97 @@
+//! One session of a shop or a connector, with its choice of paths.
+
+use nestgate_proxy::{FlowId, FlowSummary, Session};
+use nestgate_tunnel::{PathRules, PathSelector};
+use nestgate_wire::{
+    Attachment, ClassCounters, FlowEnd, GatewayId, MAX_PATHS, PathSignal, Timestamp,
+};
+use rand::rngs::StdRng;
+use rustc_hash::FxHashMap;
+
+use crate::inbox::Inbox;
+use crate::message::{ShopProfile, Uplink};
+use crate::{FlowHandle, FlowRecord, SessionStatus};
+
+/// One session, with what the role keeps about its peer in `state`.
+pub(crate) struct Peer<State> {
+    pub(crate) id: GatewayId,
+    pub(crate) name: String,
+    pub(crate) session: Session,
+    pub(crate) shop: ShopProfile,
+    pub(crate) uplinks: [Option<Uplink>; MAX_PATHS],
+    /// An attachment that the role has not handled yet.
+    pub(crate) new_attachment: Option<Attachment>,
+    pub(crate) state: State,
+    pub(super) inbox: Inbox,
+    pub(super) selector: PathSelector,
+    pub(super) rules: [PathRules; MAX_PATHS],
+    pub(super) needs_routes: bool,
+    pub(super) handles: FxHashMap<FlowId, FlowHandle>,
+}
+
+impl<State> Peer<State> {
+    pub(crate) fn handle_signal(&mut self, now: Timestamp, path: usize, signal: PathSignal) {
+        self.needs_routes |=
+            self.session.get_signal(path).get_condition() != signal.get_condition();
+        self.session.handle_signal(now, path, signal);
+    }
+
+    pub(crate) fn get_status(&self, hub: Option<String>) -> SessionStatus {
+        let rates =
+            self.session.get_rates().into_iter().take(self.uplinks.iter().flatten().count());
+        let mut counters = [ClassCounters::default(); 4];
+        self.session.add_counters(&mut counters);
+        SessionStatus {
+            delivered_bytes: counters.iter().map(|class| class.stream_bytes_delivered).sum(),
+            duplicated_bytes: counters.iter().map(|class| class.stream_bytes_duplicated).sum(),
+            peer: self.name.clone(),
+            hub,
+            connected: self.session.is_connected(),
+            flow_count: self.session.flows.get_flow_count(),
+            rates_mbit: rates.map(|rate| rate * 8e-6).collect(),
+            pinned_paths: self.session.get_routes().pinned,
+        }
+    }
+
+    pub(super) fn drain_inbox(&mut self, now: Timestamp) {
+        for (path, class, packet) in self.inbox.drain() {
+            self.session.handle_packet(now, path, class, packet);
+        }
+    }
+
+    pub(super) fn update_routes(&mut self, now: Timestamp, rng: &mut StdRng) {
+        let signals = std::array::from_fn(|path| *self.session.get_signal(path));
+        self.session.set_routes(self.selector.select_routes(now, &signals, &self.rules, rng));
+        self.needs_routes = false;
+    }
+
+    pub(super) fn make_record(
+        &self,
+        summary: &FlowSummary,
+        flow: FlowHandle,
+        end: Option<FlowEnd>,
+    ) -> FlowRecord {
+        let FlowSummary {
+            opening,
+            opened_locally,
+            class,
+            accepted_bytes,
+            acknowledged_bytes,
+            delivered_bytes,
+            ..
+        } = *summary;
+        let (peer, transport, tuple) = (self.name.clone(), opening.transport, opening.tuple);
+        FlowRecord {
+            flow,
+            peer,
+            opened_locally,
+            transport,
+            tuple,
+            class,
+            accepted_bytes,
+            acknowledged_bytes,
+            delivered_bytes,
+            end,
+        }
+    }
+}

@@ -1,0 +1,116 @@
+//! The control flow, whose messages open, acknowledge and close the others.
+
+use nestgate_wire::{FlowEnd, Timestamp, decode_message, encode_message};
+
+use super::{Flow, FlowId, FlowTable, MAX_EARLY_FLOWS, MAX_FLOWS};
+use crate::message::{ControlMessage, MAX_CONTROL_MESSAGE};
+use crate::session::{ProtocolError, SessionEvent};
+
+impl FlowTable {
+    pub(super) fn read_control_messages(&mut self, now: Timestamp) -> Result<(), ProtocolError> {
+        loop {
+            let bytes = self.control.readable.make_contiguous();
+            let Some((message, rest)) = decode_message(bytes) else {
+                let is_incomplete = bytes.len() < MAX_CONTROL_MESSAGE;
+                return if is_incomplete { Ok(()) } else { Err(ProtocolError("control message")) };
+            };
+            let length = bytes.len() - rest.len();
+            self.control.consume(length);
+            self.handle_control_message(now, message)?;
+        }
+    }
+
+    fn handle_control_message(
+        &mut self,
+        now: Timestamp,
+        message: ControlMessage,
+    ) -> Result<(), ProtocolError> {
+        match message {
+            ControlMessage::Open(id, opening) => {
+                if self.is_local(id)
+                    || id.0 <= self.highest_remote_id
+                    || self.flows.len() > MAX_FLOWS + MAX_EARLY_FLOWS
+                {
+                    return Err(ProtocolError("flow opening"));
+                }
+                self.highest_remote_id = id.0;
+                let flow = self.flows.entry(id).or_insert_with(|| Flow::new(now));
+                flow.opening = Some(opening);
+                self.events.push_back(SessionEvent::Opened(id, opening));
+                if !flow.stream.readable.is_empty() {
+                    self.events.push_back(SessionEvent::Readable(id));
+                }
+            }
+            ControlMessage::Finish { flow: id, length } => {
+                if let Some(flow) = self.flows.get_mut(&id) {
+                    flow.stream.set_final_length(length)?;
+                    self.events.push_back(SessionEvent::Readable(id));
+                }
+            }
+            ControlMessage::Delivered { flow: id, offset, finished } => {
+                let Some(flow) = self.flows.get_mut(&id) else { return Ok(()) };
+                let end = flow.stream.send.get_end();
+                if offset > end || (finished && !(flow.stream.is_send_finished && offset == end)) {
+                    return Err(ProtocolError("acknowledgement of unsent data"));
+                }
+                self.unacknowledged_bytes -= flow.stream.send.acknowledge(offset);
+                flow.stream.is_finish_acknowledged |= finished;
+                self.wake_writer(now, id);
+                self.remove_if_complete(id);
+            }
+            ControlMessage::Close(id, reason) => {
+                self.remove_flow(id, reason.map_or(FlowEnd::Finished, FlowEnd::Reset));
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn has_unannounced_deliveries(&self) -> bool {
+        !self.unannounced.is_empty()
+    }
+
+    /// Queues an acknowledgement for every flow with new deliveries.
+    pub(crate) fn announce_deliveries(&mut self) {
+        self.unannounced_bytes = 0;
+        while let Some(id) = self.unannounced.pop() {
+            self.announce_delivery(id);
+        }
+    }
+
+    pub(super) fn announce_delivery(&mut self, id: FlowId) {
+        let Some(flow) = self.flows.get_mut(&id) else { return };
+        let (offset, finished) = flow.stream.delivered;
+        if std::mem::replace(&mut flow.stream.announced, (offset, finished)) != (offset, finished) {
+            self.send_control(ControlMessage::Delivered { flow: id, offset, finished });
+            self.remove_if_complete(id);
+        }
+    }
+
+    pub(super) fn send_control(&mut self, message: ControlMessage) {
+        let mut bytes = Vec::with_capacity(MAX_CONTROL_MESSAGE);
+        encode_message(&message, &mut bytes);
+        self.control.send.append(&bytes);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use nestgate_wire::{FlowTuple, Transport};
+
+    use super::*;
+    use crate::message::{ApplicationHeader, FlowOpening};
+    use crate::tls::Side;
+
+    #[test]
+    fn duplicate_datagram_is_dropped_before_its_flow_is_accepted() {
+        let (mut table, now, flow) = (FlowTable::new(Side::Shop), Timestamp::ZERO, FlowId(1));
+        let address = "192.0.2.1:1".parse().unwrap();
+        let tuple = FlowTuple { source: address, destination: address };
+        let opening = FlowOpening { transport: Transport::Udp, tuple, dscp: 0 };
+        table.handle_control_message(now, ControlMessage::Open(flow, opening)).unwrap();
+        let header = ApplicationHeader { flow, sequence: 0, deadline: 0, fragment: None };
+        assert!(table.receive_datagram(now, header, Bytes::new()).is_some());
+        assert!(table.receive_datagram(now, header, Bytes::new()).is_none());
+    }
+}

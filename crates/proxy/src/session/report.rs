@@ -1,0 +1,109 @@
+//! The periodic reports of a session: receipts, the clock and the choice of hub.
+
+use std::time::Duration;
+
+use nestgate_wire::{Class, MAX_PATHS, Timestamp, encode_message};
+
+use super::{ProtocolError, Session, SessionEvent};
+use crate::message::{DatagramHeader, Report};
+use crate::subflow_set::SubflowIndex;
+use crate::tls::Side;
+
+/// The time between reports: while the peer has not confirmed an attachment, while stream bytes
+/// arrive, while only datagrams arrive, while flows are open, and when idle.
+const ATTACH_INTERVAL: Duration = Duration::from_millis(30);
+const STREAM_REPORT_INTERVAL: Duration = Duration::from_millis(100);
+const DATAGRAM_REPORT_INTERVAL: Duration = Duration::from_millis(300);
+const OPEN_REPORT_INTERVAL: Duration = Duration::from_secs(1);
+const IDLE_REPORT_INTERVAL: Duration = Duration::from_secs(20);
+/// A report also leaves after this many stream bytes, which bounds needless reinjection and keeps
+/// a fast flow's window open.
+const REPORT_BYTES: u64 = 256 << 10;
+
+impl Session {
+    pub(super) fn handle_report(
+        &mut self,
+        now: Timestamp,
+        report: Report,
+    ) -> Result<(), ProtocolError> {
+        if report.control_offset > self.flows.control.send.get_end() {
+            return Err(ProtocolError("receipt for unsent control messages"));
+        }
+        self.flows.control.send.acknowledge(report.control_offset);
+        self.datagrams.peer_clock.record_sample(now, report.clock);
+        let signals = self.paths.each_ref().map(|path| &path.controller.signal);
+        if self.subflows.handle_receipts(now, &report, &self.routes, signals, &mut self.flows) {
+            self.maintenance_at = now;
+        }
+        for receipt in report.datagrams {
+            self.datagrams.handle_receipt(receipt);
+        }
+        match (self.subflows.credentials.side, report.attachment) {
+            (Side::Shop, confirmed) => {
+                self.is_attachment_unconfirmed &= confirmed != self.attachment
+            }
+            (Side::Connector, Some(attachment)) => {
+                if self.attachment.is_none_or(|known| attachment.counter > known.counter) {
+                    self.set_attachment(now, attachment);
+                    self.flows.events.push_back(SessionEvent::Attached(attachment));
+                }
+                self.is_attachment_unconfirmed = false;
+                if report.needs_answer {
+                    self.peer.reported_at = None;
+                }
+            }
+            (Side::Connector, None) => {}
+        }
+        Ok(())
+    }
+
+    /// Sends a report if one is due, and returns when the next one is.
+    pub(super) fn send_report(&mut self, now: Timestamp) -> Timestamp {
+        let preferred = self.routes.control.into_iter();
+        let working = (0..MAX_PATHS).filter(|&path| self.paths[path].controller.signal.is_up());
+        let index = preferred
+            .chain(working)
+            .map(|path| SubflowIndex::new(path, Class::Payment))
+            .find(|&index| self.subflows.is_usable(index));
+        let Some(index) = index else { return Timestamp::MAX };
+        if now >= self.get_report_time() {
+            self.flows.announce_deliveries();
+            let report = Report {
+                clock: now.as_micros(),
+                attachment: self.attachment,
+                needs_answer: self.is_attachment_unconfirmed,
+                control_offset: self.flows.control.get_received_offset(),
+                subflows: self.subflows.make_receipts(),
+                datagrams: self.peer.receipts.take_receipts(),
+            };
+            let mut frame = Vec::new();
+            encode_message(&DatagramHeader::Report(report), &mut frame);
+            if let Some(subflow) = self.subflows.get_usable(index) {
+                subflow.send_datagram(now, frame.into(), false);
+            }
+            (self.peer.reported_at, self.peer.unreported_bytes) = (Some(now), 0);
+        }
+        self.get_report_time()
+    }
+
+    fn get_report_time(&self) -> Timestamp {
+        let Some(reported_at) = self.peer.reported_at else { return Timestamp::ZERO };
+        let interval = if self.peer.unreported_bytes.max(self.flows.unannounced_bytes)
+            >= REPORT_BYTES
+            || self.peer.receipts.is_full()
+        {
+            Duration::ZERO
+        } else if self.is_attachment_unconfirmed {
+            ATTACH_INTERVAL
+        } else if self.peer.unreported_bytes > 0 || self.flows.has_unannounced_deliveries() {
+            STREAM_REPORT_INTERVAL
+        } else if !self.peer.receipts.is_empty() {
+            DATAGRAM_REPORT_INTERVAL
+        } else if self.flows.get_flow_count() > 0 {
+            OPEN_REPORT_INTERVAL
+        } else {
+            IDLE_REPORT_INTERVAL
+        };
+        reported_at + interval
+    }
+}
