@@ -70,6 +70,9 @@ pub struct HubConfig {
     /// The TCP address on which shops enroll; off if absent.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub enrollment_listen: Option<SocketAddr>,
+    /// The interface on which single IPv4 packets use `AF_XDP`; off if absent.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub xdp_interface: Option<String>,
     /// The settings that every role has.
     pub gateway: GatewayConfig,
     /// The store.

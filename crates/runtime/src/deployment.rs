@@ -110,6 +110,7 @@ impl Deployment {
             listen,
             workers,
             enrollment_listen: None,
+            xdp_interface: None,
             gateway,
             store: self.store.clone(),
         })

@@ -19,6 +19,7 @@ use crate::supervisor::Supervisor;
 use crate::tunnel_socket::Binding;
 use crate::usage::UsageFile;
 use crate::worker::EventLoop;
+use crate::xdp_endpoint::XdpEndpoint;
 
 /// Messages per `recvmmsg` call on a shop. Each has a 64 KiB buffer.
 const SHOP_BATCH_SIZE: usize = 8;
@@ -84,7 +85,14 @@ pub fn run_hub<G: Gateway>(
         }
         Ok((event_loop, ()))
     };
-    let workers = (0..config.workers).map(open_worker).collect::<anyhow::Result<_>>()?;
+    let mut workers = (0..config.workers).map(open_worker).collect::<anyhow::Result<Vec<_>>>()?;
+    if let Some(interface) = &config.xdp_interface {
+        let endpoints = XdpEndpoint::open_all(interface, config.listen.port(), config.workers)
+            .with_context(|| format!("cannot use AF_XDP on xdp_interface {interface:?}"))?;
+        for ((event_loop, ()), endpoint) in workers.iter_mut().zip(endpoints) {
+            event_loop.add_xdp_endpoint(endpoint)?;
+        }
+    }
     supervisor.run(workers, |gateway, _| create_hub(get_time(), HubSettings { gateway }))
 }
 

@@ -16,3 +16,4 @@ mod supervisor;
 mod tunnel_socket;
 pub mod usage;
 mod worker;
+mod xdp_endpoint;

@@ -1,6 +1,8 @@
 //! Linux socket calls that `socket2` and `nix` do not cover. All `unsafe` code is in this module.
 
 mod batch;
+mod xdp;
+mod xdp_program;
 
 use std::fs::{File, OpenOptions};
 use std::io;
@@ -16,6 +18,8 @@ use socket2::{Domain, Protocol, Socket, Type};
 pub(crate) use self::batch::{
     Message, ReceiveBatch, Received, SEND_BATCH_SIZE, receive_error, send_messages,
 };
+pub(crate) use self::xdp::XdpSocket;
+pub(crate) use self::xdp_program::attach_xdp_program;
 
 /// Creates a non-blocking socket of the family of `address`, with an optional firewall mark.
 pub(crate) fn create_socket(

@@ -17,6 +17,7 @@ use crate::socket::{
 };
 use crate::usage::Meter;
 use crate::worker::Source;
+use crate::xdp_endpoint::XdpEndpoint;
 
 /// Bytes per kernel buffer: 20 ms at 3.35 Gbit/s. The kernel allocates only what is queued.
 const KERNEL_BUFFER_SIZE: i32 = 8 << 20;
@@ -48,6 +49,7 @@ pub(crate) struct Binding {
 
 /// The tunnel sockets of one worker. Each binding has one endpoint per address family.
 pub(crate) struct TunnelSockets {
+    pub(crate) xdp: Option<XdpEndpoint>,
     endpoints: Vec<Endpoint>,
     buffer: Vec<u8>,
     /// Batches in `buffer`, with their offsets.
@@ -86,7 +88,7 @@ impl TunnelSockets {
             has_failed: false,
             is_failure_logged: false,
         });
-        Self { endpoints: endpoints.collect(), buffer: Vec::new(), queue: Vec::new() }
+        Self { xdp: None, endpoints: endpoints.collect(), buffer: Vec::new(), queue: Vec::new() }
     }
 
     /// Opens socket 0 in the family of `family` now, as a hub must.
@@ -100,20 +102,36 @@ impl TunnelSockets {
         endpoint.has_errors |= has_errors;
     }
 
+    pub(crate) fn set_xdp_ready(&mut self) {
+        self.xdp.iter_mut().for_each(|xdp| xdp.is_readable = true);
+    }
+
     pub(crate) fn has_input(&self) -> bool {
-        self.endpoints.iter().any(|endpoint| endpoint.is_readable || endpoint.has_errors)
+        self.xdp.as_ref().is_some_and(|xdp| xdp.is_readable)
+            || self.endpoints.iter().any(|endpoint| endpoint.is_readable || endpoint.has_errors)
     }
 
     /// Passes a bounded amount from each readable socket to `gateway`.
     pub(crate) fn receive(&mut self, gateway: &mut impl Gateway, batch: &mut ReceiveBatch) {
         self.endpoints.iter_mut().for_each(|endpoint| endpoint.receive(gateway, batch));
+        self.xdp.iter_mut().for_each(|xdp| xdp.receive(gateway));
     }
 
     /// Sends everything that `gateway` has scheduled. A packet that the kernel refuses is lost.
     pub(crate) fn transmit(&mut self, gateway: &mut impl Gateway, registry: &Registry) {
         let mut now = get_time();
         while let Some(transmit) = gateway.poll_transmit(now, &mut self.buffer) {
-            self.queue.push((self.buffer.len() - transmit.length, transmit));
+            let offset = self.buffer.len() - transmit.length;
+            // A peer's packets keep their order: after one in `queue`, the next ones follow it there.
+            let follows_queued =
+                self.queue.last().is_some_and(|(_, last)| last.destination == transmit.destination);
+            if let Some(xdp) = self.xdp.as_mut().filter(|_| !follows_queued)
+                && xdp.queue_message(make_message(&self.buffer, offset, &transmit))
+            {
+                self.buffer.truncate(offset);
+                continue;
+            }
+            self.queue.push((offset, transmit));
             if self.queue.len() == SEND_BATCH_SIZE || self.buffer.len() >= FLUSH_THRESHOLD {
                 self.flush(registry);
                 now = get_time();
@@ -134,18 +152,24 @@ impl TunnelSockets {
     }
 
     fn flush(&mut self, registry: &Registry) {
+        self.xdp.iter_mut().for_each(XdpEndpoint::flush);
         let select_endpoint =
             |transmit: &Transmit| transmit.socket * 2 + usize::from(transmit.destination.is_ipv6());
         for run in self.queue.chunk_by(|a, b| select_endpoint(&a.1) == select_endpoint(&b.1)) {
-            let messages = run.iter().map(|(offset, transmit)| Message {
-                destination: transmit.destination,
-                payload: &self.buffer[*offset..][..transmit.length],
-                segment_size: transmit.segment_size.max(1),
-            });
+            let messages =
+                run.iter().map(|(offset, transmit)| make_message(&self.buffer, *offset, transmit));
             self.endpoints[select_endpoint(&run[0].1)].send(registry, messages);
         }
         self.queue.clear();
         self.buffer.clear();
+    }
+}
+
+fn make_message<'a>(buffer: &'a [u8], offset: usize, transmit: &Transmit) -> Message<'a> {
+    Message {
+        destination: transmit.destination,
+        payload: &buffer[offset..][..transmit.length],
+        segment_size: transmit.segment_size.max(1),
     }
 }
 

@@ -14,6 +14,7 @@ use crate::clock::{Timer, get_time};
 use crate::socket::ReceiveBatch;
 use crate::store::StoreHandle;
 use crate::tunnel_socket::{Binding, TunnelSockets};
+use crate::xdp_endpoint::XdpEndpoint;
 
 /// The period of housekeeping: interface checks, retries and flow log lines.
 const TICK_INTERVAL: Duration = Duration::from_secs(1);
@@ -33,6 +34,7 @@ pub(crate) enum Source {
     Listener(usize),
     Stream(usize),
     Datagram(usize),
+    Xdp,
 }
 
 impl From<Source> for Token {
@@ -45,6 +47,7 @@ impl From<Source> for Token {
             Source::Listener(index) => (4, index),
             Source::Stream(index) => (5, index),
             Source::Datagram(index) => (6, index),
+            Source::Xdp => (7, 0),
         };
         Self(index << 3 | kind)
     }
@@ -59,6 +62,7 @@ impl From<Token> for Source {
             4 => Self::Listener(token >> 3),
             5 => Self::Stream(token >> 3),
             6 => Self::Datagram(token >> 3),
+            7 => Self::Xdp,
             _ => Self::Wakeup,
         }
     }
@@ -157,6 +161,13 @@ impl EventLoop {
         self.tunnels.listen(self.poll.registry(), family)
     }
 
+    /// Adds a hub's `AF_XDP` socket.
+    pub(crate) fn add_xdp_endpoint(&mut self, endpoint: XdpEndpoint) -> io::Result<()> {
+        endpoint.register(self.poll.registry())?;
+        self.tunnels.xdp = Some(endpoint);
+        Ok(())
+    }
+
     pub(crate) fn get_registry(&self) -> &Registry {
         self.poll.registry()
     }
@@ -209,6 +220,7 @@ impl EventLoop {
             for event in &events {
                 match event.token().into() {
                     Source::Wakeup => {}
+                    Source::Xdp => self.tunnels.set_xdp_ready(),
                     Source::Tunnel(index) => self.tunnels.set_ready(index, event.is_error()),
                     source => applications.set_ready(source, event),
                 }

@@ -6,6 +6,7 @@ use std::thread;
 use std::time::Duration;
 
 use nestgate_runtime::config::ForwardConfig;
+use nestgate_runtime::event_log::LogEvent;
 use nestgate_wire::Transport;
 use nix::sys::signal::Signal;
 use nix::sys::socket::{setsockopt, sockopt};
@@ -91,6 +92,42 @@ fn every_refused_datagram_gets_an_icmp_error() {
             assert_eq!(client.recv(&mut [0]).unwrap_err().kind(), ErrorKind::HostUnreachable);
         }
     }
+}
+
+/// Promise 3, for an application that keeps sending after its flow has ended.
+#[test]
+fn every_datagram_after_the_end_of_its_flow_gets_an_icmp_error() {
+    let cluster = Cluster::start(|deployment| {
+        deployment.connectors[0].intercept.as_mut().unwrap().preserve_source = false;
+    });
+    let (client, server) = open_call(&cluster);
+    server.connect(exchange_datagram(&client, &server, 172)).unwrap();
+    setsockopt(&server, sockopt::Ipv4RecvErr, &true).unwrap();
+    cluster.send_signal("shop", Signal::SIGINT);
+    let is_closed =
+        |event: &LogEvent| matches!(event, LogEvent::Flow { record, .. } if record.end.is_some());
+    wait_until("the flow ends", || cluster.read_events("connector").iter().any(is_closed));
+    for _ in 0..20 {
+        // The error for a datagram that had no receipt yet can fail the send.
+        let result = server.send(b"voice").and_then(|_| server.recv(&mut [0]));
+        assert_eq!(result.unwrap_err().kind(), ErrorKind::HostUnreachable);
+    }
+}
+
+#[test]
+fn hub_with_xdp_bypasses_its_udp_socket() {
+    let cluster = Cluster::start(|deployment| {
+        deployment.shops[0].uplinks.truncate(1);
+        deployment.hubs[0].xdp_interface = Some("fiber".to_owned());
+    });
+    cluster.hub.run_script(
+        "nft add table inet test; nft add chain inet test in '{ type filter hook input priority 0; }'
+        nft add chain inet test out '{ type filter hook output priority 0; }'
+        nft add rule inet test in iifname fiber meta l4proto udp meta length '<=' 1500 drop
+        nft add rule inet test out oifname fiber meta l4proto udp meta length '<=' 1500 drop",
+    );
+    let (client, server) = cluster.open_stream();
+    exchange_bytes(&client, &server, 1 << 20);
 }
 
 /// Promise 2: age includes the time in either gateway's socket buffers.

@@ -24,6 +24,8 @@ const VIRTIO_GSO_UDP_L4: u8 = 5;
 /// The limits of a UDP GSO batch: `UDP_MAX_SEGMENTS`, and a frame under `GSO_LEGACY_MAX_SIZE`.
 const MAX_SEGMENT_COUNT: usize = 64;
 const MAX_BATCH_LENGTH: usize = 65_000;
+/// An XDP program would take a batch that fits the MTU for one packet.
+const MIN_BATCH_LENGTH: usize = 1500;
 /// The requested socket buffers, in bytes: about 50 ms at 5 Gbit/s.
 pub(super) const SOCKET_BUFFER_SIZE: usize = 32 << 20;
 const ETHER_TYPE_IPV4: u16 = libc::ETH_P_IP as u16;
@@ -176,7 +178,11 @@ impl PacketSocket {
                 && next.packet.as_bytes().len() <= size
                 && previous.packet.is_same_udp_flow(&next.packet)
         };
-        1 + pairs.take_while(can_follow).count()
+        let followers =
+            pairs.take_while(can_follow).map(|[_, next]| next.packet.get_payload().len());
+        let (count, length) =
+            followers.fold((1, size), |(count, length), next| (count + 1, length + next));
+        if length > MIN_BATCH_LENGTH { count } else { 1 }
     }
 
     #[expect(unsafe_code)]
