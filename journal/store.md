@@ -18,12 +18,18 @@ tokio and tonic in every gateway. The gateway costs base64, a third more bytes. 
 certificates if the member's own certificate also permits client authentication. The price is that
 etcd's role-based authentication cannot be used. gRPC was not built, so there is no comparison.
 
-**The inventory is one value**: 469 kB for 4,200 enrolled shops. One key per shop would make an
-enrollment cheap, but etcd limits a transaction to 128 operations by default, so an import would not
-be atomic. A revocation rewrites it all in 36 ms (directory) or 137 ms (three etcd members on one
-busy machine), process start included. The cost is that each enrollment makes every hub and connector
-fetch it again, and adds a copy to etcd's history until the next compaction. That suits people
-installing devices; a script that enrolls thousands within five minutes would approach etcd's 2 GB quota.
+**The inventory is a base and a patch.** etcd limits a transaction to 128 operations, so with one key per
+shop an import would not be atomic. The first design was one value of 469 kB for 4,200 shops, which every
+enrollment wrote again. I first guessed that only etcd's quota was at risk, and compacted every 15 s. That
+bounded the database, but not the Raft log, whose last 5,000 entries etcd also keeps in memory.
+
+| three members, 4,200 shops, busy machine | enrollments | database | write-ahead log |
+| --- | --- | --- | --- |
+| one value, compacted every 15 s | 600 in 112 s | 75 MB | 367 MB |
+| an immutable base, and a patch of up to 64 shops | 1,000 in 89 s | 9 MB | 123 MB: its two preallocated files |
+
+The patch names its base, and is the only key that is swapped. A writer whose swap fails must not delete the
+base that it proposed, because a swap that timed out may have been committed. The next generation deletes it.
 
 **The directory is polled** every 50 ms. A user has 128 inotify instances, and a poll reads two
 24-byte headers. Only a compare-and-swap takes the lock, so a hub that is paused while it reads or
