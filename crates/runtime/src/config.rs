@@ -201,9 +201,6 @@ pub struct UplinkConfig {
     /// The data plan in MB per calendar month. Bulk is shed from 80% of it, and video from 100%.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub monthly_budget_mb: Option<u64>,
-    /// The contracted rates, for operators. Rate control does not use them.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub nameplate_mbit: Option<Nameplate>,
 }
 
 impl UplinkConfig {
@@ -216,19 +213,8 @@ impl UplinkConfig {
             bind_address: None,
             metered: false,
             monthly_budget_mb: None,
-            nameplate_mbit: None,
         }
     }
-}
-
-/// The contracted rates of an uplink, in Mbit/s.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Nameplate {
-    /// From the shop.
-    pub up: f64,
-    /// To the shop.
-    pub down: f64,
 }
 
 /// The `[intercept]` table.

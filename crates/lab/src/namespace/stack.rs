@@ -13,7 +13,7 @@ use super::Options;
 use super::network::{LAN_INTERFACE, get_gateway_name, get_wan_interface};
 use super::peer::Peer;
 use crate::history::GatewayIndex;
-use crate::scenario::{Nameplate, Plan, UplinkPlan};
+use crate::scenario::{Plan, UplinkPlan};
 use crate::topology::{self, APPLICATION_PREFIX, HUB_PORT};
 
 /// The files in a gateway's directory. They are outside its state directory, which faults replace.
@@ -141,16 +141,9 @@ fn set_lab_paths(config: &mut GatewayConfig) {
 }
 
 fn build_uplink_config(uplink: &UplinkPlan) -> UplinkConfig {
-    let profile = &uplink.profile;
-    let (up, down) = match profile.nameplate_mbit {
-        Some(Nameplate::Symmetric(rate)) => (rate, rate),
-        Some(Nameplate::Asymmetric { up, down }) => (up, down),
-        None => (profile.up.rate_mbit, profile.down.rate_mbit),
-    };
     let interface = get_wan_interface(uplink.socket);
     UplinkConfig {
-        metered: profile.metered,
-        nameplate_mbit: Some(nestgate_runtime::config::Nameplate { up, down }),
+        metered: uplink.profile.metered,
         interface: Some(interface.clone()),
         ..UplinkConfig::new(&interface, uplink.kind)
     }

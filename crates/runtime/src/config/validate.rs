@@ -99,8 +99,7 @@ fn validate_uplink(
         let message = format!("{interface:?} is also in `intercept.interfaces`");
         require(!lan_interfaces.contains(interface), &key, message)?;
     }
-    let is_positive = uplink.nameplate_mbit.is_none_or(|rates| rates.up > 0.0 && rates.down > 0.0);
-    require(is_positive, &format!("{path}.nameplate_mbit"), "`up` and `down` must be above 0")
+    Ok(())
 }
 
 fn validate_ingress(intercept: Option<&InterceptConfig>, forwards: &[ForwardConfig]) -> Validation {
