@@ -81,7 +81,11 @@ impl EtcdMember {
         loop {
             let probes: Vec<_> = peer_addresses.iter().copied().map(probe_address).collect();
             let listening_count = probes.iter().filter(|probe| probe.is_listening()).count();
-            let has_quorum = listening_count > 0 && peers.read_revision(POLICY_KEY).is_ok();
+            // A member that is unreachable from here may still reach the others.
+            let running_limit = probes.iter().filter(|probe| **probe != Probe::Stopped).count();
+            let has_quorum = listening_count > 0
+                && running_limit >= quorum_size
+                && peers.read_revision(POLICY_KEY).is_ok();
             let is_electing = listening_count >= quorum_size
                 && election_start.get_or_insert_with(Instant::now).elapsed() < ELECTION_TIMEOUT;
             let result = if has_quorum {
