@@ -15,7 +15,7 @@ simulator. `node::` is `crates/node/tests/cluster/field.rs`. `carrier::` and `li
 | 7. A dead link at start | `dead-links-at-start` | |
 | 8. The primary link fails | `primary-link-fails` | |
 | 9. One direction fails | `one-direction-fails`; `carrier::status_names_the_direction_that_has_failed` | |
-| 10. A jittery satellite | `jittery-satellite` | judged by stalls, not by down events |
+| 10. A jittery satellite | `jittery-satellite` |  |
 | 11. Reordering | `reordering-link`; `scenarios/reordering.toml` for three links | 10 ms late, not 5 |
 | 12. Loss on one path | `one-lossy-path` | |
 | 13. A slow link is added | `slow-link-added` | |
@@ -23,7 +23,7 @@ simulator. `node::` is `crates/node/tests/cluster/field.rs`. `carrier::` and `li
 | 15. Small packets bypass the queue | `node::rate_follows_a_link_on_which_small_packets_bypass_the_queue` | |
 | 16. ECN is cleared, set or dropped | `carrier::ecn_handling_of_a_carrier_has_no_effect`; `node::routed_flow_that_ignores_congestion_builds_no_queue` | |
 | 17. Real-time overload | `realtime-overload` | |
-| 18. A wrong clock | `wrong-clock`; `usage::count_survives_restarts_and_wrong_clocks…` | DRIFT |
+| 18. A wrong clock | `wrong-clock`; `usage::count_survives_restarts_and_wrong_clocks…` | one simulated day at 100 ppm, without bulk: 100% of voice delivered |
 | 19. A metered standby | `metered-standby` (one hour); `lifecycle::exhausted_budget…` for the counter | one simulated day: 0.38 MB in both directions, or 12 MB a month |
 | 20. A hub restarts | `hub-restart`, `rolling-restart` | |
 | 21. A reconnect wave | `reconnect-wave` (700 shops); `scenarios/failover-storm.toml` under load | 4,200 shops on 12 hub processes were up after 6 s |

@@ -33,11 +33,9 @@ macro_rules! define_tests {
 define_tests!(
     dead_links_at_start,
     hub_restart,
-    jittery_satellite,
     metered_standby,
     mtu_black_hole,
     nat_rebinding,
-    one_direction_fails,
     primary_link_fails,
     realtime_overload,
     reconnect_wave,
@@ -50,25 +48,48 @@ define_tests!(
     wrong_clock,
 );
 
+/// The columns of a trace that the tests read.
+#[derive(Debug, serde::Deserialize)]
+struct Row {
+    time_s: f64,
+    shop: usize,
+    direction: String,
+    path: usize,
+    hub: Option<String>,
+    state: Option<String>,
+    loss_pct: Option<f64>,
+}
+
+/// Runs a scenario, and returns ten samples per second of each shop's paths from 0 to `end_s`.
+fn trace_scenario(name: &str, shop_count: usize, end_s: f64) -> Vec<Row> {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let (path, interval) = (file.path().to_owned(), Duration::from_millis(100));
+    run_scenario(name, Some(TraceOptions { path, shops: (0..shop_count).collect(), interval }));
+    let rows = csv::Reader::from_reader(file).into_deserialize::<Row>().map(Result::unwrap);
+    rows.filter(|row| (0.0..end_s).contains(&row.time_s)).collect()
+}
+
+#[test]
+fn jittery_satellite_is_never_declared_down() {
+    let rows = trace_scenario("jittery_satellite", 1, 3600.0);
+    let failure = rows.iter().find(|row| row.state.as_deref() != Some("up"));
+    assert!(!rows.is_empty() && failure.is_none(), "{failure:?}");
+}
+
+#[test]
+fn failure_of_one_direction_causes_no_hub_failover() {
+    let mut hubs = BTreeMap::new();
+    for row in trace_scenario("one_direction_fails", 3, 20.0) {
+        assert_eq!(*hubs.entry(row.shop).or_insert(row.hub.clone()), row.hub, "{row:?}");
+    }
+    assert_eq!(hubs.len(), 3);
+}
+
 #[test]
 fn loss_is_reported_on_its_own_path_and_direction() {
-    #[derive(serde::Deserialize)]
-    struct Row {
-        time_s: f64,
-        shop: usize,
-        direction: String,
-        path: usize,
-        loss_pct: Option<f64>,
-    }
-    let file = tempfile::NamedTempFile::new().unwrap();
-    let (path, interval) = (file.path().to_owned(), Duration::from_millis(500));
-    run_scenario("one_lossy_path", Some(TraceOptions { path, shops: vec![0, 1], interval }));
     let mut samples = BTreeMap::<_, Vec<f64>>::new();
-    for row in csv::Reader::from_reader(file).deserialize::<Row>().map(Result::unwrap) {
-        if (0.0..30.0).contains(&row.time_s) {
-            let key = (row.shop, row.direction, row.path);
-            samples.entry(key).or_default().push(row.loss_pct.unwrap());
-        }
+    for row in trace_scenario("one_lossy_path", 2, 30.0) {
+        samples.entry((row.shop, row.direction, row.path)).or_default().push(row.loss_pct.unwrap());
     }
     assert_eq!(samples.len(), 2 * 2 * 3);
     for (key, values) in samples {
