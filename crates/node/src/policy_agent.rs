@@ -125,7 +125,7 @@ impl PolicyAgent {
     pub(crate) fn acknowledge(&self, group: Option<&str>, events: &mut VecDeque<Event>) {
         let Some(policy) = self.policy.clone() else { return };
         let version = policy.version();
-        tracing::info!(%version, "policy applied");
+        tracing::debug!(%version, "policy applied");
         events.push_back(Event::PolicyApplied { policy, group: group.map(str::to_owned) });
         events.push_back(Event::PolicyAcknowledged(version));
         if group.is_none() {

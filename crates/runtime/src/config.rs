@@ -3,6 +3,7 @@
 //! [`ConfigFile::load`] validates a file and resolves its relative paths against its directory.
 
 mod file;
+mod text_file;
 mod validate;
 
 use std::net::{IpAddr, SocketAddr};
@@ -13,9 +14,8 @@ use nestgate_policy::{HubEntry, PortRange, VerifyingKey, deserialize_prefixes};
 use nestgate_wire::{LinkKind, Role, SecretKey, Transport};
 use serde::{Deserialize, Serialize};
 
-pub use self::file::{
-    ConfigFile, generate_seed, read_key_file, read_text_file, write_private_file,
-};
+pub use self::file::ConfigFile;
+pub use self::text_file::{generate_seed, read_key_file, read_text_file, write_private_file};
 
 /// The value of `schema` that this release reads and writes.
 pub const CONFIG_SCHEMA: u32 = 1;

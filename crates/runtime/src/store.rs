@@ -180,7 +180,7 @@ impl Store {
     /// The highest version that any hub or connector reports for each gateway.
     pub fn read_acknowledgements(&self) -> anyhow::Result<Acknowledgements> {
         let mut merged = Acknowledgements::new();
-        for entry in self.backend.list(ACKNOWLEDGEMENT_PREFIX)? {
+        for entry in self.backend.read_prefix(ACKNOWLEDGEMENT_PREFIX)? {
             merge_acknowledgements(&mut merged, decode_record::<Acknowledgements>(Some(&entry))?);
         }
         Ok(merged)

@@ -306,7 +306,7 @@ fn handle_events<G: Gateway>(
     while let Some(event) = gateway.poll_event() {
         has_input |= matches!(event, Event::Datagram { .. } | Event::FlowOpened { .. });
         match applications.handle_event(gateway, event) {
-            Some(Event::Store(request)) => store.submit(request),
+            Some(Event::Store(request)) => store.submit_request(request),
             Some(event) => notify(Notice::Event(event)),
             None => {}
         }

@@ -145,7 +145,7 @@ pub(crate) fn wait_for_version(handle: &StoreHandle, version: u64) {
 /// Checks that a client that has just started gets neither a policy nor a roster.
 #[track_caller]
 pub(crate) fn assert_nothing_is_served(handle: &StoreHandle) {
-    handle.submit(StoreRequest::ReadPolicy { request_id: 1 });
+    handle.submit_request(StoreRequest::ReadPolicy { request_id: 1 });
     std::thread::sleep(Duration::from_secs(1));
     let event = handle.poll_event();
     assert!(event.is_none(), "{event:?}");

@@ -65,7 +65,7 @@ pub(crate) fn check_client(fixture: &Fixture) {
     }
     fixture.run_command("policy push policy.toml --version 20");
     handles.iter().for_each(|handle| wait_for_version(handle, 20));
-    handles[1].submit(StoreRequest::ReadPolicy { request_id: 7 });
+    handles[1].submit_request(StoreRequest::ReadPolicy { request_id: 7 });
     wait_for_event(
         &handles[1],
         |event| matches!(event, StoreEvent::PolicyRead { request_id: 7, policy } if policy.version().0 == 20),
@@ -74,7 +74,8 @@ pub(crate) fn check_client(fixture: &Fixture) {
 
     let submit_acknowledgement = |worker_index: usize, gateway: &str, version| {
         let (gateway, version) = (gateway.to_owned(), PolicyVersion(version));
-        handles[worker_index].submit(StoreRequest::RecordAcknowledgement { gateway, version });
+        handles[worker_index]
+            .submit_request(StoreRequest::RecordAcknowledgement { gateway, version });
     };
     let is_lagging = |name| fixture.run_command("policy status").contains(name);
     submit_acknowledgement(0, "hub-1", 20);
@@ -101,7 +102,7 @@ fn read_version(fixture: &Fixture, version: u64) -> SignedPolicy {
 
 fn persist_version(fixture: &Fixture, version: u64) {
     let handles = fixture.start_client("hub-1", 1);
-    handles[0].submit(StoreRequest::PersistPolicy(read_version(fixture, version)));
+    handles[0].submit_request(StoreRequest::PersistPolicy(read_version(fixture, version)));
     wait_for_event(
         &handles[0],
         |event| matches!(event, StoreEvent::PolicyPersisted(persisted) if persisted.0 == version),
@@ -146,7 +147,7 @@ fn failed_write_is_not_reported_and_is_retried() {
     let wakers = vec![Box::new(|| ()) as _];
     let handles = nestgate_runtime::store::start_store_client(&gateway, None, wakers).unwrap();
     fs::remove_dir(&gateway.state_directory).unwrap();
-    handles[0].submit(StoreRequest::PersistPolicy(read_version(&fixture, 1)));
+    handles[0].submit_request(StoreRequest::PersistPolicy(read_version(&fixture, 1)));
     std::thread::sleep(Duration::from_millis(300));
     assert!(handles[0].poll_event().is_none());
     fs::create_dir(&gateway.state_directory).unwrap();

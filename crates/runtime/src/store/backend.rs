@@ -21,7 +21,7 @@ pub(super) trait Backend: Send + Sync {
     fn read_revision(&self, key: &str) -> anyhow::Result<Option<u64>>;
 
     /// Reads every key that starts with `prefix`, which is `directory/`.
-    fn list(&self, prefix: &str) -> anyhow::Result<Vec<Entry>>;
+    fn read_prefix(&self, prefix: &str) -> anyhow::Result<Vec<Entry>>;
 
     /// Writes a key that [`compare_and_swap`](Self::compare_and_swap) is never used on.
     fn write(&self, key: &str, value: &[u8]) -> anyhow::Result<()>;

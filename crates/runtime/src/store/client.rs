@@ -39,7 +39,7 @@ impl StoreHandle {
     ///
     /// A write to the disk is retried until it succeeds. The gateway's own acknowledgement is
     /// recorded once every worker has submitted it.
-    pub fn submit(&self, request: StoreRequest) {
+    pub fn submit_request(&self, request: StoreRequest) {
         // A send fails only if the queue is full, or if the gateway has no store.
         match request {
             StoreRequest::ReadPolicy { request_id } => {

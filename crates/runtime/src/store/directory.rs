@@ -100,7 +100,7 @@ impl Backend for DirectoryBackend {
         Ok(self.read_file(&self.root.join(key), 0)?.map(|entry| entry.revision))
     }
 
-    fn list(&self, prefix: &str) -> anyhow::Result<Vec<Entry>> {
+    fn read_prefix(&self, prefix: &str) -> anyhow::Result<Vec<Entry>> {
         let paths = self.list_files(prefix)?;
         paths.iter().filter_map(|path| self.read_file(path, u64::MAX).transpose()).collect()
     }

@@ -157,7 +157,7 @@ impl Backend for EtcdBackend {
         Ok(response["kvs"].get(0).map(|pair| get_revision(pair, cluster_id)))
     }
 
-    fn list(&self, prefix: &str) -> anyhow::Result<Vec<Entry>> {
+    fn read_prefix(&self, prefix: &str) -> anyhow::Result<Vec<Entry>> {
         self.read_range(&encode_range(prefix))
     }
 
