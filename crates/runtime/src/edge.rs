@@ -5,6 +5,7 @@ mod flow_log;
 mod listener;
 mod neighbor;
 mod raw;
+mod source_port;
 mod stream;
 mod tun;
 
@@ -24,6 +25,7 @@ use self::datagram::{Datagrams, Delivery};
 use self::flow_log::FlowLog;
 use self::listener::Listeners;
 use self::raw::RawSockets;
+use self::source_port::SourcePorts;
 use self::stream::{Streams, configure_stream_socket};
 use self::tun::TunDevice;
 use crate::clock::get_time;
@@ -51,6 +53,7 @@ pub(crate) struct EdgeSockets {
     options: SocketOptions,
     listeners: Listeners,
     streams: Streams,
+    source_ports: SourcePorts,
     datagrams: Datagrams,
     raw: RawSockets,
     tun: Option<TunDevice>,
@@ -88,6 +91,7 @@ impl EdgeSockets {
             options,
             listeners: Listeners::default(),
             streams: Streams::new(),
+            source_ports: SourcePorts::read(),
             raw: RawSockets::open(options).context(
                 "[intercept] needs CAP_NET_ADMIN, CAP_NET_RAW and a loopback interface that is up",
             )?,
@@ -196,6 +200,7 @@ impl EdgeSockets {
         let family = tuple.destination.ip();
         let socket = create_socket(family, Type::STREAM, None, self.options.get_mark())?;
         configure_stream_socket(&socket)?;
+        self.source_ports.restrict_search(&socket);
         if self.options.is_source_preserved(tuple) {
             set_transparent(&socket, family)?;
             // The device's port could still be in TIME_WAIT here, so `connect` selects another.
