@@ -11,9 +11,12 @@ use rustc_hash::FxHashMap;
 
 /// The largest routed IP packet. It fits one QUIC DATAGRAM frame on a 1,500-byte path.
 pub const ROUTED_MTU: usize = 1400;
-/// CoDel's target and interval (RFC 8289), and the threshold for L4S marks (RFC 9332).
-const TARGET: Duration = Duration::from_millis(5);
-const INTERVAL: Duration = Duration::from_millis(100);
+/// CoDel's default target and interval (RFC 8289). Both grow with the path's RTT.
+const MIN_TARGET: Duration = Duration::from_millis(5);
+const MIN_INTERVAL: Duration = Duration::from_millis(100);
+/// Far enough under `MAX_SOJOURN` that a responsive flow gets marks before it loses packets.
+const MAX_TARGET: Duration = Duration::from_millis(100);
+/// The threshold for L4S marks (RFC 9332).
 const L4S_THRESHOLD: Duration = Duration::from_millis(1);
 /// A flow that ignores marks loses the packets that wait longer than this.
 const MAX_SOJOURN: Duration = Duration::from_millis(500);
@@ -84,7 +87,7 @@ impl RoutedQueue {
                 && let Some((queued_at, mut packet)) = flow.pop_packet()
             {
                 self.byte_count -= packet.len();
-                if flow.apply_signal(now, now - queued_at, INTERVAL.max(rtt), &mut packet) {
+                if flow.apply_signal(now, now - queued_at, rtt, &mut packet) {
                     flow.deficit -= packet.len() as isize;
                     return Some(packet);
                 }
@@ -112,7 +115,7 @@ impl FlowQueue {
         &mut self,
         now: Timestamp,
         sojourn: Duration,
-        interval: Duration,
+        rtt: Duration,
         packet: &mut [u8],
     ) -> bool {
         let has_standing_queue = self.byte_count > ROUTED_MTU;
@@ -123,7 +126,11 @@ impl FlowQueue {
         let is_signalled = if ecn == ECT_1 {
             has_standing_queue && sojourn > L4S_THRESHOLD
         } else {
-            self.run_codel(now, has_standing_queue && sojourn > TARGET.max(interval / 20), interval)
+            // A classic sender fills its path only with a queue, which here delays no other flow.
+            // It also needs two round trips to drain that queue (journal/routed-queues.md).
+            let target = (rtt / 2).clamp(MIN_TARGET, MAX_TARGET);
+            let interval = MIN_INTERVAL.max(2 * (rtt + target));
+            self.run_codel(now, has_standing_queue && sojourn > target, interval)
         };
         if is_signalled && ecn != NOT_ECT {
             mark_congestion(packet);
@@ -215,6 +222,24 @@ mod tests {
         assert_eq!(get_last_index(overload(2)), 399);
         assert_eq!(count_marks(overload(NOT_ECT)), 0);
         assert!(get_last_index(overload(NOT_ECT)) > 400);
+    }
+
+    #[test]
+    fn classic_flow_may_queue_for_half_the_rtt() {
+        let count_marks = |sojourn_ms: u64| {
+            let (mut queue, mut mark_count) = (RoutedQueue::default(), 0);
+            for millis in 0..1000 {
+                let now = Timestamp::from_nanos(millis * 1_000_000);
+                queue.push(now, 1, &[[0x45, 2]; 500].concat());
+                if millis >= sojourn_ms {
+                    let packet = queue.pop(now, Duration::from_millis(60)).unwrap();
+                    mark_count += usize::from(get_ecn(&packet) == CE);
+                }
+            }
+            mark_count
+        };
+        assert_eq!(count_marks(29), 0);
+        assert!(count_marks(31) > 0);
     }
 
     #[test]

@@ -76,6 +76,35 @@ fn other_udp_is_routed_with_fragmentation_and_packet_too_big() {
     }
 }
 
+/// The compatibility mode of RFC 6040, section 4.1.
+#[test]
+fn routed_packets_keep_their_ecn_field_under_a_not_ect_outer_header() {
+    let cluster = Cluster::start(|_| {});
+    let add_counters = |namespace: &Namespace, conditions: &[String]| {
+        let rules: Vec<_> = conditions.iter().map(|text| format!("{text} counter;")).collect();
+        namespace.run_script(&format!(
+            "nft 'table inet observer {{ chain input {{ type filter hook input priority 0; {} }}; }}'",
+            rules.concat()
+        ));
+    };
+    let codepoints = ["not-ect", "ect1", "ect0", "ce"];
+    let inner_conditions = codepoints.map(|name| {
+        [
+            format!("ip ecn {name} icmp type echo-request"),
+            format!("ip6 ecn {name} icmpv6 type echo-request"),
+        ]
+    });
+    add_counters(&cluster.server, inner_conditions.as_flattened());
+    add_counters(&cluster.hub, &["ip", "ip6"].map(|header| format!("{header} ecn != not-ect")));
+    for (value, server) in (0..codepoints.len()).flat_map(|value| SERVER.map(|ip| (value, ip))) {
+        cluster.lan.run_script(&format!("ping -c1 -W30 -Q{value} {server}"));
+    }
+    let list_counters =
+        |namespace: &Namespace| namespace.run_script("nft list table inet observer");
+    assert_eq!(list_counters(&cluster.server).matches("packets 1 ").count(), 8);
+    assert_eq!(list_counters(&cluster.hub).matches("packets 0 ").count(), 2);
+}
+
 /// Promise 3. The kernel's own ICMP errors are limited to about one a second.
 #[test]
 fn every_refused_datagram_gets_an_icmp_error() {
