@@ -1,9 +1,9 @@
 //! The conventional nested design, kept as the control for benchmarks (`--stack uncoupled`).
 //!
 //! - The outer layer runs one stock QUIC connection per uplink between shop and hub. Each has its
-//!   own Cubic controller and retransmits what the link loses. A greedy scheduler sprays video
-//!   and bulk packets over all paths that have room in their windows. Payments and voice have
-//!   strict priority, and take the path with the lowest RTT.
+//!   own Cubic controller and retransmits what the link loses. A greedy scheduler sprays bulk
+//!   packets over all paths that have room in their windows. Payments, voice and video have strict
+//!   priority, and take the one with the lowest RTT.
 //! - The inner layer runs one stock QUIC connection per class between shop and connector, also
 //!   with Cubic. It gets no signal from the outer layer.
 //!

@@ -126,13 +126,13 @@ impl Tunnel {
         timeout
     }
 
-    /// Among the paths with room in their windows: the fastest for payments and voice, and the
-    /// next in rotation for video and bulk.
+    /// Among the paths with room in their windows: the next in rotation for bulk, and the fastest
+    /// for the other classes.
     fn select_path(&mut self, now: Timestamp, class: Class) -> Option<usize> {
         let path_count = self.paths.len();
         let paths = self.paths.iter_mut().enumerate();
         let candidates = paths.filter_map(|(index, path)| Some((path.poll_rtt(now)?, index)));
-        if matches!(class, Class::Payment | Class::Voice) {
+        if class != Class::Bulk {
             return candidates.min().map(|(_, index)| index);
         }
         let (_, index) = candidates

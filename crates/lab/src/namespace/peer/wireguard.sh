@@ -23,7 +23,9 @@ add_shaper() {
         printf -v class '1:%x' $((4 * $1 + 5 + priority))
         tc class add dev wg0 parent "$parent" classid "$class" htb prio $priority \
             rate $(($3 / 10))kbit "${options[@]}"
-        tc qdisc add dev wg0 parent "$class" bfifo limit $(($3 * queue_ms / 8 + 65536))
+        # HTB counts the overhead of a GSO packet once. TBF's small burst splits such packets first.
+        tc qdisc add dev wg0 parent "$class" tbf rate $((20 * $3))kbit burst 2500 \
+            limit $(($3 * queue_ms / 8 + 65536))
         for field in sport dport; do
             nft add rule ip peer shape ip $shop_field "$2" \
                 th $field "{ ${selectors[priority]} }" meta priority set "$class" accept
