@@ -1,120 +1,18 @@
-"""The `lab` fixture: a topology under `nestgate lab up`, and programs that run in it."""
+"""The `lab` fixture: one shop under `nestgate lab up`."""
 
-import json
 import os
-import signal
-import subprocess
-import time
-from dataclasses import dataclass
 from pathlib import Path
 
 import pytest
+from lab_topology import Lab
 
 TESTS_DIRECTORY = Path(__file__).parent
 NESTGATE = os.environ.get("NESTGATE_BINARY", TESTS_DIRECTORY.parent / "target/debug/nestgate")
-TIMEOUT_S = 120
-
-
-def wait_until(condition, description):
-    deadline = time.monotonic() + TIMEOUT_S
-    while not condition():
-        assert time.monotonic() < deadline, f"timeout after {TIMEOUT_S} s: {description}"
-        time.sleep(0.05)
-
-
-@dataclass
-class Program:
-    """A process in a node of the lab. Its output goes to files."""
-
-    process: subprocess.Popen
-    stdout_path: Path
-    stderr_path: Path
-
-    def is_running(self):
-        return self.process.poll() is None
-
-    def read_output(self):
-        return self.stdout_path.read_text()
-
-    def wait_for_output(self, text):
-        def has_output():
-            return text in self.read_output() + self.stderr_path.read_text()
-
-        wait_until(has_output, f"{self.process.args} did not print {text!r}")
-
-    def wait_for_success(self):
-        """Returns the standard output after an exit with status 0."""
-        status = self.process.wait(TIMEOUT_S)
-        output = self.read_output()
-        assert status == 0, f"{self.process.args}\n{output[-2000:]}\n{self.stderr_path.read_text()}"
-        return output
-
-
-class Lab:
-    def __init__(self, directory):
-        self.name = f"test-{os.getpid()}"
-        self.directory = directory
-        self.programs = []
-
-    def run_subcommand(self, subcommand, *arguments):
-        command = [NESTGATE, "lab", subcommand, "--name", self.name, *arguments]
-        return subprocess.check_output(command, text=True, timeout=TIMEOUT_S)
-
-    def start_topology(self, scenario_path):
-        self.run_subcommand("up", scenario_path)
-        description = json.loads(self.run_subcommand("nodes", "--json"))
-        self.application_address = description["application_address"]
-        self.class_ports = description["class_ports"]
-        self.nodes = {node["name"]: node for node in description["nodes"]}
-
-    def stop_topology(self):
-        for program in self.programs:
-            program.process.kill()
-            program.process.wait()
-        self.run_subcommand("down")
-
-    def start_program(self, node, *command):
-        stem = self.directory / f"program-{len(self.programs)}"
-        stdout_path, stderr_path = stem.with_suffix(".stdout"), stem.with_suffix(".stderr")
-        with stdout_path.open("w") as stdout, stderr_path.open("w") as stderr:
-            process = subprocess.Popen(
-                [NESTGATE, "lab", "exec", "--name", self.name, node, "--", *map(str, command)],
-                cwd=self.directory,
-                stdin=subprocess.DEVNULL,
-                stdout=stdout,
-                stderr=stderr,
-            )
-        self.programs.append(Program(process, stdout_path, stderr_path))
-        return self.programs[-1]
-
-    def run_program(self, node, *command):
-        return self.start_program(node, *command).wait_for_success()
-
-    def start_server(self, port, *command, node="connector-0"):
-        """Starts a program, and waits until it listens on the TCP or UDP `port`."""
-        server = self.start_program(node, *command)
-
-        def is_listening():
-            assert server.is_running(), f"{command} exited: {server.stderr_path.read_text()}"
-            return self.run_subcommand("exec", node, "--", "ss", "-Hlntu", f"sport = :{port}")
-
-        wait_until(is_listening, f"{command} does not listen on port {port}")
-        return server
-
-    def kill_busiest_hub(self):
-        """Sends SIGKILL to the hub whose interfaces have received the most bytes."""
-
-        def get_received_bytes(pid):
-            interface_rows = Path(f"/proc/{pid}/net/dev").read_text().splitlines()[2:]
-            return sum(int(row.split(":")[1].split()[0]) for row in interface_rows)
-
-        pids = [node["pid"] for name, node in self.nodes.items() if name.startswith("hub-")]
-        os.kill(max(pids, key=get_received_bytes), signal.SIGKILL)
 
 
 @pytest.fixture
 def lab(tmp_path):
-    lab = Lab(tmp_path)
+    lab = Lab(Path(NESTGATE), tmp_path)
     try:
         lab.start_topology(TESTS_DIRECTORY / "one-shop.toml")
         yield lab

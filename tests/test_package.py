@@ -12,7 +12,8 @@ from conftest import NESTGATE, TESTS_DIRECTORY
 def package_root(tmp_path_factory):
     directory = tmp_path_factory.mktemp("package")
     script = TESTS_DIRECTORY.parent / "scripts/build-package"
-    package = subprocess.check_output([script, NESTGATE, directory], text=True).strip()
+    command = ["env", "DPKG_DEB_COMPRESSOR_TYPE=none", script, NESTGATE, directory]
+    package = subprocess.check_output(command, text=True).strip()
     subprocess.check_call(["dpkg-deb", "--extract", package, directory / "root"])
     return directory / "root"
 
@@ -52,3 +53,8 @@ def test_unit_is_valid_and_hardened(package_root, role):
         text=True,
     )
     assert (result.returncode, result.stderr) == (0, ""), result.stdout
+
+
+def test_etcd_instance_replaces_the_gateway_command(package_root):
+    text = (package_root / "lib/systemd/system/nestgate@etcd.service.d/member.conf").read_text()
+    assert "ExecStart=\nExecStart=/usr/bin/nestgate store run " in text

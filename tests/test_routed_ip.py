@@ -1,11 +1,11 @@
 """Traffic that the gateways do not proxy crosses their TUN devices as IP packets."""
 
 import json
-import subprocess
 import sys
 from pathlib import Path
 
 import pytest
+from lab_topology import write_quic_certificate
 
 QUIC_PROGRAM = Path(__file__).parent / "applications/quic_digest.py"
 
@@ -41,26 +41,18 @@ def test_dns_query_is_answered(lab):
 
 def test_third_party_quic_transfers_intact_data(lab):
     port, byte_count = 4433, 5_000_000
-    subprocess.run(
-        [
-            *(
-                "openssl",
-                "req",
-                "-x509",
-                "-newkey",
-                "ed25519",
-                "-nodes",
-                "-subj",
-                "/CN=digest.test",
-            ),
-            *("-addext", "subjectAltName=DNS:digest.test"),
-            *("-addext", "basicConstraints=critical,CA:FALSE"),
-            *("-keyout", "server.key", "-out", "server.pem"),
-        ],
-        cwd=lab.directory,
-        check=True,
-    )
+    write_quic_certificate(lab.directory)
     program = [sys.executable, QUIC_PROGRAM, "--byte-count", byte_count]
     lab.start_server(port, *program, "server", lab.application_address, port)
-    print(lab.run_program("lan-0", *program, "client", lab.application_address, port))
+    lab.run_program("lan-0", *program, "client", lab.application_address, port)
     assert get_routed_bytes(lab) > byte_count
+
+
+def test_kernel_tcp_with_ecn_is_marked(lab):
+    port = 9000
+    lab.run_program("lan-0", "sh", "-c", "echo 1 > /proc/sys/net/ipv4/tcp_ecn")
+    lab.start_server(port, "iperf3", "--server", "--one-off", "--port", port)
+    options = ["--port", port, "--congestion", "cubic", "--bytes", "10M"]
+    lab.run_program("lan-0", "iperf3", "--client", lab.application_address, *options)
+    counters = lab.run_program("lan-0", "nstat", "--json", "--zeros", "--ignore", "--noupdate")
+    assert json.loads(counters)["kernel"]["TcpExtTCPDeliveredCE"] > 0

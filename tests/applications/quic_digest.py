@@ -5,6 +5,7 @@ import asyncio
 import hashlib
 import os
 import time
+from collections import Counter
 
 from aioquic.asyncio.client import connect
 from aioquic.asyncio.server import serve
@@ -12,7 +13,14 @@ from aioquic.quic.configuration import QuicConfiguration
 
 
 async def send_digest(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-    writer.write(hashlib.sha256(await reader.read()).digest())
+    """Also prints the bytes received in each full second, as a JSON list."""
+    digest, start_time = hashlib.sha256(), time.monotonic()
+    byte_counts: Counter[int] = Counter()
+    while data := await reader.read(1 << 20):
+        digest.update(data)
+        byte_counts[int(time.monotonic() - start_time)] += len(data)
+    print([byte_counts[second] for second in range(max(byte_counts))], flush=True)
+    writer.write(digest.digest())
     writer.write_eof()
 
 
@@ -33,13 +41,11 @@ async def run_client(host: str, port: int, certificate_file: str, byte_count: in
     configuration.load_verify_locations(certificate_file)
     payload = os.urandom(byte_count)
     async with connect(host, port, configuration=configuration) as connection:
-        start_time = time.monotonic()
         reader, writer = await connection.create_stream()
         writer.write(payload)
         writer.write_eof()
         if await reader.read() != hashlib.sha256(payload).digest():
             raise SystemExit("the server's digest differs from the payload's")
-        print(f"{byte_count * 8e-6 / (time.monotonic() - start_time):.1f} Mbit/s")
 
 
 def main() -> None:

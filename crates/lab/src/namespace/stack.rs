@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::path::Path;
 use std::str::FromStr;
 
+use nestgate_policy::PortRange;
 use nestgate_runtime::config::{GatewayConfig, InterceptConfig, UplinkConfig};
 use nestgate_runtime::deployment::Deployment;
 use nestgate_wire::{Role, hash_with_label};
@@ -19,6 +20,8 @@ use crate::topology::{self, APPLICATION_PREFIX, HUB_PORT};
 /// The files in a gateway's directory. They are outside its state directory, which faults replace.
 pub(super) const FLOW_LOG_NAME: &str = "flows.jsonl";
 pub(super) const ADMIN_SOCKET_NAME: &str = "admin.sock";
+/// TCP on these ports crosses the tunnel as IP packets, under the endpoints' own congestion control.
+const ROUTED_TCP_PORTS: PortRange = PortRange { first: 9000, last: 9099 };
 /// An operator sizes a connector by its load, and so does the lab.
 const SHOPS_PER_CONNECTOR_WORKER: usize = 100;
 
@@ -112,7 +115,7 @@ pub(super) fn build_deployment(plan: &Plan, options: &Options, directory: &Path)
     for connector in 0..plan.connector_count {
         let config = deployment.add_connector(&get_name(Role::Connector, connector));
         config.workers = options.connector_worker_count.unwrap_or(default_worker_count as u16);
-        config.intercept = Some(InterceptConfig::default());
+        config.intercept = Some(build_intercept_config());
         set_lab_paths(&mut config.gateway);
     }
     for (index, shop) in plan.shops.iter().enumerate() {
@@ -123,7 +126,7 @@ pub(super) fn build_deployment(plan: &Plan, options: &Options, directory: &Path)
         config.intercept = Some(InterceptConfig {
             interfaces: vec![LAN_INTERFACE.to_owned()],
             prefixes: vec![APPLICATION_PREFIX.into()],
-            ..InterceptConfig::default()
+            ..build_intercept_config()
         });
         set_lab_paths(&mut config.gateway);
     }
@@ -133,6 +136,10 @@ pub(super) fn build_deployment(plan: &Plan, options: &Options, directory: &Path)
 
 pub(super) fn derive_key_seed(plan: &Plan) -> [u8; 32] {
     hash_with_label(b"nestgate lab keys", &plan.scenario.seed.to_le_bytes())
+}
+
+fn build_intercept_config() -> InterceptConfig {
+    InterceptConfig { routed_tcp_ports: vec![ROUTED_TCP_PORTS], ..InterceptConfig::default() }
 }
 
 fn set_lab_paths(config: &mut GatewayConfig) {
