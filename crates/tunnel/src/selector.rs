@@ -185,7 +185,10 @@ impl PathSelector {
                         && rng.random::<f32>() < 1.0 - best_cost / cost)
                 {
                     *pin = Pin { path: Some(best), ..Pin::default() };
-                    self.histories[path].record_departure(now);
+                    let history = &mut self.histories[path];
+                    history.record_departure(now);
+                    // Shops that left together must not return together.
+                    history.held_until += history.hold_down.mul_f64(rng.random());
                 }
             }
             Some(_) => {}
