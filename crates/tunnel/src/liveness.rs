@@ -18,7 +18,7 @@ const MIN_SILENCE: Duration = Duration::from_millis(60);
 /// The longest timeout: a satellite with full buffers in both directions. Feedback that takes
 /// longer comes from a peer that was paused, and says nothing about the path.
 const MAX_TIMEOUT: Duration = Duration::from_millis(2500);
-/// The interval between pings on a failed path grows to this, or to the keepalive interval.
+/// The interval between pings on a failed path grows to this; on a standby path, to its keepalive.
 const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// A passive end stops pinging a failed path after this long, until it receives a packet.
 const PASSIVE_RETRY_LIMIT: Duration = Duration::from_secs(5);
@@ -160,8 +160,8 @@ impl Liveness {
             let outage = sent_at - self.failed_at;
             let limit = match self.keepalive {
                 None if outage > PASSIVE_RETRY_LIMIT => return Timestamp::MAX,
-                None => MAX_RETRY_INTERVAL,
-                Some(keepalive) => keepalive.max(MAX_RETRY_INTERVAL),
+                Some(keepalive) if keepalive > 4 * MAX_RETRY_INTERVAL => keepalive,
+                _ => MAX_RETRY_INTERVAL,
             };
             return sent_at + (outage / 8).clamp(10 * ENTRY_SPACING, limit);
         }
