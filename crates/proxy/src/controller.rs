@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use nestgate_wire::{PathSignal, Timestamp};
 
+use crate::caution::Caution;
 use crate::foreign_queue::{ForeignQueue, Observation};
 use crate::loss::LossClassifier;
 use crate::pacer::Allowance;
@@ -42,14 +43,6 @@ const MAX_GROWTH: f64 = 0.6;
 
 /// The first growth per loop delay adds this fraction of the target to the queue.
 const FIRST_STEP: f64 = 0.25;
-/// On a path with real-time traffic, a queue delay above this is a spike: 5 ms under the promise.
-/// The caution settles where spikes take `SPIKE_FRACTION` of the time, half of what a 99th
-/// percentile allows. Without spikes it falls from 1 to 0 in `CAUTION_DECAY_TIME`.
-const SPIKE_DELAY: f64 = 0.025;
-const SPIKE_FRACTION: f64 = 0.005;
-const CAUTION_DECAY_TIME: f64 = 200.0;
-/// One spike raises the caution for at most this long.
-const MAX_SPIKE_TIME: f64 = 0.15;
 /// Full caution removes these fractions of the greatest growth and of the allowance for jitter.
 const CAUTIOUS_GROWTH_CUT: f64 = 0.8;
 const CAUTIOUS_JITTER_CUT: f64 = 0.5;
@@ -71,10 +64,7 @@ pub(crate) struct PathController {
     /// The packets reported since the queue was last empty.
     queued_packets: f64,
     is_starting: bool,
-    /// From 0 to 1: how far elastic traffic gives way to real-time traffic on an unsteady link.
-    caution: f64,
-    /// The time for which the present delay spike has raised the caution.
-    spike_time: f64,
+    caution: Caution,
     foreign: ForeignQueue,
     loss: LossClassifier,
     /// The present or next drain.
@@ -93,8 +83,7 @@ impl Default for PathController {
             empty_loops: 0.0,
             queued_packets: 0.0,
             is_starting: true,
-            caution: 0.0,
-            spike_time: 0.0,
+            caution: Caution::default(),
             foreign: ForeignQueue::default(),
             loss: LossClassifier::default(),
             drain: Range::default(),
@@ -138,7 +127,11 @@ impl PathController {
                 * self.loss.get_budget_factor();
         if is_sample {
             self.loss.observe(now, &signal, self.get_loop_delay());
-            self.update_caution();
+            self.caution.observe(
+                f64::from(signal.sample_interval),
+                f64::from(signal.peak_queue_delay) - self.foreign.get_delay(),
+                signal.carries_realtime && !self.is_starting,
+            );
             self.schedule_drain(now, backlog);
             self.update_estimate(now, backlog);
             self.check_foreign_queue(now);
@@ -152,7 +145,7 @@ impl PathController {
             estimate = self.estimate,
             sample = signal.delivery_rate,
             interval = signal.sample_interval,
-            caution = self.caution,
+            caution = self.caution.get_level(),
             loss = signal.loss,
             backlog,
         );
@@ -192,7 +185,7 @@ impl PathController {
     }
 
     fn get_caution(&self) -> f64 {
-        if self.signal.carries_realtime { self.caution } else { 0.0 }
+        if self.signal.carries_realtime { self.caution.get_level() } else { 0.0 }
     }
 
     /// The queue delay that the controller holds at the target.
@@ -210,22 +203,6 @@ impl PathController {
     /// The longest time from sending a packet until a signal reports it.
     fn get_feedback_delay(&self) -> f64 {
         f64::from(self.signal.get_rtt() + self.signal.feedback_interval).max(0.004)
-    }
-
-    /// Raises the caution during delay spikes and lowers it otherwise, so that spikes take
-    /// `SPIKE_FRACTION` of the time.
-    fn update_caution(&mut self) {
-        let interval = f64::from(self.signal.sample_interval).min(0.05);
-        let is_spike =
-            f64::from(self.signal.peak_queue_delay) - self.foreign.get_delay() > SPIKE_DELAY;
-        self.spike_time = if is_spike { self.spike_time + interval } else { 0.0 };
-        // One long spike is a single change of the link, and no sign that it is unsteady.
-        let is_counted = is_spike
-            && self.signal.carries_realtime
-            && !self.is_starting
-            && self.spike_time <= MAX_SPIKE_TIME;
-        let change = if is_counted { 1.0 / SPIKE_FRACTION } else { -1.0 };
-        self.caution = (self.caution + change * interval / CAUTION_DECAY_TIME).clamp(0.0, 1.0);
     }
 
     fn update_estimate(&mut self, now: Timestamp, backlog: f64) {

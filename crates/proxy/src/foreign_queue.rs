@@ -12,6 +12,8 @@ const RESPONSE_FRACTION: f64 = 0.8;
 /// rate. A queue of the sender's own would have fallen by a loop delay.
 const TEST_ROUNDS: u32 = 3;
 const TEST_FRACTION: f64 = 0.7;
+/// A sender at its minimum rate cannot reduce further, so this fraction of the first rate counts too.
+const STARVED_FRACTION: f64 = 0.1;
 /// Beside foreign traffic the sender keeps this fraction of its earlier rate. The rate does not
 /// grow with the delay, so the queue drains when the foreign traffic ends.
 const HELD_FRACTION: f64 = 0.5;
@@ -52,13 +54,15 @@ struct Hold {
 
 /// A period in which the queue is above the target.
 struct Test {
-    /// The rate when the queue last fell, or first exceeded the target.
-    initial_rate: f64,
+    /// The rate when the queue first exceeded the target.
+    first_rate: f64,
+    /// The rate when the queue last fell.
+    reference_rate: f64,
     round_started_at: Timestamp,
     /// The least queue delay in this round, and the greatest such value of the earlier rounds.
     least_queue: f64,
     peak_queue: f64,
-    /// Rounds that have ended with a rate well below the initial one.
+    /// Rounds that have ended with a rate well below the reference.
     reduced_rounds: u32,
 }
 
@@ -88,7 +92,8 @@ impl ForeignQueue {
             return None;
         }
         let test = self.test.get_or_insert(Test {
-            initial_rate: rate,
+            first_rate: rate,
+            reference_rate: rate,
             round_started_at: now,
             least_queue: queue,
             peak_queue: 0.0,
@@ -108,8 +113,10 @@ impl ForeignQueue {
             || has_congestion_loss
             || test.least_queue < RESPONSE_FRACTION * test.peak_queue
         {
-            (test.initial_rate, test.reduced_rounds, test.peak_queue) = (rate, 0, 0.0);
-        } else if rate < TEST_FRACTION * test.initial_rate {
+            (test.reference_rate, test.reduced_rounds, test.peak_queue) = (rate, 0, 0.0);
+        } else if rate
+            < (TEST_FRACTION * test.reference_rate).max(STARVED_FRACTION * test.first_rate)
+        {
             test.reduced_rounds += 1;
         }
         if test.reduced_rounds < TEST_ROUNDS {
@@ -121,12 +128,64 @@ impl ForeignQueue {
         if self.delay < headroom && self.delay + test.least_queue < target + 2.0 * headroom {
             // Shops without a call keep this queue. Only an equal target gives an equal share.
             self.delay = headroom;
-            return Some(test.initial_rate);
+            return Some(test.reference_rate);
         }
         let held_rate =
-            self.hold.map_or(0.0, |hold| hold.max_rate).max(HELD_FRACTION * test.initial_rate);
+            self.hold.map_or(0.0, |hold| hold.max_rate).max(HELD_FRACTION * test.first_rate);
         self.hold = Some(Hold { rate: held_rate, max_rate: held_rate, until: now + HOLD_DURATION });
         self.delay += test.least_queue;
-        Some(test.initial_rate.max(held_rate))
+        Some(test.reference_rate.max(held_rate))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Feeds one `(queue_delay, rate, has_congestion_loss)` per loop delay of 100 ms.
+    fn observe_rounds(rounds: &[(f64, f64, bool)]) -> (ForeignQueue, Timestamp) {
+        let (mut foreign, mut now) = (ForeignQueue::default(), Timestamp::ZERO);
+        for &(queue_delay, rate, has_congestion_loss) in rounds {
+            now += Duration::from_millis(101);
+            let (target, headroom, loop_delay) = (0.002, 0.007, 0.1);
+            foreign.observe(
+                now,
+                &Observation {
+                    queue_delay,
+                    target,
+                    headroom,
+                    loop_delay,
+                    rate,
+                    has_congestion_loss,
+                },
+            );
+        }
+        (foreign, now)
+    }
+
+    #[test]
+    fn queue_that_falls_with_the_rate_is_not_foreign() {
+        let rounds: Vec<_> = (0..8)
+            .map(|round| (0.3 * 0.7f64.powi(round), 1e6 * 0.5f64.powi(round), false))
+            .collect();
+        let (foreign, now) = observe_rounds(&rounds);
+        assert_eq!((foreign.get_delay(), foreign.get_rate_floor(now)), (0.0, 0.0));
+    }
+
+    #[test]
+    fn sender_that_loss_drove_to_its_minimum_regains_half_of_its_rate() {
+        let mut rounds = vec![(0.2, 1e6, false), (0.2, 1e4, true)];
+        rounds.extend([(0.2, 1e4, false); 3]);
+        let (foreign, now) = observe_rounds(&rounds);
+        assert_eq!((foreign.get_delay(), foreign.get_rate_floor(now)), (0.2, 5e5));
+        assert_eq!(foreign.get_rate_floor(now + HOLD_DURATION), 0.0);
+    }
+
+    #[test]
+    fn queue_of_shops_without_a_call_only_equalizes_the_target() {
+        let mut rounds = vec![(0.010, 1e6, false)];
+        rounds.extend([(0.010, 5e5, false); 3]);
+        let (foreign, now) = observe_rounds(&rounds);
+        assert_eq!((foreign.get_delay(), foreign.get_rate_floor(now)), (0.007, 0.0));
     }
 }

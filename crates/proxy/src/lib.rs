@@ -4,6 +4,7 @@
 //! and scheduling class, and no connection ever changes its path. Flows have their own offsets
 //! above QUIC, so they outlive subflows, paths and hubs.
 
+mod caution;
 mod chunk;
 mod clock;
 mod controller;
