@@ -87,6 +87,11 @@ pub fn check_host(config_path: &Path) -> anyhow::Result<Vec<Finding>> {
                 Ok(entry.context("the policy has no [[connector]] with this name")?.key)
             });
             doctor.add_finding(Severity::Warning, "descriptor limit", check_descriptor_limit());
+            // The 28,000 ephemeral ports each stay in TIME-WAIT for 60 s.
+            let result = expect_setting("net/ipv4/tcp_tw_reuse", |value| value == 1, 1);
+            let result =
+                result.context("above 400 connections a second to one server, ports run out");
+            doctor.add_finding(Severity::Warning, "net.ipv4.tcp_tw_reuse", result);
             doctor.check_edge(config.intercept.as_ref(), &config.forwards);
         }
     }

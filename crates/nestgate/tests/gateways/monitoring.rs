@@ -121,7 +121,9 @@ fn doctor_names_each_fault_of_a_host() {
     };
     let (status, output) = run_doctor(&cluster.shop, "shop");
     assert!(status == 0 && output.lines().all(|line| line.starts_with("ok")), "{output}");
-    assert_eq!(run_doctor(&cluster.connector, "connector").0, 0);
+    cluster.connector.run_script("echo 0 > /proc/sys/net/ipv4/tcp_tw_reuse");
+    let (status, output) = run_doctor(&cluster.connector, "connector");
+    assert!(status == 0 && output.contains("net.ipv4.tcp_tw_reuse=1"), "{output}");
 
     cluster.shop.run_script(
         "ip route del default dev lte; ip -6 route del default dev lte
