@@ -17,6 +17,8 @@ const MAX_HARNESS_ERROR_MS: f64 = 2.0;
 const WAKE_UP_S: f64 = 0.1;
 /// The time that a gateway has to detect a hub outage, in addition to one base RTT.
 const DETECTION_S: f64 = 1.0;
+/// A gateway learns of a loss only from a missing receipt, so its refusal can take this long.
+const MAX_REFUSAL_DELAY_S: f64 = 2.0;
 /// A datagram that comes this close to an uplink's MTU can be too large once it is encapsulated.
 const MAX_OVERHEAD_BYTES: f64 = 160.0;
 
@@ -106,7 +108,7 @@ pub(super) fn check_refusals(shop: &ShopHistory<'_>, findings: &mut Findings) {
                 } else {
                     continue;
                 };
-                if !is_sender_stopped(shop, plan, datagram) && !losses.take_loss(datagram.sent_at) {
+                if !is_sender_stopped(shop, datagram) && !losses.take_loss(datagram.sent_at) {
                     let name = describe_datagram(shop, position, direction, datagram.sequence);
                     let detail = format!("{name} was silently dropped {situation}");
                     findings.add_violation(5, datagram.sent_at, detail);
@@ -132,8 +134,8 @@ fn is_near_hub_failure(shop: &ShopHistory<'_>, flow: &FlowPlan, time: f64) -> bo
 }
 
 /// Whether the gateway that owes the refusal was killed or frozen before it could give it.
-fn is_sender_stopped(shop: &ShopHistory<'_>, flow: &FlowPlan, datagram: &Datagram) -> bool {
-    let deadline = datagram.sent_at + get_detection_time(shop, flow, datagram.sent_at);
+fn is_sender_stopped(shop: &ShopHistory<'_>, datagram: &Datagram) -> bool {
+    let deadline = datagram.sent_at + MAX_REFUSAL_DELAY_S;
     // A restarted gateway gets the same time to start as it would get to detect an outage.
     let overlaps =
         |stop: &Range<f64>| stop.start <= deadline && datagram.sent_at <= stop.end + DETECTION_S;
