@@ -34,6 +34,12 @@ function renderSelector() {
     appendElement(selector, "option", shop ? `${shop} (${group})` : `group ${group}, ${shop_count} shops`);
   }
   selector.onchange = () => renderTimeline(timelines[selector.selectedIndex]);
+  const failure = report.rows.find((cells) => cells[0] === "FAIL")?.join(" ") ?? "";
+  const candidates = [
+    timelines.findIndex(({ shop }) => shop && failure.includes(`${shop} (`)),
+    timelines.findIndex((timeline) => listFaults(timeline).length > 0),
+  ];
+  selector.selectedIndex = candidates.find((index) => index >= 0) ?? 0;
   if (timelines.length > 0) selector.onchange();
 }
 
@@ -72,12 +78,13 @@ function renderChart(timeline, chart, faults) {
   const svg = appendShape(figure, "svg", { viewBox: `0 0 ${PLOT.width} ${PLOT.height}`, role: "img" });
   const { start_s: start, step_s: step } = timeline;
   const end = start + step * Math.max(1, chart.series[0].values.length);
-  const values = chart.series.flatMap((series) => series.values).filter((value) => value !== null);
+  // Warm-up does not set the scale, and is clipped to it.
+  const values = chart.series.flatMap((series) => series.values.slice(Math.floor(-start / step))).filter((value) => value !== null);
   const valueStep = findTickStep(Math.max(...values, 0) - Math.min(...values, 0) || 1, 4);
   const lowest = Math.floor(Math.min(...values, 0) / valueStep) * valueStep;
   const highest = Math.max(1, Math.ceil(Math.max(...values) / valueStep)) * valueStep;
   const toX = (time) => PLOT.left + ((Math.min(time, end) - start) / (end - start)) * (PLOT.right - PLOT.left);
-  const toY = (value) => PLOT.bottom - ((value - lowest) / (highest - lowest)) * (PLOT.bottom - PLOT.top);
+  const toY = (value) => PLOT.bottom - Math.min(1, Math.max(0, (value - lowest) / (highest - lowest))) * (PLOT.bottom - PLOT.top);
   const appendBand = (from, to, className) =>
     appendShape(svg, "rect", { class: className, x: toX(from), width: toX(to) - toX(from), y: PLOT.top, height: PLOT.bottom - PLOT.top });
 
