@@ -1,0 +1,88 @@
+"""What the applications, the gateways' flow logs and the operator saw in one run."""
+
+import json
+import math
+from collections import defaultdict
+from dataclasses import dataclass, field
+
+
+@dataclass
+class Connection:
+    """One TCP connection. `events` maps a side and an event name to the matching events."""
+
+    port: int
+    events: dict = field(default_factory=lambda: defaultdict(list))
+    shop: str | None = None
+    # Unknown if the connection never reached a connector's application.
+    connector: str | None = None
+
+    def get_total(self, side, name):
+        return next((event["total"] for event in self.events[side, name]), None)
+
+
+class Record:
+    def __init__(self, events):
+        """`events` are in time order. One that covers an interval has its `start` too."""
+        self.events = group_events(events, lambda event: event["event"])
+        self.shops = {event["address"]: event["shop"] for event in self.events["lan"]}
+        self.faults = self.events["fault"]
+        self.start, self.end = self.events["steady"][0]["start"], self.events["stop"][0]["time"]
+        self.connections = {}
+        for event in (event for event in events if "side" in event):
+            self.add_stream_event(event)
+
+    @classmethod
+    def load(cls, path):
+        with path.open() as file:
+            return cls([json.loads(line) for line in file])
+
+    def add_stream_event(self, event):
+        key = event["source"], event["port"]
+        connection = self.connections.setdefault(key, Connection(event["port"]))
+        connection.events[event["side"], event["event"]].append(event)
+        if event["node"].startswith("shop"):
+            connection.shop = event["node"]
+        else:
+            connection.connector = event["node"]
+            connection.shop = connection.shop or self.shops.get(event.get("destination"))
+
+    def list_faults(self, nodes, start=0, end=math.inf, kinds=None):
+        """Returns the faults that hit one of `nodes` at some time from `start` to `end`."""
+        return [
+            fault
+            for fault in self.faults
+            if not set(nodes).isdisjoint(fault["nodes"])
+            and (kinds is None or fault["kind"] in kinds)
+            and overlaps_interval(fault, start, end)
+        ]
+
+    def measure_harness_error(self, start, end):
+        """Returns the longest total that an application waited for a core in the interval."""
+        totals = defaultdict(float)
+        for event in self.events["harness_late"]:
+            if overlaps_interval(event, start, end):
+                totals[event["node"]] += min(event["time"], end) - max(event["start"], start)
+        return max(totals.values(), default=0)
+
+    def describe_time(self, time):
+        """Names the last fault before `time`, for failure messages."""
+        started = [fault for fault in self.faults if fault["start"] <= time]
+        if not started:
+            return "before the first fault"
+        fault = max(started, key=lambda fault: fault["start"])
+        return (
+            f"{time - fault['start']:.3f} s after the start of {fault['kind']}"
+            f" {' '.join(fault['nodes'])} (at {fault['start'] - self.start:.1f} s,"
+            f" for {fault['time'] - fault['start']:.1f} s)"
+        )
+
+
+def group_events(events, get_key):
+    groups = defaultdict(list)
+    for event in events:
+        groups[get_key(event)].append(event)
+    return groups
+
+
+def overlaps_interval(event, start, end):
+    return event["start"] <= end and start <= event["time"]

@@ -1,0 +1,334 @@
+"""Checks the promises of docs/promises.md on a running cluster with etcd and saturated links.
+
+It shares no client and no checker with `nestgate lab run`. One run with faults is recorded, and
+each test checks one promise against the record. docs/promises.md lists the environment variables.
+"""
+
+import math
+import os
+import statistics
+import tomllib
+from bisect import bisect_left
+from collections import Counter, defaultdict
+from functools import partial
+from itertools import pairwise
+from pathlib import Path
+
+import pytest
+from cluster import Cluster
+from conftest import Lab
+from promise_common import PROBE_PORTS, Port
+from record import Record, group_events, overlaps_interval
+from schedule import LONG_LIVED_GATEWAYS, inject_each_fault, inject_random_faults, record_run
+
+TOPOLOGY_PATH = Path(__file__).with_name("topology.toml")
+TOPOLOGY = tomllib.loads(TOPOLOGY_PATH.read_text())
+SHOP_LINKS = {
+    f"shop-{index}": [TOPOLOGY["link"][uplink["link"]] for uplink in group["uplinks"]]
+    for index, group in enumerate(g for g in TOPOLOGY["shops"] for _ in range(g["count"]))
+}
+HUBS = [f"hub-{index}" for index in range(TOPOLOGY["hubs"]["count"])]
+CONNECTORS = [f"connector-{index}" for index in range(TOPOLOGY["connectors"]["count"])]
+SIDES = [("client", "server"), ("server", "client")]
+
+SOAK_MINUTES = float(os.environ.get("NESTGATE_SOAK_MINUTES", 0))
+SOAK_SEED = int(os.environ.get("NESTGATE_SOAK_SEED", 1))
+IS_BENCHMARK = "NESTGATE_TEST_TIMING" in os.environ
+
+# From docs/promises.md.
+MAX_AGE_S = 0.15
+MAX_FAILOVER_S = 3
+MAX_REFUSAL_DELAY_S = 2
+MAX_UNACKNOWLEDGED_BYTES = 10 << 20
+MIN_LINK_LOAD = 0.9
+MAX_ADDED_DELAY_S = 0.03
+
+
+@pytest.fixture(scope="module")
+def record(tmp_path_factory):
+    if path := os.environ.get("NESTGATE_PROMISE_RECORD"):
+        return Record.load(Path(path))
+    lab = Lab(tmp_path_factory.mktemp("promises"))
+    inject_faults = inject_each_fault
+    if SOAK_MINUTES:
+        inject_faults = partial(inject_random_faults, duration_s=60 * SOAK_MINUTES, seed=SOAK_SEED)
+    try:
+        lab.start_topology(TOPOLOGY_PATH, "--store", "etcd", "--log-dir", lab.directory / "logs")
+        return record_run(Cluster(lab), inject_faults)
+    finally:
+        lab.stop_topology()
+
+
+def assert_no_violation(record, violations):
+    """Each violation is a time and a description."""
+    lines = [f"{text}, {record.describe_time(time)}" for time, text in sorted(violations)[:30]]
+    assert not violations, "\n".join([f"{len(violations)} violations:", *lines])
+
+
+def get_allowance(record, start, end):
+    """Returns the seconds by which a limit may be exceeded because the machine was busy."""
+    return 0 if IS_BENCHMARK else record.measure_harness_error(start, end)
+
+
+def get_datagram_id(event):
+    return event["shop"], event["sender"], event["sequence"]
+
+
+def get_call_direction(event):
+    return event["shop"], "up" if event["sender"] == event["shop"] else "down"
+
+
+def test_bytes_arrive_in_order_exactly_once(record):
+    violations = [(event["time"], str(event)) for event in record.events["corruption"]]
+    for key, connection in record.connections.items():
+        accepts = connection.events["server", "open"]
+        if len(accepts) > len(connection.events["client", "open"]):
+            violations.append((accepts[-1]["time"], f"{key} was accepted more often than opened"))
+        for sender, receiver in SIDES:
+            for end in connection.events[receiver, "end_of_stream"]:
+                if end["total"] != connection.get_total(sender, "finish"):
+                    violations.append((end["time"], f"premature end of stream: {end}"))
+    assert_no_violation(record, violations)
+    assert len({end["port"] for end in record.events["end_of_stream"]}) == 7
+    print(f"\n{len(record.connections)} connections,", end=" ")
+    print(f"{sum(event['total'] for event in record.events['close']) / 1e6:.0f} MB compared")
+
+
+def test_acknowledged_bytes_are_delivered_whichever_gateway_dies(record):
+    violations, sender_roles = [], set()
+    for line in list_stream_log_lines(record):
+        port = int(line["tuple"]["destination"].split(":")[1])
+        connection = record.connections[line["tuple"]["source"], port]
+        near_side, far_side = SIDES[0] if line["opened_locally"] else SIDES[1]
+        for side, name in [(far_side, "acknowledged_bytes"), (near_side, "delivered_bytes")]:
+            received_bytes = connection.get_total(side, "close") or 0
+            if line[name] > received_bytes:
+                violations.append((line["time"], f"{received_bytes} bytes were read: {line}"))
+        is_incomplete = line["accepted_bytes"] > (connection.get_total(far_side, "close") or 0)
+        if is_incomplete and port in [Port.SLOWLY_READ_UPLOAD, Port.SLOWLY_READ_DOWNLOAD]:
+            sender_roles.add(line["node"].split("-")[0])
+    assert_no_violation(record, violations)
+    assert sender_roles == {"shop", "connector"}, "no kill hit undelivered bytes"
+
+
+def list_stream_log_lines(record):
+    return [
+        line
+        for line in record.events["flow"]
+        if line["transport"] == "tcp"
+        and int(line["tuple"]["destination"].split(":")[1]) not in PROBE_PORTS
+    ]
+
+
+def test_only_the_death_of_its_shop_or_connector_resets_a_flow(record):
+    violations = []
+    for connection in record.connections.values():
+        gateways = [
+            connection.shop,
+            *([connection.connector] if connection.connector else CONNECTORS),
+        ]
+        errors = connection.events["client", "error"] + connection.events["server", "error"]
+        if errors and connection.port != Port.ABORTED_UPLOAD:
+            error = min(errors, key=lambda event: event["time"])
+            start = connection.events["client", "open"][0]["time"]
+            if not record.list_faults(gateways, start, error["time"], ["kill"]):
+                violations.append((error["time"], f"{gateways}: {error}"))
+    assert_no_violation(record, violations)
+
+
+def test_datagrams_are_intact_and_in_order(record):
+    received = record.events["datagram_received"]
+    violations = [
+        (event["time"], f"corrupt: {event}") for event in received if not event["is_intact"]
+    ]
+    for events in group_events(received, lambda event: get_datagram_id(event)[:2]).values():
+        for previous, event in pairwise(events):
+            if event["sequence"] <= previous["sequence"]:
+                violations.append((event["time"], f"{event} follows {previous['sequence']}"))
+    assert_no_violation(record, violations)
+    assert len(set(map(get_call_direction, received))) == 2 * len(SHOP_LINKS)
+
+
+def test_no_datagram_is_older_than_150_ms(record):
+    send_times = {get_datagram_id(event): event["time"] for event in record.events["datagram_sent"]}
+    violations, excusing_pauses, max_age_s = [], [], 0
+    for event in record.events["datagram_received"]:
+        start, end = send_times[get_datagram_id(event)], event["time"]
+        if end - start <= MAX_AGE_S:
+            max_age_s = max(max_age_s, end - start)
+            continue
+        # A frozen gateway can finish the one write that it had already checked.
+        pauses = record.list_faults([event["node"]], start, start + MAX_AGE_S, ["pause"])
+        if pauses and pauses[0] not in excusing_pauses:
+            excusing_pauses.append(pauses[0])
+        elif end - start > MAX_AGE_S + get_allowance(record, start, end):
+            violations.append((end, f"{event} is {end - start:.4f} s old"))
+    print(f"\n{len(record.events['datagram_received'])} datagrams,", end=" ")
+    print(f"up to {max_age_s * 1000:.1f} ms old; {len(excusing_pauses)} written on waking")
+    assert_no_violation(record, violations)
+
+
+def test_flows_resume_within_3_s(record):
+    violations, longest_stalls = [], defaultdict(float)
+    for key, times in list_progress_times(record).items():
+        outages = record.list_faults([key[0], *CONNECTORS])
+        outages += [fault for fault in record.faults if set(fault["nodes"]) == set(HUBS)]
+        # An outage restarts the time limit.
+        times = [time for time in times if record.start < time < record.end]
+        times += [time for outage in outages for time in (outage["start"], outage["time"])]
+        for start, end in pairwise(sorted([record.start, *times, record.end])):
+            middle = (start + end) / 2
+            if end - start > 0.2 and not any(overlaps_interval(o, middle, middle) for o in outages):
+                if end - start > MAX_FAILOVER_S + get_allowance(record, start, end):
+                    violations.append((start, f"{key} stalled for {end - start:.2f} s"))
+                longest_stalls[key[1]] = max(longest_stalls[key[1]], end - start)
+    print(
+        "\nlongest stalls:", *(f"{name} {s:.2f} s;" for name, s in sorted(longest_stalls.items()))
+    )
+    assert_no_violation(record, violations)
+
+
+def list_progress_times(record):
+    """Returns when each application of each shop received data, over all of its connections."""
+    times = defaultdict(list)
+    for event in record.events["datagram_received"]:
+        shop, direction = get_call_direction(event)
+        times[shop, "CALL", direction].append(event["time"])
+    for connection in record.connections.values():
+        port = Port(connection.port)
+        opener = connection.connector if port == Port.PAYMENTS_TO_SHOP else connection.shop
+        for side in ["client", "server"] if port != Port.ABORTED_UPLOAD else []:
+            for event in connection.events[side, "read"]:
+                times[connection.shop, port.name, opener, side].append(event["time"])
+    # Per shop: a call and four payment flows in both directions, and four files.
+    assert len(times) == 14 * len(SHOP_LINKS)
+    return times
+
+
+def test_every_datagram_is_delivered_or_refused(record):
+    delivered = set(map(get_datagram_id, record.events["datagram_received"]))
+    refusals = {get_datagram_id(event): event for event in record.events["datagram_refused"]}
+    violations, max_delay_s = defaultdict(list), 0
+    for event in record.events["datagram_sent"]:
+        key, start = get_datagram_id(event), event["time"]
+        if key in delivered:
+            continue
+        faults = record.list_faults([event["sender"]], start, start + MAX_REFUSAL_DELAY_S)
+        kinds = {fault["kind"] for fault in faults}
+        if key not in refusals:
+            if "kill" not in kinds:
+                violations[key[:2], "silently dropped", int(start)].append(start)
+        elif not kinds & {"kill", "pause"}:
+            end = refusals[key]["time"]
+            max_delay_s = max(max_delay_s, end - start)
+            is_late = end - start > MAX_REFUSAL_DELAY_S
+            if is_late and end - start > MAX_REFUSAL_DELAY_S + get_allowance(record, start, end):
+                violations[key[:2], "refused late", int(start)].append(start)
+    print(f"\n{len(refusals)} refusals within {max_delay_s:.2f} s,", end=" ")
+    print(f"{len(delivered & refusals.keys())} of them of delivered datagrams")
+    assert_no_violation(
+        record,
+        [(times[0], f"{len(times)} of {key[0]} {key[1]}") for key, times in violations.items()],
+    )
+    errors = {(get_call_direction(event), event["error"]) for event in refusals.values()}
+    assert sum(error == "EHOSTUNREACH" for _, error in errors) == 2 * len(SHOP_LINKS)
+
+
+def test_backpressure_bounds_what_a_gateway_accepts(record):
+    lines = list_stream_log_lines(record)
+    backlog_bytes = max(line["accepted_bytes"] - line["acknowledged_bytes"] for line in lines)
+    print(f"\nlargest unacknowledged backlog: {backlog_bytes / 1e6:.1f} MB")
+    assert backlog_bytes <= MAX_UNACKNOWLEDGED_BYTES
+
+
+def test_pushes_get_distinct_increasing_numbers(record):
+    pushes = [push for push in record.events["push"] if push["version"]]
+    print(f"\n{len(pushes)} of {len(record.events['push'])} pushes were confirmed")
+    assert set(Counter(push["version"] for push in pushes).values()) == {1}
+    for lower, higher in pairwise(sorted(pushes, key=lambda push: push["version"])):
+        assert lower["start"] < higher["time"], (lower, higher)
+    assert any(b["start"] < a["time"] for a, b in pairwise(pushes)), "no pushes overlapped"
+    assert record.events["policy_status"][-1]["version"] >= max(p["version"] for p in pushes)
+
+
+def test_policy_versions_never_go_down(record):
+    lines = record.events["policy_applied"] + record.events["policy_acknowledged"]
+    logs = group_events(sorted(lines, key=lambda line: line["monotonic_ns"]), lambda e: e["node"])
+    assert logs.keys() == {*SHOP_LINKS, *HUBS, *CONNECTORS}
+    for node, log in logs.items():
+        versions = [line["version"] for line in log]
+        assert versions == sorted(versions), node
+        assert versions[-1] == record.events["policy_status"][-1]["version"], node
+
+
+def test_no_flow_is_permitted_by_a_version_below_an_acknowledged_one(record):
+    acknowledgements = group_events(record.events["policy_acknowledged"], lambda e: e["node"])
+    pushes = group_events(record.events["push"], lambda push: push["port"])
+    confirmed_pushes = [push for push in record.events["push"] if push["version"]]
+
+    def get_acknowledged_version(node, time):
+        # The flow log rounds times down to 1 ms.
+        index = bisect_left(acknowledgements[node], time - 0.001, key=lambda line: line["time"])
+        return max(line["version"] for line in acknowledgements[node][:index])
+
+    def get_max_version(push):
+        later_versions = (p["version"] - 1 for p in confirmed_pushes if p["start"] > push["time"])
+        return push["version"] or min(later_versions, default=math.inf)
+
+    violations, probes = [], record.events["probe_permitted"]
+    for probe in probes:
+        nodes = [probe["node"], probe["connector"]]
+        version = max(get_acknowledged_version(node, probe["start"]) for node in nodes)
+        started_pushes = (p for p in reversed(pushes[probe["port"]]) if p["start"] < probe["time"])
+        if not any(get_max_version(push) >= version for push in started_pushes):
+            violations.append((probe["start"], f"{probe} follows version {version}"))
+    assert_no_violation(record, violations)
+    assert len({probe["port"] for probe in probes}) > len(PROBE_PORTS) / 2
+    print(f"\n{len(probes)} probes were permitted")
+
+
+def test_no_gateway_exits_by_itself(record):
+    assert set(record.events["stop"][0]["running_gateways"]) == {*SHOP_LINKS, *HUBS, *CONNECTORS}
+    print("\nfaults:", dict(Counter(fault["kind"] for fault in record.faults)))
+
+
+@pytest.mark.skipif(not IS_BENCHMARK, reason="NESTGATE_TEST_TIMING is not set")
+def test_voice_gains_at_most_30_ms_at_90_percent_load(record):
+    loads, added_delays = {}, {}
+    for rate in record.events["link_rate"]:
+        capacity = sum(link[rate["direction"]]["rate_mbit"] for link in SHOP_LINKS[rate["shop"]])
+        loads[rate["shop"], rate["direction"]] = rate["rate_mbit"] / capacity
+    arrivals = {get_datagram_id(e): e["time"] for e in record.events["datagram_received"]}
+    steady = record.events["steady"][0]
+    sent = [
+        e for e in record.events["datagram_sent"] if overlaps_interval(steady, e["time"], e["time"])
+    ]
+    calls = group_events(sent, get_call_direction)
+
+    def get_delay(event):
+        return arrivals.get(get_datagram_id(event), math.inf) - event["start"]
+
+    for shop, links in SHOP_LINKS.items():
+        base_rtt_ms = min(link["base_rtt_ms"] for link in links) + TOPOLOGY["hubs"]["app_rtt_ms"]
+        round_trips = sorted(
+            get_delay(up)
+            + get_delay(min(calls[shop, "down"], key=lambda e: abs(e["time"] - up["time"])))
+            for up in calls[shop, "up"]
+        )
+        added_delays[shop] = round_trips[int(len(round_trips) * 0.99)] - base_rtt_ms / 1000
+        print(f"\n{shop}: {added_delays[shop] * 1000:.1f} ms added at p99;", end=" ")
+        print(f"load {loads[shop, 'up']:.1%} up, {loads[shop, 'down']:.1%} down", end="")
+    assert min(loads.values()) >= MIN_LINK_LOAD
+    assert max(added_delays.values()) <= MAX_ADDED_DELAY_S
+
+
+@pytest.mark.skipif(SOAK_MINUTES < 10, reason="NESTGATE_SOAK_MINUTES is below 10")
+@pytest.mark.parametrize(("name", "tolerance"), [("memory_mb", 2), ("descriptor_count", 10)])
+@pytest.mark.parametrize("node", LONG_LIVED_GATEWAYS)
+def test_resource_use_is_flat(record, node, name, tolerance):
+    """Buffers and flow tables fill in the first third. The last may exceed the others by 10%."""
+    values = [sample[name] for sample in record.events["resources"] if sample["node"] == node]
+    count = len(values) // 3
+    medians = [statistics.median(values[i * count :][:count]) for i in range(3)]
+    print(f"\n{node} {name}: medians of thirds {medians}, maximum {max(values)}", end="")
+    assert medians[2] <= 1.1 * max(medians[:2]) + tolerance
