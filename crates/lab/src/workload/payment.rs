@@ -14,6 +14,10 @@ use super::{Context, Step};
 use crate::history::{ApplicationEvent, PaymentRecord};
 use crate::scenario::{ConnectionMode, FlowPlan, Plan, Range};
 
+/// A waiting payment fails instead of starting this close to the drain's deadline, where its bytes
+/// in flight would count as lost. It covers several round trips over a satellite.
+const DRAIN_MARGIN: Duration = Duration::from_secs(3);
+
 /// The till. It keeps its connection after a timeout, because only an error allows a new one.
 pub(super) struct PaymentClient {
     pub(super) connection: Option<Connection>,
@@ -134,7 +138,9 @@ impl PaymentClient {
 
     fn start_payment(&mut self, context: &mut Context<'_>, flow: &FlowPlan) {
         let arrival = self.take_arrival(flow);
-        if context.get_time() - arrival >= get_timeout(flow) {
+        let (now, plan) = (context.get_time(), &context.state.plan);
+        let margin = DRAIN_MARGIN.min(Duration::from_secs_f64(plan.scenario.run.drain_s / 2.0));
+        if now - arrival >= get_timeout(flow) || now + margin > plan.get_drain_deadline() {
             return self.end_payment(context, None);
         }
         let is_new_connection = self.connection.is_none();

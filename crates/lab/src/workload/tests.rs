@@ -240,6 +240,13 @@ fn slow_payment_times_out_and_keeps_its_connection() {
 }
 
 #[test]
+fn backlog_of_payments_leaves_no_bytes_in_flight_after_the_drain() {
+    // The till completes 50 of 100 payments per second.
+    let traffic = format!("{}, per_min = 6000", TILL.replace("timeout_s = 5", "timeout_s = 100"));
+    assert_checks(&traffic, "{ metric = 'payments_failed', min = 100 }");
+}
+
+#[test]
 fn call_sends_both_ways_and_less_in_silence() {
     // 172 bytes each 20 ms are 68.8 kbit/s.
     let checks = "{ metric = 'voice_added_rtt_p99_ms', min = -0.01, max = 0.01 }, \
