@@ -2,6 +2,7 @@
 
 import json
 import math
+from bisect import bisect_left
 from collections import defaultdict
 from dataclasses import dataclass, field
 
@@ -27,6 +28,9 @@ class Record:
         self.shops = {event["address"]: event["shop"] for event in self.events["lan"]}
         self.faults = self.events["fault"]
         self.start, self.end = self.events["steady"][0]["start"], self.events["stop"][0]["time"]
+        self.max_lateness_s = max(
+            (event["time"] - event["start"] for event in self.events["harness_late"]), default=0
+        )
         self.connections = {}
         for event in (event for event in events if "side" in event):
             self.add_stream_event(event)
@@ -58,9 +62,13 @@ class Record:
 
     def measure_harness_error(self, start, end):
         """Returns the longest total that an application waited for a core in the interval."""
-        totals = defaultdict(float)
-        for event in self.events["harness_late"]:
-            if overlaps_interval(event, start, end):
+        events, totals = self.events["harness_late"], defaultdict(float)
+        first, last = (
+            bisect_left(events, time, key=lambda event: event["time"])
+            for time in [start, end + self.max_lateness_s]
+        )
+        for event in events[first:last]:
+            if event["start"] < end:
                 totals[event["node"]] += min(event["time"], end) - max(event["start"], start)
         return max(totals.values(), default=0)
 
