@@ -2,6 +2,7 @@
 
 use std::io::ErrorKind;
 use std::net::{SocketAddr, UdpSocket};
+use std::os::fd::AsRawFd;
 use std::thread;
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use nestgate_runtime::config::ForwardConfig;
 use nestgate_runtime::event_log::LogEvent;
 use nestgate_wire::Transport;
 use nix::sys::signal::Signal;
-use nix::sys::socket::{setsockopt, sockopt};
+use nix::sys::socket::{MsgFlags, recvmsg, setsockopt, sockopt};
 
 use crate::cluster::*;
 
@@ -126,21 +127,35 @@ fn every_refused_datagram_gets_an_icmp_error() {
 /// Promise 3, for an application that keeps sending after its flow has ended.
 #[test]
 fn every_datagram_after_the_end_of_its_flow_gets_an_icmp_error() {
-    let cluster = Cluster::start(|deployment| {
-        deployment.connectors[0].intercept.as_mut().unwrap().preserve_source = false;
-    });
-    let (client, server) = open_call(&cluster);
-    server.connect(exchange_datagram(&client, &server, 172)).unwrap();
-    setsockopt(&server, sockopt::Ipv4RecvErr, &true).unwrap();
-    cluster.send_signal("shop", Signal::SIGINT);
-    let is_closed =
-        |event: &LogEvent| matches!(event, LogEvent::Flow { record, .. } if record.end.is_some());
-    wait_until("the flow ends", || cluster.read_events("connector").iter().any(is_closed));
+    let (_cluster, server) = end_call_at_connector();
     for _ in 0..20 {
         // The error for a datagram that had no receipt yet can fail the send.
         let result = server.send(b"voice").and_then(|_| server.recv(&mut [0]));
         assert_eq!(result.unwrap_err().kind(), ErrorKind::HostUnreachable);
     }
+}
+
+/// Promise 3: the connector wakes with a backlog in a socket that is due to be closed.
+#[test]
+fn datagrams_in_the_socket_of_a_closed_flow_are_refused() {
+    const DATAGRAM_COUNT: usize = 2000;
+    /// Longer than the connector keeps the socket of a closed flow.
+    const PAUSE: Duration = Duration::from_millis(3500);
+    let (cluster, server) = end_call_at_connector();
+    setsockopt(&server, sockopt::RcvBufForce, &(16 << 20)).unwrap();
+    cluster.send_signal("connector", Signal::SIGSTOP);
+    for _ in 0..DATAGRAM_COUNT {
+        while server.send(b"stale").is_err() {}
+    }
+    thread::sleep(PAUSE);
+    cluster.send_signal("connector", Signal::SIGCONT);
+    let mut refusal_count = 0;
+    wait_until("every datagram is refused", || {
+        while recvmsg::<()>(server.as_raw_fd(), &mut [], None, MsgFlags::MSG_ERRQUEUE).is_ok() {
+            refusal_count += 1;
+        }
+        refusal_count >= DATAGRAM_COUNT
+    });
 }
 
 #[test]
@@ -187,6 +202,21 @@ fn datagram_does_not_wait_for_arp() {
     thread::sleep(PAUSE);
     cluster.server.run_script("ip link set servers arp on");
     exchange_datagram(&client, &server, 172);
+}
+
+/// Returns the application's socket of a call whose flow has just ended. It has `IP_RECVERR`.
+fn end_call_at_connector() -> (Cluster, UdpSocket) {
+    let cluster = Cluster::start(|deployment| {
+        deployment.connectors[0].intercept.as_mut().unwrap().preserve_source = false;
+    });
+    let (client, server) = open_call(&cluster);
+    server.connect(exchange_datagram(&client, &server, 172)).unwrap();
+    setsockopt(&server, sockopt::Ipv4RecvErr, &true).unwrap();
+    cluster.send_signal("shop", Signal::SIGINT);
+    let is_closed =
+        |event: &LogEvent| matches!(event, LogEvent::Flow { record, .. } if record.end.is_some());
+    wait_until("the flow ends", || cluster.read_events("connector").iter().any(is_closed));
+    (cluster, server)
 }
 
 fn open_call(cluster: &Cluster) -> (UdpSocket, UdpSocket) {

@@ -73,6 +73,8 @@ struct DatagramSocket {
     /// `None` for the connected socket of one flow.
     entrance: Option<Entrance>,
     is_queued: bool,
+    /// Its flow has ended, and it is removed once it is empty.
+    is_closing: bool,
     /// The wall clock's step count when the socket was last empty.
     step_count: u64,
 }
@@ -269,7 +271,14 @@ impl Datagrams {
     /// Closes the oldest lingering socket if it is due at `now`, and returns whether it did.
     fn close_lingering_socket(&mut self, now: Timestamp) -> bool {
         let due = self.lingering.pop_front_if(|(close_at, _)| *close_at <= now);
-        due.map(|(_, index)| self.sockets.remove(index)).is_some()
+        let Some((_, index)) = due else { return false };
+        // Its queued datagrams are still owed a refusal. Once the socket is connected to itself,
+        // the kernel refuses further ones.
+        let DatagramSocket { socket, is_closing, .. } = &mut self.sockets[index];
+        _ = socket.local_addr().and_then(|address| socket.connect(&address));
+        *is_closing = true;
+        self.set_ready(index);
+        true
     }
 
     fn insert_socket(
@@ -281,7 +290,14 @@ impl Datagrams {
         let token = Source::Datagram(self.sockets.vacant_key()).into();
         register_source(registry, &socket, token, Interest::READABLE)?;
         let step_count = self.wall_clock.get_step_count();
-        Ok(self.sockets.insert(DatagramSocket { socket, entrance, is_queued: false, step_count }))
+        let (is_queued, is_closing) = (false, false);
+        Ok(self.sockets.insert(DatagramSocket {
+            socket,
+            entrance,
+            is_queued,
+            is_closing,
+            step_count,
+        }))
     }
 
     fn insert_flow(&mut self, handle: FlowHandle, addresses: Addresses, route: Route) {
@@ -320,6 +336,9 @@ impl Datagrams {
             if result.is_err() {
                 raw.report_datagram(received.remote, gateway, payload.len(), payload);
             }
+        }
+        if self.sockets[index].is_closing && !self.sockets[index].is_queued {
+            self.sockets.remove(index);
         }
     }
 
