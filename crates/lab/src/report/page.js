@@ -31,7 +31,7 @@ function renderSummary() {
 function renderSelector() {
   const selector = getElement("timeline");
   for (const { shop, group, shop_count } of timelines) {
-    appendElement(selector, "option", shop ? `${shop} (${group})` : `group ${group}, ${shop_count} shops`);
+    appendElement(selector, "option", shop ? `${shop} (${group})` : `group ${group}, ${shop_count} ${shop_count === 1 ? "shop" : "shops"}`);
   }
   selector.onchange = () => renderTimeline(timelines[selector.selectedIndex]);
   const failure = report.rows.find((cells) => cells[0] === "FAIL")?.join(" ") ?? "";

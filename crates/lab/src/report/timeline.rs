@@ -190,7 +190,7 @@ fn plot_link_rates(shop: &ShopHistory<'_>, axis: Axis, direction: Direction) -> 
         let capacity = create_series(&format!("{name} capacity"), |bin| bin.capacity_bytes);
         [create_series(name, |bin| bin.departed_bytes), Series { is_dashed: true, ..capacity }]
     });
-    let title = format!("Uplink rate {}", direction.as_str());
+    let title = format!("Link rate {}", direction.as_str());
     Chart { title, unit: "Mbit/s", is_maximum: false, series: series.collect() }
 }
 
@@ -204,7 +204,7 @@ fn plot_link_queues(shop: &ShopHistory<'_>, axis: Axis, direction: Direction) ->
             delays.get_quantile_ms(0.99).unwrap_or(f64::NAN)
         })
     });
-    let title = format!("Uplink queue {}, p99", direction.as_str());
+    let title = format!("Link queue {}, p99", direction.as_str());
     Chart { title, unit: "ms", is_maximum: true, series: series.collect() }
 }
 
