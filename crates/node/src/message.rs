@@ -25,8 +25,8 @@ pub(crate) enum Message {
     Invite(GatewayId),
     /// Connector to hub: shops should open new flows elsewhere.
     Draining,
-    /// Either way between shop and hub: asks for parts of a policy from `offset`.
-    PolicyRequest { version: PolicyVersion, offset: u32 },
+    /// Either way between shop and hub: asks for `part_count` parts of a policy from `offset`.
+    PolicyRequest { version: PolicyVersion, offset: u32, part_count: u8 },
     /// A part of a signed policy of `length` bytes.
     PolicyPart { version: PolicyVersion, length: u32, offset: u32, bytes: Vec<u8> },
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use nestgate_policy::{
     MAX_SIGNED_POLICY_BYTES, Policy, Roster, SignedPolicy, VersionAction, VersionTracker,
 };
-use nestgate_tunnel::Tunnel;
+use nestgate_tunnel::{Path, Tunnel};
 use nestgate_wire::{PolicyVersion, Timestamp};
 
 use crate::message::Message;
@@ -17,9 +17,12 @@ use crate::{Event, GatewaySettings, StoreEvent, StoreRequest};
 const READ_TIMEOUT: Duration = Duration::from_millis(500);
 /// The least time between two reads, so that shops that start together share them.
 const READ_SPACING: Duration = Duration::from_millis(20);
-/// The bytes in one part of a policy, and the parts sent for one request.
+/// The bytes in one part of a policy, and the most parts sent for one request.
 const PART_LENGTH: usize = 1100;
-const PARTS_PER_REQUEST: usize = 8;
+const MAX_PART_COUNT: u8 = 8;
+/// A request asks for one part per this much base RTT. Parts are not paced, so a path that is fast
+/// enough for voice gets one at a time.
+const RTT_PER_PART: Duration = Duration::from_millis(75);
 
 pub(crate) struct PolicyAgent {
     name: String,
@@ -147,9 +150,12 @@ impl PolicyAgent {
             if download.version != offered {
                 *download = PolicyDownload { version: offered, ..PolicyDownload::default() };
             }
-            download.requested_end = download.bytes.len() + PARTS_PER_REQUEST * PART_LENGTH;
-            Message::PolicyRequest { version: offered, offset: download.bytes.len() as u32 }
-                .send(tunnel);
+            let path = tunnel.find_control_path().and_then(|index| tunnel.get_path(index));
+            let rtt = path.map_or(Duration::ZERO, Path::get_base_rtt);
+            let part_count = (rtt.div_duration_f32(RTT_PER_PART) as u8).clamp(1, MAX_PART_COUNT);
+            download.requested_end = download.bytes.len() + usize::from(part_count) * PART_LENGTH;
+            let offset = download.bytes.len() as u32;
+            Message::PolicyRequest { version: offered, offset, part_count }.send(tunnel);
         }
     }
 
@@ -161,7 +167,7 @@ impl PolicyAgent {
         tunnel: &mut Tunnel,
     ) {
         match message {
-            Message::PolicyRequest { version, offset } => {
+            Message::PolicyRequest { version, offset, part_count } => {
                 let Some(signed) =
                     self.tracker.get_newest().filter(|signed| signed.version() == version)
                 else {
@@ -169,9 +175,8 @@ impl PolicyAgent {
                 };
                 let (length, rest) =
                     (signed.as_bytes().len() as u32, signed.as_bytes().get(offset as usize..));
-                for (index, part) in
-                    rest.unwrap_or_default().chunks(PART_LENGTH).take(PARTS_PER_REQUEST).enumerate()
-                {
+                let parts = rest.unwrap_or_default().chunks(PART_LENGTH);
+                for (index, part) in parts.take(part_count.min(MAX_PART_COUNT).into()).enumerate() {
                     let offset = offset + (index * PART_LENGTH) as u32;
                     Message::PolicyPart { version, length, offset, bytes: part.to_vec() }
                         .send(tunnel);
