@@ -23,6 +23,8 @@ const MAX_PART_COUNT: u8 = 8;
 /// A request asks for one part per this much base RTT. Parts are not paced, so a path that is fast
 /// enough for voice gets one at a time.
 const RTT_PER_PART: Duration = Duration::from_millis(75);
+/// A request counts as lost after the base RTT plus this allowance for queues.
+const RETRY_MARGIN: Duration = Duration::from_millis(50);
 
 pub(crate) struct PolicyAgent {
     name: String,
@@ -139,14 +141,17 @@ impl PolicyAgent {
         }
     }
 
-    /// Asks a peer that holds `offered` for the next parts, if that version is newer.
+    /// Asks a peer that holds `offered` for the next parts, if that version is newer and no
+    /// request for it is outstanding.
     pub(crate) fn request_parts(
         &self,
+        now: Timestamp,
         download: &mut PolicyDownload,
         offered: PolicyVersion,
         tunnel: &mut Tunnel,
     ) {
-        if offered > self.get_newest_version() {
+        let is_outstanding = offered <= download.version && now < download.retry_at;
+        if offered > self.get_newest_version() && !is_outstanding {
             if download.version != offered {
                 *download = PolicyDownload { version: offered, ..PolicyDownload::default() };
             }
@@ -154,6 +159,7 @@ impl PolicyAgent {
             let rtt = path.map_or(Duration::ZERO, Path::get_base_rtt);
             let part_count = (rtt.div_duration_f32(RTT_PER_PART) as u8).clamp(1, MAX_PART_COUNT);
             download.requested_end = download.bytes.len() + usize::from(part_count) * PART_LENGTH;
+            download.retry_at = now + rtt + RETRY_MARGIN;
             let offset = download.bytes.len() as u32;
             Message::PolicyRequest { version: offered, offset, part_count }.send(tunnel);
         }
@@ -162,6 +168,7 @@ impl PolicyAgent {
     /// Takes a `PolicyRequest` or `PolicyPart`, and ignores other messages.
     pub(crate) fn handle_transfer(
         &mut self,
+        now: Timestamp,
         message: Message,
         download: &mut PolicyDownload,
         tunnel: &mut Tunnel,
@@ -197,7 +204,8 @@ impl PolicyAgent {
                         }
                     }
                 } else if download.bytes.len() >= download.requested_end {
-                    self.request_parts(download, version, tunnel);
+                    download.retry_at = now;
+                    self.request_parts(now, download, version, tunnel);
                 }
             }
             _ => {}
@@ -220,4 +228,5 @@ pub(crate) struct PolicyDownload {
     version: PolicyVersion,
     bytes: Vec<u8>,
     requested_end: usize,
+    retry_at: Timestamp,
 }

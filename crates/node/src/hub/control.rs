@@ -23,9 +23,12 @@ impl Hub {
             Message::Query(query) if query.number > shop.state.query.number => {
                 self.handle_query(now, index, path, query)
             }
-            message => {
-                self.policy.handle_transfer(message, &mut shop.state.download, &mut shop.tunnel)
-            }
+            message => self.policy.handle_transfer(
+                now,
+                message,
+                &mut shop.state.download,
+                &mut shop.tunnel,
+            ),
         }
     }
 
@@ -131,7 +134,7 @@ impl Hub {
         for (path_index, path) in shop.tunnel.iter_paths_mut() {
             path.is_metered = query.uplinks[path_index].is_some_and(|uplink| uplink.metered);
         }
-        self.policy.request_parts(&mut state.download, query.newest_version, &mut shop.tunnel);
+        self.policy.request_parts(now, &mut state.download, query.newest_version, &mut shop.tunnel);
         state.shares.set_connectors(
             query.connectors.iter().filter(|watched| watched.1).map(|watched| watched.0),
         );

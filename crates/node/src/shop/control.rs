@@ -59,7 +59,7 @@ impl Shop {
             Message::Invite(connector) => drop(self.open_session(now, connector)),
             message => {
                 if let Some(tunnel) = &mut self.hubs.links[position].dialer.tunnel {
-                    self.policy.handle_transfer(message, &mut self.download, tunnel);
+                    self.policy.handle_transfer(now, message, &mut self.download, tunnel);
                 }
             }
         }
@@ -78,7 +78,7 @@ impl Shop {
             self.policy.handle_confirmation(version);
         }
         if let Some(tunnel) = &mut link.dialer.tunnel {
-            self.policy.request_parts(&mut self.download, answer.newest_version, tunnel);
+            self.policy.request_parts(now, &mut self.download, answer.newest_version, tunnel);
         }
         let profile = answer
             .profile
