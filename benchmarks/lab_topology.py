@@ -60,8 +60,8 @@ class Lab:
         command = [str(self.binary), "lab", subcommand, "--name", self.name, *arguments]
         return subprocess.check_output(command, text=True, timeout=TIMEOUT_S)
 
-    def start_topology(self, scenario_path: Path) -> None:
-        self.run_subcommand("up", str(scenario_path))
+    def start_topology(self, scenario_path: Path, *options: object) -> None:
+        self.run_subcommand("up", str(scenario_path), *map(str, options))
         description = json.loads(self.run_subcommand("nodes", "--json"))
         self.application_address = description["application_address"]
         self.class_ports = description["class_ports"]

@@ -7,7 +7,8 @@ import time
 from contextlib import contextmanager
 from pathlib import Path
 
-from conftest import NESTGATE, wait_until
+from conftest import NESTGATE
+from lab_topology import wait_until
 from promise_common import PROBE_PORTS
 
 ETHERNET_HEADER_BYTES = 14

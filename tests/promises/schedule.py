@@ -10,7 +10,8 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 
-from conftest import TESTS_DIRECTORY, wait_until
+from conftest import TESTS_DIRECTORY
+from lab_topology import wait_until
 from promise_common import PROBE_PORTS, START_PATH, STOP_PATH
 from record import Record
 

@@ -16,7 +16,8 @@ from pathlib import Path
 
 import pytest
 from cluster import Cluster
-from conftest import Lab
+from conftest import NESTGATE
+from lab_topology import Lab
 from promise_common import PROBE_PORTS, Port
 from record import Record, group_events, overlaps_interval
 from schedule import LONG_LIVED_GATEWAYS, inject_each_fault, inject_random_faults, record_run
@@ -48,7 +49,7 @@ MAX_ADDED_DELAY_S = 0.03
 def record(tmp_path_factory):
     if path := os.environ.get("NESTGATE_PROMISE_RECORD"):
         return Record.load(Path(path))
-    lab = Lab(tmp_path_factory.mktemp("promises"))
+    lab = Lab(Path(NESTGATE), tmp_path_factory.mktemp("promises"))
     inject_faults = inject_each_fault
     if SOAK_MINUTES:
         inject_faults = partial(inject_random_faults, duration_s=60 * SOAK_MINUTES, seed=SOAK_SEED)
