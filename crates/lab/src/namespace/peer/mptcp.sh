@@ -7,6 +7,8 @@ common_settings="\"server_port\": $PORT, \"method\": \"2022-blake3-aes-256-gcm\"
     \"password\": \"$(printf '%32s' lab | base64)\",
     \"mode\": \"tcp_and_udp\", \"no_delay\": true, \"mptcp\": true"
 ip mptcp limits set subflows 4
+# The default maximum of 4 MiB is less than one flow needs to fill fiber and satellite together.
+echo 4096 16384 33554432 | tee /proc/sys/net/ipv4/tcp_{r,w}mem >/dev/null
 
 if [[ $ROLE == connector ]]; then
     echo "{ $common_settings, \"server\": \"0.0.0.0\" }" >shadowsocks.json
