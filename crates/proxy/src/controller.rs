@@ -43,9 +43,11 @@ const MAX_GROWTH: f64 = 0.6;
 
 /// The first growth per loop delay adds this fraction of the target to the queue.
 const FIRST_STEP: f64 = 0.25;
-/// Full caution removes these fractions of the greatest growth and of the allowance for jitter.
-const CAUTIOUS_GROWTH_CUT: f64 = 0.8;
-const CAUTIOUS_JITTER_CUT: f64 = 0.5;
+/// Full caution removes this fraction of the greatest growth. From the window, which stops the
+/// sender when the capacity falls, it removes the slack and this fraction of the feedback interval.
+const CAUTIOUS_GROWTH_CUT: f64 = 0.9;
+const CAUTIOUS_WINDOW_CUT: f64 = 0.43;
+
 /// The window covers the loop delay, the target and this much scheduling delay.
 const WINDOW_SLACK: f64 = 0.008;
 /// A drain pauses elastic traffic for this many times the target, and at most `MAX_DRAIN_TIME`.
@@ -123,7 +125,7 @@ impl PathController {
 
         let shop_rate = total_rate.max(self.estimate) / f64::from(signal.weight).max(0.01);
         self.target = self.get_budget()
-            + (self.get_jitter_allowance() + compute_fairness_delay(shop_rate))
+            + (f64::from(self.signal.jitter) + compute_fairness_delay(shop_rate))
                 * self.loss.get_budget_factor();
         if is_sample {
             self.loss.observe(now, &signal, self.get_loop_delay());
@@ -159,7 +161,8 @@ impl PathController {
             ((self.target - queue) / (DRAIN_LOOPS * self.get_loop_delay())).clamp(-0.5, 0.1);
         let rate = self.estimate * (1.0 + correction);
         let floor = self.foreign.get_rate_floor(now);
-        let slack = WINDOW_SLACK * (1.0 - self.get_caution()) + self.get_jitter_allowance();
+        let cut = WINDOW_SLACK + CAUTIOUS_WINDOW_CUT * f64::from(self.signal.feedback_interval);
+        let slack = WINDOW_SLACK + f64::from(self.signal.jitter) - cut * self.get_caution();
         let window_time = self.get_feedback_delay() + slack;
         let window = (self.estimate * (window_time - queue + self.target)).max(floor * window_time);
         // Above this queue delay, voice and payments themselves overload the path.
@@ -178,10 +181,6 @@ impl PathController {
     /// tightens it.
     fn get_budget(&self) -> f64 {
         (f64::from(self.signal.queue_budget) * self.loss.get_budget_factor()).max(0.001)
-    }
-
-    fn get_jitter_allowance(&self) -> f64 {
-        f64::from(self.signal.jitter) * (1.0 - CAUTIOUS_JITTER_CUT * self.get_caution())
     }
 
     fn get_caution(&self) -> f64 {
@@ -219,7 +218,9 @@ impl PathController {
         if backlog < 0.9 && self.limit_bursts(loops) {
             return;
         }
-        self.queued_packets = if queue < EMPTY_FRACTION * self.target {
+        // Caution adds the peak to the queue, and the peak is never near zero.
+        let empty_fraction = EMPTY_FRACTION + (1.0 - EMPTY_FRACTION) * self.get_caution();
+        self.queued_packets = if queue < empty_fraction * self.target {
             0.0
         } else {
             self.queued_packets + f64::from(self.signal.sample_packets.0)
