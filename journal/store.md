@@ -85,3 +85,11 @@ committed version. The first design refused only an empty disk, and left an old 
 
 The cost is a transfer of the database at each restart, and two voters instead of three until the promotion.
 `old_copy_and_lagging_member_cannot_form_a_majority` builds the unsafe election.
+
+## A shop that starts while the store is down
+
+It cannot know that the policy on its disk is the last one that it acknowledged, so it must not use it. A local
+policy file was rejected: operators would copy the real policy there, and the shop would act on old content.
+`[fallback]` can express only payment destinations and their connectors. It is off by default, because it
+bypasses link rules. It waits 5 s, so that an ordinary start holds other connections instead of refusing them.
+Hubs and connectors have no fallback: their peers in the pool cover them.

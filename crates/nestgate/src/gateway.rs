@@ -50,7 +50,15 @@ pub(crate) fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Connector(GatewayArguments { config, uncoupled: true }) => {
             run_connector(&ConnectorConfig::load(&config)?, EdgeGateway::new_connector)
         }
-        Command::Shop(arguments) => run_shop(&ShopConfig::load(&arguments.config)?, Shop::new),
+        Command::Shop(arguments) => {
+            let config = ShopConfig::load(&arguments.config)?;
+            let fallback = config.build_fallback_policy()?;
+            run_shop(&config, |now, settings| {
+                let mut shop = Shop::new(now, settings);
+                fallback.iter().for_each(|policy| shop.set_fallback_policy(now, policy.clone()));
+                shop
+            })
+        }
         Command::Hub(arguments) => run_hub(&HubConfig::load(&arguments.config)?, Hub::new),
         Command::Connector(arguments) => {
             run_connector(&ConnectorConfig::load(&arguments.config)?, Connector::new)

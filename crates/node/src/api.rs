@@ -180,7 +180,7 @@ pub enum Event {
     /// This policy is in force from now on, for queued packets too. Flows that were refused with
     /// [`Refusal::NotReady`] can be opened.
     PolicyApplied {
-        /// The policy.
+        /// The policy. A shop's fallback policy has version 0.
         policy: Arc<Policy>,
         /// A shop's group; `None` on hubs and connectors.
         group: Option<String>,

@@ -57,8 +57,14 @@ impl PolicyAgent {
         self.policy.as_ref()
     }
 
+    /// The version in force; `None` also under an unversioned policy.
     pub(crate) fn get_version(&self) -> Option<PolicyVersion> {
-        self.policy.as_ref().map(|policy| policy.version())
+        self.policy.as_ref().map(|policy| policy.version()).filter(|version| version.0 > 0)
+    }
+
+    /// Puts a policy with version 0 in force until the first confirmed version replaces it.
+    pub(crate) fn set_unversioned_policy(&mut self, policy: Policy) {
+        self.policy = Some(Arc::new(policy));
     }
 
     /// The version of the newest verified policy, in force or not; 0 if there is none.
@@ -132,7 +138,7 @@ impl PolicyAgent {
         let version = policy.version();
         tracing::debug!(%version, "policy applied");
         events.push_back(Event::PolicyApplied { policy, group: group.map(str::to_owned) });
-        events.push_back(Event::PolicyAcknowledged(version));
+        events.extend(self.get_version().map(Event::PolicyAcknowledged));
         if group.is_none() {
             events.push_back(Event::Store(StoreRequest::RecordAcknowledgement {
                 gateway: self.name.clone(),

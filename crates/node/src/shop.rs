@@ -8,6 +8,7 @@ mod services;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use nestgate_policy::Policy;
 use nestgate_proxy::Side;
 use nestgate_tunnel::{PathAddress, Received};
 use nestgate_wire::packet::Packet;
@@ -32,6 +33,9 @@ use crate::{Event, Gateway, Refusal, ShopSettings, Status, StoreEvent, Transmit,
 /// The time that a drain gives open streams to finish.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// Above the time in which a store confirms a policy over a satellite link, which is about 3 s.
+const FALLBACK_DELAY: Duration = Duration::from_secs(5);
+
 /// A shop gateway.
 pub struct Shop {
     id: GatewayId,
@@ -39,6 +43,8 @@ pub struct Shop {
     uplinks: [Option<Uplink>; MAX_PATHS],
     policy: PolicyAgent,
     download: PolicyDownload,
+    /// The local policy, and the time from which it applies if no version is confirmed.
+    fallback: Option<(Policy, Timestamp)>,
     /// Identifies the read of the store that confirms the policy for this run.
     nonce: u64,
     /// What the hubs' roster says about this shop, and its hash.
@@ -101,6 +107,7 @@ impl Shop {
             uplinks,
             policy: PolicyAgent::new(&gateway),
             download: PolicyDownload::default(),
+            fallback: None,
             nonce: rng.random(),
             profile: None,
             profile_hash: 0,
@@ -128,6 +135,12 @@ impl Shop {
             drops: DropCounters::default(),
             rng,
         }
+    }
+
+    /// Sets a local policy with version 0, which is never acknowledged. It applies from a few
+    /// seconds after `now` until a version is confirmed.
+    pub fn set_fallback_policy(&mut self, now: Timestamp, policy: Policy) {
+        self.fallback = Some((policy, now + FALLBACK_DELAY));
     }
 
     fn get_active_hub(&self) -> Option<GatewayId> {

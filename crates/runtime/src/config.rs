@@ -10,8 +10,11 @@ use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use ipnet::IpNet;
-use nestgate_policy::{HubEntry, PortRange, VerifyingKey, deserialize_prefixes};
-use nestgate_wire::{LinkKind, Role, SecretKey, Transport};
+use nestgate_policy::{
+    ConnectorEntry, HubEntry, Policy, PolicyDocument, PolicyError, PortRange, Service,
+    VerifyingKey, deserialize_prefixes,
+};
+use nestgate_wire::{Class, LinkKind, PolicyVersion, Role, SecretKey, Transport};
 use serde::{Deserialize, Serialize};
 
 pub use self::file::ConfigFile;
@@ -40,9 +43,49 @@ pub struct ShopConfig {
     /// Static port forwards to services.
     #[serde(default, rename = "forward", skip_serializing_if = "Vec::is_empty")]
     pub forwards: Vec<ForwardConfig>,
+    /// Lets payments pass after a start while the store is down. It is off if absent, because the
+    /// shop then ignores link rules and refuses other flows. See `journal/store.md`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub fallback: Option<FallbackConfig>,
+}
+
+/// The `[fallback]` table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FallbackConfig {
+    /// The addresses of the payment servers.
+    #[serde(deserialize_with = "deserialize_prefixes")]
+    pub prefixes: Vec<IpNet>,
+    /// Their ports.
+    pub ports: Vec<PortRange>,
+    /// The connectors that reach them.
+    #[serde(rename = "connector")]
+    pub connectors: Vec<ConnectorEntry>,
 }
 
 impl ShopConfig {
+    /// The policy that `[fallback]` describes, with version 0.
+    pub fn build_fallback_policy(&self) -> Result<Option<Policy>, PolicyError> {
+        let Some(FallbackConfig { prefixes, ports, connectors }) = self.fallback.clone() else {
+            return Ok(None);
+        };
+        let service = Service {
+            name: "fallback".to_owned(),
+            connectors: connectors.iter().map(|connector| connector.name.clone()).collect(),
+            prefixes,
+            ports,
+            ..Service::default()
+        };
+        let document = PolicyDocument {
+            default_class: Class::Payment,
+            hubs: self.hubs.clone(),
+            connectors,
+            services: vec![service],
+            ..PolicyDocument::default()
+        };
+        Policy::new(PolicyVersion(0), document).map(Some)
+    }
+
     /// A shop with no interception and no forwards.
     pub fn new(gateway: GatewayConfig, hubs: Vec<HubEntry>, uplinks: Vec<UplinkConfig>) -> Self {
         Self {
@@ -52,6 +95,7 @@ impl ShopConfig {
             uplinks,
             intercept: None,
             forwards: Vec::new(),
+            fallback: None,
         }
     }
 }

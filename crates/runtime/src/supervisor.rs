@@ -250,7 +250,8 @@ impl VersionLog {
 
     fn forward_notice(&self, index: usize, notice: Notice, supervisor: &Sender<Notification>) {
         let notification = match notice {
-            Notice::Event(Event::PolicyApplied { policy, group }) => {
+            // A fallback policy must not narrow the intercepted prefixes.
+            Notice::Event(Event::PolicyApplied { policy, group }) if policy.version().0 > 0 => {
                 update_version(&self.applied, index, policy.version(), |version| {
                     info!(%version, "applied a policy");
                     self.log.record_events([LogEvent::PolicyApplied { version }]);

@@ -9,10 +9,13 @@ use std::{fs, thread};
 use nestgate_node::PathStatus;
 use nestgate_policy::{PortRange, Rule};
 use nestgate_runtime::admin::{fetch_snapshot, request_drain};
+use nestgate_runtime::config::FallbackConfig;
 use nestgate_wire::{Class, PathState};
 use nix::sys::signal::Signal;
 
 use crate::cluster::*;
+
+const PAYMENT_PORT: u16 = 8583;
 
 #[test]
 fn tunnel_traffic_never_leaves_in_clear_and_rules_are_repaired() {
@@ -156,7 +159,6 @@ fn draining_connector_finishes_its_flows() {
 
 #[test]
 fn exhausted_budget_sheds_bulk_but_not_payments_also_after_a_restart() {
-    const PAYMENT_PORT: u16 = 8583;
     let mut cluster = Cluster::create(|deployment| {
         deployment.shops[0].uplinks.truncate(1);
         deployment.shops[0].uplinks[0].monthly_budget_mb = Some(2);
@@ -200,4 +202,41 @@ fn read_received_bytes(namespace: &Namespace) -> u64 {
     let output = namespace.run_script("nft --json list counter inet observer received");
     let listing: serde_json::Value = serde_json::from_str(&output).unwrap();
     listing["nftables"][1]["counter"]["bytes"].as_u64().unwrap()
+}
+
+#[test]
+fn fallback_route_carries_only_payments_until_the_store_returns() {
+    let mut cluster = Cluster::start(|deployment| {
+        deployment.shops[0].fallback = Some(FallbackConfig {
+            prefixes: vec!["10.9.0.2/32".parse().unwrap()],
+            ports: vec![PAYMENT_PORT.into()],
+            connectors: deployment.policy.connectors.clone(),
+        });
+    });
+    let [store, moved_store] = ["store", "moved"].map(|name| cluster.directory.path().join(name));
+    fs::rename(&store, &moved_store).unwrap();
+    cluster.send_signal("shop", Signal::SIGKILL);
+    cluster.wait_for_exit("shop");
+    cluster.start_gateway("shop");
+
+    let payment_address = build_address(SERVER[0], PAYMENT_PORT);
+    let listener = cluster.server.enter(|| TcpListener::bind(payment_address)).unwrap();
+    let (client, server) = (cluster.lan.connect_tcp(payment_address), accept_stream(&listener));
+    assert_eq!(cluster.get_shop_status().policy_version, None);
+    let other_listener = cluster.server.listen_tcp(SERVER[0]);
+    let other = cluster.lan.enter(|| TcpStream::connect(other_listener.local_addr().unwrap()));
+    let result = other.and_then(|mut stream| {
+        stream.set_read_timeout(Some(TIMEOUT))?;
+        stream.read(&mut [0])
+    });
+    assert_eq!(result.unwrap_err().kind(), ErrorKind::ConnectionReset);
+    assert!(
+        cluster.shop.run_script("nft list set inet nestgate tunnel_ip").contains("10.9.0.0/24")
+    );
+
+    fs::rename(&moved_store, &store).unwrap();
+    wait_until("a version is confirmed", || cluster.get_shop_status().policy_version.is_some());
+    exchange_bytes(&client, &server, 1000);
+    let (client, server) = cluster.open_stream();
+    exchange_bytes(&client, &server, 1000);
 }

@@ -103,6 +103,12 @@ impl Shop {
         {
             self.apply_policy(now);
         }
+        let needs_fallback = self.profile.is_some() && self.policy.get_policy().is_none();
+        if let Some((policy, _)) = self.fallback.take_if(|(_, at)| needs_fallback && now >= *at) {
+            tracing::warn!("no policy version is confirmed; carrying only the fallback route");
+            self.policy.set_unversioned_policy(policy);
+            self.apply_policy(now);
+        }
     }
 
     /// Applies the policy in force with the present profile.
@@ -110,7 +116,9 @@ impl Shop {
         let (Some(policy), Some(profile)) = (self.policy.get_policy(), &self.profile) else {
             return;
         };
-        self.hubs.set_policy_hubs(policy.hubs());
+        if self.policy.get_version().is_some() {
+            self.hubs.set_policy_hubs(policy.hubs());
+        }
         self.services.set_policy(self.id, policy, &profile.group);
         self.sessions.peers.iter_mut().for_each(|(_, peer)| peer.shop.clone_from(profile));
         self.sessions.set_policy(now, policy.clone());

@@ -14,6 +14,8 @@ const MAX_INTERFACE_NAME_BYTES: usize = 15;
 type Validation = Result<(), DocumentError>;
 
 pub(super) fn validate_shop(config: &ShopConfig) -> Validation {
+    let has_ports = config.fallback.as_ref().is_none_or(|fallback| !fallback.ports.is_empty());
+    require(has_ports, "fallback.ports", "the list is empty")?;
     validate_gateway(config.schema, &config.gateway)?;
     require(!config.hubs.is_empty(), "hub", "expected at least one [[hub]]")?;
     for (index, hub) in config.hubs.iter().enumerate() {
@@ -26,7 +28,9 @@ pub(super) fn validate_shop(config: &ShopConfig) -> Validation {
     for (index, uplink) in config.uplinks.iter().enumerate() {
         validate_uplink(uplink, &config.uplinks[..index], lan_interfaces)?;
     }
-    validate_ingress(config.intercept.as_ref(), &config.forwards)
+    validate_ingress(config.intercept.as_ref(), &config.forwards)?;
+    let fallback = config.build_fallback_policy();
+    fallback.map(drop).map_err(|error| DocumentError::new("fallback", error.to_string()))
 }
 
 pub(super) fn validate_hub(config: &HubConfig) -> Validation {
