@@ -107,7 +107,7 @@ fn routed_port_bypasses_the_proxy() {
 #[test]
 fn failures_reach_the_application_as_resets() {
     let mut cluster = Cluster::start(|_| {});
-    assert_reset(&cluster.lan.connect_tcp(build_address(SERVER[0], 1)));
+    cluster.lan.assert_connection_is_reset(build_address(SERVER[0], 1));
 
     let (client, server) = cluster.open_stream();
     SockRef::from(&server).set_linger(Some(Duration::ZERO)).unwrap();
