@@ -32,9 +32,6 @@ use crate::link::HubCuts;
 use crate::scenario::Plan;
 use crate::topology::{SHOP_INDEX_MASK, SHOP_INDEX_SHIFT, UPLINK_PREFIX};
 
-/// With more shops, or several machines, wake-ups cost more than the shards can afford.
-const MAX_SHOPS_FOR_FINE_TIMING: usize = 500;
-
 /// The faults that the link model does not take from the plan.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Outages {
@@ -55,7 +52,8 @@ impl Emulator {
         // On a hub's own machine, the emulator handles every packet twice, as the hub does.
         let has_only_hubs =
             placement.list_local_gateways().iter().all(|gateway| gateway.role == Role::Hub);
-        (scheduling::get_max_shard_count() + usize::from(has_only_hubs)).min(plan.shops.len() + 1)
+        (scheduling::get_max_shard_count() * if has_only_hubs { 2 } else { 1 })
+            .min(plan.shops.len() + 1)
     }
 
     /// Starts to forward packets, with none of the plan's faults and without records.
@@ -68,7 +66,6 @@ impl Emulator {
         let shard_count = Self::choose_shard_count(plan, placement);
         let program = build_shard_program();
         let sockets = namespace.run(|| PacketSocket::open_group(shard_count, &program))?;
-        let is_coarse = peers.is_some() || plan.shops.len() > MAX_SHOPS_FOR_FINE_TIMING;
         let plan = Arc::new(Plan { faults: Vec::new(), ..plan.clone() });
         let shared = Arc::new(SharedLinks::new(plan, placement.clone(), ReferenceClock::start()));
         let peers = peers.map(Arc::new);
@@ -77,7 +74,7 @@ impl Emulator {
             let transport = peers.clone().map(|peers| Transport::bind(peers, index)).transpose()?;
             let links = Links::new(shared.clone(), index, shard_count, None);
             let (sender, receiver) = mpsc::channel();
-            let shard = Shard::new(socket, transport, links, receiver, is_coarse);
+            let shard = Shard::new(socket, transport, links, receiver);
             let run = move || {
                 scheduling::configure_shard_thread(index);
                 shard.run();

@@ -10,6 +10,9 @@ use super::Machines;
 use crate::history::GatewayIndex;
 use crate::scenario::Plan;
 
+/// Spreads a hub's traffic, because virtual networks often limit the rate between two machines.
+const MIN_MACHINES_PER_HUB: usize = 5;
+
 /// Assigns hubs, connectors and upstreams to the first machines, and shops to the remaining ones.
 #[derive(Clone, Debug)]
 pub(super) struct Placement {
@@ -18,7 +21,7 @@ pub(super) struct Placement {
     pub(super) machine_count: usize,
     hub_count: usize,
     connector_count: usize,
-    datacenter_machine_count: usize,
+    pub(super) datacenter_machine_count: usize,
     /// The machine of each shop, counted from the first one that has shops.
     shop_machines: Arc<[usize]>,
 }
@@ -88,10 +91,11 @@ fn assign_shops(plan: &Plan, deployment: &Deployment, machine_count: usize) -> V
         (hubs.iter().min_by_key(|&&hub| compute_rank(shop, hub)).map(|hub| hub.0), shop.0)
     });
     let total_weight = plan.flows.len() + plan.shops.len();
+    let slice_count = (MIN_MACHINES_PER_HUB * hubs.len()).next_multiple_of(machine_count);
     let mut machines = vec![0; plan.shops.len()];
     let mut cumulative_weight = 0;
     for index in order {
-        machines[index] = cumulative_weight * machine_count / total_weight;
+        machines[index] = cumulative_weight * slice_count / total_weight % machine_count;
         cumulative_weight += plan.shops[index].flows.len() + 1;
     }
     machines

@@ -5,8 +5,9 @@
 //! for an idle core on a busy machine (see `journal/link-emulator.md`). Without `CAP_SYS_NICE` the
 //! priorities stay as they are.
 //!
-//! A run on several machines uses nice values and no reserved cores instead, because real-time
-//! threads starve the threads that carry a virtual machine's network (see `journal/fleet.md`).
+//! A large run, or one on several machines, uses nice values and no reserved cores instead. Real-time
+//! threads would starve the host, and the threads that carry a virtual machine's network (see
+//! `journal/fleet.md`).
 
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicBool, Ordering};

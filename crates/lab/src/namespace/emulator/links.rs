@@ -24,6 +24,9 @@ use crate::workload::contains_marker;
 /// A packet may wait for others to the same machine for a third of the delay that hides its transfer.
 const DELAY_PER_BATCH_INTERVAL: u32 = 3;
 const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(3);
+/// Every hub talks to every connector. This limits a machine to 12,500 datagrams per second for that;
+/// a virtual machine's network collapsed at about 50,000.
+const BATCH_INTERVAL_PER_MACHINE: Duration = Duration::from_micros(40);
 
 /// A step on a packet's route. A packet from a shop takes them in this order, and a packet to a
 /// shop takes the first three in reverse.
@@ -83,8 +86,8 @@ pub(super) struct Links {
     pub(super) clock: ReferenceClock,
     pub(super) outages: Outages,
     shared: Arc<SharedLinks>,
-    /// Whether this shard flushes the upstreams' records.
-    is_first_shard: bool,
+    /// The shard's index. Shard 0 flushes the upstreams' records.
+    shard: usize,
     uplinks: FxHashMap<usize, Uplink>,
     hub_recorder: HubRecorder,
     records: Vec<Record>,
@@ -147,7 +150,7 @@ impl Links {
             uplinks: own_uplinks.map(|index| (index, create_uplink(index))).collect(),
             clock: shared.clock,
             outages: Outages::default(),
-            is_first_shard: shard == 0,
+            shard,
             hub_recorder: HubRecorder::default(),
             records: Vec::new(),
             record_sender,
@@ -199,21 +202,27 @@ impl Links {
     pub(super) fn find_remote_shard(&self, transit: &Transit) -> Option<RemoteShard> {
         let placement = &self.shared.placement;
         let get_machine = |role, index| placement.get_machine(GatewayIndex { role, index });
-        let Route { source, destination, access } = transit.route;
+        let Route { destination, access, .. } = transit.route;
         let machine = match (transit.stage, access) {
             (Stage::Uplink, Some(access)) => get_machine(Role::Shop, access.shop),
             (Stage::Upstream, Some(access)) => placement.get_upstream_machine(access.upstream?),
             (Stage::Hub, Some(access)) => get_machine(Role::Hub, access.hub),
             _ => placement.get_machine(get_link_gateway(destination)),
         };
-        let (shard_key, delay) = match access {
-            Some(access) if access.upstream.is_some() => {
-                (access.shop, self.shared.uplink_delay / 2)
-            }
-            Some(access) => (access.shop, self.shared.uplink_delay),
-            None => (get_link_gateway(source).index, self.shared.application_delay),
+        // Only an uplink's state belongs to one shard. Other packets share one datagram.
+        let shard_key = match access {
+            Some(access) if transit.stage == Stage::Uplink => access.shop,
+            _ => placement.machine + self.shard,
         };
-        let batch_interval = (delay / DELAY_PER_BATCH_INTERVAL).min(MAX_BATCH_INTERVAL);
+        let SharedLinks { uplink_delay, application_delay, .. } = *self.shared;
+        let get_interval =
+            |delay: Duration| (delay / DELAY_PER_BATCH_INTERVAL).min(MAX_BATCH_INTERVAL);
+        let batch_interval = match access {
+            Some(access) if access.upstream.is_some() => get_interval(uplink_delay / 2),
+            Some(_) => get_interval(uplink_delay),
+            None => get_interval(application_delay)
+                .max(BATCH_INTERVAL_PER_MACHINE * placement.datacenter_machine_count as u32),
+        };
         (machine != placement.machine).then_some(RemoteShard { machine, shard_key, batch_interval })
     }
 
@@ -304,7 +313,7 @@ impl Links {
         }
         let placement = &self.shared.placement;
         for (index, upstream) in self.shared.upstreams.iter().enumerate() {
-            if self.is_first_shard && placement.get_upstream_machine(index) == placement.machine {
+            if self.shard == 0 && placement.get_upstream_machine(index) == placement.machine {
                 records.extend(upstream.iter().filter_map(|queue| lock(queue).flush_record(until)));
             }
         }

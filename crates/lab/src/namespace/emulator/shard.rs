@@ -17,14 +17,14 @@ use super::socket::{BATCH_SIZE, Delivery, Frame, PacketSocket};
 use super::transport::{RemotePacket, Transport};
 use crate::history::{HarnessRecord, Record};
 use crate::namespace::network::{find_interface_owner, get_interface_index};
-use crate::namespace::system;
+use crate::namespace::{scheduling, system};
 
 /// If a packet is due within this time, the shard sleeps without watching its sockets. That spares
 /// the sending gateway a wake-up call per packet, which would inflate its CPU time.
 const POLLING_THRESHOLD: Duration = Duration::from_micros(120);
 /// The shortest sleep. Packets that become due during it share one wake-up.
 const MIN_SLEEP: Duration = Duration::from_micros(40);
-/// With coarse timing, a shard that has work runs once per this period.
+/// In a run without real-time scheduling, a shard that has work runs once per this period.
 const COARSE_PERIOD: Duration = Duration::from_micros(300);
 /// The longest wait, which bounds the reaction to commands while no packet moves.
 const MAX_WAIT: Duration = Duration::from_millis(20);
@@ -47,7 +47,6 @@ pub(super) struct Shard {
     commands: Receiver<Command>,
     next_links: Option<Box<Links>>,
     next_flush: Timestamp,
-    is_coarse: bool,
     pipeline: Pipeline,
     deliveries: Vec<Delivery>,
     due_times: Vec<Timestamp>,
@@ -71,7 +70,6 @@ impl Shard {
         transport: Option<Transport>,
         links: Links,
         commands: Receiver<Command>,
-        is_coarse: bool,
     ) -> Self {
         let pipeline = Pipeline {
             links,
@@ -86,7 +84,6 @@ impl Shard {
             commands,
             next_links: None,
             next_flush: Timestamp::ZERO,
-            is_coarse,
             pipeline,
             deliveries: Vec::new(),
             due_times: Vec::new(),
@@ -107,7 +104,7 @@ impl Shard {
                 self.pipeline.links.flush_records(now - FLUSH_LAG, None);
             }
             if frame_count < BATCH_SIZE && !has_remote_backlog {
-                if self.is_coarse {
+                if !scheduling::is_realtime() {
                     thread::sleep(self.pipeline.links.clock.get_delay(pass_start + COARSE_PERIOD));
                 }
                 self.wait_for_work();

@@ -25,6 +25,8 @@ const MAX_WAIT: Duration = Duration::from_millis(10);
 /// wake-up costs more than a datagram, and the gateway that writes would pay for it. Datagram delays
 /// are unaffected, because they run from the call to the kernel's receive timestamp.
 const BUSY_PERIOD: Duration = Duration::from_micros(300);
+/// The same in a run without real-time scheduling.
+const COARSE_BUSY_PERIOD: Duration = Duration::from_micros(700);
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 /// The most socket events that are handled before the timers run again.
 const MAX_EVENT_COUNT: usize = 32;
@@ -73,6 +75,7 @@ struct Generator {
 impl Generator {
     fn run(&mut self, requests: &Receiver<Request>) -> anyhow::Result<()> {
         let clock = self.sockets.clock;
+        let busy_period = if scheduling::is_realtime() { BUSY_PERIOD } else { COARSE_BUSY_PERIOD };
         let mut events = Events::with_capacity(MAX_EVENT_COUNT);
         let (mut next_report, mut pass_start) = (Timestamp::ZERO, Timestamp::ZERO);
         loop {
@@ -99,11 +102,11 @@ impl Generator {
             }
             let timeout = self.timeouts.iter().copied().min().unwrap_or(Timestamp::MAX);
             let delay = clock.get_delay(timeout).min(MAX_WAIT);
-            let is_busy = !events.is_empty() || delay < BUSY_PERIOD;
+            let is_busy = !events.is_empty() || delay < busy_period;
             if !is_busy {
                 system::wait_for_input([self.poll.registry().as_fd()], delay);
             } else if events.iter().count() < MAX_EVENT_COUNT {
-                thread::sleep(clock.get_delay(pass_start + BUSY_PERIOD));
+                thread::sleep(clock.get_delay(pass_start + busy_period));
             }
             pass_start = clock.get_time();
             self.poll.poll(&mut events, Some(Duration::ZERO))?;
