@@ -68,16 +68,17 @@ class CallEndpoint:
                 self.receive_datagram()
         else:
             error = errno.errorcode[struct.unpack_from("I", control[-1][2])[0]]
-            log_event("datagram_refused", error=error, **parse_header(quoted))
+            log_event(
+                "datagram_refused", time=parse_time(control), error=error, **parse_header(quoted)
+            )
 
     def receive_datagram(self) -> None:
         data, control, _, peer = self.socket.recvmsg(2000, 64)
-        seconds, nanoseconds = struct.unpack("qq", control[0][2])
         shop, sender, sequence = data[:HEADER_BYTES].decode().split()
         expected_shop = self.gateway if self.is_shop else shop
         log_event(
             "datagram_received",
-            time=seconds + nanoseconds / 1e9,
+            time=parse_time(control),
             is_intact=data == create_datagram(expected_shop, sender, int(sequence)),
             **parse_header(data),
         )
@@ -93,6 +94,12 @@ def create_datagram(shop: str, sender: str, sequence: int) -> bytes:
 def parse_header(data: bytes) -> dict[str, object]:
     shop, sender, sequence = data[:HEADER_BYTES].decode().split()
     return {"shop": shop, "sender": sender, "sequence": int(sequence)}
+
+
+def parse_time(control: list[tuple[int, int, bytes]]) -> float:
+    """Returns the kernel's receive timestamp, which does not depend on when this program reads."""
+    seconds, nanoseconds = struct.unpack("qq", control[0][2])
+    return float(seconds + nanoseconds / 1e9)
 
 
 def send_single_datagram(address: str) -> None:
@@ -113,11 +120,10 @@ def main() -> None:
             if endpoint.is_shop and sequence % 50 == 0:
                 send_single_datagram(address)
         sequence, deadline = sequence + 1, deadline + INTERVAL_S
-        while (remaining_s := deadline - time.monotonic()) > 0:
-            if select.select([endpoint.socket], [], [], remaining_s)[0]:
-                endpoint.read_socket()
-        if -remaining_s > LATENESS_THRESHOLD_S:
-            log_event("harness_late", start=time.time() + remaining_s)
+        while select.select([endpoint.socket], [], [], max(0, deadline - time.monotonic()))[0]:
+            endpoint.read_socket()
+        if (lateness_s := time.monotonic() - deadline) > LATENESS_THRESHOLD_S:
+            log_event("harness_late", start=time.time() - lateness_s)
             deadline = time.monotonic()
 
 
