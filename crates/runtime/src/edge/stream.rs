@@ -4,7 +4,6 @@ use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 use std::io::{self, IoSlice, Read};
 use std::net::Shutdown;
-use std::ops::Range;
 use std::time::Duration;
 
 use mio::{Interest, Registry};
@@ -30,8 +29,11 @@ const CONFIRM_INTERVALS: [Duration; 2] = [Duration::from_millis(2), Duration::fr
 /// A loaded worker reads a slow one-way stream at this interval, so that its bytes cross the hub in
 /// larger batches.
 const SLOW_READ_INTERVAL: Duration = Duration::from_millis(40);
-/// The lengths of a read, in bytes, that mark a stream as slow: from two packets to 4 Mbit/s.
-const SLOW_READ_LENGTHS: Range<usize> = 2800..20_000;
+/// A stream is slow below this many bytes per second (4 Mbit/s), averaged over `RATE_AVERAGE_TIME`.
+const MAX_SLOW_RATE: f32 = 500_000.0;
+const RATE_AVERAGE_TIME: Duration = Duration::from_millis(200);
+/// A read of under two packets suggests an interactive stream, which never waits.
+const MIN_SLOW_READ: usize = 2800;
 /// A stream is one-way after this many bytes without an answer, which no payment reaches.
 const ONE_WAY_LENGTH: usize = 256 << 10;
 /// Detects a LAN device that lost power within about two minutes.
@@ -78,8 +80,11 @@ struct Stream {
     confirmed: u64,
     /// The bytes read since the last write.
     unanswered_length: usize,
-    /// The socket is not read before this.
+    /// A decaying sum of the bytes read, as of `read_at`.
+    recent_length: f32,
     read_at: Timestamp,
+    /// The socket is not read before this.
+    next_read_at: Timestamp,
     /// The time of this stream's valid entry in `timers`.
     timer: Option<Timestamp>,
     confirm_interval: Duration,
@@ -128,7 +133,9 @@ impl Streams {
             written: 0,
             confirmed: 0,
             unanswered_length: 0,
+            recent_length: 0.0,
             read_at: Timestamp::ZERO,
+            next_read_at: Timestamp::ZERO,
             timer: None,
             confirm_interval: CONFIRM_INTERVALS[0],
         });
@@ -224,16 +231,12 @@ impl Streams {
                 return edge.reset_flow(now, flow, reason);
             }
         }
-        let read_length = stream.unanswered_length.saturating_sub(unanswered_length);
-        if is_loaded
-            && !stream.is_readable
-            && unanswered_length >= ONE_WAY_LENGTH
-            && SLOW_READ_LENGTHS.contains(&read_length)
-        {
-            stream.read_at = now + SLOW_READ_INTERVAL;
+        if stream.unanswered_length > unanswered_length {
+            stream.plan_next_read(now, stream.unanswered_length - unanswered_length, is_loaded);
         }
         let confirm_at = (stream.confirmed < stream.written).then(|| now + stream.confirm_interval);
-        let read_at = (stream.is_readable && now < stream.read_at).then_some(stream.read_at);
+        let read_at =
+            (stream.is_readable && now < stream.next_read_at).then_some(stream.next_read_at);
         if stream.is_queued {
             self.backlogged.push_back(index);
         } else if let Some(time) = confirm_at.into_iter().chain(read_at).min()
@@ -246,6 +249,22 @@ impl Streams {
 }
 
 impl Stream {
+    /// Postpones the next read if the one of `length` bytes at `now` shows a slow one-way stream.
+    fn plan_next_read(&mut self, now: Timestamp, length: usize, is_loaded: bool) {
+        let pause = now - std::mem::replace(&mut self.read_at, now);
+        self.recent_length =
+            self.recent_length * (-pause.div_duration_f32(RATE_AVERAGE_TIME)).exp() + length as f32;
+        let is_slow = self.recent_length < MAX_SLOW_RATE * RATE_AVERAGE_TIME.as_secs_f32();
+        if is_loaded
+            && is_slow
+            && !self.is_readable
+            && length >= MIN_SLOW_READ
+            && self.unanswered_length >= ONE_WAY_LENGTH
+        {
+            self.next_read_at = now + SLOW_READ_INTERVAL;
+        }
+    }
+
     /// Takes one turn. Returns whether another turn could make progress.
     fn transfer(
         &mut self,
@@ -298,7 +317,7 @@ impl Stream {
 
     fn add_written(&mut self, length: usize) {
         self.written += length as u64;
-        (self.unanswered_length, self.read_at) = (0, Timestamp::ZERO);
+        (self.unanswered_length, self.next_read_at) = (0, Timestamp::ZERO);
         self.confirm_interval = CONFIRM_INTERVALS[0];
     }
 
@@ -326,7 +345,7 @@ impl Stream {
         let mut budget = buffer.len();
         while self.is_readable
             && !self.has_read_end
-            && (now >= self.read_at || self.needs_full_drain)
+            && (now >= self.next_read_at || self.needs_full_drain)
         {
             if budget == 0 {
                 return Ok(true);
