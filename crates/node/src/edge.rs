@@ -220,7 +220,7 @@ impl<State> SessionTable<State> {
                 self.agenda.complete_first(Timestamp::MAX);
                 continue;
             };
-            if now >= peer.inbox.get_deadline() {
+            if peer.inbox.is_due(now) {
                 peer.drain_inbox(now);
             }
             if peer.needs_routes || now >= peer.selector.get_decision_time() {

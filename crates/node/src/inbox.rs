@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use bytes::BytesMut;
+use nestgate_proxy::MAX_CONTROL_PACKET;
 use nestgate_wire::frame::RelayHeader;
 use nestgate_wire::{Class, Timestamp};
 
@@ -36,6 +37,13 @@ impl Inbox {
         if self.packets.is_empty() { Timestamp::MAX } else { self.first_arrival + MAX_WAIT }
     }
 
+    /// Whether a session that runs at `now` should handle the content. ACKs alone gain nothing by
+    /// waiting longer, and they release the sender's memory.
+    pub(crate) fn is_due(&self, now: Timestamp) -> bool {
+        now >= self.get_deadline()
+            || self.packets.iter().all(|packet| packet.2.len() <= MAX_CONTROL_PACKET)
+    }
+
     /// Removes every packet, with its path and class.
     pub(crate) fn drain(&mut self) -> impl Iterator<Item = (usize, Class, BytesMut)> {
         self.packets.drain(..)
@@ -61,6 +69,15 @@ mod tests {
         assert!(inbox.push(start + MAX_WAIT / 2, make_header(false), b"c"));
         assert_eq!(inbox.drain().flat_map(|packet| packet.2).collect::<Vec<_>>(), b"abc");
         assert_eq!(inbox.get_deadline(), Timestamp::MAX);
+    }
+
+    #[test]
+    fn acks_are_due_at_once_unless_data_waits() {
+        let mut inbox = Inbox::default();
+        for (length, is_due) in [(30, true), (1400, false), (30, false)] {
+            inbox.push(Timestamp::ZERO, make_header(true), &vec![0; length]);
+            assert_eq!(inbox.is_due(Timestamp::ZERO), is_due);
+        }
     }
 
     #[test]

@@ -22,7 +22,7 @@ const PEER_ADDRESS: SocketAddr = SocketAddr::V4(SocketAddrV4::new(Ipv4Addr::new(
 /// Set in the first byte of handshake packets (RFC 9000, section 17.2).
 const LONG_HEADER_BIT: u8 = 0x80;
 /// A 1-RTT packet longer than this holds more than ACKs and other control frames.
-pub(crate) const MAX_CONTROL_PACKET: usize = 100;
+pub const MAX_CONTROL_PACKET: usize = 100;
 /// The most out-of-order pieces of a subflow's stream: 128 MB in full packets.
 const MAX_PIECES: usize = 100_000;
 /// During a call, timers wait up to this long for the next voice packet, which then carries the ACK.
