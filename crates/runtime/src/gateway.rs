@@ -31,8 +31,6 @@ pub fn run_shop<G: Edge>(
     config: &ShopConfig,
     create_shop: impl Fn(Timestamp, ShopSettings) -> G + Sync,
 ) -> anyhow::Result<()> {
-    // The allocator asks for huge pages, which speed up a hub but would triple a shop's memory.
-    nix::sys::prctl::set_thp_disable(true).context("cannot disable transparent huge pages")?;
     let mut supervisor = Supervisor::new(&config.gateway, None)?;
     let meters = &supervisor.usage.insert(UsageFile::load(config)).meters;
     let bindings = config.uplinks.iter().zip(meters).map(|(uplink, meter)| Binding {
