@@ -64,6 +64,9 @@ impl LegReceiver<'_> {
             // A shop sends a new attachment only through the hub that it names.
             tracing::debug!(shop = peer.name, ?attachment, "shop attached");
             (peer.state.leg, peer.state.attach_counter) = (Some(leg), Some(attachment.counter));
+            if !attachment.graceful {
+                peer.reset_routes();
+            }
             replay_signals(now, peer, condition);
         }
         Ok(())

@@ -36,6 +36,11 @@ impl<State> Peer<State> {
         self.session.handle_signal(now, path, signal);
     }
 
+    /// Chooses all paths afresh. They failed with their hub, so none deserves a hold-down.
+    pub(crate) fn reset_routes(&mut self) {
+        (self.selector, self.needs_routes) = (PathSelector::default(), true);
+    }
+
     pub(crate) fn get_status(&self, hub: Option<String>) -> SessionStatus {
         let rates =
             self.session.get_rates().into_iter().take(self.uplinks.iter().flatten().count());

@@ -12,7 +12,7 @@ use crate::message::{Answer, ConnectorState, MAX_WATCHED_CONNECTORS, Message, Qu
 
 /// The time between runs of the control loop: during a comparison of hubs, while something is
 /// pending, and otherwise.
-const COMPARISON_INTERVAL: Duration = Duration::from_millis(10);
+const COMPARISON_INTERVAL: Duration = Duration::from_millis(5);
 const BUSY_INTERVAL: Duration = Duration::from_millis(50);
 const IDLE_INTERVAL: Duration = Duration::from_millis(250);
 /// The time between queries to each hub. It bounds the detection of a dead standby.
@@ -140,7 +140,12 @@ impl Shop {
                 .for_each(|(_, path)| path.send_ping());
         }
         for index in self.sessions.list_indexes() {
-            self.sessions.update(index, |peer| peer.session.set_attachment(now, attachment));
+            self.sessions.update(index, |peer| {
+                peer.session.set_attachment(now, attachment);
+                if !graceful {
+                    peer.reset_routes();
+                }
+            });
         }
         self.refresh_signals(now);
     }

@@ -81,7 +81,7 @@ impl Comparison {
         }
         match evidence_at {
             Some(at) if at >= self.started_at + rtt => {
-                if now >= *self.answered_at.get_or_insert(now) + ANSWER_MARGIN + rtt / 8 {
+                if now >= *self.answered_at.get_or_insert(at) + ANSWER_MARGIN + rtt / 8 {
                     return Step::Switch;
                 }
             }
