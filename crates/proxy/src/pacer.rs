@@ -62,6 +62,10 @@ pub(crate) struct Pacer {
     priority_credits: [f64; 2],
     /// On a shallow link: when the latest large packet has left the buffer.
     pub(crate) busy_until: Timestamp,
+    /// On a shallow link: when the standing queue of elastic traffic has left too.
+    empty_at: Timestamp,
+    /// Elastic traffic waits until then, so that a waiting payment finds the buffer empty.
+    yield_until: Timestamp,
     /// Whether traffic is waiting for this pacer.
     pub(crate) has_backlog: bool,
     /// The average time by which the timer is late.
@@ -106,7 +110,7 @@ impl Pacer {
     /// The number of elastic packets of `packet_size` that may leave now.
     pub(crate) fn get_burst(&self, packet_size: usize) -> usize {
         let room = self.get_window_room();
-        if self.credit < 0.0 || room <= 0.0 {
+        if self.totals.at < self.yield_until || self.credit < 0.0 || room <= 0.0 {
             return 0;
         }
         let Allowance { rate, burst_time, .. } = self.allowance;
@@ -120,7 +124,8 @@ impl Pacer {
         if self.get_window_room() <= 0.0 {
             return Timestamp::MAX;
         }
-        let send_at = self.get_repayment_time(self.credit, self.allowance.rate);
+        let send_at =
+            self.get_repayment_time(self.credit, self.allowance.rate).max(self.yield_until);
         let (start, end) = self.allowance.pause;
         if self.credit < 0.0 && send_at > start {
             send_at + (end - start.max(self.totals.at))
@@ -134,13 +139,21 @@ impl Pacer {
         let credit = self.priority_credits[traffic as usize];
         let send_at = self.get_repayment_time(credit, self.allowance.priority_rate);
         match traffic {
-            PriorityTraffic::Payments => send_at.max(self.busy_until),
+            PriorityTraffic::Payments => send_at.max(self.empty_at),
             PriorityTraffic::Voice => send_at,
         }
     }
 
+    /// Records that payments or voice wait for their send time.
+    pub(crate) fn yield_to_priority(&mut self) {
+        self.yield_until = self.empty_at;
+    }
+
     pub(crate) fn charge_priority(&mut self, traffic: PriorityTraffic, bytes: usize) {
         self.priority_credits[traffic as usize] -= bytes as f64;
+        if bytes >= LARGE_PACKET {
+            self.empty_at = self.busy_until;
+        }
     }
 
     /// Records a packet of any class.
@@ -152,6 +165,7 @@ impl Pacer {
         if self.allowance.is_shallow && bytes >= LARGE_PACKET {
             self.busy_until =
                 self.get_repayment_time(-(bytes as f64), self.allowance.priority_rate);
+            self.empty_at = self.busy_until + (self.busy_until - self.totals.at);
         }
         let is_full = self.history.len() == MAX_HISTORY;
         match self.history.back_mut() {

@@ -152,6 +152,7 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
                 let send_at = self.paths[path].pacer.get_priority_send_time(traffic);
                 if send_at > self.now {
                     self.timeout = self.timeout.min(send_at);
+                    self.paths[path].pacer.yield_to_priority();
                     has_backlog = true;
                     break;
                 }
