@@ -1,0 +1,61 @@
+# Path moves: greedy, hysteresis or proportional
+
+## Problem
+
+Voice, payments and real-time video are pinned to one path. When a shared upstream degrades, every shop sees the same
+reason to move at the same time. If all move, they overload the other upstream and return together.
+
+## Options
+
+The alternatives are in commit `f045a35` (case set `moves`; the method is that of `congestion-signals.md`). All decide
+about every 100 ms, and leave a failed path at once.
+
+- **Greedy** (`moves=greedy`): take the path with the least delay.
+- **Hysteresis** (`moves=hysteresis`): move when a gain of 8 ms plus 10% has lasted four decisions. A path that was left is
+  held down for 1 s, doubling with each flap.
+- **Proportional** (`main`): as hysteresis, but each decision moves with a probability equal to the relative gain.
+- **Spread** (`spread=1`): proportional, and each hold-down is longer by a random 0 to 100%.
+- **Damped** (`moves=damped,spare=0.015,spread=2`): 3% of the proportional probability, unless the gain is in the base RTT
+  of a path not left before. No move while the delay falls, and no voice copies onto a path with 15 ms of queue.
+
+## Results
+
+In the first four cases, 40 shops with one call each have fiber (20 ms) and LTE (60 ms) on two shared upstreams. Figures
+are simulated means of three seeds: voice p99 added in ms / delivered in percent / most reversals of a call / swing of
+the fiber upstream's load in percent. The p99 is pooled, and in the overloads covers 20 to 40 s; the cut is at 5 s.
+
+| case | greedy | hysteresis | proportional | spread | damped |
+| --- | --- | --- | --- | --- | --- |
+| cut to 40%, and bulk can yield | 22.7 / 99.8 / 0.7 / 13 | 22.1 / 99.8 / 1.0 / 12 | 21.0 / 99.8 / 1.0 / 11 | 22.1 / 99.8 / 0.7 / 12 | 36.6 / 99.5 / 1.0 / 14 |
+| fiber gains 80 ms (settled) | 0.6 / 100 / 0 | 0.6 / 99.9 / 0 | 0.6 / 99.9 / 0 | 0.6 / 99.9 / 0 | 0.6 / 99.9 / 0.7 |
+| 80 ms comes and goes every 2 s | 45.9 / 99.5 / 15 | 47.9 / 99.7 / 9.0 | 48.2 / 99.7 / 8.7 | 48.2 / 99.7 / 8.0 | 47.2 / 99.8 / 1.0 |
+| neither upstream fits all calls | 142 / 88.4 / 3.3 / 127 | 142 / 88.2 / 11 / 68 | 143 / 88.9 / 11 / 67 | 144 / 88.1 / 11 / 74 | 129 / 94.7 / 3.3 / 35 |
+| the same in namespaces, one run | 138 / 88.8 / 6 / 124 | 141 / 87.9 / 11 / 87 | 143 / 88.2 / 14 / 85 | | 131 / 94.5 / 2 / 48 |
+
+| case | metric | greedy | hysteresis | proportional | spread | damped |
+| --- | --- | --- | --- | --- | --- | --- |
+| a shop's own fiber falls to 80 kbit/s | voice delivered (%) | 93.5 | 99.1 | 99.1 | 99.1 | 99.5 |
+| two similar, unsteady links | voice p99 (ms) / goodput (%) | 27.9 / 70.1 | 31.4 / 76.6 | 31.3 / 74.1 | 31.5 / 73.9 | 30.4 / 73.6 |
+
+- **The rate controller prevents herding, not the move rule.** Where bulk can yield, the queue is gone before calls have a
+  reason to move. A 40-shop copy of `herding` passes every check with the greedy rule too (one seed, p99 8.3 ms).
+- **Hysteresis gains over greedy**: 40% fewer reversals on a flapping route, and 5.6 points of delivery when a link
+  collapses. Greedy returns to the collapsed link as soon as its queue has drained. Its low reversal count in the overload
+  is likely an artefact: the metric's 1 s bins hide faster flapping, and its load swing is twice as high.
+- **The proportional probability gains nothing measurable over hysteresis.** The expectation was that it would split the
+  calls. But a full buffer makes the relative gain about 0.7, so nearly all shops move within 300 ms, before the first
+  moves show in the delay. Convergence needs a probability that is small against the age of the information.
+- **Damping does reduce the oscillation**: a third of the reversals, half the swing and 6 more points of delivery. It
+  still does not reach 30 ms there. It misses 30 ms in the common first case, as the few calls that moved return late.
+  Allowing one fast return brought that case back to 24 ms, and gave up half the gain in delivery (91.7%).
+- **Spread was a wrong guess.** With a 40 ms second path it raised delivery in the overload from 93.5% to 96.5%. With the
+  60 ms path above the gain is gone. It costs nothing either, and the product has had it since `f434c22`.
+
+## Choice
+
+Proportional moves with hysteresis and spread. Damping is better only where no rule keeps the promise or the route itself
+flaps, and worse in the case that the promise covers.
+
+**Open limit:** when calls alone exceed each of two shared upstreams, no local rule tried here finds the split that fits.
+Delivery is about 89%, although the two upstreams together have 37% more capacity than the calls need. A queue of
+inelastic traffic says nothing about how many shops should leave. A migration budget from the hub could; it is not built.
