@@ -1,0 +1,66 @@
+# Checking the checkers: an independent test, mutants and a soak
+
+## Problem
+
+The lab's generators, checker and gateways were designed together, so they can share a wrong
+assumption. And a checker that passes proves nothing until it has been seen to fail.
+
+## A second checker
+
+`tests/promises/` was written from the promises and the manual. It uses Python sockets, the operator's
+commands and the flow log. Three choices matter:
+
+- **Slow readers.** An early acknowledgement is only visible if a gateway dies while it holds bytes
+  that the application's host has not taken. With prompt readers that window is microseconds.
+- **Versions that show in traffic.** The flow log says which version a gateway claims. Each version also
+  permits a different port, so a connection shows which one it enforces.
+- **Two pushes at once, every 2 s, for the whole run.** It was meant for promise 4, and broke promise 5.
+
+### What it found
+
+| finding | evidence | fix |
+| --- | --- | --- |
+| A policy push delayed voice. Both hubs sent up to eight parts unpaced, and each answer repeated the request. | p99 31.8 ms on 3 Mbit/s LTE, with spikes at the times of the pushes. In `promises/slow-links.toml`, simulated with 12 hubs: 42.2 ms. | One part per 75 ms of base RTT: 30.2 ms real, 26.7 ms simulated. No repeat while a request is outstanding: 23.5 ms real, 21.5 ms simulated. The simulated push takes 443 ms instead of 130 ms. |
+| Closing a flow's UDP socket discarded its queue without a refusal. The simulator has no such socket. | 1 datagram among 250,000 in a soak of 15 minutes, and 1 in a later short run | The socket is connected to itself, drained with refusals, and then closed. |
+| The lab's invariant 2 failed on correct runs, because a till with a backlog sent until the last instant of the drain. | a hub outage of 45 s with `timeout_s = 200` | A till starts no payment in the last 3 s. |
+
+It also made three boundaries explicit, which `docs/promises.md` now states: about 1% of refusals name a
+datagram that did arrive, a connector that is silent for 30 s loses its flows, and a paused sender
+cannot refuse what overflowed its socket.
+
+### What was wrong with the test itself
+
+| first version | false result | now |
+| --- | --- | --- |
+| Calls shared a Python process with the transfers, and had default socket buffers. | 1,165 "silently dropped" datagrams; the receive rates dipped for all shops together, at the server | a process of its own, with 32 MiB buffers |
+| A refusal was timed when Python read it. | "refused 5.7 s late" on two overloaded cores | the kernel's timestamp of the ICMP packet |
+| Time limits were extended by the longest single delay of the harness. | Many delays of 100 to 900 ms add up to a stall. | extended by their sum; not at all with `NESTGATE_TEST_TIMING` |
+| Four shops with links of 6 and 4 Mbit/s, and a payment every 20 ms | It needed three cores, and starved its own fault injector. | three shops, 4 and 3 Mbit/s, 100 ms; the links are still over 99% loaded |
+
+## Mutants
+
+Each mutant is one edit. The simulator ran the scenario, and real processes ran the independent test.
+Without the edit, the same checks pass.
+
+| promise | edit | scenario that fails | independent test that fails |
+| --- | --- | --- | --- |
+| 1 | `confirm_delivery` acknowledges every consumed byte | `promises/acknowledged-bytes`: invariant 2, 6 violations | acknowledged bytes: 51 |
+| 1 | no `SO_LINGER 0` on application sockets | not run: the simulator has no sockets | premature end of stream: 233 |
+| 2 | `DatagramReceiver` skips the order check | `promises/datagram-order`: invariant 3, 147 | order: 1 |
+| 2 | a received datagram has no deadline | `promises/datagram-order`: invariant 4, 64 | age: 10; order: 2 |
+| 3 | a shop never changes its hub | `failover/store-down`: a stall of 18.9 s | 3 s: 48 stalls |
+| 3 | lost and expired datagrams are not reported | `rough-network`: invariant 5, 5,943 | delivered or refused: 42 seconds with silent drops |
+| 4 | `VersionTracker` applies its disk without a confirmation | `hub-faults`: invariant 6, 12 | versions go down |
+| 4 | every eighth version is acknowledged but not applied | not run | flows under an older version: 39 |
+| 5 | the controller reads every queue as empty | `stacked-queues`: 9.7% of voice delivered, queue 737 ms | 30 ms: over 1% of voice lost |
+
+**Two mutants survived at first.** The early acknowledgement passed `connector-faults`, whose readers are
+prompt. The missing order check passed `rough-network`, whose reordering of 10 ms is shorter than the 20 ms
+between datagrams. `scenarios/promises/` exists for these two, and runs in `cargo test`.
+
+The first policy mutant did not trip the port probes. A shop carries nothing until its hub sends its
+profile, and the current version follows at once. The second mutant was added to show that the probes work.
+
+For the lab's checker, `check/tests/invariants.rs` has at least one history per invariant that breaks it and
+asserts that no other is broken. Property tests cover reassembly (`reassembler.rs`, `send_buffer.rs`), the
+replay window (`replay.rs`), the clock bound (`clock.rs`) and the version rules (`tracker.rs`).
