@@ -29,6 +29,8 @@ const INITIAL_RATE: f64 = 125_000.0;
 const MIN_RATE: f64 = 12_500.0;
 /// Payments and voice each get at least 512 kbit/s: four calls.
 const MIN_PRIORITY_RATE: f64 = 64_000.0;
+/// Under this, the queue is lost in the noise of timestamps.
+const MIN_BUDGET: f64 = 0.0008;
 /// A queue error is corrected over this many loop delays. A delayed first-order loop is stable
 /// above 2/pi, and free of overshoot above e.
 const DRAIN_LOOPS: f64 = 2.0;
@@ -180,7 +182,7 @@ impl PathController {
     /// A shallow buffer drops packets before the queue reaches a loose budget, so congestion loss
     /// tightens it.
     fn get_budget(&self) -> f64 {
-        (f64::from(self.signal.queue_budget) * self.loss.get_budget_factor()).max(0.001)
+        (f64::from(self.signal.queue_budget) * self.loss.get_budget_factor()).max(MIN_BUDGET)
     }
 
     fn get_caution(&self) -> f64 {

@@ -7,12 +7,13 @@ use nestgate_wire::Timestamp;
 
 /// An idle sender keeps this much time's credit.
 const MAX_CREDIT_TIME: f64 = 0.001;
-/// A sender whose timer is late keeps this much, so that a busy host loses no rate and sends larger
+/// A sender whose timer is often late keeps up to this much, so that a busy host loses no rate and sends larger
 /// bursts instead.
 const MAX_LATE_CREDIT_TIME: f64 = 0.006;
 /// On a busy host, a wake-up costs more than the packets of a burst. So a burst lasts this many times
-/// the timer's average lateness, up to `MAX_LATE_CREDIT_TIME`. An idle host is 0.1 ms late or less.
-const BURST_PER_LATENESS: f64 = 6.0;
+/// the timer's average lateness above that of an idle host, up to `MAX_LATE_CREDIT_TIME`.
+const BURST_PER_LATENESS: f64 = 8.0;
+const IDLE_LATENESS: f64 = 0.000_15;
 /// Payments and voice never wait for elastic traffic, so they can overdraw the credit. Elastic
 /// traffic repays at most this much.
 const MAX_DEBT: f64 = 80_000.0;
@@ -94,7 +95,8 @@ impl Pacer {
         if was_waiting_for_timer && credit >= 0.0 {
             let lateness = (credit / rate).min(MAX_LATE_CREDIT_TIME);
             self.lateness += (lateness.min(2.0 * self.lateness + 0.0005) - self.lateness) / 16.0;
-            self.credit = lateness * rate;
+            // One stall of an idle host earns no burst, which would queue the voice behind it.
+            self.credit = lateness.min(self.get_busy_burst_time().max(MAX_CREDIT_TIME)) * rate;
         } else if elapsed > 0.0 {
             self.credit = credit.min(rate * MAX_CREDIT_TIME);
         }
@@ -114,9 +116,15 @@ impl Pacer {
             return 0;
         }
         let Allowance { rate, burst_time, .. } = self.allowance;
-        let busy_burst_time = (BURST_PER_LATENESS * self.lateness).min(MAX_LATE_CREDIT_TIME);
-        let bytes = (self.credit + rate * burst_time).max(rate * busy_burst_time).min(room);
+
+        let bytes =
+            (self.credit + rate * burst_time).max(rate * self.get_busy_burst_time()).min(room);
         (bytes as usize / packet_size).max(1)
+    }
+
+    /// The time by which a late timer makes bursts longer than the allowance says.
+    pub(crate) fn get_burst_excess(&self) -> f64 {
+        (self.get_busy_burst_time() - self.allowance.burst_time).max(self.lateness)
     }
 
     /// When elastic traffic may leave; never, if it waits for feedback.
@@ -191,6 +199,10 @@ impl Pacer {
         } else {
             0.0
         }
+    }
+
+    fn get_busy_burst_time(&self) -> f64 {
+        (BURST_PER_LATENESS * (self.lateness - IDLE_LATENESS)).min(MAX_LATE_CREDIT_TIME)
     }
 
     fn get_window_room(&self) -> f64 {

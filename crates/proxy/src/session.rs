@@ -159,6 +159,8 @@ impl Session {
         let age =
             if has_resumed { Duration::ZERO } else { Duration::from_secs_f32(signal.feedback_age) };
         let backlog = pacer.record_reported(now - age);
+        // The outer layer takes twice the spread of the delay for jitter, and bursts add to the spread.
+        signal.jitter = (signal.jitter - 2.0 * pacer.get_burst_excess() as f32).max(0.0);
         let _span = tracing::trace_span!("path", path).entered();
         controller.handle_signal(now, signal, backlog, total_rate);
         pacer.set_allowance(now, controller.get_allowance(now));

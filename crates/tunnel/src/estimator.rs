@@ -4,9 +4,9 @@ use nestgate_wire::frame::Feedback;
 
 use nestgate_wire::{DRAIN_PERIOD, PathSignal, Timestamp};
 
-/// The queue budget of a path with real-time traffic: a quarter of the 5 ms that a call may lose
-/// in a round trip, as both directions, bursts and jitter share that figure.
-const REALTIME_BUDGET: f64 = 0.0012;
+/// The queue budget of a path with real-time traffic: a sixth of the 5 ms that a call may lose
+/// in a round trip, as both directions, bursts and the scheduling of three gateways share that.
+const REALTIME_BUDGET: f64 = 0.0008;
 /// The queue budget of other paths, plus `BUDGET_PER_RTT` of the base RTT. A longer control loop
 /// needs a longer queue to keep the link busy.
 const ELASTIC_BUDGET: f64 = 0.008;
