@@ -26,7 +26,9 @@ struct Pool {
 }
 
 impl Services {
+    /// Keeps the current connectors, because a more preferred one may be down.
     pub(super) fn set_policy(&mut self, shop: GatewayId, policy: &Policy, group: &str) {
+        let previous: Vec<_> = self.iter_current().collect();
         let pools = policy.services().iter().enumerate().map(|(index, service)| {
             let is_member = |entry: &&ConnectorEntry| service.connectors.contains(&entry.name);
             let members = policy
@@ -37,7 +39,8 @@ impl Services {
             let mut connectors: Vec<_> =
                 members.map(|entry| (entry.key.derive_id(), entry.clone())).collect();
             connectors.sort_by_cached_key(|(id, _)| compute_rank(shop, *id));
-            Pool { connectors, current: 0, watched_count: WATCHED_PER_SERVICE }
+            let current = connectors.iter().position(|(id, _)| previous.contains(id)).unwrap_or(0);
+            Pool { connectors, current, watched_count: current + WATCHED_PER_SERVICE }
         });
         self.pools = pools.collect();
     }
@@ -84,5 +87,31 @@ impl Services {
             .flat_map(|pool| &pool.connectors)
             .find(|connector| connector.0 == id)
             .map(|connector| &connector.1)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use nestgate_wire::{PolicyVersion, SecretKey};
+
+    use super::*;
+
+    #[test]
+    fn new_policy_keeps_the_connector_that_replaced_a_failed_one() {
+        let [hub, a, b] =
+            [1, 2, 3].map(|seed| SecretKey::from_seed([seed; 32]).derive_public_key());
+        let text = format!(
+            "schema = 1
+            hub = [{{ name = 'hub', addresses = ['192.0.2.1:1'], key = '{hub}' }}]
+            connector = [{{ name = 'a', key = '{a}' }}, {{ name = 'b', key = '{b}' }}]
+            service = [{{ name = 'cards', connectors = ['a', 'b'], prefixes = ['10.0.0.0/8'] }}]"
+        );
+        let policy = Policy::parse(PolicyVersion(1), &text).unwrap();
+        let mut services = Services::default();
+        services.set_policy(GatewayId(7), &policy, "default");
+        services.pools[0].current = 1;
+        let expected = services.get_current(0);
+        services.set_policy(GatewayId(7), &policy, "default");
+        assert_eq!(services.get_current(0), expected);
     }
 }
