@@ -40,7 +40,7 @@ cannot refuse what overflowed its socket.
 ## Mutants
 
 Each mutant is one edit. The simulator ran the scenario, and real processes ran the independent test.
-Without the edit, the same checks pass.
+Unmutated, that binary passed the same checks, except the 30 ms test (41 ms, but no loss).
 
 | promise | edit | scenario that fails | independent test that fails |
 | --- | --- | --- | --- |
