@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use nestgate_policy::{Policy, Roster, SignedPolicy};
@@ -54,8 +55,9 @@ pub trait Gateway {
     /// the policy denied them. The driver uses it to enforce a monthly budget.
     fn set_uplink_limit(&mut self, _now: Timestamp, _uplink: usize, _lowest_class: Class) {}
 
-    /// Starts to move work to other gateways. [`Event::Drained`] follows.
-    fn start_drain(&mut self, now: Timestamp);
+    /// Starts to move work to other gateways. [`Event::Drained`] follows. A connector resets the
+    /// streams that are open after `timeout`; hubs and shops have shorter limits of their own.
+    fn start_drain(&mut self, now: Timestamp, timeout: Duration);
 
     /// Takes a snapshot for operators. Its cost grows with the number of peers.
     fn get_status(&self, now: Timestamp) -> Status;

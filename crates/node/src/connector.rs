@@ -29,8 +29,6 @@ use crate::{
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
 /// A shop with open flows reports every second. After this long, it may have lost the session.
 const SILENCE_BEFORE_INVITATION: Duration = Duration::from_secs(2);
-/// The time that a drain gives open streams to finish.
-const DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// One worker of a connector.
 pub struct Connector {
@@ -231,8 +229,8 @@ impl Gateway for Connector {
         timeout.min(self.hubs.agenda.poll_timeout())
     }
 
-    fn start_drain(&mut self, now: Timestamp) {
-        self.drain.start(now, DRAIN_TIMEOUT, &mut self.sessions);
+    fn start_drain(&mut self, now: Timestamp, timeout: Duration) {
+        self.drain.start(now, timeout, &mut self.sessions);
         self.maintenance_at = now;
     }
 

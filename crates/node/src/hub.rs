@@ -349,7 +349,7 @@ impl Gateway for Hub {
             .min(self.maintenance_at)
     }
 
-    fn start_drain(&mut self, now: Timestamp) {
+    fn start_drain(&mut self, now: Timestamp, _timeout: Duration) {
         if self.drain_started_at.is_none() {
             (self.drain_started_at, self.active_at) = (Some(now), Some(now));
             self.announce(now, |_| true);

@@ -30,7 +30,7 @@ use crate::policy_agent::{PolicyAgent, PolicyDownload};
 use crate::shares::PathShares;
 use crate::{Event, Gateway, Refusal, ShopSettings, Status, StoreEvent, Transmit, TunnelStatus};
 
-/// The time that a drain gives open streams to finish.
+/// The longest time that a drain gives open streams: no other gateway takes the new ones meanwhile.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Above the time in which a store confirms a policy over a satellite link, which is about 3 s.
@@ -343,8 +343,8 @@ impl Gateway for Shop {
         }
     }
 
-    fn start_drain(&mut self, now: Timestamp) {
-        self.drain.start(now, DRAIN_TIMEOUT, &mut self.sessions);
+    fn start_drain(&mut self, now: Timestamp, timeout: Duration) {
+        self.drain.start(now, timeout.min(DRAIN_TIMEOUT), &mut self.sessions);
         self.control_at = now;
     }
 

@@ -35,6 +35,9 @@ const USAGE_SAVE_INTERVAL: Duration = Duration::from_secs(60);
 /// The longest time between two checks of the nftables table.
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
+/// The time after `drain_timeout_s` in which workers tell their peers about the flows that they reset.
+const RESET_DELIVERY_TIME: Duration = Duration::from_secs(1);
+
 /// A message to the main thread.
 pub(crate) enum Notification {
     PolicyApplied(Arc<Policy>, Option<String>),
@@ -230,8 +233,9 @@ impl<'a> Supervisor<'a> {
     fn start_drain(&self, workers: &[WorkerHandle]) -> Instant {
         info!(drain_timeout_s = self.config.drain_timeout_s, "draining");
         notify_service_manager("STOPPING=1");
-        workers.iter().for_each(|worker| worker.send_command(Command::Drain));
-        Instant::now() + Duration::from_secs(self.config.drain_timeout_s.into())
+        let timeout = Duration::from_secs(self.config.drain_timeout_s.into());
+        workers.iter().for_each(|worker| worker.send_command(Command::Drain(timeout)));
+        Instant::now() + timeout + RESET_DELIVERY_TIME
     }
 }
 

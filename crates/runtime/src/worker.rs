@@ -98,7 +98,7 @@ impl<G> Applications<G> for () {}
 /// A request to a worker from another thread.
 pub(crate) enum Command {
     GetStatus(Sender<Status>),
-    Drain,
+    Drain(Duration),
     Stop,
 }
 
@@ -234,7 +234,7 @@ impl EventLoop {
             match command {
                 // The requester may have timed out.
                 Command::GetStatus(reply) => drop(reply.send(gateway.get_status(get_time()))),
-                Command::Drain => gateway.start_drain(get_time()),
+                Command::Drain(timeout) => gateway.start_drain(get_time(), timeout),
                 Command::Stop => return true,
             }
         }

@@ -248,7 +248,7 @@ impl Gateway for EdgeGateway {
         self.channels.poll_timeout().min(tunnel_timeout).min(self.common.next_tick).max(self.now)
     }
 
-    fn start_drain(&mut self, _: Timestamp) {
+    fn start_drain(&mut self, _: Timestamp, _: std::time::Duration) {
         self.common.output.events.push_back(Event::Drained);
     }
 

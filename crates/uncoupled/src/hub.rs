@@ -114,7 +114,7 @@ impl Gateway for Hub {
         self.tunnels.poll_timeout().min(self.common.next_tick).max(self.now)
     }
 
-    fn start_drain(&mut self, _: Timestamp) {
+    fn start_drain(&mut self, _: Timestamp, _: std::time::Duration) {
         self.common.output.events.push_back(Event::Drained);
     }
 

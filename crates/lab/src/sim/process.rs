@@ -94,7 +94,8 @@ impl Process {
                     let version = disk.insert(policy).version();
                     gateway.handle_store_event(now, StoreEvent::PolicyPersisted(version));
                 }
-                ProcessInput::Drain => gateway.start_drain(now),
+                // The default of `drain_timeout_s`.
+                ProcessInput::Drain => gateway.start_drain(now, std::time::Duration::from_secs(30)),
             }
         }
     }

@@ -196,3 +196,15 @@ fn revocation_stops_a_shop_at_the_hub_and_resets_its_flows_at_the_connector() {
     let (_, flow) = network.flows.iter().find(|(key, _)| key.0 == CONNECTORS[0]).unwrap();
     assert_eq!(flow.end, Some(FlowEnd::Reset(ResetReason::Denied)));
 }
+
+#[test]
+fn draining_connector_keeps_its_streams_until_the_given_timeout() {
+    let mut network = start_upload();
+    let now = network.now;
+    network.get_gateway(CONNECTORS[0]).start_drain(now, std::time::Duration::from_secs(45));
+    network.run_for(40.0);
+    assert!(measure_goodput(&mut network, CONNECTORS[0], 4.0) > 0.8);
+    network.run_for(2.0);
+    let expected = Some(FlowEnd::Reset(ResetReason::Shutdown));
+    assert_eq!(Vec::from_iter(network.flows.values().map(|flow| flow.end)), [expected; 2]);
+}
