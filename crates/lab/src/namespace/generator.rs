@@ -38,7 +38,7 @@ struct Job {
     scenario_text: String,
     scenario_path: PathBuf,
     hosts: Vec<HostJob>,
-    is_realtime: bool,
+    profile: scheduling::Profile,
 }
 
 /// The applications of one host in one generator.
@@ -90,7 +90,7 @@ impl Generators {
                 scenario_text: scenario_text.clone(),
                 scenario_path: plan.scenario.path.clone(),
                 hosts: hosts.clone(),
-                is_realtime: scheduling::is_realtime(),
+                profile: scheduling::get_profile(),
             };
             GeneratorProcess::start(&job, records.clone()).context("cannot start a generator")
         })?;

@@ -5,17 +5,16 @@
 //! for an idle core on a busy machine (see `journal/link-emulator.md`). Without `CAP_SYS_NICE` the
 //! priorities stay as they are.
 //!
-//! A large run, or one on several machines, uses nice values and no reserved cores instead. Real-time
-//! threads would starve the host, and the threads that carry a virtual machine's network (see
-//! `journal/fleet.md`).
+//! A run on several machines uses nice values and no reserved cores instead, because real-time
+//! threads starve the threads that carry a virtual machine's network (see `journal/fleet.md`).
 
-use std::sync::LazyLock;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{LazyLock, OnceLock};
 
 use nestgate_wire::Role;
 use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
 use nix::sys::prctl;
 use nix::unistd::Pid;
+use serde::{Deserialize, Serialize};
 
 /// One of this many cores is reserved for the emulator. With fewer cores, all are shared.
 const CORES_PER_EMULATOR_CORE: usize = 4;
@@ -26,6 +25,8 @@ const GENERATOR_PRIORITY: i32 = 3;
 const EMULATOR_PRIORITY: i32 = 4;
 /// Without real-time scheduling, each priority above the lowest lowers the nice value by this.
 const NICE_STEP: i32 = 3;
+/// With more shops, a machine is short of CPU time.
+const MAX_SHOPS_FOR_FINE_TIMING: usize = 500;
 const CALLING_THREAD: Pid = Pid::from_raw(0);
 
 /// The cores that the lab may use, read before [`reserve_emulator_cores`] narrows them.
@@ -34,15 +35,32 @@ static CORES: LazyLock<Vec<usize>> = LazyLock::new(|| {
     (0..CpuSet::count()).filter(|&core| set.is_set(core) == Ok(true)).collect()
 });
 
-static IS_REALTIME: AtomicBool = AtomicBool::new(true);
+static PROFILE: OnceLock<Profile> = OnceLock::new();
 
-/// Selects the scheduler for the threads that this process configures afterwards.
-pub(super) fn set_realtime(is_realtime: bool) {
-    IS_REALTIME.store(is_realtime, Ordering::Relaxed);
+/// How the threads of one run are scheduled.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Profile {
+    is_realtime: bool,
+    /// Whether emulators and generators save wake-ups at the cost of precision.
+    pub(super) is_coarse: bool,
 }
 
-pub(super) fn is_realtime() -> bool {
-    IS_REALTIME.load(Ordering::Relaxed)
+impl Profile {
+    pub(super) fn new(shop_count: usize, has_several_machines: bool) -> Self {
+        Self {
+            is_realtime: !has_several_machines,
+            is_coarse: has_several_machines || shop_count > MAX_SHOPS_FOR_FINE_TIMING,
+        }
+    }
+}
+
+/// Sets the profile of this process, before it configures any thread.
+pub(super) fn set_profile(profile: Profile) {
+    _ = PROFILE.set(profile);
+}
+
+pub(super) fn get_profile() -> Profile {
+    PROFILE.get().copied().unwrap_or(Profile::new(0, false))
 }
 
 /// Returns the number of cores that the lab may use.
@@ -57,14 +75,14 @@ pub(super) fn get_max_shard_count() -> usize {
 
 /// Keeps the calling thread, and the threads and processes that it starts, off the shards' cores.
 pub(super) fn reserve_emulator_cores(shard_count: usize) {
-    if is_realtime() && CORES.len() >= CORES_PER_EMULATOR_CORE {
+    if get_profile().is_realtime && CORES.len() >= CORES_PER_EMULATOR_CORE {
         set_cores(&CORES[..CORES.len() - shard_count]);
     }
 }
 
 /// Prepares the calling thread to run a shard.
 pub(super) fn configure_shard_thread(shard: usize) {
-    if is_realtime() && CORES.len() >= CORES_PER_EMULATOR_CORE {
+    if get_profile().is_realtime && CORES.len() >= CORES_PER_EMULATOR_CORE {
         set_cores(&[CORES[CORES.len() - 1 - shard]]);
     }
     _ = prctl::set_timerslack(1);
@@ -93,7 +111,7 @@ fn set_priority(priority: i32) {
     #[expect(unsafe_code)]
     // SAFETY: the calls only read their arguments. On Linux they affect only the calling thread.
     unsafe {
-        if is_realtime() {
+        if get_profile().is_realtime {
             libc::sched_setscheduler(0, libc::SCHED_RR, &parameters);
         } else {
             libc::setpriority(libc::PRIO_PROCESS, 0, (SHOP_PRIORITY - priority) * NICE_STEP);

@@ -22,6 +22,7 @@ use super::network::{Network, get_gateway_name};
 use super::peer::READY_FILE_NAME;
 use super::placement::Placement;
 use super::process::Process;
+use super::scheduling::Profile;
 use super::store::{self, StoreKind, StoreMember};
 use super::{Options, Sandbox, Stack, scheduling, stack};
 use crate::history::GatewayIndex;
@@ -30,8 +31,6 @@ use crate::scenario::{Disk, Plan};
 /// How long the gateways may take to apply their first policy. The run then starts regardless.
 const READY_TIMEOUT: Duration = Duration::from_secs(60);
 const READY_POLL_INTERVAL: Duration = Duration::from_millis(20);
-/// With more shops, a run is short of CPU time, and saves wake-ups at the cost of precision.
-const MAX_SHOPS_FOR_REALTIME: usize = 500;
 const STATE_DIRECTORY_NAME: &str = "state";
 const STALE_STATE_DIRECTORY_NAME: &str = "stale-state";
 
@@ -67,9 +66,7 @@ impl Testbed {
         plan: Arc<Plan>,
         options: Options,
     ) -> anyhow::Result<Self> {
-        scheduling::set_realtime(
-            options.machines.is_none() && plan.shops.len() <= MAX_SHOPS_FOR_REALTIME,
-        );
+        scheduling::set_profile(Profile::new(plan.shops.len(), options.machines.is_some()));
         let mut cluster = match &options.machines {
             Some(machines) => Cluster::connect(machines, compute_fingerprint(&plan, &options))?,
             None => Cluster::default(),

@@ -24,7 +24,7 @@ use crate::namespace::{scheduling, system};
 const POLLING_THRESHOLD: Duration = Duration::from_micros(120);
 /// The shortest sleep. Packets that become due during it share one wake-up.
 const MIN_SLEEP: Duration = Duration::from_micros(40);
-/// In a run without real-time scheduling, a shard that has work runs once per this period.
+/// With coarse timing, a shard that has work runs once per this period.
 const COARSE_PERIOD: Duration = Duration::from_micros(300);
 /// The longest wait, which bounds the reaction to commands while no packet moves.
 const MAX_WAIT: Duration = Duration::from_millis(20);
@@ -104,7 +104,7 @@ impl Shard {
                 self.pipeline.links.flush_records(now - FLUSH_LAG, None);
             }
             if frame_count < BATCH_SIZE && !has_remote_backlog {
-                if !scheduling::is_realtime() {
+                if scheduling::get_profile().is_coarse {
                     thread::sleep(self.pipeline.links.clock.get_delay(pass_start + COARSE_PERIOD));
                 }
                 self.wait_for_work();

@@ -25,7 +25,7 @@ const MAX_WAIT: Duration = Duration::from_millis(10);
 /// wake-up costs more than a datagram, and the gateway that writes would pay for it. Datagram delays
 /// are unaffected, because they run from the call to the kernel's receive timestamp.
 const BUSY_PERIOD: Duration = Duration::from_micros(300);
-/// The same in a run without real-time scheduling.
+/// The same with coarse timing.
 const COARSE_BUSY_PERIOD: Duration = Duration::from_micros(700);
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 /// The most socket events that are handled before the timers run again.
@@ -53,7 +53,7 @@ pub fn run_generator() -> anyhow::Result<()> {
         let mut output = io::stdout().lock();
         response_receiver.iter().try_for_each(|response| write_message(&mut output, &response))
     });
-    scheduling::set_realtime(job.is_realtime);
+    scheduling::set_profile(job.profile);
     scheduling::configure_generator_thread();
     thread::sleep(clock.get_delay(Timestamp::ZERO));
     let timeouts = applications.iter().map(Application::poll_timeout).collect();
@@ -75,7 +75,8 @@ struct Generator {
 impl Generator {
     fn run(&mut self, requests: &Receiver<Request>) -> anyhow::Result<()> {
         let clock = self.sockets.clock;
-        let busy_period = if scheduling::is_realtime() { BUSY_PERIOD } else { COARSE_BUSY_PERIOD };
+        let busy_period =
+            if scheduling::get_profile().is_coarse { COARSE_BUSY_PERIOD } else { BUSY_PERIOD };
         let mut events = Events::with_capacity(MAX_EVENT_COUNT);
         let (mut next_report, mut pass_start) = (Timestamp::ZERO, Timestamp::ZERO);
         loop {
