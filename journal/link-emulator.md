@@ -40,3 +40,21 @@ The first run of 1,050 shops took 54 s to set up. The guess was the routing lock
 profile showed 44% of all cycles in one spin lock under `proc_sys_compare` instead. Every network namespace
 has its own entry named `ipv4` in `/proc/sys/net`, all in one hash chain, and each comparison takes a global
 lock. Sixteen threads walked that chain at once. The lookups are now serial, and half as many.
+Set-up of 1,050 shops then took 23 to 28 s on a machine that was also compiling, and 5 to 10 s for 4,200 shops
+on 88 machines.
+
+## 1,050 shops do not fit this machine
+
+`failover-storm` on 32 virtual cores, in cores. Each column is one run beside other work.
+
+| part | real-time priority | nice values |
+| --- | --- | --- |
+| shops | 5.6, starved | 13.8 |
+| generators | 8.3 | 3.0, starved |
+| connectors | 6.4 | 1.4, starved |
+| emulator | 4.7, of 8 reserved | 2.5, starved |
+| hubs | 2.1 | 1.2, starved |
+| lateness at p99 | 12 ms | 3,801 ms |
+
+The parts that were not starved add up to 35 cores. A generator's time is the kernel's: each of 150,000 writes
+per second crosses a veth pair, the shop's nftables rules and a wake-up.
