@@ -11,6 +11,7 @@ use nestgate_policy::Roster;
 use nestgate_wire::Timestamp;
 
 use crate::clock::{Timer, get_time};
+use crate::cycle::Cycle;
 use crate::socket::ReceiveBatch;
 use crate::store::StoreHandle;
 use crate::tunnel_socket::{Binding, TunnelSockets};
@@ -20,8 +21,6 @@ use crate::xdp_endpoint::XdpEndpoint;
 const TICK_INTERVAL: Duration = Duration::from_secs(1);
 /// The most readiness events that one iteration takes from epoll.
 const EVENT_CAPACITY: usize = 256;
-/// The least time between the iterations of a loaded worker. Voice waits half of it on average.
-const MIN_CYCLE: Duration = Duration::from_micros(400);
 
 /// What an epoll token refers to. The payload is an index.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -148,7 +147,7 @@ impl EventLoop {
         Ok(Self {
             timer: Timer::new(poll.registry(), Source::Wakeup.into())?,
             poll,
-            cycle: Cycle::new(),
+            cycle: Cycle::new(get_time()),
             tunnels: TunnelSockets::new(bindings),
             batch: ReceiveBatch::new(batch_size),
             commands,
@@ -243,6 +242,7 @@ impl EventLoop {
 
     fn wait_for_events(&mut self, events: &mut Events, deadline: Timestamp) -> io::Result<()> {
         let mut now = get_time();
+        self.cycle.end_work(now);
         if deadline > now && !self.tunnels.has_input() {
             now = self.cycle.wait_for_end(now);
         }
@@ -258,40 +258,8 @@ impl EventLoop {
             }
             timeout = Some(Duration::ZERO);
         }
-        self.cycle.start(get_time());
+        self.cycle.start(get_time(), if is_busy { Timestamp::MAX } else { deadline });
         Ok(())
-    }
-}
-
-/// Limits how often a loaded worker wakes up, like a network card's interrupt moderation.
-struct Cycle {
-    started_at: Timestamp,
-    /// The moving average of the time between the starts of iterations.
-    average: Duration,
-}
-
-impl Cycle {
-    fn new() -> Self {
-        Self { started_at: get_time(), average: 4 * MIN_CYCLE }
-    }
-
-    fn start(&mut self, now: Timestamp) {
-        let length = (now - self.started_at).min(8 * MIN_CYCLE);
-        *self = Self { started_at: now, average: (self.average * 31 + length) / 32 };
-    }
-
-    fn is_loaded(&self) -> bool {
-        self.average < 2 * MIN_CYCLE
-    }
-
-    /// Sleeps outside epoll, so that arriving packets cause no wake-up. Returns the time.
-    fn wait_for_end(&self, now: Timestamp) -> Timestamp {
-        let remaining = MIN_CYCLE - (now - self.started_at).min(MIN_CYCLE);
-        if !self.is_loaded() || remaining < MIN_CYCLE / 4 {
-            return now;
-        }
-        std::thread::sleep(remaining);
-        get_time()
     }
 }
 
