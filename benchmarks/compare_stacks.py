@@ -6,9 +6,9 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from lab_runner import (
-    DEFAULT_BINARY,
     VOID_STATUS,
     Report,
+    create_parser,
     format_table,
     format_value,
     get_check_value,
@@ -35,10 +35,12 @@ class Row:
     values: dict[str, list[float]]
 
 
-def run_stack(binary: Path, scenario: Path, stack: str, directory: Path) -> Report:
+def run_stack(arguments: argparse.Namespace, stack: str, directory: Path) -> Report:
     """A void run, in which the harness was late, is repeated."""
     for attempt in range(MAX_ATTEMPTS):
-        run_scenario(binary, scenario, ["--stack", stack], directory / f"attempt-{attempt}")
+        run_scenario(
+            arguments, arguments.scenario, ["--stack", stack], directory / f"attempt-{attempt}"
+        )
         report = read_report(directory / f"attempt-{attempt}")
         if report["exit_status"] != VOID_STATUS:
             return report
@@ -79,7 +81,7 @@ def save_plot(rows: list[Row], path: Path) -> None:
             panel.plot(goodput.values[stack], delay.values[stack], marker, label=stack, alpha=0.8)
         panel.axhline(DELAY_PROMISE_MS, color="gray", linestyle="--", label="30 ms promise")
         panel.set(title=delay.title.partition(":")[0], xlabel="goodput (% of all links)")
-        panel.set(xlim=(0, 100), yscale="log")
+        panel.set(xlim=(-3, 100), yscale="log")
         panel.yaxis.set_major_formatter("{x:g}")
         panel.grid(alpha=0.3)
     panels[0].set_ylabel("voice delay added, p99 (ms)")
@@ -88,18 +90,16 @@ def save_plot(rows: list[Row], path: Path) -> None:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--binary", type=Path, default=DEFAULT_BINARY)
+    parser = create_parser(__doc__, Path("reports/comparison"))
     parser.add_argument("--scenario", type=Path, default=Path(__file__).parent / "comparison.toml")
     parser.add_argument("--stacks", nargs="+", choices=STACKS, default=STACKS)
     parser.add_argument("--rounds", type=int, default=3, help="runs per stack, taken in turn")
-    parser.add_argument("--output-directory", type=Path, default=Path("reports/comparison"))
     arguments = parser.parse_args()
     rows: dict[str, Row] = {}
     for round_index in range(arguments.rounds):
         for stack in arguments.stacks:
             directory = arguments.output_directory / f"{stack}-{round_index}"
-            add_report(rows, run_stack(arguments.binary, arguments.scenario, stack, directory))
+            add_report(rows, run_stack(arguments, stack, directory))
     table = format_rows(list(rows.values()), arguments.stacks)
     print(table, end="")
     (arguments.output_directory / "comparison.md").write_text(table)

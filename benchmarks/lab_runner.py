@@ -1,5 +1,6 @@
 """Runs `nestgate lab` for the benchmarks, and formats their Markdown tables."""
 
+import argparse
 import json
 import math
 import subprocess
@@ -14,11 +15,30 @@ VOID_STATUS = 2
 Report = dict[str, Any]
 
 
-def run_scenario(binary: Path, scenario: Path, options: list[str], directory: Path) -> None:
+def create_parser(description: str | None, output_directory: Path) -> argparse.ArgumentParser:
+    """Returns a parser with the options that `run_scenario` reads."""
+    parser = argparse.ArgumentParser(description=description)
+    parser.add_argument("--binary", type=Path, default=DEFAULT_BINARY)
+    parser.add_argument("--runner", choices=["run", "sim"], default="run")
+    parser.add_argument("--output-directory", type=Path, default=output_directory)
+    return parser
+
+
+def run_scenario(
+    arguments: argparse.Namespace, scenario: Path, options: list[str], directory: Path
+) -> None:
     """Writes the report and `output.txt` to `directory`, and prints the verdict."""
     directory.mkdir(parents=True, exist_ok=True)
     (directory / "report.json").unlink(missing_ok=True)
-    command = [str(binary), "lab", "run", str(scenario), "--report-dir", str(directory), *options]
+    command = [
+        arguments.binary,
+        "lab",
+        arguments.runner,
+        scenario,
+        "--report-dir",
+        directory,
+        *options,
+    ]
     with (directory / "output.txt").open("w") as output:
         subprocess.run(command, stdout=output, stderr=subprocess.STDOUT, check=False)
     print(f"{directory}: {read_report(directory)['verdict']}", file=sys.stderr)

@@ -1,4 +1,4 @@
-"""Runs the acceptance scenarios on real processes, and prints every check of every run.
+"""Runs the acceptance scenarios, and prints every check of every run.
 
 A run whose directory exists is not repeated, so a failure stays in the results.
 """
@@ -9,9 +9,9 @@ import tomllib
 from pathlib import Path
 
 from lab_runner import (
-    DEFAULT_BINARY,
     VOID_STATUS,
     Report,
+    create_parser,
     format_table,
     format_value,
     get_check_value,
@@ -34,7 +34,7 @@ def run_seeds(arguments: argparse.Namespace, scenario: Path) -> dict[int, Report
         directory = arguments.output_directory / scenario.stem / f"seed-{seed}"
         if not directory.exists():
             options = ["--seed", str(seed), "--store", store]
-            run_scenario(arguments.binary, scenario, options, directory)
+            run_scenario(arguments, scenario, options, directory)
         reports[seed] = read_report(directory)
     return reports
 
@@ -66,12 +66,10 @@ def format_scenario(name: str, reports: dict[int, Report]) -> str:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = create_parser(__doc__, Path("reports/acceptance"))
     scenarios = [Path(f"scenarios/{name}.toml") for name in DELAY_SCENARIOS + FAULT_SCENARIOS]
     parser.add_argument("scenarios", nargs="*", type=Path, default=scenarios)
     parser.add_argument("--seeds", nargs="+", default=["file", "2", "3"])
-    parser.add_argument("--binary", type=Path, default=DEFAULT_BINARY)
-    parser.add_argument("--output-directory", type=Path, default=Path("reports/acceptance"))
     arguments = parser.parse_args()
     summary_rows, exit_status = [], 0
     for scenario in arguments.scenarios:
