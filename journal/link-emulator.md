@@ -58,3 +58,13 @@ on 88 machines.
 
 The parts that were not starved add up to 35 cores. A generator's time is the kernel's: each of 150,000 writes
 per second crosses a veth pair, the shop's nftables rules and a wake-up.
+
+Sharing the emulator's cores with the others, and running the generators every 0.7 ms, raised the payload from
+248 to 314 Mbit/s of about 580 and put the emulator at 0.6 ms at p99. The run stayed void, at 6.8 ms, because
+the generators were 1.1 ms late at p90 and 40 ms at p99. The guess was the opening of 15,750 connections at
+once. Staggering it over 3 s changed nothing, and was dropped. The tail matches the 50 ms per second that
+the kernel gives to normal threads on a core that real-time threads saturate; that was not confirmed.
+
+In these saturated runs, 2 to 13 datagrams were delivered after 160 to 270 ms, and once two were swapped. A shop
+waited up to a second for a core, which can fall between its age check and its write. The swap was not traced;
+a sender that changes cores can overtake its own packet in the kernel's per-core queues.

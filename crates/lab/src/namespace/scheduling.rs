@@ -73,9 +73,10 @@ pub(super) fn get_max_shard_count() -> usize {
     get_core_count().div_ceil(CORES_PER_EMULATOR_CORE)
 }
 
-/// Keeps the calling thread, and the threads and processes that it starts, off the shards' cores.
+/// Keeps the calling thread, and the threads and processes that it starts, off the shards' cores,
+/// unless the run is short of CPU time.
 pub(super) fn reserve_emulator_cores(shard_count: usize) {
-    if get_profile().is_realtime && CORES.len() >= CORES_PER_EMULATOR_CORE {
+    if !get_profile().is_coarse && CORES.len() >= CORES_PER_EMULATOR_CORE {
         set_cores(&CORES[..CORES.len() - shard_count]);
     }
 }
