@@ -23,18 +23,21 @@ EDGE_FAULT_S = 1.5
 RECOVERY_S = 1.5
 # Longer than any promised recovery or refusal.
 FINAL_RECOVERY_S = 4
+# A UDP flow ends after 120 idle seconds, and its socket closes 3 s later.
+FLOW_EXPIRY_S = 127
 PUSH_INTERVAL_S = 2
 SAMPLE_INTERVAL_S = 5
 # The soak never kills these, so that a leak accumulates in them.
 LONG_LIVED_GATEWAYS = ["shop-1", "hub-0", "connector-0"]
 
 
-def record_run(cluster, inject_faults):
+def record_run(cluster, inject_faults, waits_until_idle):
     lab = cluster.lab
     # Only the old disks and the backup permit the first probe port.
     assert cluster.push_policy(PROBE_PORTS[0])
     cluster.wait_for_policy()
     cluster.save_disks()
+    cluster.sample_resources()
     programs = start_applications(cluster)
     ports = itertools.cycle(PROBE_PORTS[2:])
 
@@ -57,9 +60,13 @@ def record_run(cluster, inject_faults):
         time.sleep(FINAL_RECOVERY_S)
     cluster.log_event("stop", running_gateways=list(cluster.list_pids()))
     (lab.directory / STOP_PATH).touch()
+    idle_time = time.monotonic() + FLOW_EXPIRY_S
     time.sleep(FINAL_RECOVERY_S)
     events = wait_for_connections(programs)
     cluster.wait_for_policy()
+    if waits_until_idle:
+        time.sleep(max(0, idle_time - time.monotonic()))
+        cluster.sample_resources()
     assert [p.stderr_path.read_text() for _, p in programs if not p.is_running()] == []
 
     for node in cluster.gateways:

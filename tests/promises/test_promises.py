@@ -55,7 +55,7 @@ def record(tmp_path_factory):
         inject_faults = partial(inject_random_faults, duration_s=60 * SOAK_MINUTES, seed=SOAK_SEED)
     try:
         lab.start_topology(TOPOLOGY_PATH, "--store", "etcd", "--log-dir", lab.directory / "logs")
-        return record_run(Cluster(lab), inject_faults)
+        return record_run(Cluster(lab), inject_faults, waits_until_idle=SOAK_MINUTES > 0)
     finally:
         lab.stop_topology()
 
@@ -324,12 +324,29 @@ def test_voice_gains_at_most_30_ms_at_90_percent_load(record):
 
 
 @pytest.mark.skipif(SOAK_MINUTES < 10, reason="NESTGATE_SOAK_MINUTES is below 10")
-@pytest.mark.parametrize(("name", "tolerance"), [("memory_mb", 2), ("descriptor_count", 10)])
 @pytest.mark.parametrize("node", LONG_LIVED_GATEWAYS)
-def test_resource_use_is_flat(record, node, name, tolerance):
-    """Buffers and flow tables fill in the first third. The last may exceed the others by 10%."""
-    values = [sample[name] for sample in record.events["resources"] if sample["node"] == node]
+def test_memory_use_is_flat(record, node):
+    """Buffers grow to their limits at first, so the last third may exceed the others a little."""
+    medians = compute_medians_of_thirds(list_samples(record, node, "memory_mb"))
+    print(f"\n{node}: median MB by third {medians}", end="")
+    assert medians[2] <= 1.1 * max(medians[:2]) + 2
+
+
+@pytest.mark.skipif(not SOAK_MINUTES, reason="NESTGATE_SOAK_MINUTES is not set")
+@pytest.mark.parametrize("node", LONG_LIVED_GATEWAYS)
+def test_descriptors_are_closed_when_the_flows_have_ended(record, node):
+    """Under load a connector's count follows the shops that use it, so only idle counts compare."""
+    first, *counts, last = list_samples(record, node, "descriptor_count")
+    print(f"\n{node}: {first} descriptors before, {last} after;", end=" ")
+    print(f"median by third {compute_medians_of_thirds(counts)}", end="")
+    # It may keep a connection to each etcd member.
+    assert last <= first + len(HUBS)
+
+
+def list_samples(record, node, name):
+    return [sample[name] for sample in record.events["resources"] if sample["node"] == node]
+
+
+def compute_medians_of_thirds(values):
     count = len(values) // 3
-    medians = [statistics.median(values[i * count :][:count]) for i in range(3)]
-    print(f"\n{node} {name}: medians of thirds {medians}, maximum {max(values)}", end="")
-    assert medians[2] <= 1.1 * max(medians[:2]) + tolerance
+    return [round(statistics.median(values[i * count :][:count]), 1) for i in range(3)]
