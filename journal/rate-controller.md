@@ -45,7 +45,7 @@ The foreign test also failed in three seeds of four after feedback became less f
 the test when the rate was already at its minimum, from where it could not fall. The test now remembers the first rate:
 1.8 Mbit/s became 5.2 to 6.0 on five seeds.
 
-**Still open: fairness among thin senders.** 200 shops at 200 kbit/s each reach a Jain index of only 0.3 to 0.75 in 12 s.
+**Still open: fairness among thin senders.** 200 shops at 200 kbit/s each reach a Jain index of only 0.15 to 0.75 in 12 s.
 Their loop delay is four packets, 240 ms or more, and convergence slows with its square.
 
 | attempt | Jain index | voice |
@@ -57,6 +57,13 @@ Their loop delay is four packets, 240 ms or more, and convergence slows with its
 | a stricter foreign test near the target | 0.3 to 0.6 | 22 ms |
 
 The first works but breaks the 30 ms promise, so none was kept.
+
+## Progress at the minimum rate
+
+On virtual machines whose network added up to 43 ms of jitter, rates fell to the minimum, and single bulk flows got no
+byte for 30 to 120 s. Bulk had a sixteenth of 100 kbit/s, its flows took turns of a whole packet, and calls could use
+the whole rate. Now elastic traffic sends one packet per 500 ms in any case, bulk earns a turn per second, and slow
+flows share each packet. With 8 cameras on 0.5 Mbit/s, the longest stall of video fell from 4.2 s to about 1.2 s.
 
 ## Real processes
 

@@ -363,17 +363,17 @@ impl FlowTable {
     }
 
     /// Charges `length` bytes to the flow that [`find_sendable_flow`](Self::find_sendable_flow)
-    /// returned, and ends its turn if that is used up.
+    /// returned, and ends its turn if that is used up or has reached `max_turn` bytes.
     pub(crate) fn charge_turn(
         &mut self,
         now: Timestamp,
         class: Class,
         length: usize,
-        is_drained: bool,
+        max_turn: usize,
     ) {
         if class == Class::Video {
             self.video_turn_bytes += length;
-            if self.video_turn_bytes < VIDEO_TURN_SIZE && !is_drained {
+            if self.video_turn_bytes < VIDEO_TURN_SIZE.min(max_turn) {
                 return;
             }
             self.video_turn_bytes = 0;

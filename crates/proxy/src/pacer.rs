@@ -21,6 +21,9 @@ const MAX_DEBT: f64 = 80_000.0;
 const PRIORITY_BURST: f64 = 16_000.0;
 /// A packet from this size can fill a shallow buffer. Voice packets are smaller.
 const LARGE_PACKET: usize = 600;
+/// Elastic traffic may send one packet after this long without one, also if voice takes the whole
+/// rate. That is 24 kbit/s.
+const MAX_ELASTIC_GAP: Duration = Duration::from_millis(500);
 /// The most entries of the send history, and the least time between two.
 const MAX_HISTORY: usize = 8192;
 const HISTORY_SPACING: Duration = Duration::from_micros(250);
@@ -73,6 +76,7 @@ pub(crate) struct Pacer {
     lateness: f64,
     /// Whether the latest packet filled the window.
     is_window_full: bool,
+    elastic_sent_at: Timestamp,
     totals: Totals,
     /// The totals after each send that no feedback covers yet.
     history: VecDeque<Totals>,
@@ -113,7 +117,7 @@ impl Pacer {
     pub(crate) fn get_burst(&self, packet_size: usize) -> usize {
         let room = self.get_window_room();
         if self.totals.at < self.yield_until || self.credit < 0.0 || room <= 0.0 {
-            return 0;
+            return usize::from(self.totals.at >= self.elastic_sent_at + MAX_ELASTIC_GAP);
         }
         let Allowance { rate, burst_time, .. } = self.allowance;
 
@@ -127,8 +131,17 @@ impl Pacer {
         (self.get_busy_burst_time() - self.allowance.burst_time).max(self.lateness)
     }
 
-    /// When elastic traffic may leave; never, if it waits for feedback.
+    /// When elastic traffic may leave, unless feedback allows it earlier.
     pub(crate) fn get_send_time(&self) -> Timestamp {
+        self.get_paced_send_time().min(self.elastic_sent_at + MAX_ELASTIC_GAP)
+    }
+
+    /// Records that video or bulk has had a turn.
+    pub(crate) fn record_elastic_turn(&mut self) {
+        self.elastic_sent_at = self.totals.at;
+    }
+
+    fn get_paced_send_time(&self) -> Timestamp {
         if self.get_window_room() <= 0.0 {
             return Timestamp::MAX;
         }
@@ -222,6 +235,21 @@ mod tests {
     use super::*;
 
     #[test]
+    fn elastic_traffic_gets_a_packet_although_voice_takes_the_whole_rate() {
+        let mut pacer = Pacer::default();
+        pacer.set_allowance(
+            Timestamp::ZERO,
+            Allowance { rate: 1e3, window: 1e6, ..Allowance::default() },
+        );
+        pacer.record_sent(50_000);
+        assert_eq!(pacer.get_send_time(), Timestamp::ZERO + MAX_ELASTIC_GAP);
+        pacer.refill(pacer.get_send_time());
+        assert_eq!(pacer.get_burst(1500), 1);
+        pacer.record_elastic_turn();
+        assert_eq!(pacer.get_burst(1500), 0);
+    }
+
+    #[test]
     fn pause_postpones_the_send_time() {
         let at = |millis| Timestamp::ZERO + Duration::from_millis(millis);
         let mut pacer = Pacer::default();
@@ -249,6 +277,7 @@ mod tests {
             pacer.refill(now);
             while let burst @ 1.. = pacer.get_burst(1500) {
                 pacer.record_sent(burst * 1500);
+                pacer.record_elastic_turn();
                 packet_count += burst;
             }
             burst_count += 1;

@@ -24,10 +24,14 @@ use crate::tls::MAX_QUIC_PACKET;
 /// Video gets this many bytes for each byte of bulk when both wait. Bulk is shed first, but never
 /// stalls.
 const VIDEO_WEIGHT: f64 = 15.0;
+/// Bulk also earns this many bytes per second, so that it has a turn each second at any rate.
+const MIN_BULK_RATE: f64 = 1500.0;
+/// Where video or bulk is slow, its flows share each packet, with this many bytes or more each.
+const MIN_TURN: usize = 96;
 /// The most packets written at once: one GSO batch.
 const MAX_BURST_PACKETS: usize = 44;
-/// The time constant of a path's average video rate, in seconds.
-const VIDEO_AVERAGE_TIME: f64 = 0.5;
+/// The time constant of a class's average rate on a path, in seconds.
+const AVERAGE_TIME: f64 = 0.5;
 /// A chunk shorter than this is not worth its header.
 const MIN_CHUNK: usize = 32;
 
@@ -38,8 +42,9 @@ pub(crate) struct PathSender {
     pub(crate) pacer: Pacer,
     /// Bulk goes before video while this is positive.
     bulk_credit: f64,
-    /// Decaying sum of the video bytes sent, and when it was last decayed.
-    video_bytes: (f64, Timestamp),
+    /// Per class, the bytes sent in about the last `AVERAGE_TIME`, and when they were last decayed.
+    recent_bytes: [f64; 4],
+    decayed_at: Timestamp,
     /// Per class, whether routed packets go before streams next.
     is_routed_turn: [bool; 4],
 }
@@ -48,14 +53,21 @@ impl PathSender {
     /// The rate that `class` can expect on this path.
     fn get_class_rate(&self, class: Class) -> f64 {
         let rate = self.controller.get_estimate();
-        let video_rate =
-            if class == Class::Bulk { self.video_bytes.0 / VIDEO_AVERAGE_TIME } else { 0.0 };
+        let video_rate = if class == Class::Bulk {
+            self.recent_bytes[Class::Video as usize] / AVERAGE_TIME
+        } else {
+            0.0
+        };
         (rate - video_rate).max(rate / (1.0 + VIDEO_WEIGHT))
     }
 
-    pub(crate) fn decay_video_rate(&mut self, now: Timestamp) {
-        let (bytes, at) = self.video_bytes;
-        self.video_bytes = (bytes * (-(now - at).as_secs_f64() / VIDEO_AVERAGE_TIME).exp(), now);
+    pub(crate) fn update_class_shares(&mut self, now: Timestamp) {
+        let elapsed = (now - std::mem::replace(&mut self.decayed_at, now)).as_secs_f64();
+        if self.bulk_credit <= 0.0 {
+            self.bulk_credit = (self.bulk_credit + MIN_BULK_RATE * elapsed).min(1.0);
+        }
+        let decay = (-elapsed / AVERAGE_TIME).exp();
+        self.recent_bytes = self.recent_bytes.map(|bytes| bytes * decay);
     }
 }
 
@@ -194,8 +206,9 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
             let content = self.write_next(path, class, burst);
             let bytes = self.flush(SubflowIndex::new(path, class), content) as f64;
             let sender = &mut self.paths[path];
+            sender.pacer.record_elastic_turn();
+            sender.recent_bytes[class as usize] += bytes;
             if class == Class::Video {
-                sender.video_bytes.0 += bytes;
                 sender.bulk_credit =
                     (sender.bulk_credit + bytes / VIDEO_WEIGHT).min(packet_size as f64);
             } else if sender.bulk_credit > 0.0 {
@@ -292,17 +305,28 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
         // QUIC fills packets to its own maximum, so a smaller MTU needs one write per packet.
         let packet_count =
             if packet_size == MAX_QUIC_PACKET { burst.min(MAX_BURST_PACKETS) } else { 1 };
+        let max_turn = match (class, self.flows.get_scheduled_count(class)) {
+            (Class::Video | Class::Bulk, flow_count @ 2..) => {
+                (self.paths[path].recent_bytes[class as usize] as usize / flow_count).max(MIN_TURN)
+            }
+            _ => usize::MAX,
+        };
         let mut writer = ChunkWriter::new(subflow, packet_count, packet_size);
         while writer.has_room()
             && let Some(id) = self.flows.find_sendable_flow(class, skip)
         {
             let start = writer.bytes.len();
-            writer.add_chunk(self.flows, id, skip);
+            writer.add_chunk(self.flows, id, skip, max_turn);
             let is_drained = self
                 .flows
                 .get_stream_mut(id)
                 .is_none_or(|stream| stream.send.get_unsent_length() <= skip);
-            self.flows.charge_turn(now, class, writer.bytes.len() - start, is_drained);
+            self.flows.charge_turn(
+                now,
+                class,
+                writer.bytes.len() - start,
+                if is_drained { 0 } else { max_turn },
+            );
         }
         let content = match class {
             Class::Payment | Class::Voice => Content::Message,
@@ -321,7 +345,7 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
             return false;
         };
         let mut writer = ChunkWriter::new(subflow, 1, packet_size);
-        writer.add_chunk(self.flows, FlowId::CONTROL, 0);
+        writer.add_chunk(self.flows, FlowId::CONTROL, 0, usize::MAX);
         writer.finish(self.now, self.flows);
         true
     }
@@ -367,6 +391,9 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
                     let deferrable = is_usable && content.is_deferrable(payload.len());
                     (self.emit)(InnerPacket { path, class, realtime, deferrable, payload });
                 });
+                if has_data && content == Content::Recovery {
+                    pacer.record_elastic_turn();
+                }
                 subflow.is_throttled = has_data && subflow.is_usable();
             }
             is_throttled |= subflow.is_throttled;
@@ -396,11 +423,11 @@ impl<'a> ChunkWriter<'a> {
         self.bytes.len() + 2 * MIN_CHUNK < self.capacity
     }
 
-    fn add_chunk(&mut self, flows: &mut FlowTable, flow: FlowId, skip: usize) {
+    fn add_chunk(&mut self, flows: &mut FlowTable, flow: FlowId, skip: usize, max_length: usize) {
         let Some(send) = flows.get_stream_mut(flow).map(|stream| &mut stream.send) else { return };
         let header_length = bound_header_length(flow, send.get_end());
-        let Some(range) = send.take_unsent(skip, self.capacity - self.bytes.len() - header_length)
-        else {
+        let room = self.capacity - self.bytes.len() - header_length;
+        let Some(range) = send.take_unsent(skip, room.min(max_length)) else {
             return;
         };
         let length = (range.end - range.start) as usize;

@@ -332,7 +332,7 @@ impl Session {
             self.subflows.maintain(now, signals, &mut self.flows);
             self.adjusted_routes = self.subflows.adjust_routes(now, &self.routes, signals);
             self.flows.close_idle_flows(now);
-            self.paths.iter_mut().for_each(|path| path.decay_video_rate(now));
+            self.paths.iter_mut().for_each(|path| path.update_class_shares(now));
         }
         if now >= self.datagrams.poll_timeout() {
             self.datagrams.handle_timeout(now);
