@@ -63,7 +63,7 @@ The first works but breaks the 30 ms promise, so none was kept.
 On virtual machines whose network added up to 43 ms of jitter, rates fell to the minimum, and single bulk flows got no
 byte for 30 to 120 s. Bulk had a sixteenth of 100 kbit/s, its flows took turns of a whole packet, and calls could use
 the whole rate. Now elastic traffic sends one packet per 500 ms in any case, bulk earns a turn per second, and slow
-flows share each packet. With 8 cameras on 0.5 Mbit/s, the longest stall of video fell from 4.2 s to about 1.2 s.
+flows share each packet. With 8 cameras on 0.5 Mbit/s, the longest stall of video fell from 4.2 s to 0.8 s.
 
 ## Real processes
 
