@@ -50,11 +50,6 @@ pub fn get_site_name(site: usize) -> String {
     format!("site-{site}")
 }
 
-/// Returns a connector's name.
-pub fn get_connector_name(connector: usize) -> String {
-    format!("connector-{connector}")
-}
-
 /// Returns the address at which shops reach a hub.
 pub fn get_hub_address(hub: usize) -> Ipv4Addr {
     Ipv4Addr::new(198, 18, 0, hub as u8 + 1)

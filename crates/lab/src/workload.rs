@@ -21,7 +21,7 @@ use nestgate_wire::{Class, FlowTuple, Timestamp};
 use rustc_hash::{FxHashMap, FxHashSet};
 use slab::Slab;
 
-use self::connection::{Connection, Greeting};
+use self::connection::{Connection, PendingConnection};
 use self::datagram::DatagramEndpoint;
 use self::payload::DatagramHeader;
 pub use self::payload::{DATAGRAM_HEADER_BYTES, contains_marker};
@@ -112,7 +112,7 @@ struct Entry {
 }
 
 enum Endpoint {
-    Greeting(Greeting),
+    PendingConnection(PendingConnection),
     PaymentClient(PaymentClient),
     PaymentServer(PaymentServer),
     Transfer(Transfer),
@@ -159,7 +159,10 @@ impl Application {
 
     /// Takes a connection that a listening TCP socket accepted.
     pub fn handle_accept(&mut self, sockets: &mut dyn Sockets, socket: SocketId) {
-        let key = self.add_endpoint(Endpoint::Greeting(Greeting::new(socket)), Timestamp::MAX);
+        let key = self.add_endpoint(
+            Endpoint::PendingConnection(PendingConnection::new(socket)),
+            Timestamp::MAX,
+        );
         self.state.socket_owners.insert(socket, key);
         self.run_endpoint(sockets, key);
     }
@@ -314,7 +317,7 @@ impl Application {
         let step = BUFFER.with_borrow_mut(|buffer| {
             let context = &mut Context { state: &mut self.state, sockets, buffer, endpoint: key };
             match &mut self.endpoints[key].endpoint {
-                Endpoint::Greeting(greeting) => greeting.advance(context),
+                Endpoint::PendingConnection(pending) => pending.advance(context),
                 Endpoint::PaymentClient(client) => client.advance(context),
                 Endpoint::PaymentServer(server) => server.advance(context),
                 Endpoint::Transfer(transfer) => transfer.advance(context),
@@ -384,7 +387,7 @@ impl Endpoint {
             Self::PaymentClient(client) => client.connection.as_mut(),
             Self::PaymentServer(server) => Some(&mut server.connection),
             Self::Transfer(transfer) => transfer.connection.as_mut(),
-            Self::Greeting(_) | Self::Datagram(_) => None,
+            Self::PendingConnection(_) | Self::Datagram(_) => None,
         }
     }
 }

@@ -107,7 +107,7 @@ pub trait Edge: Gateway {
     fn confirm_datagram(
         &mut self,
         now: Timestamp,
-        ticket: DatagramTicket,
+        datagram_id: DatagramId,
         outcome: DatagramOutcome,
     );
 
@@ -164,7 +164,7 @@ pub enum Event {
         /// The UDP payload.
         payload: Bytes,
         /// The argument for [`Edge::confirm_datagram`].
-        ticket: DatagramTicket,
+        datagram_id: DatagramId,
     },
     /// An accepted datagram expired or was lost. The driver reports it like a refusal.
     DatagramUndelivered {
@@ -284,7 +284,7 @@ pub struct StreamView<'a> {
 
 /// Identifies one received datagram.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct DatagramTicket {
+pub struct DatagramId {
     /// The datagram's flow.
     pub flow: FlowHandle,
     /// Its sequence number in the flow.

@@ -136,7 +136,7 @@ impl Connector {
         }
     }
 
-    fn maintain(&mut self, now: Timestamp) {
+    fn run_maintenance(&mut self, now: Timestamp) {
         for index in self.sessions.list_indexes() {
             let peer = &self.sessions.peers[index];
             let silence = now - peer.session.get_receive_time();
@@ -195,18 +195,18 @@ impl Gateway for Connector {
                 }
             });
             self.sessions.set_policy(now, policy);
-            self.policy.acknowledge(None, &mut self.sessions.events);
+            self.policy.acknowledge_policy(None, &mut self.sessions.events);
         }
         for index in self.hubs.handle_timeouts(now, &self.identity, &mut self.rng) {
             self.update_leg(now, index);
         }
         if now >= self.maintenance_at {
             self.maintenance_at = now + MAINTENANCE_INTERVAL;
-            self.maintain(now);
+            self.run_maintenance(now);
         }
         self.sessions.advance(now, |shop, downlink, packet| {
             let header = packet.make_header(shop);
-            let path = downlink.leg.and_then(|leg| self.hubs.touch_path(leg));
+            let path = downlink.leg.and_then(|leg| self.hubs.schedule_path(leg));
             if let Err(cause) = path
                 .ok_or(DropCause::NoRoute)
                 .and_then(|path| path.send_relay(now, header, packet.payload))
@@ -226,7 +226,7 @@ impl Gateway for Connector {
 
     fn poll_timeout(&self) -> Timestamp {
         let timeout = self.sessions.poll_timeout().min(self.read_at).min(self.maintenance_at);
-        timeout.min(self.hubs.agenda.poll_timeout())
+        timeout.min(self.hubs.work_queue.poll_timeout())
     }
 
     fn start_drain(&mut self, now: Timestamp, timeout: Duration) {

@@ -4,7 +4,9 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use nestgate_policy::HubEntry;
-use nestgate_tunnel::{Greeting, Initiator, Path, PathAddress, Received, Tunnel, TunnelKind};
+use nestgate_tunnel::{
+    HandshakeParameters, Initiator, Path, PathAddress, Received, Tunnel, TunnelKind,
+};
 use nestgate_wire::packet::Packet;
 use nestgate_wire::{DropCause, GatewayId, Role, SecretKey, Timestamp};
 use rand::RngExt;
@@ -145,7 +147,7 @@ impl Dialer {
         }
     }
 
-    /// Runs the timers, and returns whether a path has just failed or come into doubt.
+    /// Runs the timers, and returns whether a path has just failed or become suspect.
     pub(crate) fn handle_timeout(
         &mut self,
         now: Timestamp,
@@ -224,7 +226,7 @@ impl Dialer {
         self.retry_at = now + self.retry_interval;
         if self.handshake.as_ref().is_none_or(|handshake| now - handshake.1 > INITIATION_LIFETIME) {
             let LocalIdentity { role, run_id, worker_index, worker_count, .. } = *identity;
-            let greeting = Greeting {
+            let parameters = HandshakeParameters {
                 role,
                 run_id,
                 tunnel_id: self.tunnel_id,
@@ -232,7 +234,7 @@ impl Dialer {
                 worker_index,
                 worker_count,
             };
-            self.handshake = Initiator::new(&identity.key, &self.hub_key, greeting, rng)
+            self.handshake = Initiator::new(&identity.key, &self.hub_key, parameters, rng)
                 .map(|initiator| (initiator, now));
         }
         let use_metered =

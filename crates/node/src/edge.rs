@@ -24,10 +24,10 @@ use slab::Slab;
 pub(crate) use self::drain::Drain;
 pub(crate) use self::interface::implement_edge;
 pub(crate) use self::peer::Peer;
-use crate::agenda::Agenda;
 use crate::authorization::{FlowKey, make_path_rules};
 use crate::inbox::Inbox;
 use crate::message::ShopProfile;
+use crate::work_queue::WorkQueue;
 use crate::{Event, FlowHandle};
 
 /// A session that receives nothing for this long ends, with its flows. Flows survive any shorter
@@ -46,7 +46,7 @@ pub(crate) struct SessionTable<State> {
     indexes: FxHashMap<GatewayId, usize>,
     flows: FxHashMap<FlowHandle, (usize, FlowId)>,
     next_handle: u64,
-    agenda: Agenda,
+    work_queue: WorkQueue,
     /// The counters of sessions that have ended.
     counters: [ClassCounters; 4],
     buffer: Vec<u8>,
@@ -66,7 +66,7 @@ impl<State> SessionTable<State> {
             indexes: FxHashMap::default(),
             flows: FxHashMap::default(),
             next_handle: 1,
-            agenda: Agenda::default(),
+            work_queue: WorkQueue::default(),
             counters: Default::default(),
             buffer: Vec::new(),
             rng: StdRng::from_rng(rng),
@@ -102,7 +102,7 @@ impl<State> SessionTable<State> {
             handles: FxHashMap::default(),
         });
         self.indexes.insert(id, index);
-        self.agenda.mark_ready(index);
+        self.work_queue.mark_ready(index);
         index
     }
 
@@ -122,7 +122,7 @@ impl<State> SessionTable<State> {
         change: impl FnOnce(&mut Peer<State>) -> T,
     ) -> T {
         let result = change(&mut self.peers[index]);
-        self.agenda.mark_ready(index);
+        self.work_queue.mark_ready(index);
         self.handle_events(index);
         result
     }
@@ -142,7 +142,7 @@ impl<State> SessionTable<State> {
         } else if inbox.push(now, header, payload) {
             self.update(index, |peer| peer.drain_inbox(now));
         } else {
-            self.agenda.set_timer(index, inbox.get_deadline());
+            self.work_queue.set_timer(index, inbox.get_deadline());
         }
     }
 
@@ -214,10 +214,10 @@ impl<State> SessionTable<State> {
         now: Timestamp,
         mut emit: impl FnMut(GatewayId, &State, InnerPacket<'_>),
     ) {
-        self.agenda.expire_timers(now);
-        while let Some(index) = self.agenda.get_ready(0) {
+        self.work_queue.expire_timers(now);
+        while let Some(index) = self.work_queue.get_ready(0) {
             let Some(peer) = self.peers.get_mut(index) else {
-                self.agenda.complete_first(Timestamp::MAX);
+                self.work_queue.complete_first(Timestamp::MAX);
                 continue;
             };
             if peer.inbox.is_due(now) {
@@ -229,13 +229,13 @@ impl<State> SessionTable<State> {
             let timeout = peer
                 .session
                 .advance(now, &mut self.buffer, |packet| emit(peer.id, &peer.state, packet));
-            self.agenda.complete_first(timeout.min(peer.inbox.get_deadline()));
+            self.work_queue.complete_first(timeout.min(peer.inbox.get_deadline()));
             self.handle_events(index);
         }
     }
 
     pub(crate) fn poll_timeout(&self) -> Timestamp {
-        self.agenda.poll_timeout()
+        self.work_queue.poll_timeout()
     }
 
     pub(crate) fn sum_counters(&self) -> [ClassCounters; 4] {

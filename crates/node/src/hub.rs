@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use nestgate_tunnel::{Greeting, Path, PathAddress, Tunnel, TunnelKind};
+use nestgate_tunnel::{HandshakeParameters, Path, PathAddress, Tunnel, TunnelKind};
 use nestgate_wire::packet::{DataHeader, Packet};
 use nestgate_wire::{
     DropCause, DropCounters, GatewayId, MAX_PATHS, PolicyVersion, Role, Timestamp,
@@ -151,8 +151,8 @@ impl Hub {
     /// Installs the keys of a handshake if `packet` proves that the initiator has them.
     fn confirm_keys(&mut self, header: DataHeader, packet: &[u8]) -> Result<(), DropCause> {
         let pending = self.acceptor.pending.get(&header.key_index).ok_or(DropCause::UnknownPeer)?;
-        let greeting = pending.keys.remote;
-        let continued = find_tunnel(&self.shops, &self.connectors, pending.peer, &greeting)
+        let parameters = pending.keys.remote;
+        let continued = find_tunnel(&self.shops, &self.connectors, pending.peer, &parameters)
             .filter(|tunnel| tunnel.is_rekey(&pending.keys));
         if pending.is_rekey != continued.is_some() {
             return Err(DropCause::UnknownPeer);
@@ -163,13 +163,13 @@ impl Hub {
         let PendingKeys { peer, keys, .. } =
             self.acceptor.pending.remove(&header.key_index).ok_or(DropCause::UnknownPeer)?;
         let (name, _) =
-            find_member(&self.policy, peer, greeting.role).ok_or(DropCause::UnknownPeer)?;
-        if greeting.role == Role::Shop {
+            find_member(&self.policy, peer, parameters.role).ok_or(DropCause::UnknownPeer)?;
+        if parameters.role == Role::Shop {
             self.shops.install_keys(peer, name, keys);
         } else {
-            self.connectors.worker_counts.insert(peer, greeting.worker_count);
+            self.connectors.worker_counts.insert(peer, parameters.worker_count);
             self.connectors.table.install_keys(
-                ConnectorKey { id: peer, worker_index: greeting.worker_index },
+                ConnectorKey { id: peer, worker_index: parameters.worker_index },
                 name,
                 keys,
             );
@@ -178,15 +178,16 @@ impl Hub {
     }
 
     fn answer_initiation(&mut self, now: Timestamp) {
-        let admit = |key: &[u8; 32], greeting: &Greeting| {
+        let admit = |key: &[u8; 32], parameters: &HandshakeParameters| {
             let id = GatewayId::from_exchange_key(key);
-            let has_valid_workers = greeting.worker_index < greeting.worker_count
-                && greeting.worker_count <= nestgate_policy::MAX_WORKERS;
-            find_member(&self.policy, id, greeting.role)
+            let has_valid_workers = parameters.worker_index < parameters.worker_count
+                && parameters.worker_count <= nestgate_policy::MAX_WORKERS;
+            find_member(&self.policy, id, parameters.role)
                 .filter(|member| member.1 == *key && has_valid_workers)?;
-            let greetings =
-                find_tunnel(&self.shops, &self.connectors, id, greeting).map(Tunnel::get_greetings);
-            let continued = greetings.filter(|(_, remote)| remote.tunnel_id == greeting.tunnel_id);
+            let parameter_pair = find_tunnel(&self.shops, &self.connectors, id, parameters)
+                .map(Tunnel::get_handshake_parameters);
+            let continued =
+                parameter_pair.filter(|(_, remote)| remote.tunnel_id == parameters.tunnel_id);
             Some(Admission { continued_tunnel_id: continued.map(|(local, _)| local.tunnel_id) })
         };
         let is_in_use = |key_index| {
@@ -228,12 +229,12 @@ impl Hub {
             path.is_up() && path.get_progress_time().is_some_and(|time| now - time > timeout)
         };
         if self.shops.peers[index].tunnel.iter_paths().any(|(_, path)| is_silent(path)) {
-            let paths = self.shops.touch(index).tunnel.iter_paths_mut();
+            let paths = self.shops.schedule_peer(index).tunnel.iter_paths_mut();
             paths.filter(|(_, path)| is_silent(path)).for_each(|(_, path)| path.send_ping());
         }
     }
 
-    fn maintain(&mut self, now: Timestamp) {
+    fn run_maintenance(&mut self, now: Timestamp) {
         let mut has_active_shops = false;
         for index in self.shops.list_indexes() {
             let state = &self.shops.peers[index].state;
@@ -301,15 +302,15 @@ impl Gateway for Hub {
         };
         while let Some(policy) = self.policy.poll_policy(&mut self.events) {
             self.remove_revoked_peers();
-            self.policy.acknowledge(None, &mut self.events);
-            self.announce(now, |query| query.newest_version < policy.version());
+            self.policy.acknowledge_policy(None, &mut self.events);
+            self.schedule_announcements(now, |query| query.newest_version < policy.version());
         }
         if self.is_ready() {
             self.answer_initiation(now);
         }
         if now >= self.maintenance_at {
             self.maintenance_at = now + MAINTENANCE_INTERVAL;
-            self.maintain(now);
+            self.run_maintenance(now);
         }
         for index in self.shops.handle_timeouts(now) {
             self.send_all_signals(now, index);
@@ -340,8 +341,11 @@ impl Gateway for Hub {
     fn poll_timeout(&self) -> Timestamp {
         let handshake_at =
             if self.is_ready() { self.acceptor.poll_timeout() } else { Timestamp::MAX };
-        let tunnels_at =
-            self.shops.agenda.poll_timeout().min(self.connectors.table.agenda.poll_timeout());
+        let tunnels_at = self
+            .shops
+            .work_queue
+            .poll_timeout()
+            .min(self.connectors.table.work_queue.poll_timeout());
         tunnels_at
             .min(handshake_at)
             .min(self.read_at)
@@ -352,7 +356,7 @@ impl Gateway for Hub {
     fn start_drain(&mut self, now: Timestamp, _timeout: Duration) {
         if self.drain_started_at.is_none() {
             (self.drain_started_at, self.active_at) = (Some(now), Some(now));
-            self.announce(now, |_| true);
+            self.schedule_announcements(now, |_| true);
         }
     }
 
@@ -415,12 +419,12 @@ fn find_tunnel<'a>(
     shops: &'a PeerTable<GatewayId, ShopState>,
     connectors: &'a ConnectorTable,
     id: GatewayId,
-    greeting: &Greeting,
+    parameters: &HandshakeParameters,
 ) -> Option<&'a Tunnel> {
-    match greeting.role {
+    match parameters.role {
         Role::Shop => shops.get_tunnel(id),
         Role::Hub | Role::Connector => {
-            connectors.table.get_tunnel(ConnectorKey { id, worker_index: greeting.worker_index })
+            connectors.table.get_tunnel(ConnectorKey { id, worker_index: parameters.worker_index })
         }
     }
 }

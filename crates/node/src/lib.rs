@@ -3,7 +3,6 @@
 //! Nothing here reads a clock, opens a socket or draws system randomness. A driver (the runtime or
 //! the simulator) operates each machine through [`Gateway`] and [`Edge`].
 
-mod agenda;
 mod api;
 mod authorization;
 mod connector;
@@ -18,6 +17,7 @@ mod settings;
 mod shares;
 mod shop;
 mod status;
+mod work_queue;
 
 pub use api::*;
 pub use connector::Connector;

@@ -120,7 +120,7 @@ impl PolicyAgent {
     }
 
     /// Returns a policy that must be applied now. The caller applies it, then calls
-    /// [`acknowledge`](Self::acknowledge).
+    /// [`acknowledge_policy`](Self::acknowledge_policy).
     pub(crate) fn poll_policy(&mut self, events: &mut VecDeque<Event>) -> Option<Arc<Policy>> {
         loop {
             match self.tracker.poll_action()? {
@@ -133,7 +133,7 @@ impl PolicyAgent {
     }
 
     /// Announces the policy in force. A shop gives its group, and leaves the store to its hub.
-    pub(crate) fn acknowledge(&self, group: Option<&str>, events: &mut VecDeque<Event>) {
+    pub(crate) fn acknowledge_policy(&self, group: Option<&str>, events: &mut VecDeque<Event>) {
         let Some(policy) = self.policy.clone() else { return };
         let version = policy.version();
         tracing::debug!(%version, "policy applied");

@@ -57,8 +57,8 @@ pub struct Shop {
     shares: PathShares,
     sessions: SessionTable<ConnectorView>,
     control_at: Timestamp,
-    /// Which paths to the active hub were in doubt when the control loop last ran.
-    doubts: [bool; MAX_PATHS],
+    /// Which paths to the active hub were suspect when the control loop last ran.
+    suspect_paths: [bool; MAX_PATHS],
     drain: Drain,
     drops: DropCounters,
     rng: StdRng,
@@ -130,7 +130,7 @@ impl Shop {
                     .collect(),
             },
             control_at: now,
-            doubts: [false; MAX_PATHS],
+            suspect_paths: [false; MAX_PATHS],
             drain: Drain::default(),
             drops: DropCounters::default(),
             rng,
@@ -186,7 +186,7 @@ impl Shop {
         for index in self.sessions.list_indexes() {
             for path in 0..MAX_PATHS {
                 let peer = &self.sessions.peers[index];
-                let is_reachable = link.is_some_and(|link| link.reaches(peer.id));
+                let is_reachable = link.is_some_and(|link| link.can_reach(peer.id));
                 let signal = link
                     .and_then(|link| link.dialer.get_path(path))
                     .map(|path| path.get_signal(now));
@@ -237,15 +237,18 @@ impl Shop {
             };
             result.unwrap_or_else(|cause| self.drops.record(cause));
         })?;
-        let remote_tunnel_id =
-            link.dialer.tunnel.as_ref().map_or(0, |tunnel| tunnel.get_greetings().1.tunnel_id);
+        let remote_tunnel_id = link
+            .dialer
+            .tunnel
+            .as_ref()
+            .map_or(0, |tunnel| tunnel.get_handshake_parameters().1.tunnel_id);
         if std::mem::replace(&mut link.remote_tunnel_id, remote_tunnel_id) != remote_tunnel_id {
             (link.answer, link.query_count, self.control_at) = (None, 0, now);
         }
         if let Some((path, signal)) = signal.filter(|_| is_active) {
             for (connector, signal) in self.shares.divide_signal(now, path, signal) {
                 if let Some(index) =
-                    self.sessions.find_index(connector).filter(|_| link.reaches(connector))
+                    self.sessions.find_index(connector).filter(|_| link.can_reach(connector))
                 {
                     self.sessions.update(index, |peer| {
                         peer.handle_signal(now, path, peer.state.add_leg(signal))
@@ -286,11 +289,11 @@ impl Gateway for Shop {
             has_changed |= link.dialer.handle_timeout(now, &self.identity, &mut self.rng);
         }
         let link = self.get_active_hub().and_then(|hub| self.hubs.find_link(hub));
-        let doubts = std::array::from_fn(|path| {
-            link.and_then(|link| link.dialer.get_path(path)).is_some_and(|path| path.is_in_doubt())
+        let suspect_paths = std::array::from_fn(|path| {
+            link.and_then(|link| link.dialer.get_path(path)).is_some_and(|path| path.is_suspect())
         });
         if has_changed
-            || std::mem::replace(&mut self.doubts, doubts) != doubts
+            || std::mem::replace(&mut self.suspect_paths, suspect_paths) != suspect_paths
             || now >= self.control_at
         {
             self.run_control_loop(now);

@@ -209,7 +209,7 @@ impl DatagramSender {
     }
 
     /// Drops the queued datagrams of a closed flow, and counts all without a receipt as lost.
-    pub(crate) fn abandon_flow(&mut self, flow: FlowId) {
+    pub(crate) fn discard_flow(&mut self, flow: FlowId) {
         for (queue, bytes) in self.queues.iter_mut().zip(&mut self.queued_bytes) {
             queue.retain(|queued| queued.flow != flow);
             *bytes = queue.iter().map(|queued| queued.payload.len()).sum();

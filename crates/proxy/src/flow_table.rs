@@ -312,12 +312,12 @@ impl FlowTable {
         header: ApplicationHeader,
         payload: Bytes,
     ) -> Option<ReceivedDatagram> {
-        let profile = self.touch_datagram_flow(now, header.flow)?;
+        let profile = self.refresh_datagram_flow(now, header.flow)?;
         self.flows.get_mut(&header.flow)?.datagrams.receive(header, payload, profile.realtime)
     }
 
     /// Records activity on a datagram flow, and returns its profile.
-    pub(crate) fn touch_datagram_flow(
+    pub(crate) fn refresh_datagram_flow(
         &mut self,
         now: Timestamp,
         id: FlowId,

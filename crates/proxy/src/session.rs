@@ -275,7 +275,7 @@ impl Session {
         received_at: Timestamp,
         payload: &[u8],
     ) -> Result<(), DatagramRefusal> {
-        let profile = self.flows.touch_datagram_flow(now, flow).ok_or(DatagramRefusal::NoPath)?;
+        let profile = self.flows.refresh_datagram_flow(now, flow).ok_or(DatagramRefusal::NoPath)?;
         let path = self.routes.pinned[profile.class as usize];
         let result =
             match path.filter(|&path| !profile.realtime || self.routes.realtime_capable[path]) {
@@ -329,7 +329,7 @@ impl Session {
         if now >= self.maintenance_at {
             self.maintenance_at = now + MAINTENANCE_INTERVAL;
             let signals = self.paths.each_ref().map(|path| &path.controller.signal);
-            self.subflows.maintain(now, signals, &mut self.flows);
+            self.subflows.run_maintenance(now, signals, &mut self.flows);
             self.adjusted_routes = self.subflows.adjust_routes(now, &self.routes, signals);
             self.flows.close_idle_flows(now);
             self.paths.iter_mut().for_each(|path| path.update_class_shares(now));
@@ -361,7 +361,7 @@ impl Session {
         if let Some(SessionEvent::Closed(summary, _)) = self.flows.events.front()
             && summary.opening.transport == Transport::Udp
         {
-            self.datagrams.abandon_flow(summary.flow);
+            self.datagrams.discard_flow(summary.flow);
         }
         self.datagrams
             .undelivered

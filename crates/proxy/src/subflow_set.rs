@@ -212,7 +212,7 @@ impl SubflowSet {
     }
 
     /// Replaces closed and unanswered subflows, and at the shop connects the missing ones.
-    pub(crate) fn maintain(
+    pub(crate) fn run_maintenance(
         &mut self,
         now: Timestamp,
         signals: [&PathSignal; MAX_PATHS],

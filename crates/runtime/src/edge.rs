@@ -255,11 +255,11 @@ impl<G: Edge> Applications<G> for EdgeSockets {
                 self.datagrams.close(record.flow);
                 self.flow_log.record_closed_flow(*record);
             }
-            Event::Datagram { flow, deadline, payload, ticket } => {
+            Event::Datagram { flow, deadline, payload, datagram_id } => {
                 self.datagrams.deliver(
                     edge,
                     &self.raw,
-                    Delivery { flow, deadline, payload, ticket },
+                    Delivery { flow, deadline, payload, datagram_id },
                 );
             }
             Event::DatagramUndelivered { flow, length, head } => {

@@ -20,7 +20,7 @@ const PROLOGUE: &[u8] = b"nestgate outer tunnel v1";
 
 /// What each side says about itself in the handshake.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Greeting {
+pub struct HandshakeParameters {
     /// The sender's role.
     pub role: Role,
     /// Random for each run of the sender's process.
@@ -39,9 +39,9 @@ pub struct Greeting {
 /// The result of a handshake.
 pub struct SessionKeys {
     /// What this side said.
-    pub local: Greeting,
+    pub local: HandshakeParameters,
     /// What the other side said.
-    pub remote: Greeting,
+    pub remote: HandshakeParameters,
     pub(crate) send: PacketKey,
     pub(crate) receive: PacketKey,
 }
@@ -49,7 +49,7 @@ pub struct SessionKeys {
 /// A handshake that waits for its response.
 pub struct Initiator {
     state: Box<HandshakeState>,
-    greeting: Greeting,
+    parameters: HandshakeParameters,
     packet: Vec<u8>,
 }
 
@@ -58,17 +58,17 @@ impl Initiator {
     pub fn new(
         key: &SecretKey,
         responder_key: &[u8; 32],
-        greeting: Greeting,
+        parameters: HandshakeParameters,
         rng: &mut StdRng,
     ) -> Option<Self> {
         let private_key = key.derive_exchange_key();
         let builder = make_builder(&private_key, rng)?.remote_public_key(responder_key).ok()?;
         let mut state = Box::new(builder.build_initiator().ok()?);
-        let message = write_greeting(&mut state, greeting)?;
+        let message = write_parameters(&mut state, parameters)?;
         let checksum = compute_checksum(responder_key, &message);
         let mut packet = Vec::new();
         Packet::Initiation { checksum: &checksum, message: &message }.encode(&mut packet);
-        Some(Self { state, greeting, packet })
+        Some(Self { state, parameters, packet })
     }
 
     /// The initiation. It can be sent any number of times, on any path.
@@ -78,13 +78,13 @@ impl Initiator {
 
     /// The key index that the response will carry.
     pub fn get_key_index(&self) -> u32 {
-        self.greeting.key_index
+        self.parameters.key_index
     }
 
     /// Completes the handshake. After an error it still accepts the real response.
     pub fn handle_response(&mut self, message: &[u8]) -> Result<SessionKeys, DropCause> {
-        let (remote, remote_has_aes) = read_greeting(&mut self.state, message)?;
-        Ok(split_keys(&mut self.state, self.greeting, remote, remote_has_aes))
+        let (remote, remote_has_aes) = read_parameters(&mut self.state, message)?;
+        Ok(split_keys(&mut self.state, self.parameters, remote, remote_has_aes))
     }
 }
 
@@ -117,9 +117,9 @@ impl Responder {
         let mut state = make_builder(&self.private_key, rng)
             .and_then(|builder| builder.build_responder().ok())
             .ok_or(DropCause::Malformed)?;
-        let (greeting, has_aes) = read_greeting(&mut state, message)?;
+        let (parameters, has_aes) = read_parameters(&mut state, message)?;
         let key = state.get_remote_static().and_then(|key| key.try_into().ok());
-        Ok(PendingResponse { key: key.ok_or(DropCause::Malformed)?, greeting, has_aes, state })
+        Ok(PendingResponse { key: key.ok_or(DropCause::Malformed)?, parameters, has_aes, state })
     }
 }
 
@@ -128,19 +128,22 @@ pub struct PendingResponse {
     /// The initiator's X25519 public key.
     pub key: [u8; 32],
     /// What the initiator said.
-    pub greeting: Greeting,
+    pub parameters: HandshakeParameters,
     has_aes: bool,
     state: HandshakeState,
 }
 
 impl PendingResponse {
     /// Accepts the initiator, and returns the keys and the response packet.
-    pub fn accept(mut self, local: Greeting) -> Result<(SessionKeys, Vec<u8>), DropCause> {
-        let message = write_greeting(&mut self.state, local).ok_or(DropCause::Forged)?;
+    pub fn accept(
+        mut self,
+        local: HandshakeParameters,
+    ) -> Result<(SessionKeys, Vec<u8>), DropCause> {
+        let message = write_parameters(&mut self.state, local).ok_or(DropCause::Forged)?;
         let mut packet = Vec::new();
-        Packet::Response { key_index: self.greeting.key_index, message: &message }
+        Packet::Response { key_index: self.parameters.key_index, message: &message }
             .encode(&mut packet);
-        Ok((split_keys(&mut self.state, local, self.greeting, self.has_aes), packet))
+        Ok((split_keys(&mut self.state, local, self.parameters, self.has_aes), packet))
     }
 }
 
@@ -151,9 +154,12 @@ fn make_builder<'a>(private_key: &'a [u8; 32], rng: &mut StdRng) -> Option<Build
     builder.prologue(PROLOGUE).ok()?.local_private_key(private_key).ok()
 }
 
-fn write_greeting(state: &mut HandshakeState, greeting: Greeting) -> Option<Vec<u8>> {
+fn write_parameters(
+    state: &mut HandshakeState,
+    parameters: HandshakeParameters,
+) -> Option<Vec<u8>> {
     let mut payload = Vec::new();
-    encode_message(&(greeting, has_hardware_aes()), &mut payload);
+    encode_message(&(parameters, has_hardware_aes()), &mut payload);
     // Varint lengths must not change the packet size: the simulator's results depend on sizes.
     payload.resize(40, 0);
     let mut message = vec![0; 256];
@@ -162,19 +168,19 @@ fn write_greeting(state: &mut HandshakeState, greeting: Greeting) -> Option<Vec<
     Some(message)
 }
 
-fn read_greeting(
+fn read_parameters(
     state: &mut HandshakeState,
     message: &[u8],
-) -> Result<(Greeting, bool), DropCause> {
+) -> Result<(HandshakeParameters, bool), DropCause> {
     let mut payload = [0; MIN_UDP_PAYLOAD];
     let length = state.read_message(message, &mut payload).map_err(|_| DropCause::Forged)?;
-    decode_message(&payload[..length]).map(|(greeting, _)| greeting).ok_or(DropCause::Malformed)
+    decode_message(&payload[..length]).map(|(parameters, _)| parameters).ok_or(DropCause::Malformed)
 }
 
 fn split_keys(
     state: &mut HandshakeState,
-    local: Greeting,
-    remote: Greeting,
+    local: HandshakeParameters,
+    remote: HandshakeParameters,
     remote_has_aes: bool,
 ) -> SessionKeys {
     let (first, second) = state.dangerously_get_raw_split();

@@ -15,7 +15,7 @@ mod replay;
 mod selector;
 mod tunnel;
 
-pub use handshake::{Greeting, Initiator, PendingResponse, Responder, SessionKeys};
+pub use handshake::{HandshakeParameters, Initiator, PendingResponse, Responder, SessionKeys};
 pub use path::{Path, PathAddress};
 pub use selector::{PathRules, PathSelector, is_realtime_capable};
 pub use tunnel::{Batch, Received, Tunnel, TunnelKind};

@@ -76,7 +76,7 @@ impl Liveness {
     }
 
     /// Whether feedback is overdue, although the path may not have failed yet.
-    pub(crate) fn is_in_doubt(&self) -> bool {
+    pub(crate) fn is_suspect(&self) -> bool {
         !self.is_up || self.is_overdue
     }
 
@@ -135,7 +135,7 @@ impl Liveness {
         (self.is_up, self.is_overdue) = (true, false);
     }
 
-    /// Doubts or fails the path if a deadline has passed, and returns whether it did.
+    /// Suspects or fails the path if a deadline has passed, and returns whether it did.
     pub(crate) fn check_deadline(&mut self, now: Timestamp) -> bool {
         let has_expired = now >= self.get_deadline();
         if has_expired && std::mem::replace(&mut self.is_overdue, true) {

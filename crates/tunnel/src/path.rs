@@ -119,8 +119,8 @@ impl Path {
     }
 
     /// Whether the path has failed or its feedback is overdue.
-    pub fn is_in_doubt(&self) -> bool {
-        self.liveness.is_in_doubt()
+    pub fn is_suspect(&self) -> bool {
+        self.liveness.is_suspect()
     }
 
     /// When feedback last acknowledged a new packet.
@@ -206,7 +206,7 @@ impl Path {
     pub(crate) fn get_sampled_signal(&self, now: Timestamp) -> PathSignal {
         PathSignal {
             state: self.liveness.get_state(now),
-            is_in_doubt: self.is_in_doubt(),
+            is_suspect: self.is_suspect(),
             feedback_interval: self.collector.predict_interval(self.estimator.get_average_rate()),
             time_to_drain: self.estimator.get_time_to_drain(now, self.liveness.is_active_end()),
             max_inner_packet: (self.get_frame_capacity() - RELAY_HEADER_LENGTH) as u16,
@@ -268,7 +268,7 @@ impl Path {
         true
     }
 
-    /// Runs the timers, and returns whether the path has just failed or come into doubt.
+    /// Runs the timers, and returns whether the path has just failed or become suspect.
     pub(crate) fn handle_timeout(&mut self, now: Timestamp) -> bool {
         if now < self.check_at {
             return false;

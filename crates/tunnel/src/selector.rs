@@ -128,10 +128,11 @@ impl PathSelector {
             });
             let path = self.move_pin(now, slot, &costs, is_decision, rng);
             if slot == Class::Voice as usize
-                && path.is_some_and(|path| signals[path].endangers_voice())
+                && path.is_some_and(|path| signals[path].is_unfit_for_voice())
             {
-                let is_sound =
-                    |other: &usize| realtime_capable[*other] && !signals[*other].endangers_voice();
+                let is_sound = |other: &usize| {
+                    realtime_capable[*other] && !signals[*other].is_unfit_for_voice()
+                };
                 let others = (0..MAX_PATHS)
                     .filter(is_sound)
                     .filter_map(|other| Some((other, costs[other]?)));

@@ -4,7 +4,7 @@ use nestgate_wire::frame::{Frame, RELAY_OVERHEAD, RelayHeader};
 use nestgate_wire::packet::DataHeader;
 use nestgate_wire::{DropCause, MAX_PATHS, PathSignal, Timestamp};
 
-use crate::handshake::{Greeting, SessionKeys};
+use crate::handshake::{HandshakeParameters, SessionKeys};
 use crate::path::{Path, PathAddress};
 use crate::replay::expand_counter;
 
@@ -57,8 +57,8 @@ impl Tunnel {
         Self { kind, keys, previous_keys: None, paths: Default::default() }
     }
 
-    /// What each side said in the latest handshake: the local and the remote greeting.
-    pub fn get_greetings(&self) -> (&Greeting, &Greeting) {
+    /// What each side said in the latest handshake: the local and the remote parameters.
+    pub fn get_handshake_parameters(&self) -> (&HandshakeParameters, &HandshakeParameters) {
         (&self.keys.local, &self.keys.remote)
     }
 
@@ -171,7 +171,7 @@ impl Tunnel {
         handle_frames(now, path, delay, frames, &mut deliver)
     }
 
-    /// Runs the timers, and returns whether a path has just failed or come into doubt.
+    /// Runs the timers, and returns whether a path has just failed or become suspect.
     pub fn handle_timeout(&mut self, now: Timestamp) -> bool {
         self.iter_paths_mut()
             .fold(false, |has_changed, (_, path)| path.handle_timeout(now) | has_changed)

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::{Buf, BytesMut};
-use nestgate_node::{DatagramTicket, Event, FlowHandle, FlowRecord, Refusal};
+use nestgate_node::{DatagramId, Event, FlowHandle, FlowRecord, Refusal};
 use nestgate_wire::{Class, FlowEnd, FlowTuple, ResetReason, Timestamp, Transport};
 use quinn_proto::coding::Codec;
 use quinn_proto::{Connection, Dir, StreamId, WriteError};
@@ -91,12 +91,12 @@ impl Channel {
         while let Some(mut payload) = connection.datagrams().recv() {
             let stream = StreamId::decode(&mut payload).ok();
             if let Some((&flow, _)) = self.flows.iter().find(|(_, f)| Some(f.stream) == stream) {
-                let ticket = DatagramTicket { flow, sequence: 0 };
+                let datagram_id = DatagramId { flow, sequence: 0 };
                 events.push_back(Event::Datagram {
                     flow,
                     deadline: Timestamp::MAX,
                     payload,
-                    ticket,
+                    datagram_id,
                 });
             }
         }

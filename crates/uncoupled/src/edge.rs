@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 
 use bytes::Buf;
 use nestgate_node::{
-    ConnectorSettings, DatagramOutcome, DatagramTicket, Edge, Event, FlowHandle, FlowRecord,
+    ConnectorSettings, DatagramId, DatagramOutcome, Edge, Event, FlowHandle, FlowRecord,
     FlowRequest, Gateway, GatewaySettings, Refusal, SessionStatus, ShopSettings, Status,
     StoreEvent, StreamView, Transmit,
 };
@@ -328,7 +328,7 @@ impl Edge for EdgeGateway {
         channel.ok_or(Refusal::NoPath)?.send_datagram(flow, payload)
     }
 
-    fn confirm_datagram(&mut self, _: Timestamp, _: DatagramTicket, _: DatagramOutcome) {}
+    fn confirm_datagram(&mut self, _: Timestamp, _: DatagramId, _: DatagramOutcome) {}
 
     fn send_ip_packet(&mut self, _: Timestamp, _: &[u8]) -> Result<(), Refusal> {
         Err(Refusal::Denied)

@@ -21,7 +21,7 @@ pub struct PathSignal {
     /// Whether the path works.
     pub state: PathState,
     /// Whether feedback is overdue, although the path may not have failed yet.
-    pub is_in_doubt: bool,
+    pub is_suspect: bool,
     /// The round-trip time with empty queues.
     pub base_rtt: f32,
     /// The least queue delay of the packets in the latest report.
@@ -65,13 +65,13 @@ impl PathSignal {
     }
 
     /// Whether feedback is overdue, or the queue has taken half of a datagram's age limit.
-    pub fn endangers_voice(&self) -> bool {
-        self.is_in_doubt || self.queue_delay > 0.075
+    pub fn is_unfit_for_voice(&self) -> bool {
+        self.is_suspect || self.queue_delay > 0.075
     }
 
-    /// Whether the path is up, and whether it is up but endangers voice. Routes depend on both.
+    /// Whether the path is up, and whether it is up but unfit for voice. Routes depend on both.
     pub fn get_condition(&self) -> (bool, bool) {
-        (self.is_up(), self.is_up() && self.endangers_voice())
+        (self.is_up(), self.is_up() && self.is_unfit_for_voice())
     }
 
     /// The round-trip time with the present queues.
@@ -108,7 +108,7 @@ pub struct Routes {
     pub control: Option<usize>,
     /// The path of each class's datagrams, and of payment and voice streams.
     pub pinned: [Option<usize>; 4],
-    /// The path that carries a copy of each voice datagram while the pinned one is in doubt.
+    /// The path that carries a copy of each voice datagram while the pinned one is suspect.
     pub voice_copy: Option<usize>,
     /// The working paths that each class may use now.
     pub usable: [[bool; MAX_PATHS]; 4],

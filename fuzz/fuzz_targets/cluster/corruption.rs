@@ -5,7 +5,7 @@ use std::cell::RefCell;
 use arbitrary::Arbitrary;
 use nestgate_wire::fuzzing::PLAINTEXT_HOOK;
 
-/// The end of the type name of each kind of plaintext. The tuples are a greeting and a chunk header.
+/// The end of the type name of each kind of plaintext. The tuples are handshake parameters and a chunk header.
 const TYPE_NAMES: [&str; 7] =
     ["::Feedback", "::Message", "ControlMessage", "DatagramHeader", "bool)", "u32)", "Packet"];
 

@@ -186,8 +186,8 @@ impl Network {
                 *offset += length as u64;
                 edge.confirm_delivery(now, flow, *offset, finished);
             }
-            Event::Datagram { ticket, .. } => {
-                self.edges[index].confirm_datagram(now, ticket, DatagramOutcome::Delivered);
+            Event::Datagram { datagram_id, .. } => {
+                self.edges[index].confirm_datagram(now, datagram_id, DatagramOutcome::Delivered);
             }
             Event::Store(StoreRequest::ReadPolicy { request_id }) => {
                 let policy = DEPLOYMENT.policies[self.policy_index].clone();

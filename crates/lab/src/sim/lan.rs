@@ -128,7 +128,7 @@ impl Lan {
             Event::FlowClosed(record) => {
                 self.close_flow(record.flow, record.end == Some(FlowEnd::Finished));
             }
-            Event::Datagram { flow, deadline, payload, ticket } => {
+            Event::Datagram { flow, deadline, payload, datagram_id } => {
                 let outcome = match self.datagram_routes.get(&flow) {
                     None => DatagramOutcome::Lost,
                     Some(_) if now > deadline => DatagramOutcome::Expired,
@@ -144,7 +144,7 @@ impl Lan {
                         DatagramOutcome::Delivered
                     }
                 };
-                edge.confirm_datagram(now, ticket, outcome);
+                edge.confirm_datagram(now, datagram_id, outcome);
             }
             Event::DatagramUndelivered { head, .. } => {
                 self.application.handle_datagram_error(&head)

@@ -23,13 +23,13 @@ const MIN_WRITE_BYTES: usize = 2048;
 const HEADER_BYTES: u64 = STREAM_HEADER_BYTES as u64;
 
 /// An accepted connection whose header has not arrived yet.
-pub(super) struct Greeting {
+pub(super) struct PendingConnection {
     socket: SocketId,
     bytes: [u8; STREAM_HEADER_BYTES],
     length: usize,
 }
 
-impl Greeting {
+impl PendingConnection {
     pub(super) fn new(socket: SocketId) -> Self {
         Self { socket, bytes: [0; STREAM_HEADER_BYTES], length: 0 }
     }

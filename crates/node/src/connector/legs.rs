@@ -8,10 +8,10 @@ use rand::rngs::StdRng;
 use slab::Slab;
 
 use crate::Transmit;
-use crate::agenda::Agenda;
 use crate::dialer::{Dialer, LocalIdentity};
 use crate::hub::LEG_KEEPALIVE;
 use crate::message::Message;
+use crate::work_queue::WorkQueue;
 
 /// The tunnel to one hub worker.
 pub(super) struct Leg {
@@ -47,7 +47,7 @@ impl Leg {
 #[derive(Default)]
 pub(super) struct LegTable {
     pub(super) legs: Slab<Leg>,
-    pub(super) agenda: Agenda,
+    pub(super) work_queue: WorkQueue,
 }
 
 impl LegTable {
@@ -72,7 +72,7 @@ impl LegTable {
         for hub in hubs {
             if self.legs.iter().all(|(_, leg)| leg.dialer.hub != hub.key.derive_id()) {
                 for worker_index in 0..hub.workers {
-                    self.agenda.mark_ready(self.legs.insert(Leg {
+                    self.work_queue.mark_ready(self.legs.insert(Leg {
                         dialer: Dialer::new(now, Role::Connector, hub, worker_index, rng),
                         worker_index,
                         worker_count: hub.workers,
@@ -86,13 +86,13 @@ impl LegTable {
     /// The leg that `packet` belongs to, scheduled for sending.
     pub(super) fn find_recipient(&mut self, packet: &Packet<'_>) -> Option<(usize, &mut Leg)> {
         let (index, leg) = self.legs.iter_mut().find(|(_, leg)| leg.dialer.is_recipient(packet))?;
-        self.agenda.mark_ready(index);
+        self.work_queue.mark_ready(index);
         Some((index, leg))
     }
 
     /// The path of the leg at `index`, scheduled for sending.
-    pub(super) fn touch_path(&mut self, index: usize) -> Option<&mut Path> {
-        self.agenda.mark_ready(index);
+    pub(super) fn schedule_path(&mut self, index: usize) -> Option<&mut Path> {
+        self.work_queue.mark_ready(index);
         self.legs.get_mut(index)?.dialer.get_path_mut(0)
     }
 
@@ -101,19 +101,19 @@ impl LegTable {
         for (index, leg) in self.legs.iter_mut().filter(|(_, leg)| is_selected(leg)) {
             if let Some(path) = leg.dialer.get_path_mut(0).filter(|path| path.is_up()) {
                 message.send_on(path);
-                self.agenda.mark_ready(index);
+                self.work_queue.mark_ready(index);
             }
         }
     }
 
-    /// Runs the timers, and returns the legs that have just failed or come into doubt.
+    /// Runs the timers, and returns the legs that have just failed or become suspect.
     pub(super) fn handle_timeouts(
         &mut self,
         now: Timestamp,
         identity: &LocalIdentity,
         rng: &mut StdRng,
     ) -> Vec<usize> {
-        self.agenda.select_ready(now, |index| {
+        self.work_queue.select_ready(now, |index| {
             self.legs
                 .get_mut(index)
                 .is_some_and(|leg| leg.dialer.handle_timeout(now, identity, rng))
@@ -127,13 +127,13 @@ impl LegTable {
     ) -> Option<Transmit> {
         loop {
             let mut timeout = Timestamp::MAX;
-            if let Some(leg) = self.legs.get_mut(self.agenda.get_ready(0)?) {
+            if let Some(leg) = self.legs.get_mut(self.work_queue.get_ready(0)?) {
                 match leg.dialer.poll_transmit(now, buffer) {
                     Some(transmit) => return Some(transmit),
                     None => timeout = leg.dialer.poll_timeout(),
                 }
             }
-            self.agenda.complete_first(timeout);
+            self.work_queue.complete_first(timeout);
         }
     }
 }

@@ -7,7 +7,7 @@ use nestgate_wire::{ResetReason, Timestamp};
 
 use super::SessionTable;
 use crate::authorization::FlowKey;
-use crate::{DatagramTicket, Event, FlowHandle, FlowRecord, Refusal};
+use crate::{DatagramId, Event, FlowHandle, FlowRecord, Refusal};
 
 impl<State> SessionTable<State> {
     pub(crate) fn open_flow(
@@ -115,12 +115,12 @@ impl<State> SessionTable<State> {
             }
             SessionEvent::Datagram(datagram) => {
                 let flow = *peer.handles.get(&datagram.flow)?;
-                let ticket = DatagramTicket { flow, sequence: datagram.sequence };
+                let datagram_id = DatagramId { flow, sequence: datagram.sequence };
                 Event::Datagram {
                     flow,
                     deadline: datagram.deadline,
                     payload: datagram.payload,
-                    ticket,
+                    datagram_id,
                 }
             }
             SessionEvent::Undelivered(datagram) => Event::DatagramUndelivered {

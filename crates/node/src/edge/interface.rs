@@ -27,7 +27,7 @@ macro_rules! implement_edge {
             use nestgate_wire::{ResetReason, Timestamp};
             use $crate::authorization::FlowKey;
             use $crate::{
-                DatagramOutcome, DatagramTicket, FlowHandle, FlowRecord, FlowRequest, Refusal,
+                DatagramId, DatagramOutcome, FlowHandle, FlowRecord, FlowRequest, Refusal,
                 StreamView,
             };
 
@@ -100,13 +100,13 @@ macro_rules! implement_edge {
                 fn confirm_datagram(
                     &mut self,
                     _now: Timestamp,
-                    ticket: DatagramTicket,
+                    datagram_id: DatagramId,
                     outcome: DatagramOutcome,
                 ) {
                     if outcome != DatagramOutcome::Lost {
                         let expired = outcome == DatagramOutcome::Expired;
-                        self.sessions.update_flow(ticket.flow, |session, _| {
-                            session.confirm_datagram(ticket.sequence, expired)
+                        self.sessions.update_flow(datagram_id.flow, |session, _| {
+                            session.confirm_datagram(datagram_id.sequence, expired)
                         });
                     }
                 }

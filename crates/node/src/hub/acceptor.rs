@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use nestgate_tunnel::{Greeting, PathAddress, Responder, SessionKeys};
+use nestgate_tunnel::{HandshakeParameters, PathAddress, Responder, SessionKeys};
 use nestgate_wire::packet::TAG_LENGTH;
 use nestgate_wire::{DropCause, GatewayId, Role, SecretKey, Timestamp};
 use rand::rngs::StdRng;
@@ -94,7 +94,7 @@ impl Acceptor {
     pub(super) fn process_initiation(
         &mut self,
         now: Timestamp,
-        admit: impl FnOnce(&[u8; 32], &Greeting) -> Option<Admission>,
+        admit: impl FnOnce(&[u8; 32], &HandshakeParameters) -> Option<Admission>,
         is_in_use: impl Fn(u32) -> bool,
     ) -> Result<(), DropCause> {
         while let Some((_, checksum, key_index)) =
@@ -118,12 +118,12 @@ impl Acceptor {
         }
         let response =
             self.responder.read_initiation(&message, &mut self.rng).and_then(|initiation| {
-                let continued = admit(&initiation.key, &initiation.greeting)
+                let continued = admit(&initiation.key, &initiation.parameters)
                     .ok_or(DropCause::UnknownPeer)?
                     .continued_tunnel_id;
                 let peer = GatewayId::from_exchange_key(&initiation.key);
                 let tunnel_id = continued.unwrap_or_else(|| self.rng.random());
-                let greeting = Greeting {
+                let parameters = HandshakeParameters {
                     role: Role::Hub,
                     run_id: self.run_id,
                     tunnel_id,
@@ -131,7 +131,7 @@ impl Acceptor {
                     worker_index: 0,
                     worker_count: 1,
                 };
-                let (keys, response) = initiation.accept(greeting)?;
+                let (keys, response) = initiation.accept(parameters)?;
                 self.pending
                     .insert(key_index, PendingKeys { peer, keys, is_rekey: continued.is_some() });
                 Ok(response)

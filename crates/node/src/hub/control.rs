@@ -40,7 +40,7 @@ impl Hub {
                 let is_active =
                     |&shop: &usize| self.shops.peers[shop].state.query.attach_counter.is_some();
                 if let Some(shop) = self.shops.find_index(shop).filter(is_active) {
-                    Message::Invite(leg.key.id).send(&mut self.shops.touch(shop).tunnel);
+                    Message::Invite(leg.key.id).send(&mut self.shops.schedule_peer(shop).tunnel);
                 }
             }
             _ => {}
@@ -62,14 +62,18 @@ impl Hub {
         if std::mem::replace(&mut leg.state.state, state) != state {
             tracing::info!(connector = leg.name, ?state, "connector state changed");
             let connector = leg.key.id;
-            self.announce(now, |query| {
+            self.schedule_announcements(now, |query| {
                 query.connectors.iter().any(|watched| watched.0 == connector)
             });
         }
     }
 
     /// Sends unsolicited answers to the active shops whose latest query is selected.
-    pub(super) fn announce(&mut self, now: Timestamp, is_selected: impl Fn(&Query) -> bool) {
+    pub(super) fn schedule_announcements(
+        &mut self,
+        now: Timestamp,
+        is_selected: impl Fn(&Query) -> bool,
+    ) {
         for (_, shop) in &mut self.shops.peers {
             if shop.state.query.attach_counter.is_some() && is_selected(&shop.state.query) {
                 shop.state.announcement_count = ANNOUNCEMENT_COUNT;
@@ -86,7 +90,7 @@ impl Hub {
             if *count > 0 {
                 *count -= 1;
                 has_more |= *count > 0;
-                self.make_answer(index).send(&mut self.shops.touch(index).tunnel);
+                self.make_answer(index).send(&mut self.shops.schedule_peer(index).tunnel);
                 self.send_all_signals(now, index);
             }
         }
@@ -103,7 +107,7 @@ impl Hub {
             };
             if request_id >= first_request_id {
                 state.confirmation = Some(Confirmation::Read { nonce, version });
-                self.make_answer(index).send(&mut self.shops.touch(index).tunnel);
+                self.make_answer(index).send(&mut self.shops.schedule_peer(index).tunnel);
             } else {
                 self.has_waiting_shops = true;
             }
@@ -156,12 +160,12 @@ impl Hub {
             let leg = &legs[self.connectors.find_leg(id, shop.key)?];
             let path = leg.tunnel.get_path(0)?;
             // A standby must not claim a connector that the active hub has just found silent.
-            let is_doubtful =
-                state.query.attach_counter.is_none() && path.is_up() && path.is_in_doubt();
+            let is_suspect =
+                state.query.attach_counter.is_none() && path.is_up() && path.is_suspect();
             Some(ConnectorReport {
                 id,
-                state: if is_doubtful { ConnectorState::Silent } else { leg.state.state },
-                run_id: leg.tunnel.get_greetings().1.run_id as u32,
+                state: if is_suspect { ConnectorState::Silent } else { leg.state.state },
+                run_id: leg.tunnel.get_handshake_parameters().1.run_id as u32,
                 rtt_micros: path.get_base_rtt().as_micros() as u32,
             })
         });

@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 use slab::Slab;
 
 use crate::Transmit;
-use crate::agenda::Agenda;
+use crate::work_queue::WorkQueue;
 
 pub(super) struct HubPeer<Key, State> {
     pub(super) key: Key,
@@ -20,7 +20,7 @@ pub(super) struct HubPeer<Key, State> {
 /// The peers of one role.
 pub(super) struct PeerTable<Key, State> {
     pub(super) peers: Slab<HubPeer<Key, State>>,
-    pub(super) agenda: Agenda,
+    pub(super) work_queue: WorkQueue,
     indexes: FxHashMap<Key, usize>,
     key_indexes: FxHashMap<u32, usize>,
     kind: TunnelKind,
@@ -30,7 +30,7 @@ impl<Key: Copy + Eq + Hash, State: Default> PeerTable<Key, State> {
     pub(super) fn new(kind: TunnelKind) -> Self {
         Self {
             peers: Slab::new(),
-            agenda: Agenda::default(),
+            work_queue: WorkQueue::default(),
             indexes: FxHashMap::default(),
             key_indexes: FxHashMap::default(),
             kind,
@@ -50,8 +50,8 @@ impl<Key: Copy + Eq + Hash, State: Default> PeerTable<Key, State> {
     }
 
     /// The peer at `index`, scheduled for sending.
-    pub(super) fn touch(&mut self, index: usize) -> &mut HubPeer<Key, State> {
-        self.agenda.mark_ready(index);
+    pub(super) fn schedule_peer(&mut self, index: usize) -> &mut HubPeer<Key, State> {
+        self.work_queue.mark_ready(index);
         &mut self.peers[index]
     }
 
@@ -93,9 +93,9 @@ impl<Key: Copy + Eq + Hash, State: Default> PeerTable<Key, State> {
         }
     }
 
-    /// Runs the timers, and returns the peers with a path that has just failed or come into doubt.
+    /// Runs the timers, and returns the peers with a path that has just failed or become suspect.
     pub(super) fn handle_timeouts(&mut self, now: Timestamp) -> Vec<usize> {
-        self.agenda.select_ready(now, |index| {
+        self.work_queue.select_ready(now, |index| {
             self.peers.get_mut(index).is_some_and(|peer| peer.tunnel.handle_timeout(now))
         })
     }
@@ -107,13 +107,13 @@ impl<Key: Copy + Eq + Hash, State: Default> PeerTable<Key, State> {
     ) -> Option<Transmit> {
         loop {
             let mut tunnel =
-                self.peers.get_mut(self.agenda.get_ready(0)?).map(|peer| &mut peer.tunnel);
+                self.peers.get_mut(self.work_queue.get_ready(0)?).map(|peer| &mut peer.tunnel);
             if let Some(batch) =
                 tunnel.as_mut().and_then(|tunnel| tunnel.poll_transmit(now, buffer))
             {
                 return Some(batch.into());
             }
-            self.agenda
+            self.work_queue
                 .complete_first(tunnel.map_or(Timestamp::MAX, |tunnel| tunnel.poll_timeout()));
         }
     }

@@ -26,10 +26,9 @@ impl Hub {
         shop.tunnel.handle_packet(now, header, Some(source), packet, |item| {
             let result = match item {
                 Received::Relay(relay, payload) => {
-                    let leg = self
-                        .connectors
-                        .find_leg(relay.peer, shop_id)
-                        .and_then(|leg| self.connectors.table.touch(leg).tunnel.get_path_mut(0));
+                    let leg = self.connectors.find_leg(relay.peer, shop_id).and_then(|leg| {
+                        self.connectors.table.schedule_peer(leg).tunnel.get_path_mut(0)
+                    });
                     leg.ok_or(DropCause::NoRoute).and_then(|leg| {
                         onward_delay = leg.get_congestion_delay();
                         leg.send_relay(now, RelayHeader { peer: shop_id, ..relay }, payload)
@@ -50,10 +49,10 @@ impl Hub {
             if !onward_delay.is_zero() {
                 path.set_onward_delay(onward_delay);
             }
-            self.shops.agenda.set_timer(index, path.poll_timeout());
+            self.shops.work_queue.set_timer(index, path.poll_timeout());
         }
         for message in messages {
-            self.shops.agenda.mark_ready(index);
+            self.shops.work_queue.mark_ready(index);
             self.handle_shop_message(now, index, header.path, message);
         }
         Ok(())
@@ -70,13 +69,13 @@ impl Hub {
         if header.path != 0 {
             return Err(DropCause::Malformed);
         }
-        let leg = self.connectors.table.touch(index);
+        let leg = self.connectors.table.schedule_peer(index);
         let (connector, mut messages) = (leg.key.id, Vec::new());
         leg.tunnel.handle_packet(now, header, Some(source), packet, |item| {
             let result = match item {
                 Received::Relay(relay, payload) => {
                     self.shops.find_index(relay.peer).ok_or(DropCause::NoRoute).and_then(|shop| {
-                        let shop = self.shops.touch(shop);
+                        let shop = self.shops.schedule_peer(shop);
 
                         shop.state.shares.record_packet(
                             now,
@@ -147,7 +146,7 @@ fn send_signal(
     for (connector, signal) in state.shares.divide_signal(now, path, signal) {
         let leg = connectors
             .find_leg(connector, shop)
-            .and_then(|leg| connectors.table.touch(leg).tunnel.get_path_mut(0));
+            .and_then(|leg| connectors.table.schedule_peer(leg).tunnel.get_path_mut(0));
         if let Some(leg) = leg {
             Message::Signal(DownlinkSignal {
                 shop,

@@ -36,11 +36,11 @@ impl Shop {
         self.hubs.update_links(now, active, &mut self.rng);
         let connectors: Vec<_> = self.sessions.peers.iter().map(|(_, peer)| peer.id).collect();
         if let Some(switch) =
-            self.failover.decide(now, &mut self.hubs, active, &connectors, &mut self.rng)
+            self.failover.select_hub(now, &mut self.hubs, active, &connectors, &mut self.rng)
         {
             self.switch_hub(now, &switch);
         }
-        self.review_sessions(now);
+        self.check_sessions(now);
         self.shares.set_connectors(self.sessions.peers.iter().map(|(_, peer)| peer.id));
         self.drain.advance(now, &mut self.sessions);
         let is_waiting = self.send_queries(now);
@@ -122,7 +122,7 @@ impl Shop {
         self.services.set_policy(self.id, policy, &profile.group);
         self.sessions.peers.iter_mut().for_each(|(_, peer)| peer.shop.clone_from(profile));
         self.sessions.set_policy(now, policy.clone());
-        self.policy.acknowledge(Some(&profile.group), &mut self.sessions.events);
+        self.policy.acknowledge_policy(Some(&profile.group), &mut self.sessions.events);
         self.hubs.links.iter_mut().for_each(|link| link.needs_query = true);
     }
 
@@ -151,7 +151,7 @@ impl Shop {
     }
 
     /// Opens the sessions that services need, and ends those whose connectors are gone.
-    fn review_sessions(&mut self, now: Timestamp) {
+    fn check_sessions(&mut self, now: Timestamp) {
         let current: Vec<GatewayId> = self.services.iter_current().collect();
         for &connector in &current {
             self.open_session(now, connector);

@@ -38,7 +38,7 @@ pub(super) struct Switch {
 
 #[derive(Default)]
 pub(super) struct Failover {
-    /// A comparison for each uplink on which the active hub is in doubt.
+    /// A comparison for each uplink on which the active hub is suspect.
     uplinks: [Option<Comparison>; MAX_PATHS],
     /// A comparison while the active hub does not reach a connector.
     connectors: Option<Comparison>,
@@ -96,7 +96,7 @@ impl Comparison {
 }
 
 impl Failover {
-    /// Whether a comparison is running, so that [`decide`](Self::decide) is needed every few
+    /// Whether a comparison is running, so that [`select_hub`](Self::select_hub) is needed every few
     /// milliseconds.
     pub(super) fn is_comparing(&self, now: Timestamp) -> bool {
         self.uplinks
@@ -107,7 +107,7 @@ impl Failover {
     }
 
     /// Queues the probes that are due, and returns a decision. `connectors` have sessions.
-    pub(super) fn decide(
+    pub(super) fn select_hub(
         &mut self,
         now: Timestamp,
         pool: &mut HubPool,
@@ -148,7 +148,7 @@ impl Failover {
             };
             let is_free = |path: &Path| {
                 !path.is_metered
-                    || active_dialer.get_path(uplink).is_some_and(|doubted| doubted.is_metered)
+                    || active_dialer.get_path(uplink).is_some_and(|suspect| suspect.is_metered)
             };
             // An idle path shows a dead hub only after its next keepalive.
             let is_recent = |path: &Path| {
@@ -157,7 +157,7 @@ impl Failover {
                     || path.get_progress_time() >= answered_at.map(|at| at + path.get_base_rtt())
             };
             active_dialer.get_path(other).is_some_and(|path| {
-                !path.is_in_doubt() && is_fast(path) && is_free(path) && is_recent(path)
+                !path.is_suspect() && is_fast(path) && is_free(path) && is_recent(path)
             })
         };
         let Some(rtt) = rtt.filter(|_| !(0..MAX_PATHS).any(is_good)) else {
@@ -179,7 +179,7 @@ impl Failover {
         let best = find_best(links, active, connectors, is_candidate);
         let is_alive =
             (0..MAX_PATHS).filter_map(|other| active_dialer.get_path(other)).any(|path| {
-                !path.is_in_doubt()
+                !path.is_suspect()
                     && path.get_progress_time() >= Some(comparison.started_at + path.get_base_rtt())
             });
         let has_failed = !active_dialer.get_path(uplink).is_some_and(Path::is_up)
@@ -293,5 +293,5 @@ fn find_best(
 }
 
 fn count_reached(link: &HubLink, connectors: &[GatewayId]) -> usize {
-    connectors.iter().filter(|&&connector| link.reaches(connector)).count()
+    connectors.iter().filter(|&&connector| link.can_reach(connector)).count()
 }

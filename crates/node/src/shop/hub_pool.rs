@@ -52,7 +52,7 @@ impl HubLink {
         self.answer.as_ref()?.connectors.iter().find(|report| report.id == connector)
     }
 
-    pub(super) fn reaches(&self, connector: GatewayId) -> bool {
+    pub(super) fn can_reach(&self, connector: GatewayId) -> bool {
         self.find_report(connector).is_some_and(|report| report.state.is_reachable())
     }
 }

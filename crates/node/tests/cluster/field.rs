@@ -1,6 +1,6 @@
 //! The field cases that need a special link or a view of memory. See `journal/field-cases.md`.
 
-use nestgate_tunnel::{Greeting, Initiator};
+use nestgate_tunnel::{HandshakeParameters, Initiator};
 use nestgate_wire::{FlowEnd, Role, Transport};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -79,12 +79,18 @@ fn send_short_stream(network: &mut Network) {
 /// Sends a valid initiation of the shop from another address, and ignores the response.
 fn send_initiation(network: &mut Network, seed: u32) {
     let (role, run_id, tunnel_id) = (Role::Shop, seed.into(), seed.into());
-    let greeting =
-        Greeting { role, run_id, tunnel_id, key_index: seed, worker_index: 0, worker_count: 1 };
+    let parameters = HandshakeParameters {
+        role,
+        run_id,
+        tunnel_id,
+        key_index: seed,
+        worker_index: 0,
+        worker_count: 1,
+    };
     let hub_key = create_key(HUB).derive_public_key().exchange;
     let rng = &mut StdRng::seed_from_u64(seed.into());
     let bytes =
-        Initiator::new(&create_key(SHOP), &hub_key, greeting, rng).unwrap().get_packet().into();
+        Initiator::new(&create_key(SHOP), &hub_key, parameters, rng).unwrap().get_packet().into();
     network.deliver_packet(Packet { source: STRANGER, destination: HUB, bytes });
 }
 

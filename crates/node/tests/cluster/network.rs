@@ -283,10 +283,10 @@ impl Network {
                     edge.finish_stream(now, flow);
                 }
             }
-            Event::Datagram { flow, ticket, deadline, .. } => {
+            Event::Datagram { flow, datagram_id, deadline, .. } => {
                 assert!(now <= deadline);
                 self.flows.get_mut(&(index, flow)).unwrap().datagram_count += 1;
-                self.get_edge(index).confirm_datagram(now, ticket, DatagramOutcome::Delivered);
+                self.get_edge(index).confirm_datagram(now, datagram_id, DatagramOutcome::Delivered);
             }
             Event::FlowClosed(record) => {
                 self.flows.get_mut(&(index, record.flow)).unwrap().end = record.end

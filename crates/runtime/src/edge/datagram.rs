@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use mio::{Interest, Registry};
-use nestgate_node::{DatagramOutcome, DatagramTicket, Edge, FlowHandle, FlowRequest, Refusal};
+use nestgate_node::{DatagramId, DatagramOutcome, Edge, FlowHandle, FlowRequest, Refusal};
 use nestgate_wire::{FlowTuple, Timestamp, Transport};
 use rustc_hash::FxHashMap;
 use slab::Slab;
@@ -46,7 +46,7 @@ pub(super) struct Delivery {
     pub(super) flow: FlowHandle,
     pub(super) deadline: Timestamp,
     pub(super) payload: Bytes,
-    pub(super) ticket: DatagramTicket,
+    pub(super) datagram_id: DatagramId,
 }
 
 /// All datagram flows of a worker.
@@ -236,7 +236,7 @@ impl Datagrams {
     /// Writes a datagram to its application, unless it is too old.
     pub(super) fn deliver(&mut self, edge: &mut impl Edge, raw: &RawSockets, delivery: Delivery) {
         let Some(flow) = self.flows.get_mut(&delivery.flow) else {
-            return edge.confirm_datagram(get_time(), delivery.ticket, DatagramOutcome::Lost);
+            return edge.confirm_datagram(get_time(), delivery.datagram_id, DatagramOutcome::Lost);
         };
         // The kernel would keep the datagram for up to 3 s while it resolves the next hop.
         let is_sendable = flow.held_count == 0
@@ -252,7 +252,7 @@ impl Datagrams {
         } else {
             DatagramOutcome::Lost
         };
-        edge.confirm_datagram(get_time(), delivery.ticket, outcome);
+        edge.confirm_datagram(get_time(), delivery.datagram_id, outcome);
     }
 
     /// Tells the application that a datagram of `flow` was not delivered.

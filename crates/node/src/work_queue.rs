@@ -7,7 +7,7 @@ use nestgate_wire::Timestamp;
 
 /// Peers are slab indexes. A removed peer may still be returned, and is then ignored.
 #[derive(Default)]
-pub(crate) struct Agenda {
+pub(crate) struct WorkQueue {
     ready: VecDeque<usize>,
     entries: Vec<Entry>,
     /// A timer that moves later stays here until it is the first, so a busy peer costs no heap
@@ -24,7 +24,7 @@ struct Entry {
     queued_at: Timestamp,
 }
 
-impl Agenda {
+impl WorkQueue {
     pub(crate) fn mark_ready(&mut self, index: usize) {
         if !std::mem::replace(&mut self.get_entry(index).is_ready, true) {
             self.ready.push_back(index);
@@ -117,17 +117,17 @@ mod tests {
 
     #[test]
     fn postponed_timer_causes_no_early_wakeup() {
-        let mut agenda = Agenda::default();
+        let mut work_queue = WorkQueue::default();
         for (index, nanos) in [(0, 10), (1, 20), (0, 30)] {
-            agenda.mark_ready(index);
-            agenda.complete_first(Timestamp::from_nanos(nanos));
+            work_queue.mark_ready(index);
+            work_queue.complete_first(Timestamp::from_nanos(nanos));
         }
         for (index, nanos) in [(1, 20), (0, 30)] {
-            assert_eq!(agenda.poll_timeout(), Timestamp::from_nanos(nanos));
-            agenda.expire_timers(Timestamp::from_nanos(nanos));
-            assert_eq!((agenda.get_ready(0), agenda.get_ready(1)), (Some(index), None));
-            agenda.complete_first(Timestamp::MAX);
+            assert_eq!(work_queue.poll_timeout(), Timestamp::from_nanos(nanos));
+            work_queue.expire_timers(Timestamp::from_nanos(nanos));
+            assert_eq!((work_queue.get_ready(0), work_queue.get_ready(1)), (Some(index), None));
+            work_queue.complete_first(Timestamp::MAX);
         }
-        assert_eq!(agenda.poll_timeout(), Timestamp::MAX);
+        assert_eq!(work_queue.poll_timeout(), Timestamp::MAX);
     }
 }
