@@ -6,8 +6,7 @@
 use std::time::Duration;
 
 use bytes::BytesMut;
-use nestgate_proxy::MAX_CONTROL_PACKET;
-use nestgate_wire::frame::RelayHeader;
+use nestgate_wire::frame::{MAX_CONTROL_PACKET, RelayHeader};
 use nestgate_wire::{Class, Timestamp};
 
 /// The longest wait of a packet: a video frame of 10 KB at 5 Mbit/s. QUIC counts it as round-trip time.

@@ -29,5 +29,5 @@ pub use flow_table::{FlowId, FlowProfile, FlowSummary, FlowTable, MAX_FLOWS};
 pub use message::FlowOpening;
 pub use routed::ROUTED_MTU;
 pub use session::{InnerPacket, Session, SessionEvent};
-pub use subflow::{MAX_CONTROL_PACKET, is_handshake_start};
+pub use subflow::is_handshake_start;
 pub use tls::{Credentials, Side};

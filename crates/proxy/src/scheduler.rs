@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use nestgate_wire::frame::RELAY_OVERHEAD;
+use nestgate_wire::frame::{MAX_CONTROL_PACKET, RELAY_OVERHEAD};
 use nestgate_wire::{Class, MAX_PATHS, Routes, Timestamp, encode_message};
 
 use crate::chunk::{bound_header_length, encode_chunk_header};
@@ -17,7 +17,7 @@ use crate::message::DatagramHeader;
 use crate::pacer::{Pacer, PriorityTraffic};
 use crate::routed::RoutedQueue;
 use crate::session::InnerPacket;
-use crate::subflow::{MAX_CONTROL_PACKET, SentChunk, Subflow};
+use crate::subflow::{SentChunk, Subflow};
 use crate::subflow_set::{SUBFLOW_CLASSES, SubflowIndex, SubflowSet, reinject};
 use crate::tls::MAX_QUIC_PACKET;
 

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
+use nestgate_wire::frame::MAX_CONTROL_PACKET;
 use nestgate_wire::{PublicKey, Timestamp};
 use quinn_proto::{Connection, DatagramEvent, Dir, Endpoint, Event, StreamId, VarInt};
 
@@ -21,8 +22,6 @@ use crate::tls::{Credentials, MAX_ACK_DELAY, Recovery};
 const PEER_ADDRESS: SocketAddr = SocketAddr::V4(SocketAddrV4::new(Ipv4Addr::new(192, 0, 2, 1), 1));
 /// Set in the first byte of handshake packets (RFC 9000, section 17.2).
 const LONG_HEADER_BIT: u8 = 0x80;
-/// A 1-RTT packet longer than this holds more than ACKs and other control frames.
-pub const MAX_CONTROL_PACKET: usize = 100;
 /// The most out-of-order pieces of a subflow's stream: 128 MB in full packets.
 const MAX_PIECES: usize = 100_000;
 /// During a call, timers wait up to this long for the next voice packet, which then carries the ACK.

@@ -165,7 +165,7 @@ fn make_transport_config(recovery: Recovery) -> Arc<TransportConfig> {
 }
 
 /// The reordering that QUIC tolerates, in packets: more than one batch, in which the outer layer
-/// moves short packets to the end. The time threshold of 9/8 RTT detects loss at low rates.
+/// moves ACKs to the end. The time threshold of 9/8 RTT detects loss at low rates.
 const PACKET_THRESHOLD: u32 = 48;
 const TIME_THRESHOLD: f32 = 1.125;
 /// The longest time that a receiver holds an ACK.

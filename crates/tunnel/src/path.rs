@@ -195,9 +195,8 @@ impl Path {
         if !std::mem::replace(&mut self.has_relayed, true) {
             self.update_check_time();
         }
-        let priority = Priority::for_relay(header.class, packet.len());
-        let can_wait =
-            header.deferrable && priority == Priority::Short && self.kind == TunnelKind::Uplinks;
+        let priority = Priority::for_relay(header, packet.len());
+        let can_wait = priority == Priority::Short && self.kind == TunnelKind::Uplinks;
         self.send_at =
             self.send_at.min(if can_wait { now + MAX_ACK_WAIT } else { Timestamp::ZERO });
         self.queues.push(priority, &Frame::Relay(header, packet), self.get_frame_capacity())

@@ -1,12 +1,10 @@
 //! The class queues of one path, and the packing of frames into packets.
 
-use nestgate_wire::frame::{FRAGMENT_HEADER_LENGTH, Frame};
+use nestgate_wire::frame::{FRAGMENT_HEADER_LENGTH, Frame, MAX_CONTROL_PACKET, RelayHeader};
 use nestgate_wire::{Class, DropCause};
 
 /// The most bytes in one queue. Senders pace, so a queue holds the input of one event-loop turn.
 const MAX_QUEUE_BYTES: usize = 4 << 20;
-/// Video and bulk frames below this size (mostly QUIC ACKs) share packets at the end of a batch.
-const SHORT_FRAME: usize = 256;
 /// The most packets in a batch: 64 KB at full size, the limit of UDP GSO.
 const MAX_BATCH_PACKETS: usize = 44;
 
@@ -16,14 +14,16 @@ pub(crate) enum Priority {
     Urgent,
     Video,
     Bulk,
+    /// ACKs and feedback, which share packets at the end of a batch. Stream data must not be here:
+    /// QUIC discards a packet that 128 later ones have overtaken.
     Short,
 }
 
 impl Priority {
-    pub(crate) fn for_relay(class: Class, length: usize) -> Self {
-        match class {
+    pub(crate) fn for_relay(header: RelayHeader, length: usize) -> Self {
+        match header.class {
             Class::Payment | Class::Voice => Self::Urgent,
-            _ if length < SHORT_FRAME => Self::Short,
+            _ if header.deferrable && length <= MAX_CONTROL_PACKET => Self::Short,
             Class::Video => Self::Video,
             Class::Bulk => Self::Bulk,
         }
@@ -143,5 +143,22 @@ impl ClassQueues {
                 (queue.sent_bytes, queue.sent_frames) = (0, 0);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn short_stream_packet_keeps_its_position_and_an_ack_goes_last() {
+        let mut queues = ClassQueues::default();
+        for (length, deferrable) in [(30, true), (1400, true), (40, false), (1400, true)] {
+            let (peer, class) = (nestgate_wire::GatewayId(1), Class::Bulk);
+            let header = RelayHeader { peer, path: 0, class, realtime: false, deferrable };
+            let frame = Frame::Relay(header, &[0; 1400][..length]);
+            queues.push(Priority::for_relay(header, length), &frame, 1410).unwrap();
+        }
+        assert_eq!(queues.plan_batch(1410, usize::MAX).get_lengths(), [1407, 47, 1407, 37]);
     }
 }

@@ -13,6 +13,8 @@ pub const FRAGMENT_HEADER_LENGTH: usize = 5;
 pub const MAX_INNER_PACKET: usize = MAX_UDP_PAYLOAD - DATA_OVERHEAD - RELAY_HEADER_LENGTH;
 /// Bytes that IPv4, UDP and the outer layer add to an inner packet that travels alone.
 pub const RELAY_OVERHEAD: usize = 28 + DATA_OVERHEAD + RELAY_HEADER_LENGTH;
+/// A QUIC 1-RTT packet longer than this holds more than ACKs and other control frames.
+pub const MAX_CONTROL_PACKET: usize = 100;
 
 const PADDING: u8 = 0;
 const PING: u8 = 1;
