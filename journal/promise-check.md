@@ -22,9 +22,15 @@ commands and the flow log. Three choices matter:
 | --- | --- | --- |
 | A policy push delayed voice. Both hubs sent up to eight parts unpaced, and each answer repeated the request. | p99 31.8 ms on 3 Mbit/s LTE, with spikes at the times of the pushes. In `promises/slow-links.toml`, simulated with 12 hubs: 42.2 ms. | One part per 75 ms of base RTT: 30.2 ms real, 26.7 ms simulated. No repeat while a request is outstanding: 23.5 ms real, 21.5 ms simulated. The simulated push takes 443 ms instead of 130 ms. |
 | Closing a flow's UDP socket discarded its queue without a refusal. The simulator has no such socket. | 1 datagram among 250,000 in a soak of 15 minutes, and 1 in a later short run | The socket is connected to itself, drained with refusals, and then closed. |
+| A download stopped although its links carried data. A delay spike had cut one path's rate to what its call used, so that path sent no bulk, and the head of the flow seems to have been left to it. | 6.25 s, once in a soak of 30 minutes on a busy host. Simulated with 170 ms spikes and hub cuts: up to 2,971 ms in 24 seeds. | Commit 7267bc7 gives every waiting flow a share of a slow path: 694 ms. `promises/delay-spikes.toml` went from 2,237 to 472 ms. |
 | The lab's invariant 2 failed on correct runs, because a till with a backlog sent until the last instant of the drain. | a hub outage of 45 s with `timeout_s = 200` | A till starts no payment in the last 3 s. |
 
-It also made three boundaries explicit, which `docs/promises.md` now states: about 1% of refusals name a
+For the stalled download I first blamed the satellite subflow's stall timeout of 8 RTTs. A cap of 1.8 s, and
+a limit on the age of its oldest chunk, each left all 24 results unchanged, so the missing bytes had not been
+sent at all. Letting any path take a short range at the head of a flow, on top of 7267bc7, lowered the median
+seed from 480 to 370 ms and the worst to 665 ms. It was not kept, because its cost elsewhere was not measured.
+
+The check also made three boundaries explicit, which `docs/promises.md` now states: about 1% of refusals name a
 datagram that did arrive, a connector that is silent for 30 s loses its flows, and a paused sender
 cannot refuse what overflowed its socket.
 
@@ -35,6 +41,7 @@ cannot refuse what overflowed its socket.
 | Calls shared a Python process with the transfers, and had default socket buffers. | 1,165 "silently dropped" datagrams; the receive rates dipped for all shops together, at the server | a process of its own, with 32 MiB buffers |
 | A refusal was timed when Python read it. | "refused 5.7 s late" on two overloaded cores | the kernel's timestamp of the ICMP packet |
 | Time limits were extended by the longest single delay of the harness. | Many delays of 100 to 900 ms add up to a stall. | extended by their sum; not at all with `NESTGATE_TEST_TIMING` |
+| The soak compared medians of descriptor counts. | 88, 103 and 154 by thirds, because a connector's count follows the shops that use it | the idle count after the run against the one before |
 | Four shops with links of 6 and 4 Mbit/s, and a payment every 20 ms | It needed three cores, and starved its own fault injector. | three shops, 4 and 3 Mbit/s, 100 ms; the links are still over 99% loaded |
 
 ## Mutants
