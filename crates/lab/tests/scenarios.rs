@@ -5,6 +5,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
+use nestgate_lab::fuzz::{FuzzOptions, run_seeds};
 use nestgate_lab::scenario::{Plan, Scenario};
 use nestgate_lab::sim::{SimOptions, Stack, StoreModel, judge_simulation};
 
@@ -31,6 +32,24 @@ fn every_promise_scenario_passes() {
 #[test]
 fn every_small_trap_scenario_passes() {
     run_scenarios("traps");
+}
+
+/// `nestgate lab fuzz --seed N --count 1` reduces a seed that fails here.
+#[test]
+fn fixed_fuzz_seeds_pass() {
+    let directory = tempfile::tempdir().unwrap();
+    let options = FuzzOptions {
+        stack: Stack::find("coupled").unwrap(),
+        seeds: 300..600,
+        job_count: std::thread::available_parallelism().unwrap().get(),
+        minimize: false,
+        output_directory: directory.path().to_owned(),
+    };
+    let mut results = Vec::new();
+    run_seeds(&options, |failure| results.push(failure)).unwrap();
+    assert_eq!(results.len(), 300);
+    let verdicts: Vec<_> = results.into_iter().flatten().map(|failure| failure.verdict).collect();
+    assert_eq!(verdicts, [""; 0]);
 }
 
 fn run_scenarios(directory_name: &str) {
