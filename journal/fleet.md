@@ -53,10 +53,18 @@ Wrong guesses:
   100,000 packets/s per worker, and 350 thin shops send 125,000.
 - Starting is no problem: 4,200 shops had a policy after 2.0 s, and 9,999 after 3.9 s.
 - Jitter of 10 to 40 ms on the path reads as a queue. The controller then holds busy shops below their demand,
-  and strict priority gave their bulk flows no byte for 30 to 120 s.
+  and strict priority gave their bulk flows no byte for 30 to 120 s. Every waiting flow now gets a share.
 - On a real shared link, one of three greedy shops took 80% of it. After a hub change another's download
   stalled for 49 s. A three-shop scenario reproduced it in the simulator, with a stall of 6 s.
+  Repeated on the final build, the same faults gave a longest stall of 0.93 s.
 - etcd logged a warning for every request, because the certificates had a common name, and a restart of all
-  members waited 3 s for nothing. Both are fixed.
+  members waited 3 s for nothing. Both are fixed: recovery from the loss of all hubs fell from 4.7 s to under 1 s.
+
+## Open
+
+The second reduction of datagrams did not rescue `fleet-thin`: the delay between machines was 86 ms before and
+78 ms after it. A site failure asks 1.25 Gbit/s of each surviving hub's machine, in and out. With 24 hubs the
+payload arrives, but one shop's payments or voice still stalled for 18 s. The suspect is a saturated pair of
+machines, on which voice is refused as too slow. The records were not kept, so a product fault is not excluded.
 
 Simulating `fleet` itself on 8 cores took 22 GB, and a 45 s copy had not ended after 96 CPU-minutes. It was stopped.
