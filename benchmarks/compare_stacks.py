@@ -35,8 +35,8 @@ class Row:
     values: dict[str, list[float]]
 
 
-def run_stack(arguments: argparse.Namespace, stack: str, directory: Path) -> Report:
-    """A void run, in which the harness was late, is repeated."""
+def run_stack(arguments: argparse.Namespace, stack: str, directory: Path) -> Report | None:
+    """A void run, in which the harness was late, is repeated up to `MAX_ATTEMPTS` times."""
     for attempt in range(MAX_ATTEMPTS):
         run_scenario(
             arguments, arguments.scenario, ["--stack", stack], directory / f"attempt-{attempt}"
@@ -44,7 +44,7 @@ def run_stack(arguments: argparse.Namespace, stack: str, directory: Path) -> Rep
         report = read_report(directory / f"attempt-{attempt}")
         if report["exit_status"] != VOID_STATUS:
             return report
-    raise SystemExit(f"stack {stack} gave no valid run in {MAX_ATTEMPTS} attempts")
+    return None
 
 
 def add_report(rows: dict[str, Row], report: Report) -> None:
@@ -56,12 +56,16 @@ def add_report(rows: dict[str, Row], report: Report) -> None:
 
 def format_cell(values: list[float]) -> str:
     """The median, and the range if the runs differ."""
+    if not values:
+        return "void"
     low, median, high = map(format_value, (min(values), statistics.median(values), max(values)))
     return median if low == high else f"{median} ({low} to {high})"
 
 
 def format_rows(rows: list[Row], stacks: list[str]) -> str:
-    cells = [[row.title, *(format_cell(row.values[stack]) for stack in stacks)] for row in rows]
+    cells = [
+        [row.title, *(format_cell(row.values.get(stack, [])) for stack in stacks)] for row in rows
+    ]
     return format_table(["", *stacks], cells)
 
 
@@ -99,7 +103,10 @@ def main() -> None:
     for round_index in range(arguments.rounds):
         for stack in arguments.stacks:
             directory = arguments.output_directory / f"{stack}-{round_index}"
-            add_report(rows, run_stack(arguments, stack, directory))
+            if report := run_stack(arguments, stack, directory):
+                add_report(rows, report)
+    if not rows:
+        raise SystemExit("no run was valid")
     table = format_rows(list(rows.values()), arguments.stacks)
     print(table, end="")
     (arguments.output_directory / "comparison.md").write_text(table)
