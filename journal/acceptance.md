@@ -1,0 +1,205 @@
+# Acceptance on real processes
+
+Every `lab run` of the acceptance scenarios, on one 32-vCPU virtual machine. No seed was repeated on
+the same commit and cores. `docs/benchmarks.md` has the method and the main figures, and
+`baseline.md` three more runs.
+
+## Earlier runs
+
+One seed each, the file's, while compilers and simulations filled 16 other cores.
+
+| commit | scenario | cores | result |
+| --- | --- | --- | --- |
+| development build after `ad88b5c` | `reference-shop` | 8 | fail: voice 31.4 ms, because it returned to fiber 2.4 s after the repair |
+| | `hub-faults` | 8 | fail: out of CPU, with voice at 211 ms and empty link queues |
+| | `stacked-queues` | 8 | void |
+| | `connector-faults` | 8 | void, and it broke invariant 2: a new flow was bound to the dead connector and hung |
+| `94d74b4` | `hub-faults` | 16 | void, with 25% steal; invariant 5 broke at a shop's restart |
+| `9d8280d` | `rough-network`, `connector-faults`, `reordering` | 8 | pass |
+| | `hub-faults` | 16 | pass |
+| | `reference-shop` | 8 | fail: voice 11.2 and 18.8 ms, against targets of 5 and 10 |
+| | `stacked-queues` | 8 | fail: voice 8.5 and 16.8 ms, against 5 and 15 |
+| | `cross-traffic` | 8 | fail: slowest shop 1,809 kbit/s, against 4,500 |
+| | `herding` | 16 | fail: voice 36 ms, and the carrier's swing 28% |
+| | `real-lte` | 8 | fail: load 64.1%, against 65, and voice with fiber 5.6 ms |
+| `1b9a574` | `reference-shop` | 8 | fail: voice 5.05 ms, against 5 |
+| | `cross-traffic` | 8 | pass |
+| | `failover-storm` | 32 | void: the harness was 9.7 s late |
+
+What they taught:
+
+- Real timers and send bursts looked like link jitter and raised the queue target, which the simulator
+  could not show. The two invariant violations also needed real timing or a real kernel.
+- Steal follows wake-ups, not load: 16 spinning cores had 1% of it. Idle-priority spinners, to keep
+  the vCPUs from halting, removed the steal but tripled voice delay (38 to 120 ms). Normal instead of
+  real-time priority made the emulator 31 ms late.
+- AWS-LC collects CPU jitter for about 50 ms on its first use. That fell into the first QUIC handshake,
+  and showed as 12 kB of retransmitted Initials in a test that counted bytes.
+- The shaped WireGuard peer first added 91 ms. That was our error: HTB counted the tunnel's overhead
+  once per GSO packet, and so ran above the link's rate. MPTCP's single flow rose from 29% to 86% of
+  fiber and satellite with larger socket buffers.
+
+## Three seeds on `037f10a`
+
+The simulated figures in `docs/benchmarks.md` are from `bbb0389`, which lacks one later fix, to the order
+of short stream packets. Failures are bold.
+
+### reference-shop
+
+- seed 101: FAIL reference-shop: voice_added_rtt_p99_ms is 7.709, limit <= 5 [upload; shop-1 (upload), 2 of 2 fail]
+- seed 2: PASS reference-shop: 7 invariants and 11 checks hold
+- seed 3: PASS reference-shop: 7 invariants and 11 checks hold
+
+| metric | filters | limit | seed 101 | seed 2 | seed 3 |
+| --- | --- | --- | --- | --- | --- |
+| `voice_added_rtt_p99_ms` |  | ≤ 30 (brief) | 9.0 | 5.9 | 6.9 |
+| `link_load_pct` | upload, both; fiber; up | ≥ 90 (brief) | 99.3 | 99.7 | 99.6 |
+| `voice_delivered_pct` |  | ≥ 99 (brief) | 100 | 100.0 | 100.0 |
+| `flow_resets` |  | ≤ 0 (brief) | 0 | 0 | 0 |
+| `voice_added_rtt_p99_ms` | upload | ≤ 5 (target) | **7.7** | 3.9 | 4.8 |
+| `voice_added_rtt_p99_ms` | both | ≤ 10 (target) | 9.0 | 5.9 | 6.9 |
+| `goodput_pct` | upload; up | ≥ 88 (target) | 93.3 | 93.4 | 93.3 |
+| `goodput_pct` | both; down | ≥ 82 (target) | 92.8 | 92.4 | 93.0 |
+| `payment_added_p99_ms` | upload, both | ≤ 25 (target) | 11.6 | 6.5 | 9.3 |
+| `stall_max_ms` | cut; voice | ≤ 150 (target) | 83.5 | 80.9 | 103 |
+| `stall_max_ms` | cut; payment | ≤ 200 (target) | 77.8 | 70.6 | 118 |
+
+### stacked-queues
+
+- seed 102: FAIL stacked-queues: voice_added_rtt_p99_ms is 10.09, limit <= 5 [load-85; shop-1 (load-85), 2 of 2 fail]
+- seed 2: FAIL stacked-queues: voice_added_rtt_p99_ms is 9.906, limit <= 5 [load-85; shop-0 (load-85), 2 of 2 fail]
+- seed 3: FAIL stacked-queues: voice_added_rtt_p99_ms is 13.88, limit <= 5 [load-85; shop-0 (load-85), 2 of 2 fail]
+
+| metric | filters | limit | seed 102 | seed 2 | seed 3 |
+| --- | --- | --- | --- | --- | --- |
+| `voice_added_rtt_p99_ms` | load-85, greedy, varying, steps, shallow, distant | ≤ 30 (brief) | 20.2 | 20.0 | 19.5 |
+| `voice_delivered_pct` | load-85, greedy, varying, steps, shallow, distant | ≥ 99 (brief) | 99.9 | 99.8 | 99.8 |
+| `voice_unaccounted_pct` | too-distant | ≤ 1 (brief) | 0 | 0 | 0 |
+| `goodput_pct` | greedy, varying, steps, shallow, distant; up | ≥ 78 (brief) | 91.2 | 91.4 | 91.3 |
+| `goodput_pct` | greedy; down | ≥ 78 (brief) | 92.0 | 91.9 | 91.9 |
+| `goodput_pct` | rerouted, too-distant; up | ≥ 73 (target) | 93.4 | 93.5 | 93.4 |
+| `link_load_pct` | greedy, varying, steps, shallow; up | ≥ 90 (brief) | 98.7 | 98.9 | 98.3 |
+| `goodput_pct` | load-85; up | ≥ 98 (brief) | 99.9 | 99.9 | 99.9 |
+| `voice_added_rtt_p99_ms` | load-85 | ≤ 5 (target) | **10.1** | **9.9** | **13.9** |
+| `voice_added_rtt_p99_ms` | greedy, steps | ≤ 15 (target) | **15.4** | **16.0** | **17.2** |
+| `link_load_pct` | rerouted; up | ≥ 80 (target) | 99.8 | 99.8 | 99.8 |
+| `link_queue_p99_ms` | rerouted; up | ≤ 60 (target) | 26.6 | 22.5 | 25.6 |
+
+### reordering
+
+- seed 103: PASS reordering: 7 invariants and 10 checks hold
+- seed 2: PASS reordering: 7 invariants and 10 checks hold
+- seed 3: PASS reordering: 7 invariants and 10 checks hold
+
+| metric | filters | limit | seed 103 | seed 2 | seed 3 |
+| --- | --- | --- | --- | --- | --- |
+| `voice_added_rtt_p99_ms` |  | ≤ 30 (brief) | 5.2 | 4.9 | 4.5 |
+| `wire_per_payload` | fiber-satellite, lossy; up | ≤ 1.3 (brief) | 1.07 | 1.07 | 1.07 |
+| `spurious_retransmit_pct` |  | ≤ 1 (brief) | 0 | 0 | 0 |
+| `spurious_retransmit_pct` |  | ≤ 0.1 (target) | 0 | 0 | 0 |
+| `wire_per_payload` | fiber-satellite; up | ≤ 1.09 (target) | 1.07 | 1.07 | 1.07 |
+| `wire_per_payload` | three-links; down | ≤ 1.09 (target) | 1.07 | 1.07 | 1.07 |
+| `goodput_pct` | fiber-satellite; up | ≥ 88 (target) | 93.2 | 93.2 | 93.4 |
+| `goodput_pct` | three-links; down | ≥ 88 (target) | 93.2 | 93.3 | 93.3 |
+| `goodput_pct` | lossy; up | ≥ 85 (target) | 93.1 | 92.9 | 93.1 |
+| `goodput_pct` | small-files; up | ≥ 75 (target) | 91.8 | 91.5 | 91.7 |
+
+### herding
+
+- seed 104: PASS herding: 7 invariants and 11 checks hold
+- seed 2: PASS herding: 7 invariants and 11 checks hold
+- seed 3: PASS herding: 7 invariants and 11 checks hold
+
+| metric | filters | limit | seed 104 | seed 2 | seed 3 |
+| --- | --- | --- | --- | --- | --- |
+| `voice_added_rtt_p99_ms` |  | ≤ 30 (brief) | 15.1 | 13.8 | 16.8 |
+| `voice_delivered_pct` |  | ≥ 99 (brief) | 99.9 | 99.9 | 99.9 |
+| `path_reversals` | 8 to 44 s | ≤ 2 (brief) | 0 | 0 | 0 |
+| `path_reversals` | 44 to 70 s | ≤ 2 (brief) | 1 | 1 | 1 |
+| `payments_failed` |  | ≤ 0 (brief) | 0 | 0 | 0 |
+| `flow_resets` |  | ≤ 0 (brief) | 0 | 0 | 0 |
+| `upstream_swing_pct` | up; isp; 13 to 30 s | ≤ 15 (target) | 3.4 | 3.1 | 3.1 |
+| `upstream_swing_pct` | up; carrier; 13 to 30 s | ≤ 20 (target) | 4.5 | 5.2 | 5.2 |
+| `goodput_pct` | up; 13 to 30 s | ≥ 85 (target) | 90.8 | 90.7 | 90.7 |
+| `voice_delivered_pct` |  | ≥ 99 (target) | 99.8 | 99.8 | 99.8 |
+| `voice_added_rtt_p99_ms` | 11 to 30 s | ≤ 20 (target) | 13.4 | 13.5 | 13.3 |
+
+### cross-traffic
+
+- seed 105: FAIL cross-traffic: payload_min_kbit is 4325, limit >= 4500 [bulk up 14..30 s; shop-6 (shops), 1 of 8 fail]
+- seed 2: PASS cross-traffic: 7 invariants and 4 checks hold
+- seed 3: PASS cross-traffic: 7 invariants and 4 checks hold
+
+| metric | filters | limit | seed 105 | seed 2 | seed 3 |
+| --- | --- | --- | --- | --- | --- |
+| `voice_added_rtt_p99_ms` | 14 to 30 s | ≤ 60 (target) | 54.7 | 54.4 | 56.2 |
+| `voice_delivered_pct` |  | ≥ 99 (brief) | 99.8 | 99.8 | 99.9 |
+| `payload_min_kbit` | bulk; up; 14 to 30 s | ≥ 4500 (target) | **4,325** | 6,393 | 4,649 |
+| `voice_added_rtt_p99_ms` | 36 to 40 s | ≤ 30 (target) | 5.3 | 3.8 | 5.5 |
+
+### real-lte
+
+- seed 106: FAIL real-lte: link_load_pct is 60.06, limit >= 65 [lte-only up; shop-0 (lte-only), 1 of 1 fail]
+- seed 2: FAIL real-lte: link_load_pct is 59.17, limit >= 65 [lte-only up; shop-0 (lte-only), 1 of 1 fail]
+- seed 3: FAIL real-lte: link_load_pct is 56.89, limit >= 65 [lte-only up; shop-0 (lte-only), 1 of 1 fail]
+
+| metric | filters | limit | seed 106 | seed 2 | seed 3 |
+| --- | --- | --- | --- | --- | --- |
+| `voice_added_rtt_p99_ms` |  | ≤ 30 (brief) | 22.0 | 21.9 | 20.3 |
+| `voice_delivered_pct` |  | ≥ 99 (brief) | 99.9 | 100.0 | 100.0 |
+| `link_load_pct` | lte-only; up | ≥ 65 (target) | **60.1** | **59.2** | **56.9** |
+| `goodput_pct` | lte-only; up | ≥ 59 (target) | **55.6** | **54.8** | **52.7** |
+| `goodput_pct` | with-fiber; up | ≥ 84 (target) | 90.3 | 90.2 | 90.3 |
+| `link_load_pct` | with-fiber; lte; up | ≥ 90 (target) | 93.2 | 93.1 | 93.2 |
+| `voice_added_rtt_p99_ms` | with-fiber | ≤ 5 (target) | **7.0** | **7.1** | **6.9** |
+
+### hub-faults
+
+- seed 107: PASS hub-faults: 7 invariants and 13 checks hold
+- seed 2: PASS hub-faults: 7 invariants and 13 checks hold
+- seed 3: PASS hub-faults: 7 invariants and 13 checks hold
+
+| metric | filters | limit | seed 107 | seed 2 | seed 3 |
+| --- | --- | --- | --- | --- | --- |
+| `stall_max_ms` | fiber, lte, satellite; payment, voice, video, bulk | ≤ 3000 (brief) | 2,092 | 2,506 | 1,420 |
+| `flow_resets` | fiber, lte, satellite | ≤ 0 (brief) | 0 | 0 | 0 |
+| `payments_failed` | fiber, lte, satellite | ≤ 0 (brief) | 0 | 0 | 0 |
+| `voice_added_rtt_p99_ms` | fiber, lte; 3 to 10 s; bystanders | ≤ 30 (brief) | 26.8 | 16.2 | 17.1 |
+| `backlog_max_kb` |  | ≤ 16000 (brief) | 3,012 | 2,983 | 3,464 |
+| `voice_added_rtt_p99_ms` | fiber, lte | ≤ 30 (brief) | 17.2 | 17.8 | 17.3 |
+| `voice_delivered_pct` | fiber, lte | ≥ 99 (brief) | 99.8 | 99.8 | 99.8 |
+| `goodput_pct` | fiber; up | ≥ 70 (brief) | 89.7 | 88.2 | 89.0 |
+| `link_mean_kbit` | cameras; lte; up; 7 to 18 s | ≥ 1000 (brief) | 1,628 | 1,643 | 1,689 |
+| `link_peak_kbit` | cameras; lte; up; 31 to 44 s | ≤ 200 (brief) | 137 | 21.3 | 138 |
+| `stall_max_ms` | fiber; payment, voice | ≤ 300 (target) | 192 | 193 | 201 |
+| `stall_max_ms` | lte; payment, voice | ≤ 700 (target) | 305 | 335 | 334 |
+| `policy_ack_max_ms` | 3 | ≤ 2500 (target) | 1,098 | 1,562 | 1,056 |
+
+### connector-faults
+
+- seed 108: PASS connector-faults: 7 invariants and 3 checks hold
+- seed 2: PASS connector-faults: 7 invariants and 3 checks hold
+- seed 3: PASS connector-faults: 7 invariants and 3 checks hold
+
+| metric | filters | limit | seed 108 | seed 2 | seed 3 |
+| --- | --- | --- | --- | --- | --- |
+| `voice_delivered_pct` | 23 to 30 s | ≥ 99 (brief) | 100 | 100 | 100 |
+| `flow_resets` | 0 to 18 s | ≤ 0 (brief) | 0 | 0 | 0 |
+| `stall_max_ms` | payment; 23 to 30 s | ≤ 300 (target) | 31.2 | 28.4 | 30.1 |
+
+### rough-network
+
+- seed 112: PASS rough-network: 7 invariants and 8 checks hold
+- seed 2: PASS rough-network: 7 invariants and 8 checks hold
+- seed 3: PASS rough-network: 7 invariants and 8 checks hold
+
+| metric | filters | limit | seed 112 | seed 2 | seed 3 |
+| --- | --- | --- | --- | --- | --- |
+| `flow_resets` |  | ≤ 0 (brief) | 0 | 0 | 0 |
+| `payments_failed` |  | ≤ 0 (brief) | 0 | 0 | 0 |
+| `backlog_max_kb` |  | ≤ 16000 (brief) | 11,693 | 11,644 | 11,948 |
+| `voice_unaccounted_pct` | 25 to 30 s | ≤ 1 (brief) | 0 | 0 | 0 |
+| `stall_max_ms` | payment, voice, video, bulk; 30 to 40 s | ≤ 3000 (brief) | 498 | 456 | 531 |
+| `voice_delivered_pct` | 0 to 25 s | ≥ 98 (brief) | 99.6 | 99.7 | 99.5 |
+| `stall_max_ms` | payment; 12 to 24 s | ≤ 400 (target) | 141 | 81.8 | 52.1 |
+| `goodput_pct` | up; 0 to 5 s | ≥ 78 (target) | 88.3 | 89.7 | 88.2 |
