@@ -35,3 +35,29 @@ run of it was void, with the emulator 6.4 ms late.
 47.4 ms on 16. The host was noisier in those runs (emulator 1.2 and 1.7 ms late at p99, against
 0.3 ms above), so the code may not explain the whole difference. The commits in between were not
 measured.
+
+## Against `eb6c0d7`
+
+Release builds of both commits ran alternately on an otherwise idle 32-core machine, in namespaces, at full length. The
+three values are the file's seed, 2 and 3. In the first round the host withheld CPU time, and `herding` and `hub-faults`
+were void for both commits; those values are in parentheses.
+
+| scenario | figure | baseline | `eb6c0d7` |
+| --- | --- | --- | --- |
+| `reference-shop` | verdict | fail, pass, fail | pass, pass, pass |
+| | voice, uploading shops (ms) | 4.8, 3.0, 46.9 | 3.1, 3.0, 3.7 |
+| | voice, worst shop, settled (ms) | 41.9, 29.2, 60.0 | 4.4, 4.3, 4.8 |
+| | goodput up (%) | 93.4, 93.4, 93.3 | 93.3, 93.3, 93.3 |
+| | Gbit/s per hub core | 0.68, 0.71, 0.76 | 0.74, 0.74, 0.77 |
+| `herding` | verdict | void, fail, fail | void, pass, pass |
+| | voice, worst shop (ms) | (93), 57, 47 | (37), 10.2, 9.7 |
+| `hub-faults` | verdict | void, pass, pass | void, pass, pass |
+| | stall of payments and voice on fiber (ms) | (289), 191, 191 | (228), 191, 191 |
+| | voice, worst shop (ms) | (90), 16.9, 18.7 | (34), 12.8, 12.4 |
+| `single-flow` | Gbit/s | 1.4, 2.2, 2.5 | 1.8, 3.5, 3.7 |
+| | voice (ms) | 42, 21, 25 | 73, 84, 36 |
+
+- On a quiet machine the baseline's uploading shops can be as fast as the new code's, so that gain is inside the baseline's
+  range. The gain is in the worst shop and in `herding`.
+- The hub-failure stall and the hub's CPU at light load did not change.
+- The faster single flow costs voice its 30 ms. It saturates a worker, and nothing yet keeps that worker's backlog short.
