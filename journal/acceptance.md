@@ -203,3 +203,9 @@ of short stream packets. Failures are bold.
 | `voice_delivered_pct` | 0 to 25 s | ≥ 98 (brief) | 99.6 | 99.7 | 99.5 |
 | `stall_max_ms` | payment; 12 to 24 s | ≤ 400 (target) | 141 | 81.8 | 52.1 |
 | `goodput_pct` | up; 0 to 5 s | ≥ 78 (target) | 88.3 | 89.7 | 88.2 |
+
+### failover-storm
+
+Only seed 109 was run, on all 32 cores of an otherwise idle machine. The harness was 1.90 ms late, so the
+run is valid, and it failed: 7 violations of invariant 4, a stall of 11.7 s, voice at 231 ms with 30%
+delivered, and 6% goodput in the worst shops. It had no reset, and the hubs' peak-to-mean load was 1.04.
