@@ -209,3 +209,12 @@ of short stream packets. Failures are bold.
 Only seed 109 was run, on all 32 cores of an otherwise idle machine. The harness was 1.90 ms late, so the
 run is valid, and it failed: 7 violations of invariant 4, a stall of 11.7 s, voice at 231 ms with 30%
 delivered, and 6% goodput in the worst shops. It had no reset, and the hubs' peak-to-mean load was 1.04.
+
+## The same binary on an idle machine
+
+The runs above shared the machine with each other. To separate that from the product, `stacked-queues`, `cross-traffic` and
+`real-lte` ran once more on the same three seeds with nothing else running. The failures above stand as measured.
+
+The first two passed on every seed, so their late datagrams came with the load on the host. `real-lte` reached its load
+and goodput, but voice on the shop with fiber still missed 5 ms, at 5.4 to 6.0 ms against 1.9 simulated. That gap was not
+investigated. The values are in [benchmarks.md](../docs/benchmarks.md#on-an-idle-machine).
