@@ -67,6 +67,10 @@ pub trait Gateway {
 ///
 /// Methods that take a closed or unknown [`FlowHandle`] do nothing.
 pub trait Edge: Gateway {
+    /// Makes video and bulk leave in bursts of `batch_time`, which saves CPU time and delays voice
+    /// by up to as much. It is zero at the start.
+    fn set_batch_time(&mut self, _batch_time: Duration) {}
+
     /// Opens a flow from a local application. Data can be written at once.
     fn open_flow(&mut self, now: Timestamp, request: FlowRequest) -> Result<FlowHandle, Refusal>;
 

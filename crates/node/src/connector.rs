@@ -102,6 +102,9 @@ impl Connector {
                 self.drops.record(cause);
             }
         })?;
+        if let Some(path) = leg.dialer.get_path_mut(0) {
+            path.set_onward_delay(self.sessions.backlog.get_signalled_delay());
+        }
         self.update_leg(now, index);
         Ok(())
     }
@@ -260,7 +263,7 @@ impl Gateway for Connector {
                 .map(|(_, peer)| peer.get_status(get_hub_name(peer)))
                 .collect(),
             classes: self.sessions.sum_counters(),
-            drops: self.drops,
+            drops: self.sessions.backlog.add_drops(self.drops),
             hub_switch_count: 0,
         }
     }

@@ -25,6 +25,7 @@ pub(crate) use self::drain::Drain;
 pub(crate) use self::interface::implement_edge;
 pub(crate) use self::peer::Peer;
 use crate::authorization::{FlowKey, make_path_rules};
+use crate::backlog::Backlog;
 use crate::inbox::Inbox;
 use crate::message::ShopProfile;
 use crate::work_queue::WorkQueue;
@@ -39,6 +40,8 @@ pub(crate) struct SessionTable<State> {
     pub(crate) peers: Slab<Peer<State>>,
     pub(crate) events: VecDeque<Event>,
     pub(crate) is_draining: bool,
+    pub(crate) batch_time: Duration,
+    pub(crate) backlog: Backlog,
     side: Side,
     name: String,
     credentials: Arc<Credentials>,
@@ -59,6 +62,8 @@ impl<State> SessionTable<State> {
             peers: Slab::new(),
             events: VecDeque::new(),
             is_draining: false,
+            batch_time: Duration::ZERO,
+            backlog: Backlog::default(),
             side,
             name: name.to_owned(),
             credentials: Arc::new(Credentials::new(side, key)),
@@ -113,6 +118,7 @@ impl<State> SessionTable<State> {
         tracing::info!(peer = peer.name, %reason, "session ended");
         peer.session.add_counters(&mut self.counters);
         self.indexes.remove(&peer.id);
+        self.backlog.remove_session(index);
     }
 
     /// Changes a session, handles its events and schedules it.
@@ -140,7 +146,8 @@ impl<State> SessionTable<State> {
         if matches!(class, Class::Payment | Class::Voice) {
             self.update(index, |peer| peer.session.handle_packet(now, path, class, payload.into()));
         } else if inbox.push(now, header, payload) {
-            self.update(index, |peer| peer.drain_inbox(now));
+            self.peers[index].drain_inbox(now, index, &mut self.backlog);
+            self.update(index, |_| ());
         } else {
             self.work_queue.set_timer(index, inbox.get_deadline());
         }
@@ -214,6 +221,9 @@ impl<State> SessionTable<State> {
         now: Timestamp,
         mut emit: impl FnMut(GatewayId, &State, InnerPacket<'_>),
     ) {
+        while let Some((index, (path, class, packet))) = self.backlog.pop(now) {
+            self.update(index, |peer| peer.session.handle_packet(now, path, class, packet));
+        }
         self.work_queue.expire_timers(now);
         while let Some(index) = self.work_queue.get_ready(0) {
             let Some(peer) = self.peers.get_mut(index) else {
@@ -221,21 +231,21 @@ impl<State> SessionTable<State> {
                 continue;
             };
             if peer.inbox.is_due(now) {
-                peer.drain_inbox(now);
+                peer.drain_inbox(now, index, &mut self.backlog);
             }
             if peer.needs_routes || now >= peer.selector.get_decision_time() {
                 peer.update_routes(now, &mut self.rng);
             }
-            let timeout = peer
-                .session
-                .advance(now, &mut self.buffer, |packet| emit(peer.id, &peer.state, packet));
+            let timeout = peer.session.advance(now, self.batch_time, &mut self.buffer, |packet| {
+                emit(peer.id, &peer.state, packet)
+            });
             self.work_queue.complete_first(timeout.min(peer.inbox.get_deadline()));
             self.handle_events(index);
         }
     }
 
     pub(crate) fn poll_timeout(&self) -> Timestamp {
-        self.work_queue.poll_timeout()
+        if self.backlog.is_empty() { self.work_queue.poll_timeout() } else { Timestamp::ZERO }
     }
 
     pub(crate) fn sum_counters(&self) -> [ClassCounters; 4] {

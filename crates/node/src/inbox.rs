@@ -5,9 +5,10 @@
 
 use std::time::Duration;
 
-use bytes::BytesMut;
+use nestgate_wire::Timestamp;
 use nestgate_wire::frame::{MAX_CONTROL_PACKET, RelayHeader};
-use nestgate_wire::{Class, Timestamp};
+
+use crate::backlog::Packet;
 
 /// The longest wait of a packet: a video frame of 10 KB at 5 Mbit/s. QUIC counts it as round-trip time.
 const MAX_WAIT: Duration = Duration::from_millis(16);
@@ -17,7 +18,7 @@ const MAX_PACKETS: usize = 44;
 /// Video and bulk packets in their order of arrival.
 #[derive(Default)]
 pub(crate) struct Inbox {
-    packets: Vec<(usize, Class, BytesMut)>,
+    packets: Vec<Packet>,
     first_arrival: Timestamp,
 }
 
@@ -44,14 +45,14 @@ impl Inbox {
     }
 
     /// Removes every packet, with its path and class.
-    pub(crate) fn drain(&mut self) -> impl Iterator<Item = (usize, Class, BytesMut)> {
+    pub(crate) fn drain(&mut self) -> impl ExactSizeIterator<Item = Packet> {
         self.packets.drain(..)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use nestgate_wire::GatewayId;
+    use nestgate_wire::{Class, GatewayId};
 
     use super::*;
 

@@ -5,6 +5,7 @@
 
 mod api;
 mod authorization;
+mod backlog;
 mod connector;
 mod dialer;
 mod edge;

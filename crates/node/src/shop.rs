@@ -237,6 +237,9 @@ impl Shop {
             };
             result.unwrap_or_else(|cause| self.drops.record(cause));
         })?;
+        if let Some(path) = link.dialer.get_path_mut(source.socket) {
+            path.set_onward_delay(self.sessions.backlog.get_signalled_delay());
+        }
         let remote_tunnel_id = link
             .dialer
             .tunnel
@@ -378,7 +381,7 @@ impl Gateway for Shop {
                 .map(|(_, peer)| peer.get_status(active_name.clone()))
                 .collect(),
             classes: self.sessions.sum_counters(),
-            drops: self.drops,
+            drops: self.sessions.backlog.add_drops(self.drops),
             hub_switch_count: self.attachment.map_or(0, |attachment| attachment.counter.into()),
         }
     }

@@ -19,6 +19,7 @@ mod routed;
 mod scheduler;
 mod send_buffer;
 mod session;
+mod shallow_buffer;
 mod stream;
 mod subflow;
 mod subflow_set;

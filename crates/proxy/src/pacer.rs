@@ -5,22 +5,17 @@ use std::time::Duration;
 
 use nestgate_wire::Timestamp;
 
+use crate::shallow_buffer::ShallowBuffer;
+
 /// An idle sender keeps this much time's credit.
 const MAX_CREDIT_TIME: f64 = 0.001;
-/// A sender whose timer is often late keeps up to this much, so that a busy host loses no rate and sends larger
-/// bursts instead.
-const MAX_LATE_CREDIT_TIME: f64 = 0.006;
-/// On a busy host, a wake-up costs more than the packets of a burst. So a burst lasts this many times
-/// the timer's average lateness above that of an idle host, up to `MAX_LATE_CREDIT_TIME`.
-const BURST_PER_LATENESS: f64 = 8.0;
-const IDLE_LATENESS: f64 = 0.000_15;
+/// The batch time makes a burst no longer than this: 16 packets. Longer ones save little CPU time.
+const MAX_BATCH_BYTES: f64 = 24_000.0;
 /// Payments and voice never wait for elastic traffic, so they can overdraw the credit. Elastic
 /// traffic repays at most this much.
 const MAX_DEBT: f64 = 80_000.0;
 /// The burst of payments, and that of voice, which leaves without pacing.
 const PRIORITY_BURST: f64 = 16_000.0;
-/// A packet from this size can fill a shallow buffer. Voice packets are smaller.
-const LARGE_PACKET: usize = 600;
 /// Elastic traffic may send one packet after this long without one, also if voice takes the whole
 /// rate. That is 24 kbit/s.
 const MAX_ELASTIC_GAP: Duration = Duration::from_millis(500);
@@ -64,16 +59,11 @@ pub(crate) struct Pacer {
     allowance: Allowance,
     credit: f64,
     priority_credits: [f64; 2],
-    /// On a shallow link: when the latest large packet has left the buffer.
-    pub(crate) busy_until: Timestamp,
-    /// On a shallow link: when the standing queue of elastic traffic has left too.
-    empty_at: Timestamp,
-    /// Elastic traffic waits until then, so that a waiting payment finds the buffer empty.
-    yield_until: Timestamp,
+    pub(crate) shallow: ShallowBuffer,
     /// Whether traffic is waiting for this pacer.
     pub(crate) has_backlog: bool,
-    /// The average time by which the timer is late.
-    lateness: f64,
+    /// See [`Session::advance`](crate::Session::advance).
+    pub(crate) batch_time: f64,
     /// Whether the latest packet filled the window.
     is_window_full: bool,
     elastic_sent_at: Timestamp,
@@ -96,13 +86,14 @@ impl Pacer {
         let paused = (now.min(pause.1) - self.totals.at.max(pause.0)).as_secs_f64();
         let was_waiting_for_timer = self.has_backlog && self.credit < 0.0 && !self.is_window_full;
         let credit = self.credit + rate * (elapsed - paused);
-        if was_waiting_for_timer && credit >= 0.0 {
-            let lateness = (credit / rate).min(MAX_LATE_CREDIT_TIME);
-            self.lateness += (lateness.min(2.0 * self.lateness + 0.0005) - self.lateness) / 16.0;
+        if elapsed > 0.0 {
             // One stall of an idle host earns no burst, which would queue the voice behind it.
-            self.credit = lateness.min(self.get_busy_burst_time().max(MAX_CREDIT_TIME)) * rate;
-        } else if elapsed > 0.0 {
-            self.credit = credit.min(rate * MAX_CREDIT_TIME);
+            let credit_time = if was_waiting_for_timer {
+                2.0 * self.batch_time
+            } else {
+                self.get_burst_interval()
+            };
+            self.credit = credit.min(rate * credit_time.max(MAX_CREDIT_TIME));
         }
         self.priority_credits = self
             .priority_credits
@@ -116,19 +107,13 @@ impl Pacer {
     /// The number of elastic packets of `packet_size` that may leave now.
     pub(crate) fn get_burst(&self, packet_size: usize) -> usize {
         let room = self.get_window_room();
-        if self.totals.at < self.yield_until || self.credit < 0.0 || room <= 0.0 {
+        if self.totals.at < self.shallow.get_elastic_send_time() || self.credit < 0.0 || room <= 0.0
+        {
             return usize::from(self.totals.at >= self.elastic_sent_at + MAX_ELASTIC_GAP);
         }
         let Allowance { rate, burst_time, .. } = self.allowance;
-
-        let bytes =
-            (self.credit + rate * burst_time).max(rate * self.get_busy_burst_time()).min(room);
+        let bytes = (self.credit + rate * burst_time).min(room);
         (bytes as usize / packet_size).max(1)
-    }
-
-    /// The time by which a late timer makes bursts longer than the allowance says.
-    pub(crate) fn get_burst_excess(&self) -> f64 {
-        (self.get_busy_burst_time() - self.allowance.burst_time).max(self.lateness)
     }
 
     /// When elastic traffic may leave, unless feedback allows it earlier.
@@ -145,8 +130,11 @@ impl Pacer {
         if self.get_window_room() <= 0.0 {
             return Timestamp::MAX;
         }
-        let send_at =
-            self.get_repayment_time(self.credit, self.allowance.rate).max(self.yield_until);
+        let batch_at = self.elastic_sent_at + Duration::from_secs_f64(self.get_burst_interval());
+        let send_at = self
+            .get_repayment_time(self.credit, self.allowance.rate)
+            .max(self.shallow.get_elastic_send_time())
+            .max(batch_at);
         let (start, end) = self.allowance.pause;
         if self.credit < 0.0 && send_at > start {
             send_at + (end - start.max(self.totals.at))
@@ -160,21 +148,14 @@ impl Pacer {
         let credit = self.priority_credits[traffic as usize];
         let send_at = self.get_repayment_time(credit, self.allowance.priority_rate);
         match traffic {
-            PriorityTraffic::Payments => send_at.max(self.empty_at),
+            PriorityTraffic::Payments => send_at.max(self.shallow.get_payment_send_time()),
             PriorityTraffic::Voice => send_at,
         }
     }
 
-    /// Records that payments or voice wait for their send time.
-    pub(crate) fn yield_to_priority(&mut self) {
-        self.yield_until = self.empty_at;
-    }
-
     pub(crate) fn charge_priority(&mut self, traffic: PriorityTraffic, bytes: usize) {
         self.priority_credits[traffic as usize] -= bytes as f64;
-        if bytes >= LARGE_PACKET {
-            self.empty_at = self.busy_until;
-        }
+        self.shallow.record_priority_packet(bytes);
     }
 
     /// Records a packet of any class.
@@ -183,10 +164,8 @@ impl Pacer {
         self.credit = (self.credit - bytes as f64).max(-max_debt);
         self.totals.sent_bytes += bytes as f64;
         self.is_window_full = self.get_window_room() <= 0.0;
-        if self.allowance.is_shallow && bytes >= LARGE_PACKET {
-            self.busy_until =
-                self.get_repayment_time(-(bytes as f64), self.allowance.priority_rate);
-            self.empty_at = self.busy_until + (self.busy_until - self.totals.at);
+        if self.allowance.is_shallow {
+            self.shallow.record_packet(self.totals.at, bytes, self.allowance.priority_rate);
         }
         let is_full = self.history.len() == MAX_HISTORY;
         match self.history.back_mut() {
@@ -214,8 +193,9 @@ impl Pacer {
         }
     }
 
-    fn get_busy_burst_time(&self) -> f64 {
-        (BURST_PER_LATENESS * (self.lateness - IDLE_LATENESS)).min(MAX_LATE_CREDIT_TIME)
+    /// The least time between two bursts that the timer starts.
+    fn get_burst_interval(&self) -> f64 {
+        self.batch_time.min(MAX_BATCH_BYTES / self.allowance.rate)
     }
 
     fn get_window_room(&self) -> f64 {
@@ -267,8 +247,8 @@ mod tests {
     }
 
     /// Runs a backlogged sender of 1,000 packets a second for 2 s. Returns its packets and its bursts.
-    fn count_packets_and_bursts(lateness: Duration) -> (usize, usize) {
-        let mut pacer = Pacer { has_backlog: true, ..Pacer::default() };
+    fn count_packets_and_bursts(batch_time: f64, lateness: Duration) -> (usize, usize) {
+        let mut pacer = Pacer { has_backlog: true, batch_time, ..Pacer::default() };
         let mut now = Timestamp::ZERO;
         let allowance = Allowance { rate: 1.5e6, window: 1e9, ..Allowance::default() };
         pacer.set_allowance(now, allowance);
@@ -287,10 +267,12 @@ mod tests {
     }
 
     #[test]
-    fn late_timer_lengthens_bursts_and_keeps_the_rate() {
-        for (lateness_micros, expected_bursts) in [(0, 1990..2010), (2000, 300..400)] {
+    fn batch_time_lengthens_bursts_and_keeps_the_rate() {
+        for (batch_time, lateness_micros, expected_bursts) in
+            [(0.0, 0, 1990..2010), (0.004, 0, 495..505), (0.004, 1000, 395..405)]
+        {
             let (packet_count, burst_count) =
-                count_packets_and_bursts(Duration::from_micros(lateness_micros));
+                count_packets_and_bursts(batch_time, Duration::from_micros(lateness_micros));
             assert!((1990..2010).contains(&packet_count), "{packet_count} packets");
             assert!(expected_bursts.contains(&burst_count), "{burst_count} bursts");
         }

@@ -100,6 +100,7 @@ impl Content {
 /// One turn of sending for one session.
 pub(crate) struct Scheduler<'a, Emit> {
     pub(crate) now: Timestamp,
+    pub(crate) batch_time: f64,
     pub(crate) routes: &'a Routes,
     pub(crate) paths: &'a mut [PathSender; MAX_PATHS],
     pub(crate) subflows: &'a mut SubflowSet,
@@ -139,6 +140,7 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
             if !self.subflows.has_subflows(path) {
                 continue;
             }
+            self.paths[path].pacer.batch_time = self.batch_time;
             self.paths[path].pacer.refill(self.now);
             let has_priority_backlog = self.send_priority_traffic(path);
             let has_elastic_backlog = self.send_elastic_traffic(path);
@@ -164,7 +166,7 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
                 let send_at = self.paths[path].pacer.get_priority_send_time(traffic);
                 if send_at > self.now {
                     self.timeout = self.timeout.min(send_at);
-                    self.paths[path].pacer.yield_to_priority();
+                    self.paths[path].pacer.shallow.yield_to_priority();
                     has_backlog = true;
                     break;
                 }
@@ -174,7 +176,7 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
             }
         }
         // What is left may be a retransmission, which must not meet a full buffer again.
-        let busy_until = self.paths[path].pacer.busy_until;
+        let busy_until = self.paths[path].pacer.shallow.get_busy_end();
         if busy_until > self.now {
             self.timeout = self.timeout.min(busy_until);
         } else {

@@ -160,7 +160,9 @@ impl Session {
             if has_resumed { Duration::ZERO } else { Duration::from_secs_f32(signal.feedback_age) };
         let backlog = pacer.record_reported(now - age);
         // The outer layer takes twice the spread of the delay for jitter, and bursts add to the spread.
-        signal.jitter = (signal.jitter - 2.0 * pacer.get_burst_excess() as f32).max(0.0);
+        let batch_time = pacer.batch_time as f32;
+        signal.jitter = (signal.jitter - 2.0 * batch_time).max(0.0);
+        signal.peak_queue_delay = (signal.peak_queue_delay - batch_time).max(signal.queue_delay);
         let _span = tracing::trace_span!("path", path).entered();
         controller.handle_signal(now, signal, backlog, total_rate);
         pacer.set_allowance(now, controller.get_allowance(now));
@@ -319,10 +321,11 @@ impl Session {
     }
 
     /// Runs timers, passes the packets that may leave to `emit`, and returns when to call again.
-    /// `buffer` is scratch space.
+    /// `buffer` is scratch space. To save CPU time, video and bulk leave in bursts of `batch_time`.
     pub fn advance(
         &mut self,
         now: Timestamp,
+        batch_time: Duration,
         buffer: &mut Vec<u8>,
         emit: impl FnMut(InnerPacket<'_>),
     ) -> Timestamp {
@@ -342,6 +345,7 @@ impl Session {
             self.send_report(now).min(self.maintenance_at).min(self.datagrams.poll_timeout());
         let scheduler = Scheduler {
             now,
+            batch_time: batch_time.as_secs_f64(),
             routes: &self.adjusted_routes,
             paths: &mut self.paths,
             subflows: &mut self.subflows,

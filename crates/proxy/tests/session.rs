@@ -80,7 +80,7 @@ impl Pair {
                     session.handle_signal(now, path, make_signal(2 * delay));
                 }
                 self.read_lengths[end] += read_streams(session);
-                session.advance(now, &mut Vec::new(), |packet| {
+                session.advance(now, Duration::ZERO, &mut Vec::new(), |packet| {
                     self.packet_count += 1;
                     if !is_dropped(end, &packet) {
                         self.in_flight.insert(

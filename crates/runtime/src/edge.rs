@@ -30,6 +30,7 @@ use self::stream::{Streams, configure_stream_socket};
 use self::tun::TunDevice;
 use crate::clock::get_time;
 use crate::config::{ForwardConfig, InterceptConfig};
+use crate::cycle::Cycle;
 use crate::event_log::EventLog;
 use crate::intercept::{BYPASS_MARK, ProxyPorts, TUN_NAME_PREFIX, WorkerTarget};
 use crate::socket::{ReceiveBatch, create_socket, get_unspecified, set_option, set_transparent};
@@ -226,10 +227,11 @@ impl<G: Edge> Applications<G> for EdgeSockets {
         }
     }
 
-    fn serve_sockets(&mut self, edge: &mut G, batch: &mut ReceiveBatch, is_loaded: bool) {
+    fn serve_sockets(&mut self, edge: &mut G, batch: &mut ReceiveBatch, cycle: &Cycle) {
+        edge.set_batch_time(cycle.get_batch_time());
         self.datagrams.serve(edge, &self.raw, batch);
         self.listeners.serve(edge, &self.registry, &mut self.streams);
-        self.streams.serve(edge, is_loaded);
+        self.streams.serve(edge, cycle.is_loaded());
         if let Some(tun) = &mut self.tun {
             tun.read_packets(edge, &self.raw);
         }

@@ -21,11 +21,6 @@ use crate::usage::UsageFile;
 use crate::worker::EventLoop;
 use crate::xdp_endpoint::XdpEndpoint;
 
-/// Messages per `recvmmsg` call on a shop. Each has a 64 KiB buffer.
-const SHOP_BATCH_SIZE: usize = 8;
-/// Messages per `recvmmsg` call on a hub or a connector.
-const SERVER_BATCH_SIZE: usize = 32;
-
 /// Runs a shop.
 pub fn run_shop<G: Edge>(
     config: &ShopConfig,
@@ -76,7 +71,7 @@ pub fn run_hub<G: Gateway>(
             ..Binding::default()
         };
         let context = || format!("cannot listen on {address}, UDP port {}", binding.port);
-        let mut event_loop = EventLoop::new(std::slice::from_ref(&binding), SERVER_BATCH_SIZE)?;
+        let mut event_loop = EventLoop::new(std::slice::from_ref(&binding), Role::Hub)?;
         event_loop.listen(address).with_context(context)?;
         if address.is_ipv6() && address.is_unspecified() {
             event_loop.listen(Ipv4Addr::UNSPECIFIED.into()).with_context(context)?;
@@ -132,10 +127,9 @@ impl EdgeConfig<'_> {
     ) -> anyhow::Result<Vec<(EventLoop, EdgeSockets)>> {
         let Self { role, intercept, forwards, worker_count, .. } = self;
         self.bindings.iter_mut().for_each(|binding| binding.mark = intercept.map(|_| BYPASS_MARK));
-        let batch_size = if role == Role::Shop { SHOP_BATCH_SIZE } else { SERVER_BATCH_SIZE };
         let mut workers = Vec::new();
         for worker_index in 0..worker_count {
-            let event_loop = EventLoop::new(&self.bindings, batch_size)?;
+            let event_loop = EventLoop::new(&self.bindings, role)?;
             let log = supervisor.log.clone();
             let meters = self.bindings.iter().filter_map(|binding| binding.meter.clone()).collect();
             let settings =

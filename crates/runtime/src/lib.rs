@@ -3,6 +3,7 @@
 pub mod admin;
 mod clock;
 pub mod config;
+mod contention;
 mod cycle;
 pub mod deployment;
 pub mod doctor;

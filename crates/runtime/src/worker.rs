@@ -8,7 +8,7 @@ use std::time::Duration;
 use mio::{Events, Poll, Registry, Token, Waker};
 use nestgate_node::{Event, Gateway, Status, StoreEvent};
 use nestgate_policy::Roster;
-use nestgate_wire::Timestamp;
+use nestgate_wire::{Role, Timestamp};
 
 use crate::clock::{Timer, get_time};
 use crate::cycle::Cycle;
@@ -21,6 +21,10 @@ use crate::xdp_endpoint::XdpEndpoint;
 const TICK_INTERVAL: Duration = Duration::from_secs(1);
 /// The most readiness events that one iteration takes from epoll.
 const EVENT_CAPACITY: usize = 256;
+/// Messages per `recvmmsg` call on a shop. Each has a 64 KiB buffer.
+const SHOP_BATCH_SIZE: usize = 8;
+/// Messages per `recvmmsg` call on a hub or a connector.
+const SERVER_BATCH_SIZE: usize = 32;
 
 /// What an epoll token refers to. The payload is an index.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -72,7 +76,7 @@ pub(crate) trait Applications<G> {
     fn set_ready(&mut self, _source: Source, _event: &mio::event::Event) {}
 
     /// Moves a bounded amount of data between the ready sockets and `gateway`.
-    fn serve_sockets(&mut self, _gateway: &mut G, _batch: &mut ReceiveBatch, _is_loaded: bool) {}
+    fn serve_sockets(&mut self, _gateway: &mut G, _batch: &mut ReceiveBatch, _cycle: &Cycle) {}
 
     /// Acts on `event`, and returns it if it concerns the whole process.
     fn handle_event(&mut self, _gateway: &mut G, event: Event) -> Option<Event> {
@@ -139,15 +143,15 @@ pub(crate) struct EventLoop {
 }
 
 impl EventLoop {
-    /// `batch_size` is the most messages that one iteration reads from each UDP socket.
-    pub(crate) fn new(bindings: &[Binding], batch_size: usize) -> io::Result<Self> {
+    pub(crate) fn new(bindings: &[Binding], role: Role) -> io::Result<Self> {
+        let batch_size = if role == Role::Shop { SHOP_BATCH_SIZE } else { SERVER_BATCH_SIZE };
         let poll = Poll::new()?;
         let waker = Arc::new(Waker::new(poll.registry(), Source::Wakeup.into())?);
         let (sender, commands) = mpsc::channel();
         Ok(Self {
             timer: Timer::new(poll.registry(), Source::Wakeup.into())?,
             poll,
-            cycle: Cycle::new(get_time()),
+            cycle: Cycle::new(get_time(), role),
             tunnels: TunnelSockets::new(bindings),
             batch: ReceiveBatch::new(batch_size),
             commands,
@@ -197,7 +201,7 @@ impl EventLoop {
             self.tunnels.receive(gateway, &mut self.batch);
             // Datagrams reach their applications before any stream is served.
             handle_events(gateway, applications, store, &mut notify);
-            applications.serve_sockets(gateway, &mut self.batch, self.cycle.is_loaded());
+            applications.serve_sockets(gateway, &mut self.batch, &self.cycle);
             if get_time() >= next_tick {
                 next_tick = get_time() + TICK_INTERVAL;
                 self.tunnels.check_interfaces();
@@ -258,7 +262,7 @@ impl EventLoop {
             }
             timeout = Some(Duration::ZERO);
         }
-        self.cycle.start(get_time(), if is_busy { Timestamp::MAX } else { deadline });
+        self.cycle.start(get_time());
         Ok(())
     }
 }

@@ -30,6 +30,8 @@ pub(crate) struct FeedbackCollector {
     sent_at: Timestamp,
     /// The queue delay that packets meet after this end, in microseconds.
     pub(crate) onward_delay: u32,
+    /// The onward delay in the latest feedback, and the arrival time that it was added to.
+    reported_onward: (u32, u32),
 }
 
 impl FeedbackCollector {
@@ -105,16 +107,26 @@ impl FeedbackCollector {
     }
 
     pub(crate) fn take_feedback(&mut self, now: Timestamp) -> Feedback {
-        let relative = |delay: u32| {
-            delay.wrapping_add(self.onward_delay).wrapping_sub(self.report.delay) as i32
-        };
+        // Packets count as received when they leave the onward queue, so that the sender measures
+        // the bottleneck's rate. That time advances at a quarter of the real speed or more.
+        let Feedback { delay, received_at, .. } = self.report;
+        let max_fall = received_at.wrapping_sub(self.reported_onward.1) / 4 * 3;
+        let onward = self.onward_delay.max(self.reported_onward.0.saturating_sub(max_fall));
+        let relative = |other: u32| other.wrapping_sub(delay) as i32;
         let [small_delays, large_delays] = self
             .delays
             .map(|delays| delays.map(|(least, greatest)| (relative(least), relative(greatest))));
-        let feedback = Feedback { small_delays, large_delays, ..self.report };
+        let feedback = Feedback {
+            small_delays,
+            large_delays,
+            delay: delay.wrapping_add(onward),
+            received_at: received_at.wrapping_add(onward),
+            ..self.report
+        };
         *self = Self {
             report: Feedback { max_size: 0, ..self.report },
             sent_at: now,
+            reported_onward: (onward, received_at),
             busy_wait: self.busy_wait,
             ..Self::default()
         };

@@ -117,6 +117,10 @@ macro_rules! implement_edge {
                     self.sessions.send_ip_packet(now, index, &key, packet)
                 }
 
+                fn set_batch_time(&mut self, batch_time: std::time::Duration) {
+                    self.sessions.batch_time = batch_time;
+                }
+
                 fn get_flow_records(&self) -> Vec<FlowRecord> {
                     self.sessions.get_flow_records()
                 }

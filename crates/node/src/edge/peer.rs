@@ -8,6 +8,7 @@ use nestgate_wire::{
 use rand::rngs::StdRng;
 use rustc_hash::FxHashMap;
 
+use crate::backlog::Backlog;
 use crate::inbox::Inbox;
 use crate::message::{ShopProfile, Uplink};
 use crate::{FlowHandle, FlowRecord, SessionStatus};
@@ -58,9 +59,15 @@ impl<State> Peer<State> {
         }
     }
 
-    pub(super) fn drain_inbox(&mut self, now: Timestamp) {
-        for (path, class, packet) in self.inbox.drain() {
-            self.session.handle_packet(now, path, class, packet);
+    /// Passes the inbox to the session, or to `backlog` if the worker has no CPU time for it.
+    pub(super) fn drain_inbox(&mut self, now: Timestamp, index: usize, backlog: &mut Backlog) {
+        let packets = self.inbox.drain();
+        if backlog.try_bypass(packets.len()) {
+            for (path, class, packet) in packets {
+                self.session.handle_packet(now, path, class, packet);
+            }
+        } else {
+            packets.for_each(|packet| backlog.push(index, packet));
         }
     }
 
