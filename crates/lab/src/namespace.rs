@@ -21,6 +21,7 @@ mod run;
 mod sandbox;
 mod scheduling;
 mod session;
+mod shard_map;
 mod stack;
 mod store;
 mod system;

@@ -20,11 +20,16 @@ pub struct Histogram {
 impl Histogram {
     /// Counts one duration.
     pub fn record(&mut self, duration: Duration) {
+        self.record_many(duration, 1);
+    }
+
+    /// Counts a duration `count` times.
+    pub fn record_many(&mut self, duration: Duration, count: u64) {
         let nanos = u64::try_from(duration.as_nanos()).unwrap_or(u64::MAX);
         let units = nanos.div_ceil(UNIT_NANOS);
         let shift = (units | 1).ilog2().saturating_sub(PRECISION_BITS);
         let bucket = (u64::from(shift) << PRECISION_BITS) + (units >> shift);
-        self.add_count(bucket as u16, 1);
+        self.add_count(bucket as u16, count);
     }
 
     /// Adds the counts of `other`.

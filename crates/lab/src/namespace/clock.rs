@@ -1,10 +1,14 @@
 //! The reference clock of a run.
 
+use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::Duration;
 
 use nestgate_wire::Timestamp;
 use nix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
+
+/// Three clock readings that take longer were interrupted, even without the vDSO.
+const MAX_READING_NS: i64 = 20_000;
 
 /// Converts this machine's clocks to the reference clock, whose origin is the start of warm-up.
 /// Earlier times convert to the origin.
@@ -35,10 +39,8 @@ impl ReferenceClock {
 
     /// Converts a kernel receive timestamp of the last moments. The result is not in the future.
     pub(super) fn convert_wall_time(&self, wall_time_ns: i64) -> Timestamp {
-        // In this order, preemption between the two readings cannot make the result earlier than
-        // the packet's arrival.
-        let age_ns = read_clock_ns(ClockId::CLOCK_REALTIME) - wall_time_ns;
-        self.convert_monotonic_time(read_monotonic_time_ns() - age_ns.max(0))
+        let (now_ns, offset_ns) = read_wall_clock_offset_ns();
+        self.convert_monotonic_time((wall_time_ns - offset_ns).min(now_ns))
     }
 
     /// Returns how long it is until `time`.
@@ -50,6 +52,27 @@ impl ReferenceClock {
 
 pub(super) fn read_monotonic_time_ns() -> i64 {
     read_clock_ns(ClockId::CLOCK_MONOTONIC)
+}
+
+/// Returns the monotonic time, and the wall clock minus it. The kernel slews both clocks alike, so
+/// the offset changes only at a step. It is kept until then, because an offset that varied with
+/// preemption between the two readings would swap packets that are microseconds apart.
+fn read_wall_clock_offset_ns() -> (i64, i64) {
+    static OFFSET_NS: AtomicI64 = AtomicI64::new(0);
+    loop {
+        let before_ns = read_monotonic_time_ns();
+        let wall_time_ns = read_clock_ns(ClockId::CLOCK_REALTIME);
+        let after_ns = read_monotonic_time_ns();
+        let offset_ns = OFFSET_NS.load(Ordering::Relaxed);
+        if (before_ns..=after_ns + MAX_READING_NS).contains(&(wall_time_ns - offset_ns)) {
+            return (after_ns, offset_ns);
+        }
+        if after_ns - before_ns <= MAX_READING_NS {
+            // This bound makes no converted time earlier than the true one.
+            OFFSET_NS.store(wall_time_ns - after_ns, Ordering::Relaxed);
+            return (after_ns, wall_time_ns - after_ns);
+        }
+    }
 }
 
 fn read_clock_ns(clock: ClockId) -> i64 {

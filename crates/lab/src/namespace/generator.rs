@@ -18,10 +18,11 @@ use nestgate_wire::Role;
 use serde::{Deserialize, Serialize};
 
 pub use self::event_loop::run_generator;
+use super::RecordSender;
 use super::channel::{read_message, write_message};
 use super::clock::ReferenceClock;
 use super::network::Network;
-use super::{RecordSender, scheduling};
+use super::scheduling::{CoreLayout, ThreadPolicy};
 use crate::history::{Host, Record};
 use crate::scenario::Plan;
 
@@ -38,7 +39,7 @@ struct Job {
     scenario_text: String,
     scenario_path: PathBuf,
     hosts: Vec<HostJob>,
-    profile: scheduling::Profile,
+    policy: ThreadPolicy,
 }
 
 /// The applications of one host in one generator.
@@ -81,19 +82,22 @@ impl Generators {
     /// Starts the processes, and returns when their sockets listen.
     pub(super) fn start(
         plan: &Plan,
+        cores: &CoreLayout,
         network: &Network,
         records: &RecordSender,
     ) -> anyhow::Result<Self> {
         let scenario_text = plan.scenario.to_toml();
-        let processes = super::netns::map_in_parallel(&assign_hosts(plan, network), |hosts| {
-            let job = Job {
-                scenario_text: scenario_text.clone(),
-                scenario_path: plan.scenario.path.clone(),
-                hosts: hosts.clone(),
-                profile: scheduling::get_profile(),
-            };
-            GeneratorProcess::start(&job, records.clone()).context("cannot start a generator")
-        })?;
+        let processes =
+            super::netns::map_in_parallel(&assign_hosts(plan, cores, network), |hosts| {
+                let shop = if let Host::Shop(shop) = hosts[0].host { Some(shop) } else { None };
+                let job = Job {
+                    scenario_text: scenario_text.clone(),
+                    scenario_path: plan.scenario.path.clone(),
+                    hosts: hosts.clone(),
+                    policy: cores.get_generator_policy(shop),
+                };
+                GeneratorProcess::start(&job, records.clone()).context("cannot start a generator")
+            })?;
         Ok(Self { processes })
     }
 
@@ -143,7 +147,7 @@ impl GeneratorProcess {
 }
 
 /// Distributes the hosts over processes. Shops share processes, and a connector has several.
-fn assign_hosts(plan: &Plan, network: &Network) -> Vec<Vec<HostJob>> {
+fn assign_hosts(plan: &Plan, cores: &CoreLayout, network: &Network) -> Vec<Vec<HostJob>> {
     let list_hosts = |role| {
         let nodes = network.nodes.iter().filter(move |(gateway, _)| gateway.role == role);
         nodes.map(|(gateway, node)| (gateway.index, node.get_application_namespace().get_path()))
@@ -154,13 +158,25 @@ fn assign_hosts(plan: &Plan, network: &Network) -> Vec<Vec<HostJob>> {
             .max(flow_count.div_ceil(MAX_FLOWS_PER_PROCESS))
             .max(1)
     };
-    let core_count = scheduling::get_core_count();
-    let flow_count = list_hosts(Role::Shop).map(|(shop, _)| plan.shops[shop].flows.len()).sum();
-    let mut jobs = vec![Vec::new(); count_processes(flow_count, core_count)];
-    for (position, (shop, namespace_path)) in list_hosts(Role::Shop).enumerate() {
-        let index = position % jobs.len();
-        jobs[index].push(HostJob { host: Host::Shop(shop), namespace_path, shard: (0, 1) });
+    let core_count = cores.get_shared_core_count();
+    let flow_count: usize =
+        list_hosts(Role::Shop).map(|(shop, _)| plan.shops[shop].flows.len()).sum();
+    // All shops of one process must be on the same core.
+    let mut groups = vec![Vec::new(); cores.get_shop_core_count().max(1)];
+    for (shop, namespace_path) in list_hosts(Role::Shop) {
+        let group = cores.get_shop_shard(shop) % groups.len();
+        groups[group].push(HostJob { host: Host::Shop(shop), namespace_path, shard: (0, 1) });
     }
+    let cores_per_group = if cores.get_shop_core_count() > 0 { 1 } else { core_count };
+    let process_count = count_processes(flow_count / groups.len(), cores_per_group);
+    let mut jobs = Vec::new();
+    for (group, first) in
+        groups.iter().flat_map(|group| (0..process_count).map(move |first| (group, first)))
+    {
+        jobs.push(Vec::from_iter(group.iter().skip(first).step_by(process_count).cloned()));
+    }
+    // Beside pinned shops, the connectors' generators have the other cores to themselves.
+    let core_count = if cores.get_shop_core_count() > 0 { 2 * core_count } else { core_count };
     let cores_per_connector = core_count / list_hosts(Role::Connector).count().max(1);
     // When connectors fail, the others take their flows.
     let flow_count = plan.flows.len().min(2 * plan.flows.len() / plan.connector_count);

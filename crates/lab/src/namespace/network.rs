@@ -13,13 +13,13 @@ use std::collections::BTreeMap;
 use std::net::Ipv4Addr;
 use std::sync::Arc;
 
-use nestgate_wire::{MAX_PATHS, Role};
+use nestgate_wire::Role;
 use tracing::debug;
 
 use super::netns::{NetworkNamespace, map_in_parallel};
 use crate::history::GatewayIndex;
 use crate::scenario::Plan;
-use crate::topology::{self, APPLICATION_ADDRESS, AddressOwner, UPLINK_PREFIX};
+use crate::topology::{self, APPLICATION_ADDRESS, AddressOwner, SHOP_INDEX_MASK, UPLINK_PREFIX};
 
 /// The MAC address of every interface in a node.
 pub(super) const NODE_MAC: [u8; 6] = [2, 0, 0, 0, 0, 1];
@@ -35,6 +35,8 @@ const DATACENTER_ROUTER: Ipv4Addr = Ipv4Addr::new(198, 19, 255, 254);
 const FIRST_HUB_INTERFACE: usize = 256;
 const FIRST_CONNECTOR_INTERFACE: usize = 512;
 const FIRST_UPLINK_INTERFACE: usize = 768;
+/// Shops have consecutive indices, because the kernel hashes an index by its lowest byte.
+const MAX_SHOP_COUNT: usize = SHOP_INDEX_MASK as usize + 1;
 /// Avoids the default of one queue per core, which costs time and memory.
 const QUEUE_OPTIONS: &str = "numtxqueues 1 numrxqueues 1";
 /// No IPv6 link-local addresses, whose multicast traffic is only noise, and no reverse path filter.
@@ -45,6 +47,9 @@ const COMMON_SYSCTLS: [(&str, &str); 4] = [
     ("ipv4/conf/all/rp_filter", "0"),
     ("ipv4/conf/default/rp_filter", "0"),
 ];
+/// On a host with routing rules, the kernel otherwise looks up the source of every packet too.
+const GATEWAY_SYSCTLS: [(&str, &str); 2] =
+    [("ipv4/ip_forward", "1"), ("ipv4/conf/all/accept_local", "1")];
 
 /// The namespaces on this machine.
 pub(super) struct Network {
@@ -91,7 +96,7 @@ impl Node {
     }
 
     fn create(gateway: GatewayIndex) -> anyhow::Result<Self> {
-        let sysctls = [&[("ipv4/ip_forward", "1")], &COMMON_SYSCTLS[..]].concat();
+        let sysctls = [&GATEWAY_SYSCTLS[..], &COMMON_SYSCTLS].concat();
         let create_lan = || NetworkNamespace::create(&COMMON_SYSCTLS);
         Ok(Self {
             namespace: Arc::new(NetworkNamespace::create(&sysctls)?),
@@ -144,7 +149,9 @@ pub(super) fn get_interface_index(owner: AddressOwner) -> u32 {
     let index = match owner {
         AddressOwner::Hub(hub) => FIRST_HUB_INTERFACE + hub,
         AddressOwner::Connector(connector) => FIRST_CONNECTOR_INTERFACE + connector,
-        AddressOwner::Uplink { shop, socket } => FIRST_UPLINK_INTERFACE + shop * MAX_PATHS + socket,
+        AddressOwner::Uplink { shop, socket } => {
+            FIRST_UPLINK_INTERFACE + socket * MAX_SHOP_COUNT + shop
+        }
     };
     index as u32
 }
@@ -152,8 +159,10 @@ pub(super) fn get_interface_index(owner: AddressOwner) -> u32 {
 /// The inverse of [`get_interface_index`].
 pub(super) fn find_interface_owner(index: u32) -> Option<AddressOwner> {
     let get_offset = |first| (index as usize).checked_sub(first);
-    let to_uplink =
-        |offset| AddressOwner::Uplink { shop: offset / MAX_PATHS, socket: offset % MAX_PATHS };
+    let to_uplink = |offset| AddressOwner::Uplink {
+        shop: offset % MAX_SHOP_COUNT,
+        socket: offset / MAX_SHOP_COUNT,
+    };
     (get_offset(FIRST_UPLINK_INTERFACE).map(to_uplink))
         .or_else(|| get_offset(FIRST_CONNECTOR_INTERFACE).map(AddressOwner::Connector))
         .or_else(|| get_offset(FIRST_HUB_INTERFACE).map(AddressOwner::Hub))

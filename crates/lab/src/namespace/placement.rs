@@ -75,6 +75,16 @@ impl Placement {
             .collect()
     }
 
+    pub(super) fn list_local_shops(&self) -> Vec<usize> {
+        let is_local = |&index: &usize| self.is_local(GatewayIndex { role: Role::Shop, index });
+        (0..self.count_shops()).filter(is_local).collect()
+    }
+
+    /// Returns the number of shops on all machines.
+    pub(super) fn count_shops(&self) -> usize {
+        self.shop_machines.len()
+    }
+
     fn get_datacenter_machine(&self, part: usize) -> usize {
         part % self.datacenter_machine_count.max(1)
     }

@@ -6,19 +6,19 @@ use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::{Arc, Mutex};
 
 use anyhow::Context;
-use nestgate_wire::Role;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
 use super::netns::NetworkNamespace;
-use super::{lock, scheduling, system};
+use super::scheduling::ThreadPolicy;
+use super::{lock, system};
 
 /// How much of a log an error message quotes.
 const QUOTED_LINE_COUNT: usize = 5;
 
 pub(super) struct Process {
     pub(super) namespace: Arc<NetworkNamespace>,
-    role: Role,
+    policy: ThreadPolicy,
     /// Receives standard output and standard error.
     log_path: PathBuf,
     instance: Mutex<Option<Instance>>,
@@ -32,8 +32,12 @@ struct Instance {
 }
 
 impl Process {
-    pub(super) fn new(namespace: Arc<NetworkNamespace>, role: Role, log_path: PathBuf) -> Self {
-        Self { namespace, role, log_path, instance: Mutex::new(None) }
+    pub(super) fn new(
+        namespace: Arc<NetworkNamespace>,
+        policy: ThreadPolicy,
+        log_path: PathBuf,
+    ) -> Self {
+        Self { namespace, policy, log_path, instance: Mutex::new(None) }
     }
 
     /// Starts `command`, in place of the running program if there is one.
@@ -43,7 +47,7 @@ impl Process {
         let log = log.with_context(|| format!("cannot open {}", self.log_path.display()))?;
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         let child = self.namespace.run(|| {
-            scheduling::configure_gateway_thread(self.role);
+            self.policy.apply();
             self.namespace.spawn(&mut command)
         })?;
         let host_pid = system::get_host_pid(&child)?;

@@ -63,7 +63,7 @@ fn run_testbed(
         plan.flows.len()
     );
     let mut testbed = Testbed::start(sandbox, plan.clone(), options)?;
-    let mut generators = Generators::start(&plan, &testbed.network, records)?;
+    let mut generators = Generators::start(&plan, &testbed.cores, &testbed.network, records)?;
     let clock = agree_on_start(&mut testbed)?;
     generators.send_request(&Request::Start(clock))?;
     testbed.emulator.start_run(plan.clone(), clock, records);

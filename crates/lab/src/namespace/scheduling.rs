@@ -1,23 +1,39 @@
-//! Gives the lab's processes their cores and priorities.
+//! Gives the lab's threads and processes their cores and priorities.
 //!
 //! Real gateways have a machine each. Real-time priority approximates that: a thread that wakes
 //! gets any core that runs no other real-time thread, whereas the normal scheduler stops looking
 //! for an idle core on a busy machine (see `journal/link-emulator.md`). Without `CAP_SYS_NICE` the
 //! priorities stay as they are.
 //!
-//! A run on several machines uses nice values and no reserved cores instead, because real-time
-//! threads starve the threads that carry a virtual machine's network (see `journal/fleet.md`).
+//! With many shops, the cores are partitioned. Each shop is pinned to one core, together with its
+//! generator and its emulator shard, so its wake-ups need no inter-processor interrupt and its
+//! data stays in one cache (see `journal/lab-cost.md`).
+//!
+//! A run on several machines uses nice values instead, because real-time threads starve the
+//! threads that carry a virtual machine's network (see `journal/fleet.md`).
 
-use std::sync::{LazyLock, OnceLock};
+use std::sync::LazyLock;
+use std::time::Duration;
 
 use nestgate_wire::Role;
 use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
 use nix::sys::prctl;
+use nix::sys::time::TimeSpec;
+use nix::time::{ClockId, ClockNanosleepFlags, clock_nanosleep};
 use nix::unistd::Pid;
 use serde::{Deserialize, Serialize};
 
-/// One of this many cores is reserved for the emulator. With fewer cores, all are shared.
-const CORES_PER_EMULATOR_CORE: usize = 4;
+use super::clock::read_monotonic_time_ns;
+use super::placement::Placement;
+use super::shard_map::{ShardMap, estimate_load};
+use crate::history::GatewayIndex;
+use crate::scenario::{Direction, Plan};
+
+/// The emulator gets one shard for this many cores if shops are not pinned. With fewer cores,
+/// none is reserved.
+const CORES_PER_SHARD: usize = 4;
+/// If shops are pinned, it gets one for each shop core and one for this many other cores.
+const CORES_PER_DATACENTER_SHARD: usize = 3;
 /// Priorities. A hub or a connector must not queue behind a thousand shops.
 const SHOP_PRIORITY: i32 = 1;
 const DATACENTER_PRIORITY: i32 = 2;
@@ -25,97 +41,188 @@ const GENERATOR_PRIORITY: i32 = 3;
 const EMULATOR_PRIORITY: i32 = 4;
 /// Without real-time scheduling, each priority above the lowest lowers the nice value by this.
 const NICE_STEP: i32 = 3;
-/// With more shops, a machine is short of CPU time.
-const MAX_SHOPS_FOR_FINE_TIMING: usize = 500;
+/// With fewer shops per core, the load of pinned shops is too uneven.
+const MIN_PINNED_SHOPS_PER_CORE: usize = 4;
+/// Shops are pinned above this [`estimate_load`] per core, at which unpinned ones take about 80% of
+/// the machine. Pinning saves a third of that, and its ticks add 0.8 ms to a call's round trip.
+const MIN_PINNED_LOAD_PER_CORE: f64 = 40.0;
+/// The share of the cores for pinned shops. Hubs, connectors and their part of the lab get the rest.
+const SHOP_CORE_SHARE: f64 = 0.625;
+/// The tick periods of a shop core, and of an emulator shard and a generator on the other cores.
+const SHOP_TICK_PERIOD: Duration = Duration::from_micros(500);
+const EMULATOR_TICK_PERIOD: Duration = Duration::from_micros(300);
+const GENERATOR_TICK_PERIOD: Duration = Duration::from_micros(700);
 const CALLING_THREAD: Pid = Pid::from_raw(0);
 
-/// The cores that the lab may use, read before [`reserve_emulator_cores`] narrows them.
+/// The cores that the lab may use.
 static CORES: LazyLock<Vec<usize>> = LazyLock::new(|| {
     let set = sched_getaffinity(CALLING_THREAD).unwrap_or_default();
     (0..CpuSet::count()).filter(|&core| set.is_set(core) == Ok(true)).collect()
 });
 
-static PROFILE: OnceLock<Profile> = OnceLock::new();
-
-/// How the threads of one run are scheduled.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) struct Profile {
+/// How one machine's cores are divided.
+#[derive(Clone, Debug)]
+pub(super) struct CoreLayout {
     is_realtime: bool,
-    /// Whether emulators and generators save wake-ups at the cost of precision.
-    pub(super) is_coarse: bool,
+    /// The core of each shop shard, with its shops and generators. Empty if shops are not pinned.
+    shop_cores: Vec<usize>,
+    /// One core for each shard, if those are reserved.
+    emulator_cores: Vec<usize>,
+    /// The cores of everything else.
+    shared_cores: Vec<usize>,
+    pub(super) shard_map: ShardMap,
+    has_ticks: bool,
 }
 
-impl Profile {
-    pub(super) fn new(shop_count: usize, has_several_machines: bool) -> Self {
+/// How one thread is scheduled. The threads and processes that it starts inherit that.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct ThreadPolicy {
+    cores: Vec<usize>,
+    priority: i32,
+    is_realtime: bool,
+    /// `None` if the thread wakes for each event.
+    pub(super) tick: Option<Tick>,
+}
+
+/// The instants at which a thread polls. Threads of one core share them, and so share one timer
+/// interrupt. Cores differ in phase, so that a hub's input is not synchronized.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Tick {
+    period: Duration,
+    phase: Duration,
+}
+
+impl CoreLayout {
+    pub(super) fn new(plan: &Plan, placement: &Placement) -> Self {
+        let shops = placement.list_local_shops();
+        let is_realtime = placement.machine_count == 1;
+        let core_count = get_core_count();
+        let (mut shared_cores, mut shop_cores, mut emulator_cores) =
+            (CORES.clone(), vec![], vec![]);
+        let mut shard_count = core_count.div_ceil(CORES_PER_SHARD).min(plan.shops.len() + 1);
+        let mut datacenter_shard_count = 0;
+        if !is_realtime {
+            // On a hub's own machine, the emulator handles every packet twice, as the hub does.
+            if placement.list_local_gateways().iter().all(|gateway| gateway.role == Role::Hub) {
+                shard_count *= 2;
+            }
+        } else if is_overloaded(plan, &shops) && core_count >= CORES_PER_SHARD {
+            shard_count = (core_count as f64 * SHOP_CORE_SHARE) as usize;
+            shop_cores = shared_cores.split_off(core_count - shard_count);
+            datacenter_shard_count = shared_cores.len().div_ceil(CORES_PER_DATACENTER_SHARD);
+        } else if core_count >= CORES_PER_SHARD {
+            emulator_cores = shared_cores.split_off(core_count - shard_count);
+        }
         Self {
-            is_realtime: !has_several_machines,
-            is_coarse: has_several_machines || shop_count > MAX_SHOPS_FOR_FINE_TIMING,
+            is_realtime,
+            has_ticks: !is_realtime || !shop_cores.is_empty(),
+            shop_cores,
+            emulator_cores,
+            shared_cores,
+            shard_map: ShardMap::new(plan, &shops, shard_count, datacenter_shard_count),
+        }
+    }
+
+    /// Returns the number of cores to which shops are pinned; 0 if they are not.
+    pub(super) fn get_shop_core_count(&self) -> usize {
+        self.shop_cores.len()
+    }
+
+    pub(super) fn get_shared_core_count(&self) -> usize {
+        self.shared_cores.len().max(1)
+    }
+
+    pub(super) fn get_gateway_policy(&self, gateway: GatewayIndex) -> ThreadPolicy {
+        match gateway.role {
+            Role::Shop => {
+                self.create_policy(SHOP_PRIORITY, Some(self.get_shop_shard(gateway.index)))
+            }
+            Role::Hub | Role::Connector => self.create_policy(DATACENTER_PRIORITY, None),
+        }
+    }
+
+    /// Returns the policy of a generator whose first host is the LAN of `shop`, or a connector.
+    pub(super) fn get_generator_policy(&self, shop: Option<usize>) -> ThreadPolicy {
+        self.create_policy(GENERATOR_PRIORITY, shop.map(|shop| self.get_shop_shard(shop)))
+    }
+
+    pub(super) fn get_shard_policy(&self, shard: usize) -> ThreadPolicy {
+        let mut policy = self.create_policy(EMULATOR_PRIORITY, Some(shard));
+        if let Some(&core) = self.emulator_cores.get(shard) {
+            policy.cores = vec![core];
+        }
+        policy
+    }
+
+    pub(super) fn get_shop_shard(&self, shop: usize) -> usize {
+        self.shard_map.get_shard(shop, Direction::Down)
+    }
+
+    fn create_policy(&self, priority: i32, shard: Option<usize>) -> ThreadPolicy {
+        let core_count = self.shop_cores.len();
+        let (cores, tick) = match shard.filter(|&shard| shard < core_count) {
+            Some(index) => {
+                let period = SHOP_TICK_PERIOD;
+                let phase = period * index as u32 / core_count as u32;
+                (vec![self.shop_cores[index]], Tick { period, phase })
+            }
+            None => {
+                let period = if priority == GENERATOR_PRIORITY {
+                    GENERATOR_TICK_PERIOD
+                } else {
+                    EMULATOR_TICK_PERIOD
+                };
+                (self.shared_cores.clone(), Tick { period, phase: period.mul_f64(rand::random()) })
+            }
+        };
+        let tick = self.has_ticks.then_some(tick);
+        ThreadPolicy { cores, priority, is_realtime: self.is_realtime, tick }
+    }
+}
+
+impl ThreadPolicy {
+    /// Applies the policy to the calling thread, as far as the process is permitted to.
+    pub(super) fn apply(&self) {
+        let mut set = CpuSet::new();
+        self.cores.iter().for_each(|&core| _ = set.set(core));
+        _ = sched_setaffinity(CALLING_THREAD, &set);
+        if self.priority >= GENERATOR_PRIORITY {
+            _ = prctl::set_timerslack(1);
+        }
+        let parameters = libc::sched_param { sched_priority: self.priority };
+        let nice_value = (SHOP_PRIORITY - self.priority) * NICE_STEP;
+        #[expect(unsafe_code)]
+        // SAFETY: the calls only read their arguments. On Linux they affect only the calling thread.
+        unsafe {
+            if self.is_realtime {
+                libc::sched_setscheduler(0, libc::SCHED_RR, &parameters);
+            } else {
+                libc::setpriority(libc::PRIO_PROCESS, 0, nice_value);
+            }
         }
     }
 }
 
-/// Sets the profile of this process, before it configures any thread.
-pub(super) fn set_profile(profile: Profile) {
-    _ = PROFILE.set(profile);
+impl Tick {
+    /// Sleeps until the next instant.
+    pub(super) fn wait(self) {
+        let (period, phase) = (self.period.as_nanos() as u64, self.phase.as_nanos() as u64);
+        let now = read_monotonic_time_ns() as u64;
+        let deadline = Duration::from_nanos((now - phase + 1).next_multiple_of(period) + phase);
+        let flags = ClockNanosleepFlags::TIMER_ABSTIME;
+        // An interruption is a spurious wake-up.
+        _ = clock_nanosleep(ClockId::CLOCK_MONOTONIC, flags, &TimeSpec::from(deadline));
+    }
 }
 
-pub(super) fn get_profile() -> Profile {
-    PROFILE.get().copied().unwrap_or(Profile::new(0, false))
+/// Whether unpinned `shops` would leave this machine short of CPU time.
+fn is_overloaded(plan: &Plan, shops: &[usize]) -> bool {
+    let load: f64 = shops.iter().map(|&shop| estimate_load(plan, shop)).sum();
+    shops.len() >= MIN_PINNED_SHOPS_PER_CORE * get_core_count()
+        && load >= MIN_PINNED_LOAD_PER_CORE * get_core_count() as f64
 }
 
 /// Returns the number of cores that the lab may use.
 pub(super) fn get_core_count() -> usize {
     CORES.len().max(1)
-}
-
-/// Returns the most emulator shards that this machine should run.
-pub(super) fn get_max_shard_count() -> usize {
-    get_core_count().div_ceil(CORES_PER_EMULATOR_CORE)
-}
-
-/// Keeps the calling thread, and the threads and processes that it starts, off the shards' cores,
-/// unless the run is short of CPU time.
-pub(super) fn reserve_emulator_cores(shard_count: usize) {
-    if !get_profile().is_coarse && CORES.len() >= CORES_PER_EMULATOR_CORE {
-        set_cores(&CORES[..CORES.len() - shard_count]);
-    }
-}
-
-/// Prepares the calling thread to run a shard.
-pub(super) fn configure_shard_thread(shard: usize) {
-    if get_profile().is_realtime && CORES.len() >= CORES_PER_EMULATOR_CORE {
-        set_cores(&[CORES[CORES.len() - 1 - shard]]);
-    }
-    _ = prctl::set_timerslack(1);
-    set_priority(EMULATOR_PRIORITY);
-}
-
-/// Prepares the calling thread to run a generator.
-pub(super) fn configure_generator_thread() {
-    _ = prctl::set_timerslack(1);
-    set_priority(GENERATOR_PRIORITY);
-}
-
-/// Prepares the calling thread to start a gateway, which inherits its priority.
-pub(super) fn configure_gateway_thread(role: Role) {
-    set_priority(if role == Role::Shop { SHOP_PRIORITY } else { DATACENTER_PRIORITY });
-}
-
-fn set_cores(cores: &[usize]) {
-    let mut set = CpuSet::new();
-    cores.iter().for_each(|&core| _ = set.set(core));
-    _ = sched_setaffinity(CALLING_THREAD, &set);
-}
-
-fn set_priority(priority: i32) {
-    let parameters = libc::sched_param { sched_priority: priority };
-    #[expect(unsafe_code)]
-    // SAFETY: the calls only read their arguments. On Linux they affect only the calling thread.
-    unsafe {
-        if get_profile().is_realtime {
-            libc::sched_setscheduler(0, libc::SCHED_RR, &parameters);
-        } else {
-            libc::setpriority(libc::PRIO_PROCESS, 0, (SHOP_PRIORITY - priority) * NICE_STEP);
-        }
-    }
 }

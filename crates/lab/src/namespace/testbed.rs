@@ -22,11 +22,11 @@ use super::network::{Network, get_gateway_name};
 use super::peer::READY_FILE_NAME;
 use super::placement::Placement;
 use super::process::Process;
-use super::scheduling::Profile;
+use super::scheduling::CoreLayout;
 use super::store::{self, StoreKind, StoreMember};
-use super::{Options, Sandbox, Stack, scheduling, stack};
+use super::{Machines, Options, Sandbox, Stack, stack};
 use crate::history::GatewayIndex;
-use crate::scenario::{Disk, Plan};
+use crate::scenario::{Direction, Disk, Plan};
 
 /// How long the gateways may take to apply their first policy. The run then starts regardless.
 const READY_TIMEOUT: Duration = Duration::from_secs(60);
@@ -38,6 +38,7 @@ pub(super) struct Testbed {
     pub(super) plan: Arc<Plan>,
     pub(super) options: Options,
     pub(super) placement: Placement,
+    pub(super) cores: CoreLayout,
     pub(super) cluster: Cluster,
     pub(super) clock_offset: ClockOffset,
     pub(super) network: Network,
@@ -66,31 +67,30 @@ impl Testbed {
         plan: Arc<Plan>,
         options: Options,
     ) -> anyhow::Result<Self> {
-        scheduling::set_profile(Profile::new(plan.shops.len(), options.machines.is_some()));
         let mut cluster = match &options.machines {
             Some(machines) => Cluster::connect(machines, compute_fingerprint(&plan, &options))?,
             None => Cluster::default(),
         };
         let mut deployment = stack::build_deployment(&plan, &options, &sandbox.work_directory);
         let placement = Placement::new(&plan, &deployment, options.machines.as_ref());
-        let Placement { machine, machine_count, .. } = placement;
+        let cores = CoreLayout::new(&plan, &placement);
         let network = Network::create(&plan, &placement.list_local_gateways())?;
         debug!("configured the network");
-        let mut shard_counts = vec![0; machine_count];
-        shard_counts[machine] = Emulator::choose_shard_count(&plan, &placement) as u64;
-        let shard_counts = cluster.sum(shard_counts)?.into_iter().map(|count| count as usize);
         let clock_offset = cluster.measure_clock_offset()?;
-        let peers = options.machines.as_ref().map(|machines| Peers {
-            machine,
-            shards: machines.addresses.iter().copied().zip(shard_counts).collect(),
-            clock_offset_ns: clock_offset.offset_ns,
-        });
-        let emulator = Emulator::start(&plan, &placement, &network.emulator_namespace, peers)?;
-        let gateways = provision_gateways(sandbox, &plan, &options, &network, &mut deployment)?;
+        let peers = (options.machines.as_ref())
+            .map(|machines| {
+                exchange_peers(&mut cluster, machines, &placement, &cores, clock_offset)
+            })
+            .transpose()?;
+        let emulator =
+            Emulator::start(&plan, &placement, &cores, &network.emulator_namespace, peers)?;
+        let gateways =
+            provision_gateways(sandbox, &plan, &options, &cores, &network, &mut deployment)?;
         let mut testbed = Self {
             plan,
             options,
             placement,
+            cores,
             cluster,
             clock_offset,
             network,
@@ -229,11 +229,37 @@ pub(super) fn compute_fingerprint(plan: &Plan, options: &Options) -> [u8; 32] {
     hash_with_label(format!("{settings:?}").as_bytes(), plan.scenario.to_toml().as_bytes())
 }
 
+/// Tells every machine the shards of the others.
+fn exchange_peers(
+    cluster: &mut Cluster,
+    machines: &Machines,
+    placement: &Placement,
+    cores: &CoreLayout,
+    clock_offset: ClockOffset,
+) -> anyhow::Result<Peers> {
+    let own_shards = cores.shard_map.get_datacenter_shards();
+    let mut ranges = vec![[0; 2]; placement.machine_count];
+    ranges[placement.machine] = [own_shards.start as u64, own_shards.end as u64];
+    let sums = cluster.sum(ranges.concat())?;
+    let ranges = sums.as_chunks().0.iter().map(|&[start, end]| start as usize..end as usize);
+    let mut shop_shards = vec![0; placement.count_shops()];
+    for shop in placement.list_local_shops() {
+        shop_shards[shop] = cores.shard_map.get_shard(shop, Direction::Down) as u64;
+    }
+    Ok(Peers {
+        machine: placement.machine,
+        shards: machines.addresses.iter().copied().zip(ranges).collect(),
+        shop_shards: cluster.sum(shop_shards)?.into_iter().map(|shard| shard as usize).collect(),
+        clock_offset_ns: clock_offset.offset_ns,
+    })
+}
+
 /// Writes the deployment, and starts this machine's etcd members.
 fn provision_gateways(
     sandbox: &Sandbox,
     plan: &Plan,
     options: &Options,
+    cores: &CoreLayout,
     network: &Network,
     deployment: &mut Deployment,
 ) -> anyhow::Result<Gateways> {
@@ -251,8 +277,9 @@ fn provision_gateways(
         let name = get_gateway_name(index);
         let create_process = |log_name: String| {
             let log_path = log_directory.join(log_name);
-            fs::write(&log_path, "")
-                .map(|()| Process::new(node.namespace.clone(), index.role, log_path))
+            fs::write(&log_path, "").map(|()| {
+                Process::new(node.namespace.clone(), cores.get_gateway_policy(index), log_path)
+            })
         };
         let member = members.get(index.index).filter(|_| index.role == Role::Hub).cloned();
         let start_member =

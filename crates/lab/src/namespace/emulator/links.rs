@@ -6,16 +6,17 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use nestgate_wire::{Role, Timestamp};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Outages;
-use super::packet::{End, Packet};
+use super::packet::{End, Packet, parse_destination};
 use super::transport::RemoteShard;
 use crate::history::{GatewayIndex, HubRecorder, Record};
 use crate::link::{Arrival, Endpoint, Nat, SharedQueue, UplinkQueue, convert_millis};
 use crate::namespace::clock::ReferenceClock;
 use crate::namespace::network::get_link_gateway;
 use crate::namespace::placement::Placement;
+use crate::namespace::shard_map::ShardMap;
 use crate::namespace::{RecordSender, lock};
 use crate::scenario::{Direction, Plan, UplinkPlan};
 use crate::topology::{AddressOwner, find_address_owner, get_uplink_address};
@@ -75,6 +76,7 @@ pub(super) struct SharedLinks {
     /// that a packet takes to another machine.
     uplink_delay: Duration,
     application_delay: Duration,
+    nats: Vec<Option<Arc<Mutex<Nat>>>>,
     upstreams: Vec<[Mutex<SharedQueue>; 2]>,
     hubs: Vec<[Mutex<SharedQueue>; 2]>,
     pub(super) hub_bytes: Vec<AtomicU64>,
@@ -88,17 +90,19 @@ pub(super) struct Links {
     shared: Arc<SharedLinks>,
     /// The shard's index. Shard 0 flushes the upstreams' records.
     shard: usize,
-    uplinks: FxHashMap<usize, Uplink>,
+    /// The queues that this shard runs, by direction and uplink.
+    uplinks: [FxHashMap<usize, Uplink>; 2],
+    /// Limits the clear-text records to one per shop and flush.
+    clear_text_shops: FxHashSet<usize>,
     hub_recorder: HubRecorder,
     records: Vec<Record>,
     record_sender: Option<RecordSender>,
 }
 
 struct Uplink {
-    queues: [UplinkQueue; 2],
-    nat: Option<Nat>,
-    /// Limits the clear-text records to one per flush.
-    has_clear_text: bool,
+    queue: UplinkQueue,
+    /// Shared with the other direction, which another shard can run.
+    nat: Option<Arc<Mutex<Nat>>>,
 }
 
 impl SharedLinks {
@@ -107,6 +111,7 @@ impl SharedLinks {
             Direction::ALL
                 .map(|direction| Mutex::new(SharedQueue::for_upstream(&plan, index, direction)))
         };
+        let create_nat = |index| Some(Arc::new(Mutex::new(Nat::new(&plan, index)?)));
         let create_hub = |_| Direction::ALL.map(|_| Mutex::new(SharedQueue::for_hub(&plan)));
         let create_counters = |count| (0..count).map(|_| AtomicU64::new(0)).collect();
         let least_delay_ms = (plan.uplinks.iter())
@@ -117,6 +122,7 @@ impl SharedLinks {
         Self {
             uplink_delay: convert_millis(least_delay_ms.unwrap_or(0.0)),
             application_delay: convert_millis(plan.scenario.hubs.app_rtt_ms / 2.0),
+            nats: (0..plan.uplinks.len()).map(create_nat).collect(),
             upstreams: (0..plan.upstreams.len()).map(create_upstream).collect(),
             hubs: (0..plan.hub_count).map(create_hub).collect(),
             hub_bytes: create_counters(plan.hub_count),
@@ -132,25 +138,28 @@ impl Links {
     pub(super) fn new(
         shared: Arc<SharedLinks>,
         shard: usize,
-        shard_count: usize,
+        shard_map: &ShardMap,
         record_sender: Option<RecordSender>,
     ) -> Self {
         let (plan, placement) = (&shared.plan, &shared.placement);
-        let is_own = |index: usize| {
-            placement.is_local(GatewayIndex { role: Role::Shop, index })
-                && index % shard_count == shard
+        let create_uplinks = |direction| {
+            let is_own = |index: usize| {
+                placement.is_local(GatewayIndex { role: Role::Shop, index })
+                    && shard_map.get_shard(index, direction) == shard
+            };
+            let create_uplink = |index| Uplink {
+                queue: UplinkQueue::new(plan, index, direction),
+                nat: shared.nats[index].clone(),
+            };
+            let indices = (0..plan.uplinks.len()).filter(|&index| is_own(plan.uplinks[index].shop));
+            indices.map(|index| (index, create_uplink(index))).collect()
         };
-        let create_uplink = |index| Uplink {
-            queues: Direction::ALL.map(|direction| UplinkQueue::new(plan, index, direction)),
-            nat: Nat::new(plan, index),
-            has_clear_text: false,
-        };
-        let own_uplinks = (0..plan.uplinks.len()).filter(|&index| is_own(plan.uplinks[index].shop));
         Self {
-            uplinks: own_uplinks.map(|index| (index, create_uplink(index))).collect(),
+            uplinks: Direction::ALL.map(create_uplinks),
             clock: shared.clock,
             outages: Outages::default(),
             shard,
+            clear_text_shops: FxHashSet::default(),
             hub_recorder: HubRecorder::default(),
             records: Vec::new(),
             record_sender,
@@ -159,10 +168,9 @@ impl Links {
     }
 
     /// Returns the route of a packet that `source` sent, or `None` if it leads nowhere.
-    pub(super) fn find_route(&self, source: AddressOwner, packet: &Packet) -> Option<Route> {
+    pub(super) fn find_route(&self, source: AddressOwner, packet: &[u8]) -> Option<Route> {
         let plan = &self.shared.plan;
-        let address = *packet.get_endpoint(End::Destination).ip();
-        let destination = find_address_owner(address.into())?;
+        let destination = find_address_owner(parse_destination(packet)?.into())?;
         let create_access = |shop: usize, socket: usize, hub: usize, direction| {
             let uplink = plan.shops.get(shop)?.uplinks.clone().nth(socket)?;
             let upstream = plan.uplinks[uplink].upstream;
@@ -186,13 +194,17 @@ impl Links {
         Some(Route { source, destination, access })
     }
 
+    /// Whether a route has no queue and stays on this machine, so that a GSO batch can pass it whole.
+    pub(super) fn can_pass_batch(&self, route: Route) -> bool {
+        route.access.is_none()
+            && self.shared.placement.is_local(get_link_gateway(route.destination))
+    }
+
     /// Records a payload marker in a packet on the uplink `owner`, whether it has a route or not.
     pub(super) fn scan_packet(&mut self, time: Timestamp, owner: AddressOwner, packet: &Packet) {
-        if let AddressOwner::Uplink { shop, socket } = owner
+        if let AddressOwner::Uplink { shop, .. } = owner
             && contains_marker(packet.get_payload())
-            && let Some(shop_plan) = self.shared.plan.shops.get(shop)
-            && let Some(uplink) = self.uplinks.get_mut(&(shop_plan.uplinks.start + socket))
-            && !std::mem::replace(&mut uplink.has_clear_text, true)
+            && self.clear_text_shops.insert(shop)
         {
             self.records.push(Record::ClearText { time, shop });
         }
@@ -210,10 +222,7 @@ impl Links {
             _ => placement.get_machine(get_link_gateway(destination)),
         };
         // Only an uplink's state belongs to one shard. Other packets share one datagram.
-        let shard_key = match access {
-            Some(access) if transit.stage == Stage::Uplink => access.shop,
-            _ => placement.machine + self.shard,
-        };
+        let shop = access.filter(|_| transit.stage == Stage::Uplink).map(|access| access.shop);
         let SharedLinks { uplink_delay, application_delay, .. } = *self.shared;
         let get_interval =
             |delay: Duration| (delay / DELAY_PER_BATCH_INTERVAL).min(MAX_BATCH_INTERVAL);
@@ -223,7 +232,7 @@ impl Links {
             None => get_interval(application_delay)
                 .max(BATCH_INTERVAL_PER_MACHINE * placement.datacenter_machine_count as u32),
         };
-        (machine != placement.machine).then_some(RemoteShard { machine, shard_key, batch_interval })
+        (machine != placement.machine).then_some(RemoteShard { machine, shop, batch_interval })
     }
 
     /// Returns when to run the stage that a packet reaches at `time`. An upstream's machine gets
@@ -243,14 +252,16 @@ impl Links {
         let (stage, route) = (transit.stage, transit.route);
         transit.stage = route.get_next_stage(stage);
         let packet = &mut transit.packet;
-        let (length, ecn) = (packet.as_bytes().len(), packet.get_ecn());
+        let (length, ecn) = (packet.get_wire_length(), packet.get_ecn());
         let arrival = match (stage, route.access) {
             (Stage::Uplink, Some(access)) => self.pass_uplink(time, access, route, packet)?,
             (Stage::Upstream, Some(access)) => {
                 let upstream = &self.shared.upstreams[access.upstream?][access.direction as usize];
                 let result = lock(upstream).offer(time, length, ecn).result;
-                if let (Err(_), Some(uplink)) = (result, self.uplinks.get_mut(&access.uplink)) {
-                    uplink.queues[access.direction as usize].record_loss(time);
+                if result.is_err()
+                    && let Some(uplink) = self.find_uplink(access)
+                {
+                    uplink.queue.record_loss(time);
                 }
                 result.ok()?
             }
@@ -279,8 +290,8 @@ impl Links {
             return false;
         }
         let access = route.access.filter(|access| access.direction == Direction::Down);
-        let uplink = access.and_then(|access| self.uplinks.get_mut(&access.uplink));
-        let Some(Uplink { nat: Some(nat), queues, .. }) = uplink else { return true };
+        let uplink = access.and_then(|access| self.find_uplink(access));
+        let Some(Uplink { nat: Some(nat), queue }) = uplink else { return true };
         if let (true, AddressOwner::Uplink { shop, socket }) =
             (packet.is_later_fragment(), route.destination)
         {
@@ -292,8 +303,8 @@ impl Links {
             return true;
         }
         let [remote, public] = get_endpoints(packet);
-        let Some(SocketAddr::V4(local)) = nat.translate_inbound(time, remote, public) else {
-            queues[Direction::Down as usize].record_loss(time);
+        let Some(SocketAddr::V4(local)) = lock(nat).translate_inbound(time, remote, public) else {
+            queue.record_loss(time);
             return false;
         };
         packet.set_endpoint(End::Destination, local);
@@ -307,10 +318,9 @@ impl Links {
     /// Sends the records of the time before `until`, and `extra_record`.
     pub(super) fn flush_records(&mut self, until: Timestamp, extra_record: Option<Record>) {
         let mut records = std::mem::take(&mut self.records);
-        for uplink in self.uplinks.values_mut() {
-            uplink.has_clear_text = false;
-            records.extend(uplink.queues.iter_mut().map(|queue| queue.flush_record(until)));
-        }
+        self.clear_text_shops.clear();
+        let uplinks = self.uplinks.iter_mut().flat_map(FxHashMap::values_mut);
+        records.extend(uplinks.map(|uplink| uplink.queue.flush_record(until)));
         let placement = &self.shared.placement;
         for (index, upstream) in self.shared.upstreams.iter().enumerate() {
             if self.shard == 0 && placement.get_upstream_machine(index) == placement.machine {
@@ -323,6 +333,10 @@ impl Links {
         }
     }
 
+    fn find_uplink(&mut self, access: Access) -> Option<&mut Uplink> {
+        self.uplinks[access.direction as usize].get_mut(&access.uplink)
+    }
+
     fn pass_uplink(
         &mut self,
         time: Timestamp,
@@ -333,15 +347,14 @@ impl Links {
         if access.direction == Direction::Down {
             self.scan_packet(time, route.destination, packet);
         }
-        let uplink = self.uplinks.get_mut(&access.uplink)?;
-        if let (Some(nat), Direction::Up) = (&mut uplink.nat, access.direction) {
+        let uplink = self.find_uplink(access)?;
+        if let (Some(nat), Direction::Up) = (&uplink.nat, access.direction) {
             let [local, remote] = get_endpoints(packet);
-            if let SocketAddr::V4(public) = nat.translate_outbound(time, local, remote) {
+            if let SocketAddr::V4(public) = lock(nat).translate_outbound(time, local, remote) {
                 packet.set_endpoint(End::Source, public);
             }
         }
-        let queue = &mut uplink.queues[access.direction as usize];
-        queue.offer(time, packet.as_bytes().len(), packet.get_ecn()).result.ok()
+        uplink.queue.offer(time, packet.as_bytes().len(), packet.get_ecn()).result.ok()
     }
 
     /// Counts a packet between two data-centre nodes, and returns its one-way delay.

@@ -4,6 +4,7 @@
 //! checksum offload, as on a veth pair. All other checksums are kept valid.
 
 use std::net::{Ipv4Addr, SocketAddrV4};
+use std::num::NonZero;
 use std::ops::Range;
 
 pub(super) const ICMP: u8 = 1;
@@ -26,10 +27,12 @@ pub(super) enum End {
     Destination,
 }
 
-/// An IPv4 packet whose IP and transport headers are complete.
+/// An IPv4 packet whose IP and transport headers are complete, or a GSO batch of UDP packets.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) struct Packet {
     bytes: Vec<u8>,
+    /// The payload size of every packet but the last, if this is a batch.
+    segment_size: Option<NonZero<u16>>,
 }
 
 impl Packet {
@@ -43,12 +46,37 @@ impl Packet {
         Some((0..segment_count).map(move |index| {
             let offset = index * segment_size;
             let segment = &payload[offset..payload.len().min(offset + segment_size)];
-            let mut packet = Self { bytes: [headers, segment].concat() };
+            let mut packet = Self { bytes: [headers, segment].concat(), segment_size: None };
             if is_batch {
                 packet.adjust_segment(index, offset, index + 1 == segment_count);
             }
             packet
         }))
+    }
+
+    /// Copies a GSO batch without splitting it. Returns `None` unless `bytes` is a batch of UDP packets.
+    pub(super) fn from_udp_batch(bytes: &[u8], segment_size: usize) -> Option<Self> {
+        let payload_length = bytes.len() - parse_header_length(bytes)?;
+        let size = NonZero::new(u16::try_from(segment_size).ok()?)?;
+        (bytes[9] == UDP && !is_fragment(bytes) && payload_length > segment_size)
+            .then(|| Self { bytes: bytes.to_vec(), segment_size: Some(size) })
+    }
+
+    /// Returns the payload size of the first packet.
+    pub(super) fn get_segment_size(&self) -> usize {
+        self.segment_size.map_or_else(|| self.get_payload().len(), |size| size.get().into())
+    }
+
+    pub(super) fn count_segments(&self) -> usize {
+        self.segment_size.map_or(1, |size| self.get_payload().len().div_ceil(size.get().into()))
+    }
+
+    /// Returns the IP bytes of all packets.
+    pub(super) fn get_wire_length(&self) -> usize {
+        match self.segment_size {
+            Some(_) => self.get_payload().len() + self.count_segments() * self.get_header_length(),
+            None => self.bytes.len(),
+        }
     }
 
     pub(super) fn as_bytes(&self) -> &[u8] {
@@ -186,6 +214,12 @@ impl End {
     fn get_address_offset(self) -> usize {
         12 + 4 * self as usize
     }
+}
+
+/// Returns the destination address of an IPv4 packet.
+pub(super) fn parse_destination(bytes: &[u8]) -> Option<Ipv4Addr> {
+    parse_ip_header_length(bytes)?;
+    Some(read_u32(bytes, End::Destination.get_address_offset()).into())
 }
 
 fn parse_ip_header_length(bytes: &[u8]) -> Option<usize> {

@@ -17,15 +17,14 @@ use super::socket::{BATCH_SIZE, Delivery, Frame, PacketSocket};
 use super::transport::{RemotePacket, Transport};
 use crate::history::{HarnessRecord, Record};
 use crate::namespace::network::{find_interface_owner, get_interface_index};
-use crate::namespace::{scheduling, system};
+use crate::namespace::scheduling::Tick;
+use crate::namespace::system;
 
 /// If a packet is due within this time, the shard sleeps without watching its sockets. That spares
 /// the sending gateway a wake-up call per packet, which would inflate its CPU time.
 const POLLING_THRESHOLD: Duration = Duration::from_micros(120);
 /// The shortest sleep. Packets that become due during it share one wake-up.
 const MIN_SLEEP: Duration = Duration::from_micros(40);
-/// With coarse timing, a shard that has work runs once per this period.
-const COARSE_PERIOD: Duration = Duration::from_micros(300);
 /// The longest wait, which bounds the reaction to commands while no packet moves.
 const MAX_WAIT: Duration = Duration::from_millis(20);
 const FLUSH_INTERVAL: Duration = Duration::from_secs(1);
@@ -49,7 +48,6 @@ pub(super) struct Shard {
     next_flush: Timestamp,
     pipeline: Pipeline,
     deliveries: Vec<Delivery>,
-    due_times: Vec<Timestamp>,
 }
 
 /// The packets in flight.
@@ -86,28 +84,30 @@ impl Shard {
             next_flush: Timestamp::ZERO,
             pipeline,
             deliveries: Vec::new(),
-            due_times: Vec::new(),
         }
     }
 
     /// Runs until the command channel closes.
-    pub(super) fn run(mut self) {
+    pub(super) fn run(mut self, tick: Option<Tick>) {
         while self.handle_commands() {
-            let pass_start = self.pipeline.links.clock.get_time();
             let frame_count =
                 self.socket.receive_frames(|frame| self.pipeline.handle_frame(&frame));
             let has_remote_backlog = self.pipeline.receive_remote_packets();
-            self.deliver_due_packets();
+            let delivery_count = self.deliver_due_packets();
             let now = self.pipeline.links.clock.get_time();
             if now >= self.next_flush {
                 self.next_flush = now + FLUSH_INTERVAL;
                 self.pipeline.links.flush_records(now - FLUSH_LAG, None);
             }
-            if frame_count < BATCH_SIZE && !has_remote_backlog {
-                if scheduling::get_profile().is_coarse {
-                    thread::sleep(self.pipeline.links.clock.get_delay(pass_start + COARSE_PERIOD));
-                }
-                self.wait_for_work();
+            if frame_count == BATCH_SIZE
+                || has_remote_backlog
+                || delivery_count == MAX_DELIVERY_COUNT
+            {
+                continue;
+            }
+            match tick {
+                Some(tick) => tick.wait(),
+                None => self.wait_for_work(),
             }
         }
         let Pipeline { mut links, transport, mut accuracy, .. } = self.pipeline;
@@ -137,7 +137,8 @@ impl Shard {
         true
     }
 
-    fn deliver_due_packets(&mut self) {
+    /// Returns the number of packets.
+    fn deliver_due_packets(&mut self) -> usize {
         let pipeline = &mut self.pipeline;
         let clock = pipeline.links.clock;
         // A short stage, such as a hub's rate cap, can end before the next wake-up would.
@@ -152,24 +153,25 @@ impl Shard {
                 pipeline.pass_stage(time, transit);
             } else if pipeline.links.accept_delivery(time, &mut transit) {
                 let interface_index = get_interface_index(transit.route.destination);
-                self.deliveries.push(Delivery { interface_index, packet: transit.packet });
-                self.due_times.push(time);
+                self.deliveries.push(Delivery {
+                    interface_index,
+                    packet: transit.packet,
+                    due_time: time,
+                });
             }
         }
         if let Some(transport) = &mut pipeline.transport {
             transport.flush(clock.to_monotonic_time(now));
         }
         let accuracy = &mut pipeline.accuracy;
-        let mut due_times = self.due_times.drain(..);
-        let refused_count = self.socket.send_packets(&mut self.deliveries, |packet_count| {
+        let refused_count = self.socket.send_packets(&mut self.deliveries, |batch| {
             let now = clock.get_time();
-            due_times
-                .by_ref()
-                .take(packet_count)
-                .for_each(|time| accuracy.lateness.record(now - time));
+            for Delivery { packet, due_time, .. } in batch {
+                accuracy.lateness.record_many(now - *due_time, packet.count_segments() as u64);
+            }
         });
         accuracy.dropped_packet_count += refused_count as u64;
-        self.deliveries.clear();
+        self.deliveries.drain(..).count()
     }
 
     fn wait_for_work(&self) {
@@ -194,10 +196,15 @@ impl Pipeline {
             return;
         };
         let time = self.links.clock.convert_wall_time(frame.wall_time_ns);
-        for packet in Packet::split(frame.bytes, frame.segment_size).into_iter().flatten() {
-            self.accuracy.packet_count += 1;
+        let route = self.links.find_route(source, frame.bytes);
+        let batch = route
+            .filter(|&route| frame.can_stay_whole && self.links.can_pass_batch(route))
+            .and_then(|_| Packet::from_udp_batch(frame.bytes, frame.segment_size));
+        let segments = batch.is_none().then(|| Packet::split(frame.bytes, frame.segment_size));
+        for packet in batch.into_iter().chain(segments.flatten().into_iter().flatten()) {
+            self.accuracy.packet_count += packet.count_segments() as u64;
             self.links.scan_packet(time, source, &packet);
-            if let Some(route) = self.links.find_route(source, &packet) {
+            if let Some(route) = route {
                 self.pass_stage(time, Transit { packet, route, stage: route.get_first_stage() });
             }
         }
@@ -208,7 +215,7 @@ impl Pipeline {
         let Some(transport) = &mut self.transport else { return false };
         let (packets, has_backlog) = transport.receive_packets(&mut self.accuracy.transit_delay);
         for RemotePacket { monotonic_time_ns, source, stage, packet } in packets {
-            if let Some(route) = self.links.find_route(source, &packet) {
+            if let Some(route) = self.links.find_route(source, packet.as_bytes()) {
                 let time = self.links.clock.convert_monotonic_time(monotonic_time_ns);
                 self.insert(time, Transit { packet, route, stage });
             }

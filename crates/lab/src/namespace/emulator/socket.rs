@@ -5,6 +5,7 @@ use std::mem::{size_of, zeroed};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 
 use anyhow::Context;
+use nestgate_wire::Timestamp;
 use socket2::{Domain, Protocol, Socket, Type};
 
 use super::packet::Packet;
@@ -37,6 +38,8 @@ pub(super) struct Frame<'a> {
     pub(super) wall_time_ns: i64,
     /// The payload size of its GSO segments, or 0.
     pub(super) segment_size: usize,
+    /// Whether the socket could send the frame again without splitting it.
+    pub(super) can_stay_whole: bool,
     /// The IP packet.
     pub(super) bytes: &'a [u8],
 }
@@ -45,6 +48,7 @@ pub(super) struct Frame<'a> {
 pub(super) struct Delivery {
     pub(super) interface_index: u32,
     pub(super) packet: Packet,
+    pub(super) due_time: Timestamp,
 }
 
 /// The control message with a frame's receive timestamp.
@@ -57,8 +61,8 @@ struct TimestampMessage {
 pub(super) struct PacketSocket {
     socket: Socket,
     buffer: Vec<u8>,
-    /// Cleared if the kernel (before Linux 6.2) rejects UDP GSO frames.
-    supports_udp_gso: bool,
+    /// Whether the kernel accepts UDP GSO frames, as Linux 6.2 does. `None` before the first one.
+    supports_udp_gso: Option<bool>,
 }
 
 impl PacketSocket {
@@ -82,7 +86,7 @@ impl PacketSocket {
             set_option(&socket, libc::SOL_PACKET, libc::PACKET_FANOUT, &group)?;
             set_option(&socket, libc::SOL_PACKET, libc::PACKET_FANOUT_DATA, &program)?;
             let buffer = vec![0; BATCH_SIZE * FRAME_CAPACITY];
-            io::Result::Ok(Self { socket, buffer, supports_udp_gso: true })
+            io::Result::Ok(Self { socket, buffer, supports_udp_gso: None })
         };
         (0..count).map(|_| open_socket().context("cannot open a packet socket")).collect()
     }
@@ -123,6 +127,8 @@ impl PacketSocket {
                 interface_index: addresses[index].sll_ifindex as u32,
                 wall_time_ns: time.tv_sec * 1_000_000_000 + time.tv_nsec,
                 segment_size: u16::from_ne_bytes([buffer[4], buffer[5]]).into(),
+                can_stay_whole: self.supports_udp_gso == Some(true)
+                    && length - PREFIX_LENGTH > MIN_BATCH_LENGTH,
                 bytes: &buffer[PREFIX_LENGTH..length],
             });
         }
@@ -130,25 +136,34 @@ impl PacketSocket {
     }
 
     /// Sends the packets in order, with consecutive UDP packets of one flow as a GSO batch, and
-    /// passes the size of each batch to `handle_sent`. Returns the number of refused packets.
+    /// passes each batch to `handle_sent`. Returns the number of refused packets.
     pub(super) fn send_packets(
         &mut self,
         mut deliveries: &mut [Delivery],
-        mut handle_sent: impl FnMut(usize),
+        mut handle_sent: impl FnMut(&[Delivery]),
     ) -> usize {
         let mut refused_count = 0;
         while !deliveries.is_empty() {
-            let packet_count = self.count_batch(deliveries);
-            match self.send_batch(&mut deliveries[..packet_count]) {
+            let count = self.count_batch(deliveries);
+            let batch = &mut deliveries[..count];
+            match self.send_batch(batch) {
+                Ok(()) if count > 1 => self.supports_udp_gso = Some(true),
                 Ok(()) => {}
-                Err(error) if error.kind() == io::ErrorKind::InvalidInput && packet_count > 1 => {
-                    self.supports_udp_gso = false;
+                Err(error)
+                    if error.kind() == io::ErrorKind::InvalidInput
+                        && count > 1
+                        && self.supports_udp_gso.is_none() =>
+                {
+                    self.supports_udp_gso = Some(false);
                     continue;
                 }
-                Err(_) => refused_count += packet_count,
+                Err(_) => {
+                    refused_count +=
+                        batch.iter().map(|next| next.packet.count_segments()).sum::<usize>();
+                }
             }
-            handle_sent(packet_count);
-            deliveries = &mut deliveries[packet_count..];
+            handle_sent(batch);
+            deliveries = &mut deliveries[count..];
         }
         refused_count
     }
@@ -167,22 +182,34 @@ impl PacketSocket {
         statistics.tp_drops.into()
     }
 
-    /// Returns how many of the first packets fit into one frame.
+    /// Returns how many of the first deliveries fit into one frame.
     fn count_batch(&self, deliveries: &[Delivery]) -> usize {
-        let size = deliveries[0].packet.as_bytes().len();
-        let limit = if self.supports_udp_gso { MAX_SEGMENT_COUNT } else { 1 };
-        let pairs = deliveries.array_windows().take(limit.min(MAX_BATCH_LENGTH / size).max(1) - 1);
-        let can_follow = |[previous, next]: &&[Delivery; 2]| {
-            previous.interface_index == next.interface_index
-                && previous.packet.as_bytes().len() == size
-                && next.packet.as_bytes().len() <= size
-                && previous.packet.is_same_udp_flow(&next.packet)
-        };
-        let followers =
-            pairs.take_while(can_follow).map(|[_, next]| next.packet.get_payload().len());
-        let (count, length) =
-            followers.fold((1, size), |(count, length), next| (count + 1, length + next));
-        if length > MIN_BATCH_LENGTH { count } else { 1 }
+        let first = &deliveries[0].packet;
+        let size = first.get_segment_size();
+        let mut length = first.as_bytes().len();
+        let mut segment_count = first.count_segments();
+        let mut count = 1;
+        for [previous, next] in deliveries.array_windows() {
+            if previous.interface_index != next.interface_index
+                || !previous.packet.is_same_udp_flow(&next.packet)
+            {
+                break;
+            }
+            let next_length = next.packet.get_payload().len();
+            segment_count += next.packet.count_segments();
+            // Only the last segment may be short.
+            let can_follow = previous.packet.get_payload().len().is_multiple_of(size)
+                && next.packet.get_segment_size() == size.min(next_length);
+            if !can_follow
+                || segment_count > MAX_SEGMENT_COUNT
+                || length + next_length > MAX_BATCH_LENGTH
+            {
+                break;
+            }
+            length += next_length;
+            count += 1;
+        }
+        if length > MIN_BATCH_LENGTH && self.supports_udp_gso != Some(false) { count } else { 1 }
     }
 
     #[expect(unsafe_code)]
@@ -230,9 +257,9 @@ fn build_prefix(packet: &mut Packet, appended_length: usize) -> [u8; PREFIX_LENG
         *checksum_start = ETHERNET_HEADER_LENGTH + packet.get_transport_offset();
         *checksum_offset = offset;
     }
-    if appended_length > 0 {
+    if appended_length > 0 || packet.count_segments() > 1 {
         prefix[1] = VIRTIO_GSO_UDP_L4;
-        *segment_size = packet.get_payload().len();
+        *segment_size = packet.get_segment_size();
     }
     for (bytes, field) in prefix[2..].as_chunks_mut().0.iter_mut().zip(fields) {
         *bytes = (field as u16).to_ne_bytes();

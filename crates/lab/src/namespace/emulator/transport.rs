@@ -4,6 +4,7 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4, UdpSocket};
+use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 use std::time::Duration;
@@ -31,8 +32,10 @@ const STAGES: [Stage; 4] = [Stage::Uplink, Stage::Upstream, Stage::Hub, Stage::D
 pub(in crate::namespace) struct Peers {
     /// This machine's index.
     pub(in crate::namespace) machine: usize,
-    /// The address of each machine's shard 0, and its number of shards.
-    pub(in crate::namespace) shards: Vec<(SocketAddrV4, usize)>,
+    /// The address of each machine's shard 0, and the shards that deliver to its hubs and connectors.
+    pub(in crate::namespace) shards: Vec<(SocketAddrV4, Range<usize>)>,
+    /// The shard that delivers to each shop, on the shop's machine.
+    pub(in crate::namespace) shop_shards: Vec<usize>,
     /// This machine's monotonic clock minus that of machine 0, whose time the datagrams carry.
     pub(in crate::namespace) clock_offset_ns: i64,
 }
@@ -50,8 +53,8 @@ pub(super) struct RemotePacket {
 #[derive(Clone, Copy)]
 pub(super) struct RemoteShard {
     pub(super) machine: usize,
-    /// Selects the shard on that machine.
-    pub(super) shard_key: usize,
+    /// The shop whose shard must get the packet; `None` if any shard can.
+    pub(super) shop: Option<usize>,
     /// The longest time that the packet may wait for others.
     pub(super) batch_interval: Duration,
 }
@@ -61,6 +64,7 @@ type DatagramKey = (SocketAddrV4, Duration);
 
 pub(super) struct Transport {
     peers: Arc<Peers>,
+    shard: usize,
     peer_addresses: FxHashSet<Ipv4Addr>,
     socket: UdpSocket,
     /// The number of packets so far, for each destination.
@@ -83,6 +87,7 @@ impl Transport {
         Ok(Self {
             peer_addresses: peers.shards.iter().map(|(address, _)| *address.ip()).collect(),
             peers,
+            shard,
             socket,
             packet_counts: FxHashMap::default(),
             datagrams: FxHashMap::default(),
@@ -94,8 +99,12 @@ impl Transport {
 
     /// Adds a packet to the open datagram for `shard`.
     pub(super) fn send_packet(&mut self, shard: RemoteShard, packet: &RemotePacket) {
-        let (address, shard_count) = self.peers.shards[shard.machine];
-        let destination = get_shard_address(address, shard.shard_key % shard_count);
+        let (address, shards) = &self.peers.shards[shard.machine];
+        let index = match shard.shop {
+            Some(shop) => self.peers.shop_shards[shop],
+            None => shards.start + (self.peers.machine + self.shard) % shards.len(),
+        };
+        let destination = get_shard_address(*address, index);
         let key = (destination, shard.batch_interval);
         let datagram = self.datagrams.entry(key).or_default();
         if datagram.is_empty() {

@@ -15,7 +15,8 @@ use super::sockets::SocketTable;
 use super::{HostJob, Job, Request, Response};
 use crate::history::{HarnessRecord, Host, Record};
 use crate::namespace::channel::{read_message, write_message};
-use crate::namespace::{scheduling, system};
+use crate::namespace::scheduling::Tick;
+use crate::namespace::system;
 use crate::scenario::{Plan, Scenario};
 use crate::workload::Application;
 
@@ -25,8 +26,6 @@ const MAX_WAIT: Duration = Duration::from_millis(10);
 /// wake-up costs more than a datagram, and the gateway that writes would pay for it. Datagram delays
 /// are unaffected, because they run from the call to the kernel's receive timestamp.
 const BUSY_PERIOD: Duration = Duration::from_micros(300);
-/// The same with coarse timing.
-const COARSE_BUSY_PERIOD: Duration = Duration::from_micros(700);
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 /// The most socket events that are handled before the timers run again.
 const MAX_EVENT_COUNT: usize = 32;
@@ -53,12 +52,11 @@ pub fn run_generator() -> anyhow::Result<()> {
         let mut output = io::stdout().lock();
         response_receiver.iter().try_for_each(|response| write_message(&mut output, &response))
     });
-    scheduling::set_profile(job.profile);
-    scheduling::configure_generator_thread();
+    job.policy.apply();
     thread::sleep(clock.get_delay(Timestamp::ZERO));
     let timeouts = applications.iter().map(Application::poll_timeout).collect();
     let mut generator = Generator { poll, sockets, applications, timeouts, responses };
-    generator.run(&requests)?;
+    generator.run(&requests, job.policy.tick)?;
     generator.finish();
     reader.join().ok().context("the request reader panicked")
 }
@@ -73,10 +71,8 @@ struct Generator {
 }
 
 impl Generator {
-    fn run(&mut self, requests: &Receiver<Request>) -> anyhow::Result<()> {
+    fn run(&mut self, requests: &Receiver<Request>, tick: Option<Tick>) -> anyhow::Result<()> {
         let clock = self.sockets.clock;
-        let busy_period =
-            if scheduling::get_profile().is_coarse { COARSE_BUSY_PERIOD } else { BUSY_PERIOD };
         let mut events = Events::with_capacity(MAX_EVENT_COUNT);
         let (mut next_report, mut pass_start) = (Timestamp::ZERO, Timestamp::ZERO);
         loop {
@@ -101,13 +97,11 @@ impl Generator {
                 next_report = now + REPORT_INTERVAL;
                 self.report(None);
             }
-            let timeout = self.timeouts.iter().copied().min().unwrap_or(Timestamp::MAX);
-            let delay = clock.get_delay(timeout).min(MAX_WAIT);
-            let is_busy = !events.is_empty() || delay < busy_period;
-            if !is_busy {
-                system::wait_for_input([self.poll.registry().as_fd()], delay);
-            } else if events.iter().count() < MAX_EVENT_COUNT {
-                thread::sleep(clock.get_delay(pass_start + busy_period));
+            if events.iter().count() < MAX_EVENT_COUNT {
+                match tick {
+                    Some(tick) => tick.wait(),
+                    None => self.wait_for_work(pass_start, !events.is_empty()),
+                }
             }
             pass_start = clock.get_time();
             self.poll.poll(&mut events, Some(Duration::ZERO))?;
@@ -118,6 +112,17 @@ impl Generator {
                     });
                 }
             }
+        }
+    }
+
+    fn wait_for_work(&self, pass_start: Timestamp, had_events: bool) {
+        let clock = self.sockets.clock;
+        let timeout = self.timeouts.iter().copied().min().unwrap_or(Timestamp::MAX);
+        let delay = clock.get_delay(timeout).min(MAX_WAIT);
+        if had_events || delay < BUSY_PERIOD {
+            thread::sleep(clock.get_delay(pass_start + BUSY_PERIOD));
+        } else {
+            system::wait_for_input([self.poll.registry().as_fd()], delay);
         }
     }
 
