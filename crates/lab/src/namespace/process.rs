@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus, Stdio};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 
 use anyhow::Context;
@@ -10,7 +11,7 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
 use super::netns::NetworkNamespace;
-use super::scheduling::ThreadPolicy;
+use super::scheduling::{self, ThreadPolicy};
 use super::{lock, system};
 
 /// How much of a log an error message quotes.
@@ -19,6 +20,7 @@ const QUOTED_LINE_COUNT: usize = 5;
 pub(super) struct Process {
     pub(super) namespace: Arc<NetworkNamespace>,
     policy: ThreadPolicy,
+    is_pinned: AtomicBool,
     /// Receives standard output and standard error.
     log_path: PathBuf,
     instance: Mutex<Option<Instance>>,
@@ -37,7 +39,13 @@ impl Process {
         policy: ThreadPolicy,
         log_path: PathBuf,
     ) -> Self {
-        Self { namespace, policy, log_path, instance: Mutex::new(None) }
+        Self {
+            namespace,
+            policy,
+            is_pinned: AtomicBool::new(false),
+            log_path,
+            instance: Mutex::new(None),
+        }
     }
 
     /// Starts `command`, in place of the running program if there is one.
@@ -48,12 +56,24 @@ impl Process {
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         let child = self.namespace.run(|| {
             self.policy.apply();
+            if self.policy.is_single_core() && !self.is_pinned.load(Ordering::Relaxed) {
+                scheduling::use_all_cores();
+            }
             self.namespace.spawn(&mut command)
         })?;
         let host_pid = system::get_host_pid(&child)?;
         let instance = Instance { child, host_pid, is_paused: false, is_exit_expected: false };
         *lock(&self.instance) = Some(instance);
         Ok(())
+    }
+
+    /// Moves the program to its one core, if it has one. Before this call it uses all cores, because
+    /// many pinned programs that start at once pass the kernel's locks to threads that cannot run.
+    pub(super) fn pin(&self) {
+        self.is_pinned.store(true, Ordering::Relaxed);
+        for thread in self.get_host_pid().into_iter().flat_map(system::list_threads) {
+            self.policy.set_affinity(thread);
+        }
     }
 
     /// Sends `SIGKILL`, and waits until the program has exited.

@@ -17,6 +17,7 @@ use std::time::Duration;
 
 use nestgate_wire::Role;
 use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
+use nix::sys::personality::{self, Persona};
 use nix::sys::prctl;
 use nix::sys::time::TimeSpec;
 use nix::time::{ClockId, ClockNanosleepFlags, clock_nanosleep};
@@ -181,11 +182,22 @@ impl CoreLayout {
 }
 
 impl ThreadPolicy {
+    pub(super) fn is_single_core(&self) -> bool {
+        self.cores.len() == 1
+    }
+
+    pub(super) fn set_affinity(&self, thread: Pid) {
+        set_cores(thread, &self.cores);
+    }
+
     /// Applies the policy to the calling thread, as far as the process is permitted to.
     pub(super) fn apply(&self) {
-        let mut set = CpuSet::new();
-        self.cores.iter().for_each(|&core| _ = set.set(core));
-        _ = sched_setaffinity(CALLING_THREAD, &set);
+        self.set_affinity(CALLING_THREAD);
+        if self.priority == SHOP_PRIORITY {
+            // Shops with equal code addresses share the entries of a core's branch predictor.
+            _ = personality::get()
+                .and_then(|flags| personality::set(flags | Persona::ADDR_NO_RANDOMIZE));
+        }
         if self.priority >= GENERATOR_PRIORITY {
             _ = prctl::set_timerslack(1);
         }
@@ -213,6 +225,17 @@ impl Tick {
         // An interruption is a spurious wake-up.
         _ = clock_nanosleep(ClockId::CLOCK_MONOTONIC, flags, &TimeSpec::from(deadline));
     }
+}
+
+/// Lets the calling thread run on every core of the lab.
+pub(super) fn use_all_cores() {
+    set_cores(CALLING_THREAD, &CORES);
+}
+
+fn set_cores(thread: Pid, cores: &[usize]) {
+    let mut set = CpuSet::new();
+    cores.iter().for_each(|&core| _ = set.set(core));
+    _ = sched_setaffinity(thread, &set);
 }
 
 /// Whether unpinned `shops` would leave this machine short of CPU time.

@@ -12,6 +12,7 @@ use nix::poll::{PollFd, PollFlags, ppoll};
 use nix::sys::prctl;
 use nix::sys::signal::Signal;
 use nix::sys::socket::{setsockopt, sockopt};
+use nix::unistd::Pid;
 
 /// Waits until one of `descriptors` is readable, with a timeout of nanosecond resolution.
 pub(super) fn wait_for_input<'a>(
@@ -66,6 +67,16 @@ pub(super) fn get_host_pid(child: &Child) -> anyhow::Result<u32> {
     };
     let text = fs::read_to_string(format!("/proc/self/fdinfo/{}", descriptor.as_raw_fd()))?;
     Ok(parse_proc_field(&text, "Pid:").context("a pidfd has no Pid field")? as u32)
+}
+
+/// Lists the threads of a process, by their IDs inside the sandbox.
+pub(super) fn list_threads(host_pid: u32) -> impl Iterator<Item = Pid> {
+    let entries = fs::read_dir(format!("/proc/{host_pid}/task")).into_iter().flatten();
+    entries.filter_map(|entry| {
+        let text = fs::read_to_string(entry.ok()?.path().join("status")).ok()?;
+        let ids = text.lines().find_map(|line| line.strip_prefix("NSpid:"))?;
+        Some(Pid::from_raw(ids.split_whitespace().last()?.parse().ok()?))
+    })
 }
 
 /// Returns the user and system CPU time of a process, in microseconds.

@@ -113,6 +113,7 @@ impl Testbed {
             debug!(%role, "started the gateways");
             testbed.shop_start_duration = start.elapsed();
         }
+        testbed.gateways.values().for_each(|gateway| gateway.process.pin());
         Ok(testbed)
     }
 
