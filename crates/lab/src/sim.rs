@@ -8,6 +8,7 @@ mod engine;
 mod fault;
 mod lan;
 mod log;
+mod lookahead;
 mod network;
 mod node;
 mod process;
@@ -16,6 +17,7 @@ mod socket;
 mod stack;
 mod store;
 mod trace;
+mod window;
 
 use std::fmt;
 use std::path::PathBuf;

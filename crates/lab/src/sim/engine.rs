@@ -1,10 +1,8 @@
 //! Advances all nodes through virtual time, in parallel and deterministically.
 //!
 //! Time advances in windows no longer than the shortest one-way delay of any uplink, so nothing
-//! that a shop or a hub sends can reach the other in the same window. Within a window, every shop
-//! runs on its own, while hubs and connectors exchange packets in shorter steps of their own
-//! one-way delay. Packets change hands between steps in a fixed order, so the number of threads
-//! has no effect on the result.
+//! that a shop or a hub sends can reach the other in the same window. Packets change hands between
+//! windows in a fixed order, so the number of threads has no effect on the result.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,24 +12,20 @@ use rayon::prelude::*;
 
 use super::deployment::Deployment;
 use super::fault::FaultInjector;
+use super::lookahead::{MAX_WINDOW, ShopSchedule};
 use super::network::{AccessPacket, UpstreamStage};
 use super::node::{Environment, Input, Node};
 use super::queue::TimeQueue;
 use super::store::Store;
 use super::trace::StatusTrace;
+use super::window::WindowRunner;
 use super::{RecordSink, SimOptions};
 use crate::history::GatewayIndex;
 use crate::link::{HubCuts, SharedQueue, convert_millis};
 use crate::scenario::{Direction, Disk, Plan};
 
-/// The bounds of a window. Packets on an uplink with a shorter delay arrive up to the lower bound
-/// late; the store answers up to the upper bound late.
-const MIN_WINDOW: Duration = Duration::from_micros(50);
-const MAX_WINDOW: Duration = Duration::from_millis(10);
 /// The delay between a hub and a connector if `app_rtt_ms` is 0.
 const MIN_DATACENTER_DELAY: Duration = Duration::from_micros(1);
-/// The packets per step of hubs and connectors above which running them in parallel is faster.
-const PARALLEL_STEP_PACKETS: usize = 12;
 /// The time between samples of the byte counters that select fault targets.
 const RATE_SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 /// The time between two deliveries of records to the sink.
@@ -43,8 +37,8 @@ pub(super) struct Engine {
     trace: Option<StatusTrace>,
     /// Indexed by `2 * upstream + direction`.
     upstreams: Vec<UpstreamStage>,
-    window: Duration,
-    is_datacenter_busy: bool,
+    schedule: ShopSchedule,
+    runner: WindowRunner,
 }
 
 /// Everything that a fault can change.
@@ -57,10 +51,9 @@ pub(super) struct World {
     pub(super) datacenter: Vec<Node>,
 }
 
-/// What the engine does at fixed times.
+/// What the engine does at fixed times, when all nodes have reached them.
 #[derive(Clone, Copy)]
 enum Task {
-    SampleRates,
     SampleCounters,
     SampleStatus(Duration),
     Flush,
@@ -88,10 +81,6 @@ impl Engine {
                 arrivals: TimeQueue::default(),
             })
         });
-        let shortest_delay_ms = plan.uplinks.iter().map(|uplink| {
-            let share = uplink.up_share.get_minimum().min(1.0 - uplink.up_share.get_maximum());
-            uplink.base_rtt_ms.get_minimum() * share
-        });
         Ok(Self {
             faults: FaultInjector::new(&plan),
             trace: options
@@ -100,9 +89,8 @@ impl Engine {
                 .map(|trace| StatusTrace::create(&plan, trace))
                 .transpose()?,
             upstreams: upstreams.collect(),
-            window: convert_millis(shortest_delay_ms.fold(1e3, f64::min))
-                .clamp(MIN_WINDOW, MAX_WINDOW),
-            is_datacenter_busy: false,
+            schedule: ShopSchedule::new(&plan),
+            runner: WindowRunner::default(),
             world: World {
                 store: Store::new(&environment, options.store),
                 plan,
@@ -120,14 +108,13 @@ impl Engine {
     ) -> anyhow::Result<()> {
         let plan = self.world.plan.clone();
         let mut tasks = TimeQueue::default();
-        tasks.push(Timestamp::ZERO, Task::SampleRates);
         tasks.push(Timestamp::ZERO + FLUSH_INTERVAL, Task::Flush);
         tasks.push(plan.to_timestamp(0.0), Task::SampleCounters);
         tasks.push(plan.get_stop_time(), Task::SampleCounters);
         if let Some(trace) = &self.trace {
             tasks.push(Timestamp::ZERO, Task::SampleStatus(trace.interval));
         }
-        let mut now = Timestamp::ZERO;
+        let (mut now, mut rate_sample_time) = (Timestamp::ZERO, Timestamp::ZERO);
         let mut deadline = plan.get_drain_deadline();
         loop {
             let just_after_now = now + Duration::from_nanos(1);
@@ -146,6 +133,10 @@ impl Engine {
                 if matches!(task, Task::Flush) {
                     report_progress(plan.scenario.run.to_seconds(now));
                 }
+            }
+            if now == rate_sample_time {
+                rate_sample_time += RATE_SAMPLE_INTERVAL;
+                self.faults.sample_rates(&self.world, now);
                 if now > plan.get_stop_time() && self.world.are_applications_idle() {
                     // The last acknowledgements still have to reach the flow logs.
                     deadline = deadline.min(now + FLUSH_INTERVAL);
@@ -155,8 +146,9 @@ impl Engine {
                 break;
             }
             let next_event = tasks.get_next_time().min(self.faults.schedule.get_next_time());
-            let end = (now + self.window).min(next_event).min(deadline);
-            self.run_window(now, end);
+            let barrier = next_event.min(deadline);
+            let end = (now + self.schedule.window).min(rate_sample_time).min(barrier);
+            self.run_window(now, end, barrier);
             now = end;
         }
         self.world.list_nodes().for_each(|node| node.finish(now));
@@ -172,10 +164,6 @@ impl Engine {
         sink: &mut RecordSink<'_>,
     ) -> anyhow::Result<Option<Duration>> {
         Ok(match task {
-            Task::SampleRates => {
-                self.faults.sample_rates(&self.world, now);
-                Some(RATE_SAMPLE_INTERVAL)
-            }
             Task::SampleCounters => {
                 self.world.list_nodes().for_each(|node| node.record_counters(now));
                 None
@@ -192,7 +180,9 @@ impl Engine {
         })
     }
 
-    fn run_window(&mut self, start: Timestamp, end: Timestamp) {
+    /// Runs hubs and connectors from `start` to `end`, and the shops that they need next. All nodes
+    /// reach `barrier` together.
+    fn run_window(&mut self, start: Timestamp, end: Timestamp, barrier: Timestamp) {
         let world = &mut self.world;
         world.store.serve(&world.environment, start, &mut world.datacenter);
         for stage in &mut self.upstreams {
@@ -205,22 +195,15 @@ impl Engine {
         }
 
         let World { environment, shops, datacenter, .. } = world;
-        let is_parallel = rayon::current_num_threads() > 1;
-        let run_shop = |shop: &mut Node| {
-            shop.interfaces.run_downlinks(start, &mut shop.inbox);
-            shop.run_until(environment, end);
-        };
-        if is_parallel {
-            (self.is_datacenter_busy, ()) = rayon::join(
-                || run_datacenter(environment, datacenter, end, self.is_datacenter_busy),
-                || shops.par_iter_mut().with_max_len(4).for_each(run_shop),
-            );
-        } else {
-            run_datacenter(environment, datacenter, end, false);
-            shops.iter_mut().for_each(run_shop);
-        }
+        let due_shops = self.schedule.select_shops(start..end, barrier);
+        let mut shops = shops.iter_mut().enumerate();
+        let runs = due_shops.iter().filter_map(|&(due_index, end)| {
+            Some((shops.find(|(index, _)| *index == due_index)?.1, end))
+        });
+        let datacenter = datacenter.iter_mut().collect();
+        self.runner.run_window(environment, start..end, datacenter, runs.collect());
 
-        let shops = (0..world.shops.len()).map(|index| (Role::Shop, index, Direction::Up));
+        let shops = due_shops.iter().map(|&(index, _)| (Role::Shop, index, Direction::Up));
         let hubs = (0..world.plan.hub_count).map(|index| (Role::Hub, index, Direction::Down));
         for (role, index, direction) in shops.chain(hubs) {
             let gateway = GatewayIndex { role, index };
@@ -254,7 +237,7 @@ impl World {
     pub(super) fn get_node(&mut self, gateway: GatewayIndex) -> &mut Node {
         match gateway.role {
             Role::Shop => &mut self.shops[gateway.index],
-            _ => &mut self.datacenter[get_datacenter_index(&self.plan, gateway)],
+            _ => &mut self.datacenter[get_datacenter_index(&self.environment, gateway)],
         }
     }
 
@@ -264,7 +247,7 @@ impl World {
         }
         let node = match gateway.role {
             Role::Shop => &mut self.shops[gateway.index],
-            _ => &mut self.datacenter[get_datacenter_index(&self.plan, gateway)],
+            _ => &mut self.datacenter[get_datacenter_index(&self.environment, gateway)],
         };
         node.start(&self.environment, now, disk);
     }
@@ -300,40 +283,8 @@ impl World {
     }
 }
 
-/// Runs hubs and connectors until `end`. Returns whether they have enough work for several threads.
-fn run_datacenter(
-    environment: &Environment,
-    nodes: &mut [Node],
-    end: Timestamp,
-    is_parallel: bool,
-) -> bool {
-    let (mut step_count, mut packet_count) = (0, 0);
-    while let Some(start) = nodes.iter().map(Node::get_next_time).min().filter(|&start| start < end)
-    {
-        let step_end = end.min(start + environment.datacenter_delay);
-        if is_parallel {
-            nodes
-                .par_iter_mut()
-                .with_max_len(1)
-                .for_each(|node| node.run_until(environment, step_end));
-        } else {
-            nodes.iter_mut().for_each(|node| node.run_until(environment, step_end));
-        }
-        step_count += 1;
-        for index in 0..nodes.len() {
-            let mut inputs = std::mem::take(&mut nodes[index].outbox.datacenter_inputs);
-            packet_count += inputs.len();
-            for (time, target, input) in inputs.drain(..) {
-                nodes[get_datacenter_index(&environment.deployment.plan, target)]
-                    .inbox
-                    .push(time, input);
-            }
-            nodes[index].outbox.datacenter_inputs = inputs;
-        }
-    }
-    packet_count > step_count * PARALLEL_STEP_PACKETS
-}
-
-fn get_datacenter_index(plan: &Plan, gateway: GatewayIndex) -> usize {
-    gateway.index + if gateway.role == Role::Connector { plan.hub_count } else { 0 }
+/// The index of a hub or a connector in [`World::datacenter`].
+pub(super) fn get_datacenter_index(environment: &Environment, gateway: GatewayIndex) -> usize {
+    let hub_count = environment.deployment.plan.hub_count;
+    gateway.index + if gateway.role == Role::Connector { hub_count } else { 0 }
 }

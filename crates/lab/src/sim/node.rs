@@ -276,9 +276,10 @@ impl Node {
             if let Some(lan) = &mut self.lan {
                 lan.run_applications(self.now);
             }
-            let Some(process) = self.process.as_mut().filter(|_| self.pause_count == 0) else {
-                break;
+            let can_run = |process: &&mut Process| {
+                self.pause_count == 0 && self.now >= process.get_cycle_end()
             };
+            let Some(process) = self.process.as_mut().filter(can_run) else { break };
             must_advance |= !has_run && (process.has_input() || process.timeout <= self.now);
             if !must_advance && !self.lan.as_ref().is_some_and(Lan::has_input) {
                 break;
@@ -300,13 +301,20 @@ impl Node {
         if has_run {
             self.transmit_packets(environment, local_now);
         }
-        let process = self.process.as_ref().filter(|_| self.pause_count == 0);
         let application_timeout = self.lan.as_ref().map(|lan| lan.application.poll_timeout());
-        self.wake_time = (process.map_or(Timestamp::MAX, |process| process.timeout))
-            .min(application_timeout.unwrap_or(Timestamp::MAX));
+        self.wake_time = self.get_turn_time().min(application_timeout.unwrap_or(Timestamp::MAX));
         if is_drained {
             self.stop(self.now);
         }
+    }
+
+    /// When the process runs next, unless more input arrives.
+    fn get_turn_time(&self) -> Timestamp {
+        let Some(process) = self.process.as_ref().filter(|_| self.pause_count == 0) else {
+            return Timestamp::MAX;
+        };
+        let has_input = process.has_input() || self.lan.as_ref().is_some_and(Lan::has_input);
+        process.get_cycle_end().max(if has_input { self.now } else { process.timeout })
     }
 
     fn handle_event(&mut self, local_now: Timestamp, event: Event) {
@@ -349,6 +357,7 @@ impl Node {
             }
         });
         process.timeout = self.clock.to_reference(gateway.poll_timeout()).max(self.now + MIN_SLEEP);
+        process.record_turn(self.now);
     }
 
     fn remove_process(&mut self) {

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use nestgate_node::{Edge, Gateway, StoreEvent};
 use nestgate_policy::SignedPolicy;
@@ -13,6 +14,12 @@ use super::network::Packet;
 const SOCKET_BUFFER_BYTES: usize = 4 << 20;
 /// What the kernel charges to that buffer per packet beyond the payload.
 const PACKET_OVERHEAD_BYTES: usize = 800;
+/// The least time between two turns of a loaded event loop: the runtime's shortest cycle.
+const LOADED_CYCLE: Duration = Duration::from_micros(150);
+/// An event loop is loaded while the average time between its turns is below this.
+const LOADED_INTERVAL: Duration = Duration::from_micros(200);
+/// The number of turns in that average.
+const AVERAGE_TURN_COUNT: u32 = 64;
 
 /// The state machine of any role.
 pub(super) enum Machine {
@@ -53,13 +60,34 @@ pub(super) struct Process {
     pub(super) machine: Machine,
     /// When to call `advance`, on the reference clock.
     pub(super) timeout: Timestamp,
+    turn_started_at: Timestamp,
+    average_interval: Duration,
     inputs: VecDeque<ProcessInput>,
     buffered_bytes: usize,
 }
 
 impl Process {
     pub(super) fn new(machine: Machine, now: Timestamp) -> Self {
-        Self { machine, timeout: now, inputs: VecDeque::new(), buffered_bytes: 0 }
+        Self {
+            machine,
+            timeout: now,
+            turn_started_at: now,
+            average_interval: 2 * LOADED_INTERVAL,
+            inputs: VecDeque::new(),
+            buffered_bytes: 0,
+        }
+    }
+
+    /// The earliest start of the next turn. Input that arrives before it waits.
+    pub(super) fn get_cycle_end(&self) -> Timestamp {
+        let is_loaded = self.average_interval < LOADED_INTERVAL;
+        self.turn_started_at + if is_loaded { LOADED_CYCLE } else { Duration::ZERO }
+    }
+
+    pub(super) fn record_turn(&mut self, now: Timestamp) {
+        let interval = now - std::mem::replace(&mut self.turn_started_at, now);
+        self.average_interval =
+            (self.average_interval * (AVERAGE_TURN_COUNT - 1) + interval) / AVERAGE_TURN_COUNT;
     }
 
     /// Queues `input`. A packet that does not fit into the socket buffer is dropped.
@@ -95,7 +123,7 @@ impl Process {
                     gateway.handle_store_event(now, StoreEvent::PolicyPersisted(version));
                 }
                 // The default of `drain_timeout_s`.
-                ProcessInput::Drain => gateway.start_drain(now, std::time::Duration::from_secs(30)),
+                ProcessInput::Drain => gateway.start_drain(now, Duration::from_secs(30)),
             }
         }
     }
