@@ -40,7 +40,7 @@ fn fixed_fuzz_seeds_pass() {
     let directory = tempfile::tempdir().unwrap();
     let options = FuzzOptions {
         stack: Stack::find("coupled").unwrap(),
-        seeds: 300..600,
+        seeds: 0..300,
         job_count: std::thread::available_parallelism().unwrap().get(),
         minimize: false,
         output_directory: directory.path().to_owned(),

@@ -15,6 +15,7 @@ mod loss;
 mod message;
 mod pacer;
 mod reassembler;
+mod repeater;
 mod routed;
 mod scheduler;
 mod send_buffer;

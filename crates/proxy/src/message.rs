@@ -46,6 +46,11 @@ pub(crate) enum DatagramHeader {
     Application(ApplicationHeader),
     /// A routed IP packet follows.
     Routed,
+    /// A copy of the bytes of `flow` from `offset` follows. A subflow's stream holds them too.
+    Chunk {
+        flow: FlowId,
+        offset: u64,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -15,6 +15,7 @@ use crate::datagram::DatagramSender;
 use crate::flow_table::{FlowId, FlowTable};
 use crate::message::DatagramHeader;
 use crate::pacer::{Pacer, PriorityTraffic};
+use crate::repeater::ChunkRepeater;
 use crate::routed::RoutedQueue;
 use crate::session::InnerPacket;
 use crate::subflow::{SentChunk, Subflow};
@@ -40,6 +41,7 @@ const MIN_CHUNK: usize = 32;
 pub(crate) struct PathSender {
     pub(crate) controller: PathController,
     pub(crate) pacer: Pacer,
+    repeater: ChunkRepeater,
     /// Bulk goes before video while this is positive.
     bulk_credit: f64,
     /// Per class, the bytes sent in about the last `AVERAGE_TIME`, and when they were last decayed.
@@ -175,6 +177,7 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
                 self.paths[path].pacer.charge_priority(traffic, bytes);
             }
         }
+        self.repeat_overdue_chunks(index);
         // What is left may be a retransmission, which must not meet a full buffer again.
         let busy_until = self.paths[path].pacer.shallow.get_busy_end();
         if busy_until > self.now {
@@ -183,6 +186,17 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
             self.flush(index, Content::Message);
         }
         has_backlog
+    }
+
+    fn repeat_overdue_chunks(&mut self, index: SubflowIndex) {
+        let Some(subflow) = self.subflows.get_usable(index) else { return };
+        let PathSender { repeater, controller, .. } = &mut self.paths[index.get_path()];
+        let copy = repeater.poll_copy(self.now, subflow, controller, self.flows);
+        self.timeout = self.timeout.min(repeater.poll_timeout(subflow));
+        if let Some(frame) = copy {
+            subflow.send_datagram(self.now, frame, false);
+            self.flush(index, Content::Message);
+        }
     }
 
     /// Returns whether traffic is left waiting.
@@ -313,7 +327,7 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
             }
             _ => usize::MAX,
         };
-        let mut writer = ChunkWriter::new(subflow, packet_count, packet_size);
+        let mut writer = ChunkWriter::new(now, subflow, packet_count, packet_size);
         while writer.has_room()
             && let Some(id) = self.flows.find_sendable_flow(class, skip)
         {
@@ -335,7 +349,7 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
             Class::Video | Class::Bulk if writer.has_tail => Content::StreamTail,
             Class::Video | Class::Bulk => Content::StreamBody,
         };
-        writer.finish(now, self.flows);
+        writer.finish(self.flows);
         content
     }
 
@@ -346,9 +360,9 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
         let Some(subflow) = self.subflows.get_usable(index).filter(|_| has_unsent) else {
             return false;
         };
-        let mut writer = ChunkWriter::new(subflow, 1, packet_size);
+        let mut writer = ChunkWriter::new(self.now, subflow, 1, packet_size);
         writer.add_chunk(self.flows, FlowId::CONTROL, 0, usize::MAX);
-        writer.finish(self.now, self.flows);
+        writer.finish(self.flows);
         true
     }
 
@@ -407,6 +421,7 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
 
 /// Collects the chunks that fill a number of packets.
 struct ChunkWriter<'a> {
+    now: Timestamp,
     subflow: &'a mut Subflow,
     bytes: Vec<u8>,
     capacity: usize,
@@ -415,10 +430,15 @@ struct ChunkWriter<'a> {
 }
 
 impl<'a> ChunkWriter<'a> {
-    fn new(subflow: &'a mut Subflow, packet_count: usize, packet_size: usize) -> Self {
+    fn new(
+        now: Timestamp,
+        subflow: &'a mut Subflow,
+        packet_count: usize,
+        packet_size: usize,
+    ) -> Self {
         // Unless a STREAM frame fills its packet exactly, quinn reserves 8 bytes for its length.
         let capacity = packet_count * (packet_size - subflow.get_packet_overhead()) - 8;
-        Self { subflow, bytes: Vec::new(), capacity, has_tail: false }
+        Self { now, subflow, bytes: Vec::new(), capacity, has_tail: false }
     }
 
     fn has_room(&self) -> bool {
@@ -438,11 +458,16 @@ impl<'a> ChunkWriter<'a> {
         encode_chunk_header(flow, range.start, length, &mut self.bytes);
         send.copy_range(range.clone(), &mut self.bytes);
         let stream_end = self.subflow.get_written_length() + self.bytes.len() as u64;
-        self.subflow.sent_chunks.push_back(SentChunk { flow, range, stream_end });
+        self.subflow.sent_chunks.push_back(SentChunk {
+            flow,
+            range,
+            stream_end,
+            sent_at: self.now,
+        });
     }
 
-    fn finish(self, now: Timestamp, flows: &mut FlowTable) {
-        if !self.bytes.is_empty() && !self.subflow.write_stream(now, self.bytes) {
+    fn finish(self, flows: &mut FlowTable) {
+        if !self.bytes.is_empty() && !self.subflow.write_stream(self.now, self.bytes) {
             reinject(self.subflow.restart_stream(), flows);
         }
     }

@@ -94,7 +94,7 @@ impl SendBuffer {
         length
     }
 
-    /// Appends the bytes of a range that has just been taken.
+    /// Appends the bytes of a range that is not acknowledged.
     pub(crate) fn copy_range(&self, range: Range<u64>, output: &mut Vec<u8>) {
         let mut position = (range.start - self.blocks_start) as usize;
         let end = (range.end - self.blocks_start) as usize;

@@ -167,7 +167,7 @@ impl Session {
         controller.handle_signal(now, signal, backlog, total_rate);
         pacer.set_allowance(now, controller.get_allowance(now));
         if has_resumed {
-            self.subflows.resume_path(now, path);
+            self.subflows.resume_path(now, path, &mut self.flows);
             self.maintenance_at = now;
         }
     }
@@ -219,7 +219,7 @@ impl Session {
                     );
                 }
                 self.paths[path].pacer.record_reported(now);
-                self.subflows.resume_path(now, path);
+                self.subflows.resume_path(now, path, &mut self.flows);
             }
             self.maintenance_at = now;
         }
@@ -330,9 +330,9 @@ impl Session {
         emit: impl FnMut(InnerPacket<'_>),
     ) -> Timestamp {
         if now >= self.maintenance_at {
-            self.maintenance_at = now + MAINTENANCE_INTERVAL;
             let signals = self.paths.each_ref().map(|path| &path.controller.signal);
-            self.subflows.run_maintenance(now, signals, &mut self.flows);
+            let connect_at = self.subflows.run_maintenance(now, signals, &mut self.flows);
+            self.maintenance_at = connect_at.min(now + MAINTENANCE_INTERVAL);
             self.adjusted_routes = self.subflows.adjust_routes(now, &self.routes, signals);
             self.flows.close_idle_flows(now);
             self.paths.iter_mut().for_each(|path| path.update_class_shares(now));
@@ -451,6 +451,10 @@ impl Session {
                     DatagramHeader::Application(header) => {
                         let datagram = self.flows.receive_datagram(now, header, payload);
                         self.flows.events.extend(datagram.map(SessionEvent::Datagram));
+                    }
+                    DatagramHeader::Chunk { flow, offset } => {
+                        self.peer.unreported_bytes += payload.len() as u64;
+                        self.flows.receive_chunk(now, flow, offset, payload)?;
                     }
                     DatagramHeader::Routed => {
                         self.flows.events.push_back(SessionEvent::Routed(payload))

@@ -69,7 +69,9 @@ impl Stream {
             .final_length
             .unwrap_or(u64::MAX)
             .min(self.get_consumed_offset() + FLOW_WINDOW as u64);
-        if offset + data.len() as u64 > limit || self.reassembler.get_piece_count() > MAX_PIECES {
+        if offset.saturating_add(data.len() as u64) > limit
+            || self.reassembler.get_piece_count() > MAX_PIECES
+        {
             return Err(ProtocolError("data beyond the flow's window or end"));
         }
         let new_count =

@@ -46,6 +46,7 @@ pub(crate) struct SentChunk {
     pub(crate) range: Range<u64>,
     /// Where the chunk ends in the subflow's stream.
     pub(crate) stream_end: u64,
+    pub(crate) sent_at: Timestamp,
 }
 
 /// Every turn of the scheduler reads the fields up to `datagram_sent_at`, so they share a cache line.
@@ -156,6 +157,11 @@ impl Subflow {
 
     pub(crate) fn is_closed(&self) -> bool {
         self.connection.is_closed()
+    }
+
+    /// At the shop: whether the connector has completed the handshake too (RFC 9001, section 4.1.2).
+    pub(crate) fn is_handshake_confirmed(&self) -> bool {
+        self.connection.stats().frame_rx.handshake_done > 0
     }
 
     pub(crate) fn is_usable(&self) -> bool {

@@ -33,6 +33,10 @@ const SUSPENSION_TIME: Duration = Duration::from_secs(2);
 const RTT_MARGIN: Duration = Duration::from_millis(100);
 /// A new subflow assumes no longer RTT than this. After a peer's pause, one signal shows its length.
 const MAX_INITIAL_RTT: Duration = Duration::from_secs(1);
+/// The handshakes of a path start at random times in consecutive intervals of this fraction of its
+/// RTT. Sent together, or with those of another session, they overflow a short buffer, and repeat
+/// that on equal timers.
+const HANDSHAKE_SPACING_RTTS: f32 = 0.125;
 
 /// The path and class of a subflow.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -64,6 +68,8 @@ pub(crate) struct Slot {
     next_generation: u8,
     /// The shop starts no handshake before this.
     next_connect_at: Timestamp,
+    /// When the shop starts the handshake that is due.
+    planned_connect_at: Option<Timestamp>,
     /// Until then, other paths carry this class if they can.
     suspended_until: Timestamp,
 }
@@ -195,13 +201,17 @@ impl SubflowSet {
         }
     }
 
-    /// Restarts loss recovery on a path that works again, or runs through another hub.
-    pub(crate) fn resume_path(&mut self, now: Timestamp, path: usize) {
+    /// Restarts loss recovery on a path that works again, or runs through another hub. The shop
+    /// replaces incomplete handshakes: their timers have backed off, and the connector may have
+    /// discarded its half.
+    pub(crate) fn resume_path(&mut self, now: Timestamp, path: usize, flows: &mut FlowTable) {
+        let is_shop = self.credentials.side == Side::Shop;
         for class in SUBFLOW_CLASSES {
             let slot = &mut self.slots[SubflowIndex::new(path, class).0];
-            if self.credentials.side == Side::Shop
-                && slot.current.take_if(|subflow| subflow.peer_instance.is_none()).is_some()
+            if let Some(removed) =
+                slot.current.take_if(|subflow| is_shop && !subflow.is_handshake_confirmed())
             {
+                reinject(removed.sent_chunks, flows);
                 slot.next_connect_at = now;
             }
             if let Some(subflow) = &mut slot.current {
@@ -212,12 +222,14 @@ impl SubflowSet {
     }
 
     /// Replaces closed and unanswered subflows, and at the shop connects the missing ones.
+    /// Returns when the next handshake starts.
     pub(crate) fn run_maintenance(
         &mut self,
         now: Timestamp,
         signals: [&PathSignal; MAX_PATHS],
         flows: &mut FlowTable,
-    ) {
+    ) -> Timestamp {
+        let mut next_connect_at = Timestamp::MAX;
         let is_shop = self.credentials.side == Side::Shop;
         for index in SubflowIndex::iter_all() {
             let signal = signals[index.get_path()];
@@ -241,6 +253,7 @@ impl SubflowSet {
                 reinject(removed.sent_chunks, flows);
             }
             if !signal.is_up() {
+                slot.planned_connect_at = None;
                 continue;
             }
             if let Some(subflow) = &mut slot.current {
@@ -249,13 +262,22 @@ impl SubflowSet {
                     subflow.send_ping();
                 }
             } else if is_shop && now >= slot.next_connect_at {
-                slot.next_connect_at = now + timeout;
+                let connect_at = *slot.planned_connect_at.get_or_insert_with(|| {
+                    let rank = (index.0 % SUBFLOW_CLASSES.len()) as f32 + self.rng.random::<f32>();
+                    now + rtt.min(MAX_INITIAL_RTT).mul_f32(rank * HANDSHAKE_SPACING_RTTS)
+                });
+                if now < connect_at {
+                    next_connect_at = next_connect_at.min(connect_at);
+                    continue;
+                }
+                (slot.next_connect_at, slot.planned_connect_at) = (now + timeout, None);
                 slot.next_generation = slot.next_generation.wrapping_add(1);
                 let generation = slot.next_generation;
                 self.slots[index.0].current =
                     Subflow::connect(now, &self.make_settings(index, generation, signal));
             }
         }
+        next_connect_at
     }
 
     pub(crate) fn make_receipts(&self) -> Vec<SubflowReceipt> {

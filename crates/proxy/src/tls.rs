@@ -147,7 +147,8 @@ fn make_transport_config(recovery: Recovery) -> Arc<TransportConfig> {
     let mut config = TransportConfig::default();
     config
         .congestion_controller_factory(Arc::new(NoController))
-        .initial_rtt(recovery.rtt.max(Duration::from_millis(50)))
+        // The first probe timeout is three times this, and the outer layer has measured the RTT.
+        .initial_rtt((recovery.rtt / 2).max(Duration::from_millis(50)))
         .initial_mtu(MAX_QUIC_PACKET as u16)
         .min_mtu(MAX_QUIC_PACKET as u16)
         .mtu_discovery_config(None)

@@ -10,7 +10,8 @@ use nestgate_proxy::{
     Credentials, FlowOpening, FlowProfile, InnerPacket, Session, SessionEvent, Side,
 };
 use nestgate_wire::{
-    Class, FlowTuple, MAX_PATHS, PathSignal, PathState, Routes, SecretKey, Timestamp, Transport,
+    Attachment, Class, FlowTuple, GatewayId, MAX_PATHS, PathSignal, PathState, Routes, SecretKey,
+    Timestamp, Transport,
 };
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -35,7 +36,14 @@ struct Pair {
 }
 
 impl Pair {
+    /// Creates two connected ends.
     fn new() -> Self {
+        let mut pair = Self::new_unconnected();
+        pair.run_for(1000, |_, _| false);
+        pair
+    }
+
+    fn new_unconnected() -> Self {
         let now = Timestamp::ZERO + Duration::from_secs(100);
         let keys = [1, 2].map(|seed| SecretKey::from_seed([seed; 32]));
         let mut rng = StdRng::seed_from_u64(1);
@@ -53,16 +61,15 @@ impl Pair {
             ..Routes::default()
         };
         pair.sessions.iter_mut().for_each(|session| session.set_routes(routes));
-        pair.run_for(1000, |_, _| false);
         pair
     }
 
-    fn start_transfer(&mut self, sender: usize, length: usize) {
+    fn start_transfer(&mut self, sender: usize, class: Class, length: usize) {
         let address = "192.0.2.1:1".parse().unwrap();
         let tuple = FlowTuple { source: address, destination: address };
         let opening = FlowOpening { transport: Transport::Tcp, tuple, dscp: 0 };
         let flows = &mut self.sessions[sender].flows;
-        let flow = flows.open_flow(self.now, opening, PROFILE).unwrap();
+        let flow = flows.open_flow(self.now, opening, FlowProfile { class, ..PROFILE }).unwrap();
         flows.write_stream(flow, &vec![7; length]);
     }
 
@@ -132,11 +139,53 @@ fn chunks_of_a_stalled_subflow_move_to_another_path() {
             (end, packet.path, packet.class) == (sender, 1, Class::Bulk)
                 && packet.payload.len() > 100
         };
-        pair.start_transfer(sender, 50_000);
+        pair.start_transfer(sender, Class::Bulk, 50_000);
         pair.run_for(20_000, is_dropped);
         assert_eq!(pair.read_lengths[receiver], 50_000);
         let mut counters = Default::default();
         pair.sessions[sender].add_counters(&mut counters);
         assert!(counters[Class::Bulk as usize].stream_bytes_reinjected > 0);
     }
+}
+
+#[test]
+fn payment_arrives_although_every_full_packet_is_dropped() {
+    for (sender, receiver) in [(CONNECTOR, SHOP), (SHOP, CONNECTOR)] {
+        let mut pair = Pair::new();
+        pair.start_transfer(sender, Class::Payment, 3000);
+        pair.run_for(600, |_, packet| packet.payload.len() > 500);
+        assert_eq!(pair.read_lengths[receiver], 3000);
+        // The originals arrive now, and deliver no byte again.
+        pair.run_for(5000, |_, _| false);
+        assert_eq!(pair.read_lengths[receiver], 3000);
+    }
+}
+
+#[test]
+fn handshakes_of_a_path_start_one_by_one() {
+    let mut pair = Pair::new_unconnected();
+    pair.run_for(30, |_, _| false);
+    let packets = pair.in_flight.iter().filter(|(_, packet)| packet.1 == 1);
+    let (times, classes): (Vec<_>, Vec<_>) = packets.map(|(key, packet)| (key.0, packet.2)).unzip();
+    assert_eq!(classes, [Class::Payment, Class::Video, Class::Bulk]);
+    assert!(times[2] - times[0] >= 2 * DELAYS[1] / 8 - Duration::from_millis(1), "{times:?}");
+}
+
+#[test]
+fn handshake_that_only_the_shop_completed_is_replaced_after_a_failover() {
+    let mut pair = Pair::new_unconnected();
+    let attachment = Attachment { counter: 0, hub: GatewayId(1), graceful: false };
+    pair.sessions[SHOP].set_attachment(pair.now, attachment);
+    while !pair.sessions[SHOP].is_connected() {
+        pair.run_for(1, |_, _| false);
+    }
+    pair.in_flight.clear();
+    pair.run_for(2500, |_, _| true);
+    assert!(pair.sessions[SHOP].is_connected() && !pair.sessions[CONNECTOR].is_connected());
+    // The connector discards its half after 12 s.
+    pair.sessions[CONNECTOR].reconnect();
+    pair.sessions[SHOP].set_attachment(pair.now, Attachment { counter: 1, ..attachment });
+    pair.start_transfer(SHOP, Class::Payment, 100);
+    pair.run_for(50, |_, _| false);
+    assert_eq!(pair.read_lengths[CONNECTOR], 100);
 }

@@ -66,6 +66,10 @@ impl UplinkQueue {
     /// Decides the fate of an IP packet of `size` bytes with the ECN bits `ecn`.
     pub fn offer(&mut self, now: Timestamp, size: usize, ecn: u8) -> Passage {
         let passage = self.decide_passage(now, size, ecn);
+        if let Err(cause) = passage.result {
+            let (socket, direction) = (self.plan.socket, self.direction);
+            tracing::trace!(socket, ?direction, size, ?cause, "uplink dropped a packet");
+        }
         passage.record(&mut self.recorder, now, size);
         passage
     }

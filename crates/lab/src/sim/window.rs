@@ -10,6 +10,7 @@ use nestgate_wire::Timestamp;
 use rayon::prelude::*;
 
 use super::engine::get_datacenter_index;
+use super::log::set_log_context;
 use super::node::{Environment, Node};
 
 /// The packets per step of hubs and connectors above which running them in parallel is faster.
@@ -54,6 +55,8 @@ impl WindowRunner {
         let mut steps =
             Steps { environment, window_end: window.end, step_count: 0, packet_count: 0 };
         let run_shop = |(shop, end): (&mut Node, Timestamp)| {
+            let run = &environment.deployment.plan.scenario.run;
+            set_log_context(run.to_seconds(window.start), shop.gateway);
             shop.interfaces.run_downlinks(window.start, &mut shop.inbox);
             shop.run_until(environment, end);
         };

@@ -208,3 +208,31 @@ fn draining_connector_keeps_its_streams_until_the_given_timeout() {
     let expected = Some(FlowEnd::Reset(ResetReason::Shutdown));
     assert_eq!(Vec::from_iter(network.flows.values().map(|flow| flow.end)), [expected; 2]);
 }
+
+/// The shop queries its hub once a second. The exit is announced at every phase of that, also
+/// while a query is in flight.
+#[test]
+fn flow_that_opens_right_after_a_connector_exit_uses_the_other_connector() {
+    for phase_ms in (0..1100).step_by(15) {
+        let mut network = Network::new();
+        network.link_bytes_per_s = 1e5;
+        let open_flow = |network: &mut Network| {
+            network.open_flow(SHOP, Transport::Tcp, "10.0.3.9:4000", "172.16.8.9:80").unwrap()
+        };
+        let first_flow = open_flow(&mut network);
+        network.run_for(0.1 + f64::from(phase_ms) / 1e3);
+        let mut connectors = CONNECTORS;
+        connectors.sort_by_key(|&connector| network.sum_flows(connector, |_| 1));
+        let [successor, exited] = connectors;
+        network.exited_connector = Some(exited);
+        let deadline = network.now + std::time::Duration::from_secs(1);
+        while network.flows[&(SHOP, first_flow)].end.is_none() {
+            assert!(network.now < deadline, "no reset at phase_ms = {phase_ms}");
+            network.run_for(0.001);
+        }
+        open_flow(&mut network);
+        network.run_for(0.3);
+        let read_bytes = network.sum_flows(successor, |flow| flow.read_bytes);
+        assert!(read_bytes > 0, "no bytes reached the successor at phase_ms = {phase_ms}");
+    }
+}

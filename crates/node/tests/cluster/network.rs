@@ -1,4 +1,4 @@
-//! A hub, two connectors with one service each, and shops, joined by in-memory links.
+//! A hub, two connectors and shops, joined by in-memory links.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -56,6 +56,8 @@ pub(crate) struct Network {
     pub(crate) link_bytes_per_s: f64,
     /// Packets up to this length bypass a link's queue.
     pub(crate) max_priority_length: usize,
+    /// A connector whose process has exited. Its host answers packets with ICMP errors.
+    pub(crate) exited_connector: Option<usize>,
     hub: Hub,
     /// The gateways from index 1.
     edges: Vec<Box<dyn Edge>>,
@@ -67,7 +69,7 @@ pub(crate) struct Network {
 
 impl Network {
     /// Starts every gateway. Shop `i` has the prefix 10.0.`i`.0/24, and connector `i` serves
-    /// 172.16.`i`.0/24. Port 5004 is voice.
+    /// 172.16.`i`.0/24. Both serve 172.16.8.0/24. Port 5004 is voice.
     pub(crate) fn new() -> Self {
         let now = Timestamp::ZERO + Duration::from_secs(100);
         let get_public_key = |index| create_key(index).derive_public_key();
@@ -85,6 +87,8 @@ impl Network {
                 get_public_key(index)
             );
         }
+        text += "[[service]]\nname = 'pool'\nconnectors = ['gateway-1', 'gateway-2']\n\
+                 prefixes = ['172.16.8.0/24']\n";
         let signing_key = SigningKey::from_seed([9; 32]);
         let policy_key = signing_key.derive_verifying_key();
         let policy = SignedPolicy::sign(&signing_key, PolicyVersion(1), &text);
@@ -115,6 +119,7 @@ impl Network {
             max_queue_delay: Duration::ZERO,
             link_bytes_per_s: 1.25e6,
             max_priority_length: 0,
+            exited_connector: None,
             hub: Hub::new(now, HubSettings { gateway: create_settings(HUB) }),
             edges,
             policy,
@@ -178,7 +183,11 @@ impl Network {
     /// Hands a packet to its destination at once.
     pub(crate) fn deliver_packet(&mut self, mut packet: Packet) {
         let (now, remote) = (self.now, get_address(packet.source));
-        self.get_gateway(packet.destination).handle_packet(now, 0, remote, &mut packet.bytes);
+        if self.exited_connector == Some(packet.destination) {
+            self.hub.handle_port_unreachable(now, get_address(packet.destination));
+        } else if self.exited_connector != Some(packet.source) {
+            self.get_gateway(packet.destination).handle_packet(now, 0, remote, &mut packet.bytes);
+        }
     }
 
     pub(crate) fn run_for(&mut self, seconds: f64) {

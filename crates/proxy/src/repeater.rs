@@ -1,0 +1,106 @@
+//! Repeats the overdue chunks of payments and session control, in small datagrams.
+//!
+//! QUIC retransmits a full packet once per round trip at best. A short tail-drop buffer that is
+//! never empty drops that packet again and again, but admits small ones. With a round trip of
+//! 600 ms, three such losses exceed the failover limit (`journal/payment-recovery.md`).
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use nestgate_wire::{Timestamp, encode_message};
+
+use crate::controller::PathController;
+use crate::flow_table::FlowTable;
+use crate::message::DatagramHeader;
+use crate::subflow::Subflow;
+
+/// A chunk is overdue this long after one RTT: the interval of reports, and some scheduling delay.
+const RECEIPT_DELAY: Duration = Duration::from_millis(125);
+/// The most stream bytes in one copy. It fits a 2 kB buffer behind a full packet.
+const MAX_COPY_LENGTH: u64 = 400;
+/// Copies take this fraction of the path's rate, and may always take `MIN_RATE` bytes per second.
+const RATE_FRACTION: f64 = 0.125;
+const MIN_RATE: f64 = 8000.0;
+/// The headers of all layers on a copy, in bytes.
+const COPY_OVERHEAD: u64 = 100;
+/// The pause after a round is an eighth of the timeout. It doubles this many times while the same
+/// chunk is the oldest.
+const MAX_DOUBLINGS: u32 = 3;
+
+/// The state of one payment subflow. A round copies each overdue chunk once.
+#[derive(Default)]
+pub(crate) struct ChunkRepeater {
+    /// No copy is due before this.
+    next_copy_at: Timestamp,
+    /// When the oldest chunk was sent. The rounds start again when this changes.
+    oldest_sent_at: Timestamp,
+    /// The offset in the subflow's stream up to which this round has copied.
+    copied_offset: u64,
+    round_count: u32,
+}
+
+impl ChunkRepeater {
+    /// When to call [`poll_copy`](Self::poll_copy).
+    pub(crate) fn poll_timeout(&self, subflow: &Subflow) -> Timestamp {
+        if subflow.sent_chunks.is_empty() { Timestamp::MAX } else { self.next_copy_at }
+    }
+
+    /// Returns the DATAGRAM frame of the next copy, if one is due.
+    pub(crate) fn poll_copy(
+        &mut self,
+        now: Timestamp,
+        subflow: &Subflow,
+        controller: &PathController,
+        flows: &mut FlowTable,
+    ) -> Option<Bytes> {
+        if now < self.poll_timeout(subflow) {
+            return None;
+        }
+        let timeout = Duration::from_secs_f32(controller.signal.get_rtt()) + RECEIPT_DELAY;
+        let oldest_sent_at = subflow.sent_chunks.front()?.sent_at;
+        if std::mem::replace(&mut self.oldest_sent_at, oldest_sent_at) != oldest_sent_at {
+            (self.copied_offset, self.round_count) = (0, 0);
+        }
+        if now < oldest_sent_at + timeout {
+            self.next_copy_at = oldest_sent_at + timeout;
+            return None;
+        }
+        let frame =
+            controller.signal.is_up().then(|| self.copy_next(now - timeout, subflow, flows));
+        let Some(frame) = frame.flatten() else {
+            self.next_copy_at = now + timeout / 8 * (1 << self.round_count.min(MAX_DOUBLINGS));
+            (self.copied_offset, self.round_count) = (0, self.round_count.saturating_add(1));
+            return None;
+        };
+        let rate = (RATE_FRACTION * controller.get_estimate()).max(MIN_RATE);
+        let size = frame.len() as u64 + COPY_OVERHEAD;
+        self.next_copy_at = now + Duration::from_secs_f64(size as f64 / rate);
+        Some(frame)
+    }
+
+    /// Encodes the next unacknowledged bytes of this round that were sent by `sent_by`.
+    fn copy_next(
+        &mut self,
+        sent_by: Timestamp,
+        subflow: &Subflow,
+        flows: &mut FlowTable,
+    ) -> Option<Bytes> {
+        let chunks = &subflow.sent_chunks;
+        let first_index = chunks.partition_point(|chunk| chunk.stream_end <= self.copied_offset);
+        for chunk in chunks.range(first_index..).take_while(|chunk| chunk.sent_at <= sent_by) {
+            let Some(stream) = flows.get_stream_mut(chunk.flow) else { continue };
+            let uncopied_start =
+                chunk.range.end.saturating_sub(chunk.stream_end - self.copied_offset);
+            let offset = uncopied_start.max(chunk.range.start).max(stream.send.get_start());
+            let end = chunk.range.end.min(offset + MAX_COPY_LENGTH);
+            if offset < end {
+                self.copied_offset = chunk.stream_end - (chunk.range.end - end);
+                let mut frame = Vec::new();
+                encode_message(&DatagramHeader::Chunk { flow: chunk.flow, offset }, &mut frame);
+                stream.send.copy_range(offset..end, &mut frame);
+                return Some(frame.into());
+            }
+        }
+        None
+    }
+}
