@@ -266,7 +266,12 @@ impl PathController {
     /// The first step is one whose queue fits the target if the guess is wrong. Once its effect
     /// can be seen, steps double while the queue stays empty.
     fn grow_estimate(&mut self, loops: f64, backlog: f64) {
-        self.empty_loops += loops;
+        // Short bursts build no queue at any rate, so an empty one proves little. Growing on that
+        // evidence, the estimate passes the capacity and the next long burst delays the call.
+        let is_bursty = backlog <= 0.9;
+        self.empty_loops += if is_bursty { 0.0 } else { loops };
+        let has_call = self.signal.carries_realtime && !self.is_starting;
+        let loops = if has_call { loops * backlog * backlog } else { loops };
         let growth = if self.is_starting {
             MAX_GROWTH
         } else {
