@@ -172,10 +172,10 @@ const TIME_THRESHOLD: f32 = 1.125;
 /// The longest time that a receiver holds an ACK.
 pub(crate) const MAX_ACK_DELAY: Duration = Duration::from_millis(40);
 /// The reordering that video and bulk tolerate: about two retransmissions of an LTE radio, or this
-/// many packets, which keeps recovery quick above 400 Mbit/s. A quinn receiver discards a
-/// packet that is 129 or more behind, so above 100 Mbit/s it tolerates less than the delay.
+/// many packets. A quinn receiver discards a packet that is as far behind, so waiting longer would
+/// only delay its retransmission. The packet limit is the lower one above 90 Mbit/s.
 const REORDERING_DELAY: Duration = Duration::from_millis(16);
-const REORDERING_PACKETS: u32 = 512;
+const REORDERING_PACKETS: u32 = 129;
 /// The time threshold multiplies the RTT, which can grow later, so it has this limit.
 const MAX_TIME_THRESHOLD: f32 = 4.0;
 
