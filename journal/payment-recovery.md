@@ -1,0 +1,61 @@
+# Payments and handshakes on long paths with short buffers
+
+## Problem
+
+Of 10,000 fuzz seeds, six missed a stall limit, and one of 7,666 on later code. Each had a path of over 370 ms whose
+buffer holds 2 to 4 kB. We had blamed payments that skip the pacer, and handshakes that leave in one burst. Both were
+only a part. All figures are simulated.
+
+## Payments
+
+In seed 160, two sessions upload over one 0.8 Mbit/s link. Their pacers do not know of each other, so the buffer is never
+empty, and the link loses 3% of all packets. That average hides the cause. The buffer's limit is in bytes, so it drops
+large packets and admits small ones. QUIC retransmits in full packets, and on an MTU of 1,280 each becomes two fragments,
+back to back. One chunk went without a receipt for 4.1 s while reports and ACKs passed.
+
+| option | verdict |
+| --- | --- |
+| Payments wait for the previous large packet of their session (`failover.md`) | Built earlier and kept. It cannot see another session's packets. |
+| One pacer for all sessions of a path | Not built. It would not help downstream, where the sessions are on different connectors, nor behind foreign traffic. |
+| A shorter timeout for restarting the stream | Not built. The restart sends the same full packets. |
+| Repeat overdue chunks in DATAGRAM frames of 400 bytes | Chosen. Flows already have offsets and drop duplicates, so the receiver needed four lines. |
+
+A copy is sent only after a receipt is overdue, so a path without loss carries none. It costs at most an eighth of the
+path's rate. It also bypasses the gap in the QUIC stream, behind which the payments of other flows wait.
+
+## Handshakes
+
+In seed 9121 a session started 8 s after the hub's return. We spaced the handshakes first, and 56 of 60 runs still failed.
+The trace showed why: the hub had died after the shop completed its handshake, and before the connector did. The
+connector discarded its half during the outage. The shop kept its own, because it replaced only handshakes that it had
+not completed itself, and then waited four answer timeouts. It now replaces every subflow without HANDSHAKE_DONE when a
+path resumes.
+
+The spacing stays: six Initials in one burst cannot pass a buffer of two packets. The first probe timeout also fell from 3
+to 1.5 RTTs, since the outer layer has measured the path. Neither was measured apart from the copies.
+
+## Results
+
+Failed runs of the reduced scenarios over different seeds, with the mean of the longest stall:
+
+| scenario | before | copies, spacing, probe timeout | and replacement |
+| --- | --- | --- | --- |
+| seed 160 | 5 of 30; 2.1 s | 0 of 60; 1.2 s | |
+| seed 1409 | 2 of 30; 1.8 s | 0 of 60; 1.8 s | |
+| seed 9121 | 22 of 30; 5.9 s | 56 of 60; 7.3 s | 0 of 40; 0.7 s |
+| `failover/short-buffer` | 11 of 12; 4.3 s | | 0 of 12; 1.4 s |
+| `failover/interrupted-handshake` | 12 of 12; 5.6 s | | 0 of 12; 0.8 s |
+
+## Reordering
+
+A quinn receiver discards a packet that is 129 or more behind, and video and bulk had a loss threshold of 512 packets.
+One upload on a 20 ms link, one run each:
+
+| link | threshold 128 | 256 | 512 |
+| --- | --- | --- | --- |
+| 100 Mbit/s, 2% of packets 10 ms late | goodput 93.9%, none sent twice | 93.8%, none | 93.8%, none |
+| 400 Mbit/s, the same | 92.9%, 2.0% twice | 92.0%, 2.0% | 92.6%, 2.0% |
+| 400 Mbit/s, 0.1% loss | 93.6% | 93.5% | 93.6% |
+
+So above 150 Mbit/s every packet that is 10 ms late is sent twice, which costs a point of goodput here, and no threshold
+changes that. The threshold is now 129.
