@@ -27,6 +27,7 @@ use serde::{Deserialize, Serialize};
 use super::clock::read_monotonic_time_ns;
 use super::placement::Placement;
 use super::shard_map::{ShardMap, estimate_load};
+use super::system;
 use crate::history::GatewayIndex;
 use crate::scenario::{Direction, Plan};
 
@@ -133,6 +134,14 @@ impl CoreLayout {
         self.shared_cores.len().max(1)
     }
 
+    /// Keeps the threads of this process, and those that they start, off the reserved cores. The
+    /// kernel would suspend the real-time threads of a saturated core to run them, 50 ms at a time.
+    pub(super) fn confine_own_threads(&self) {
+        for thread in system::list_threads(system::get_own_host_pid()) {
+            set_cores(thread, &self.shared_cores);
+        }
+    }
+
     pub(super) fn get_gateway_policy(&self, gateway: GatewayIndex) -> ThreadPolicy {
         match gateway.role {
             Role::Shop => {
@@ -202,12 +211,15 @@ impl ThreadPolicy {
             _ = prctl::set_timerslack(1);
         }
         let parameters = libc::sched_param { sched_priority: self.priority };
+        // On one core, an expired time slice would suspend a shop until all others have run, also
+        // between a datagram's age check and its write.
+        let class = if self.is_single_core() { libc::SCHED_FIFO } else { libc::SCHED_RR };
         let nice_value = (SHOP_PRIORITY - self.priority) * NICE_STEP;
         #[expect(unsafe_code)]
         // SAFETY: the calls only read their arguments. On Linux they affect only the calling thread.
         unsafe {
             if self.is_realtime {
-                libc::sched_setscheduler(0, libc::SCHED_RR, &parameters);
+                libc::sched_setscheduler(0, class, &parameters);
             } else {
                 libc::setpriority(libc::PRIO_PROCESS, 0, nice_value);
             }

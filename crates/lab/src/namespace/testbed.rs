@@ -82,6 +82,7 @@ impl Testbed {
                 exchange_peers(&mut cluster, machines, &placement, &cores, clock_offset)
             })
             .transpose()?;
+        cores.confine_own_threads();
         let emulator =
             Emulator::start(&plan, &placement, &cores, &network.emulator_namespace, peers)?;
         let gateways =

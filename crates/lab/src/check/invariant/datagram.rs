@@ -33,15 +33,16 @@ pub(super) fn check_order(shop: &ShopHistory<'_>, findings: &mut Findings) {
                 let sequence = delivery.entry.sequence;
                 let highest = highest_sequences.entry(delivery.entry.sender).or_insert(None);
                 let cause = match *highest {
-                    Some(highest) if sequence <= highest => {
-                        Some(format!("arrived after {highest}"))
+                    Some((highest, host)) if sequence <= highest => {
+                        let receiver = delivery.receiver;
+                        Some(format!("arrived at {receiver:?} after {highest} at {host:?}"))
                     }
                     _ if offered.binary_search_by_key(&sequence, |d| d.sequence).is_err() => {
                         Some("was never sent".to_owned())
                     }
                     _ => None,
                 };
-                *highest = Some(sequence).max(*highest);
+                *highest = Some((sequence, delivery.receiver)).max(*highest);
                 if let Some(cause) = cause {
                     let datagram = describe_datagram(shop, position, direction, sequence);
                     findings.add_violation(3, delivery.time, format!("{datagram} {cause}"));
