@@ -6,12 +6,11 @@
 //! layer's budget plus `ALPHA / total_rate`. That last term couples the paths: a shop keeps `ALPHA`
 //! bytes queued in all, however many of its paths cross a bottleneck.
 
-use std::ops::Range;
-use std::time::Duration;
-
 use nestgate_wire::{PathSignal, Timestamp};
 
 use crate::caution::Caution;
+use crate::cruise::{self, Cruise};
+use crate::drain::Drain;
 use crate::foreign_queue::{ForeignQueue, Observation};
 use crate::loss::LossClassifier;
 use crate::pacer::Allowance;
@@ -20,8 +19,18 @@ use crate::pacer::Allowance;
 const ALPHA: f64 = 1500.0;
 /// Above this delay (under 3 Mbit/s), the term grows only with the cube root: 10 ms at 200 kbit/s.
 const MAX_LINEAR_DELAY: f64 = 0.004;
-/// A rate is measured over at least this many bytes: four packets.
-const MIN_SAMPLE_BYTES: f64 = 6000.0;
+/// A loop delay is at least the time of this many bytes: two packets.
+const MIN_LOOP_BYTES: f64 = 3000.0;
+/// With fewer bytes per round trip (twelve packets), one packet more or less in a sample outweighs
+/// the fairness term. Up to `MAX_THIN_TARGETS` times the target, the rate is derived instead.
+const MAX_THIN_BYTES: f64 = 18_000.0;
+const MAX_THIN_TARGETS: f64 = 4.0;
+/// The loop delays that `full_rate` and `usual_rate` average.
+const FULL_RATE_LOOPS: f64 = 8.0;
+const USUAL_RATE_LOOPS: f64 = 64.0;
+/// A cruise sends this fraction under the estimate, and ends at this many times the target.
+const CRUISE_MARGIN: f64 = 0.005;
+const MAX_CRUISE_TARGETS: f64 = 1.5;
 /// A report with this many bytes shows the queue that a burst builds. Fewer packets show jitter.
 const MIN_BURST_BYTES: f64 = 12_000.0;
 /// 1 Mbit/s at the start, and never under two packets in 200 ms.
@@ -52,9 +61,6 @@ const CAUTIOUS_WINDOW_CUT: f64 = 0.43;
 
 /// The window covers the loop delay, the target and this much scheduling delay.
 const WINDOW_SLACK: f64 = 0.008;
-/// A drain pauses elastic traffic for this many times the target, and at most `MAX_DRAIN_TIME`.
-const DRAIN_TARGETS: f64 = 1.5;
-const MAX_DRAIN_TIME: f64 = 0.05;
 
 /// The controller of one path.
 pub(crate) struct PathController {
@@ -62,6 +68,9 @@ pub(crate) struct PathController {
     estimate: f64,
     /// The delivery rate, averaged over one loop delay.
     delivered: f64,
+    /// The average estimate while the link was full, and the long-term delivery rate.
+    full_rate: f64,
+    usual_rate: f64,
     target: f64,
     /// The loop delays for which the queue has been empty while traffic waited.
     empty_loops: f64,
@@ -69,10 +78,10 @@ pub(crate) struct PathController {
     queued_packets: f64,
     is_starting: bool,
     caution: Caution,
+    cruise: Cruise,
     foreign: ForeignQueue,
     loss: LossClassifier,
-    /// The present or next drain.
-    drain: Range<Timestamp>,
+    drain: Drain,
     /// Until one loop delay after this, samples show a reduced rate and not the capacity.
     disturbed_until: Timestamp,
 }
@@ -83,14 +92,17 @@ impl Default for PathController {
             signal: PathSignal::default(),
             estimate: INITIAL_RATE,
             delivered: 0.0,
+            full_rate: 0.0,
+            usual_rate: 0.0,
             target: 0.0,
             empty_loops: 0.0,
             queued_packets: 0.0,
             is_starting: true,
             caution: Caution::default(),
+            cruise: Cruise::default(),
             foreign: ForeignQueue::default(),
             loss: LossClassifier::default(),
-            drain: Range::default(),
+            drain: Drain::default(),
             disturbed_until: Timestamp::ZERO,
         }
     }
@@ -122,6 +134,7 @@ impl PathController {
         total_rate: f64,
     ) {
         let is_sample = signal.sample_interval > 0.0 && self.signal.is_up() && signal.is_up();
+        let derived_rate = self.derive_delivery_rate(now, &signal);
         self.signal = signal;
         self.foreign.limit_delay(f64::from(signal.queue_delay));
 
@@ -136,8 +149,10 @@ impl PathController {
                 f64::from(signal.peak_queue_delay) - self.foreign.get_delay(),
                 signal.carries_realtime && !self.is_starting,
             );
-            self.schedule_drain(now, backlog);
-            self.update_estimate(now, backlog);
+            let kept_queue = (backlog > 0.9).then_some(self.target + self.foreign.get_delay());
+            self.drain.observe(now, &signal, kept_queue, self.get_loop_delay());
+            self.disturbed_until = self.disturbed_until.max(self.drain.paused_until);
+            self.update_estimate(now, backlog, derived_rate);
             self.check_foreign_queue(now);
         }
         tracing::trace!(
@@ -152,6 +167,7 @@ impl PathController {
             caution = self.caution.get_level(),
             loss = signal.loss,
             backlog,
+            cruise = u8::from(self.cruise.is_active()),
         );
     }
 
@@ -159,8 +175,13 @@ impl PathController {
     pub(crate) fn get_allowance(&self, now: Timestamp) -> Allowance {
         let queue = self.get_queue();
 
+        let (target, margin) = if self.cruise.is_active() {
+            (f64::from(self.signal.jitter).min(queue), CRUISE_MARGIN)
+        } else {
+            (self.target, 0.0)
+        };
         let correction =
-            ((self.target - queue) / (DRAIN_LOOPS * self.get_loop_delay())).clamp(-0.5, 0.1);
+            ((target - queue) / (DRAIN_LOOPS * self.get_loop_delay()) - margin).clamp(-0.5, 0.1);
         let rate = self.estimate * (1.0 + correction);
         let floor = self.foreign.get_rate_floor(now);
         let cut = WINDOW_SLACK + CAUTIOUS_WINDOW_CUT * f64::from(self.signal.feedback_interval);
@@ -173,7 +194,7 @@ impl PathController {
             rate: rate.max(floor).max(MIN_RATE),
             priority_rate: (self.estimate * priority_gain).max(MIN_PRIORITY_RATE),
             window: window + 2.0 * ALPHA,
-            pause: (self.drain.start, self.drain.end),
+            pause: (self.drain.pause.start, self.drain.pause.end),
             is_shallow: self.loss.get_budget_factor() < 1.0,
             burst_time: self.get_budget().min(0.008) / 2.0,
         }
@@ -198,7 +219,7 @@ impl PathController {
 
     /// The time from a change of the rate until a signal shows its effect.
     fn get_loop_delay(&self) -> f64 {
-        self.get_feedback_delay().max(MIN_SAMPLE_BYTES / self.estimate)
+        self.get_feedback_delay().max(MIN_LOOP_BYTES / self.estimate)
     }
 
     /// The longest time from sending a packet until a signal reports it.
@@ -206,12 +227,19 @@ impl PathController {
         f64::from(self.signal.get_rtt() + self.signal.feedback_interval).max(0.004)
     }
 
-    fn update_estimate(&mut self, now: Timestamp, backlog: f64) {
+    /// The rate at which paced packets arrived: the sending rate, less what the queue has gained.
+    fn derive_delivery_rate(&self, now: Timestamp, next: &PathSignal) -> f64 {
+        let slope = (next.queue_delay - self.signal.queue_delay) / next.sample_interval.max(1e-4);
+        self.get_allowance(now).rate * (1.0 - f64::from(slope))
+    }
+
+    fn update_estimate(&mut self, now: Timestamp, backlog: f64, derived_rate: f64) {
         let (queue, loop_delay) = (self.get_queue(), self.get_loop_delay());
 
         let loops = (f64::from(self.signal.sample_interval) / loop_delay).min(1.0);
         let sample = f64::from(self.signal.delivery_rate) / (1.0 - self.loss.get_random_loss());
         self.delivered += (sample - self.delivered) * loops;
+        self.usual_rate += (self.delivered - self.usual_rate) * loops / USUAL_RATE_LOOPS;
         let loops_since_drain = (now - self.disturbed_until).as_secs_f64() / loop_delay;
         if loops_since_drain < 1.0 {
             return;
@@ -228,6 +256,9 @@ impl PathController {
             self.queued_packets + f64::from(self.signal.sample_packets.0)
         };
         let is_empty = self.queued_packets < FILTER_PACKETS && queue < 2.0 * self.target;
+        if self.update_cruise(now, loops, backlog, is_empty) {
+            return;
+        }
         if is_empty && !self.loss.is_congestion() {
             // After a drain, the correction alone refills the queue.
             if loops_since_drain > 1.0 + 2.0 * DRAIN_LOOPS {
@@ -242,8 +273,34 @@ impl PathController {
         let confidence = if backlog > 0.9 { 1.0 } else { excess / (excess + 0.020) };
         let speed = 1.0 + (excess / (2.0 * self.target + 0.004)).min(2.0);
 
+        let is_thin = self.estimate * self.get_feedback_delay() < MAX_THIN_BYTES
+            && backlog > 0.9
+            && queue < MAX_THIN_TARGETS * self.target
+            && !self.loss.is_congestion();
+        let sample = if is_thin { derived_rate } else { sample };
         self.estimate += (sample - self.estimate) * (loops * speed * confidence).min(1.0);
+        self.full_rate += (self.estimate - self.full_rate) * loops * confidence / FULL_RATE_LOOPS;
         self.estimate = self.estimate.max(self.foreign.get_rate_floor(now)).max(MIN_RATE);
+    }
+
+    /// Returns whether a cruise keeps the estimate as it is.
+    fn update_cruise(&mut self, now: Timestamp, loops: f64, backlog: f64, is_empty: bool) -> bool {
+        let was_cruising = self.cruise.is_active();
+        self.cruise.observe(&cruise::Observation {
+            loops,
+            estimate: self.estimate,
+            is_eligible: self.signal.carries_realtime
+                && backlog > 0.9
+                && self.get_queue() < MAX_CRUISE_TARGETS * self.target
+                && self.foreign.get_delay() < self.target
+                && !self.loss.is_congestion(),
+            is_queue_empty: is_empty,
+        });
+        let needs_refill = was_cruising && is_empty && !self.cruise.is_active();
+        if needs_refill {
+            self.disturbed_until = now;
+        }
+        needs_refill || self.cruise.is_active()
     }
 
     /// A sender that pauses between bursts always sees an empty queue at their starts. If the queue
@@ -282,10 +339,18 @@ impl PathController {
                 .min(max_growth * (1.0 - CAUTIOUS_GROWTH_CUT * self.get_caution()))
         };
         // Voice and payments can exceed the estimate, which would leave nothing for other traffic.
-        self.estimate = self.estimate.max(self.delivered);
+        // An excess of one packet in a loop delay is only the sample's resolution.
+        if (self.delivered - self.estimate) * self.get_loop_delay() > ALPHA {
+            self.estimate = self.delivered;
+        }
         // Delivery lags the rate by two loops. An estimate beyond that is not being tested.
         let limit = self.delivered / backlog.max(0.1) * (1.05 + growth).powi(2);
-        self.estimate = self.estimate.max((self.estimate * (1.0 + growth * loops)).min(limit));
+        let mut estimate = (self.estimate * (1.0 + growth * loops)).min(limit);
+        // After a stall has lowered the estimate, large steps would overshoot the known capacity.
+        if self.estimate < self.full_rate && self.full_rate < estimate {
+            (estimate, self.empty_loops) = (self.full_rate, 0.0);
+        }
+        self.estimate = self.estimate.max(estimate);
     }
 
     fn check_foreign_queue(&mut self, now: Timestamp) {
@@ -295,30 +360,13 @@ impl PathController {
             headroom: f64::from(self.signal.elastic_budget - self.signal.queue_budget),
             loop_delay: self.get_loop_delay(),
             rate: self.estimate.max(self.delivered),
+            usual_rate: self.usual_rate,
+            drained_delay: self.drain.get_emptied_delay(),
             has_congestion_loss: self.loss.is_congestion(),
         };
         if let Some(rate) = self.foreign.observe(now, &observation) {
             // The next samples still show the reduced rate, like those after a drain.
             (self.estimate, self.disturbed_until) = (rate, now);
-        }
-    }
-
-    /// All senders drain at the same instant, because one alone cannot empty a shared queue.
-    fn schedule_drain(&mut self, now: Timestamp, backlog: f64) {
-        let PathSignal { queue_delay, jitter, time_to_drain, .. } = self.signal;
-        if !self.drain.is_empty() && now >= self.drain.start {
-            self.disturbed_until = self.disturbed_until.max(self.drain.end);
-        }
-        if !self.drain.contains(&now) {
-            let has_queue = backlog > 0.9 && queue_delay > jitter + 0.0002;
-            let duration = if has_queue {
-                DRAIN_TARGETS * (self.target + self.foreign.get_delay())
-            } else {
-                0.0
-            };
-            let start = now + Duration::from_secs_f32(time_to_drain);
-
-            self.drain = start..start + Duration::from_secs_f64(duration.min(MAX_DRAIN_TIME));
         }
     }
 }

@@ -14,6 +14,8 @@ const TEST_ROUNDS: u32 = 3;
 const TEST_FRACTION: f64 = 0.7;
 /// A sender at its minimum rate cannot reduce further, so this fraction of the first rate counts too.
 const STARVED_FRACTION: f64 = 0.1;
+/// A queue up to this many times the one that the latest drain emptied is not foreign.
+const MAX_DRAINED_FACTOR: f64 = 2.0;
 /// Beside foreign traffic the sender keeps this fraction of its earlier rate. The rate does not
 /// grow with the delay, so the queue drains when the foreign traffic ends.
 const HELD_FRACTION: f64 = 0.5;
@@ -34,6 +36,10 @@ pub(crate) struct Observation {
     pub(crate) loop_delay: f64,
     /// The greater of the controller's estimate and the delivery rate.
     pub(crate) rate: f64,
+    /// The long-term delivery rate.
+    pub(crate) usual_rate: f64,
+    /// The queue delay that the latest drain removed.
+    pub(crate) drained_delay: f64,
     pub(crate) has_congestion_loss: bool,
 }
 
@@ -54,7 +60,7 @@ struct Hold {
 
 /// A period in which the queue is above the target.
 struct Test {
-    /// The rate when the queue first exceeded the target.
+    /// The usual rate when the queue first exceeded the target.
     first_rate: f64,
     /// The rate when the queue last fell.
     reference_rate: f64,
@@ -83,8 +89,15 @@ impl ForeignQueue {
 
     /// Returns the rate to restore if the queue has just proved foreign.
     pub(crate) fn observe(&mut self, now: Timestamp, observation: &Observation) -> Option<f64> {
-        let Observation { queue_delay, target, headroom, loop_delay, rate, has_congestion_loss } =
-            *observation;
+        let Observation {
+            queue_delay,
+            target,
+            headroom,
+            loop_delay,
+            rate,
+            has_congestion_loss,
+            ..
+        } = *observation;
         let queue = queue_delay - self.delay;
         self.hold.take_if(|_| queue_delay < target);
         if queue < target {
@@ -92,7 +105,7 @@ impl ForeignQueue {
             return None;
         }
         let test = self.test.get_or_insert(Test {
-            first_rate: rate,
+            first_rate: observation.usual_rate,
             reference_rate: rate,
             round_started_at: now,
             least_queue: queue,
@@ -130,6 +143,10 @@ impl ForeignQueue {
             self.delay = headroom;
             return Some(test.reference_rate);
         }
+        if queue_delay < MAX_DRAINED_FACTOR * observation.drained_delay {
+            // Slower shops keep this queue, and this one is above its share.
+            return None;
+        }
         let held_rate =
             self.hold.map_or(0.0, |hold| hold.max_rate).max(HELD_FRACTION * test.first_rate);
         self.hold = Some(Hold { rate: held_rate, max_rate: held_rate, until: now + HOLD_DURATION });
@@ -142,8 +159,12 @@ impl ForeignQueue {
 mod tests {
     use super::*;
 
-    /// Feeds one `(queue_delay, rate, has_congestion_loss)` per loop delay of 100 ms.
-    fn observe_rounds(rounds: &[(f64, f64, bool)]) -> (ForeignQueue, Timestamp) {
+    /// Feeds one `(queue_delay, rate, has_congestion_loss)` per loop delay of 100 ms. The usual
+    /// rate is 1e6.
+    fn observe_rounds(
+        rounds: &[(f64, f64, bool)],
+        drained_delay: f64,
+    ) -> (ForeignQueue, Timestamp) {
         let (mut foreign, mut now) = (ForeignQueue::default(), Timestamp::ZERO);
         for &(queue_delay, rate, has_congestion_loss) in rounds {
             now += Duration::from_millis(101);
@@ -156,6 +177,8 @@ mod tests {
                     headroom,
                     loop_delay,
                     rate,
+                    usual_rate: 1e6,
+                    drained_delay,
                     has_congestion_loss,
                 },
             );
@@ -168,7 +191,7 @@ mod tests {
         let rounds: Vec<_> = (0..8)
             .map(|round| (0.3 * 0.7f64.powi(round), 1e6 * 0.5f64.powi(round), false))
             .collect();
-        let (foreign, now) = observe_rounds(&rounds);
+        let (foreign, now) = observe_rounds(&rounds, 0.0);
         assert_eq!((foreign.get_delay(), foreign.get_rate_floor(now)), (0.0, 0.0));
     }
 
@@ -176,16 +199,26 @@ mod tests {
     fn sender_that_loss_drove_to_its_minimum_regains_half_of_its_rate() {
         let mut rounds = vec![(0.2, 1e6, false), (0.2, 1e4, true)];
         rounds.extend([(0.2, 1e4, false); 3]);
-        let (foreign, now) = observe_rounds(&rounds);
+        let (foreign, now) = observe_rounds(&rounds, 0.0);
         assert_eq!((foreign.get_delay(), foreign.get_rate_floor(now)), (0.2, 5e5));
         assert_eq!(foreign.get_rate_floor(now + HOLD_DURATION), 0.0);
+    }
+
+    #[test]
+    fn held_rate_ignores_an_overshoot_and_a_queue_that_drains_empty() {
+        let mut rounds = vec![(0.030, 9e6, false)];
+        rounds.extend([(0.030, 1e6, false); 3]);
+        for (drained_delay, expected) in [(0.0, (0.030, 5e5)), (0.020, (0.0, 0.0))] {
+            let (foreign, now) = observe_rounds(&rounds, drained_delay);
+            assert_eq!((foreign.get_delay(), foreign.get_rate_floor(now)), expected);
+        }
     }
 
     #[test]
     fn queue_of_shops_without_a_call_only_equalizes_the_target() {
         let mut rounds = vec![(0.010, 1e6, false)];
         rounds.extend([(0.010, 5e5, false); 3]);
-        let (foreign, now) = observe_rounds(&rounds);
+        let (foreign, now) = observe_rounds(&rounds, 0.0);
         assert_eq!((foreign.get_delay(), foreign.get_rate_floor(now)), (0.007, 0.0));
     }
 }

@@ -189,7 +189,7 @@ impl Pacer {
         if elapsed > 0.0 {
             (self.reported.backlog_time - previous.backlog_time) / elapsed
         } else {
-            0.0
+            f64::from(self.has_backlog)
         }
     }
 

@@ -128,7 +128,7 @@ impl FlowQueue {
         } else {
             // A classic sender fills its path only with a queue, which here delays no other flow.
             // It also needs two round trips to drain that queue (journal/routed-queues.md).
-            let target = (rtt / 2).clamp(MIN_TARGET, MAX_TARGET);
+            let target = rtt.clamp(MIN_TARGET, MAX_TARGET);
             let interval = MIN_INTERVAL.max(2 * (rtt + target));
             self.run_codel(now, has_standing_queue && sojourn > target, interval)
         };

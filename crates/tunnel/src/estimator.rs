@@ -15,6 +15,8 @@ const BUDGET_PER_RTT: f64 = 0.02;
 const MIN_STEP: f64 = 0.010;
 /// A queue grows by this much per second at the greatest overload that the controllers cause.
 const MAX_RAMP_SLOPE: f64 = 0.2;
+/// The queue that returns after a drain is no step, so a rise counts from the average of this time.
+const AVERAGE_QUEUE_TIME: f64 = 0.5;
 /// The length of each of the two windows for the serialization time.
 const SERIALIZATION_WINDOW: f64 = 10.0;
 /// The number of packets that the loss estimate averages, and the time after which they age out.
@@ -33,6 +35,8 @@ pub(crate) struct Estimator {
     step: Option<Step>,
     serialization: SerializationTime,
     queue_delay: f64,
+    /// The average of `queue_delay` over `AVERAGE_QUEUE_TIME`.
+    average_queue_delay: f64,
     peak_queue_delay: f64,
     return_queue_delay: f64,
     /// The average difference between the greatest and least delay in a report.
@@ -56,6 +60,8 @@ struct Step {
     height: f64,
     least_queue_delay: f64,
     report_count: u32,
+    /// The reports whose queue delay was near `height`.
+    level_report_count: u32,
 }
 
 impl Estimator {
@@ -199,12 +205,16 @@ impl Estimator {
             .unwrap_or((forward, forward));
         let queue_delay = (least - self.base_forward).clamp(0.0, 1e3);
         let max_ramp = MAX_RAMP_SLOPE * self.sample_interval.min(0.1);
-        if queue_delay - self.queue_delay > MIN_STEP + max_ramp && self.step.is_none() {
+        let previous_delay = self.queue_delay.max(self.average_queue_delay);
+        self.average_queue_delay += (queue_delay - self.average_queue_delay)
+            * (self.sample_interval / AVERAGE_QUEUE_TIME).min(1.0);
+        if queue_delay - previous_delay > MIN_STEP + max_ramp && self.step.is_none() {
             self.step = Some(Step {
                 started_at: now,
                 height: queue_delay - self.queue_delay,
                 least_queue_delay: queue_delay,
                 report_count: 0,
+                level_report_count: 0,
             });
         }
         self.queue_delay = queue_delay;
@@ -231,11 +241,14 @@ impl Estimator {
         step.least_queue_delay = step.least_queue_delay.min(self.queue_delay);
         step.report_count += 1;
         let rise = step.least_queue_delay;
-        if rise < 0.75 * step.height || rise > 1.25 * step.height + MIN_STEP {
+        let max_level = 1.25 * step.height + MIN_STEP;
+        step.level_report_count += u32::from(self.queue_delay <= max_level);
+        let has_ended = step.report_count >= 4
+            && (now - step.started_at).as_secs_f64() > 1.0 + 4.0 * (self.base_rtt + rise);
+        let is_level = 2 * step.level_report_count > step.report_count;
+        if rise < 0.75 * step.height || rise > max_level || (has_ended && !is_level) {
             self.step = None;
-        } else if step.report_count >= 4
-            && (now - step.started_at).as_secs_f64() > 1.0 + 4.0 * (self.base_rtt + rise)
-        {
+        } else if has_ended {
             let rise = rise.min(step.height);
             self.base_forward += rise;
             self.base_rtt += rise + self.return_queue_delay;
