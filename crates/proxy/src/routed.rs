@@ -225,7 +225,7 @@ mod tests {
     }
 
     #[test]
-    fn classic_flow_may_queue_for_half_the_rtt() {
+    fn classic_flow_may_queue_for_one_rtt() {
         let count_marks = |sojourn_ms: u64| {
             let (mut queue, mut mark_count) = (RoutedQueue::default(), 0);
             for millis in 0..1000 {
@@ -238,8 +238,8 @@ mod tests {
             }
             mark_count
         };
-        assert_eq!(count_marks(29), 0);
-        assert!(count_marks(31) > 0);
+        assert_eq!(count_marks(59), 0);
+        assert!(count_marks(61) > 0);
     }
 
     #[test]
