@@ -9,8 +9,9 @@
 //! generator and its emulator shard, so its wake-ups need no inter-processor interrupt and its
 //! data stays in one cache (see `journal/lab-cost.md`).
 //!
-//! A run on several machines uses nice values instead, because real-time threads starve the
-//! threads that carry a virtual machine's network (see `journal/fleet.md`).
+//! On several machines, only the lab's pinned threads are real-time. The others use nice values,
+//! because real-time threads delay those that carry a virtual machine's network (see
+//! `journal/fleet.md`).
 
 use std::sync::LazyLock;
 use std::time::Duration;
@@ -41,7 +42,7 @@ const SHOP_PRIORITY: i32 = 1;
 const DATACENTER_PRIORITY: i32 = 2;
 const GENERATOR_PRIORITY: i32 = 3;
 const EMULATOR_PRIORITY: i32 = 4;
-/// Without real-time scheduling, each priority above the lowest lowers the nice value by this.
+/// Without real-time scheduling, each priority below a generator's adds this to the nice value.
 const NICE_STEP: i32 = 3;
 /// With fewer shops per core, the load of pinned shops is too uneven.
 const MIN_PINNED_SHOPS_PER_CORE: usize = 4;
@@ -50,10 +51,13 @@ const MIN_PINNED_SHOPS_PER_CORE: usize = 4;
 const MIN_PINNED_LOAD_PER_CORE: f64 = 40.0;
 /// The share of the cores for pinned shops. Hubs, connectors and their part of the lab get the rest.
 const SHOP_CORE_SHARE: f64 = 0.625;
-/// The tick periods of a shop core, and of an emulator shard and a generator on the other cores.
-const SHOP_TICK_PERIOD: Duration = Duration::from_micros(500);
-const EMULATOR_TICK_PERIOD: Duration = Duration::from_micros(300);
-const GENERATOR_TICK_PERIOD: Duration = Duration::from_micros(700);
+/// The same on a machine that has only shops. The rest carries its network.
+const SHOP_MACHINE_CORE_SHARE: f64 = 0.75;
+/// The tick periods. On one machine, the shards beside hubs and connectors have the short one,
+/// because a packet passes them three times. The generators beside connectors have the long one.
+const TICK_PERIOD: Duration = Duration::from_micros(500);
+const SHORT_TICK_PERIOD: Duration = Duration::from_micros(300);
+const LONG_TICK_PERIOD: Duration = Duration::from_micros(700);
 const CALLING_THREAD: Pid = Pid::from_raw(0);
 
 /// The cores that the lab may use.
@@ -65,7 +69,7 @@ static CORES: LazyLock<Vec<usize>> = LazyLock::new(|| {
 /// How one machine's cores are divided.
 #[derive(Clone, Debug)]
 pub(super) struct CoreLayout {
-    is_realtime: bool,
+    is_single_machine: bool,
     /// The core of each shop shard, with its shops and generators. Empty if shops are not pinned.
     shop_cores: Vec<usize>,
     /// One core for each shard, if those are reserved.
@@ -73,7 +77,6 @@ pub(super) struct CoreLayout {
     /// The cores of everything else.
     shared_cores: Vec<usize>,
     pub(super) shard_map: ShardMap,
-    has_ticks: bool,
 }
 
 /// How one thread is scheduled. The threads and processes that it starts inherit that.
@@ -90,34 +93,38 @@ pub(super) struct ThreadPolicy {
 /// interrupt. Cores differ in phase, so that a hub's input is not synchronized.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Tick {
-    period: Duration,
+    pub(super) period: Duration,
     phase: Duration,
 }
 
 impl CoreLayout {
     pub(super) fn new(plan: &Plan, placement: &Placement) -> Self {
         let shops = placement.list_local_shops();
-        let is_realtime = placement.machine_count == 1;
+        let gateways = placement.list_local_gateways();
+        let is_single_machine = placement.machine_count == 1;
         let core_count = get_core_count();
+        let can_pin =
+            core_count >= CORES_PER_SHARD && shops.len() >= MIN_PINNED_SHOPS_PER_CORE * core_count;
+        let load: f64 = shops.iter().map(|&shop| estimate_load(plan, shop)).sum();
+        let is_overloaded = load >= MIN_PINNED_LOAD_PER_CORE * core_count as f64;
         let (mut shared_cores, mut shop_cores, mut emulator_cores) =
             (CORES.clone(), vec![], vec![]);
         let mut shard_count = core_count.div_ceil(CORES_PER_SHARD).min(plan.shops.len() + 1);
         let mut datacenter_shard_count = 0;
-        if !is_realtime {
-            // On a hub's own machine, the emulator handles every packet twice, as the hub does.
-            if placement.list_local_gateways().iter().all(|gateway| gateway.role == Role::Hub) {
-                shard_count *= 2;
-            }
-        } else if is_overloaded(plan, &shops) && core_count >= CORES_PER_SHARD {
-            shard_count = (core_count as f64 * SHOP_CORE_SHARE) as usize;
+        if can_pin && (is_overloaded || !is_single_machine) {
+            let share = if is_single_machine { SHOP_CORE_SHARE } else { SHOP_MACHINE_CORE_SHARE };
+            shard_count = (core_count as f64 * share) as usize;
             shop_cores = shared_cores.split_off(core_count - shard_count);
             datacenter_shard_count = shared_cores.len().div_ceil(CORES_PER_DATACENTER_SHARD);
-        } else if core_count >= CORES_PER_SHARD {
+        } else if is_single_machine && core_count >= CORES_PER_SHARD {
             emulator_cores = shared_cores.split_off(core_count - shard_count);
+        } else if shops.is_empty() && gateways.iter().any(|gateway| gateway.role == Role::Hub) {
+            // One shard fills the datagrams to the shops' machines better than several.
+            (shard_count, datacenter_shard_count) =
+                (1, core_count.div_ceil(CORES_PER_DATACENTER_SHARD));
         }
         Self {
-            is_realtime,
-            has_ticks: !is_realtime || !shop_cores.is_empty(),
+            is_single_machine,
             shop_cores,
             emulator_cores,
             shared_cores,
@@ -169,24 +176,25 @@ impl CoreLayout {
     }
 
     fn create_policy(&self, priority: i32, shard: Option<usize>) -> ThreadPolicy {
-        let core_count = self.shop_cores.len();
-        let (cores, tick) = match shard.filter(|&shard| shard < core_count) {
-            Some(index) => {
-                let period = SHOP_TICK_PERIOD;
-                let phase = period * index as u32 / core_count as u32;
-                (vec![self.shop_cores[index]], Tick { period, phase })
-            }
-            None => {
-                let period = if priority == GENERATOR_PRIORITY {
-                    GENERATOR_TICK_PERIOD
-                } else {
-                    EMULATOR_TICK_PERIOD
-                };
-                (self.shared_cores.clone(), Tick { period, phase: period.mul_f64(rand::random()) })
-            }
+        let core = shard.and_then(|shard| self.shop_cores.get(shard));
+        let period = match priority {
+            _ if core.is_some() => TICK_PERIOD,
+            GENERATOR_PRIORITY => LONG_TICK_PERIOD,
+            _ if self.is_single_machine => SHORT_TICK_PERIOD,
+            _ => TICK_PERIOD,
         };
-        let tick = self.has_ticks.then_some(tick);
-        ThreadPolicy { cores, priority, is_realtime: self.is_realtime, tick }
+        let phase = match shard.filter(|_| core.is_some()) {
+            Some(index) => period * index as u32 / self.shop_cores.len() as u32,
+            None => period.mul_f64(rand::random()),
+        };
+        let has_ticks = !self.is_single_machine || !self.shop_cores.is_empty();
+        ThreadPolicy {
+            cores: core.map_or_else(|| self.shared_cores.clone(), |&core| vec![core]),
+            priority,
+            is_realtime: self.is_single_machine
+                || (core.is_some() && priority >= GENERATOR_PRIORITY),
+            tick: has_ticks.then_some(Tick { period, phase }),
+        }
     }
 }
 
@@ -214,7 +222,7 @@ impl ThreadPolicy {
         // On one core, an expired time slice would suspend a shop until all others have run, also
         // between a datagram's age check and its write.
         let class = if self.is_single_core() { libc::SCHED_FIFO } else { libc::SCHED_RR };
-        let nice_value = (SHOP_PRIORITY - self.priority) * NICE_STEP;
+        let nice_value = (GENERATOR_PRIORITY - self.priority) * NICE_STEP;
         #[expect(unsafe_code)]
         // SAFETY: the calls only read their arguments. On Linux they affect only the calling thread.
         unsafe {
@@ -248,13 +256,6 @@ fn set_cores(thread: Pid, cores: &[usize]) {
     let mut set = CpuSet::new();
     cores.iter().for_each(|&core| _ = set.set(core));
     _ = sched_setaffinity(thread, &set);
-}
-
-/// Whether unpinned `shops` would leave this machine short of CPU time.
-fn is_overloaded(plan: &Plan, shops: &[usize]) -> bool {
-    let load: f64 = shops.iter().map(|&shop| estimate_load(plan, shop)).sum();
-    shops.len() >= MIN_PINNED_SHOPS_PER_CORE * get_core_count()
-        && load >= MIN_PINNED_LOAD_PER_CORE * get_core_count() as f64
 }
 
 /// Returns the number of cores that the lab may use.

@@ -35,7 +35,9 @@ impl ShardMap {
         shop_shard_count: usize,
         datacenter_shard_count: usize,
     ) -> Self {
-        let mut bucket_loads: [_; BUCKET_COUNT] = std::array::from_fn(|bucket| (bucket, 0.0));
+        // Buckets whose shops are on other machines are spread too.
+        let mut bucket_loads: [_; BUCKET_COUNT] =
+            std::array::from_fn(|bucket| (bucket, f64::EPSILON));
         for &shop in shops {
             bucket_loads[shop % BUCKET_COUNT].1 += estimate_load(plan, shop);
         }

@@ -99,10 +99,15 @@ impl Shard {
                 self.next_flush = now + FLUSH_INTERVAL;
                 self.pipeline.links.flush_records(now - FLUSH_LAG, None);
             }
-            if frame_count == BATCH_SIZE
+            let has_backlog = frame_count == BATCH_SIZE
                 || has_remote_backlog
-                || delivery_count == MAX_DELIVERY_COUNT
-            {
+                || delivery_count == MAX_DELIVERY_COUNT;
+            if let Some(transport) = &mut self.pipeline.transport {
+                // A datagram that would become due during the wait leaves before it.
+                let wait = tick.filter(|_| !has_backlog).map_or(Duration::ZERO, |tick| tick.period);
+                transport.flush(self.pipeline.links.clock.to_monotonic_time(now + wait));
+            }
+            if has_backlog {
                 continue;
             }
             match tick {
@@ -160,9 +165,6 @@ impl Shard {
                 });
             }
         }
-        if let Some(transport) = &mut pipeline.transport {
-            transport.flush(clock.to_monotonic_time(now));
-        }
         let accuracy = &mut pipeline.accuracy;
         let refused_count = self.socket.send_packets(&mut self.deliveries, |batch| {
             let now = clock.get_time();
@@ -174,15 +176,13 @@ impl Shard {
         self.deliveries.drain(..).count()
     }
 
+    /// Only a run on one machine has no ticks, so there is no transport to watch.
     fn wait_for_work(&self) {
-        let Pipeline { links, schedule, transport, .. } = &self.pipeline;
+        let Pipeline { links, schedule, .. } = &self.pipeline;
         let next_time = schedule.peek().map_or(Timestamp::MAX, |Reverse((time, ..))| *time);
-        let flush_time = transport.as_ref().and_then(Transport::poll_timeout);
-        let flush_time = flush_time.map(|time_ns| links.clock.convert_monotonic_time(time_ns));
-        let delay = links.clock.get_delay(flush_time.unwrap_or(Timestamp::MAX).min(next_time));
+        let delay = links.clock.get_delay(next_time);
         if delay > POLLING_THRESHOLD {
-            let descriptors = transport.iter().map(AsFd::as_fd).chain([self.socket.as_fd()]);
-            system::wait_for_input(descriptors, delay.min(MAX_WAIT));
+            system::wait_for_input([self.socket.as_fd()], delay.min(MAX_WAIT));
         } else if !delay.is_zero() {
             thread::sleep(delay.max(MIN_SLEEP));
         }

@@ -5,7 +5,6 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4, UdpSocket};
 use std::ops::Range;
-use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -128,15 +127,10 @@ impl Transport {
         }
     }
 
-    /// Returns when to call [`flush`](Self::flush), on the monotonic clock.
-    pub(super) fn poll_timeout(&self) -> Option<i64> {
-        self.deadlines.peek().map(|Reverse((deadline_ns, _))| *deadline_ns)
-    }
-
-    /// Sends the datagrams whose batch interval has ended.
-    pub(super) fn flush(&mut self, now_ns: i64) {
+    /// Sends the datagrams whose batch interval ends by `time_ns`, on the monotonic clock.
+    pub(super) fn flush(&mut self, time_ns: i64) {
         while let Some(&Reverse((deadline_ns, key))) = self.deadlines.peek()
-            && deadline_ns <= now_ns
+            && deadline_ns <= time_ns
         {
             self.deadlines.pop();
             send_datagram(&self.socket, key.0, self.datagrams.entry(key).or_default());
@@ -175,12 +169,6 @@ impl Transport {
     /// Returns how many packets from other machines did not arrive.
     pub(super) fn count_lost(&self) -> u64 {
         self.inputs.values().map(|(highest, received)| highest.saturating_sub(*received)).sum()
-    }
-}
-
-impl AsFd for Transport {
-    fn as_fd(&self) -> BorrowedFd<'_> {
-        self.socket.as_fd()
     }
 }
 
