@@ -25,6 +25,8 @@ const MAX_UPLINK_PADDING: usize = 24;
 /// The longest time that a QUIC ACK waits on an uplink for another packet to share: the interval
 /// between voice packets.
 const MAX_ACK_WAIT: Duration = Duration::from_millis(20);
+/// The same between hub and connector: the interval between a busy path's reports.
+const MAX_BACKBONE_ACK_WAIT: Duration = Duration::from_millis(2);
 
 /// The delay, in seconds, that a busy event loop adds without being overloaded.
 const SCHEDULING_DELAY: f64 = 0.003;
@@ -196,9 +198,11 @@ impl Path {
             self.update_check_time();
         }
         let priority = Priority::for_relay(header, packet.len());
-        let can_wait = priority == Priority::Short && self.kind == TunnelKind::Uplinks;
-        self.send_at =
-            self.send_at.min(if can_wait { now + MAX_ACK_WAIT } else { Timestamp::ZERO });
+        self.send_at = self.send_at.min(match (priority, self.kind) {
+            (Priority::Short, TunnelKind::Uplinks) => now + MAX_ACK_WAIT,
+            (Priority::Short, TunnelKind::Backbone) => now + MAX_BACKBONE_ACK_WAIT,
+            _ => Timestamp::ZERO,
+        });
         self.queues.push(priority, &Frame::Relay(header, packet), self.get_frame_capacity())
     }
 

@@ -19,6 +19,8 @@ const IDLE_REPORT_INTERVAL: Duration = Duration::from_secs(20);
 /// A report also leaves after this many stream bytes, which bounds needless reinjection and keeps
 /// a fast flow's window open.
 const REPORT_BYTES: u64 = 256 << 10;
+/// Above 1 Gbit/s, this limits the cost of such reports.
+const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(2);
 
 impl Session {
     pub(super) fn handle_report(
@@ -88,11 +90,10 @@ impl Session {
 
     fn get_report_time(&self) -> Timestamp {
         let Some(reported_at) = self.peer.reported_at else { return Timestamp::ZERO };
-        let interval = if self.peer.unreported_bytes.max(self.flows.unannounced_bytes)
-            >= REPORT_BYTES
-            || self.peer.receipts.is_full()
-        {
+        let interval = if self.peer.receipts.is_full() {
             Duration::ZERO
+        } else if self.peer.unreported_bytes.max(self.flows.unannounced_bytes) >= REPORT_BYTES {
+            MIN_REPORT_INTERVAL
         } else if self.is_attachment_unconfirmed {
             ATTACH_INTERVAL
         } else if self.peer.unreported_bytes > 0 || self.flows.has_unannounced_deliveries() {
