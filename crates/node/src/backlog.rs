@@ -9,8 +9,8 @@ use std::time::Duration;
 use bytes::BytesMut;
 use nestgate_wire::{Class, DropCounters, Timestamp};
 
-/// The packets that sessions handle in one turn of the event loop: two GSO batches. A turn
-/// receives twice as many, so the socket stays empty at up to twice the load that the worker can handle.
+/// The packets that sessions handle in one turn of the event loop: two GSO batches, or about
+/// 0.5 ms of work.
 const TURN_PACKETS: usize = 88;
 /// The most packets that wait: 24 MB, or 0.1 s of a worker's time. QUIC retransmits dropped ones.
 const MAX_PACKETS: usize = 16_384;
@@ -19,6 +19,8 @@ const MAX_TURN_TIME: Duration = Duration::from_millis(5);
 /// The signal is this fraction of the delay. It takes two feedback intervals to reach a sender,
 /// which oscillates at full gain. Voice does not wait here, so the longer queue costs it nothing.
 const SIGNAL_GAIN: f64 = 0.25;
+/// A longer delay would make a sender refuse voice on an LTE path.
+const MAX_SIGNALLED_DELAY: Duration = Duration::from_millis(60);
 
 /// An inner packet with its path and class.
 pub(crate) type Packet = (usize, Class, BytesMut);
@@ -79,7 +81,8 @@ impl Backlog {
 
     /// The queue delay that senders are told.
     pub(crate) fn get_signalled_delay(&self) -> Duration {
-        self.turn_time.mul_f64(SIGNAL_GAIN * self.packets.len() as f64 / TURN_PACKETS as f64)
+        let turn_count = self.packets.len() as f64 / TURN_PACKETS as f64;
+        self.turn_time.mul_f64(SIGNAL_GAIN * turn_count).min(MAX_SIGNALLED_DELAY)
     }
 }
 

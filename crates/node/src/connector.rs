@@ -17,7 +17,7 @@ use self::downlink::{Downlink, LegReceiver, insert_session, replay_signals};
 use self::legs::{Leg, LegTable};
 use crate::authorization::FlowKey;
 use crate::dialer::LocalIdentity;
-use crate::edge::{Drain, Peer, SESSION_TIMEOUT, SessionTable, implement_edge};
+use crate::edge::{Drain, Peer, SESSION_TIMEOUT, SessionTable, implement_edge, relay_packet};
 use crate::message::{Message, ShopProfile};
 use crate::policy_agent::PolicyAgent;
 use crate::{
@@ -208,14 +208,8 @@ impl Gateway for Connector {
             self.run_maintenance(now);
         }
         self.sessions.advance(now, |shop, downlink, packet| {
-            let header = packet.make_header(shop);
             let path = downlink.leg.and_then(|leg| self.hubs.schedule_path(leg));
-            if let Err(cause) = path
-                .ok_or(DropCause::NoRoute)
-                .and_then(|path| path.send_relay(now, header, packet.payload))
-            {
-                self.drops.record(cause);
-            }
+            relay_packet(now, path, shop, packet, &mut self.drops);
         });
     }
 

@@ -11,10 +11,11 @@ use std::time::Duration;
 
 use nestgate_policy::Policy;
 use nestgate_proxy::{Credentials, FlowId, FlowSummary, InnerPacket, Session, Side};
-use nestgate_tunnel::PathSelector;
+use nestgate_tunnel::{Path, PathSelector};
 use nestgate_wire::frame::RelayHeader;
 use nestgate_wire::{
-    Class, ClassCounters, GatewayId, PublicKey, ResetReason, SecretKey, Timestamp, Transport,
+    Class, ClassCounters, DropCause, DropCounters, GatewayId, PublicKey, ResetReason, SecretKey,
+    Timestamp, Transport,
 };
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -253,4 +254,17 @@ impl<State> SessionTable<State> {
         self.peers.iter().for_each(|(_, peer)| peer.session.add_counters(&mut totals));
         totals
     }
+}
+
+/// Queues a session's packet for `peer` on `path`, or counts it in `drops`.
+pub(crate) fn relay_packet(
+    now: Timestamp,
+    path: Option<&mut Path>,
+    peer: GatewayId,
+    packet: InnerPacket<'_>,
+    drops: &mut DropCounters,
+) {
+    path.ok_or(DropCause::NoRoute)
+        .and_then(|path| path.send_relay(now, packet.make_header(peer), packet.payload))
+        .unwrap_or_else(|cause| drops.record(cause));
 }

@@ -24,7 +24,7 @@ use self::hub_pool::HubPool;
 use self::services::Services;
 use crate::authorization::FlowKey;
 use crate::dialer::LocalIdentity;
-use crate::edge::{Drain, SessionTable, implement_edge};
+use crate::edge::{Drain, SessionTable, implement_edge, relay_packet};
 use crate::message::{Message, ShopProfile, Uplink};
 use crate::policy_agent::{PolicyAgent, PolicyDownload};
 use crate::shares::PathShares;
@@ -313,14 +313,8 @@ impl Gateway for Shop {
                 packet.class,
                 packet.payload.len(),
             );
-            let header = packet.make_header(connector);
             let path = dialer.as_mut().and_then(|dialer| dialer.get_path_mut(packet.path));
-            if let Err(cause) = path
-                .ok_or(DropCause::NoRoute)
-                .and_then(|path| path.send_relay(now, header, packet.payload))
-            {
-                self.drops.record(cause);
-            }
+            relay_packet(now, path, connector, packet, &mut self.drops);
         });
     }
 

@@ -19,7 +19,7 @@ const FULL_LOAD_BATCH_TIME: Duration = Duration::from_millis(4);
 const UTILIZATION_RANGE: (f64, f64) = (0.4, 0.7);
 /// A shop that shares its cores with many others has a cycle of this many times its wait for a core,
 /// after the wait on an idle host. A call loses the whole cycle at worst, once in each direction.
-const CYCLE_PER_WAIT: u32 = 8;
+const CYCLE_PER_WAIT: u32 = 16;
 const IDLE_WAIT: Duration = Duration::from_micros(60);
 const MAX_CONTENDED_CYCLE: Duration = Duration::from_millis(6);
 /// Cycles of at least four steps end at a multiple of this, so that processes share a timer interrupt.

@@ -23,9 +23,9 @@ use crate::xdp_endpoint::XdpEndpoint;
 const KERNEL_BUFFER_SIZE: i32 = 8 << 20;
 /// Queued bytes that trigger a `sendmmsg` call, so that they are still in the L2 cache.
 const FLUSH_THRESHOLD: usize = 128 << 10;
-/// The bytes that one iteration of the event loop reads from a socket. Decrypted data is then
-/// still in the L2 cache when it is sent on, and voice waits for at most about 0.3 ms of work.
-const RECEIVE_BUDGET: usize = 256 << 10;
+/// The most bytes that one iteration of the event loop reads from a socket: about 2 ms of work. An
+/// overloaded worker must empty its socket to find the voice in it, and then sends larger batches.
+const RECEIVE_BUDGET: usize = 1536 << 10;
 /// What a shorter message counts for in [`RECEIVE_BUDGET`], in bytes.
 const MIN_MESSAGE_COST: usize = 1024;
 /// The most entries of an error queue that one iteration of the event loop reads.

@@ -19,8 +19,9 @@ use crate::xdp_endpoint::XdpEndpoint;
 
 /// The period of housekeeping: interface checks, retries and flow log lines.
 const TICK_INTERVAL: Duration = Duration::from_secs(1);
-/// The most readiness events that one iteration takes from epoll.
-const EVENT_CAPACITY: usize = 256;
+/// The most readiness events that one iteration takes from epoll. Those that it leaves delay the
+/// later ones, voice among them, so this exceeds what an overloaded connector gets per iteration.
+const EVENT_CAPACITY: usize = 4096;
 /// Messages per `recvmmsg` call on a shop. Each has a 64 KiB buffer.
 const SHOP_BATCH_SIZE: usize = 8;
 /// Messages per `recvmmsg` call on a hub or a connector.

@@ -133,3 +133,21 @@ impl FeedbackCollector {
         feedback
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn onward_delay_postpones_the_reported_arrival_and_never_reverses_it() {
+        let mut collector = FeedbackCollector::default();
+        let reports = [(1, 0), (2, 20_000), (3, 0), (6, 0)].map(|(step, onward_delay)| {
+            let now = Timestamp::ZERO + Duration::from_millis(8) * step;
+            collector.record_packet(now, Some(step), 500, 1400);
+            collector.onward_delay = onward_delay;
+            let feedback = collector.take_feedback(now);
+            (feedback.received_at, feedback.delay)
+        });
+        assert_eq!(reports, [(8000, 500), (36_000, 20_500), (38_000, 14_500), (48_000, 500)]);
+    }
+}

@@ -29,7 +29,7 @@ use crate::worker::Source;
 /// Bytes per kernel buffer. It holds the keyframes of many cameras; old datagrams expire anyway.
 const KERNEL_BUFFER_SIZE: i32 = 4 << 20;
 /// The time after which an iteration of the event loop reads no more sockets.
-const ITERATION_BUDGET: Duration = Duration::from_micros(300);
+const ITERATION_BUDGET: Duration = Duration::from_millis(1);
 /// The time allowed between the deadline check and the arrival at the application's socket.
 const WRITE_ALLOWANCE: Duration = Duration::from_millis(1);
 /// The most datagrams that wait for address resolution. Further ones count as lost.
