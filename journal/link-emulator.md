@@ -43,7 +43,9 @@ lock. Sixteen threads walked that chain at once. The lookups are now serial, and
 Set-up of 1,050 shops then took 23 to 28 s on a machine that was also compiling, and 5 to 10 s for 4,200 shops
 on 88 machines.
 
-## 1,050 shops do not fit this machine
+## 1,050 shops did not fit this machine
+
+[lab-cost.md](lab-cost.md) has what changed since.
 
 `failover-storm` on 32 virtual cores, in cores. Each column is one run beside other work.
 

@@ -3,3 +3,4 @@
 mod calibration;
 mod fixture;
 mod machines;
+mod pinned;

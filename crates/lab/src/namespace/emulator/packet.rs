@@ -406,6 +406,17 @@ mod tests {
         assert_eq!(summary, [(&b"abc"[..], u32::MAX, 0), (b"def", 2, 0), (b"g", 5, 1)]);
     }
 
+    #[test]
+    fn whole_udp_batch_counts_like_its_segments() {
+        let bytes = build!(PacketBuilder::ipv4(PRIVATE, HUB, 64).udp(1, 2), b"abcdefg");
+        let batch = Packet::from_udp_batch(&bytes, 3).unwrap();
+        let lengths = Packet::split(&bytes, 3).unwrap().map(|packet| packet.get_wire_length());
+        assert_eq!((batch.count_segments(), batch.get_wire_length()), (3, lengths.sum()));
+        assert_eq!(Packet::from_udp_batch(&bytes, 7), None);
+        let bytes = build!(PacketBuilder::ipv4(PRIVATE, HUB, 64).tcp(1, 2, 3, 4), b"abcdefg");
+        assert_eq!(Packet::from_udp_batch(&bytes, 3), None);
+    }
+
     proptest! {
         #[test]
         fn arbitrary_packets_keep_their_length(
