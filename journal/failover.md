@@ -96,7 +96,28 @@ or their own tail, and on a satellite each loss costs 0.7 s. Five reduced fuzz s
 stalls over 3 s. Once congestion loss has shown a shallow buffer, payments now wait for the previous large packet: none
 on those 40 runs. On 140 runs of seven such scenarios 13 remained, because bulk keeps one more packet waiting. Bulk now
 yields for a second packet time: 5 remain, and the median of the longest stall fell from 1.7 to 1.0 s. In the worst of
-those five, the payment and the bulk belong to different sessions, whose pacers do not know of each other. That is open.
+those five, the payment and the bulk belong to different sessions, whose pacers do not know of each other
+(`payment-recovery.md`).
+
+## Stalls on an overloaded network
+
+Two runs on several machines had stalls of 18 and 27 s for "payments and voice", with 0.1 to 0.7 s of delay between
+machines. Their records were not kept. A temporary change to the simulator gave each direction of each leg between hub and
+connector a wandering delay and random loss for 35 s. Nine shops of `fleet`, with thinner traffic, lost a hub and then a
+site meanwhile. The table has the longest stall in seconds, over two seeds.
+
+| one-way delay and loss on the legs | payments | voice | video and bulk |
+| --- | --- | --- | --- |
+| 0.05 to 0.35 s | 1.0 | 34 | 2.1 |
+| 0.1 to 0.7 s | 2.0 | 36 | 4.1 |
+| 0.1 to 0.7 s, 50% | 6.8 | 35 | 36 |
+| 0.5 to 1.5 s, 5% | 5.2 | 35 | 19 |
+| 0.1 to 0.7 s, 10%; uplinks at up to 900 ms; a connector and a site paused 80 to 90% of the time | 8.0 | 35 | 23 |
+
+Voice stalls for as long as the overload lasts, because a datagram older than 150 ms must be dropped. It was back within
+2 s after the overload in every run, and no flow was reset. That explains stalls of this length without a fault in the
+product, but does not prove that those two runs had no other cause. A shop does not leave a hub whose leg is slow but
+alive. When every surviving hub is overloaded, such a move would gain nothing.
 
 ## A stall that was never reproduced
 

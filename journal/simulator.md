@@ -12,7 +12,7 @@ workloads and checker of the namespace runner. Only the driver is modelled: sock
 
 Time advances in windows no longer than the shortest one-way delay of an uplink. Nothing that a shop sends can reach a
 hub in the same window, so all shops run in parallel. Hubs and connectors step among themselves at their own one-way
-delay. Packets change hands in a fixed order, so one seed gives one history on any number of threads; a test compares
+delay. A shop may lead the hubs by its downstream delay and trail them by its upstream delay. Packets change hands in a fixed order, so one seed gives one history on any number of threads; a test compares
 the histories of 1 and 4 threads.
 
 | option | result |
@@ -41,8 +41,27 @@ cache at every step. The profile of that run is flat:
 | handshakes, kernel, other | 19% |
 
 So the simulator's own code could gain at most a tenth. One item was a product bug: a connector ran the timers of all
-its legs on every turn, about 8% with 12 hubs. Merging a busy hub's wake-ups might gain a fifth, but would add delay
-that the product does not have, and was not built.
+its legs on every turn, about 8% with 12 hubs.
+
+With 4,200 shops the profile is as flat: quinn 14%, `node`, AES and the lab 12% each, the allocator and `proxy` 8% each.
+We expected cache misses to dominate, but a packet costs 24 µs with 90 shops too. Four changes were made. Each was
+measured by itself on a sixth of `herding-fleet` (700 shops, 2 hubs, 8 s; development build, one thread, busy machine):
+
+| variant | CPU seconds in two runs |
+| --- | --- |
+| all changes, without huge pages | 69.6, 77.8 |
+| a turn per packet, instead of the 150 µs cycle of a loaded worker | 89.4, 72.8 |
+| each shop runs once per one-way delay, instead of once per round trip | 81.7, 72.8 |
+| with `MIMALLOC_ALLOW_THP=2` | 64.5, 64.6 |
+
+- The cycle and the lookahead each gain about 5 to 10% on average, which is within this machine's noise. We had rejected
+  the cycle as a delay that the product does not have. The runtime has had one since.
+- Huge pages gain about 12%. The binary turns them off for the sake of shops, and mimalloc cannot turn them on after its
+  start, so they need the variable.
+- The fourth change is the order of work. With nested `rayon` loops, a thread that waited for a step of the hubs took
+  thousands of shops, and the next step waited for it: 8 threads used 3 to 5 cores on `herding-fleet`. Now a thread takes
+  one shop at a time, and only while no hub or connector is ready. 13 threads use 11 cores on `fleet`.
+- The event heap is 2% of the profile, so no calendar queue was built.
 
 ## The fleet
 
