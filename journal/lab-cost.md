@@ -1,7 +1,7 @@
 # The CPU cost of the lab
 
 All figures are from namespaces on one idle machine with 32 virtual AMD EPYC cores, from one run each of 2 to 3 s, in
-cores by `/proc/PID/schedstat`. Runs of one binary differ by about 3% in total. "Two fifths" is `hub-share` with 140 shops and
+cores by `/proc/PID/schedstat`. Runs of one binary differ by about 3% in total. Only the first row of the changes was built with link-time optimization. "Two fifths" is `hub-share` with 140 shops and
 two workers per hub and connector.
 
 ## Problem
@@ -41,7 +41,7 @@ Packet rings or AF_XDP would replace system calls that take 4 to 12%, and not th
   from 125 to 74 us.
 - Pinning alone left `failover-storm` saturated, with generators and emulator at 10.7 instead of 11.3 cores, for 1,050 shops do
   not fit a core's cache either way. It cut the lateness from 7.0 to 2.4 ms in runs of 8 s.
-- `accept_local` removes 9 to 11% of that scenario's samples in generators and emulator. On two fifths it is within the noise.
+- The lookup that `accept_local` removes had 7% of the emulator's samples there. On two fifths it is within the noise.
 - Together, and with the gateways' own batching, `hub-share` went from 0.7 to 3.2 Gbit/s, and both scenarios are valid in full.
 
 Ticks add delay: on `herding`, pinning cut 20.9 cores to 13.7 and raised the pooled voice p99 from 3.7 to 4.5 ms. Shops are
@@ -70,7 +70,7 @@ established.**
 | The checker | No. It keeps each receiver's order of reading, whatever the timestamps say. |
 | The emulator | It could swap packets that were microseconds apart, because each timestamp was converted with two new clock readings. That is fixed, but it cannot be the cause: the gateways number their datagrams. |
 | A call that moves to another connector | Pauses of 1.0 to 1.6 s gave no swap in the simulator, in 11 runs. |
-| The kernel's per-core receive queue | Possible only if a send returns with its packet still queued and the sender then changes cores. A test that changed cores at every send, partly beside saturating TCP, saw neither in 149,000 datagrams. It never exhausted the kernel's softirq budget, however, and the lab's saturated runs do, about once a minute on each core. |
+| The kernel's per-core receive queue | Possible only if a send returns with its packet still queued and the sender then changes cores. A test that changed cores at every send, partly beside saturating TCP, saw neither in 149,000 datagrams. It never exhausted the kernel's softirq budget, however, and the lab's saturated runs do, about once a minute on the core that was watched. |
 
 The last remains the likeliest. Pinned generators and shops cannot change cores, which leaves the connector's write. A violation
 now names both receivers, which separates the last two suspects.
