@@ -38,7 +38,7 @@ Most changes landed together, so CPU time is known only for their sum. The count
 | Video flows take turns of 16 KB; a loaded worker reads slow one-way streams every 40 ms | not measured alone |
 | Postponed timers no longer fire early; a path caches its next timer | not measured alone |
 | A loaded worker wakes at most every 0.15 to 0.4 ms | at 590 Mbit/s, 1.1 Gbit/s per hub core with 0.4 ms and 0.55 without; 1 to 2 ms more voice delay (shared). Hence 0.15 ms while CPU is plentiful |
-| Bursts last 8 times the timer's lateness above 0.15 ms | none on an idle host or in the simulator |
+| Bursts last 8 times the timer's lateness above 0.15 ms (since replaced, see below) | none on an idle host or in the simulator |
 | Short stream packets keep their order | single flow from 0.05-2.6 to 2.7-3.0 Gbit/s (shared, three runs each) |
 | `connect` searches 256 ports, and `tcp_tw_reuse` is on | from a stall to 10,000 connections a second |
 | mimalloc without huge pages, and `opt-level = "s"` for cold crates | largest shop from 25-27 to 20-22 MB; Gbit/s per hub core from 1.25-1.26 to 1.17-1.27 (quiet) |
@@ -61,7 +61,41 @@ With the fix, eb6c0d7 carries 3.1 to 3.5 Gbit/s on a single flow (shared).
 At full size, 75eb5f3 delivers 0.62 to 0.78 Gbit/s with 183 to 211 ms of voice delay. Already at two fifths, shops take 12 to
 15 cores, generators 4 to 5 and the emulator 4. The lab therefore needs more than twice this machine, whatever the hub costs.
 
+## A batch time instead of the timer's lateness
+
+A timer is also late when the host withholds a core, where longer bursts save nothing: they raised the link's queue from 2 to
+between 5 and 11 ms on shops that used a tenth of a core. The runtime now derives one batch time from the worker's utilization
+and, in a shop, from its wait in the kernel's run queue. A shop also sleeps that long between iterations.
+
+One run each of two fifths of `hub-share`, with fixed values and without link-time optimization:
+
+| shop cycle and connector bursts | shop wake-ups per second | shop cores | connector cores |
+| --- | --- | --- | --- |
+| none | 1,080 | 16.2 | 1.89 |
+| 4 ms | 396 | 9.4 | 1.86 |
+| 8 ms | 223 | 6.9 | 1.78 |
+
+A wake-up thus costs a shop about 75 us. At 8 ms, 64 of 140 shops missed the 30 ms, so the cycle stops at 6 ms. A gain of 8 on
+the run-queue wait left the cycle at 1 ms on a machine that was 88% busy, hence 16.
+
+A timer wake-up alone, in a microbenchmark of 500 processes, takes 29 us, 22 us on a fixed core, and 14 us if those processes
+also share a grid of 1 ms. Long cycles therefore end on a grid; that was not measured alone in the gateway.
+
+Fat link-time optimization, against a build with none, took the hub from 1.64 to 1.38 cores and the connectors from 4.58 to 3.74
+at 70% of `hub-share` (one run each). Sending reports at most every 2 ms, and letting ACKs wait 2 ms between hub and
+connector, gave nothing that exceeded the noise of a single flow.
+
+A capture at the hub counted, per shop and second, 695 received messages and 152 sent to the shop. Of those, 50 are voice and
+60 are data. Holding everything for the next voice packet would save about a tenth of the hub, and put voice behind each burst.
+
 ## What failed
+
+- **Running a session later after passive input,** such as a signal, a received datagram or a confirmed delivery. Connectors took
+  1.91 cores with it and 1.76 to 1.89 without (two runs each). A shop's packets already arrive together.
+- **Ending a shop's sleep when a call's datagram arrives.** With 750 shops of `failover-storm`, voice took 40 ms with it and 36
+  without. The extra wake-ups cost what the shorter wait gained.
+- **One turn of 128 KB per stream and iteration,** to keep a single flow in the L2 cache: 2.85 to 2.88 Gbit/s, against 4.07 to 4.52.
+- **Huge pages for the heap.** Shops took 7% less CPU time and 15 MB more memory. Hubs and connectors gained nothing.
 
 - **At least four packets per burst.** It cut a shop's wake-ups from 960 to 580 a second and left its CPU time at 11% of a
   core (shared). The estimator took the bursts for jitter: voice on 20 Mbit/s LTE went from 2.4 to 7.1 ms, and returned
