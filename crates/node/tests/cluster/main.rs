@@ -5,6 +5,8 @@
 mod field;
 mod network;
 
+use std::time::Duration;
+
 use nestgate_node::Refusal;
 use nestgate_wire::packet::Packet as WirePacket;
 use nestgate_wire::{DropCounters, FlowEnd, ResetReason, Transport};
@@ -32,6 +34,27 @@ fn create_ip_packet(source: [u8; 4], destination: [u8; 4], payload: &[u8]) -> Ve
     let builder = etherparse::PacketBuilder::ipv4(source, destination, 64).udp(4000, 53);
     builder.write(&mut packet, payload).unwrap();
     packet
+}
+
+#[test]
+fn overloaded_connector_slows_bulk_and_does_not_delay_voice() {
+    let mut network = Network::new();
+    // The connector handles about 200 Mbit/s, half of the link's rate.
+    network.link_bytes_per_s = 50e6;
+    network.connector_turn_time = Some(Duration::from_millis(5));
+    network.open_flow(SHOP, Transport::Tcp, "10.0.3.9:4000", "172.16.1.9:80").unwrap();
+    let call = network.open_flow(SHOP, Transport::Udp, "10.0.3.9:5004", "172.16.1.9:5004").unwrap();
+    network.run_for(1.0);
+    let mut goodput = 0.0;
+    for sent_count in 1..=150 {
+        let now = network.now;
+        network.get_edge(SHOP).send_datagram(now, call, now, &[0; 172]).unwrap();
+        // The links take 10.2 ms, and the wait for the connector's turn up to 5 ms.
+        goodput += measure_goodput(&mut network, CONNECTORS[0], 0.02) / 150.0;
+        assert_eq!(network.sum_flows(CONNECTORS[0], |flow| flow.datagram_count as u64), sent_count);
+    }
+    assert!((0.35..0.6).contains(&goodput), "goodput is {goodput} of the link's rate");
+    assert_eq!(network.get_drops(CONNECTORS[0]).queue_full, 0);
 }
 
 #[test]

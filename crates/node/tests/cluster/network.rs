@@ -58,6 +58,9 @@ pub(crate) struct Network {
     pub(crate) max_priority_length: usize,
     /// A connector whose process has exited. Its host answers packets with ICMP errors.
     pub(crate) exited_connector: Option<usize>,
+    /// The first connector runs one turn in this time, as if it had no more CPU time.
+    pub(crate) connector_turn_time: Option<Duration>,
+    next_turn_at: Timestamp,
     hub: Hub,
     /// The gateways from index 1.
     edges: Vec<Box<dyn Edge>>,
@@ -120,6 +123,8 @@ impl Network {
             link_bytes_per_s: 1.25e6,
             max_priority_length: 0,
             exited_connector: None,
+            connector_turn_time: None,
+            next_turn_at: now,
             hub: Hub::new(now, HubSettings { gateway: create_settings(HUB) }),
             edges,
             policy,
@@ -201,6 +206,14 @@ impl Network {
             }
             let mut next = end;
             for (index, has_input) in has_input.iter_mut().enumerate() {
+                if let Some(turn_time) = self.get_turn_time(index) {
+                    if self.now >= self.next_turn_at {
+                        self.next_turn_at = self.now + turn_time;
+                        self.run_gateway(index);
+                    }
+                    next = next.min(self.next_turn_at);
+                    continue;
+                }
                 if std::mem::take(has_input) || self.get_gateway(index).poll_timeout() <= self.now {
                     self.run_gateway(index);
                 }
@@ -211,6 +224,10 @@ impl Network {
         }
     }
 
+    fn get_turn_time(&self, index: usize) -> Option<Duration> {
+        self.connector_turn_time.filter(|_| index == CONNECTORS[0])
+    }
+
     fn run_gateway(&mut self, index: usize) {
         let now = self.now;
         loop {
@@ -218,10 +235,11 @@ impl Network {
             self.get_gateway(index).advance(now);
             let events: Vec<_> =
                 std::iter::from_fn(|| self.get_gateway(index).poll_event()).collect();
-            if events.is_empty() {
+            let is_done = events.is_empty() || self.get_turn_time(index).is_some();
+            events.into_iter().for_each(|event| self.handle_event(index, event));
+            if is_done {
                 break;
             }
-            events.into_iter().for_each(|event| self.handle_event(index, event));
         }
         let mut buffer = Vec::new();
         while let Some(transmit) = self.get_gateway(index).poll_transmit(now, &mut buffer) {
