@@ -126,7 +126,7 @@ impl TunnelSockets {
             let follows_queued =
                 self.queue.last().is_some_and(|(_, last)| last.destination == transmit.destination);
             if let Some(xdp) = self.xdp.as_mut().filter(|_| !follows_queued)
-                && xdp.queue_message(make_message(&self.buffer, offset, &transmit))
+                && xdp.queue_message(now, make_message(&self.buffer, offset, &transmit))
             {
                 self.buffer.truncate(offset);
                 continue;

@@ -6,11 +6,13 @@
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Context;
 use etherparse::{EtherType, Ethernet2Header, IpNumber, Ipv4Header, UdpHeader};
 use mio::{Interest, Registry};
 use nestgate_node::Gateway;
+use nestgate_wire::Timestamp;
 use nix::net::if_::if_nametoindex;
 use rustc_hash::FxHashMap;
 
@@ -27,18 +29,25 @@ const RECEIVE_BUDGET: u32 = 256;
 const MAX_SEND_PACKETS: usize = 2;
 /// The table of return routes is emptied at this size. The UDP socket serves unknown destinations.
 const MAX_ROUTE_COUNT: usize = 1 << 16;
+/// A return route ends this long after its latest packet, because the peer's packets may now arrive
+/// on another interface. A shop queries its hubs every second.
+const ROUTE_LIFETIME: Duration = Duration::from_secs(2);
 
 /// The `AF_XDP` socket of one worker.
 pub(crate) struct XdpEndpoint {
     socket: XdpSocket,
     port: u16,
-    routes: FxHashMap<Ipv4Addr, ReturnRoute>,
+    routes: RouteTable,
     pub(crate) is_readable: bool,
     /// The program stays attached while an endpoint exists.
     _program: Arc<OwnedFd>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+/// The return route of each peer, and when it expires.
+#[derive(Default)]
+struct RouteTable(FxHashMap<Ipv4Addr, (ReturnRoute, Timestamp)>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct ReturnRoute {
     local_mac: [u8; 6],
     router_mac: [u8; 6],
@@ -60,10 +69,10 @@ impl XdpEndpoint {
         let sockets = (0..worker_count.into()).map(bind).collect::<anyhow::Result<Vec<_>>>()?;
         let program = attach_xdp_program(interface_index, first_port, &sockets);
         let program = Arc::new(program.context("cannot attach the XDP program")?);
-        let endpoints = sockets.into_iter().zip(first_port..).map(|(socket, port)| Self {
+        let endpoints = sockets.into_iter().zip(first_port..=u16::MAX).map(|(socket, port)| Self {
             socket,
             port,
-            routes: FxHashMap::default(),
+            routes: RouteTable::default(),
             is_readable: true,
             _program: program.clone(),
         });
@@ -80,10 +89,7 @@ impl XdpEndpoint {
             let now = get_time();
             let count = self.socket.receive_frames(RECEIVE_BATCH_SIZE, |frame| {
                 let Some((remote, route, payload)) = parse_frame(frame) else { return };
-                if self.routes.len() == MAX_ROUTE_COUNT {
-                    self.routes.clear();
-                }
-                self.routes.insert(*remote.ip(), route);
+                self.routes.insert(now, *remote.ip(), route);
                 gateway.handle_packet(now, 0, remote.into(), payload);
             });
             self.is_readable = count == RECEIVE_BATCH_SIZE;
@@ -94,10 +100,11 @@ impl XdpEndpoint {
     }
 
     /// Queues `message`, unless the UDP socket must send it. Returns whether it did.
-    pub(crate) fn queue_message(&mut self, message: Message<'_>) -> bool {
+    pub(crate) fn queue_message(&mut self, now: Timestamp, message: Message<'_>) -> bool {
         let SocketAddr::V4(destination) = message.destination else { return false };
         let mut packets = message.payload.chunks(message.segment_size);
-        let route = self.routes.get(destination.ip()).filter(|_| packets.len() <= MAX_SEND_PACKETS);
+        let route =
+            self.routes.get(now, *destination.ip()).filter(|_| packets.len() <= MAX_SEND_PACKETS);
         // If frames run out within a batch, the receiver's replay check drops the repeated packets.
         route.is_some_and(|route| {
             packets.all(|payload| {
@@ -109,6 +116,19 @@ impl XdpEndpoint {
 
     pub(crate) fn flush(&mut self) {
         self.socket.flush();
+    }
+}
+
+impl RouteTable {
+    fn insert(&mut self, now: Timestamp, peer: Ipv4Addr, route: ReturnRoute) {
+        if self.0.len() == MAX_ROUTE_COUNT {
+            self.0.clear();
+        }
+        self.0.insert(peer, (route, now + ROUTE_LIFETIME));
+    }
+
+    fn get(&self, now: Timestamp, peer: Ipv4Addr) -> Option<&ReturnRoute> {
+        self.0.get(&peer).filter(|(_, expires_at)| now < *expires_at).map(|(route, _)| route)
     }
 }
 
@@ -160,22 +180,26 @@ fn build_header(
 mod tests {
     use super::*;
 
+    const ROUTE: ReturnRoute =
+        ReturnRoute { local_mac: [1; 6], router_mac: [2; 6], local_address: [10, 0, 0, 1] };
+
     #[test]
     fn parsing_a_built_frame_gives_the_reverse_route() {
-        let route =
-            ReturnRoute { local_mac: [1; 6], router_mac: [2; 6], local_address: [10, 0, 0, 1] };
-        let header = build_header(&route, 4500, "10.0.0.2:7".parse().unwrap(), 3);
+        let header = build_header(&ROUTE, 4500, "10.0.0.2:7".parse().unwrap(), 3);
         let mut frame = [&header[..], b"abc", b"padding"].concat();
         let (remote, reverse, payload) = parse_frame(&mut frame).unwrap();
         assert_eq!((remote, &*payload), ("10.0.0.1:4500".parse().unwrap(), &b"abc"[..]));
-        assert!(
-            reverse
-                == ReturnRoute {
-                    local_mac: [2; 6],
-                    router_mac: [1; 6],
-                    local_address: [10, 0, 0, 2]
-                }
-        );
+        let expected =
+            ReturnRoute { local_mac: [2; 6], router_mac: [1; 6], local_address: [10, 0, 0, 2] };
+        assert_eq!(reverse, expected);
         assert!(parse_frame(&mut frame[..HEADER_LENGTH + 2]).is_none());
+    }
+
+    #[test]
+    fn route_expires_without_packets() {
+        let (mut routes, peer) = (RouteTable::default(), Ipv4Addr::new(10, 0, 0, 2));
+        routes.insert(Timestamp::ZERO, peer, ROUTE);
+        assert_eq!(routes.get(Timestamp::ZERO + ROUTE_LIFETIME / 2, peer), Some(&ROUTE));
+        assert_eq!(routes.get(Timestamp::ZERO + ROUTE_LIFETIME, peer), None);
     }
 }

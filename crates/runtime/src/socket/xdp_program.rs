@@ -34,7 +34,7 @@ pub(crate) fn attach_xdp_program(
     }
     let instructions = assemble_program(first_port, map.as_raw_fd());
     let header = [PROG_TYPE_XDP, instructions.len() as u32];
-    let attributes = [header, split_pointer(&instructions[0]), split_pointer(&b"MIT\0"[0])];
+    let attributes = [header, split_pointer(&instructions[..]), split_pointer(c"MIT")];
     let program = create_object(PROG_LOAD, attributes.as_flattened())?;
     create_object(
         LINK_CREATE,
@@ -121,7 +121,7 @@ fn assemble_program(first_port: u16, map_descriptor: i32) -> Vec<Instruction> {
 }
 
 /// The two words of a 64-bit pointer field.
-fn split_pointer<T>(value: &T) -> [u32; 2] {
+fn split_pointer<T: ?Sized>(value: &T) -> [u32; 2] {
     let address = std::ptr::from_ref(value).expose_provenance() as u64;
     let words = [address as u32, (address >> 32) as u32];
     if cfg!(target_endian = "little") { words } else { [words[1], words[0]] }
