@@ -10,7 +10,6 @@ mod operator;
 mod output;
 mod status;
 
-use std::io::Write;
 use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser, Subcommand};
@@ -67,6 +66,6 @@ fn print_completions(shell: clap_complete::Shell) -> anyhow::Result<ExitCode> {
     // `generate` panics on a write error, so it writes to memory.
     let mut script = Vec::new();
     clap_complete::generate(shell, &mut Arguments::command(), "nestgate", &mut script);
-    std::io::stdout().write_all(&script)?;
+    output::print_line(String::from_utf8(script)?.trim_end())?;
     Ok(ExitCode::SUCCESS)
 }

@@ -18,6 +18,8 @@ use nestgate_runtime::doctor::{Severity, check_host};
 use nestgate_runtime::store::Store;
 use nestgate_wire::Role;
 
+use crate::output::print_line;
+
 /// The time between the samples of `--watch`.
 const WATCH_INTERVAL: Duration = Duration::from_secs(1);
 /// The time between the two samples from which a single table derives rates.
@@ -95,24 +97,24 @@ pub(crate) fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Drain { config } => {
             let gateway = GatewayConfig::load(&config)?;
             let drain = request_drain(&gateway.get_admin_socket())?;
-            println!("draining {} for at most {} s", gateway.name, gateway.drain_timeout_s);
+            let (name, timeout_s) = (&gateway.name, gateway.drain_timeout_s);
+            print_line(format!("draining {name} for at most {timeout_s} s"))?;
             drain.wait_for_exit()?;
-            println!("{} has stopped", gateway.name);
+            print_line(format!("{name} has stopped"))?;
             Ok(ExitCode::SUCCESS)
         }
         Command::Doctor { config } => {
             let mut has_error = false;
             for finding in check_host(&config)? {
-                match (finding.result, finding.severity) {
-                    (Ok(()), _) => println!("ok       {}", finding.subject),
-                    (Err(error), Severity::Warning) => {
-                        println!("warning  {}: {error:#}", finding.subject)
-                    }
+                let subject = finding.subject;
+                print_line(match (finding.result, finding.severity) {
+                    (Ok(()), _) => format!("ok       {subject}"),
+                    (Err(error), Severity::Warning) => format!("warning  {subject}: {error:#}"),
                     (Err(error), Severity::Error) => {
-                        println!("error    {}: {error:#}", finding.subject);
                         has_error = true;
+                        format!("error    {subject}: {error:#}")
                     }
-                }
+                })?;
             }
             Ok(ExitCode::from(u8::from(has_error)))
         }

@@ -11,6 +11,7 @@ use nestgate_lab::namespace::{self, MachineRecords, Machines, Options, Sandbox};
 use nestgate_lab::scenario::{Plan, Scenario};
 
 use super::{GatewayArguments, ScenarioArguments};
+use crate::output::print_line;
 
 const DEMO_SCENARIO: &str = include_str!("../../../../scenarios/demo.toml");
 
@@ -110,7 +111,7 @@ fn run_plan(
     let options = Options { machines, ..gateways.to_options(log_directory) };
     if let (Some(_), Some(directory)) = (&options.machines, &report.report_dir) {
         let path = namespace::record_machine(&sandbox, plan, options, directory)?;
-        println!("wrote {}", path.display());
+        print_line(format!("wrote {}", path.display()))?;
         return Ok(ExitCode::SUCCESS);
     }
     let mut checker =
@@ -134,7 +135,7 @@ impl ReportArguments {
 
 fn print_verdict(checker: Checker) -> anyhow::Result<ExitCode> {
     let report = checker.finish().context("cannot write the report")?;
-    println!("{report}");
+    print_line(&report)?;
     Ok(report.exit_status.into())
 }
 

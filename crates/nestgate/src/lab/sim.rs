@@ -10,6 +10,7 @@ use nestgate_lab::fuzz::{self, FuzzOptions};
 use nestgate_lab::sim::{self, SimOptions, Stack, StoreModel, TraceOptions};
 
 use super::ScenarioArguments;
+use crate::output::print_line;
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
@@ -110,7 +111,7 @@ fn run_simulation(arguments: SimArguments) -> anyhow::Result<ExitCode> {
         &report_progress,
     )?;
     show_progress("");
-    println!("{report}");
+    print_line(&report)?;
     Ok(report.exit_status.into())
 }
 
@@ -129,12 +130,14 @@ fn run_fuzzer(arguments: FuzzArguments) -> anyhow::Result<ExitCode> {
         if let Some(failure) = failure {
             failure_count += 1;
             show_progress("");
-            println!("{} --store {}: {}", failure.path.display(), failure.store, failure.verdict);
+            let path = failure.path.display();
+            // The last line repeats a write error.
+            _ = print_line(format!("{path} --store {}: {}", failure.store, failure.verdict));
         }
         show_progress(&format!("{run_count} of {} seeds", arguments.count));
     })?;
     show_progress("");
-    println!("{failure_count} of {run_count} seeds failed");
+    print_line(format!("{failure_count} of {run_count} seeds failed"))?;
     Ok(u8::from(failure_count > 0).into())
 }
 

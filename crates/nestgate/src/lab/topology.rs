@@ -7,6 +7,7 @@ use std::process::ExitCode;
 use nestgate_lab::namespace::{LabDescription, NodeAction, RunningLab, Sandbox, serve_lab};
 
 use super::{GatewayArguments, ScenarioArguments};
+use crate::output::print_line;
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
@@ -71,12 +72,12 @@ pub(super) fn run_command(command: Command) -> anyhow::Result<ExitCode> {
                 Some(sandbox) => {
                     serve_lab(&sandbox, &lab.name, plan, gateways.to_options(log_dir))?
                 }
-                None => print_description(&lab.open()?.start()?),
+                None => print_description(&lab.open()?.start()?)?,
             }
         }
-        Command::Nodes { lab, json: false } => print_description(&lab.open()?.describe()?),
+        Command::Nodes { lab, json: false } => print_description(&lab.open()?.describe()?)?,
         Command::Nodes { lab, json: true } => {
-            println!("{}", serde_json::to_string_pretty(&lab.open()?.describe()?)?);
+            print_line(serde_json::to_string_pretty(&lab.open()?.describe()?)?)?;
         }
         Command::Exec { lab, node, command } => lab.open()?.execute(&node, &command)?,
         Command::Fault { lab, action, node } => lab.open()?.apply_action(action, &node)?,
@@ -91,7 +92,7 @@ impl LabName {
     }
 }
 
-fn print_description(description: &LabDescription) {
+fn print_description(description: &LabDescription) -> anyhow::Result<()> {
     let mut text = format!("{:14} {:>8}  ADDRESSES\n", "NODE", "PID");
     for node in &description.nodes {
         let pid = node.pid.map_or("-".to_owned(), |pid| pid.to_string());
@@ -103,9 +104,9 @@ fn print_description(description: &LabDescription) {
         .iter()
         .map(|(class, port)| format!("{class} from {port}"))
         .collect();
-    println!(
+    print_line(format!(
         "{text}\nApplications are at {} beside every connector.\nPorts: {}; all others are bulk.",
         description.application_address,
         ports.join(", ")
-    );
+    ))
 }
