@@ -16,17 +16,17 @@ use nestgate_wire::{
 use quinn_proto::Side;
 
 use crate::channel::{Channel, FLOW_BUFFER_BYTES, Flow};
-use crate::common::{Common, select_for_shop};
 use crate::frame::{Frame, FrameKind};
 use crate::quic::{Layer, QuicFactory};
 use crate::schedule::Schedule;
+use crate::state::{GatewayState, select_for_shop};
 use crate::tunnel::Tunnel;
 
 type ChannelKey = (GatewayId, Class);
 
 /// The control's shop or connector.
 pub struct EdgeGateway {
-    common: Common,
+    state: GatewayState,
     carrier: Carrier,
     factory: QuicFactory,
     /// At most one per class and shop in the roster.
@@ -65,7 +65,7 @@ impl EdgeGateway {
     fn new(now: Timestamp, role: Role, settings: GatewaySettings, carrier: Carrier) -> Self {
         Self {
             factory: QuicFactory::new(Layer::Inner, settings.seed),
-            common: Common::new(now, role, settings),
+            state: GatewayState::new(now, role, settings),
             carrier,
             channels: Schedule::new(),
             flow_channels: BTreeMap::new(),
@@ -92,9 +92,9 @@ impl EdgeGateway {
                 let policy_bytes;
                 (*group, policy_bytes) = postcard::from_bytes(frame.payload).ok()?;
                 self.is_ready &=
-                    !self.common.accept_policy(SignedPolicy::from_bytes(policy_bytes).ok()?);
+                    !self.state.accept_policy(SignedPolicy::from_bytes(policy_bytes).ok()?);
                 for class in Class::ALL {
-                    self.create_channel((self.common.id, class), Side::Client);
+                    self.create_channel((self.state.id, class), Side::Client);
                 }
             }
             _ => {}
@@ -103,16 +103,16 @@ impl EdgeGateway {
     }
 
     fn send_hellos(&mut self) {
-        let Some((_, policy)) = &self.common.policy else { return };
-        let frame = Frame { kind: FrameKind::Hello, gateway: self.common.id, payload: &[] };
+        let Some((_, policy)) = &self.state.policy else { return };
+        let frame = Frame { kind: FrameKind::Hello, gateway: self.state.id, payload: &[] };
         for address in policy.hubs().iter().filter_map(|hub| hub.get_connector_addresses().first())
         {
-            self.common.output.send_frame(0, *address, frame);
+            self.state.output.send_frame(0, *address, frame);
         }
     }
 
     fn advance_channels(&mut self, now: Timestamp) {
-        let output = &mut self.common.output;
+        let output = &mut self.state.output;
         self.channels.advance_due(now, |key @ (shop, class), channel| {
             channel.advance(now, &mut output.events, || {
                 self.flow_count += 1;
@@ -135,19 +135,19 @@ impl EdgeGateway {
 
     fn is_connected(&self) -> bool {
         let is_established = |class| {
-            let channel = self.channels.get((self.common.id, class));
+            let channel = self.channels.get((self.state.id, class));
             channel.is_some_and(|channel| channel.quic.is_established())
         };
         Class::ALL.into_iter().all(is_established)
     }
 
     fn classify_flow(&self, request: &FlowRequest) -> Result<ChannelKey, Refusal> {
-        let policy = self.common.get_policy().filter(|_| self.is_ready).ok_or(Refusal::NotReady)?;
+        let policy = self.state.get_policy().filter(|_| self.is_ready).ok_or(Refusal::NotReady)?;
         let (source, destination) = (request.tuple.source, request.tuple.destination);
         let (shop, group, shop_address, service_address) = match &self.carrier {
-            Carrier::Shop { group, .. } => (self.common.id, group, source, destination),
+            Carrier::Shop { group, .. } => (self.state.id, group, source, destination),
             Carrier::Connector { .. } => {
-                let shop = self.common.roster.find_by_address(destination.ip());
+                let shop = self.state.roster.find_by_address(destination.ip());
                 let shop = shop.ok_or(Refusal::Denied)?;
                 (shop.key.derive_id(), &shop.group, destination, source)
             }
@@ -160,7 +160,7 @@ impl EdgeGateway {
             shop_address,
             service_address,
             dscp: request.dscp,
-            opened_by_shop: shop == self.common.id,
+            opened_by_shop: shop == self.state.id,
         };
         Ok((shop, policy.classify(group, &descriptor).map_err(|_| Refusal::Denied)?.class))
     }
@@ -185,7 +185,7 @@ impl Gateway for EdgeGateway {
                 tunnel.handle_packet(now, path_index, remote, frame.payload);
             }
             (Carrier::Connector { hub_addresses }, FrameKind::Inner(class))
-                if self.common.roster.get(frame.gateway).is_some() =>
+                if self.state.roster.get(frame.gateway).is_some() =>
             {
                 hub_addresses.insert(frame.gateway, remote);
                 self.create_channel((frame.gateway, class), Side::Server);
@@ -196,16 +196,16 @@ impl Gateway for EdgeGateway {
     }
 
     fn handle_store_event(&mut self, _: Timestamp, event: StoreEvent) {
-        if self.common.handle_store_event(event) {
+        if self.state.handle_store_event(event) {
             self.is_ready = true;
-            self.common.announce_policy(None);
+            self.state.announce_policy(None);
             self.send_hellos();
         }
     }
 
     fn advance(&mut self, now: Timestamp) {
         self.now = now;
-        let has_ticked = self.common.advance_tick(now);
+        let has_ticked = self.state.advance_tick(now);
         match &mut self.carrier {
             Carrier::Shop { tunnel, .. } => {
                 for message in tunnel.receive_messages(now) {
@@ -220,16 +220,16 @@ impl Gateway for EdgeGateway {
         // quinn opens streams only after the handshake, so a shop holds flows until then.
         let becomes_ready = !self.is_ready && self.is_connected();
         if let Carrier::Shop { tunnel, timeout, group } = &mut self.carrier {
-            *timeout = tunnel.send_messages(now, &mut self.common.output);
+            *timeout = tunnel.send_messages(now, &mut self.state.output);
             if becomes_ready {
                 self.is_ready = true;
-                self.common.announce_policy(Some(group.clone()));
+                self.state.announce_policy(Some(group.clone()));
             }
         }
     }
 
     fn poll_event(&mut self) -> Option<Event> {
-        let event = self.common.output.events.pop_front()?;
+        let event = self.state.output.events.pop_front()?;
         if let Event::FlowClosed(record) = &event {
             self.flow_channels.remove(&record.flow);
         }
@@ -237,7 +237,7 @@ impl Gateway for EdgeGateway {
     }
 
     fn poll_transmit(&mut self, _: Timestamp, buffer: &mut Vec<u8>) -> Option<Transmit> {
-        self.common.output.poll_transmit(buffer)
+        self.state.output.poll_transmit(buffer)
     }
 
     fn poll_timeout(&self) -> Timestamp {
@@ -245,15 +245,15 @@ impl Gateway for EdgeGateway {
             Carrier::Shop { timeout, .. } => timeout,
             Carrier::Connector { .. } => Timestamp::MAX,
         };
-        self.channels.poll_timeout().min(tunnel_timeout).min(self.common.next_tick).max(self.now)
+        self.channels.poll_timeout().min(tunnel_timeout).min(self.state.next_tick).max(self.now)
     }
 
     fn start_drain(&mut self, _: Timestamp, _: std::time::Duration) {
-        self.common.output.events.push_back(Event::Drained);
+        self.state.output.events.push_back(Event::Drained);
     }
 
     fn get_status(&self, _: Timestamp) -> Status {
-        let mut status = self.common.get_status();
+        let mut status = self.state.get_status();
         if let Carrier::Shop { .. } = self.carrier {
             status.sessions.push(SessionStatus {
                 delivered_bytes: 0,

@@ -6,15 +6,15 @@ use std::net::SocketAddr;
 use nestgate_node::{Event, Gateway, HubSettings, Status, StoreEvent, Transmit};
 use nestgate_wire::{Class, GatewayId, MAX_PATHS, Role, Timestamp};
 
-use crate::common::{Common, select_for_shop};
 use crate::frame::{Frame, FrameKind};
 use crate::quic::{Layer, QuicFactory};
 use crate::schedule::Schedule;
+use crate::state::{GatewayState, select_for_shop};
 use crate::tunnel::Tunnel;
 
 /// The control's hub.
 pub struct Hub {
-    common: Common,
+    state: GatewayState,
     factory: QuicFactory,
     /// At most one per shop in the roster.
     tunnels: Schedule<GatewayId, Tunnel>,
@@ -29,7 +29,7 @@ impl Hub {
     pub fn new(now: Timestamp, settings: HubSettings) -> Self {
         Self {
             factory: QuicFactory::new(Layer::Outer, settings.gateway.seed),
-            common: Common::new(now, Role::Hub, settings.gateway),
+            state: GatewayState::new(now, Role::Hub, settings.gateway),
             tunnels: Schedule::new(),
             connector_ids: Vec::new(),
             connector_addresses: BTreeMap::new(),
@@ -39,8 +39,8 @@ impl Hub {
 
     /// Queues the policy for `shop`, and creates its tunnel if it has none.
     fn send_policy(&mut self, shop: GatewayId) -> Option<()> {
-        let (signed, _) = self.common.policy.as_ref()?;
-        let group = &self.common.roster.get(shop)?.group;
+        let (signed, _) = self.state.policy.as_ref()?;
+        let group = &self.state.roster.get(shop)?.group;
         let payload = &postcard::to_vec(&(group, signed.as_bytes())).ok()?;
         let message = Frame { kind: FrameKind::Policy, gateway: shop, payload }.encode();
         self.tunnels
@@ -75,11 +75,11 @@ impl Gateway for Hub {
     }
 
     fn handle_store_event(&mut self, _: Timestamp, event: StoreEvent) {
-        if !self.common.handle_store_event(event) {
+        if !self.state.handle_store_event(event) {
             return;
         }
-        self.common.announce_policy(None);
-        let connectors = self.common.get_policy().into_iter().flat_map(|p| p.connectors());
+        self.state.announce_policy(None);
+        let connectors = self.state.get_policy().into_iter().flat_map(|p| p.connectors());
         self.connector_ids = connectors.map(|connector| connector.key.derive_id()).collect();
         for shop in self.tunnels.iter().map(|(shop, _)| shop).collect::<Vec<_>>() {
             self.send_policy(shop);
@@ -88,8 +88,8 @@ impl Gateway for Hub {
 
     fn advance(&mut self, now: Timestamp) {
         self.now = now;
-        self.common.advance_tick(now);
-        let output = &mut self.common.output;
+        self.state.advance_tick(now);
+        let output = &mut self.state.output;
         self.tunnels.advance_due(now, |shop, tunnel| {
             let connector = select_for_shop(&self.connector_ids, shop)
                 .and_then(|id| self.connector_addresses.get(id));
@@ -103,22 +103,22 @@ impl Gateway for Hub {
     }
 
     fn poll_event(&mut self) -> Option<Event> {
-        self.common.output.events.pop_front()
+        self.state.output.events.pop_front()
     }
 
     fn poll_transmit(&mut self, _: Timestamp, buffer: &mut Vec<u8>) -> Option<Transmit> {
-        self.common.output.poll_transmit(buffer)
+        self.state.output.poll_transmit(buffer)
     }
 
     fn poll_timeout(&self) -> Timestamp {
-        self.tunnels.poll_timeout().min(self.common.next_tick).max(self.now)
+        self.tunnels.poll_timeout().min(self.state.next_tick).max(self.now)
     }
 
     fn start_drain(&mut self, _: Timestamp, _: std::time::Duration) {
-        self.common.output.events.push_back(Event::Drained);
+        self.state.output.events.push_back(Event::Drained);
     }
 
     fn get_status(&self, _: Timestamp) -> Status {
-        self.common.get_status()
+        self.state.get_status()
     }
 }

@@ -11,12 +11,13 @@
 //! IP, datagram age limit, delivery acknowledgement or traffic counters.
 
 mod channel;
-mod common;
 mod edge;
 mod frame;
 mod hub;
+mod output;
 mod quic;
 mod schedule;
+mod state;
 mod tunnel;
 
 pub use edge::EdgeGateway;

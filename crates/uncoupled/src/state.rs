@@ -1,40 +1,19 @@
-//! What all three roles share: output queues, the policy and the roster.
+//! The state that all three roles have: an identity, the policy and the roster.
 
-use std::collections::VecDeque;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use nestgate_node::{Event, GatewaySettings, Status, StoreEvent, StoreRequest, Transmit};
+use nestgate_node::{Event, GatewaySettings, Status, StoreEvent, StoreRequest};
 use nestgate_policy::{Policy, Roster, SignedPolicy, VerifyingKey};
 use nestgate_wire::{GatewayId, Role, Timestamp};
 
-use crate::frame::Frame;
+use crate::output::Output;
 
 /// How often an unanswered policy read, and a connector's `Hello`, are repeated.
 const TICK_INTERVAL: Duration = Duration::from_millis(250);
 
-/// What the driver has yet to poll.
-#[derive(Default)]
-pub(crate) struct Output {
-    pub(crate) events: VecDeque<Event>,
-    packets: VecDeque<(usize, SocketAddr, Vec<u8>)>,
-}
-
-impl Output {
-    pub(crate) fn send_frame(&mut self, socket: usize, destination: SocketAddr, frame: Frame) {
-        self.packets.push_back((socket, destination, frame.encode()));
-    }
-
-    pub(crate) fn poll_transmit(&mut self, buffer: &mut Vec<u8>) -> Option<Transmit> {
-        let (socket, destination, packet) = self.packets.pop_front()?;
-        buffer.extend_from_slice(&packet);
-        Some(Transmit { socket, destination, length: packet.len(), segment_size: packet.len() })
-    }
-}
-
 /// A gateway's identity, and its view of the store.
-pub(crate) struct Common {
+pub(crate) struct GatewayState {
     pub(crate) id: GatewayId,
     pub(crate) policy: Option<(SignedPolicy, Arc<Policy>)>,
     pub(crate) roster: Arc<Roster>,
@@ -45,7 +24,7 @@ pub(crate) struct Common {
     policy_key: VerifyingKey,
 }
 
-impl Common {
+impl GatewayState {
     pub(crate) fn new(now: Timestamp, role: Role, settings: GatewaySettings) -> Self {
         Self {
             id: settings.key.derive_public_key().derive_id(),

@@ -9,8 +9,8 @@ use nestgate_policy::MAX_SIGNED_POLICY_BYTES;
 use nestgate_wire::{Class, GatewayId, Timestamp};
 use quinn_proto::{Dir, Side, StreamId};
 
-use crate::common::Output;
 use crate::frame::{Frame, FrameKind};
+use crate::output::Output;
 use crate::quic::{QuicFactory, QuicPeer, ReadState, read_stream};
 
 /// The length of each class's tail-drop queue: Linux's default for a TUN device.
