@@ -4,7 +4,9 @@ mod check;
 mod curve;
 mod fault;
 mod format;
+mod link;
 mod plan;
+mod traffic;
 mod validate;
 
 use std::fs;
@@ -17,8 +19,10 @@ pub use fault::{
     ScheduledFault,
 };
 pub use format::*;
+pub use link::*;
 pub use plan::{FlowPlan, Plan, ShopPlan, UplinkPlan, UpstreamPlan, derive_seed};
 use toml::de::{DeTable, DeValue};
+pub use traffic::*;
 pub use validate::InvalidValue;
 
 /// A scenario file cannot be used.

@@ -52,6 +52,21 @@ fn errors_name_the_file_line_and_cause() {
 }
 
 #[test]
+fn scenario_that_expands_beyond_memory_is_refused() {
+    let group = "[[shops]]\ngroup = \"x\"\ncount = 1000\nuplinks = [{ link = \"lte\" }]\n";
+    for (suffix, expected_cause) in [
+        ("flows = { camera = 1000 }", "shops: expected at most 1000000 flows"),
+        (
+            "[[fault]]\nat_s = 1\nkind = \"nat_rebind\"\nrepeat = 1000\nevery_s = 1",
+            "repeat: expected at most 1000000 over all shops, found 1064000",
+        ),
+    ] {
+        let message = parse(&format!("{HUB_FAULTS}{group}{suffix}")).unwrap_err().to_string();
+        assert!(message.contains(expected_cause), "{message}");
+    }
+}
+
+#[test]
 fn plan_expands_shops_and_repeated_faults() {
     let extra_fault = "[[fault]]\nat_s = 1\nkind = \"nat_rebind\"\nlink = \"lte\"\n\
                        groups = [\"lte\"]\nfirst = 3\nrepeat = 2\nevery_s = 5\nspread_s = 1\n";

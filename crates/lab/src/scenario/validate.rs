@@ -13,6 +13,9 @@ use super::{
 
 /// The most shops in a scenario: twice the size that the product is designed to grow to.
 const MAX_SHOPS: usize = 20_000;
+/// The most flows of all shops together, and the most occurrences of one fault over all shops.
+const MAX_FLOWS: usize = 1_000_000;
+const MAX_FAULT_OCCURRENCES: usize = 1_000_000;
 /// The longest time in a scenario: a week.
 const MAX_TIME_S: f64 = 604_800.0;
 
@@ -39,9 +42,13 @@ impl Scenario {
         require(self.hubs.sites <= self.hubs.count, "hubs.sites", cause)?;
         let pool_size = self.connectors.map_or(0, |pool| pool.count).max(self.hubs.count);
         require(pool_size <= 250, "hubs.count", "at most 250 hubs and 250 connectors are allowed")?;
-        let shop_count: usize = self.shops.iter().map(|group| group.count).sum();
+        let shop_count = self.count_shops(&None);
         let cause = format!("expected 1 to {MAX_SHOPS} shops in total, found {shop_count}");
         require((1..=MAX_SHOPS).contains(&shop_count), "shops", cause)?;
+        let flow_count: usize =
+            self.shops.iter().map(|group| group.count * group.flows.values().sum::<usize>()).sum();
+        let cause = format!("expected at most {MAX_FLOWS} flows in total, found {flow_count}");
+        require(flow_count <= MAX_FLOWS, "shops", cause)?;
         require(!self.policies.is_empty(), "policy", "at least one policy is required")?;
 
         validate_each("link", &self.links, |_, profile| validate_link(profile))?;
@@ -164,6 +171,12 @@ impl Scenario {
         let is_repeated = fault.repeat.is_some_and(|count| count > 1);
         require(!is_repeated || fault.every_s.is_some(), "repeat", "requires every_s")?;
         require(fault.every_s.is_none() || fault.repeat.is_some(), "every_s", "requires repeat")?;
+        let shop_count = self.count_shops(&fault.groups).min(fault.first.unwrap_or(MAX_SHOPS));
+        let count =
+            fault.repeat.unwrap_or(1) as usize * if selector == SHOPS { shop_count } else { 1 };
+        let cause =
+            format!("expected at most {MAX_FAULT_OCCURRENCES} over all shops, found {count}");
+        require(count <= MAX_FAULT_OCCURRENCES, "repeat", cause)?;
         let has_one_length = fault.for_s.is_none() || fault.restart_after_s.is_none();
         require(has_one_length, "for_s", "cannot be combined with restart_after_s")?;
         let is_cut = fault.kind == FaultKind::HubCut;
@@ -219,6 +232,13 @@ impl Scenario {
         self.require_version(check.version)?;
         let mut upstream = check.upstream.iter();
         upstream.try_for_each(|name| require_name("upstream", name, self.upstreams.keys()))
+    }
+
+    /// Counts the shops of `groups`; by default of all.
+    fn count_shops(&self, groups: &Option<Vec<String>>) -> usize {
+        let is_selected =
+            |group: &&ShopGroup| groups.as_ref().is_none_or(|names| names.contains(&group.group));
+        self.shops.iter().filter(is_selected).map(|group| group.count).sum()
     }
 
     fn require_groups(&self, groups: &Option<Vec<String>>) -> Outcome {
