@@ -1,9 +1,14 @@
 """Injects faults into a running lab and pushes policies, with the commands of an operator."""
 
 import json
+import os
+import random
 import re
+import signal
 import subprocess
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -18,6 +23,31 @@ table inet fault {
     chain input { type filter hook input priority 0; iifname "wan0" drop; }
 }
 """
+DENY_FIBER_RULE = """
+[[link_rule]]
+classes = ["voice"]
+deny = ["fiber"]
+"""
+# A throttled gateway runs for this long between stops, which leaves it about 2% of a core.
+THROTTLED_RUN_S = 0.001
+THROTTLED_STOP_RANGE_S = (0.02, 0.1)
+
+
+@contextmanager
+def repeat_in_background(action, interval_s):
+    is_stopped = threading.Event()
+
+    def repeat_action():
+        while not is_stopped.wait(interval_s):
+            action()
+
+    with ThreadPoolExecutor() as pool:
+        task = pool.submit(repeat_action)
+        try:
+            yield
+        finally:
+            is_stopped.set()
+        task.result()
 
 
 class Cluster:
@@ -37,6 +67,7 @@ class Cluster:
         # The lab's files are on a private mount.
         self.mount_root = Path(f"/proc/{description['pid']}/root")
         self.first_policy = self.run_operator_command("policy", "show")
+        self.is_fiber_denied = False
 
     def log_event(self, event, **fields):
         self.events.append({"event": event, "time": time.time(), **fields})
@@ -93,14 +124,16 @@ class Cluster:
         """Pushes a policy that permits the probe `port`. A failed push may have been committed."""
         ports = f'ports = ["10000-{PROBE_PORTS.start - 1}", {port}]'
         path = self.lab.directory / f"policy-{port}.toml"
-        path.write_text(self.first_policy.replace("[[service]]", f"[[service]]\n{ports}"))
+        denies_fiber = self.is_fiber_denied
+        policy = self.first_policy.replace("[[service]]", f"[[service]]\n{ports}")
+        path.write_text(policy + DENY_FIBER_RULE if denies_fiber else policy)
         start = time.time()
         try:
             output = self.run_operator_command("policy", "push", path, *options, node=node)
             version = int(re.search(r"pushed version (\d+)", output)[1])
         except subprocess.CalledProcessError:
             version = None
-        self.log_event("push", start=start, port=port, version=version)
+        self.log_event("push", start=start, port=port, version=version, denies_fiber=denies_fiber)
         return version
 
     def wait_for_policy(self):
@@ -157,6 +190,39 @@ class Cluster:
             yield
             self.apply_action("restart", node)
             self.wait_for_gateway(node)
+
+    @contextmanager
+    def throttle_node(self, node):
+        """Leaves the gateway too little CPU time for its traffic, as a CPU quota would."""
+        pid = self.list_pids()[node]
+
+        def stop_briefly():
+            os.kill(pid, signal.SIGSTOP)
+            time.sleep(random.uniform(*THROTTLED_STOP_RANGE_S))
+            os.kill(pid, signal.SIGCONT)
+
+        with (
+            self.log_interval("fault", kind="throttle", nodes=[node]),
+            repeat_in_background(stop_briefly, THROTTLED_RUN_S),
+        ):
+            yield
+
+    @contextmanager
+    def deny_fiber_to_voice(self):
+        """Adds a link rule to the pushes. The block starts when the first shop has applied it."""
+        first_index = len(self.events)
+
+        def is_applied():
+            pushes = (event for event in self.events[first_index:] if event.get("denies_fiber"))
+            versions = [push["version"] for push in pushes if push["version"]]
+            # The first may have been concurrent with a push that lacks the rule.
+            return versions[1:] and self.get_status(self.shops[0])["policy_version"] >= versions[1]
+
+        with self.log_interval("fault", kind="deny", nodes=[]):
+            self.is_fiber_denied = True
+            wait_until(is_applied, f"{self.shops[0]} did not apply the link rule")
+            yield
+            self.is_fiber_denied = False
 
     @contextmanager
     def drain_hub(self, hub):

@@ -85,6 +85,32 @@ class Record:
         )
 
 
+class PolicyHistory:
+    """The versions that a gateway may have been using at a given time."""
+
+    def __init__(self, record):
+        lines, pushes = record.events["policy_acknowledged"], record.events["push"]
+        self.acknowledgements = group_events(lines, lambda line: line["node"])
+        confirmed_pushes = [push for push in pushes if push["version"]]
+
+        def get_max_version(push):
+            """A failed push may have been committed, below any push that started later."""
+            later = (p["version"] - 1 for p in confirmed_pushes if p["start"] > push["time"])
+            return push["version"] or min(later, default=math.inf)
+
+        self.pushes = [(get_max_version(push), push) for push in pushes]
+
+    def get_acknowledged_version(self, node, time):
+        lines = self.acknowledgements[node]
+        # The flow log rounds times down to 1 ms.
+        index = bisect_left(lines, time - 0.001, key=lambda line: line["time"])
+        return max(line["version"] for line in lines[:index])
+
+    def list_pushes(self, min_version, time):
+        """Returns the pushes that started before `time` and may have `min_version` or above."""
+        return [p for version, p in self.pushes if version >= min_version and p["start"] < time]
+
+
 def group_events(events, get_key):
     groups = defaultdict(list)
     for event in events:

@@ -4,12 +4,12 @@ import itertools
 import json
 import random
 import sys
-import threading
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack
 
+from cluster import repeat_in_background
 from conftest import TESTS_DIRECTORY
 from lab_topology import wait_until
 from promise_common import PROBE_PORTS, START_PATH, STOP_PATH
@@ -96,6 +96,8 @@ def start_applications(cluster):
         start_program(connector, "promise_streams.py", lab.application_address, *lan_addresses)
     for shop, address in zip(cluster.shops, lan_addresses, strict=True):
         start_program(shop, "promise_streams.py", address, lab.application_address)
+        sniffer_path = TESTS_DIRECTORY / "applications/promise_sniffer.py"
+        programs.append((shop, lab.start_program(shop, sys.executable, sniffer_path)))
     for gateways in [cluster.connectors, cluster.shops]:
         for gateway in gateways:
             start_program(gateway, "promise_calls.py", lab.application_address)
@@ -103,23 +105,6 @@ def start_applications(cluster):
             program.wait_for_output("listening")
     (lab.directory / START_PATH).touch()
     return programs
-
-
-@contextmanager
-def repeat_in_background(action, interval_s):
-    is_stopped = threading.Event()
-
-    def repeat_action():
-        while not is_stopped.wait(interval_s):
-            action()
-
-    with ThreadPoolExecutor() as pool:
-        task = pool.submit(repeat_action)
-        try:
-            yield
-        finally:
-            is_stopped.set()
-        task.result()
 
 
 def measure_link_rates(cluster):
@@ -176,6 +161,9 @@ def inject_each_fault(cluster):
     ]:
         hold_fault(cluster, create_fault(*cluster.list_hubs(shop)[:2]), HUB_FAULT_S)
     hold_fault(cluster, cluster.drain_hub(cluster.list_hubs(shop)[0]), 0)
+    hold_fault(cluster, cluster.deny_fiber_to_voice(), EDGE_FAULT_S)
+    hold_fault(cluster, cluster.throttle_node(cluster.find_connector(shop)), HUB_FAULT_S)
+    hold_fault(cluster, cluster.suspend_nodes("cut", cluster.find_connector(shop)), HUB_FAULT_S)
     for action in ["pause", "cut"]:
         for node in [cluster.find_connector(shop), shop]:
             hold_fault(cluster, cluster.suspend_nodes(action, node), EDGE_FAULT_S)
@@ -221,10 +209,14 @@ def inject_random_faults(cluster, duration_s, seed):
 
 def draw_fault(cluster, generator, node, disks):
     faults = [cluster.suspend_nodes("pause", node), cluster.suspend_nodes("cut", node)]
+    faults.append(cluster.throttle_node(node))
     if node not in LONG_LIVED_GATEWAYS:
         faults += [cluster.kill_node(node, generator.choice(disks)) for _ in range(2)]
         if node in cluster.hubs:
             faults.append(cluster.drain_hub(node))
     if node in cluster.shops[:-1]:
         faults.append(cluster.drop_fiber_downlink(node))
+    # Two of these must not overlap.
+    if node == cluster.shops[0]:
+        faults.append(cluster.deny_fiber_to_voice())
     return generator.choice(faults)

@@ -8,18 +8,17 @@ import math
 import os
 import statistics
 import tomllib
-from bisect import bisect_left
 from collections import Counter, defaultdict
 from functools import partial
 from itertools import pairwise
 from pathlib import Path
 
 import pytest
-from cluster import Cluster
+from cluster import THROTTLED_STOP_RANGE_S, Cluster
 from conftest import NESTGATE
 from lab_topology import Lab
 from promise_common import PROBE_PORTS, Port
-from record import Record, group_events, overlaps_interval
+from record import PolicyHistory, Record, group_events, overlaps_interval
 from schedule import LONG_LIVED_GATEWAYS, inject_each_fault, inject_random_faults, record_run
 
 TOPOLOGY_PATH = Path(__file__).with_name("topology.toml")
@@ -35,6 +34,8 @@ SIDES = [("client", "server"), ("server", "client")]
 SOAK_MINUTES = float(os.environ.get("NESTGATE_SOAK_MINUTES", 0))
 SOAK_SEED = int(os.environ.get("NESTGATE_SOAK_SEED", 1))
 IS_BENCHMARK = "NESTGATE_TEST_TIMING" in os.environ
+# On a busy machine, a throttled gateway may get no core at all.
+STOP_KINDS = {"kill", "pause"} if IS_BENCHMARK else {"kill", "pause", "throttle"}
 
 # From docs/promises.md.
 MAX_AGE_S = 0.15
@@ -153,8 +154,10 @@ def test_datagrams_are_intact_and_in_order(record):
 def test_no_datagram_is_older_than_150_ms(record):
     send_times = {get_datagram_id(event): event["time"] for event in record.events["datagram_sent"]}
     violations, excusing_pauses, max_age_s = [], [], 0
+    write_times, preempted_count = {}, 0
     for event in record.events["datagram_received"]:
         start, end = send_times[get_datagram_id(event)], event["time"]
+        previous_write_time, write_times[event["node"]] = write_times.get(event["node"], 0), end
         if end - start <= MAX_AGE_S:
             max_age_s = max(max_age_s, end - start)
             continue
@@ -162,17 +165,24 @@ def test_no_datagram_is_older_than_150_ms(record):
         pauses = record.list_faults([event["node"]], start, start + MAX_AGE_S, ["pause"])
         if pauses and pauses[0] not in excusing_pauses:
             excusing_pauses.append(pauses[0])
+        elif (
+            # So can a throttled one, if it was stopped from before the limit until this write.
+            previous_write_time < min(start + MAX_AGE_S, end - THROTTLED_STOP_RANGE_S[0])
+            and record.list_faults([event["node"]], start, end, ["throttle"])
+        ):
+            preempted_count += 1
         elif end - start > MAX_AGE_S + get_allowance(record, start, end):
             violations.append((end, f"{event} is {end - start:.4f} s old"))
     print(f"\n{len(record.events['datagram_received'])} datagrams,", end=" ")
-    print(f"up to {max_age_s * 1000:.1f} ms old; {len(excusing_pauses)} written on waking")
+    print(f"up to {max_age_s * 1000:.1f} ms old;", end=" ")
+    print(f"written on waking: {len(excusing_pauses)} paused, {preempted_count} throttled")
     assert_no_violation(record, violations)
 
 
 def test_flows_resume_within_3_s(record):
     violations, longest_stalls = [], defaultdict(float)
     for key, times in list_progress_times(record).items():
-        outages = record.list_faults([key[0], *CONNECTORS])
+        outages = record.list_faults([key[0], *CONNECTORS], kinds={*STOP_KINDS, "cut"})
         outages += [fault for fault in record.faults if set(fault["nodes"]) == set(HUBS)]
         # An outage restarts the time limit.
         times = [time for time in times if record.start < time < record.end]
@@ -187,6 +197,24 @@ def test_flows_resume_within_3_s(record):
         "\nlongest stalls:", *(f"{name} {s:.2f} s;" for name, s in sorted(longest_stalls.items()))
     )
     assert_no_violation(record, violations)
+
+
+def test_calls_leave_a_failed_connector_within_3_s(record):
+    violations, checked_count = [], 0
+    calls = {key: times for key, times in list_progress_times(record).items() if key[1] == "CALL"}
+    for fault in record.list_faults(CONNECTORS, kinds=["kill", "pause", "cut"]):
+        start = fault["start"]
+        end = start + MAX_FAILOVER_S + get_allowance(record, start, fault["time"])
+        overlapping = [f for f in record.faults if overlaps_interval(f, start - 1, end)]
+        if overlapping == [fault] and end < fault["time"]:
+            checked_count += 1
+            for key, times in calls.items():
+                # An earlier datagram may have passed the connector before the fault.
+                if not any(start + 1 < time < end for time in times):
+                    violations.append((start, f"{key} did not resume"))
+    print(f"\n{checked_count} connector faults checked")
+    assert_no_violation(record, violations)
+    assert checked_count or not IS_BENCHMARK
 
 
 def list_progress_times(record):
@@ -219,7 +247,7 @@ def test_every_datagram_is_delivered_or_refused(record):
         if key not in refusals:
             if "kill" not in kinds:
                 violations[key[:2], "silently dropped", int(start)].append(start)
-        elif not kinds & {"kill", "pause"}:
+        elif not kinds & STOP_KINDS:
             end = refusals[key]["time"]
             max_delay_s = max(max_delay_s, end - start)
             is_late = end - start > MAX_REFUSAL_DELAY_S
@@ -263,29 +291,45 @@ def test_policy_versions_never_go_down(record):
 
 
 def test_no_flow_is_permitted_by_a_version_below_an_acknowledged_one(record):
-    acknowledgements = group_events(record.events["policy_acknowledged"], lambda e: e["node"])
-    pushes = group_events(record.events["push"], lambda push: push["port"])
-    confirmed_pushes = [push for push in record.events["push"] if push["version"]]
-
-    def get_acknowledged_version(node, time):
-        # The flow log rounds times down to 1 ms.
-        index = bisect_left(acknowledgements[node], time - 0.001, key=lambda line: line["time"])
-        return max(line["version"] for line in acknowledgements[node][:index])
-
-    def get_max_version(push):
-        later_versions = (p["version"] - 1 for p in confirmed_pushes if p["start"] > push["time"])
-        return push["version"] or min(later_versions, default=math.inf)
-
+    history = PolicyHistory(record)
     violations, probes = [], record.events["probe_permitted"]
     for probe in probes:
         nodes = [probe["node"], probe["connector"]]
-        version = max(get_acknowledged_version(node, probe["start"]) for node in nodes)
-        started_pushes = (p for p in reversed(pushes[probe["port"]]) if p["start"] < probe["time"])
-        if not any(get_max_version(push) >= version for push in started_pushes):
+        version = max(history.get_acknowledged_version(node, probe["start"]) for node in nodes)
+        if all(
+            push["port"] != probe["port"] for push in history.list_pushes(version, probe["time"])
+        ):
             violations.append((probe["start"], f"{probe} follows version {version}"))
     assert_no_violation(record, violations)
     assert len({probe["port"] for probe in probes}) > len(PROBE_PORTS) / 2
     print(f"\n{len(probes)} probes were permitted")
+
+
+def test_no_datagram_takes_a_link_that_the_acknowledged_version_denies(record):
+    history = PolicyHistory(record)
+    sent = {get_datagram_id(event): event for event in record.events["datagram_sent"]}
+    # Only fiber is faster than this.
+    min_delay_s = TOPOLOGY["link"]["lte"]["base_rtt_ms"] / 2000
+    denials = [fault for fault in record.faults if fault["kind"] == "deny"]
+    violations, checked_calls = [], set()
+    for event in record.events["datagram_received"]:
+        start, end = sent[get_datagram_id(event)]["start"], event["time"]
+        if not any(overlaps_interval(denial, start, end) for denial in denials):
+            continue
+        version = history.get_acknowledged_version(event["sender"], start)
+        if all(push["denies_fiber"] for push in history.list_pushes(version, end)):
+            checked_calls.add(get_call_direction(event))
+            if end - start < min_delay_s:
+                violations.append((start, f"{event} took fiber after version {version}"))
+    assert_no_violation(record, violations)
+    assert checked_calls
+
+
+def test_uplinks_carry_only_encrypted_tunnel_packets(record):
+    assert_no_violation(record, [(e["time"], str(e)) for e in record.events["clear_packet"]])
+    counts = {event["node"]: event["total"] for event in record.events["packets_inspected"]}
+    print(f"\n{sum(counts.values())} uplink packets inspected")
+    assert counts.keys() == SHOP_LINKS.keys()
 
 
 def test_no_gateway_exits_by_itself(record):
