@@ -44,6 +44,23 @@ cannot refuse what overflowed its socket.
 | The soak compared medians of descriptor counts. | 88, 103 and 154 by thirds, because a connector's count follows the shops that use it | the idle count after the run against the one before |
 | Four shops with links of 6 and 4 Mbit/s, and a payment every 20 ms | It needed three cores, and starved its own fault injector. | three shops, 4 and 3 Mbit/s, 100 ms; the links are still over 99% loaded |
 
+### Promises that only the lab had checked
+
+A second list of the promises found three that the independent check did not cover, and one condition that no fault test had.
+
+| promise or condition | how it shows from outside | shown to fail by |
+| --- | --- | --- |
+| A link rule holds from its acknowledgement. | Some versions deny fiber to voice. A datagram that takes less than LTE's one-way delay took fiber. | denying satellite instead |
+| No payload is in clear, also while a shop is down. | a packet socket on each uplink | listening on the LAN too |
+| A call leaves a failed connector. | Both directions resume while the fault lasts. | not tried |
+| A gateway is short of CPU time. | It runs for 1 ms between stops of 20 to 100 ms, so datagrams come close to their age limit. | |
+
+Signals throttle the gateway, because a nice value has no effect across sessions or against the lab's real-time priority.
+A stop can fall between the age check and the write. That write is excused only if the gateway's previous one was at
+least one stop earlier, and before this datagram's limit.
+
+Still left to the lab and the Rust tests: wrong clocks, oversized datagrams, revocation and outages of over 20 s.
+
 ## Mutants
 
 Each mutant is one edit. The simulator ran the scenario, and real processes ran the independent test.
