@@ -25,6 +25,8 @@ pub enum Peer {
     WireGuard,
     /// The same behind HTB shapers that give priority to voice and payments.
     ShapedWireGuard,
+    /// wireguard-go on the first uplink, with segmentation offloads and without a shaper.
+    WireGuardGo,
     /// shadowsocks-rust on kernel MPTCP, with a subflow per uplink. UDP uses the first uplink.
     Mptcp,
 }
@@ -39,7 +41,9 @@ impl Peer {
     ) -> Vec<OsString> {
         let script = match (gateway.role, self) {
             (Role::Hub, _) => include_str!("peer/hub.sh"),
-            (_, Self::WireGuard | Self::ShapedWireGuard) => include_str!("peer/wireguard.sh"),
+            (_, Self::WireGuard | Self::ShapedWireGuard | Self::WireGuardGo) => {
+                include_str!("peer/wireguard.sh")
+            }
             (_, Self::Mptcp) => include_str!("peer/mptcp.sh"),
         };
         let hub = gateway.index % plan.hub_count;
@@ -58,6 +62,7 @@ impl Peer {
             ),
             ("APPLICATION_PREFIX", APPLICATION_PREFIX.to_string()),
             ("IS_SHAPED", (self == Self::ShapedWireGuard).to_string()),
+            ("IS_WIREGUARD_GO", (self == Self::WireGuardGo).to_string()),
             ("PRIORITY_PORTS", [Class::Payment, Class::Voice].map(format_ports).join(",")),
             ("VIDEO_PORTS", format_ports(Class::Video)),
             ("UPLINKS", format_uplinks(plan, gateway)),

@@ -39,11 +39,12 @@ pub enum Stack {
 }
 
 impl Stack {
-    const NAMES: [(Self, &str); 6] = [
+    const NAMES: [(Self, &str); 7] = [
         (Self::Coupled, "coupled"),
         (Self::Uncoupled, "uncoupled"),
         (Self::Peer(Peer::WireGuard), "wireguard"),
         (Self::Peer(Peer::ShapedWireGuard), "wireguard-shaped"),
+        (Self::Peer(Peer::WireGuardGo), "wireguard-go"),
         (Self::Peer(Peer::Mptcp), "mptcp"),
         (Self::None, "none"),
     ];

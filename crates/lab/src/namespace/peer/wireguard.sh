@@ -37,7 +37,9 @@ configure_interface() {
     trap '[[ -e $READY_FILE ]] || kill -KILL $$' EXIT
     until wg show wg0 &>/dev/null; do sleep 0.02; done
     [[ $ROLE == shop ]] || wg set wg0 private-key <(derive_key connector) listen-port "$PORT"
-    ip link set wg0 up gso_max_segs 1
+    # wireguard-go pads a packet that exceeds the interface's MTU beyond the route's MTU.
+    if $IS_WIREGUARD_GO; then ip link set wg0 mtu 1440; else ip link set wg0 gso_max_segs 1; fi
+    ip link set wg0 up
     if $IS_SHAPED; then
         tc qdisc add dev wg0 root handle 1: htb
         nft 'flush ruleset; add table ip peer'
@@ -64,4 +66,5 @@ configure_interface() {
 
 mount -t tmpfs tmpfs /run
 configure_interface &
+if $IS_WIREGUARD_GO; then exec wireguard-go --foreground wg0; fi
 exec gotatun --foreground --verbosity error --disable-drop-privileges wg0
