@@ -9,6 +9,14 @@ fn record_history(seed: u64, thread_count: usize, log_path: Option<PathBuf>) -> 
     let mut scenario = Scenario::parse(text, Path::new("test.toml")).unwrap();
     scenario.shops.iter_mut().for_each(|group| group.count = 1);
     (scenario.seed, scenario.run.warmup_s, scenario.run.duration_s) = (seed, 2.0, 14.0);
+    simulate_history(scenario, thread_count, log_path)
+}
+
+fn simulate_history(
+    scenario: Scenario,
+    thread_count: usize,
+    log_path: Option<PathBuf>,
+) -> Vec<Record> {
     let options = SimOptions {
         thread_count: Some(thread_count),
         log_filter: log_path.as_ref().map(|_| "debug".to_owned()),
@@ -39,4 +47,16 @@ fn one_seed_gives_one_history_for_any_thread_count_and_log_level() {
     let log = tempfile::NamedTempFile::new().unwrap();
     assert!(history == record_history(1, 4, Some(log.path().to_owned())));
     assert!(history != record_history(2, 1, None));
+}
+
+/// With this load, hubs and connectors run on several threads.
+#[test]
+fn busy_datacenter_gives_one_history_for_any_thread_count() {
+    let text = include_str!("../../../../scenarios/fleet.toml");
+    let mut scenario = Scenario::parse(text, Path::new("test.toml")).unwrap();
+    scenario.shops.iter_mut().for_each(|group| group.count = 3);
+    (scenario.hubs.count, scenario.faults) = (3, Vec::new());
+    (scenario.run.warmup_s, scenario.run.duration_s) = (0.0, 2.0);
+    let [serial, parallel] = [1, 4].map(|count| simulate_history(scenario.clone(), count, None));
+    assert!(serial.len() > 1000 && serial == parallel);
 }

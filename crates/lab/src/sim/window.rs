@@ -4,6 +4,7 @@
 //! Those steps are the critical path, so a thread takes a shop only when it finds none of them.
 
 use std::ops::Range;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::{Condvar, Mutex, MutexGuard, PoisonError};
 
 use nestgate_wire::Timestamp;
@@ -34,7 +35,7 @@ struct Steps<'a> {
 struct TaskBoard<'a> {
     /// `None` while a thread exchanges the packets of a step.
     steps: Option<Steps<'a>>,
-    /// `None` after the last step.
+    /// `None` after the last step, or after a panic.
     step_end: Option<Timestamp>,
     /// The hubs and connectors that have not started the step, and those that have completed it.
     pending_nodes: Vec<&'a mut Node>,
@@ -105,7 +106,8 @@ fn run_in_parallel<'a>(
                 nodes.sort_by_key(|node| get_datacenter_index(environment, node.gateway));
                 let step_end = steps.start_next(&mut nodes);
                 board = lock_board();
-                (board.steps, board.step_end, board.pending_nodes) = (Some(steps), step_end, nodes);
+                board.step_end = board.step_end.and(step_end);
+                (board.steps, board.pending_nodes) = (Some(steps), nodes);
                 step_started.notify_all();
             } else if let Some(step_end) = board.step_end
                 && let Some(node) = board.pending_nodes.pop()
@@ -125,8 +127,17 @@ fn run_in_parallel<'a>(
             }
         }
     };
+    let run_or_abort = || {
+        // The other threads would wait for ever for the step of a thread that has panicked.
+        if let Err(panic) = catch_unwind(AssertUnwindSafe(&run_tasks)) {
+            let mut board = lock_board();
+            (board.steps, board.step_end) = (None, None);
+            step_started.notify_all();
+            resume_unwind(panic);
+        }
+    };
     rayon::scope(|scope| {
-        (0..rayon::current_num_threads()).for_each(|_| scope.spawn(|_| run_tasks()));
+        (0..rayon::current_num_threads()).for_each(|_| scope.spawn(|_| run_or_abort()));
     });
     lock_board().steps.take().expect("every exchange has ended")
 }
