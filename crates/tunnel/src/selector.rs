@@ -1,7 +1,8 @@
 //! Chooses the paths of one sender. Times are seconds.
 //!
 //! Pinned traffic leaves a failed path at once, leaves a degraded one with a probability
-//! proportional to the gain (Fischer and Vöcking, 2005), and returns after a hold-down.
+//! proportional to the gain (Fischer and Vöcking, 2005), and returns after a hold-down. Once it
+//! flaps between overloaded paths, its moves are damped (`journal/path-moves.md`).
 
 use std::time::Duration;
 
@@ -24,6 +25,14 @@ const TOLERATED_LOSS: f32 = 0.03;
 /// The hold-down of a path that was left. It doubles with each flap, up to the maximum.
 const MIN_HOLD_DOWN: Duration = Duration::from_secs(1);
 const MAX_HOLD_DOWN: Duration = Duration::from_secs(32);
+/// While moves are damped: the first probability of a move, and the decisions in which it doubles.
+/// The shops of an upstream then move a few at a time, and stop when the effect shows.
+const DAMPED_DEPARTURE: (f32, f32) = (0.02, 4.0);
+const DAMPED_RETURN: (f32, f32) = (0.005, 40.0);
+/// They also wait while the present path's cost falls by this much per decision, and a path whose
+/// load costs more than `MAX_SPARE_LOAD_COST` takes no return and no copies.
+const DRAINING_COST: f32 = 0.003;
+const MAX_SPARE_LOAD_COST: f32 = 0.005;
 /// The age bound of a datagram is its forward delay plus the least return delay. Above this, less
 /// than 10 ms of the 150 ms limit would remain.
 const MAX_REALTIME_DELAY: f32 = 0.140;
@@ -52,6 +61,31 @@ struct Pin {
     gain_decisions: u32,
     /// The failed path that this traffic had to leave. A return to it needs no lasting gain.
     evicted_from: Option<usize>,
+    /// The path's cost at the previous decision with a gain.
+    previous_cost: f32,
+}
+
+impl Pin {
+    /// The probability of a move to `target`, from a path with `cost` that may be overloaded.
+    fn compute_damped_probability(
+        &mut self,
+        cost: f32,
+        is_overloaded: bool,
+        target: &PathHistory,
+    ) -> f32 {
+        let (first_probability, doubling_decisions) = match (is_overloaded, target.was_overloaded) {
+            (false, false) => return 1.0,
+            (true, _) if cost < self.previous_cost - DRAINING_COST => return 0.0,
+            (true, _) => DAMPED_DEPARTURE,
+            (false, true) if target.load_cost > MAX_SPARE_LOAD_COST => {
+                self.gain_decisions = 0;
+                return 0.0;
+            }
+            (false, true) => DAMPED_RETURN,
+        };
+        let age = self.gain_decisions.saturating_sub(MIN_GAIN_DECISIONS) as f32;
+        first_probability * (age / doubling_decisions).exp2()
+    }
 }
 
 #[derive(Clone, Copy, Default)]
@@ -60,6 +94,10 @@ struct PathHistory {
     hold_down: Duration,
     left_at: Timestamp,
     held_until: Timestamp,
+    /// The part of the cost that queues and loss cause.
+    load_cost: f32,
+    /// Whether that was the reason for the latest move away.
+    was_overloaded: bool,
 }
 
 impl PathHistory {
@@ -108,6 +146,7 @@ impl PathSelector {
                 history.record_recovery(now, signal.sample_packets.1 > 0);
             }
             history.was_up = signal.is_up();
+            history.load_cost = compute_load_cost(signal);
         }
 
         let realtime_capable = signals.map(|signal| is_realtime_capable(&signal, signals));
@@ -128,10 +167,13 @@ impl PathSelector {
             });
             let path = self.move_pin(now, slot, &costs, is_decision, rng);
             if slot == Class::Voice as usize
-                && path.is_some_and(|path| signals[path].is_unfit_for_voice())
+                && let Some(path) = path.filter(|&path| signals[path].is_unfit_for_voice())
             {
+                let needs_spare = self.is_flapping(now) && !signals[path].is_suspect;
                 let is_sound = |other: &usize| {
-                    realtime_capable[*other] && !signals[*other].is_unfit_for_voice()
+                    realtime_capable[*other]
+                        && !signals[*other].is_unfit_for_voice()
+                        && (!needs_spare || self.histories[*other].load_cost < MAX_SPARE_LOAD_COST)
                 };
                 let others = (0..MAX_PATHS)
                     .filter(is_sound)
@@ -149,6 +191,13 @@ impl PathSelector {
         routes
     }
 
+    /// Whether traffic has recently left two overloaded paths, or one of them twice.
+    fn is_flapping(&self, now: Timestamp) -> bool {
+        let overloaded = (self.histories.iter())
+            .filter(|history| history.was_overloaded && now - history.left_at < 2 * MAX_HOLD_DOWN);
+        overloaded.map(|history| history.hold_down).sum::<Duration>() > MIN_HOLD_DOWN
+    }
+
     fn move_pin(
         &mut self,
         now: Timestamp,
@@ -157,6 +206,7 @@ impl PathSelector {
         is_decision: bool,
         rng: &mut StdRng,
     ) -> Option<usize> {
+        let is_flapping = self.is_flapping(now);
         let pin = &mut self.pins[slot];
         let candidates =
             || costs.iter().enumerate().filter_map(|(path, cost)| Some((path, (*cost)?)));
@@ -164,8 +214,8 @@ impl PathSelector {
         let Some((path, cost)) = pin.path.and_then(|path| Some((path, costs[path]?))) else {
             *pin = Pin {
                 path: candidates().min_by(by_cost).map(|best| best.0),
-                gain_decisions: 0,
                 evicted_from: pin.evicted_from.or(pin.path),
+                ..Pin::default()
             };
             return pin.path;
         };
@@ -177,23 +227,33 @@ impl PathSelector {
             })
             .min_by(by_cost)
             .filter(|best| cost - best.1 > MIN_GAIN + MIN_RELATIVE_GAIN * cost);
-        match better {
-            Some((best, best_cost)) if is_decision || costs_differ_in_base(cost, best_cost) => {
-                pin.gain_decisions += 1;
-                if costs_differ_in_base(cost, best_cost)
-                    || ((pin.gain_decisions >= MIN_GAIN_DECISIONS
-                        || pin.evicted_from == Some(best))
-                        && rng.random::<f32>() < 1.0 - best_cost / cost)
-                {
-                    *pin = Pin { path: Some(best), ..Pin::default() };
-                    let history = &mut self.histories[path];
-                    history.record_departure(now);
-                    // Shops that left together must not return together.
-                    history.held_until += history.hold_down.mul_f64(rng.random());
-                }
-            }
-            Some(_) => {}
-            None => pin.gain_decisions = 0,
+        let Some((best, best_cost)) = better else {
+            pin.gain_decisions = 0;
+            return pin.path;
+        };
+        let target = &self.histories[best];
+        let is_overloaded =
+            self.histories[path].load_cost - target.load_cost > 0.5 * (cost - best_cost);
+        let mut should_move = costs_differ_in_base(cost, best_cost);
+        if is_decision && !should_move {
+            pin.gain_decisions += 1;
+            let is_eviction_over = pin.evicted_from == Some(best);
+            let max_probability = if is_flapping && !is_eviction_over {
+                pin.compute_damped_probability(cost, is_overloaded, target)
+            } else {
+                1.0
+            };
+            pin.previous_cost = cost;
+            should_move = (pin.gain_decisions >= MIN_GAIN_DECISIONS || is_eviction_over)
+                && rng.random::<f32>() < max_probability.min(1.0 - best_cost / cost);
+        }
+        if should_move {
+            *pin = Pin { path: Some(best), ..Pin::default() };
+            let history = &mut self.histories[path];
+            history.record_departure(now);
+            history.was_overloaded = is_overloaded;
+            // Shops that left together must not return together.
+            history.held_until += history.hold_down.mul_f64(rng.random());
         }
         pin.path
     }
@@ -215,9 +275,11 @@ fn costs_differ_in_base(cost: f32, best_cost: f32) -> bool {
 /// The round-trip time that pinned traffic would see. The queue within the budget does not count,
 /// as the budget tightens when real-time traffic arrives.
 fn compute_cost(signal: &PathSignal, preference: u8) -> f32 {
-    signal.base_rtt
-        + (signal.queue_delay - signal.queue_budget).max(0.0)
+    signal.base_rtt + compute_load_cost(signal) + PREFERENCE_COST * f32::from(preference)
+}
+
+fn compute_load_cost(signal: &PathSignal) -> f32 {
+    (signal.queue_delay - signal.queue_budget).max(0.0)
         + (signal.return_queue_delay - signal.queue_budget).max(0.0)
         + LOSS_COST * (signal.loss - TOLERATED_LOSS).max(0.0)
-        + PREFERENCE_COST * f32::from(preference)
 }
