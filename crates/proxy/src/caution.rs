@@ -3,11 +3,11 @@
 
 /// A queue delay above this is a spike: 5 ms under the promise.
 const SPIKE_DELAY: f64 = 0.025;
-/// The level settles where spikes take this fraction of the time: half of what a 99th percentile
-/// allows.
-const SPIKE_FRACTION: f64 = 0.005;
-/// Without spikes the level falls from 1 to 0 in this time, so a spike of 100 ms adds 0.1.
-const DECAY_TIME: f64 = 200.0;
+/// The level settles where spikes take this fraction of the time, so `SPIKE_DELAY` becomes the 99th
+/// percentile.
+const SPIKE_FRACTION: f64 = 0.01;
+/// Without spikes the level falls from 1 to 0 in this time, so a spike of 100 ms adds 0.2.
+const DECAY_TIME: f64 = 50.0;
 /// A longer spike is a single change of the link, and no sign that it is unsteady.
 const MAX_SPIKE_TIME: f64 = 0.15;
 /// A report counts for at most this long: twice the feedback interval of a busy path.

@@ -56,8 +56,13 @@ const MAX_GROWTH: f64 = 0.6;
 const FIRST_STEP: f64 = 0.25;
 /// Full caution removes this fraction of the greatest growth. From the window, which stops the
 /// sender when the capacity falls, it removes the slack and this fraction of the feedback interval.
-const CAUTIOUS_GROWTH_CUT: f64 = 0.9;
-const CAUTIOUS_WINDOW_CUT: f64 = 0.43;
+const CAUTIOUS_GROWTH_CUT: f64 = 0.8;
+const CAUTIOUS_WINDOW_CUT: f64 = 0.55;
+/// It also ignores this fraction of a rate sample's excess over the estimate. A radio link
+/// delivers its backlog after a gap at a rate that it does not sustain.
+const CAUTIOUS_RISE_CUT: f64 = 0.8;
+/// Caution disregards this much of a report's peak delay, which the hosts' scheduling can cause.
+const PEAK_NOISE: f64 = 0.002;
 
 /// The window covers the loop delay, the target and this much scheduling delay.
 const WINDOW_SLACK: f64 = 0.008;
@@ -213,8 +218,8 @@ impl PathController {
     /// The queue delay that the controller holds at the target.
     fn get_queue(&self) -> f64 {
         let PathSignal { queue_delay, peak_queue_delay, .. } = self.signal;
-        f64::from(queue_delay) + self.get_caution() * f64::from(peak_queue_delay - queue_delay)
-            - self.foreign.get_delay()
+        let spread = (f64::from(peak_queue_delay - queue_delay) - PEAK_NOISE).max(0.0);
+        f64::from(queue_delay) + self.get_caution() * spread - self.foreign.get_delay()
     }
 
     /// The time from a change of the rate until a signal shows its effect.
@@ -278,7 +283,9 @@ impl PathController {
             && queue < MAX_THIN_TARGETS * self.target
             && !self.loss.is_congestion();
         let sample = if is_thin { derived_rate } else { sample };
-        self.estimate += (sample - self.estimate) * (loops * speed * confidence).min(1.0);
+        let cut = if sample > self.estimate { CAUTIOUS_RISE_CUT * self.get_caution() } else { 0.0 };
+        self.estimate +=
+            (sample - self.estimate) * (loops * speed * confidence * (1.0 - cut)).min(1.0);
         self.full_rate += (self.estimate - self.full_rate) * loops * confidence / FULL_RATE_LOOPS;
         self.estimate = self.estimate.max(self.foreign.get_rate_floor(now)).max(MIN_RATE);
     }
@@ -329,11 +336,11 @@ impl PathController {
         self.empty_loops += if is_bursty { 0.0 } else { loops };
         let has_call = self.signal.carries_realtime && !self.is_starting;
         let loops = if has_call { loops * backlog * backlog } else { loops };
+        let max_growth =
+            if self.signal.carries_realtime { MAX_REALTIME_GROWTH } else { MAX_GROWTH };
         let growth = if self.is_starting {
-            MAX_GROWTH
+            max_growth
         } else {
-            let max_growth =
-                if self.signal.carries_realtime { MAX_REALTIME_GROWTH } else { MAX_GROWTH };
             let first_step = FIRST_STEP * self.target / self.get_loop_delay();
             (first_step * (self.empty_loops - 1.0).max(0.0).exp2())
                 .min(max_growth * (1.0 - CAUTIOUS_GROWTH_CUT * self.get_caution()))

@@ -6,8 +6,10 @@ use std::time::Duration;
 
 use nestgate_wire::{PathSignal, Timestamp};
 
-/// A drain lasts this many times the target, and at most `MAX_DRAIN_TIME`.
+/// A drain lasts this many times the target plus `PHASE_ERROR`, and at most `MAX_DRAIN_TIME`.
 const DRAIN_TARGETS: f64 = 1.5;
+/// The usual difference between the senders' starts, from signal delays and the hubs' clocks.
+const PHASE_ERROR: f64 = 0.005;
 const MAX_DRAIN_TIME: f64 = 0.05;
 /// A drain has emptied the queue if it falls to this fraction, within `RESPONSE_LOOPS` loop delays.
 const EMPTIED_FRACTION: f64 = 0.4;
@@ -50,7 +52,9 @@ impl Drain {
         }
         if !self.pause.contains(&now) {
             let has_queue = signal.queue_delay > signal.jitter + 0.0002;
-            let duration = DRAIN_TARGETS * target.filter(|_| has_queue).unwrap_or(0.0);
+            let duration = target
+                .filter(|_| has_queue)
+                .map_or(0.0, |target| DRAIN_TARGETS * target + PHASE_ERROR);
             let start = now + Duration::from_secs_f32(signal.time_to_drain);
             self.pause = start..start + Duration::from_secs_f64(duration.min(MAX_DRAIN_TIME));
         }

@@ -319,3 +319,31 @@ impl SerializationTime {
         (least_large_delay - least_small_delay).clamp(0.0, 1500.0 / highest_rate)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The base RTT after 4 s of reports, 20 ms apart, on a path whose RTT starts at 20 ms.
+    fn compute_base_rtt_ms(get_extra_ms: impl Fn(u32) -> u32) -> f64 {
+        let mut estimator = Estimator::default();
+        for index in 0..200 {
+            let received_at = 1_000_000 + index * 20_000;
+            let delay = 10_000 + 1000 * get_extra_ms(index);
+            let feedback =
+                Feedback { received_at, delay, small_delays: Some((0, 0)), ..Feedback::default() };
+            let now = Timestamp::from_nanos(u64::from(received_at + 10_000) * 1000);
+            estimator.handle_feedback(now, feedback, 10_000);
+        }
+        (estimator.get_base_rtt() * 1e3).round()
+    }
+
+    #[test]
+    fn only_a_level_step_raises_the_base_rtt() {
+        assert_eq!(compute_base_rtt_ms(|index| if index < 50 { 0 } else { 30 }), 50.0);
+        let growing_queue = |index: u32| if index < 50 { 0 } else { (index - 20).min(70) };
+        assert_eq!(compute_base_rtt_ms(growing_queue), 20.0);
+        let drained_queue = |index: u32| if index == 100 { 0 } else { index.min(18) };
+        assert_eq!(compute_base_rtt_ms(drained_queue), 20.0);
+    }
+}
