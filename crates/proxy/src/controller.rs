@@ -25,6 +25,8 @@ const MIN_LOOP_BYTES: f64 = 3000.0;
 /// the fairness term. Up to `MAX_THIN_TARGETS` times the target, the rate is derived instead.
 const MAX_THIN_BYTES: f64 = 18_000.0;
 const MAX_THIN_TARGETS: f64 = 4.0;
+/// With more jitter, the queue's slope is no more exact than a sample.
+const MAX_THIN_JITTER: f32 = 0.002;
 /// The loop delays that `full_rate` and `usual_rate` average.
 const FULL_RATE_LOOPS: f64 = 8.0;
 const USUAL_RATE_LOOPS: f64 = 64.0;
@@ -280,6 +282,7 @@ impl PathController {
 
         let is_thin = self.estimate * self.get_feedback_delay() < MAX_THIN_BYTES
             && backlog > 0.9
+            && self.signal.jitter < MAX_THIN_JITTER
             && queue < MAX_THIN_TARGETS * self.target
             && !self.loss.is_congestion();
         let sample = if is_thin { derived_rate } else { sample };

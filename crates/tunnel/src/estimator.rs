@@ -11,6 +11,8 @@ const REALTIME_BUDGET: f64 = 0.0008;
 /// needs a longer queue to keep the link busy.
 const ELASTIC_BUDGET: f64 = 0.008;
 const BUDGET_PER_RTT: f64 = 0.02;
+/// A path that is too slow for calls may have this fraction of its base RTT as jitter.
+const MAX_JITTER_PER_RTT: f64 = 0.08;
 /// A rise of the delay between two reports from which a route change is considered.
 const MIN_STEP: f64 = 0.010;
 /// A queue grows by this much per second at the greatest overload that the controllers cause.
@@ -144,7 +146,9 @@ impl Estimator {
     /// In-order links add jitter as a floor under the delay. The floor is about twice the spread
     /// within a report, after the 0.5 ms that the sender's own bursts cause.
     pub(crate) fn get_jitter(&self) -> f64 {
-        (2.0 * (self.spread - 0.0005)).clamp(0.0, 0.008 + BUDGET_PER_RTT * self.base_rtt)
+        let max_jitter =
+            (0.008 + BUDGET_PER_RTT * self.base_rtt).max(MAX_JITTER_PER_RTT * self.base_rtt);
+        (2.0 * (self.spread - 0.0005)).clamp(0.0, max_jitter)
     }
 
     pub(crate) fn get_average_rate(&self) -> f64 {
