@@ -25,6 +25,8 @@ const MIN_LOOP_BYTES: f64 = 3000.0;
 /// the fairness term. Up to `MAX_THIN_TARGETS` times the target, the rate is derived instead.
 const MAX_THIN_BYTES: f64 = 18_000.0;
 const MAX_THIN_TARGETS: f64 = 4.0;
+/// A thin sender uses under this fraction of its link.
+const MAX_THIN_SHARE: f64 = 0.25;
 /// With more jitter, the queue's slope is no more exact than a sample.
 const MAX_THIN_JITTER: f32 = 0.002;
 /// The loop delays that `full_rate` and `usual_rate` average.
@@ -234,6 +236,14 @@ impl PathController {
         f64::from(self.signal.get_rtt() + self.signal.feedback_interval).max(0.004)
     }
 
+    /// Whether the sender has few packets per round trip on a link that is much faster. Where it
+    /// fills the link, its packets arrive back to back and their rate is exact.
+    fn is_thin(&self) -> bool {
+        self.estimate * self.get_feedback_delay() < MAX_THIN_BYTES
+            && self.estimate * f64::from(self.signal.serialization_time) < MAX_THIN_SHARE * ALPHA
+            && self.signal.jitter < MAX_THIN_JITTER
+    }
+
     /// The rate at which paced packets arrived: the sending rate, less what the queue has gained.
     fn derive_delivery_rate(&self, now: Timestamp, next: &PathSignal) -> f64 {
         let slope = (next.queue_delay - self.signal.queue_delay) / next.sample_interval.max(1e-4);
@@ -280,12 +290,11 @@ impl PathController {
         let confidence = if backlog > 0.9 { 1.0 } else { excess / (excess + 0.020) };
         let speed = 1.0 + (excess / (2.0 * self.target + 0.004)).min(2.0);
 
-        let is_thin = self.estimate * self.get_feedback_delay() < MAX_THIN_BYTES
+        let is_derived = self.is_thin()
             && backlog > 0.9
-            && self.signal.jitter < MAX_THIN_JITTER
             && queue < MAX_THIN_TARGETS * self.target
             && !self.loss.is_congestion();
-        let sample = if is_thin { derived_rate } else { sample };
+        let sample = if is_derived { derived_rate } else { sample };
         let cut = if sample > self.estimate { CAUTIOUS_RISE_CUT * self.get_caution() } else { 0.0 };
         self.estimate +=
             (sample - self.estimate) * (loops * speed * confidence * (1.0 - cut)).min(1.0);
@@ -349,8 +358,9 @@ impl PathController {
                 .min(max_growth * (1.0 - CAUTIOUS_GROWTH_CUT * self.get_caution()))
         };
         // Voice and payments can exceed the estimate, which would leave nothing for other traffic.
-        // An excess of one packet in a loop delay is only the sample's resolution.
-        if (self.delivered - self.estimate) * self.get_loop_delay() > ALPHA {
+        // For a thin sender, one packet in a loop delay is only the sample's resolution.
+        let resolution = if self.is_thin() { ALPHA / self.get_loop_delay() } else { 0.0 };
+        if self.delivered > self.estimate + resolution {
             self.estimate = self.delivered;
         }
         // Delivery lags the rate by two loops. An estimate beyond that is not being tested.

@@ -106,6 +106,7 @@ impl Estimator {
             return_queue_delay: self.return_queue_delay as f32,
             // The sender's bursts take half of its budget, and their spread is no jitter.
             jitter: (self.get_jitter() - queue_budget.min(ELASTIC_BUDGET)).max(0.0) as f32,
+            serialization_time: self.serialization.get() as f32,
             queue_budget: queue_budget as f32,
             elastic_budget: elastic_budget as f32,
             carries_realtime,

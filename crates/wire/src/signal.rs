@@ -32,6 +32,8 @@ pub struct PathSignal {
     pub return_queue_delay: f32,
     /// The queue delay that the path shows without congestion.
     pub jitter: f32,
+    /// The time that the path's links take to transmit a full-size packet; 0 if unknown.
+    pub serialization_time: f32,
     /// The queue delay above `jitter` that senders aim for.
     pub queue_budget: f32,
     /// The queue budget that the path has without real-time traffic.
@@ -87,6 +89,7 @@ impl PathSignal {
             self.peak_queue_delay,
             self.return_queue_delay,
             self.jitter,
+            self.serialization_time,
             self.queue_budget,
             self.elastic_budget,
             self.sample_interval,
