@@ -11,8 +11,11 @@ const REALTIME_BUDGET: f64 = 0.0008;
 /// needs a longer queue to keep the link busy.
 const ELASTIC_BUDGET: f64 = 0.008;
 const BUDGET_PER_RTT: f64 = 0.02;
-/// A path that is too slow for calls may have this fraction of its base RTT as jitter.
+/// A path with a long RTT may have this fraction of its base RTT as jitter.
 const MAX_JITTER_PER_RTT: f64 = 0.08;
+/// Small packets that beat every large one by more than this and the jitter have bypassed the
+/// queue, as some modems let them.
+const MAX_SMALL_PACKET_LEAD: f64 = 0.008;
 /// A rise of the delay between two reports from which a route change is considered.
 const MIN_STEP: f64 = 0.010;
 /// A queue grows by this much per second at the greatest overload that the controllers cause.
@@ -208,7 +211,9 @@ impl Estimator {
             .flatten()
             .reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)))
             .unwrap_or((forward, forward));
-        let queue_delay = (least - self.base_forward).clamp(0.0, 1e3);
+        let max_lead = MAX_SMALL_PACKET_LEAD + 2.0 * self.get_jitter();
+        let queued = large.map_or(least, |range| least.max(range.0 - max_lead));
+        let queue_delay = (queued - self.base_forward).clamp(0.0, 1e3);
         let max_ramp = MAX_RAMP_SLOPE * self.sample_interval.min(0.1);
         let previous_delay = self.queue_delay.max(self.average_queue_delay);
         self.average_queue_delay += (queue_delay - self.average_queue_delay)
