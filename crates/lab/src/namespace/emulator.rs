@@ -23,7 +23,7 @@ use self::links::{Links, SharedLinks};
 use self::shard::{Command, Shard};
 use self::socket::PacketSocket;
 pub(super) use self::transport::Peers;
-use self::transport::Transport;
+use self::transport::{Inbox, Transport};
 use super::RecordSender;
 use super::clock::ReferenceClock;
 use super::netns::NetworkNamespace;
@@ -65,9 +65,13 @@ impl Emulator {
         let plan = Arc::new(Plan { faults: Vec::new(), ..plan.clone() });
         let shared = Arc::new(SharedLinks::new(plan, placement.clone(), ReferenceClock::start()));
         let peers = peers.map(Arc::new);
+        let inboxes: Arc<[_]> = sockets.iter().map(|_| Inbox::default()).collect();
         let mut shards = Vec::new();
         for (index, socket) in sockets.into_iter().enumerate() {
-            let transport = peers.clone().map(|peers| Transport::bind(peers, index)).transpose()?;
+            let transport = peers
+                .clone()
+                .map(|peers| Transport::bind(peers, inboxes.clone(), index))
+                .transpose()?;
             let links = Links::new(shared.clone(), index, &shard_map, None);
             let (sender, receiver) = mpsc::channel();
             let shard = Shard::new(socket, transport, links, receiver);

@@ -77,12 +77,7 @@ impl Placement {
 
     pub(super) fn list_local_shops(&self) -> Vec<usize> {
         let is_local = |&index: &usize| self.is_local(GatewayIndex { role: Role::Shop, index });
-        (0..self.count_shops()).filter(is_local).collect()
-    }
-
-    /// Returns the number of shops on all machines.
-    pub(super) fn count_shops(&self) -> usize {
-        self.shop_machines.len()
+        (0..self.shop_machines.len()).filter(is_local).collect()
     }
 
     fn get_datacenter_machine(&self, part: usize) -> usize {

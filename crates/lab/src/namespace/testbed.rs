@@ -26,7 +26,7 @@ use super::scheduling::CoreLayout;
 use super::store::{self, StoreKind, StoreMember};
 use super::{Machines, Options, Sandbox, Stack, stack};
 use crate::history::GatewayIndex;
-use crate::scenario::{Direction, Disk, Plan};
+use crate::scenario::{Disk, Plan};
 
 /// How long the gateways may take to apply their first policy. The run then starts regardless.
 const READY_TIMEOUT: Duration = Duration::from_secs(60);
@@ -244,14 +244,9 @@ fn exchange_peers(
     ranges[placement.machine] = [own_shards.start as u64, own_shards.end as u64];
     let sums = cluster.sum(ranges.concat())?;
     let ranges = sums.as_chunks().0.iter().map(|&[start, end]| start as usize..end as usize);
-    let mut shop_shards = vec![0; placement.count_shops()];
-    for shop in placement.list_local_shops() {
-        shop_shards[shop] = cores.shard_map.get_shard(shop, Direction::Down) as u64;
-    }
     Ok(Peers {
         machine: placement.machine,
         shards: machines.addresses.iter().copied().zip(ranges).collect(),
-        shop_shards: cluster.sum(shop_shards)?.into_iter().map(|shard| shard as usize).collect(),
         clock_offset_ns: clock_offset.offset_ns,
     })
 }

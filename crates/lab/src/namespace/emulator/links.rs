@@ -10,7 +10,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Outages;
 use super::packet::{End, Packet, parse_destination};
-use super::transport::RemoteShard;
+use super::transport::NextHop;
 use crate::history::{GatewayIndex, HubRecorder, Record};
 use crate::link::{Arrival, Endpoint, Nat, SharedQueue, UplinkQueue, convert_millis};
 use crate::namespace::clock::ReferenceClock;
@@ -90,6 +90,7 @@ pub(super) struct Links {
     shared: Arc<SharedLinks>,
     /// The shard's index. Shard 0 flushes the upstreams' records.
     shard: usize,
+    shard_map: ShardMap,
     /// The queues that this shard runs, by direction and uplink.
     uplinks: [FxHashMap<usize, Uplink>; 2],
     /// Limits the clear-text records to one per shop and flush.
@@ -159,6 +160,7 @@ impl Links {
             clock: shared.clock,
             outages: Outages::default(),
             shard,
+            shard_map: shard_map.clone(),
             clear_text_shops: FxHashSet::default(),
             hub_recorder: HubRecorder::default(),
             records: Vec::new(),
@@ -210,8 +212,8 @@ impl Links {
         }
     }
 
-    /// Returns the shard that runs a packet's next stage, if it is on another machine.
-    pub(super) fn find_remote_shard(&self, transit: &Transit) -> Option<RemoteShard> {
+    /// Returns the machine that runs a packet's next stage, if it is another one.
+    pub(super) fn find_next_hop(&self, transit: &Transit) -> Option<NextHop> {
         let placement = &self.shared.placement;
         let get_machine = |role, index| placement.get_machine(GatewayIndex { role, index });
         let Route { destination, access, .. } = transit.route;
@@ -222,7 +224,6 @@ impl Links {
             _ => placement.get_machine(get_link_gateway(destination)),
         };
         // Only an uplink's state belongs to one shard. Other packets share one datagram.
-        let shop = access.filter(|_| transit.stage == Stage::Uplink).map(|access| access.shop);
         let SharedLinks { uplink_delay, application_delay, .. } = *self.shared;
         let get_interval =
             |delay: Duration| (delay / DELAY_PER_BATCH_INTERVAL).min(MAX_BATCH_INTERVAL);
@@ -232,7 +233,14 @@ impl Links {
             None => get_interval(application_delay)
                 .max(BATCH_INTERVAL_PER_MACHINE * placement.datacenter_machine_count as u32),
         };
-        (machine != placement.machine).then_some(RemoteShard { machine, shop, batch_interval })
+        (machine != placement.machine).then_some(NextHop { machine, batch_interval })
+    }
+
+    /// Returns the shard of this machine that owns the queue of `stage`, if it is another one.
+    pub(super) fn find_other_shard(&self, route: Route, stage: Stage) -> Option<usize> {
+        let access = route.access.filter(|_| stage == Stage::Uplink)?;
+        Some(self.shard_map.get_shard(access.shop, access.direction))
+            .filter(|&shard| shard != self.shard)
     }
 
     /// Returns when to run the stage that a packet reaches at `time`. An upstream's machine gets

@@ -214,11 +214,18 @@ impl Pipeline {
     fn receive_remote_packets(&mut self) -> bool {
         let Some(transport) = &mut self.transport else { return false };
         let (packets, has_backlog) = transport.receive_packets(&mut self.accuracy.transit_delay);
-        for RemotePacket { monotonic_time_ns, source, stage, packet } in packets {
-            if let Some(route) = self.links.find_route(source, packet.as_bytes()) {
-                let time = self.links.clock.convert_monotonic_time(monotonic_time_ns);
-                self.insert(time, Transit { packet, route, stage });
+        for remote in packets {
+            let Some(route) = self.links.find_route(remote.source, remote.packet.as_bytes()) else {
+                continue;
+            };
+            if let Some(transport) = &self.transport
+                && let Some(shard) = self.links.find_other_shard(route, remote.stage)
+            {
+                transport.pass_to_shard(shard, remote);
+                continue;
             }
+            let time = self.links.clock.convert_monotonic_time(remote.monotonic_time_ns);
+            self.insert(time, Transit { packet: remote.packet, route, stage: remote.stage });
         }
         has_backlog
     }
@@ -235,12 +242,12 @@ impl Pipeline {
     /// delay hides the time in transit.
     fn forward(&mut self, time: Timestamp, transit: Transit) {
         if let Some(transport) = &mut self.transport
-            && let Some(shard) = self.links.find_remote_shard(&transit)
+            && let Some(hop) = self.links.find_next_hop(&transit)
         {
             let monotonic_time_ns = self.links.clock.to_monotonic_time(time);
             let Transit { packet, route, stage } = transit;
             let packet = RemotePacket { monotonic_time_ns, source: route.source, stage, packet };
-            return transport.send_packet(shard, &packet);
+            return transport.send_packet(hop, &packet);
         }
         self.insert(time, transit);
     }

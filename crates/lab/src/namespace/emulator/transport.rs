@@ -5,11 +5,12 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4, UdpSocket};
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::Context;
 use bytes::{Buf, BufMut};
+use nix::sys::socket::{getsockopt, sockopt};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::links::Stage;
@@ -18,11 +19,14 @@ use super::socket::{BATCH_SIZE, SOCKET_BUFFER_SIZE};
 use crate::history::Histogram;
 use crate::namespace::clock::read_monotonic_time_ns;
 use crate::namespace::network::{find_interface_owner, get_interface_index};
-use crate::namespace::system;
+use crate::namespace::{lock, system};
 use crate::topology::AddressOwner;
 
-/// A datagram is sent once it has this many bytes. With one more packet it fits a jumbo frame.
-const FULL_DATAGRAM_LENGTH: usize = 7400;
+/// A datagram is sent once another packet might not fit the route's MTU, within these bounds. The
+/// first suits a jumbo frame. A virtual machine's network is limited by datagrams, not by bytes.
+const FULL_DATAGRAM_LENGTHS: (usize, usize) = (7400, 30_000);
+/// The bytes that a datagram can have beyond its full length: one packet, and all headers.
+const MAX_EXCESS_LENGTH: usize = 1600;
 /// The stages that can follow a transfer, indexed by their code.
 const STAGES: [Stage; 4] = [Stage::Uplink, Stage::Upstream, Stage::Hub, Stage::Delivery];
 
@@ -31,10 +35,8 @@ const STAGES: [Stage; 4] = [Stage::Uplink, Stage::Upstream, Stage::Hub, Stage::D
 pub(in crate::namespace) struct Peers {
     /// This machine's index.
     pub(in crate::namespace) machine: usize,
-    /// The address of each machine's shard 0, and the shards that deliver to its hubs and connectors.
+    /// The address of each machine's shard 0, and the shards that receive from other machines.
     pub(in crate::namespace) shards: Vec<(SocketAddrV4, Range<usize>)>,
-    /// The shard that delivers to each shop, on the shop's machine.
-    pub(in crate::namespace) shop_shards: Vec<usize>,
     /// This machine's monotonic clock minus that of machine 0, whose time the datagrams carry.
     pub(in crate::namespace) clock_offset_ns: i64,
 }
@@ -50,10 +52,8 @@ pub(super) struct RemotePacket {
 
 /// Where a [`RemotePacket`] goes.
 #[derive(Clone, Copy)]
-pub(super) struct RemoteShard {
+pub(super) struct NextHop {
     pub(super) machine: usize,
-    /// The shop whose shard must get the packet; `None` if any shard can.
-    pub(super) shop: Option<usize>,
     /// The longest time that the packet may wait for others.
     pub(super) batch_interval: Duration,
 }
@@ -61,9 +61,14 @@ pub(super) struct RemoteShard {
 /// A destination and a batch interval.
 type DatagramKey = (SocketAddrV4, Duration);
 
+/// Received packets for one shard of this machine. A datagram carries those of all its shards.
+pub(super) type Inbox = Mutex<Vec<RemotePacket>>;
+
 pub(super) struct Transport {
     peers: Arc<Peers>,
     shard: usize,
+    inboxes: Arc<[Inbox]>,
+    full_length: usize,
     peer_addresses: FxHashSet<Ipv4Addr>,
     socket: UdpSocket,
     /// The number of packets so far, for each destination.
@@ -77,7 +82,11 @@ pub(super) struct Transport {
 }
 
 impl Transport {
-    pub(super) fn bind(peers: Arc<Peers>, shard: usize) -> anyhow::Result<Self> {
+    pub(super) fn bind(
+        peers: Arc<Peers>,
+        inboxes: Arc<[Inbox]>,
+        shard: usize,
+    ) -> anyhow::Result<Self> {
         let port = get_shard_address(peers.shards[peers.machine].0, shard).port();
         let socket = UdpSocket::bind((Ipv4Addr::UNSPECIFIED, port))
             .with_context(|| format!("cannot bind UDP port {port}"))?;
@@ -85,6 +94,8 @@ impl Transport {
         system::set_buffer_sizes(&socket, SOCKET_BUFFER_SIZE)?;
         Ok(Self {
             peer_addresses: peers.shards.iter().map(|(address, _)| *address.ip()).collect(),
+            full_length: choose_full_length(&peers),
+            inboxes,
             peers,
             shard,
             socket,
@@ -96,20 +107,17 @@ impl Transport {
         })
     }
 
-    /// Adds a packet to the open datagram for `shard`.
-    pub(super) fn send_packet(&mut self, shard: RemoteShard, packet: &RemotePacket) {
-        let (address, shards) = &self.peers.shards[shard.machine];
-        let index = match shard.shop {
-            Some(shop) => self.peers.shop_shards[shop],
-            None => shards.start + (self.peers.machine + self.shard) % shards.len(),
-        };
-        let destination = get_shard_address(*address, index);
-        let key = (destination, shard.batch_interval);
+    /// Adds a packet to the open datagram for `hop`.
+    pub(super) fn send_packet(&mut self, hop: NextHop, packet: &RemotePacket) {
+        let (address, shards) = &self.peers.shards[hop.machine];
+        let shard = shards.start + (self.peers.machine + self.shard) % shards.len();
+        let destination = get_shard_address(*address, shard);
+        let key = (destination, hop.batch_interval);
         let datagram = self.datagrams.entry(key).or_default();
         if datagram.is_empty() {
             // Aligned deadlines share their wake-ups.
             let now_ns = read_monotonic_time_ns();
-            let interval_ns = (shard.batch_interval.as_nanos() as i64).max(1);
+            let interval_ns = (hop.batch_interval.as_nanos() as i64).max(1);
             self.deadlines.push(Reverse(((now_ns / interval_ns + 1) * interval_ns, key)));
             datagram.put_u64(0);
             datagram.put_i64(now_ns - self.peers.clock_offset_ns);
@@ -122,9 +130,14 @@ impl Transport {
         datagram.put_u8(STAGES.iter().position(|&stage| stage == packet.stage).unwrap_or(0) as u8);
         datagram.put_u16(packet.packet.as_bytes().len() as u16);
         datagram.put_slice(packet.packet.as_bytes());
-        if datagram.len() >= FULL_DATAGRAM_LENGTH {
+        if datagram.len() >= self.full_length {
             send_datagram(&self.socket, destination, datagram);
         }
+    }
+
+    /// Passes a received packet to another shard of this machine.
+    pub(super) fn pass_to_shard(&self, shard: usize, packet: RemotePacket) {
+        lock(&self.inboxes[shard]).push(packet);
     }
 
     /// Sends the datagrams whose batch interval ends by `time_ns`, on the monotonic clock.
@@ -137,10 +150,10 @@ impl Transport {
         }
     }
 
-    /// Returns the packets of some waiting datagrams, and whether more may be waiting. Records
+    /// Returns the packets of the inbox and of some waiting datagrams, and whether more may be waiting. Records
     /// the time since the first packet of each datagram was queued in `delays`.
     pub(super) fn receive_packets(&mut self, delays: &mut Histogram) -> (Vec<RemotePacket>, bool) {
-        let mut packets = Vec::new();
+        let mut packets = std::mem::take(&mut *lock(&self.inboxes[self.shard]));
         for _ in 0..BATCH_SIZE {
             let Ok((length, SocketAddr::V4(source))) = self.socket.recv_from(&mut self.buffer)
             else {
@@ -170,6 +183,16 @@ impl Transport {
     pub(super) fn count_lost(&self) -> u64 {
         self.inputs.values().map(|(highest, received)| highest.saturating_sub(*received)).sum()
     }
+}
+
+fn choose_full_length(peers: &Peers) -> usize {
+    let read_mtu = || {
+        let socket = UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0)).ok()?;
+        socket.connect(peers.shards[(peers.machine + 1) % peers.shards.len()].0).ok()?;
+        usize::try_from(getsockopt(&socket, sockopt::IpMtu).ok()?).ok()
+    };
+    let (min_length, max_length) = FULL_DATAGRAM_LENGTHS;
+    read_mtu().unwrap_or(0).saturating_sub(MAX_EXCESS_LENGTH).clamp(min_length, max_length)
 }
 
 fn get_shard_address(first: SocketAddrV4, shard: usize) -> SocketAddrV4 {
