@@ -56,6 +56,29 @@ the fiber upstream's load in percent. The p99 is pooled, and in the overloads co
 Proportional moves with hysteresis and spread. Damping is better only where no rule keeps the promise or the route itself
 flaps, and worse in the case that the promise covers.
 
-**Open limit:** when calls alone exceed each of two shared upstreams, no local rule tried here finds the split that fits.
-Delivery is about 89%, although the two upstreams together have 37% more capacity than the calls need. A queue of
-inelastic traffic says nothing about how many shops should leave. A migration budget from the hub could; it is not built.
+## Damping after a flap
+
+When calls alone exceed each of two upstreams, the rule above delivered about 89%. Damping every move failed again as before
+(44 ms against 25 where bulk can yield). So it now starts only after a flap: when a shop has left two overloaded paths within 64 s, or one of them
+twice. The probability of a move then starts at 2% and doubles every 0.4 s, so the shops leave a few at a time without knowing their number.
+
+Simulated means of six seeds of the overload:
+
+| rule | delivered (%) | swing (%) |
+| --- | --- | --- |
+| no damping | 87.7 | 65 |
+| the growing probability; no move while the queue falls; no return to a path with a queue | 92.9 | 53 |
+| and no copies onto a path with 15 ms of queue | 96.9 | 31 |
+| and returns that start at 0.5% and double every 4 s | 97.9 | 26 |
+| the same without the wait for a falling queue | 97.5 | 30 |
+| the same without the test of a return's path | 97.5 | 28 |
+| not kept: a call that has just returned is the first to leave again | 98.0 | 27 |
+| as built, with 5 ms for copies and returns | 97.6 | 31 |
+
+The copies had sustained the cycle: they overloaded the path to which the calls should move. After 15 s, delivery is 98.7 to 100% on eight seeds
+(`traps/split-calls.toml`). The calls on the faster upstream keep a queue that equals the difference of the base RTTs, so its wobble still counts as up to 15
+reversals of the worst call, against 19 to 22. Where bulk can yield, the pooled p99 rose from 24 to 28 ms; the other cases did not get worse.
+
+**Correction.** The comparison script gave every check a lower limit of 0, so a check that is not pooled reported the shop with the *lowest*
+value. The reversals and stalls of the first tables, and of `voice-duplication.md`, are therefore those of the best shop, not the worst. The same holds for any other
+delay of several shops in `congestion-signals.md` and `controller-alternatives.md` that is not pooled.

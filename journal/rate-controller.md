@@ -25,6 +25,7 @@ reference shop it gave 3.8 ms at 91% goodput. Every trap then needed an addition
 | 85% load from a paced source | the queue is empty at the start of each burst, so the estimate grew to 108 Mbit/s on a 20 Mbit/s link | lower the estimate when a burst builds a queue | 4.9 ms | 1.8 ms |
 | 1 Mbit/s link | the coupling term was 12 ms | cube root above 4 ms | 37 ms | 23 ms |
 | 2 Mbit/s, 5 ms buffer, 3 ms jitter | the target exceeded the buffer, and the loss was booked as random | scale the whole target; test the sending rate, not the delivery rate | 75% of voice delivered | 99.8% |
+| cameras on 4 Mbit/s LTE | frames of six packets build no queue at any rate, so the estimate crept 15 to 45% over the capacity | no doubling without a full backlog (alone: 18.1 ms); beside a call, growth also scales with the backlog's square | 24.9 ms | 12.4 ms |
 | 10 ms jitter, stuck at 100 kbit/s | a late packet also lowers the rate sample, so averaging only "queued" samples is biased down | the queue stays empty for six packets | 0.6% load in one tuning | 99.7% |
 
 ## Shared upstreams
@@ -45,18 +46,7 @@ The foreign test also failed in three seeds of four after feedback became less f
 the test when the rate was already at its minimum, from where it could not fall. The test now remembers the first rate:
 1.8 Mbit/s became 5.2 to 6.0 on five seeds.
 
-**Still open: fairness among thin senders.** 200 shops at 200 kbit/s each reach a Jain index of only 0.15 to 0.75 in 12 s.
-Their loop delay is four packets, 240 ms or more, and convergence slows with its square.
-
-| attempt | Jain index | voice |
-| --- | --- | --- |
-| raise the estimate to the delivery rate whenever the queue is under target | 0.97 | 31 ms |
-| correct over one or two packets instead of four | 0.09 to 0.28 | 37 to 49 ms |
-| a smaller coupling term | 0.06 to 0.11 | 33 to 39 ms |
-| no growth for 1 to 2 s after a drain | unchanged | unchanged |
-| a stricter foreign test near the target | 0.3 to 0.6 | 22 ms |
-
-The first works but breaks the 30 ms promise, so none was kept.
+`thin-senders.md` continues with shops that get only a few packets per round trip.
 
 ## Progress at the minimum rate
 
@@ -106,4 +96,4 @@ spike. The caution level rises while spikes take over 0.5% of the time. What it 
 
 The window is the better lever: it costs nothing until the capacity falls. On the Starlink trace, which was not used in
 the search, a setting of 40% raised the load from 74 to 85%, and voice from 26 to 28 ms. The constants are fitted to one
-trace all the same, and the first 60 s of that trace alone miss 30 ms, because the level starts at zero.
+trace all the same, and the first 60 s of that trace alone miss 30 ms. `noisy-hosts.md` has the later changes.

@@ -26,9 +26,14 @@ Goodput as a percentage of the link, without a flood, one run each:
 The host was noisy in the first two runs, which slows aioquic, a Python program, most. In calmer
 runs that included more of the start-up, aioquic reached 57% and 58% with those settings.
 
+With RTT / 2, aioquic later reached only 67 to 70% on a busy machine. A log of its window and CPU time showed that it used
+0.4 of a core, so its CPU was no limit. Its window fell to 120 kB at each drop, where the path holds 150 kB, and it reached 83% (kernel Reno: 85%). In two
+runs its RTT also rose to 300 to 800 ms for seconds; the likely cause, not confirmed, is that its processes waited for a core. A target of one RTT
+gave 86% on a busy machine, of the 88% that headers leave.
+
 ## Choice
 
-The last row, with the target between 5 and 100 ms. The longer queue delays only the flow that built
+The last row's interval, and a target of one RTT, between 5 and 100 ms. The longer queue delays only the flow that built
 it: voice has its own class, and other routed flows have their own queues. A sender that wants low
 delay sets ECT(1) and is marked at 1 ms.
 

@@ -1,0 +1,44 @@
+# Fairness among thin senders
+
+## Problem
+
+200 shops at 200 kbit/s each of one upstream reached a Jain index of only 0.15 to 0.75 in 12 s. The first explanation was that
+convergence slows with the square of the loop delay, which was four packets, or 240 ms. Attempts on that basis:
+
+| attempt | Jain index | voice |
+| --- | --- | --- |
+| raise the estimate to the delivery rate whenever the queue is under target | 0.97 | 31 ms |
+| correct over one or two packets instead of four | 0.09 to 0.28 | 37 to 49 ms |
+| a smaller coupling term | 0.06 to 0.11 | 33 to 39 ms |
+| no growth for 1 to 2 s after a drain | unchanged | unchanged |
+| a stricter foreign test near the target | 0.3 to 0.6 | 22 ms |
+| judge a shallow buffer by the queue at the loss, not at the round's end | unchanged | unchanged |
+
+## Cause
+
+A plot of all 200 rates showed no slow convergence, but two stable groups and a few shops at five times their share.
+
+- A report holds one packet or none. Each sample that the controller skips, at a drain or an empty queue, moves the estimate by up
+  to a quarter. The fairness term moves it by 1% per loop.
+- A fast shop that yields to the others sees its rate fall while the queue stays. It took that for foreign traffic, and stopped yielding.
+- The queue that returns after a drain, or that a joint overshoot builds, passed for a longer route.
+
+## Changes
+
+Simulated, each row added to those above it. The first three rows are means of two seeds, the others of three or four.
+
+| change | Jain index | voice, ms |
+| --- | --- | --- |
+| before | 0.25 | 22.0 |
+| derive the delivery rate: the paced rate, less the queue's slope | 0.82 | 24.1 |
+| a loop delay of two packets, not four | 0.91 | 24.9 |
+| derive it up to twelve packets per round trip, and four times the target | 0.96 | 25.2 |
+| a route change must stay level | 0.97 | 24.9 |
+| a queue that the last drain emptied is not foreign, and its return is no step | 0.97 | 25.2 |
+
+The last row is for robustness: with a loop of 4,000 bytes instead of 3,000, it raised the index from 0.65 to 0.95. With 2,400 bytes
+the index is 0.82. A steeper fairness term (exponent 0.4 or 0.45) took voice to 29 ms, and on some seeds collapsed into a full buffer.
+
+The derived rate first applied to every slow sender. One that fills its own link then oscillated, and voice at 1 Mbit/s rose from
+22 to 28 ms; only the link sweep showed it. Such a sender's packets arrive back to back, so its samples are exact. The signal now
+carries the serialization time, and the rate is derived only under a quarter of the link's rate, and with under 2 ms of jitter.
