@@ -65,8 +65,8 @@ measured by itself on a sixth of `herding-fleet` (700 shops, 2 hubs, 8 s; develo
 
 ## The fleet
 
-Neither fleet scenario was run at full length. With 6 threads on a shared machine, the simulator got about two cores.
-Each copy below keeps all 4,200 shops, 12 hubs and the traffic, cuts only the timeline, and ran once.
+The full runs are in `docs/simulator.md`. The first one of `herding-fleet`, at 5091071 and before the changes above,
+passed in 7,722 CPU-s. Before that, only shortened copies had run, once each, with all shops and hubs:
 
 | | `herding-fleet` (bd8ce87) | `fleet` (7c21546) |
 | --- | --- | --- |
@@ -79,9 +79,15 @@ Each copy below keeps all 4,200 shops, 12 hubs and the traffic, cuts only the ti
 | voice delivered, worst shop | 99.3% | **98%**; 19 shops under 99 |
 | other checks | pass: swing 2.4%, goodput 90.7%, at most 1 reversal | pass: stall 215 ms on fiber and 762 ms overall, no reset, policy in 609 ms |
 
-The two misses of `fleet` were not investigated. For a shop that both faults touch, the settled window of this copy is one
-second, so a single lost datagram gives 98%, and the p99 is the maximum. The full files would take about 6,000 and
-23,000 CPU-s, by extrapolation.
+Both misses of `fleet` showed with 81 shops too.
+
+- **98% delivered came from the shortening.** For a shop that both faults touch, the settled window was the second before
+  the first kill. The datagrams in flight at the kill are lost, and two of 100 are 2%. Pooled delivery was 99.99% up to
+  0.1 s before the kill, and 95% in that last 0.1 s.
+- **The delay was real.** Rural shops use half of their LTE link for cameras. A frame of six packets builds no queue at
+  any rate, so the controller's estimate crept 15 to 45% above the capacity, and the next keyframe queued for up to
+  49 ms. The worst of 40 such shops had 24.9 ms at p99. Without doubling of the steps while the sender is bursty it had
+  18.1 ms, and with growth also scaled by the square of the backlog 12.4 ms (`traps/bursty-sender`).
 
 ## What the fuzzer checks
 
@@ -116,17 +122,12 @@ steady links. Faults of up to 70 s outlast the NAT and connector timeouts.
 | --- | --- | --- | --- |
 | 2ebf8e8 | 0 to 9,999 | 0 | 6: seeds 1409, 3916, 6564, 9121, 9517, 9693 |
 | bbb0389 | 0 to 7,665, stopped for lack of time | 0 | 1: seed 160 |
+| 314f62a | 300 to 9,999, and 0 to 299 in the test suite | 0 | 0 |
+| 824d20c | 10,000 to 13,999 | 0 | 0 |
 
-So the 10,000 seeds are not clean. Every miss has a link of over 370 ms RTT whose buffer holds 2 to 4 kB, which is one or two
-packets.
-
-- Four are payment stalls of 3.1 to 4.6 s. The two that were traced are repeated losses in that buffer (`failover.md`).
-- Three are session starts of 8 to 14 s. The three subflows of a path send their handshakes back to back, lose some, and
-  repeat them on the same backed-off timer. Spacing them is the likely fix. Replacing a handshake sooner is not: a
-  saturated connector would get more of them.
-
-The test suite runs seeds 300 to 599. It leaves out the first 300 on purpose: seed 160 is one of the open cases above, and
-passes or fails with any change of timing.
+Every miss had a link of over 370 ms RTT whose buffer holds 2 to 4 kB, which is one or two packets.
+`payment-recovery.md` has the two causes. For a while the test suite ran seeds 300 to 599 to avoid seed 160, which hid a
+real fault. It now runs 0 to 299.
 
 `cargo fuzz run TARGET`, without a sanitizer and with debug assertions, found no crash at about bd8ce87:
 
