@@ -6,6 +6,8 @@ proxy_port=1080
 common_settings="\"server_port\": $PORT, \"method\": \"2022-blake3-aes-256-gcm\",
     \"password\": \"$(printf '%32s' lab | base64)\",
     \"mode\": \"tcp_and_udp\", \"no_delay\": true, \"mptcp\": true"
+# Some kernels default to 0. The setting applies to this network namespace only.
+echo 1 >/proc/sys/net/mptcp/enabled
 ip mptcp limits set subflows 4
 # The default maximum of 4 MiB is less than one flow needs to fill fiber and satellite together.
 echo 4096 16384 33554432 | tee /proc/sys/net/ipv4/tcp_{r,w}mem >/dev/null
