@@ -3,8 +3,9 @@
 The tree was checked against the layout and the rules in [architecture.md](architecture.md). Scripts covered every
 file for size, duplication, dead code, dependencies and names. The store, enrollment, interception, tunnel,
 node, controller, flow table and scheduler code was also read. A second review read `AF_XDP`, the control stack, the
-later changes to the gateways, and the lab's scenario format, checker, metrics, report, link model and sandbox. The
-simulator's engine, the emulator's threads and the code for several machines have had no independent reading.
+later changes to the gateways, and the lab's scenario format, checker, metrics, report, link model, sandbox, both
+engines and fault injectors, and the code for several machines. The lab's packet parsing, socket models, peers and stream
+workloads have had no independent reading.
 
 ## The three rules
 
@@ -42,6 +43,8 @@ configuration. Nothing read the key, and it is gone.
 | The design's opt-in payment route for a store outage did not exist. | [`[fallback]`](store.md#a-shop-that-starts-while-the-store-is-down) |
 | An `AF_XDP` return route never expired, so a peer whose packets moved to another interface was answered through its old router. | It lasts 2 s. |
 | `doctor`, `drain` and the lab's commands panicked when their output was piped into `head`. | They use `print_line`. |
+| Under `lab run`, the first of two overlapping pauses or kills to end also ended the other. A pause of 3 s stalled a call for 1 s. The simulator had its own, correct bookkeeping. | Both runners use `ActiveFaults`. |
+| A panic of a simulated hub left the other threads waiting for it, so a test hung. | The window ends. |
 | A scenario within every limit could expand to 200 million flows, or two billion faults. | A limit of a million each. |
 
 ## Changes

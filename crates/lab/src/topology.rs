@@ -12,11 +12,13 @@
 //! | 198.19.0.0/24 | hubs, as connectors and other hubs reach them |
 //! | 198.19.1.0/24 | connectors |
 
+mod active;
 mod target;
 
 use std::net::{IpAddr, Ipv4Addr};
 use std::ops::RangeInclusive;
 
+pub(crate) use active::{ActiveFaults, Recovery};
 use ipnet::{IpNet, Ipv4Net};
 use nestgate_policy::{LinkRule, PolicyDocument, PortRange, Rule, Service};
 use nestgate_wire::Class;

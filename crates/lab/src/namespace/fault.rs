@@ -3,7 +3,7 @@
 //! Every machine resolves every fault from the same byte counts, and acts on its own gateways. The
 //! link model applies blackholes and NAT rebindings by itself.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::thread;
 
 use nestgate_runtime::admin::request_drain;
@@ -18,15 +18,14 @@ use super::store::{self, StoreKind};
 use super::testbed::Testbed;
 use crate::history::{FaultRecord, GatewayIndex, Record};
 use crate::scenario::{Disk, FaultAction, Plan};
-use crate::topology::{ByteRates, HubSelector};
+use crate::topology::{ActiveFaults, ByteRates, HubSelector, Recovery};
 
 pub(super) struct FaultInjector {
     clock: ReferenceClock,
     records: RecordSender,
     /// The time, index and phase of each pending step, in order.
     steps: VecDeque<(Timestamp, usize, Phase)>,
-    /// The gateways of each fault that is in effect.
-    active: BTreeMap<usize, Vec<GatewayIndex>>,
+    active: ActiveFaults,
     hub_selector: HubSelector,
     connector_rates: ByteRates,
 }
@@ -49,7 +48,7 @@ impl FaultInjector {
             clock,
             records,
             steps: steps.into(),
-            active: BTreeMap::new(),
+            active: ActiveFaults::default(),
             hub_selector: HubSelector::default(),
             connector_rates: ByteRates::default(),
         }
@@ -80,8 +79,7 @@ impl FaultInjector {
             generators.send_request(&Request::SetReading { flows: flows.clone(), is_enabled })?;
         }
         if phase == Phase::End {
-            let targets = self.active.remove(&index).unwrap_or_default();
-            return undo_fault(testbed, index, &targets).map(|()| None);
+            return self.undo_fault(testbed, index).map(|()| None);
         }
         let targets = self.resolve_targets(&plan, index);
         // The link model applies its faults exactly on schedule.
@@ -94,7 +92,7 @@ impl FaultInjector {
             let record = Record::Fault(FaultRecord { index, start, end, hubs, connectors });
             _ = self.records.send([record].into_iter().chain(problem).collect());
         }
-        self.active.insert(index, targets.clone());
+        self.active.insert(index, &fault.action, &targets);
         Ok(Some((index, targets)))
     }
 
@@ -103,14 +101,14 @@ impl FaultInjector {
         let fault = &plan.faults[index];
         let (role, indices) = match (&fault.action, fault.action.get_failed_hubs()) {
             (_, Some(target)) => {
-                let is_healthy = self.list_health(Role::Hub, plan.hub_count);
+                let is_healthy = self.active.list_health(Role::Hub, plan.hub_count);
                 (
                     Role::Hub,
                     self.hub_selector.resolve(plan, target, fault.label.as_deref(), &is_healthy),
                 )
             }
             (FaultAction::ConnectorKill { .. } | FaultAction::ConnectorPause, _) => {
-                let is_healthy = self.list_health(Role::Connector, plan.connector_count);
+                let is_healthy = self.active.list_health(Role::Connector, plan.connector_count);
                 (Role::Connector, Vec::from_iter(self.connector_rates.find_busiest(&is_healthy)))
             }
             (FaultAction::ShopRestart { shop, .. } | FaultAction::ShopPause { shop }, _) => {
@@ -166,7 +164,7 @@ impl FaultInjector {
                 }
             }
             FaultAction::PolicyPush { version, via } => {
-                let is_healthy = self.list_health(Role::Hub, plan.hub_count);
+                let is_healthy = self.active.list_health(Role::Hub, plan.hub_count);
                 let resolve =
                     |target| self.hub_selector.resolve(&plan, target, None, &is_healthy).pop();
                 let via = via.as_ref().and_then(resolve);
@@ -188,29 +186,19 @@ impl FaultInjector {
         None
     }
 
-    fn list_health(&self, role: Role, count: usize) -> Vec<bool> {
-        let is_affected = |gateway| self.active.values().flatten().any(|&other| other == gateway);
-        (0..count).map(|index| !is_affected(GatewayIndex { role, index })).collect()
-    }
-}
-
-fn undo_fault(testbed: &mut Testbed, index: usize, targets: &[GatewayIndex]) -> anyhow::Result<()> {
-    let plan = testbed.plan.clone();
-    for &gateway in targets {
-        match plan.faults[index].action {
-            FaultAction::HubKill { disk, .. }
-            | FaultAction::ConnectorKill { disk }
-            | FaultAction::ShopRestart { disk, .. } => testbed.restart_gateway(gateway, disk)?,
-            FaultAction::HubDrain { .. } => {
-                testbed.gateways.get(&gateway).map(|gateway| gateway.start()).transpose()?;
-            }
-            FaultAction::HubCut { .. } => {
-                testbed.update_outages(|outages| outages.cuts.stop(index))
-            }
-            _ => testbed.set_paused(gateway, false),
+    fn undo_fault(&mut self, testbed: &mut Testbed, index: usize) -> anyhow::Result<()> {
+        if matches!(testbed.plan.faults[index].action, FaultAction::HubCut { .. }) {
+            testbed.update_outages(|outages| outages.cuts.stop(index));
         }
+        for (gateway, recovery) in self.active.remove(index) {
+            match recovery {
+                Some(Recovery::Restart(disk)) => testbed.restart_gateway(gateway, disk)?,
+                Some(Recovery::Resume) => testbed.set_paused(gateway, false),
+                None => {}
+            }
+        }
+        Ok(())
     }
-    Ok(())
 }
 
 fn list_indices(gateways: &[GatewayIndex], role: Role) -> Vec<usize> {

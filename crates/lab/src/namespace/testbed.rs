@@ -146,13 +146,14 @@ impl Testbed {
         }
     }
 
-    /// Starts a gateway that [`kill_gateway`](Self::kill_gateway) has stopped.
+    /// Starts a gateway that [`kill_gateway`](Self::kill_gateway) or a drain has stopped.
     pub(super) fn restart_gateway(
         &mut self,
         index: GatewayIndex,
         disk: Disk,
     ) -> anyhow::Result<()> {
-        if self.outages.disconnected.contains(&index) {
+        let was_disconnected = self.outages.disconnected.contains(&index);
+        if was_disconnected {
             self.update_outages(|outages| _ = outages.disconnected.remove(&index));
         }
         let Some(gateway) = self.gateways.get(&index) else { return Ok(()) };
@@ -164,7 +165,10 @@ impl Testbed {
         if disk == Disk::Stale {
             copy_files(&gateway.directory.join(STALE_STATE_DIRECTORY_NAME), &state_directory)?;
         }
-        gateway.store_member.iter().try_for_each(|member| member.restart(disk))?;
+        // A drain leaves the hub's host connected, and its etcd member running.
+        if let Some(member) = gateway.store_member.as_ref().filter(|_| was_disconnected) {
+            member.restart(disk)?;
+        }
         gateway.start()
     }
 

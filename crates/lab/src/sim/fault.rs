@@ -1,7 +1,6 @@
 //! Injects and undoes the faults that the link model does not take from the plan by itself.
 
 use nestgate_wire::{Role, Timestamp};
-use rustc_hash::FxHashMap;
 
 use super::engine::World;
 use super::node::Input;
@@ -9,18 +8,15 @@ use super::process::ProcessInput;
 use super::queue::TimeQueue;
 use crate::history::{FaultRecord, GatewayIndex, Record};
 use crate::link::Endpoint;
-use crate::scenario::{Disk, FaultAction, FaultKind, HubTarget, Plan, ScheduledFault};
-use crate::topology::{ByteRates, HubSelector};
+use crate::scenario::{FaultAction, FaultKind, HubTarget, Plan, ScheduledFault};
+use crate::topology::{ActiveFaults, ByteRates, HubSelector, Recovery};
 
 pub(super) struct FaultInjector {
     /// Each entry has the index of a fault in the plan, and whether it starts or ends.
     pub(super) schedule: TimeQueue<(usize, bool)>,
     hub_selector: HubSelector,
     connector_rates: ByteRates,
-    /// The gateways of each fault that is in effect, by fault index.
-    active: FxHashMap<usize, Vec<GatewayIndex>>,
-    /// The disk damage of each stopped gateway.
-    damaged_disks: FxHashMap<GatewayIndex, Disk>,
+    active: ActiveFaults,
 }
 
 impl FaultInjector {
@@ -34,8 +30,7 @@ impl FaultInjector {
             schedule,
             hub_selector: HubSelector::default(),
             connector_rates: ByteRates::default(),
-            active: FxHashMap::default(),
-            damaged_disks: FxHashMap::default(),
+            active: ActiveFaults::default(),
         }
     }
 
@@ -63,22 +58,22 @@ impl FaultInjector {
             let node = world.get_node(target);
             node.wake(now);
             match &fault.action {
-                FaultAction::HubKill { disk, .. }
-                | FaultAction::ConnectorKill { disk }
-                | FaultAction::ShopRestart { disk, .. } => {
+                FaultAction::HubKill { .. }
+                | FaultAction::ConnectorKill { .. }
+                | FaultAction::ShopRestart { .. } => {
                     node.stop(now);
                     node.has_power &= target.role != Role::Hub;
-                    if *disk != Disk::Kept {
-                        self.damaged_disks.insert(target, *disk);
-                    }
                 }
+                FaultAction::HubPause { .. }
+                | FaultAction::ConnectorPause
+                | FaultAction::ShopPause { .. } => node.is_paused = true,
                 FaultAction::HubDrain { .. } => {
                     node.inbox.push(now, Input::Process(ProcessInput::Drain))
                 }
                 FaultAction::ClockStep { .. } => {
                     node.lan.iter_mut().for_each(|lan| lan.handle_clock_step())
                 }
-                _ => node.pause_count += u32::from(is_pause(fault.kind)),
+                _ => {}
             }
         }
         match &fault.action {
@@ -96,7 +91,7 @@ impl FaultInjector {
             _ => {}
         }
         if fault.kind != FaultKind::ClockStep {
-            self.active.insert(index, targets);
+            self.active.insert(index, &fault.action, &targets);
         }
         Record::Fault(FaultRecord { index, start: now, end: fault.end, hubs, connectors })
     }
@@ -109,16 +104,13 @@ impl FaultInjector {
         if let FaultAction::AppStopReading { shop, flows } = &fault.action {
             set_reading(world, now, *shop, flows, true);
         }
-        for target in self.active.remove(&index).unwrap_or_default() {
+        for (target, recovery) in self.active.remove(index) {
             let node = world.get_node(target);
             node.wake(now);
-            node.pause_count -= u32::from(is_pause(fault.kind));
-            let is_stopped_by_other = (self.active.iter()).any(|(&other, targets)| {
-                is_stop(plan.faults[other].kind) && targets.contains(&target)
-            });
-            if is_stop(fault.kind) && !is_stopped_by_other {
-                let disk = self.damaged_disks.remove(&target).unwrap_or_default();
-                world.start_node(target, now, disk);
+            match recovery {
+                Some(Recovery::Resume) => node.is_paused = false,
+                Some(Recovery::Restart(disk)) => world.start_node(target, now, disk),
+                None => {}
             }
         }
     }
@@ -129,7 +121,8 @@ impl FaultInjector {
                 (Role::Hub, self.resolve_hubs(world, hub, fault.label.as_deref()))
             }
             (FaultAction::ConnectorKill { .. } | FaultAction::ConnectorPause, _) => {
-                let is_healthy = self.list_health(Role::Connector, world.plan.connector_count);
+                let is_healthy =
+                    self.active.list_health(Role::Connector, world.plan.connector_count);
                 (Role::Connector, Vec::from_iter(self.connector_rates.find_busiest(&is_healthy)))
             }
             (action, _) => (Role::Shop, Vec::from_iter(action.get_shop())),
@@ -143,26 +136,9 @@ impl FaultInjector {
         target: &HubTarget,
         label: Option<&str>,
     ) -> Vec<usize> {
-        let is_healthy = self.list_health(Role::Hub, world.plan.hub_count);
+        let is_healthy = self.active.list_health(Role::Hub, world.plan.hub_count);
         self.hub_selector.resolve(&world.plan, target, label, &is_healthy)
     }
-
-    fn list_health(&self, role: Role, count: usize) -> Vec<bool> {
-        let mut is_healthy = vec![true; count];
-        for target in self.active.values().flatten().filter(|target| target.role == role) {
-            is_healthy[target.index] = false;
-        }
-        is_healthy
-    }
-}
-
-fn is_pause(kind: FaultKind) -> bool {
-    matches!(kind, FaultKind::HubPause | FaultKind::ConnectorPause | FaultKind::ShopPause)
-}
-
-fn is_stop(kind: FaultKind) -> bool {
-    use FaultKind::{ConnectorKill, HubDrain, HubKill, ShopRestart};
-    matches!(kind, HubKill | HubDrain | ConnectorKill | ShopRestart)
 }
 
 fn set_reading(world: &mut World, now: Timestamp, shop: usize, flows: &[usize], enabled: bool) {

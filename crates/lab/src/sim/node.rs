@@ -65,8 +65,7 @@ pub(super) struct Node {
     pub(super) outbox: Outbox,
     pub(super) interfaces: Interfaces,
     pub(super) lan: Option<Lan>,
-    /// The number of pause faults in effect.
-    pub(super) pause_count: u32,
+    pub(super) is_paused: bool,
     /// Whether the kernel runs, and so answers packets for closed ports.
     pub(super) has_power: bool,
     pub(super) start_count: u16,
@@ -92,7 +91,7 @@ impl Node {
             outbox: Outbox::default(),
             interfaces: Interfaces::new(plan, gateway),
             lan: host.map(|host| Lan::new(plan, host)),
-            pause_count: 0,
+            is_paused: false,
             has_power: false,
             start_count: 0,
             process: None,
@@ -159,7 +158,7 @@ impl Node {
 
     /// Whether the process exists and is not paused.
     pub(super) fn is_running(&self) -> bool {
-        self.process.is_some() && self.pause_count == 0
+        self.process.is_some() && !self.is_paused
     }
 
     pub(super) fn get_next_time(&self) -> Timestamp {
@@ -276,9 +275,8 @@ impl Node {
             if let Some(lan) = &mut self.lan {
                 lan.run_applications(self.now);
             }
-            let can_run = |process: &&mut Process| {
-                self.pause_count == 0 && self.now >= process.get_cycle_end()
-            };
+            let can_run =
+                |process: &&mut Process| !self.is_paused && self.now >= process.get_cycle_end();
             let Some(process) = self.process.as_mut().filter(can_run) else { break };
             must_advance |= !has_run && (process.has_input() || process.timeout <= self.now);
             if !must_advance && !self.lan.as_ref().is_some_and(Lan::has_input) {
@@ -310,7 +308,7 @@ impl Node {
 
     /// When the process runs next, unless more input arrives.
     fn get_turn_time(&self) -> Timestamp {
-        let Some(process) = self.process.as_ref().filter(|_| self.pause_count == 0) else {
+        let Some(process) = self.process.as_ref().filter(|_| !self.is_paused) else {
             return Timestamp::MAX;
         };
         let has_input = process.has_input() || self.lan.as_ref().is_some_and(Lan::has_input);

@@ -78,7 +78,7 @@ impl Store {
     pub(super) fn serve(&mut self, environment: &Environment, now: Timestamp, nodes: &mut [Node]) {
         let cuts = &environment.cuts;
         for (member, node) in self.members.iter_mut().zip(&*nodes) {
-            member.is_running = node.has_power && node.pause_count == 0;
+            member.is_running = node.has_power && !node.is_paused;
         }
         self.update_quorum(cuts, now);
         for (policy, origin) in std::mem::take(&mut self.pending_pushes) {
