@@ -89,7 +89,7 @@ impl Shop {
             || answer.connectors.iter().any(|report| report.state == ConnectorState::Exited);
         (link.answer, link.answered_at) = (Some(answer), now);
         if is_active && is_decisive && self.attachment.is_some() {
-            link.needs_query |= self.services.update(link);
+            link.needs_query |= self.services.update(now, link);
         }
         if let Some(profile) = profile {
             self.profile_hash = profile.compute_hash();
@@ -153,7 +153,7 @@ impl Shop {
     /// Opens the sessions that services need, and ends those whose connectors are gone.
     fn check_sessions(&mut self, now: Timestamp) {
         let current: Vec<GatewayId> = self.services.iter_current().collect();
-        for &connector in &current {
+        for connector in self.services.iter_settled(now).collect::<Vec<_>>() {
             self.open_session(now, connector);
         }
         let link = self

@@ -1,7 +1,9 @@
 //! Which connector a shop uses for each service.
 
+use std::time::Duration;
+
 use nestgate_policy::{ConnectorEntry, Policy};
-use nestgate_wire::GatewayId;
+use nestgate_wire::{GatewayId, Timestamp};
 
 use super::hub_pool::HubLink;
 use crate::message::ConnectorState;
@@ -9,6 +11,9 @@ use crate::rendezvous::compute_rank;
 
 /// The number of working connectors per service whose state the shop follows.
 const WATCHED_PER_SERVICE: usize = 2;
+/// A hub that is being cut off reports its connectors silent one by one, and the shop leaves it within
+/// this time on fiber and LTE. A session with each replacement would cost 12 kB per uplink.
+const SETTLING_TIME: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(super) struct Services {
@@ -21,6 +26,8 @@ struct Pool {
     connectors: Vec<(GatewayId, ConnectorEntry)>,
     /// The index of the connector that gets new flows.
     current: usize,
+    /// Until then, only a new flow opens a session with the current connector.
+    settled_at: Timestamp,
     /// The number of connectors that the queries name.
     watched_count: usize,
 }
@@ -40,23 +47,28 @@ impl Services {
                 members.map(|entry| (entry.key.derive_id(), entry.clone())).collect();
             connectors.sort_by_cached_key(|(id, _)| compute_rank(shop, *id));
             let current = connectors.iter().position(|(id, _)| previous.contains(id)).unwrap_or(0);
-            Pool { connectors, current, watched_count: current + WATCHED_PER_SERVICE }
+            let watched_count = current + WATCHED_PER_SERVICE;
+            Pool { connectors, current, settled_at: Timestamp::ZERO, watched_count }
         });
         self.pools = pools.collect();
     }
 
     /// Follows the active hub's answer. If it reaches no connector of a service, nothing changes.
     /// Returns whether more connectors must be watched.
-    pub(super) fn update(&mut self, link: &HubLink) -> bool {
+    pub(super) fn update(&mut self, now: Timestamp, link: &HubLink) -> bool {
         let mut has_grown = false;
         for pool in &mut self.pools {
-            let is_up = |index: &usize| {
-                link.find_report(pool.connectors[*index].0)
-                    .is_some_and(|report| report.state == ConnectorState::Up)
-            };
+            let get_state =
+                |index: usize| Some(link.find_report(pool.connectors.get(index)?.0)?.state);
+            let is_up = |index: &usize| get_state(*index) == Some(ConnectorState::Up);
             let working: Vec<_> =
                 (0..pool.connectors.len()).filter(is_up).take(WATCHED_PER_SERVICE).collect();
-            pool.current = working.first().copied().unwrap_or(pool.current);
+            if let Some(&first) = working.first() {
+                if get_state(pool.current) == Some(ConnectorState::Silent) {
+                    pool.settled_at = now + SETTLING_TIME;
+                }
+                pool.current = first;
+            }
             let watched_count =
                 working.get(WATCHED_PER_SERVICE - 1).map_or(pool.connectors.len(), |last| last + 1);
             has_grown |= watched_count > pool.watched_count;
@@ -72,6 +84,13 @@ impl Services {
 
     pub(super) fn iter_current(&self) -> impl Iterator<Item = GatewayId> {
         (0..self.pools.len()).filter_map(|service| self.get_current(service))
+    }
+
+    /// The current connectors that should have a session even without flows.
+    pub(super) fn iter_settled(&self, now: Timestamp) -> impl Iterator<Item = GatewayId> {
+        let settled =
+            (0..self.pools.len()).filter(move |&service| now >= self.pools[service].settled_at);
+        settled.filter_map(|service| self.get_current(service))
     }
 
     pub(super) fn iter_watched(&self) -> impl Iterator<Item = GatewayId> {
