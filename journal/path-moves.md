@@ -79,6 +79,9 @@ The copies had sustained the cycle: they overloaded the path to which the calls 
 (`traps/split-calls.toml`). The calls on the faster upstream keep a queue that equals the difference of the base RTTs, so its wobble still counts as up to 15
 reversals of the worst call, against 19 to 22. Where bulk can yield, the pooled p99 rose from 24 to 28 ms; the other cases did not get worse.
 
+The full `herding` then showed a fault that its 40-shop copy had not. Three shops were still damped when the fiber's route grew, took the move to
+LTE for a return, and stayed for up to 16 s: 25.9 ms in the worst shop. A rise of a base RTT now ends the damping: 8.4 ms.
+
 **Correction.** The comparison script gave every check a lower limit of 0, so a check that is not pooled reported the shop with the *lowest*
 value. The reversals and stalls of the first tables, and of `voice-duplication.md`, are therefore those of the best shop, not the worst. The same holds for any other
 delay of several shops in `congestion-signals.md` and `controller-alternatives.md` that is not pooled.

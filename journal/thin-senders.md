@@ -42,3 +42,10 @@ the index is 0.82. A steeper fairness term (exponent 0.4 or 0.45) took voice to 
 The derived rate first applied to every slow sender. One that fills its own link then oscillated, and voice at 1 Mbit/s rose from
 22 to 28 ms; only the link sweep showed it. Such a sender's packets arrive back to back, so its samples are exact. The signal now
 carries the serialization time, and the rate is derived only under a quarter of the link's rate, and with under 2 ms of jitter.
+
+## The full file still fails
+
+All of the above is a copy with 200 shops. With the 2,000 of `traps/thin-senders.toml` (one seed), `5091071` delivered no voice to the worst shop, at an index of 0.58.
+`1aa0d26` delivers all of it, but at 69 ms and an index of 0.75. The shops do not finish their handshakes together, so the late ones first measure
+their path behind up to 70 ms of queue. Each drain corrects about 18 ms of that, and the queue is at its target 21 s after the start, which is 9 s into the measurement.
+A drain that doubles while drains keep lowering the base should shorten that; it was not built.
