@@ -137,3 +137,10 @@ gets no receipt for 8 RTTs and at least 2 s is restarted. The time is taken from
 clock made the gateway's own pause look like a stall. Video and bulk with another path available wait only 400 ms, and
 then avoid the subflow for 2 s. With 50% loss on fiber, the longest bulk stall was 1,136 ms without that rule, and 500
 to 626 ms on three other seeds with it.
+
+## Handshakes with every replacement
+
+`hub-faults` failed on seed 3 in the simulator: 212 kbit/s on an LTE link that should carry only control traffic, against a limit
+of 200. A hub that is cut off from the connectors reports them silent one by one, and the shop opened a session with each next
+choice, at 12 kB per uplink. It now waits 0.5 s unless a new flow needs the session. The three seeds went from 102, 35 and 212
+kbit/s to at most 35.

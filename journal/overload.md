@@ -32,6 +32,25 @@ The arrival time matters because the controller's estimate follows the delivery 
 sender's own, so each reduction fed the next. The gain matters because the signal takes two feedback intervals, and the
 controller assumes one.
 
+## Beyond the signal's range
+
+With 10,000 shops on undersized connectors, on several machines, voice was protected but cameras received nothing for up to
+40 s while their shops sent at the link's full rate. A capped delay does not respond to the sender, so the controller took it
+for a foreign queue. The stall timer then restarted the subflows, which discarded what the backlog held. Reports now carry an
+overload flag, which lowers the rate and stops that timer. That run was not repeated with the flag.
+
+The local case is 340 shops of `failover-storm` on one connector worker, which 240 saturate. They offer 188 Mbit/s; more is catching up.
+
+| version | payload, Mbit/s | longest stall, s | of payments and voice, ms | voice, ms |
+| --- | --- | --- | --- | --- |
+| before (two runs) | 175, 185 | 3.3, 1.0 | 1,248, 618 | 33, 31 |
+| the overload flag | 199 | 2.3 | 1,138 | 37 |
+| and 3 ms instead of 0.4 for writes to applications (two runs; rejected) | 129, 133 | 1.9, 1.4 | 69, 66 | 59, 57 |
+| and instead a queue of turns for payments alone (two runs) | 163, 209 | 1.6, 1.7 | 61, 37 | 40, 33 |
+
+The flag's own gain is within the noise here. Payments had waited behind the writes of a thousand cameras. That wait also
+merges a camera's frames into one write, which is why serving every stream at once cost a third of the throughput.
+
 ## Wrong guesses
 
 - **Only the socket needs emptying.** The larger read alone made the 640 shops worse: 50% of the voice, and 97 instead of

@@ -77,6 +77,11 @@ pub trait Edge: Gateway {
     /// Aborts a flow. [`Event::FlowClosed`] follows.
     fn reset_flow(&mut self, now: Timestamp, flow: FlowHandle, reason: ResetReason);
 
+    /// The class of an open flow, if the gateway has classes.
+    fn get_flow_class(&mut self, _flow: FlowHandle) -> Option<Class> {
+        None
+    }
+
     /// How many bytes [`write_stream`](Self::write_stream) accepts now. After it has returned 0,
     /// [`Event::StreamWritable`] announces new capacity.
     fn poll_write_capacity(&mut self, flow: FlowHandle) -> usize;

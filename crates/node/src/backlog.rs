@@ -15,7 +15,7 @@ const TURN_PACKETS: usize = 88;
 /// The most packets that wait: 24 MB, or 0.1 s of a worker's time. QUIC retransmits dropped ones.
 const MAX_PACKETS: usize = 16_384;
 /// A longer turn is a pause of the process, and says nothing about its speed.
-const MAX_TURN_TIME: Duration = Duration::from_millis(5);
+const MAX_TURN_TIME: Duration = Duration::from_millis(20);
 /// The signal is this fraction of the delay. It takes two feedback intervals to reach a sender,
 /// which oscillates at full gain. Voice does not wait here, so the longer queue costs it nothing.
 const SIGNAL_GAIN: f64 = 0.25;
@@ -77,6 +77,11 @@ impl Backlog {
     /// Returns `drops` with the packets that found the backlog full.
     pub(crate) fn add_drops(&self, drops: DropCounters) -> DropCounters {
         DropCounters { queue_full: drops.queue_full + self.dropped_count, ..drops }
+    }
+
+    /// Whether the signal has reached its limit, or packets are dropped.
+    pub(crate) fn is_overloaded(&self) -> bool {
+        self.get_signalled_delay() == MAX_SIGNALLED_DELAY || self.packets.len() == MAX_PACKETS
     }
 
     /// The queue delay that senders are told.

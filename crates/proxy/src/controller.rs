@@ -68,6 +68,9 @@ const CAUTIOUS_RISE_CUT: f64 = 0.8;
 /// Caution disregards this much of a report's peak delay, which the hosts' scheduling can cause.
 const PEAK_NOISE: f64 = 0.002;
 
+/// Each report of an overload, one in 100 ms, multiplies the estimate by this (RFC 9438's beta).
+const OVERLOAD_FACTOR: f64 = 0.7;
+
 /// The window covers the loop delay, the target and this much scheduling delay.
 const WINDOW_SLACK: f64 = 0.008;
 
@@ -178,6 +181,13 @@ impl PathController {
             backlog,
             cruise = u8::from(self.cruise.is_active()),
         );
+    }
+
+    /// Takes the receiver's report that its backlog exceeds what signals show. The delay then
+    /// does not respond to the rate, and would pass for a foreign queue.
+    pub(crate) fn handle_overload(&mut self) {
+        self.estimate = (self.estimate * OVERLOAD_FACTOR).max(MIN_RATE);
+        (self.foreign, self.is_starting, self.empty_loops) = (ForeignQueue::default(), false, 0.0);
     }
 
     /// What may be sent from `now` until the next signal.

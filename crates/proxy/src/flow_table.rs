@@ -394,7 +394,7 @@ impl FlowTable {
     }
 
     /// The class of a flow; `None` for the control flow and closed flows.
-    pub(crate) fn get_class(&self, id: FlowId) -> Option<Class> {
+    pub fn get_class(&self, id: FlowId) -> Option<Class> {
         self.flows.get(&id).map(|flow| flow.profile.class)
     }
 

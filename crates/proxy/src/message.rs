@@ -64,7 +64,8 @@ pub(crate) struct ApplicationHeader {
     pub(crate) fragment: Option<(u8, u8)>,
 }
 
-/// The sender's state. Every field is cumulative, so a lost report needs no retransmission.
+/// The sender's state. The next report repeats or supersedes every field, so a lost one needs no
+/// retransmission.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Report {
     /// The sender's clock in microseconds.
@@ -73,6 +74,8 @@ pub(crate) struct Report {
     pub(crate) attachment: Option<Attachment>,
     /// Whether the shop waits for the connector to confirm the attachment.
     pub(crate) needs_answer: bool,
+    /// Whether video or bulk has met a longer backlog since the last report than signals can show.
+    pub(crate) is_overloaded: bool,
     /// The bytes of flow 0 received in order.
     pub(crate) control_offset: u64,
     /// One entry for each usable subflow.

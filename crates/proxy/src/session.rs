@@ -112,6 +112,8 @@ struct PeerState {
     receipts: ReceiptLog,
     /// Stream bytes received since the last report.
     unreported_bytes: u64,
+    /// See [`Session::report_overload`].
+    is_overloaded: bool,
     /// `None` makes a report due at once.
     reported_at: Option<Timestamp>,
 }

@@ -149,6 +149,21 @@ fn chunks_of_a_stalled_subflow_move_to_another_path() {
 }
 
 #[test]
+fn overloaded_receiver_slows_the_sender_and_keeps_its_stalled_chunks() {
+    let mut pair = Pair::new();
+    let initial_rate = pair.sessions[SHOP].get_rates()[0];
+    pair.start_transfer(SHOP, Class::Bulk, 50_000);
+    for _ in 0..300 {
+        pair.sessions[CONNECTOR].report_overload();
+        pair.run_for(10, |_, packet| packet.class == Class::Bulk && packet.payload.len() > 100);
+    }
+    assert!(pair.sessions[SHOP].get_rates()[0] < initial_rate / 5.0);
+    let mut counters = Default::default();
+    pair.sessions[SHOP].add_counters(&mut counters);
+    assert_eq!(counters[Class::Bulk as usize].stream_bytes_reinjected, 0);
+}
+
+#[test]
 fn payment_arrives_although_every_full_packet_is_dropped() {
     for (sender, receiver) in [(CONNECTOR, SHOP), (SHOP, CONNECTOR)] {
         let mut pair = Pair::new();

@@ -46,6 +46,10 @@ macro_rules! implement_edge {
                         .update_flow(flow, |session, id| session.flows.reset_flow(id, reason));
                 }
 
+                fn get_flow_class(&mut self, flow: FlowHandle) -> Option<nestgate_wire::Class> {
+                    self.sessions.find_flow_mut(flow).and_then(|(flows, id)| flows.get_class(id))
+                }
+
                 fn poll_write_capacity(&mut self, flow: FlowHandle) -> usize {
                     self.sessions
                         .find_flow_mut(flow)

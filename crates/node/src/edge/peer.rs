@@ -68,6 +68,9 @@ impl<State> Peer<State> {
             }
         } else {
             packets.for_each(|packet| backlog.push(index, packet));
+            if backlog.is_overloaded() {
+                self.session.report_overload();
+            }
         }
     }
 

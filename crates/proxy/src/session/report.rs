@@ -23,6 +23,11 @@ const REPORT_BYTES: u64 = 256 << 10;
 const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(2);
 
 impl Session {
+    /// Tells the peer to slow its video and bulk, because this end has no CPU time for them.
+    pub fn report_overload(&mut self) {
+        self.peer.is_overloaded = true;
+    }
+
     pub(super) fn handle_report(
         &mut self,
         now: Timestamp,
@@ -33,6 +38,9 @@ impl Session {
         }
         self.flows.control.send.acknowledge(report.control_offset);
         self.datagrams.peer_clock.record_sample(now, report.clock);
+        if report.is_overloaded {
+            self.paths.iter_mut().for_each(|path| path.controller.handle_overload());
+        }
         let signals = self.paths.each_ref().map(|path| &path.controller.signal);
         if self.subflows.handle_receipts(now, &report, &self.routes, signals, &mut self.flows) {
             self.maintenance_at = now;
@@ -74,6 +82,7 @@ impl Session {
                 clock: now.as_micros(),
                 attachment: self.attachment,
                 needs_answer: self.is_attachment_unconfirmed,
+                is_overloaded: std::mem::take(&mut self.peer.is_overloaded),
                 control_offset: self.flows.control.get_received_offset(),
                 subflows: self.subflows.make_receipts(),
                 datagrams: self.peer.receipts.take_receipts(),
@@ -96,7 +105,10 @@ impl Session {
             MIN_REPORT_INTERVAL
         } else if self.is_attachment_unconfirmed {
             ATTACH_INTERVAL
-        } else if self.peer.unreported_bytes > 0 || self.flows.has_unannounced_deliveries() {
+        } else if self.peer.unreported_bytes > 0
+            || self.peer.is_overloaded
+            || self.flows.has_unannounced_deliveries()
+        {
             STREAM_REPORT_INTERVAL
         } else if !self.peer.receipts.is_empty() {
             DATAGRAM_REPORT_INTERVAL

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use mio::{Interest, Registry};
 use nestgate_node::{Edge, FlowHandle};
-use nestgate_wire::{FlowEnd, ResetReason, Timestamp};
+use nestgate_wire::{Class, FlowEnd, ResetReason, Timestamp};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 use socket2::{Socket, TcpKeepalive};
@@ -55,7 +55,9 @@ pub(super) fn configure_stream_socket(socket: &Socket) -> io::Result<()> {
 pub(super) struct Streams {
     streams: Slab<Stream>,
     indexes: FxHashMap<FlowHandle, usize>,
-    /// Streams that have become ready. They go first, so that a payment never waits for bulk.
+    /// Payments and new streams that have become ready. They have a budget of their own.
+    urgent: VecDeque<usize>,
+    /// Other streams that have become ready. They go before the backlogged ones.
     ready: VecDeque<usize>,
     /// Streams that used up their last turn.
     backlogged: VecDeque<usize>,
@@ -66,6 +68,8 @@ pub(super) struct Streams {
 struct Stream {
     flow: FlowHandle,
     socket: Socket,
+    /// The class at its first turn.
+    class: Option<Class>,
     is_queued: bool,
     is_connected: bool,
     is_readable: bool,
@@ -95,6 +99,7 @@ impl Streams {
         Self {
             streams: Slab::new(),
             indexes: FxHashMap::default(),
+            urgent: VecDeque::new(),
             ready: VecDeque::new(),
             backlogged: VecDeque::new(),
             timers: BinaryHeap::new(),
@@ -122,6 +127,7 @@ impl Streams {
         entry.insert(Stream {
             flow,
             socket,
+            class: None,
             is_queued: false,
             is_connected,
             is_readable: is_connected,
@@ -171,13 +177,13 @@ impl Streams {
     }
 
     pub(super) fn poll_timeout(&self) -> Timestamp {
-        if !self.ready.is_empty() || !self.backlogged.is_empty() {
+        if !self.urgent.is_empty() || !self.ready.is_empty() || !self.backlogged.is_empty() {
             return Timestamp::ZERO;
         }
         self.timers.peek().map_or(Timestamp::MAX, |Reverse((time, _))| *time)
     }
 
-    /// Gives turns to streams for at most [`ITERATION_BUDGET`].
+    /// Gives turns to urgent streams and then to the others, each for at most [`ITERATION_BUDGET`].
     pub(super) fn serve(&mut self, edge: &mut impl Edge, is_loaded: bool) {
         let start = get_time();
         while let Some(&Reverse((time, index))) = self.timers.peek()
@@ -193,18 +199,34 @@ impl Streams {
         }
         // One backlogged stream joins each iteration, so that short flows cannot starve it.
         self.ready.extend(self.backlogged.pop_front());
-        let mut now = start;
-        while now - start < ITERATION_BUDGET
-            && let Some(index) = self.ready.pop_front().or_else(|| self.backlogged.pop_front())
+        self.serve_queue(edge, is_loaded, |streams| streams.urgent.pop_front());
+        self.serve_queue(edge, is_loaded, |streams| {
+            streams.ready.pop_front().or_else(|| streams.backlogged.pop_front())
+        });
+    }
+
+    fn serve_queue(
+        &mut self,
+        edge: &mut impl Edge,
+        is_loaded: bool,
+        pop_index: impl Fn(&mut Self) -> Option<usize>,
+    ) {
+        let mut end = None;
+        while let now = get_time()
+            && now < *end.get_or_insert(now + ITERATION_BUDGET)
+            && let Some(index) = pop_index(self)
         {
             self.serve_stream(edge, now, index, is_loaded);
-            now = get_time();
         }
     }
 
     fn schedule_stream(&mut self, index: usize) {
-        if !std::mem::replace(&mut self.streams[index].is_queued, true) {
-            self.ready.push_back(index);
+        let stream = &mut self.streams[index];
+        if !std::mem::replace(&mut stream.is_queued, true) {
+            match stream.class {
+                Some(Class::Video | Class::Bulk) => self.ready.push_back(index),
+                Some(Class::Payment | Class::Voice) | None => self.urgent.push_back(index),
+            }
         }
     }
 
@@ -216,6 +238,7 @@ impl Streams {
         is_loaded: bool,
     ) {
         let Some(stream) = self.streams.get_mut(index) else { return };
+        stream.class = stream.class.or_else(|| edge.get_flow_class(stream.flow));
         let unanswered_length = stream.unanswered_length;
         match stream.transfer(edge, now, &mut self.buffer) {
             Ok(has_more) => stream.is_queued = has_more,
