@@ -216,5 +216,35 @@ The runs above shared the machine with each other. To separate that from the pro
 `real-lte` ran once more on the same three seeds with nothing else running. The failures above stand as measured.
 
 The first two passed on every seed, so their late datagrams came with the load on the host. `real-lte` reached its load
-and goodput, but voice on the shop with fiber still missed 5 ms, at 5.4 to 6.0 ms against 1.9 simulated. That gap was not
-investigated. The values are in [benchmarks.md](../docs/benchmarks.md#on-an-idle-machine).
+and goodput, but voice on the shop with fiber still missed 5 ms, at 5.4 to 6.0 ms against 1.9 simulated. `cruise.md` has the
+cause. `reference-shop` had 3.0 to 3.7 ms, `stacked-queues` 2.7 to 2.9 and 6.6 to 6.7 ms, `cross-traffic` 5,382 kbit/s or more, and `real-lte` 68% load.
+
+## The delay scenarios after the cruise
+
+Release builds; `docs/benchmarks.md` has the commits. The first eight runs shared the guest with a soak test and with each other. The
+other ten waited for the soak to end. Seven of those were void all the same: the harness became 3 to 12 ms late for five minutes, with no known
+load in the guest besides the runs. None of the eighteen is omitted. The values are those of the file's checks, in order.
+
+| scenario | seed | verdict | lateness (ms) | values |
+| --- | --- | --- | --- | --- |
+| `reference-shop` | 101 | pass | 0.59 | 6.8; 97.9; 100; 0; 4.99; 6.8; 92.5; 91.8; 8.8; 91.3; 78.8 |
+| `reference-shop` | 2 | **fail** | 0.69 | 8.0; 97.5; 100.0; 0; **6.2**; 8.0; 92.4; 91.8; 10.8; 102; 73.7 |
+| `reference-shop` | 3 | pass | 0.18 | 4.6; 98.9; 100; 0; 2.9; 4.6; 92.9; 92.5; 4.90; 99.8; 104 |
+| `stacked-queues` | 102 | **fail** | 1.07 | 22.8; 99.8; 0; 89.6; 90.9; 93.1; 96.3; 99.9; **11.7**; **21.1**; 99.4; 36.9 |
+| `stacked-queues` | 2 | **fail** | 0.43 | 21.1; 99.8; 0; 90.8; 91.8; 93.3; 98.1; 99.9; **9.1**; 8.6; 99.5; 25.1 |
+| `stacked-queues` | 3 | pass | 0.18 | 17.5; 99.9; 0; 90.9; 92.2; 93.4; 98.7; 99.9; 2.7; 6.1; 99.7; 22.5 |
+| `reordering` | 103 | void | 4.46 | **88.2**; 1.1; 0; 0; 1.1; 1.1; **61.8**; **63.6**; **64.0**; 77.0 |
+| `reordering` | 2 | void | 10.99 | **73.3**; 1.1; 0.0; 0.0; **1.1**; 1.1; **13.2**; **25.2**; **27.3**; 75.5 |
+| `reordering` | 3 | void | 5.62 | 29.0; 1.1; 0; 0; 1.1; 1.1; **72.8**; **33.1**; **68.9**; 87.7 |
+| `herding` | 104 | void | 4.02 | **42.6**; 99.9; 0; 1; 0; 0; 7.1; 5.4; 90.3; 99.9; **35.6** |
+| `herding` | 2 | void | 3.06 | **39.9**; 99.9; 0; 1; 0; 0; 12.5; 9.3; 89.4; 99.8; **45.7** |
+| `herding` | 3 | pass | 0.53 | 9.7; 99.9; 1; 1; 0; 0; 3.2; 5.1; 90.4; 99.8; 9.9 |
+| `cross-traffic` | 105 | pass | 0.19 | 54.0; 99.8; 6,153; 5.1 |
+| `cross-traffic` | 2 | void | 4.59 | **77.1**; 99.9; 6,251; **65.6** |
+| `cross-traffic` | 3 | void | 11.76 | **116**; **98.7**; **1,874**; **76.6** |
+| `real-lte` | 106 | **fail** | 0.78 | 26.1; 100.0; 68.4; 63.4; 89.3; 92.7; **7.4** |
+| `real-lte` | 2 | **fail** | 0.78 | 26.6; 100.0; 69; 64.0; 89.2; 92.5; **7.5** |
+| `real-lte` | 3 | **fail** | 0.82 | 26.3; 99.9; 69.1; 64.1; 89.3; 92.5; **7.4** |
+
+One fault of the controller shows in `stacked-queues`, seed 2. About 1 s after a stall, the shop at 85% load had a queue of 20 ms for 0.3 s. The likely cause
+is that the source's backlog let the estimate grow past the capacity. It is not fixed.
