@@ -61,3 +61,70 @@ were void for both commits; those values are in parentheses.
   range. The gain is in the worst shop and in `herding`.
 - The hub-failure stall and the hub's CPU at light load did not change.
 - The faster single flow costs voice its 30 ms. It saturates a worker, and nothing yet keeps that worker's backlog short.
+
+## Against `aa575a7`
+
+Release builds ran alternately, three times each, in namespaces on an otherwise idle machine: Linux 6.18, 32 virtual AMD EPYC
+cores. Both used the scenario files of `aa575a7` and their seeds. Each commit ran its own lab, and the newer lab pins shops to
+cores at 55% of `hub-share`, so those rows compare the lab too. Void runs are in parentheses. The two sizes of `hub-share` had
+6 s of warm-up and 5 s of traffic; the others ran at full length.
+
+| scenario | figure | baseline | `aa575a7` |
+| --- | --- | --- | --- |
+| `reference-shop` | verdict | pass, fail, pass | pass, pass, pass |
+| | voice, worst shop, settled (ms) | 22.8, 42.6, 6.0 | 3.3, 3.7, 3.5 |
+| | voice, uploading shops (ms) | 4.4, 3.0, 3.8 | 2.5, 2.7, 2.5 |
+| | goodput up (%) | 93.4, 93.4, 93.4 | 92.9, 92.9, 93.0 |
+| | payment delay (ms) | 13.7, 5.2, 13.2 | 4.6, 3.9, 3.6 |
+| | voice stall (ms) | 91, 88, 91 | 91, 82, 71 |
+| | hub cores | 0.82, 0.78, 0.80 | 0.78, 0.81, 0.75 |
+| | hub plus connector cores | 2.40, 2.28, 2.36 | 1.73, 1.79, 1.66 |
+| `single-flow` | Gbit/s | 1.78, 2.57, 2.00 | 2.94, 3.13, 2.97 |
+| | voice (ms) | 30, 19, 25 | 39, 23, 30 |
+| | shop's peak memory (MB) | 44, 41, 48 | 43, 62, 47 |
+| `hub-share-fifth` | Gbit/s per hub core | 0.80, (0.88), 0.76 | 1.08, 1.13, (1.02) |
+| | Gbit/s per hub or connector core | 0.24, (0.26), 0.23 | 0.34, 0.35, (0.33) |
+| | voice (ms) | 36, (41), 39 | 17, 16, (34) |
+| 55% of `hub-share`, 2 connector workers | Gbit/s of 1.85 | (0.63), (1.04), 0.94 | 1.26, 1.72, 1.53 |
+| | Gbit/s per hub core | (0.67), (1.14), 0.99 | 1.45, 1.78, 1.59 |
+| | voice (ms) | (179), (175), 150 | 86, 80, 85 |
+| | connections not drained (invariant 2) | (264), (46), 103 | 0, 0, 0 |
+
+The hub's CPU on `reference-shop` did not change. Goodput there is 0.5 points lower, and the single flow's voice is no better.
+
+## `5091071` against `b30b102`
+
+The same method on another machine of that kind, with 5 s of traffic. The host withheld much CPU time in the first round.
+
+| scenario | figure | `5091071` | `b30b102` |
+| --- | --- | --- | --- |
+| `single-flow` | Gbit/s | 2.95, 3.53, 3.79 | 3.18, 3.01, 3.46 |
+| | voice (ms) | 23, 64, 46 | 17, 59, 20 |
+| | hub cores | 0.69, 0.70, 0.70 | 0.60, 0.56, 0.64 |
+| | peak memory of shop and connector (MB) | 36 to 47, and 17 | 50 to 53, and 27 |
+| `hub-workers`, 1 worker | Gbit/s | (2.58), 2.67, 3.10 | 2.63, 3.63, 3.26 |
+| | voice (ms) | (28), 41, 96 | 91, 104, 94 |
+| `hub-share-fifth` | Gbit/s per hub core | 1.03, 1.08, 1.06 | (1.00), 1.06, 1.08 |
+| | voice (ms) | 26, 24, 30 | (29), 22, 14 |
+| | shop's peak memory (MB) | 17.8, 17.3, 17.5 | (27.8), 15.8, 15.8 |
+| 55% of `hub-share`, 2 connector workers | Gbit/s of 1.85 | (0.82), 1.08, 1.13 | (0.75), 1.65, 1.85 |
+| | Gbit/s per hub core | (0.88), 1.18, 1.25 | (1.12), 1.73, 1.92 |
+| | voice (ms) | (146), 131, 136 | (139), 132, 28 |
+| | violations of invariant 2 | (1), 0, 0 | (118), 0, 0 |
+
+- The clear gain is at 55%, where the lab's pinning changed too. The single flow and the fifth's CPU are inside the old range.
+- `aa575a7` has a worse range at 55% than the valid runs of `b30b102`, and its shops use 19 MB on the fifth. The two were not run
+  alternately, so the machine may explain it.
+
+## Faults of the measurement
+
+These runs used `a3d705a` on a host that withheld much CPU time, with 8 s of warm-up and traffic on the fifth.
+
+- Voice near 100 ms at 0.95 cores was the kernel's real-time throttling, which `dmesg` confirmed. Without real-time priority
+  `single-flow` went from 58, 48, 57 ms to 11, 8, 23 ms, and `hub-workers` from 110, 97, (45) ms to 29, (59), 41 ms.
+- Two of nestgate's three runs of the fifth were void. One, with the lab 28 ms late, fell to 0.06 Gbit/s and left 36 connections
+  undrained. The others had 1.05 and (0.95) Gbit/s per hub core.
+- Eight of nine WireGuard runs were void. With `GOMAXPROCS=1`, wireguard-go carried only (0.10), (0.37), (0.24) Gbit/s, at
+  (0.15), (0.38), (0.24) per core. The final comparison therefore uses 2, which is 2.7 times cheaper than the default.
+- wireguard-go first carried a third of the load: at its default MTU it pads full packets beyond the link's MTU.
+- The MPTCP server first exited, because `net.mptcp.enabled` defaults to 0 on that kernel. The peer now sets it in its namespaces.
