@@ -60,11 +60,62 @@ Wrong guesses:
 - etcd logged a warning for every request, because the certificates had a common name, and a restart of all
   members waited 3 s for nothing. Both are fixed: recovery from the loss of all hubs fell from 4.7 s to under 1 s.
 
-## Open
+## A second attempt at a valid run
 
-The second reduction of datagrams did not rescue `fleet-thin`: the delay between machines was 86 ms before and
-78 ms after it. A site failure asks 1.25 Gbit/s of each surviving hub's machine, in and out. With 24 hubs the
-payload arrives, but one shop's payments or voice still stalled for 18 s. The suspect is a saturated pair of
-machines, on which voice is refused as too slow. The records were not kept, so a product fault is not excluded.
+A run is valid if 99% of all deliveries are under 2 ms late. Half of them cross between a hub and a connector, where
+`fleet-thin` hides 2 ms. That leg must therefore take under 4 ms at about p98, batching included.
+
+**The network alone**, with a UDP probe between four otherwise idle machines, one way and above the minimum of 0.3 ms:
+
+| load per machine, each way | datagram | p90 | p99 |
+| --- | --- | --- | --- |
+| 2 Mbit/s | 200 B | 0.8 to 1.0 ms | 1.5 to 2.2 ms |
+| about 450 Mbit/s | 5 kB | 0.8 to 1.3 ms | 2.4 to 4.2 ms |
+| about 900 Mbit/s | 5 kB | 1.3 to 2.3 ms | 10 to 125 ms |
+| about 900 Mbit/s | 20 kB | 2.6 to 3.6 ms | 11 to 17 ms |
+| up to 500 Mbit/s, with an idle-priority spinner on every core | mixed | 11 to 31 ms | 17 to 94 ms |
+
+A hub of `fleet-thin` sends about 850 Mbit/s, and 1,300 after the site failure. So the limit is missed before any gateway
+runs. The spinners were meant to spare the wake-ups of halted cores. Their result suggests that the host charges a machine's
+network to the same CPU quota as its cores.
+
+Machines also differ: under one probe their steal time ranged from 0 to 3 cores and their p99 from 3 to 20 ms. Every later
+cluster had a few spares. The best machines got the hubs and connectors, and the worst got nothing.
+
+**With gateways**, at 350 shops per hub, in runs of 18 s without faults. Rows between two rules are from the same machines.
+
+| hubs | change | lateness at p99 |
+| --- | --- | --- |
+| 4 | before | 26 ms |
+| 4 | shops pinned; real-time emulators and generators on all machines | 34 ms |
+| 4 | the same with half the batch intervals | 39 ms |
+| 4 | nice values instead; three shards and 16 kB datagrams; a tick of 0.6 ms | 9 ms |
+| --- | | |
+| 3 | no thread of a hub or connector pinned | 35 ms one way |
+| 3 | every thread pinned, away from the cores with the network's interrupts | 58 ms |
+| 3 | every thread pinned, on those cores too | 36 ms |
+| 3 | only a connector's workers and shards pinned | 14 ms; no gain when repeated on other machines |
+| --- | | |
+| 3 | one datagram per machine instead of per shard, full at 7.4 kB | 38 ms |
+| 3 | full at 14 kB | 30 ms |
+| 3 | full at 30 kB | 19 ms |
+
+- **Shop machines are solved.** With pinned shops, and real-time priority only for the lab's pinned threads, they are 0.6 to 1.1 ms
+  late at p99 unless the hubs' packets arrive late. Before, their generators alone were 5 to 25 ms late.
+- Real-time threads on a hub's machine made the network's process wait for a core a fifth of the time.
+- One shard of a hub's machine took all downlink packets and half of the others. It now has only the former.
+- What remains is a queue on the way from hubs to connectors, the busiest direction, with about 0.1% of loss. It rises and
+  falls on all connectors together. The controllers take it for a bottleneck, which it is.
+- Keeping that leg on one machine is not possible: every hub talks to every connector, and one of each takes 5 of 8 cores.
+
+**The long stalls are traced.** A full `fleet-thin` at d137f6d had stalls of up to 15 s, at 39 ms of lateness. In its history, the
+gaps over 8 s that were examined were upstream voice in the 12 s after the site failure, while the same shop's streams and
+downstream voice went on. Two of the twelve connectors had 750 of the 1,281 gaps over 2.5 s. Their machines received 190 and 245 ms
+late at p99, so that voice was past its age limit. No product fault was found there.
+
+One was found on a slow machine. A connector that was short of CPU time reported its backlog as 880 ms of queue, and its shops
+refused 96% of their voice for the whole run. That is fixed (b30b102).
+
+## Open
 
 Simulating `fleet` itself on 8 cores took 22 GB, and a 45 s copy had not ended after 96 CPU-minutes. It was stopped.
