@@ -116,6 +116,30 @@ late at p99, so that voice was past its age limit. No product fault was found th
 One was found on a slow machine. A connector that was short of CPU time reported its backlog as 880 ms of queue, and its shops
 refused 96% of their voice for the whole run. That is fixed (b30b102).
 
+### All runs at full size
+
+Every one is void.
+
+| scenario | commit | workers of a hub, a connector | lateness at p99 | Gbit/s | longest stall | also |
+| --- | --- | --- | --- | --- | --- | --- |
+| `fleet-thin` | d137f6d | 3, 4 | 39 ms | 8.02 | 15 s | |
+| | 67a676c | 3, 4 | 34 ms | 8.15 | 17 s | 11 ms of clock error, because the NTP server's machine had been given up; one datagram at 154 ms |
+| | 67a676c | 3, 4 | 29 ms | 7.34 | 94 s | 51 payments failed; not traced, but the connectors' workers ran or waited for a core 93% of the time |
+| | 4c9273a | 3, 5 | 33 ms | 8.19 | 22 s | |
+| with 24 hubs | 67a676c | 2, 4 | 11 ms | 8.57 | 8.1 s | one datagram at 174 ms |
+| 10,000 shops | 67a676c | 1, 2 | 9 ms | 2.30 | 30 s | two datagrams at 158 and 164 ms |
+| | 67a676c | 2, 4 | 13 ms | 2.37 | 2.4 s | one datagram at 157 ms |
+| `failover-storm` | e70a7e4 and pinned shops | 2, 4 | 3.9 ms | 0.58 | 0.73 s | all checks held but voice delay, at 67 ms |
+| | 67a676c | 2, 4 | 7.8 ms | 0.58 | 1.0 s | voice delay 124 ms |
+
+The 30 s stall was a second product fault. An overloaded connector dropped video without slowing its senders: one shop filled its LTE
+uplink for 27 s while its cameras delivered nothing. 4c9273a addresses that. The last `fleet-thin` had no failed payment, but it
+also had more workers, so it does not isolate the fix.
+
 ## Open
 
-Simulating `fleet` itself on 8 cores took 22 GB, and a 45 s copy had not ended after 96 CPU-minutes. It was stopped.
+- With 24 hubs, upstream voice of about 13 shops stopped for 8.0 s from one second after the site failure. The one that was examined had not
+  changed hubs. A slow pair of machines would explain it, and so might a hold-down in the gateway. It was not resolved.
+- A connector's workers waited for a core half as long as they ran, on machines with over two idle cores. Pinning them gave no
+  repeatable gain. One fast, lightly loaded connector machine received as late as the others, which points at the hubs' side.
+- `fleet-wide` and the scaling table were not repeated.
