@@ -60,6 +60,8 @@ configuration. Nothing read the key, and it is gone.
 
 - `AF_XDP` learns a return route before the packet is authenticated. A forged packet can change the router or the source
   address of the answers until the peer's next packet. The option is off by default.
+- A receiver's overload flag cuts the estimate once per report, and on a fast flow reports can be 2 ms apart. The cut
+  also lowers the limit of voice, to no less than four calls. Neither effect was measured.
 - `uncoupled` is a ninth crate, and a hidden option of the same binary, so that the control runs on the same runtime.
   It does not authenticate peers.
 - The outer layer neither sets nor reads ECN, and has no backstop. Explicit feedback is the only signal.

@@ -61,6 +61,21 @@ least one stop earlier, and before this datagram's limit.
 
 Still left to the lab and the Rust tests: wrong clocks, oversized datagrams, revocation and outages of over 20 s.
 
+### Runs with these checks
+
+All passed, and none was repeated. "Timing" means `NESTGATE_TEST_TIMING`, which allows nothing for a busy host.
+
+| commit | run | longest stall | voice, ms at p99 |
+| --- | --- | --- | --- |
+| b30b102 | each fault, twice while the checks were written | 2.05 and 2.27 s | not judged |
+| b30b102 | soak of 6 minutes, seed 2, 86 faults | 1.45 s | not judged |
+| aa0ca9d | each fault, timing | 2.11 s | 11.3 to 18.5 |
+| 1aa0d26 | soak of 30 minutes, seed 1, 452 faults, timing | 2.36 s | 11.0 to 16.8 |
+
+An earlier soak, on four shared cores, could not confirm the 3 s limit, because its applications waited for up to 100 s.
+This one had eight cores and a nice value of -15. Its longest stall was a slowly read download while a hub was
+throttled. The next ones, about 2.1 s, were payments toward a shop that had just restarted.
+
 ## Mutants
 
 Each mutant is one edit. The simulator ran the scenario, and real processes ran the independent test.
