@@ -42,7 +42,10 @@ Packet rings or AF_XDP would replace system calls that take 4 to 12%, and not th
 - Pinning alone left `failover-storm` saturated, with generators and emulator at 10.7 instead of 11.3 cores, for 1,050 shops do
   not fit a core's cache either way. It cut the lateness from 7.0 to 2.4 ms in runs of 8 s.
 - The lookup that `accept_local` removes had 7% of the emulator's samples there. On two fifths it is within the noise.
-- Together, and with the gateways' own batching, `hub-share` went from 0.7 to 3.2 Gbit/s, and both scenarios are valid in full.
+- Together with the gateways' own batching and more workers, `hub-share` went from 0.7 to 3.0 Gbit/s. Both scenarios are valid in
+  full, and still fail for lack of cores (docs/lab.md). In `failover-storm` the lab still takes 12.4 cores for 0.50 Gbit/s, where it took 11 to 13
+  for about 0.35. A first full run at d3a20a6 was 1.07 ms late, with a stall of 6.1 s and two datagrams over 150 ms. Pinned shops were then
+  given `SCHED_FIFO`, and normal threads were kept off their cores.
 
 Ticks add delay: on `herding`, pinning cut 20.9 cores to 13.7 and raised the pooled voice p99 from 3.7 to 4.5 ms. Shops are
 therefore pinned only above a load that would take about 80% of the machine. Smaller scenarios keep their timing.
