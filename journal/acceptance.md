@@ -246,5 +246,9 @@ load in the guest besides the runs. None of the eighteen is omitted. The values 
 | `real-lte` | 2 | **fail** | 0.78 | 26.6; 100.0; 69; 64.0; 89.2; 92.5; **7.5** |
 | `real-lte` | 3 | **fail** | 0.82 | 26.3; 99.9; 69.1; 64.1; 89.3; 92.5; **7.4** |
 
+Because the soak had run beside it, `real-lte` was measured once more, on `4c9273a`, with the three seeds at once and nothing else. The failures
+above stand. All three passed, with the harness 0.16 to 0.19 ms late: 3.1, 2.8 and 2.7 ms with fiber, and 26 ms at 68 to 70% load without.
+That host was quieter than in the earlier idle runs (0.5 ms late), so the gain over their 5.4 to 6.0 ms is not the cruise's alone.
+
 One fault of the controller shows in `stacked-queues`, seed 2. About 1 s after a stall, the shop at 85% load had a queue of 20 ms for 0.3 s. The likely cause
 is that the source's backlog let the estimate grow past the capacity. It is not fixed.
