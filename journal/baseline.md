@@ -128,3 +128,19 @@ These runs used `a3d705a` on a host that withheld much CPU time, with 8 s of war
   (0.15), (0.38), (0.24) per core. The final comparison therefore uses 2, which is 2.7 times cheaper than the default.
 - wireguard-go first carried a third of the load: at its default MTU it pads full packets beyond the link's MTU.
 - The MPTCP server first exited, because `net.mptcp.enabled` defaults to 0 on that kernel. The peer now sets it in its namespaces.
+
+## `aa575a7` against `dbc5960`: inconclusive
+
+`dbc5960` adds the handling of overloaded gateways. The host withheld so much CPU time that 8 of the 9 runs with many shops were
+void. It withheld more during the runs of `dbc5960`, which also ran more scenarios. The runs neither show nor exclude a regression.
+
+| scenario | figure | `aa575a7` | `dbc5960` |
+| --- | --- | --- | --- |
+| 55% of `hub-share`, 2 connector workers | Gbit/s of 1.85 | 1.18, (1.13), (0.45) | (0.87), (1.09), (0.86) |
+| | Gbit/s per hub core | 1.29, (1.41), (0.85) | (1.01), (1.43), (1.24) |
+| | voice (ms) | 125, (107), (172) | (144), (178), (155) |
+| | violations of invariant 2 | 0, (0), (639) | (23), (4), (101) |
+| `hub-share-fifth` | Gbit/s of 0.67 | not run | (0.65), (0.50), (0.63) |
+| | voice (ms) | not run | (47), (67), (53) |
+| `single-flow` | Gbit/s | not run | 2.72, 2.40, 2.97 |
+| | voice (ms) | not run | 37, 63, 39 |
