@@ -13,6 +13,7 @@ mod datagram;
 mod drain;
 mod flow_table;
 mod foreign_queue;
+mod initial_repeater;
 mod loss;
 mod message;
 mod pacer;

@@ -13,6 +13,7 @@ use quinn_proto::{Connection, DatagramEvent, Dir, Endpoint, Event, StreamId, Var
 
 use crate::FlowId;
 use crate::chunk::{ChunkParser, StreamItem};
+use crate::initial_repeater::InitialRepeater;
 use crate::message::SubflowReceipt;
 use crate::reassembler::Reassembler;
 use crate::session::ProtocolError;
@@ -79,6 +80,8 @@ pub(crate) struct Subflow {
     /// When to send the ping that repairs the ACK timer. In quinn-proto 0.11, an ACK in a handshake
     /// packet stops the timer for 1-RTT packets too, and only a sent 1-RTT ACK lets it start again.
     ack_repair_at: Timestamp,
+    /// At the shop, until the connector answers.
+    initial_repeater: Option<Box<InitialRepeater>>,
 }
 
 /// What is needed to create a subflow.
@@ -100,7 +103,9 @@ impl Subflow {
         let config = credentials.make_client_config(settings.peer_key, settings.recovery)?;
         let (_, connection) =
             endpoint.connect(credentials.to_instant(now), config, PEER_ADDRESS, "nestgate").ok()?;
-        Some(Self::new(now, settings, endpoint, connection))
+        let mut subflow = Self::new(now, settings, endpoint, connection);
+        subflow.initial_repeater = Some(Box::new(InitialRepeater::new(now, settings.recovery.rtt)));
+        Some(subflow)
     }
 
     /// Starts the connector's end, if `packet` is a valid QUIC Initial.
@@ -150,6 +155,7 @@ impl Subflow {
             timeout: Timestamp::MAX,
             datagram_sent_at: Timestamp::ZERO,
             ack_repair_at: Timestamp::MAX,
+            initial_repeater: None,
         });
         subflow.open_stream();
         subflow
@@ -185,7 +191,7 @@ impl Subflow {
             Some(DatagramEvent::Response(_)) | None => return Ok(()),
         }
         self.needs_poll = true;
-        self.unanswered_since = None;
+        (self.unanswered_since, self.initial_repeater) = (None, None);
         // With connection IDs of length 0, the endpoint has nothing to do for the connection.
         while self.connection.poll_endpoint_events().is_some() {}
         while let Some(event) = self.connection.poll() {
@@ -333,6 +339,9 @@ impl Subflow {
                 let end = transmit.size.min(start + segment_size);
                 let next_byte = std::mem::replace(&mut buffer[end], self.generation);
                 emit(&buffer[start..=end]);
+                if let Some(repeater) = &mut self.initial_repeater {
+                    repeater.record_packet(&buffer[start..=end]);
+                }
                 buffer[end] = next_byte;
             }
         }
@@ -343,6 +352,10 @@ impl Subflow {
             .poll_timeout()
             .map_or(Timestamp::MAX, |at| credentials.to_timestamp(at))
             .min(self.ack_repair_at);
+        if let Some(repeater) = &mut self.initial_repeater {
+            repeater.poll_packet(now).into_iter().for_each(emit);
+            self.timeout = self.timeout.min(repeater.poll_timeout());
+        }
     }
 
     fn open_stream(&mut self) {

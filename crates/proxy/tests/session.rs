@@ -204,3 +204,12 @@ fn handshake_that_only_the_shop_completed_is_replaced_after_a_failover() {
     pair.run_for(50, |_, _| false);
     assert_eq!(pair.read_lengths[CONNECTOR], 100);
 }
+
+#[test]
+fn unanswered_handshake_is_repeated_between_the_probes_of_quic() {
+    let mut pair = Pair::new_unconnected();
+    // QUIC's probes leave after about 0.15, 0.45, 1.05 and 2.25 s.
+    pair.run_for(1300, |_, _| true);
+    pair.run_for(300, |_, _| false);
+    assert!(pair.sessions.iter().all(Session::is_connected));
+}
