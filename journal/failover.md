@@ -67,6 +67,9 @@ Every run passes all its checks. The figures are the longest stall in ms, as a r
 `connector-faults`, `rough-network`, `failover/rough-start` and `failover/datagram-age` pass too. Before the fixes below,
 `hub-faults` gave 195 to 210 ms on fiber and 1,919 to 2,605 ms for any flow.
 
+At 1aa0d26, on the same three seeds, `hub-faults` has 171 to 191 ms on fiber, 296 to 313 ms on LTE and 1,708 to 1,971 ms
+for any flow. `connector-faults` and `rough-network` pass.
+
 ## What failed
 
 **The standby was asked too rarely.** With two hub kills 2 s apart, the stall was 357 ms, because the shop had not

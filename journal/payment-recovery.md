@@ -34,6 +34,13 @@ path resumes.
 The spacing stays: six Initials in one burst cannot pass a buffer of two packets. The first probe timeout also fell from 3
 to 1.5 RTTs, since the outer layer has measured the path. Neither was measured apart from the copies.
 
+After later changes to the controller, seed 9121 failed again, as the only one of 10,000 at 1aa0d26. The Initial of a
+payment subflow was lost three times beside another session's upload, and QUIC's backoff allows no fourth try in 6 s. The
+shop now repeats an unanswered Initial every half RTT. On 60 seeds of that reduced scenario, 3 runs fail instead of 8.
+
+**Open.** In the one of those three that was traced, the packet with the shop's Finished was lost twice. It is not repeated
+outside QUIC. Each of these packets is also fragmented there, on a link that reorders a quarter of its packets.
+
 ## Results
 
 Failed runs of the reduced scenarios over different seeds, with the mean of the longest stall:

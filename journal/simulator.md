@@ -124,6 +124,7 @@ steady links. Faults of up to 70 s outlast the NAT and connector timeouts.
 | bbb0389 | 0 to 7,665, stopped for lack of time | 0 | 1: seed 160 |
 | 314f62a | 300 to 9,999, and 0 to 299 in the test suite | 0 | 0 |
 | 824d20c | 10,000 to 13,999 | 0 | 0 |
+| 1aa0d26 | 0 to 9,999 | 0 | 1: seed 9121 |
 
 Every miss had a link of over 370 ms RTT whose buffer holds 2 to 4 kB, which is one or two packets.
 `payment-recovery.md` has the two causes. For a while the test suite ran seeds 300 to 599 to avoid seed 160, which hid a
