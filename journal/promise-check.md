@@ -63,7 +63,7 @@ Still left to the lab and the Rust tests: wrong clocks, oversized datagrams, rev
 
 ### Runs with these checks
 
-All passed, and none was repeated. "Timing" means `NESTGATE_TEST_TIMING`, which allows nothing for a busy host.
+These passed, and none was repeated. "Timing" means `NESTGATE_TEST_TIMING`, which allows nothing for a busy host.
 
 | commit | run | longest stall | voice, ms at p99 |
 | --- | --- | --- | --- |
@@ -75,6 +75,14 @@ All passed, and none was repeated. "Timing" means `NESTGATE_TEST_TIMING`, which 
 An earlier soak, on four shared cores, could not confirm the 3 s limit, because its applications waited for up to 100 s.
 This one had eight cores and a nice value of -15. Its longest stall was a slowly read download while a hub was
 throttled. The next ones, about 2.1 s, were payments toward a shop that had just restarted.
+
+Two timing runs on 4c9273a, a release build, **failed** their time limits. During both, another lab ran with real-time
+priority on the same cores. Every check of bytes, order, age and policy passed in both.
+
+| run | failure | evidence for the cause |
+| --- | --- | --- |
+| soak of 7 minutes, seed 2, 88 faults | 107 stalls of up to 43 s; 116 violations of the refusal rule, with refusals up to 28 s late | All began within the 132 s of the other lab's runs, the first of which was `hub-share`. The applications then waited for a core for up to 16 s in 20, and otherwise for 0.6 s at most. |
+| each fault | one stall of 3.24 s | It began 9 s into a `hub-faults` run. The applications waited for a core for 2.33 s of it. |
 
 ## Mutants
 
