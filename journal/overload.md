@@ -51,6 +51,10 @@ The local case is 340 shops of `failover-storm` on one connector worker, which 2
 The flag's own gain is within the noise here. Payments had waited behind the writes of a thousand cameras. That wait also
 merges a camera's frames into one write, which is why serving every stream at once cost a third of the throughput.
 
+A review found two faults in the flag: reports can be 2 ms apart, so the cuts compounded, and they also lowered the limit of
+voice. There is now one cut in 80 ms, and voice keeps its rate. At 55% of `hub-share`, with one hub worker, builds without and with
+the flag both carried all 1.85 Gbit/s, on 0.79 to 0.85 hub cores, with 18 to 29 ms of voice delay (two alternating runs each).
+
 ## Wrong guesses
 
 - **Only the socket needs emptying.** The larger read alone made the 640 shops worse: 50% of the voice, and 97 instead of
