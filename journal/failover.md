@@ -68,7 +68,8 @@ Every run passes all its checks. The figures are the longest stall in ms, as a r
 `hub-faults` gave 195 to 210 ms on fiber and 1,919 to 2,605 ms for any flow.
 
 At 1aa0d26, on the same three seeds, `hub-faults` has 171 to 191 ms on fiber, 296 to 313 ms on LTE and 1,708 to 1,971 ms
-for any flow. `connector-faults` and `rough-network` pass.
+for any flow. `failover-storm` has 172 to 191 ms for payments and voice, and 377 to 381 ms for any flow.
+`connector-faults` and `rough-network` pass.
 
 ## What failed
 

@@ -66,7 +66,8 @@ measured by itself on a sixth of `herding-fleet` (700 shops, 2 hubs, 8 s; develo
 ## The fleet
 
 The full runs are in `docs/simulator.md`. The first one of `herding-fleet`, at 5091071 and before the changes above,
-passed in 7,722 CPU-s. Before that, only shortened copies had run, once each, with all shops and hubs:
+passed with 7.4 ms in the worst shop. It took 7,722 CPU-s, and the same file takes 4,650 now.
+Before that, only shortened copies had run, once each, with all shops and hubs:
 
 | | `herding-fleet` (bd8ce87) | `fleet` (7c21546) |
 | --- | --- | --- |
@@ -125,10 +126,15 @@ steady links. Faults of up to 70 s outlast the NAT and connector timeouts.
 | 314f62a | 300 to 9,999, and 0 to 299 in the test suite | 0 | 0 |
 | 824d20c | 10,000 to 13,999 | 0 | 0 |
 | 1aa0d26 | 0 to 9,999 | 0 | 1: seed 9121 |
+| b32a113 | 0 to 9,999 | 0 | 0; seed 4631 delivers 37% of a call, as at 4c9273a |
 
-Every miss had a link of over 370 ms RTT whose buffer holds 2 to 4 kB, which is one or two packets.
+Every missed stall limit had a link of over 370 ms RTT whose buffer holds 2 to 4 kB, which is one or two packets.
 `payment-recovery.md` has the two causes. For a while the test suite ran seeds 300 to 599 to avoid seed 160, which hid a
 real fault. It now runs 0 to 299.
+
+Seed 4631 is open. The call is on a path with 96 ms upstream and 17 ms downstream, while a session's reports may return
+on one with 55 ms downstream. The suspected cause is the age bound, which is the sum of 96 and 55 ms then, while the
+path selector halves the round trips and takes the path as fit for voice.
 
 `cargo fuzz run TARGET`, without a sanitizer and with debug assertions, found no crash at about bd8ce87:
 
