@@ -39,7 +39,7 @@ impl Session {
         self.flows.control.send.acknowledge(report.control_offset);
         self.datagrams.peer_clock.record_sample(now, report.clock);
         if report.is_overloaded {
-            self.paths.iter_mut().for_each(|path| path.controller.handle_overload());
+            self.paths.iter_mut().for_each(|path| path.controller.handle_overload(now));
         }
         let signals = self.paths.each_ref().map(|path| &path.controller.signal);
         if self.subflows.handle_receipts(now, &report, &self.routes, signals, &mut self.flows) {
