@@ -252,3 +252,53 @@ That host was quieter than in the earlier idle runs (0.5 ms late), so the gain o
 
 One fault of the controller shows in `stacked-queues`, seed 2. About 1 s after a stall, the shop at 85% load had a queue of 20 ms for 0.3 s. The likely cause
 is that the source's backlog let the estimate grow past the capacity. It is not fixed.
+
+## Runs on a noisy host
+
+These runs came before those in `docs/benchmarks.md`. The void ones were then repeated once, and `reference-shop` and
+`stacked-queues` were run on all three seeds without the soak test beside them. Seed 3 of `stacked-queues` passed here with
+2.7 ms and failed there with 6.8. Its harness was later, 0.46 against 0.18 ms; the failure was not traced further.
+
+The host was noisy during many of these runs, and the results follow the harness's lateness. A run is void when that exceeds 2 ms.
+
+| scenario | verdicts | harness's lateness, p99 (ms) | commit | other load in the guest |
+| --- | --- | --- | --- | --- |
+| `reference-shop` | pass, **fail**, pass | 0.59, 0.69, 0.18 | `1aa0d26` | a soak test and three runs |
+| `stacked-queues` | **fail**, **fail**, pass | 1.07, 0.43, 0.18 | `1aa0d26`; seed 3 `8dc0e34` | the same; seed 3 one run |
+| `reordering` | void, void, void | 4.46, 10.99, 5.62 | `8dc0e34` | one run |
+| `herding` | void, void, pass | 4.02, 3.06, 0.53 | `8dc0e34` | none known |
+| `cross-traffic` | pass, void, void | 0.19, 4.59, 11.76 | `8dc0e34` | one run |
+| `real-lte` | **fail**, **fail**, **fail** | 0.78, 0.78, 0.82 | `1aa0d26` | a soak test and three runs |
+| `real-lte`, a second set | pass, pass, pass | 0.19, 0.16, 0.16 | `4c9273a` | the other two seeds |
+
+Every invariant held in every run, and every promise (`basis = "brief"`) in every valid one. All six scenarios pass in
+the simulator, on the file's seed. The main checks and every failed one follow, with failures in bold.
+
+| scenario | check | limit | namespaces | simulated |
+| --- | --- | --- | --- | --- |
+| `reference-shop` | voice delay added, uploading shops (ms) | ≤ 5 | 4.99, **6.2**, 2.9 | 1.6 |
+|  | the same, both directions full (ms) | ≤ 10 | 6.8, 8.0, 4.6 | 2.0 |
+|  | goodput of three links (%) | ≥ 88 | 92.5, 92.4, 92.9 | 93.0 |
+|  | voice stall when fiber fails (ms) | ≤ 150 | 91.3, 102, 99.8 | 82.8 |
+|  | payment stall when fiber fails (ms) | ≤ 200 | 78.8, 73.7, 104 | 77.7 |
+| `stacked-queues` | voice delay added at 85% load (ms) | ≤ 5 | **11.7**, **9.1**, 2.7 | 1.7 |
+|  | the same, saturated (ms) | ≤ 15 | **21.1**, 8.6, 6.1 | 4.2 |
+|  | the same, worst shop, with a varying rate (ms) | ≤ 30 | 22.8, 21.1, 17.5 | 17.5 |
+| `reordering` | goodput of one flow on 20 ms and 600 ms (%) | ≥ 88 | void, void, void | 92.8 |
+|  | spurious retransmissions (%) | ≤ 0.1 | void, void, void | 0 |
+| `herding` | voice delay added, worst shop (ms) | ≤ 30 | void, void, 9.7 | 8.4 |
+|  | the same, pooled, while the upstream is degraded (ms) | ≤ 20 | void, void, 9.9 | 8.9 |
+|  | path reversals of a call | ≤ 2 | void, void, 1 | 1 |
+|  | swing of the fiber upstream (%) | ≤ 15 | void, void, 3.2 | 3.6 |
+|  | swing of the LTE carrier (%) | ≤ 20 | void, void, 5.1 | 6.5 |
+| `cross-traffic` | slowest shop beside Cubic (kbit/s) | ≥ 4,500 | 6,153, void, void | 6,336 |
+| `real-lte` | voice delay added (ms) | ≤ 30 | 26.1, 26.6, 26.3 | 24.1 |
+|  | load of the recorded link (%) | ≥ 65 | 68.4, 69, 69.1 | 68.8 |
+|  | its goodput (%) | ≥ 59 | 63.4, 64.0, 64.1 | 63.8 |
+|  | voice delay added with fiber beside it (ms) | ≤ 5 | **7.4**, **7.5**, **7.4** | 1.7 |
+| `real-lte`, second set | voice delay added (ms) | ≤ 30 | 26.1, 26.1, 25.9 | |
+|  | load of the recorded link (%) | ≥ 65 | 68.9, 69.6, 68.4 | |
+|  | voice delay added with fiber beside it (ms) | ≤ 5 | 3.1, 2.8, 2.7 | |
+
+In the failed `real-lte` runs, the call's downward direction, which carries nothing else, had a p99 of 3.2 to 3.5 ms above its
+least delay. The 5 ms targets therefore need a quiet host.

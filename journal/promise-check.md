@@ -84,6 +84,9 @@ priority on the same cores. Every check of bytes, order, age and policy passed i
 | soak of 7 minutes, seed 2, 88 faults | 107 stalls of up to 43 s; 116 violations of the refusal rule, with refusals up to 28 s late | All began within the 132 s of the other lab's runs, the first of which was `hub-share`. The applications then waited for a core for up to 16 s in 20, and otherwise for 0.6 s at most. |
 | each fault | one stall of 3.24 s | It began 9 s into a `hub-faults` run. The applications waited for a core for 2.33 s of it. |
 
+The check was then repeated once on the final code, 2e76794, on an idle machine and in timing mode. All 16 tests passed.
+The soak was not repeated.
+
 ## Mutants
 
 Each mutant is one edit. The simulator ran the scenario, and real processes ran the independent test.
