@@ -6,8 +6,6 @@
 //! layer's budget plus `ALPHA / total_rate`. That last term couples the paths: a shop keeps `ALPHA`
 //! bytes queued in all, however many of its paths cross a bottleneck.
 
-use std::time::Duration;
-
 use nestgate_wire::{PathSignal, Timestamp};
 
 use crate::caution::Caution;
@@ -15,6 +13,7 @@ use crate::cruise::{self, Cruise};
 use crate::drain::Drain;
 use crate::foreign_queue::{ForeignQueue, Observation};
 use crate::loss::LossClassifier;
+use crate::overload::Overload;
 use crate::pacer::Allowance;
 
 /// The bytes that a shop keeps queued above the budget: one packet.
@@ -70,12 +69,6 @@ const CAUTIOUS_RISE_CUT: f64 = 0.8;
 /// Caution disregards this much of a report's peak delay, which the hosts' scheduling can cause.
 const PEAK_NOISE: f64 = 0.002;
 
-/// Reports of an overload multiply the estimate by this (RFC 9438's beta), once per interval.
-const OVERLOAD_FACTOR: f64 = 0.7;
-const OVERLOAD_INTERVAL: Duration = Duration::from_millis(80);
-/// Voice and payments bypass the receiver's backlog, so they keep their rate for this long after a cut.
-const OVERLOAD_HOLD: Duration = Duration::from_secs(2);
-
 /// The window covers the loop delay, the target and this much scheduling delay.
 const WINDOW_SLACK: f64 = 0.008;
 
@@ -99,10 +92,9 @@ pub(crate) struct PathController {
     foreign: ForeignQueue,
     loss: LossClassifier,
     drain: Drain,
+    overload: Overload,
     /// Until one loop delay after this, samples show a reduced rate and not the capacity.
     disturbed_until: Timestamp,
-    /// The time of the latest cut for an overload, and the estimate before the first.
-    overload: Option<(Timestamp, f64)>,
 }
 
 impl Default for PathController {
@@ -122,8 +114,8 @@ impl Default for PathController {
             foreign: ForeignQueue::default(),
             loss: LossClassifier::default(),
             drain: Drain::default(),
+            overload: Overload::default(),
             disturbed_until: Timestamp::ZERO,
-            overload: None,
         }
     }
 }
@@ -194,11 +186,8 @@ impl PathController {
     /// Takes the receiver's report that its backlog exceeds what signals show. The delay then
     /// does not respond to the rate, and would pass for a foreign queue.
     pub(crate) fn handle_overload(&mut self, now: Timestamp) {
-        if self.overload.is_some_and(|(cut_at, _)| now - cut_at < OVERLOAD_INTERVAL) {
-            return;
-        }
-        self.overload = Some((now, self.get_priority_estimate(now)));
-        self.estimate = (self.estimate * OVERLOAD_FACTOR).max(MIN_RATE);
+        let Some(estimate) = self.overload.cut_estimate(now, self.estimate) else { return };
+        self.estimate = estimate.max(MIN_RATE);
         (self.foreign, self.is_starting, self.empty_loops) = (ForeignQueue::default(), false, 0.0);
     }
 
@@ -221,19 +210,15 @@ impl PathController {
         let window = (self.estimate * (window_time - queue + self.target)).max(floor * window_time);
         // Above this queue delay, voice and payments themselves overload the path.
         let priority_gain = if queue < self.target + 0.040 { 1.25 } else { 1.0 + correction };
+        let priority_estimate = self.overload.get_priority_estimate(now, self.estimate);
         Allowance {
             rate: rate.max(floor).max(MIN_RATE),
-            priority_rate: (self.get_priority_estimate(now) * priority_gain).max(MIN_PRIORITY_RATE),
+            priority_rate: (priority_estimate * priority_gain).max(MIN_PRIORITY_RATE),
             window: window + 2.0 * ALPHA,
             pause: (self.drain.pause.start, self.drain.pause.end),
             is_shallow: self.loss.get_budget_factor() < 1.0,
             burst_time: self.get_budget().min(0.008) / 2.0,
         }
-    }
-
-    fn get_priority_estimate(&self, now: Timestamp) -> f64 {
-        let recent = self.overload.filter(|&(cut_at, _)| now - cut_at < OVERLOAD_HOLD);
-        recent.map_or(self.estimate, |(_, estimate)| estimate.max(self.estimate))
     }
 
     /// A shallow buffer drops packets before the queue reaches a loose budget, so congestion loss
@@ -435,13 +420,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn overload_cuts_once_per_interval_and_spares_priority_traffic() {
-        let (mut controller, start) = (PathController::default(), Timestamp::ZERO);
-        let priority_rate = controller.get_allowance(start).priority_rate;
-        (0..100)
-            .for_each(|millis| controller.handle_overload(start + Duration::from_millis(millis)));
-        assert_eq!(controller.get_estimate(), INITIAL_RATE * OVERLOAD_FACTOR * OVERLOAD_FACTOR);
-        assert_eq!(controller.get_allowance(start + OVERLOAD_HOLD).priority_rate, priority_rate);
-        assert!(controller.get_allowance(start + 2 * OVERLOAD_HOLD).priority_rate < priority_rate);
+    fn overload_lowers_the_rate_of_elastic_traffic_only() {
+        let (mut controller, now) = (PathController::default(), Timestamp::ZERO);
+        let before = controller.get_allowance(now);
+        controller.handle_overload(now);
+        let after = controller.get_allowance(now);
+        assert!(after.rate < before.rate);
+        assert_eq!(after.priority_rate, before.priority_rate);
     }
 }

@@ -16,6 +16,7 @@ mod foreign_queue;
 mod initial_repeater;
 mod loss;
 mod message;
+mod overload;
 mod pacer;
 mod reassembler;
 mod repeater;
