@@ -42,6 +42,7 @@ configuration. Nothing read the key, and it is gone.
 | Each policy push pointed a shop's new flows at its first-ranked connector for one round trip, also if that one was down. | A new policy keeps the current connector. |
 | The design's opt-in payment route for a store outage did not exist. | [`[fallback]`](store.md#a-shop-that-starts-while-the-store-is-down) |
 | An `AF_XDP` return route never expired, so a peer whose packets moved to another interface was answered through its old router. | It lasts 2 s. |
+| `AF_XDP` learned a return route before it authenticated the packet, so one forged packet changed the router or the source address of the answers. Shops behind one NAT also shared a route. | Only an authentic, new data packet sets the route of its address and port. Handshake responses take the UDP socket. |
 | `doctor`, `drain` and the lab's commands panicked when their output was piped into `head`. | They use `print_line`. |
 | Under `lab run`, the first of two overlapping pauses or kills to end also ended the other. A pause of 3 s stalled a call for 1 s. The simulator had its own, correct bookkeeping. | Both runners use `ActiveFaults`. |
 | A panic of a simulated hub left the other threads waiting for it, so a test hung. | The window ends. |
@@ -58,8 +59,6 @@ configuration. Nothing read the key, and it is gone.
 
 ## Left as it is
 
-- `AF_XDP` learns a return route before the packet is authenticated. A forged packet can change the router or the source
-  address of the answers until the peer's next packet. The option is off by default.
 - A receiver's overload flag cuts the estimate once per report, and on a fast flow reports can be 2 ms apart. The cut
   also lowers the limit of voice, to no less than four calls. Neither effect was measured.
 - `uncoupled` is a ninth crate, and a hidden option of the same binary, so that the control runs on the same runtime.

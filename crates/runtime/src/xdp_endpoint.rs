@@ -1,9 +1,9 @@
 //! A hub's optional `AF_XDP` path, which works beside its UDP socket (`journal/af-xdp.md`).
 //!
 //! It takes the IPv4 packets that arrive singly, and sends those that leave singly. It bypasses the
-//! routing table: a packet leaves the way that its destination's latest packet came.
+//! routing table: a packet leaves the way that its destination's latest authentic packet came.
 
-use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
+use std::net::{SocketAddr, SocketAddrV4};
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,7 +27,8 @@ const RECEIVE_BATCH_SIZE: u32 = 32;
 const RECEIVE_BUDGET: u32 = 256;
 /// Above this many packets, one GSO send through the UDP socket is cheaper.
 const MAX_SEND_PACKETS: usize = 2;
-/// The table of return routes is emptied at this size. The UDP socket serves unknown destinations.
+/// The table of return routes is emptied at this size. The UDP socket serves unknown destinations,
+/// and so sends the responses to handshakes.
 const MAX_ROUTE_COUNT: usize = 1 << 16;
 /// A return route ends this long after its latest packet, because the peer's packets may now arrive
 /// on another interface. A shop queries its hubs every second.
@@ -43,9 +44,9 @@ pub(crate) struct XdpEndpoint {
     _program: Arc<OwnedFd>,
 }
 
-/// The return route of each peer, and when it expires.
+/// The return route of each peer, and when it expires. Peers behind one NAT differ only in their port.
 #[derive(Default)]
-struct RouteTable(FxHashMap<Ipv4Addr, (ReturnRoute, Timestamp)>);
+struct RouteTable(FxHashMap<SocketAddrV4, (ReturnRoute, Timestamp)>);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct ReturnRoute {
@@ -89,8 +90,9 @@ impl XdpEndpoint {
             let now = get_time();
             let count = self.socket.receive_frames(RECEIVE_BATCH_SIZE, |frame| {
                 let Some((remote, route, payload)) = parse_frame(frame) else { return };
-                self.routes.insert(now, *remote.ip(), route);
-                gateway.handle_packet(now, 0, remote.into(), payload);
+                if gateway.handle_and_verify_packet(now, remote.into(), payload) {
+                    self.routes.insert(now, remote, route);
+                }
             });
             self.is_readable = count == RECEIVE_BATCH_SIZE;
             if !self.is_readable {
@@ -103,8 +105,7 @@ impl XdpEndpoint {
     pub(crate) fn queue_message(&mut self, now: Timestamp, message: Message<'_>) -> bool {
         let SocketAddr::V4(destination) = message.destination else { return false };
         let mut packets = message.payload.chunks(message.segment_size);
-        let route =
-            self.routes.get(now, *destination.ip()).filter(|_| packets.len() <= MAX_SEND_PACKETS);
+        let route = self.routes.get(now, destination).filter(|_| packets.len() <= MAX_SEND_PACKETS);
         // If frames run out within a batch, the receiver's replay check drops the repeated packets.
         route.is_some_and(|route| {
             packets.all(|payload| {
@@ -120,14 +121,14 @@ impl XdpEndpoint {
 }
 
 impl RouteTable {
-    fn insert(&mut self, now: Timestamp, peer: Ipv4Addr, route: ReturnRoute) {
+    fn insert(&mut self, now: Timestamp, peer: SocketAddrV4, route: ReturnRoute) {
         if self.0.len() == MAX_ROUTE_COUNT {
             self.0.clear();
         }
         self.0.insert(peer, (route, now + ROUTE_LIFETIME));
     }
 
-    fn get(&self, now: Timestamp, peer: Ipv4Addr) -> Option<&ReturnRoute> {
+    fn get(&self, now: Timestamp, peer: SocketAddrV4) -> Option<&ReturnRoute> {
         self.0.get(&peer).filter(|(_, expires_at)| now < *expires_at).map(|(route, _)| route)
     }
 }
@@ -197,7 +198,7 @@ mod tests {
 
     #[test]
     fn route_expires_without_packets() {
-        let (mut routes, peer) = (RouteTable::default(), Ipv4Addr::new(10, 0, 0, 2));
+        let (mut routes, peer) = (RouteTable::default(), "10.0.0.2:7".parse().unwrap());
         routes.insert(Timestamp::ZERO, peer, ROUTE);
         assert_eq!(routes.get(Timestamp::ZERO + ROUTE_LIFETIME / 2, peer), Some(&ROUTE));
         assert_eq!(routes.get(Timestamp::ZERO + ROUTE_LIFETIME, peer), None);
