@@ -17,12 +17,13 @@ from lab_runner import (
 )
 from matplotlib.figure import Figure
 
-STACKS = ["coupled", "uncoupled", "wireguard", "wireguard-shaped", "mptcp"]
-MARKERS = "o", "X", "s", "D", "^"
+STACKS = ["coupled", "uncoupled", "wireguard", "wireguard-shaped", "mptcp", "mptcp-shaped"]
+MARKERS = "o", "X", "s", "D", "^", "v"
 DELAY_METRIC = "voice_added_rtt_p99_ms"
 GOODPUT_METRIC = "goodput_pct"
 DELAY_PROMISE_MS = 30
 MAX_ATTEMPTS = 3
+CONGESTION_CONTROL_PATH = Path("/proc/sys/net/ipv4/tcp_congestion_control")
 
 
 @dataclass
@@ -35,16 +36,21 @@ class Row:
     values: dict[str, list[float]]
 
 
-def run_stack(arguments: argparse.Namespace, stack: str, directory: Path) -> Report | None:
-    """A void run, in which the harness was late, is repeated up to `MAX_ATTEMPTS` times."""
+def run_stack(arguments: argparse.Namespace, stack: str, directory: Path) -> list[Report]:
+    """Returns the report of each attempt. Only a void run, with a late harness, is repeated."""
+    reports = []
     for attempt in range(MAX_ATTEMPTS):
         run_scenario(
             arguments, arguments.scenario, ["--stack", stack], directory / f"attempt-{attempt}"
         )
-        report = read_report(directory / f"attempt-{attempt}")
-        if report["exit_status"] != VOID_STATUS:
-            return report
-    return None
+        reports.append(read_report(directory / f"attempt-{attempt}"))
+        if is_valid(reports[-1]):
+            break
+    return reports
+
+
+def is_valid(report: Report) -> bool:
+    return bool(report["exit_status"] != VOID_STATUS)
 
 
 def add_report(rows: dict[str, Row], report: Report) -> None:
@@ -62,11 +68,13 @@ def format_cell(values: list[float]) -> str:
     return median if low == high else f"{median} ({low} to {high})"
 
 
-def format_rows(rows: list[Row], stacks: list[str]) -> str:
+def format_rows(rows: list[Row], reports: dict[str, list[Report]]) -> str:
+    stacks = list(reports)
     cells = [
         [row.title, *(format_cell(row.values.get(stack, [])) for stack in stacks)] for row in rows
     ]
-    return format_table(["", *stacks], cells)
+    run_counts = [f"{sum(map(is_valid, runs))} of {len(runs)}" for runs in reports.values()]
+    return format_table(["", *stacks], [*cells, ["Valid runs", *run_counts]])
 
 
 def save_plot(rows: list[Row], path: Path) -> None:
@@ -89,7 +97,7 @@ def save_plot(rows: list[Row], path: Path) -> None:
         panel.yaxis.set_major_formatter("{x:g}")
         panel.grid(alpha=0.3)
     panels[0].set_ylabel("voice delay added, p99 (ms)")
-    figure.legend(*panels[0].get_legend_handles_labels(), loc="outside lower center", ncols=6)
+    figure.legend(*panels[0].get_legend_handles_labels(), loc="outside lower center", ncols=7)
     figure.savefig(path, dpi=100)
 
 
@@ -100,14 +108,18 @@ def main() -> None:
     parser.add_argument("--rounds", type=int, default=3, help="runs per stack, taken in turn")
     arguments = parser.parse_args()
     rows: dict[str, Row] = {}
+    reports: dict[str, list[Report]] = {stack: [] for stack in arguments.stacks}
     for round_index in range(arguments.rounds):
         for stack in arguments.stacks:
             directory = arguments.output_directory / f"{stack}-{round_index}"
-            if report := run_stack(arguments, stack, directory):
-                add_report(rows, report)
+            reports[stack] += run_stack(arguments, stack, directory)
+            if is_valid(reports[stack][-1]):
+                add_report(rows, reports[stack][-1])
     if not rows:
         raise SystemExit("no run was valid")
-    table = format_rows(list(rows.values()), arguments.stacks)
+    table = format_rows(list(rows.values()), reports)
+    # The peers' TCP uses the host's default, which a network namespace inherits.
+    table += f"\nTCP congestion control: {CONGESTION_CONTROL_PATH.read_text()}"
     print(table, end="")
     (arguments.output_directory / "comparison.md").write_text(table)
     save_plot(list(rows.values()), arguments.output_directory / "comparison.png")

@@ -60,10 +60,39 @@ install_python_environment() {
     cp requirements.txt .venv/
 }
 
+# Installs the tunnels that `lab run --stack` starts in target/peers/bin, and adds that to PATH.
+install_peers() {
+    install_packages wireguard-tools
+    export PATH="$PWD/target/peers/bin:$PATH"
+    command -v gotatun >/dev/null || cargo install --locked --root target/peers gotatun-cli@0.10.2
+    command -v ssserver >/dev/null || cargo install --locked --root target/peers shadowsocks-rust@1.25.0 \
+        --bin sslocal --bin ssserver --no-default-features \
+        --features aead-cipher-2022,local,local-redir,logging,multi-threaded,server
+    [[ -x target/peers/bin/wireguard-go ]] || install_unstable_wireguard_go
+}
+
+# Debian 12's wireguard-go has no segmentation offloads, so this unpacks the one of Debian unstable.
+# apt uses a temporary directory, and the system's sources do not change.
+install_unstable_wireguard_go() {
+    local directory
+    directory=$(mktemp --directory)
+    chmod a+rx "$directory"
+    mkdir --parents "$directory/lists/partial" target/peers/bin
+    echo "deb [signed-by=/usr/share/keyrings/debian-archive-keyring.gpg]" \
+        "http://deb.debian.org/debian unstable main" >"$directory/sources.list"
+    local apt=(apt-get --quiet -o "Dir::Etc::SourceList=$directory/sources.list"
+        -o Dir::Etc::SourceParts=- -o "Dir::State::Lists=$directory/lists"
+        -o Dir::State::Status=/dev/null -o "Dir::Cache=$directory")
+    (cd "$directory" && "${apt[@]}" update && "${apt[@]}" download wireguard-go)
+    dpkg-deb --extract "$directory"/wireguard-go_*.deb "$directory/root"
+    cp "$directory/root/usr/bin/wireguard-go" target/peers/bin/
+    rm --recursive "$directory"
+}
+
 install_test_dependencies() {
     install_build_dependencies
     install_packages bind9-dnsutils dnsmasq-base etcd-client etcd-server ethtool faketime ffmpeg \
-        iperf3 iputils-ping openssl prometheus rsync sip-tester tcpdump
+        iperf3 iputils-ping openssl prometheus rsync sip-tester tcpdump wireguard-go wireguard-tools
     install_python_environment
     cargo nextest --version >/dev/null 2>&1 || cargo install --locked cargo-nextest@0.9.143
 }

@@ -29,6 +29,8 @@ pub enum Peer {
     WireGuardGo,
     /// shadowsocks-rust on kernel MPTCP, with a subflow per uplink. UDP uses the first uplink.
     Mptcp,
+    /// The same behind an HTB shaper on each uplink, upward only, that gives priority to UDP.
+    ShapedMptcp,
 }
 
 impl Peer {
@@ -44,7 +46,7 @@ impl Peer {
             (_, Self::WireGuard | Self::ShapedWireGuard | Self::WireGuardGo) => {
                 include_str!("peer/wireguard.sh")
             }
-            (_, Self::Mptcp) => include_str!("peer/mptcp.sh"),
+            (_, Self::Mptcp | Self::ShapedMptcp) => include_str!("peer/mptcp.sh"),
         };
         let hub = gateway.index % plan.hub_count;
         let format_ports = |class| {
@@ -61,7 +63,7 @@ impl Peer {
                 topology::get_connector_address(hub % plan.connector_count).to_string(),
             ),
             ("APPLICATION_PREFIX", APPLICATION_PREFIX.to_string()),
-            ("IS_SHAPED", (self == Self::ShapedWireGuard).to_string()),
+            ("IS_SHAPED", matches!(self, Self::ShapedWireGuard | Self::ShapedMptcp).to_string()),
             ("IS_WIREGUARD_GO", (self == Self::WireGuardGo).to_string()),
             ("PRIORITY_PORTS", [Class::Payment, Class::Voice].map(format_ports).join(",")),
             ("VIDEO_PORTS", format_ports(Class::Video)),

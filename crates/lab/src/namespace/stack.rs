@@ -39,13 +39,14 @@ pub enum Stack {
 }
 
 impl Stack {
-    const NAMES: [(Self, &str); 7] = [
+    const NAMES: [(Self, &str); 8] = [
         (Self::Coupled, "coupled"),
         (Self::Uncoupled, "uncoupled"),
         (Self::Peer(Peer::WireGuard), "wireguard"),
         (Self::Peer(Peer::ShapedWireGuard), "wireguard-shaped"),
         (Self::Peer(Peer::WireGuardGo), "wireguard-go"),
         (Self::Peer(Peer::Mptcp), "mptcp"),
+        (Self::Peer(Peer::ShapedMptcp), "mptcp-shaped"),
         (Self::None, "none"),
     ];
 

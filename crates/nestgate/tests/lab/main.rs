@@ -3,4 +3,5 @@
 mod calibration;
 mod fixture;
 mod machines;
+mod peers;
 mod pinned;
