@@ -28,20 +28,17 @@ def run_scenario(
     arguments: argparse.Namespace, scenario: Path, options: list[str], directory: Path
 ) -> None:
     """Writes the report and `output.txt` to `directory`, and prints the verdict."""
+    run_lab([arguments.binary, "lab", arguments.runner, scenario, *options], directory)
+    print(f"{directory}: {read_report(directory)['verdict']}", file=sys.stderr)
+
+
+def run_lab(command: list[str | Path], directory: Path) -> None:
+    """Runs `command` with `directory` as its `--report-dir`."""
     directory.mkdir(parents=True, exist_ok=True)
     (directory / "report.json").unlink(missing_ok=True)
-    command = [
-        arguments.binary,
-        "lab",
-        arguments.runner,
-        scenario,
-        "--report-dir",
-        directory,
-        *options,
-    ]
     with (directory / "output.txt").open("w") as output:
+        command = [*command, "--report-dir", directory]
         subprocess.run(command, stdout=output, stderr=subprocess.STDOUT, check=False)
-    print(f"{directory}: {read_report(directory)['verdict']}", file=sys.stderr)
 
 
 def read_report(directory: Path) -> Report:
@@ -51,6 +48,11 @@ def read_report(directory: Path) -> Report:
         return report
     last_line = (directory / "output.txt").read_text().strip().rpartition("\n")[2]
     return {"exit_status": VOID_STATUS, "verdict": last_line, "checks": []}
+
+
+def get_outcome(report: Report) -> str:
+    status: int = report["exit_status"]
+    return ("pass", "FAIL", "void")[min(status, VOID_STATUS)]
 
 
 def get_check_value(check: Report) -> float:

@@ -15,6 +15,7 @@ from lab_runner import (
     format_table,
     format_value,
     get_check_value,
+    get_outcome,
     read_report,
     run_scenario,
 )
@@ -23,7 +24,6 @@ DELAY_SCENARIOS = ["reference-shop", "stacked-queues", "reordering", "herding", 
 # These run with `--store etcd`.
 FAULT_SCENARIOS = ["hub-faults", "connector-faults", "rough-network", "failover-storm"]
 FILTER_KEYS = "groups", "classes", "link_kind", "direction", "upstream", "version"
-OUTCOMES = "pass", "FAIL", "void"
 
 
 def run_seeds(arguments: argparse.Namespace, scenario: Path) -> dict[int, Report]:
@@ -76,7 +76,7 @@ def main() -> None:
         reports = run_seeds(arguments, scenario)
         print(format_scenario(scenario.stem, reports))
         statuses = [min(report["exit_status"], VOID_STATUS) for report in reports.values()]
-        summary_rows.append([scenario.stem, *(OUTCOMES[status] for status in statuses)])
+        summary_rows.append([scenario.stem, *map(get_outcome, reports.values())])
         exit_status = max(exit_status, *statuses)
     print(format_table(["scenario", *(f"seed {seed}" for seed in arguments.seeds)], summary_rows))
     sys.exit(exit_status)
