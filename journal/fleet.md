@@ -58,7 +58,8 @@ Wrong guesses:
   stalled for 49 s. A three-shop scenario reproduced it in the simulator, with a stall of 6 s.
   Repeated on the final build, the same faults gave a longest stall of 0.93 s.
 - etcd logged a warning for every request, because the certificates had a common name, and a restart of all
-  members waited 3 s for nothing. Both are fixed: recovery from the loss of all hubs fell from 4.7 s to under 1 s.
+  members waited 3 s for nothing. Both are fixed: recovery from the loss of all hubs fell from 4.7 s to under 1 s. The
+  warning's cause turned out to be another one: see [design-review.md](design-review.md#running-the-manual).
 
 ## A second attempt at a valid run
 

@@ -46,6 +46,8 @@ fn etcd_numbers_concurrent_pushes_and_serves_workers() {
     check_concurrent_pushes(&fixture);
     check_client(&fixture);
     check_concurrent_inventory_updates(&fixture);
+    let log = fixture.read_file("processes.log");
+    assert!(!log.contains("gRPC-gateway proxy request"), "etcd warns about each request");
 }
 
 #[test]

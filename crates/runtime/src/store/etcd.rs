@@ -61,6 +61,8 @@ impl EtcdBackend {
         let agent = Agent::config_builder()
             .tls_config(tls.build())
             .proxy(None)
+            // etcd 3.4 logs a warning for each JSON request that has an `Accept` header.
+            .accept("")
             .max_redirects(0)
             .http_status_as_error(false)
             .timeout_resolve(Some(RESPONSE_TIMEOUT))

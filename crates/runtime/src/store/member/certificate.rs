@@ -54,7 +54,7 @@ impl Authority {
 fn derive_subject(seed: [u8; 32], name: &str) -> anyhow::Result<(CertificateParams, KeyPair)> {
     let key = SecretKey::from_seed(hash_with_label(&seed, name.as_bytes())).derive_signing_key();
     let mut parameters = CertificateParams::default();
-    // etcd logs a warning for each JSON request if its own certificate has a common name.
+    // etcd would take a common name as the client's user name.
     parameters.distinguished_name.remove(DnType::CommonName);
     parameters.distinguished_name.push(DnType::OrganizationalUnitName, name);
     Ok((parameters, KeyPair::try_from(key.to_pkcs8v1()?.as_ref())?))
