@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use nestgate_node::{Connector, Hub, Shop};
 use nestgate_runtime::config::{ConfigFile, ConnectorConfig, HubConfig, ShopConfig};
 use nestgate_runtime::gateway::{run_connector, run_hub, run_shop};
-use nestgate_runtime::intercept::{install_guard, remove_all_rules};
+use nestgate_runtime::intercept::{install_guard, remove_leftover_rules};
 use nestgate_uncoupled::EdgeGateway;
 
 #[derive(clap::Subcommand)]
@@ -64,7 +64,7 @@ pub(crate) fn run_command(command: Command) -> anyhow::Result<ExitCode> {
             run_connector(&ConnectorConfig::load(&arguments.config)?, Connector::new)
         }
         Command::Guard { config } => install_guard(&config),
-        Command::Cleanup => remove_all_rules(),
+        Command::Cleanup => remove_leftover_rules(),
     }?;
     Ok(ExitCode::SUCCESS)
 }

@@ -16,6 +16,7 @@ use ipnet::IpNet;
 use nestgate_node::select_worker;
 use nestgate_policy::{Policy, Roster};
 use nestgate_wire::Role;
+use nix::net::if_::if_nametoindex;
 use tracing::{debug, info, warn};
 
 use self::ruleset::{DELETE_TABLE, build_guard_table, build_table};
@@ -247,8 +248,15 @@ pub fn install_guard(config_path: &Path) -> anyhow::Result<()> {
     run_tool("nft", &["-f", "-"], &build_guard_table(&prefixes)).map(drop)
 }
 
-/// Removes everything that a shop or a connector has installed in this network namespace.
-pub fn remove_all_rules() -> anyhow::Result<()> {
+/// Removes what a stopped shop or connector has left in this network namespace. It fails while a
+/// gateway's TUN device exists, because a running gateway would not restore its routing rules.
+pub fn remove_leftover_rules() -> anyhow::Result<()> {
+    let device = format!("{TUN_NAME_PREFIX}0");
+    ensure!(if_nametoindex(&*device).is_err(), "a gateway is running on {device}; stop it first");
+    remove_all_rules()
+}
+
+fn remove_all_rules() -> anyhow::Result<()> {
     run_tool("nft", &["-f", "-"], DELETE_TABLE)?;
     remove_routing_rules();
     Ok(())

@@ -67,6 +67,7 @@ fn tunnel_traffic_never_leaves_in_clear_and_rules_are_repaired() {
     cluster.start_gateway("shop");
     cluster.wait_until_routed();
     cluster.shop.run_script(&guard);
+    assert_eq!(cluster.shop.run_program(NESTGATE, &["cleanup"]).status.code(), Some(2));
     let (client, server) = cluster.open_stream();
     exchange_bytes(&client, &server, 1000);
     cluster.send_signal("shop", Signal::SIGINT);

@@ -37,7 +37,7 @@ impl EtcdMember {
     pub fn prepare_start(&self, is_new_cluster: bool) -> anyhow::Result<Command> {
         let address = self.addresses[self.index];
         ensure!(!probe_address(address).is_listening(), "{address} is in use: the member runs");
-        let is_first_start = is_new_cluster && !self.has_data();
+        let is_first_start = !self.has_data()? && is_new_cluster;
         let joined_cluster = if is_first_start { None } else { self.wait_for_cluster()? };
         self.record_identity()?;
         Ok(match joined_cluster {
@@ -109,14 +109,16 @@ impl EtcdMember {
         }
     }
 
-    fn has_data(&self) -> bool {
-        self.get_etcd_directory().join("member/wal").exists()
+    /// Fails if this user cannot read the data, as after a restore by another user.
+    fn has_data(&self) -> anyhow::Result<bool> {
+        let path = self.get_etcd_directory().join("member/wal");
+        path.try_exists().with_context(|| format!("cannot read {}", path.display()))
     }
 
     /// Fails if the data is absent, or is a copy.
     fn check_data(&self) -> anyhow::Result<()> {
         let (directory, path) = (self.get_data_directory(), self.get_identity_path());
-        ensure!(self.has_data(), "{} has no data", directory.display());
+        ensure!(self.has_data()?, "{} has no data", directory.display());
         let identity = fs::metadata(&path).map(|metadata| get_file_identity(&metadata).to_vec());
         let is_original = identity.is_ok_and(|it| fs::read(&path).is_ok_and(|bytes| bytes == it));
         ensure!(is_original, "{} is a copy, and may be out of date", directory.display());
