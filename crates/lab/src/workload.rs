@@ -65,11 +65,13 @@ pub trait Sockets {
 
     /// Sends a datagram; `destination` is `None` on a connected socket. An error means that this
     /// datagram was refused. An error that belongs to an earlier one must not be returned here.
+    /// [`io::ErrorKind::TimedOut`] means that nothing was sent, because `deadline` had passed.
     fn send_datagram(
         &mut self,
         socket: SocketId,
         destination: Option<SocketAddr>,
         payload: &[u8],
+        deadline: Timestamp,
     ) -> io::Result<()>;
 }
 

@@ -25,8 +25,13 @@ static PHASE_NANOS: LazyLock<i64> = LazyLock::new(|| {
 });
 
 /// Reads the gateway's clock. It runs with `CLOCK_BOOTTIME`, which also counts a suspend.
-pub(crate) fn get_time() -> Timestamp {
+pub fn get_time() -> Timestamp {
     Timestamp::from_nanos((*PHASE_NANOS + read_clock(ClockId::CLOCK_BOOTTIME)) as u64)
+}
+
+/// Converts a time of [`get_time`] to `CLOCK_BOOTTIME`.
+pub(crate) fn to_boot_time(time: Timestamp) -> Duration {
+    Duration::from_nanos(time.as_nanos() - *PHASE_NANOS as u64)
 }
 
 pub(crate) fn read_clock(clock: ClockId) -> i64 {
@@ -60,8 +65,7 @@ impl Timer {
     ) -> io::Result<()> {
         let is_pending = keeps_earlier && now < self.armed_for && self.armed_for < deadline;
         if !is_pending && self.armed_for != deadline {
-            let boot_time = Duration::from_nanos(deadline.as_nanos() - *PHASE_NANOS as u64);
-            let expiration = Expiration::OneShot(boot_time.into());
+            let expiration = Expiration::OneShot(to_boot_time(deadline).into());
             self.descriptor.set(expiration, TimerSetTimeFlags::TFD_TIMER_ABSTIME)?;
             self.armed_for = deadline;
         }

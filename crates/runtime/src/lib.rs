@@ -19,3 +19,6 @@ mod tunnel_socket;
 pub mod usage;
 mod worker;
 mod xdp_endpoint;
+
+pub use self::clock::get_time;
+pub use self::socket::{Datagram, send_before};

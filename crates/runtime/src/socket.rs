@@ -1,6 +1,7 @@
 //! Linux socket calls that `socket2` and `nix` do not cover. All `unsafe` code is in this module.
 
 mod batch;
+mod deadline;
 mod xdp;
 mod xdp_program;
 
@@ -18,6 +19,8 @@ use socket2::{Domain, Protocol, Socket, Type};
 pub(crate) use self::batch::{
     Message, ReceiveBatch, Received, SEND_BATCH_SIZE, receive_error, send_messages,
 };
+pub(crate) use self::deadline::create_deadline_timer;
+pub use self::deadline::{Datagram, send_before};
 pub(crate) use self::xdp::XdpSocket;
 pub(crate) use self::xdp_program::attach_xdp_program;
 

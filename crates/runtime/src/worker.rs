@@ -12,7 +12,7 @@ use nestgate_wire::{Role, Timestamp};
 
 use crate::clock::{Timer, get_time};
 use crate::cycle::Cycle;
-use crate::socket::ReceiveBatch;
+use crate::socket::{ReceiveBatch, create_deadline_timer};
 use crate::store::StoreHandle;
 use crate::tunnel_socket::{Binding, TunnelSockets};
 use crate::xdp_endpoint::XdpEndpoint;
@@ -188,6 +188,7 @@ impl EventLoop {
         store: &StoreHandle,
         mut notify: impl FnMut(Notice),
     ) -> io::Result<()> {
+        create_deadline_timer()?;
         let mut events = Events::with_capacity(EVENT_CAPACITY);
         let mut next_tick = Timestamp::ZERO;
         loop {
@@ -256,7 +257,7 @@ impl EventLoop {
             self.timer.arm(now, deadline, self.cycle.is_loaded())?;
         }
         let mut timeout = is_busy.then_some(Duration::ZERO);
-        // After SIGCONT, epoll reports EINTR. Poll again, so that a clock step is not missed.
+        // After a signal, epoll reports EINTR. Poll again, so that a clock step is not missed.
         while let Err(error) = self.poll.poll(events, timeout) {
             if error.kind() != io::ErrorKind::Interrupted {
                 return Err(error);

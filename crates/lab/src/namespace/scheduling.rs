@@ -242,8 +242,8 @@ impl Tick {
         let now = read_monotonic_time_ns() as u64;
         let deadline = Duration::from_nanos((now - phase + 1).next_multiple_of(period) + phase);
         let flags = ClockNanosleepFlags::TIMER_ABSTIME;
-        // An interruption is a spurious wake-up.
-        _ = clock_nanosleep(ClockId::CLOCK_MONOTONIC, flags, &TimeSpec::from(deadline));
+        let sleep = || clock_nanosleep(ClockId::CLOCK_MONOTONIC, flags, &TimeSpec::from(deadline));
+        while sleep() == Err(nix::errno::Errno::EINTR) {}
     }
 }
 

@@ -208,6 +208,7 @@ impl Sockets for HostSockets {
         socket: SocketId,
         destination: Option<SocketAddr>,
         payload: &[u8],
+        _deadline: Timestamp,
     ) -> io::Result<()> {
         if !self.is_gateway_alive {
             return Err(ErrorKind::ConnectionRefused.into());

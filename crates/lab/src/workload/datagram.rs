@@ -1,5 +1,6 @@
 //! Calls and realtime cameras.
 
+use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -17,6 +18,9 @@ use crate::history::{ApplicationEvent, Host, ReceivedDatagram, SentDatagram};
 pub(super) const ANNOUNCEMENT_SEQUENCE: u32 = u32::MAX;
 /// The time between announcements.
 const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(500);
+/// The longest time between a datagram's timestamp and its send call. After a longer preemption the
+/// datagram gets a new timestamp, because its age counts from the call.
+const MAX_TIMESTAMP_AGE: Duration = Duration::from_millis(2);
 /// An endpoint outlives its traffic by this time, so that the drain waits for late errors.
 const LINGER: Duration = Duration::from_secs(2);
 
@@ -48,7 +52,7 @@ impl DatagramEndpoint {
         }
         while let Some(datagram) = self.next.filter(|datagram| datagram.time <= now) {
             let PlannedDatagram { sequence, length, starts_frame, .. } = datagram;
-            let sent_at = context.get_time();
+            let (sent_at, is_sent) = self.send(context, sequence, length);
             let create_entry = |offset_micros| SentDatagram {
                 offset_micros,
                 sequence,
@@ -58,14 +62,14 @@ impl DatagramEndpoint {
             if let Some(batch) = self.sent.push(sent_at, create_entry) {
                 context.state.record(self.flow, ApplicationEvent::DatagramsSent(batch));
             }
-            if !self.send(context, sent_at, sequence, length) {
+            if !is_sent {
                 context.state.record(self.flow, ApplicationEvent::DatagramRefused(sequence));
             }
             let flow = &context.state.plan.flows[self.flow];
             self.next = self.schedule.as_mut().and_then(|schedule| schedule.draw_next(flow));
         }
         if self.schedule.is_none() && context.state.is_opener(self.flow) && now < stop {
-            let is_sent = self.send(context, now, ANNOUNCEMENT_SEQUENCE, DATAGRAM_HEADER_BYTES);
+            let (_, is_sent) = self.send(context, ANNOUNCEMENT_SEQUENCE, DATAGRAM_HEADER_BYTES);
             return Step::Wait(now + if is_sent { ANNOUNCEMENT_INTERVAL } else { RECONNECT_DELAY });
         }
         if now < stop + LINGER {
@@ -109,23 +113,24 @@ impl DatagramEndpoint {
         }
     }
 
-    /// Returns whether the socket accepted the datagram.
-    fn send(
-        &self,
-        context: &mut Context<'_>,
-        sent_at: Timestamp,
-        sequence: u32,
-        length: usize,
-    ) -> bool {
-        let Some((socket, destination)) = self.route else { return false };
+    /// Returns the time of the send call, and whether the socket accepted the datagram.
+    fn send(&self, context: &mut Context<'_>, sequence: u32, length: usize) -> (Timestamp, bool) {
+        let Some((socket, destination)) = self.route else { return (context.get_time(), false) };
         let sender = match context.state.host {
             Host::Shop(_) => 0,
             Host::Connector(index) => index as u16,
         };
         let direction = context.state.get_send_direction();
-        let header = DatagramHeader { flow: self.flow, sequence, sent_at, direction, sender };
-        let payload = &mut context.buffer[..length];
-        header.write_datagram(&context.state.plan, payload);
-        context.sockets.send_datagram(socket, destination, payload).is_ok()
+        loop {
+            let sent_at = context.get_time();
+            let header = DatagramHeader { flow: self.flow, sequence, sent_at, direction, sender };
+            let payload = &mut context.buffer[..length];
+            header.write_datagram(&context.state.plan, payload);
+            let deadline = sent_at + MAX_TIMESTAMP_AGE;
+            match context.sockets.send_datagram(socket, destination, payload, deadline) {
+                Err(error) if error.kind() == io::ErrorKind::TimedOut => {}
+                result => return (sent_at, result.is_ok()),
+            }
+        }
     }
 }

@@ -122,6 +122,7 @@ impl Sockets for Network {
         id: SocketId,
         _: Option<SocketAddr>,
         payload: &[u8],
+        _: Timestamp,
     ) -> io::Result<()> {
         assert!(contains_marker(payload));
         let copy = self.copy_payload(payload);

@@ -3,7 +3,7 @@
 //! All datagrams of a flow arrive on one socket, so the gateway reads them in their order.
 
 use std::collections::VecDeque;
-use std::io::{self, IoSlice};
+use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -17,12 +17,12 @@ use socket2::{Socket, Type};
 use tracing::debug;
 
 use super::neighbor::Neighbors;
-use super::raw::{RawSockets, send_from};
+use super::raw::RawSockets;
 use super::{Entrance, SocketOptions};
 use crate::clock::{WallClock, get_time};
 use crate::socket::{
-    ReceiveBatch, Received, create_socket, register_source, set_buffer_sizes, set_option,
-    to_ip_address,
+    Datagram, ReceiveBatch, Received, create_socket, register_source, send_before,
+    set_buffer_sizes, set_option, to_ip_address,
 };
 use crate::worker::Source;
 
@@ -30,7 +30,7 @@ use crate::worker::Source;
 const KERNEL_BUFFER_SIZE: i32 = 4 << 20;
 /// The time after which an iteration of the event loop reads no more sockets.
 const ITERATION_BUDGET: Duration = Duration::from_millis(1);
-/// The time allowed between the deadline check and the arrival at the application's socket.
+/// The time allowed between the start of the write and the arrival at the application's socket.
 const WRITE_ALLOWANCE: Duration = Duration::from_millis(1);
 /// The most datagrams that wait for address resolution. Further ones count as lost.
 const MAX_HELD_DATAGRAMS: usize = 1024;
@@ -241,10 +241,10 @@ impl Datagrams {
         // The kernel would keep the datagram for up to 3 s while it resolves the next hop.
         let is_sendable = flow.held_count == 0
             && self.neighbors.is_resolved(get_time(), flow.addresses.application.ip());
-        let is_expired = || get_time() + WRITE_ALLOWANCE > delivery.deadline;
+        let deadline = delivery.deadline - WRITE_ALLOWANCE;
         let outcome = if is_sendable {
-            write_datagram(&self.sockets, raw, flow, &delivery.payload, is_expired)
-        } else if is_expired() {
+            write_datagram(&self.sockets, raw, flow, &delivery.payload, deadline)
+        } else if get_time() >= deadline {
             DatagramOutcome::Expired
         } else if self.held.len() < MAX_HELD_DATAGRAMS {
             flow.held_count += 1;
@@ -383,24 +383,26 @@ fn write_datagram(
     raw: &RawSockets,
     flow: &Flow,
     payload: &[u8],
-    is_expired: impl Fn() -> bool,
+    deadline: Timestamp,
 ) -> DatagramOutcome {
     let Addresses { application, gateway } = flow.addresses;
+    let datagram = Datagram { payload, ..Datagram::default() };
     // An ICMP error for an earlier datagram fails one write on a connected socket.
     for _ in 0..2 {
-        if is_expired() {
-            return DatagramOutcome::Expired;
-        }
         let result = match flow.route {
-            Route::Raw => raw.send_datagram(gateway, application, payload),
+            Route::Raw => raw.send_datagram(gateway, application, payload, deadline),
             Route::Forward(index) => {
-                let slices = [IoSlice::new(payload)];
-                send_from(&sockets[index].socket, gateway.ip(), application, &slices)
+                let (source, destination) = (Some(gateway.ip()), Some(application));
+                let datagram = Datagram { source, destination, ..datagram };
+                send_before(&sockets[index].socket, datagram, deadline)
             }
-            Route::Connected(index) => sockets[index].socket.send(payload).map(drop),
+            Route::Connected(index) => send_before(&sockets[index].socket, datagram, deadline),
         };
         match result {
             Ok(()) => return DatagramOutcome::Delivered,
+            Err(error) if error.kind() == io::ErrorKind::TimedOut => {
+                return DatagramOutcome::Expired;
+            }
             Err(error) => debug!(%application, %error, "cannot write a datagram"),
         }
     }

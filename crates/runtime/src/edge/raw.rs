@@ -2,19 +2,18 @@
 
 use std::io::{self, IoSlice};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
-use std::os::fd::AsRawFd;
 
 use etherparse::{
     Icmpv4Header, Icmpv4Type, Icmpv6Header, Icmpv6Type, IpNumber, Ipv4Header, Ipv6Header,
     UdpHeader, icmpv4, icmpv6,
 };
-use nix::sys::socket::{ControlMessage, MsgFlags, SockaddrStorage, sendmsg};
+use nestgate_wire::Timestamp;
 use socket2::{Protocol, SockFilter, Socket, Type};
 use tracing::{debug, warn};
 
 use super::SocketOptions;
 use crate::intercept::REPLY_MARK;
-use crate::socket::{create_socket, set_buffer_sizes, set_transparent};
+use crate::socket::{Datagram, create_socket, send_before, set_buffer_sizes, set_transparent};
 
 /// The most bytes of a packet that an ICMP error quotes; it then fits in 576 bytes (RFC 1812).
 const MAX_QUOTE_LENGTH: usize = 520;
@@ -60,6 +59,7 @@ impl RawSockets {
         source: SocketAddr,
         destination: SocketAddr,
         payload: &[u8],
+        deadline: Timestamp,
     ) -> io::Result<()> {
         let socket = self.udp[usize::from(source.is_ipv6())].as_ref();
         let mut header = build_udp_header(source, destination, payload.len())?;
@@ -73,10 +73,13 @@ impl RawSockets {
             _ => return Err(io::ErrorKind::InvalidInput.into()),
         };
         header.checksum = checksum.map_err(io::Error::other)?;
-        let header = header.to_bytes();
-        let slices = [IoSlice::new(&header), IoSlice::new(payload)];
-        let destination = SocketAddr::new(destination.ip(), 0);
-        send_from(socket.ok_or(io::ErrorKind::Unsupported)?, source.ip(), destination, &slices)
+        let datagram = Datagram {
+            source: Some(source.ip()),
+            destination: Some(SocketAddr::new(destination.ip(), 0)),
+            header: &header.to_bytes(),
+            payload,
+        };
+        send_before(socket.ok_or(io::ErrorKind::Unsupported)?, datagram, deadline)
     }
 
     /// Tells `source` that its datagram of `length` bytes, starting with `head`, was not delivered.
@@ -121,31 +124,6 @@ impl RawSockets {
             debug!(%sender, %error, "cannot send an ICMP error");
         }
     }
-}
-
-/// Sends one message with the source address `source`.
-pub(super) fn send_from(
-    socket: &Socket,
-    source: IpAddr,
-    destination: SocketAddr,
-    slices: &[IoSlice<'_>],
-) -> io::Result<()> {
-    let destination = SockaddrStorage::from(destination);
-    let send = |control| {
-        sendmsg(socket.as_raw_fd(), slices, &[control], MsgFlags::empty(), Some(&destination))
-    };
-    match source {
-        IpAddr::V4(source) => send(ControlMessage::Ipv4PacketInfo(&libc::in_pktinfo {
-            ipi_ifindex: 0,
-            ipi_spec_dst: libc::in_addr { s_addr: u32::from(source).to_be() },
-            ipi_addr: libc::in_addr { s_addr: 0 },
-        }))?,
-        IpAddr::V6(source) => send(ControlMessage::Ipv6PacketInfo(&libc::in6_pktinfo {
-            ipi6_addr: libc::in6_addr { s6_addr: source.octets() },
-            ipi6_ifindex: 0,
-        }))?,
-    };
-    Ok(())
 }
 
 fn open_raw_socket(family: IpAddr, protocol: Protocol, mark: Option<u32>) -> io::Result<Socket> {

@@ -21,7 +21,7 @@ const MAX_RECEIVE_BATCH_SIZE: usize = 32;
 const BUFFER_SIZE: usize = 65_536 + 25 * 64;
 
 /// Aligned space for the control messages of one datagram.
-type ControlBuffer = [u64; 16];
+pub(super) type ControlBuffer = [u64; 16];
 
 /// Buffers for `recvmmsg`. Only the pages that packets have filled are resident.
 pub(crate) struct ReceiveBatch {
@@ -215,15 +215,9 @@ pub(crate) fn send_messages<'a>(
         let slot = slot.write(Slot { address, vector, control: [0; 16] });
         let header = header.write(slot.build_header(address.len(), 0));
         if payload.len() > segment_size {
-            // SAFETY: the aligned control buffer has room for one message with a `u16`.
-            unsafe {
-                header.msg_hdr.msg_controllen = libc::CMSG_SPACE(2) as _;
-                let control = libc::CMSG_FIRSTHDR(&header.msg_hdr);
-                (*control).cmsg_level = libc::SOL_UDP;
-                (*control).cmsg_type = libc::UDP_SEGMENT;
-                (*control).cmsg_len = libc::CMSG_LEN(2) as _;
-                libc::CMSG_DATA(control).cast::<u16>().write_unaligned(segment_size as u16);
-            }
+            let (message, size) = (&mut header.msg_hdr, segment_size as u16);
+            // SAFETY: `build_header` has pointed `msg_control` to the slot's `ControlBuffer`.
+            unsafe { write_control_message(message, libc::SOL_UDP, libc::UDP_SEGMENT, size) };
         }
         count += 1;
     }
@@ -232,4 +226,26 @@ pub(crate) fn send_messages<'a>(
     check_result(unsafe {
         libc::sendmmsg(socket.as_raw_fd(), headers.as_mut_ptr().cast(), count, 0)
     })
+}
+
+/// Makes `value` the only control message of `message`.
+///
+/// # Safety
+/// `message.msg_control` points to a [`ControlBuffer`].
+pub(super) unsafe fn write_control_message<T>(
+    message: &mut libc::msghdr,
+    level: c_int,
+    kind: c_int,
+    value: T,
+) {
+    const { assert!(size_of::<libc::cmsghdr>() + size_of::<T>() <= size_of::<ControlBuffer>()) };
+    // SAFETY: the buffer is aligned, and has room for the header and the value.
+    unsafe {
+        message.msg_controllen = libc::CMSG_SPACE(size_of::<T>() as u32) as _;
+        let control = libc::CMSG_FIRSTHDR(message);
+        (*control).cmsg_level = level;
+        (*control).cmsg_type = kind;
+        (*control).cmsg_len = libc::CMSG_LEN(size_of::<T>() as u32) as _;
+        libc::CMSG_DATA(control).cast::<T>().write_unaligned(value);
+    }
 }

@@ -11,6 +11,7 @@ use anyhow::Context;
 use mio::event::Event;
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
+use nestgate_runtime::{Datagram, send_before};
 use nestgate_wire::{FlowTuple, Timestamp};
 use nix::errno::Errno;
 use nix::sys::socket::{ControlMessageOwned, MsgFlags, SockaddrIn, recvmsg, setsockopt, sockopt};
@@ -295,13 +296,14 @@ impl Sockets for SocketTable {
         socket: SocketId,
         destination: Option<SocketAddr>,
         payload: &[u8],
+        deadline: Timestamp,
     ) -> io::Result<()> {
         let socket = self.get_socket(socket)?;
-        let send = || match destination {
-            Some(destination) => socket.send_to(payload, &destination.into()),
-            None => socket.send(payload),
-        };
-        (1..MAX_SEND_ATTEMPTS).fold(send(), |result, _| result.or_else(|_| send())).map(drop)
+        // A pause between the two readings makes the converted deadline earlier.
+        let deadline = nestgate_runtime::get_time() + self.clock.get_delay(deadline);
+        let datagram = Datagram { destination, payload, ..Datagram::default() };
+        let send = || send_before(socket, datagram, deadline);
+        (1..MAX_SEND_ATTEMPTS).fold(send(), |result, _| result.or_else(|_| send()))
     }
 }
 
