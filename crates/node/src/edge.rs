@@ -129,9 +129,14 @@ impl<State> SessionTable<State> {
         change: impl FnOnce(&mut Peer<State>) -> T,
     ) -> T {
         let result = change(&mut self.peers[index]);
+        self.schedule_session(index);
+        result
+    }
+
+    /// Handles the events of a session that has changed, and lets the next `advance` run it.
+    fn schedule_session(&mut self, index: usize) {
         self.work_queue.mark_ready(index);
         self.handle_events(index);
-        result
     }
 
     /// Passes an inner packet to a session, at once unless it is deferrable.
@@ -148,7 +153,7 @@ impl<State> SessionTable<State> {
             self.update(index, |peer| peer.session.handle_packet(now, path, class, payload.into()));
         } else if inbox.push(now, header, payload) {
             self.peers[index].drain_inbox(now, index, &mut self.backlog);
-            self.update(index, |_| ());
+            self.schedule_session(index);
         } else {
             self.work_queue.set_timer(index, inbox.get_deadline());
         }
@@ -180,7 +185,7 @@ impl<State> SessionTable<State> {
             }
         }
         self.peers[index].update_routes(now, &mut self.rng);
-        self.update(index, |_| ());
+        self.schedule_session(index);
     }
 
     pub(crate) fn list_indexes(&self) -> Vec<usize> {
