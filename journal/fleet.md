@@ -137,10 +137,28 @@ The 30 s stall was a second product fault. An overloaded connector dropped video
 uplink for 27 s while its cameras delivered nothing. 4c9273a addresses that. The last `fleet-thin` had no failed payment, but it
 also had more workers, so it does not isolate the fix.
 
+## The gap of 8 s
+
+With 24 hubs, upstream voice of 13 shops stopped for 8.0 s from one second after the site failure, while their streams and
+downstream voice went on. The one that was examined had not changed hubs. The suspects were a slow pair of machines and a
+hold-down in the gateway, which also reaches 8 s.
+
+A simulation of 16 `fleet-thin` shops added delay from the hubs to the connectors only: 60 to 1,000 ms, as a step or a ramp, once for
+0.3 to 3 s or eight times in a row, in 39 combinations.
+
+| added delay | longest gap of voice, shops with fiber | shops with LTE and satellite |
+| --- | --- | --- |
+| 100 ms for 3 s | 0.12 s | 3.6 s |
+| 150 ms for 3 s | 3.4 s | 3.5 s |
+| 1,000 ms for 3 s, falling for 1 s | 4.0 s | 4.0 s |
+| 250 ms for 0.2 s, eight times | 0.47 s | 0.48 s |
+
+That gives the same picture: upstream voice expires, and streams go on. In no combination did a gap outlast the delay by more than 0.6 s,
+so no hold-down prolongs it. After the site failure, one pair of hub and connector carried 11 shops on average, which fits 13. A queue of over 130 ms
+between two machines is therefore the probable cause. The run's own packets were not kept, so that is not proven.
+
 ## Open
 
-- With 24 hubs, upstream voice of about 13 shops stopped for 8.0 s from one second after the site failure. The one that was examined had not
-  changed hubs. A slow pair of machines would explain it, and so might a hold-down in the gateway. It was not resolved.
 - A connector's workers waited for a core half as long as they ran, on machines with over two idle cores. Pinning them gave no
   repeatable gain. One fast, lightly loaded connector machine received as late as the others, which points at the hubs' side.
 - `fleet-wide` and the scaling table were not repeated.

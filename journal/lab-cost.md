@@ -65,15 +65,25 @@ whose load was equal. A sampler with real-time priority on a shop's core stalled
 
 ## The swapped pair of datagrams
 
-One saturated run had delivered datagram 856 of a call after 857, at the connector. **It did not recur, and its cause is not
-established.**
+One saturated run had delivered datagram 856 of a call after 857, at the connector. It did not recur. **The kernel can cause
+it after the gateway's write**, and no other suspect can; that it did so in that run is an inference.
 
 | suspect | finding |
 | --- | --- |
 | The checker | No. It keeps each receiver's order of reading, whatever the timestamps say. |
 | The emulator | It could swap packets that were microseconds apart, because each timestamp was converted with two new clock readings. That is fixed, but it cannot be the cause: the gateways number their datagrams. |
 | A call that moves to another connector | Pauses of 1.0 to 1.6 s gave no swap in the simulator, in 11 runs. |
-| The kernel's per-core receive queue | Possible only if a send returns with its packet still queued and the sender then changes cores. A test that changed cores at every send, partly beside saturating TCP, saw neither in 149,000 datagrams. It never exhausted the kernel's softirq budget, however, and the lab's saturated runs do, about once a minute on the core that was watched. |
+| The kernel's per-core receive queue | Yes, if a send returns with its packet still queued and the sender then changes cores. A first test, beside saturating TCP, saw no swap in 149,000 datagrams, because it never exhausted the softirq budget. |
 
-The last remains the likeliest. Pinned generators and shops cannot change cores, which leaves the connector's write. A violation
-now names both receivers, which separates the last two suspects.
+The second test used two plain UDP sockets and a veth pair, with no gateway. A routing loop kept about 800 packets in one core's
+queue, and a real-time thread woke on that core every 0.2 ms, as the lab's pinned threads do. Without that thread, nothing was swapped.
+
+| sender between two datagrams | pairs swapped |
+| --- | --- |
+| changes cores, with no load | 0 of 60 |
+| stays on the loaded core | 0 of 59 |
+| leaves the loaded core | 60 of 60 |
+
+Binding every worker to one core would prevent it, and would keep workers on busy cores beside idle ones. It needs an overloaded
+kernel and a virtual interface, so docs/promises.md states it as a boundary. A violation names both receivers, which tells it from a
+move between connectors.
