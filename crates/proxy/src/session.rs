@@ -116,6 +116,8 @@ struct PeerState {
     is_overloaded: bool,
     /// `None` makes a report due at once.
     reported_at: Option<Timestamp>,
+    /// No clock samples leave before this.
+    next_clock_samples_at: Timestamp,
 }
 
 impl Session {
@@ -451,8 +453,13 @@ impl Session {
                 match header {
                     DatagramHeader::Report(report) => self.handle_report(now, report)?,
                     DatagramHeader::Application(header) => {
-                        let datagram = self.flows.receive_datagram(now, header, payload);
-                        self.flows.events.extend(datagram.map(SessionEvent::Datagram));
+                        if let Some(datagram) = self.flows.receive_datagram(now, header, payload) {
+                            self.send_clock_samples(now, datagram.deadline);
+                            self.flows.events.push_back(SessionEvent::Datagram(datagram));
+                        }
+                    }
+                    DatagramHeader::Clock(micros) => {
+                        self.datagrams.peer_clock.record_sample(now, micros)
                     }
                     DatagramHeader::Chunk { flow, offset } => {
                         self.peer.unreported_bytes += payload.len() as u64;

@@ -104,6 +104,7 @@ impl Estimator {
         let queue_budget = if carries_realtime { REALTIME_BUDGET } else { elastic_budget };
         PathSignal {
             base_rtt: self.base_rtt as f32,
+            base_forward_micros: (self.base_forward * 1e6) as i64 as u32,
             queue_delay: self.queue_delay as f32,
             peak_queue_delay: self.peak_queue_delay as f32,
             return_queue_delay: self.return_queue_delay as f32,

@@ -268,8 +268,19 @@ impl PathSelector {
 /// Whether a path, one of `signals`, can deliver a real-time datagram within its age limit.
 pub fn is_realtime_capable(signal: &PathSignal, signals: &[PathSignal]) -> bool {
     let working = signals.iter().filter(|other| other.is_up());
-    let least_rtt = working.map(|other| other.base_rtt).fold(f32::MAX, f32::min);
-    signal.is_up() && (signal.base_rtt + least_rtt) / 2.0 < MAX_REALTIME_DELAY
+    let mut age_bounds = working.filter_map(|other| compute_cross_rtt(signal, other));
+    // The scheduler drops a datagram that has less than half of the RTT left.
+    signal.is_up()
+        && signal.base_rtt / 2.0 < MAX_REALTIME_DELAY
+        && age_bounds.any(|age_bound| age_bound < MAX_REALTIME_DELAY)
+}
+
+/// The base delay out on `forward` and back on `backward`. It is `None` if their clock offsets
+/// differ, as they do while the signals of a new hub replace those of the previous one.
+fn compute_cross_rtt(forward: &PathSignal, backward: &PathSignal) -> Option<f32> {
+    let difference = forward.base_forward_micros.wrapping_sub(backward.base_forward_micros);
+    let cross_rtt = backward.base_rtt + difference as i32 as f32 / 1e6;
+    (0.0..=forward.base_rtt + backward.base_rtt).contains(&cross_rtt).then_some(cross_rtt)
 }
 
 /// Whether the present path is so much slower that it is a different kind of link: a satellite,
@@ -296,6 +307,26 @@ mod tests {
     use rand::SeedableRng;
 
     use super::*;
+
+    #[test]
+    fn realtime_capability_follows_the_one_way_delays() {
+        // Takes `(forward_ms, backward_ms, clock_offset_micros)` of each path.
+        let list_capabilities = |paths: [(u32, u32, u32); 2]| {
+            let signals = paths.map(|(forward_ms, backward_ms, offset_micros)| PathSignal {
+                state: PathState::Up,
+                base_rtt: (forward_ms + backward_ms) as f32 / 1e3,
+                base_forward_micros: offset_micros.wrapping_add(1000 * forward_ms),
+                ..PathSignal::default()
+            });
+            signals.map(|signal| is_realtime_capable(&signal, &signals))
+        };
+        for offset in [0, u32::MAX / 2 - 50_000, u32::MAX - 50_000] {
+            assert_eq!(list_capabilities([(30, 30, offset), (170, 30, offset)]), [true, false]);
+            assert_eq!(list_capabilities([(30, 30, offset), (60, 200, offset)]), [true, true]);
+            assert_eq!(list_capabilities([(20, 180, offset), (180, 20, offset)]), [true, false]);
+        }
+        assert_eq!(list_capabilities([(10, 10, 5_000_000), (300, 300, 0)]), [true, false]);
+    }
 
     #[test]
     fn route_change_ends_the_damping() {

@@ -24,6 +24,9 @@ pub struct PathSignal {
     pub is_suspect: bool,
     /// The round-trip time with empty queues.
     pub base_rtt: f32,
+    /// The forward delay with an empty queue plus the offset between the tunnel's two clocks, in
+    /// wrapping microseconds. The offset cancels in the difference between two paths.
+    pub base_forward_micros: u32,
     /// The least queue delay of the packets in the latest report.
     pub queue_delay: f32,
     /// The greatest queue delay of those packets.

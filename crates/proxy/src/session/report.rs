@@ -21,6 +21,10 @@ const IDLE_REPORT_INTERVAL: Duration = Duration::from_secs(20);
 const REPORT_BYTES: u64 = 256 << 10;
 /// Above 1 Gbit/s, this limits the cost of such reports.
 const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(2);
+/// A datagram that arrives less than this before its deadline causes clock samples, at most once
+/// per interval. The peer's bound loses 0.5 ms in that interval.
+const MIN_DEADLINE_MARGIN: Duration = Duration::from_millis(30);
+const CLOCK_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Session {
     /// Tells the peer to slow its video and bulk, because this end has no CPU time for them.
@@ -95,6 +99,26 @@ impl Session {
             (self.peer.reported_at, self.peer.unreported_bytes) = (Some(now), 0);
         }
         self.get_report_time()
+    }
+
+    /// Sends the clock on the paths without reports, if a received datagram's `deadline` is near.
+    /// The peer's deadlines are early by the least delay of any sample, and the path with the least
+    /// RTT need not have the least delay in this direction.
+    pub(super) fn send_clock_samples(&mut self, now: Timestamp, deadline: Timestamp) {
+        if deadline > now + MIN_DEADLINE_MARGIN || now < self.peer.next_clock_samples_at {
+            return;
+        }
+        self.peer.next_clock_samples_at = now + CLOCK_SAMPLE_INTERVAL;
+        let mut frame = Vec::new();
+        encode_message(&DatagramHeader::Clock(now.as_micros()), &mut frame);
+        for path in (0..MAX_PATHS).filter(|&path| self.routes.control != Some(path)) {
+            if self.paths[path].controller.signal.is_up()
+                && let Some(subflow) =
+                    self.subflows.get_usable(SubflowIndex::new(path, Class::Payment))
+            {
+                subflow.send_datagram(now, frame.clone().into(), false);
+            }
+        }
     }
 
     fn get_report_time(&self) -> Timestamp {
