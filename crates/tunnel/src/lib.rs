@@ -5,6 +5,7 @@
 
 mod cipher;
 mod estimator;
+mod fragment;
 mod handshake;
 mod liveness;
 mod mtu;

@@ -8,6 +8,7 @@ use nestgate_wire::packet::{DATA_OVERHEAD, DataHeader, MAX_UDP_PAYLOAD, Packet};
 use nestgate_wire::{DropCause, PathSignal, Timestamp};
 
 use crate::estimator::Estimator;
+use crate::fragment::FragmentBuffer;
 use crate::handshake::SessionKeys;
 use crate::liveness::Liveness;
 use crate::mtu::MtuSearch;
@@ -56,8 +57,7 @@ pub struct Path {
     address: PathAddress,
     pub(crate) replay: ReplayWindow,
     pub(crate) collector: FeedbackCollector,
-    /// The identifier and bytes of a first fragment that waits for the second.
-    pub(crate) fragment: Option<(u16, Vec<u8>)>,
+    pub(crate) fragments: FragmentBuffer,
     estimator: Estimator,
     liveness: Liveness,
     mtu: MtuSearch,
@@ -92,7 +92,7 @@ impl Path {
             address,
             replay: ReplayWindow::new(),
             collector: FeedbackCollector::default(),
-            fragment: None,
+            fragments: FragmentBuffer::default(),
             estimator: Estimator::default(),
             liveness: Liveness::new(now),
             mtu: MtuSearch::new(MAX_UDP_PAYLOAD + 28 - address.get_header_length()),

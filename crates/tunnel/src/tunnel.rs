@@ -203,14 +203,9 @@ fn handle_frames(
                     deliver(Received::Signal(path.get_sampled_signal(now)));
                 }
             }
-            Frame::Fragment { id, last: false, payload } => {
+            Frame::Fragment { id, last, payload } => {
                 path.collector.record_frame(now, 0);
-                path.fragment = Some((id, payload.to_vec()));
-            }
-            Frame::Fragment { id, last: true, payload } => {
-                path.collector.record_frame(now, 0);
-                if let Some((_, mut whole)) = path.fragment.take_if(|first| first.0 == id) {
-                    whole.extend_from_slice(payload);
+                if let Some(whole) = path.fragments.insert(id, last, payload) {
                     let frame = Frame::parse(&mut &whole[..])?.ok_or(DropCause::Malformed)?;
                     deliver_payload(now, path, frame, deliver)?;
                 }
