@@ -13,7 +13,7 @@ mod datagram;
 mod drain;
 mod flow_table;
 mod foreign_queue;
-mod initial_repeater;
+mod handshake_repeater;
 mod loss;
 mod message;
 mod overload;

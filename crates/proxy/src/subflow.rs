@@ -13,7 +13,7 @@ use quinn_proto::{Connection, DatagramEvent, Dir, Endpoint, Event, StreamId, Var
 
 use crate::FlowId;
 use crate::chunk::{ChunkParser, StreamItem};
-use crate::initial_repeater::InitialRepeater;
+use crate::handshake_repeater::HandshakeRepeater;
 use crate::message::SubflowReceipt;
 use crate::reassembler::Reassembler;
 use crate::session::ProtocolError;
@@ -80,8 +80,8 @@ pub(crate) struct Subflow {
     /// When to send the ping that repairs the ACK timer. In quinn-proto 0.11, an ACK in a handshake
     /// packet stops the timer for 1-RTT packets too, and only a sent 1-RTT ACK lets it start again.
     ack_repair_at: Timestamp,
-    /// At the shop, until the connector answers.
-    initial_repeater: Option<Box<InitialRepeater>>,
+    /// At the shop, until the connector confirms the handshake.
+    handshake_repeater: Option<Box<HandshakeRepeater>>,
 }
 
 /// What is needed to create a subflow.
@@ -104,7 +104,8 @@ impl Subflow {
         let (_, connection) =
             endpoint.connect(credentials.to_instant(now), config, PEER_ADDRESS, "nestgate").ok()?;
         let mut subflow = Self::new(now, settings, endpoint, connection);
-        subflow.initial_repeater = Some(Box::new(InitialRepeater::new(now, settings.recovery.rtt)));
+        subflow.handshake_repeater =
+            Some(Box::new(HandshakeRepeater::new(now, settings.recovery.rtt)));
         Some(subflow)
     }
 
@@ -155,7 +156,7 @@ impl Subflow {
             timeout: Timestamp::MAX,
             datagram_sent_at: Timestamp::ZERO,
             ack_repair_at: Timestamp::MAX,
-            initial_repeater: None,
+            handshake_repeater: None,
         });
         subflow.open_stream();
         subflow
@@ -191,7 +192,14 @@ impl Subflow {
             Some(DatagramEvent::Response(_)) | None => return Ok(()),
         }
         self.needs_poll = true;
-        (self.unanswered_since, self.initial_repeater) = (None, None);
+        self.unanswered_since = None;
+        if self.handshake_repeater.is_some()
+            && self.is_handshake_confirmed()
+            && self.handshake_repeater.take().is_some_and(|repeater| repeater.has_sent_copy())
+        {
+            // The ACK shows which data was lost with the Finished, before the backed-off probe.
+            self.connection.ping();
+        }
         // With connection IDs of length 0, the endpoint has nothing to do for the connection.
         while self.connection.poll_endpoint_events().is_some() {}
         while let Some(event) = self.connection.poll() {
@@ -339,8 +347,9 @@ impl Subflow {
                 let end = transmit.size.min(start + segment_size);
                 let next_byte = std::mem::replace(&mut buffer[end], self.generation);
                 emit(&buffer[start..=end]);
-                if let Some(repeater) = &mut self.initial_repeater {
-                    repeater.record_packet(&buffer[start..=end]);
+                if let Some(repeater) = &mut self.handshake_repeater {
+                    let is_established = !self.connection.is_handshaking();
+                    repeater.record_datagram(now, &buffer[start..=end], is_established);
                 }
                 buffer[end] = next_byte;
             }
@@ -352,7 +361,7 @@ impl Subflow {
             .poll_timeout()
             .map_or(Timestamp::MAX, |at| credentials.to_timestamp(at))
             .min(self.ack_repair_at);
-        if let Some(repeater) = &mut self.initial_repeater {
+        if let Some(repeater) = &mut self.handshake_repeater {
             repeater.poll_packet(now).into_iter().for_each(emit);
             self.timeout = self.timeout.min(repeater.poll_timeout());
         }

@@ -213,3 +213,15 @@ fn unanswered_handshake_is_repeated_between_the_probes_of_quic() {
     pair.run_for(300, |_, _| false);
     assert!(pair.sessions.iter().all(Session::is_connected));
 }
+
+#[test]
+fn lost_finished_is_repeated_between_the_probes_of_quic() {
+    let mut pair = Pair::new_unconnected();
+    // Only the Initials pass. QUIC's last probe of the first path leaves after about 1 s.
+    pair.run_for(25, |end, packet| end == SHOP && packet.path == 1);
+    pair.in_flight.retain(|_, packet| packet.0 == SHOP);
+    pair.run_for(1250, |end, _| end == SHOP);
+    assert!(pair.sessions[SHOP].is_connected() && !pair.sessions[CONNECTOR].is_connected());
+    pair.run_for(300, |_, packet| packet.path == 1);
+    assert!(pair.sessions[CONNECTOR].is_connected());
+}
