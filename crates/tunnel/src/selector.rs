@@ -33,6 +33,10 @@ const DAMPED_RETURN: (f32, f32) = (0.005, 40.0);
 /// load costs more than `MAX_SPARE_LOAD_COST` takes no return and no copies.
 const DRAINING_COST: f32 = 0.003;
 const MAX_SPARE_LOAD_COST: f32 = 0.005;
+/// Each time the load cost of a path that was left rises from there to this, the returns of other
+/// shops have overloaded it again. That halves the probability of a return, up to a limit.
+const RELAPSE_LOAD_COST: f32 = 0.025;
+const MAX_RELAPSE_COUNT: u8 = 3;
 /// The age bound of a datagram is its forward delay plus the least return delay. Above this, less
 /// than 10 ms of the 150 ms limit would remain.
 const MAX_REALTIME_DELAY: f32 = 0.140;
@@ -81,7 +85,9 @@ impl Pin {
                 self.gain_decisions = 0;
                 return 0.0;
             }
-            (false, true) => DAMPED_RETURN,
+            (false, true) => {
+                (DAMPED_RETURN.0 / f32::from(1u8 << target.relapse_count), DAMPED_RETURN.1)
+            }
         };
         let age = self.gain_decisions.saturating_sub(MIN_GAIN_DECISIONS) as f32;
         first_probability * (age / doubling_decisions).exp2()
@@ -99,9 +105,27 @@ struct PathHistory {
     /// Whether that was the reason for the latest move away.
     was_overloaded: bool,
     base_rtt: f32,
+    /// The overloads since `was_overloaded` was set, and whether the latest one has ended.
+    relapse_count: u8,
+    has_spare_capacity: bool,
 }
 
 impl PathHistory {
+    fn record_load_cost(&mut self, now: Timestamp, load_cost: f32) {
+        self.load_cost = load_cost;
+        if !self.is_recently_overloaded(now) {
+            (self.relapse_count, self.has_spare_capacity) = (0, false);
+        } else if load_cost < MAX_SPARE_LOAD_COST {
+            self.has_spare_capacity = true;
+        } else if load_cost > RELAPSE_LOAD_COST && std::mem::take(&mut self.has_spare_capacity) {
+            self.relapse_count = (self.relapse_count + 1).min(MAX_RELAPSE_COUNT);
+        }
+    }
+
+    fn is_recently_overloaded(&self, now: Timestamp) -> bool {
+        self.was_overloaded && now - self.left_at < 2 * MAX_HOLD_DOWN
+    }
+
     fn record_departure(&mut self, now: Timestamp) {
         if now >= self.held_until {
             let is_flap = now - self.left_at < 2 * MAX_HOLD_DOWN;
@@ -152,7 +176,7 @@ impl PathSelector {
                 history.record_recovery(now, signal.sample_packets.1 > 0);
             }
             history.was_up = signal.is_up();
-            history.load_cost = compute_load_cost(signal);
+            history.record_load_cost(now, compute_load_cost(signal));
         }
 
         let realtime_capable = signals.map(|signal| is_realtime_capable(&signal, signals));
@@ -199,8 +223,8 @@ impl PathSelector {
 
     /// Whether traffic has recently left two overloaded paths, or one of them twice.
     fn is_flapping(&self, now: Timestamp) -> bool {
-        let overloaded = (self.histories.iter())
-            .filter(|history| history.was_overloaded && now - history.left_at < 2 * MAX_HOLD_DOWN);
+        let overloaded =
+            self.histories.iter().filter(|history| history.is_recently_overloaded(now));
         overloaded.map(|history| history.hold_down).sum::<Duration>() > MIN_HOLD_DOWN
     }
 
