@@ -57,6 +57,8 @@ pub struct Shop {
     shares: PathShares,
     sessions: SessionTable<ConnectorView>,
     control_at: Timestamp,
+    /// When the control loop last ran.
+    controlled_at: Timestamp,
     /// Which paths to the active hub were suspect when the control loop last ran.
     suspect_paths: [bool; MAX_PATHS],
     drain: Drain,
@@ -130,6 +132,7 @@ impl Shop {
                     .collect(),
             },
             control_at: now,
+            controlled_at: now,
             suspect_paths: [false; MAX_PATHS],
             drain: Drain::default(),
             drops: DropCounters::default(),
