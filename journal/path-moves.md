@@ -82,6 +82,12 @@ reversals of the worst call, against 19 to 22. Where bulk can yield, the pooled 
 The full `herding` then showed a fault that its 40-shop copy had not. Three shops were still damped when the fiber's route grew, took the move to
 LTE for a return, and stayed for up to 16 s: 25.9 ms in the worst shop. A rise of a base RTT now ends the damping: 8.4 ms.
 
+`split-calls` then failed on its own seed after an unrelated change. It had been marginal all along: the swing exceeded 35% on 7 of 56 seeds. Shops
+returned at the same rate after every new overload, and five within a second were enough to overload both paths. Each overload that a shop sees
+on the path that it left now halves its probability of a return, up to three times. That leaves 2 of the 56 seeds; on 24 of them the median swing fell
+from 20 to 15% and the 90th percentile from 34 to 20%. Each halving delays the return after a real recovery by up to 4 s. A lower first probability
+was not tried, because it would also delay the return after a single overload.
+
 **Correction.** The comparison script gave every check a lower limit of 0, so a check that is not pooled reported the shop with the *lowest*
 value. The reversals and stalls of the first tables, and of `voice-duplication.md`, are therefore those of the best shop, not the worst. The same holds for any other
 delay of several shops in `congestion-signals.md` and `controller-alternatives.md` that is not pooled.

@@ -38,8 +38,19 @@ After later changes to the controller, seed 9121 failed again, as the only one o
 payment subflow was lost three times beside another session's upload, and QUIC's backoff allows no fourth try in 6 s. The
 shop now repeats an unanswered Initial every half RTT. On 60 seeds of that reduced scenario, 3 runs fail instead of 8.
 
-**Open.** In the one of those three that was traced, the packet with the shop's Finished was lost twice. It is not repeated
-outside QUIC. Each of these packets is also fragmented there, on a link that reorders a quarter of its packets.
+The remaining failures had two causes. The Finished shares a datagram with an Initial ACK, so QUIC pads it, and the
+buffer drops it like the Initial. And the outer layer fragments these datagrams, but joined two halves only in order, on
+a link that reorders a quarter of its packets. The longest stall in seconds, on 200 seeds of the reduced scenario:
+
+| change, each added to the previous | runs over 6 s | median | p99 |
+| --- | --- | --- | --- |
+| none | 12 | 3.3 | 6.9 |
+| the Handshake packet alone is repeated, about 250 bytes | 0 | 2.5 | 3.9 |
+| fragments are joined in either order | 0 | 1.7 | 3.3 |
+| a ping when a repeated handshake is confirmed | 0 | 1.7 | 3.4 |
+
+The ping gains nothing there, because reports elicit ACKs anyway. A session test without traffic needs it: the first
+stream bytes are lost with the Finished, and waited for a backed-off probe.
 
 ## Results
 

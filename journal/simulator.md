@@ -112,6 +112,7 @@ steady links. Faults of up to 70 s outlast the NAT and connector timeouts.
 | fuzzer, seed 1496 | Payments waited 7 s beside two idle paths | They stayed pinned to a path whose subflow was still in its handshake. |
 | fuzzer, seeds 1938 and 4267 | A voice datagram was delivered twice | It shared a packet with its copy and with the flow's opening, and a flow was not real-time until it had been accepted. |
 | fuzzer, 6 of 3,400 seeds | Payments stalled for 3 to 5 s on slow links | They skipped the pacer and overflowed a 2 kB buffer (`failover.md`). |
+| fuzzer, seed 14876 | A shop reset its streams when it resumed after 39 s | It counted its own pause as a connector's silence, by an answer from before the pause (`failover/paused-shop`). |
 | `field/rolling-restart` | Bulk stalled for 0.3 to 6.6 s after a graceful move | The new hub's first rate sample covered its time as a standby. |
 | `field/one-direction-fails` | A shop changed hubs 8 times in 30 s | 50% loss on fiber looked like a dead hub, although it answered on LTE. |
 | real processes | A new flow hung on a dead connector | The exit was announced while a query was in flight, and the application reconnected within 1 ms. |
@@ -127,14 +128,25 @@ steady links. Faults of up to 70 s outlast the NAT and connector timeouts.
 | 824d20c | 10,000 to 13,999 | 0 | 0 |
 | 1aa0d26 | 0 to 9,999 | 0 | 1: seed 9121 |
 | b32a113 | 0 to 9,999 | 0 | 0; seed 4631 delivers 37% of a call, as at 4c9273a |
+| 3c57217 | 0 to 9,999 | 0 | the same |
+| with the fixes for 4631 and 9121 | 10,000 to 25,900 | 1 reset: seed 14876 | 0 |
 
 Every missed stall limit had a link of over 370 ms RTT whose buffer holds 2 to 4 kB, which is one or two packets.
 `payment-recovery.md` has the two causes. For a while the test suite ran seeds 300 to 599 to avoid seed 160, which hid a
 real fault. It now runs 0 to 299.
 
-Seed 4631 is open. The call is on a path with 96 ms upstream and 17 ms downstream, while a session's reports may return
-on one with 55 ms downstream. The suspected cause is the age bound, which is the sum of 96 and 55 ms then, while the
-path selector halves the round trips and takes the path as fit for voice. With 88 ms upstream, 98% arrive.
+In seed 4631 the call was on a path with 96 ms upstream and 17 ms downstream, while the connector's reports returned on
+one with 55 ms downstream. Only reports carried the clock, so the age bound was 96 + 55 ms. The selector halved the round
+trips and took the path as fit for voice. The documents claimed the least return delay of any path, and now that holds.
+
+| option | verdict |
+| --- | --- |
+| Correct only the selector | Rejected. It would refuse a path whose RTT is 113 ms. |
+| Reports on every path | Rejected. They cost bytes on idle and metered links at all times, and a late copy would look like a stall. |
+| A clock sample on the other paths, once a second while datagrams arrive within 30 ms of their deadlines | Chosen. It costs nothing on ordinary links. The seed went from 37% to 100%. |
+| The selector uses the delay out on one path and back on another | Also built. The clock offset cancels in that sum, so it needs no symmetry. Without it, a call stays on a path with 153 ms upstream if that has the least RTT. |
+
+`failover/opposite-asymmetry` has one shop for each of the two, and both went from 0% to 100%.
 
 `cargo fuzz run TARGET`, without a sanitizer and with debug assertions, found no crash at about bd8ce87:
 
