@@ -9,9 +9,14 @@ use super::Findings;
 use crate::check::{ShopHistory, StreamHistory};
 use crate::scenario::Direction;
 
+/// An end of stream may still be in flight at the drain's deadline if its flow was active within this
+/// many seconds before. It covers several round trips over a satellite.
+const END_OF_STREAM_TIMEOUT_S: f64 = 3.0;
+
 /// Compares the two ends of every connection.
 pub(super) fn check_streams(shop: &ShopHistory<'_>, findings: &mut Findings) {
-    for (position, (_, flow)) in shop.flows.iter().enumerate() {
+    let deadline = shop.run.plan.get_drain_deadline().as_secs_f64();
+    for (position, (plan, flow)) in shop.flows.iter().enumerate() {
         for (number, connection) in &flow.connections {
             let describe = || format!("{} connection {number}", shop.describe_flow(position));
             findings.connection_count += connection.accept_count as u64;
@@ -22,10 +27,14 @@ pub(super) fn check_streams(shop: &ShopHistory<'_>, findings: &mut Findings) {
                 findings.add_violation(1, time, detail);
                 continue;
             }
+            let series = connection.streams.iter().flat_map(|s| [&s.written, &s.read]);
+            let call_ends = series.filter_map(|series| Some(series.0.last()?.0.end));
+            let active_until = call_ends.fold(plan.stop.as_secs_f64(), f64::max);
+            let is_end_due = active_until + END_OF_STREAM_TIMEOUT_S <= deadline;
             for direction in Direction::ALL {
                 let stream = &connection.streams[direction as usize];
                 let reverse = &connection.streams[direction.reverse() as usize];
-                if let Some((invariant, cause)) = find_violation(stream, reverse) {
+                if let Some((invariant, cause)) = find_violation(stream, reverse, is_end_due) {
                     let last_call = stream.read.0.last().or(stream.written.0.last());
                     let time = last_call.map_or(0.0, |(interval, _)| interval.end);
                     let detail = format!("{} {}: {cause}", describe(), direction.as_str());
@@ -45,12 +54,17 @@ pub(super) fn check_streams(shop: &ShopHistory<'_>, findings: &mut Findings) {
 }
 
 /// Returns the number of an invariant that `stream` violates, and the cause.
-fn find_violation(stream: &StreamHistory, reverse: &StreamHistory) -> Option<(usize, String)> {
+fn find_violation(
+    stream: &StreamHistory,
+    reverse: &StreamHistory,
+    is_end_due: bool,
+) -> Option<(usize, String)> {
     let (written, read) = (stream.written.get_total(), stream.read.get_total());
     // A sender that has closed its socket cannot get an error, so the receiver's error counts.
     let has_sender_closed = stream.is_write_finished && reverse.is_read_finished;
     let has_error = stream.sender_failed_at.is_some()
         || (has_sender_closed && stream.receiver_failed_at.is_some());
+    let is_receiver_waiting = !stream.is_read_finished && stream.get_failure_time().is_none();
     if let Some(offset) = stream.corrupted_offset {
         Some((1, format!("the byte at offset {offset} differs from the sent byte")))
     } else if read > written {
@@ -60,6 +74,8 @@ fn find_violation(stream: &StreamHistory, reverse: &StreamHistory) -> Option<(us
         Some((1, format!("end of stream after {read} bytes of a {state} stream of {written}")))
     } else if read < written && !has_error {
         Some((2, format!("{read} of {written} accepted bytes were delivered, with no error")))
+    } else if is_end_due && stream.is_write_finished && is_receiver_waiting {
+        Some((2, format!("neither the end of stream nor an error followed {read} bytes")))
     } else {
         None
     }

@@ -70,6 +70,18 @@ fn invariant_2_requires_an_error_at_the_sender_for_lost_bytes() {
 }
 
 #[test]
+fn invariant_2_detects_a_lost_end_of_stream() {
+    // The drain ends at 20 s.
+    for (last_read_time, expected) in [(16.9, &[2][..]), (17.1, &[])] {
+        assert_violates(expected, |history| {
+            history.write(UPLOAD, 2.0, 1);
+            history.add_connection_event(UPLOAD, UP, ConnectionEvent::WriteFinished);
+            history.read(UPLOAD, last_read_time, 1);
+        });
+    }
+}
+
+#[test]
 fn invariant_2_detects_an_early_acknowledgement_despite_an_error() {
     for (role, field) in [(Role::Shop, "acknowledged_bytes"), (Role::Connector, "delivered_bytes")]
     {
