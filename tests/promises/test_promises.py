@@ -14,7 +14,7 @@ from itertools import pairwise
 from pathlib import Path
 
 import pytest
-from cluster import THROTTLED_STOP_RANGE_S, Cluster
+from cluster import Cluster
 from conftest import NESTGATE
 from lab_topology import Lab
 from promise_common import PROBE_PORTS, Port
@@ -153,29 +153,15 @@ def test_datagrams_are_intact_and_in_order(record):
 
 def test_no_datagram_is_older_than_150_ms(record):
     send_times = {get_datagram_id(event): event["time"] for event in record.events["datagram_sent"]}
-    violations, excusing_pauses, max_age_s = [], [], 0
-    write_times, preempted_count = {}, 0
+    violations, max_age_s = [], 0
     for event in record.events["datagram_received"]:
         start, end = send_times[get_datagram_id(event)], event["time"]
-        previous_write_time, write_times[event["node"]] = write_times.get(event["node"], 0), end
-        if end - start <= MAX_AGE_S:
-            max_age_s = max(max_age_s, end - start)
-            continue
-        # A frozen gateway can finish the one write that it had already checked.
-        pauses = record.list_faults([event["node"]], start, start + MAX_AGE_S, ["pause"])
-        if pauses and pauses[0] not in excusing_pauses:
-            excusing_pauses.append(pauses[0])
-        elif (
-            # So can a throttled one, if it was stopped from before the limit until this write.
-            previous_write_time < min(start + MAX_AGE_S, end - THROTTLED_STOP_RANGE_S[0])
-            and record.list_faults([event["node"]], start, end, ["throttle"])
-        ):
-            preempted_count += 1
-        elif end - start > MAX_AGE_S + get_allowance(record, start, end):
-            violations.append((end, f"{event} is {end - start:.4f} s old"))
+        age_s = end - start
+        max_age_s = max(max_age_s, age_s)
+        if age_s > MAX_AGE_S and age_s > MAX_AGE_S + get_allowance(record, start, end):
+            violations.append((end, f"{event} is {age_s:.4f} s old"))
     print(f"\n{len(record.events['datagram_received'])} datagrams,", end=" ")
-    print(f"up to {max_age_s * 1000:.1f} ms old;", end=" ")
-    print(f"written on waking: {len(excusing_pauses)} paused, {preempted_count} throttled")
+    print(f"up to {max_age_s * 1000:.1f} ms old")
     assert_no_violation(record, violations)
 
 

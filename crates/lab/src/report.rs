@@ -47,8 +47,6 @@ pub struct Report {
     pub not_run: Vec<String>,
     /// What does not apply to the runner.
     pub not_applied: Vec<String>,
-    /// Late datagrams that a frozen gateway had already checked; at most one per freeze.
-    pub frozen_write_count: usize,
     /// The accuracy of the harness.
     pub harness: HarnessSummary,
     /// Figures that have no threshold.

@@ -4,8 +4,6 @@ mod datagram;
 mod policy;
 mod stream;
 
-use std::collections::BTreeMap;
-
 use super::{RunHistory, ShopHistory};
 
 /// What each invariant states; the invariant's number is its index plus 1.
@@ -27,9 +25,6 @@ const MAX_EXAMPLE_COUNT: usize = 10;
 pub(super) struct Findings {
     /// Indexed by the invariant's number minus 1.
     pub(super) violations: [Violations; 7],
-    /// For each freeze of a gateway, by its index in the plan, the time of the one late datagram
-    /// that the gateway had checked before.
-    pub(super) frozen_writes: BTreeMap<usize, f64>,
     /// Flow-log lines that were compared with what applications received.
     pub(super) flow_log_line_count: u64,
     /// Connections that an application accepted.
@@ -70,12 +65,6 @@ impl Findings {
         for (own, other) in self.violations.iter_mut().zip(other.violations) {
             own.count += other.count;
             other.examples.into_iter().for_each(|(time, detail)| own.add_example(time, detail));
-        }
-        for (fault, time) in other.frozen_writes {
-            if self.frozen_writes.insert(fault, time).is_some() {
-                let detail = "a woken connector delivered more than one late datagram".to_owned();
-                self.add_violation(4, time, detail);
-            }
         }
         self.flow_log_line_count += other.flow_log_line_count;
         self.connection_count += other.connection_count;

@@ -91,7 +91,6 @@ pub(super) fn judge_run(
         checks: checks.map(|(check, total)| total.into_result(run, check, options)).collect(),
         not_run: list_not_run(run, options, &totals.findings),
         not_applied: run.not_applied.iter().cloned().collect(),
-        frozen_write_count: totals.findings.frozen_writes.len(),
         invariants: list_invariants(run, totals.findings),
         harness: HarnessSummary::new(&run.harness),
         figures: compute_figures(run, &totals.traffic),

@@ -124,11 +124,6 @@ impl Report {
                  clock error {error_ms:.3} ms"
             ));
         }
-        if self.frozen_write_count > 0 {
-            let count = self.frozen_write_count;
-            lines
-                .push(format!("late datagrams that a frozen gateway had already checked: {count}"));
-        }
         lines.extend(self.not_applied.iter().map(|field| format!("not applied: {field}")));
         lines.extend(self.not_run.iter().map(|field| format!("not run: {field}")));
         lines

@@ -6,15 +6,12 @@ use std::ops::Range;
 use super::Findings;
 use crate::check::{Datagram, LinkHistory, ShopHistory};
 use crate::history::Host;
-use crate::scenario::{Direction, FaultAction, FlowPlan};
+use crate::scenario::{Direction, FlowPlan};
 
 /// The promised age limit.
 const MAX_AGE_MICROS: u32 = 150_000;
 /// The most harness error that the age check allows for.
 const MAX_HARNESS_ERROR_MS: f64 = 2.0;
-/// A write that was checked before a freeze is the first thing that the woken process does. This
-/// bounds the time that it takes to be scheduled.
-const WAKE_UP_S: f64 = 0.1;
 /// The time that a gateway has to detect a hub outage, in addition to one base RTT.
 const DETECTION_S: f64 = 1.0;
 /// A gateway learns of a loss only from a missing receipt, so its refusal can take this long.
@@ -62,30 +59,11 @@ pub(super) fn check_age(shop: &ShopHistory<'_>, findings: &mut Findings) {
         for direction in Direction::ALL {
             let deliveries = flow.deliveries[direction as usize].iter();
             for delivery in deliveries.filter(|d| d.entry.delay_micros > limit_micros) {
-                let age = f64::from(delivery.entry.delay_micros) / 1e6;
-                let sent_at = delivery.time - age;
-                let freeze = shop.faults.iter().find(|fault| {
-                    let is_receiver = match (&fault.action, delivery.receiver) {
-                        (FaultAction::ShopPause { .. }, Host::Shop(_)) => true,
-                        (FaultAction::ConnectorPause, Host::Connector(index)) => {
-                            fault.connectors.contains(&index)
-                        }
-                        _ => false,
-                    };
-                    let age_at_freeze = fault.interval.start - sent_at;
-                    is_receiver
-                        && (0.0..=f64::from(limit_micros) / 1e6).contains(&age_at_freeze)
-                        && (delivery.time - fault.interval.end).abs() <= WAKE_UP_S
-                });
-                let is_first_write = freeze.is_some_and(|fault| {
-                    findings.frozen_writes.insert(fault.index, delivery.time).is_none()
-                });
-                if !is_first_write {
-                    let datagram =
-                        describe_datagram(shop, position, direction, delivery.entry.sequence);
-                    let detail = format!("{datagram} was delivered after {:.1} ms", age * 1e3);
-                    findings.add_violation(4, delivery.time, detail);
-                }
+                let age_ms = f64::from(delivery.entry.delay_micros) / 1e3;
+                let datagram =
+                    describe_datagram(shop, position, direction, delivery.entry.sequence);
+                let detail = format!("{datagram} was delivered after {age_ms:.1} ms");
+                findings.add_violation(4, delivery.time, detail);
             }
         }
     }

@@ -125,20 +125,10 @@ fn invariant_4_allows_only_the_measured_harness_error() {
 }
 
 #[test]
-fn invariant_4_allows_one_write_of_a_frozen_receiver() {
-    for (late_count, expected) in [(1, &[][..]), (2, &[4])] {
-        assert_violates(expected, |history| {
-            history.add_fault("at_s = 1.05; kind = 'shop_pause'; for_s = 2", &[]);
-            for sequence in 50..50 + late_count {
-                history.add_datagram(CALL, DOWN, sequence, 100, Fate::DelayMs(2051.0));
-            }
-            assert_eq!(history.judge(create_options()).frozen_write_count, 1);
-        });
-    }
-    // A datagram that was sent during the freeze cannot have been checked before it.
+fn invariant_4_does_not_excuse_a_frozen_receiver() {
     assert_violates(&[4], |history| {
-        history.add_fault("at_s = 1; kind = 'shop_pause'; for_s = 2", &[]);
-        history.add_datagram(CALL, DOWN, 100, 100, Fate::DelayMs(1001.0));
+        history.add_fault("at_s = 1.05; kind = 'shop_pause'; for_s = 2", &[]);
+        history.add_datagram(CALL, DOWN, 50, 100, Fate::DelayMs(2051.0));
     });
 }
 
