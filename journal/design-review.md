@@ -4,8 +4,8 @@ The tree was checked against the layout and the rules in [architecture.md](archi
 file for size, duplication, dead code, dependencies and names. The store, enrollment, interception, tunnel,
 node, controller, flow table and scheduler code was also read. A second review read `AF_XDP`, the control stack, the
 later changes to the gateways, and the lab's scenario format, checker, metrics, report, link model, sandbox, both
-engines and fault injectors, and the code for several machines. The lab's packet parsing, socket models, peers and stream
-workloads have had no independent reading.
+engines and fault injectors, and the code for several machines. A third read the lab's packet parsing,
+emulator loop, socket models, stream workloads and peers' scripts, and the gateways' changes since the second. It also ran the manual.
 
 ## The three rules
 
@@ -46,7 +46,22 @@ configuration. Nothing read the key, and it is gone.
 | `doctor`, `drain` and the lab's commands panicked when their output was piped into `head`. | They use `print_line`. |
 | Under `lab run`, the first of two overlapping pauses or kills to end also ended the other. A pause of 3 s stalled a call for 1 s. The simulator had its own, correct bookkeeping. | Both runners use `ActiveFaults`. |
 | A panic of a simulated hub left the other threads waiting for it, so a test hung. | The window ends. |
+| A lost end of stream passed every check, because no byte was outstanding. | Invariant 2 requires it, or an error. No run has shown one. |
+| Both checkers still excused one late datagram per pause of a gateway, after the [write deadline](write-deadline.md) had removed its cause. | They excuse none. |
 | A scenario within every limit could expand to 200 million flows, or two billion faults. | A limit of a million each. |
+
+## Running the manual
+
+The commands that no test runs were run as written. For [deployment.md](../docs/deployment.md), three `systemd-nspawn`
+containers booted Debian 12 with systemd 252 and installed the package. The four units, the guard's start before
+`network-pre.target`, a restart after `SIGKILL`, a drain by `systemctl restart`, a reboot, an upgrade and the removal all worked.
+A container cannot write `/proc/sys`, so forwarding was enabled from outside. These faults showed:
+
+| fault | fix |
+| --- | --- |
+| etcd still logged a warning for every request, four a second with three gateways. The earlier guess, a common name in the certificates, was wrong and had no test. The cause is the request's `Accept` header. | The client sends none, and a test reads etcd's log. |
+| The manual said to run `nestgate cleanup` before removing the package, so beside the running gateway. That restored its table and not its routing rules, and carried nothing until a restart. | `cleanup` refuses while the gateway's TUN device exists. |
+| After root had restored a snapshot, the member waited forever with "has no data", because its user could not read the directory. | It exits with the permission error. The manual restores as that user. |
 
 ## Changes
 
@@ -59,8 +74,7 @@ configuration. Nothing read the key, and it is gone.
 
 ## Left as it is
 
-- A receiver's overload flag cuts the estimate once per report, and on a fast flow reports can be 2 ms apart. The cut
-  also lowers the limit of voice, to no less than four calls. Neither effect was measured.
+- `cleanup` does not detect a running gateway that has no TUN device.
 - `uncoupled` is a ninth crate, and a hidden option of the same binary, so that the control runs on the same runtime.
   It does not authenticate peers.
 - The outer layer neither sets nor reads ECN, and has no backstop. Explicit feedback is the only signal.
