@@ -76,7 +76,7 @@ it after the gateway's write**, and no other suspect can; that it did so in that
 | The kernel's per-core receive queue | Yes, if a send returns with its packet still queued and the sender then changes cores. A first test, beside saturating TCP, saw no swap in 149,000 datagrams, because it never exhausted the softirq budget. |
 
 The second test used two plain UDP sockets and a veth pair, with no gateway. A routing loop kept about 800 packets in one core's
-queue, and a real-time thread woke on that core every 0.2 ms, as the lab's pinned threads do. Without that thread, nothing was swapped.
+queue, and a real-time thread woke on that core every 0.2 ms, as the lab's pinned threads do. With 480 packets and without that thread, nothing was swapped.
 
 | sender between two datagrams | pairs swapped |
 | --- | --- |
