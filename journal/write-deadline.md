@@ -46,5 +46,6 @@ is 147 ms at the write, so that stays within the 150. The checker is unchanged.
 ## What remains
 
 The write now always starts in time. A kernel with full preemption, or a hypervisor, can still hold the thread for milliseconds
-during the few microseconds inside the call. The runs on several machines, whose hosts took up to 40% of the time, were not repeated, so it is not
+during the few microseconds inside the call. The signal is also late if the thread has changed cores, and the hypervisor holds
+the core with the timer. The runs on several machines, whose hosts took up to 40% of the time, were not repeated, so it is not
 known which of the three causes their late datagrams had.

@@ -139,12 +139,10 @@ impl FaultInjector {
             | FaultAction::ShopRestart { disk, .. } => {
                 targets.iter().for_each(|&gateway| testbed.kill_gateway(gateway));
                 let loses_store = testbed.options.store == StoreKind::Etcd
-                    && store::count_members(&plan) == 1
-                    && list_indices(targets, Role::Hub).contains(&0);
+                    && store::breaks_quorum(plan.hub_count, &list_indices(targets, Role::Hub));
                 if loses_store && *disk != Disk::Kept && fault.end.is_some() {
-                    return Some(Record::NotRun(
-                        "the loss of the only etcd member's disk".to_owned(),
-                    ));
+                    let cause = "the loss of most etcd disks, which needs a restore from a backup";
+                    return Some(Record::NotRun(cause.to_owned()));
                 }
             }
             FaultAction::HubPause { .. }

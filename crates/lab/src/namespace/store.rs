@@ -57,7 +57,7 @@ pub(super) fn provision_etcd(
     deployment: &mut Deployment,
     directory: &Path,
 ) -> anyhow::Result<Vec<EtcdMember>> {
-    let addresses: Vec<_> = (0..count_members(plan))
+    let addresses: Vec<_> = (0..count_members(plan.hub_count))
         .map(|hub| SocketAddr::from((get_hub_inner_address(hub), ETCD_CLIENT_PORT)))
         .collect();
     let (members, config) = create_etcd_cluster(directory, &addresses, derive_key_seed(plan))?;
@@ -65,8 +65,14 @@ pub(super) fn provision_etcd(
     Ok(members)
 }
 
-pub(super) fn count_members(plan: &Plan) -> usize {
-    match plan.hub_count {
+/// Whether the members beside the hubs with `hub_indices` are a majority.
+pub(super) fn breaks_quorum(hub_count: usize, hub_indices: &[usize]) -> bool {
+    let member_count = count_members(hub_count);
+    2 * hub_indices.iter().filter(|&&hub| hub < member_count).count() > member_count
+}
+
+fn count_members(hub_count: usize) -> usize {
+    match hub_count {
         ..3 => 1,
         3..5 => 3,
         5.. => 5,
@@ -143,5 +149,17 @@ fn retry_until_timeout<T>(operation: impl Fn() -> anyhow::Result<T>) -> anyhow::
             Err(_) if start.elapsed() < STORE_TIMEOUT => thread::sleep(RETRY_DELAY),
             result => return result,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_majority_of_members_breaks_the_quorum() {
+        assert!(breaks_quorum(2, &[0]) && !breaks_quorum(2, &[1]));
+        assert!(breaks_quorum(4, &[0, 2]) && !breaks_quorum(4, &[1, 3]));
+        assert!(breaks_quorum(12, &[0, 1, 4]) && !breaks_quorum(12, &[1, 4, 7, 10]));
     }
 }
