@@ -69,7 +69,12 @@ CASES = {
         },
     ),
     "hub-share-fifth": Case(HUB_SHARE_FIFTH),
-    "hub-share-55": Case(HUB_SHARE, "--connector-workers 2 --basis brief", shop_fraction=0.55),
+    **{
+        f"hub-share-{percent}": Case(
+            HUB_SHARE, "--connector-workers 2 --basis brief", shop_fraction=percent / 100
+        )
+        for percent in (40, 55)
+    },
     "single-flow": Case(get_benchmark_path("single-flow"), wrapper=NORMAL_PRIORITY),
     "hub-share": Case(HUB_SHARE),
     "hub-share-3-workers": Case(HUB_SHARE, "--hub-workers 3 --connector-workers 3"),
@@ -95,7 +100,14 @@ CASES = {
         HUB_SHARE_FIFTH, "--stack wireguard-go", wrapper="env GOMAXPROCS=2"
     ),
 }
-DEFAULT_CASES = ["reference-shop", "hub-faults", "hub-share-fifth", "hub-share-55", "single-flow"]
+DEFAULT_CASES = [
+    "reference-shop",
+    "hub-faults",
+    "hub-share-fifth",
+    "hub-share-40",
+    "hub-share-55",
+    "single-flow",
+]
 
 
 def main() -> None:
@@ -145,7 +157,11 @@ def format_run(case: Case, report: Report) -> str:
     figures = report["figures"]
     values = {
         "lateness_ms": report["harness"]["lateness_p99_ms"],
-        "violations": sum(invariant["violation_count"] for invariant in report["invariants"]),
+        **{
+            f"invariant_{invariant['number']}_violations": invariant["violation_count"]
+            for invariant in report["invariants"]
+            if invariant["violation_count"]
+        },
         **{name: get_check_value(find_check(report, key)) for name, key in case.checks.items()},
         "gbit": figures["payload_gbit"],
         "per_hub_core": figures["gbit_per_hub_core"],
