@@ -143,7 +143,7 @@ trips and took the path as fit for voice. The documents claimed the least return
 | --- | --- |
 | Correct only the selector | Rejected. It would refuse a path whose RTT is 113 ms. |
 | Reports on every path | Rejected. They cost bytes on idle and metered links at all times, and a late copy would look like a stall. |
-| A clock sample on the other paths, once a second while datagrams arrive within 30 ms of their deadlines | Chosen. It costs nothing on ordinary links. The seed went from 37% to 100%. |
+| A report on the path with the least one-way delay, once a second while datagrams arrive within 30 ms of their deadlines | Chosen. It costs nothing on ordinary links. The seed went from 37% to 100%. A first version sent a new frame type, at which an earlier build resets all flows. |
 | The selector uses the delay out on one path and back on another | Also built. The clock offset cancels in that sum, so it needs no symmetry. Without it, a call stays on a path with 153 ms upstream if that has the least RTT. |
 
 `failover/opposite-asymmetry` has one shop for each of the two, and both went from 0% to 100%.

@@ -51,8 +51,6 @@ pub(crate) enum DatagramHeader {
         flow: FlowId,
         offset: u64,
     },
-    /// The sender's clock in microseconds, on a path that may be faster than that of its reports.
-    Clock(u64),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -116,8 +116,9 @@ struct PeerState {
     is_overloaded: bool,
     /// `None` makes a report due at once.
     reported_at: Option<Timestamp>,
-    /// No clock samples leave before this.
-    next_clock_samples_at: Timestamp,
+    /// The path of the next report, if that is a clock sample. No other is planned before the time.
+    clock_sample_path: Option<usize>,
+    next_clock_sample_at: Timestamp,
 }
 
 impl Session {
@@ -454,12 +455,9 @@ impl Session {
                     DatagramHeader::Report(report) => self.handle_report(now, report)?,
                     DatagramHeader::Application(header) => {
                         if let Some(datagram) = self.flows.receive_datagram(now, header, payload) {
-                            self.send_clock_samples(now, datagram.deadline);
+                            self.plan_clock_sample(now, datagram.deadline);
                             self.flows.events.push_back(SessionEvent::Datagram(datagram));
                         }
-                    }
-                    DatagramHeader::Clock(micros) => {
-                        self.datagrams.peer_clock.record_sample(now, micros)
                     }
                     DatagramHeader::Chunk { flow, offset } => {
                         self.peer.unreported_bytes += payload.len() as u64;

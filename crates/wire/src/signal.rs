@@ -15,7 +15,7 @@ pub const DRAIN_PERIOD: Duration = Duration::from_micros(1 << 22);
 /// The outer layer's measurements of one path in one direction.
 ///
 /// Times are seconds. Rates are bytes per second, and count each inner packet with
-/// [`RELAY_OVERHEAD`](crate::frame::RELAY_OVERHEAD).
+/// [`RELAY_OVERHEAD`](crate::frame::RELAY_OVERHEAD). Hubs send it to connectors, so new fields go last.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct PathSignal {
     /// Whether the path works.
@@ -24,9 +24,6 @@ pub struct PathSignal {
     pub is_suspect: bool,
     /// The round-trip time with empty queues.
     pub base_rtt: f32,
-    /// The forward delay with an empty queue plus the offset between the tunnel's two clocks, in
-    /// wrapping microseconds. The offset cancels in the difference between two paths.
-    pub base_forward_micros: u32,
     /// The least queue delay of the packets in the latest report.
     pub queue_delay: f32,
     /// The greatest queue delay of those packets.
@@ -61,6 +58,9 @@ pub struct PathSignal {
     pub weight: f32,
     /// The largest inner packet that needs no fragmentation, in bytes.
     pub max_inner_packet: u16,
+    /// The forward delay with an empty queue plus the offset between the tunnel's two clocks, in
+    /// wrapping microseconds. The offset cancels in the difference between two paths.
+    pub base_forward_micros: u32,
 }
 
 impl PathSignal {

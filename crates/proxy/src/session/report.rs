@@ -21,7 +21,7 @@ const IDLE_REPORT_INTERVAL: Duration = Duration::from_secs(20);
 const REPORT_BYTES: u64 = 256 << 10;
 /// Above 1 Gbit/s, this limits the cost of such reports.
 const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(2);
-/// A datagram that arrives less than this before its deadline causes clock samples, at most once
+/// A datagram that arrives less than this before its deadline causes a clock sample, at most once
 /// per interval. The peer's bound loses 0.5 ms in that interval.
 const MIN_DEADLINE_MARGIN: Duration = Duration::from_millis(30);
 const CLOCK_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
@@ -73,7 +73,7 @@ impl Session {
 
     /// Sends a report if one is due, and returns when the next one is.
     pub(super) fn send_report(&mut self, now: Timestamp) -> Timestamp {
-        let preferred = self.routes.control.into_iter();
+        let preferred = self.peer.clock_sample_path.take().into_iter().chain(self.routes.control);
         let working = (0..MAX_PATHS).filter(|&path| self.paths[path].controller.signal.is_up());
         let index = preferred
             .chain(working)
@@ -101,23 +101,22 @@ impl Session {
         self.get_report_time()
     }
 
-    /// Sends the clock on the paths without reports, if a received datagram's `deadline` is near.
-    /// The peer's deadlines are early by the least delay of any sample, and the path with the least
-    /// RTT need not have the least delay in this direction.
-    pub(super) fn send_clock_samples(&mut self, now: Timestamp, deadline: Timestamp) {
-        if deadline > now + MIN_DEADLINE_MARGIN || now < self.peer.next_clock_samples_at {
+    /// Makes a report due on the path with the least forward delay, if a received datagram's
+    /// `deadline` is near. The peer's deadlines are early by the least delay of any report, and the
+    /// control path, which has the least RTT, need not be the fastest in this direction.
+    pub(super) fn plan_clock_sample(&mut self, now: Timestamp, deadline: Timestamp) {
+        if deadline > now + MIN_DEADLINE_MARGIN || now < self.peer.next_clock_sample_at {
             return;
         }
-        self.peer.next_clock_samples_at = now + CLOCK_SAMPLE_INTERVAL;
-        let mut frame = Vec::new();
-        encode_message(&DatagramHeader::Clock(now.as_micros()), &mut frame);
-        for path in (0..MAX_PATHS).filter(|&path| self.routes.control != Some(path)) {
-            if self.paths[path].controller.signal.is_up()
-                && let Some(subflow) =
-                    self.subflows.get_usable(SubflowIndex::new(path, Class::Payment))
-            {
-                subflow.send_datagram(now, frame.clone().into(), false);
-            }
+        self.peer.next_clock_sample_at = now + CLOCK_SAMPLE_INTERVAL;
+        let Some(control) = self.routes.control else { return };
+        let get_forward_micros = |path: usize| self.get_signal(path).base_forward_micros;
+        let fastest =
+            (0..MAX_PATHS).filter(|&path| self.get_signal(path).is_up()).min_by_key(|&path| {
+                get_forward_micros(path).wrapping_sub(get_forward_micros(control)) as i32
+            });
+        if fastest.is_some_and(|path| path != control) {
+            (self.peer.clock_sample_path, self.peer.reported_at) = (fastest, None);
         }
     }
 
