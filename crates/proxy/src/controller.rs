@@ -162,13 +162,7 @@ impl PathController {
                 signal.carries_realtime && !self.is_starting,
             );
             let kept_queue = (backlog > 0.9).then_some(self.target + self.foreign.get_delay());
-            self.drain.observe(
-                now,
-                &signal,
-                kept_queue,
-                self.get_loop_delay(),
-                self.has_few_packets(),
-            );
+            self.drain.observe(now, &signal, kept_queue, self.get_loop_delay());
             self.disturbed_until = self.disturbed_until.max(self.drain.paused_until);
             self.update_estimate(now, backlog, derived_rate);
             self.check_foreign_queue(now);
@@ -257,13 +251,9 @@ impl PathController {
     /// Whether the sender has few packets per round trip on a link that is much faster. Where it
     /// fills the link, its packets arrive back to back and their rate is exact.
     fn is_thin(&self) -> bool {
-        self.has_few_packets()
+        self.estimate * self.get_feedback_delay() < MAX_THIN_BYTES
             && self.estimate * f64::from(self.signal.serialization_time) < MAX_THIN_SHARE * ALPHA
             && self.signal.jitter < MAX_THIN_JITTER
-    }
-
-    fn has_few_packets(&self) -> bool {
-        self.estimate * self.get_feedback_delay() < MAX_THIN_BYTES
     }
 
     /// The rate at which paced packets arrived: the sending rate, less what the queue has gained.

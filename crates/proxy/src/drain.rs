@@ -11,15 +11,6 @@ const DRAIN_TARGETS: f64 = 1.5;
 /// The usual difference between the senders' starts, from signal delays and the hubs' clocks.
 const PHASE_ERROR: f64 = 0.005;
 const MAX_DRAIN_TIME: f64 = 0.05;
-/// Many senders that start together measure their base delays behind each other's queue. Those
-/// with few packets per round trip extend a drain by up to this.
-const MAX_EXTENSION: f64 = 0.15;
-/// A base RTT that has fallen by more than this since the latest drain began may still hide a queue.
-const MIN_BASE_FALL: f64 = 0.002;
-/// A sender with a correct base sees that queue. It adds `EXCESS_FACTOR` times the part above
-/// `EXCESS_TARGETS` targets, as the others go on sending.
-const EXCESS_TARGETS: f64 = 2.0;
-const EXCESS_FACTOR: f64 = 2.0;
 /// A drain has emptied the queue if it falls to this fraction, within `RESPONSE_LOOPS` loop delays.
 const EMPTIED_FRACTION: f64 = 0.4;
 const RESPONSE_LOOPS: f64 = 3.0;
@@ -33,8 +24,6 @@ pub(crate) struct Drain {
     /// The queue delay before that pause, and the least one just after it.
     queue_before: f64,
     queue_after: f64,
-    /// The base RTT before that pause.
-    base_rtt_before: f32,
 }
 
 impl Drain {
@@ -52,35 +41,23 @@ impl Drain {
         signal: &PathSignal,
         target: Option<f64>,
         loop_delay: f64,
-        has_few_packets: bool,
     ) {
         let queue_delay = f64::from(signal.queue_delay);
         if !self.pause.is_empty() && now >= self.pause.start && self.paused_until < self.pause.end {
             self.paused_until = self.pause.end;
             (self.queue_before, self.queue_after) = (queue_delay, queue_delay);
-            self.base_rtt_before = signal.base_rtt;
         }
         if (now - self.paused_until).as_secs_f64() < RESPONSE_LOOPS * loop_delay {
             self.queue_after = self.queue_after.min(queue_delay);
         }
         if !self.pause.contains(&now) {
             let has_queue = signal.queue_delay > signal.jitter + 0.0002;
-            let duration = target.filter(|_| has_queue).map_or(0.0, |target| {
-                let extension =
-                    if has_few_packets { self.compute_extension(signal, target) } else { 0.0 };
-                (DRAIN_TARGETS * target + PHASE_ERROR).min(MAX_DRAIN_TIME) + extension
-            });
+            let duration = target
+                .filter(|_| has_queue)
+                .map_or(0.0, |target| DRAIN_TARGETS * target + PHASE_ERROR);
             let start = now + Duration::from_secs_f32(signal.time_to_drain);
-            self.pause = start..start + Duration::from_secs_f64(duration);
+            self.pause = start..start + Duration::from_secs_f64(duration.min(MAX_DRAIN_TIME));
         }
-    }
-
-    fn compute_extension(&self, signal: &PathSignal, target: f64) -> f64 {
-        if f64::from(self.base_rtt_before - signal.base_rtt) > MIN_BASE_FALL {
-            return MAX_EXTENSION;
-        }
-        let excess = f64::from(signal.queue_delay) - EXCESS_TARGETS * target;
-        (EXCESS_FACTOR * excess).clamp(0.0, MAX_EXTENSION)
     }
 }
 
@@ -102,7 +79,6 @@ mod tests {
                 &signal,
                 Some(0.02),
                 0.05,
-                false,
             );
         }
         drain.get_emptied_delay()
@@ -112,25 +88,5 @@ mod tests {
     fn only_a_queue_that_vanishes_counts_as_emptied() {
         assert!((compute_emptied_delay(0.001) - 0.020).abs() < 1e-6);
         assert_eq!(compute_emptied_delay(0.015), 0.0);
-    }
-
-    /// The length of the drain after one that lowered a base RTT of 80 ms to `base_rtt`.
-    fn compute_next_pause_ms(base_rtt: f32, queue_delay: f32, has_few_packets: bool) -> f64 {
-        let mut drain = Drain::default();
-        for (millis, base_rtt) in [(0, 0.08), (110, 0.08), (1000, base_rtt)] {
-            let signal =
-                PathSignal { base_rtt, queue_delay, time_to_drain: 0.1, ..PathSignal::default() };
-            let now = Timestamp::ZERO + Duration::from_millis(millis);
-            drain.observe(now, &signal, Some(0.02), 0.05, has_few_packets);
-        }
-        ((drain.pause.end - drain.pause.start).as_secs_f64() * 1e3).round()
-    }
-
-    #[test]
-    fn only_a_sender_with_few_packets_extends_a_drain_for_a_hidden_queue() {
-        assert_eq!(compute_next_pause_ms(0.08, 0.02, true), 35.0);
-        assert_eq!(compute_next_pause_ms(0.07, 0.02, true), 185.0);
-        assert_eq!(compute_next_pause_ms(0.08, 0.07, true), 95.0);
-        assert_eq!(compute_next_pause_ms(0.07, 0.07, false), 35.0);
     }
 }
