@@ -148,3 +148,21 @@ to 626 ms on three other seeds with it.
 of 200. A hub that is cut off from the connectors reports them silent one by one, and the shop opened a session with each next
 choice, at 12 kB per uplink. It now waits 0.5 s unless a new flow needs the session. The three seeds went from 102, 35 and 212
 kbit/s to at most 35.
+
+## The fuzzer's scenarios on real processes
+
+The simulator does not run the socket code, so the scenarios of seeds 50,000 to 50,239 also ran under `lab run` at fd0d619, 24 at a time on a
+busy machine, every second one with etcd.
+
+| result | runs |
+| --- | --- |
+| pass | 184 |
+| void, because the harness was late; every invariant and check held | 48 |
+| the scenario loses the disks of most etcd members | 8 |
+
+In those eight the restarted hubs waited for the store, as they must until an operator restores it. The simulator's model
+recovers by itself. The runner reported that as `NOT RUN` for a single member, and wrongly as a failure for three. It now
+treats every majority alike.
+
+Of the 30 files in `scenarios/{failover,field,promises}` that end within four minutes and have at most 100 shops, 28 passed on that busy machine. `whole-site`
+missed its voice delay (52 ms) and `gradual-return` its stall limit (163 ms, at all shops).
