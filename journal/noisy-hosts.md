@@ -67,4 +67,4 @@ Those runs did show a spike at the first transfer of every session, from growth 
 | A link that lets small packets bypass its queue had 33 ms of it | The least delay was always the call's, so only the window and caution limited the queue. | Small packets count only up to 8 ms ahead of large ones. |
 
 **Not recovered:** with 20 ms of jitter, where a call alone misses 30 ms, the rate now climbs more slowly: 50% load in the first 30 s, against 86%.
-With 5% random loss, goodput fell from 82.5 to 78.5%.
+With 5% random loss, goodput fell from 82.5 to 78.5%. `jitter-and-loss.md` has the causes, and the remedy for the second.

@@ -48,4 +48,23 @@ carries the serialization time, and the rate is derived only under a quarter of 
 All of the above is a copy with 200 shops. With the 2,000 of `traps/thin-senders.toml` (one seed), `5091071` delivered no voice to the worst shop, at an index of 0.58.
 `1aa0d26` delivers all of it, but at 69 ms and an index of 0.75. The shops do not finish their handshakes together, so the late ones first measure
 their path behind up to 70 ms of queue. Each drain corrects about 18 ms of that, and the queue is at its target 21 s after the start, which is 9 s into the measurement.
-A drain that doubles while drains keep lowering the base should shorten that; it was not built.
+
+Longer drains were tried on the full file, one run per cell. The drains come 4.3, 8.5 and 12.7 s after the start, and the measurement begins at 12 s.
+Cells are voice in ms / Jain index:
+
+| extension of a drain | seed 208 | seed 1 |
+| --- | --- | --- |
+| none (`3c57217`) | 59 / 0.86 | 69 / 0.79 |
+| twice the fall of the base in the previous drain, if over 5 ms | 58 / 0.90 | |
+| four times that fall | 58 / 0.91 | |
+| 150 ms after any fall of over 2 ms | 31 / 0.92 | |
+| that, or twice the queue above two targets | 21 / 0.96 | 62 / 0.85 |
+| the same, only for senders whose rate is derived | 30 / 0.92 | 72 / 0.84 |
+| the same, only under twelve packets per round trip (`d92b9d4`) | 21 / 0.96 | |
+
+The size of a fall says nothing about the queue that is still hidden, and the shops with a correct base must pause too. In the plotted run of seed 1, the first
+drain lowered no base, so the long one came a period later.
+
+**Choice:** `d92b9d4` is reverted. The rule passes only on the seed that it was tuned on. It left the link sweeps unchanged, but it acts
+whenever an upstream is cut: in `herding` one swing went from 6.3 to 6.9%, and in `cross-traffic` the slowest shop from 6,140 to 6,060 kbit/s (three seeds).
+Those are within the seeds' range, but `herding-fleet` has little margin and was not run with it.
