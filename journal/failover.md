@@ -165,4 +165,4 @@ recovers by itself. The runner reported that as `NOT RUN` for a single member, a
 treats every majority alike.
 
 Of the 30 files in `scenarios/{failover,field,promises}` that end within four minutes and have at most 100 shops, 28 passed on that busy machine. `whole-site`
-missed its voice delay (52 ms) and `gradual-return` its stall limit (163 ms, at all shops).
+missed its voice delay (52 ms) and `gradual-return` its stall limit (163 ms, at all shops). On an idle machine they passed, with 7.2 and 22 ms.
