@@ -124,5 +124,6 @@ fn list_sessions<'a>(
 }
 
 fn round(value: f64) -> f64 {
-    (value * 1e3).round() / 1e3
+    // Adding zero turns the -0.0 of an empty sum into 0.0.
+    (value * 1e3).round() / 1e3 + 0.0
 }
