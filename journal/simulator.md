@@ -113,6 +113,7 @@ steady links. Faults of up to 70 s outlast the NAT and connector timeouts.
 | fuzzer, seeds 1938 and 4267 | A voice datagram was delivered twice | It shared a packet with its copy and with the flow's opening, and a flow was not real-time until it had been accepted. |
 | fuzzer, 6 of 3,400 seeds | Payments stalled for 3 to 5 s on slow links | They skipped the pacer and overflowed a 2 kB buffer (`failover.md`). |
 | fuzzer, seed 14876 | A shop reset its streams when it resumed after 39 s | It counted its own pause as a connector's silence, by an answer from before the pause (`failover/paused-shop`). |
+| fuzzer, seed 8096 | Invariant 2 failed: 16 bytes acknowledged, none received | A fault of the lab. The application had read 16 bytes of its 24-byte header when the connector was killed, and recorded nothing. It now records them, and they count only for a connection whose header they match. |
 | `field/rolling-restart` | Bulk stalled for 0.3 to 6.6 s after a graceful move | The new hub's first rate sample covered its time as a standby. |
 | `field/one-direction-fails` | A shop changed hubs 8 times in 30 s | 50% loss on fiber looked like a dead hub, although it answered on LTE. |
 | real processes | A new flow hung on a dead connector | The exit was announced while a query was in flight, and the application reconnected within 1 ms. |

@@ -68,6 +68,13 @@ pub enum Record {
     NotRun(String),
     /// A scenario field that does not apply to this runner. The exit status is unaffected.
     NotApplied(String),
+    /// An accepted connection failed within its header, so its flow may be unknown.
+    IncompleteHeader {
+        /// Where it was accepted.
+        host: Host,
+        /// All that the application read from it.
+        bytes: Vec<u8>,
+    },
 }
 
 /// Where an application runs.

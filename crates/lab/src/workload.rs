@@ -24,6 +24,7 @@ use slab::Slab;
 use self::connection::{Connection, PendingConnection};
 use self::datagram::DatagramEndpoint;
 use self::payload::DatagramHeader;
+pub(crate) use self::payload::encode_stream_identity;
 pub use self::payload::{DATAGRAM_HEADER_BYTES, contains_marker};
 use self::payment::{PaymentClient, PaymentServer};
 pub use self::schedule::{BurstSchedule, get_data_direction};

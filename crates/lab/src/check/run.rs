@@ -27,6 +27,8 @@ pub(crate) struct RunHistory {
     pub(crate) harness: HarnessRecord,
     /// Violations that need no analysis: the invariant's number, the time and a description.
     pub(crate) incidents: Vec<(usize, f64, String)>,
+    /// The bytes of accepted connections that failed within their headers, and where they were read.
+    pub(crate) incomplete_headers: Vec<(Host, Vec<u8>)>,
     pub(crate) not_run: BTreeSet<String>,
     pub(crate) not_applied: BTreeSet<String>,
 }
@@ -57,6 +59,7 @@ impl RunHistory {
             gateways: BTreeMap::new(),
             harness: HarnessRecord::default(),
             incidents: Vec::new(),
+            incomplete_headers: Vec::new(),
             not_run: BTreeSet::new(),
             not_applied: BTreeSet::new(),
             plan,
@@ -111,6 +114,9 @@ impl RunHistory {
                 total.transit_lost_packet_count += part.transit_lost_packet_count;
                 total.transit_delay.merge(&part.transit_delay);
                 total.clock_error_micros = total.clock_error_micros.max(part.clock_error_micros);
+            }
+            Record::IncompleteHeader { host, bytes } => {
+                self.incomplete_headers.push((*host, bytes.clone()))
             }
             Record::NotRun(field) => drop(self.not_run.insert(field.clone())),
             Record::NotApplied(field) => drop(self.not_applied.insert(field.clone())),

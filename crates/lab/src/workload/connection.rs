@@ -41,6 +41,10 @@ impl PendingConnection {
                 Err(error) if is_blocked(&error) => return Step::Wait(Timestamp::MAX),
                 Ok(0) => return self.reject(context, "a stream ended before its header"),
                 Err(_) => {
+                    if self.length > 0 {
+                        let (host, bytes) = (context.state.host, self.bytes[..self.length].into());
+                        context.state.records.push(Record::IncompleteHeader { host, bytes });
+                    }
                     context.close(self.socket);
                     return Step::Done;
                 }

@@ -109,6 +109,12 @@ impl StreamHeader {
     }
 }
 
+/// The start of a connection's header: the marker and the identity, without the position.
+pub(crate) fn encode_stream_identity(flow: usize, connection_number: u32) -> Vec<u8> {
+    let header = StreamHeader { flow, connection_number, position: 0 }.encode();
+    header[..STREAM_HEADER_BYTES - size_of::<u64>()].to_vec()
+}
+
 /// The start of every datagram. It fits in the part that an ICMP error quotes.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct DatagramHeader {

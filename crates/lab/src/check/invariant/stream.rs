@@ -7,7 +7,9 @@ use nestgate_wire::{FlowTuple, Role, Transport};
 
 use super::Findings;
 use crate::check::{ShopHistory, StreamHistory};
+use crate::history::Host;
 use crate::scenario::Direction;
+use crate::workload::encode_stream_identity;
 
 /// An end of stream may still be in flight at the drain's deadline if its flow was active within this
 /// many seconds before. It covers several round trips over a satellite.
@@ -112,6 +114,7 @@ pub(super) fn check_flow_log(shop: &ShopHistory<'_>, findings: &mut Findings) {
         }
     }
 
+    add_incomplete_headers(shop, &mut read_bytes);
     for ((key, direction, role), flows) in claims {
         let acknowledged: u64 = flows.values().map(|&(bytes, _)| bytes).sum();
         let read = read_bytes.get(&(key, direction)).copied().unwrap_or(0);
@@ -126,6 +129,34 @@ pub(super) fn check_flow_log(shop: &ShopHistory<'_>, findings: &mut Findings) {
                 direction.as_str()
             );
             findings.add_violation(2, time, detail);
+        }
+    }
+}
+
+/// Credits each connection that was never identified with the longest incomplete header that its
+/// accepting side read, if those bytes are the start of its own header.
+fn add_incomplete_headers(
+    shop: &ShopHistory<'_>,
+    read_bytes: &mut BTreeMap<((u16, SocketAddr), Direction), u64>,
+) {
+    for (flow_index, (_, flow)) in shop.plan.flows.clone().zip(&shop.flows) {
+        for (&number, connection) in &flow.connections {
+            let Some(tuple) = connection.tuple.filter(|_| connection.accept_count == 0) else {
+                continue;
+            };
+            let identity = encode_stream_identity(flow_index, number);
+            for (direction, stream) in Direction::ALL.into_iter().zip(&connection.streams) {
+                let matching = shop.run.incomplete_headers.iter().filter(|(host, bytes)| {
+                    let is_receiver = match *host {
+                        Host::Shop(index) => direction == Direction::Down && index == shop.index,
+                        Host::Connector(_) => direction == Direction::Up,
+                    };
+                    is_receiver && bytes.iter().zip(&identity).all(|(a, b)| a == b)
+                });
+                let length = matching.map(|(_, bytes)| bytes.len() as u64).max().unwrap_or(0);
+                *read_bytes.entry((get_key(&tuple), direction)).or_default() +=
+                    length.min(stream.written.get_total());
+            }
         }
     }
 }

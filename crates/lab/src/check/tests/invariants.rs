@@ -94,6 +94,38 @@ fn invariant_2_detects_an_early_acknowledgement_despite_an_error() {
 }
 
 #[test]
+fn invariant_2_counts_an_incomplete_header_only_for_its_own_connection() {
+    for (host, number, acknowledged_bytes, expected) in [
+        (Host::Connector(0), 1, 16, &[][..]),
+        (Host::Connector(0), 1, 17, &[2]),
+        (Host::Connector(0), 2, 16, &[2]),
+        (Host::Shop(0), 1, 16, &[2]),
+    ] {
+        assert_violates(expected, |history| {
+            // The second connection has the tuple of the first, and is never accepted.
+            let first_index = history.records.len();
+            let (time, tuple) = (to_timestamp(3.0), create_tuple(UPLOAD));
+            history.add_connection_event(UPLOAD, UP, ConnectionEvent::Opened { time, tuple });
+            history.write(UPLOAD, 3.0, 100);
+            history.add_connection_event(UPLOAD, UP, ConnectionEvent::Failed(time));
+            for record in &mut history.records[first_index..] {
+                if let Record::Application {
+                    event: ApplicationEvent::Connection { number, .. },
+                    ..
+                } = record
+                {
+                    *number = 1;
+                }
+            }
+            let bytes = crate::workload::encode_stream_identity(UPLOAD, number);
+            history.records.push(Record::IncompleteHeader { host, bytes });
+            let fields = json!({ "flow": 8, "acknowledged_bytes": acknowledged_bytes });
+            history.add_flow_log(Role::Shop, 4.0, fields);
+        });
+    }
+}
+
+#[test]
 fn invariant_3_detects_duplicates_reordering_and_misdelivery() {
     assert_violates(&[3], |history| history.receive_datagram(CALL, UP, 499, 11.0));
     assert_violates(&[3], |history| history.receive_datagram(CALL, UP, 500, 11.0));
