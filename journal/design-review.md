@@ -63,6 +63,12 @@ A container cannot write `/proc/sys`, so forwarding was enabled from outside. Th
 | The manual said to run `nestgate cleanup` before removing the package, so beside the running gateway. That restored its table and not its routing rules, and carried nothing until a restart. | `cleanup` refuses while the gateway's TUN device exists. |
 | After root had restored a snapshot, the member waited forever with "has no data", because its user could not read the directory. | It exits with the permission error. The manual restores as that user. |
 
+The units give gateways `CPUWeight=1000`. That alone would not count against other services, because systemd puts the instances of a template
+into a slice of their own, with the default weight. They now run in `system.slice`. The weight's effect was not measured.
+
+`calibration::iperf3_measures_the_rate_and_ping_the_buffer` failed once, at a load average of about 60, and its message was
+not kept. It passed in twelve further runs, three of them on two cores beside 16 busy loops. The cause is unknown.
+
 ## Changes
 
 | kind | change |
@@ -74,6 +80,8 @@ A container cannot write `/proc/sys`, so forwarding was enabled from outside. Th
 
 ## Left as it is
 
+- The write deadline's timer stays on the core that armed it. If the thread then moves, and the hypervisor pauses the
+  first core, the signal can be late. This is from reading, and was not reproduced.
 - `cleanup` does not detect a running gateway that has no TUN device.
 - `uncoupled` is a ninth crate, and a hidden option of the same binary, so that the control runs on the same runtime.
   It does not authenticate peers.

@@ -56,8 +56,8 @@ A second list of the promises found three that the independent check did not cov
 | A gateway is short of CPU time. | It runs for 1 ms between stops of 20 to 100 ms, so datagrams come close to their age limit. | |
 
 Signals throttle the gateway, because a nice value has no effect across sessions or against the lab's real-time priority.
-A stop can fall between the age check and the write. That write is excused only if the gateway's previous one was at
-least one stop earlier, and before this datagram's limit.
+A stop can fall between the age check and the write. The check excused one such write per stop until the
+[write deadline](write-deadline.md), and now excuses none.
 
 Still left to the lab and the Rust tests: wrong clocks, oversized datagrams, revocation and outages of over 20 s.
 
@@ -84,8 +84,27 @@ priority on the same cores. Every check of bytes, order, age and policy passed i
 | soak of 7 minutes, seed 2, 88 faults | 107 stalls of up to 43 s; 116 violations of the refusal rule, with refusals up to 28 s late | All began within the 132 s of the other lab's runs, the first of which was `hub-share`. The applications then waited for a core for up to 16 s in 20, and otherwise for 0.6 s at most. |
 | each fault | one stall of 3.24 s | It began 9 s into a `hub-faults` run. The applications waited for a core for 2.33 s of it. |
 
-The check was then repeated once on the final code, 2e76794, on an idle machine and in timing mode. All 16 tests passed.
-The soak was not repeated.
+The check was then repeated once on 2e76794, on an idle machine and in timing mode. All 16 tests passed.
+
+### The last runs
+
+The brief and `docs/promises.md` were compared with the tests a third time. No promise lacked a test. The age test was
+weaker than the promise, which now covers a stopped gateway, so its two excuses went before these runs. All passed at
+the first attempt.
+
+| commit | run | longest stall | oldest datagram | voice, ms at p99 |
+| --- | --- | --- | --- | --- |
+| before be6f28a, development build | each fault, busy machine | 2.30 s | 134 ms | not judged |
+| be6f28a, development build | soak of 9 minutes, seed 3, 136 faults, busy machine | 1.07 s | 135 ms | not judged |
+| 3d2e169, release build | soak of 30 minutes, seed 1, 449 faults, timing | 2.29 s | 135 ms | 15.4 to 26.2 |
+| 3d2e169, release build | each fault, timing, idle machine | 2.29 s | 134 ms | 11.3 to 15.1 |
+
+The 26.2 ms is the closest that a run has come to the limit. Voice is judged only in the 8 s before the first fault, so
+its p99 is the fourth worst of 400 round trips. The machine's load average was 24 then, and other work was not yet
+confined to other cores. That is the likely cause, and was not confirmed.
+
+These runs do not show that the write deadline works. No datagram came within 12 ms of its limit, and `SIGSTOP` did not
+reproduce the fault before the fix. Its evidence is its unit test and the loop in [write-deadline.md](write-deadline.md).
 
 ## Mutants
 
