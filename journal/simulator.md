@@ -66,7 +66,12 @@ measured by itself on a sixth of `herding-fleet` (700 shops, 2 hubs, 8 s; develo
 ## The fleet
 
 The full runs are in `docs/simulator.md`. The first one of `herding-fleet`, at 5091071 and before the changes above,
-passed with 7.4 ms in the worst shop. It took 7,722 CPU-s, and the same file takes 4,650 now.
+passed with 7.4 ms in the worst shop. It took 7,722 CPU-s, and 4,650 after them.
+At 1aa0d26 the worst shop had 28.7, 30.4 and 28.8 ms on three seeds, and at 3d2e169 it has 8.3, 8.9 and 8.2 ms. That fits the
+damped move after a route change that 8dc0e34 fixed (`path-moves.md`), but no run isolates that commit. The later runs cost
+5,870 CPU-s, on a machine with every core busy. In `fleet`, the worst shop went from 15.5 ms at 314f62a to 12.6 ms, and the
+longest stall of any flow from 0.96 to 1.52 s. Each is one run, and the cause of the longer stall was not examined.
+
 Before that, only shortened copies had run, once each, with all shops and hubs:
 
 | | `herding-fleet` (bd8ce87) | `fleet` (7c21546) |
@@ -131,6 +136,15 @@ steady links. Faults of up to 70 s outlast the NAT and connector timeouts.
 | b32a113 | 0 to 9,999 | 0 | 0; seed 4631 delivers 37% of a call, as at 4c9273a |
 | 3c57217 | 0 to 9,999 | 0 | the same |
 | with the fixes for 4631 and 9121 | 10,000 to 25,900 | 1 reset: seed 14876 | 0 |
+| 2896586 | 0 to 9,999 | 1 false report by the lab: seed 8096 | 0 |
+| 3d2e169 | 0 to 22,500, stopped for lack of time | 0 | 0 |
+
+Each change of behaviour redraws the marginal seeds, so one clean run says little about the margin. The run at 2896586
+therefore had stricter limits, which were not committed: 3.5 s instead of 6, 2.5 s instead of 3, and 70% of a call instead
+of 50%. Three seeds missed them, all on satellite links with 20 ms buffers: 6129 with 4.5 s after recovery, and 61 and 72 with
+2.7 and 2.5 s in a failover. On other seeds, the first scenario stayed under 4.5 s in 24 runs. **Open:** that of seed 61 took
+3.015 s in one of 30 runs. Its RTT is 614 ms, and the connector learns of the new hub after 1.5 s. The rest is presumably
+retransmission, which was not traced.
 
 Every missed stall limit had a link of over 370 ms RTT whose buffer holds 2 to 4 kB, which is one or two packets.
 `payment-recovery.md` has the two causes. For a while the test suite ran seeds 300 to 599 to avoid seed 160, which hid a
