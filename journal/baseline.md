@@ -144,3 +144,43 @@ void. It withheld more during the runs of `dbc5960`, which also ran more scenari
 | | voice (ms) | not run | (47), (67), (53) |
 | `single-flow` | Gbit/s | not run | 2.72, 2.40, 2.97 |
 | | voice (ms) | not run | 37, 63, 39 |
+
+## Against `3d2e169`
+
+`docs/benchmarks.md` and `docs/performance.md` have this comparison. Earlier sections used shortened copies of `hub-share`;
+`benchmarks/compare_builds.py` now derives its cases from the scenario files and runs them at full length. That changes the result
+at 55%: an overloaded run accumulates 35 s of backlog instead of 11 s, and a 10 s drain may not clear it. 40% is the highest load
+tried that passed three times.
+
+The baseline's failed run of `hub-faults` had 2 violations of invariant 5, and its first run at 55% one of invariant 4. Its second
+round met a noisy host (332 s of vCPU wait, against 3 to 57 s in the other five), and has both void runs.
+
+## Thin against fat LTO
+
+Fat LTO had only been compared with none. Both builds of `f8f841f` had one codegen unit, compiled at the same time, and ran
+alternately. The host withheld CPU time during thin's first round.
+
+| figure | fat | thin |
+| --- | --- | --- |
+| clean build (s) | 248 | 178 |
+| text size (MB) | 12.7 | 13.7 |
+| `single-flow` (Gbit/s) | 3.6, 3.7, 3.7 | 3.3, 3.8, 3.6 |
+| `hub-workers-1` (Gbit/s) | 4.2, 3.6, 3.6 | 3.1, 4.4, 3.5 |
+| `connector-workers-1` (Gbit/s) | 1.68, 2.03, 1.88 | 1.34, 1.97, 2.23 |
+| `hub-share-fifth` (Gbit/s per hub core) | 1.06, 1.07, 1.08 | 1.05, 1.06, 1.07 |
+| `hub-share-fifth`, shop's peak memory (MB) | 18.7, 18.5, 17.9 | 18.6, 19.4, 19.4 |
+
+The speeds overlap, so release builds use thin LTO. It costs a shop about 0.8 MB, and the shop misses its 16 MB with either.
+
+## Review of the peers
+
+- MPTCP had no shaper, while WireGuard had one, so "MPTCP adds 94 ms" compared queue management with none. Behind HTB at the true
+  rates it adds 4.4 to 8.2 ms at 91 to 93% goodput. nestgate's lead is on varying links and in failover.
+- Setting both socket buffers with one line had cut the initial receive buffer from 128 KiB to 16 KiB. Restoring it did not help
+  the shaped single flow, which stayed at 31 to 40% of fiber and satellite.
+- Initial buffers of 8 MiB raised that flow to 93% shaped and 96% unshaped. In the same run, unshaped goodput on three links fell
+  to 79%, and the payment stall rose to 4.5 s. The peer keeps the kernel's initial sizes. Runs with only one large buffer were all
+  void, because two labs ran at once, so it is not known which buffer matters.
+- Void runs were repeated without a trace in the table. It now counts them.
+- Not done: CAKE or fq_codel in place of HTB's FIFOs, and kernel WireGuard, which the local kernel lacks; a UDP tunnel with
+  failover beside MPTCP; and the cause of the lab's lateness under MPTCP with 70 shops.
