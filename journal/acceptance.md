@@ -302,3 +302,175 @@ the simulator, on the file's seed. The main checks and every failed one follow, 
 
 In the failed `real-lte` runs, the call's downward direction, which carries nothing else, had a p99 of 3.2 to 3.5 ms above its
 least delay. The 5 ms targets therefore need a quiet host.
+
+## The final runs
+
+Commit `3d2e169`, release build, on an otherwise idle machine. `hub-faults`, `failover-storm` and `herding` had all 32 cores. The
+others ran two or three at a time on separate cores. Nothing was repeated. The previous set, at `2e76794`, had one miss too: 6.8 ms
+against 5 in `stacked-queues` on seed 3.
+
+- **`stacked-queues` missed its queue limit on the file's seed,** a check that no earlier recorded run had failed. After the RTT rose from
+  60 to 400 ms, one of the two shops fell to 5 of 20 Mbit/s, where the other kept its rate. Its doubling steps then overshot 8 s later, and it queued
+  up to 192 ms for 1.5 s. Why it fell further was not traced. Thirty simulated seeds with ten such shops each gave 20 to 25 ms, with
+  identical figures for `2e76794`. So the event needs real timing, and no change since then is a known cause. It is not fixed.
+- **`herding`'s worst shop rose** from 9.7 to 11.5 ms at `2e76794` to 10 to 23 ms. The pooled and the simulated figures did not. Calls now
+  return more slowly after repeated overloads ([path-moves.md](path-moves.md)); whether that is the cause was not examined.
+- **`failover-storm` with 525 shops** holds every check but voice delay: 3, 5 and 19 shops exceed 30 ms, with 33, 31 and 53 ms at worst.
+  No cheaper protocol would rescue the full file. In the simulator a shop causes 195 packets a second at its hub, of which 100 are voice and about 45 are camera frames.
+
+### reference-shop
+
+| metric | filters | limit | seed 101 | seed 2 | seed 3 |
+| --- | --- | --- | --- | --- | --- |
+| `voice_added_rtt_p99_ms` |  | ≤ 30 (brief) | 5.6 | 5.6 | 5.8 |
+| `link_load_pct` | upload, both; fiber; up | ≥ 90 (brief) | 98.6 | 98.4 | 98.9 |
+| `voice_delivered_pct` |  | ≥ 99 (brief) | 100 | 100.0 | 100 |
+| `flow_resets` |  | ≤ 0 (brief) | 0 | 0 | 0 |
+| `voice_added_rtt_p99_ms` | upload | ≤ 5 (target) | 4.2 | 4.5 | 3.6 |
+| `voice_added_rtt_p99_ms` | both | ≤ 10 (target) | 5.6 | 5.6 | 5.8 |
+| `goodput_pct` | upload; up | ≥ 88 (target) | 92.7 | 92.6 | 92.9 |
+| `goodput_pct` | both; down | ≥ 82 (target) | 92.2 | 92.0 | 92.2 |
+| `payment_added_p99_ms` | upload, both | ≤ 25 (target) | 7.2 | 6.0 | 7.0 |
+| `stall_max_ms` | cut; voice | ≤ 150 (target) | 91.0 | 82.8 | 82.0 |
+| `stall_max_ms` | cut; payment | ≤ 200 (target) | 80.1 | 69.6 | 104 |
+
+### stacked-queues
+
+- seed 102: FAIL stacked-queues: link_queue_p99_ms is 143.3, limit <= 60 [rerouted up settled; shop-11 (rerouted), 1 of 2 fail]
+
+| metric | filters | limit | seed 102 | seed 2 | seed 3 |
+| --- | --- | --- | --- | --- | --- |
+| `voice_added_rtt_p99_ms` | load-85, greedy, varying, steps, shallow, distant | ≤ 30 (brief) | 18.7 | 18.6 | 19.3 |
+| `voice_delivered_pct` | load-85, greedy, varying, steps, shallow, distant | ≥ 99 (brief) | 99.9 | 99.8 | 99.9 |
+| `voice_unaccounted_pct` | too-distant | ≤ 1 (brief) | 0 | 0 | 0 |
+| `goodput_pct` | greedy, varying, steps, shallow, distant; up | ≥ 78 (brief) | 89.5 | 89.8 | 90.6 |
+| `goodput_pct` | greedy; down | ≥ 78 (brief) | 91.9 | 92.0 | 92.1 |
+| `goodput_pct` | rerouted, too-distant; up | ≥ 73 (target) | 88.2 | 93.4 | 93.4 |
+| `link_load_pct` | greedy, varying, steps, shallow; up | ≥ 90 (brief) | 97.7 | 97.5 | 98.5 |
+| `goodput_pct` | load-85; up | ≥ 98 (brief) | 99.9 | 99.9 | 99.9 |
+| `voice_added_rtt_p99_ms` | load-85 | ≤ 5 (target) | 3.6 | 3.7 | 3.0 |
+| `voice_added_rtt_p99_ms` | greedy, steps | ≤ 15 (target) | 5.9 | 6.0 | 5.3 |
+| `link_load_pct` | rerouted; up | ≥ 80 (target) | 94.6 | 99.7 | 99.7 |
+| `link_queue_p99_ms` | rerouted; up | ≤ 60 (target) | **143** | 21.5 | 29.7 |
+
+### reordering
+
+| metric | filters | limit | seed 103 | seed 2 | seed 3 |
+| --- | --- | --- | --- | --- | --- |
+| `voice_added_rtt_p99_ms` |  | ≤ 30 (brief) | 4.0 | 3.7 | 4.8 |
+| `wire_per_payload` | fiber-satellite, lossy; up | ≤ 1.3 (brief) | 1.07 | 1.07 | 1.07 |
+| `spurious_retransmit_pct` |  | ≤ 1 (brief) | 0 | 0 | 0 |
+| `spurious_retransmit_pct` |  | ≤ 0.1 (target) | 0 | 0 | 0 |
+| `wire_per_payload` | fiber-satellite; up | ≤ 1.09 (target) | 1.07 | 1.07 | 1.07 |
+| `wire_per_payload` | three-links; down | ≤ 1.09 (target) | 1.07 | 1.07 | 1.07 |
+| `goodput_pct` | fiber-satellite; up | ≥ 88 (target) | 92.7 | 92.6 | 92.7 |
+| `goodput_pct` | three-links; down | ≥ 88 (target) | 92.6 | 92.6 | 92.5 |
+| `goodput_pct` | lossy; up | ≥ 85 (target) | 92.5 | 92.4 | 92.5 |
+| `goodput_pct` | small-files; up | ≥ 75 (target) | 92.0 | 91.7 | 91.8 |
+
+### herding
+
+| metric | filters | limit | seed 104 | seed 2 | seed 3 |
+| --- | --- | --- | --- | --- | --- |
+| `voice_added_rtt_p99_ms` |  | ≤ 30 (brief) | 23.1 | 21.3 | 10.2 |
+| `voice_delivered_pct` |  | ≥ 99 (brief) | 99.9 | 99.9 | 99.9 |
+| `path_reversals` | 8 to 44 s | ≤ 2 (brief) | 0 | 1 | 1 |
+| `path_reversals` | 44 to 70 s | ≤ 2 (brief) | 1 | 1 | 1 |
+| `payments_failed` |  | ≤ 0 (brief) | 0 | 0 | 0 |
+| `flow_resets` |  | ≤ 0 (brief) | 0 | 0 | 0 |
+| `upstream_swing_pct` | up; isp; 13 to 30 s | ≤ 15 (target) | 3.8 | 2.42 | 3.4 |
+| `upstream_swing_pct` | up; carrier; 13 to 30 s | ≤ 20 (target) | 6.1 | 5.7 | 5.1 |
+| `goodput_pct` | up; 13 to 30 s | ≥ 85 (target) | 90.4 | 90.4 | 90.4 |
+| `voice_delivered_pct` |  | ≥ 99 (target) | 99.8 | 99.8 | 99.8 |
+| `voice_added_rtt_p99_ms` | 11 to 30 s | ≤ 20 (target) | 10.1 | 9.6 | 10.8 |
+
+### cross-traffic
+
+| metric | filters | limit | seed 105 | seed 2 | seed 3 |
+| --- | --- | --- | --- | --- | --- |
+| `voice_added_rtt_p99_ms` | 14 to 30 s | ≤ 60 (target) | 54.8 | 53.8 | 53.5 |
+| `voice_delivered_pct` |  | ≥ 99 (brief) | 99.8 | 99.9 | 99.9 |
+| `payload_min_kbit` | bulk; up; 14 to 30 s | ≥ 4500 (target) | 6,177 | 6,249 | 6,271 |
+| `voice_added_rtt_p99_ms` | 36 to 40 s | ≤ 30 (target) | 5.3 | 5.5 | 4.9 |
+
+### real-lte
+
+| metric | filters | limit | seed 106 | seed 2 | seed 3 |
+| --- | --- | --- | --- | --- | --- |
+| `voice_added_rtt_p99_ms` |  | ≤ 30 (brief) | 25.9 | 26.1 | 26.2 |
+| `voice_delivered_pct` |  | ≥ 99 (brief) | 99.9 | 100.0 | 99.9 |
+| `link_load_pct` | lte-only; up | ≥ 65 (target) | 68.5 | 69.6 | 69.3 |
+| `goodput_pct` | lte-only; up | ≥ 59 (target) | 63.5 | 64.5 | 64.2 |
+| `goodput_pct` | with-fiber; up | ≥ 84 (target) | 90.0 | 90.0 | 90.1 |
+| `link_load_pct` | with-fiber; lte; up | ≥ 90 (target) | 93.0 | 92.9 | 93.3 |
+| `voice_added_rtt_p99_ms` | with-fiber | ≤ 5 (target) | 2.85 | 2.91 | 2.88 |
+
+### hub-faults
+
+| metric | filters | limit | seed 107 | seed 2 | seed 3 |
+| --- | --- | --- | --- | --- | --- |
+| `stall_max_ms` | fiber, lte, satellite; payment, voice, video, bulk | ≤ 3000 (brief) | 2,225 | 2,140 | 915 |
+| `flow_resets` | fiber, lte, satellite | ≤ 0 (brief) | 0 | 0 | 0 |
+| `payments_failed` | fiber, lte, satellite | ≤ 0 (brief) | 0 | 0 | 0 |
+| `voice_added_rtt_p99_ms` | fiber, lte; 3 to 10 s; bystanders | ≤ 30 (brief) | 12.3 | 18.4 | 18.5 |
+| `backlog_max_kb` |  | ≤ 16000 (brief) | 3,510 | 3,470 | 2,964 |
+| `voice_added_rtt_p99_ms` | fiber, lte | ≤ 30 (brief) | 13.0 | 12.6 | 13.2 |
+| `voice_delivered_pct` | fiber, lte | ≥ 99 (brief) | 99.7 | 99.8 | 99.8 |
+| `goodput_pct` | fiber; up | ≥ 70 (brief) | 89.3 | 89.2 | 89.7 |
+| `link_mean_kbit` | cameras; lte; up; 7 to 18 s | ≥ 1000 (brief) | 1,653 | 1,620 | 1,705 |
+| `link_peak_kbit` | cameras; lte; up; 31 to 44 s | ≤ 200 (brief) | 34.4 | 21.9 | 21.9 |
+| `stall_max_ms` | fiber; payment, voice | ≤ 300 (target) | 191 | 191 | 192 |
+| `stall_max_ms` | lte; payment, voice | ≤ 700 (target) | 279 | 327 | 322 |
+| `policy_ack_max_ms` | 3 | ≤ 2500 (target) | 1,208 | 1,178 | 1,195 |
+
+### connector-faults
+
+| metric | filters | limit | seed 108 | seed 2 | seed 3 |
+| --- | --- | --- | --- | --- | --- |
+| `voice_delivered_pct` | 23 to 30 s | ≥ 99 (brief) | 100 | 100 | 99.7 |
+| `flow_resets` | 0 to 18 s | ≤ 0 (brief) | 0 | 0 | 0 |
+| `stall_max_ms` | payment; 23 to 30 s | ≤ 300 (target) | 47.3 | 22.3 | 24.4 |
+
+### rough-network
+
+| metric | filters | limit | seed 112 | seed 2 | seed 3 |
+| --- | --- | --- | --- | --- | --- |
+| `flow_resets` |  | ≤ 0 (brief) | 0 | 0 | 0 |
+| `payments_failed` |  | ≤ 0 (brief) | 0 | 0 | 0 |
+| `backlog_max_kb` |  | ≤ 16000 (brief) | 11,687 | 11,846 | 11,704 |
+| `voice_unaccounted_pct` | 25 to 30 s | ≤ 1 (brief) | 0 | 0 | 0 |
+| `stall_max_ms` | payment, voice, video, bulk; 30 to 40 s | ≤ 3000 (brief) | 422 | 453 | 365 |
+| `voice_delivered_pct` | 0 to 25 s | ≥ 98 (brief) | 99.5 | 99.7 | 99.7 |
+| `stall_max_ms` | payment; 12 to 24 s | ≤ 400 (target) | 152 | 137 | 56.5 |
+| `goodput_pct` | up; 0 to 5 s | ≥ 78 (target) | 80.5 | 85.6 | 88.5 |
+
+### failover-storm
+
+- seed 109: FAIL failover-storm: voice_added_rtt_p99_ms is 238.9, limit <= 30 [bystanders; shop-104 (shops), 649 of 649 fail, only 92.7% of the datagrams were delivered]
+- seed 2: FAIL failover-storm: voice_added_rtt_p99_ms is 193.8, limit <= 30 [bystanders; shop-626 (shops), 673 of 673 fail]
+- seed 3: FAIL failover-storm: voice_added_rtt_p99_ms is 219.6, limit <= 30 [bystanders; shop-443 (shops), 673 of 673 fail]
+
+| metric | filters | limit | seed 109 | seed 2 | seed 3 |
+| --- | --- | --- | --- | --- | --- |
+| `stall_max_ms` | payment, voice, video, bulk | ≤ 3000 (brief) | 2,455 | 1,842 | 1,869 |
+| `flow_resets` |  | ≤ 0 (brief) | 0 | 0 | 0 |
+| `voice_added_rtt_p99_ms` | bystanders | ≤ 30 (brief) | **239** | **194** | **220** |
+| `voice_added_rtt_p99_ms` |  | ≤ 30 (brief) | **239** | **194** | **220** |
+| `voice_delivered_pct` |  | ≥ 99 (brief) | **85.3** | 99.3 | **95.3** |
+| `goodput_pct` | up | ≥ 95 (brief) | **31.0** | **55.6** | **52.9** |
+| `stall_max_ms` | payment, voice | ≤ 300 (target) | **1,675** | **447** | **527** |
+| `hub_peak_to_mean` | 10 to 20 s | ≤ 1.15 (target) | 1.00 | 1.02 | 1.01 |
+
+| scenario | seed file | seed 2 | seed 3 |
+| --- | --- | --- | --- |
+| reference-shop | pass | pass | pass |
+| stacked-queues | FAIL | pass | pass |
+| reordering | pass | pass | pass |
+| herding | pass | pass | pass |
+| cross-traffic | pass | pass | pass |
+| real-lte | pass | pass | pass |
+| hub-faults | pass | pass | pass |
+| connector-faults | pass | pass | pass |
+| rough-network | pass | pass | pass |
+| failover-storm | FAIL | FAIL | FAIL |
+

@@ -163,10 +163,14 @@ trips and took the path as fit for voice. The documents claimed the least return
 
 `failover/opposite-asymmetry` has one shop for each of the two, and both went from 0% to 100%.
 
-`cargo fuzz run TARGET`, without a sanitizer and with debug assertions, found no crash at about bd8ce87:
+`cargo fuzz run TARGET`, without a sanitizer and with debug assertions, found no crash in 10 minutes per process at be6f28a:
 
-| target | input | time | runs |
-| --- | --- | --- | --- |
-| `packet` | outer headers and frames | 2 min | 2,951,500 |
-| `policy` | signed policies and their text | 3 min | 2,006,686 |
-| `cluster` | four gateways with raw packets, IP packets and corrupted authenticated messages of both layers | 10 min | 18,477 |
+| target | input | runs |
+| --- | --- | --- |
+| `packet` | outer headers and frames | 68,057,707 |
+| `policy` | signed policies and their text | 7,733,921 |
+| `cluster` | four gateways with raw packets, IP packets and corrupted authenticated messages of both layers | 32,471 |
+| `cluster` at 3d2e169, with `-len_control=0`, in three processes | the same | 71,815 |
+
+At 50 runs a second, libFuzzer's default let the inputs of `cluster` grow to only 8 bytes, so an earlier run of 18,477 had shown
+little. Without that limit, coverage rose from 11,107 to 13,509 edges.
