@@ -312,11 +312,14 @@ against 5 in `stacked-queues` on seed 3.
 - **`stacked-queues` missed its queue limit on the file's seed,** a check that no earlier recorded run had failed. After the RTT rose from
   60 to 400 ms, one of the two shops fell to 5 of 20 Mbit/s, where the other kept its rate. Its doubling steps then overshot 8 s later, and it queued
   up to 192 ms for 1.5 s. Why it fell further was not traced. Thirty simulated seeds with ten such shops each gave 20 to 25 ms, with
-  identical figures for `2e76794`. So the event needs real timing, and no change since then is a known cause. It is not fixed.
+  identical figures for `2e76794`. Three real runs of those ten shops gave 28, 27 and 35 ms, and 29, 26 and 36 ms for `2e76794`.
+  So the event is rare, and no change since then is a known cause. It is not fixed.
 - **`herding`'s worst shop rose** from 9.7 to 11.5 ms at `2e76794` to 10 to 23 ms. The pooled and the simulated figures did not. Calls now
   return more slowly after repeated overloads ([path-moves.md](path-moves.md)); whether that is the cause was not examined.
 - **`failover-storm` with 525 shops** holds every check but voice delay: 3, 5 and 19 shops exceed 30 ms, with 33, 31 and 53 ms at worst.
   No cheaper protocol would rescue the full file. In the simulator a shop causes 195 packets a second at its hub, of which 100 are voice and about 45 are camera frames.
+- Two later runs only tried the documented commands, on a host that had become noisy. `connector-faults` was void, at 5.0 ms of lateness, with every
+  check holding. `reference-shop` passed with 3.9 ms, where the baseline failed with 6.8.
 
 ### reference-shop
 
