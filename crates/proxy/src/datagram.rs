@@ -1,12 +1,14 @@
 //! Application datagrams: their queues, age limit, order and outcomes.
 
+mod clock;
+
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
 use nestgate_wire::{Class, ClassCounters, Timestamp, encode_message};
 
-use crate::clock::PeerClock;
+use self::clock::PeerClock;
 use crate::message::{ApplicationHeader, DatagramHeader, DatagramReceipt};
 use crate::{FlowId, FlowProfile};
 

@@ -4,36 +4,20 @@
 //! and scheduling class, and no connection ever changes its path. Flows have their own offsets
 //! above QUIC, so they outlive subflows, paths and hubs.
 
-mod caution;
-mod chunk;
-mod clock;
-mod controller;
-mod cruise;
+mod congestion;
 mod datagram;
-mod drain;
-mod flow_table;
-mod foreign_queue;
-mod handshake_repeater;
-mod loss;
+mod flow;
 mod message;
-mod overload;
-mod pacer;
-mod reassembler;
+mod quic;
 mod repeater;
 mod routed;
 mod scheduler;
-mod send_buffer;
 mod session;
-mod shallow_buffer;
-mod stream;
-mod subflow;
-mod subflow_set;
-mod tls;
 
 pub use datagram::{DatagramRefusal, ReceivedDatagram, UndeliveredDatagram};
-pub use flow_table::{FlowId, FlowProfile, FlowSummary, FlowTable, MAX_FLOWS};
+pub use flow::table::{FlowId, FlowProfile, FlowSummary, FlowTable, MAX_FLOWS};
 pub use message::FlowOpening;
+pub use quic::subflow::is_handshake_start;
+pub use quic::tls::{Credentials, Side};
 pub use routed::ROUTED_MTU;
 pub use session::{InnerPacket, Session, SessionEvent};
-pub use subflow::is_handshake_start;
-pub use tls::{Credentials, Side};

@@ -9,10 +9,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use nestgate_wire::{Timestamp, encode_message};
 
-use crate::controller::PathController;
-use crate::flow_table::FlowTable;
+use crate::congestion::controller::PathController;
+use crate::flow::table::FlowTable;
 use crate::message::DatagramHeader;
-use crate::subflow::Subflow;
+use crate::quic::subflow::Subflow;
 
 /// A chunk is overdue this long after one RTT: the interval of reports, and some scheduling delay.
 const RECEIPT_DELAY: Duration = Duration::from_millis(125);

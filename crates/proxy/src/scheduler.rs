@@ -9,18 +9,18 @@ use std::time::Duration;
 use nestgate_wire::frame::{MAX_CONTROL_PACKET, RELAY_OVERHEAD};
 use nestgate_wire::{Class, MAX_PATHS, Routes, Timestamp, encode_message};
 
-use crate::chunk::{bound_header_length, encode_chunk_header};
-use crate::controller::PathController;
+use crate::congestion::controller::PathController;
+use crate::congestion::pacer::{Pacer, PriorityTraffic};
 use crate::datagram::DatagramSender;
-use crate::flow_table::{FlowId, FlowTable};
+use crate::flow::table::{FlowId, FlowTable};
 use crate::message::DatagramHeader;
-use crate::pacer::{Pacer, PriorityTraffic};
+use crate::quic::chunk::{bound_header_length, encode_chunk_header};
+use crate::quic::subflow::{SentChunk, Subflow};
+use crate::quic::subflow_set::{SUBFLOW_CLASSES, SubflowIndex, SubflowSet, reinject};
+use crate::quic::tls::MAX_QUIC_PACKET;
 use crate::repeater::ChunkRepeater;
 use crate::routed::RoutedQueue;
 use crate::session::InnerPacket;
-use crate::subflow::{SentChunk, Subflow};
-use crate::subflow_set::{SUBFLOW_CLASSES, SubflowIndex, SubflowSet, reinject};
-use crate::tls::MAX_QUIC_PACKET;
 
 /// Video gets this many bytes for each byte of bulk when both wait. Bulk is shed first, but never
 /// stalls.

@@ -15,17 +15,17 @@ use nestgate_wire::{
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
-use crate::chunk::StreamItem;
 use crate::datagram::{
     DatagramRefusal, DatagramSender, ReceiptLog, ReceivedDatagram, UndeliveredDatagram,
 };
-use crate::flow_table::{FlowId, FlowSummary, FlowTable};
+use crate::flow::table::{FlowId, FlowSummary, FlowTable};
 use crate::message::{DatagramHeader, FlowOpening};
+use crate::quic::chunk::StreamItem;
+use crate::quic::subflow::Incoming;
+use crate::quic::subflow_set::{SUBFLOW_CLASSES, SubflowIndex, SubflowSet};
+use crate::quic::tls::{Credentials, Side};
 use crate::routed::RoutedQueue;
 use crate::scheduler::{PathSender, Scheduler};
-use crate::subflow::Incoming;
-use crate::subflow_set::{SUBFLOW_CLASSES, SubflowIndex, SubflowSet};
-use crate::tls::{Credentials, Side};
 
 /// The time between checks of subflows and idle flows.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);

@@ -6,8 +6,8 @@ use nestgate_wire::{Class, MAX_PATHS, Timestamp, encode_message};
 
 use super::{ProtocolError, Session, SessionEvent};
 use crate::message::{DatagramHeader, Report};
-use crate::subflow_set::SubflowIndex;
-use crate::tls::Side;
+use crate::quic::subflow_set::SubflowIndex;
+use crate::quic::tls::Side;
 
 /// The time between reports: while the peer has not confirmed an attachment, while stream bytes
 /// arrive, while only datagrams arrive, while flows are open, and when idle.

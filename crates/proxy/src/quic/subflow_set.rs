@@ -8,10 +8,10 @@ use nestgate_wire::{Class, MAX_PATHS, PathSignal, PublicKey, Routes, Timestamp};
 use rand::RngExt;
 use rand::rngs::StdRng;
 
-use crate::flow_table::FlowTable;
+use crate::flow::table::FlowTable;
 use crate::message::{Report, SubflowReceipt};
-use crate::subflow::{SentChunk, Subflow, SubflowSettings};
-use crate::tls::{Credentials, Recovery, Side};
+use crate::quic::subflow::{SentChunk, Subflow, SubflowSettings};
+use crate::quic::tls::{Credentials, Recovery, Side};
 
 /// The classes that have a subflow on each path. Voice and control use that of payments.
 pub(crate) const SUBFLOW_CLASSES: [Class; 3] = [Class::Payment, Class::Video, Class::Bulk];

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use nestgate_wire::Timestamp;
 
-use crate::shallow_buffer::ShallowBuffer;
+use crate::congestion::shallow_buffer::ShallowBuffer;
 
 /// An idle sender keeps this much time's credit.
 const MAX_CREDIT_TIME: f64 = 0.001;

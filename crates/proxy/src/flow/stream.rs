@@ -5,8 +5,8 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use nestgate_wire::Timestamp;
 
-use crate::reassembler::Reassembler;
-use crate::send_buffer::SendBuffer;
+use crate::flow::reassembler::Reassembler;
+use crate::flow::send_buffer::SendBuffer;
 use crate::session::ProtocolError;
 
 /// The most unacknowledged bytes of a flow. A sender keeps bytes until they are delivered, so this

@@ -100,7 +100,7 @@ mod tests {
 
     use super::*;
     use crate::message::{ApplicationHeader, FlowOpening};
-    use crate::tls::Side;
+    use crate::quic::tls::Side;
 
     #[test]
     fn duplicate_datagram_is_dropped_before_its_flow_is_accepted() {

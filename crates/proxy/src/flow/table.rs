@@ -11,10 +11,10 @@ use nestgate_wire::{Class, ClassCounters, FlowEnd, ResetReason, Timestamp, Trans
 use serde::{Deserialize, Serialize};
 
 use crate::datagram::{DatagramReceiver, ReceivedDatagram};
+use crate::flow::stream::{FLOW_WINDOW, Stream};
 use crate::message::{ApplicationHeader, ControlMessage, FlowOpening};
+use crate::quic::tls::Side;
 use crate::session::{ProtocolError, SessionEvent};
-use crate::stream::{FLOW_WINDOW, Stream};
-use crate::tls::Side;
 
 /// The most open flows of a session.
 pub const MAX_FLOWS: usize = 8192;

@@ -12,12 +12,12 @@ use nestgate_wire::{PublicKey, Timestamp};
 use quinn_proto::{Connection, DatagramEvent, Dir, Endpoint, Event, StreamId, VarInt};
 
 use crate::FlowId;
-use crate::chunk::{ChunkParser, StreamItem};
-use crate::handshake_repeater::HandshakeRepeater;
+use crate::flow::reassembler::Reassembler;
 use crate::message::SubflowReceipt;
-use crate::reassembler::Reassembler;
+use crate::quic::chunk::{ChunkParser, StreamItem};
+use crate::quic::handshake_repeater::HandshakeRepeater;
+use crate::quic::tls::{Credentials, MAX_ACK_DELAY, Recovery};
 use crate::session::ProtocolError;
-use crate::tls::{Credentials, MAX_ACK_DELAY, Recovery};
 
 /// quinn-proto needs a remote address. This one (RFC 5737) never reaches a socket.
 const PEER_ADDRESS: SocketAddr = SocketAddr::V4(SocketAddrV4::new(Ipv4Addr::new(192, 0, 2, 1), 1));

@@ -8,13 +8,13 @@
 
 use nestgate_wire::{PathSignal, Timestamp};
 
-use crate::caution::Caution;
-use crate::cruise::{self, Cruise};
-use crate::drain::Drain;
-use crate::foreign_queue::{ForeignQueue, Observation};
-use crate::loss::LossClassifier;
-use crate::overload::Overload;
-use crate::pacer::Allowance;
+use crate::congestion::caution::Caution;
+use crate::congestion::cruise::{self, Cruise};
+use crate::congestion::drain::Drain;
+use crate::congestion::foreign_queue::{ForeignQueue, Observation};
+use crate::congestion::loss::LossClassifier;
+use crate::congestion::overload::Overload;
+use crate::congestion::pacer::Allowance;
 
 /// The bytes that a shop keeps queued above the budget: one packet.
 const ALPHA: f64 = 1500.0;
