@@ -5,7 +5,7 @@ use std::fs::{self, File};
 use std::io::{Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream, UdpSocket};
 use std::os::fd::AsRawFd;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Output};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -34,7 +34,7 @@ const GATEWAY_NAMES: [&str; 4] = ["hub-0", "hub-1", "connector", "shop"];
 pub(crate) struct Namespace(File);
 
 impl Namespace {
-    fn create() -> Self {
+    pub(crate) fn create() -> Self {
         let create = || {
             unshare(CloneFlags::CLONE_NEWNET).expect("these tests need root");
             File::open("/proc/thread-self/ns/net").unwrap()
@@ -69,10 +69,17 @@ impl Namespace {
         String::from_utf8(output.stdout).unwrap()
     }
 
+    /// Adds a veth pair: `name` in this namespace, and `peer_name` in `peer`.
+    pub(crate) fn add_veth_pair(&self, name: &str, peer: &Self, peer_name: &str) {
+        let path = format!("/proc/{}/fd/{}", std::process::id(), peer.0.as_raw_fd());
+        self.run_script(&format!(
+            "ip link add {name} type veth peer name {peer_name} netns {path}"
+        ));
+    }
+
     /// Adds a link whose host 1 is `router` and whose host 2 is this namespace.
     pub(crate) fn connect_to(&self, router: &Self, name: &str, subnet: u8) {
-        let path = format!("/proc/{}/fd/{}", std::process::id(), router.0.as_raw_fd());
-        self.run_script(&format!("ip link add {name} type veth peer name {name} netns {path}"));
+        self.add_veth_pair(name, router, name);
         for (namespace, host) in [(router, 1), (self, 2)] {
             namespace.run_script(&format!(
                 "ip address add 10.{subnet}.0.{host}/24 dev {name}
@@ -113,6 +120,50 @@ impl Namespace {
     }
 }
 
+/// Operations on the gateways of a test topology, by name.
+pub(crate) trait GatewayProcesses {
+    /// The directory of the deployment's files.
+    fn get_directory(&self) -> &Path;
+
+    fn get_process(&self, name: &str) -> &Child;
+
+    fn get_process_mut(&mut self, name: &str) -> &mut Child;
+
+    fn get_config_path(&self, name: &str) -> PathBuf {
+        self.get_directory().join(name).join("config.toml")
+    }
+
+    fn get_pid(&self, name: &str) -> Pid {
+        Pid::from_raw(self.get_process(name).id() as i32)
+    }
+
+    fn send_signal(&self, name: &str, signal: Signal) {
+        kill(self.get_pid(name), signal).unwrap();
+    }
+
+    fn wait_for_exit(&mut self, name: &str) -> ExitStatus {
+        let process = self.get_process_mut(name);
+        wait_until("the gateway exits", || process.try_wait().unwrap().is_some());
+        process.wait().unwrap()
+    }
+
+    fn get_admin_socket(&self, name: &str) -> PathBuf {
+        GatewayConfig::load(&self.get_config_path(name)).unwrap().get_admin_socket()
+    }
+
+    /// Returns the status of each worker.
+    fn fetch_statuses(&self, name: &str) -> Vec<Status> {
+        fetch_status(&self.get_admin_socket(name)).unwrap()
+    }
+
+    /// Reads the log of a gateway that has `flow_log = "flows.jsonl"`.
+    fn read_events(&self, name: &str) -> Vec<LogEvent> {
+        let text = fs::read_to_string(self.get_directory().join(name).join("flows.jsonl")).unwrap();
+        let lines = text.split_inclusive('\n').filter(|line| line.ends_with('\n'));
+        lines.map(|line| serde_json::from_str::<LogLine>(line).unwrap().event).collect()
+    }
+}
+
 pub(crate) struct Cluster {
     pub(crate) lan: Namespace,
     pub(crate) shop: Namespace,
@@ -121,7 +172,7 @@ pub(crate) struct Cluster {
     pub(crate) server: Namespace,
     pub(crate) deployment: Deployment,
     /// Dropping the cluster kills them.
-    pub(crate) processes: HashMap<&'static str, Child>,
+    pub(crate) processes: Processes,
     pub(crate) directory: TempDir,
 }
 
@@ -209,33 +260,8 @@ impl Cluster {
         }
     }
 
-    pub(crate) fn get_pid(&self, name: &str) -> Pid {
-        Pid::from_raw(self.processes[name].id() as i32)
-    }
-
-    pub(crate) fn send_signal(&self, name: &str, signal: Signal) {
-        kill(self.get_pid(name), signal).unwrap();
-    }
-
-    pub(crate) fn wait_for_exit(&mut self, name: &str) -> ExitStatus {
-        let process = self.processes.get_mut(name).unwrap();
-        wait_until("the gateway exits", || process.try_wait().unwrap().is_some());
-        process.wait().unwrap()
-    }
-
-    pub(crate) fn get_admin_socket(&self, name: &str) -> PathBuf {
-        GatewayConfig::load(&self.deployment.get_config_path(name)).unwrap().get_admin_socket()
-    }
-
     pub(crate) fn get_shop_status(&self) -> Status {
-        fetch_status(&self.get_admin_socket("shop")).unwrap().remove(0)
-    }
-
-    pub(crate) fn read_events(&self, name: &str) -> Vec<LogEvent> {
-        let text =
-            fs::read_to_string(self.directory.path().join(name).join("flows.jsonl")).unwrap();
-        let lines = text.split_inclusive('\n').filter(|line| line.ends_with('\n'));
-        lines.map(|line| serde_json::from_str::<LogLine>(line).unwrap().event).collect()
+        self.fetch_statuses("shop").remove(0)
     }
 
     /// Returns both ends of a new connection from the LAN device to the server.
@@ -245,12 +271,32 @@ impl Cluster {
     }
 }
 
+impl GatewayProcesses for Cluster {
+    fn get_directory(&self) -> &Path {
+        self.directory.path()
+    }
+
+    fn get_process(&self, name: &str) -> &Child {
+        &self.processes[name]
+    }
+
+    fn get_process_mut(&mut self, name: &str) -> &mut Child {
+        self.processes.get_mut(name).unwrap()
+    }
+}
+
 impl Drop for Cluster {
     fn drop(&mut self) {
-        for process in self.processes.values_mut() {
-            process.kill().unwrap();
-            process.wait().unwrap();
-        }
+        kill_processes(&mut self.processes);
+    }
+}
+
+pub(crate) type Processes = HashMap<&'static str, Child>;
+
+pub(crate) fn kill_processes(processes: &mut Processes) {
+    for process in processes.values_mut() {
+        process.kill().unwrap();
+        process.wait().unwrap();
     }
 }
 

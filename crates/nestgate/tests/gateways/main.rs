@@ -6,4 +6,5 @@ mod cluster;
 mod datagrams;
 mod lifecycle;
 mod monitoring;
+mod network;
 mod streams;
