@@ -7,7 +7,6 @@ use nestgate_node::{Connector, Hub, Shop};
 use nestgate_runtime::config::{ConfigFile, ConnectorConfig, HubConfig, ShopConfig};
 use nestgate_runtime::gateway::{run_connector, run_hub, run_shop};
 use nestgate_runtime::intercept::{install_guard, remove_leftover_rules};
-use nestgate_uncoupled::EdgeGateway;
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
@@ -34,22 +33,10 @@ pub(crate) struct GatewayArguments {
     /// The gateway's configuration file.
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
-    /// Run the lab's control instead, which does not authenticate its peers.
-    #[arg(long, hide = true)]
-    uncoupled: bool,
 }
 
 pub(crate) fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
-        Command::Shop(GatewayArguments { config, uncoupled: true }) => {
-            run_shop(&ShopConfig::load(&config)?, EdgeGateway::new_shop)
-        }
-        Command::Hub(GatewayArguments { config, uncoupled: true }) => {
-            run_hub(&HubConfig::load(&config)?, nestgate_uncoupled::Hub::new)
-        }
-        Command::Connector(GatewayArguments { config, uncoupled: true }) => {
-            run_connector(&ConnectorConfig::load(&config)?, EdgeGateway::new_connector)
-        }
         Command::Shop(arguments) => {
             let config = ShopConfig::load(&arguments.config)?;
             let fallback = config.build_fallback_policy()?;

@@ -3,6 +3,7 @@
 mod run;
 mod sim;
 mod topology;
+mod uncoupled;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -31,6 +32,9 @@ pub(crate) enum LabCommand {
     /// Run one traffic generator of `lab run`.
     #[command(hide = true)]
     Generate,
+    /// Run one gateway of `--stack uncoupled`, which does not authenticate its peers.
+    #[command(hide = true)]
+    Uncoupled(uncoupled::Arguments),
 }
 
 #[derive(clap::Args)]
@@ -68,6 +72,9 @@ pub(crate) fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Lab(LabCommand::Run(command)) => run::run_command(command),
         Command::Lab(LabCommand::Simulation(command)) => sim::run_command(command),
         Command::Lab(LabCommand::Topology(command)) => topology::run_command(command),
+        Command::Lab(LabCommand::Uncoupled(arguments)) => {
+            uncoupled::run_gateway(arguments).map(|()| ExitCode::SUCCESS)
+        }
         Command::Lab(LabCommand::Generate) => {
             namespace::run_generator().map(|()| ExitCode::SUCCESS)
         }

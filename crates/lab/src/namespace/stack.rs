@@ -70,13 +70,15 @@ impl Stack {
         let config_path = deployment.get_config_path(&get_gateway_name(gateway));
         Ok(match self {
             Self::Coupled | Self::Uncoupled => {
-                let mut command_line = vec![
-                    std::env::current_exe()?.into(),
+                let mut command_line = vec![std::env::current_exe()?.into()];
+                if self == Self::Uncoupled {
+                    command_line.extend(["lab".into(), "uncoupled".into()]);
+                }
+                command_line.extend([
                     gateway.role.to_string().into(),
                     "--config".into(),
                     config_path.into(),
-                ];
-                command_line.extend((self == Self::Uncoupled).then(|| "--uncoupled".into()));
+                ]);
                 command_line
             }
             Self::Peer(peer) => {
