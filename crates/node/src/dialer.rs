@@ -6,9 +6,10 @@ use std::time::Duration;
 use nestgate_policy::HubEntry;
 use nestgate_tunnel::{
     HandshakeParameters, Initiator, Path, PathAddress, Received, Tunnel, TunnelKind,
+    has_hardware_aes,
 };
-use nestgate_wire::packet::Packet;
-use nestgate_wire::{DropCause, GatewayId, Role, SecretKey, Timestamp};
+use nestgate_wire::packet::{Cookie, Packet};
+use nestgate_wire::{DropCause, GatewayId, Role, SecretKey, Timestamp, VersionRange};
 use rand::RngExt;
 use rand::rngs::StdRng;
 
@@ -50,6 +51,10 @@ pub(crate) struct Dialer {
     handshake: Option<(Initiator, Timestamp)>,
     /// The sockets and addresses to which the initiation must still be sent.
     unsent_initiations: Vec<PathAddress>,
+    /// The hub's latest cookie for each socket and address.
+    cookies: Vec<(PathAddress, Cookie)>,
+    /// The hub's protocol versions, if this gateway speaks none of them.
+    incompatible_versions: Option<VersionRange>,
     retry_interval: Duration,
     retry_at: Timestamp,
     rekey_at: Timestamp,
@@ -75,6 +80,8 @@ impl Dialer {
             tunnel_id: rng.random(),
             handshake: None,
             unsent_initiations: Vec::new(),
+            cookies: Vec::new(),
+            incompatible_versions: None,
             retry_interval: MIN_RETRY,
             retry_at: now,
             rekey_at: now,
@@ -112,6 +119,10 @@ impl Dialer {
                     .is_some_and(|handshake| handshake.0.get_key_index() == key_index);
                 is_pending || self.has_key_index(key_index)
             }
+            Packet::Cookie { checksum, .. } => self
+                .handshake
+                .as_ref()
+                .is_some_and(|(initiator, _)| initiator.get_checksum() == checksum),
             Packet::Data(header) => self.has_key_index(header.key_index),
         }
     }
@@ -128,6 +139,7 @@ impl Dialer {
     ) -> Result<(), DropCause> {
         match Packet::parse(bytes)? {
             Packet::Initiation { .. } => Err(DropCause::Malformed),
+            Packet::Cookie { cookie, .. } => self.handle_cookie(source, *cookie),
             // The response also arrives on the slower uplinks.
             Packet::Response { key_index, .. } if self.has_key_index(key_index) => Ok(()),
             Packet::Response { message, .. } => {
@@ -190,7 +202,11 @@ impl Dialer {
         if let (Some(address), Some((initiator, _))) =
             (self.unsent_initiations.pop(), &self.handshake)
         {
-            return Some(Transmit::append_packet(address, initiator.get_packet(), buffer));
+            let cookie =
+                self.cookies.iter().find(|(known, _)| *known == address).map(|&(_, cookie)| cookie);
+            let mut packet = Vec::new();
+            initiator.get_packet(&cookie.unwrap_or_default()).encode(&mut packet);
+            return Some(Transmit::append_packet(address, &packet, buffer));
         }
         self.tunnel.as_mut()?.poll_transmit(now, buffer).map(Transmit::from)
     }
@@ -227,14 +243,16 @@ impl Dialer {
         if self.handshake.as_ref().is_none_or(|handshake| now - handshake.1 > INITIATION_LIFETIME) {
             let LocalIdentity { role, run_id, worker_index, worker_count, .. } = *identity;
             let parameters = HandshakeParameters {
+                versions: VersionRange::SUPPORTED,
                 role,
                 run_id,
                 tunnel_id: self.tunnel_id,
                 key_index: rng.random(),
                 worker_index,
                 worker_count,
+                has_aes: has_hardware_aes(),
             };
-            self.handshake = Initiator::new(&identity.key, &self.hub_key, parameters, rng)
+            self.handshake = Initiator::new(&identity.key, &self.hub_key, parameters)
                 .map(|initiator| (initiator, now));
         }
         let use_metered =
@@ -251,6 +269,21 @@ impl Dialer {
         self.unsent_initiations = addresses.collect();
     }
 
+    /// Repeats the initiation at once if `cookie` is new.
+    fn handle_cookie(&mut self, source: PathAddress, cookie: Cookie) -> Result<(), DropCause> {
+        if !self.addresses.contains(&source.remote) {
+            return Err(DropCause::UnknownPeer);
+        }
+        if !self.cookies.contains(&(source, cookie)) {
+            self.cookies.retain(|(known, _)| *known != source);
+            self.cookies.push((source, cookie));
+            if !self.unsent_initiations.contains(&source) {
+                self.unsent_initiations.push(source);
+            }
+        }
+        Ok(())
+    }
+
     fn handle_response(
         &mut self,
         now: Timestamp,
@@ -260,6 +293,15 @@ impl Dialer {
     ) -> Result<(), DropCause> {
         let (initiator, started_at) = self.handshake.as_mut().ok_or(DropCause::UnknownPeer)?;
         let keys = initiator.handle_response(message)?;
+        let (local, remote) = (keys.local.versions, keys.remote.versions);
+        if local.negotiate_version(remote).is_none() {
+            if self.incompatible_versions.replace(remote) != Some(remote) {
+                tracing::error!(hub = self.name, local_versions = %local, hub_versions = %remote, "no common protocol version; upgrade the gateway with the lower versions");
+            }
+            self.handshake = None;
+            return Err(DropCause::Malformed);
+        }
+        self.incompatible_versions = None;
         // The first feedback takes no longer than the handshake took.
         self.working_at = now + (now - *started_at).min(Duration::from_secs(1));
         (self.handshake, self.rekey_at) = (None, now + REKEY_INTERVAL);

@@ -132,10 +132,10 @@ impl Hub {
         packet: &mut [u8],
     ) -> Result<(), DropCause> {
         let header = match Packet::parse(packet)? {
-            Packet::Initiation { checksum, message } => {
-                return self.acceptor.handle_initiation(source, checksum, message);
+            Packet::Initiation { checksum, cookie, message } => {
+                return self.acceptor.handle_initiation(now, source, checksum, cookie, message);
             }
-            Packet::Response { .. } => return Err(DropCause::Malformed),
+            Packet::Response { .. } | Packet::Cookie { .. } => return Err(DropCause::Malformed),
             Packet::Data(header) => header,
         };
         if let Some(index) = self.connectors.table.find_by_key_index(header.key_index) {

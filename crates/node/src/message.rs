@@ -4,14 +4,15 @@ use ipnet::IpNet;
 use nestgate_tunnel::{Path, Tunnel};
 use nestgate_wire::frame::MAX_INNER_PACKET;
 use nestgate_wire::{
-    Class, DropCause, GatewayId, LinkKind, MAX_PATHS, PathSignal, PolicyVersion, decode_message,
-    encode_message,
+    Class, DropCause, GatewayId, LinkKind, MAX_PATHS, PathSignal, PolicyVersion,
+    decode_record_body, encode_message,
 };
 use serde::{Deserialize, Serialize};
 
 /// The most connectors in a query, so that the answer fits one packet.
 pub(crate) const MAX_WATCHED_CONNECTORS: usize = 40;
 
+/// The body of a [record](nestgate_wire::encode_record): new variants and fields go last.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Message {
     /// Shop to hub.
@@ -139,10 +140,7 @@ impl Message {
             }
             _ => true,
         };
-        decode_message(bytes)
-            .map(|(message, _)| message)
-            .filter(is_valid)
-            .ok_or(DropCause::Malformed)
+        decode_record_body(bytes).filter(is_valid).ok_or(DropCause::Malformed)
     }
 
     /// Queues the message on `path`. Like any loss, a full queue is repaired by repetition.

@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
-use nestgate_wire::{Class, ClassCounters, Timestamp, encode_message};
+use nestgate_wire::{Class, ClassCounters, Timestamp, encode_record};
 
 use self::clock::PeerClock;
 use crate::message::{ApplicationHeader, DatagramHeader, DatagramReceipt};
@@ -171,7 +171,7 @@ impl DatagramSender {
         let header =
             ApplicationHeader { flow: queued.flow, sequence: queued.sequence, deadline, fragment };
         let mut frame = Vec::with_capacity(payload.len() + 32);
-        encode_message(&DatagramHeader::Application(header), &mut frame);
+        encode_record(&DatagramHeader::Application(header), &mut frame);
         frame.extend_from_slice(payload);
         let realtime = queued.realtime;
         queued.next_fragment += 1;

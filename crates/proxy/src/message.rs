@@ -1,4 +1,5 @@
-//! The messages of a session.
+//! The messages of a session. Each is a [record](nestgate_wire::encode_record): new variants and
+//! fields go last.
 
 use nestgate_wire::{Attachment, FlowTuple, ResetReason, Transport};
 use serde::{Deserialize, Serialize};
@@ -34,9 +35,6 @@ pub(crate) enum ControlMessage {
     /// The flow is closed. Without a reason, it is a datagram flow that went idle.
     Close(FlowId, Option<ResetReason>),
 }
-
-/// The longest encoding of a [`ControlMessage`].
-pub(crate) const MAX_CONTROL_MESSAGE: usize = 64;
 
 /// The start of a QUIC DATAGRAM frame.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use nestgate_wire::{Timestamp, encode_message};
+use nestgate_wire::{Timestamp, encode_record};
 
 use crate::congestion::controller::PathController;
 use crate::flow::table::FlowTable;
@@ -96,7 +96,7 @@ impl ChunkRepeater {
             if offset < end {
                 self.copied_offset = chunk.stream_end - (chunk.range.end - end);
                 let mut frame = Vec::new();
-                encode_message(&DatagramHeader::Chunk { flow: chunk.flow, offset }, &mut frame);
+                encode_record(&DatagramHeader::Chunk { flow: chunk.flow, offset }, &mut frame);
                 stream.send.copy_range(offset..end, &mut frame);
                 return Some(frame.into());
             }

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use nestgate_wire::frame::{MAX_CONTROL_PACKET, RELAY_OVERHEAD};
-use nestgate_wire::{Class, MAX_PATHS, Routes, Timestamp, encode_message};
+use nestgate_wire::{Class, MAX_PATHS, Routes, Timestamp, encode_record};
 
 use crate::congestion::controller::PathController;
 use crate::congestion::pacer::{Pacer, PriorityTraffic};
@@ -311,7 +311,7 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
                     std::iter::from_fn(|| self.routed[class as usize].pop(now, rtt)).take(burst)
                 {
                     let mut frame = Vec::with_capacity(packet.len() + 1);
-                    encode_message(&DatagramHeader::Routed, &mut frame);
+                    encode_record(&DatagramHeader::Routed, &mut frame);
                     frame.extend(packet);
                     subflow.send_datagram(now, frame.into(), false);
                 }

@@ -10,7 +10,7 @@ use bytes::{Bytes, BytesMut};
 use nestgate_wire::frame::RelayHeader;
 use nestgate_wire::{
     Attachment, Class, ClassCounters, FlowEnd, GatewayId, MAX_PATHS, PathSignal, PublicKey,
-    ResetReason, Routes, Timestamp, Transport, decode_message,
+    ResetReason, Routes, Timestamp, Transport, split_record,
 };
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -449,7 +449,8 @@ impl Session {
             Incoming::Datagram(frame) => {
                 self.received_at = now;
                 let (header, payload) =
-                    decode_message(&frame).ok_or(ProtocolError("datagram header"))?;
+                    split_record(&frame).map_err(|_| ProtocolError("datagram header"))?;
+                let Some(header) = header else { return Ok(()) };
                 let payload = frame.slice_ref(payload);
                 match header {
                     DatagramHeader::Report(report) => self.handle_report(now, report)?,

@@ -43,7 +43,7 @@ impl PacketKey {
 }
 
 /// Whether this CPU has AES instructions.
-pub(crate) fn has_hardware_aes() -> bool {
+pub fn has_hardware_aes() -> bool {
     #[cfg(any(target_arch = "x86_64", target_arch = "x86"))]
     return std::arch::is_x86_feature_detected!("aes");
     #[cfg(target_arch = "aarch64")]

@@ -16,6 +16,7 @@ mod replay;
 mod selector;
 mod tunnel;
 
+pub use cipher::has_hardware_aes;
 pub use handshake::{HandshakeParameters, Initiator, PendingResponse, Responder, SessionKeys};
 pub use path::{Path, PathAddress};
 pub use selector::{PathRules, PathSelector, is_realtime_capable};

@@ -210,7 +210,9 @@ fn handle_frames(
                     deliver_payload(now, path, frame, deliver)?;
                 }
             }
-            Frame::Message(_) | Frame::Relay(..) => deliver_payload(now, path, frame, deliver)?,
+            Frame::Message(_) | Frame::Relay(..) | Frame::Unknown { .. } => {
+                deliver_payload(now, path, frame, deliver)?
+            }
         }
     }
     Ok(())
@@ -232,6 +234,7 @@ fn deliver_payload(
             path.record_relay(now, header);
             deliver(Received::Relay(header, packet));
         }
+        Frame::Unknown { .. } => path.collector.record_frame(now, 0),
         Frame::Ping | Frame::Feedback(_) | Frame::Fragment { .. } => {
             return Err(DropCause::Malformed);
         }

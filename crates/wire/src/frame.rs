@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::packet::{DATA_OVERHEAD, MAX_UDP_PAYLOAD};
-use crate::{Class, DropCause, GatewayId, decode_message, encode_message};
+use crate::{Class, DropCause, GatewayId, encode_record, split_record};
 
 /// Bytes of a relay frame before its payload.
 pub const RELAY_HEADER_LENGTH: usize = 7;
@@ -45,6 +45,13 @@ pub enum Frame<'a> {
     },
     /// An inner packet.
     Relay(RelayHeader, &'a [u8]),
+    /// A frame of a later release, which the receiver skips.
+    Unknown {
+        /// The first byte.
+        kind: u8,
+        /// The bytes after the length.
+        payload: &'a [u8],
+    },
 }
 
 /// What a hub needs to forward an inner packet.
@@ -104,10 +111,14 @@ impl<'a> Frame<'a> {
             Self::Ping => return buffer.push(PING),
             Self::Feedback(feedback) => {
                 buffer.push(FEEDBACK);
-                return encode_message(&feedback, buffer);
+                return encode_record(&feedback, buffer);
             }
             Self::Message(payload) => {
                 buffer.push(MESSAGE);
+                payload
+            }
+            Self::Unknown { kind, payload } => {
+                buffer.push(kind);
                 payload
             }
             Self::Fragment { id, last, payload } => {
@@ -130,7 +141,8 @@ impl<'a> Frame<'a> {
         match *bytes {
             [PING, ref rest @ ..] => Some((Self::Ping, rest)),
             [FEEDBACK, ref rest @ ..] => {
-                decode_message(rest).map(|(feedback, rest)| (Self::Feedback(feedback), rest))
+                let (feedback, rest) = split_record(rest).ok()?;
+                Some((Self::Feedback(feedback?), rest))
             }
             [MESSAGE, ref rest @ ..] => {
                 split_payload(rest).map(|(payload, rest)| (Self::Message(payload), rest))
@@ -151,7 +163,10 @@ impl<'a> Frame<'a> {
                 };
                 Some((Self::Relay(header, payload), rest))
             }
-            _ => None,
+            [kind, ref rest @ ..] => {
+                split_payload(rest).map(|(payload, rest)| (Self::Unknown { kind, payload }, rest))
+            }
+            [] => None,
         }
     }
 }
@@ -178,6 +193,7 @@ mod tests {
         for frame in [
             Frame::Feedback(Feedback { large_delays: Some((-3, 4)), ..Feedback::default() }),
             Frame::Message(b"message"),
+            Frame::Unknown { kind: 0x7f, payload: b"later" },
             Frame::Fragment { id: 9, last: true, payload: b"half" },
             Frame::Relay(header, b"inner"),
         ] {

@@ -8,15 +8,19 @@ pub mod fuzzing;
 mod identifier;
 mod key;
 pub mod packet;
+mod record;
 mod signal;
 mod time;
+mod version;
 
 pub use counter::{ClassCounters, DropCause, DropCounters};
 pub use flow::{FlowEnd, FlowTuple, ResetReason, Transport};
 pub use identifier::{Attachment, Class, GatewayId, LinkKind, MAX_PATHS, PolicyVersion, Role};
 pub use key::{KeyError, PublicKey, SecretKey, hash_with_label};
+pub use record::{MAX_RECORD_BODY, RecordError, decode_record_body, encode_record, split_record};
 pub use signal::{DRAIN_PERIOD, PathSignal, PathState, Routes};
 pub use time::Timestamp;
+pub use version::VersionRange;
 
 /// Appends `message` to `buffer` in the postcard format.
 pub fn encode_message(message: &impl serde::Serialize, buffer: &mut Vec<u8>) {

@@ -2,8 +2,6 @@
 
 use crate::{DropCause, MAX_PATHS};
 
-/// The version of both layers' protocols. Handshake packets carry it.
-pub const PROTOCOL_VERSION: u8 = 1;
 /// Bytes before the ciphertext of a data packet: type and path, key index, sequence number.
 pub const DATA_HEADER_LENGTH: usize = 9;
 /// Bytes of the AEAD tag, and of an initiation's checksum.
@@ -17,15 +15,25 @@ pub const MAX_UDP_PAYLOAD: usize = 1472;
 
 const INITIATION: u8 = 0x10;
 const RESPONSE: u8 = 0x11;
+const COOKIE: u8 = 0x12;
 const DATA: u8 = 0x20;
+/// The layout of handshake packets. The protocol version is negotiated inside them.
+const HANDSHAKE_FORMAT: u8 = 2;
+
+/// A hash of the responder's public key and a Noise message, which is cheap to check.
+pub type Checksum = [u8; TAG_LENGTH];
+/// A responder's proof that an initiator receives at its source address.
+pub type Cookie = [u8; 16];
 
 /// A parsed outer packet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Packet<'a> {
     /// The first Noise IK message.
     Initiation {
-        /// A hash of the responder's public key and `message`, which is cheap to check.
-        checksum: &'a [u8; TAG_LENGTH],
+        /// The checksum of `message`.
+        checksum: &'a Checksum,
+        /// The responder's latest cookie for this path, or zeros.
+        cookie: &'a Cookie,
         /// The Noise message.
         message: &'a [u8],
     },
@@ -35,6 +43,13 @@ pub enum Packet<'a> {
         key_index: u32,
         /// The Noise message.
         message: &'a [u8],
+    },
+    /// Asks the initiator to repeat its initiation with a cookie.
+    Cookie {
+        /// The checksum of the initiation.
+        checksum: &'a Checksum,
+        /// The cookie.
+        cookie: &'a Cookie,
     },
     /// Encrypted frames.
     Data(DataHeader),
@@ -56,10 +71,12 @@ impl<'a> Packet<'a> {
     pub fn parse(bytes: &'a [u8]) -> Result<Self, DropCause> {
         let packet = match *bytes {
             _ if bytes.len() > MAX_UDP_PAYLOAD => None,
-            [INITIATION, PROTOCOL_VERSION, ref rest @ ..] => rest
-                .split_first_chunk()
-                .map(|(checksum, message)| Self::Initiation { checksum, message }),
-            [RESPONSE, PROTOCOL_VERSION, a, b, c, d, ref message @ ..] => {
+            [INITIATION, HANDSHAKE_FORMAT, ref rest @ ..] => split_cookie(rest)
+                .map(|(checksum, cookie, message)| Self::Initiation { checksum, cookie, message }),
+            [COOKIE, HANDSHAKE_FORMAT, ref rest @ ..] => {
+                split_cookie(rest).map(|(checksum, cookie, _)| Self::Cookie { checksum, cookie })
+            }
+            [RESPONSE, HANDSHAKE_FORMAT, a, b, c, d, ref message @ ..] => {
                 Some(Self::Response { key_index: u32::from_be_bytes([a, b, c, d]), message })
             }
             [kind, a, b, c, d, e, f, g, h, ..] if bytes.len() >= DATA_OVERHEAD => {
@@ -78,13 +95,19 @@ impl<'a> Packet<'a> {
     /// Appends a handshake packet, or the header of a data packet.
     pub fn encode(&self, buffer: &mut Vec<u8>) {
         match *self {
-            Self::Initiation { checksum, message } => {
-                buffer.extend([INITIATION, PROTOCOL_VERSION]);
+            Self::Initiation { checksum, cookie, message } => {
+                buffer.extend([INITIATION, HANDSHAKE_FORMAT]);
                 buffer.extend(checksum);
+                buffer.extend(cookie);
                 buffer.extend(message);
             }
+            Self::Cookie { checksum, cookie } => {
+                buffer.extend([COOKIE, HANDSHAKE_FORMAT]);
+                buffer.extend(checksum);
+                buffer.extend(cookie);
+            }
             Self::Response { key_index, message } => {
-                buffer.extend([RESPONSE, PROTOCOL_VERSION]);
+                buffer.extend([RESPONSE, HANDSHAKE_FORMAT]);
                 buffer.extend(key_index.to_be_bytes());
                 buffer.extend(message);
             }
@@ -97,9 +120,35 @@ impl<'a> Packet<'a> {
     }
 }
 
+fn split_cookie(bytes: &[u8]) -> Option<(&Checksum, &Cookie, &[u8])> {
+    let (checksum, rest) = bytes.split_first_chunk()?;
+    rest.split_first_chunk().map(|(cookie, rest)| (checksum, cookie, rest))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn packets_have_their_released_encoding() {
+        let (checksum, cookie) = (b"checksum........", b"cookie..........");
+        for (packet, expected) in [
+            (
+                Packet::Initiation { checksum, cookie, message: b"noise" },
+                &b"\x10\x02checksum........cookie..........noise"[..],
+            ),
+            (Packet::Response { key_index: 7, message: b"noise" }, b"\x11\x02\0\0\0\x07noise"),
+            (Packet::Cookie { checksum, cookie }, b"\x12\x02checksum........cookie.........."),
+            (
+                Packet::Data(DataHeader { path: 3, key_index: 7, sequence: 9 }),
+                b"\x23\0\0\0\x07\0\0\0\x09",
+            ),
+        ] {
+            let mut bytes = Vec::new();
+            packet.encode(&mut bytes);
+            assert_eq!(bytes, expected);
+        }
+    }
 
     #[test]
     fn data_packet_needs_room_for_timestamp_and_tag() {
@@ -112,9 +161,10 @@ mod tests {
     }
 
     #[test]
-    fn other_protocol_version_is_rejected() {
+    fn other_handshake_format_is_rejected() {
         let mut bytes = Vec::new();
-        Packet::Initiation { checksum: &[1; 16], message: &[2; 100] }.encode(&mut bytes);
+        Packet::Initiation { checksum: &[1; 16], cookie: &[0; 16], message: &[2; 100] }
+            .encode(&mut bytes);
         assert!(Packet::parse(&bytes).is_ok());
         bytes[1] += 1;
         assert_eq!(Packet::parse(&bytes), Err(DropCause::Malformed));

@@ -5,9 +5,9 @@ use std::cell::RefCell;
 use arbitrary::Arbitrary;
 use nestgate_wire::fuzzing::PLAINTEXT_HOOK;
 
-/// The end of the type name of each kind of plaintext. The tuples are handshake parameters and a chunk header.
+/// The end of the type name of each kind of plaintext. The tuple is a chunk header.
 const TYPE_NAMES: [&str; 7] =
-    ["::Feedback", "::Message", "ControlMessage", "DatagramHeader", "bool)", "u32)", "Packet"];
+    ["::Feedback", "::Message", "ControlMessage", "DatagramHeader", "HandshakeParameters", "u32)", "Packet"];
 
 thread_local! {
     static PENDING: RefCell<Vec<Corruption>> = const { RefCell::new(Vec::new()) };

@@ -1,26 +1,25 @@
 //! The hub's side of the handshake, at a pace that leaves most of the core to forwarding.
 
+mod initiation_queue;
+
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use nestgate_tunnel::{HandshakeParameters, PathAddress, Responder, SessionKeys};
-use nestgate_wire::packet::TAG_LENGTH;
-use nestgate_wire::{DropCause, GatewayId, Role, SecretKey, Timestamp};
+use nestgate_tunnel::{HandshakeParameters, PathAddress, Responder, SessionKeys, has_hardware_aes};
+use nestgate_wire::packet::{Checksum, Cookie, Packet};
+use nestgate_wire::{DropCause, GatewayId, Role, SecretKey, Timestamp, VersionRange};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use rustc_hash::FxHashMap;
 
+use self::initiation_queue::{Initiation, InitiationQueue, MAX_QUEUED, Rejection};
 use crate::Transmit;
 
 /// A handshake takes about 0.3 ms, so this spacing limits them to a third of a core.
 const HANDSHAKE_SPACING: Duration = Duration::from_millis(1);
-/// The most initiations that wait: four seconds of work.
-const MAX_QUEUED: usize = 4096;
 /// Keys that no data packet confirms are dropped after this long. With the spacing, that limits
 /// their number to 15,000.
 const PENDING_LIFETIME: Duration = Duration::from_secs(15);
-
-type Checksum = [u8; TAG_LENGTH];
 
 /// Keys that wait for the initiator's first data packet.
 pub(super) struct PendingKeys {
@@ -39,7 +38,7 @@ pub(super) struct Admission {
 pub(super) struct Acceptor {
     responder: Responder,
     run_id: u64,
-    queue: VecDeque<(PathAddress, Checksum, Vec<u8>)>,
+    queue: InitiationQueue,
     next_handshake_at: Timestamp,
     pub(super) pending: FxHashMap<u32, PendingKeys>,
     /// The response to each recent initiation, or why it has none. A repetition costs no key
@@ -56,7 +55,7 @@ impl Acceptor {
         Self {
             responder: Responder::new(key),
             run_id: rng.random(),
-            queue: VecDeque::new(),
+            queue: InitiationQueue::new(rng.random()),
             next_handshake_at: Timestamp::ZERO,
             pending: FxHashMap::default(),
             responses: Default::default(),
@@ -68,20 +67,32 @@ impl Acceptor {
 
     pub(super) fn handle_initiation(
         &mut self,
+        now: Timestamp,
         source: PathAddress,
         checksum: &Checksum,
+        cookie: &Cookie,
         message: &[u8],
     ) -> Result<(), DropCause> {
         if !self.responder.verify_checksum(checksum, message) {
             return Err(DropCause::Forged);
         }
-        if self.queue.len().max(self.outbox.len()) >= MAX_QUEUED {
+        if self.outbox.len() >= MAX_QUEUED {
             return Err(DropCause::QueueFull);
         }
-        self.repeat_response(source, checksum).unwrap_or_else(|| {
-            self.queue.push_back((source, *checksum, message.to_vec()));
-            Ok(())
-        })
+        if let Some(result) = self.repeat_response(source, checksum) {
+            return result;
+        }
+        let initiation = Initiation { source, checksum: *checksum, message: message.to_vec() };
+        match self.queue.push(now, initiation, cookie) {
+            Ok(()) => {}
+            Err(Rejection::QueueFull) => return Err(DropCause::QueueFull),
+            Err(Rejection::NeedsCookie(cookie)) => {
+                let mut packet = Vec::new();
+                Packet::Cookie { checksum, cookie: &cookie }.encode(&mut packet);
+                self.outbox.push_back((source, packet));
+            }
+        }
+        Ok(())
     }
 
     /// Forgets the refusals, as their initiators may have been enrolled since.
@@ -103,9 +114,10 @@ impl Acceptor {
             self.responses.remove(&checksum);
             self.pending.remove(&key_index);
         }
-        let Some((source, checksum, message)) =
-            self.queue.pop_front_if(|_| now >= self.next_handshake_at)
-        else {
+        if now < self.next_handshake_at {
+            return Ok(());
+        }
+        let Some(Initiation { source, checksum, message }) = self.queue.pop(now) else {
             return Ok(());
         };
         if let Some(result) = self.repeat_response(source, &checksum) {
@@ -116,26 +128,30 @@ impl Acceptor {
         while is_in_use(key_index) || self.pending.contains_key(&key_index) {
             key_index = self.rng.random();
         }
-        let response =
-            self.responder.read_initiation(&message, &mut self.rng).and_then(|initiation| {
-                let continued = admit(&initiation.key, &initiation.parameters)
-                    .ok_or(DropCause::UnknownPeer)?
-                    .continued_tunnel_id;
-                let peer = GatewayId::from_exchange_key(&initiation.key);
-                let tunnel_id = continued.unwrap_or_else(|| self.rng.random());
-                let parameters = HandshakeParameters {
-                    role: Role::Hub,
-                    run_id: self.run_id,
-                    tunnel_id,
-                    key_index,
-                    worker_index: 0,
-                    worker_count: 1,
-                };
-                let (keys, response) = initiation.accept(parameters)?;
+        let response = self.responder.read_initiation(&message).and_then(|initiation| {
+            let continued = admit(&initiation.key, &initiation.parameters)
+                .ok_or(DropCause::UnknownPeer)?
+                .continued_tunnel_id;
+            let peer = GatewayId::from_exchange_key(&initiation.key);
+            let tunnel_id = continued.unwrap_or_else(|| self.rng.random());
+            let parameters = HandshakeParameters {
+                versions: VersionRange::SUPPORTED,
+                role: Role::Hub,
+                run_id: self.run_id,
+                tunnel_id,
+                key_index,
+                worker_index: 0,
+                worker_count: 1,
+                has_aes: has_hardware_aes(),
+            };
+            let (keys, response) = initiation.accept(parameters)?;
+            // Without a common version the response only tells the initiator this hub's range.
+            if keys.local.versions.negotiate_version(keys.remote.versions).is_some() {
                 self.pending
                     .insert(key_index, PendingKeys { peer, keys, is_rekey: continued.is_some() });
-                Ok(response)
-            });
+            }
+            Ok(response)
+        });
         self.responses.insert(checksum, response);
         self.expiries.push_back((now + PENDING_LIFETIME, checksum, key_index));
         self.repeat_response(source, &checksum).unwrap_or(Ok(()))

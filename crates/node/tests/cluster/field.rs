@@ -1,11 +1,9 @@
 //! The field cases that need a special link or a view of memory. See `journal/field-cases.md`.
 
-use nestgate_tunnel::{HandshakeParameters, Initiator};
-use nestgate_wire::{FlowEnd, Role, Transport};
-use rand::SeedableRng;
-use rand::rngs::StdRng;
+use nestgate_wire::{FlowEnd, Transport, VersionRange};
 
-use crate::network::{CONNECTORS, HUB, Network, Packet, SHOP, STRANGER, create_key};
+use crate::handshake::send_initiation;
+use crate::network::{CONNECTORS, HUB, Network, SHOP, STRANGER};
 use crate::{create_ip_packet, measure_goodput, start_upload};
 
 /// Sends voice from the shop for `seconds`, and calls `add_load` every 2 ms.
@@ -76,24 +74,6 @@ fn send_short_stream(network: &mut Network) {
     network.get_edge(SHOP).finish_stream(now, flow);
 }
 
-/// Sends a valid initiation of the shop from another address, and ignores the response.
-fn send_initiation(network: &mut Network, seed: u32) {
-    let (role, run_id, tunnel_id) = (Role::Shop, seed.into(), seed.into());
-    let parameters = HandshakeParameters {
-        role,
-        run_id,
-        tunnel_id,
-        key_index: seed,
-        worker_index: 0,
-        worker_count: 1,
-    };
-    let hub_key = create_key(HUB).derive_public_key().exchange;
-    let rng = &mut StdRng::seed_from_u64(seed.into());
-    let bytes =
-        Initiator::new(&create_key(SHOP), &hub_key, parameters, rng).unwrap().get_packet().into();
-    network.deliver_packet(Packet { source: STRANGER, destination: HUB, bytes });
-}
-
 /// Case 22. One leaked byte per flow would exceed the limit.
 #[test]
 fn million_short_flows_leave_no_memory_behind() {
@@ -120,7 +100,7 @@ fn abandoned_handshakes_leave_no_memory_behind() {
     let mut network = start_upload();
     let mut abandon_handshakes = |seeds: std::ops::Range<u32>| {
         for seed in seeds {
-            send_initiation(&mut network, seed);
+            send_initiation(&mut network, STRANGER, seed, VersionRange::SUPPORTED);
             network.run_for(0.002);
         }
         assert!(measure_goodput(&mut network, CONNECTORS[0], 20.0) > 0.8);

@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod field;
+mod handshake;
 mod network;
 
 use std::time::Duration;

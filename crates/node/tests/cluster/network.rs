@@ -328,7 +328,7 @@ pub(crate) fn create_key(index: usize) -> SecretKey {
     SecretKey::from_seed([index as u8; 32])
 }
 
-fn get_address(index: usize) -> SocketAddr {
+pub(crate) fn get_address(index: usize) -> SocketAddr {
     ([192, 0, 2, index as u8 + 1], 4500 + index as u16).into()
 }
 

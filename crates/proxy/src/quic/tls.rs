@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use nestgate_wire::frame::MAX_INNER_PACKET;
-use nestgate_wire::{PublicKey, SecretKey, Timestamp};
+use nestgate_wire::{PublicKey, SecretKey, Timestamp, VersionRange};
 use quinn_proto::congestion::{Controller, ControllerFactory};
 use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use quinn_proto::{
@@ -23,7 +23,6 @@ use rustls::{CertificateError, DigitallySignedStruct, DistinguishedName, Signatu
 
 /// The largest QUIC packet. One more byte holds the subflow's generation.
 pub(crate) const MAX_QUIC_PACKET: usize = MAX_INNER_PACKET - 1;
-const ALPN: &[u8] = b"nestgate/1";
 /// QUIC's flow-control window. Subflow streams are read at once, so it covers only the bytes in
 /// flight and behind a loss: 1 Gbit/s for 1 s.
 const QUIC_WINDOW: u32 = 128 << 20;
@@ -97,7 +96,7 @@ impl Credentials {
             .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(
                 self.key.clone(),
             )));
-        tls.alpn_protocols = vec![ALPN.to_vec()];
+        tls.alpn_protocols = list_alpn_protocols();
         tls.resumption = Resumption::disabled();
         let mut config = ClientConfig::new(Arc::new(QuicClientConfig::try_from(tls).ok()?));
         config.transport_config(make_transport_config(recovery));
@@ -114,7 +113,7 @@ impl Credentials {
             .ok()?
             .with_client_cert_verifier(self.make_verifier(peer))
             .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(self.key.clone())));
-        tls.alpn_protocols = vec![ALPN.to_vec()];
+        tls.alpn_protocols = list_alpn_protocols();
         tls.session_storage = Arc::new(NoServerSessionStorage {});
         tls.send_tls13_tickets = 0;
         let mut config = ServerConfig::with_crypto(Arc::new(QuicServerConfig::try_from(tls).ok()?));
@@ -130,6 +129,12 @@ impl Credentials {
     fn make_verifier(&self, peer: &PublicKey) -> Arc<PinnedKey> {
         Arc::new(PinnedKey { key: encode_public_key(peer), provider: self.provider.clone() })
     }
+}
+
+/// The supported protocol versions, highest first: a rustls server selects its first match.
+fn list_alpn_protocols() -> Vec<Vec<u8>> {
+    let VersionRange { min, max } = VersionRange::SUPPORTED;
+    (min..=max).rev().map(|version| format!("nestgate/{version}").into_bytes()).collect()
 }
 
 fn encode_public_key(key: &PublicKey) -> SubjectPublicKeyInfoDer<'static> {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use nestgate_wire::{Class, MAX_PATHS, Timestamp, encode_message};
+use nestgate_wire::{Class, MAX_PATHS, Timestamp, encode_record};
 
 use super::{ProtocolError, Session, SessionEvent};
 use crate::message::{DatagramHeader, Report};
@@ -92,7 +92,7 @@ impl Session {
                 datagrams: self.peer.receipts.take_receipts(),
             };
             let mut frame = Vec::new();
-            encode_message(&DatagramHeader::Report(report), &mut frame);
+            encode_record(&DatagramHeader::Report(report), &mut frame);
             if let Some(subflow) = self.subflows.get_usable(index) {
                 subflow.send_datagram(now, frame.into(), false);
             }

@@ -1,22 +1,25 @@
 //! The control flow, whose messages open, acknowledge and close the others.
 
-use nestgate_wire::{FlowEnd, Timestamp, decode_message, encode_message};
+use nestgate_wire::{FlowEnd, RecordError, Timestamp, encode_record, split_record};
 
 use super::{Flow, FlowId, FlowTable, MAX_EARLY_FLOWS, MAX_FLOWS};
-use crate::message::{ControlMessage, MAX_CONTROL_MESSAGE};
+use crate::message::ControlMessage;
 use crate::session::{ProtocolError, SessionEvent};
 
 impl FlowTable {
     pub(super) fn read_control_messages(&mut self, now: Timestamp) -> Result<(), ProtocolError> {
         loop {
             let bytes = self.control.readable.make_contiguous();
-            let Some((message, rest)) = decode_message(bytes) else {
-                let is_incomplete = bytes.len() < MAX_CONTROL_MESSAGE;
-                return if is_incomplete { Ok(()) } else { Err(ProtocolError("control message")) };
+            let (message, rest) = match split_record(bytes) {
+                Ok(record) => record,
+                Err(RecordError::Incomplete) => return Ok(()),
+                Err(RecordError::TooLong) => return Err(ProtocolError("control message")),
             };
             let length = bytes.len() - rest.len();
             self.control.consume(length);
-            self.handle_control_message(now, message)?;
+            if let Some(message) = message {
+                self.handle_control_message(now, message)?;
+            }
         }
     }
 
@@ -87,8 +90,8 @@ impl FlowTable {
     }
 
     pub(super) fn send_control(&mut self, message: ControlMessage) {
-        let mut bytes = Vec::with_capacity(MAX_CONTROL_MESSAGE);
-        encode_message(&message, &mut bytes);
+        let mut bytes = Vec::with_capacity(64);
+        encode_record(&message, &mut bytes);
         self.control.send.append(&bytes);
     }
 }
