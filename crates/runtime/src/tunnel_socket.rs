@@ -1,5 +1,7 @@
 //! The UDP sockets of the outer tunnel.
 
+mod local_addresses;
+
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
@@ -10,6 +12,7 @@ use nix::net::if_::if_nametoindex;
 use socket2::{Socket, Type};
 use tracing::{info, warn};
 
+use self::local_addresses::LocalAddresses;
 use crate::clock::get_time;
 use crate::socket::{
     Message, ReceiveBatch, SEND_BATCH_SIZE, create_socket, get_unspecified, receive_error,
@@ -51,6 +54,7 @@ pub(crate) struct Binding {
 pub(crate) struct TunnelSockets {
     pub(crate) xdp: Option<XdpEndpoint>,
     endpoints: Vec<Endpoint>,
+    local_addresses: LocalAddresses,
     buffer: Vec<u8>,
     /// Batches in `buffer`, with their offsets.
     queue: Vec<(usize, Transmit)>,
@@ -88,7 +92,13 @@ impl TunnelSockets {
             has_failed: false,
             is_failure_logged: false,
         });
-        Self { xdp: None, endpoints: endpoints.collect(), buffer: Vec::new(), queue: Vec::new() }
+        Self {
+            xdp: None,
+            endpoints: endpoints.collect(),
+            local_addresses: LocalAddresses::default(),
+            buffer: Vec::new(),
+            queue: Vec::new(),
+        }
     }
 
     /// Opens socket 0 in the family of `family` now, as a hub must.
@@ -113,7 +123,9 @@ impl TunnelSockets {
 
     /// Passes a bounded amount from each readable socket to `gateway`.
     pub(crate) fn receive(&mut self, gateway: &mut impl Gateway, batch: &mut ReceiveBatch) {
-        self.endpoints.iter_mut().for_each(|endpoint| endpoint.receive(gateway, batch));
+        self.endpoints
+            .iter_mut()
+            .for_each(|endpoint| endpoint.receive(gateway, batch, &mut self.local_addresses));
         self.xdp.iter_mut().for_each(|xdp| xdp.receive(gateway));
     }
 
@@ -153,11 +165,16 @@ impl TunnelSockets {
 
     fn flush(&mut self, registry: &Registry) {
         self.xdp.iter_mut().for_each(XdpEndpoint::flush);
-        let select_endpoint =
-            |transmit: &Transmit| transmit.socket * 2 + usize::from(transmit.destination.is_ipv6());
+        let get_source = |transmit: &Transmit| self.local_addresses.get_source(transmit.socket);
+        let select_endpoint = |transmit: &Transmit| {
+            let binding_index = get_source(transmit).map_or(transmit.socket, |_| 0);
+            binding_index * 2 + usize::from(transmit.destination.is_ipv6())
+        };
         for run in self.queue.chunk_by(|a, b| select_endpoint(&a.1) == select_endpoint(&b.1)) {
-            let messages =
-                run.iter().map(|(offset, transmit)| make_message(&self.buffer, *offset, transmit));
+            let messages = run.iter().map(|(offset, transmit)| Message {
+                source: get_source(transmit),
+                ..make_message(&self.buffer, *offset, transmit)
+            });
             self.endpoints[select_endpoint(&run[0].1)].send(registry, messages);
         }
         self.queue.clear();
@@ -167,6 +184,7 @@ impl TunnelSockets {
 
 fn make_message<'a>(buffer: &'a [u8], offset: usize, transmit: &Transmit) -> Message<'a> {
     Message {
+        source: None,
         destination: transmit.destination,
         payload: &buffer[offset..][..transmit.length],
         segment_size: transmit.segment_size.max(1),
@@ -219,6 +237,12 @@ impl Endpoint {
             set_option(&socket, libc::SOL_IPV6, libc::IPV6_RECVERR, (*port != 0).into())?;
         }
         set_option(&socket, libc::SOL_UDP, libc::UDP_GRO, 1)?;
+        if *port != 0 && address.is_none_or(|address| address.is_unspecified()) {
+            match family {
+                IpAddr::V4(_) => set_option(&socket, libc::SOL_IP, libc::IP_RECVORIGDSTADDR, 1),
+                IpAddr::V6(_) => set_option(&socket, libc::SOL_IPV6, libc::IPV6_RECVORIGDSTADDR, 1),
+            }?;
+        }
         set_buffer_sizes(&socket, KERNEL_BUFFER_SIZE)?;
         self.interface_index = self.binding.get_interface_index();
         if let Some(interface) = interface {
@@ -230,7 +254,12 @@ impl Endpoint {
         Ok(())
     }
 
-    fn receive(&mut self, gateway: &mut impl Gateway, batch: &mut ReceiveBatch) {
+    fn receive(
+        &mut self,
+        gateway: &mut impl Gateway,
+        batch: &mut ReceiveBatch,
+        local_addresses: &mut LocalAddresses,
+    ) {
         let Some(socket) = &self.socket else {
             (self.is_readable, self.has_errors) = (false, false);
             return;
@@ -248,8 +277,11 @@ impl Endpoint {
                 cost += payload.len().max(MIN_MESSAGE_COST);
                 self.message_cost =
                     (self.message_cost * 7 + payload.len().max(MIN_MESSAGE_COST)) / 8;
+                let socket_index = received
+                    .local
+                    .map_or(self.index / 2, |local| local_addresses.assign_socket_index(local));
                 for packet in payload.chunks_mut(received.segment_size) {
-                    gateway.handle_packet(now, self.index / 2, received.remote, packet);
+                    gateway.handle_packet(now, socket_index, received.remote, packet);
                 }
             }
             // A call that only cleared an ICMP error counts too.
@@ -284,7 +316,7 @@ impl Endpoint {
             let handled_count = match result {
                 Ok(sent_count) => {
                     self.record_success();
-                    for Message { destination, payload, segment_size } in
+                    for Message { destination, payload, segment_size, .. } in
                         messages.clone().take(sent_count)
                     {
                         self.binding.count_packets(destination, payload, segment_size);

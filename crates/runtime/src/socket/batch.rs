@@ -2,7 +2,7 @@
 #![expect(unsafe_code)]
 
 use std::mem::{MaybeUninit, zeroed};
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV6};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV6};
 use std::os::fd::AsRawFd;
 use std::{io, ptr};
 
@@ -194,6 +194,8 @@ unsafe fn read_address(data: *const u8) -> SocketAddr {
 /// One datagram, or one GSO batch if `payload` is longer than `segment_size`.
 #[derive(Clone, Copy)]
 pub(crate) struct Message<'a> {
+    /// The source address, unless the socket or the route determines it.
+    pub(crate) source: Option<IpAddr>,
     pub(crate) destination: SocketAddr,
     pub(crate) payload: &'a [u8],
     pub(crate) segment_size: usize,
@@ -208,7 +210,7 @@ pub(crate) fn send_messages<'a>(
     let mut headers = [MaybeUninit::<libc::mmsghdr>::uninit(); SEND_BATCH_SIZE];
     let mut count = 0;
     for ((slot, header), message) in slots.iter_mut().zip(&mut headers).zip(messages) {
-        let Message { destination, payload, segment_size } = message;
+        let Message { source, destination, payload, segment_size } = message;
         let iov_base = payload.as_ptr().cast_mut().cast();
         let vector = libc::iovec { iov_base, iov_len: payload.len() };
         let address = SockaddrStorage::from(destination);
@@ -219,6 +221,10 @@ pub(crate) fn send_messages<'a>(
             // SAFETY: `build_header` has pointed `msg_control` to the slot's `ControlBuffer`.
             unsafe { write_control_message(message, libc::SOL_UDP, libc::UDP_SEGMENT, size) };
         }
+        if let Some(source) = source {
+            // SAFETY: as above, and the buffer holds at most one short control message.
+            unsafe { write_source_address(&mut header.msg_hdr, source) };
+        }
         count += 1;
     }
     // SAFETY: the first `count` headers point to live slots and payloads, which are only read.
@@ -228,21 +234,52 @@ pub(crate) fn send_messages<'a>(
     })
 }
 
-/// Makes `value` the only control message of `message`.
+/// # Safety
+/// See [`write_control_message`].
+pub(super) unsafe fn write_source_address(message: &mut libc::msghdr, source: IpAddr) {
+    // SAFETY: all zeros is a valid `in_pktinfo` and `in6_pktinfo`.
+    unsafe {
+        match source {
+            IpAddr::V4(source) => {
+                let ipi_spec_dst = libc::in_addr { s_addr: source.to_bits().to_be() };
+                write_control_message(
+                    message,
+                    libc::SOL_IP,
+                    libc::IP_PKTINFO,
+                    libc::in_pktinfo { ipi_spec_dst, ..zeroed() },
+                );
+            }
+            IpAddr::V6(source) => {
+                let ipi6_addr = libc::in6_addr { s6_addr: source.octets() };
+                write_control_message(
+                    message,
+                    libc::SOL_IPV6,
+                    libc::IPV6_PKTINFO,
+                    libc::in6_pktinfo { ipi6_addr, ..zeroed() },
+                );
+            }
+        }
+    }
+}
+
+/// Appends `value` to the control messages of `message`.
 ///
 /// # Safety
-/// `message.msg_control` points to a [`ControlBuffer`].
+/// `message.msg_control` points to a [`ControlBuffer`], and `message.msg_controllen` covers at
+/// most one earlier control message.
 pub(super) unsafe fn write_control_message<T>(
     message: &mut libc::msghdr,
     level: c_int,
     kind: c_int,
     value: T,
 ) {
-    const { assert!(size_of::<libc::cmsghdr>() + size_of::<T>() <= size_of::<ControlBuffer>()) };
+    const { assert!(size_of::<libc::cmsghdr>() + size_of::<T>() <= size_of::<ControlBuffer>() / 2) };
     // SAFETY: the buffer is aligned, and has room for the header and the value.
     unsafe {
-        message.msg_controllen = libc::CMSG_SPACE(size_of::<T>() as u32) as _;
-        let control = libc::CMSG_FIRSTHDR(message);
+        let control =
+            message.msg_control.byte_add(message.msg_controllen as _).cast::<libc::cmsghdr>();
+        message.msg_controllen =
+            (message.msg_controllen as u32 + libc::CMSG_SPACE(size_of::<T>() as u32)) as _;
         (*control).cmsg_level = level;
         (*control).cmsg_type = kind;
         (*control).cmsg_len = libc::CMSG_LEN(size_of::<T>() as u32) as _;

@@ -22,7 +22,7 @@ use nix::time::ClockId;
 use nix::unistd::gettid;
 use socket2::Socket;
 
-use super::batch::{ControlBuffer, write_control_message};
+use super::batch::{ControlBuffer, write_source_address};
 use super::check_result;
 use crate::clock::{get_time, to_boot_time};
 
@@ -130,22 +130,7 @@ fn build_message(
     message.msg_iovlen = 2;
     message.msg_control = ptr::from_mut(control).cast();
     // SAFETY: `msg_control` points to a `ControlBuffer`.
-    match source {
-        Some(IpAddr::V4(source)) => unsafe {
-            let information = libc::in_pktinfo {
-                ipi_ifindex: 0,
-                ipi_spec_dst: libc::in_addr { s_addr: u32::from(source).to_be() },
-                ipi_addr: libc::in_addr { s_addr: 0 },
-            };
-            write_control_message(&mut message, libc::SOL_IP, libc::IP_PKTINFO, information);
-        },
-        Some(IpAddr::V6(source)) => unsafe {
-            let ipi6_addr = libc::in6_addr { s6_addr: source.octets() };
-            let information = libc::in6_pktinfo { ipi6_addr, ipi6_ifindex: 0 };
-            write_control_message(&mut message, libc::SOL_IPV6, libc::IPV6_PKTINFO, information);
-        },
-        None => {}
-    }
+    source.into_iter().for_each(|source| unsafe { write_source_address(&mut message, source) });
     message
 }
 
