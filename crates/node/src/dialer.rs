@@ -1,5 +1,7 @@
 //! The tunnel from a shop or a connector to one hub worker, and the handshakes that keep it alive.
 
+mod key_usage;
+
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -13,10 +15,9 @@ use nestgate_wire::{DropCause, GatewayId, Role, SecretKey, Timestamp, VersionRan
 use rand::RngExt;
 use rand::rngs::StdRng;
 
+use self::key_usage::KeyUsage;
 use crate::Transmit;
 
-/// Keys are replaced after this long. At 10 Gbit/s that is 2^37 AES blocks.
-const REKEY_INTERVAL: Duration = Duration::from_secs(1800);
 /// A tunnel with no working path for this long gets a handshake, as the hub may have restarted.
 const OUTAGE_BEFORE_HANDSHAKE: Duration = Duration::from_millis(400);
 /// The first and the longest time between initiations, and the longest for a hub that is needed now.
@@ -57,7 +58,7 @@ pub(crate) struct Dialer {
     incompatible_versions: Option<VersionRange>,
     retry_interval: Duration,
     retry_at: Timestamp,
-    rekey_at: Timestamp,
+    key_usage: KeyUsage,
     working_at: Timestamp,
     next_address_at: Timestamp,
 }
@@ -84,7 +85,7 @@ impl Dialer {
             incompatible_versions: None,
             retry_interval: MIN_RETRY,
             retry_at: now,
-            rekey_at: now,
+            key_usage: KeyUsage::new(now, 0),
             working_at: now,
             next_address_at: now,
         }
@@ -166,11 +167,23 @@ impl Dialer {
         identity: &LocalIdentity,
         rng: &mut StdRng,
     ) -> bool {
+        if self
+            .tunnel
+            .take_if(|tunnel| self.key_usage.check_expiry(now, tunnel.count_packets()))
+            .is_some()
+        {
+            tracing::warn!(hub = self.name, "closed a tunnel whose keys expired without a rekey");
+            // The next tunnel restarts its sequence numbers, so it must not pass for a rekey.
+            self.tunnel_id = rng.random();
+            self.handshake = None;
+            return true;
+        }
         if self.is_working() {
             self.working_at = now;
         }
-        if self.is_working() && now < self.rekey_at {
-            (self.handshake, self.retry_interval) = (None, MIN_RETRY);
+        if self.is_working() && now < self.key_usage.get_rekey_time() {
+            self.handshake = None;
+            self.retry_interval = MIN_RETRY;
         } else if now >= self.get_initiation_time() {
             self.queue_initiations(now, identity, rng);
         }
@@ -226,7 +239,7 @@ impl Dialer {
 
     fn get_initiation_time(&self) -> Timestamp {
         let needed_at = match self.tunnel {
-            Some(_) if self.is_working() => self.rekey_at,
+            Some(_) if self.is_working() => self.key_usage.get_rekey_time(),
             Some(_) => self.working_at + OUTAGE_BEFORE_HANDSHAKE,
             None => Timestamp::ZERO,
         };
@@ -304,7 +317,7 @@ impl Dialer {
         self.incompatible_versions = None;
         // The first feedback takes no longer than the handshake took.
         self.working_at = now + (now - *started_at).min(Duration::from_secs(1));
-        (self.handshake, self.rekey_at) = (None, now + REKEY_INTERVAL);
+        self.handshake = None;
         self.next_address_at = self.working_at + ADDRESS_INTERVAL;
         let tunnel = match &mut self.tunnel {
             Some(tunnel) if tunnel.is_rekey(&keys) => {
@@ -320,6 +333,7 @@ impl Dialer {
                 tunnel.insert(Tunnel::new(kind, keys))
             }
         };
+        self.key_usage = KeyUsage::new(now, tunnel.count_packets());
         // The source is not authenticated, so it only selects among the configured addresses.
         let remote = self
             .addresses

@@ -66,7 +66,7 @@ pub struct Path {
     send_at: Timestamp,
     /// The first timer of `liveness` and `mtu`, so that a packet need not read their state.
     check_at: Timestamp,
-    sent_sequence: u64,
+    pub(crate) sent_sequence: u64,
     reported_sequence: u64,
     /// Whether a queued frame needs feedback.
     is_eliciting: bool,

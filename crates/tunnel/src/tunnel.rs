@@ -79,6 +79,11 @@ impl Tunnel {
         std::iter::once(&self.keys).chain(&self.previous_keys).map(|keys| keys.local.key_index)
     }
 
+    /// The packets that both ends have sent, under all keys.
+    pub fn count_packets(&self) -> u64 {
+        self.iter_paths().map(|(_, path)| path.sent_sequence + path.replay.get_highest()).sum()
+    }
+
     /// Adds the path with `index`, or changes its address.
     pub fn set_path_address(
         &mut self,
