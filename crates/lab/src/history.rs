@@ -382,6 +382,38 @@ pub struct HarnessRecord {
     pub transit_delay: Histogram,
     /// The measured error of its machine's reference clock.
     pub clock_error_micros: u64,
+    /// The frames on the interfaces of gateway processes, indexed by `Role as usize`.
+    pub frames: [InterfaceFrames; 3],
+}
+
+/// The frames on some interfaces, as their hosts see them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InterfaceFrames {
+    /// Frames to the hosts.
+    pub received: FrameCount,
+    /// Frames from the hosts.
+    pub sent: FrameCount,
+}
+
+/// A number of frames, each of which is one packet or one GSO batch.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FrameCount {
+    /// The frames.
+    pub frame_count: u64,
+    /// The packets in them.
+    pub packet_count: u64,
+}
+
+impl FrameCount {
+    /// Counts a frame with `packet_count` packets.
+    pub(crate) fn record_frame(&mut self, packet_count: u64) {
+        self.merge(Self { frame_count: 1, packet_count });
+    }
+
+    pub(crate) fn merge(&mut self, other: Self) {
+        self.frame_count += other.frame_count;
+        self.packet_count += other.packet_count;
+    }
 }
 
 impl HarnessRecord {

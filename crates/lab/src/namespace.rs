@@ -9,6 +9,7 @@ mod cluster;
 mod emulator;
 mod fault;
 mod generator;
+mod hosting;
 mod machine_record;
 mod monitor;
 mod netns;
@@ -54,6 +55,8 @@ pub struct Options {
     pub has_hub_xdp: bool,
     /// The worker threads of each connector; by default in proportion to its shops.
     pub connector_worker_count: Option<u16>,
+    /// How many shops are processes. The lab's threads host the others. `None` means all.
+    pub shop_process_count: Option<usize>,
     /// Receives the gateways' logs and status snapshots.
     pub log_directory: Option<PathBuf>,
     /// The machines that share the run; `None` for this machine alone.

@@ -14,7 +14,7 @@ use serde::Serialize;
 
 pub(crate) use self::timeline::Timeline;
 use crate::check::{RunHistory, Runner};
-use crate::history::HarnessRecord;
+use crate::history::{HarnessRecord, InterfaceFrames};
 use crate::scenario::{Check, FaultKind};
 
 /// A run is void if the harness is later than this at p99.
@@ -151,6 +151,10 @@ pub struct Figures {
     pub gbit_per_datacenter_core: Option<f64>,
     /// `hub_packets_per_s` per core that hubs and connectors used.
     pub packets_per_s_per_datacenter_core: Option<f64>,
+    /// The CPU seconds per second of all gateway processes of each role together.
+    pub cores: BTreeMap<Role, f64>,
+    /// The frames and packets on the tunnel interfaces of each role's processes, over the whole run.
+    pub frames: BTreeMap<Role, InterfaceFrames>,
     /// The peak resident memory of the largest gateway of each role.
     pub peak_rss_mb: BTreeMap<Role, f64>,
     /// IP bytes offered to LTE uplinks.

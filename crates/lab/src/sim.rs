@@ -28,6 +28,9 @@ use std::time::Duration;
 use anyhow::Context;
 
 use self::engine::Engine;
+pub(crate) use self::log::create_dispatch;
+pub(crate) use self::network::Packet;
+pub(crate) use self::node::hosted::{HostedShop, ShopAction};
 pub use self::stack::Stack;
 use crate::check::{CheckOptions, Checker, Runner};
 use crate::history::Record;

@@ -97,6 +97,7 @@ impl GatewayArguments {
             hub_worker_count: self.hub_workers,
             has_hub_xdp: self.hub_xdp,
             connector_worker_count: self.connector_workers,
+            shop_process_count: None,
             log_directory,
             machines: None,
         }

@@ -298,6 +298,10 @@ fn compute_figures(run: &RunHistory, traffic: &TrafficTotals) -> Figures {
         packets_per_s_per_hub_core: hub_cores.map(|cores| hub_packets_per_s / cores),
         gbit_per_datacenter_core: datacenter_cores.map(|cores| payload_gbit / cores),
         packets_per_s_per_datacenter_core: datacenter_cores.map(|cores| hub_packets_per_s / cores),
+        cores: Role::ALL.into_iter().filter_map(|role| Some((role, sum_cores(role)?))).collect(),
+        frames: (Role::ALL.into_iter().map(|role| (role, run.harness.frames[role as usize])))
+            .filter(|(_, frames)| frames.sent.frame_count > 0)
+            .collect(),
         peak_rss_mb: Role::ALL
             .into_iter()
             .filter_map(|role| Some((role, get_peak(role)?)))

@@ -114,6 +114,10 @@ impl RunHistory {
                 total.transit_lost_packet_count += part.transit_lost_packet_count;
                 total.transit_delay.merge(&part.transit_delay);
                 total.clock_error_micros = total.clock_error_micros.max(part.clock_error_micros);
+                for (total, part) in total.frames.iter_mut().zip(part.frames) {
+                    total.received.merge(part.received);
+                    total.sent.merge(part.sent);
+                }
             }
             Record::IncompleteHeader { host, bytes } => {
                 self.incomplete_headers.push((*host, bytes.clone()))

@@ -5,7 +5,7 @@ use std::io::{self, BufRead, Write};
 use super::Record;
 
 /// The start of every history file. The digit is the format version.
-const HEADER: &[u8; 19] = b"nestgate history 1\n";
+const HEADER: &[u8; 19] = b"nestgate history 2\n";
 /// The longest encoded record that a reader accepts.
 const MAX_RECORD_BYTES: usize = 64 << 20;
 
@@ -51,7 +51,7 @@ impl<R: BufRead> HistoryReader<R> {
         let mut header = [0; HEADER.len()];
         input.read_exact(&mut header)?;
         if &header != HEADER {
-            return Err(io::Error::other("the file is not a nestgate history of version 1"));
+            return Err(io::Error::other("the file is not a nestgate history of version 2"));
         }
         Ok(Self { input, buffer: Vec::new() })
     }

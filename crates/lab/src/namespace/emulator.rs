@@ -6,6 +6,7 @@
 
 mod fanout;
 mod links;
+mod mailbox;
 mod packet;
 mod shard;
 mod socket;
@@ -20,6 +21,7 @@ use std::thread::{self, JoinHandle};
 use nestgate_wire::Role;
 
 use self::links::{Links, SharedLinks};
+pub(super) use self::mailbox::Mailboxes;
 use self::shard::{Command, Shard};
 use self::socket::PacketSocket;
 pub(super) use self::transport::Peers;
@@ -43,6 +45,7 @@ pub(super) struct Outages {
 }
 
 pub(super) struct Emulator {
+    pub(super) mailboxes: Arc<Mailboxes>,
     placement: Placement,
     shard_map: ShardMap,
     shared: Arc<SharedLinks>,
@@ -62,6 +65,8 @@ impl Emulator {
         let program = fanout::build_program(&shard_map);
         let sockets =
             namespace.run(|| PacketSocket::open_group(shard_map.count_shards(), &program))?;
+        let mailboxes =
+            Arc::new(Mailboxes::new(plan, &placement.list_hosted_shops(), shard_map.clone()));
         let plan = Arc::new(Plan { faults: Vec::new(), ..plan.clone() });
         let shared = Arc::new(SharedLinks::new(plan, placement.clone(), ReferenceClock::start()));
         let peers = peers.map(Arc::new);
@@ -74,7 +79,7 @@ impl Emulator {
                 .transpose()?;
             let links = Links::new(shared.clone(), index, &shard_map, None);
             let (sender, receiver) = mpsc::channel();
-            let shard = Shard::new(socket, transport, links, receiver);
+            let shard = Shard::new(socket, transport, mailboxes.clone(), links, receiver);
             let policy = cores.get_shard_policy(index);
             let run = move || {
                 policy.apply();
@@ -83,7 +88,7 @@ impl Emulator {
             let thread = thread::Builder::new().name(format!("emulator-{index}"));
             shards.push((sender, thread.spawn(run)?));
         }
-        Ok(Self { placement: placement.clone(), shard_map, shared, shards })
+        Ok(Self { mailboxes, placement: placement.clone(), shard_map, shared, shards })
     }
 
     /// At the origin of `clock`, replaces the links with new ones that follow the plan's schedule

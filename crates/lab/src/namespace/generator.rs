@@ -21,10 +21,13 @@ pub use self::event_loop::run_generator;
 use super::RecordSender;
 use super::channel::{read_message, write_message};
 use super::clock::ReferenceClock;
+use super::hosting::HostedShops;
 use super::network::Network;
 use super::scheduling::{CoreLayout, ThreadPolicy};
-use crate::history::{Host, Record};
+use super::testbed::Testbed;
+use crate::history::{GatewayIndex, Host, Record};
 use crate::scenario::Plan;
+use crate::sim::ShopAction;
 
 /// The most flows that are planned for one process, well below the usual hard limit on descriptors.
 const MAX_FLOWS_PER_PROCESS: usize = 3000;
@@ -68,7 +71,10 @@ enum Response {
 
 /// The generators of this machine.
 pub(super) struct Generators {
+    plan: Arc<Plan>,
     processes: Vec<GeneratorProcess>,
+    /// They run their own applications.
+    hosted_shops: HostedShops,
 }
 
 struct GeneratorProcess {
@@ -80,12 +86,8 @@ struct GeneratorProcess {
 
 impl Generators {
     /// Starts the processes, and returns when their sockets listen.
-    pub(super) fn start(
-        plan: &Plan,
-        cores: &CoreLayout,
-        network: &Network,
-        records: &RecordSender,
-    ) -> anyhow::Result<Self> {
+    pub(super) fn start(testbed: &Testbed, records: &RecordSender) -> anyhow::Result<Self> {
+        let Testbed { plan, cores, network, hosted_shops, .. } = testbed;
         let scenario_text = plan.scenario.to_toml();
         let processes =
             super::netns::map_in_parallel(&assign_hosts(plan, cores, network), |hosts| {
@@ -98,17 +100,25 @@ impl Generators {
                 };
                 GeneratorProcess::start(&job, records.clone()).context("cannot start a generator")
             })?;
-        Ok(Self { processes })
+        Ok(Self { plan: plan.clone(), processes, hosted_shops: hosted_shops.clone() })
     }
 
     pub(super) fn send_request(&mut self, request: &Request) -> anyhow::Result<()> {
+        if let Request::SetReading { flows, is_enabled } = request
+            && let Some(&flow) = flows.first()
+        {
+            let shop = GatewayIndex { role: Role::Shop, index: self.plan.flows[flow].shop };
+            let action = ShopAction::SetReading { flows: flows.clone(), is_enabled: *is_enabled };
+            self.hosted_shops.apply_action(shop, action);
+        }
         let mut inputs = self.processes.iter_mut().map(|process| &mut process.input);
         inputs.try_for_each(|input| write_message(input, request)).context("a generator exited")
     }
 
     /// Whether every flow has ended.
     pub(super) fn is_idle(&self) -> bool {
-        self.processes.iter().all(|process| process.is_idle.load(Ordering::Relaxed))
+        self.hosted_shops.is_idle()
+            && self.processes.iter().all(|process| process.is_idle.load(Ordering::Relaxed))
     }
 
     /// Collects the last records, and stops the processes.

@@ -6,7 +6,7 @@ use nestgate_node::compute_rank;
 use nestgate_runtime::deployment::Deployment;
 use nestgate_wire::Role;
 
-use super::Machines;
+use super::Options;
 use crate::history::GatewayIndex;
 use crate::scenario::Plan;
 
@@ -24,10 +24,13 @@ pub(super) struct Placement {
     pub(super) datacenter_machine_count: usize,
     /// The machine of each shop, counted from the first one that has shops.
     shop_machines: Arc<[usize]>,
+    /// Whether each shop runs in a thread of the lab, and not as a process.
+    is_hosted: Arc<[bool]>,
 }
 
 impl Placement {
-    pub(super) fn new(plan: &Plan, deployment: &Deployment, machines: Option<&Machines>) -> Self {
+    pub(super) fn new(plan: &Plan, deployment: &Deployment, options: &Options) -> Self {
+        let machines = options.machines.as_ref();
         let (machine, machine_count) =
             machines.map_or((0, 1), |machines| (machines.index, machines.addresses.len()));
         let part_count = plan.hub_count + plan.connector_count + plan.upstreams.len();
@@ -41,6 +44,7 @@ impl Placement {
             connector_count: plan.connector_count,
             datacenter_machine_count,
             shop_machines: assign_shops(plan, deployment, shop_machine_count).into(),
+            is_hosted: select_hosted_shops(plan, options.shop_process_count).into(),
         }
     }
 
@@ -62,7 +66,7 @@ impl Placement {
         self.get_machine(gateway) == self.machine
     }
 
-    /// Lists this machine's hubs, connectors and shops, in that order.
+    /// Lists this machine's hubs, connectors and shop processes, in that order.
     pub(super) fn list_local_gateways(&self) -> Vec<GatewayIndex> {
         let counts = [
             (Role::Hub, self.hub_count),
@@ -72,6 +76,7 @@ impl Placement {
         (counts.into_iter())
             .flat_map(|(role, count)| (0..count).map(move |index| GatewayIndex { role, index }))
             .filter(|&gateway| self.is_local(gateway))
+            .filter(|gateway| gateway.role != Role::Shop || !self.is_hosted[gateway.index])
             .collect()
     }
 
@@ -80,9 +85,29 @@ impl Placement {
         (0..self.shop_machines.len()).filter(is_local).collect()
     }
 
+    /// Lists the shops that this machine's threads host.
+    pub(super) fn list_hosted_shops(&self) -> Vec<usize> {
+        self.list_local_shops().into_iter().filter(|&shop| self.is_hosted[shop]).collect()
+    }
+
     fn get_datacenter_machine(&self, part: usize) -> usize {
         part % self.datacenter_machine_count.max(1)
     }
+}
+
+/// Returns whether each shop is hosted. Every group gets one of the `process_count` processes, and
+/// the others are divided in proportion to the groups' sizes.
+fn select_hosted_shops(plan: &Plan, process_count: Option<usize>) -> Vec<bool> {
+    let groups = plan.shops.chunk_by(|first, second| first.group == second.group);
+    let positions =
+        groups.flat_map(|group| (0..group.len()).map(|rank| rank as f64 / group.len() as f64));
+    let mut order = Vec::from_iter(positions.enumerate());
+    order.sort_by(|(_, first), (_, second)| first.total_cmp(second));
+    let mut is_hosted = vec![false; order.len()];
+    for (shop, _) in order.into_iter().skip(process_count.unwrap_or(usize::MAX)) {
+        is_hosted[shop] = true;
+    }
+    is_hosted
 }
 
 /// Gives every machine about the same number of flows. Shops that prefer the same hub share

@@ -63,10 +63,11 @@ fn run_testbed(
         plan.flows.len()
     );
     let mut testbed = Testbed::start(sandbox, plan.clone(), options)?;
-    let mut generators = Generators::start(&plan, &testbed.cores, &testbed.network, records)?;
+    let mut generators = Generators::start(&testbed, records)?;
     let clock = agree_on_start(&mut testbed)?;
     generators.send_request(&Request::Start(clock))?;
     testbed.emulator.start_run(plan.clone(), clock, records);
+    testbed.hosted_shops.start_run(clock, records);
     let monitor = Monitor::start(&testbed, clock, records.clone())?;
     eprintln!(
         "the gateways are ready after {:.1} s; the shops started in {:.1} s",
@@ -80,6 +81,7 @@ fn run_testbed(
     // A frozen gateway acknowledges nothing that the applications no longer read, and resets no
     // connection.
     testbed.gateways.values().for_each(|gateway| gateway.process.set_paused(true));
+    testbed.hosted_shops.finish()?;
     testbed.cluster.synchronize()?;
     testbed.emulator.stop();
     generators.finish()?;

@@ -38,10 +38,13 @@ const CORES_PER_SHARD: usize = 4;
 /// If shops are pinned, it gets one for each shop core and one for this many other cores.
 const CORES_PER_DATACENTER_SHARD: usize = 3;
 /// Priorities. A hub or a connector must not queue behind a thousand shops.
-const SHOP_PRIORITY: i32 = 1;
-const DATACENTER_PRIORITY: i32 = 2;
-const GENERATOR_PRIORITY: i32 = 3;
-const EMULATOR_PRIORITY: i32 = 4;
+const HOST_PRIORITY: i32 = 1;
+const SHOP_PRIORITY: i32 = 2;
+const DATACENTER_PRIORITY: i32 = 3;
+const GENERATOR_PRIORITY: i32 = 4;
+const EMULATOR_PRIORITY: i32 = 5;
+/// Hosted shops get one thread for this many cores.
+const CORES_PER_HOST_THREAD: usize = 2;
 /// Without real-time scheduling, each priority below a generator's adds this to the nice value.
 const NICE_STEP: i32 = 3;
 /// With fewer shops per core, the load of pinned shops is too uneven.
@@ -70,6 +73,8 @@ static CORES: LazyLock<Vec<usize>> = LazyLock::new(|| {
 #[derive(Clone, Debug)]
 pub(super) struct CoreLayout {
     is_single_machine: bool,
+    /// Whether threads poll at fixed instants, and do not wake for each event.
+    has_ticks: bool,
     /// The core of each shop shard, with its shops and generators. Empty if shops are not pinned.
     shop_cores: Vec<usize>,
     /// One core for each shard, if those are reserved.
@@ -103,8 +108,9 @@ impl CoreLayout {
         let gateways = placement.list_local_gateways();
         let is_single_machine = placement.machine_count == 1;
         let core_count = get_core_count();
-        let can_pin =
-            core_count >= CORES_PER_SHARD && shops.len() >= MIN_PINNED_SHOPS_PER_CORE * core_count;
+        let process_count = gateways.iter().filter(|gateway| gateway.role == Role::Shop).count();
+        let can_pin = core_count >= CORES_PER_SHARD
+            && process_count >= MIN_PINNED_SHOPS_PER_CORE * core_count;
         let load: f64 = shops.iter().map(|&shop| estimate_load(plan, shop)).sum();
         let is_overloaded = load >= MIN_PINNED_LOAD_PER_CORE * core_count as f64;
         let (mut shared_cores, mut shop_cores, mut emulator_cores) =
@@ -125,6 +131,8 @@ impl CoreLayout {
         }
         Self {
             is_single_machine,
+            has_ticks: !is_single_machine
+                || (is_overloaded && (can_pin || process_count < shops.len())),
             shop_cores,
             emulator_cores,
             shared_cores,
@@ -163,6 +171,15 @@ impl CoreLayout {
         self.create_policy(GENERATOR_PRIORITY, shop.map(|shop| self.get_shop_shard(shop)))
     }
 
+    pub(super) fn count_host_threads(&self) -> usize {
+        get_core_count().div_ceil(CORES_PER_HOST_THREAD)
+    }
+
+    /// Host threads have the lowest priority, so they may use what is left of any core.
+    pub(super) fn get_host_policy(&self) -> ThreadPolicy {
+        ThreadPolicy { cores: CORES.clone(), ..self.create_policy(HOST_PRIORITY, None) }
+    }
+
     pub(super) fn get_shard_policy(&self, shard: usize) -> ThreadPolicy {
         let mut policy = self.create_policy(EMULATOR_PRIORITY, Some(shard));
         if let Some(&core) = self.emulator_cores.get(shard) {
@@ -187,13 +204,12 @@ impl CoreLayout {
             Some(index) => period * index as u32 / self.shop_cores.len() as u32,
             None => period.mul_f64(rand::random()),
         };
-        let has_ticks = !self.is_single_machine || !self.shop_cores.is_empty();
         ThreadPolicy {
             cores: core.map_or_else(|| self.shared_cores.clone(), |&core| vec![core]),
             priority,
             is_realtime: self.is_single_machine
                 || (core.is_some() && priority >= GENERATOR_PRIORITY),
-            tick: has_ticks.then_some(Tick { period, phase }),
+            tick: self.has_ticks.then_some(Tick { period, phase }),
         }
     }
 }

@@ -16,6 +16,7 @@ use tracing::{debug, warn};
 
 use super::cluster::{ClockOffset, Cluster};
 use super::emulator::{Emulator, Outages, Peers};
+use super::hosting::HostedShops;
 use super::monitor::read_flow_log;
 use super::netns::{NetworkNamespace, map_in_parallel};
 use super::network::{Network, get_gateway_name};
@@ -27,6 +28,7 @@ use super::store::{self, StoreKind, StoreMember};
 use super::{Machines, Options, Sandbox, Stack, stack};
 use crate::history::GatewayIndex;
 use crate::scenario::{Disk, Plan};
+use crate::sim::ShopAction;
 
 /// How long the gateways may take to apply their first policy. The run then starts regardless.
 const READY_TIMEOUT: Duration = Duration::from_secs(60);
@@ -45,6 +47,7 @@ pub(super) struct Testbed {
     pub(super) emulator: Emulator,
     pub(super) deployment: Arc<Deployment>,
     pub(super) gateways: Arc<Gateways>,
+    pub(super) hosted_shops: HostedShops,
     /// The time from the start of the first shop until the shops of all machines were ready.
     pub(super) shop_start_duration: Duration,
     outages: Outages,
@@ -72,7 +75,7 @@ impl Testbed {
             None => Cluster::default(),
         };
         let mut deployment = stack::build_deployment(&plan, &options, &sandbox.work_directory);
-        let placement = Placement::new(&plan, &deployment, options.machines.as_ref());
+        let placement = Placement::new(&plan, &deployment, &options);
         let cores = CoreLayout::new(&plan, &placement);
         let network = Network::create(&plan, &placement.list_local_gateways())?;
         debug!("configured the network");
@@ -98,6 +101,7 @@ impl Testbed {
             emulator,
             deployment: Arc::new(deployment),
             gateways: Arc::new(gateways),
+            hosted_shops: HostedShops::default(),
             shop_start_duration: Duration::ZERO,
             outages: Outages::default(),
         };
@@ -110,6 +114,9 @@ impl Testbed {
         for role in [Role::Hub, Role::Connector, Role::Shop] {
             let start = Instant::now();
             testbed.start_gateways(role)?;
+            if role == Role::Shop {
+                testbed.start_hosted_shops()?;
+            }
             testbed.cluster.synchronize()?;
             debug!(%role, "started the gateways");
             testbed.shop_start_duration = start.elapsed();
@@ -137,6 +144,7 @@ impl Testbed {
 
     /// Kills a gateway. A hub loses power, so its host falls silent and its etcd member dies too.
     pub(super) fn kill_gateway(&mut self, index: GatewayIndex) {
+        self.hosted_shops.apply_action(index, ShopAction::Kill);
         if index.role == Role::Hub {
             self.update_outages(|outages| _ = outages.disconnected.insert(index));
         }
@@ -152,6 +160,7 @@ impl Testbed {
         index: GatewayIndex,
         disk: Disk,
     ) -> anyhow::Result<()> {
+        self.hosted_shops.apply_action(index, ShopAction::Restart(disk));
         let was_disconnected = self.outages.disconnected.contains(&index);
         if was_disconnected {
             self.update_outages(|outages| _ = outages.disconnected.remove(&index));
@@ -174,10 +183,26 @@ impl Testbed {
 
     /// Freezes or resumes a gateway, with its etcd member.
     pub(super) fn set_paused(&self, index: GatewayIndex, is_paused: bool) {
+        self.hosted_shops.apply_action(index, ShopAction::SetPaused(is_paused));
         if let Some(gateway) = self.gateways.get(&index) {
             gateway.process.set_paused(is_paused);
             gateway.store_member.iter().for_each(|member| member.process.set_paused(is_paused));
         }
+    }
+
+    fn start_hosted_shops(&mut self) -> anyhow::Result<()> {
+        let Self { plan, options, deployment, placement, cores, emulator, .. } = self;
+        self.hosted_shops =
+            HostedShops::start(plan, options, deployment, placement, cores, emulator)?;
+        let deadline = Instant::now() + READY_TIMEOUT;
+        while !self.hosted_shops.is_ready() {
+            if Instant::now() > deadline {
+                warn!("a hosted shop is not ready after {READY_TIMEOUT:?}");
+                break;
+            }
+            thread::sleep(READY_POLL_INTERVAL);
+        }
+        Ok(())
     }
 
     fn start_gateways(&self, role: Role) -> anyhow::Result<()> {
@@ -231,7 +256,14 @@ pub(super) fn compute_fingerprint(plan: &Plan, options: &Options) -> [u8; 32] {
     let Options { stack, store, hub_worker_count, connector_worker_count, machines, .. } = options;
     let counts =
         machines.as_ref().map(|machines| (machines.addresses.len(), machines.datacenter_count));
-    let settings = (stack, store, hub_worker_count, connector_worker_count, counts);
+    let settings = (
+        stack,
+        store,
+        hub_worker_count,
+        connector_worker_count,
+        options.shop_process_count,
+        counts,
+    );
     hash_with_label(format!("{settings:?}").as_bytes(), plan.scenario.to_toml().as_bytes())
 }
 

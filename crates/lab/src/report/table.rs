@@ -106,6 +106,15 @@ impl Report {
                 format!("per {name} core: {} Gbit/s, {packets:.0} packets/s", format_number(gbit))
             }));
         }
+        for (role, frames) in &figures.frames {
+            let [received, sent] = [frames.received, frames.sent]
+                .map(|count| count.packet_count as f64 / count.frame_count.max(1) as f64);
+            let cores = figures.cores.get(role).copied().unwrap_or(0.0);
+            lines.push(format!(
+                "{role} processes: {cores:.2} cores; {received:.2} packets per received batch, \
+                 {sent:.2} per sent batch"
+            ));
+        }
         if !figures.peak_rss_mb.is_empty() {
             let peaks = figures.peak_rss_mb.iter().map(|(role, mb)| format!("{role} {mb:.1} MB"));
             lines.push(format!("peak memory: {}", Vec::from_iter(peaks).join(", ")));

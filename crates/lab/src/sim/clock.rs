@@ -16,6 +16,11 @@ impl LocalClock {
         Self { offset_nanos, drift: drift_ppm / 1e6 }
     }
 
+    /// Returns the same clock for a reference clock whose zero is at `origin`.
+    pub(super) fn move_origin(self, origin: Timestamp) -> Self {
+        Self { offset_nanos: self.to_local(origin).as_nanos(), ..self }
+    }
+
     pub(super) fn to_local(self, reference: Timestamp) -> Timestamp {
         let error_nanos = (reference.as_nanos() as f64 * self.drift) as i64;
         let nanos = reference.as_nanos().saturating_add_signed(error_nanos);

@@ -11,6 +11,7 @@ use nestgate_policy::{
     ConnectorEntry, HubEntry, PolicyDocument, Roster, ShopRecord, SignedPolicy, SigningKey,
     VerifyingKey,
 };
+use nestgate_runtime::config::ShopConfig;
 use nestgate_wire::{PolicyVersion, PublicKey, Role, SecretKey, Timestamp, hash_with_label};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -83,6 +84,14 @@ impl Deployment {
             policies.push(policy);
         }
         Ok(Self { plan, policies, roster, stack, keys, policy_key, hubs: document.hubs })
+    }
+
+    /// Makes the shop with `index` a member of the real deployment that `config` belongs to.
+    pub(super) fn import_shop(&mut self, index: usize, config: &ShopConfig) -> anyhow::Result<()> {
+        self.keys.insert(GatewayIndex { role: Role::Shop, index }, config.gateway.read_key()?);
+        self.policy_key = config.gateway.policy_key;
+        self.hubs.clone_from(&config.hubs);
+        Ok(())
     }
 
     /// Creates the state machine of `gateway` for its start with the number `start_count`.

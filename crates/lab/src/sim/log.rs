@@ -30,7 +30,7 @@ pub(super) fn get_gateway_name(gateway: GatewayIndex) -> String {
     format!("{}-{}", gateway.role, gateway.index)
 }
 
-pub(super) fn create_dispatch(options: &SimOptions) -> anyhow::Result<Dispatch> {
+pub(crate) fn create_dispatch(options: &SimOptions) -> anyhow::Result<Dispatch> {
     let Some(filter) = &options.log_filter else { return Ok(Dispatch::none()) };
     let filter = EnvFilter::try_new(filter).context("invalid log filter")?;
     let writer = match &options.log_path {

@@ -21,10 +21,10 @@ const ICMP_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A UDP datagram.
 #[derive(Clone)]
-pub(super) struct Packet {
-    pub(super) source: SocketAddr,
-    pub(super) destination: SocketAddr,
-    pub(super) payload: Vec<u8>,
+pub(crate) struct Packet {
+    pub(crate) source: SocketAddr,
+    pub(crate) destination: SocketAddr,
+    pub(crate) payload: Vec<u8>,
 }
 
 impl Packet {

@@ -1,5 +1,7 @@
 //! One simulated machine: a gateway process with its clock, disk, interfaces and applications.
 
+pub(super) mod hosted;
+
 use std::cell::RefCell;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
@@ -72,6 +74,10 @@ pub(super) struct Node {
     process: Option<Process>,
     clock: LocalClock,
     disk: Option<SignedPolicy>,
+    /// The first policy that was written to `disk`, which a stale disk returns to.
+    first_stored_policy: Option<SignedPolicy>,
+    /// What a hosted shop has sent, with the times. Other nodes send through `interfaces`.
+    external_packets: Option<Vec<(Timestamp, Packet)>>,
     now: Timestamp,
     /// When the process or the applications must run next.
     wake_time: Timestamp,
@@ -97,6 +103,8 @@ impl Node {
             process: None,
             clock: LocalClock::new(0, 0.0),
             disk: None,
+            first_stored_policy: None,
+            external_packets: None,
             now: Timestamp::ZERO,
             wake_time: Timestamp::ZERO,
         };
@@ -126,7 +134,7 @@ impl Node {
         }
         self.disk = match disk {
             Disk::Kept => self.disk.take(),
-            Disk::Stale => self.disk.as_ref().and(deployment.policies.first().cloned()),
+            Disk::Stale => self.disk.as_ref().and(self.first_stored_policy.clone()),
             Disk::Lost => None,
         };
         if let Some(lan) = &mut self.lan {
@@ -284,6 +292,9 @@ impl Node {
             }
             (has_run, must_advance) = (true, false);
             process.handle_inputs(local_now, &mut self.disk);
+            if self.first_stored_policy.is_none() {
+                self.first_stored_policy.clone_from(&self.disk);
+            }
             if let (Some(lan), Some(edge)) = (&mut self.lan, process.machine.get_edge()) {
                 lan.serve_sockets(edge, self.clock);
             }
@@ -350,7 +361,20 @@ impl Node {
                 let Some(transmit) = gateway.poll_transmit(local_now, buffer) else { break };
                 let route = (transmit.socket, transmit.destination);
                 for payload in buffer[..transmit.length].chunks(transmit.segment_size) {
-                    self.interfaces.send(environment, self.now, route, payload, &mut self.outbox);
+                    let Some(packets) = &mut self.external_packets else {
+                        self.interfaces.send(
+                            environment,
+                            self.now,
+                            route,
+                            payload,
+                            &mut self.outbox,
+                        );
+                        continue;
+                    };
+                    let port = self.interfaces.port;
+                    let packet =
+                        hosted::create_external_packet(self.gateway.index, port, route, payload);
+                    packets.push((self.now, packet));
                 }
             }
         });

@@ -78,6 +78,12 @@ impl Process {
         }
     }
 
+    /// Makes the process run at `now`, after the reference clock has got a new origin.
+    pub(super) fn reset_timers(&mut self, now: Timestamp) {
+        self.timeout = now;
+        self.turn_started_at = now;
+    }
+
     /// The earliest start of the next turn. Input that arrives before it waits.
     pub(super) fn get_cycle_end(&self) -> Timestamp {
         let is_loaded = self.average_interval < LOADED_INTERVAL;

@@ -40,6 +40,10 @@ pub(crate) struct RunArguments {
     report: ReportArguments,
     #[command(flatten)]
     gateways: GatewayArguments,
+    /// Run N shops, spread over the groups, as processes, and the others in the lab's threads.
+    /// [default: all]
+    #[arg(long, value_name = "N")]
+    shop_processes: Option<usize>,
     /// Share the run between these machines. Each writes a record for `lab merge` in --report-dir,
     /// and machine 0 receives a copy of every record.
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', value_parser = resolve_address)]
@@ -81,7 +85,12 @@ pub(super) fn run_command(command: Command) -> anyhow::Result<ExitCode> {
                 datacenter_count: arguments.datacenter_machines,
             });
             let plan = arguments.scenario.load_plan()?;
-            run_plan(plan, arguments.report, &arguments.gateways, machines)
+            let options = Options {
+                machines,
+                shop_process_count: arguments.shop_processes,
+                ..arguments.gateways.to_options(None)
+            };
+            run_plan(plan, arguments.report, options)
         }
         Command::Merge { records, report } => {
             let records = MachineRecords::open(&records)?;
@@ -95,20 +104,19 @@ pub(super) fn run_command(command: Command) -> anyhow::Result<ExitCode> {
 
 pub(super) fn run_demo(arguments: DemoArguments) -> anyhow::Result<ExitCode> {
     let plan = Plan::new(Scenario::parse(DEMO_SCENARIO, Path::new("demo.toml"))?)?;
-    run_plan(Arc::new(plan), arguments.report, &arguments.gateways, None)
+    run_plan(Arc::new(plan), arguments.report, arguments.gateways.to_options(None))
 }
 
 fn run_plan(
     plan: Arc<Plan>,
     report: ReportArguments,
-    gateways: &GatewayArguments,
-    machines: Option<Machines>,
+    options: Options,
 ) -> anyhow::Result<ExitCode> {
     let Some(sandbox) = Sandbox::enter()? else {
         return namespace::run_self_in_sandbox().map(ExitCode::from);
     };
     let log_directory = report.report_dir.as_ref().map(|directory| directory.join("logs"));
-    let options = Options { machines, ..gateways.to_options(log_directory) };
+    let options = Options { log_directory, ..options };
     if let (Some(_), Some(directory)) = (&options.machines, &report.report_dir) {
         let path = namespace::record_machine(&sandbox, plan, options, directory)?;
         print_line(format!("wrote {}", path.display()))?;

@@ -3,6 +3,8 @@ use std::process::{Command, Output};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use serde_json::Value;
+
 /// A lab that is stopped when the test ends.
 pub(crate) struct Lab {
     name: String,
@@ -43,6 +45,24 @@ pub(crate) fn create_lab_command(subcommand: &str) -> Command {
 
 pub(crate) fn get_scenario_path(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/lab/{name}.toml"))
+}
+
+/// Runs `command` with a report directory, and returns its `report.json`.
+pub(crate) fn read_report(command: &mut Command) -> Value {
+    let directory = tempfile::tempdir().expect("a temporary directory");
+    let output =
+        command.arg("--report-dir").arg(directory.path()).output().expect("the lab starts");
+    let report = std::fs::read(directory.path().join("report.json"));
+    let report = report.unwrap_or_else(|error| panic!("no report.json ({error}): {output:?}"));
+    serde_json::from_slice(&report).expect("the report is JSON")
+}
+
+/// A loaded machine can make a run invalid, so tests check the invariants and not the exit status.
+pub(crate) fn assert_invariants_hold(report: &Value) {
+    let invariants = report["invariants"].as_array().expect("a list of invariants");
+    let counts = Vec::from_iter(invariants.iter().map(|entry| entry["violation_count"].as_u64()));
+    assert_eq!(counts, [Some(0); 7], "{invariants:#?}");
+    assert_eq!(report["not_run"], Value::Array(Vec::new()));
 }
 
 /// Runs a command that must succeed.

@@ -1,13 +1,10 @@
 //! One run shared by several processes, which stand for machines on the loopback interface.
 
-use std::fs;
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
-use std::process::{Output, Stdio};
+use std::process::Stdio;
 
-use serde_json::Value;
-
-use crate::fixture::{create_lab_command, get_scenario_path};
+use crate::fixture::{assert_invariants_hold, create_lab_command, get_scenario_path, read_report};
 
 /// A hub, a connector and an upstream have a machine each, and three machines have shops.
 const MACHINE_COUNT: usize = 6;
@@ -17,19 +14,15 @@ fn shops_on_several_machines_share_one_upstream() {
     let directory = tempfile::tempdir().expect("a temporary directory");
     let records = run_machines(directory.path());
 
-    let report_directory = directory.path().join("report");
-    let output = merge_records(&records, &report_directory);
-    let table = String::from_utf8_lossy(&output.stdout);
-    let report = fs::read(report_directory.join("report.json")).expect("a report");
-    let report: Value = serde_json::from_slice(&report).expect("the report is JSON");
-    // A loaded machine can make the run void, so the exit status is not checked.
-    assert_eq!(table.matches("pass    invariant").count(), 7, "{table}");
-    assert!(table.contains("several machines"), "{table}");
+    let report = read_report(create_lab_command("merge").args(&records));
+    assert_invariants_hold(&report);
+    assert_eq!(report["runner"], "machines");
     // The uplinks alone would carry 60 Mbit/s, and a queue per machine 12.
     let payload_mbit = report["figures"]["payload_gbit"].as_f64().expect("a rate") * 1e3;
-    assert!((0.5..4.1).contains(&payload_mbit), "{table}");
+    assert!((0.5..4.1).contains(&payload_mbit), "{payload_mbit} Mbit/s");
 
-    let output = merge_records(&records[1..], &report_directory);
+    let output =
+        create_lab_command("merge").args(&records[1..]).output().expect("the command starts");
     assert_eq!(output.status.code(), Some(2));
     assert!(String::from_utf8_lossy(&output.stderr).contains("expected 6 records, got 5"));
 }
@@ -56,10 +49,4 @@ fn run_machines(directory: &Path) -> Vec<PathBuf> {
         assert!(machine.wait().expect("the lab ends").success());
     }
     (0..MACHINE_COUNT).map(|index| directory.join(format!("0/machine-{index}.record"))).collect()
-}
-
-fn merge_records(records: &[PathBuf], report_directory: &Path) -> Output {
-    let mut command = create_lab_command("merge");
-    command.args(records).arg("--report-dir").arg(report_directory);
-    command.output().expect("the command starts")
 }

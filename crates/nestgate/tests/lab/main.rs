@@ -2,6 +2,7 @@
 
 mod calibration;
 mod fixture;
+mod hosted;
 mod machines;
 mod peers;
 mod pinned;

@@ -6,7 +6,9 @@ use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
 use nix::unistd::Pid;
 use serde_json::Value;
 
-use crate::fixture::{Lab, create_lab_command, get_scenario_path, read_stdout};
+use crate::fixture::{
+    Lab, assert_invariants_hold, create_lab_command, get_scenario_path, read_report, read_stdout,
+};
 
 /// The fewest cores with which the lab pins shops. Two of them get the shops.
 const CORE_COUNT: usize = 4;
@@ -33,10 +35,10 @@ fn every_shop_gets_one_core() {
 #[test]
 fn pinned_shops_deliver_in_both_directions() {
     confine_thread();
-    let output = create_lab_command("run").arg(get_scenario_path("pinned")).output();
-    let table = String::from_utf8(output.expect("the lab starts").stdout).expect("UTF-8");
-    // Invariant 2 fails if a shop delivers nothing. A loaded machine can make the run void.
-    assert_eq!(table.matches("pass    invariant").count(), 7, "{table}");
+    // Invariant 2 fails if a shop delivers nothing.
+    assert_invariants_hold(&read_report(
+        create_lab_command("run").arg(get_scenario_path("pinned")),
+    ));
 }
 
 /// Confines the calling thread and its children to at most [`CORE_COUNT`] cores, and returns them.

@@ -89,7 +89,7 @@ pub(super) struct Links {
     pub(super) outages: Outages,
     shared: Arc<SharedLinks>,
     /// The shard's index. Shard 0 flushes the upstreams' records.
-    shard: usize,
+    pub(super) shard: usize,
     shard_map: ShardMap,
     /// The queues that this shard runs, by direction and uplink.
     uplinks: [FxHashMap<usize, Uplink>; 2],

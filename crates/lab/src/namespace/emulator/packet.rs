@@ -54,6 +54,29 @@ impl Packet {
         }))
     }
 
+    /// Builds a UDP packet that must not be fragmented. [`finish_headers`](Self::finish_headers)
+    /// sets its lengths and checksums.
+    pub(super) fn build_udp(
+        source: SocketAddrV4,
+        destination: SocketAddrV4,
+        payload: &[u8],
+    ) -> Self {
+        let mut headers = [0; MIN_IP_HEADER_LENGTH + UDP_HEADER_LENGTH];
+        // Version 4 with 5 header words, the "don't fragment" flag, and a TTL of 64.
+        headers[..10].copy_from_slice(&[0x45, 0, 0, 0, 0, 0, 0x40, 0, 64, UDP]);
+        headers[12..16].copy_from_slice(&source.ip().octets());
+        headers[16..20].copy_from_slice(&destination.ip().octets());
+        write_u16(&mut headers, MIN_IP_HEADER_LENGTH, source.port());
+        write_u16(&mut headers, MIN_IP_HEADER_LENGTH + 2, destination.port());
+        Self { bytes: [&headers, payload].concat(), segment_size: None }
+    }
+
+    /// Removes the headers.
+    pub(super) fn into_payload(mut self) -> Vec<u8> {
+        self.bytes.drain(..self.get_header_length());
+        self.bytes
+    }
+
     /// Copies a GSO batch without splitting it. Returns `None` unless `bytes` is a batch of UDP packets.
     pub(super) fn from_udp_batch(bytes: &[u8], segment_size: usize) -> Option<Self> {
         let payload_length = bytes.len() - parse_header_length(bytes)?;

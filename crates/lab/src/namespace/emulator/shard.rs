@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::os::fd::AsFd;
+use std::sync::Arc;
 use std::sync::mpsc::{Receiver, TryRecvError};
 use std::thread;
 use std::time::Duration;
@@ -11,14 +12,16 @@ use nestgate_wire::Timestamp;
 use slab::Slab;
 
 use super::Outages;
-use super::links::{Links, Stage, Transit};
+use super::links::{Links, Route, Stage, Transit};
+use super::mailbox::{HostedPacket, Mailboxes};
 use super::packet::Packet;
 use super::socket::{BATCH_SIZE, Delivery, Frame, PacketSocket};
 use super::transport::{RemotePacket, Transport};
 use crate::history::{HarnessRecord, Record};
-use crate::namespace::network::{find_interface_owner, get_interface_index};
+use crate::namespace::network::{find_interface_owner, get_interface_index, get_link_gateway};
 use crate::namespace::scheduling::Tick;
-use crate::namespace::system;
+use crate::namespace::{lock, system};
+use crate::topology::AddressOwner;
 
 /// If a packet is due within this time, the shard sleeps without watching its sockets. That spares
 /// the sending gateway a wake-up call per packet, which would inflate its CPU time.
@@ -54,6 +57,7 @@ pub(super) struct Shard {
 struct Pipeline {
     links: Links,
     transport: Option<Transport>,
+    mailboxes: Arc<Mailboxes>,
     /// Each packet with the time at which it reaches its stage.
     packets: Slab<(Timestamp, Transit)>,
     /// When each packet's stage runs, a sequence number that keeps the order, and its key in `packets`.
@@ -66,12 +70,14 @@ impl Shard {
     pub(super) fn new(
         socket: PacketSocket,
         transport: Option<Transport>,
+        mailboxes: Arc<Mailboxes>,
         links: Links,
         commands: Receiver<Command>,
     ) -> Self {
         let pipeline = Pipeline {
             links,
             transport,
+            mailboxes,
             packets: Slab::new(),
             schedule: BinaryHeap::new(),
             next_sequence: 0,
@@ -92,6 +98,7 @@ impl Shard {
         while self.handle_commands() {
             let frame_count =
                 self.socket.receive_frames(|frame| self.pipeline.handle_frame(&frame));
+            self.pipeline.receive_hosted_packets();
             let has_remote_backlog = self.pipeline.receive_remote_packets();
             let delivery_count = self.deliver_due_packets();
             let now = self.pipeline.links.clock.get_time();
@@ -156,7 +163,18 @@ impl Shard {
             let Some((time, mut transit)) = due else { break };
             if transit.stage != Stage::Delivery {
                 pipeline.pass_stage(time, transit);
-            } else if pipeline.links.accept_delivery(time, &mut transit) {
+                continue;
+            }
+            if !pipeline.links.accept_delivery(time, &mut transit) {
+                continue;
+            }
+            if let Some(mailbox) = pipeline.mailboxes.find_shop_mailbox(transit.route.destination) {
+                lock(mailbox).push(HostedPacket {
+                    monotonic_time_ns: clock.to_monotonic_time(time),
+                    uplink: transit.route.destination,
+                    packet: transit.packet,
+                });
+            } else {
                 let interface_index = get_interface_index(transit.route.destination);
                 self.deliveries.push(Delivery {
                     interface_index,
@@ -168,6 +186,12 @@ impl Shard {
         let accuracy = &mut pipeline.accuracy;
         let refused_count = self.socket.send_packets(&mut self.deliveries, |batch| {
             let now = clock.get_time();
+            if let Some(owner) = find_interface_owner(batch[0].interface_index) {
+                let counts = batch.iter().map(|delivery| delivery.packet.count_segments() as u64);
+                accuracy.frames[get_link_gateway(owner).role as usize]
+                    .received
+                    .record_frame(counts.sum());
+            }
             for Delivery { packet, due_time, .. } in batch {
                 accuracy.lateness.record_many(now - *due_time, packet.count_segments() as u64);
             }
@@ -178,11 +202,14 @@ impl Shard {
 
     /// Only a run on one machine has no ticks, so there is no transport to watch.
     fn wait_for_work(&self) {
-        let Pipeline { links, schedule, .. } = &self.pipeline;
+        let Pipeline { links, schedule, mailboxes, .. } = &self.pipeline;
         let next_time = schedule.peek().map_or(Timestamp::MAX, |Reverse((time, ..))| *time);
         let delay = links.clock.get_delay(next_time);
         if delay > POLLING_THRESHOLD {
-            system::wait_for_input([self.socket.as_fd()], delay.min(MAX_WAIT));
+            system::wait_for_input(
+                [self.socket.as_fd()],
+                delay.min(MAX_WAIT).min(mailboxes.poll_interval),
+            );
         } else if !delay.is_zero() {
             thread::sleep(delay.max(MIN_SLEEP));
         }
@@ -201,12 +228,36 @@ impl Pipeline {
             .filter(|&route| frame.can_stay_whole && self.links.can_pass_batch(route))
             .and_then(|_| Packet::from_udp_batch(frame.bytes, frame.segment_size));
         let segments = batch.is_none().then(|| Packet::split(frame.bytes, frame.segment_size));
+        let previous_count = self.accuracy.packet_count;
         for packet in batch.into_iter().chain(segments.flatten().into_iter().flatten()) {
-            self.accuracy.packet_count += packet.count_segments() as u64;
-            self.links.scan_packet(time, source, &packet);
-            if let Some(route) = route {
-                self.pass_stage(time, Transit { packet, route, stage: route.get_first_stage() });
-            }
+            self.accept_packet(time, source, route, packet);
+        }
+        let packet_count = self.accuracy.packet_count - previous_count;
+        self.accuracy.frames[get_link_gateway(source).role as usize]
+            .sent
+            .record_frame(packet_count);
+    }
+
+    fn receive_hosted_packets(&mut self) {
+        for hosted in self.mailboxes.receive_at_shard(self.links.shard) {
+            let time = self.links.clock.convert_monotonic_time(hosted.monotonic_time_ns);
+            let route = self.links.find_route(hosted.uplink, hosted.packet.as_bytes());
+            self.accept_packet(time, hosted.uplink, route, hosted.packet);
+        }
+    }
+
+    /// Starts a packet that `source` sent at `time` on its route, if it has one.
+    fn accept_packet(
+        &mut self,
+        time: Timestamp,
+        source: AddressOwner,
+        route: Option<Route>,
+        packet: Packet,
+    ) {
+        self.accuracy.packet_count += packet.count_segments() as u64;
+        self.links.scan_packet(time, source, &packet);
+        if let Some(route) = route {
+            self.pass_stage(time, Transit { packet, route, stage: route.get_first_stage() });
         }
     }
 
