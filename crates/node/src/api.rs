@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use ipnet::IpNet;
 use nestgate_policy::{Policy, Roster, SignedPolicy};
 use nestgate_tunnel::{Batch, PathAddress};
 use nestgate_wire::{Class, FlowEnd, FlowTuple, PolicyVersion, ResetReason, Timestamp, Transport};
@@ -121,6 +122,7 @@ pub trait Edge: Gateway {
         now: Timestamp,
         flow: FlowHandle,
         received_at: Timestamp,
+        traffic_class: u8,
         payload: &[u8],
     ) -> Result<(), Refusal>;
 
@@ -134,6 +136,12 @@ pub trait Edge: Gateway {
 
     /// Queues an IP packet from the TUN device.
     fn send_ip_packet(&mut self, now: Timestamp, packet: &[u8]) -> Result<(), Refusal>;
+
+    /// Whether a datagram that has no flow must go to [`send_ip_packet`](Self::send_ip_packet),
+    /// because it is a reply to a routed packet or is not real-time.
+    fn is_routed(&mut self, _now: Timestamp, _request: FlowRequest) -> bool {
+        false
+    }
 
     /// The state of every open flow, for the flow log.
     fn get_flow_records(&self) -> Vec<FlowRecord>;
@@ -182,6 +190,8 @@ pub enum Event {
         flow: FlowHandle,
         /// The latest time of delivery.
         deadline: Timestamp,
+        /// The DSCP and ECN fields that the sender set.
+        traffic_class: u8,
         /// The UDP payload.
         payload: Bytes,
         /// The argument for [`Edge::confirm_datagram`].
@@ -208,10 +218,21 @@ pub enum Event {
         /// A shop's group; `None` on hubs and connectors.
         group: Option<String>,
     },
+    /// A shop has learned its addresses, or they have changed.
+    ShopAddresses(ShopAddresses),
     /// The gateway has begun to acknowledge this version.
     PolicyAcknowledged(PolicyVersion),
     /// A drain is complete, and the process can exit.
     Drained,
+}
+
+/// What a shop knows of the inventory.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShopAddresses {
+    /// The shop's own LAN.
+    pub own_prefixes: Vec<IpNet>,
+    /// Prefixes that cover the LANs of all shops.
+    pub shop_ranges: Vec<IpNet>,
 }
 
 /// Work for the store or the local disk. Shops issue only `PersistPolicy`.

@@ -2,6 +2,7 @@
 
 mod downlink;
 mod legs;
+mod ownership;
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -126,6 +127,7 @@ impl Connector {
     /// Ends the sessions of revoked shops, and follows changes of groups and prefixes.
     fn apply_roster(&mut self, now: Timestamp) {
         let Some(roster) = self.policy.roster.clone() else { return };
+        self.sessions.roster = Some(roster.clone());
         for index in self.sessions.list_indexes() {
             let peer = &mut self.sessions.peers[index];
             match roster.get(peer.id).map(ShopProfile::from_record) {
@@ -143,8 +145,8 @@ impl Connector {
         for index in self.sessions.list_indexes() {
             let peer = &self.sessions.peers[index];
             let silence = now - peer.session.get_receive_time();
-            let is_waiting =
-                peer.session.flows.get_flow_count() > 0 && silence > SILENCE_BEFORE_INVITATION;
+            let is_waiting = peer.state.is_routed_packet_unanswered(now, silence)
+                || (peer.session.flows.get_flow_count() > 0 && silence > SILENCE_BEFORE_INVITATION);
             if silence > SESSION_TIMEOUT {
                 self.sessions.remove(index, ResetReason::PeerTimeout);
             } else if is_waiting || peer.state.leg.is_none() {

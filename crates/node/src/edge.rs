@@ -4,12 +4,14 @@ mod drain;
 mod flows;
 mod interface;
 mod peer;
+mod routed;
+mod tracker;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use nestgate_policy::Policy;
+use nestgate_policy::{Policy, Roster};
 use nestgate_proxy::{Credentials, FlowId, FlowSummary, InnerPacket, Session, Side};
 use nestgate_tunnel::{Path, PathSelector};
 use nestgate_wire::frame::RelayHeader;
@@ -25,6 +27,8 @@ use slab::Slab;
 pub(crate) use self::drain::Drain;
 pub(crate) use self::interface::implement_edge;
 pub(crate) use self::peer::Peer;
+pub(crate) use self::routed::RoutedPacket;
+use self::routed::RoutedState;
 use crate::authorization::{FlowKey, make_path_rules};
 use crate::backlog::Backlog;
 use crate::inbox::Inbox;
@@ -43,6 +47,9 @@ pub(crate) struct SessionTable<State> {
     pub(crate) is_draining: bool,
     pub(crate) batch_time: Duration,
     pub(crate) backlog: Backlog,
+    /// A connector's roster.
+    pub(crate) roster: Option<Arc<Roster>>,
+    routed: RoutedState,
     side: Side,
     name: String,
     credentials: Arc<Credentials>,
@@ -65,6 +72,8 @@ impl<State> SessionTable<State> {
             is_draining: false,
             batch_time: Duration::ZERO,
             backlog: Backlog::default(),
+            roster: None,
+            routed: RoutedState::default(),
             side,
             name: name.to_owned(),
             credentials: Arc::new(Credentials::new(side, key)),
@@ -119,6 +128,7 @@ impl<State> SessionTable<State> {
         tracing::info!(peer = peer.name, %reason, "session ended");
         peer.session.add_counters(&mut self.counters);
         self.indexes.remove(&peer.id);
+        self.routed.remove_shop(peer.id);
         self.backlog.remove_session(index);
     }
 

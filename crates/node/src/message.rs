@@ -71,11 +71,25 @@ pub(crate) struct Answer {
 pub(crate) struct ShopProfile {
     pub(crate) group: String,
     pub(crate) prefixes: Vec<IpNet>,
+    /// Prefixes that cover the LANs of all shops. Empty at a connector, which has the roster.
+    pub(crate) shop_ranges: Vec<IpNet>,
 }
 
 impl ShopProfile {
     pub(crate) fn from_record(record: &nestgate_policy::ShopRecord) -> Self {
-        Self { group: record.group.clone(), prefixes: record.prefixes.clone() }
+        Self {
+            group: record.group.clone(),
+            prefixes: record.prefixes.clone(),
+            shop_ranges: Vec::new(),
+        }
+    }
+
+    /// What a hub tells the shop with `id`.
+    pub(crate) fn from_roster(roster: &nestgate_policy::Roster, id: GatewayId) -> Option<Self> {
+        Some(Self {
+            shop_ranges: roster.get_ranges().to_vec(),
+            ..Self::from_record(roster.get(id)?)
+        })
     }
 
     pub(crate) fn compute_hash(&self) -> u32 {

@@ -153,7 +153,7 @@ impl Shop {
     fn find_session(&mut self, now: Timestamp, key: &FlowKey) -> Result<usize, Refusal> {
         let (policy, profile) =
             self.policy.get_policy().zip(self.profile.as_ref()).ok_or(Refusal::NotReady)?;
-        let decision = key.classify(policy, profile, true).ok_or(Refusal::Denied)?;
+        let decision = key.decide(policy, profile, None, true).ok_or(Refusal::Denied)?;
         if !self.sessions.has_flows() {
             // The keepalive interval depends on it.
             self.control_at = now;

@@ -1,7 +1,9 @@
 //! A validated policy, and the decisions that it makes about flows and links.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
+use std::ops::RangeInclusive;
 
 use ipnet::IpNet;
 use nestgate_wire::{Class, LinkKind, PolicyVersion};
@@ -11,6 +13,9 @@ use crate::{
     ConnectorEntry, HubEntry, Opener, PolicyDocument, PolicyError, PortRange, Protocol, Rule,
     Service, is_same_name, parse_toml,
 };
+
+/// The first port after the system ports (RFC 6335).
+const FIRST_SOURCE_PORT: u16 = 1024;
 
 /// A validated policy with its version.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -69,14 +74,35 @@ impl Policy {
     /// Of the services that allow the flow, the longest prefix wins, then the first in the
     /// document. A connector's static port forward has no service address: it matches every prefix.
     pub fn classify(&self, group: &str, flow: &FlowDescriptor) -> Result<Decision, Denial> {
-        let service = self.select_service(group, flow)?;
+        Ok(self.select_class(group, flow, self.select_service(group, flow)?))
+    }
+
+    /// The source ports of the TCP connections that `connector` opens with a device's address. The
+    /// ranges of all connectors in pools of two or more are disjoint.
+    pub fn get_source_ports(&self, connector: &str) -> RangeInclusive<u16> {
+        let pools = self.services().iter().filter(|service| service.connectors.len() > 1);
+        let names: BTreeSet<_> = pools.flat_map(|service| &service.connectors).collect();
+        let Some(index) = names.iter().position(|name| *name == connector) else {
+            return FIRST_SOURCE_PORT..=u16::MAX;
+        };
+        let length = (FIRST_SOURCE_PORT..=u16::MAX).len() / names.len();
+        let first = FIRST_SOURCE_PORT + (index * length) as u16;
+        first..=first + (length - 1) as u16
+    }
+
+    pub(crate) fn select_class(
+        &self,
+        group: &str,
+        flow: &FlowDescriptor,
+        service: usize,
+    ) -> Decision {
         let rules = &self.document.rules;
         let rule = rules.iter().position(|rule| matches_rule(rule, group, flow));
         let class = rule.map_or(self.document.default_class, |index| rules[index].class);
         let realtime = rule.and_then(|index| rules[index].realtime);
         let realtime = Protocol(flow.protocol) == Protocol::UDP
             && realtime.unwrap_or(matches!(class, Class::Voice | Class::Video));
-        Ok(Decision { class, service, realtime, rule })
+        Decision { class, service, realtime, rule, access_rule: None, is_between_shops: false }
     }
 
     /// The rank of a link kind for a class in `group`: lower is preferred, and `None` is denied.
@@ -126,7 +152,7 @@ pub struct FlowDescriptor {
     pub protocol: u8,
     /// The endpoint on the shop's LAN. Its IP address is unspecified for a static port forward.
     pub shop_address: SocketAddr,
-    /// The endpoint on the data-centre side. Ports are 0 in protocols that have none.
+    /// The endpoint in the data centre or in another shop. Ports are 0 in protocols that have none.
     pub service_address: SocketAddr,
     /// The DSCP of the first packet.
     pub dscp: u8,
@@ -145,11 +171,27 @@ pub struct Decision {
     pub realtime: bool,
     /// The index of the matching rule; `None` for the default class.
     pub rule: Option<usize>,
+    /// The index of the access rule that allows it; `None` if none matches.
+    pub access_rule: Option<usize>,
+    /// Whether its other end is in another shop. `service` then only names its connectors.
+    pub is_between_shops: bool,
 }
 
 /// Why the policy does not allow a flow.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Denial {
+    /// The address on the shop's side belongs to another shop, or to none.
+    #[error("the address is not in the shop's prefixes")]
+    ForeignAddress,
+    /// The flow is between two shops, and no access rule allows that.
+    #[error("no access rule allows this flow between two shops")]
+    OtherShop,
+    /// The first matching access rule denies the flow.
+    #[error("an access rule denies the flow")]
+    AccessRule {
+        /// The index in [`PolicyDocument::access_rules`].
+        rule: usize,
+    },
     /// The data-centre address belongs to no service.
     #[error("the address is in no service's `prefixes`")]
     NoService,
@@ -183,19 +225,19 @@ fn matches_rule(rule: &Rule, group: &str, flow: &FlowDescriptor) -> bool {
         && matches_group(&rule.groups, group)
 }
 
-fn matches_group(groups: &[String], group: &str) -> bool {
+pub(crate) fn matches_group(groups: &[String], group: &str) -> bool {
     matches_any(groups, |listed| is_same_name(listed, group))
 }
 
-fn matches_port(ranges: &[PortRange], address: SocketAddr) -> bool {
+pub(crate) fn matches_port(ranges: &[PortRange], address: SocketAddr) -> bool {
     matches_any(ranges, |range| range.contains(address.port()))
 }
 
-fn matches_prefix(prefixes: &[IpNet], address: SocketAddr) -> bool {
+pub(crate) fn matches_prefix(prefixes: &[IpNet], address: SocketAddr) -> bool {
     matches_any(prefixes, |prefix| prefix.contains(&address.ip().to_canonical()))
 }
 
 /// Whether `predicate` holds for one of `values`. An empty list matches everything.
-fn matches_any<T>(values: &[T], predicate: impl FnMut(&T) -> bool) -> bool {
+pub(crate) fn matches_any<T>(values: &[T], predicate: impl FnMut(&T) -> bool) -> bool {
     values.is_empty() || values.iter().any(predicate)
 }

@@ -8,7 +8,7 @@ use nestgate_wire::{Class, LinkKind, PublicKey};
 use serde::{Deserialize, Serialize};
 
 use crate::syntax::{deserialize_prefix_selector, deserialize_selector};
-use crate::{PortRange, Protocol, deserialize_prefixes};
+use crate::{AccessRule, PortRange, Protocol, Segment, deserialize_prefixes};
 
 /// The value of `schema` that this release reads and writes.
 pub const POLICY_SCHEMA: u32 = 1;
@@ -31,6 +31,12 @@ pub struct PolicyDocument {
     /// The destinations that shops may reach.
     #[serde(default, rename = "service", skip_serializing_if = "Vec::is_empty")]
     pub services: Vec<Service>,
+    /// Named parts of every shop's LAN.
+    #[serde(default, rename = "segment", skip_serializing_if = "Vec::is_empty")]
+    pub segments: Vec<Segment>,
+    /// Allow and deny rules. The first match decides.
+    #[serde(default, rename = "access", skip_serializing_if = "Vec::is_empty")]
+    pub access_rules: Vec<AccessRule>,
     /// Classification rules. The first match decides.
     #[serde(default, rename = "rule", skip_serializing_if = "Vec::is_empty")]
     pub rules: Vec<Rule>,
@@ -54,6 +60,8 @@ impl Default for PolicyDocument {
             hubs: Vec::new(),
             connectors: Vec::new(),
             services: Vec::new(),
+            segments: Vec::new(),
+            access_rules: Vec::new(),
             rules: Vec::new(),
             link_rules: Vec::new(),
         }

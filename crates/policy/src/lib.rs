@@ -4,14 +4,17 @@
 //! [`SignedPolicy`]. Each gateway passes what it receives to a [`VersionTracker`], which says when
 //! a [`Policy`] comes into force. Shops are listed separately, in the [`Roster`].
 
+mod access;
 mod classify;
 mod document;
 mod roster;
+mod shop_ranges;
 mod signed;
 mod syntax;
 mod tracker;
 mod validate;
 
+pub use access::{AccessRule, Action, Remote, Segment, ShopLan};
 pub use classify::{Decision, Denial, FlowDescriptor, Policy};
 pub use document::{
     ConnectorEntry, HubEntry, LinkRule, Opener, POLICY_SCHEMA, PolicyDocument, Rule, Service,
@@ -19,8 +22,8 @@ pub use document::{
 pub use roster::{MAX_PREFIXES_PER_SHOP, MAX_SHOPS, Roster, RosterError, ShopRecord};
 pub use signed::{MAX_SIGNED_POLICY_BYTES, SignedPolicy, SigningKey, VerifyingKey};
 pub use syntax::{
-    DocumentError, PortRange, Protocol, deserialize_prefixes, is_same_name, normalize_name,
-    parse_prefix, parse_toml, validate_name,
+    DocumentError, HostRange, PortRange, Protocol, deserialize_prefixes, is_same_name,
+    normalize_name, parse_prefix, parse_toml, validate_name,
 };
 pub use tracker::{VersionAction, VersionTracker};
 pub use validate::{MAX_WORKERS, validate_hub};

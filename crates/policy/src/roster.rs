@@ -7,6 +7,7 @@ use nestgate_wire::{GatewayId, PublicKey};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
+use crate::shop_ranges::summarize_prefixes;
 use crate::{normalize_name, validate_name};
 
 /// The most shops in one deployment: twice the planned growth to 10,000.
@@ -35,6 +36,7 @@ pub struct Roster {
     indexes_by_id: FxHashMap<GatewayId, usize>,
     /// Every prefix with its shop's index, sorted by address.
     prefixes: Vec<(IpNet, usize)>,
+    ranges: Vec<IpNet>,
 }
 
 impl Roster {
@@ -51,7 +53,9 @@ impl Roster {
                 return Err(RosterError { index, other_index: Some(other), name, message });
             }
         }
-        Ok(Self { shops, indexes_by_id, prefixes })
+        let ranges =
+            summarize_prefixes(&Vec::from_iter(prefixes.iter().map(|(prefix, _)| *prefix)));
+        Ok(Self { shops, indexes_by_id, prefixes, ranges })
     }
 
     /// Validates the name, group and prefixes of shops that may have no key yet, and returns every
@@ -102,6 +106,11 @@ impl Roster {
         let end = self.prefixes.partition_point(|(prefix, _)| prefix.network() <= address);
         let (prefix, index) = self.prefixes[..end].last()?;
         prefix.contains(&address).then(|| &self.shops[*index])
+    }
+
+    /// At most 16 prefixes that cover those of all shops.
+    pub fn get_ranges(&self) -> &[IpNet] {
+        &self.ranges
     }
 
     /// The shops, in the order given to [`new`](Self::new).

@@ -162,10 +162,8 @@ impl TryFrom<toml::Value> for PortRange {
     type Error = String;
 
     fn try_from(value: toml::Value) -> Result<Self, String> {
-        let text = value.as_str().map_or_else(|| value.to_string(), str::to_owned);
-        let (first, last) = text.split_once('-').unwrap_or((&text, &text));
-        match (first.trim().parse(), last.trim().parse()) {
-            (Ok(first), Ok(last)) if 0 < first && first <= last => Ok(Self { first, last }),
+        match parse_range(&value) {
+            Some((first, last)) if first > 0 => Ok(Self { first, last }),
             _ => Err(format!("{value} is not a port (1 to 65535) or a range such as \"80-89\"")),
         }
     }
@@ -173,11 +171,54 @@ impl TryFrom<toml::Value> for PortRange {
 
 impl Serialize for PortRange {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        if self.first == self.last {
-            return serializer.serialize_u16(self.first);
-        }
-        serializer.collect_str(&format_args!("{}-{}", self.first, self.last))
+        serialize_range(self.first.into(), self.last.into(), serializer)
     }
+}
+
+/// An inclusive range of offsets from the start of a prefix, written `7` or `"64-127"`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(try_from = "toml::Value")]
+pub struct HostRange {
+    /// The lowest offset.
+    pub first: u32,
+    /// The highest offset.
+    pub last: u32,
+}
+
+impl HostRange {
+    /// Whether `offset` is in the range.
+    pub fn contains(self, offset: u128) -> bool {
+        (self.first.into()..=self.last.into()).contains(&offset)
+    }
+}
+
+impl TryFrom<toml::Value> for HostRange {
+    type Error = String;
+
+    fn try_from(value: toml::Value) -> Result<Self, String> {
+        let range = parse_range(&value).map(|(first, last)| Self { first, last });
+        range.ok_or_else(|| format!("{value} is not a host number or a range such as \"64-127\""))
+    }
+}
+
+impl Serialize for HostRange {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serialize_range(self.first, self.last, serializer)
+    }
+}
+
+fn parse_range<T: FromStr + PartialOrd>(value: &toml::Value) -> Option<(T, T)> {
+    let text = value.as_str().map_or_else(|| value.to_string(), str::to_owned);
+    let (first, last) = text.split_once('-').unwrap_or((&text, &text));
+    let (first, last) = (first.trim().parse().ok()?, last.trim().parse().ok()?);
+    (first <= last).then_some((first, last))
+}
+
+fn serialize_range<S: Serializer>(first: u32, last: u32, serializer: S) -> Result<S::Ok, S::Error> {
+    if first == last {
+        return serializer.serialize_u32(first);
+    }
+    serializer.collect_str(&format_args!("{first}-{last}"))
 }
 
 /// An IP protocol number, written as a number or as `tcp`, `udp`, `icmp` or `icmpv6`.

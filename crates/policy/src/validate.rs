@@ -3,8 +3,8 @@
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::{
-    DocumentError, HubEntry, LinkRule, POLICY_SCHEMA, PolicyDocument, Protocol, Rule, Service,
-    normalize_name, validate_name,
+    AccessRule, DocumentError, HubEntry, LinkRule, MAX_PREFIXES_PER_SHOP, POLICY_SCHEMA,
+    PolicyDocument, Protocol, Rule, Segment, Service, normalize_name, validate_name,
 };
 
 /// The most workers of one hub or connector.
@@ -48,6 +48,16 @@ pub(crate) fn validate_document(document: &PolicyDocument) -> Result<(), Documen
         let is_unique = service_names.insert(normalize_name(&service.name));
         require!(is_unique, path, "name", "another service is named {:?}", service.name);
         validate_service(service, document, &path)?;
+    }
+    let mut names = service_names.clone();
+    for (index, segment) in document.segments.iter().enumerate() {
+        let (path, name) = (format!("segment.{index}"), normalize_name(&segment.name));
+        require!(!service_names.contains(&name), path, "name", "a service is named {name:?}");
+        validate_segment(segment, &path)?;
+        names.insert(name);
+    }
+    for (index, rule) in document.access_rules.iter().enumerate() {
+        validate_access_rule(rule, &names, &format!("access.{index}"))?;
     }
     for (index, rule) in document.rules.iter().enumerate() {
         validate_rule(rule, &format!("rule.{index}"))?;
@@ -119,6 +129,47 @@ fn validate_service(
         require!(is_known, path, "connectors", "no [[connector]] is named {name:?}");
         let is_repeated = service.connectors[..index].contains(name);
         require!(!is_repeated, path, "connectors", "{name:?} is listed twice");
+    }
+    Ok(())
+}
+
+fn validate_segment(segment: &Segment, path: &str) -> Result<(), DocumentError> {
+    validate_names([&segment.name], path, "name")?;
+    validate_names(&segment.groups, path, "groups")?;
+    for position in &segment.prefix_positions {
+        let is_in_range = (1..=MAX_PREFIXES_PER_SHOP).contains(position);
+        require!(
+            is_in_range,
+            path,
+            "prefix_positions",
+            "expected 1 to {MAX_PREFIXES_PER_SHOP}, not {position}"
+        );
+    }
+    Ok(())
+}
+
+/// `known_names` are the normalized names of all segments and services.
+fn validate_access_rule(
+    rule: &AccessRule,
+    known_names: &FxHashSet<String>,
+    path: &str,
+) -> Result<(), DocumentError> {
+    validate_names(&rule.name, path, "name")?;
+    validate_names(&rule.groups, path, "groups")?;
+    for (key, names) in [("from", &rule.from), ("to", &rule.to)] {
+        if let Some(name) = names.iter().find(|name| !known_names.contains(&normalize_name(name))) {
+            let message = format!("no [[segment]] or [[service]] is named {name:?}");
+            return Err(DocumentError::new(format!("{path}.{key}"), message));
+        }
+    }
+    if let Some(protocol) = rule.protocol.filter(|it| ![Protocol::TCP, Protocol::UDP].contains(it))
+    {
+        require!(
+            rule.ports.is_empty(),
+            path,
+            "ports",
+            "only tcp and udp have ports, not {protocol}"
+        );
     }
     Ok(())
 }

@@ -257,7 +257,7 @@ impl<G: Edge> Applications<G> for EdgeSockets {
                 self.datagrams.close(record.flow);
                 self.flow_log.record_closed_flow(*record);
             }
-            Event::Datagram { flow, deadline, payload, datagram_id } => {
+            Event::Datagram { flow, deadline, payload, datagram_id, .. } => {
                 self.datagrams.deliver(
                     edge,
                     &self.raw,

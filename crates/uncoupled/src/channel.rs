@@ -93,6 +93,7 @@ impl Channel {
             if let Some((&flow, _)) = self.flows.iter().find(|(_, f)| Some(f.stream) == stream) {
                 let datagram_id = DatagramId { flow, sequence: 0 };
                 events.push_back(Event::Datagram {
+                    traffic_class: 0,
                     flow,
                     deadline: Timestamp::MAX,
                     payload,

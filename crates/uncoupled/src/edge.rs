@@ -322,6 +322,7 @@ impl Edge for EdgeGateway {
         _: Timestamp,
         flow: FlowHandle,
         _: Timestamp,
+        _traffic_class: u8,
         payload: &[u8],
     ) -> Result<(), Refusal> {
         let channel = self.flow_channels.get(&flow).and_then(|key| self.channels.get_mut(*key));

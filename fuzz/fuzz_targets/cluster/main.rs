@@ -78,7 +78,7 @@ fn apply_action(network: &mut Network, action: Action) {
         }
         Action::SendDatagram { flow, length } => {
             if let Some((edge, flow, Transport::Udp)) = network.find_flow(flow) {
-                let _ = edge.send_datagram(now, flow, now, &vec![7; length.into()]);
+                let _ = edge.send_datagram(now, flow, now, 0, &vec![7; length.into()]);
             }
         }
         Action::Finish { flow } => {

@@ -128,7 +128,7 @@ impl Lan {
             Event::FlowClosed(record) => {
                 self.close_flow(record.flow, record.end == Some(FlowEnd::Finished));
             }
-            Event::Datagram { flow, deadline, payload, datagram_id } => {
+            Event::Datagram { flow, deadline, payload, datagram_id, .. } => {
                 let outcome = match self.datagram_routes.get(&flow) {
                     None => DatagramOutcome::Lost,
                     Some(_) if now > deadline => DatagramOutcome::Expired,
@@ -198,7 +198,7 @@ impl Lan {
             }
         };
         let received_at = datagram.received_at.map_or(Timestamp::ZERO, |time| clock.to_local(time));
-        edge.send_datagram(now, flow, received_at, &datagram.payload).ok()
+        edge.send_datagram(now, flow, received_at, 0, &datagram.payload).ok()
     }
 
     fn add_datagram_flow(&mut self, flow: FlowHandle, route: DatagramRoute) {

@@ -5,7 +5,9 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
-use nestgate_policy::{Decision, Denial, FlowDescriptor, Policy, Protocol, is_same_name};
+use nestgate_policy::{
+    Decision, Denial, FlowDescriptor, Policy, Protocol, Remote, ShopLan, is_same_name,
+};
 use nestgate_runtime::admin::{Snapshot, fetch_remote_snapshot, fetch_snapshot, read_token};
 use nestgate_runtime::config::GatewayConfig;
 use nestgate_runtime::store::{Identity, InventoryShop};
@@ -58,6 +60,8 @@ pub(super) fn explain_flow(arguments: &Arguments) -> anyhow::Result<ExitCode> {
     };
     let inventory = operator.store.read_inventory()?;
     let source = arguments.from.unwrap_or((Ipv4Addr::UNSPECIFIED, 0).into());
+    let is_portless = source.port() == 0 && arguments.to.port() == 0;
+    ensure!(has_ports || is_portless, "{} has no ports", arguments.protocol);
     let find_owner = |address| {
         let mut shops = inventory.shops.iter().filter(|shop| shop.identity != Identity::Revoked);
         shops.find(|shop| has_address(shop, address))
@@ -78,7 +82,12 @@ pub(super) fn explain_flow(arguments: &Arguments) -> anyhow::Result<ExitCode> {
         "policy:  {origin}\nshop:    {} (group {})\nflow:    {} to {}, opened by {opener}",
         shop.name, shop.group, arguments.protocol, arguments.to
     ))?;
-    let (decision, description) = match describe_decision(&policy, shop, &flow) {
+    let other_shop = find_owner(service_address);
+    if other_shop.is_some_and(|other| other.name == shop.name) {
+        print_line("local:   both addresses are in the shop's LAN, so the policy does not apply")?;
+        return Ok(ExitCode::SUCCESS);
+    }
+    let (decision, description) = match describe_decision(&policy, shop, other_shop, &flow) {
         Ok(result) => result,
         Err(cause) => {
             return print_line(format_args!("denied:  {cause}")).map(|()| ExitCode::FAILURE);
@@ -136,29 +145,83 @@ fn is_striped(flow: &FlowDescriptor, class: Class) -> bool {
     Protocol(flow.protocol) == Protocol::TCP && matches!(class, Class::Video | Class::Bulk)
 }
 
-fn describe_decision(
+/// The decision of the gateways that serve `shop`, or the cause of its denial.
+fn authorize_flow(
     policy: &Policy,
     shop: &InventoryShop,
+    other_shop: Option<&InventoryShop>,
     flow: &FlowDescriptor,
-) -> Result<(Decision, String), String> {
+) -> Result<Decision, String> {
     if shop.identity == Identity::Revoked {
         return Err("the shop is revoked".to_owned());
     }
-    let source = flow.shop_address.ip();
-    if !source.is_unspecified() && !has_address(shop, flow.shop_address) {
-        return Err(format!("{source} is not in the shop's prefixes"));
+    let remote = other_shop.map_or(Remote::Service, |other| Remote::Shop(Some(get_lan(other))));
+    policy.authorize(get_lan(shop), remote, flow).map_err(|denial| match denial {
+        Denial::ForeignAddress => {
+            format!("{} is not in the shop's prefixes", flow.shop_address.ip())
+        }
+        Denial::NoService | Denial::OtherShop => denial.to_string(),
+        Denial::AccessRule { rule } => describe_access_rule(policy, shop, flow, Some(rule)),
+        Denial::GroupNotAllowed { service } | Denial::PortNotAllowed { service } => {
+            format!("service {}: {denial}", policy.services()[service].name)
+        }
+    })
+}
+
+fn get_lan(shop: &InventoryShop) -> ShopLan<'_> {
+    ShopLan { group: &shop.group, prefixes: &shop.prefixes }
+}
+
+fn describe_access_rule(
+    policy: &Policy,
+    shop: &InventoryShop,
+    flow: &FlowDescriptor,
+    rule: Option<usize>,
+) -> String {
+    let reason = rule.map_or("no access rule matches".to_owned(), |index| {
+        format!("access {}", describe_match(index, &policy.document().access_rules[index].name))
+    });
+    let address = flow.shop_address.ip();
+    match join_items(policy.iter_segments(get_lan(shop), address), ", ") {
+        _ if address.is_unspecified() => format!("{reason}; a port forward is in no segment"),
+        names if names.is_empty() => format!("{reason}; {address} is in no segment"),
+        names => format!("{reason}; {address} is in {names}"),
     }
-    let decision @ Decision { class, service, realtime, rule } =
-        policy.classify(&shop.group, flow).map_err(|denial| match denial {
-            Denial::NoService => denial.to_string(),
-            Denial::GroupNotAllowed { service } | Denial::PortNotAllowed { service } => {
-                format!("service {}: {denial}", policy.services()[service].name)
-            }
-        })?;
-    let service = &policy.services()[service];
-    let reason = match rule.map(|index| (index + 1, &policy.document().rules[index].name)) {
-        Some((number, Some(name))) => format!("rule {number} ({name}) is the first that matches"),
-        Some((number, None)) => format!("rule {number} is the first that matches"),
+}
+
+fn describe_match(index: usize, name: &Option<String>) -> String {
+    let name = name.as_ref().map(|name| format!(" ({name})")).unwrap_or_default();
+    format!("rule {}{name} is the first that matches", index + 1)
+}
+
+fn describe_decision(
+    policy: &Policy,
+    shop: &InventoryShop,
+    other_shop: Option<&InventoryShop>,
+    flow: &FlowDescriptor,
+) -> Result<(Decision, String), String> {
+    let decision @ Decision { class, service, realtime, rule, access_rule, .. } =
+        authorize_flow(policy, shop, other_shop, flow)?;
+    let connectors = policy.services()[service].connectors.join(", ");
+    let mut service = format!("service: {}", policy.services()[service].name);
+    if let Some(other) = other_shop {
+        let inbound = FlowDescriptor {
+            shop_address: flow.service_address,
+            service_address: flow.shop_address,
+            opened_by_shop: !flow.opened_by_shop,
+            ..*flow
+        };
+        authorize_flow(policy, other, Some(shop), &inbound)
+            .and_then(|decision| describe_links(policy, &other.group, decision.class))
+            .map_err(|cause| format!("at {}: {cause}", other.name))?;
+        service = format!("peer:    the shop {}", other.name);
+    }
+    let mut access = String::new();
+    if !policy.document().access_rules.is_empty() {
+        access = format!("\nallowed: {}", describe_access_rule(policy, shop, flow, access_rule));
+    }
+    let reason = match rule {
+        Some(index) => describe_match(index, &policy.document().rules[index].name),
         None => "no rule matches, so `default_class` applies".to_owned(),
     };
     let carriage = match Protocol(flow.protocol) {
@@ -168,9 +231,7 @@ fn describe_decision(
         _ => "IP packets or datagrams with no real-time age limit, on one link",
     };
     let description = format!(
-        "service: {} (connectors {})\nclass:   {class}: {reason}\nlinks:   {}\npath:    {carriage}",
-        service.name,
-        service.connectors.join(", "),
+        "{service} (connectors {connectors}){access}\nclass:   {class}: {reason}\nlinks:   {}\npath:    {carriage}",
         describe_links(policy, &shop.group, class)?
     );
     Ok((decision, description))

@@ -192,11 +192,20 @@ fn build_example_rules() -> Vec<Rule> {
     };
     let (tcp, udp) = (Some(Protocol::TCP), Some(Protocol::UDP));
     let rtp_ports = PortRange { first: 10_000, last: 20_000 };
+    let user_ports = PortRange { first: 1024, last: u16::MAX };
     vec![
         build_rule("card payments", Class::Payment, tcp, &[8583.into()], &[]),
+        // Signalling must arrive however late, also if a phone marks it like its media.
+        Rule { realtime: Some(false), ..build_rule("SIP", Class::Voice, udp, &[5060.into()], &[]) },
+        Rule {
+            source_ports: vec![5060.into()],
+            realtime: Some(false),
+            ..build_rule("SIP to a phone's own port", Class::Voice, udp, &[user_ports], &[])
+        },
+        build_rule("SIP over TCP and TLS", Class::Voice, tcp, &[5060.into(), 5061.into()], &[]),
         build_rule("marked voice", Class::Voice, udp, &[], &[46]),
         build_rule("marked video", Class::Video, None, &[], &[34, 40]),
-        build_rule("SIP and RTP", Class::Voice, udp, &[5060.into(), rtp_ports], &[]),
+        build_rule("RTP", Class::Voice, udp, &[rtp_ports], &[]),
         build_rule("RTSP and RTMP", Class::Video, tcp, &[554.into(), 1935.into()], &[]),
     ]
 }

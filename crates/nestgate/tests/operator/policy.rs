@@ -56,7 +56,7 @@ fn explain_gives_the_rule_class_links_and_denial() {
     fixture.append_to_file("policy.toml", LINK_RULE);
     let call = "explain --from 10.128.1.9 --to 10.0.0.5:4000 --protocol udp --dscp 46";
     fixture.assert_output(call, 0, "shop:    shop-2 (group default)");
-    fixture.assert_output(call, 0, "voice: rule 2 (marked voice) is the first that matches");
+    fixture.assert_output(call, 0, "voice: rule 5 (marked voice) is the first that matches");
     fixture.assert_output(call, 0, "links:   fiber or lte or satellite\n");
     fixture.assert_output(&format!("{call} --policy policy.toml"), 0, "lte; never satellite");
     fixture.assert_output("explain --from 10.0.0.5 --to 10.128.0.9:22", 0, "by the service");

@@ -15,6 +15,8 @@ use crate::policy_agent::PolicyAgent;
 #[derive(Default)]
 pub(super) struct Downlink {
     pub(super) leg: Option<usize>,
+    /// When a local application last sent the shop a routed packet.
+    pub(super) routed_at: Option<Timestamp>,
     /// The attach counter that the shop has authenticated.
     attach_counter: Option<u32>,
     /// The latest signal of each path with the leg that it came from. A signal can arrive before

@@ -1,8 +1,6 @@
 //! Authorizes the flows of all sessions, and maps them to the handles and events of the driver.
 
-use nestgate_proxy::{
-    FlowId, FlowOpening, FlowProfile, FlowTable, ROUTED_MTU, Session, SessionEvent, Side,
-};
+use nestgate_proxy::{FlowId, FlowOpening, FlowProfile, FlowTable, Session, SessionEvent, Side};
 use nestgate_wire::{ResetReason, Timestamp};
 
 use super::SessionTable;
@@ -23,22 +21,6 @@ impl<State> SessionTable<State> {
             self.authorize(index, &FlowKey::from_opening(&opening), true).ok_or(Refusal::Denied)?;
         let id = self.update(index, |peer| peer.session.flows.open_flow(now, opening, profile));
         Ok(self.register_flow(index, id.ok_or(Refusal::LimitReached)?))
-    }
-
-    pub(crate) fn send_ip_packet(
-        &mut self,
-        now: Timestamp,
-        index: usize,
-        key: &FlowKey,
-        packet: &[u8],
-    ) -> Result<(), Refusal> {
-        let profile = self.authorize(index, key, true).ok_or(Refusal::Denied)?;
-        if packet.len() > ROUTED_MTU {
-            return Err(Refusal::TooBig { mtu: ROUTED_MTU as u16 });
-        }
-        Ok(self.update(index, |peer| {
-            peer.session.send_routed(now, profile.class, key.compute_hash(), packet)
-        })?)
     }
 
     /// Calls `change` with the session and identifier of an open flow.
@@ -80,7 +62,13 @@ impl<State> SessionTable<State> {
         let peer = &self.peers[index];
         let is_shop = self.side == Side::Shop;
         let connector = if is_shop { &peer.name } else { &self.name };
-        key.authorize(self.policy.as_ref()?, &peer.shop, connector, is_local == is_shop)
+        key.authorize(
+            self.policy.as_ref()?,
+            &peer.shop,
+            self.roster.as_deref(),
+            connector,
+            is_local == is_shop,
+        )
     }
 
     fn register_flow(&mut self, index: usize, id: FlowId) -> FlowHandle {
@@ -119,6 +107,7 @@ impl<State> SessionTable<State> {
                 Event::Datagram {
                     flow,
                     deadline: datagram.deadline,
+                    traffic_class: 0,
                     payload: datagram.payload,
                     datagram_id,
                 }
@@ -129,8 +118,7 @@ impl<State> SessionTable<State> {
                 head: datagram.head,
             },
             SessionEvent::Routed(packet) => {
-                self.authorize(index, &FlowKey::from_packet(&packet)?, false)?;
-                Event::IpPacket(packet)
+                self.accept_ip_packet(index, &packet).then_some(Event::IpPacket(packet))?
             }
             SessionEvent::Attached(attachment) => {
                 peer.new_attachment = Some(attachment);

@@ -19,8 +19,8 @@ impl From<FlowRequest> for FlowOpening {
     }
 }
 
-/// Implements [`Edge`](crate::Edge) for a role that has a `sessions` field, and a `find_session`
-/// method that selects the session for a [`FlowKey`].
+/// Implements [`Edge`](crate::Edge) for a role that has a `sessions` field, and the methods
+/// `find_session` and `resolve_packet`, which select the session of a flow and of a routed packet.
 macro_rules! implement_edge {
     ($role:ty) => {
         const _: () = {
@@ -93,6 +93,7 @@ macro_rules! implement_edge {
                     now: Timestamp,
                     flow: FlowHandle,
                     received_at: Timestamp,
+                    _traffic_class: u8,
                     payload: &[u8],
                 ) -> Result<(), Refusal> {
                     let result = self.sessions.update_flow(flow, |session, id| {
@@ -116,9 +117,14 @@ macro_rules! implement_edge {
                 }
 
                 fn send_ip_packet(&mut self, now: Timestamp, packet: &[u8]) -> Result<(), Refusal> {
-                    let key = FlowKey::from_packet(packet).ok_or(Refusal::Denied)?;
-                    let index = self.find_session(now, &key)?;
-                    self.sessions.send_ip_packet(now, index, &key, packet)
+                    let headers = self.sessions.parse_local_packet(packet);
+                    let (index, routed) =
+                        self.resolve_packet(now, &headers.ok_or(Refusal::Denied)?)?;
+                    self.sessions.send_ip_packet(now, index, &routed, packet)
+                }
+
+                fn is_routed(&mut self, now: Timestamp, request: FlowRequest) -> bool {
+                    self.resolve_packet(now, &request.into()).is_ok_and(|(_, it)| !it.is_realtime)
                 }
 
                 fn set_batch_time(&mut self, batch_time: std::time::Duration) {

@@ -173,8 +173,7 @@ impl Hub {
             .policy
             .roster
             .as_ref()
-            .and_then(|roster| roster.get(shop.key))
-            .map(ShopProfile::from_record);
+            .and_then(|roster| ShopProfile::from_roster(roster, shop.key));
         Message::Answer(Answer {
             query_number: state.query.number,
             number: state.answer_count,

@@ -96,6 +96,10 @@ impl Shop {
         }
         if let Some(profile) = profile {
             self.profile_hash = profile.compute_hash();
+            self.sessions.events.push_back(crate::Event::ShopAddresses(crate::ShopAddresses {
+                own_prefixes: profile.prefixes.clone(),
+                shop_ranges: profile.shop_ranges.clone(),
+            }));
             self.profile = Some(profile);
             self.apply_policy(now);
         }

@@ -5,9 +5,12 @@ use std::time::Duration;
 use nestgate_policy::{ConnectorEntry, Policy};
 use nestgate_wire::{GatewayId, Timestamp};
 
+use super::Shop;
 use super::hub_pool::HubLink;
+use crate::edge::RoutedPacket;
 use crate::message::ConnectorState;
 use crate::rendezvous::compute_rank;
+use crate::{PacketHeaders, Refusal};
 
 /// The number of working connectors per service whose state the shop follows.
 const WATCHED_PER_SERVICE: usize = 2;
@@ -30,6 +33,26 @@ struct Pool {
     settled_at: Timestamp,
     /// The number of connectors that the queries name.
     watched_count: usize,
+}
+
+impl Shop {
+    pub(super) fn resolve_packet(
+        &mut self,
+        now: Timestamp,
+        headers: &PacketHeaders,
+    ) -> Result<(usize, RoutedPacket), Refusal> {
+        let profile = self.policy.get_policy().and(self.profile.as_ref());
+        let profile = profile.ok_or(Refusal::NotReady)?;
+        let packet = self.sessions.resolve_packet(now, None, profile, headers, true);
+        let packet = packet.ok_or(Refusal::Denied)?;
+        // Only the connector that carried the opener's packets knows that a reply is one.
+        let has_path =
+            |index: &usize| self.sessions.peers[*index].session.get_routes().control.is_some();
+        match packet.peer.and_then(|id| self.sessions.find_index(id)).filter(has_path) {
+            Some(index) => Ok((index, packet)),
+            None => Ok((self.find_session(now, &packet.key)?, packet)),
+        }
+    }
 }
 
 impl Services {

@@ -17,7 +17,7 @@ fn run_call(network: &mut Network, seconds: u32, add_load: impl Fn(&mut Network)
         if tick % 10 == 0 {
             let now = network.now;
             // A refused datagram counts as one that did not arrive.
-            let _ = network.get_edge(SHOP).send_datagram(now, call, now, &[0; 172]);
+            let _ = network.get_edge(SHOP).send_datagram(now, call, now, 0, &[0; 172]);
         }
         add_load(network);
         network.run_for(0.002);

@@ -49,7 +49,7 @@ fn overloaded_connector_slows_bulk_and_does_not_delay_voice() {
     let mut goodput = 0.0;
     for sent_count in 1..=150 {
         let now = network.now;
-        network.get_edge(SHOP).send_datagram(now, call, now, &[0; 172]).unwrap();
+        network.get_edge(SHOP).send_datagram(now, call, now, 0, &[0; 172]).unwrap();
         // The links take 10.2 ms, and the wait for the connector's turn up to 5 ms.
         goodput += measure_goodput(&mut network, CONNECTORS[0], 0.02) / 150.0;
         assert_eq!(network.sum_flows(CONNECTORS[0], |flow| flow.datagram_count as u64), sent_count);
@@ -141,7 +141,7 @@ fn rekeying_under_load_loses_no_packet() {
     let old_drops = list_drops(&mut network);
     for _ in 0..4000 {
         let now = network.now;
-        network.get_edge(SHOP).send_datagram(now, call, now, &[0; 100]).unwrap();
+        network.get_edge(SHOP).send_datagram(now, call, now, 0, &[0; 100]).unwrap();
         network.run_for(0.002);
     }
     network.run_for(0.2);
@@ -177,7 +177,10 @@ fn two_connectors_share_one_downlink_without_a_standing_queue() {
                 (list_read_bytes(&network), Default::default());
         }
         let now = network.now;
-        network.get_edge(CONNECTORS[0]).send_datagram(now, call.unwrap(), now, &[0; 172]).unwrap();
+        network
+            .get_edge(CONNECTORS[0])
+            .send_datagram(now, call.unwrap(), now, 0, &[0; 172])
+            .unwrap();
         network.run_for(0.02);
     }
     let end_bytes = list_read_bytes(&network);

@@ -330,9 +330,10 @@ impl Datagrams {
             let stamp = received.wall_nanos.filter(|_| has_valid_stamps);
             let received_at = stamp
                 .map_or(Timestamp::ZERO, |stamp| self.wall_clock.convert_stamp(stamp).min(now));
-            let result = self
-                .find_or_open_flow(edge, now, index, addresses, received)
-                .and_then(|flow| edge.send_datagram(now, flow, received_at, payload));
+            let result =
+                self.find_or_open_flow(edge, now, index, addresses, received).and_then(|flow| {
+                    edge.send_datagram(now, flow, received_at, received.dscp << 2, payload)
+                });
             if result.is_err() {
                 raw.report_datagram(received.remote, gateway, payload.len(), payload);
             }

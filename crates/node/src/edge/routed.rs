@@ -1,0 +1,168 @@
+//! Authorizes and classifies routed packets, by the flows that they belong to.
+
+use nestgate_policy::Protocol;
+use nestgate_proxy::{ROUTED_MTU, Side};
+use nestgate_wire::{Class, GatewayId, Timestamp};
+use rustc_hash::FxHashMap;
+
+use super::SessionTable;
+use super::tracker::{FlowTracker, FragmentTable, TrackedFlow, TrackingKey};
+use crate::authorization::FlowKey;
+use crate::message::ShopProfile;
+use crate::packet::{PacketHeaders, PacketKind};
+use crate::{FlowRequest, Refusal};
+
+/// Ports below this one belong to well-known services (RFC 6335), never to an RTP stream.
+const FIRST_USER_PORT: u16 = 1024;
+
+/// The state of the routed packets of all sessions.
+#[derive(Default)]
+pub(super) struct RoutedState {
+    /// A connector has one per shop. A shop has one for all its connectors, under `None`.
+    trackers: FxHashMap<Option<GatewayId>, FlowTracker>,
+    fragments: FragmentTable,
+}
+
+impl RoutedState {
+    pub(super) fn remove_shop(&mut self, shop: GatewayId) {
+        self.trackers.remove(&Some(shop));
+    }
+}
+
+/// A packet that the policy allows.
+pub(crate) struct RoutedPacket {
+    pub(crate) key: FlowKey,
+    /// For a reply: the gateway from which the opener's packets came.
+    pub(crate) peer: Option<GatewayId>,
+    /// Whether it belongs in a proxied flow, because it opens a real-time one.
+    pub(crate) is_realtime: bool,
+    kind: PacketKind,
+}
+
+impl From<FlowRequest> for PacketHeaders {
+    fn from(FlowRequest { tuple, dscp, .. }: FlowRequest) -> Self {
+        Self {
+            protocol: Protocol::UDP,
+            tuple,
+            traffic_class: dscp << 2,
+            kind: PacketKind::Data,
+            sender: tuple.source.ip(),
+            fragment: None,
+        }
+    }
+}
+
+impl<State> SessionTable<State> {
+    /// Reads the headers of a local application's packet.
+    pub(crate) fn parse_local_packet(&mut self, packet: &[u8]) -> Option<PacketHeaders> {
+        self.routed.fragments.parse_packet(None, packet)
+    }
+
+    /// Decides whether a packet is the opener's or a reply; `None` if the policy allows neither.
+    /// `shop` is `None` at a shop.
+    pub(crate) fn resolve_packet(
+        &self,
+        now: Timestamp,
+        shop: Option<GatewayId>,
+        profile: &ShopProfile,
+        headers: &PacketHeaders,
+        is_from_shop: bool,
+    ) -> Option<RoutedPacket> {
+        let is_own_address = profile.prefixes.iter().any(|it| it.contains(&headers.sender));
+        if is_own_address != is_from_shop || headers.tuple.source.ip().is_unspecified() {
+            return None;
+        }
+        let decide = |key: FlowKey, peer| {
+            let policy = self.policy.as_ref()?;
+            let decision = key.decide(policy, profile, self.roster.as_deref(), is_from_shop)?;
+            let is_realtime = decision.realtime && !key.is_reply;
+            Some((RoutedPacket { key, peer, is_realtime, kind: headers.kind }, decision.rule))
+        };
+        let key = FlowKey::from_packet(headers);
+        let flow = self.find_tracked_flow(now, shop, headers, is_from_shop);
+        let reply = match (headers.kind, flow) {
+            (PacketKind::Opening, _) => None,
+            (_, Some(flow)) if flow.opened_by_shop != is_from_shop => {
+                decide(key.into_reply(flow.dscp), Some(flow.peer))
+            }
+            // Proxied flows are not tracked, so either side may have opened the quoted one.
+            (PacketKind::Error, None) => decide(key.into_reply(0), None),
+            _ => None,
+        };
+        let Some((reply, rule)) = reply else { return Some(decide(key, None)?.0) };
+        // Either end of an RTP stream can send first, and perhaps only one direction has a rule.
+        if rule.is_none()
+            && headers.tuple.source.port() >= FIRST_USER_PORT
+            && let Some((opening, Some(_))) = decide(key, None)
+        {
+            return Some(opening);
+        }
+        Some(reply)
+    }
+
+    /// Queues a local application's packet in the session at `index`.
+    pub(crate) fn send_ip_packet(
+        &mut self,
+        now: Timestamp,
+        index: usize,
+        routed: &RoutedPacket,
+        packet: &[u8],
+    ) -> Result<(), Refusal> {
+        let class = self.admit_packet(now, index, routed, true).ok_or(Refusal::Denied)?;
+        if packet.len() > ROUTED_MTU {
+            return Err(Refusal::TooBig { mtu: ROUTED_MTU as u16 });
+        }
+        let flow_hash = routed.key.compute_hash();
+        Ok(self.update(index, |peer| peer.session.send_routed(now, class, flow_hash, packet))?)
+    }
+
+    /// Whether the policy allows a packet that the session at `index` has received.
+    pub(super) fn accept_ip_packet(&mut self, index: usize, packet: &[u8]) -> bool {
+        let peer = &self.peers[index];
+        let (now, shop) = (peer.session.get_receive_time(), self.get_shop_id(index));
+        let headers = self.routed.fragments.parse_packet(Some(peer.id), packet);
+        headers
+            .and_then(|headers| {
+                self.resolve_packet(now, shop, &peer.shop, &headers, shop.is_some())
+            })
+            .is_some_and(|routed| self.admit_packet(now, index, &routed, false).is_some())
+    }
+
+    /// Checks that the session may carry the packet, records its flow, and returns its class.
+    fn admit_packet(
+        &mut self,
+        now: Timestamp,
+        index: usize,
+        &RoutedPacket { key, kind, .. }: &RoutedPacket,
+        is_local: bool,
+    ) -> Option<Class> {
+        let class = self.authorize(index, &key, is_local)?.class;
+        if kind != PacketKind::Error {
+            let is_from_shop = is_local == (self.side == Side::Shop);
+            let flow = TrackedFlow {
+                opened_by_shop: is_from_shop != key.is_reply,
+                dscp: key.dscp,
+                peer: self.peers[index].id,
+                used_at: now,
+            };
+            let tracker = self.routed.trackers.entry(self.get_shop_id(index)).or_default();
+            tracker.record_flow(TrackingKey::new(key.protocol, key.tuple, is_from_shop), flow);
+        }
+        Some(class)
+    }
+
+    fn get_shop_id(&self, index: usize) -> Option<GatewayId> {
+        (self.side == Side::Connector).then(|| self.peers[index].id)
+    }
+
+    fn find_tracked_flow(
+        &self,
+        now: Timestamp,
+        shop: Option<GatewayId>,
+        headers: &PacketHeaders,
+        is_from_shop: bool,
+    ) -> Option<TrackedFlow> {
+        let key = TrackingKey::new(headers.protocol, headers.tuple, is_from_shop);
+        self.routed.trackers.get(&shop)?.find_flow(now, &key)
+    }
+}

@@ -1,0 +1,168 @@
+//! Connection tracking for routed packets: which side opened a flow, and which flow a fragment
+//! belongs to. The keys come from the network, so the tables use the standard keyed hasher.
+
+use std::cmp::Reverse;
+use std::collections::{HashMap, VecDeque};
+use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
+
+use nestgate_policy::Protocol;
+use nestgate_wire::{FlowTuple, GatewayId, Timestamp};
+
+use crate::packet::PacketHeaders;
+
+/// The most routed flows of one shop, which take about 3 MB.
+const MAX_ENTRIES: usize = 16_384;
+/// A full table loses this many entries at once, so that the search for them is rare.
+const EVICTION_COUNT: usize = MAX_ENTRIES / 4;
+/// The idle timeouts of TCP (RFC 5382, REQ-5) and of all else (RFC 4787, REQ-5c).
+const TCP_IDLE_TIMEOUT: Duration = Duration::from_secs(7440);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
+/// The most fragmented datagrams whose later fragments are recognized.
+const MAX_FRAGMENTED_DATAGRAMS: usize = 4096;
+
+/// A routed flow, the same in both directions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) struct TrackingKey {
+    protocol: u8,
+    shop_address: SocketAddr,
+    remote_address: SocketAddr,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct TrackedFlow {
+    pub(super) opened_by_shop: bool,
+    /// The DSCP of the opener's latest packet.
+    pub(super) dscp: u8,
+    /// The far gateway of the latest packet.
+    pub(super) peer: GatewayId,
+    pub(super) used_at: Timestamp,
+}
+
+/// The routed flows of one shop.
+#[derive(Default)]
+pub(super) struct FlowTracker {
+    entries: HashMap<TrackingKey, TrackedFlow>,
+    sweep_at: Timestamp,
+}
+
+impl TrackingKey {
+    pub(super) fn new(protocol: Protocol, tuple: FlowTuple, is_from_shop: bool) -> Self {
+        let FlowTuple { source, destination } = tuple;
+        let (shop_address, remote_address) =
+            if is_from_shop { (source, destination) } else { (destination, source) };
+        Self { protocol: protocol.0, shop_address, remote_address }
+    }
+
+    fn is_alive(&self, now: Timestamp, flow: &TrackedFlow) -> bool {
+        let is_tcp = Protocol(self.protocol) == Protocol::TCP;
+        now - flow.used_at < if is_tcp { TCP_IDLE_TIMEOUT } else { IDLE_TIMEOUT }
+    }
+}
+
+impl FlowTracker {
+    pub(super) fn find_flow(&self, now: Timestamp, key: &TrackingKey) -> Option<TrackedFlow> {
+        self.entries.get(key).copied().filter(|flow| key.is_alive(now, flow))
+    }
+
+    pub(super) fn record_flow(&mut self, key: TrackingKey, flow: TrackedFlow) {
+        let now = flow.used_at;
+        if now >= self.sweep_at {
+            self.sweep_at = now + IDLE_TIMEOUT / 4;
+            self.entries.retain(|key, flow| key.is_alive(now, flow));
+            self.entries.shrink_to(2 * self.entries.len());
+        }
+        self.entries.insert(key, flow);
+        if self.entries.len() > MAX_ENTRIES {
+            self.evict_flows();
+        }
+    }
+
+    /// Removes the least recently used flows of the devices that have the most.
+    fn evict_flows(&mut self) {
+        let mut flow_counts = HashMap::<IpAddr, usize>::new();
+        for key in self.entries.keys() {
+            *flow_counts.entry(key.shop_address.ip()).or_default() += 1;
+        }
+        let rank_flow = |(key, flow): (&TrackingKey, &TrackedFlow)| {
+            (Reverse(flow_counts[&key.shop_address.ip()]), flow.used_at, *key)
+        };
+        let mut ranks: Vec<_> = self.entries.iter().map(rank_flow).collect();
+        for (_, _, key) in ranks.select_nth_unstable(EVICTION_COUNT).0 {
+            self.entries.remove(key);
+        }
+    }
+}
+
+/// The ports of recent fragmented datagrams.
+#[derive(Default)]
+pub(super) struct FragmentTable {
+    tuples: HashMap<FragmentKey, FlowTuple>,
+    /// The keys of `tuples`, oldest first.
+    keys: VecDeque<FragmentKey>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct FragmentKey {
+    origin: Option<GatewayId>,
+    protocol: u8,
+    addresses: [IpAddr; 2],
+    identification: u32,
+}
+
+impl FragmentTable {
+    /// Parses a packet from the gateway `origin`, or from a local application, and gives a later
+    /// fragment the ports of the first. Returns `None` if that has not arrived.
+    pub(super) fn parse_packet(
+        &mut self,
+        origin: Option<GatewayId>,
+        packet: &[u8],
+    ) -> Option<PacketHeaders> {
+        let headers @ PacketHeaders { protocol, tuple, .. } = PacketHeaders::parse(packet)?;
+        let Some(fragment) = headers.fragment else { return Some(headers) };
+        let key = FragmentKey {
+            origin,
+            protocol: protocol.0,
+            addresses: [tuple.source.ip(), tuple.destination.ip()],
+            identification: fragment.identification,
+        };
+        if !fragment.is_first {
+            return Some(PacketHeaders { tuple: *self.tuples.get(&key)?, ..headers });
+        }
+        if self.tuples.insert(key, tuple).is_none() {
+            self.keys.push_back(key);
+        }
+        if self.keys.len() > MAX_FRAGMENTED_DATAGRAMS {
+            self.tuples.remove(&self.keys.pop_front()?);
+        }
+        Some(headers)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_key(device: u8, port: u16) -> TrackingKey {
+        let source = ([10, 1, 0, device], 5060).into();
+        let tuple = FlowTuple { source, destination: ([10, 9, 0, 2], port).into() };
+        TrackingKey::new(Protocol::UDP, tuple, true)
+    }
+
+    fn build_flow(seconds: u64) -> TrackedFlow {
+        let used_at = Timestamp::ZERO + Duration::from_secs(seconds);
+        TrackedFlow { opened_by_shop: true, dscp: 0, peer: GatewayId(1), used_at }
+    }
+
+    #[test]
+    fn port_scan_evicts_only_the_flows_of_its_device() {
+        let mut tracker = FlowTracker::default();
+        tracker.record_flow(build_key(2, 5060), build_flow(0));
+        (1..=u16::MAX).for_each(|port| tracker.record_flow(build_key(3, port), build_flow(1)));
+        assert!(tracker.entries.len() <= MAX_ENTRIES);
+        let find_flow =
+            |seconds| tracker.find_flow(build_flow(seconds).used_at, &build_key(2, 5060));
+        assert_eq!(find_flow(299), Some(build_flow(0)));
+        assert_eq!(find_flow(300), None);
+    }
+}

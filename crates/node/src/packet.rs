@@ -1,0 +1,129 @@
+//! The headers of a routed IP packet.
+
+use std::net::{IpAddr, SocketAddr};
+
+use etherparse::{Ipv6ExtensionSlice, LaxIpSlice};
+use nestgate_policy::Protocol;
+use nestgate_wire::FlowTuple;
+
+/// The length of a UDP header, and of an ICMP header.
+const HEADER_LENGTH: usize = 8;
+const TCP_FLAGS_OFFSET: usize = 13;
+const TCP_SYN: u8 = 0x02;
+const TCP_ACK: u8 = 0x10;
+
+/// What identifies the flow of an IP packet.
+///
+/// An ICMP error counts as a packet of the flow that it quotes, in the direction opposite to the
+/// quote. The identifier of an ICMP echo counts as the requester's port.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PacketHeaders {
+    /// The IP protocol.
+    pub protocol: Protocol,
+    /// The addresses. Ports are 0 in other protocols, and in fragments after the first.
+    pub tuple: FlowTuple,
+    /// The DSCP and ECN fields.
+    pub traffic_class: u8,
+    /// What the packet can be in its flow.
+    pub kind: PacketKind,
+    /// The source in the IP header. Only in an ICMP error can it differ from that of `tuple`.
+    pub(crate) sender: IpAddr,
+    pub(crate) fragment: Option<Fragment>,
+}
+
+/// What a packet can be in its flow.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PacketKind {
+    /// A TCP SYN or an echo request. It is never a reply.
+    Opening,
+    /// An ICMP error. It never opens a flow.
+    Error,
+    /// Any other packet.
+    Data,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Fragment {
+    pub(crate) identification: u32,
+    pub(crate) is_first: bool,
+}
+
+impl PacketHeaders {
+    /// Returns `None` for a malformed packet, and for a first fragment that ends before its ports.
+    pub fn parse(packet: &[u8]) -> Option<Self> {
+        let (outer, transport) = parse_headers(packet)?;
+        if outer.kind != PacketKind::Error {
+            return Some(outer);
+        }
+        let (quote, _) = parse_headers(transport.get(HEADER_LENGTH..)?)?;
+        let FlowTuple { source, destination } = quote.tuple;
+        let tuple = FlowTuple { source: destination, destination: source };
+        let is_valid = source.ip() == outer.tuple.destination.ip() && outer.fragment.is_none();
+        is_valid.then_some(Self { protocol: quote.protocol, tuple, ..outer })
+    }
+
+    /// The headers and the payload of `packet`, if it is a whole UDP datagram.
+    pub fn parse_datagram(packet: &[u8]) -> Option<(Self, &[u8])> {
+        let (headers, transport) = parse_headers(packet)?;
+        let is_whole = headers.protocol == Protocol::UDP && headers.fragment.is_none();
+        is_whole.then_some((headers, transport.get(HEADER_LENGTH..)?))
+    }
+}
+
+/// Also returns the bytes after the IP headers. It does not look into an ICMP error.
+fn parse_headers(packet: &[u8]) -> Option<(PacketHeaders, &[u8])> {
+    let (ip, None) = LaxIpSlice::from_slice(packet).ok()? else { return None };
+    let (traffic_class, fragment) = match &ip {
+        LaxIpSlice::Ipv4(ip) => {
+            let header = ip.header();
+            let fragment = header.is_fragmenting_payload().then(|| Fragment {
+                identification: header.identification().into(),
+                is_first: header.fragments_offset().value() == 0,
+            });
+            (header.dcp().value() << 2 | header.ecn().value(), fragment)
+        }
+        LaxIpSlice::Ipv6(ip) => {
+            let fragment = ip.extensions().clone().into_iter().find_map(|header| match header {
+                Ipv6ExtensionSlice::Fragment(header) if header.is_fragmenting_payload() => {
+                    let is_first = header.fragment_offset().value() == 0;
+                    Some(Fragment { identification: header.identification(), is_first })
+                }
+                _ => None,
+            });
+            (ip.header().traffic_class(), fragment)
+        }
+    };
+    let (protocol, transport) = (Protocol(ip.payload_ip_number().0), ip.payload().payload);
+    let (kind, [source_port, destination_port]) = match fragment {
+        Some(Fragment { is_first: false, .. }) => (PacketKind::Data, [0, 0]),
+        _ => parse_transport(protocol, transport)?,
+    };
+    let sender = ip.source_addr();
+    let tuple = FlowTuple {
+        source: SocketAddr::new(sender, source_port),
+        destination: SocketAddr::new(ip.destination_addr(), destination_port),
+    };
+    Some((PacketHeaders { protocol, tuple, traffic_class, kind, sender, fragment }, transport))
+}
+
+/// Needs only the first 8 bytes, which is all that an ICMP error must quote (RFC 792).
+fn parse_transport(protocol: Protocol, bytes: &[u8]) -> Option<(PacketKind, [u16; 2])> {
+    let read_word = |offset: usize| Some(u16::from_be_bytes(*bytes.get(offset..)?.first_chunk()?));
+    let is_syn =
+        || bytes.get(TCP_FLAGS_OFFSET).is_some_and(|it| it & (TCP_SYN | TCP_ACK) == TCP_SYN);
+    Some(match (protocol, bytes.first()) {
+        (Protocol::TCP, _) if is_syn() => (PacketKind::Opening, [read_word(0)?, read_word(2)?]),
+        (Protocol::TCP | Protocol::UDP, _) => (PacketKind::Data, [read_word(0)?, read_word(2)?]),
+        // Echo request, echo reply, and the errors of RFC 792 and RFC 4443.
+        (Protocol::ICMP, Some(8)) | (Protocol::ICMPV6, Some(128)) => {
+            (PacketKind::Opening, [read_word(4)?, 0])
+        }
+        (Protocol::ICMP, Some(0)) | (Protocol::ICMPV6, Some(129)) => {
+            (PacketKind::Data, [0, read_word(4)?])
+        }
+        (Protocol::ICMP, Some(3 | 11 | 12)) | (Protocol::ICMPV6, Some(1..=4)) => {
+            (PacketKind::Error, [0, 0])
+        }
+        _ => (PacketKind::Data, [0, 0]),
+    })
+}

@@ -1,0 +1,233 @@
+//! LAN segments, and the ordered rules that allow or deny flows between segments and services.
+
+use std::net::IpAddr;
+
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+
+use crate::classify::{matches_any, matches_group, matches_port, matches_prefix};
+use crate::syntax::{deserialize_prefix_selector, deserialize_selector};
+use crate::{
+    Decision, Denial, FlowDescriptor, HostRange, Policy, PortRange, Protocol, ShopRecord,
+    is_same_name,
+};
+
+/// Addresses in every shop's LAN, given relative to that shop's own prefixes. An address is in the
+/// segment if it matches all fields of one entry with that name.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Segment {
+    /// Its name in access rules.
+    pub name: String,
+    /// Matches the shop's group.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[serde(deserialize_with = "deserialize_selector")]
+    pub groups: Vec<String>,
+    /// Matches the position, from 1, of the address's prefix among the shop's prefixes of its family.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[serde(deserialize_with = "deserialize_selector")]
+    pub prefix_positions: Vec<usize>,
+    /// Matches the address's offset from the start of its prefix.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[serde(deserialize_with = "deserialize_selector")]
+    pub hosts: Vec<HostRange>,
+    /// Matches the address itself.
+    #[serde(default, deserialize_with = "deserialize_prefix_selector")]
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub prefixes: Vec<IpNet>,
+}
+
+/// Allows or denies the flows that match all of its fields. Replies follow their flow.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AccessRule {
+    /// Its name in the output of `nestgate explain`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub name: Option<String>,
+    /// What happens to a matching flow.
+    pub action: Action,
+    /// Matches the opener: names of segments and services.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[serde(deserialize_with = "deserialize_selector")]
+    pub from: Vec<String>,
+    /// Matches the destination: names of segments and services.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[serde(deserialize_with = "deserialize_selector")]
+    pub to: Vec<String>,
+    /// Matches the IP protocol.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub protocol: Option<Protocol>,
+    /// Matches the port that the opener connected or sent to.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[serde(deserialize_with = "deserialize_selector")]
+    pub ports: Vec<PortRange>,
+    /// Matches the address on the data-centre side.
+    #[serde(default, deserialize_with = "deserialize_prefix_selector")]
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub prefixes: Vec<IpNet>,
+    /// Matches the shop's group.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[serde(deserialize_with = "deserialize_selector")]
+    pub groups: Vec<String>,
+}
+
+/// The effect of an [`AccessRule`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Action {
+    /// The flow is carried.
+    Allow,
+    /// The flow is refused.
+    Deny,
+}
+
+/// What the inventory says about a shop.
+#[derive(Clone, Copy, Debug)]
+pub struct ShopLan<'a> {
+    /// Its group.
+    pub group: &'a str,
+    /// Its prefixes, in the inventory's order.
+    pub prefixes: &'a [IpNet],
+}
+
+/// What [`FlowDescriptor::service_address`] belongs to.
+#[derive(Clone, Copy, Debug)]
+pub enum Remote<'a> {
+    /// The data centre.
+    Service,
+    /// Another shop. Shops have no inventory, so they pass `None`.
+    Shop(Option<ShopLan<'a>>),
+}
+
+impl<'a> From<&'a ShopRecord> for ShopLan<'a> {
+    fn from(record: &'a ShopRecord) -> Self {
+        Self { group: &record.group, prefixes: &record.prefixes }
+    }
+}
+
+impl Segment {
+    fn contains(&self, shop: ShopLan<'_>, address: IpAddr) -> bool {
+        let address = address.to_canonical();
+        let is_same_family = |prefix: &&IpNet| prefix.addr().is_ipv4() == address.is_ipv4();
+        let mut prefixes = shop.prefixes.iter().filter(is_same_family).zip(1..);
+        let Some((prefix, position)) = prefixes.find(|(prefix, _)| prefix.contains(&address))
+        else {
+            return false;
+        };
+        let offset = convert_to_bits(address) & convert_to_bits(prefix.hostmask());
+        matches_group(&self.groups, shop.group)
+            && matches_any(&self.prefix_positions, |listed| *listed == position)
+            && matches_any(&self.hosts, |range| range.contains(offset))
+            && matches_any(&self.prefixes, |prefix| prefix.contains(&address))
+    }
+}
+
+impl Policy {
+    /// The whole decision about a flow of `shop`: its addresses, service, access rule and class.
+    ///
+    /// A flow between two shops needs this for each of them. With `Remote::Shop(None)`, it is denied
+    /// only if it would be denied whatever the other shop's segments are.
+    pub fn authorize(
+        &self,
+        shop: ShopLan<'_>,
+        remote: Remote<'_>,
+        flow: &FlowDescriptor,
+    ) -> Result<Decision, Denial> {
+        let address = flow.shop_address.ip();
+        let is_forward = flow.opened_by_shop && address.is_unspecified();
+        if !is_forward && !shop.prefixes.iter().any(|prefix| prefix.contains(&address)) {
+            return Err(Denial::ForeignAddress);
+        }
+        let access_rule = self.find_access_rule(shop, remote, flow);
+        let decision = match remote {
+            Remote::Service => self.classify(shop.group, flow)?,
+            Remote::Shop(_) => {
+                let service = access_rule.and(self.select_transit_service(shop.group));
+                let service = service.ok_or(Denial::OtherShop)?;
+                Decision { is_between_shops: true, ..self.select_class(shop.group, flow, service) }
+            }
+        };
+        match access_rule {
+            Some(rule) if self.document().access_rules[rule].action == Action::Deny => {
+                Err(Denial::AccessRule { rule })
+            }
+            _ => Ok(Decision { access_rule, ..decision }),
+        }
+    }
+
+    /// The service whose connectors carry the flows between a shop in `group` and other shops.
+    pub fn select_transit_service(&self, group: &str) -> Option<usize> {
+        (0..self.services().len()).find(|&index| self.is_service_allowed(group, index))
+    }
+
+    /// The names of the segments that contain `address` in `shop`. A name can repeat.
+    pub fn iter_segments(&self, shop: ShopLan<'_>, address: IpAddr) -> impl Iterator<Item = &str> {
+        let segments = self.document().segments.iter();
+        segments.filter(move |segment| segment.contains(shop, address)).map(|it| it.name.as_str())
+    }
+
+    fn find_access_rule(
+        &self,
+        shop: ShopLan<'_>,
+        remote: Remote<'_>,
+        flow: &FlowDescriptor,
+    ) -> Option<usize> {
+        let is_between_shops = matches!(remote, Remote::Shop(_));
+        self.document().access_rules.iter().position(|rule| {
+            let (shop_names, remote_names, destination) = if flow.opened_by_shop {
+                (&rule.from, &rule.to, flow.service_address)
+            } else {
+                (&rule.to, &rule.from, flow.shop_address)
+            };
+            // A general allowance must not connect the shops to each other.
+            let needs_names = is_between_shops && rule.action == Action::Allow;
+            let is_wildcard = |names: &[String]| names.is_empty() && !needs_names;
+            rule.protocol.is_none_or(|protocol| protocol.0 == flow.protocol)
+                && matches_port(&rule.ports, destination)
+                && matches_group(&rule.groups, shop.group)
+                && (rule.prefixes.is_empty() || !is_between_shops)
+                && matches_prefix(&rule.prefixes, flow.service_address)
+                && (is_wildcard(shop_names)
+                    || self.is_in_segments(shop_names, shop, flow.shop_address.ip()))
+                && (is_wildcard(remote_names)
+                    || self.matches_remote(rule.action, remote_names, remote, flow))
+        })
+    }
+
+    fn matches_remote(
+        &self,
+        action: Action,
+        names: &[String],
+        remote: Remote<'_>,
+        flow: &FlowDescriptor,
+    ) -> bool {
+        let address = flow.service_address;
+        match remote {
+            // A connector's static port forward has no address, so it matches every service.
+            Remote::Service => self.services().iter().any(|service| {
+                contains_name(names, &service.name)
+                    && (address.ip().is_unspecified() || matches_prefix(&service.prefixes, address))
+            }),
+            Remote::Shop(Some(shop)) => self.is_in_segments(names, shop, address.ip()),
+            Remote::Shop(None) => {
+                let mut segments = self.document().segments.iter();
+                action == Action::Allow && segments.any(|it| contains_name(names, &it.name))
+            }
+        }
+    }
+
+    fn is_in_segments(&self, names: &[String], shop: ShopLan<'_>, address: IpAddr) -> bool {
+        self.iter_segments(shop, address).any(|segment| contains_name(names, segment))
+    }
+}
+
+fn contains_name(names: &[String], name: &str) -> bool {
+    names.iter().any(|listed| is_same_name(listed, name))
+}
+
+fn convert_to_bits(address: IpAddr) -> u128 {
+    match address {
+        IpAddr::V4(address) => address.to_bits().into(),
+        IpAddr::V6(address) => address.to_bits(),
+    }
+}
