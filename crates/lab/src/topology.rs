@@ -7,7 +7,8 @@
 //! | 10.0.0.0/8 | a /24 per shop LAN |
 //! | 100.64.0.0/11 | a /28 per uplink: 15 bits of shop index, 2 of socket index, 4 of host |
 //! | 100.96.0.0/11 | public NAT addresses, in the same layout |
-//! | 172.16.0.0/16 | applications; every connector has the same ones beside it |
+//! | 172.16.0.0/16 | applications: beside every connector, or on one host behind a router |
+//! | 172.17.0.0/16 | a /24 between that router and each connector |
 //! | 198.18.0.0/24 | hubs, as shops reach them |
 //! | 198.19.0.0/24 | hubs, as connectors and other hubs reach them |
 //! | 198.19.1.0/24 | connectors |

@@ -9,6 +9,8 @@
 //! Every neighbour entry is permanent, because the kernel limits dynamic entries over all
 //! namespaces together, by default to 1,024.
 
+mod datacenter;
+
 use std::collections::BTreeMap;
 use std::net::Ipv4Addr;
 use std::sync::Arc;
@@ -16,9 +18,11 @@ use std::sync::Arc;
 use nestgate_wire::Role;
 use tracing::debug;
 
+use self::datacenter::Datacenter;
+pub(super) use self::datacenter::ROUTER_ADDRESS;
 use super::netns::{NetworkNamespace, map_in_parallel};
 use crate::history::GatewayIndex;
-use crate::scenario::Plan;
+use crate::scenario::{Plan, PoolRoute};
 use crate::topology::{self, APPLICATION_ADDRESS, AddressOwner, SHOP_INDEX_MASK, UPLINK_PREFIX};
 
 /// The MAC address of every interface in a node.
@@ -29,6 +33,8 @@ pub(super) const LAN_INTERFACE: &str = "lan0";
 /// The destination of frames for the emulator. No interface has it, so the kernel of the emulator's
 /// namespace discards them after the packet socket has its copy.
 const ROUTER_MAC: &str = "02:00:00:00:00:02";
+/// Contains the LAN of every shop.
+const SHOP_RANGE: &str = "10.0.0.0/8";
 /// The router of hubs and connectors.
 const DATACENTER_ROUTER: Ipv4Addr = Ipv4Addr::new(198, 19, 255, 254);
 /// The interface index of hub 0's link. Hubs and connectors number at most 256 each.
@@ -56,13 +62,17 @@ pub(super) struct Network {
     /// Holds the far end of every link interface.
     pub(super) emulator_namespace: NetworkNamespace,
     pub(super) nodes: BTreeMap<GatewayIndex, Node>,
+    /// Present if the scenario has `connectors.route` and this machine runs a connector.
+    pub(super) datacenter: Option<Datacenter>,
 }
 
 /// The host of one gateway.
 pub(super) struct Node {
     pub(super) namespace: Arc<NetworkNamespace>,
-    /// A shop's devices. A connector's applications are in the connector's own namespace.
+    /// A shop's devices.
     pub(super) lan_namespace: Option<NetworkNamespace>,
+    /// A connector's applications, unless they are in the connector's own namespace.
+    server_namespace: Option<Arc<NetworkNamespace>>,
 }
 
 impl Network {
@@ -85,14 +95,31 @@ impl Network {
         emulator_namespace.run_ip_script(&script)?;
         debug!("created the links");
         map_in_parallel(&nodes, |(gateway, node)| node.configure(plan, *gateway))?;
-        Ok(Self { emulator_namespace, nodes: nodes.into_iter().collect() })
+        let mut network =
+            Self { emulator_namespace, nodes: nodes.into_iter().collect(), datacenter: None };
+        plan.get_pool_route().map(|route| network.add_datacenter(route)).transpose()?;
+        Ok(network)
+    }
+
+    fn add_datacenter(&mut self, route: PoolRoute) -> anyhow::Result<()> {
+        let nodes = self.nodes.iter_mut().filter(|(gateway, _)| gateway.role == Role::Connector);
+        let connectors: Vec<_> = nodes.map(|(_, node)| node).collect();
+        if connectors.is_empty() {
+            return Ok(());
+        }
+        let namespaces: Vec<_> = connectors.iter().map(|node| &*node.namespace).collect();
+        let datacenter = self.datacenter.insert(Datacenter::create(route, &namespaces)?);
+        for node in connectors {
+            node.server_namespace = Some(datacenter.server.clone());
+        }
+        Ok(())
     }
 }
 
 impl Node {
     /// Returns the namespace of the applications beside the gateway.
     pub(super) fn get_application_namespace(&self) -> &NetworkNamespace {
-        self.lan_namespace.as_ref().unwrap_or(&self.namespace)
+        self.lan_namespace.as_ref().or(self.server_namespace.as_deref()).unwrap_or(&self.namespace)
     }
 
     fn create(gateway: GatewayIndex) -> anyhow::Result<Self> {
@@ -101,13 +128,14 @@ impl Node {
         Ok(Self {
             namespace: Arc::new(NetworkNamespace::create(&sysctls)?),
             lan_namespace: (gateway.role == Role::Shop).then(create_lan).transpose()?,
+            server_namespace: None,
         })
     }
 
     fn configure(&self, plan: &Plan, gateway: GatewayIndex) -> anyhow::Result<()> {
         let index = gateway.index;
         let Some(lan_namespace) = &self.lan_namespace else {
-            return self.namespace.run_ip_script(&build_datacenter_script(gateway));
+            return self.namespace.run_ip_script(&build_datacenter_script(plan, gateway));
         };
         let (router, device) = (get_lan_router(index), topology::get_device_address(index));
         let mac = format_node_mac();
@@ -196,21 +224,24 @@ pub(super) fn get_gateway_name(gateway: GatewayIndex) -> String {
 }
 
 /// A second address is the source toward the shops: a hub's public address, or the address of a
-/// connector's applications.
-fn build_datacenter_script(gateway: GatewayIndex) -> String {
+/// connector's applications if they are on its host.
+fn build_datacenter_script(plan: &Plan, gateway: GatewayIndex) -> String {
     let index = gateway.index;
     let (address, second_address, shop_prefix) = if gateway.role == Role::Hub {
         let prefix = UPLINK_PREFIX.to_string();
         (topology::get_hub_inner_address(index), topology::get_hub_address(index), prefix)
     } else {
-        (topology::get_connector_address(index), APPLICATION_ADDRESS, "10.0.0.0/8".to_owned())
+        (topology::get_connector_address(index), APPLICATION_ADDRESS, SHOP_RANGE.to_owned())
     };
     let interface = get_wan_interface(0);
     let route = format!("via {DATACENTER_ROUTER} dev {interface} onlink");
     let script = build_interface_script(&interface, (address, 32), (DATACENTER_ROUTER, ROUTER_MAC));
+    let script = format!("link set lo up\n{script}route add default {route} src {address}\n");
+    if gateway.role == Role::Connector && plan.get_pool_route().is_some() {
+        return script;
+    }
     format!(
-        "link set lo up\n{script}address add {second_address}/32 dev lo\n\
-         route add default {route} src {address}\n\
+        "{script}address add {second_address}/32 dev lo\n\
          route add {shop_prefix} {route} src {second_address}\n"
     )
 }

@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 
 use super::channel::{read_message, write_message};
 use super::netns::NetworkNamespace;
-use super::network::{get_gateway_name, get_lan_router};
+use super::network::{ROUTER_ADDRESS, get_gateway_name, get_lan_router};
 use super::sandbox::{self, Lifetime};
 use super::testbed::Testbed;
 use super::{Options, Sandbox, system};
@@ -39,7 +39,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 pub struct LabDescription {
     /// The process ID of the lab's main process.
     pub pid: u32,
-    /// The address of the applications beside each connector.
+    /// The address of the data centre's applications.
     pub application_address: Ipv4Addr,
     /// The first destination port of each class. The next 4,999 ports have the same class.
     pub class_ports: BTreeMap<Class, u16>,
@@ -52,7 +52,7 @@ pub struct LabDescription {
 /// One network namespace of a running lab.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct NodeDescription {
-    /// `hub-N`, `connector-N`, `shop-N` or `lan-N`.
+    /// `hub-N`, `connector-N`, `shop-N`, `lan-N`, `router` or `server`.
     pub name: String,
     /// Its addresses.
     pub addresses: Vec<Ipv4Addr>,
@@ -269,13 +269,21 @@ fn describe_testbed(testbed: &Testbed) -> LabDescription {
             namespace: node.namespace.get_path(),
             name,
         });
-        nodes.extend(node.lan_namespace.as_ref().map(|namespace| NodeDescription {
-            name: format!("lan-{}", gateway.index),
-            addresses: vec![topology::get_device_address(gateway.index)],
-            pid: None,
-            config: None,
-            namespace: namespace.get_path(),
+        nodes.extend(node.lan_namespace.as_ref().map(|namespace| {
+            let address = topology::get_device_address(gateway.index);
+            describe_host(format!("lan-{}", gateway.index), address, namespace)
         }));
+    }
+    if let Some(datacenter) = &testbed.network.datacenter {
+        let hosts = [
+            ("router", ROUTER_ADDRESS, &datacenter.router),
+            ("server", APPLICATION_ADDRESS, &datacenter.server),
+        ];
+        nodes.extend(
+            hosts.map(|(name, address, namespace)| {
+                describe_host(name.to_owned(), address, namespace)
+            }),
+        );
     }
     LabDescription {
         pid: system::get_own_host_pid(),
@@ -288,9 +296,23 @@ fn describe_testbed(testbed: &Testbed) -> LabDescription {
     }
 }
 
+/// Describes a node that runs no gateway.
+fn describe_host(name: String, address: Ipv4Addr, namespace: &NetworkNamespace) -> NodeDescription {
+    NodeDescription {
+        name,
+        addresses: vec![address],
+        pid: None,
+        config: None,
+        namespace: namespace.get_path(),
+    }
+}
+
 fn list_addresses(plan: &Plan, GatewayIndex { role, index }: GatewayIndex) -> Vec<Ipv4Addr> {
     match role {
         Role::Hub => vec![topology::get_hub_address(index), topology::get_hub_inner_address(index)],
+        Role::Connector if plan.get_pool_route().is_some() => {
+            vec![topology::get_connector_address(index)]
+        }
         Role::Connector => vec![APPLICATION_ADDRESS, topology::get_connector_address(index)],
         Role::Shop => {
             let sockets = 0..plan.shops[index].uplinks.len();

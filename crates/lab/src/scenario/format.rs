@@ -125,6 +125,20 @@ pub struct Hubs {
 pub struct Connectors {
     /// The number of connector processes.
     pub count: usize,
+    /// Puts the applications on one host behind a router, whose route to the shops this is. By
+    /// default each connector has its own applications on its host.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub route: Option<PoolRoute>,
+}
+
+/// How a data-centre router reaches the shops.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum PoolRoute {
+    /// Through the first connector.
+    Static,
+    /// Through all connectors, by a hash of addresses and ports.
+    Ecmp,
 }
 
 /// A direction of travel.

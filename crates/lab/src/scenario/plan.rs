@@ -151,6 +151,11 @@ impl Run {
 }
 
 impl Plan {
+    /// Returns `connectors.route`.
+    pub fn get_pool_route(&self) -> Option<super::PoolRoute> {
+        self.scenario.connectors?.route
+    }
+
     /// Expands a valid scenario with its `seed`, and reads its traces.
     pub fn new(scenario: Scenario) -> Result<Self, ScenarioError> {
         let traces = load_traces(&scenario)?;

@@ -105,7 +105,7 @@ fn print_description(description: &LabDescription) -> anyhow::Result<()> {
         .map(|(class, port)| format!("{class} from {port}"))
         .collect();
     print_line(format!(
-        "{text}\nApplications are at {} beside every connector.\nPorts: {}; all others are bulk.",
+        "{text}\nApplications are at {}.\nPorts: {}; all others are bulk.",
         description.application_address,
         ports.join(", ")
     ))

@@ -120,6 +120,9 @@ fn is_sender_stopped(shop: &ShopHistory<'_>, datagram: &Datagram) -> bool {
         |stop: &Range<f64>| stop.start <= deadline && datagram.sent_at <= stop.end + DETECTION_S;
     match datagram.sender {
         Host::Shop(_) => shop.list_stops().any(overlaps),
+        // Behind a router, any connector can be the one that took the datagram.
+        Host::Connector(_) if shop.run.plan.get_pool_route().is_some() => (shop.faults.iter())
+            .any(|fault| !fault.connectors.is_empty() && overlaps(&fault.interval)),
         Host::Connector(index) => (shop.faults.iter())
             .any(|fault| fault.connectors.contains(&index) && overlaps(&fault.interval)),
     }
