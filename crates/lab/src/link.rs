@@ -17,6 +17,8 @@ mod cross_traffic;
 mod cut;
 mod fifo;
 mod nat;
+mod policer;
+mod radio;
 mod shared;
 mod uplink;
 
@@ -72,6 +74,8 @@ pub enum DropCause {
     TooBig,
     /// The buffer is full.
     BufferFull,
+    /// The policer has too few tokens.
+    Policed,
     /// Random loss.
     Random,
 }

@@ -24,6 +24,8 @@ pub struct Capacity {
     trace: Option<Trace>,
     /// The step duration, and the factor during each step.
     walk: Option<(Duration, Vec<f32>)>,
+    /// The rate of the policer in front of the link, which limits its sustained capacity.
+    policer_mbit: Option<f64>,
     /// The most recently used interval of constant rate.
     segment: Segment,
 }
@@ -50,6 +52,7 @@ impl Capacity {
     pub fn for_uplink(plan: &Plan, uplink: usize, direction: Direction) -> Self {
         let uplink = &plan.uplinks[uplink];
         let length = plan.get_drain_deadline() - Timestamp::ZERO;
+        let policer = uplink.profile.get_direction(direction).policer;
         Self {
             trace: uplink.trace_ms[direction as usize].clone().map(|times_ms| Trace {
                 times_ms,
@@ -58,17 +61,20 @@ impl Capacity {
                 used_fraction: 0.0,
             }),
             walk: uplink.profile.walk.map(|walk| draw_walk(walk, uplink.seed, length)),
+            policer_mbit: policer.map(|policer| policer.rate_mbit),
             ..Self::from_rate(uplink.rate_mbit[direction as usize].clone())
         }
     }
 
     /// Creates a capacity that follows `rate_mbit`.
     pub fn from_rate(rate_mbit: Curve) -> Self {
-        Self { rate_mbit, trace: None, walk: None, segment: Segment::default() }
+        Self { rate_mbit, trace: None, walk: None, policer_mbit: None, segment: Segment::default() }
     }
 
     /// Returns the bytes that can leave from `start` until just before `end`.
     pub fn get_bytes(&self, mut start: Timestamp, end: Timestamp) -> f64 {
+        let max_bytes =
+            self.policer_mbit.map_or(f64::MAX, |mbit| mbit * 125e3 * (end - start).as_secs_f64());
         let mut bytes = 0.0;
         while start < end {
             let segment = self.find_segment(start);
@@ -82,7 +88,7 @@ impl Capacity {
             };
             start = next;
         }
-        bytes
+        max_bytes.min(bytes)
     }
 
     /// Transmits `size` bytes from `start`, and returns when the first and the last byte leave.

@@ -160,3 +160,54 @@ fn hubs_that_are_cut_together_reach_each_other() {
     cuts.stop(7);
     assert!(!cuts.is_blocked(Endpoint::Hub(2), Endpoint::Hub(0)));
 }
+
+#[test]
+fn packet_limit_drops_small_packets_too() {
+    let mut queue = create_queue("", ", buffer_packets = 3", "");
+    assert_eq!((0..8).filter(|_| offer_at(&mut queue, 0).is_ok()).count(), 4);
+    assert_eq!(queue.offer(at_ms(0), 60, 0).result, Err(DropCause::BufferFull));
+}
+
+#[test]
+fn policer_passes_its_burst_and_its_rate_without_delay() {
+    let mut queue = create_queue("", ", policer = { rate_mbit = 3, burst_kb = 15 }", "");
+    let delays: Vec<_> = (0..1000)
+        .filter_map(|millis| Some(offer_at(&mut queue, millis).ok()? - at_ms(millis)))
+        .collect();
+    assert_eq!(delays, [Duration::from_millis(21); 259]);
+    assert_eq!(queue.get_capacity().get_bytes(at_ms(0), at_ms(1000)), 375e3);
+}
+
+#[test]
+fn grants_aggregate_packets_and_only_the_first_needs_a_request() {
+    let mut queue = create_queue("", ", grant = { every_ms = 5, request_ms = 7 }", "");
+    let arrivals = [100, 101, 102, 103, 113].map(|millis| offer_at(&mut queue, millis).unwrap());
+    assert_eq!(arrivals, [130, 130, 130, 135, 135].map(at_ms));
+}
+
+#[test]
+fn retransmission_delays_the_configured_share_of_blocks() {
+    let mut queue = create_queue("", ", retransmission = { error_pct = 10, delay_ms = 8 }", "");
+    let delayed = (0..10_000)
+        .map(|index| index * 30)
+        .filter(|&millis| offer_at(&mut queue, millis).unwrap() == at_ms(millis + 21 + 8));
+    assert!((800..1000).contains(&delayed.count()));
+}
+
+#[test]
+fn idle_radio_delays_the_next_packet() {
+    let mut queue = create_queue("", ", wakeup = { idle_ms = 200, delay_ms = 50 }", "");
+    let arrivals = [100, 300, 600].map(|millis| offer_at(&mut queue, millis).unwrap());
+    assert_eq!(arrivals, [121, 321, 671].map(at_ms));
+}
+
+#[test]
+fn handover_interrupts_the_link_and_changes_its_delay() {
+    let mut queue =
+        create_queue("handover = { every_s = 15, gap_ms = 80, extra_rtt_ms = 20 }", "", "");
+    let [first, before, during, after] = [1000, 14_000, 15_010, 16_000]
+        .map(|millis| offer_at(&mut queue, millis).unwrap() - at_ms(millis));
+    assert_eq!(first, before);
+    assert_ne!(before, after);
+    assert_eq!(during, after + Duration::from_millis(70));
+}

@@ -8,6 +8,8 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
 use super::fifo::Fifo;
+use super::policer::TokenBucket;
+use super::radio::Radio;
 use super::{Arrival, Capacity, DropCause, Passage, convert_millis};
 use crate::history::{LinkId, LinkRecorder, Record};
 use crate::scenario::{Direction, EcnMode, FaultAction, Plan, UplinkPlan, derive_seed};
@@ -19,12 +21,15 @@ const MARK_THRESHOLD: Duration = Duration::from_millis(5);
 /// The ECN codepoint "congestion experienced" (RFC 3168).
 const ECN_CE: u8 = 0b11;
 
-/// One direction of an uplink: MTU, queue, loss, delay, jitter, reordering and duplication.
+/// One direction of an uplink: MTU, policer, queue, radio, loss, delay, jitter, reordering and
+/// duplication.
 #[derive(Debug)]
 pub struct UplinkQueue {
     plan: UplinkPlan,
     direction: Direction,
+    policer: Option<TokenBucket>,
     fifo: Fifo,
+    radio: Radio,
     recorder: LinkRecorder,
     blackholes: Vec<Range<Timestamp>>,
     rng: Xoshiro256PlusPlus,
@@ -47,12 +52,13 @@ impl UplinkQueue {
         let side = uplink_plan.profile.get_direction(direction);
         let rate_mbit = side.rate_mbit * uplink_plan.rate_factor;
         let seed = derive_seed(uplink_plan.seed, "packets", direction as usize);
+        let capacity = Capacity::for_uplink(plan, uplink, direction);
+        let mut fifo = Fifo::new(capacity, rate_mbit, side.buffer_ms);
+        fifo.limit_packets = side.buffer_packets.unwrap_or(usize::MAX);
         Self {
-            fifo: Fifo::new(
-                Capacity::for_uplink(plan, uplink, direction),
-                rate_mbit,
-                side.buffer_ms,
-            ),
+            policer: side.policer.map(TokenBucket::new),
+            fifo,
+            radio: Radio::new(&uplink_plan, direction),
             recorder: LinkRecorder::new(LinkId::Uplink { index: uplink, direction }),
             plan: uplink_plan,
             direction,
@@ -101,7 +107,11 @@ impl UplinkQueue {
         if size as f64 > self.plan.mtu.get_value(now) {
             return Passage::reject(DropCause::TooBig);
         }
-        let Some(service) = self.fifo.enqueue(now, size) else {
+        if self.policer.as_mut().is_some_and(|policer| !policer.take_tokens(now, size)) {
+            return Passage::reject(DropCause::Policed);
+        }
+        let start = self.radio.get_start_time(now, self.fifo.busy_until);
+        let Some(service) = self.fifo.enqueue_delayed(now, start, size) else {
             return Passage::reject(DropCause::BufferFull);
         };
         let ecn = match self.plan.profile.ecn {
@@ -128,7 +138,8 @@ impl UplinkQueue {
         let share = [up_share, 1.0 - up_share][self.direction as usize];
         let delay_ms = self.plan.base_rtt_ms.get_value(departure) * share
             + side.jitter_ms * self.rng.random::<f64>();
-        self.last_arrival = self.last_arrival.max(departure + convert_millis(delay_ms));
+        let delay = convert_millis(delay_ms) + self.radio.draw_delay(departure);
+        self.last_arrival = self.last_arrival.max(departure + delay);
         let is_reordered = self.rng.random_bool(side.reorder_pct / 100.0);
         Ok(Arrival {
             time: self.last_arrival + if is_reordered { REORDER_DELAY } else { Duration::ZERO },

@@ -44,6 +44,8 @@ pub struct LinkProfile {
     pub down: LinkDirection,
     /// A per-shop random walk of both rates.
     pub walk: Option<Walk>,
+    /// The periodic change of satellite on a low-orbit link.
+    pub handover: Option<Handover>,
     /// Scheduled changes.
     #[serde(rename = "change", default, skip_serializing_if = "Vec::is_empty")]
     pub changes: Vec<LinkChange>,
@@ -92,6 +94,8 @@ pub struct LinkDirection {
     pub rate_mbit: f64,
     /// The size of the tail-drop buffer, converted to bytes at the initial rate.
     pub buffer_ms: f64,
+    /// The most packets that wait in the buffer, whatever their size.
+    pub buffer_packets: Option<usize>,
     /// The bound of a uniform extra delay that keeps order.
     #[serde(default)]
     pub jitter_ms: f64,
@@ -109,6 +113,69 @@ pub struct LinkDirection {
     pub reorder_pct: f64,
     /// A capacity trace in mahimahi format, which replaces the rate.
     pub trace: Option<PathBuf>,
+    /// A token bucket in front of the buffer.
+    pub policer: Option<Policer>,
+    /// Scheduled transmission, as on an LTE or DOCSIS uplink.
+    pub grant: Option<Grant>,
+    /// Link-layer retransmission.
+    pub retransmission: Option<Retransmission>,
+    /// The radio's return from its idle state.
+    pub wakeup: Option<Wakeup>,
+}
+
+/// A token bucket that drops packets and delays none.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Policer {
+    /// The rate at which tokens accrue.
+    pub rate_mbit: f64,
+    /// The size of the bucket.
+    pub burst_kb: f64,
+}
+
+/// Periodic transmission grants. The packets of one period arrive together at its end.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Grant {
+    /// The time between grants.
+    pub every_ms: f64,
+    /// The wait for the first grant after a period without packets.
+    #[serde(default)]
+    pub request_ms: f64,
+}
+
+/// Retransmission of the packets of one millisecond, or of one grant. Later packets wait for them.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Retransmission {
+    /// The share of transmissions that fail.
+    pub error_pct: f64,
+    /// The delay that each retransmission adds.
+    pub delay_ms: f64,
+}
+
+/// The delay of the first packet after an idle period.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Wakeup {
+    /// The time without packets after which the radio is idle.
+    pub idle_ms: f64,
+    /// The time until it transmits again.
+    pub delay_ms: f64,
+}
+
+/// A periodic interruption of both directions, after which the route has another length.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Handover {
+    /// The time between handovers, counted from the start of warm-up.
+    pub every_s: f64,
+    /// The time in which no packet leaves.
+    #[serde(default)]
+    pub gap_ms: f64,
+    /// The bound of a uniform extra round-trip time, which each handover draws anew.
+    #[serde(default)]
+    pub extra_rtt_ms: f64,
 }
 
 /// A bounded random walk of a link's rates, in percent of the scheduled rate.
