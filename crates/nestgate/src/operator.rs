@@ -12,9 +12,9 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::Context;
+use nestgate_control::config::{ConfigFile, OperatorConfig, read_text_file};
+use nestgate_control::store::Store;
 use nestgate_policy::{Policy, SignedPolicy, SigningKey};
-use nestgate_runtime::config::{ConfigFile, OperatorConfig, read_text_file};
-use nestgate_runtime::store::Store;
 use nestgate_wire::PolicyVersion;
 
 #[derive(clap::Subcommand)]

@@ -10,12 +10,12 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
+use nestgate_control::config::{ConfigFile, GatewayConfig, OperatorConfig};
+use nestgate_control::store::Store;
 use nestgate_runtime::admin::{
     Snapshot, fetch_remote_snapshot, fetch_snapshot, read_token, request_drain,
 };
-use nestgate_runtime::config::{ConfigFile, GatewayConfig, OperatorConfig};
 use nestgate_runtime::doctor::{Severity, check_host};
-use nestgate_runtime::store::Store;
 use nestgate_wire::Role;
 
 use crate::output::print_line;

@@ -3,13 +3,13 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use nestgate_runtime::config::{
+use nestgate_control::config::{
     ConfigFile, GatewayConfig, ShopConfig, generate_seed, read_key_file, read_text_file,
     write_private_file,
 };
-use nestgate_runtime::deployment::{CONFIG_FILE_NAME, create_directory};
-use nestgate_runtime::enrollment::{Token, enroll_device};
-use nestgate_runtime::store::sync_file;
+use nestgate_control::deployment::{CONFIG_FILE_NAME, create_directory};
+use nestgate_control::enrollment::{Token, enroll_device};
+use nestgate_control::store::sync_file;
 use nestgate_wire::{Role, SecretKey};
 
 use super::shop_arguments::ShopArguments;

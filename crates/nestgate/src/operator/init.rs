@@ -5,12 +5,12 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use ipnet::IpNet;
-use nestgate_policy::{MAX_SHOPS, MAX_WORKERS, PortRange, Protocol, Rule, Service, parse_prefix};
-use nestgate_runtime::config::{
+use nestgate_control::config::{
     ConfigFile, InterceptConfig, OperatorConfig, StoreConfig, generate_seed,
 };
-use nestgate_runtime::deployment::Deployment;
-use nestgate_runtime::store::create_etcd_cluster;
+use nestgate_control::deployment::Deployment;
+use nestgate_control::store::create_etcd_cluster;
+use nestgate_policy::{MAX_SHOPS, MAX_WORKERS, PortRange, Protocol, Rule, Service, parse_prefix};
 use nestgate_wire::Class;
 
 use super::OperatorArguments;

@@ -6,9 +6,9 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
+use nestgate_control::config::read_key_file;
+use nestgate_control::store::{Identity, PushOptions, StaleVersion};
 use nestgate_policy::{Policy, SigningKey, is_same_name};
-use nestgate_runtime::config::read_key_file;
-use nestgate_runtime::store::{Identity, PushOptions, StaleVersion};
 use nestgate_wire::{Class, LinkKind, PolicyVersion, Role};
 use serde_json::json;
 

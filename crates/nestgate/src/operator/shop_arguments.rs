@@ -1,7 +1,7 @@
 //! The options that describe a shop's own network, shared by `init` and `enroll`.
 
 use ipnet::IpNet;
-use nestgate_runtime::config::{ForwardConfig, InterceptConfig, ShopConfig, UplinkConfig};
+use nestgate_control::config::{ForwardConfig, InterceptConfig, ShopConfig, UplinkConfig};
 use nestgate_wire::{LinkKind, Transport};
 
 #[derive(clap::Args)]

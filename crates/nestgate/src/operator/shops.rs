@@ -4,9 +4,9 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Context;
-use nestgate_runtime::config::read_text_file;
-use nestgate_runtime::enrollment::issue_token;
-use nestgate_runtime::store::{Identity, ImportSummary, ShopImport};
+use nestgate_control::config::read_text_file;
+use nestgate_control::enrollment::issue_token;
+use nestgate_control::store::{Identity, ImportSummary, ShopImport};
 use serde_json::json;
 
 use super::{Operator, OperatorArguments};

@@ -6,7 +6,7 @@ use std::process;
 use std::time::Duration;
 
 use anyhow::Context;
-use nestgate_runtime::store::EtcdMember;
+use nestgate_control::store::EtcdMember;
 
 use crate::output::print_line;
 

@@ -3,7 +3,7 @@
 use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
 
-use nestgate_runtime::config::{ConfigFile, HubConfig, ShopConfig};
+use nestgate_control::config::{ConfigFile, HubConfig, ShopConfig};
 
 use crate::fixture::Fixture;
 

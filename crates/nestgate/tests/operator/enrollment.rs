@@ -4,8 +4,8 @@ use std::fs;
 use std::io::Write;
 use std::net::TcpStream;
 
-use nestgate_runtime::config::{ConfigFile, ShopConfig};
-use nestgate_runtime::enrollment::start_enrollment_service;
+use nestgate_control::config::{ConfigFile, ShopConfig};
+use nestgate_control::enrollment::start_enrollment_service;
 
 use crate::fixture::{Fixture, allocate_address};
 

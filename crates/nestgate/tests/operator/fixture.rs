@@ -6,9 +6,9 @@ use std::path::PathBuf;
 use std::process::{Child, Command};
 use std::time::{Duration, Instant};
 
+use nestgate_control::config::{ConfigFile, HubConfig};
+use nestgate_control::store::{StoreHandle, Waker, start_store_client};
 use nestgate_node::{StoreEvent, StoreRequest};
-use nestgate_runtime::config::{ConfigFile, HubConfig};
-use nestgate_runtime::store::{StoreHandle, Waker, start_store_client};
 use tempfile::TempDir;
 
 /// Bounds a hang on a loaded machine. It is not a speed target.

@@ -11,10 +11,10 @@ use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use mio::unix::SourceFd;
+use nestgate_control::config::{ConfigFile, ShopConfig, write_private_file};
 use nestgate_node::{
     Event, Gateway, GatewaySettings, Shop, ShopSettings, StoreEvent, StoreRequest, UplinkSettings,
 };
-use nestgate_runtime::config::{ConfigFile, ShopConfig, write_private_file};
 use nestgate_wire::{LinkKind, SecretKey, Timestamp};
 
 use crate::fixture::{Fixture, allocate_address, wait_until};

@@ -4,9 +4,9 @@ use std::fs;
 use std::process::Command;
 use std::time::Duration;
 
+use nestgate_control::store::{Inventory, Store, load_stored_policy};
 use nestgate_node::{StoreEvent, StoreRequest};
 use nestgate_policy::SignedPolicy;
-use nestgate_runtime::store::{Inventory, Store, load_stored_policy};
 use nestgate_wire::PolicyVersion;
 
 use crate::fixture::{
@@ -145,7 +145,7 @@ fn failed_write_is_not_reported_and_is_retried() {
     let fixture = Fixture::new("");
     let gateway = fixture.load_hub_config("hub-1").gateway;
     let wakers = vec![Box::new(|| ()) as _];
-    let handles = nestgate_runtime::store::start_store_client(&gateway, None, wakers).unwrap();
+    let handles = nestgate_control::store::start_store_client(&gateway, None, wakers).unwrap();
     fs::remove_dir(&gateway.state_directory).unwrap();
     handles[0].submit_request(StoreRequest::PersistPolicy(read_version(&fixture, 1)));
     std::thread::sleep(Duration::from_millis(300));

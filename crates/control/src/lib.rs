@@ -1,0 +1,8 @@
+//! The control plane: configuration files, the store, enrollment and new deployments.
+//!
+//! Nothing here touches a tunnel packet.
+
+pub mod config;
+pub mod deployment;
+pub mod enrollment;
+pub mod store;
