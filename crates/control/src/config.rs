@@ -192,6 +192,15 @@ pub struct GatewayConfig {
     /// The seconds after which a draining gateway resets its remaining flows and exits.
     #[serde(default = "get_default_drain_timeout")]
     pub drain_timeout_s: u32,
+    /// Declares that the wall clock is always within this of UTC. If shop and connector both do,
+    /// calls work up to an RTT of about 260 ms instead of 140 ms. It is off if absent, because the
+    /// 150 ms promise then rests on the declaration (`journal/age-bound.md`).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_clock_error_ms: Option<u16>,
+    /// Declares that no packet between this shop and a connector takes less than this, which raises
+    /// the RTT limit of calls by as much. It is off if absent, for the same reason.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub min_one_way_delay_ms: Option<u16>,
 }
 
 impl GatewayConfig {
@@ -208,6 +217,8 @@ impl GatewayConfig {
             metrics_token_file: None,
             flow_log: None,
             drain_timeout_s: get_default_drain_timeout(),
+            max_clock_error_ms: None,
+            min_one_way_delay_ms: None,
         }
     }
 

@@ -84,6 +84,10 @@ pub trait Edge: Gateway {
     /// by up to as much. It is zero at the start.
     fn set_batch_time(&mut self, _batch_time: Duration) {}
 
+    /// Takes the state of the host's clock, on which the age bound of real-time datagrams rests.
+    /// Without a call, the gateway's clock counts as raw, and nothing is declared.
+    fn set_host_clock(&mut self, _clock: nestgate_wire::HostClock) {}
+
     /// Opens a flow from a local application. Data can be written at once.
     fn open_flow(&mut self, now: Timestamp, request: FlowRequest) -> Result<FlowHandle, Refusal>;
 

@@ -16,8 +16,8 @@ use nestgate_proxy::{Credentials, FlowId, FlowSummary, InnerPacket, Session, Sid
 use nestgate_tunnel::{Path, PathSelector};
 use nestgate_wire::frame::RelayHeader;
 use nestgate_wire::{
-    Class, ClassCounters, DropCause, DropCounters, GatewayId, PublicKey, ResetReason, SecretKey,
-    Timestamp, Transport,
+    Class, ClassCounters, DropCause, DropCounters, GatewayId, HostClock, PublicKey, ResetReason,
+    SecretKey, Timestamp, Transport,
 };
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -46,6 +46,7 @@ pub(crate) struct SessionTable<State> {
     pub(crate) events: VecDeque<Event>,
     pub(crate) is_draining: bool,
     pub(crate) batch_time: Duration,
+    pub(crate) host_clock: HostClock,
     pub(crate) backlog: Backlog,
     /// A connector's roster.
     pub(crate) roster: Option<Arc<Roster>>,
@@ -71,6 +72,7 @@ impl<State> SessionTable<State> {
             events: VecDeque::new(),
             is_draining: false,
             batch_time: Duration::ZERO,
+            host_clock: HostClock::default(),
             backlog: Backlog::default(),
             roster: None,
             routed: RoutedState::default(),
@@ -138,6 +140,7 @@ impl<State> SessionTable<State> {
         index: usize,
         change: impl FnOnce(&mut Peer<State>) -> T,
     ) -> T {
+        self.peers[index].session.set_host_clock(self.host_clock);
         let result = change(&mut self.peers[index]);
         self.schedule_session(index);
         result
@@ -249,6 +252,7 @@ impl<State> SessionTable<State> {
             if peer.inbox.is_due(now) {
                 peer.drain_inbox(now, index, &mut self.backlog);
             }
+            peer.session.set_host_clock(self.host_clock);
             if peer.needs_routes || now >= peer.selector.get_decision_time() {
                 peer.update_routes(now, &mut self.rng);
             }

@@ -356,14 +356,21 @@ impl Gateway for Shop {
         let active_name =
             active.and_then(|hub| self.hubs.find_link(hub)).map(|link| link.dialer.name.clone());
         let tunnels = self.hubs.links.iter().map(|link| &link.dialer).map(|dialer| {
-            TunnelStatus::new(
+            let mut status = TunnelStatus::new(
                 now,
                 &dialer.name,
                 Role::Hub,
                 active == Some(dialer.hub),
                 dialer.tunnel.as_ref(),
                 &self.uplinks,
-            )
+            );
+            for path in &mut status.paths {
+                // Only the sessions know their clock credits.
+                path.realtime_capable |= (self.sessions.peers.iter()).any(|(_, peer)| {
+                    status.active && peer.session.get_routes().realtime_capable[path.index]
+                });
+            }
+            status
         });
         Status {
             name: self.policy.get_name().to_owned(),

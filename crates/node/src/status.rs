@@ -1,8 +1,11 @@
 //! The snapshot that operators see.
 
-use nestgate_tunnel::{Tunnel, is_realtime_capable};
+use nestgate_tunnel::Tunnel;
+use nestgate_wire::{
+    AgeBoundSource, ClockCredit, LinkKind, MAX_PATHS, PathState, PolicyVersion, Role, Timestamp,
+    is_realtime_capable,
+};
 pub use nestgate_wire::{ClassCounters, DropCounters};
-use nestgate_wire::{LinkKind, MAX_PATHS, PathState, PolicyVersion, Role, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::message::Uplink;
@@ -75,7 +78,7 @@ pub struct PathStatus {
 }
 
 /// One inner session between a shop and a connector.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct SessionStatus {
     /// The name of the far gateway.
     pub peer: String,
@@ -93,6 +96,13 @@ pub struct SessionStatus {
     pub rates_mbit: Vec<f64>,
     /// The path that each class's messages and datagrams use, indexed by `Class as usize`.
     pub pinned_paths: [Option<usize>; 4],
+    /// The upper bound that the gateways compute for the age of a voice datagram that meets no
+    /// queue. Calls are refused from 140 ms.
+    #[serde(default)]
+    pub age_bound_ms: Option<f64>,
+    /// What that bound rests on.
+    #[serde(default)]
+    pub age_bound_source: AgeBoundSource,
 }
 
 impl TunnelStatus {
@@ -120,7 +130,7 @@ impl TunnelStatus {
                 capacity_mbit: capacity.map(|capacity| capacity * 8e-6),
                 loss_pct: f64::from(signal.loss) * 100.0,
                 mtu: path.get_mtu(),
-                realtime_capable: is_realtime_capable(signal, &signals),
+                realtime_capable: is_realtime_capable(signal, &signals, ClockCredit::default()),
                 sent_bytes,
                 received_bytes,
             }

@@ -1,6 +1,10 @@
-//! Application datagrams: their queues, age limit, order and outcomes.
+//! Application datagrams: their age limit, encoding and outcomes.
 
 mod clock;
+mod queue;
+mod receiver;
+#[cfg(test)]
+mod tests;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -8,7 +12,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use nestgate_wire::{Class, ClassCounters, Timestamp, encode_record};
 
+pub(crate) use self::clock::Arrival;
 use self::clock::PeerClock;
+use self::queue::{FairQueue, QueuedDatagram};
+pub(crate) use self::receiver::{DatagramReceiver, ReceiptLog};
 use crate::message::{ApplicationHeader, DatagramHeader, DatagramReceipt};
 use crate::{FlowId, FlowProfile};
 
@@ -16,8 +23,12 @@ use crate::{FlowId, FlowProfile};
 const REALTIME_AGE_LIMIT: Duration = Duration::from_millis(148);
 /// The age limit of other datagrams, such as DNS queries over a satellite.
 const ORDINARY_AGE_LIMIT: Duration = Duration::from_secs(2);
+/// A datagram leaves only with this much time to spare, for jitter and the receiver's scheduling.
+const TRANSIT_MARGIN: Duration = Duration::from_millis(15);
+/// The transit time is an estimate, so it never drops a datagram that has waited under 20 ms.
+const MAX_TRANSIT_TIME: Duration = Duration::from_millis(128);
 /// A datagram with no receipt this long after its age limit is reported as lost. It covers two
-/// reports and a return delay of 230 ms, and gives a real-time sender its error within 1 s.
+/// reports and a return delay of 230 ms, and gives a real-time sender its error within about 1 s.
 const RECEIPT_TIMEOUT: Duration = Duration::from_millis(830);
 /// The payload bytes of a fragment: with all headers it fits a 1,280-byte IPv4 path.
 const FRAGMENT_LENGTH: usize = 1150;
@@ -25,14 +36,10 @@ const FRAGMENT_LENGTH: usize = 1150;
 const MAX_WHOLE_LENGTH: usize = 1372;
 /// The largest UDP payload.
 const MAX_PAYLOAD: usize = 65_527;
-/// The most queued bytes per class, and the most datagrams that wait for a receipt.
-const MAX_QUEUE_BYTES: usize = 2 << 20;
-const MAX_LEDGER_LENGTH: usize = 1 << 17;
+/// No datagram is accepted while this many wait for a receipt.
+const MAX_UNACKNOWLEDGED_COUNT: usize = 1 << 17;
 /// The payload bytes kept for an ICMP error.
-const HEAD_LENGTH: usize = 64;
-/// The receipts in one report, and the reports that repeat each.
-const MAX_RECEIPTS: usize = 24;
-const RECEIPT_REPEATS: u8 = 3;
+const PREFIX_LENGTH: usize = 64;
 /// A wire deadline is nanoseconds shifted right by this.
 const DEADLINE_SHIFT: u32 = 16;
 
@@ -54,6 +61,8 @@ pub struct ReceivedDatagram {
     pub sequence: u64,
     /// The latest time of delivery.
     pub deadline: Timestamp,
+    /// The DSCP and ECN bits with which it reached the sending gateway.
+    pub traffic_class: u8,
     /// The UDP payload.
     pub payload: Bytes,
 }
@@ -66,32 +75,38 @@ pub struct UndeliveredDatagram {
     /// The length of its payload.
     pub length: usize,
     /// The first 64 bytes of its payload.
-    pub head: Vec<u8>,
+    pub payload_prefix: Vec<u8>,
+}
+
+impl UndeliveredDatagram {
+    fn new(datagram: &QueuedDatagram) -> Self {
+        let length = datagram.payload.len();
+        let payload_prefix = datagram.payload[..length.min(PREFIX_LENGTH)].to_vec();
+        Self { flow: datagram.flow, length, payload_prefix }
+    }
+}
+
+/// An encoded datagram or fragment.
+pub(crate) struct DatagramFrame {
+    pub(crate) flow: FlowId,
+    pub(crate) realtime: bool,
+    pub(crate) bytes: Bytes,
 }
 
 /// Queues datagrams, and follows each until it has exactly one outcome.
 #[derive(Default)]
 pub(crate) struct DatagramSender {
     pub(crate) peer_clock: PeerClock,
-    pub(crate) counters: [ClassCounters; 4],
-    pub(crate) undelivered: VecDeque<UndeliveredDatagram>,
-    queues: [VecDeque<Queued>; 4],
-    queued_bytes: [usize; 4],
+    pub(crate) outcomes: Outcomes,
+    queues: [FairQueue; 4],
+    /// Per class, the unsent fragments of the latest datagram that left its queue.
+    fragments: [VecDeque<DatagramFrame>; 4],
     /// One entry per sequence number from `first_sequence`; `None` once the outcome is known.
-    ledger: VecDeque<Option<LedgerEntry>>,
+    unacknowledged: VecDeque<Option<SentDatagram>>,
     first_sequence: u64,
 }
 
-struct Queued {
-    flow: FlowId,
-    sequence: u64,
-    realtime: bool,
-    expires_at: Timestamp,
-    payload: Vec<u8>,
-    next_fragment: usize,
-}
-
-struct LedgerEntry {
+struct SentDatagram {
     datagram: UndeliveredDatagram,
     class: Class,
     lost_at: Timestamp,
@@ -104,89 +119,122 @@ enum Outcome {
     Lost,
 }
 
+/// What has become of the accepted datagrams.
+#[derive(Default)]
+pub(crate) struct Outcomes {
+    pub(crate) counters: [ClassCounters; 4],
+    /// The datagrams whose senders have not been told yet.
+    pub(crate) undelivered: VecDeque<UndeliveredDatagram>,
+}
+
+impl Outcomes {
+    fn record(&mut self, class: Class, datagram: UndeliveredDatagram, outcome: Outcome) {
+        let counters = &mut self.counters[class as usize];
+        match outcome {
+            Outcome::Delivered => counters.datagrams_delivered += 1,
+            Outcome::Expired => counters.datagrams_expired += 1,
+            Outcome::Lost => counters.datagrams_lost += 1,
+        }
+        if outcome != Outcome::Delivered {
+            self.undelivered.push_back(datagram);
+        }
+    }
+}
+
 impl DatagramSender {
     pub(crate) fn push(
         &mut self,
         flow: FlowId,
         profile: FlowProfile,
         received_at: Timestamp,
+        traffic_class: u8,
         payload: &[u8],
     ) -> Result<(), DatagramRefusal> {
         let FlowProfile { class, realtime } = profile;
-        if self.queued_bytes[class as usize] > MAX_QUEUE_BYTES
-            || self.ledger.len() == MAX_LEDGER_LENGTH
-            || payload.len() > MAX_PAYLOAD
-        {
-            return Err(DatagramRefusal::QueueFull);
-        }
         let expires_at =
             received_at + if realtime { REALTIME_AGE_LIMIT } else { ORDINARY_AGE_LIMIT };
-        let sequence = self.first_sequence + self.ledger.len() as u64;
-        let head = payload[..payload.len().min(HEAD_LENGTH)].to_vec();
-        let datagram = UndeliveredDatagram { flow, length: payload.len(), head };
-        self.ledger.push_back(Some(LedgerEntry {
-            datagram,
-            class,
-            lost_at: expires_at + RECEIPT_TIMEOUT,
-        }));
-        self.queued_bytes[class as usize] += payload.len();
-        let payload = payload.to_vec();
-        self.queues[class as usize].push_back(Queued {
-            flow,
-            sequence,
-            realtime,
-            expires_at,
-            payload,
-            next_fragment: 0,
-        });
-        Ok(())
+        let is_queued = self.unacknowledged.len() < MAX_UNACKNOWLEDGED_COUNT
+            && payload.len() <= MAX_PAYLOAD
+            && self.queues[class as usize].push(QueuedDatagram {
+                flow,
+                realtime,
+                traffic_class,
+                received_at,
+                expires_at,
+                payload: payload.to_vec(),
+            });
+        is_queued.then_some(()).ok_or(DatagramRefusal::QueueFull)
     }
 
     /// Whether `class` has a datagram that can be sent.
     pub(crate) fn has_queued(&self, class: Class) -> bool {
-        !self.queues[class as usize].is_empty()
-            && self.peer_clock.translate(Timestamp::ZERO).is_some()
+        !(self.queues[class as usize].is_empty() && self.fragments[class as usize].is_empty())
+            && self.peer_clock.is_known()
     }
 
-    /// Encodes the next datagram or fragment of `class`, and says whether it is real-time. A
-    /// datagram that would expire within `transit_time` is dropped.
+    /// Encodes the next datagram or fragment of `class`. `transit_time` is what the path adds to
+    /// the age bound; a datagram that would expire on the way is dropped.
     pub(crate) fn pop_frame(
         &mut self,
         now: Timestamp,
         class: Class,
         transit_time: Duration,
-    ) -> Option<(Bytes, bool)> {
-        self.expire_queued(class, now + transit_time);
-        let queued = self.queues[class as usize].front_mut()?;
-        let deadline = self.peer_clock.translate(queued.expires_at)?.as_nanos() >> DEADLINE_SHIFT;
-        let (fragment, payload) = if queued.payload.len() <= MAX_WHOLE_LENGTH {
-            (None, &queued.payload[..])
-        } else {
-            let mut fragments = queued.payload.chunks(FRAGMENT_LENGTH);
-            (
-                Some((queued.next_fragment as u8, fragments.len() as u8)),
-                fragments.nth(queued.next_fragment)?,
-            )
-        };
-        let header =
-            ApplicationHeader { flow: queued.flow, sequence: queued.sequence, deadline, fragment };
-        let mut frame = Vec::with_capacity(payload.len() + 32);
-        encode_record(&DatagramHeader::Application(header), &mut frame);
-        frame.extend_from_slice(payload);
-        let realtime = queued.realtime;
-        queued.next_fragment += 1;
-        if fragment.is_none_or(|(index, count)| index + 1 == count) {
-            self.queued_bytes[class as usize] -= queued.payload.len();
-            self.queues[class as usize].pop_front();
+    ) -> Option<DatagramFrame> {
+        let fragments = &mut self.fragments[class as usize];
+        if !fragments.is_empty() {
+            return fragments.pop_front();
         }
-        Some((frame.into(), realtime))
+        let queued = self.queues[class as usize].pop(
+            now,
+            (transit_time + TRANSIT_MARGIN).min(MAX_TRANSIT_TIME),
+            class != Class::Voice,
+            |dropped| {
+                self.outcomes.record(class, UndeliveredDatagram::new(&dropped), Outcome::Expired)
+            },
+        )?;
+        let QueuedDatagram { flow, realtime, traffic_class, expires_at, ref payload, .. } = queued;
+        let sequence = self.first_sequence + self.unacknowledged.len() as u64;
+        self.unacknowledged.push_back(Some(SentDatagram {
+            datagram: UndeliveredDatagram::new(&queued),
+            class,
+            lost_at: expires_at + RECEIPT_TIMEOUT,
+        }));
+        let deadline = self.peer_clock.translate(expires_at)? >> DEADLINE_SHIFT;
+        let encode_frame = |fragment, payload: &[u8]| {
+            let header = ApplicationHeader { flow, sequence, deadline, fragment, traffic_class };
+            let mut bytes = Vec::with_capacity(payload.len() + 32);
+            encode_record(&DatagramHeader::Application(header), &mut bytes);
+            bytes.extend_from_slice(payload);
+            DatagramFrame { flow, realtime, bytes: bytes.into() }
+        };
+        if payload.len() <= MAX_WHOLE_LENGTH {
+            return Some(encode_frame(None, payload));
+        }
+        let pieces = payload.chunks(FRAGMENT_LENGTH);
+        let count = pieces.len() as u8;
+        fragments.extend(
+            pieces.zip(0..).map(|(piece, index)| encode_frame(Some((index, count)), piece)),
+        );
+        fragments.pop_front()
+    }
+
+    /// Completes a received datagram, whose header has a deadline on the local raw clock.
+    pub(crate) fn make_received(
+        &self,
+        header: ApplicationHeader,
+        payload: Bytes,
+    ) -> ReceivedDatagram {
+        let ApplicationHeader { flow, sequence, deadline, traffic_class, .. } = header;
+        let deadline =
+            self.peer_clock.convert_raw_time(deadline.saturating_mul(1 << DEADLINE_SHIFT));
+        ReceivedDatagram { flow, sequence, deadline, traffic_class, payload }
     }
 
     pub(crate) fn handle_receipt(&mut self, receipt: DatagramReceipt) {
         let end = receipt
             .first
             .saturating_add(receipt.count)
-            .min(self.first_sequence + self.ledger.len() as u64);
+            .min(self.first_sequence + self.unacknowledged.len() as u64);
         for sequence in receipt.first.max(self.first_sequence)..end {
             self.resolve(
                 sequence,
@@ -197,148 +245,57 @@ impl DatagramSender {
 
     /// When the oldest datagram without a receipt counts as lost.
     pub(crate) fn poll_timeout(&self) -> Timestamp {
-        self.ledger.front().and_then(Option::as_ref).map_or(Timestamp::MAX, |entry| entry.lost_at)
+        let oldest = self.unacknowledged.front().and_then(Option::as_ref);
+        oldest.map_or(Timestamp::MAX, |sent| sent.lost_at)
     }
 
-    /// Gives an outcome to the datagrams that are too old at `now`.
+    /// Gives an outcome to the datagrams that have had no receipt until `now`.
     pub(crate) fn handle_timeout(&mut self, now: Timestamp) {
-        for class in Class::ALL {
-            self.expire_queued(class, now);
-        }
-        while !self.ledger.is_empty() && self.poll_timeout() <= now {
+        while !self.unacknowledged.is_empty() && self.poll_timeout() <= now {
             self.resolve(self.first_sequence, Outcome::Lost);
         }
     }
 
+    /// Drops the queued datagrams that have expired at `now`, as they do while no path works.
+    pub(crate) fn expire_queued(&mut self, now: Timestamp) {
+        self.drop_queued(|queued| queued.expires_at <= now, Outcome::Expired);
+    }
+
+    /// Gives every datagram an outcome and forgets the peer's clock, after the peer has restarted.
+    pub(crate) fn reset(&mut self) {
+        self.expire_queued(Timestamp::MAX);
+        self.handle_timeout(Timestamp::MAX);
+        self.fragments = Default::default();
+        self.peer_clock.reset();
+    }
+
     /// Drops the queued datagrams of a closed flow, and counts all without a receipt as lost.
     pub(crate) fn discard_flow(&mut self, flow: FlowId) {
-        for (queue, bytes) in self.queues.iter_mut().zip(&mut self.queued_bytes) {
-            queue.retain(|queued| queued.flow != flow);
-            *bytes = queue.iter().map(|queued| queued.payload.len()).sum();
-        }
-        let entries = (self.first_sequence..).zip(&self.ledger);
-        let sequences: Vec<_> = entries
-            .filter(|(_, entry)| entry.as_ref().is_some_and(|entry| entry.datagram.flow == flow))
+        self.drop_queued(|queued| queued.flow == flow, Outcome::Lost);
+        self.fragments.iter_mut().for_each(|frames| frames.retain(|frame| frame.flow != flow));
+        let sequences: Vec<_> = (self.first_sequence..)
+            .zip(&self.unacknowledged)
+            .filter(|(_, sent)| sent.as_ref().is_some_and(|sent| sent.datagram.flow == flow))
             .map(|(sequence, _)| sequence)
             .collect();
         sequences.into_iter().for_each(|sequence| self.resolve(sequence, Outcome::Lost));
     }
 
-    fn expire_queued(&mut self, class: Class, time: Timestamp) {
-        while let Some(queued) =
-            self.queues[class as usize].pop_front_if(|queued| queued.expires_at <= time)
-        {
-            self.queued_bytes[class as usize] -= queued.payload.len();
-            self.resolve(queued.sequence, Outcome::Expired);
+    fn drop_queued(&mut self, is_dropped: impl Fn(&QueuedDatagram) -> bool, outcome: Outcome) {
+        for (class, queue) in Class::ALL.into_iter().zip(&mut self.queues) {
+            queue.drop_oldest(&is_dropped, |dropped| {
+                self.outcomes.record(class, UndeliveredDatagram::new(&dropped), outcome)
+            });
         }
     }
 
     fn resolve(&mut self, sequence: u64, outcome: Outcome) {
         let index = sequence.checked_sub(self.first_sequence);
-        let Some(entry) = index.and_then(|index| self.ledger.get_mut(index as usize)?.take())
-        else {
-            return;
-        };
-        let counters = &mut self.counters[entry.class as usize];
-        match outcome {
-            Outcome::Delivered => counters.datagrams_delivered += 1,
-            Outcome::Expired => counters.datagrams_expired += 1,
-            Outcome::Lost => counters.datagrams_lost += 1,
-        }
-        if outcome != Outcome::Delivered {
-            self.undelivered.push_back(entry.datagram);
-        }
-        while self.ledger.pop_front_if(|entry| entry.is_none()).is_some() {
+        let sent = index.and_then(|index| self.unacknowledged.get_mut(index as usize)?.take());
+        let Some(SentDatagram { datagram, class, .. }) = sent else { return };
+        self.outcomes.record(class, datagram, outcome);
+        while self.unacknowledged.pop_front_if(|sent| sent.is_none()).is_some() {
             self.first_sequence += 1;
         }
-    }
-}
-
-/// The receiving state of one datagram flow.
-#[derive(Default)]
-pub(crate) struct DatagramReceiver {
-    /// The lowest sequence number that keeps the order.
-    next_sequence: u64,
-    /// The sequence number, fragment count and bytes of an incomplete datagram.
-    partial: Option<(u64, u8, Vec<u8>)>,
-}
-
-impl DatagramReceiver {
-    /// Returns the datagram if it is complete, and in order where `realtime` requires that.
-    pub(crate) fn receive(
-        &mut self,
-        header: ApplicationHeader,
-        payload: Bytes,
-        realtime: bool,
-    ) -> Option<ReceivedDatagram> {
-        let ApplicationHeader { flow, sequence, deadline, fragment } = header;
-        if realtime && sequence < self.next_sequence {
-            return None;
-        }
-        let payload = match fragment {
-            None => payload,
-            Some((index, count)) => {
-                if index == 0 {
-                    self.partial = Some((sequence, 0, Vec::new()));
-                }
-                let partial = self.partial.as_mut().filter(|partial| {
-                    (partial.0, partial.1) == (sequence, index)
-                        && index < count
-                        && partial.2.len() < MAX_PAYLOAD
-                })?;
-                partial.1 += 1;
-                partial.2.extend_from_slice(&payload);
-                self.partial.take_if(|partial| partial.1 == count)?.2.into()
-            }
-        };
-        self.next_sequence = self.next_sequence.max(sequence.saturating_add(1));
-        let deadline = Timestamp::from_nanos(deadline.saturating_mul(1 << DEADLINE_SHIFT));
-        Some(ReceivedDatagram { flow, sequence, deadline, payload })
-    }
-}
-
-/// The receipts that reports carry to the sender.
-#[derive(Default)]
-pub(crate) struct ReceiptLog {
-    /// Each receipt, and the number of reports that will still carry it.
-    receipts: VecDeque<(DatagramReceipt, u8)>,
-}
-
-impl ReceiptLog {
-    pub(crate) fn record(&mut self, sequence: u64, expired: bool) {
-        let is_next = |receipt: &DatagramReceipt| {
-            receipt.first.checked_add(receipt.count) == Some(sequence) && receipt.expired == expired
-        };
-        match self.receipts.iter_mut().rev().find(|entry| is_next(&entry.0)) {
-            Some(entry) => {
-                *entry = (DatagramReceipt { count: entry.0.count + 1, ..entry.0 }, RECEIPT_REPEATS)
-            }
-            None => self.receipts.push_back((
-                DatagramReceipt { first: sequence, count: 1, expired },
-                RECEIPT_REPEATS,
-            )),
-        }
-        if self.receipts.len() > 4 * MAX_RECEIPTS {
-            self.receipts.pop_front();
-        }
-    }
-
-    pub(crate) fn is_empty(&self) -> bool {
-        self.receipts.is_empty()
-    }
-
-    /// Whether the receipts fill a report.
-    pub(crate) fn is_full(&self) -> bool {
-        self.receipts.len() >= MAX_RECEIPTS
-    }
-
-    pub(crate) fn take_receipts(&mut self) -> Vec<DatagramReceipt> {
-        let receipts = self.receipts.iter_mut().take(MAX_RECEIPTS).map(|entry| {
-            entry.1 -= 1;
-            entry.0
-        });
-        let receipts = receipts.collect();
-        self.receipts.retain(|entry| entry.1 > 0);
-        receipts
     }
 }

@@ -56,17 +56,19 @@ pub(crate) struct ApplicationHeader {
     pub(crate) flow: FlowId,
     /// Increases across all flows of the session.
     pub(crate) sequence: u64,
-    /// The latest time of delivery on the receiver's clock, in units of 2^16 ns.
+    /// The latest time of delivery on the receiver's raw clock, in units of 2^16 ns.
     pub(crate) deadline: u64,
     /// The index of this fragment and the number of fragments, if there are several.
     pub(crate) fragment: Option<(u8, u8)>,
+    /// The DSCP and ECN bits.
+    pub(crate) traffic_class: u8,
 }
 
 /// The sender's state. The next report repeats or supersedes every field, so a lost one needs no
 /// retransmission.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Report {
-    /// The sender's clock in microseconds.
+    /// The sender's raw clock in microseconds.
     pub(crate) clock: u64,
     /// The shop's choice of hub, or the latest choice that the connector knows.
     pub(crate) attachment: Option<Attachment>,
@@ -80,6 +82,25 @@ pub(crate) struct Report {
     pub(crate) subflows: Vec<SubflowReceipt>,
     /// The latest datagrams that were delivered or expired.
     pub(crate) datagrams: Vec<DatagramReceipt>,
+    /// Present about once per second.
+    pub(crate) clock_details: Option<ClockDetails>,
+}
+
+/// What tightens the receiver's bound of the clock offset. Times are microseconds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ClockDetails {
+    pub(crate) echo: Option<ClockEcho>,
+    /// The latest possible UTC at [`Report::clock`], if the sender's wall clock is trusted.
+    pub(crate) max_utc_micros: Option<u64>,
+    /// The least one-way delay that the sender's operator has declared.
+    pub(crate) min_one_way_micros: u32,
+}
+
+/// The [`Report::clock`] of the latest received report, and the raw clock at its arrival.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ClockEcho {
+    pub(crate) sent_micros: u64,
+    pub(crate) received_micros: u64,
 }
 
 /// The bytes received in order on a subflow. It says which chunks need no reinjection, and is no

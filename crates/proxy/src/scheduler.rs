@@ -41,6 +41,8 @@ const MIN_CHUNK: usize = 32;
 pub(crate) struct PathSender {
     pub(crate) controller: PathController,
     pub(crate) pacer: Pacer,
+    /// See [`compute_age_bound`](nestgate_wire::compute_age_bound).
+    pub(crate) age_bound: Option<f32>,
     repeater: ChunkRepeater,
     /// Bulk goes before video while this is positive.
     bulk_credit: f64,
@@ -289,7 +291,11 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
         let Some(subflow) = self.subflows.get_usable(index) else { return Content::Message };
         if self.routes.pinned[class as usize] == Some(path) {
             let rtt = Duration::from_secs_f32(sender.controller.signal.base_rtt);
-            if let Some((frame, is_realtime)) = self.datagrams.pop_frame(now, class, rtt / 2) {
+            let transit_time = Duration::from_secs_f32(
+                sender.age_bound.unwrap_or(0.0) + sender.controller.signal.peak_queue_delay,
+            );
+            if let Some(frame) = self.datagrams.pop_frame(now, class, transit_time) {
+                let (frame, is_realtime) = (frame.bytes, frame.realtime);
                 subflow.send_datagram(now, frame.clone(), is_realtime);
                 if let Some(other) =
                     self.routes.voice_copy.filter(|_| is_realtime && class == Class::Voice)

@@ -1,5 +1,6 @@
 //! One session between a shop and a connector.
 
+mod age_bound;
 mod report;
 
 use std::collections::VecDeque;
@@ -185,6 +186,10 @@ impl Session {
     /// Takes the outer layer's choice of paths. Chunks on a path that has failed go to the others,
     /// and chunks on a path that is now denied are withdrawn.
     pub fn set_routes(&mut self, routes: Routes) {
+        if routes.control != self.routes.control {
+            // The peer's clock credit belongs to the path of the latest report.
+            self.peer.reported_at = None;
+        }
         if std::mem::replace(&mut self.routes, routes) == routes {
             return;
         }
@@ -262,7 +267,7 @@ impl Session {
                     }
                     Ok(())
                 }
-                item if instance.is_some() => self.handle_incoming(now, class, item),
+                item if instance.is_some() => self.handle_incoming(now, path, class, item),
                 _ => Ok(()),
             })
         });
@@ -274,22 +279,24 @@ impl Session {
         }
     }
 
-    /// Queues a datagram that the kernel received at `received_at`.
+    /// Queues a datagram that the kernel received at `received_at`. `traffic_class` holds its DSCP
+    /// and ECN bits.
     pub fn send_datagram(
         &mut self,
         now: Timestamp,
         flow: FlowId,
         received_at: Timestamp,
+        traffic_class: u8,
         payload: &[u8],
     ) -> Result<(), DatagramRefusal> {
         let profile = self.flows.refresh_datagram_flow(now, flow).ok_or(DatagramRefusal::NoPath)?;
         let path = self.routes.pinned[profile.class as usize];
         let result =
             match path.filter(|&path| !profile.realtime || self.routes.realtime_capable[path]) {
-                Some(_) => self.datagrams.push(flow, profile, received_at, payload),
+                Some(_) => self.datagrams.push(flow, profile, received_at, traffic_class, payload),
                 None => Err(DatagramRefusal::NoPath),
             };
-        self.datagrams.counters[profile.class as usize].datagrams_refused +=
+        self.datagrams.outcomes.counters[profile.class as usize].datagrams_refused +=
             u64::from(result.is_err());
         result
     }
@@ -340,6 +347,8 @@ impl Session {
             self.maintenance_at = connect_at.min(now + MAINTENANCE_INTERVAL);
             self.adjusted_routes = self.subflows.adjust_routes(now, &self.routes, signals);
             self.flows.close_idle_flows(now);
+            self.datagrams.expire_queued(now);
+            self.update_age_bounds();
             self.paths.iter_mut().for_each(|path| path.update_class_shares(now));
         }
         if now >= self.datagrams.poll_timeout() {
@@ -373,6 +382,7 @@ impl Session {
             self.datagrams.discard_flow(summary.flow);
         }
         self.datagrams
+            .outcomes
             .undelivered
             .pop_front()
             .map(SessionEvent::Undelivered)
@@ -398,7 +408,7 @@ impl Session {
     pub fn add_counters(&self, totals: &mut [ClassCounters; 4]) {
         for (index, total) in totals.iter_mut().enumerate() {
             *total += self.flows.counters[index];
-            *total += self.datagrams.counters[index];
+            *total += self.datagrams.outcomes.counters[index];
         }
     }
 
@@ -419,8 +429,7 @@ impl Session {
     }
 
     fn discard_peer_state(&mut self, reason: ResetReason) {
-        self.datagrams.handle_timeout(Timestamp::MAX);
-        self.datagrams.peer_clock = Default::default();
+        self.datagrams.reset();
         self.flows.clear(reason);
         self.peer = PeerState::default();
         self.maintenance_at = Timestamp::ZERO;
@@ -433,6 +442,7 @@ impl Session {
     fn handle_incoming(
         &mut self,
         now: Timestamp,
+        path: usize,
         class: Class,
         item: Incoming,
     ) -> Result<(), ProtocolError> {
@@ -453,9 +463,10 @@ impl Session {
                 let Some(header) = header else { return Ok(()) };
                 let payload = frame.slice_ref(payload);
                 match header {
-                    DatagramHeader::Report(report) => self.handle_report(now, report)?,
+                    DatagramHeader::Report(report) => self.handle_report(now, path, report)?,
                     DatagramHeader::Application(header) => {
-                        if let Some(datagram) = self.flows.receive_datagram(now, header, payload) {
+                        if let Some(payload) = self.flows.receive_datagram(now, header, payload) {
+                            let datagram = self.datagrams.make_received(header, payload);
                             self.plan_clock_sample(now, datagram.deadline);
                             self.flows.events.push_back(SessionEvent::Datagram(datagram));
                         }

@@ -6,16 +6,20 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use mio::{Interest, Registry, Token};
-use nestgate_wire::{DRAIN_PERIOD, Timestamp};
+use nestgate_wire::{DRAIN_PERIOD, HostClock, Timestamp, UtcOffset};
 use nix::sys::time::TimeSpec;
 use nix::sys::timerfd::{self, Expiration, TimerFd, TimerFlags, TimerSetTimeFlags};
 use nix::time::{ClockId, clock_gettime};
 
+use crate::config::GatewayConfig;
 use crate::socket::register_source;
 
 /// The largest error of the measured wall-clock offset, and the smallest step that is detected
 /// without the kernel's notification, in nanoseconds.
 const OFFSET_TOLERANCE_NANOS: i64 = 100_000;
+
+/// The time between two measurements of the slew. chrony's fastest slew adds 0.17 ms in it.
+const HOST_CLOCK_INTERVAL: Duration = Duration::from_millis(2);
 
 /// What the gateway's clock adds to `CLOCK_BOOTTIME` to have the phase of the wall clock within
 /// [`DRAIN_PERIOD`], in nanoseconds. Hubs with correct wall clocks thus drain together.
@@ -98,12 +102,7 @@ impl WallClock {
         // After a step the call arms the timer and also reports ECANCELED (timerfd_create(2)).
         let _ = self.step_notifier.set(never, flags);
         self.step_count += 1;
-        self.offset_nanos = loop {
-            let (lower, upper) = measure_offset();
-            if upper - lower <= OFFSET_TOLERANCE_NANOS {
-                break upper;
-            }
-        };
+        self.offset_nanos = measure_precisely(measure_offset);
     }
 
     /// Detects a step that happened since the event loop last polled. Call it after receiving.
@@ -124,11 +123,64 @@ impl WallClock {
     }
 }
 
+/// Measures the [`HostClock`].
+#[derive(Clone, Copy, Default)]
+pub(crate) struct HostClockReader {
+    clock: HostClock,
+    max_utc_error: Option<Duration>,
+    next_read_at: Timestamp,
+}
+
+impl HostClockReader {
+    pub(crate) fn new(config: &GatewayConfig) -> Self {
+        let to_duration = |millis: u16| Duration::from_millis(millis.into());
+        let min_one_way_delay = to_duration(config.min_one_way_delay_ms.unwrap_or(0));
+        Self {
+            clock: HostClock { min_one_way_delay, ..HostClock::default() },
+            max_utc_error: config.max_clock_error_ms.map(to_duration),
+            next_read_at: Timestamp::ZERO,
+        }
+    }
+
+    /// Returns a new measurement, if one is due.
+    pub(crate) fn poll_clock(&mut self) -> Option<HostClock> {
+        let now = get_time();
+        if now < self.next_read_at {
+            return None;
+        }
+        self.next_read_at = now + HOST_CLOCK_INTERVAL;
+        // Neither of these two clocks counts a suspend, so their difference is only the slew.
+        self.clock.slew_nanos = measure_precisely(|| {
+            bound_difference(ClockId::CLOCK_MONOTONIC, || read_clock(ClockId::CLOCK_MONOTONIC_RAW))
+        });
+        self.clock.utc = self.max_utc_error.map(|error| UtcOffset {
+            nanos: measure_precisely(measure_offset),
+            max_error: error + Duration::from_nanos(OFFSET_TOLERANCE_NANOS as u64),
+        });
+        Some(self.clock)
+    }
+}
+
+/// Repeats `measure_bounds` until no preemption has separated the bounds, and returns the upper one.
+fn measure_precisely(measure_bounds: impl Fn() -> (i64, i64)) -> i64 {
+    loop {
+        let (lower, upper) = measure_bounds();
+        if upper - lower <= OFFSET_TOLERANCE_NANOS {
+            return upper;
+        }
+    }
+}
+
 /// Returns bounds of wall time minus gateway time.
 fn measure_offset() -> (i64, i64) {
-    let before = get_time().as_nanos() as i64;
-    let wall = read_clock(ClockId::CLOCK_REALTIME);
-    (wall - get_time().as_nanos() as i64, wall - before)
+    bound_difference(ClockId::CLOCK_REALTIME, || get_time().as_nanos() as i64)
+}
+
+/// Returns bounds of `clock` minus the clock of `read_reference`.
+fn bound_difference(clock: ClockId, read_reference: impl Fn() -> i64) -> (i64, i64) {
+    let before = read_reference();
+    let reading = read_clock(clock);
+    (reading - read_reference(), reading - before)
 }
 
 fn create_timer(clock: timerfd::ClockId, registry: &Registry, token: Token) -> io::Result<TimerFd> {

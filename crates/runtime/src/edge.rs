@@ -28,7 +28,7 @@ use self::raw::RawSockets;
 use self::source_port::SourcePorts;
 use self::stream::{Streams, configure_stream_socket};
 use self::tun::TunDevice;
-use crate::clock::get_time;
+use crate::clock::{HostClockReader, get_time};
 use crate::config::{ForwardConfig, InterceptConfig};
 use crate::cycle::Cycle;
 use crate::event_log::EventLog;
@@ -44,6 +44,7 @@ pub(crate) struct EdgeSettings<'a> {
     pub(crate) worker_index: u16,
     pub(crate) worker_count: u16,
     pub(crate) log: EventLog,
+    pub(crate) host_clock: HostClockReader,
     /// One per uplink of a shop.
     pub(crate) meters: Vec<Arc<Meter>>,
 }
@@ -64,6 +65,7 @@ pub(crate) struct EdgeSockets {
     worker_index: u16,
     worker_count: u16,
     flow_log: FlowLog,
+    host_clock: HostClockReader,
     /// Each uplink's meter, and the limit that the state machine was last given.
     uplinks: Vec<(Arc<Meter>, Class)>,
 }
@@ -103,6 +105,7 @@ impl EdgeSockets {
             worker_index: settings.worker_index,
             worker_count: settings.worker_count,
             uplinks: settings.meters.into_iter().map(|meter| (meter, Class::Bulk)).collect(),
+            host_clock: settings.host_clock,
             flow_log: FlowLog::new(settings.log, settings.worker_index),
         };
         sockets.open_forwards()?;
@@ -277,6 +280,12 @@ impl<G: Edge> Applications<G> for EdgeSockets {
             event => return Some(event),
         }
         None
+    }
+
+    fn update_host_clock(&mut self, edge: &mut G) {
+        if let Some(clock) = self.host_clock.poll_clock() {
+            edge.set_host_clock(clock);
+        }
     }
 
     fn set_roster(&mut self, roster: Arc<Roster>) {

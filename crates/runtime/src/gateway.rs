@@ -132,8 +132,16 @@ impl EdgeConfig<'_> {
             let event_loop = EventLoop::new(&self.bindings, role)?;
             let log = supervisor.log.clone();
             let meters = self.bindings.iter().filter_map(|binding| binding.meter.clone()).collect();
-            let settings =
-                EdgeSettings { intercept, forwards, worker_index, worker_count, log, meters };
+            let host_clock = crate::clock::HostClockReader::new(supervisor.config);
+            let settings = EdgeSettings {
+                intercept,
+                forwards,
+                worker_index,
+                worker_count,
+                log,
+                host_clock,
+                meters,
+            };
             let sockets = EdgeSockets::open(event_loop.get_registry(), settings)?;
             workers.push((event_loop, sockets));
         }

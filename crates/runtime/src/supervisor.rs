@@ -51,7 +51,7 @@ pub(crate) enum Notification {
 
 /// What a gateway process has before its workers start.
 pub(crate) struct Supervisor<'a> {
-    config: &'a GatewayConfig,
+    pub(crate) config: &'a GatewayConfig,
     store: Option<&'a StoreConfig>,
     pub(crate) settings: GatewaySettings,
     pub(crate) log: EventLog,

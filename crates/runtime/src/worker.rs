@@ -76,6 +76,9 @@ impl From<Token> for Source {
 pub(crate) trait Applications<G> {
     fn set_ready(&mut self, _source: Source, _event: &mio::event::Event) {}
 
+    /// Updates what `gateway` knows about the host's clock, before any input.
+    fn update_host_clock(&mut self, _gateway: &mut G) {}
+
     /// Moves a bounded amount of data between the ready sockets and `gateway`.
     fn serve_sockets(&mut self, _gateway: &mut G, _batch: &mut ReceiveBatch, _cycle: &Cycle) {}
 
@@ -200,6 +203,7 @@ impl EventLoop {
                 }
                 gateway.handle_store_event(get_time(), event);
             }
+            applications.update_host_clock(gateway);
             self.tunnels.receive(gateway, &mut self.batch);
             // Datagrams reach their applications before any stream is served.
             handle_events(gateway, applications, store, &mut notify);

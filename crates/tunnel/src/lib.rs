@@ -19,5 +19,5 @@ mod tunnel;
 pub use cipher::has_hardware_aes;
 pub use handshake::{HandshakeParameters, Initiator, PendingResponse, Responder, SessionKeys};
 pub use path::{Path, PathAddress};
-pub use selector::{PathRules, PathSelector, is_realtime_capable};
+pub use selector::{PathRules, PathSelector};
 pub use tunnel::{Batch, Received, Tunnel, TunnelKind};

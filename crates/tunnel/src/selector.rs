@@ -6,7 +6,10 @@
 
 use std::time::Duration;
 
-use nestgate_wire::{Class, MAX_PATHS, PathSignal, Routes, Timestamp};
+use nestgate_wire::{
+    Class, ClockCredit, MAX_PATHS, MAX_REALTIME_DELAY, PathSignal, Routes, Timestamp,
+    is_realtime_capable,
+};
 use rand::RngExt;
 use rand::rngs::StdRng;
 
@@ -37,9 +40,6 @@ const MAX_SPARE_LOAD_COST: f32 = 0.005;
 /// shops have overloaded it again. That halves the probability of a return, up to a limit.
 const RELAPSE_LOAD_COST: f32 = 0.025;
 const MAX_RELAPSE_COUNT: u8 = 3;
-/// The age bound of a datagram is its forward delay plus the least return delay. Above this, less
-/// than 10 ms of the 150 ms limit would remain.
-const MAX_REALTIME_DELAY: f32 = 0.140;
 
 /// What the policy and the configuration say about one path.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -158,6 +158,7 @@ impl PathSelector {
         now: Timestamp,
         signals: &[PathSignal; MAX_PATHS],
         rules: &[PathRules; MAX_PATHS],
+        credit: ClockCredit,
         rng: &mut StdRng,
     ) -> Routes {
         let is_decision = now >= self.next_decision_at;
@@ -179,7 +180,7 @@ impl PathSelector {
             history.record_load_cost(now, compute_load_cost(signal));
         }
 
-        let realtime_capable = signals.map(|signal| is_realtime_capable(&signal, signals));
+        let realtime_capable = signals.map(|signal| is_realtime_capable(&signal, signals, credit));
         let mut routes = Routes { realtime_capable, ..Routes::default() };
         for slot in 0..self.pins.len() {
             let preferences =
@@ -289,24 +290,6 @@ impl PathSelector {
     }
 }
 
-/// Whether a path, one of `signals`, can deliver a real-time datagram within its age limit.
-pub fn is_realtime_capable(signal: &PathSignal, signals: &[PathSignal]) -> bool {
-    let working = signals.iter().filter(|other| other.is_up());
-    let mut age_bounds = working.filter_map(|other| compute_cross_rtt(signal, other));
-    // The scheduler drops a datagram that has less than half of the RTT left.
-    signal.is_up()
-        && signal.base_rtt / 2.0 < MAX_REALTIME_DELAY
-        && age_bounds.any(|age_bound| age_bound < MAX_REALTIME_DELAY)
-}
-
-/// The base delay out on `forward` and back on `backward`. It is `None` if their clock offsets
-/// differ, as they do while the signals of a new hub replace those of the previous one.
-fn compute_cross_rtt(forward: &PathSignal, backward: &PathSignal) -> Option<f32> {
-    let difference = forward.base_forward_micros.wrapping_sub(backward.base_forward_micros);
-    let cross_rtt = backward.base_rtt + difference as i32 as f32 / 1e6;
-    (0.0..=forward.base_rtt + backward.base_rtt).contains(&cross_rtt).then_some(cross_rtt)
-}
-
 /// Whether the present path is so much slower that it is a different kind of link: a satellite,
 /// where the traffic went only because nothing else worked.
 fn costs_differ_in_base(cost: f32, best_cost: f32) -> bool {
@@ -333,26 +316,6 @@ mod tests {
     use super::*;
 
     #[test]
-    fn realtime_capability_follows_the_one_way_delays() {
-        // Takes `(forward_ms, backward_ms, clock_offset_micros)` of each path.
-        let list_capabilities = |paths: [(u32, u32, u32); 2]| {
-            let signals = paths.map(|(forward_ms, backward_ms, offset_micros)| PathSignal {
-                state: PathState::Up,
-                base_rtt: (forward_ms + backward_ms) as f32 / 1e3,
-                base_forward_micros: offset_micros.wrapping_add(1000 * forward_ms),
-                ..PathSignal::default()
-            });
-            signals.map(|signal| is_realtime_capable(&signal, &signals))
-        };
-        for offset in [0, u32::MAX / 2 - 50_000, u32::MAX - 50_000] {
-            assert_eq!(list_capabilities([(30, 30, offset), (170, 30, offset)]), [true, false]);
-            assert_eq!(list_capabilities([(30, 30, offset), (60, 200, offset)]), [true, true]);
-            assert_eq!(list_capabilities([(20, 180, offset), (180, 20, offset)]), [true, false]);
-        }
-        assert_eq!(list_capabilities([(10, 10, 5_000_000), (300, 300, 0)]), [true, false]);
-    }
-
-    #[test]
     fn route_change_ends_the_damping() {
         let (mut selector, mut now) = (PathSelector::default(), Timestamp::ZERO);
         let mut rng = StdRng::seed_from_u64(1);
@@ -365,7 +328,7 @@ mod tests {
             }
             for _ in 0..300 {
                 now += Duration::from_millis(10);
-                selector.select_routes(now, &signals, &rules, &mut rng);
+                selector.select_routes(now, &signals, &rules, ClockCredit::default(), &mut rng);
             }
             (selector.pins[Class::Voice as usize].path, selector.is_flapping(now))
         };

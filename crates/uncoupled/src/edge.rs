@@ -263,7 +263,7 @@ impl Gateway for EdgeGateway {
                 connected: self.is_connected(),
                 flow_count: self.flow_channels.len(),
                 rates_mbit: Vec::new(),
-                pinned_paths: [None; 4],
+                ..SessionStatus::default()
             });
         }
         status

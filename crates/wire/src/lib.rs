@@ -9,6 +9,7 @@ mod identifier;
 mod key;
 pub mod packet;
 mod record;
+mod route;
 mod signal;
 mod time;
 mod version;
@@ -18,7 +19,11 @@ pub use flow::{FlowEnd, FlowTuple, ResetReason, Transport};
 pub use identifier::{Attachment, Class, GatewayId, LinkKind, MAX_PATHS, PolicyVersion, Role};
 pub use key::{KeyError, PublicKey, SecretKey, hash_with_label};
 pub use record::{MAX_RECORD_BODY, RecordError, decode_record_body, encode_record, split_record};
-pub use signal::{DRAIN_PERIOD, PathSignal, PathState, Routes};
+pub use route::{
+    AgeBoundSource, ClockCredit, HostClock, MAX_REALTIME_DELAY, Routes, UtcOffset,
+    compute_age_bound, is_realtime_capable,
+};
+pub use signal::{DRAIN_PERIOD, PathSignal, PathState};
 pub use time::Timestamp;
 pub use version::VersionRange;
 

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::MAX_PATHS;
 use crate::identifier::named_enum;
 
 /// The time between two drains, in which all senders empty their queues so that the base delay
@@ -105,23 +104,6 @@ impl PathSignal {
             && (0.0..=1.0).contains(&self.loss)
             && (0.0..=1.0).contains(&self.weight)
     }
-}
-
-/// The outer layer's choice of paths for one sender. Arrays are indexed by `Class as usize`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Routes {
-    /// The path of session control messages, which no policy restricts.
-    pub control: Option<usize>,
-    /// The path of each class's datagrams, and of payment and voice streams.
-    pub pinned: [Option<usize>; 4],
-    /// The path that carries a copy of each voice datagram while the pinned one is suspect.
-    pub voice_copy: Option<usize>,
-    /// The working paths that each class may use now.
-    pub usable: [[bool; MAX_PATHS]; 4],
-    /// The paths that the policy forbids to each class.
-    pub denied: [[bool; MAX_PATHS]; 4],
-    /// The paths that can deliver a real-time datagram within its age limit.
-    pub realtime_capable: [bool; MAX_PATHS],
 }
 
 named_enum! {

@@ -1,7 +1,7 @@
 //! The checks that a configuration must pass beyond its syntax.
 
 use nestgate_policy::{DocumentError, MAX_WORKERS, validate_name};
-use nestgate_wire::MAX_PATHS;
+use nestgate_wire::{MAX_PATHS, Role};
 
 use super::{
     CONFIG_SCHEMA, ConnectorConfig, ForwardConfig, GatewayConfig, HubConfig, InterceptConfig,
@@ -71,6 +71,11 @@ pub(super) fn validate_store(store: &StoreConfig) -> Validation {
 fn validate_gateway(schema: u32, gateway: &GatewayConfig) -> Validation {
     validate_schema(schema)?;
     validate_name(&gateway.name).map_err(|message| DocumentError::new("gateway.name", message))?;
+    if let Some(delay_ms) = gateway.min_one_way_delay_ms {
+        let key = "gateway.min_one_way_delay_ms";
+        require(gateway.role == Role::Shop, key, "only a shop can declare this")?;
+        require(delay_ms < 140, key, format!("expected 0 to 139, not {delay_ms}"))?;
+    }
     let is_local = gateway.metrics_address.is_none_or(|address| address.ip().is_loopback());
     let message = "an address other than loopback needs `metrics_token_file`";
     require(is_local || gateway.metrics_token_file.is_some(), "gateway.metrics_address", message)

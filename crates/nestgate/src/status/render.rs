@@ -171,9 +171,14 @@ fn render_sessions(snapshot: &Snapshot) -> String {
             session.flow_count.to_string(),
             get_uplink(Class::Payment),
             get_uplink(Class::Voice),
+            format_option(
+                session
+                    .age_bound_ms
+                    .map(|bound| format!("{bound:.0} ({})", session.age_bound_source)),
+            ),
         ]
     });
-    render_table("CONNECTOR|HUB|STATE|FLOWS|PAYMENTS ON|VOICE ON", rows.collect())
+    render_table("CONNECTOR|HUB|STATE|FLOWS|PAYMENTS ON|VOICE ON|AGE BOUND ms", rows.collect())
 }
 
 /// `earlier` is a snapshot of the same gateway, and its age in seconds.

@@ -97,7 +97,7 @@ macro_rules! implement_edge {
                     payload: &[u8],
                 ) -> Result<(), Refusal> {
                     let result = self.sessions.update_flow(flow, |session, id| {
-                        session.send_datagram(now, id, received_at, payload)
+                        session.send_datagram(now, id, received_at, 0, payload)
                     });
                     Ok(result.ok_or(Refusal::NoPath)??)
                 }
@@ -129,6 +129,10 @@ macro_rules! implement_edge {
 
                 fn set_batch_time(&mut self, batch_time: std::time::Duration) {
                     self.sessions.batch_time = batch_time;
+                }
+
+                fn set_host_clock(&mut self, clock: nestgate_wire::HostClock) {
+                    self.sessions.host_clock = clock;
                 }
 
                 fn get_flow_records(&self) -> Vec<FlowRecord> {

@@ -56,6 +56,8 @@ impl<State> Peer<State> {
             flow_count: self.session.flows.get_flow_count(),
             rates_mbit: rates.map(|rate| rate * 8e-6).collect(),
             pinned_paths: self.session.get_routes().pinned,
+            age_bound_ms: self.session.get_voice_age_bound().map(|bound| f64::from(bound) * 1e3),
+            age_bound_source: self.session.get_age_bound_source(),
         }
     }
 
@@ -76,7 +78,14 @@ impl<State> Peer<State> {
 
     pub(super) fn update_routes(&mut self, now: Timestamp, rng: &mut StdRng) {
         let signals = std::array::from_fn(|path| *self.session.get_signal(path));
-        self.session.set_routes(self.selector.select_routes(now, &signals, &self.rules, rng));
+        let credit = self.session.get_clock_credit();
+        self.session.set_routes(self.selector.select_routes(
+            now,
+            &signals,
+            &self.rules,
+            credit,
+            rng,
+        ));
         self.needs_routes = false;
     }
 

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use nestgate_wire::{Class, ClassCounters, FlowEnd, ResetReason, Timestamp, Transport};
 use serde::{Deserialize, Serialize};
 
-use crate::datagram::{DatagramReceiver, ReceivedDatagram};
+use crate::datagram::DatagramReceiver;
 use crate::flow::stream::{FLOW_WINDOW, Stream};
 use crate::message::{ApplicationHeader, ControlMessage, FlowOpening};
 use crate::quic::tls::Side;
@@ -311,7 +311,7 @@ impl FlowTable {
         now: Timestamp,
         header: ApplicationHeader,
         payload: Bytes,
-    ) -> Option<ReceivedDatagram> {
+    ) -> Option<Bytes> {
         let profile = self.refresh_datagram_flow(now, header.flow)?;
         self.flows.get_mut(&header.flow)?.datagrams.receive(header, payload, profile.realtime)
     }

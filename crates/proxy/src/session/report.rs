@@ -5,6 +5,7 @@ use std::time::Duration;
 use nestgate_wire::{Class, MAX_PATHS, Timestamp, encode_record};
 
 use super::{ProtocolError, Session, SessionEvent};
+use crate::datagram::Arrival;
 use crate::message::{DatagramHeader, Report};
 use crate::quic::subflow_set::SubflowIndex;
 use crate::quic::tls::Side;
@@ -21,10 +22,6 @@ const IDLE_REPORT_INTERVAL: Duration = Duration::from_secs(20);
 const REPORT_BYTES: u64 = 256 << 10;
 /// Above 1 Gbit/s, this limits the cost of such reports.
 const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(2);
-/// A datagram that arrives less than this before its deadline causes a clock sample, at most once
-/// per interval. The peer's bound loses 0.5 ms in that interval.
-const MIN_DEADLINE_MARGIN: Duration = Duration::from_millis(30);
-const CLOCK_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Session {
     /// Tells the peer to slow its video and bulk, because this end has no CPU time for them.
@@ -35,13 +32,16 @@ impl Session {
     pub(super) fn handle_report(
         &mut self,
         now: Timestamp,
+        path: usize,
         report: Report,
     ) -> Result<(), ProtocolError> {
         if report.control_offset > self.flows.control.send.get_end() {
             return Err(ProtocolError("receipt for unsent control messages"));
         }
         self.flows.control.send.acknowledge(report.control_offset);
-        self.datagrams.peer_clock.record_sample(now, report.clock);
+        let arrival =
+            Arrival { at: now, path, queue_delay: self.get_signal(path).return_queue_delay };
+        self.datagrams.peer_clock.record_sample(arrival, report.clock, report.clock_details);
         if report.is_overloaded {
             self.paths.iter_mut().for_each(|path| path.controller.handle_overload(now));
         }
@@ -83,7 +83,8 @@ impl Session {
         if now >= self.get_report_time() {
             self.flows.announce_deliveries();
             let report = Report {
-                clock: now.as_micros(),
+                clock: self.datagrams.peer_clock.read_micros(now),
+                clock_details: self.datagrams.peer_clock.take_details(now),
                 attachment: self.attachment,
                 needs_answer: self.is_attachment_unconfirmed,
                 is_overloaded: std::mem::take(&mut self.peer.is_overloaded),
@@ -99,25 +100,6 @@ impl Session {
             (self.peer.reported_at, self.peer.unreported_bytes) = (Some(now), 0);
         }
         self.get_report_time()
-    }
-
-    /// Makes a report due on the path with the least forward delay, if a received datagram's
-    /// `deadline` is near. The peer's deadlines are early by the least delay of any report, and the
-    /// control path, which has the least RTT, need not be the fastest in this direction.
-    pub(super) fn plan_clock_sample(&mut self, now: Timestamp, deadline: Timestamp) {
-        if deadline > now + MIN_DEADLINE_MARGIN || now < self.peer.next_clock_sample_at {
-            return;
-        }
-        self.peer.next_clock_sample_at = now + CLOCK_SAMPLE_INTERVAL;
-        let Some(control) = self.routes.control else { return };
-        let get_forward_micros = |path: usize| self.get_signal(path).base_forward_micros;
-        let fastest =
-            (0..MAX_PATHS).filter(|&path| self.get_signal(path).is_up()).min_by_key(|&path| {
-                get_forward_micros(path).wrapping_sub(get_forward_micros(control)) as i32
-            });
-        if fastest.is_some_and(|path| path != control) {
-            (self.peer.clock_sample_path, self.peer.reported_at) = (fastest, None);
-        }
     }
 
     fn get_report_time(&self) -> Timestamp {

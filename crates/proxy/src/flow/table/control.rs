@@ -112,7 +112,8 @@ mod tests {
         let tuple = FlowTuple { source: address, destination: address };
         let opening = FlowOpening { transport: Transport::Udp, tuple, dscp: 0 };
         table.handle_control_message(now, ControlMessage::Open(flow, opening)).unwrap();
-        let header = ApplicationHeader { flow, sequence: 0, deadline: 0, fragment: None };
+        let header =
+            ApplicationHeader { flow, sequence: 0, deadline: 0, fragment: None, traffic_class: 0 };
         assert!(table.receive_datagram(now, header, Bytes::new()).is_some());
         assert!(table.receive_datagram(now, header, Bytes::new()).is_none());
     }

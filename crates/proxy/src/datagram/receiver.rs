@@ -1,0 +1,112 @@
+//! The receiving end of datagram flows: order, reassembly and receipts.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+
+use super::MAX_PAYLOAD;
+use crate::message::{ApplicationHeader, DatagramReceipt};
+
+/// The receipts in one report, and the reports that repeat each.
+const MAX_RECEIPTS: usize = 24;
+const RECEIPT_REPEATS: u8 = 3;
+
+/// The receiving state of one datagram flow.
+#[derive(Default)]
+pub(crate) struct DatagramReceiver {
+    /// The lowest sequence number that keeps the order.
+    next_sequence: u64,
+    partial: Option<PartialDatagram>,
+}
+
+struct PartialDatagram {
+    sequence: u64,
+    fragment_count: u8,
+    bytes: Vec<u8>,
+}
+
+impl DatagramReceiver {
+    /// Returns the payload if it is complete, and in order where `realtime` requires that.
+    pub(crate) fn receive(
+        &mut self,
+        header: ApplicationHeader,
+        payload: Bytes,
+        realtime: bool,
+    ) -> Option<Bytes> {
+        let ApplicationHeader { sequence, fragment, .. } = header;
+        if realtime && sequence < self.next_sequence {
+            return None;
+        }
+        let payload = match fragment {
+            None => payload,
+            Some((index, count)) => {
+                if index == 0 {
+                    self.partial =
+                        Some(PartialDatagram { sequence, fragment_count: 0, bytes: Vec::new() });
+                }
+                let partial = self.partial.as_mut().filter(|partial| {
+                    (partial.sequence, partial.fragment_count) == (sequence, index)
+                        && index < count
+                        && partial.bytes.len() < MAX_PAYLOAD
+                })?;
+                partial.fragment_count += 1;
+                partial.bytes.extend_from_slice(&payload);
+                self.partial.take_if(|partial| partial.fragment_count == count)?.bytes.into()
+            }
+        };
+        self.next_sequence = self.next_sequence.max(sequence.saturating_add(1));
+        Some(payload)
+    }
+}
+
+/// The receipts that reports carry to the sender.
+#[derive(Default)]
+pub(crate) struct ReceiptLog {
+    entries: VecDeque<PendingReceipt>,
+}
+
+struct PendingReceipt {
+    receipt: DatagramReceipt,
+    /// The number of reports that will still carry it.
+    repeat_count: u8,
+}
+
+impl ReceiptLog {
+    pub(crate) fn record(&mut self, sequence: u64, expired: bool) {
+        let is_next = |receipt: &DatagramReceipt| {
+            receipt.first.checked_add(receipt.count) == Some(sequence) && receipt.expired == expired
+        };
+        match self.entries.iter_mut().rev().find(|entry| is_next(&entry.receipt)) {
+            Some(entry) => {
+                entry.receipt.count += 1;
+                entry.repeat_count = RECEIPT_REPEATS;
+            }
+            None => self.entries.push_back(PendingReceipt {
+                receipt: DatagramReceipt { first: sequence, count: 1, expired },
+                repeat_count: RECEIPT_REPEATS,
+            }),
+        }
+        if self.entries.len() > 4 * MAX_RECEIPTS {
+            self.entries.pop_front();
+        }
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    /// Whether the receipts fill a report.
+    pub(crate) fn is_full(&self) -> bool {
+        self.entries.len() >= MAX_RECEIPTS
+    }
+
+    pub(crate) fn take_receipts(&mut self) -> Vec<DatagramReceipt> {
+        let receipts = self.entries.iter_mut().take(MAX_RECEIPTS).map(|entry| {
+            entry.repeat_count -= 1;
+            entry.receipt
+        });
+        let receipts = receipts.collect();
+        self.entries.retain(|entry| entry.repeat_count > 0);
+        receipts
+    }
+}

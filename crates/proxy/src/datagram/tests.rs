@@ -1,0 +1,84 @@
+use nestgate_wire::split_record;
+
+use super::*;
+
+const FLOW: FlowId = FlowId(2);
+const VOICE: FlowProfile = FlowProfile { class: Class::Voice, realtime: true };
+const TRANSIT_TIME: Duration = Duration::from_millis(60);
+
+fn make_time(millis: u64) -> Timestamp {
+    Timestamp::ZERO + Duration::from_millis(millis)
+}
+
+/// A sender whose peer has the same clock, with one datagram of each length received at time 0.
+fn make_sender(lengths: &[usize]) -> DatagramSender {
+    let mut sender = DatagramSender::default();
+    sender.peer_clock.record_sample(Arrival::default(), 0, None);
+    for &length in lengths {
+        sender.push(FLOW, VOICE, make_time(0), 0xb9, &vec![7; length]).unwrap();
+    }
+    sender
+}
+
+fn pop_decoded(sender: &mut DatagramSender, millis: u64) -> Option<(ApplicationHeader, Bytes)> {
+    let frame = sender.pop_frame(make_time(millis), Class::Voice, TRANSIT_TIME)?.bytes;
+    let Ok((Some(DatagramHeader::Application(header)), payload)) = split_record(&frame) else {
+        panic!("expected an application header");
+    };
+    Some((header, frame.slice_ref(payload)))
+}
+
+#[test]
+fn fragments_are_delivered_once_with_the_deadline_and_traffic_class() {
+    let (mut sender, mut receiver) = (make_sender(&[3000]), DatagramReceiver::default());
+    let frames: Vec<_> = std::iter::from_fn(|| pop_decoded(&mut sender, 0)).collect();
+    assert_eq!(frames.len(), 3);
+    let received: Vec<_> = (frames.iter().chain(&frames).cloned())
+        .filter_map(|(header, payload)| {
+            Some(sender.make_received(header, receiver.receive(header, payload, true)?))
+        })
+        .collect();
+    let [datagram] = &received[..] else { panic!("received {} datagrams", received.len()) };
+    assert_eq!((&datagram.payload[..], datagram.traffic_class), (&[7; 3000][..], 0xb9));
+    assert!((make_time(147)..=make_time(148)).contains(&datagram.deadline));
+}
+
+#[test]
+fn overtaken_datagram_is_dropped_only_if_it_is_realtime() {
+    for realtime in [false, true] {
+        let (mut sender, mut receiver) = (make_sender(&[10, 10]), DatagramReceiver::default());
+        let [first, second] = [(); 2].map(|()| pop_decoded(&mut sender, 0).unwrap());
+        assert!(receiver.receive(second.0, second.1, realtime).is_some());
+        assert_eq!(receiver.receive(first.0, first.1, realtime).is_none(), realtime);
+    }
+}
+
+#[test]
+fn datagram_leaves_only_with_time_for_its_path() {
+    assert!(pop_decoded(&mut make_sender(&[10]), 72).is_some());
+    assert!(pop_decoded(&mut make_sender(&[10]), 73).is_none());
+}
+
+#[test]
+fn every_datagram_has_exactly_one_outcome() {
+    let mut sender = make_sender(&[100, 101, 102, 103]);
+    for _ in 0..3 {
+        pop_decoded(&mut sender, 0).unwrap();
+    }
+    for (first, expired) in [(0, false), (1, true), (1, false)] {
+        sender.handle_receipt(DatagramReceipt { first, count: 1, expired });
+    }
+    sender.expire_queued(make_time(148));
+    assert_eq!(sender.poll_timeout(), make_time(978));
+    sender.handle_timeout(make_time(978));
+    sender.handle_receipt(DatagramReceipt { first: 0, count: u64::MAX, expired: false });
+    let expected = ClassCounters {
+        datagrams_delivered: 1,
+        datagrams_expired: 2,
+        datagrams_lost: 1,
+        ..ClassCounters::default()
+    };
+    assert_eq!(sender.outcomes.counters[Class::Voice as usize], expected);
+    let lengths = sender.outcomes.undelivered.iter().map(|datagram| datagram.length);
+    assert_eq!(lengths.collect::<Vec<_>>(), [101, 103, 102]);
+}
