@@ -7,6 +7,7 @@ mod conditions;
 mod flow;
 mod invariant;
 mod judge;
+mod load;
 mod run;
 mod shop;
 mod window;

@@ -21,6 +21,9 @@ use crate::scenario::{Check, FaultKind};
 const MAX_LATENESS_MS: f64 = 2.0;
 /// A run is void if the harness drops more than this fraction of its packets.
 const MAX_DROP_FRACTION: f64 = 1e-5;
+/// A run has offered its full load at this percentage of the schedule. The rest allows for the far
+/// end of a call, which starts when the first datagram arrives, and for a stream's last burst.
+const MIN_FULL_LOAD_PCT: f64 = 99.0;
 
 /// The content of `report.json`. Its `Display` form is the table, with the verdict as last line.
 #[derive(Debug, Serialize)]
@@ -141,6 +144,9 @@ pub struct HarnessSummary {
 pub struct Figures {
     /// Delivered payload, in both directions together.
     pub payload_gbit: f64,
+    /// What the generators offered, as a percentage of the scheduled datagrams or of the scheduled
+    /// stream bytes, whichever is less. Backpressure lowers it too.
+    pub offered_load_pct: f64,
     /// Packets between shops and hubs, in both directions together.
     pub hub_packets_per_s: f64,
     /// `payload_gbit` per core that hubs used.
@@ -194,15 +200,26 @@ impl Report {
         let failure = self.describe_first_failure();
         let suffix =
             failure.as_ref().map(|text| format!("; also failed: {text}")).unwrap_or_default();
-        let (status, label, text) = if let Some(cause) = self.harness.find_void_cause() {
-            (2, "VOID", cause + &suffix)
+        let mut inaccuracy = self.harness.find_void_cause();
+        let load_pct = self.figures.offered_load_pct;
+        let is_conclusive =
+            failure.is_none() && self.not_run.is_empty() && load_pct >= MIN_FULL_LOAD_PCT;
+        let (status, label, text) = if let Some(cause) = inaccuracy.take_if(|_| !is_conclusive) {
+            (2, "VOID", format!("{cause}; {load_pct:.1}% of the load was offered{suffix}"))
         } else if !self.not_run.is_empty() {
             (2, "NOT RUN", self.not_run.join(", ") + &suffix)
         } else if let Some(text) = failure {
             (1, "FAIL", text)
         } else {
             let count = self.checks.iter().filter(|check| check.outcome == Outcome::Passed).count();
-            (0, "PASS", format!("{} invariants and {count} checks hold", self.invariants.len()))
+            let remark = inaccuracy
+                .map(|cause| format!(" at full load, although {cause}"))
+                .unwrap_or_default();
+            (
+                0,
+                "PASS",
+                format!("{} invariants and {count} checks hold{remark}", self.invariants.len()),
+            )
         };
         (status, table::escape_controls(&format!("{label} {}: {text}", self.scenario)))
     }

@@ -27,6 +27,7 @@ use self::payload::DatagramHeader;
 pub(crate) use self::payload::encode_stream_identity;
 pub use self::payload::{DATAGRAM_HEADER_BYTES, contains_marker};
 use self::payment::{PaymentClient, PaymentServer};
+pub(crate) use self::schedule::count_scheduled_datagrams;
 pub use self::schedule::{BurstSchedule, get_data_direction};
 use self::transfer::Transfer;
 use crate::history::{ApplicationEvent, Histogram, Host, Record};

@@ -7,6 +7,7 @@ use nestgate_wire::{LinkKind, Role};
 use rayon::prelude::*;
 
 use super::invariant::{Findings, TITLES};
+use super::load::OfferedLoad;
 use super::{CheckOptions, RunHistory, Runner, ShopHistory, Window};
 use crate::history::GatewayEvent;
 use crate::metric::{self, Measurement, Value};
@@ -49,6 +50,7 @@ struct CheckTotal {
 struct TrafficTotals {
     payload_bytes: f64,
     hub_packets: f64,
+    load: OfferedLoad,
     /// IP bytes offered, indexed by `LinkKind as usize`.
     link_bytes: [f64; 3],
 }
@@ -146,6 +148,7 @@ impl Totals {
         }
         self.traffic.payload_bytes += other.traffic.payload_bytes;
         self.traffic.hub_packets += other.traffic.hub_packets;
+        self.traffic.load.merge(&other.traffic.load);
         for (own, other) in self.traffic.link_bytes.iter_mut().zip(other.traffic.link_bytes) {
             *own += other;
         }
@@ -210,7 +213,7 @@ impl CheckTotal {
 impl TrafficTotals {
     fn new(shop: &ShopHistory<'_>) -> Self {
         let window = Window::new(shop.run.get_default_interval());
-        let mut totals = Self::default();
+        let mut totals = Self { load: OfferedLoad::from_shop(shop), ..Self::default() };
         for (_, flow) in &shop.flows {
             totals.payload_bytes += flow.sum_payload(0, &window) + flow.sum_payload(1, &window);
         }
@@ -293,6 +296,7 @@ fn compute_figures(run: &RunHistory, traffic: &TrafficTotals) -> Figures {
         |role| run.list_gateways(role).filter_map(metric::get_peak_rss_mb).reduce(f64::max);
     Figures {
         payload_gbit,
+        offered_load_pct: traffic.load.get_percentage(),
         hub_packets_per_s,
         gbit_per_hub_core: hub_cores.map(|cores| payload_gbit / cores),
         packets_per_s_per_hub_core: hub_cores.map(|cores| hub_packets_per_s / cores),

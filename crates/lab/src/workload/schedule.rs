@@ -127,6 +127,19 @@ impl BurstSchedule {
     }
 }
 
+/// Counts the datagrams that the flow with `index` schedules in `direction` from `start` on.
+pub(crate) fn count_scheduled_datagrams(
+    plan: &Plan,
+    index: usize,
+    direction: Direction,
+    start: Timestamp,
+) -> usize {
+    let mut schedule = DatagramSchedule::new(plan, index, direction);
+    std::iter::from_fn(|| schedule.as_mut()?.draw_next(&plan.flows[index]))
+        .filter(|datagram| datagram.time >= start)
+        .count()
+}
+
 /// One datagram of a [`DatagramSchedule`].
 #[derive(Clone, Copy, Debug)]
 pub(super) struct PlannedDatagram {

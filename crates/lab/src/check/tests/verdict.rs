@@ -63,6 +63,33 @@ fn inaccurate_harness_voids_the_run() {
 }
 
 #[test]
+fn late_harness_passes_only_with_full_load_and_no_failure() {
+    let text = include_str!("../../../../nestgate/tests/lab/hosted.toml");
+    let text = &text[..text.find("[[fault]]").unwrap()];
+    let mut history = History { scenario: text.to_owned(), records: Vec::new() };
+    let options = crate::sim::SimOptions::new(crate::sim::Stack::find("coupled").unwrap());
+    let mut sink = |record| {
+        history.records.push(record);
+        Ok(())
+    };
+    crate::sim::simulate(create_plan(text), &options, &mut sink, &|_| {}).unwrap();
+    history.add_lateness(Duration::from_millis(9));
+    let report = history.judge(create_options());
+    assert_eq!(report.exit_status, 0, "{report}");
+    assert!(report.verdict.contains("although the harness was 9."), "{report}");
+
+    // The same records fall short of a schedule with more datagrams, or with more bytes.
+    for (field, increased) in
+        [("interval_ms = 20", "interval_ms = 19"), ("rate_mbit = 1\n", "rate_mbit = 1.05\n")]
+    {
+        let history = History { scenario: text.replace(field, increased), ..history.clone() };
+        assert_eq!(history.judge(create_options()).exit_status, 2, "{increased}");
+    }
+    history.add_check("metric = 'voice_delivered_pct'; max = 1");
+    assert_eq!(history.judge(create_options()).exit_status, 2);
+}
+
+#[test]
 fn only_a_field_that_was_not_run_changes_the_status() {
     let mut history = create_history();
     history.records.push(Record::NotApplied("clock".to_owned()));
