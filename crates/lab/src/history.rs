@@ -149,7 +149,7 @@ pub enum ConnectionEvent {
     /// The application half-closed the connection.
     WriteFinished,
     /// It read the end of stream.
-    ReadFinished,
+    ReadFinished(Timestamp),
     /// It got an explicit error.
     Failed(Timestamp),
     /// The byte at this offset differs from the sender's.

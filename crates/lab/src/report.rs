@@ -73,6 +73,9 @@ pub struct InvariantResult {
     pub title: &'static str,
     /// How often it was violated.
     pub violation_count: u64,
+    /// For invariant 2, how many of those are `lost_bytes` and how many `late_bytes`.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub named_counts: BTreeMap<&'static str, u64>,
     /// The earliest violations.
     pub examples: Vec<Violation>,
 }
@@ -227,8 +230,8 @@ impl Report {
     fn describe_first_failure(&self) -> Option<String> {
         let invariant = self.invariants.iter().find_map(|invariant| {
             let (number, count, first) =
-                (invariant.number, invariant.violation_count, invariant.examples.first()?);
-            Some(format!("invariant {number} has {count} violations, limit 0; {first}"))
+                (invariant.number, invariant.format_count(), invariant.examples.first()?);
+            Some(format!("invariant {number} has {count}, limit 0; {first}"))
         });
         let check =
             self.checks.iter().find(|check| check.outcome == Outcome::Failed).map(|check| {

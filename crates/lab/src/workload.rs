@@ -100,6 +100,7 @@ struct State {
     /// The endpoint of each socket that is not a listening one.
     socket_owners: FxHashMap<SocketId, usize>,
     paused_flows: FxHashSet<usize>,
+    last_read_time: Timestamp,
 }
 
 /// What one endpoint can use while it runs.
@@ -249,6 +250,11 @@ impl Application {
         self.endpoints.is_empty()
     }
 
+    /// When any endpoint last received stream bytes.
+    pub fn get_last_read_time(&self) -> Timestamp {
+        self.state.last_read_time
+    }
+
     /// Removes the histogram of how late timers ran.
     pub fn take_lateness(&mut self) -> Histogram {
         std::mem::take(&mut self.lateness)
@@ -280,6 +286,7 @@ impl Application {
                 records: Vec::new(),
                 socket_owners: FxHashMap::default(),
                 paused_flows: FxHashSet::default(),
+                last_read_time: Timestamp::ZERO,
             },
             endpoints: Slab::new(),
             timers: BinaryHeap::new(),

@@ -41,6 +41,8 @@ pub(crate) struct StreamHistory {
     pub(crate) read: ByteSeries,
     pub(crate) is_write_finished: bool,
     pub(crate) is_read_finished: bool,
+    /// When the end of stream was read; 0 if it was not.
+    pub(crate) read_finished_at: f64,
     pub(crate) sender_failed_at: Option<f64>,
     pub(crate) receiver_failed_at: Option<f64>,
     pub(crate) corrupted_offset: Option<u64>,
@@ -172,7 +174,10 @@ impl ConnectionHistory {
             ConnectionEvent::Written(batch) => outbound.written.add_batch(&batch),
             ConnectionEvent::Read(batch) => inbound.read.add_batch(&batch),
             ConnectionEvent::WriteFinished => outbound.is_write_finished = true,
-            ConnectionEvent::ReadFinished => inbound.is_read_finished = true,
+            ConnectionEvent::ReadFinished(time) => {
+                inbound.is_read_finished = true;
+                inbound.read_finished_at = time.as_secs_f64();
+            }
             ConnectionEvent::Failed(time) => {
                 outbound.sender_failed_at = Some(time.as_secs_f64());
                 inbound.receiver_failed_at = Some(time.as_secs_f64());

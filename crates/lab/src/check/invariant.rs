@@ -4,6 +4,8 @@ mod datagram;
 mod policy;
 mod stream;
 
+use std::collections::BTreeMap;
+
 use super::{RunHistory, ShopHistory};
 
 /// What each invariant states; the invariant's number is its index plus 1.
@@ -35,6 +37,8 @@ pub(super) struct Findings {
 #[derive(Default)]
 pub(super) struct Violations {
     pub(super) count: u64,
+    /// The counts by name, for an invariant that can fail in several ways.
+    pub(super) named_counts: BTreeMap<&'static str, u64>,
     /// Times and descriptions, earliest first.
     pub(super) examples: Vec<(f64, String)>,
 }
@@ -43,6 +47,8 @@ impl Findings {
     /// Checks what does not depend on a shop's traffic.
     pub(super) fn from_run(run: &RunHistory) -> Self {
         let mut findings = Self::default();
+        findings.violations[1].named_counts =
+            [(stream::LOST_BYTES, 0), (stream::LATE_BYTES, 0)].into();
         for (invariant, time, detail) in &run.incidents {
             findings.add_violation(*invariant, *time, detail.clone());
         }
@@ -64,10 +70,24 @@ impl Findings {
     pub(super) fn merge(&mut self, other: Self) {
         for (own, other) in self.violations.iter_mut().zip(other.violations) {
             own.count += other.count;
+            for (name, count) in other.named_counts {
+                *own.named_counts.entry(name).or_default() += count;
+            }
             other.examples.into_iter().for_each(|(time, detail)| own.add_example(time, detail));
         }
         self.flow_log_line_count += other.flow_log_line_count;
         self.connection_count += other.connection_count;
+    }
+
+    fn add_named_violation(
+        &mut self,
+        invariant: usize,
+        name: &'static str,
+        time: f64,
+        detail: &str,
+    ) {
+        *self.violations[invariant - 1].named_counts.entry(name).or_default() += 1;
+        self.add_violation(invariant, time, format!("{name}: {detail}"));
     }
 
     fn add_violation(&mut self, invariant: usize, time: f64, detail: String) {

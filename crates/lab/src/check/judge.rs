@@ -278,6 +278,7 @@ fn list_invariants(run: &RunHistory, findings: Findings) -> Vec<InvariantResult>
             number: index + 1,
             title: TITLES[index],
             violation_count: violations.count,
+            named_counts: violations.named_counts,
             examples: (violations.examples.into_iter())
                 .map(|(time, detail)| Violation { time_s: time - warmup_s, detail })
                 .collect(),

@@ -9,25 +9,25 @@ mod sockets;
 use std::io::BufReader;
 use std::path::PathBuf;
 use std::process::{Child, ChildStdin, Command, Stdio};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 
 use anyhow::Context;
-use nestgate_wire::Role;
+use nestgate_wire::{Role, Timestamp};
 use serde::{Deserialize, Serialize};
 
 pub use self::event_loop::run_generator;
-use super::RecordSender;
 use super::channel::{read_message, write_message};
 use super::clock::ReferenceClock;
 use super::hosting::HostedShops;
 use super::network::Network;
 use super::scheduling::{CoreLayout, ThreadPolicy};
 use super::testbed::Testbed;
+use super::{RecordSender, lock};
 use crate::history::{GatewayIndex, Host, Record};
 use crate::scenario::Plan;
 use crate::sim::ShopAction;
+use crate::workload::Application;
 
 /// The most flows that are planned for one process, well below the usual hard limit on descriptors.
 const MAX_FLOWS_PER_PROCESS: usize = 3000;
@@ -65,8 +65,31 @@ pub(super) enum Request {
 #[derive(Serialize, Deserialize)]
 enum Response {
     Listening,
-    Records { records: Vec<Record>, is_idle: bool },
+    Records { records: Vec<Record>, activity: Activity },
     Finished,
+}
+
+/// What decides the end of the drain, for some applications.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct Activity {
+    pub(super) has_open_flows: bool,
+    pub(super) last_read_time: Timestamp,
+}
+
+impl Activity {
+    pub(super) fn measure<'a>(applications: impl Iterator<Item = &'a Application>) -> Self {
+        Self::merge(applications.map(|application| Self {
+            has_open_flows: !application.is_idle(),
+            last_read_time: application.get_last_read_time(),
+        }))
+    }
+
+    fn merge(parts: impl Iterator<Item = Self>) -> Self {
+        parts.fold(Self::default(), |total, part| Self {
+            has_open_flows: total.has_open_flows || part.has_open_flows,
+            last_read_time: total.last_read_time.max(part.last_read_time),
+        })
+    }
 }
 
 /// The generators of this machine.
@@ -80,7 +103,7 @@ pub(super) struct Generators {
 struct GeneratorProcess {
     child: Child,
     input: ChildStdin,
-    is_idle: Arc<AtomicBool>,
+    activity: Arc<Mutex<Activity>>,
     reader: JoinHandle<anyhow::Result<()>>,
 }
 
@@ -115,10 +138,9 @@ impl Generators {
         inputs.try_for_each(|input| write_message(input, request)).context("a generator exited")
     }
 
-    /// Whether every flow has ended.
-    pub(super) fn is_idle(&self) -> bool {
-        self.hosted_shops.is_idle()
-            && self.processes.iter().all(|process| process.is_idle.load(Ordering::Relaxed))
+    pub(super) fn get_activity(&self) -> Activity {
+        let activities = self.processes.iter().map(|process| *lock(&process.activity));
+        Activity::merge(activities.chain(self.hosted_shops.list_activities()))
     }
 
     /// Collects the last records, and stops the processes.
@@ -143,16 +165,16 @@ impl GeneratorProcess {
         let mut output = BufReader::new(child.stdout.take().context("no output pipe")?);
         write_message(&mut input, job)?;
         read_message::<Response>(&mut output)?;
-        let is_idle = Arc::new(AtomicBool::new(false));
-        let idle_flag = is_idle.clone();
+        let activity = Arc::new(Mutex::default());
+        let shared_activity = activity.clone();
         let reader = thread::spawn(move || {
-            while let Response::Records { records, is_idle } = read_message(&mut output)? {
-                idle_flag.store(is_idle, Ordering::Relaxed);
+            while let Response::Records { records, activity } = read_message(&mut output)? {
+                *lock(&shared_activity) = activity;
                 _ = record_sender.send(records);
             }
             Ok(())
         });
-        Ok(Self { child, input, is_idle, reader })
+        Ok(Self { child, input, activity, reader })
     }
 }
 

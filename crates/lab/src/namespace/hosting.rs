@@ -7,9 +7,9 @@
 //! still arrive on time. Its events keep their exact times, and one visit handles all that are due,
 //! which amortizes the cache misses (see `journal/hosted-shops.md`).
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
+use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::Duration;
 
@@ -21,12 +21,13 @@ use tracing::Dispatch;
 
 use super::clock::ReferenceClock;
 use super::emulator::{Emulator, Mailboxes};
+use super::generator::Activity;
 use super::netns::map_in_parallel;
 use super::network::get_gateway_name;
 use super::placement::Placement;
 use super::scheduling::CoreLayout;
 use super::shard_map::{BUCKET_COUNT, ShardMap};
-use super::{Options, RecordSender};
+use super::{Options, RecordSender, lock};
 use crate::history::{GatewayIndex, HarnessRecord, Record};
 use crate::link::convert_millis;
 use crate::scenario::Plan;
@@ -52,7 +53,7 @@ pub(super) struct HostedShops {
 #[derive(Default)]
 struct ThreadState {
     is_ready: AtomicBool,
-    is_idle: AtomicBool,
+    activity: Mutex<Activity>,
 }
 
 #[derive(Clone)]
@@ -138,9 +139,9 @@ impl HostedShops {
         self.threads.iter().all(|(_, state)| state.is_ready.load(Ordering::Relaxed))
     }
 
-    /// Whether every flow has ended.
-    pub(super) fn is_idle(&self) -> bool {
-        self.threads.iter().all(|(_, state)| state.is_idle.load(Ordering::Relaxed))
+    /// Iterates over the activity of each thread's applications.
+    pub(super) fn list_activities(&self) -> impl Iterator<Item = Activity> {
+        self.threads.iter().map(|(_, state)| *lock(&state.activity))
     }
 
     /// Starts the applications at the origin of `clock`.
@@ -272,8 +273,8 @@ impl HostThread {
             let is_ready = self.slots.iter().all(|slot| slot.shop.is_ready());
             return self.state.is_ready.store(is_ready, Ordering::Relaxed);
         };
-        let is_idle = self.slots.iter().all(|slot| slot.shop.is_idle());
-        self.state.is_idle.store(is_idle, Ordering::Relaxed);
+        let applications = self.slots.iter().filter_map(|slot| slot.shop.get_application());
+        *lock(&self.state.activity) = Activity::measure(applications);
         let records = self.slots.iter_mut().flat_map(|slot| slot.shop.drain_records());
         _ = sender.send(records.chain(extra_record).collect());
     }

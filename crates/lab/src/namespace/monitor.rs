@@ -90,7 +90,7 @@ impl Sampler {
             self.status_log.is_some() && self.plan.shops.len() <= MAX_SHOPS_FOR_STATUS_SERIES;
         (0..)
             .map(|count| (Timestamp::ZERO + SAMPLE_INTERVAL * count, has_series))
-            .take_while(|(time, _)| *time <= self.plan.get_drain_deadline())
+            .take_while(|(time, _)| *time <= self.plan.get_run_end(Timestamp::MAX))
             .chain([(self.plan.to_timestamp(0.0), true), (self.plan.get_stop_time(), true)])
             .collect()
     }

@@ -116,7 +116,7 @@ fn run_schedule(
     let mut progress = Progress::new(&plan);
     let mut last_activity = plan.get_stop_time();
     let mut time = Timestamp::ZERO;
-    while time < plan.get_drain_deadline().min(last_activity + IDLE_TIME) {
+    while time < last_activity + IDLE_TIME {
         time += STEP_INTERVAL;
         while injector.poll_timeout() <= time {
             thread::sleep(clock.get_delay(injector.poll_timeout()));
@@ -125,17 +125,22 @@ fn run_schedule(
             }
         }
         thread::sleep(clock.get_delay(time));
+        let activity = generators.get_activity();
+        let is_before_end = time < plan.get_run_end(activity.last_read_time);
         let counts = [
-            vec![u64::from(!generators.is_idle())],
+            vec![u64::from(activity.has_open_flows), u64::from(is_before_end)],
             testbed.emulator.get_byte_counts(Role::Hub),
             testbed.emulator.get_byte_counts(Role::Connector),
         ];
         let sums = testbed.cluster.sum(counts.concat())?;
-        let (hub_bytes, connector_bytes) = sums[1..].split_at(plan.hub_count);
+        let (hub_bytes, connector_bytes) = sums[2..].split_at(plan.hub_count);
         injector.record_traffic(time, hub_bytes, connector_bytes);
         progress.print_status(time, hub_bytes);
         if sums[0] > 0 {
             last_activity = last_activity.max(time);
+        }
+        if sums[1] == 0 {
+            break;
         }
     }
     progress.clear_line();

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use super::{CheckResult, Outcome, Report, Violation};
+use super::{CheckResult, InvariantResult, Outcome, Report, Violation};
 use crate::check::Runner;
 use crate::scenario::{Aggregation, SettleOn, ShopFilter};
 
@@ -20,7 +20,7 @@ impl fmt::Display for Report {
             write!(formatter, "{outcome}    invariant {}: {}", invariant.number, invariant.title)?;
             match invariant.violation_count {
                 0 => writeln!(formatter)?,
-                count => writeln!(formatter, " ({count} violations)")?,
+                _ => writeln!(formatter, " ({})", invariant.format_count())?,
             }
             for violation in invariant.examples.iter().take(PRINTED_VIOLATION_COUNT) {
                 writeln!(formatter, "          {}", escape_controls(&violation.to_string()))?;
@@ -136,6 +136,14 @@ impl Report {
         lines.extend(self.not_applied.iter().map(|field| format!("not applied: {field}")));
         lines.extend(self.not_run.iter().map(|field| format!("not run: {field}")));
         lines
+    }
+}
+
+impl InvariantResult {
+    pub(super) fn format_count(&self) -> String {
+        let parts =
+            self.named_counts.iter().map(|(name, count)| format!(", {count} of them {name}"));
+        format!("{} violations{}", self.violation_count, String::from_iter(parts))
     }
 }
 

@@ -193,6 +193,16 @@ impl Plan {
         self.to_timestamp(self.scenario.run.duration_s + self.scenario.run.drain_s)
     }
 
+    /// Returns when a run with open flows ends, if an application last received stream bytes at
+    /// `last_read_time`. Going on past the drain's deadline tells late bytes from lost ones.
+    pub fn get_run_end(&self, last_read_time: Timestamp) -> Timestamp {
+        /// Several retransmission timeouts over a satellite.
+        const QUIET_TIME: std::time::Duration = std::time::Duration::from_secs(10);
+        const MAX_EXTENSION: std::time::Duration = std::time::Duration::from_secs(300);
+        let deadline = self.get_drain_deadline();
+        (last_read_time + QUIET_TIME).clamp(deadline, deadline + MAX_EXTENSION)
+    }
+
     /// Returns the site of a hub.
     pub fn get_hub_site(&self, hub: usize) -> usize {
         hub % self.scenario.hubs.sites

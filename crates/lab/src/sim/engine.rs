@@ -116,6 +116,7 @@ impl Engine {
         }
         let (mut now, mut rate_sample_time) = (Timestamp::ZERO, Timestamp::ZERO);
         let mut deadline = plan.get_drain_deadline();
+        let mut idle_deadline = Timestamp::MAX;
         loop {
             let just_after_now = now + Duration::from_nanos(1);
             while let Some((_, (index, is_start))) = self.faults.schedule.pop_before(just_after_now)
@@ -139,7 +140,10 @@ impl Engine {
                 self.faults.sample_rates(&self.world, now);
                 if now > plan.get_stop_time() && self.world.are_applications_idle() {
                     // The last acknowledgements still have to reach the flow logs.
-                    deadline = deadline.min(now + FLUSH_INTERVAL);
+                    idle_deadline = idle_deadline.min(now + FLUSH_INTERVAL);
+                }
+                if now >= plan.get_stop_time() {
+                    deadline = plan.get_run_end(self.world.get_last_read_time()).min(idle_deadline);
                 }
             }
             if now >= deadline {
@@ -276,6 +280,11 @@ impl World {
 
     fn list_nodes(&mut self) -> impl Iterator<Item = &mut Node> {
         self.shops.iter_mut().chain(&mut self.datacenter)
+    }
+
+    fn get_last_read_time(&mut self) -> Timestamp {
+        let lans = self.list_nodes().flat_map(|node| &node.lan);
+        lans.map(|lan| lan.application.get_last_read_time()).max().unwrap_or_default()
     }
 
     fn are_applications_idle(&mut self) -> bool {

@@ -271,7 +271,8 @@ impl Connection {
                 Ok(0) if self.has_failed => return,
                 Ok(0) => {
                     self.inbound.is_finished = true;
-                    self.record(context.state, ConnectionEvent::ReadFinished);
+                    let now = context.get_time();
+                    self.record(context.state, ConnectionEvent::ReadFinished(now));
                 }
                 Ok(length) => {
                     let data = &context.buffer[..length];
@@ -291,6 +292,7 @@ impl Connection {
 
     fn count_read(&mut self, state: &mut State, now: Timestamp, length: usize) {
         self.inbound.offset += length as u64;
+        state.last_read_time = now;
         if let Some(batch) = self.inbound.progress.add_bytes(now, length, self.merge_gap) {
             self.record(state, ConnectionEvent::Read(batch));
         }

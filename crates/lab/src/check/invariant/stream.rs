@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use nestgate_wire::{FlowTuple, Role, Transport};
+use nestgate_wire::{FlowTuple, Role, Timestamp, Transport};
 
 use super::Findings;
-use crate::check::{ShopHistory, StreamHistory};
+use crate::check::{ShopHistory, StreamHistory, to_timestamp};
 use crate::history::Host;
 use crate::scenario::Direction;
 use crate::workload::encode_stream_identity;
@@ -15,9 +15,23 @@ use crate::workload::encode_stream_identity;
 /// many seconds before. It covers several round trips over a satellite.
 const END_OF_STREAM_TIMEOUT_S: f64 = 3.0;
 
+/// The names of the two ways in which invariant 2 fails: data never arrives, or arrives after `drain_s`.
+pub(super) const LOST_BYTES: &str = "lost_bytes";
+pub(super) const LATE_BYTES: &str = "late_bytes";
+
+enum Failure {
+    /// The received bytes are no prefix of the sent ones.
+    Corrupted,
+    /// Data had not arrived when the run ended.
+    Undelivered,
+    /// Data, or the error that excuses it, arrived after the drain's deadline.
+    Late,
+}
+
 /// Compares the two ends of every connection.
 pub(super) fn check_streams(shop: &ShopHistory<'_>, findings: &mut Findings) {
     let deadline = shop.run.plan.get_drain_deadline().as_secs_f64();
+    let undelivered_name = if was_interrupted(shop) { LATE_BYTES } else { LOST_BYTES };
     for (position, (plan, flow)) in shop.flows.iter().enumerate() {
         for (number, connection) in &flow.connections {
             let describe = || format!("{} connection {number}", shop.describe_flow(position));
@@ -30,17 +44,27 @@ pub(super) fn check_streams(shop: &ShopHistory<'_>, findings: &mut Findings) {
                 continue;
             }
             let series = connection.streams.iter().flat_map(|s| [&s.written, &s.read]);
-            let call_ends = series.filter_map(|series| Some(series.0.last()?.0.end));
+            let call_ends = series.filter_map(|series| {
+                Some(series.0.iter().rfind(|(calls, _)| calls.start <= deadline)?.0.end)
+            });
             let active_until = call_ends.fold(plan.stop.as_secs_f64(), f64::max);
             let is_end_due = active_until + END_OF_STREAM_TIMEOUT_S <= deadline;
             for direction in Direction::ALL {
                 let stream = &connection.streams[direction as usize];
                 let reverse = &connection.streams[direction.reverse() as usize];
-                if let Some((invariant, cause)) = find_violation(stream, reverse, is_end_due) {
+                if let Some((failure, cause)) =
+                    find_violation(stream, reverse, deadline, is_end_due)
+                {
                     let last_call = stream.read.0.last().or(stream.written.0.last());
                     let time = last_call.map_or(0.0, |(interval, _)| interval.end);
                     let detail = format!("{} {}: {cause}", describe(), direction.as_str());
-                    findings.add_violation(invariant, time, detail);
+                    match failure {
+                        Failure::Corrupted => findings.add_violation(1, time, detail),
+                        Failure::Undelivered => {
+                            findings.add_named_violation(2, undelivered_name, time, &detail)
+                        }
+                        Failure::Late => findings.add_named_violation(2, LATE_BYTES, time, &detail),
+                    }
                 }
             }
         }
@@ -55,32 +79,74 @@ pub(super) fn check_streams(shop: &ShopHistory<'_>, findings: &mut Findings) {
     }
 }
 
-/// Returns the number of an invariant that `stream` violates, and the cause.
+/// Whether the shop's bytes were still arriving when the run reached its longest extension.
+fn was_interrupted(shop: &ShopHistory<'_>) -> bool {
+    let connections = shop.flows.iter().flat_map(|(_, flow)| flow.connections.values());
+    let streams = connections.flat_map(|connection| &connection.streams);
+    let last_read_time =
+        streams.filter_map(|stream| Some(stream.read.0.last()?.0.end)).fold(0.0, f64::max);
+    let plan = &shop.run.plan;
+    plan.get_run_end(to_timestamp(last_read_time)) == plan.get_run_end(Timestamp::MAX)
+}
+
+/// Returns how `stream` violates an invariant, and the cause. An error excuses missing bytes only if
+/// it came by the drain's `deadline`.
 fn find_violation(
     stream: &StreamHistory,
     reverse: &StreamHistory,
+    deadline: f64,
     is_end_due: bool,
-) -> Option<(usize, String)> {
+) -> Option<(Failure, String)> {
     let (written, read) = (stream.written.get_total(), stream.read.get_total());
     // A sender that has closed its socket cannot get an error, so the receiver's error counts.
     let has_sender_closed = stream.is_write_finished && reverse.is_read_finished;
-    let has_error = stream.sender_failed_at.is_some()
-        || (has_sender_closed && stream.receiver_failed_at.is_some());
-    let is_receiver_waiting = !stream.is_read_finished && stream.get_failure_time().is_none();
-    if let Some(offset) = stream.corrupted_offset {
-        Some((1, format!("the byte at offset {offset} differs from the sent byte")))
+    let error_times =
+        [stream.sender_failed_at, stream.receiver_failed_at.filter(|_| has_sender_closed)];
+    let error_time = error_times.into_iter().flatten().reduce(f64::min);
+    let has_timely_error = error_time.is_some_and(|time| time <= deadline);
+    let timely_bytes = stream.read.get_total_at(deadline) as u64;
+    let end_times = [
+        stream.is_read_finished.then_some(stream.read_finished_at),
+        stream.sender_failed_at,
+        stream.receiver_failed_at,
+    ];
+    let end_time = end_times.into_iter().flatten().reduce(f64::min);
+    let needs_end = is_end_due && stream.is_write_finished;
+    Some(if let Some(offset) = stream.corrupted_offset {
+        (Failure::Corrupted, format!("the byte at offset {offset} differs from the sent byte"))
     } else if read > written {
-        Some((1, format!("{read} bytes were read, but only {written} were written")))
+        (Failure::Corrupted, format!("{read} bytes were read, but only {written} were written"))
     } else if stream.is_read_finished && (read < written || !stream.is_write_finished) {
         let state = if stream.is_write_finished { "finished" } else { "unfinished" };
-        Some((1, format!("end of stream after {read} bytes of a {state} stream of {written}")))
-    } else if read < written && !has_error {
-        Some((2, format!("{read} of {written} accepted bytes were delivered, with no error")))
-    } else if is_end_due && stream.is_write_finished && is_receiver_waiting {
-        Some((2, format!("neither the end of stream nor an error followed {read} bytes")))
+        (
+            Failure::Corrupted,
+            format!("end of stream after {read} bytes of a {state} stream of {written}"),
+        )
+    } else if read < written && error_time.is_none() {
+        (
+            Failure::Undelivered,
+            format!("{read} of {written} accepted bytes were delivered, with no error"),
+        )
+    } else if needs_end && end_time.is_none() {
+        (
+            Failure::Undelivered,
+            format!("neither the end of stream nor an error followed {read} bytes"),
+        )
+    } else if timely_bytes < written && !has_timely_error {
+        (
+            Failure::Late,
+            format!(
+                "{timely_bytes} of {written} accepted bytes were delivered within drain_s, and {read} in all"
+            ),
+        )
+    } else if needs_end && end_time.is_some_and(|time| time > deadline) {
+        (
+            Failure::Late,
+            format!("the end of stream or an error followed {read} bytes only after drain_s"),
+        )
     } else {
-        None
-    }
+        return None;
+    })
 }
 
 /// Compares the offsets that gateways acknowledged with what applications read. Connections that
@@ -128,7 +194,7 @@ pub(super) fn check_flow_log(shop: &ShopHistory<'_>, findings: &mut Findings) {
                 key.1,
                 direction.as_str()
             );
-            findings.add_violation(2, time, detail);
+            findings.add_named_violation(2, LOST_BYTES, time, &detail);
         }
     }
 }

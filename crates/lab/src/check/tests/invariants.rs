@@ -32,7 +32,11 @@ fn assert_violates(expected: &[usize], change: impl FnOnce(&mut History)) {
 fn correct_history_breaks_nothing() {
     assert_violates(&[], |history| {
         history.add_connection_event(UPLOAD, UP, ConnectionEvent::WriteFinished);
-        history.add_connection_event(UPLOAD, DOWN, ConnectionEvent::ReadFinished);
+        history.add_connection_event(
+            UPLOAD,
+            DOWN,
+            ConnectionEvent::ReadFinished(to_timestamp(3.0)),
+        );
     });
 }
 
@@ -46,11 +50,17 @@ fn invariant_1_detects_wrong_extra_and_repeated_bytes() {
 
 #[test]
 fn invariant_1_detects_an_early_end_of_stream() {
-    assert_violates(&[1], |h| h.add_connection_event(UPLOAD, DOWN, ConnectionEvent::ReadFinished));
+    assert_violates(&[1], |h| {
+        h.add_connection_event(UPLOAD, DOWN, ConnectionEvent::ReadFinished(to_timestamp(3.0)))
+    });
     assert_violates(&[1], |history| {
         history.write(UPLOAD, 2.0, 1);
         history.add_connection_event(UPLOAD, UP, ConnectionEvent::WriteFinished);
-        history.add_connection_event(UPLOAD, DOWN, ConnectionEvent::ReadFinished);
+        history.add_connection_event(
+            UPLOAD,
+            DOWN,
+            ConnectionEvent::ReadFinished(to_timestamp(3.0)),
+        );
     });
 }
 
@@ -67,6 +77,39 @@ fn invariant_2_requires_an_error_at_the_sender_for_lost_bytes() {
             );
         });
     }
+}
+
+#[test]
+fn invariant_2_tells_lost_bytes_from_late_ones() {
+    // The drain's deadline is at 20 s, and its longest extension ends at 320 s.
+    let count_lost_and_late = |change: fn(&mut History)| {
+        let mut history = create_history();
+        history.write(UPLOAD, 2.0, 2);
+        change(&mut history);
+        let report = history.judge(create_options());
+        let counts =
+            ["lost_bytes", "late_bytes"].map(|name| report.invariants[1].named_counts[name]);
+        assert_eq!(u64::from(report.exit_status), counts[0] + counts[1], "{report}");
+        counts
+    };
+    assert_eq!(count_lost_and_late(|history| history.read(UPLOAD, 19.9, 2)), [0, 0]);
+    assert_eq!(count_lost_and_late(|history| history.read(UPLOAD, 20.1, 2)), [0, 1]);
+    assert_eq!(count_lost_and_late(|history| history.read(UPLOAD, 20.1, 1)), [1, 0]);
+    assert_eq!(count_lost_and_late(|history| history.read(UPLOAD, 319.0, 1)), [0, 1]);
+    let fail_after_deadline = |history: &mut History| {
+        history.add_connection_event(UPLOAD, UP, ConnectionEvent::Failed(to_timestamp(21.0)));
+    };
+    assert_eq!(count_lost_and_late(fail_after_deadline), [0, 1]);
+    let finish_after_deadline = |history: &mut History| {
+        history.read(UPLOAD, 3.0, 2);
+        history.add_connection_event(UPLOAD, UP, ConnectionEvent::WriteFinished);
+        history.add_connection_event(
+            UPLOAD,
+            DOWN,
+            ConnectionEvent::ReadFinished(to_timestamp(21.0)),
+        );
+    };
+    assert_eq!(count_lost_and_late(finish_after_deadline), [0, 1]);
 }
 
 #[test]

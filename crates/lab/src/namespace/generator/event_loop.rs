@@ -12,7 +12,7 @@ use mio::{Events, Poll};
 use nestgate_wire::Timestamp;
 
 use super::sockets::SocketTable;
-use super::{HostJob, Job, Request, Response};
+use super::{Activity, HostJob, Job, Request, Response};
 use crate::history::{HarnessRecord, Host, Record};
 use crate::namespace::channel::{read_message, write_message};
 use crate::namespace::scheduling::Tick;
@@ -145,10 +145,10 @@ impl Generator {
     }
 
     fn report(&mut self, extra_record: Option<Record>) {
-        let is_idle = self.applications.iter().all(Application::is_idle);
+        let activity = Activity::measure(self.applications.iter());
         let records = self.applications.iter_mut().flat_map(Application::drain_records);
         let records = records.chain(extra_record).chain(self.sockets.take_failure()).collect();
-        _ = self.responses.send(Response::Records { records, is_idle });
+        _ = self.responses.send(Response::Records { records, activity });
     }
 }
 

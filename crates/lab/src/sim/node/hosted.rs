@@ -17,6 +17,7 @@ use crate::sim::lan::Lan;
 use crate::sim::network::Packet;
 use crate::sim::process::ProcessInput;
 use crate::topology;
+use crate::workload::Application;
 
 /// A shop's state machine with its disk and its applications. The caller supplies time and packets.
 pub(crate) struct HostedShop {
@@ -71,9 +72,9 @@ impl HostedShop {
         })
     }
 
-    /// Whether all its flows have ended.
-    pub(crate) fn is_idle(&self) -> bool {
-        self.node.lan.as_ref().is_some_and(|lan| lan.application.is_idle())
+    /// Returns its applications, once the run has started.
+    pub(crate) fn get_application(&self) -> Option<&Application> {
+        self.node.lan.as_ref().map(|lan| &lan.application)
     }
 
     /// Makes `origin`, up to which the shop has run, the zero of all later times, and starts the
