@@ -4,6 +4,7 @@
 mod carrier;
 mod cluster;
 mod datagrams;
+mod differential;
 mod lifecycle;
 mod monitoring;
 mod network;

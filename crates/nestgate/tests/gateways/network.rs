@@ -43,7 +43,7 @@ pub(crate) const SERVICE_PREFIXES: [&str; 2] = ["10.0.0.0/16", "fd00::/48"];
 pub(crate) const SHOP_RANGES: [&str; 2] = ["10.128.0.0/9", "fd80::/48"];
 const WORKER_COUNT: u16 = 2;
 /// The MTU of the gateways' TUN devices, which the twin's wide-area routes have too.
-const TUNNEL_MTU: u16 = 1400;
+pub(crate) const TUNNEL_MTU: u16 = 1400;
 
 /// The router's route to [`SHOP_RANGES`].
 #[derive(Clone, Copy, Debug)]
