@@ -48,6 +48,16 @@ pub trait Gateway {
     /// distinguish an exited connector from a paused one.
     fn handle_port_unreachable(&mut self, _now: Timestamp, _remote: SocketAddr) {}
 
+    /// At a connector: starts to exchange applications' packets with the other connectors. A driver
+    /// that has a TUN device calls it once.
+    fn join_pool(&mut self, _now: Timestamp) {}
+
+    /// At a connector: takes a packet for a shop, and returns true, unless its flow belongs here.
+    /// The driver offers the packets for which it has neither a socket nor a working datagram flow.
+    fn pass_packet(&mut self, _now: Timestamp, _packet: PoolPacket<'_>) -> bool {
+        false
+    }
+
     /// Takes a result or an update from the store or the local disk.
     fn handle_store_event(&mut self, now: Timestamp, event: StoreEvent);
 
@@ -222,12 +232,46 @@ pub enum Event {
         /// A shop's group; `None` on hubs and connectors.
         group: Option<String>,
     },
+    /// An application's packet that another connector has received. The driver treats it like one
+    /// of its own.
+    PassedPacket {
+        /// The IP packet.
+        packet: Vec<u8>,
+        /// A time before which no connector had it.
+        received_at: Timestamp,
+        /// The argument for [`Gateway::pass_packet`].
+        hop: PoolHop,
+    },
+    /// A connector in a pool has begun or ceased to reach a hub, so it publishes or withdraws routes.
+    HubsReachable(bool),
     /// A shop has learned its addresses, or they have changed.
     ShopAddresses(ShopAddresses),
     /// The gateway has begun to acknowledge this version.
     PolicyAcknowledged(PolicyVersion),
     /// A drain is complete, and the process can exit.
     Drained,
+}
+
+/// The argument of [`Gateway::pass_packet`].
+#[derive(Clone, Copy, Debug)]
+pub struct PoolPacket<'a> {
+    /// The IP packet.
+    pub bytes: &'a [u8],
+    /// A time before which no connector had it.
+    pub received_at: Timestamp,
+    /// Whether it belongs to proxied TCP.
+    pub is_stream: bool,
+    /// The default value, unless it came from another connector.
+    pub hop: PoolHop,
+}
+
+/// The progress of a packet's search for the connector that owns its flow.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PoolHop {
+    /// How often the packet has been passed.
+    pub(crate) count: u8,
+    /// Whether it has visited all reachable connectors that the shop prefers to the receiver.
+    pub(crate) is_in_order: bool,
 }
 
 /// What a shop knows of the inventory.

@@ -3,6 +3,7 @@
 mod downlink;
 mod legs;
 mod ownership;
+mod pool;
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -16,6 +17,7 @@ use rand::{RngExt, SeedableRng};
 
 use self::downlink::{Downlink, LegReceiver, insert_session, replay_signals};
 use self::legs::{Leg, LegTable};
+use self::ownership::Ownership;
 use crate::authorization::FlowKey;
 use crate::dialer::LocalIdentity;
 use crate::edge::{Drain, Peer, SESSION_TIMEOUT, SessionTable, implement_edge, relay_packet};
@@ -36,6 +38,8 @@ pub struct Connector {
     identity: LocalIdentity,
     policy: PolicyAgent,
     hubs: LegTable,
+    /// Present if the driver intercepts packets.
+    ownership: Option<Ownership>,
     sessions: SessionTable<Downlink>,
     read_at: Timestamp,
     maintenance_at: Timestamp,
@@ -61,6 +65,7 @@ impl Connector {
                 metered_sockets: vec![false],
             },
             hubs: LegTable::default(),
+            ownership: None,
             read_at: now,
             maintenance_at: now,
             drain: Drain::default(),
@@ -90,19 +95,35 @@ impl Connector {
         bytes: &mut [u8],
     ) -> Result<(), DropCause> {
         let packet = Packet::parse(bytes)?;
-        let (index, leg) = self.hubs.find_recipient(&packet).ok_or(DropCause::UnknownPeer)?;
+        let Some((index, leg)) = self.hubs.find_recipient(&packet) else {
+            let pool = &mut self.ownership.as_mut().ok_or(DropCause::UnknownPeer)?.pool;
+            return pool.handle_packet(
+                now,
+                &self.identity,
+                source,
+                bytes,
+                &mut self.sessions.events,
+            );
+        };
         let mut receiver = LegReceiver {
             now,
             leg: index,
             condition: leg.condition,
             sessions: &mut self.sessions,
             policy: &self.policy,
+            pool_members: Vec::new(),
         };
         leg.dialer.handle_packet(now, &self.identity, source, bytes, |_, item| {
             if let Err(cause) = receiver.handle_item(item) {
                 self.drops.record(cause);
             }
         })?;
+        if let Some(ownership) = &mut self.ownership {
+            for member in receiver.pool_members {
+                ownership.answered_at = Some(now);
+                ownership.pool.add_member(now, &self.identity, member);
+            }
+        }
         if let Some(path) = leg.dialer.get_path_mut(0) {
             path.set_onward_delay(self.sessions.backlog.get_signalled_delay());
         }
@@ -142,6 +163,7 @@ impl Connector {
     }
 
     fn run_maintenance(&mut self, now: Timestamp) {
+        self.maintain_pool(now);
         for index in self.sessions.list_indexes() {
             let peer = &self.sessions.peers[index];
             let silence = now - peer.session.get_receive_time();
@@ -177,6 +199,19 @@ impl Gateway for Connector {
         }
     }
 
+    fn join_pool(&mut self, now: Timestamp) {
+        let mut ownership = Ownership::new(now, pool::Pool::new(&self.identity, &mut self.rng));
+        self.policy.get_policy().into_iter().for_each(|policy| ownership.set_policy(policy));
+        self.ownership = Some(ownership);
+    }
+
+    fn pass_packet(&mut self, now: Timestamp, packet: crate::PoolPacket<'_>) -> bool {
+        self.pass_to_owner(now, packet).unwrap_or_else(|cause| {
+            self.drops.record(cause);
+            true
+        })
+    }
+
     fn handle_store_event(&mut self, now: Timestamp, event: StoreEvent) {
         let is_roster = matches!(event, StoreEvent::RosterChanged(_));
         self.policy.handle_store_event(event);
@@ -199,11 +234,15 @@ impl Gateway for Connector {
                     peer.state.leg.take_if(|leg| *leg == removed);
                 }
             });
+            self.ownership.iter_mut().for_each(|ownership| ownership.set_policy(&policy));
             self.sessions.set_policy(now, policy);
             self.policy.acknowledge_policy(None, &mut self.sessions.events);
         }
         for index in self.hubs.handle_timeouts(now, &self.identity, &mut self.rng) {
             self.update_leg(now, index);
+        }
+        if let Some(ownership) = &mut self.ownership {
+            ownership.pool.advance(now, &self.identity);
         }
         if now >= self.maintenance_at {
             self.maintenance_at = now + MAINTENANCE_INTERVAL;
@@ -220,12 +259,14 @@ impl Gateway for Connector {
     }
 
     fn poll_transmit(&mut self, now: Timestamp, buffer: &mut Vec<u8>) -> Option<Transmit> {
-        self.hubs.poll_transmit(now, buffer)
+        let transmit = self.hubs.poll_transmit(now, buffer);
+        transmit.or_else(|| self.ownership.as_mut()?.pool.poll_transmit(now, buffer))
     }
 
     fn poll_timeout(&self) -> Timestamp {
         let timeout = self.sessions.poll_timeout().min(self.read_at).min(self.maintenance_at);
-        timeout.min(self.hubs.work_queue.poll_timeout())
+        let pool_at = self.ownership.as_ref().map_or(Timestamp::MAX, |it| it.pool.poll_timeout());
+        timeout.min(pool_at).min(self.hubs.work_queue.poll_timeout())
     }
 
     fn start_drain(&mut self, now: Timestamp, timeout: Duration) {

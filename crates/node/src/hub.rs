@@ -1,9 +1,9 @@
 //! The hub: it relays inner packets between outer tunnels. It holds no flow state, so losing it
 //! loses nothing.
 
-mod acceptor;
+pub(crate) mod acceptor;
 mod control;
-mod peers;
+pub(crate) mod peers;
 mod relay;
 
 use std::collections::VecDeque;
@@ -150,18 +150,11 @@ impl Hub {
 
     /// Installs the keys of a handshake if `packet` proves that the initiator has them.
     fn confirm_keys(&mut self, header: DataHeader, packet: &[u8]) -> Result<(), DropCause> {
-        let pending = self.acceptor.pending.get(&header.key_index).ok_or(DropCause::UnknownPeer)?;
-        let parameters = pending.keys.remote;
-        let continued = find_tunnel(&self.shops, &self.connectors, pending.peer, &parameters)
-            .filter(|tunnel| tunnel.is_rekey(&pending.keys));
-        if pending.is_rekey != continued.is_some() {
-            return Err(DropCause::UnknownPeer);
-        }
-        if !Tunnel::is_authentic(&pending.keys, continued, header, packet) {
-            return Err(DropCause::Forged);
-        }
         let PendingKeys { peer, keys, .. } =
-            self.acceptor.pending.remove(&header.key_index).ok_or(DropCause::UnknownPeer)?;
+            self.acceptor.confirm_keys(header, packet, |peer, parameters| {
+                find_tunnel(&self.shops, &self.connectors, peer, parameters)
+            })?;
+        let parameters = keys.remote;
         let (name, _) =
             find_member(&self.policy, peer, parameters.role).ok_or(DropCause::UnknownPeer)?;
         if parameters.role == Role::Shop {

@@ -30,6 +30,24 @@ pub(crate) enum Message {
     PolicyRequest { version: PolicyVersion, offset: u32, part_count: u8 },
     /// A part of a signed policy of `length` bytes.
     PolicyPart { version: PolicyVersion, length: u32, offset: u32, bytes: Vec<u8> },
+    /// Connector to hub: asks for [`PoolMembers`](Self::PoolMembers).
+    PoolQuery,
+    /// Hub to connector: some of the connector workers that it reaches.
+    PoolMembers(Vec<PoolMember>),
+    /// Connector to the connector that sends it packets: a reading of its clock.
+    PoolClock { micros: u64 },
+}
+
+/// The most members in one message, so that it fits a packet with IPv6 addresses.
+pub(crate) const MAX_POOL_MEMBERS: usize = 40;
+
+/// A connector's worker, and the address from which a hub gets its packets.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct PoolMember {
+    pub(crate) id: GatewayId,
+    pub(crate) worker_index: u16,
+    pub(crate) worker_count: u16,
+    pub(crate) address: std::net::SocketAddr,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

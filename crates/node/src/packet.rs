@@ -62,6 +62,13 @@ impl PacketHeaders {
         is_valid.then_some(Self { protocol: quote.protocol, tuple, ..outer })
     }
 
+    /// RFC 1812, section 4.3.2.7: no error about an error, a later fragment or a multicast packet.
+    pub fn permits_icmp_error(&self) -> bool {
+        self.kind != PacketKind::Error
+            && self.fragment.is_none_or(|fragment| fragment.is_first)
+            && !self.tuple.destination.ip().is_multicast()
+    }
+
     /// The headers and the payload of `packet`, if it is a whole UDP datagram.
     pub fn parse_datagram(packet: &[u8]) -> Option<(Self, &[u8])> {
         let (headers, transport) = parse_headers(packet)?;

@@ -8,13 +8,15 @@ use nestgate_wire::{DropCause, GatewayId, MAX_PATHS, PathSignal, PathState, Time
 use super::SILENCE_BEFORE_INVITATION;
 use super::legs::LegCondition;
 use crate::edge::{Peer, SessionTable};
-use crate::message::{DownlinkSignal, Message, ShopProfile};
+use crate::message::{DownlinkSignal, Message, PoolMember, ShopProfile};
 use crate::policy_agent::PolicyAgent;
 
 /// How a shop is reached.
 #[derive(Default)]
 pub(super) struct Downlink {
     pub(super) leg: Option<usize>,
+    /// When a hub last said that the shop has this session.
+    pub(super) signalled_at: Option<Timestamp>,
     /// When a local application last sent the shop a routed packet.
     pub(super) routed_at: Option<Timestamp>,
     /// The attach counter that the shop has authenticated.
@@ -31,6 +33,8 @@ pub(super) struct LegReceiver<'a> {
     pub(super) condition: LegCondition,
     pub(super) sessions: &'a mut SessionTable<Downlink>,
     pub(super) policy: &'a PolicyAgent,
+    /// Collects the hub's answer to [`Message::PoolQuery`].
+    pub(super) pool_members: Vec<PoolMember>,
 }
 
 impl LegReceiver<'_> {
@@ -39,6 +43,10 @@ impl LegReceiver<'_> {
             Received::Relay(header, packet) => self.handle_relay(header, packet),
             Received::Message(bytes) => match Message::parse(bytes)? {
                 Message::Signal(signal) => self.handle_signal(signal),
+                Message::PoolMembers(members) => {
+                    self.pool_members.extend(members);
+                    Ok(())
+                }
                 _ => Err(DropCause::Malformed),
             },
             Received::Signal(_) => Ok(()),
@@ -78,6 +86,7 @@ impl LegReceiver<'_> {
         let index = self.find_session(signal.shop)?;
         let Self { now, leg, condition, .. } = *self;
         let (peer, path) = (&mut self.sessions.peers[index], usize::from(signal.path));
+        peer.state.signalled_at = Some(now);
         let is_current = peer.state.leg == Some(leg)
             && peer.state.attach_counter.is_none_or(|counter| signal.attach_counter >= counter);
         let is_newest = peer.state.signals[path]

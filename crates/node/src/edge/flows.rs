@@ -53,7 +53,7 @@ impl<State> SessionTable<State> {
         records.collect()
     }
 
-    pub(super) fn authorize(
+    pub(crate) fn authorize(
         &self,
         index: usize,
         key: &FlowKey,
@@ -107,7 +107,7 @@ impl<State> SessionTable<State> {
                 Event::Datagram {
                     flow,
                     deadline: datagram.deadline,
-                    traffic_class: 0,
+                    traffic_class: datagram.traffic_class,
                     payload: datagram.payload,
                     datagram_id,
                 }

@@ -93,11 +93,11 @@ macro_rules! implement_edge {
                     now: Timestamp,
                     flow: FlowHandle,
                     received_at: Timestamp,
-                    _traffic_class: u8,
+                    traffic_class: u8,
                     payload: &[u8],
                 ) -> Result<(), Refusal> {
                     let result = self.sessions.update_flow(flow, |session, id| {
-                        session.send_datagram(now, id, received_at, 0, payload)
+                        session.send_datagram(now, id, received_at, traffic_class, payload)
                     });
                     Ok(result.ok_or(Refusal::NoPath)??)
                 }

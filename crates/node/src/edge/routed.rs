@@ -2,7 +2,7 @@
 
 use nestgate_policy::Protocol;
 use nestgate_proxy::{ROUTED_MTU, Side};
-use nestgate_wire::{Class, GatewayId, Timestamp};
+use nestgate_wire::{Class, FlowTuple, GatewayId, ResetReason, Timestamp, Transport};
 use rustc_hash::FxHashMap;
 
 use super::SessionTable;
@@ -56,6 +56,16 @@ impl<State> SessionTable<State> {
     /// Reads the headers of a local application's packet.
     pub(crate) fn parse_local_packet(&mut self, packet: &[u8]) -> Option<PacketHeaders> {
         self.routed.fragments.parse_packet(None, packet)
+    }
+
+    /// At a connector: whether a packet for `shop` belongs to a known routed flow.
+    pub(crate) fn is_tracked(
+        &self,
+        now: Timestamp,
+        shop: GatewayId,
+        headers: &PacketHeaders,
+    ) -> bool {
+        self.find_tracked_flow(now, Some(shop), headers, false).is_some()
     }
 
     /// Decides whether a packet is the opener's or a reply; `None` if the policy allows neither.
@@ -120,12 +130,35 @@ impl<State> SessionTable<State> {
     pub(super) fn accept_ip_packet(&mut self, index: usize, packet: &[u8]) -> bool {
         let peer = &self.peers[index];
         let (now, shop) = (peer.session.get_receive_time(), self.get_shop_id(index));
-        let headers = self.routed.fragments.parse_packet(Some(peer.id), packet);
-        headers
-            .and_then(|headers| {
-                self.resolve_packet(now, shop, &peer.shop, &headers, shop.is_some())
-            })
-            .is_some_and(|routed| self.admit_packet(now, index, &routed, false).is_some())
+        let Some(headers) = self.routed.fragments.parse_packet(Some(peer.id), packet) else {
+            return false;
+        };
+        let is_new_at_shop =
+            shop.is_none() && self.find_tracked_flow(now, None, &headers, false).is_none();
+        let routed = self.resolve_packet(now, shop, &peer.shop, &headers, shop.is_some());
+        let is_allowed =
+            routed.is_some_and(|it| self.admit_packet(now, index, &it, false).is_some());
+        let is_datagram = headers.protocol == Protocol::UDP && headers.kind == PacketKind::Data;
+        if is_allowed && is_new_at_shop && is_datagram {
+            self.close_bypassed_flow(index, headers.tuple);
+        }
+        is_allowed
+    }
+
+    /// Closes the datagram flow, if another session has one, whose `reply` the session at `index`
+    /// has routed. That connector has returned and gets the replies, so the flow must move to it.
+    fn close_bypassed_flow(&mut self, index: usize, reply: FlowTuple) {
+        let tuple = FlowTuple { source: reply.destination, destination: reply.source };
+        for other in self.list_indexes().into_iter().filter(|other| *other != index) {
+            let bypassed = self.peers[other].session.flows.iter_summaries().find(|summary| {
+                summary.opening.transport == Transport::Udp && summary.opening.tuple == tuple
+            });
+            if let Some(summary) = bypassed {
+                self.update(other, |peer| {
+                    peer.session.flows.reset_flow(summary.flow, ResetReason::PeerTimeout)
+                });
+            }
+        }
     }
 
     /// Checks that the session may carry the packet, records its flow, and returns its class.

@@ -5,8 +5,10 @@ mod initiation_queue;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use nestgate_tunnel::{HandshakeParameters, PathAddress, Responder, SessionKeys, has_hardware_aes};
-use nestgate_wire::packet::{Checksum, Cookie, Packet};
+use nestgate_tunnel::{
+    HandshakeParameters, PathAddress, Responder, SessionKeys, Tunnel, has_hardware_aes,
+};
+use nestgate_wire::packet::{Checksum, Cookie, DataHeader, Packet};
 use nestgate_wire::{DropCause, GatewayId, Role, SecretKey, Timestamp, VersionRange};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -22,25 +24,25 @@ const HANDSHAKE_SPACING: Duration = Duration::from_millis(1);
 const PENDING_LIFETIME: Duration = Duration::from_secs(15);
 
 /// Keys that wait for the initiator's first data packet.
-pub(super) struct PendingKeys {
-    pub(super) peer: GatewayId,
-    pub(super) keys: SessionKeys,
+pub(crate) struct PendingKeys {
+    pub(crate) peer: GatewayId,
+    pub(crate) keys: SessionKeys,
     /// Whether they continue a tunnel that the hub had when it answered.
-    pub(super) is_rekey: bool,
+    pub(crate) is_rekey: bool,
 }
 
 /// The hub's decision about an initiator.
-pub(super) struct Admission {
+pub(crate) struct Admission {
     /// The hub's identifier of the tunnel that the handshake continues.
-    pub(super) continued_tunnel_id: Option<u64>,
+    pub(crate) continued_tunnel_id: Option<u64>,
 }
 
-pub(super) struct Acceptor {
+pub(crate) struct Acceptor {
     responder: Responder,
     run_id: u64,
     queue: InitiationQueue,
     next_handshake_at: Timestamp,
-    pub(super) pending: FxHashMap<u32, PendingKeys>,
+    pending: FxHashMap<u32, PendingKeys>,
     /// The response to each recent initiation, or why it has none. A repetition costs no key
     /// exchange. The standard hasher resists checksums that are chosen to collide.
     responses: std::collections::HashMap<Checksum, Result<Vec<u8>, DropCause>>,
@@ -50,7 +52,7 @@ pub(super) struct Acceptor {
 }
 
 impl Acceptor {
-    pub(super) fn new(key: &SecretKey, seed: [u8; 32]) -> Self {
+    pub(crate) fn new(key: &SecretKey, seed: [u8; 32]) -> Self {
         let mut rng = StdRng::from_seed(seed);
         Self {
             responder: Responder::new(key),
@@ -65,7 +67,7 @@ impl Acceptor {
         }
     }
 
-    pub(super) fn handle_initiation(
+    pub(crate) fn handle_initiation(
         &mut self,
         now: Timestamp,
         source: PathAddress,
@@ -95,14 +97,33 @@ impl Acceptor {
         Ok(())
     }
 
+    /// Returns the keys of a handshake if `packet` proves that the initiator has them.
+    pub(crate) fn confirm_keys<'a>(
+        &mut self,
+        header: DataHeader,
+        packet: &[u8],
+        find_tunnel: impl FnOnce(GatewayId, &HandshakeParameters) -> Option<&'a Tunnel>,
+    ) -> Result<PendingKeys, DropCause> {
+        let pending = self.pending.get(&header.key_index).ok_or(DropCause::UnknownPeer)?;
+        let continued = find_tunnel(pending.peer, &pending.keys.remote)
+            .filter(|tunnel| tunnel.is_rekey(&pending.keys));
+        if pending.is_rekey != continued.is_some() {
+            return Err(DropCause::UnknownPeer);
+        }
+        if !Tunnel::is_authentic(&pending.keys, continued, header, packet) {
+            return Err(DropCause::Forged);
+        }
+        self.pending.remove(&header.key_index).ok_or(DropCause::UnknownPeer)
+    }
+
     /// Forgets the refusals, as their initiators may have been enrolled since.
-    pub(super) fn clear_refusals(&mut self) {
+    pub(crate) fn clear_refusals(&mut self) {
         self.responses.retain(|_, response| response.is_ok());
     }
 
     /// Answers the next initiation if that is due. `admit` authorizes a public key, and
     /// `is_in_use` says which key indexes the hub's tunnels have.
-    pub(super) fn process_initiation(
+    pub(crate) fn process_initiation(
         &mut self,
         now: Timestamp,
         admit: impl FnOnce(&[u8; 32], &HandshakeParameters) -> Option<Admission>,
@@ -157,13 +178,13 @@ impl Acceptor {
         self.repeat_response(source, &checksum).unwrap_or(Ok(()))
     }
 
-    pub(super) fn poll_transmit(&mut self, buffer: &mut Vec<u8>) -> Option<Transmit> {
+    pub(crate) fn poll_transmit(&mut self, buffer: &mut Vec<u8>) -> Option<Transmit> {
         self.outbox
             .pop_front()
             .map(|(address, response)| Transmit::append_packet(address, &response, buffer))
     }
 
-    pub(super) fn poll_timeout(&self) -> Timestamp {
+    pub(crate) fn poll_timeout(&self) -> Timestamp {
         if self.queue.is_empty() { Timestamp::MAX } else { self.next_handshake_at }
     }
 

@@ -4,7 +4,10 @@ use nestgate_tunnel::Path;
 use nestgate_wire::{PolicyVersion, Timestamp};
 
 use super::{Confirmation, Hub};
-use crate::message::{Answer, ConnectorReport, ConnectorState, Message, Query, ShopProfile};
+use crate::message::{
+    Answer, ConnectorReport, ConnectorState, MAX_POOL_MEMBERS, Message, PoolMember, Query,
+    ShopProfile,
+};
 use crate::{Event, StoreRequest};
 
 /// The number of times that a change is announced, one maintenance interval apart at most.
@@ -36,6 +39,7 @@ impl Hub {
         let leg = &mut self.connectors.table.peers[index];
         match *message {
             Message::Draining => leg.state.is_draining = true,
+            Message::PoolQuery => self.send_pool_members(index),
             Message::Invite(shop) => {
                 let is_active =
                     |&shop: &usize| self.shops.peers[shop].state.query.attach_counter.is_some();
@@ -44,6 +48,21 @@ impl Hub {
                 }
             }
             _ => {}
+        }
+    }
+
+    fn send_pool_members(&mut self, index: usize) {
+        let members = self.connectors.table.peers.iter().filter_map(|(_, leg)| {
+            Some(PoolMember {
+                id: leg.key.id,
+                worker_index: leg.key.worker_index,
+                worker_count: leg.tunnel.get_handshake_parameters().1.worker_count,
+                address: leg.tunnel.get_path(0).filter(|path| path.is_up())?.get_address().remote,
+            })
+        });
+        for part in members.collect::<Vec<_>>().chunks(MAX_POOL_MEMBERS) {
+            let leg = self.connectors.table.schedule_peer(index);
+            Message::PoolMembers(part.to_vec()).send(&mut leg.tunnel);
         }
     }
 

@@ -10,24 +10,24 @@ use slab::Slab;
 use crate::Transmit;
 use crate::work_queue::WorkQueue;
 
-pub(super) struct HubPeer<Key, State> {
-    pub(super) key: Key,
-    pub(super) name: String,
-    pub(super) tunnel: Tunnel,
-    pub(super) state: State,
+pub(crate) struct HubPeer<Key, State> {
+    pub(crate) key: Key,
+    pub(crate) name: String,
+    pub(crate) tunnel: Tunnel,
+    pub(crate) state: State,
 }
 
 /// The peers of one role.
-pub(super) struct PeerTable<Key, State> {
-    pub(super) peers: Slab<HubPeer<Key, State>>,
-    pub(super) work_queue: WorkQueue,
+pub(crate) struct PeerTable<Key, State> {
+    pub(crate) peers: Slab<HubPeer<Key, State>>,
+    pub(crate) work_queue: WorkQueue,
     indexes: FxHashMap<Key, usize>,
     key_indexes: FxHashMap<u32, usize>,
     kind: TunnelKind,
 }
 
 impl<Key: Copy + Eq + Hash, State: Default> PeerTable<Key, State> {
-    pub(super) fn new(kind: TunnelKind) -> Self {
+    pub(crate) fn new(kind: TunnelKind) -> Self {
         Self {
             peers: Slab::new(),
             work_queue: WorkQueue::default(),
@@ -37,30 +37,30 @@ impl<Key: Copy + Eq + Hash, State: Default> PeerTable<Key, State> {
         }
     }
 
-    pub(super) fn find_index(&self, key: Key) -> Option<usize> {
+    pub(crate) fn find_index(&self, key: Key) -> Option<usize> {
         self.indexes.get(&key).copied()
     }
 
-    pub(super) fn find_by_key_index(&self, key_index: u32) -> Option<usize> {
+    pub(crate) fn find_by_key_index(&self, key_index: u32) -> Option<usize> {
         self.key_indexes.get(&key_index).copied()
     }
 
-    pub(super) fn get_tunnel(&self, key: Key) -> Option<&Tunnel> {
+    pub(crate) fn get_tunnel(&self, key: Key) -> Option<&Tunnel> {
         Some(&self.peers[self.find_index(key)?].tunnel)
     }
 
     /// The peer at `index`, scheduled for sending.
-    pub(super) fn schedule_peer(&mut self, index: usize) -> &mut HubPeer<Key, State> {
+    pub(crate) fn schedule_peer(&mut self, index: usize) -> &mut HubPeer<Key, State> {
         self.work_queue.mark_ready(index);
         &mut self.peers[index]
     }
 
-    pub(super) fn list_indexes(&self) -> Vec<usize> {
+    pub(crate) fn list_indexes(&self) -> Vec<usize> {
         self.peers.iter().map(|(index, _)| index).collect()
     }
 
     /// Puts confirmed keys into use: in the tunnel that they continue, or in a new one.
-    pub(super) fn install_keys(&mut self, key: Key, name: &str, keys: SessionKeys) {
+    pub(crate) fn install_keys(&mut self, key: Key, name: &str, keys: SessionKeys) {
         let key_index = keys.local.key_index;
         let index = match self.find_index(key) {
             Some(index) if self.peers[index].tunnel.is_rekey(&keys) => {
@@ -85,7 +85,7 @@ impl<Key: Copy + Eq + Hash, State: Default> PeerTable<Key, State> {
         self.key_indexes.insert(key_index, index);
     }
 
-    pub(super) fn remove(&mut self, index: usize) {
+    pub(crate) fn remove(&mut self, index: usize) {
         let peer = self.peers.remove(index);
         self.indexes.remove(&peer.key);
         for key_index in peer.tunnel.get_key_indexes() {
@@ -94,13 +94,13 @@ impl<Key: Copy + Eq + Hash, State: Default> PeerTable<Key, State> {
     }
 
     /// Runs the timers, and returns the peers with a path that has just failed or become suspect.
-    pub(super) fn handle_timeouts(&mut self, now: Timestamp) -> Vec<usize> {
+    pub(crate) fn handle_timeouts(&mut self, now: Timestamp) -> Vec<usize> {
         self.work_queue.select_ready(now, |index| {
             self.peers.get_mut(index).is_some_and(|peer| peer.tunnel.handle_timeout(now))
         })
     }
 
-    pub(super) fn poll_transmit(
+    pub(crate) fn poll_transmit(
         &mut self,
         now: Timestamp,
         buffer: &mut Vec<u8>,

@@ -1,0 +1,309 @@
+//! The tunnels on which connectors pass applications' packets to each other.
+//!
+//! A worker sends on the tunnels that it has dialled, and receives on those that it has accepted.
+//! Hubs tell it the other workers' addresses; the keys come from the policy.
+
+mod inbound;
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use nestgate_policy::{Action, ConnectorEntry, HubEntry, MAX_WORKERS, Policy};
+use nestgate_proxy::ROUTED_MTU;
+use nestgate_tunnel::{PathAddress, Received};
+use nestgate_wire::frame::RelayHeader;
+use nestgate_wire::packet::Packet;
+use nestgate_wire::{Class, DropCause, GatewayId, Role, Timestamp, encode_record};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use self::inbound::InboundTunnels;
+use crate::dialer::{Dialer, LocalIdentity};
+use crate::message::{Message, PoolMember};
+use crate::{Event, PoolHop, Transmit, select_worker};
+
+/// The time between pings on an idle tunnel. A busy one detects a failure within about 100 ms.
+const KEEPALIVE: Duration = Duration::from_secs(1);
+/// The addresses kept per worker. Hubs in different networks see different ones.
+const MAX_ADDRESSES: usize = 4;
+/// A tunnel that is down for this long, while hubs report its worker, is logged.
+const WARNING_DELAY: Duration = Duration::from_secs(10);
+/// The assumed limit of drift between two clocks is 1 in this (500 ppm).
+const DRIFT_DIVISOR: u32 = 2000;
+
+/// Precedes each part of a passed packet.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct PartHeader {
+    /// A time on the receiver's clock, in microseconds, before which the packet had not arrived.
+    received_micros: u64,
+    hop: PoolHop,
+    offset: u32,
+    is_last: bool,
+}
+
+pub(super) struct Pool {
+    id: GatewayId,
+    connectors: FxHashMap<GatewayId, ConnectorEntry>,
+    /// Whether flows between shops are possible. Those cross from any worker to any other.
+    has_shop_to_shop_rules: bool,
+    links: Vec<Link>,
+    /// Whether any of `links` may have something to send, or a new timeout.
+    has_work: bool,
+    timeout: Timestamp,
+    inbound: InboundTunnels,
+    rng: StdRng,
+}
+
+/// The tunnel to one worker of a connector.
+struct Link {
+    dialer: Dialer,
+    worker_index: u16,
+    worker_count: u16,
+    addresses: Vec<SocketAddr>,
+    clock: Option<ClockSample>,
+    /// When to log that the tunnel is down.
+    warning_at: Timestamp,
+}
+
+/// The peer's clock had reached `peer_time` at `local_time`.
+#[derive(Clone, Copy)]
+struct ClockSample {
+    local_time: Timestamp,
+    peer_time: Timestamp,
+}
+
+impl ClockSample {
+    /// A time on the peer's clock that is no later than `time`.
+    fn translate(self, time: Timestamp) -> Timestamp {
+        let (after, before) = (time - self.local_time, self.local_time - time);
+        self.peer_time + after - before - (after + before) / DRIFT_DIVISOR
+    }
+}
+
+impl Pool {
+    pub(super) fn new(identity: &LocalIdentity, rng: &mut StdRng) -> Self {
+        Self {
+            id: identity.key.derive_public_key().derive_id(),
+            connectors: FxHashMap::default(),
+            has_shop_to_shop_rules: false,
+            links: Vec::new(),
+            has_work: false,
+            timeout: Timestamp::MAX,
+            inbound: InboundTunnels::new(&identity.key, rng.random()),
+            rng: StdRng::from_rng(rng),
+        }
+    }
+
+    pub(super) fn get_id(&self) -> GatewayId {
+        self.id
+    }
+
+    /// Whether this worker can have a reason to pass a packet.
+    pub(super) fn needs_members(&self) -> bool {
+        self.connectors.len() > 1 || self.has_shop_to_shop_rules
+    }
+
+    pub(super) fn set_policy(&mut self, policy: &Policy) {
+        let entries = policy.connectors().iter();
+        self.connectors = entries.map(|entry| (entry.key.derive_id(), entry.clone())).collect();
+        self.has_shop_to_shop_rules = policy.document().access_rules.iter().any(|rule| {
+            rule.action == Action::Allow && !rule.from.is_empty() && !rule.to.is_empty()
+        });
+        self.links.retain(|link| self.connectors.contains_key(&link.dialer.hub));
+        self.inbound.remove_revoked(&self.connectors);
+    }
+
+    /// Dials `member` if it shares shops with this worker, or adds the address to its tunnel.
+    pub(super) fn add_member(
+        &mut self,
+        now: Timestamp,
+        identity: &LocalIdentity,
+        member: PoolMember,
+    ) {
+        let PoolMember { id, worker_index, worker_count, address } = member;
+        let is_valid = worker_index < worker_count && worker_count <= MAX_WORKERS;
+        let Some(connector) = self.connectors.get(&id).filter(|_| is_valid) else { return };
+        let is_needed = if id == self.id {
+            self.has_shop_to_shop_rules && worker_index != identity.worker_index
+        } else {
+            let mut shops = (identity.worker_index..).step_by(identity.worker_count.into());
+            shops.by_ref().take(worker_count.into()).any(|shop| shop % worker_count == worker_index)
+        };
+        if !is_needed {
+            return;
+        }
+        self.links.retain(|link| {
+            link.dialer.hub != id || link.worker_count == worker_count || link.dialer.is_working()
+        });
+        let is_member = |link: &Link| link.dialer.hub == id && link.worker_index == worker_index;
+        let position = self.links.iter().position(is_member);
+        let mut addresses = vec![address];
+        if let Some(link) = position.map(|position| &mut self.links[position]) {
+            if link.addresses.contains(&address) {
+                return link.warn_if_unreachable(now);
+            }
+            addresses.extend(link.addresses.iter().take(MAX_ADDRESSES - 1));
+        }
+        let entry = HubEntry {
+            name: connector.name.clone(),
+            site: String::new(),
+            addresses: addresses.clone(),
+            connector_addresses: Vec::new(),
+            key: connector.key,
+            workers: 1,
+        };
+        let previous = position.map(|position| self.links.swap_remove(position));
+        let link = match previous.filter(|link| link.dialer.is_working()) {
+            Some(mut link) => {
+                link.dialer.update_entry(Role::Connector, &entry, 0);
+                // A new address often belongs to a new process, which has no keys yet.
+                link.dialer.get_path_mut(0).into_iter().for_each(|path| path.send_ping());
+                Link { addresses, ..link }
+            }
+            None => Link {
+                dialer: Dialer::new(now, Role::Connector, &entry, 0, &mut self.rng),
+                worker_index,
+                worker_count,
+                addresses,
+                clock: None,
+                warning_at: now + WARNING_DELAY,
+            },
+        };
+        self.links.push(link);
+        self.has_work = true;
+    }
+
+    /// Whether the worker of `connector` that serves `shop` is reachable.
+    pub(super) fn can_reach(&self, connector: GatewayId, shop: GatewayId) -> bool {
+        self.links.iter().any(|link| link.can_carry(connector, shop))
+    }
+
+    /// Sends `packet` to the worker of `connector` that serves `shop`, if that is reachable.
+    pub(super) fn send_packet(
+        &mut self,
+        now: Timestamp,
+        connector: GatewayId,
+        packet: OutgoingPacket<'_>,
+    ) -> Result<(), DropCause> {
+        let OutgoingPacket { shop, class, hop, received_at, bytes } = packet;
+        let link = self.links.iter_mut().find(|link| link.can_carry(connector, shop));
+        let (clock, path) = link
+            .and_then(|link| link.clock.zip(link.dialer.get_path_mut(0)))
+            .ok_or(DropCause::NoRoute)?;
+        self.has_work = true;
+        let received_micros = clock.translate(received_at).as_nanos() / 1000;
+        let relay = RelayHeader { peer: shop, path: 0, class, realtime: false, deferrable: false };
+        let mut payload = Vec::with_capacity(nestgate_wire::frame::MAX_INNER_PACKET);
+        for (offset, part) in (0..).step_by(ROUTED_MTU).zip(bytes.chunks(ROUTED_MTU)) {
+            let is_last = offset as usize + part.len() == bytes.len();
+            payload.clear();
+            encode_record(&PartHeader { received_micros, hop, offset, is_last }, &mut payload);
+            payload.extend_from_slice(part);
+            path.send_relay(now, relay, &payload)?;
+        }
+        Ok(())
+    }
+
+    /// Takes a packet of the tunnel socket that belongs to no hub.
+    pub(super) fn handle_packet(
+        &mut self,
+        now: Timestamp,
+        identity: &LocalIdentity,
+        source: PathAddress,
+        bytes: &mut [u8],
+        events: &mut VecDeque<Event>,
+    ) -> Result<(), DropCause> {
+        let packet = Packet::parse(bytes)?;
+        let mut links = self.links.iter_mut();
+        let link = match packet {
+            Packet::Data(header) if self.inbound.has_key_index(header.key_index) => None,
+            _ => links.find(|link| link.dialer.is_recipient(&packet)),
+        };
+        let Some(Link { dialer, clock, warning_at, .. }) = link else {
+            let member =
+                self.inbound.handle_packet(now, &self.connectors, source, bytes, events)?;
+            member.into_iter().for_each(|member| self.add_member(now, identity, member));
+            return Ok(());
+        };
+        self.has_work = true;
+        dialer.handle_packet(now, identity, source, bytes, |_, item| {
+            if let Received::Message(bytes) = item
+                && let Ok(Message::PoolClock { micros }) = Message::parse(bytes)
+            {
+                let peer_time = Timestamp::from_nanos(micros.saturating_mul(1000));
+                if clock.is_none_or(|known| known.translate(now) < peer_time) {
+                    *clock = Some(ClockSample { local_time: now, peer_time });
+                }
+            }
+        })?;
+        *warning_at = now + WARNING_DELAY;
+        dialer.get_path_mut(0).into_iter().for_each(|path| path.set_keepalive(KEEPALIVE));
+        Ok(())
+    }
+
+    pub(super) fn advance(&mut self, now: Timestamp, identity: &LocalIdentity) {
+        self.inbound.advance(now, &self.connectors);
+        self.has_work |= now >= self.timeout;
+        for link in self.links.iter_mut().take_while(|_| self.has_work) {
+            if link.dialer.handle_timeout(now, identity, &mut self.rng) && !link.dialer.is_working()
+            {
+                // The next answer can come from another process, with another clock.
+                link.clock = None;
+            }
+        }
+    }
+
+    pub(super) fn poll_transmit(
+        &mut self,
+        now: Timestamp,
+        buffer: &mut Vec<u8>,
+    ) -> Option<Transmit> {
+        if self.has_work {
+            let mut dialers = self.links.iter_mut().map(|link| &mut link.dialer);
+            if let Some(transmit) = dialers.find_map(|dialer| dialer.poll_transmit(now, buffer)) {
+                return Some(transmit);
+            }
+            let timeouts = self.links.iter().map(|link| link.dialer.poll_timeout());
+            self.timeout = timeouts.min().unwrap_or(Timestamp::MAX);
+            self.has_work = false;
+        }
+        self.inbound.poll_transmit(now, buffer)
+    }
+
+    pub(super) fn poll_timeout(&self) -> Timestamp {
+        self.timeout.min(self.inbound.poll_timeout())
+    }
+}
+
+/// The argument of [`Pool::send_packet`].
+pub(super) struct OutgoingPacket<'a> {
+    pub(super) shop: GatewayId,
+    /// Its priority in the tunnel.
+    pub(super) class: Class,
+    pub(super) hop: PoolHop,
+    pub(super) received_at: Timestamp,
+    pub(super) bytes: &'a [u8],
+}
+
+impl Link {
+    fn can_carry(&self, connector: GatewayId, shop: GatewayId) -> bool {
+        self.dialer.hub == connector
+            && self.worker_index == select_worker(shop, self.worker_count)
+            && self.clock.is_some()
+            && self.dialer.is_working()
+    }
+
+    fn warn_if_unreachable(&mut self, now: Timestamp) {
+        if now >= self.warning_at {
+            self.warning_at = Timestamp::MAX;
+            tracing::warn!(
+                connector = self.dialer.name,
+                addresses = ?self.addresses,
+                "cannot reach a running connector by UDP; TCP packets for its connections that are routed to this host are lost"
+            );
+        }
+    }
+}

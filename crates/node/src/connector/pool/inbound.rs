@@ -1,0 +1,167 @@
+//! The tunnels that other connectors have dialled.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use nestgate_policy::ConnectorEntry;
+use nestgate_tunnel::{HandshakeParameters, PathAddress, Received, Tunnel, TunnelKind};
+use nestgate_wire::packet::{DataHeader, Packet};
+use nestgate_wire::{DropCause, GatewayId, SecretKey, Timestamp, split_record};
+use rustc_hash::FxHashMap;
+
+use super::PartHeader;
+use crate::hub::acceptor::{Acceptor, Admission};
+use crate::hub::peers::PeerTable;
+use crate::message::{Message, PoolMember};
+use crate::{Event, Transmit};
+
+/// The largest IPv6 packet.
+const MAX_PACKET_LENGTH: usize = 40 + 65_535;
+/// The least time between two readings of the clock that a sender gets.
+const CLOCK_INTERVAL: Duration = Duration::from_millis(20);
+
+type Connectors = FxHashMap<GatewayId, ConnectorEntry>;
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct WorkerKey {
+    id: GatewayId,
+    worker_index: u16,
+}
+
+#[derive(Default)]
+struct SenderState {
+    /// The parts of an incomplete packet, and its `received_micros`.
+    partial: Vec<u8>,
+    received_micros: u64,
+    clock_at: Timestamp,
+}
+
+pub(super) struct InboundTunnels {
+    acceptor: Acceptor,
+    senders: PeerTable<WorkerKey, SenderState>,
+}
+
+impl InboundTunnels {
+    pub(super) fn new(key: &SecretKey, seed: [u8; 32]) -> Self {
+        Self { acceptor: Acceptor::new(key, seed), senders: PeerTable::new(TunnelKind::Backbone) }
+    }
+
+    pub(super) fn has_key_index(&self, key_index: u32) -> bool {
+        self.senders.find_by_key_index(key_index).is_some()
+    }
+
+    pub(super) fn remove_revoked(&mut self, connectors: &Connectors) {
+        self.acceptor.clear_refusals();
+        for index in self.senders.list_indexes() {
+            if !connectors.contains_key(&self.senders.peers[index].key.id) {
+                self.senders.remove(index);
+            }
+        }
+    }
+
+    /// Returns the sender if the packet has completed its handshake.
+    pub(super) fn handle_packet(
+        &mut self,
+        now: Timestamp,
+        connectors: &Connectors,
+        source: PathAddress,
+        bytes: &mut [u8],
+        events: &mut VecDeque<Event>,
+    ) -> Result<Option<PoolMember>, DropCause> {
+        let header = match Packet::parse(bytes)? {
+            Packet::Initiation { checksum, cookie, message } => {
+                self.acceptor.handle_initiation(now, source, checksum, cookie, message)?;
+                return Ok(None);
+            }
+            Packet::Data(header) => header,
+            _ => return Err(DropCause::UnknownPeer),
+        };
+        let mut member = None;
+        if !self.has_key_index(header.key_index) {
+            member = Some(self.confirm_keys(connectors, source, header, bytes)?);
+        }
+        let index = self.senders.find_by_key_index(header.key_index);
+        let sender = self.senders.schedule_peer(index.ok_or(DropCause::UnknownPeer)?);
+        sender.tunnel.handle_packet(now, header, Some(source), bytes, |item| {
+            if let Received::Relay(_, payload) = item {
+                events.extend(sender.state.receive_part(now, payload));
+            }
+        })?;
+        if now >= sender.state.clock_at {
+            sender.state.clock_at = now + CLOCK_INTERVAL;
+            Message::PoolClock { micros: now.as_nanos() / 1000 }.send(&mut sender.tunnel);
+        }
+        Ok(member)
+    }
+
+    pub(super) fn advance(&mut self, now: Timestamp, connectors: &Connectors) {
+        let admit = |key: &[u8; 32], parameters: &HandshakeParameters| {
+            let HandshakeParameters { worker_index, tunnel_id, .. } = *parameters;
+            let id = GatewayId::from_exchange_key(key);
+            let is_valid = worker_index < nestgate_policy::MAX_WORKERS;
+            connectors.get(&id).filter(|connector| connector.key.exchange == *key && is_valid)?;
+            let tunnel = self.senders.get_tunnel(WorkerKey { id, worker_index });
+            let continued = tunnel
+                .map(Tunnel::get_handshake_parameters)
+                .filter(|(_, remote)| remote.tunnel_id == tunnel_id);
+            Some(Admission { continued_tunnel_id: continued.map(|(local, _)| local.tunnel_id) })
+        };
+        let is_in_use = |key_index| self.senders.find_by_key_index(key_index).is_some();
+        if let Err(cause) = self.acceptor.process_initiation(now, admit, is_in_use) {
+            tracing::debug!(?cause, "refused a handshake");
+        }
+        self.senders.handle_timeouts(now);
+    }
+
+    pub(super) fn poll_transmit(
+        &mut self,
+        now: Timestamp,
+        buffer: &mut Vec<u8>,
+    ) -> Option<Transmit> {
+        self.senders.poll_transmit(now, buffer).or_else(|| self.acceptor.poll_transmit(buffer))
+    }
+
+    pub(super) fn poll_timeout(&self) -> Timestamp {
+        self.senders.work_queue.poll_timeout().min(self.acceptor.poll_timeout())
+    }
+
+    fn confirm_keys(
+        &mut self,
+        connectors: &Connectors,
+        source: PathAddress,
+        header: DataHeader,
+        packet: &[u8],
+    ) -> Result<PoolMember, DropCause> {
+        let pending = self.acceptor.confirm_keys(header, packet, |id, parameters| {
+            self.senders.get_tunnel(WorkerKey { id, worker_index: parameters.worker_index })
+        })?;
+        let (id, HandshakeParameters { worker_index, worker_count, .. }) =
+            (pending.peer, pending.keys.remote);
+        let connector = connectors.get(&id).ok_or(DropCause::UnknownPeer)?;
+        self.senders.install_keys(WorkerKey { id, worker_index }, &connector.name, pending.keys);
+        Ok(PoolMember { id, worker_index, worker_count, address: source.remote })
+    }
+}
+
+impl SenderState {
+    /// Returns the packet that the part completes. A packet with a lost part is dropped.
+    fn receive_part(&mut self, now: Timestamp, payload: &[u8]) -> Option<Event> {
+        let (header, part) = split_record(payload).ok()?;
+        let PartHeader { received_micros, hop, offset, is_last } = header?;
+        if offset == 0 {
+            self.partial.clear();
+            self.received_micros = received_micros;
+        }
+        let is_next =
+            offset as usize == self.partial.len() && received_micros == self.received_micros;
+        if !is_next || self.partial.len() + part.len() > MAX_PACKET_LENGTH {
+            return None;
+        }
+        self.partial.extend_from_slice(part);
+        is_last.then(|| Event::PassedPacket {
+            packet: std::mem::take(&mut self.partial),
+            received_at: Timestamp::from_nanos(received_micros.saturating_mul(1000)).min(now),
+            hop,
+        })
+    }
+}
