@@ -54,10 +54,11 @@ impl ShopImport {
                     |column| cells.iter().any(|cell| find_column(cell) == Some(column));
                 has_column(Column::Name) && has_column(Column::Prefixes)
             })?;
-            Some((header, records))
+            Some((delimiter, header, records))
         });
-        let ((header_line, header), records) =
+        let (delimiter, (header_line, header), records) =
             table.context("no row is a header with the columns `name` and `prefixes`")?;
+        check_quotes(&text, delimiter)?;
         let columns = parse_header(&header, ignored_columns)
             .with_context(|| format!("line {header_line}"))?;
         let mut rows = Vec::new();
@@ -149,6 +150,35 @@ fn read_records(text: &str, delimiter: u8) -> impl Iterator<Item = (u64, Vec<Str
         });
         (line, record.iter().map(str::to_owned).collect())
     })
+}
+
+/// Rejects a quoted cell that takes in the following rows, which the `csv` crate reads silently:
+/// one that the file ends in, or one of several lines that ends at the opening quote of another.
+fn check_quotes(text: &str, delimiter: u8) -> anyhow::Result<()> {
+    let separators = [char::from(delimiter), '\n'];
+    let mut rest = text;
+    loop {
+        if let Some(content) = rest.strip_prefix('"') {
+            let mut quotes = content.match_indices('"').map(|(index, _)| index + 1);
+            let mut end = quotes.next();
+            while end.is_some_and(|end| content[end..].starts_with('"')) {
+                end = quotes.nth(1);
+            }
+            let end = end.filter(|end| {
+                let next = content[*end..].trim_start_matches(' ').chars().next();
+                next.is_none_or(|it| separators.contains(&it)) || !content[..*end].contains('\n')
+            });
+            let Some(end) = end else {
+                let line = 1 + text[..text.len() - rest.len()].matches('\n').count();
+                bail!("line {line}: a cell starts with a quote that is not closed");
+            };
+            rest = &content[end..];
+        }
+        match rest.split_once(separators) {
+            Some((_, next_cell)) => rest = next_cell,
+            None => return Ok(()),
+        }
+    }
 }
 
 fn parse_header(cells: &[String], ignored_columns: &[String]) -> anyhow::Result<Vec<Column>> {

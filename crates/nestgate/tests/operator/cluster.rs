@@ -4,66 +4,74 @@ use std::io::{self, Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::time::Duration;
 
-use crate::fixture::{Fixture, Process, allocate_address, wait_until};
+use crate::fixture::{Fixture, allocate_address, wait_until};
 
 /// How long a connection that must not work is given to work.
 const NEGATIVE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Bounds a hang on a loaded machine. It is not a speed target.
-const ECHO_TIMEOUT: Duration = Duration::from_secs(30);
+pub(crate) const ECHO_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A deployment with one hub, whose shop forwards `listen` to an echo server.
-struct Cluster {
-    fixture: Fixture,
+pub(crate) struct Cluster {
+    pub(crate) fixture: Fixture,
     listen: SocketAddr,
-    forward_option: String,
+    pub(crate) forward_option: String,
 }
 
 impl Cluster {
-    fn new(options: &str) -> Self {
-        let server = TcpListener::bind("127.0.0.1:0").unwrap();
+    pub(crate) fn new(options: &str) -> Self {
         let listen = allocate_address();
-        let forward_option = format!("--forward tcp/{listen}={}", server.local_addr().unwrap());
-        std::thread::spawn(move || {
-            for stream in server.incoming().flatten() {
-                std::thread::spawn(move || io::copy(&mut &stream, &mut &stream));
-            }
-        });
+        let forward_option = format!("--forward tcp/{listen}={}", start_echo_server("127.0.0.1:0"));
         let hub = allocate_address();
         let fixture = Fixture::new(&format!("--hub {hub} {forward_option} {options}"));
         Self { fixture, listen, forward_option }
     }
 
-    /// Starts the gateway in the directory `name`, which is `ROLE-NUMBER`.
-    fn start_gateway(&self, name: &str) -> Process {
-        let (role, _) = name.split_once('-').unwrap();
-        self.fixture.start_process(&format!("{role} --config {name}/config.toml"))
-    }
-
-    fn open_connection(&self) -> io::Result<TcpStream> {
-        let stream = TcpStream::connect(self.listen)?;
-        exchange_echo(&stream, NEGATIVE_TIMEOUT).map(|()| stream)
+    pub(crate) fn open_connection(&self) -> io::Result<TcpStream> {
+        open_connection(self.listen)
     }
 
     #[track_caller]
-    fn wait_for_connection(&self) -> TcpStream {
-        let mut stream = None;
-        wait_until("a connection through the tunnel", || {
-            stream = self.open_connection().ok();
-            stream.is_some()
-        });
-        stream.unwrap()
+    pub(crate) fn wait_for_connection(&self) -> TcpStream {
+        wait_for_connection(self.listen)
     }
 
     /// Pushes `text`, and waits until every gateway in it has acknowledged.
     #[track_caller]
-    fn apply_policy(&self, text: &str) {
+    pub(crate) fn apply_policy(&self, text: &str) {
         self.fixture.write_file("policy.toml", text);
         self.fixture.run_command("policy push policy.toml");
         self.fixture.assert_output("policy status --wait 60s", 0, "current version");
     }
 }
 
-fn exchange_echo(mut stream: &TcpStream, timeout: Duration) -> io::Result<()> {
+pub(crate) fn start_echo_server(address: &str) -> SocketAddr {
+    let server = TcpListener::bind(address).unwrap();
+    let address = server.local_addr().unwrap();
+    std::thread::spawn(move || {
+        for stream in server.incoming().flatten() {
+            std::thread::spawn(move || io::copy(&mut &stream, &mut &stream));
+        }
+    });
+    address
+}
+
+pub(crate) fn open_connection(address: SocketAddr) -> io::Result<TcpStream> {
+    let stream = TcpStream::connect(address)?;
+    exchange_echo(&stream, NEGATIVE_TIMEOUT).map(|()| stream)
+}
+
+#[track_caller]
+pub(crate) fn wait_for_connection(address: SocketAddr) -> TcpStream {
+    let mut stream = None;
+    wait_until("a connection through the tunnel", || {
+        stream = open_connection(address).ok();
+        stream.is_some()
+    });
+    stream.unwrap()
+}
+
+pub(crate) fn exchange_echo(mut stream: &TcpStream, timeout: Duration) -> io::Result<()> {
     let (request, mut response): ([u8; 32], _) = (rand::random(), [0; 32]);
     stream.set_read_timeout(Some(timeout))?;
     stream.write_all(&request)?;
@@ -82,14 +90,14 @@ fn remove_entry(policy: &str, name: &str) -> String {
 fn enrolled_shop_carries_traffic_until_it_is_revoked() {
     let cluster = Cluster::new("--shops 0");
     let fixture = &cluster.fixture;
-    let servers = ["hub-1", "connector-1"].map(|name| cluster.start_gateway(name));
+    let servers = ["hub-1", "connector-1"].map(|name| fixture.start_gateway(name));
     fixture.assert_output("policy status --wait 60s", 0, "current version: 1");
     fixture.write_file("shops.csv", "name,prefixes\nOslo S,10.1.0.0/24\n");
     fixture.run_command("shops import shops.csv");
     let tokens = fixture.run_command("shops token --all-pending");
     fixture.write_file("token", tokens.rsplit(',').next().unwrap());
     fixture.run_command(&format!("enroll shop-1 --token-file token {}", cluster.forward_option));
-    let _shop = cluster.start_gateway("shop-1");
+    let _shop = fixture.start_gateway("shop-1");
     let stream = cluster.wait_for_connection();
 
     fixture.write_file("shops.csv", "name,prefixes\nOslo S,10.1.0.0/24\nother,10.1.1.0/24\n");
@@ -101,7 +109,7 @@ fn enrolled_shop_carries_traffic_until_it_is_revoked() {
     wait_until("the open flow stops", || exchange_echo(&stream, NEGATIVE_TIMEOUT).is_err());
     assert!(cluster.open_connection().is_err());
     drop(servers);
-    let _servers = ["hub-1", "connector-1"].map(|name| cluster.start_gateway(name));
+    let _servers = ["hub-1", "connector-1"].map(|name| fixture.start_gateway(name));
     cluster.apply_policy(&fixture.read_file("policy.toml"));
     assert!(cluster.open_connection().is_err());
 }
@@ -111,13 +119,13 @@ fn hubs_and_connectors_are_replaced_by_pushes() {
     let cluster = Cluster::new("");
     let fixture = &cluster.fixture;
     let [old_hub, old_connector, shop] =
-        ["hub-1", "connector-1", "shop-1"].map(|name| cluster.start_gateway(name));
+        ["hub-1", "connector-1", "shop-1"].map(|name| fixture.start_gateway(name));
     let stream = cluster.wait_for_connection();
 
     let command = format!("provision hub hub-2 --site b --address {}", allocate_address());
     let mut policy = fixture.read_file("policy.toml") + &fixture.run_command(&command);
     policy += &fixture.run_command("provision connector connector-2");
-    let _new_gateways = ["hub-2", "connector-2"].map(|name| cluster.start_gateway(name));
+    let _new_gateways = ["hub-2", "connector-2"].map(|name| fixture.start_gateway(name));
     cluster.apply_policy(&policy);
     policy = remove_entry(&policy, "hub-1");
     cluster.apply_policy(&policy);
@@ -134,7 +142,7 @@ fn hubs_and_connectors_are_replaced_by_pushes() {
 
     // The shop's configuration names only hub-1, so it must find hub-2 in the policy on its disk.
     drop(shop);
-    let _shop = cluster.start_gateway("shop-1");
+    let _shop = fixture.start_gateway("shop-1");
     cluster.wait_for_connection();
 }
 
@@ -143,7 +151,7 @@ fn denial_holds_after_a_restart_with_an_old_disk() {
     let cluster = Cluster::new("");
     let fixture = &cluster.fixture;
     let names = ["hub-1", "connector-1", "shop-1"];
-    let gateways = names.map(|name| cluster.start_gateway(name));
+    let gateways = names.map(|name| fixture.start_gateway(name));
     let stream = cluster.wait_for_connection();
     fixture.assert_output("policy status --wait 60s", 0, "current version: 1");
     let old_disk = std::fs::read(fixture.get_path("shop-1/state/policy.signed")).unwrap();
@@ -155,7 +163,7 @@ fn denial_holds_after_a_restart_with_an_old_disk() {
     for name in names {
         fixture.write_file(&format!("{name}/state/policy.signed"), &old_disk);
     }
-    let _gateways = names.map(|name| cluster.start_gateway(name));
+    let _gateways = names.map(|name| fixture.start_gateway(name));
     wait_until("the shop has caught up", || {
         assert!(cluster.open_connection().is_err(), "a gateway acted on version 1");
         std::fs::read(fixture.get_path("shop-1/state/policy.signed")).unwrap() != old_disk

@@ -21,9 +21,19 @@ pub(crate) struct Fixture {
 impl Fixture {
     /// Runs `nestgate init` with `options`.
     pub(crate) fn new(options: &str) -> Self {
-        let fixture = Self { directory: tempfile::tempdir().unwrap() };
+        let fixture = Self::create_empty();
         fixture.run_command(&format!("init . {options}"));
         fixture
+    }
+
+    pub(crate) fn create_empty() -> Self {
+        Self { directory: tempfile::tempdir().unwrap() }
+    }
+
+    /// Starts the gateway in the directory `name`, which is `ROLE-NUMBER`.
+    pub(crate) fn start_gateway(&self, name: &str) -> Process {
+        let (role, _) = name.split_once('-').unwrap();
+        self.start_process(&format!("{role} --config {name}/config.toml"))
     }
 
     pub(crate) fn get_path(&self, name: &str) -> PathBuf {

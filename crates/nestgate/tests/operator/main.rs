@@ -11,3 +11,4 @@ mod fleet;
 mod policy;
 mod shops;
 mod store;
+mod stored_data;

@@ -87,3 +87,26 @@ fn old_file_does_not_undo_a_revocation() {
     fixture.assert_output("shops import reuse.csv", 0, "1 added");
     fixture.assert_output("shops token shop-1", 2, "overlaps");
 }
+
+#[test]
+fn unclosed_quote_in_an_ignored_column_is_an_error() {
+    let fixture = Fixture::new("--shops 0");
+    for (first_note, second_note, status, expected) in [
+        ("\"open", "plain", 2, "line 3: a cell starts with a quote that is not closed"),
+        ("\"open", "\"closed\"", 2, "line 3: a cell starts with a quote"),
+        ("\"open \"\"", "\"\"", 2, "line 3: a cell starts with a quote"),
+        ("24\" screen", "\"Kim\" Lee", 0, "4 added"),
+        ("\"two\nlines, \"\"quoted\"\"\" ", "\"\"", 0, "4 added"),
+    ] {
+        let text = format!(
+            "name,prefixes,note\na,10.1.0.0/24,\nb,10.1.1.0/24,{first_note}\n\
+             c,10.1.2.0/24,{second_note}\nd,10.1.3.0/24,\n"
+        );
+        fixture.write_file("shops.csv", text);
+        fixture.assert_output(
+            "shops import shops.csv --ignore-column note --dry-run",
+            status,
+            expected,
+        );
+    }
+}

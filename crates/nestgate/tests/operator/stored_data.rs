@@ -1,0 +1,108 @@
+//! Opens the deployments that the first release wrote, and carries traffic with them.
+//!
+//! `scripts/record-stored-data` made the archives. Never record them again with a later build.
+
+use std::fs::{self, File};
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::Path;
+use std::process::Command;
+use std::time::UNIX_EPOCH;
+
+use serde_json::Value;
+
+use crate::cluster::{start_echo_server, wait_for_connection};
+use crate::fixture::{Fixture, Process, wait_until};
+
+const GATEWAY_NAMES: [&str; 5] = ["hub-1", "hub-2", "connector-1", "shop-1", "shop-3"];
+
+fn extract_archive(name: &str) -> Fixture {
+    let fixture = Fixture::create_empty();
+    let root = env!("CARGO_MANIFEST_DIR");
+    let archive = format!("{root}/tests/operator/stored_data/version-1/{name}.tar.gz");
+    let mut command = Command::new("tar");
+    command.args(["--extract", "--file", &archive]).current_dir(fixture.get_path(""));
+    assert!(command.status().unwrap().success());
+    fixture
+}
+
+/// Makes an extracted file the original: writes the identity that format version 1 derives from
+/// the inode number and the creation time. Otherwise the store would count as restored.
+fn write_file_identity(path: &Path, offset: u64) {
+    let file = File::options().write(true).open(path).unwrap();
+    let metadata = file.metadata().unwrap();
+    let created =
+        metadata.created().map_or(0, |it| it.duration_since(UNIX_EPOCH).unwrap().as_nanos());
+    let identity = metadata.ino().rotate_left(32) ^ created as u64;
+    file.write_all_at(&identity.to_be_bytes(), offset).unwrap();
+}
+
+/// Starts every gateway, and waits until both shops carry a connection.
+fn start_gateways(fixture: &Fixture, network: &str) -> [Process; 5] {
+    let gateways = GATEWAY_NAMES.map(|name| fixture.start_gateway(name));
+    for host in [3, 4] {
+        wait_for_connection(format!("{network}.{host}:21000").parse().unwrap());
+    }
+    gateways
+}
+
+fn check_deployment(fixture: &Fixture, network: &str) {
+    start_echo_server(&format!("{network}.9:21000"));
+    assert_eq!(fixture.run_command("shops list"), fixture.read_file("shops-list.txt"));
+    assert_eq!(fixture.run_command("policy show"), fixture.read_file("policy.toml"));
+    let parse_json = |text: String| serde_json::from_str::<Value>(&text).unwrap();
+    let usage = parse_json(fixture.read_file("shop-1/state/usage.json"));
+    let saved_bytes = usage["used_bytes"]["fiber"].as_u64().unwrap();
+    let shop = fixture.start_gateway("shop-1");
+    let command = "status --config shop-1/config.toml --json";
+    wait_until("the shop starts", || fixture.is_successful(command));
+    let status = parse_json(fixture.run_command(command));
+    assert!(status[0]["uplinks"][0]["used_bytes"].as_u64().unwrap() >= saved_bytes);
+    drop(shop);
+
+    let gateways = start_gateways(fixture, network);
+    fixture.assert_output("policy rollback 1", 0, "pushed version 3");
+    fixture.assert_output("policy status --wait 60s", 0, "current version: 3");
+    fixture.assert_output("shops import shops.csv", 0, "remain revoked: 1");
+    fixture.assert_output("shops import pending.csv", 0, "70 unchanged");
+    fixture.write_file("token", fixture.run_command("shops token shop-2"));
+    fixture.assert_output("enroll shop-4 --token-file token", 0, "enrolled as shop-2");
+    drop(gateways);
+    start_gateways(fixture, network);
+}
+
+#[test]
+fn directory_deployment_of_version_1_carries_traffic() {
+    let fixture = extract_archive("directory");
+    for directory in fs::read_dir(fixture.get_path("store")).unwrap() {
+        for file in fs::read_dir(directory.unwrap().path()).unwrap() {
+            write_file_identity(&file.unwrap().path(), 16);
+        }
+    }
+    check_deployment(&fixture, "127.0.71");
+}
+
+#[test]
+fn etcd_deployment_of_version_1_carries_traffic_and_its_backup_is_restored() {
+    let fixture = extract_archive("etcd");
+    let directories = [1, 2, 3].map(|number| format!("etcd/member-{number}"));
+    let start_members = || {
+        let members =
+            directories.each_ref().map(|it| fixture.start_process(&format!("store run {it}")));
+        wait_until("etcd has a leader", || fixture.is_successful("shops list"));
+        members
+    };
+    for directory in &directories {
+        write_file_identity(&fixture.get_path(directory).join("data/identity"), 0);
+    }
+    let members = start_members();
+    check_deployment(&fixture, "127.0.72");
+
+    drop(members);
+    for directory in &directories {
+        fs::remove_dir_all(fixture.get_path(directory).join("data")).unwrap();
+        fixture.run_command(&format!("store restore {directory} snapshot.db"));
+    }
+    let _members = start_members();
+    fixture.assert_output("policy push policy.toml --after-restore 3", 0, "pushed version 4");
+    start_gateways(&fixture, "127.0.72");
+}
