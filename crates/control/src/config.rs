@@ -285,7 +285,7 @@ pub struct InterceptConfig {
     #[serde(deserialize_with = "deserialize_prefixes")]
     pub prefixes: Vec<IpNet>,
     /// Whether local applications see the far device's address as the source of its flows. Their
-    /// route to that address must lead through this gateway.
+    /// route to that address must lead through this gateway, or through another of its pool.
     pub preserve_source: bool,
     /// TCP ports whose connections are routed as IP packets. Both ends need the same list.
     #[serde(skip_serializing_if = "Vec::is_empty")]
@@ -299,7 +299,7 @@ impl Default for InterceptConfig {
         Self {
             interfaces: Vec::new(),
             prefixes: Vec::new(),
-            preserve_source: false,
+            preserve_source: true,
             routed_tcp_ports: Vec::new(),
             block_when_stopped: true,
         }

@@ -13,6 +13,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::Status;
 
+/// The most flows that a driver opens for one SYN, while each ends with a reason that is a
+/// [gateway's fault](ResetReason::is_gateway_fault) before [`Event::StreamConnected`].
+pub const MAX_OPEN_ATTEMPTS: u8 = 3;
+
 /// What every role implements.
 ///
 /// Call order, with `now` never decreasing:
@@ -98,10 +102,26 @@ pub trait Edge: Gateway {
     /// Without a call, the gateway's clock counts as raw, and nothing is declared.
     fn set_host_clock(&mut self, _clock: nestgate_wire::HostClock) {}
 
-    /// Opens a flow from a local application. Data can be written at once.
+    /// Opens a flow from a local application. Data can be written at once, but a driver that can
+    /// delay the application's TCP handshake does so until [`Event::StreamConnected`].
     fn open_flow(&mut self, now: Timestamp, request: FlowRequest) -> Result<FlowHandle, Refusal>;
 
-    /// Aborts a flow. [`Event::FlowClosed`] follows.
+    /// Reports that the opener of a stream has retransmitted its SYN. If the far gateway is
+    /// unreachable and another has replaced it, the flow ends with [`ResetReason::PeerLost`].
+    fn check_pending_stream(&mut self, _now: Timestamp, _flow: FlowHandle) {}
+
+    /// Reports that the destination of an [`Event::FlowOpened`] has accepted the connection, with a
+    /// SYN-ACK that had `dscp`.
+    fn confirm_connection(&mut self, _now: Timestamp, _flow: FlowHandle, _dscp: u8) {}
+
+    /// Reports that the local application has reset its connection. The far application gets the
+    /// reset after the bytes that precede it. Unless `is_drained`, the driver still has some of
+    /// those to write, and calls this again afterwards.
+    fn abort_stream(&mut self, now: Timestamp, flow: FlowHandle, _is_drained: bool) {
+        self.reset_flow(now, flow, ResetReason::Application);
+    }
+
+    /// Ends a flow, and discards its undelivered bytes. [`Event::FlowClosed`] follows.
     fn reset_flow(&mut self, now: Timestamp, flow: FlowHandle, reason: ResetReason);
 
     /// The class of an open flow, if the gateway has classes.
@@ -188,6 +208,16 @@ pub enum Event {
         tuple: FlowTuple,
         /// Its class.
         class: Class,
+        /// The DSCP of its first packet.
+        dscp: u8,
+    },
+    /// The destination has accepted a stream from [`Edge::open_flow`], or the stream's rule has
+    /// `early_accept`. The driver completes the application's handshake.
+    StreamConnected {
+        /// The stream.
+        flow: FlowHandle,
+        /// The DSCP of the packets to the application.
+        dscp: u8,
     },
     /// [`Edge::peek_stream`] has new bytes or the end of stream.
     StreamReadable(FlowHandle),

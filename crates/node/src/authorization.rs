@@ -95,7 +95,7 @@ impl FlowKey {
         connector: &str,
         is_from_shop: bool,
     ) -> Option<FlowProfile> {
-        let Decision { class, realtime, service, is_between_shops, .. } =
+        let Decision { class, realtime, service, is_between_shops, rule, .. } =
             self.decide(policy, shop, roster, is_from_shop)?;
         // These flows have no service address, so a connector of any permitted service carries them.
         let is_forward = !is_from_shop && self.tuple.source.ip().is_unspecified();
@@ -104,7 +104,8 @@ impl FlowKey {
             (index == service || (has_no_service && policy.is_service_allowed(&shop.group, index)))
                 && candidate.connectors.iter().any(|name| name == connector)
         });
-        is_member.then_some(FlowProfile { class, realtime })
+        let early_accept = rule.is_some_and(|index| policy.document().rules[index].early_accept);
+        is_member.then_some(FlowProfile { class, realtime, early_accept })
     }
 }
 

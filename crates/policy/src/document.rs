@@ -173,6 +173,12 @@ pub struct Rule {
     /// Whether UDP datagrams have the real-time age limit. By default, voice and video do.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub realtime: Option<bool>,
+    /// Whether `connect()` succeeds before the far host has accepted, which saves one round trip per
+    /// TCP connection. It is off by default, because a client then cannot distinguish an unreachable
+    /// server from a failed request. Turn it on for idempotent requests on links with a long round
+    /// trip (`journal/tcp-semantics.md`).
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub early_accept: bool,
 }
 
 impl Rule {
@@ -190,6 +196,7 @@ impl Rule {
             opened_by: None,
             class,
             realtime: None,
+            early_accept: false,
         }
     }
 }

@@ -150,7 +150,7 @@ impl DatagramSender {
         traffic_class: u8,
         payload: &[u8],
     ) -> Result<(), DatagramRefusal> {
-        let FlowProfile { class, realtime } = profile;
+        let FlowProfile { class, realtime, .. } = profile;
         let expires_at =
             received_at + if realtime { REALTIME_AGE_LIMIT } else { ORDINARY_AGE_LIMIT };
         let is_queued = self.unacknowledged.len() < MAX_UNACKNOWLEDGED_COUNT

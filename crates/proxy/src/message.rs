@@ -34,6 +34,17 @@ pub(crate) enum ControlMessage {
     },
     /// The flow is closed. Without a reason, it is a datagram flow that went idle.
     Close(FlowId, Option<ResetReason>),
+    /// The destination's host has accepted the connection, with a SYN-ACK that had `dscp`.
+    Connected {
+        flow: FlowId,
+        dscp: u8,
+    },
+    /// The sender's application has reset its connection, and receives nothing more. Once the
+    /// sender knows its stream's `length`, the receiver delivers those bytes and then resets.
+    Abort {
+        flow: FlowId,
+        length: Option<u64>,
+    },
 }
 
 /// The start of a QUIC DATAGRAM frame.

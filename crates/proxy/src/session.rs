@@ -65,6 +65,8 @@ impl InnerPacket<'_> {
 pub enum SessionEvent {
     /// The peer opened a flow. The owner accepts or resets it.
     Opened(FlowId, FlowOpening),
+    /// The opener of a stream may complete its handshake, with this DSCP.
+    Connected(FlowId, u8),
     /// A stream has new bytes, or its end.
     Readable(FlowId),
     /// A stream has write capacity again.
@@ -346,7 +348,7 @@ impl Session {
             let connect_at = self.subflows.run_maintenance(now, signals, &mut self.flows);
             self.maintenance_at = connect_at.min(now + MAINTENANCE_INTERVAL);
             self.adjusted_routes = self.subflows.adjust_routes(now, &self.routes, signals);
-            self.flows.close_idle_flows(now);
+            self.flows.run_maintenance(now);
             self.datagrams.expire_queued(now);
             self.update_age_bounds();
             self.paths.iter_mut().for_each(|path| path.update_class_shares(now));

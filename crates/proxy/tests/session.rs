@@ -20,7 +20,8 @@ const SHOP: usize = 0;
 const CONNECTOR: usize = 1;
 /// The one-way delay of each path.
 const DELAYS: [Duration; 2] = [Duration::from_millis(10), Duration::from_millis(30)];
-const PROFILE: FlowProfile = FlowProfile { class: Class::Bulk, realtime: false };
+const PROFILE: FlowProfile =
+    FlowProfile { class: Class::Bulk, realtime: false, early_accept: false };
 
 /// The receiver, path, class and payload.
 type Packet = (usize, usize, Class, Vec<u8>);

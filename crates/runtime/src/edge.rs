@@ -7,6 +7,9 @@ mod neighbor;
 mod raw;
 mod source_port;
 mod stream;
+mod syn;
+mod tcp;
+mod tcp_packet;
 mod tun;
 
 use std::io;
@@ -15,7 +18,7 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use mio::Registry;
-use nestgate_node::{Edge, Event, FlowHandle, select_worker};
+use nestgate_node::{Edge, Event, select_worker};
 use nestgate_policy::Roster;
 use nestgate_wire::{Class, FlowTuple, ResetReason, Timestamp, Transport};
 use socket2::{Socket, Type};
@@ -23,17 +26,15 @@ use tracing::{debug, info, warn};
 
 use self::datagram::{Datagrams, Delivery};
 use self::flow_log::FlowLog;
-use self::listener::Listeners;
 use self::raw::RawSockets;
-use self::source_port::SourcePorts;
-use self::stream::{Streams, configure_stream_socket};
+use self::tcp::TcpProxy;
 use self::tun::TunDevice;
 use crate::clock::{HostClockReader, get_time};
 use crate::config::{ForwardConfig, InterceptConfig};
 use crate::cycle::Cycle;
 use crate::event_log::EventLog;
 use crate::intercept::{BYPASS_MARK, ProxyPorts, TUN_NAME_PREFIX, WorkerTarget};
-use crate::socket::{ReceiveBatch, create_socket, get_unspecified, set_option, set_transparent};
+use crate::socket::{ReceiveBatch, create_socket, get_unspecified, set_transparent};
 use crate::usage::Meter;
 use crate::worker::{Applications, Source};
 
@@ -53,9 +54,7 @@ pub(crate) struct EdgeSettings<'a> {
 pub(crate) struct EdgeSockets {
     registry: Registry,
     options: SocketOptions,
-    listeners: Listeners,
-    streams: Streams,
-    source_ports: SourcePorts,
+    tcp: TcpProxy,
     datagrams: Datagrams,
     raw: RawSockets,
     tun: Option<TunDevice>,
@@ -92,9 +91,7 @@ impl EdgeSockets {
         let mut sockets = Self {
             registry: registry.try_clone()?,
             options,
-            listeners: Listeners::default(),
-            streams: Streams::new(),
-            source_ports: SourcePorts::read(),
+            tcp: TcpProxy::new(registry, options, settings.intercept)?,
             raw: RawSockets::open(options).context(
                 "[intercept] needs CAP_NET_ADMIN, CAP_NET_RAW and a loopback interface that is up",
             )?,
@@ -143,7 +140,9 @@ impl EdgeSockets {
         entrance: Entrance,
     ) -> io::Result<(usize, u16)> {
         match transport {
-            Transport::Tcp => self.listeners.open(&self.registry, self.options, address, entrance),
+            Transport::Tcp => {
+                self.tcp.listeners.open(&self.registry, self.options, address, entrance)
+            }
             Transport::Udp => self.datagrams.open_listener(&self.registry, address, entrance),
         }
     }
@@ -179,7 +178,7 @@ impl EdgeSockets {
             let (forward, socket_index) = &mut self.forwards[index];
             match (socket_index.take_if(|_| is_moved), forward.transport) {
                 (None, _) => {}
-                (Some(index), Transport::Tcp) => self.listeners.close(index),
+                (Some(index), Transport::Tcp) => self.tcp.listeners.close(index),
                 (Some(index), Transport::Udp) => {
                     for flow in self.datagrams.close_listener(index) {
                         edge.reset_flow(get_time(), flow, ResetReason::Shutdown);
@@ -199,31 +198,14 @@ impl EdgeSockets {
             }
         }
     }
-
-    fn connect_stream(&mut self, flow: FlowHandle, tuple: FlowTuple) -> io::Result<()> {
-        let family = tuple.destination.ip();
-        let socket = create_socket(family, Type::STREAM, None, self.options.get_mark())?;
-        configure_stream_socket(&socket)?;
-        self.source_ports.restrict_search(&socket);
-        if self.options.is_source_preserved(tuple) {
-            set_transparent(&socket, family)?;
-            // The device's port could still be in TIME_WAIT here, so `connect` selects another.
-            set_option(&socket, libc::SOL_IP, libc::IP_BIND_ADDRESS_NO_PORT, 1)?;
-            socket.bind(&SocketAddr::new(tuple.source.ip(), 0).into())?;
-        }
-        match socket.connect(&tuple.destination.into()) {
-            Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => Err(error),
-            _ => self.streams.insert(&self.registry, flow, socket, false),
-        }
-    }
 }
 
 impl<G: Edge> Applications<G> for EdgeSockets {
     fn set_ready(&mut self, source: Source, event: &mio::event::Event) {
         match source {
-            Source::Stream(index) => self.streams.set_ready(index, event),
+            Source::Stream(index) => self.tcp.streams.set_ready(index, event),
             Source::Datagram(index) => self.datagrams.set_ready(index),
-            Source::Listener(index) => self.listeners.set_ready(index),
+            Source::Listener(index) => self.tcp.listeners.set_ready(index),
             Source::TunDevice => self.tun.iter_mut().for_each(|tun| tun.is_readable = true),
             Source::ClockStep => self.datagrams.handle_clock_step(),
             Source::Wakeup | Source::Tunnel(_) | Source::Xdp => {}
@@ -233,30 +215,32 @@ impl<G: Edge> Applications<G> for EdgeSockets {
     fn serve_sockets(&mut self, edge: &mut G, batch: &mut ReceiveBatch, cycle: &Cycle) {
         edge.set_batch_time(cycle.get_batch_time());
         self.datagrams.serve(edge, &self.raw, batch);
-        self.listeners.serve(edge, &self.registry, &mut self.streams);
-        self.streams.serve(edge, cycle.is_loaded());
+        self.tcp.serve(edge, cycle.is_loaded());
         if let Some(tun) = &mut self.tun {
-            tun.read_packets(edge, &self.raw);
+            tun.read_packets(edge, &self.raw, |edge, packet| {
+                self.tcp.divert_packet(edge, &self.raw, packet)
+            });
+            self.tcp.answer_syns(&self.raw, tun);
         }
     }
 
     fn handle_event(&mut self, edge: &mut G, event: Event) -> Option<Event> {
         match event {
-            Event::FlowOpened { flow, transport, tuple, .. } => {
-                let result = match transport {
-                    Transport::Tcp => self.connect_stream(flow, tuple),
-                    Transport::Udp => self.datagrams.connect(&self.registry, flow, tuple),
-                };
-                if let Err(error) = result {
+            Event::FlowOpened { flow, transport: Transport::Tcp, tuple, dscp, .. } => {
+                self.tcp.connect_stream(edge, flow, tuple, dscp);
+            }
+            Event::FlowOpened { flow, transport: Transport::Udp, tuple, .. } => {
+                if let Err(error) = self.datagrams.connect(&self.registry, flow, tuple) {
                     debug!(destination = %tuple.destination, %error, "cannot connect");
                     edge.reset_flow(get_time(), flow, ResetReason::ConnectFailed);
                 }
             }
+            Event::StreamConnected { flow, dscp } => self.tcp.syns.release(flow, dscp),
             Event::StreamReadable(flow) | Event::StreamWritable(flow) => {
-                self.streams.schedule_flow(flow);
+                self.tcp.streams.schedule_flow(flow);
             }
             Event::FlowClosed(record) => {
-                self.streams.close(record.flow, record.end);
+                self.tcp.close_flow(edge, record.flow, record.end);
                 self.datagrams.close(record.flow);
                 self.flow_log.record_closed_flow(*record);
             }
@@ -274,7 +258,7 @@ impl<G: Edge> Applications<G> for EdgeSockets {
                 self.tun.iter_mut().for_each(|tun| tun.write_packet(&packet))
             }
             Event::PolicyApplied { .. } => {
-                self.listeners.resume();
+                self.tcp.resume_openings(edge);
                 return Some(event);
             }
             event => return Some(event),
@@ -298,16 +282,16 @@ impl<G: Edge> Applications<G> for EdgeSockets {
         if let Err(error) = self.open_forwards() {
             warn!("{error:#}; retrying in a second");
         }
-        self.listeners.resume();
+        self.tcp.handle_tick(edge);
         self.datagrams.handle_tick();
         self.flow_log.record_changed_flows(edge);
     }
 
     fn poll_timeout(&self) -> Timestamp {
-        if self.listeners.has_input() || self.tun.as_ref().is_some_and(|tun| tun.is_readable) {
+        if self.tun.as_ref().is_some_and(|tun| tun.is_readable) {
             return Timestamp::ZERO;
         }
-        self.streams.poll_timeout().min(self.datagrams.poll_timeout())
+        self.tcp.poll_timeout().min(self.datagrams.poll_timeout())
     }
 
     fn reset_flows(&mut self, edge: &mut G) {

@@ -31,7 +31,9 @@ pub(crate) const REPLY_MARK: u32 = BYPASS_MARK | 1;
 /// Selects both of the marks above.
 const BYPASS_MASK: u32 = !1;
 /// Marks packets for the TPROXY sockets.
-const PROXY_MARK: u32 = 0x6e67_0002;
+pub(crate) const PROXY_MARK: u32 = 0x6e67_0002;
+/// Marks the TCP handshake packets that a worker reads before the kernel does.
+const SYN_MARK: u32 = 0x6e67_0003;
 /// The routing table that delivers packets with [`PROXY_MARK`] locally, and its rule's priority.
 const PROXY_TABLE: (u32, u32) = (28263, 90);
 /// The routing table that leads to the TUN devices, and its rule's priority.

@@ -98,6 +98,16 @@ pub(crate) fn set_transparent(socket: &Socket, family: IpAddr) -> io::Result<()>
     }
 }
 
+/// Sets the DSCP of the packets that a socket sends.
+pub(crate) fn set_dscp(socket: &Socket, family: IpAddr, dscp: u8) -> io::Result<()> {
+    let traffic_class = u32::from(dscp << 2);
+    if family.is_ipv4() {
+        socket.set_tos_v4(traffic_class)
+    } else {
+        socket.set_tclass_v6(traffic_class)
+    }
+}
+
 /// Sets both buffer sizes. Without `CAP_NET_ADMIN` in the initial user namespace, the kernel
 /// limits them to `net.core.rmem_max` and `net.core.wmem_max`.
 pub(crate) fn set_buffer_sizes(socket: &Socket, size: c_int) -> io::Result<()> {

@@ -135,7 +135,7 @@ impl Channel {
             if let Ok((transport, tuple)) = postcard::from_bytes(header) {
                 let flow = allocate_handle();
                 self.flows.insert(flow, Flow::new(flow, stream, class, transport, tuple));
-                events.push_back(Event::FlowOpened { flow, transport, tuple, class });
+                events.push_back(Event::FlowOpened { flow, transport, tuple, class, dscp: 0 });
             }
             false
         });

@@ -278,6 +278,9 @@ impl Edge for EdgeGateway {
         let handle = FlowHandle(self.flow_count);
         channel.open_flow(handle, request.transport, request.tuple)?;
         self.flow_channels.insert(handle, key);
+        if request.transport == Transport::Tcp {
+            self.state.output.events.push_back(Event::StreamConnected { flow: handle, dscp: 0 });
+        }
         Ok(handle)
     }
 

@@ -37,10 +37,10 @@ pub enum FlowEnd {
 
 named_enum! {
     /// Why a flow was aborted.
-    ResetReason[8] {
+    ResetReason[12] {
         /// An application reset its connection.
         Application = "application",
-        /// The far gateway could not connect to the destination.
+        /// The destination refused the connection.
         ConnectFailed = "connect_failed",
         /// The policy does not allow the flow.
         Denied = "denied",
@@ -54,5 +54,20 @@ named_enum! {
         ProtocolError = "protocol_error",
         /// A gateway is shutting down.
         Shutdown = "shutdown",
+        /// The destination host is absent from its network.
+        HostUnreachable = "host_unreachable",
+        /// The far side has no route to the destination.
+        NetworkUnreachable = "network_unreachable",
+        /// A firewall on the far side rejected the connection as prohibited.
+        Prohibited = "prohibited",
+        /// The destination did not answer, or the opener stopped waiting for it.
+        ConnectTimeout = "connect_timeout",
+    }
+}
+
+impl ResetReason {
+    /// Whether the cause lies in the far gateway, so that another one may connect the stream.
+    pub fn is_gateway_fault(self) -> bool {
+        matches!(self, Self::LimitReached | Self::PeerLost | Self::Shutdown)
     }
 }

@@ -3,8 +3,11 @@
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
-use nestgate_node::{DatagramOutcome, Edge, Event, FlowHandle, FlowRequest, Refusal};
+use nestgate_node::{
+    DatagramOutcome, Edge, Event, FlowHandle, FlowRequest, MAX_OPEN_ATTEMPTS, Refusal,
+};
 use nestgate_wire::{FlowEnd, ResetReason, Timestamp, Transport};
 use rustc_hash::FxHashMap;
 
@@ -18,6 +21,8 @@ use crate::workload::{Application, SocketId};
 
 /// The listening UDP socket of the applications. Other sockets are numbered from 1.
 const LISTENING_SOCKET: SocketId = SocketId(0);
+/// The initial retransmission timeout of TCP (RFC 6298).
+const SYN_RETRANSMISSION_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The applications of one host, their sockets, and the driver's table of flows.
 pub(super) struct Lan {
@@ -26,6 +31,7 @@ pub(super) struct Lan {
     /// The TCP sockets whose application must be notified.
     ready_sockets: VecDeque<SocketId>,
     stream_sockets: FxHashMap<FlowHandle, SocketId>,
+    syn_retransmission_at: Timestamp,
     datagram_flows: FxHashMap<DatagramRoute, FlowHandle>,
     datagram_routes: FxHashMap<FlowHandle, DatagramRoute>,
 }
@@ -45,6 +51,7 @@ impl Lan {
             sockets: HostSockets::new(plan.clone(), host),
             ready_sockets: VecDeque::new(),
             stream_sockets: FxHashMap::default(),
+            syn_retransmission_at: Timestamp::ZERO,
             datagram_flows: FxHashMap::default(),
             datagram_routes: FxHashMap::default(),
         }
@@ -74,15 +81,20 @@ impl Lan {
                 self.application.handle_datagram_error(&datagram.payload);
             }
         }
+        if self.sockets.now >= self.syn_retransmission_at {
+            self.syn_retransmission_at = self.sockets.now + SYN_RETRANSMISSION_INTERVAL;
+            self.schedule_pending_streams();
+        }
         while let Some(socket) = self.sockets.dirty_streams.pop_front() {
             let Some(stream) = self.sockets.streams.get_mut(&socket) else { continue };
             stream.is_dirty = false;
             let was_reset = stream.is_reset;
-            if let Some(tuple) = stream.pending_tuple {
+            if let Some(tuple) = stream.pending_tuple.filter(|_| stream.flow.is_none()) {
                 match edge.open_flow(now, FlowRequest { transport: Transport::Tcp, tuple, dscp: 0 })
                 {
                     Ok(flow) => {
-                        (stream.flow, stream.pending_tuple) = (Some(flow), None);
+                        stream.flow = Some(flow);
+                        stream.attempt_count += 1;
                         self.stream_sockets.insert(flow, socket);
                     }
                     Err(Refusal::NotReady) => continue,
@@ -90,6 +102,13 @@ impl Lan {
                 }
             }
             let is_ready = match stream.flow {
+                Some(flow) if stream.pending_tuple.is_some() => {
+                    if stream.is_closed_by_application {
+                        edge.reset_flow(now, flow, ResetReason::ConnectTimeout);
+                    }
+                    edge.check_pending_stream(now, flow);
+                    false
+                }
                 Some(flow) => {
                     forward_outbound(edge, now, flow, stream)
                         | forward_inbound(edge, now, flow, stream)
@@ -114,7 +133,15 @@ impl Lan {
                     .insert(socket, Stream { flow: Some(flow), ..Stream::default() });
                 self.stream_sockets.insert(flow, socket);
                 self.sockets.mark_dirty(socket);
+                edge.confirm_connection(now, flow, 0);
                 self.application.handle_accept(&mut self.sockets, socket);
+            }
+            Event::StreamConnected { flow, .. } => {
+                if let Some(&socket) = self.stream_sockets.get(&flow) {
+                    self.sockets.streams.entry(socket).and_modify(|it| it.pending_tuple = None);
+                    self.sockets.mark_dirty(socket);
+                    self.ready_sockets.push_back(socket);
+                }
             }
             Event::FlowOpened { flow, transport: Transport::Udp, .. } => {
                 let (_, source) = self.sockets.allocate_socket();
@@ -126,7 +153,7 @@ impl Lan {
                 }
             }
             Event::FlowClosed(record) => {
-                self.close_flow(record.flow, record.end == Some(FlowEnd::Finished));
+                self.close_flow(record.flow, record.end);
             }
             Event::Datagram { flow, deadline, payload, datagram_id, .. } => {
                 let outcome = match self.datagram_routes.get(&flow) {
@@ -149,11 +176,7 @@ impl Lan {
             Event::DatagramUndelivered { head, .. } => {
                 self.application.handle_datagram_error(&head)
             }
-            Event::PolicyApplied { .. } => {
-                for socket in self.list_streams(|stream| stream.pending_tuple.is_some()) {
-                    self.sockets.mark_dirty(socket);
-                }
-            }
+            Event::PolicyApplied { .. } => self.schedule_pending_streams(),
             _ => {}
         }
     }
@@ -206,13 +229,18 @@ impl Lan {
         self.datagram_routes.insert(flow, route);
     }
 
-    fn close_flow(&mut self, flow: FlowHandle, is_finished: bool) {
+    fn close_flow(&mut self, flow: FlowHandle, end: Option<FlowEnd>) {
         if let Some(route) = self.datagram_routes.remove(&flow) {
             self.datagram_flows.remove(&route);
         }
         let Some(socket) = self.stream_sockets.remove(&flow) else { return };
         let Some(stream) = self.sockets.streams.get_mut(&socket) else { return };
-        if is_finished {
+        if stream.pending_tuple.is_some()
+            && stream.attempt_count < MAX_OPEN_ATTEMPTS
+            && matches!(end, Some(FlowEnd::Reset(reason)) if reason.is_gateway_fault())
+        {
+            stream.flow = None;
+        } else if end == Some(FlowEnd::Finished) {
             // The driver closes the socket normally, so the application reads an end of stream.
             (stream.flow, stream.is_inbound_finished) = (None, true);
         } else {
@@ -220,6 +248,12 @@ impl Lan {
         }
         self.ready_sockets.push_back(socket);
         self.sockets.mark_dirty(socket);
+    }
+
+    fn schedule_pending_streams(&mut self) {
+        for socket in self.list_streams(|stream| stream.pending_tuple.is_some()) {
+            self.sockets.mark_dirty(socket);
+        }
     }
 
     fn list_streams(&self, is_selected: impl Fn(&Stream) -> bool) -> Vec<SocketId> {
@@ -277,7 +311,7 @@ fn forward_inbound(
         edge.consume_stream(flow, length);
     }
     if stream.is_closed_by_application && !stream.inbound.is_empty() {
-        edge.reset_flow(now, flow, ResetReason::Application);
+        edge.abort_stream(now, flow, true);
         stream.reset();
         return false;
     }

@@ -45,8 +45,10 @@ pub(super) struct HostSockets {
 /// One TCP connection between an application and the gateway.
 #[derive(Default)]
 pub(super) struct Stream {
-    /// The addresses of a connection that the gateway has not accepted yet.
+    /// The addresses of a connection whose SYN the gateway holds.
     pub(super) pending_tuple: Option<FlowTuple>,
+    /// The number of flows that the gateway has opened for that SYN.
+    pub(super) attempt_count: u8,
     pub(super) flow: Option<FlowHandle>,
     pub(super) is_dirty: bool,
     pub(super) is_reset: bool,
@@ -162,6 +164,9 @@ impl Sockets for HostSockets {
 
     fn write(&mut self, socket: SocketId, data: &[u8]) -> io::Result<usize> {
         let stream = self.get_writable_stream(socket)?;
+        if stream.pending_tuple.is_some() {
+            return Err(ErrorKind::WouldBlock.into());
+        }
         let length = data.len().min(SEND_BUFFER_BYTES - stream.outbound.len());
         stream.is_writer_blocked |= length < data.len();
         if length == 0 && !data.is_empty() {

@@ -102,15 +102,10 @@ impl Namespace {
         self.enter(|| TcpListener::bind(build_address(ip, 0))).unwrap()
     }
 
-    /// The reset can arrive before `connect` returns.
     #[track_caller]
-    pub(crate) fn assert_connection_is_reset(&self, address: SocketAddr) {
-        let stream = self.enter(|| TcpStream::connect_timeout(&address, TIMEOUT));
-        let result = stream.and_then(|mut stream| {
-            stream.set_read_timeout(Some(TIMEOUT))?;
-            stream.read(&mut [0])
-        });
-        assert_eq!(result.unwrap_err().kind(), std::io::ErrorKind::ConnectionReset);
+    pub(crate) fn assert_connection_is_refused(&self, address: SocketAddr) {
+        let result = self.enter(|| TcpStream::connect_timeout(&address, TIMEOUT));
+        assert_eq!(result.unwrap_err().kind(), std::io::ErrorKind::ConnectionRefused);
     }
 
     pub(crate) fn connect_tcp(&self, address: SocketAddr) -> TcpStream {

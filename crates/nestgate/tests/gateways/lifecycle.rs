@@ -225,7 +225,7 @@ fn fallback_route_carries_only_payments_until_the_store_returns() {
     let (client, server) = (cluster.lan.connect_tcp(payment_address), accept_stream(&listener));
     assert_eq!(cluster.get_shop_status().policy_version, None);
     let other_listener = cluster.server.listen_tcp(SERVER[0]);
-    cluster.lan.assert_connection_is_reset(other_listener.local_addr().unwrap());
+    cluster.lan.assert_connection_is_refused(other_listener.local_addr().unwrap());
     assert!(
         cluster.shop.run_script("nft list set inet nestgate tunnel_ip").contains("10.9.0.0/24")
     );

@@ -9,3 +9,4 @@ mod lifecycle;
 mod monitoring;
 mod network;
 mod streams;
+mod tcp_semantics;

@@ -25,7 +25,7 @@ fn streams_open_from_either_side_in_both_families() {
             let listener = acceptor.listen_tcp(address);
             let client = opener.connect_tcp(listener.local_addr().unwrap());
             let server = accept_stream(&listener);
-            assert_ne!(server.peer_addr().unwrap().ip(), client.local_addr().unwrap().ip());
+            assert_eq!(server.peer_addr().unwrap(), client.local_addr().unwrap());
             exchange_bytes(&client, &server, 3_000_000);
         }
     }
@@ -42,9 +42,7 @@ fn streams_open_from_either_side_in_both_families() {
 
 #[test]
 fn server_sees_device_address_also_on_connector_host() {
-    let cluster = Cluster::start(|deployment| {
-        deployment.connectors[0].intercept.as_mut().unwrap().preserve_source = true;
-    });
+    let cluster = Cluster::start(|_| {});
     for (acceptor, address) in [
         (&cluster.server, SERVER[0]),
         (&cluster.server, SERVER[1]),
@@ -107,7 +105,7 @@ fn routed_port_bypasses_the_proxy() {
 #[test]
 fn failures_reach_the_application_as_resets() {
     let mut cluster = Cluster::start(|_| {});
-    cluster.lan.assert_connection_is_reset(build_address(SERVER[0], 1));
+    cluster.lan.assert_connection_is_refused(build_address(SERVER[0], 1));
 
     let (client, server) = cluster.open_stream();
     SockRef::from(&server).set_linger(Some(Duration::ZERO)).unwrap();
@@ -148,10 +146,12 @@ fn acknowledged_bytes_are_readable_after_connector_is_killed() {
 fn connection_waits_for_the_first_policy() {
     let mut cluster = Cluster::create(|_| {});
     cluster.start_gateway("shop");
-    let (listener, address) = (cluster.server.listen_tcp(SERVER[0]), SERVER[0]);
-    let client =
-        cluster.lan.connect_tcp(build_address(address, listener.local_addr().unwrap().port()));
+    let listener = cluster.server.listen_tcp(SERVER[0]);
+    let address = listener.local_addr().unwrap();
+    let connect = move || TcpStream::connect_timeout(&address, TIMEOUT).unwrap();
+    let client = cluster.lan.enter(|| std::thread::spawn(connect));
     ["connector", "hub-0"].into_iter().for_each(|name| cluster.start_gateway(name));
+    let client = client.join().unwrap();
     exchange_bytes(&client, &accept_stream(&listener), 1000);
 }
 

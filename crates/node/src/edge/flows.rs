@@ -1,7 +1,7 @@
 //! Authorizes the flows of all sessions, and maps them to the handles and events of the driver.
 
 use nestgate_proxy::{FlowId, FlowOpening, FlowProfile, FlowTable, Session, SessionEvent, Side};
-use nestgate_wire::{ResetReason, Timestamp};
+use nestgate_wire::{MAX_PATHS, ResetReason, Timestamp};
 
 use super::SessionTable;
 use crate::authorization::FlowKey;
@@ -19,8 +19,21 @@ impl<State> SessionTable<State> {
         }
         let profile =
             self.authorize(index, &FlowKey::from_opening(&opening), true).ok_or(Refusal::Denied)?;
-        let id = self.update(index, |peer| peer.session.flows.open_flow(now, opening, profile));
-        Ok(self.register_flow(index, id.ok_or(Refusal::LimitReached)?))
+        let id = self.peers[index].session.flows.open_flow(now, opening, profile);
+        let handle = self.register_flow(index, id.ok_or(Refusal::LimitReached)?);
+        self.schedule_session(index);
+        Ok(handle)
+    }
+
+    /// The session index and the opening of a stream that waits for an unreachable gateway.
+    pub(crate) fn find_unreachable_opening(
+        &self,
+        flow: FlowHandle,
+    ) -> Option<(usize, FlowOpening)> {
+        let (index, id) = *self.flows.get(&flow)?;
+        let session = &self.peers[index].session;
+        let is_reachable = (0..MAX_PATHS).any(|path| session.get_signal(path).is_up());
+        Some((index, session.flows.get_pending_opening(id).filter(|_| !is_reachable)?))
     }
 
     /// Calls `change` with the session and identifier of an open flow.
@@ -94,6 +107,9 @@ impl<State> SessionTable<State> {
         let peer = &mut self.peers[index];
         Some(match event {
             SessionEvent::Opened(id, opening) => return self.handle_opening(index, id, opening),
+            SessionEvent::Connected(id, dscp) => {
+                Event::StreamConnected { flow: *peer.handles.get(&id)?, dscp }
+            }
             SessionEvent::Readable(id) => Event::StreamReadable(*peer.handles.get(&id)?),
             SessionEvent::Writable(id) => Event::StreamWritable(*peer.handles.get(&id)?),
             SessionEvent::Closed(summary, end) => {
@@ -128,6 +144,8 @@ impl<State> SessionTable<State> {
     }
 
     fn handle_opening(&mut self, index: usize, id: FlowId, opening: FlowOpening) -> Option<Event> {
+        // After an outage, an opening can arrive together with its timeout.
+        self.peers[index].session.flows.get_class(id)?;
         let profile = self.authorize(index, &FlowKey::from_opening(&opening), false);
         let peer = &mut self.peers[index];
         match profile {
@@ -139,6 +157,7 @@ impl<State> SessionTable<State> {
                     transport,
                     tuple,
                     class: profile.class,
+                    dscp: opening.dscp,
                 })
             }
             _ => {

@@ -41,6 +41,26 @@ macro_rules! implement_edge {
                     self.sessions.open_flow(now, index, request.into())
                 }
 
+                fn check_pending_stream(&mut self, now: Timestamp, flow: FlowHandle) {
+                    if let Some((index, opening)) = self.sessions.find_unreachable_opening(flow)
+                        && self.find_session(now, &FlowKey::from_opening(&opening)) != Ok(index)
+                    {
+                        self.reset_flow(now, flow, ResetReason::PeerLost);
+                    }
+                }
+
+                fn confirm_connection(&mut self, _now: Timestamp, flow: FlowHandle, dscp: u8) {
+                    self.sessions.update_flow(flow, |session, id| {
+                        session.flows.confirm_connection(id, dscp)
+                    });
+                }
+
+                fn abort_stream(&mut self, _now: Timestamp, flow: FlowHandle, is_drained: bool) {
+                    self.sessions.update_flow(flow, |session, id| {
+                        session.flows.abort_stream(id, is_drained)
+                    });
+                }
+
                 fn reset_flow(&mut self, _now: Timestamp, flow: FlowHandle, reason: ResetReason) {
                     self.sessions
                         .update_flow(flow, |session, id| session.flows.reset_flow(id, reason));

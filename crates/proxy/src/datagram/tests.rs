@@ -3,7 +3,7 @@ use nestgate_wire::split_record;
 use super::*;
 
 const FLOW: FlowId = FlowId(2);
-const VOICE: FlowProfile = FlowProfile { class: Class::Voice, realtime: true };
+const VOICE: FlowProfile = FlowProfile { class: Class::Voice, realtime: true, early_accept: false };
 const TRANSIT_TIME: Duration = Duration::from_millis(60);
 
 fn make_time(millis: u64) -> Timestamp {

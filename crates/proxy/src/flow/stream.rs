@@ -17,6 +17,14 @@ const RETAINED_CAPACITY: usize = 64 << 10;
 /// The most out-of-order pieces of a flow: its window in pieces of 100 bytes.
 const MAX_PIECES: usize = FLOW_WINDOW / 100;
 
+/// What the application host's receive queue has received of a stream.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Delivery {
+    pub(crate) offset: u64,
+    /// Whether it has the end of stream.
+    pub(crate) is_finished: bool,
+}
+
 #[derive(Default)]
 pub(crate) struct Stream {
     pub(crate) send: SendBuffer,
@@ -34,10 +42,9 @@ pub(crate) struct Stream {
     /// All bytes held for the application, in order or not.
     held_length: usize,
     final_length: Option<u64>,
-    /// The bytes in the application host's receive queue, and whether the end of stream is too.
-    pub(crate) delivered: (u64, bool),
+    pub(crate) delivered: Delivery,
     /// The value of `delivered` that the sender was last told.
-    pub(crate) announced: (u64, bool),
+    pub(crate) announced: Delivery,
 }
 
 impl Stream {
@@ -60,7 +67,7 @@ impl Stream {
 
     /// Whether both directions are delivered to their ends, and the sender has been told.
     pub(crate) fn is_complete(&self) -> bool {
-        self.is_finish_acknowledged && self.announced.1
+        self.is_finish_acknowledged && self.announced.is_finished
     }
 
     /// Takes received bytes, and returns how many were new.

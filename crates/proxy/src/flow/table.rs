@@ -1,18 +1,23 @@
-//! The flows of one session, their buffers and their turns to send.
+//! The flows of one session, from their opening to their end.
 
+mod abort;
 mod control;
+mod datagram;
+mod round_robin;
+mod window;
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::Range;
-use std::time::Duration;
 
 use bytes::Bytes;
 use nestgate_wire::{Class, ClassCounters, FlowEnd, ResetReason, Timestamp, Transport};
 use serde::{Deserialize, Serialize};
 
+use self::abort::PeerAbort;
+use self::round_robin::schedule_flow;
+use self::window::MAX_HELD_BYTES;
 use crate::datagram::DatagramReceiver;
-use crate::flow::stream::{FLOW_WINDOW, Stream};
-use crate::message::{ApplicationHeader, ControlMessage, FlowOpening};
+use crate::flow::stream::{Delivery, Stream};
+use crate::message::{ControlMessage, FlowOpening};
 use crate::quic::tls::Side;
 use crate::session::{ProtocolError, SessionEvent};
 
@@ -22,20 +27,6 @@ pub const MAX_FLOWS: usize = 8192;
 const MAX_CONTROL_BACKLOG: usize = 512 << 10;
 /// The most flows whose data can arrive before their opening, given that backlog.
 const MAX_EARLY_FLOWS: usize = MAX_CONTROL_BACKLOG / 16;
-/// Above this many unacknowledged bytes in a session, each flow may hold only `MIN_FLOW_WINDOW`.
-const SESSION_WINDOW: usize = 64 << 20;
-const MIN_FLOW_WINDOW: usize = 32 << 10;
-/// The most bytes that a peer within those limits can make this end hold, with a margin of two.
-const MAX_HELD_BYTES: usize = 2 * (SESSION_WINDOW + MAX_FLOWS * MIN_FLOW_WINDOW);
-/// The unsent bytes that a flow may hold beyond what the scheduler needs for slow paths.
-const MIN_READ_AHEAD: usize = 128 << 10;
-/// A blocked writer is woken when it can write this much.
-const MIN_WRITE: usize = 16 << 10;
-/// The bytes of a video flow's turn. Frames then arrive whole instead of interleaved, which is earlier
-/// on average and takes the receiver one write each.
-const VIDEO_TURN_SIZE: usize = 16 << 10;
-/// A datagram flow ends after this long without a datagram (RFC 4787, REQ-5).
-const DATAGRAM_IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Identifies a flow within a session. Shops use even numbers and connectors odd ones. They
 /// increase, so a late chunk of a closed flow cannot open it again.
@@ -53,6 +44,8 @@ pub struct FlowProfile {
     pub class: Class,
     /// Whether its datagrams are ordered and expire after 150 ms.
     pub realtime: bool,
+    /// Whether its opener is connected before the destination has accepted.
+    pub early_accept: bool,
 }
 
 /// The state of a flow.
@@ -78,6 +71,11 @@ struct Flow {
     /// `None` while only data has arrived.
     opening: Option<FlowOpening>,
     profile: FlowProfile,
+    /// Whether the local opener waits for [`SessionEvent::Connected`].
+    is_connecting: bool,
+    /// Whether the local application has reset its connection.
+    is_aborted: bool,
+    peer_abort: Option<PeerAbort>,
     stream: Stream,
     datagrams: DatagramReceiver,
     datagram_at: Timestamp,
@@ -88,7 +86,10 @@ impl Flow {
         Box::new(Self {
             opening: None,
             // Datagrams can share a packet with the opening, and must keep their order too.
-            profile: FlowProfile { class: Class::Bulk, realtime: true },
+            profile: FlowProfile { class: Class::Bulk, realtime: true, early_accept: false },
+            is_connecting: false,
+            is_aborted: false,
+            peer_abort: None,
             stream: Stream::default(),
             datagrams: DatagramReceiver::default(),
             datagram_at: now,
@@ -157,7 +158,12 @@ impl FlowTable {
         }
         let id = FlowId(self.next_local_id);
         self.next_local_id += 2;
-        self.flows.entry(id).or_insert(Flow::new(now)).opening = Some(opening);
+        let flow = self.flows.entry(id).or_insert(Flow::new(now));
+        flow.opening = Some(opening);
+        flow.is_connecting = opening.transport == Transport::Tcp;
+        if profile.early_accept {
+            self.handle_connected(id, 0);
+        }
         self.accept_flow(id, profile);
         self.send_control(ControlMessage::Open(id, opening));
         Some(id)
@@ -167,6 +173,16 @@ impl FlowTable {
     pub fn accept_flow(&mut self, id: FlowId, profile: FlowProfile) {
         self.counters[profile.class as usize].flows_opened += 1;
         self.set_profile(id, profile);
+    }
+
+    /// Tells the opener that the destination has accepted, with a SYN-ACK that had `dscp`.
+    pub fn confirm_connection(&mut self, id: FlowId, dscp: u8) {
+        self.send_control(ControlMessage::Connected { flow: id, dscp });
+    }
+
+    /// The opening of a stream whose local opener still waits for the destination.
+    pub fn get_pending_opening(&self, id: FlowId) -> Option<FlowOpening> {
+        self.flows.get(&id).filter(|flow| flow.is_connecting)?.opening
     }
 
     /// Changes how a flow is treated.
@@ -179,23 +195,12 @@ impl FlowTable {
         }
     }
 
-    /// Aborts a flow at both ends.
+    /// Ends a flow at both ends, and discards its undelivered bytes.
     pub fn reset_flow(&mut self, id: FlowId, reason: ResetReason) {
         self.announce_delivery(id);
         if self.remove_flow(id, FlowEnd::Reset(reason)) {
             self.send_control(ControlMessage::Close(id, Some(reason)));
         }
-    }
-
-    /// How many bytes the stream accepts. After 0, [`SessionEvent::Writable`] follows.
-    pub fn poll_write_capacity(&mut self, id: FlowId) -> usize {
-        let capacity = self.get_write_capacity(id);
-        if capacity == 0
-            && let Some(flow) = self.flows.get_mut(&id)
-        {
-            flow.stream.blocked_at.get_or_insert(self.advanced_at);
-        }
-        capacity
     }
 
     /// Appends bytes, at most the write capacity, to a stream.
@@ -232,22 +237,26 @@ impl FlowTable {
 
     /// Records that the application's host has `offset` bytes, and the end of stream if `finished`.
     pub fn confirm_delivery(&mut self, id: FlowId, offset: u64, finished: bool) {
-        let Some(Flow { stream, profile, .. }) = self.flows.get_mut(&id).map(Box::as_mut) else {
+        let Some(Flow { stream, profile, peer_abort, .. }) =
+            self.flows.get_mut(&id).map(Box::as_mut)
+        else {
             return;
         };
         let offset = offset.min(stream.get_consumed_offset());
-        let delivered = (
-            offset,
-            finished && stream.is_receive_finished() && offset == stream.get_received_offset(),
-        );
+        let is_finished =
+            finished && stream.is_receive_finished() && offset == stream.get_received_offset();
+        let delivered = Delivery { offset, is_finished };
         if delivered > stream.delivered {
             if stream.delivered == stream.announced {
                 self.unannounced.push(id);
             }
-            self.unannounced_bytes += offset - stream.delivered.0;
+            self.unannounced_bytes += offset - stream.delivered.offset;
             self.counters[profile.class as usize].stream_bytes_delivered +=
-                offset - stream.delivered.0;
+                offset - stream.delivered.offset;
             stream.delivered = delivered;
+            if peer_abort.is_some() {
+                self.complete_abort(id);
+            }
         }
     }
 
@@ -268,6 +277,12 @@ impl FlowTable {
         }
         let events = std::mem::take(&mut self.events);
         *self = Self { events, counters: self.counters, ..Self::new(self.side) };
+    }
+
+    /// Runs the periodic checks of all flows.
+    pub(crate) fn run_maintenance(&mut self, now: Timestamp) {
+        self.close_idle_flows(now);
+        self.reset_stalled_aborts(now);
     }
 
     /// Takes a chunk from a subflow.
@@ -305,87 +320,6 @@ impl FlowTable {
         if self.held_bytes > MAX_HELD_BYTES { Err(ProtocolError("session window")) } else { Ok(()) }
     }
 
-    /// Takes a datagram or a fragment from a subflow.
-    pub(crate) fn receive_datagram(
-        &mut self,
-        now: Timestamp,
-        header: ApplicationHeader,
-        payload: Bytes,
-    ) -> Option<Bytes> {
-        let profile = self.refresh_datagram_flow(now, header.flow)?;
-        self.flows.get_mut(&header.flow)?.datagrams.receive(header, payload, profile.realtime)
-    }
-
-    /// Records activity on a datagram flow, and returns its profile.
-    pub(crate) fn refresh_datagram_flow(
-        &mut self,
-        now: Timestamp,
-        id: FlowId,
-    ) -> Option<FlowProfile> {
-        let flow = self.flows.get_mut(&id).filter(|flow| flow.is_datagram_flow())?;
-        flow.datagram_at = now;
-        Some(flow.profile)
-    }
-
-    pub(crate) fn close_idle_flows(&mut self, now: Timestamp) {
-        let is_idle =
-            |flow: &Flow| flow.is_datagram_flow() && now - flow.datagram_at > DATAGRAM_IDLE_TIMEOUT;
-        let idle: Vec<_> =
-            self.flows.iter().filter(|entry| is_idle(entry.1)).map(|entry| *entry.0).collect();
-        for id in idle {
-            self.remove_flow(id, FlowEnd::Finished);
-            self.send_control(ControlMessage::Close(id, None));
-        }
-    }
-
-    /// The number of flows of `class` that have unsent bytes.
-    pub(crate) fn get_scheduled_count(&self, class: Class) -> usize {
-        self.schedules[class as usize].len()
-    }
-
-    /// Rotates the schedule of `class` to a flow with more than `skip` unsent bytes, and returns it.
-    pub(crate) fn find_sendable_flow(&mut self, class: Class, skip: usize) -> Option<FlowId> {
-        /// Bounds the work per packet. Later calls reach the other flows.
-        const MAX_CANDIDATES: usize = 32;
-        let schedule = &mut self.schedules[class as usize];
-        for _ in 0..schedule.len().min(MAX_CANDIDATES) {
-            let id = *schedule.front()?;
-            match self.flows.get_mut(&id).map(|flow| &mut flow.stream) {
-                Some(stream) if stream.send.get_unsent_length() > skip => return Some(id),
-                Some(stream) if stream.send.get_unsent_length() > 0 => schedule.rotate_left(1),
-                stream => {
-                    stream.into_iter().for_each(|stream| stream.is_scheduled = false);
-                    schedule.pop_front();
-                }
-            }
-        }
-        None
-    }
-
-    /// Charges `length` bytes to the flow that [`find_sendable_flow`](Self::find_sendable_flow)
-    /// returned, and ends its turn if that is used up or has reached `max_turn` bytes.
-    pub(crate) fn charge_turn(
-        &mut self,
-        now: Timestamp,
-        class: Class,
-        length: usize,
-        max_turn: usize,
-    ) {
-        if class == Class::Video {
-            self.video_turn_bytes += length;
-            if self.video_turn_bytes < VIDEO_TURN_SIZE.min(max_turn) {
-                return;
-            }
-            self.video_turn_bytes = 0;
-        }
-        let Some(id) = self.schedules[class as usize].pop_front() else { return };
-        if let Some(flow) = self.flows.get_mut(&id) {
-            flow.stream.is_scheduled = false;
-            schedule_flow(&mut self.schedules, id, flow);
-            self.wake_writer(now, id);
-        }
-    }
-
     pub(crate) fn get_stream_mut(&mut self, id: FlowId) -> Option<&mut Stream> {
         match id {
             FlowId::CONTROL => Some(&mut self.control),
@@ -398,36 +332,9 @@ impl FlowTable {
         self.flows.get(&id).map(|flow| flow.profile.class)
     }
 
-    /// Schedules again a chunk that its subflow may not have delivered.
-    pub(crate) fn reinject_chunk(&mut self, id: FlowId, range: Range<u64>) {
-        let length = self.get_stream_mut(id).map_or(0, |stream| stream.send.mark_unsent(range));
-        if let Some(flow) = self.flows.get_mut(&id) {
-            self.counters[flow.profile.class as usize].stream_bytes_reinjected += length as u64;
-            schedule_flow(&mut self.schedules, id, flow);
-        }
-    }
-
-    fn get_write_capacity(&self, id: FlowId) -> usize {
-        let Some(flow) = self.flows.get(&id) else { return 0 };
-        let (class, send) = (flow.profile.class as usize, &flow.stream.send);
-        let window = (send.get_length() + SESSION_WINDOW.saturating_sub(self.unacknowledged_bytes))
-            .clamp(MIN_FLOW_WINDOW, FLOW_WINDOW);
-        let read_ahead =
-            MIN_READ_AHEAD + self.read_ahead[class] / self.schedules[class].len().max(1);
-        let capacity = window
-            .saturating_sub(send.get_length())
-            .min(read_ahead.saturating_sub(send.get_unsent_length()));
-        if capacity < MIN_WRITE { 0 } else { capacity }
-    }
-
-    fn wake_writer(&mut self, now: Timestamp, id: FlowId) {
-        if self.get_write_capacity(id) > 0
-            && let Some(flow) = self.flows.get_mut(&id)
-            && let Some(blocked_at) = flow.stream.blocked_at.take()
-        {
-            self.counters[flow.profile.class as usize].backpressure_micros +=
-                (now - blocked_at).as_micros() as u64;
-            self.events.push_back(SessionEvent::Writable(id));
+    fn handle_connected(&mut self, id: FlowId, dscp: u8) {
+        if self.flows.get_mut(&id).is_some_and(|flow| std::mem::take(&mut flow.is_connecting)) {
+            self.events.push_back(SessionEvent::Connected(id, dscp));
         }
     }
 
@@ -461,19 +368,11 @@ impl FlowTable {
             class: flow.profile.class,
             accepted_bytes: flow.stream.send.get_end(),
             acknowledged_bytes: flow.stream.send.get_start(),
-            delivered_bytes: flow.stream.delivered.0,
+            delivered_bytes: flow.stream.delivered.offset,
         })
     }
 
     fn is_local(&self, id: FlowId) -> bool {
         id.0.is_multiple_of(2) == (self.side == Side::Shop)
-    }
-}
-
-fn schedule_flow(schedules: &mut [VecDeque<FlowId>; 4], id: FlowId, flow: &mut Flow) {
-    if flow.stream.send.get_unsent_length() > 0
-        && !std::mem::replace(&mut flow.stream.is_scheduled, true)
-    {
-        schedules[flow.profile.class as usize].push_back(id);
     }
 }

@@ -11,9 +11,10 @@ use socket2::{Socket, Type};
 use tracing::{debug, warn};
 
 use super::stream::{Streams, configure_stream_socket};
+use super::syn::{Handshake, SynTable};
 use super::{Entrance, SocketOptions};
 use crate::clock::get_time;
-use crate::socket::{get_syn_dscp, register_source, set_option, to_ip_address};
+use crate::socket::{get_syn_dscp, register_source, set_dscp, set_option, to_ip_address};
 use crate::worker::Source;
 
 /// The most connections that wait in the kernel, for example for the first policy.
@@ -26,6 +27,7 @@ pub(super) struct Listeners(Slab<Listener>);
 
 struct Listener {
     socket: Socket,
+    address: SocketAddr,
     entrance: Entrance,
     is_readable: bool,
     /// A connection that waits for the first policy. Later ones wait in the backlog.
@@ -50,7 +52,10 @@ impl Listeners {
         let port = to_ip_address(&socket.local_addr()?)?.port();
         let token = Source::Listener(self.0.vacant_key()).into();
         register_source(registry, &socket, token, Interest::READABLE)?;
-        Ok((self.0.insert(Listener { socket, entrance, is_readable: false, held: None }), port))
+        Ok((
+            self.0.insert(Listener { socket, address, entrance, is_readable: false, held: None }),
+            port,
+        ))
     }
 
     pub(super) fn close(&mut self, index: usize) {
@@ -60,6 +65,15 @@ impl Listeners {
     pub(super) fn set_ready(&mut self, index: usize) {
         if let Some(listener) = self.0.get_mut(index) {
             listener.is_readable |= listener.held.is_none();
+        }
+    }
+
+    /// Sets the DSCP of the SYN-ACKs of the TPROXY listeners.
+    pub(super) fn set_dscp(&self, dscp: u8) {
+        for (_, listener) in &self.0 {
+            if let Entrance::Transparent = listener.entrance {
+                _ = set_dscp(&listener.socket, listener.address.ip(), dscp);
+            }
         }
     }
 
@@ -77,11 +91,21 @@ impl Listeners {
         edge: &mut impl Edge,
         registry: &Registry,
         streams: &mut Streams,
+        syns: &mut SynTable,
     ) {
         for (_, listener) in &mut self.0 {
             for _ in 0..ACCEPT_BUDGET {
                 let Some((socket, request)) = listener.accept_connection() else { break };
-                match edge.open_flow(get_time(), request) {
+                let result = match syns.complete_handshake(request.tuple) {
+                    Handshake::Connected { flow, dscp } => {
+                        _ = set_dscp(&socket, request.tuple.source.ip(), dscp);
+                        Ok(flow)
+                    }
+                    // Dropping the socket resets the connection.
+                    Handshake::FlowClosed => continue,
+                    Handshake::NotHeld => edge.open_flow(get_time(), request),
+                };
+                match result {
                     Ok(flow) => {
                         if let Err(error) = streams.insert(registry, flow, socket, true) {
                             warn!(%error, "cannot add a connection to epoll");
@@ -91,7 +115,6 @@ impl Listeners {
                     Err(Refusal::NotReady) => {
                         (listener.held, listener.is_readable) = (Some((socket, request)), false);
                     }
-                    // Dropping the socket resets the connection.
                     Err(refusal) => debug!(?request.tuple, %refusal, "refused a connection"),
                 }
             }

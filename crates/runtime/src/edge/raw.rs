@@ -1,10 +1,10 @@
-//! Raw sockets: UDP datagrams from a remote host's address, and ICMP errors.
+//! Raw sockets: UDP datagrams from a remote host's address, ICMP errors and injected packets.
 
 use std::io::{self, IoSlice};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use etherparse::{
-    Icmpv4Header, Icmpv4Type, Icmpv6Header, Icmpv6Type, IpNumber, Ipv4Header, Ipv6Header,
+    Icmpv4Header, Icmpv4Type, Icmpv6Header, Icmpv6Type, IpNumber, IpSlice, Ipv4Header, Ipv6Header,
     UdpHeader, icmpv4, icmpv6,
 };
 use nestgate_wire::Timestamp;
@@ -12,7 +12,7 @@ use socket2::{Protocol, SockFilter, Socket, Type};
 use tracing::{debug, warn};
 
 use super::SocketOptions;
-use crate::intercept::REPLY_MARK;
+use crate::intercept::{PROXY_MARK, REPLY_MARK};
 use crate::socket::{Datagram, create_socket, send_before, set_buffer_sizes, set_transparent};
 
 /// The most bytes of a packet that an ICMP error quotes; it then fits in 576 bytes (RFC 1812).
@@ -27,6 +27,8 @@ const QUOTED_HOP_LIMIT: u8 = 64;
 pub(super) enum IcmpError {
     /// A soft error: sockets without `IP_RECVERR` ignore it, so phones do not hang up.
     HostUnreachable,
+    NetworkUnreachable,
+    Prohibited,
     TooBig {
         mtu: u16,
     },
@@ -36,6 +38,7 @@ pub(super) enum IcmpError {
 pub(super) struct RawSockets {
     udp: [Option<Socket>; 2],
     icmp: [Option<Socket>; 2],
+    injection: [Option<Socket>; 2],
 }
 
 impl RawSockets {
@@ -46,10 +49,23 @@ impl RawSockets {
         );
         let icmp = [icmp_v4.ok(), open_raw_socket(v6, Protocol::ICMPV6, options.get_mark()).ok()];
         let mut udp = [None, None];
+        let mut injection = [None, None];
         if options.is_intercepting {
+            let open = |family| open_raw_socket(family, libc::IPPROTO_RAW.into(), Some(PROXY_MARK));
+            injection = [Some(open(v4)?), open(v6).ok()];
             udp = [Some(open_udp_socket(v4)?), open_udp_socket(v6).ok()];
         }
-        Ok(Self { udp, icmp })
+        Ok(Self { udp, icmp, injection })
+    }
+
+    /// Delivers an IP packet to the gateway's own transparent sockets, through the loopback device.
+    pub(super) fn inject_packet(&self, packet: &[u8]) {
+        let Ok(ip) = IpSlice::from_slice(packet) else { return };
+        let destination = ip.destination_addr();
+        let Some(socket) = &self.injection[usize::from(destination.is_ipv6())] else { return };
+        if let Err(error) = socket.send_to(packet, &SocketAddr::new(destination, 0).into()) {
+            debug!(%destination, %error, "cannot inject a packet");
+        }
     }
 
     /// Sends a datagram from `source`, which need not be local. No port is bound, so it cannot
@@ -103,6 +119,8 @@ impl RawSockets {
         let header = if sender.is_ipv4() {
             let code = match error {
                 IcmpError::HostUnreachable => icmpv4::DestUnreachableHeader::Host,
+                IcmpError::NetworkUnreachable => icmpv4::DestUnreachableHeader::Network,
+                IcmpError::Prohibited => icmpv4::DestUnreachableHeader::FilterProhibited,
                 IcmpError::TooBig { mtu } => {
                     icmpv4::DestUnreachableHeader::FragmentationNeeded { next_hop_mtu: mtu }
                 }
@@ -114,6 +132,12 @@ impl RawSockets {
             let kind = match error {
                 IcmpError::HostUnreachable => {
                     Icmpv6Type::DestinationUnreachable(icmpv6::DestUnreachableCode::Address)
+                }
+                IcmpError::NetworkUnreachable => {
+                    Icmpv6Type::DestinationUnreachable(icmpv6::DestUnreachableCode::NoRoute)
+                }
+                IcmpError::Prohibited => {
+                    Icmpv6Type::DestinationUnreachable(icmpv6::DestUnreachableCode::Prohibited)
                 }
                 IcmpError::TooBig { mtu } => Icmpv6Type::PacketTooBig { mtu: mtu.into() },
             };

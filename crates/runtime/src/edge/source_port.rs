@@ -1,39 +1,108 @@
-//! Bounds the kernel's search for the source port of a connection.
-//!
-//! When `TIME_WAIT` holds most ports toward one server, `connect` searches the whole range. That takes
-//! milliseconds per connection, in which the worker forwards no voice.
+//! Selects the source port of a connection to an application.
 
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 
+use nestgate_wire::FlowTuple;
 use socket2::Socket;
 
-use crate::socket::set_option;
+use crate::socket::{set_option, set_transparent};
 
-/// The most ports that one `connect` tries.
+/// The most ports that one `connect` tries. When `TIME_WAIT` holds most ports toward one server, a
+/// search of the whole range takes milliseconds, in which the worker forwards no voice.
 const WINDOW_LENGTH: u16 = 256;
+/// The windows tried before the whole range. A window can lie within `ip_local_reserved_ports`.
+const MAX_WINDOW_ATTEMPTS: usize = 8;
+/// The random ports tried for a device's address. With 90% of them in use, 0.1% of connections fail.
+const MAX_PORT_ATTEMPTS: usize = 64;
 /// From `linux/in.h`. It also applies to IPv6 sockets.
 const IP_LOCAL_PORT_RANGE: libc::c_int = 51;
 
-/// The host's ephemeral ports, as of the gateway's start.
 pub(super) struct SourcePorts {
-    /// The first ports of the windows; `None` if the range is unknown or short.
+    /// The ports of connections that have a far device's address.
+    pub(super) device_ports: RangeInclusive<u16>,
+    /// The first ports of the windows in the host's ephemeral range, as of the gateway's start;
+    /// `None` if the range is unknown or short.
     window_starts: Option<RangeInclusive<u16>>,
 }
 
 impl SourcePorts {
     pub(super) fn read() -> Self {
         let text = std::fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range");
-        Self { window_starts: text.ok().and_then(|text| parse_window_starts(&text)) }
+        let window_starts = text.ok().and_then(|text| parse_window_starts(&text));
+        Self { device_ports: 1..=u16::MAX, window_starts }
     }
 
-    /// Restricts `socket` to a random window of the range.
-    pub(super) fn restrict_search(&self, socket: &Socket) {
+    /// Starts a connection from the address in `tuple.source`, and from its port if that is one of
+    /// `device_ports` and is free. An explicit `bind` is independent of the ephemeral range.
+    pub(super) fn connect_from_device(
+        &self,
+        tuple: FlowTuple,
+        create_socket: impl Fn() -> io::Result<Socket>,
+    ) -> io::Result<Socket> {
+        let original = Some(tuple.source.port()).filter(|port| self.device_ports.contains(port));
+        // Servers such as NFS trust a client whose port is below 1024.
+        let last = *self.device_ports.end();
+        let first = (*self.device_ports.start()).max(1024).min(last);
+        let random = std::iter::repeat_with(|| rand::random_range(first..=last));
+        let ports = original.into_iter().chain(random.take(MAX_PORT_ATTEMPTS));
+        connect_first_available(
+            tuple.destination,
+            ports.map(|port| {
+                let socket = create_socket()?;
+                set_transparent(&socket, tuple.source.ip())?;
+                socket.set_reuse_address(true)?;
+                socket.bind(&SocketAddr::new(tuple.source.ip(), port).into())?;
+                Ok(socket)
+            }),
+        )
+    }
+
+    /// Starts a connection from an address and an ephemeral port of this host.
+    pub(super) fn connect_from_host(
+        &self,
+        destination: SocketAddr,
+        create_socket: impl Fn() -> io::Result<Socket>,
+    ) -> io::Result<Socket> {
+        connect_first_available(
+            destination,
+            (0..=MAX_WINDOW_ATTEMPTS).map(|attempt| {
+                let socket = create_socket()?;
+                if attempt < MAX_WINDOW_ATTEMPTS {
+                    self.restrict_search(&socket);
+                }
+                Ok(socket)
+            }),
+        )
+    }
+
+    /// Restricts `socket` to a random window of the ephemeral range.
+    fn restrict_search(&self, socket: &Socket) {
         let Some(starts) = self.window_starts.clone() else { return };
         let first = u32::from(rand::random_range(starts));
         let last = first + u32::from(WINDOW_LENGTH) - 1;
         // Before Linux 6.3 the option is unknown, and the search stays unbounded.
         _ = set_option(socket, libc::SOL_IP, IP_LOCAL_PORT_RANGE, (last << 16 | first) as i32);
     }
+}
+
+/// Connects the first of `candidates` that has a free source port.
+fn connect_first_available(
+    destination: SocketAddr,
+    candidates: impl Iterator<Item = io::Result<Socket>>,
+) -> io::Result<Socket> {
+    let start_connection = |socket: Socket| match socket.connect(&destination.into()) {
+        Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => Err(error),
+        _ => Ok(socket),
+    };
+    let is_port_taken = |error: &io::Error| {
+        matches!(error.kind(), ErrorKind::AddrInUse | ErrorKind::AddrNotAvailable)
+    };
+    candidates
+        .map(|socket| socket.and_then(start_connection))
+        .find(|result| !result.as_ref().is_err_and(is_port_taken))
+        .unwrap_or_else(|| Err(io::Error::from_raw_os_error(libc::EADDRNOTAVAIL)))
 }
 
 fn parse_window_starts(text: &str) -> Option<RangeInclusive<u16>> {

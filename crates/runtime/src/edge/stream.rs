@@ -8,14 +8,14 @@ use std::time::Duration;
 
 use mio::{Interest, Registry};
 use nestgate_node::{Edge, FlowHandle};
-use nestgate_wire::{Class, FlowEnd, ResetReason, Timestamp};
+use nestgate_wire::{Class, FlowEnd, FlowTuple, ResetReason, Timestamp};
 use rustc_hash::FxHashMap;
 use slab::Slab;
-use socket2::{Socket, TcpKeepalive};
+use socket2::Socket;
 use tracing::debug;
 
 use crate::clock::get_time;
-use crate::socket::{get_unacknowledged_length, register_source, set_buffer_sizes};
+use crate::socket::{get_unacknowledged_length, register_source, set_buffer_sizes, to_ip_address};
 use crate::worker::Source;
 
 /// Bytes per kernel buffer, which the kernel doubles: 2 Gbit/s at 2 ms of LAN round-trip time.
@@ -36,19 +36,35 @@ const RATE_AVERAGE_TIME: Duration = Duration::from_millis(200);
 const MIN_SLOW_READ: usize = 2800;
 /// A stream is one-way after this many bytes without an answer, which no payment reaches.
 const ONE_WAY_LENGTH: usize = 256 << 10;
-/// Detects a LAN device that lost power within about two minutes.
-const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
-    .with_time(Duration::from_secs(60))
-    .with_interval(Duration::from_secs(10))
-    .with_retries(6);
+/// The most SYN-ACKs whose DSCP is kept for a connection's first turn. Stray ones fill the table.
+const MAX_SYN_ACKS: usize = 4096;
 
 /// Sets the options of an application connection. Accepted sockets inherit their listener's.
 pub(super) fn configure_stream_socket(socket: &Socket) -> io::Result<()> {
     // Until a flow has ended cleanly, closing it, also by SIGKILL, must not look like its end.
     socket.set_linger(Some(Duration::ZERO))?;
     socket.set_tcp_nodelay(true)?;
-    socket.set_tcp_keepalive(&KEEPALIVE)?;
+    // The host's `tcp_keepalive_*` settings apply, so an idle device may sleep for two hours.
+    socket.set_keepalive(true)?;
     set_buffer_sizes(socket, KERNEL_BUFFER_SIZE)
+}
+
+/// The reason from which the opener's gateway reproduces an error of `connect`.
+pub(super) fn classify_connect_error(error: &io::Error) -> ResetReason {
+    match error.raw_os_error().unwrap_or_default() {
+        libc::EHOSTUNREACH | libc::EHOSTDOWN => ResetReason::HostUnreachable,
+        libc::ENETUNREACH | libc::ENETDOWN => ResetReason::NetworkUnreachable,
+        libc::EACCES | libc::EPERM => ResetReason::Prohibited,
+        // A blackhole route gives EINVAL.
+        libc::ETIMEDOUT | libc::EINVAL => ResetReason::ConnectTimeout,
+        libc::EMFILE
+        | libc::ENFILE
+        | libc::ENOBUFS
+        | libc::ENOMEM
+        | libc::ENOSPC
+        | libc::EADDRNOTAVAIL => ResetReason::LimitReached,
+        _ => ResetReason::ConnectFailed,
+    }
 }
 
 /// All streams of a worker. The queues can hold stale indexes; a spurious turn is harmless.
@@ -62,7 +78,21 @@ pub(super) struct Streams {
     /// Streams that used up their last turn.
     backlogged: VecDeque<usize>,
     timers: BinaryHeap<Reverse<(Timestamp, usize)>>,
+    /// The DSCPs of the SYN-ACKs that had one, by their source and destination.
+    syn_ack_dscps: FxHashMap<FlowTuple, u8>,
     buffer: Vec<u8>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum State {
+    Connecting,
+    Established,
+    /// The connection was reset or has timed out. Its receive queue is still readable.
+    Failed {
+        /// Whether a `read` of 0 bytes proves a FIN. It does not once a call has returned the
+        /// socket's error, unless that was `EPIPE`, which Linux reports for a reset after a FIN.
+        is_end_reliable: bool,
+    },
 }
 
 struct Stream {
@@ -71,13 +101,16 @@ struct Stream {
     /// The class at its first turn.
     class: Option<Class>,
     is_queued: bool,
-    is_connected: bool,
+    state: State,
     is_readable: bool,
     is_writable: bool,
     has_error: bool,
     /// Whether a short read can leave input behind: an end of stream, or data after an urgent mark.
     needs_full_drain: bool,
+    has_keepalive: bool,
+    /// Whether `read` has returned the end of stream or an error.
     has_read_end: bool,
+    has_read_fin: bool,
     has_written_end: bool,
     /// Sequence numbers written and confirmed. As in TCP, the end of stream counts as one.
     written: u64,
@@ -103,6 +136,7 @@ impl Streams {
             ready: VecDeque::new(),
             backlogged: VecDeque::new(),
             timers: BinaryHeap::new(),
+            syn_ack_dscps: FxHashMap::default(),
             buffer: vec![0; TURN_SIZE],
         }
     }
@@ -129,12 +163,14 @@ impl Streams {
             socket,
             class: None,
             is_queued: false,
-            is_connected,
+            state: if is_connected { State::Established } else { State::Connecting },
             is_readable: is_connected,
             is_writable: is_connected,
             has_error: false,
             needs_full_drain: false,
+            has_keepalive: true,
             has_read_end: false,
+            has_read_fin: false,
             has_written_end: false,
             written: 0,
             confirmed: 0,
@@ -163,11 +199,21 @@ impl Streams {
     pub(super) fn set_ready(&mut self, index: usize, event: &mio::event::Event) {
         let Some(stream) = self.streams.get_mut(index) else { return };
         stream.has_error |= event.is_error();
-        stream.is_connected |= event.is_writable() && !event.is_error();
+        // A host forgets a closed socket after `tcp_fin_timeout`, and answers a probe with a reset.
+        if event.is_read_closed() && std::mem::take(&mut stream.has_keepalive) {
+            _ = stream.socket.set_keepalive(false);
+        }
         stream.is_readable |= event.is_readable() || event.is_read_closed();
         stream.needs_full_drain |= event.is_read_closed() || event.is_priority();
         stream.is_writable |= event.is_writable();
         self.schedule_stream(index);
+    }
+
+    pub(super) fn record_syn_ack(&mut self, tuple: FlowTuple, dscp: u8) {
+        if self.syn_ack_dscps.len() >= MAX_SYN_ACKS {
+            self.syn_ack_dscps.clear();
+        }
+        self.syn_ack_dscps.insert(tuple, dscp);
     }
 
     pub(super) fn schedule_flow(&mut self, flow: FlowHandle) {
@@ -240,18 +286,21 @@ impl Streams {
         let Some(stream) = self.streams.get_mut(index) else { return };
         stream.class = stream.class.or_else(|| edge.get_flow_class(stream.flow));
         let unanswered_length = stream.unanswered_length;
-        match stream.transfer(edge, now, &mut self.buffer) {
-            Ok(has_more) => stream.is_queued = has_more,
-            Err(error) => {
-                let (flow, is_connected) = (stream.flow, stream.is_connected);
-                debug!(flow = flow.0, %error, "the application's connection failed");
+        let flow = stream.flow;
+        if stream.state == State::Connecting && (stream.is_writable || stream.has_error) {
+            if let Err(error) = stream.complete_connect() {
+                debug!(flow = flow.0, %error, "cannot connect");
                 self.close(flow, None);
-                let reason = if is_connected {
-                    ResetReason::Application
-                } else {
-                    ResetReason::ConnectFailed
-                };
-                return edge.reset_flow(now, flow, reason);
+                return edge.reset_flow(now, flow, classify_connect_error(&error));
+            }
+            let dscp = take_syn_ack_dscp(&mut self.syn_ack_dscps, &stream.socket);
+            edge.confirm_connection(now, flow, dscp.unwrap_or(0));
+        }
+        stream.is_queued = stream.transfer(edge, now, &mut self.buffer);
+        if let State::Failed { .. } = stream.state {
+            stream.report_failure(edge, now);
+            if stream.has_read_end {
+                return self.close(flow, None);
             }
         }
         if stream.unanswered_length > unanswered_length {
@@ -271,6 +320,15 @@ impl Streams {
     }
 }
 
+fn take_syn_ack_dscp(dscps: &mut FxHashMap<FlowTuple, u8>, socket: &Socket) -> Option<u8> {
+    if dscps.is_empty() {
+        return None;
+    }
+    let source = to_ip_address(&socket.peer_addr().ok()?).ok()?;
+    let destination = to_ip_address(&socket.local_addr().ok()?).ok()?;
+    dscps.remove(&FlowTuple { source, destination })
+}
+
 impl Stream {
     /// Postpones the next read if the one of `length` bytes at `now` shows a slow one-way stream.
     fn plan_next_read(&mut self, now: Timestamp, length: usize, is_loaded: bool) {
@@ -288,23 +346,57 @@ impl Stream {
         }
     }
 
+    fn complete_connect(&mut self) -> io::Result<()> {
+        self.state = State::Established;
+        if self.has_error
+            && let Some(error) = self.socket.take_error()?
+        {
+            // These errors mean that the host accepted the connection, and reset it afterwards.
+            if !matches!(error.kind(), io::ErrorKind::ConnectionReset | io::ErrorKind::BrokenPipe) {
+                return Err(error);
+            }
+            self.record_error(&error);
+        }
+        Ok(())
+    }
+
     /// Takes one turn. Returns whether another turn could make progress.
-    fn transfer(
-        &mut self,
-        edge: &mut impl Edge,
-        now: Timestamp,
-        buffer: &mut [u8],
-    ) -> io::Result<bool> {
-        if self.has_error {
-            self.confirm_delivery(edge, now)?;
-            return Err(self.socket.take_error()?.unwrap_or(io::ErrorKind::ConnectionReset.into()));
+    fn transfer(&mut self, edge: &mut impl Edge, now: Timestamp, buffer: &mut [u8]) -> bool {
+        let mut has_more_output = false;
+        match self.state {
+            State::Connecting => return false,
+            State::Established if self.has_error => {
+                self.state = State::Failed { is_end_reliable: true };
+            }
+            State::Established => match self.write_to_application(edge) {
+                Ok(has_more) => has_more_output = has_more,
+                Err(error) => self.record_error(&error),
+            },
+            State::Failed { .. } => {}
         }
-        if !self.is_connected {
-            return Ok(false);
+        if self.state != State::Established {
+            self.is_readable = true;
+            self.needs_full_drain = true;
         }
-        let has_more_output = self.write_to_application(edge)?;
-        self.confirm_delivery(edge, now)?;
-        Ok(self.read_from_application(edge, now, buffer)? || has_more_output)
+        self.confirm_delivery(edge, now);
+        self.read_from_application(edge, now, buffer) || has_more_output
+    }
+
+    fn record_error(&mut self, error: &io::Error) {
+        debug!(flow = self.flow.0, %error, "the application's connection failed");
+        // `shutdown` returns ENOTCONN, and leaves the socket's error for `read`.
+        let is_end_reliable =
+            matches!(error.kind(), io::ErrorKind::BrokenPipe | io::ErrorKind::NotConnected);
+        self.state = State::Failed { is_end_reliable };
+    }
+
+    fn report_failure(&mut self, edge: &mut impl Edge, now: Timestamp) {
+        // A host that has forgotten its closed socket answers the FIN with a reset. Nothing is lost.
+        if self.has_read_fin && self.has_written_end && self.confirmed + 1 >= self.written {
+            edge.confirm_delivery(now, self.flow, self.written - 1, true);
+        } else {
+            edge.abort_stream(now, self.flow, self.has_read_end);
+        }
     }
 
     fn write_to_application(&mut self, edge: &mut impl Edge) -> io::Result<bool> {
@@ -346,17 +438,17 @@ impl Stream {
 
     /// Confirms what the application's host has acknowledged. A returned `write` is not enough:
     /// the bytes would be lost with this process.
-    fn confirm_delivery(&mut self, edge: &mut impl Edge, now: Timestamp) -> io::Result<()> {
+    fn confirm_delivery(&mut self, edge: &mut impl Edge, now: Timestamp) {
         if self.confirmed == self.written {
-            return Ok(());
+            return;
         }
-        let delivered = self.written.saturating_sub(get_unacknowledged_length(&self.socket)?);
+        let Ok(unacknowledged_length) = get_unacknowledged_length(&self.socket) else { return };
+        let delivered = self.written.saturating_sub(unacknowledged_length);
         if delivered > self.confirmed {
             self.confirmed = delivered;
             let is_finished = self.has_written_end && delivered == self.written;
             edge.confirm_delivery(now, self.flow, delivered - u64::from(is_finished), is_finished);
         }
-        Ok(())
     }
 
     fn read_from_application(
@@ -364,14 +456,14 @@ impl Stream {
         edge: &mut impl Edge,
         now: Timestamp,
         buffer: &mut [u8],
-    ) -> io::Result<bool> {
+    ) -> bool {
         let mut budget = buffer.len();
         while self.is_readable
             && !self.has_read_end
             && (now >= self.next_read_at || self.needs_full_drain)
         {
             if budget == 0 {
-                return Ok(true);
+                return true;
             }
             let capacity = edge.poll_write_capacity(self.flow).min(budget);
             if capacity == 0 {
@@ -380,7 +472,10 @@ impl Stream {
             match (&self.socket).read(&mut buffer[..capacity]) {
                 Ok(0) => {
                     self.has_read_end = true;
-                    edge.finish_stream(now, self.flow);
+                    self.has_read_fin = self.state != State::Failed { is_end_reliable: false };
+                    if self.has_read_fin {
+                        edge.finish_stream(now, self.flow);
+                    }
                 }
                 Ok(length) => {
                     edge.write_stream(now, self.flow, &buffer[..length]);
@@ -390,9 +485,12 @@ impl Stream {
                     self.is_readable = length == capacity || self.needs_full_drain;
                 }
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => self.is_readable = false,
-                Err(error) => return Err(error),
+                Err(error) => {
+                    self.has_read_end = true;
+                    self.record_error(&error);
+                }
             }
         }
-        Ok(false)
+        false
     }
 }

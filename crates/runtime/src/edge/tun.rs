@@ -29,7 +29,13 @@ impl TunDevice {
         Ok(Self { file, buffer: vec![0; u16::MAX.into()], is_readable: false })
     }
 
-    pub(super) fn read_packets(&mut self, edge: &mut impl Edge, raw: &RawSockets) {
+    /// Routes the waiting packets, except those for which `divert_packet` returns true.
+    pub(super) fn read_packets<G: Edge>(
+        &mut self,
+        edge: &mut G,
+        raw: &RawSockets,
+        mut divert_packet: impl FnMut(&mut G, &[u8]) -> bool,
+    ) {
         for _ in 0..READ_BUDGET {
             if !self.is_readable {
                 return;
@@ -37,7 +43,9 @@ impl TunDevice {
             match self.file.read(&mut self.buffer) {
                 Ok(length) => {
                     let packet = &self.buffer[..length];
-                    if let Err(refusal) = edge.send_ip_packet(get_time(), packet) {
+                    if !divert_packet(edge, packet)
+                        && let Err(refusal) = edge.send_ip_packet(get_time(), packet)
+                    {
                         report_refusal(raw, packet, refusal);
                     }
                 }

@@ -6,10 +6,14 @@ use ipnet::IpNet;
 use nestgate_policy::{Opener, PortRange, Protocol, Rule, is_same_name};
 use nestgate_wire::{Class, Role};
 
-use super::{BYPASS_MARK, BYPASS_MASK, PROXY_MARK, REPLY_MARK, RuleInputs, TUN_NAME_PREFIX};
+use super::{
+    BYPASS_MARK, BYPASS_MASK, PROXY_MARK, REPLY_MARK, RuleInputs, SYN_MARK, TUN_NAME_PREFIX,
+};
 
-/// Deletes the table if it exists. What follows it in a file is applied in the same transaction.
-pub(super) const DELETE_TABLE: &str = "table inet nestgate\ndelete table inet nestgate\n";
+/// Deletes the tables if they exist. What follows in a file is applied in the same transaction.
+pub(super) const DELETE_TABLE: &str = "table inet nestgate\ndelete table inet nestgate
+table ip nestgate_syn\ndelete table ip nestgate_syn
+table ip6 nestgate_syn\ndelete table ip6 nestgate_syn\n";
 /// The most datagram flows with a preserved source whose answers are recognized.
 const MAX_REPLY_FLOWS: usize = 262_144;
 const REJECT: &str = "reject with icmpx host-unreachable";
@@ -49,7 +53,6 @@ pub(super) fn build_table(inputs: &RuleInputs, prefixes: &[Vec<IpNet>]) -> Strin
         vec![format!("meta mark & {BYPASS_MASK} == {BYPASS_MARK} accept")],
         build_for_tunnel_prefixes("fib daddr type != local jump classify"),
     ];
-    let clamp_mss = "tcp flags & syn == syn tcp option maxseg size set rt mtu";
     items.extend([
         build_chain("classify", None, &build_classification(inputs)),
         build_chain("intercept", None, &build_interception(inputs)),
@@ -62,10 +65,30 @@ pub(super) fn build_table(inputs: &RuleInputs, prefixes: &[Vec<IpNet>]) -> Strin
         build_chain(
             "clamp",
             Some("filter hook forward priority mangle"),
-            &["iifname", "oifname"].map(|key| format!("{key} \"{TUN_NAME_PREFIX}*\" {clamp_mss}")),
+            &build_mss_clamp(&inputs.config.routed_tcp_ports),
         ),
     ]);
-    wrap_table(&items)
+    wrap_table(&items) + &build_for_families(build_syn_table).concat()
+}
+
+/// Moves packets with [`SYN_MARK`] to the TUN device of their destination. Forwarding cannot do so:
+/// it drops a packet that matches a local socket, even one in `TIME_WAIT`. `inet` has no `dup`.
+fn build_syn_table(header: &str) -> String {
+    let rule = format!("meta mark {SYN_MARK} dup to {header} daddr drop");
+    let chain =
+        build_chain("prerouting", Some("filter hook prerouting priority mangle + 1"), &[rule]);
+    format!("table {header} nestgate_syn {{\n{chain}\n}}\n")
+}
+
+/// Fits the segments of routed TCP into the tunnel. Proxied TCP keeps the MSS of its LAN.
+fn build_mss_clamp(routed_ports: &[PortRange]) -> Vec<String> {
+    let Some(ports) = format_ports(routed_ports) else { return Vec::new() };
+    let clamp = "tcp flags & syn == syn tcp option maxseg size set rt mtu";
+    let build_rules = |key| {
+        ["sport", "dport"]
+            .map(|field| format!("{key} \"{TUN_NAME_PREFIX}*\" tcp {field} {ports} {clamp}"))
+    };
+    ["iifname", "oifname"].map(build_rules).concat()
 }
 
 /// The table of a stopped gateway, which only rejects tunnel traffic.
@@ -104,6 +127,8 @@ fn build_interception(inputs: &RuleInputs) -> Vec<String> {
         rules.push(format!("iifname != \"lo\"{} drop", others.collect::<String>()));
     }
     rules.extend(["jump classify".to_owned(), format!("meta mark != {PROXY_MARK} accept")]);
+    // An injected ICMP error belongs to one of the gateway's TCP sockets.
+    rules.push("meta l4proto { icmp, icmpv6 } accept".to_owned());
     for (index, worker) in inputs.workers.iter().enumerate().rev() {
         for (Family { header, loopback, .. }, ports) in FAMILIES.iter().zip(worker.ports) {
             let set = if index == 0 { "tunnel".to_owned() } else { format!("worker{index}") };
@@ -128,6 +153,14 @@ fn build_classification(inputs: &RuleInputs) -> Vec<String> {
     let mut rules = Vec::new();
     if let Some(ports) = format_ports(&inputs.config.routed_tcp_ports).filter(|_| has_tun) {
         rules.extend(["sport", "dport"].map(|field| format!("tcp {field} {ports} return")));
+    }
+    if has_tun {
+        // A worker reads these from its TUN device, and injects them again with `PROXY_MARK`.
+        let divert = format!("meta mark != {PROXY_MARK} meta mark set {SYN_MARK} return");
+        rules.push(format!("tcp flags & (syn | ack | rst) == syn {divert}"));
+        rules.extend(build_for_families(|header| {
+            format!("tcp flags & (syn | rst) == syn {header} dscp != 0 {divert}")
+        }));
     }
     rules.extend([format!("meta l4proto tcp {proxy}"), "meta l4proto != udp return".to_owned()]);
     let is_group_known = inputs.role != Role::Shop || inputs.group.is_some();

@@ -3,6 +3,7 @@
 use nestgate_wire::{FlowEnd, RecordError, Timestamp, encode_record, split_record};
 
 use super::{Flow, FlowId, FlowTable, MAX_EARLY_FLOWS, MAX_FLOWS};
+use crate::flow::stream::Delivery;
 use crate::message::ControlMessage;
 use crate::session::{ProtocolError, SessionEvent};
 
@@ -64,6 +65,8 @@ impl FlowTable {
             ControlMessage::Close(id, reason) => {
                 self.remove_flow(id, reason.map_or(FlowEnd::Finished, FlowEnd::Reset));
             }
+            ControlMessage::Connected { flow, dscp } => self.handle_connected(flow, dscp),
+            ControlMessage::Abort { flow, length } => self.handle_abort(now, flow, length),
         }
         Ok(())
     }
@@ -82,9 +85,13 @@ impl FlowTable {
 
     pub(super) fn announce_delivery(&mut self, id: FlowId) {
         let Some(flow) = self.flows.get_mut(&id) else { return };
-        let (offset, finished) = flow.stream.delivered;
-        if std::mem::replace(&mut flow.stream.announced, (offset, finished)) != (offset, finished) {
-            self.send_control(ControlMessage::Delivered { flow: id, offset, finished });
+        let delivered @ Delivery { offset, is_finished } = flow.stream.delivered;
+        if std::mem::replace(&mut flow.stream.announced, delivered) != delivered {
+            self.send_control(ControlMessage::Delivered {
+                flow: id,
+                offset,
+                finished: is_finished,
+            });
             self.remove_if_complete(id);
         }
     }

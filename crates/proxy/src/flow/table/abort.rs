@@ -1,0 +1,84 @@
+//! Orders an application's reset behind the bytes that it sent before.
+//!
+//! Through a router, a reset follows those bytes on one path. Here it travels on the control flow,
+//! which overtakes them, so the receiver resets only when its application's host has them all.
+
+use std::time::Duration;
+
+use nestgate_wire::{ResetReason, Timestamp};
+
+use super::{FlowId, FlowTable};
+use crate::message::ControlMessage;
+
+/// An application that has written to an aborted stream is reset when it reads nothing for this long.
+/// It may be blocked in that write. The value covers a delayed ACK and two LAN retransmissions.
+const STALL_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The far application's reset, while it waits for the delivery of earlier bytes.
+#[derive(Clone, Copy)]
+pub(super) struct PeerAbort {
+    /// The bytes before the reset; `None` while the peer still reads them from its socket.
+    length: Option<u64>,
+    /// The delivered offset at `progress_at`.
+    delivered_offset: u64,
+    progress_at: Timestamp,
+}
+
+impl FlowTable {
+    /// Records that the local application has reset its connection. `is_drained` says that all
+    /// of its bytes are written to the stream; otherwise another call follows when they are.
+    pub fn abort_stream(&mut self, id: FlowId, is_drained: bool) {
+        self.announce_delivery(id);
+        let Some(flow) = self.flows.get_mut(&id) else { return };
+        let stream = &flow.stream;
+        let is_delivered = stream.send.get_length() == 0
+            && stream.is_send_finished == stream.is_finish_acknowledged;
+        if flow.peer_abort.is_some() || (is_drained && is_delivered) {
+            return self.reset_flow(id, ResetReason::Application);
+        }
+        if !std::mem::replace(&mut flow.is_aborted, true) || is_drained {
+            let length = is_drained.then(|| stream.send.get_end());
+            self.send_control(ControlMessage::Abort { flow: id, length });
+        }
+    }
+
+    pub(super) fn handle_abort(&mut self, now: Timestamp, id: FlowId, length: Option<u64>) {
+        if let Some(flow) = self.flows.get_mut(&id) {
+            let delivered_offset = flow.stream.delivered.offset;
+            flow.peer_abort = Some(PeerAbort { length, delivered_offset, progress_at: now });
+            self.complete_abort(id);
+        }
+    }
+
+    /// Resets a flow that the peer has aborted, if nothing is left to deliver.
+    pub(super) fn complete_abort(&mut self, id: FlowId) {
+        let Some(flow) = self.flows.get(&id) else { return };
+        let length = flow.peer_abort.and_then(|abort| abort.length);
+        let delivered = flow.stream.delivered;
+        let is_delivered = length.is_some_and(|length| delivered.offset >= length)
+            && delivered.is_finished == flow.stream.is_receive_finished();
+        if is_delivered || flow.is_aborted {
+            self.reset_flow(id, ResetReason::Application);
+        }
+    }
+
+    pub(super) fn reset_stalled_aborts(&mut self, now: Timestamp) {
+        let mut stalled = Vec::new();
+        for (&id, flow) in &mut self.flows {
+            let Some(abort) = &mut flow.peer_abort else { continue };
+            let offset = flow.stream.delivered.offset;
+            let is_stalled = offset == abort.delivered_offset
+                && offset < flow.stream.get_received_offset()
+                && flow.stream.send.get_length() > 0;
+            if !is_stalled {
+                abort.delivered_offset = offset;
+                abort.progress_at = now;
+            } else if now - abort.progress_at >= STALL_TIMEOUT {
+                stalled.push(id);
+            }
+        }
+        for id in stalled {
+            self.reset_flow(id, ResetReason::Application);
+        }
+    }
+}

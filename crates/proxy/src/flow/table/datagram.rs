@@ -1,0 +1,47 @@
+//! The datagram flows of a session.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use nestgate_wire::{FlowEnd, Timestamp};
+
+use super::{Flow, FlowId, FlowProfile, FlowTable};
+use crate::message::{ApplicationHeader, ControlMessage};
+
+/// A datagram flow ends after this long without a datagram (RFC 4787, REQ-5).
+const DATAGRAM_IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+
+impl FlowTable {
+    /// Takes a datagram or a fragment from a subflow.
+    pub(crate) fn receive_datagram(
+        &mut self,
+        now: Timestamp,
+        header: ApplicationHeader,
+        payload: Bytes,
+    ) -> Option<Bytes> {
+        let profile = self.refresh_datagram_flow(now, header.flow)?;
+        self.flows.get_mut(&header.flow)?.datagrams.receive(header, payload, profile.realtime)
+    }
+
+    /// Records activity on a datagram flow, and returns its profile.
+    pub(crate) fn refresh_datagram_flow(
+        &mut self,
+        now: Timestamp,
+        id: FlowId,
+    ) -> Option<FlowProfile> {
+        let flow = self.flows.get_mut(&id).filter(|flow| flow.is_datagram_flow())?;
+        flow.datagram_at = now;
+        Some(flow.profile)
+    }
+
+    pub(super) fn close_idle_flows(&mut self, now: Timestamp) {
+        let is_idle =
+            |flow: &Flow| flow.is_datagram_flow() && now - flow.datagram_at > DATAGRAM_IDLE_TIMEOUT;
+        let idle: Vec<_> =
+            self.flows.iter().filter(|entry| is_idle(entry.1)).map(|entry| *entry.0).collect();
+        for id in idle {
+            self.remove_flow(id, FlowEnd::Finished);
+            self.send_control(ControlMessage::Close(id, None));
+        }
+    }
+}

@@ -1,0 +1,79 @@
+//! The turns in which the streams of one class send.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use nestgate_wire::{Class, Timestamp};
+
+use super::{Flow, FlowId, FlowTable};
+
+/// The bytes of a video flow's turn. Frames then arrive whole instead of interleaved, which is earlier
+/// on average and takes the receiver one write each.
+const VIDEO_TURN_SIZE: usize = 16 << 10;
+
+impl FlowTable {
+    /// The number of flows of `class` that have unsent bytes.
+    pub(crate) fn get_scheduled_count(&self, class: Class) -> usize {
+        self.schedules[class as usize].len()
+    }
+
+    /// Rotates the schedule of `class` to a flow with more than `skip` unsent bytes, and returns it.
+    pub(crate) fn find_sendable_flow(&mut self, class: Class, skip: usize) -> Option<FlowId> {
+        /// Bounds the work per packet. Later calls reach the other flows.
+        const MAX_CANDIDATES: usize = 32;
+        let schedule = &mut self.schedules[class as usize];
+        for _ in 0..schedule.len().min(MAX_CANDIDATES) {
+            let id = *schedule.front()?;
+            match self.flows.get_mut(&id).map(|flow| &mut flow.stream) {
+                Some(stream) if stream.send.get_unsent_length() > skip => return Some(id),
+                Some(stream) if stream.send.get_unsent_length() > 0 => schedule.rotate_left(1),
+                stream => {
+                    stream.into_iter().for_each(|stream| stream.is_scheduled = false);
+                    schedule.pop_front();
+                }
+            }
+        }
+        None
+    }
+
+    /// Charges `length` bytes to the flow that [`find_sendable_flow`](Self::find_sendable_flow)
+    /// returned, and ends its turn if that is used up or has reached `max_turn` bytes.
+    pub(crate) fn charge_turn(
+        &mut self,
+        now: Timestamp,
+        class: Class,
+        length: usize,
+        max_turn: usize,
+    ) {
+        if class == Class::Video {
+            self.video_turn_bytes += length;
+            if self.video_turn_bytes < VIDEO_TURN_SIZE.min(max_turn) {
+                return;
+            }
+            self.video_turn_bytes = 0;
+        }
+        let Some(id) = self.schedules[class as usize].pop_front() else { return };
+        if let Some(flow) = self.flows.get_mut(&id) {
+            flow.stream.is_scheduled = false;
+            schedule_flow(&mut self.schedules, id, flow);
+            self.wake_writer(now, id);
+        }
+    }
+
+    /// Schedules again a chunk that its subflow may not have delivered.
+    pub(crate) fn reinject_chunk(&mut self, id: FlowId, range: Range<u64>) {
+        let length = self.get_stream_mut(id).map_or(0, |stream| stream.send.mark_unsent(range));
+        if let Some(flow) = self.flows.get_mut(&id) {
+            self.counters[flow.profile.class as usize].stream_bytes_reinjected += length as u64;
+            schedule_flow(&mut self.schedules, id, flow);
+        }
+    }
+}
+
+pub(super) fn schedule_flow(schedules: &mut [VecDeque<FlowId>; 4], id: FlowId, flow: &mut Flow) {
+    if flow.stream.send.get_unsent_length() > 0
+        && !std::mem::replace(&mut flow.stream.is_scheduled, true)
+    {
+        schedules[flow.profile.class as usize].push_back(id);
+    }
+}

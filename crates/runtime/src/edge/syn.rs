@@ -1,0 +1,206 @@
+//! Holds the SYN of each intercepted connection until its destination has answered.
+//!
+//! The kernel answers a SYN as soon as a listener gets it. SYNs therefore go to the TUN device first,
+//! and reach the TPROXY listener only when the far gateway has connected.
+
+use std::net::IpAddr;
+use std::time::Duration;
+
+use nestgate_node::{Edge, FlowHandle, FlowRequest, MAX_OPEN_ATTEMPTS, Refusal};
+use nestgate_wire::{FlowTuple, ResetReason, Timestamp, Transport};
+use rustc_hash::FxHashMap;
+
+use super::raw::IcmpError;
+use super::tcp_packet::{Syn, build_reset};
+use crate::clock::get_time;
+
+/// An entry expires this long after the next retransmission of its SYN was due. It exceeds the
+/// initial timeout of old TCP stacks, 3 s, and the listener's second retransmission of its SYN-ACK.
+const EXPIRY_MARGIN: Duration = Duration::from_secs(4);
+/// The most SYNs that wait for the first policy. Their senders retransmit further ones.
+const MAX_WAITING_SYNS: usize = 4096;
+
+#[derive(Default)]
+pub(super) struct SynTable {
+    entries: FxHashMap<FlowTuple, Entry>,
+    /// The entries whose state has a flow.
+    tuples: FxHashMap<FlowHandle, FlowTuple>,
+    pub(super) answers: Vec<Answer>,
+}
+
+/// What ends the wait of a SYN's sender.
+pub(super) enum Answer {
+    /// This SYN goes to the listener, which answers with `dscp`.
+    Accept {
+        syn: Vec<u8>,
+        dscp: u8,
+    },
+    /// This reset goes to the sender.
+    Reset(Vec<u8>),
+    Icmp {
+        sender: IpAddr,
+        syn: Vec<u8>,
+        error: IcmpError,
+    },
+}
+
+/// What is known about a connection that a listener has accepted.
+pub(super) enum Handshake {
+    Connected {
+        flow: FlowHandle,
+        dscp: u8,
+    },
+    FlowClosed,
+    /// It belongs to a static port forward, or the host has no TUN device.
+    NotHeld,
+}
+
+struct Entry {
+    syn: Syn,
+    packet: Vec<u8>,
+    state: State,
+    attempt_count: u8,
+    created_at: Timestamp,
+    expires_at: Timestamp,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum State {
+    AwaitingPolicy,
+    /// The far gateway is connecting.
+    Connecting(FlowHandle),
+    /// The listener has the SYN.
+    Released {
+        flow: FlowHandle,
+        dscp: u8,
+    },
+    /// The flow has its socket or has ended. The entry remains so that neither a delayed copy of
+    /// the SYN nor a late handshake opens a second flow.
+    Done,
+}
+
+impl SynTable {
+    /// Takes a SYN, and opens a flow unless it is a retransmission.
+    pub(super) fn hold(&mut self, edge: &mut impl Edge, tuple: FlowTuple, syn: Syn, packet: &[u8]) {
+        let now = get_time();
+        if let Some(entry) = self.entries.get_mut(&tuple)
+            && entry.syn.sequence_number == syn.sequence_number
+        {
+            // With exponential backoff, the next interval is about the sum of the earlier ones.
+            entry.expires_at = now + (now - entry.created_at) + EXPIRY_MARGIN;
+            packet.clone_into(&mut entry.packet);
+            match entry.state {
+                State::Connecting(flow) => edge.check_pending_stream(now, flow),
+                State::Released { dscp, .. } => {
+                    self.answers.push(Answer::Accept { syn: packet.to_vec(), dscp })
+                }
+                State::AwaitingPolicy | State::Done => {}
+            }
+            return;
+        }
+        self.remove_entry(edge, tuple);
+        let entry = Entry {
+            syn,
+            packet: packet.to_vec(),
+            state: State::AwaitingPolicy,
+            attempt_count: 0,
+            created_at: now,
+            expires_at: now + EXPIRY_MARGIN,
+        };
+        self.open_flow(edge, tuple, entry);
+    }
+
+    /// Passes the SYN of `flow` to the listener.
+    pub(super) fn release(&mut self, flow: FlowHandle, dscp: u8) {
+        if let Some(entry) = self.tuples.get(&flow).and_then(|tuple| self.entries.get_mut(tuple)) {
+            entry.set_state(State::Released { flow, dscp });
+            self.answers.push(Answer::Accept { syn: std::mem::take(&mut entry.packet), dscp });
+        }
+    }
+
+    pub(super) fn complete_handshake(&mut self, tuple: FlowTuple) -> Handshake {
+        let Some(entry) = self.entries.get_mut(&tuple) else { return Handshake::NotHeld };
+        let State::Released { flow, dscp } = entry.state else { return Handshake::FlowClosed };
+        entry.set_state(State::Done);
+        self.tuples.remove(&flow);
+        Handshake::Connected { flow, dscp }
+    }
+
+    /// Gives the sender of a held SYN the error that the far gateway got, or tries another gateway.
+    pub(super) fn handle_reset(
+        &mut self,
+        edge: &mut impl Edge,
+        flow: FlowHandle,
+        reason: ResetReason,
+    ) {
+        let Some(tuple) = self.tuples.remove(&flow) else { return };
+        let Some(mut entry) = self.entries.remove(&tuple) else { return };
+        if let State::Released { .. } = entry.state {
+            entry.set_state(State::Done);
+            self.entries.insert(tuple, entry);
+            return;
+        }
+        let error = match reason {
+            _ if reason.is_gateway_fault() && entry.attempt_count < MAX_OPEN_ATTEMPTS => {
+                return self.open_flow(edge, tuple, entry);
+            }
+            // The sender's own timeout applies, and its next retransmission opens a new flow.
+            ResetReason::ConnectTimeout | ResetReason::PeerTimeout => return,
+            ResetReason::HostUnreachable => IcmpError::HostUnreachable,
+            ResetReason::NetworkUnreachable => IcmpError::NetworkUnreachable,
+            ResetReason::Prohibited => IcmpError::Prohibited,
+            _ => return self.refuse_syn(tuple, entry.syn),
+        };
+        self.answers.push(Answer::Icmp { sender: tuple.source.ip(), syn: entry.packet, error });
+    }
+
+    pub(super) fn resume_openings(&mut self, edge: &mut impl Edge) {
+        let waiting = self.entries.extract_if(|_, entry| entry.state == State::AwaitingPolicy);
+        for (tuple, entry) in waiting.collect::<Vec<_>>() {
+            self.open_flow(edge, tuple, entry);
+        }
+    }
+
+    /// Resets the flows of senders that have stopped waiting. Those send no reset themselves.
+    pub(super) fn remove_expired(&mut self, edge: &mut impl Edge) {
+        let now = get_time();
+        let expired = self.entries.iter().filter(|(_, entry)| entry.expires_at <= now);
+        for tuple in expired.map(|(tuple, _)| *tuple).collect::<Vec<_>>() {
+            self.remove_entry(edge, tuple);
+        }
+    }
+
+    fn open_flow(&mut self, edge: &mut impl Edge, tuple: FlowTuple, mut entry: Entry) {
+        let request = FlowRequest { transport: Transport::Tcp, tuple, dscp: entry.syn.dscp };
+        entry.state = match edge.open_flow(get_time(), request) {
+            Ok(flow) => {
+                entry.attempt_count += 1;
+                self.tuples.insert(flow, tuple);
+                State::Connecting(flow)
+            }
+            Err(Refusal::NotReady) if self.entries.len() >= MAX_WAITING_SYNS => return,
+            Err(Refusal::NotReady) => State::AwaitingPolicy,
+            Err(_) => return self.refuse_syn(tuple, entry.syn),
+        };
+        self.entries.insert(tuple, entry);
+    }
+
+    fn refuse_syn(&mut self, tuple: FlowTuple, syn: Syn) {
+        self.answers.extend(build_reset(tuple, syn).map(Answer::Reset));
+    }
+
+    fn remove_entry(&mut self, edge: &mut impl Edge, tuple: FlowTuple) {
+        let state = self.entries.remove(&tuple).map(|entry| entry.state);
+        if let Some(State::Connecting(flow) | State::Released { flow, .. }) = state {
+            self.tuples.remove(&flow);
+            edge.reset_flow(get_time(), flow, ResetReason::ConnectTimeout);
+        }
+    }
+}
+
+impl Entry {
+    fn set_state(&mut self, state: State) {
+        self.state = state;
+        self.expires_at = get_time() + EXPIRY_MARGIN;
+    }
+}

@@ -1,0 +1,155 @@
+//! The TCP side of a worker: it opens, accepts and serves the connections of applications.
+
+use std::io;
+
+use mio::Registry;
+use nestgate_node::{Edge, FlowHandle};
+use nestgate_policy::PortRange;
+use nestgate_wire::{FlowEnd, FlowTuple, Timestamp};
+use socket2::{Socket, Type};
+use tracing::debug;
+
+use super::SocketOptions;
+use super::listener::Listeners;
+use super::raw::RawSockets;
+use super::source_port::SourcePorts;
+use super::stream::{Streams, classify_connect_error, configure_stream_socket};
+use super::syn::{Answer, SynTable};
+use super::tcp_packet::TcpPacket;
+use super::tun::TunDevice;
+use crate::clock::get_time;
+use crate::config::InterceptConfig;
+use crate::socket::{create_socket, set_dscp};
+
+pub(super) struct TcpProxy {
+    pub(super) listeners: Listeners,
+    pub(super) streams: Streams,
+    pub(super) syns: SynTable,
+    pub(super) source_ports: SourcePorts,
+    registry: Registry,
+    options: SocketOptions,
+    routed_ports: Vec<PortRange>,
+}
+
+impl TcpProxy {
+    pub(super) fn new(
+        registry: &Registry,
+        options: SocketOptions,
+        intercept: Option<&InterceptConfig>,
+    ) -> io::Result<Self> {
+        Ok(Self {
+            listeners: Listeners::default(),
+            streams: Streams::new(),
+            syns: SynTable::default(),
+            source_ports: SourcePorts::read(),
+            registry: registry.try_clone()?,
+            options,
+            routed_ports: intercept.map(|it| it.routed_tcp_ports.clone()).unwrap_or_default(),
+        })
+    }
+
+    pub(super) fn serve(&mut self, edge: &mut impl Edge, is_loaded: bool) {
+        self.listeners.serve(edge, &self.registry, &mut self.streams, &mut self.syns);
+        self.streams.serve(edge, is_loaded);
+    }
+
+    /// Takes a packet from the TUN device if it belongs to a proxied connection.
+    pub(super) fn divert_packet(
+        &mut self,
+        edge: &mut impl Edge,
+        raw: &RawSockets,
+        packet: &[u8],
+    ) -> bool {
+        let Some((tuple, kind)) = TcpPacket::parse(packet) else { return false };
+        let is_routed = |range: &PortRange| {
+            range.contains(tuple.source.port()) || range.contains(tuple.destination.port())
+        };
+        if self.routed_ports.iter().any(is_routed) {
+            return false;
+        }
+        match kind {
+            TcpPacket::Syn(syn) => self.syns.hold(edge, tuple, syn, packet),
+            TcpPacket::SynAck { dscp } => {
+                self.streams.record_syn_ack(tuple, dscp);
+                raw.inject_packet(packet);
+            }
+            TcpPacket::IcmpError => raw.inject_packet(packet),
+        }
+        true
+    }
+
+    /// Sends the queued answers to held SYNs.
+    pub(super) fn answer_syns(&mut self, raw: &RawSockets, tun: &mut TunDevice) {
+        for answer in self.syns.answers.drain(..) {
+            match answer {
+                Answer::Accept { syn, dscp: 0 } => raw.inject_packet(&syn),
+                Answer::Accept { syn, dscp } => {
+                    // The loopback device delivers the SYN within the call, unless RPS defers it.
+                    self.listeners.set_dscp(dscp);
+                    raw.inject_packet(&syn);
+                    self.listeners.set_dscp(0);
+                }
+                Answer::Reset(reset) => tun.write_packet(&reset),
+                Answer::Icmp { sender, syn, error } => raw.report_packet(sender, &syn, error),
+            }
+        }
+    }
+
+    /// Connects to the destination of a flow that the far gateway has opened.
+    pub(super) fn connect_stream(
+        &mut self,
+        edge: &mut impl Edge,
+        flow: FlowHandle,
+        tuple: FlowTuple,
+        dscp: u8,
+    ) {
+        let family = tuple.destination.ip();
+        let create_stream_socket = || -> io::Result<Socket> {
+            let socket = create_socket(family, Type::STREAM, None, self.options.get_mark())?;
+            configure_stream_socket(&socket)?;
+            if dscp != 0 {
+                set_dscp(&socket, family, dscp)?;
+            }
+            Ok(socket)
+        };
+        let socket = if self.options.is_source_preserved(tuple) {
+            self.source_ports.connect_from_device(tuple, create_stream_socket)
+        } else {
+            self.source_ports.connect_from_host(tuple.destination, create_stream_socket)
+        };
+        let result =
+            socket.and_then(|socket| self.streams.insert(&self.registry, flow, socket, false));
+        if let Err(error) = result {
+            debug!(destination = %tuple.destination, %error, "cannot connect");
+            edge.reset_flow(get_time(), flow, classify_connect_error(&error));
+        }
+    }
+
+    pub(super) fn close_flow(
+        &mut self,
+        edge: &mut impl Edge,
+        flow: FlowHandle,
+        end: Option<FlowEnd>,
+    ) {
+        self.streams.close(flow, end);
+        if let Some(FlowEnd::Reset(reason)) = end {
+            self.syns.handle_reset(edge, flow, reason);
+        }
+    }
+
+    /// Opens the flows that have waited for the first policy or for a descriptor.
+    pub(super) fn resume_openings(&mut self, edge: &mut impl Edge) {
+        self.listeners.resume();
+        self.syns.resume_openings(edge);
+    }
+
+    pub(super) fn handle_tick(&mut self, edge: &mut impl Edge) {
+        self.syns.remove_expired(edge);
+        self.resume_openings(edge);
+    }
+
+    pub(super) fn poll_timeout(&self) -> Timestamp {
+        let has_work = self.listeners.has_input() || !self.syns.answers.is_empty();
+        if has_work { Timestamp::ZERO } else { self.streams.poll_timeout() }
+    }
+}
