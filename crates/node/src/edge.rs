@@ -30,8 +30,7 @@ pub(crate) use self::peer::Peer;
 pub(crate) use self::routed::RoutedPacket;
 use self::routed::RoutedState;
 use crate::authorization::{FlowKey, make_path_rules};
-use crate::backlog::Backlog;
-use crate::inbox::Inbox;
+use crate::backlog::{Backlog, QueuedPacket};
 use crate::message::ShopProfile;
 use crate::work_queue::WorkQueue;
 use crate::{Event, FlowHandle};
@@ -112,7 +111,7 @@ impl<State> SessionTable<State> {
             uplinks: Default::default(),
             new_attachment: None,
             state,
-            inbox: Inbox::default(),
+            segments: Default::default(),
             selector: PathSelector::default(),
             rules: Default::default(),
             needs_routes: true,
@@ -152,7 +151,7 @@ impl<State> SessionTable<State> {
         self.handle_events(index);
     }
 
-    /// Passes an inner packet to a session, at once unless it is deferrable.
+    /// Takes an inner packet or a segment. Video and bulk wait while the worker lacks CPU time.
     pub(crate) fn receive_packet(
         &mut self,
         now: Timestamp,
@@ -161,14 +160,15 @@ impl<State> SessionTable<State> {
         payload: &[u8],
     ) {
         let RelayHeader { path, class, .. } = header;
-        let inbox = &mut self.peers[index].inbox;
-        if matches!(class, Class::Payment | Class::Voice) {
-            self.update(index, |peer| peer.session.handle_packet(now, path, class, payload.into()));
-        } else if inbox.push(now, header, payload) {
-            self.peers[index].drain_inbox(now, index, &mut self.backlog);
-            self.schedule_session(index);
+        let peer = &mut self.peers[index];
+        let Some(packet) = peer.segments.insert(now, path, payload) else { return };
+        if matches!(class, Class::Payment | Class::Voice) || self.backlog.try_bypass(packet.len()) {
+            self.update(index, |peer| peer.session.handle_packet(now, path, class, packet));
         } else {
-            self.work_queue.set_timer(index, inbox.get_deadline());
+            self.backlog.push(QueuedPacket { session: index, path, class, packet });
+            if self.backlog.is_overloaded() {
+                self.update(index, |peer| peer.session.report_overload());
+            }
         }
     }
 
@@ -240,8 +240,8 @@ impl<State> SessionTable<State> {
         now: Timestamp,
         mut emit: impl FnMut(GatewayId, &State, InnerPacket<'_>),
     ) {
-        while let Some((index, (path, class, packet))) = self.backlog.pop(now) {
-            self.update(index, |peer| peer.session.handle_packet(now, path, class, packet));
+        while let Some(QueuedPacket { session, path, class, packet }) = self.backlog.pop(now) {
+            self.update(session, |peer| peer.session.handle_packet(now, path, class, packet));
         }
         self.work_queue.expire_timers(now);
         while let Some(index) = self.work_queue.get_ready(0) {
@@ -249,9 +249,6 @@ impl<State> SessionTable<State> {
                 self.work_queue.complete_first(Timestamp::MAX);
                 continue;
             };
-            if peer.inbox.is_due(now) {
-                peer.drain_inbox(now, index, &mut self.backlog);
-            }
             peer.session.set_host_clock(self.host_clock);
             if peer.needs_routes || now >= peer.selector.get_decision_time() {
                 peer.update_routes(now, &mut self.rng);
@@ -259,7 +256,7 @@ impl<State> SessionTable<State> {
             let timeout = peer.session.advance(now, self.batch_time, &mut self.buffer, |packet| {
                 emit(peer.id, &peer.state, packet)
             });
-            self.work_queue.complete_first(timeout.min(peer.inbox.get_deadline()));
+            self.work_queue.complete_first(timeout);
             self.handle_events(index);
         }
     }

@@ -10,7 +10,6 @@ mod connector;
 mod dialer;
 mod edge;
 mod hub;
-mod inbox;
 mod message;
 mod packet;
 mod policy_agent;

@@ -1,8 +1,8 @@
 //! The inner layer: QUIC subflows, reliable flows, datagrams and the coupled controller.
 //!
-//! A [`Session`] joins one shop and one connector. It has one QUIC connection (a subflow) per path
-//! and scheduling class, and no connection ever changes its path. Flows have their own offsets
-//! above QUIC, so they outlive subflows, paths and hubs.
+//! A [`Session`] joins one shop and one connector. It has two QUIC connections (subflows) per path:
+//! one for payments, voice and control, and one for video and bulk. No connection ever changes its
+//! path. Flows have their own offsets above QUIC, so they outlive subflows, paths and hubs.
 
 mod congestion;
 mod datagram;
@@ -17,6 +17,7 @@ mod session;
 pub use datagram::{DatagramRefusal, ReceivedDatagram, UndeliveredDatagram};
 pub use flow::table::{FlowId, FlowProfile, FlowSummary, FlowTable, MAX_FLOWS};
 pub use message::FlowOpening;
+pub use quic::segment::SegmentJoiner;
 pub use quic::subflow::is_handshake_start;
 pub use quic::tls::{Credentials, Side};
 pub use routed::ROUTED_MTU;

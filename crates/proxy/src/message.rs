@@ -60,6 +60,10 @@ pub(crate) enum DatagramHeader {
         flow: FlowId,
         offset: u64,
     },
+    /// Chunks of video or bulk follow, each with its header. `number` counts a subflow's packets.
+    Chunks {
+        number: u64,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -114,14 +118,29 @@ pub(crate) struct ClockEcho {
     pub(crate) received_micros: u64,
 }
 
-/// The bytes received in order on a subflow. It says which chunks need no reinjection, and is no
-/// acknowledgement of delivery.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// What a subflow has received. It says which chunks need reinjection, and is no acknowledgement of
+/// delivery.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct SubflowReceipt {
     pub(crate) index: u8,
     pub(crate) generation: u8,
-    pub(crate) stream: u64,
-    pub(crate) offset: u64,
+    pub(crate) progress: Progress,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Progress {
+    /// A priority subflow has the bytes before `offset` of the stream with `index`.
+    Stream { index: u64, offset: u64 },
+    /// The packets of an elastic subflow.
+    Packets(PacketReceipt),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct PacketReceipt {
+    /// Packets with lower numbers count as lost, unless an earlier receipt has confirmed them.
+    pub(crate) start: u64,
+    /// From `start`, the numbers of consecutive packets that are alternately received and lost.
+    pub(crate) run_lengths: Vec<u64>,
 }
 
 /// Consecutive datagrams with the same outcome.

@@ -1,7 +1,10 @@
 //! The QUIC connections (subflows) of a session.
 
 pub(crate) mod chunk;
+pub(crate) mod connection;
 pub(crate) mod handshake_repeater;
+pub(crate) mod recovery;
+pub(crate) mod segment;
 pub(crate) mod subflow;
 pub(crate) mod subflow_set;
 pub(crate) mod tls;

@@ -86,15 +86,15 @@ impl ChunkRepeater {
         flows: &mut FlowTable,
     ) -> Option<Bytes> {
         let chunks = &subflow.sent_chunks;
-        let first_index = chunks.partition_point(|chunk| chunk.stream_end <= self.copied_offset);
+        let first_index = chunks.partition_point(|chunk| chunk.position <= self.copied_offset);
         for chunk in chunks.range(first_index..).take_while(|chunk| chunk.sent_at <= sent_by) {
             let Some(stream) = flows.get_stream_mut(chunk.flow) else { continue };
             let uncopied_start =
-                chunk.range.end.saturating_sub(chunk.stream_end - self.copied_offset);
+                chunk.range.end.saturating_sub(chunk.position - self.copied_offset);
             let offset = uncopied_start.max(chunk.range.start).max(stream.send.get_start());
             let end = chunk.range.end.min(offset + MAX_COPY_LENGTH);
             if offset < end {
-                self.copied_offset = chunk.stream_end - (chunk.range.end - end);
+                self.copied_offset = chunk.position - (chunk.range.end - end);
                 let mut frame = Vec::new();
                 encode_record(&DatagramHeader::Chunk { flow: chunk.flow, offset }, &mut frame);
                 stream.send.copy_range(offset..end, &mut frame);

@@ -21,7 +21,7 @@ use crate::datagram::{
 };
 use crate::flow::table::{FlowId, FlowSummary, FlowTable};
 use crate::message::{DatagramHeader, FlowOpening};
-use crate::quic::chunk::StreamItem;
+use crate::quic::chunk::{StreamItem, split_chunk};
 use crate::quic::subflow::Incoming;
 use crate::quic::subflow_set::{SUBFLOW_CLASSES, SubflowIndex, SubflowSet};
 use crate::quic::tls::{Credentials, Side};
@@ -42,13 +42,13 @@ pub(crate) struct ProtocolError(pub(crate) &'static str);
 pub struct InnerPacket<'a> {
     /// The index of the shop's uplink.
     pub path: usize,
-    /// The class of its subflow.
+    /// Its class. Payments, voice and session control share `Class::Payment`.
     pub class: Class,
     /// Whether it holds a real-time datagram.
     pub realtime: bool,
     /// See [`RelayHeader::deferrable`].
     pub deferrable: bool,
-    /// A QUIC packet, followed by the generation of its subflow.
+    /// A QUIC packet, followed by the generation of its subflow, or a segment of that.
     pub payload: &'a [u8],
 }
 
@@ -117,6 +117,8 @@ struct PeerState {
     unreported_bytes: u64,
     /// See [`Session::report_overload`].
     is_overloaded: bool,
+    /// When a missing packet of video or bulk that no report has listed counts as lost.
+    loss_at: Option<Timestamp>,
     /// `None` makes a report due at once.
     reported_at: Option<Timestamp>,
     /// The path of the next report, if that is a clock sample. No other is planned before the time.
@@ -237,7 +239,8 @@ impl Session {
         }
     }
 
-    /// Takes a packet of the subflow with `path` and `class`.
+    /// Takes a packet of the subflow with `path` and `class`, from a
+    /// [`SegmentJoiner`](crate::SegmentJoiner).
     pub fn handle_packet(
         &mut self,
         now: Timestamp,
@@ -248,7 +251,7 @@ impl Session {
         let Some(&generation) = packet.last() else { return };
         packet.truncate(packet.len() - 1);
         let index = SubflowIndex::new(path, class);
-        let Some((subflow, credentials)) = self.subflows.find(index, generation) else {
+        let Some(subflow) = self.subflows.find(index, generation) else {
             return self.subflows.accept(
                 now,
                 index,
@@ -258,18 +261,25 @@ impl Session {
             );
         };
         let mut incoming = std::mem::take(&mut self.incoming);
-        let result = subflow.handle_packet(now, credentials, packet, &mut incoming);
-        let mut instance = subflow.peer_instance;
+        let result = subflow.handle_packet(now, packet, &mut incoming);
+        let mut instance = subflow.get_peer_instance();
         let result = result.and_then(|()| {
             incoming.drain(..).try_for_each(|item| match item {
                 Incoming::Stream(StreamItem::Instance(announced)) => {
                     if instance.is_none() && self.accept_instance(announced) {
-                        self.subflows.verify(index, generation, announced, &mut self.flows);
+                        self.subflows.promote_candidate(
+                            index,
+                            generation,
+                            announced,
+                            &mut self.flows,
+                        );
                         (instance, self.maintenance_at) = (Some(announced), now);
                     }
                     Ok(())
                 }
-                item if instance.is_some() => self.handle_incoming(now, path, class, item),
+                item if instance.is_some() => {
+                    self.handle_incoming(now, path, class, generation, item)
+                }
                 _ => Ok(()),
             })
         });
@@ -446,6 +456,7 @@ impl Session {
         now: Timestamp,
         path: usize,
         class: Class,
+        generation: u8,
         item: Incoming,
     ) -> Result<(), ProtocolError> {
         match item {
@@ -476,6 +487,20 @@ impl Session {
                     DatagramHeader::Chunk { flow, offset } => {
                         self.peer.unreported_bytes += payload.len() as u64;
                         self.flows.receive_chunk(now, flow, offset, payload)?;
+                    }
+                    DatagramHeader::Chunks { number } => {
+                        self.record_chunk_packet(
+                            now,
+                            SubflowIndex::new(path, class),
+                            generation,
+                            number,
+                        );
+                        self.peer.unreported_bytes += frame.len() as u64;
+                        let mut chunks = payload;
+                        while !chunks.is_empty() {
+                            let (flow, offset, data) = split_chunk(&mut chunks)?;
+                            self.flows.receive_chunk(now, flow, offset, data)?;
+                        }
                     }
                     DatagramHeader::Routed => {
                         self.flows.events.push_back(SessionEvent::Routed(payload))

@@ -197,7 +197,7 @@ impl Path {
         if !std::mem::replace(&mut self.has_relayed, true) {
             self.update_check_time();
         }
-        let priority = Priority::for_relay(header, packet.len());
+        let priority = Priority::for_relay(header);
         self.send_at = self.send_at.min(match (priority, self.kind) {
             (Priority::Short, TunnelKind::Uplinks) => now + MAX_ACK_WAIT,
             (Priority::Short, TunnelKind::Backbone) => now + MAX_BACKBONE_ACK_WAIT,

@@ -1,12 +1,11 @@
 //! The class queues of one path, and the packing of frames into packets.
 
-use nestgate_wire::frame::{FRAGMENT_HEADER_LENGTH, Frame, MAX_CONTROL_PACKET, RelayHeader};
+use nestgate_wire::frame::{FRAGMENT_HEADER_LENGTH, Frame, RelayHeader};
+use nestgate_wire::packet::MAX_BATCH_PACKETS;
 use nestgate_wire::{Class, DropCause};
 
 /// The most bytes in one queue. Senders pace, so a queue holds the input of one event-loop turn.
 const MAX_QUEUE_BYTES: usize = 4 << 20;
-/// The most packets in a batch: 64 KB at full size, the limit of UDP GSO.
-const MAX_BATCH_PACKETS: usize = 44;
 
 /// The order in which frames leave.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -20,10 +19,10 @@ pub(crate) enum Priority {
 }
 
 impl Priority {
-    pub(crate) fn for_relay(header: RelayHeader, length: usize) -> Self {
+    pub(crate) fn for_relay(header: RelayHeader) -> Self {
         match header.class {
             Class::Payment | Class::Voice => Self::Urgent,
-            _ if header.deferrable && length <= MAX_CONTROL_PACKET => Self::Short,
+            _ if header.deferrable => Self::Short,
             Class::Video => Self::Video,
             Class::Bulk => Self::Bulk,
         }
@@ -153,11 +152,11 @@ mod tests {
     #[test]
     fn short_stream_packet_keeps_its_position_and_an_ack_goes_last() {
         let mut queues = ClassQueues::default();
-        for (length, deferrable) in [(30, true), (1400, true), (40, false), (1400, true)] {
+        for (length, deferrable) in [(30, true), (1400, false), (40, false), (1400, false)] {
             let (peer, class) = (nestgate_wire::GatewayId(1), Class::Bulk);
             let header = RelayHeader { peer, path: 0, class, realtime: false, deferrable };
             let frame = Frame::Relay(header, &[0; 1400][..length]);
-            queues.push(Priority::for_relay(header, length), &frame, 1410).unwrap();
+            queues.push(Priority::for_relay(header), &frame, 1410).unwrap();
         }
         assert_eq!(queues.plan_batch(1410, usize::MAX).get_lengths(), [1407, 47, 1407, 37]);
     }

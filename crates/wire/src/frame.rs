@@ -13,8 +13,6 @@ pub const FRAGMENT_HEADER_LENGTH: usize = 5;
 pub const MAX_INNER_PACKET: usize = MAX_UDP_PAYLOAD - DATA_OVERHEAD - RELAY_HEADER_LENGTH;
 /// Bytes that IPv4, UDP and the outer layer add to an inner packet that travels alone.
 pub const RELAY_OVERHEAD: usize = 28 + DATA_OVERHEAD + RELAY_HEADER_LENGTH;
-/// A QUIC 1-RTT packet longer than this holds more than ACKs and other control frames.
-pub const MAX_CONTROL_PACKET: usize = 100;
 
 const PADDING: u8 = 0;
 const PING: u8 = 1;
@@ -65,8 +63,8 @@ pub struct RelayHeader {
     pub class: Class,
     /// Whether the packet holds a real-time datagram.
     pub realtime: bool,
-    /// Whether no application waits for the packet: it holds only QUIC ACKs, or stream data that
-    /// more data follows. A gateway may then hold it briefly, to handle it together with others.
+    /// Whether no application waits for the packet: it holds only QUIC's own frames, such as
+    /// ACKs. A gateway may then hold it briefly, so that it shares an outer packet.
     pub deferrable: bool,
 }
 

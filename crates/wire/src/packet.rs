@@ -12,6 +12,8 @@ pub const DATA_OVERHEAD: usize = DATA_HEADER_LENGTH + 4 + TAG_LENGTH;
 pub const MIN_UDP_PAYLOAD: usize = 1200;
 /// The UDP payload size of a 1,500-byte IPv4 packet.
 pub const MAX_UDP_PAYLOAD: usize = 1472;
+/// The most packets that are sent in one go: 64 KB at full size, the limit of UDP GSO.
+pub const MAX_BATCH_PACKETS: usize = 44;
 
 const INITIATION: u8 = 0x10;
 const RESPONSE: u8 = 0x11;

@@ -1,6 +1,6 @@
 //! One session of a shop or a connector, with its choice of paths.
 
-use nestgate_proxy::{FlowId, FlowSummary, Session};
+use nestgate_proxy::{FlowId, FlowSummary, SegmentJoiner, Session};
 use nestgate_tunnel::{PathRules, PathSelector};
 use nestgate_wire::{
     Attachment, ClassCounters, FlowEnd, GatewayId, MAX_PATHS, PathSignal, Timestamp,
@@ -8,8 +8,6 @@ use nestgate_wire::{
 use rand::rngs::StdRng;
 use rustc_hash::FxHashMap;
 
-use crate::backlog::Backlog;
-use crate::inbox::Inbox;
 use crate::message::{ShopProfile, Uplink};
 use crate::{FlowHandle, FlowRecord, SessionStatus};
 
@@ -23,7 +21,7 @@ pub(crate) struct Peer<State> {
     /// An attachment that the role has not handled yet.
     pub(crate) new_attachment: Option<Attachment>,
     pub(crate) state: State,
-    pub(super) inbox: Inbox,
+    pub(super) segments: SegmentJoiner,
     pub(super) selector: PathSelector,
     pub(super) rules: [PathRules; MAX_PATHS],
     pub(super) needs_routes: bool,
@@ -58,21 +56,6 @@ impl<State> Peer<State> {
             pinned_paths: self.session.get_routes().pinned,
             age_bound_ms: self.session.get_voice_age_bound().map(|bound| f64::from(bound) * 1e3),
             age_bound_source: self.session.get_age_bound_source(),
-        }
-    }
-
-    /// Passes the inbox to the session, or to `backlog` if the worker has no CPU time for it.
-    pub(super) fn drain_inbox(&mut self, now: Timestamp, index: usize, backlog: &mut Backlog) {
-        let packets = self.inbox.drain();
-        if backlog.try_bypass(packets.len()) {
-            for (path, class, packet) in packets {
-                self.session.handle_packet(now, path, class, packet);
-            }
-        } else {
-            packets.for_each(|packet| backlog.push(index, packet));
-            if backlog.is_overloaded() {
-                self.session.report_overload();
-            }
         }
     }
 

@@ -40,8 +40,8 @@ fn create_ip_packet(source: [u8; 4], destination: [u8; 4], payload: &[u8]) -> Ve
 #[test]
 fn overloaded_connector_slows_bulk_and_does_not_delay_voice() {
     let mut network = Network::new();
-    // The connector handles about 200 Mbit/s, half of the link's rate.
-    network.link_bytes_per_s = 50e6;
+    // The connector handles about 800 Mbit/s, half of the link's rate.
+    network.link_bytes_per_s = 200e6;
     network.connector_turn_time = Some(Duration::from_millis(5));
     network.open_flow(SHOP, Transport::Tcp, "10.0.3.9:4000", "172.16.1.9:80").unwrap();
     let call = network.open_flow(SHOP, Transport::Udp, "10.0.3.9:5004", "172.16.1.9:5004").unwrap();

@@ -58,7 +58,8 @@ impl Reassembler {
                     emit(entry.remove());
                 }
             } else {
-                self.pieces.insert(start, piece);
+                // A slice would keep the memory of its whole packet, up to 64 KB.
+                self.pieces.insert(start, Bytes::copy_from_slice(&piece));
             }
             start += length as u64;
         }

@@ -6,6 +6,9 @@ use std::ops::Range;
 /// Bytes are kept in blocks, so that memory follows the backlog and growth copies nothing.
 const BLOCK_SIZE: usize = if cfg!(test) { 16 } else { 8 << 10 };
 
+/// A shorter run of unsent bytes before a taken range would become a short packet of its own.
+const MIN_GAP: u64 = if cfg!(test) { 8 } else { 1400 };
+
 #[derive(Default)]
 pub(crate) struct SendBuffer {
     /// Every byte before this offset is acknowledged.
@@ -61,8 +64,7 @@ impl SendBuffer {
             index += 1;
         }
         let whole = self.unsent[index].clone();
-        // A gap shorter than the chunk would become a short packet of its own.
-        let start = if skip < max_length as u64 { whole.start } else { whole.start + skip };
+        let start = if skip < MIN_GAP { whole.start } else { whole.start + skip };
         let taken = start..whole.end.min(start + max_length as u64);
         match (whole.start < taken.start, taken.end < whole.end) {
             (false, false) => drop(self.unsent.remove(index)),

@@ -1,4 +1,5 @@
-//! The framing of a subflow's QUIC stream: the sender's session instance, then chunks of flows.
+//! The framing of chunks. A subflow's QUIC stream holds the sender's session instance, and on a
+//! priority subflow then chunks of flows.
 
 use bytes::{Buf, Bytes};
 use nestgate_wire::{decode_message, encode_message};
@@ -18,6 +19,16 @@ pub(crate) fn encode_chunk_header(flow: FlowId, offset: u64, length: usize, buff
 pub(crate) fn bound_header_length(flow: FlowId, end: u64) -> usize {
     let measure_varint = |value: u64| (value | 1).ilog2() as usize / 7 + 1;
     measure_varint(flow.0) + measure_varint(end) + 3
+}
+
+/// Removes the next chunk from the DATAGRAM frame of an elastic subflow, and returns its flow,
+/// offset and bytes.
+pub(crate) fn split_chunk(bytes: &mut Bytes) -> Result<(FlowId, u64, Bytes), ProtocolError> {
+    let ((flow, offset, length), rest) = decode_message::<(FlowId, u64, u32)>(bytes)
+        .filter(|((.., length), rest)| *length as usize <= rest.len())
+        .ok_or(ProtocolError("chunk header"))?;
+    bytes.advance(bytes.len() - rest.len());
+    Ok((flow, offset, bytes.split_to(length as usize)))
 }
 
 /// A part of a subflow's stream.

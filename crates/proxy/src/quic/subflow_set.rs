@@ -10,18 +10,21 @@ use rand::rngs::StdRng;
 
 use crate::flow::table::FlowTable;
 use crate::message::{Report, SubflowReceipt};
+use crate::quic::connection::{ConnectionKind, ConnectionSettings};
+use crate::quic::segment::SEGMENT_MARKER;
 use crate::quic::subflow::{SentChunk, Subflow, SubflowSettings};
-use crate::quic::tls::{Credentials, Recovery, Side};
+use crate::quic::tls::{Credentials, Side};
 
-/// The classes that have a subflow on each path. Voice and control use that of payments.
-pub(crate) const SUBFLOW_CLASSES: [Class; 3] = [Class::Payment, Class::Video, Class::Bulk];
+/// The classes that have a subflow on each path. Voice and control use that of payments (the
+/// priority subflow), and bulk uses that of video (the elastic subflow).
+pub(crate) const SUBFLOW_CLASSES: [Class; 2] = [Class::Payment, Class::Video];
 const SUBFLOW_COUNT: usize = MAX_PATHS * SUBFLOW_CLASSES.len();
 /// On a working path, a subflow gets a ping after this long without an answer, plus two RTTs. The
 /// shop replaces it after `REPLACEMENT_FACTOR` times as long.
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(700);
 const REPLACEMENT_FACTOR: u32 = 4;
-/// A subflow's stream is restarted when reports leave its oldest chunk without a receipt for the
-/// longer of these. QUIC's own recovery has had three probe timeouts by then.
+/// A subflow's chunks are withdrawn when reports confirm none for the longer of these. Its own
+/// recovery has had three probe timeouts by then.
 const MIN_STALL_TIMEOUT: Duration = Duration::from_secs(2);
 const STALL_TIMEOUT_RTTS: f32 = 8.0;
 /// The first limit for video and bulk while another path can take over. The subflow then gets no
@@ -44,7 +47,9 @@ pub(crate) struct SubflowIndex(usize);
 
 impl SubflowIndex {
     pub(crate) fn new(path: usize, class: Class) -> Self {
-        Self(path * SUBFLOW_CLASSES.len() + (class as usize).saturating_sub(1))
+        Self(
+            path * SUBFLOW_CLASSES.len() + usize::from(matches!(class, Class::Video | Class::Bulk)),
+        )
     }
 
     pub(crate) fn iter_all() -> impl Iterator<Item = Self> {
@@ -61,10 +66,10 @@ impl SubflowIndex {
 }
 
 #[derive(Default)]
-pub(crate) struct Slot {
-    pub(crate) current: Option<Box<Subflow>>,
+struct Slot {
+    current: Option<Box<Subflow>>,
     /// At the connector: a handshake that replaces `current` when it completes.
-    pub(crate) candidate: Option<Box<Subflow>>,
+    candidate: Option<Box<Subflow>>,
     next_generation: u8,
     /// The shop starts no handshake before this.
     next_connect_at: Timestamp,
@@ -102,7 +107,8 @@ impl SubflowSet {
                 slot.current.take().into_iter().flat_map(|subflow| subflow.sent_chunks),
                 flows,
             );
-            (slot.candidate, slot.next_connect_at) = (None, Timestamp::ZERO);
+            slot.candidate = None;
+            slot.next_connect_at = Timestamp::ZERO;
         }
     }
 
@@ -111,7 +117,7 @@ impl SubflowSet {
         for slot in &mut self.slots {
             if slot
                 .current
-                .take_if(|subflow| subflow.peer_instance == Some(peer_instance))
+                .take_if(|subflow| subflow.get_peer_instance() == Some(peer_instance))
                 .is_some()
             {
                 slot.next_connect_at = Timestamp::ZERO;
@@ -119,8 +125,10 @@ impl SubflowSet {
         }
     }
 
-    pub(crate) fn get_slot(&mut self, index: SubflowIndex) -> (&mut Slot, &Credentials) {
-        (&mut self.slots[index.0], &self.credentials)
+    /// The current subflow and the handshake that may replace it.
+    pub(crate) fn iter_slot(&mut self, index: SubflowIndex) -> impl Iterator<Item = &mut Subflow> {
+        let slot = &mut self.slots[index.0];
+        slot.current.iter_mut().chain(&mut slot.candidate).map(Box::as_mut)
     }
 
     pub(crate) fn get_usable(&mut self, index: SubflowIndex) -> Option<&mut Subflow> {
@@ -137,18 +145,8 @@ impl SubflowSet {
     }
 
     /// The subflow with `generation`.
-    pub(crate) fn find(
-        &mut self,
-        index: SubflowIndex,
-        generation: u8,
-    ) -> Option<(&mut Subflow, &Credentials)> {
-        let slot = &mut self.slots[index.0];
-        let subflow = slot
-            .current
-            .iter_mut()
-            .chain(&mut slot.candidate)
-            .find(|subflow| subflow.generation == generation)?;
-        Some((subflow, &self.credentials))
+    pub(crate) fn find(&mut self, index: SubflowIndex, generation: u8) -> Option<&mut Subflow> {
+        self.iter_slot(index).find(|subflow| subflow.generation == generation)
     }
 
     /// At the connector, answers the first packet of a handshake.
@@ -169,7 +167,7 @@ impl SubflowSet {
     }
 
     /// Records the peer's instance on a subflow, which makes it the current one of its slot.
-    pub(crate) fn verify(
+    pub(crate) fn promote_candidate(
         &mut self,
         index: SubflowIndex,
         generation: u8,
@@ -183,7 +181,7 @@ impl SubflowSet {
             reinject(replaced.sent_chunks, flows);
         }
         if let Some(subflow) = &mut slot.current {
-            subflow.peer_instance = Some(peer_instance);
+            subflow.set_peer_instance(peer_instance);
         }
     }
 
@@ -197,7 +195,7 @@ impl SubflowSet {
         if let Some(subflow) = &mut self.slots[index.0].current
             && subflow.sent_chunks.iter().any(|chunk| is_affected(flows.get_class(chunk.flow)))
         {
-            reinject(subflow.restart_stream(), flows);
+            reinject(subflow.withdraw_chunks(), flows);
         }
     }
 
@@ -215,7 +213,9 @@ impl SubflowSet {
                 slot.next_connect_at = now;
             }
             if let Some(subflow) = &mut slot.current {
-                (subflow.unanswered_since, subflow.stalled_since) = (Some(now), None);
+                subflow.unanswered_since = Some(now);
+                subflow.stalled_since = None;
+                subflow.elastic.probe_timer.expires_at = now;
                 subflow.send_ping();
             }
         }
@@ -242,7 +242,7 @@ impl SubflowSet {
                 subflow.is_closed() || now - subflow.created_at > 4 * REPLACEMENT_FACTOR * timeout
             });
             let removed = slot.current.take_if(|subflow| {
-                let waiting_since = if subflow.peer_instance.is_none() {
+                let waiting_since = if subflow.get_peer_instance().is_none() {
                     Some(subflow.created_at)
                 } else {
                     subflow.unanswered_since
@@ -257,7 +257,7 @@ impl SubflowSet {
                 continue;
             }
             if let Some(subflow) = &mut slot.current {
-                subflow.limit_rtt(now, &self.credentials, 2 * rtt + RTT_MARGIN);
+                subflow.limit_rtt(now, 2 * rtt + RTT_MARGIN);
                 if subflow.unanswered_since.is_some_and(|since| now - since > timeout) {
                     subflow.send_ping();
                 }
@@ -270,8 +270,9 @@ impl SubflowSet {
                     next_connect_at = next_connect_at.min(connect_at);
                     continue;
                 }
-                (slot.next_connect_at, slot.planned_connect_at) = (now + timeout, None);
-                slot.next_generation = slot.next_generation.wrapping_add(1);
+                slot.next_connect_at = now + timeout;
+                slot.planned_connect_at = None;
+                slot.next_generation = slot.next_generation.wrapping_add(1) % SEGMENT_MARKER;
                 let generation = slot.next_generation;
                 self.slots[index.0].current =
                     Subflow::connect(now, &self.make_settings(index, generation, signal));
@@ -280,12 +281,20 @@ impl SubflowSet {
         next_connect_at
     }
 
-    pub(crate) fn make_receipts(&self) -> Vec<SubflowReceipt> {
+    pub(crate) fn make_receipts(&mut self, now: Timestamp) -> Vec<SubflowReceipt> {
         self.slots
-            .iter()
+            .iter_mut()
             .enumerate()
-            .filter_map(|(index, slot)| slot.current.as_ref()?.make_receipt(index))
+            .filter_map(|(index, slot)| slot.current.as_mut()?.make_receipt(now, index))
             .collect()
+    }
+
+    /// When a receipt will show a loss that one made at `reported_at` does not.
+    pub(crate) fn get_next_loss_time(&self, reported_at: Timestamp) -> Option<Timestamp> {
+        let subflows = self.slots.iter().filter_map(|slot| slot.current.as_ref());
+        subflows
+            .filter_map(|subflow| subflow.elastic.received.get_next_loss_time(reported_at))
+            .min()
     }
 
     /// Moves traffic off the paths whose subflows are missing or suspended, where it has another.
@@ -314,8 +323,8 @@ impl SubflowSet {
         adjusted
     }
 
-    /// Takes the receipts of a report, and restarts the streams that have stalled on working paths.
-    /// Returns whether there were any.
+    /// Takes the receipts of a report, and withdraws the chunks of the subflows that have stalled on
+    /// working paths. Returns whether there were any.
     pub(crate) fn handle_receipts(
         &mut self,
         now: Timestamp,
@@ -330,9 +339,13 @@ impl SubflowSet {
         for index in SubflowIndex::iter_all() {
             let Some(subflow) = &mut self.slots[index.0].current else { continue };
             let key = (index.0 as u8, subflow.generation);
+            let mut has_losses = false;
             match report.subflows.iter().find(|receipt| (receipt.index, receipt.generation) == key)
             {
-                Some(receipt) => subflow.handle_receipt(receipt),
+                Some(receipt) => subflow.handle_receipt(&receipt.progress, |chunk| {
+                    has_losses = true;
+                    flows.reinject_chunk(chunk.flow, chunk.range);
+                }),
                 // The peer lacks this connection. It must answer, or the shop replaces it.
                 None => drop(subflow.unanswered_since.get_or_insert(now)),
             }
@@ -341,7 +354,11 @@ impl SubflowSet {
                 // The chunks wait in the peer's backlog. A restart would discard them there.
                 subflow.stalled_since = None;
             }
-            if subflow.sent_chunks.is_empty() || !signals[path].is_up() {
+            if subflow.sent_chunks.is_empty() && !has_losses {
+                subflow.stalled_since = None;
+                continue;
+            }
+            if !signals[path].is_up() {
                 continue;
             }
             let stall_time = reported_at - *subflow.stalled_since.get_or_insert(reported_at);
@@ -390,17 +407,18 @@ impl SubflowSet {
         generation: u8,
         signal: &PathSignal,
     ) -> SubflowSettings<'_> {
-        SubflowSettings {
+        let kind = match index.get_class() {
+            Class::Payment | Class::Voice => ConnectionKind::Priority,
+            Class::Video | Class::Bulk => ConnectionKind::Elastic,
+        };
+        let connection = ConnectionSettings {
             credentials: &self.credentials,
             peer_key: &self.peer_key,
-            local_instance: self.local_instance,
-            generation,
-            recovery: Recovery {
-                rtt: Duration::from_secs_f32(signal.get_rtt()).min(MAX_INITIAL_RTT),
-                tolerates_reordering: index.get_class() != Class::Payment,
-            },
+            kind,
+            rtt: Duration::from_secs_f32(signal.get_rtt()).min(MAX_INITIAL_RTT),
             seed: self.rng.random(),
-        }
+        };
+        SubflowSettings { connection, local_instance: self.local_instance, generation }
     }
 }
 

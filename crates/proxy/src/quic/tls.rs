@@ -1,17 +1,9 @@
-//! QUIC and TLS configuration. Both ends authenticate with raw Ed25519 keys (RFC 7250).
+//! TLS configuration. Both ends authenticate with raw Ed25519 keys (RFC 7250).
 
-use std::any::Any;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use nestgate_wire::frame::MAX_INNER_PACKET;
-use nestgate_wire::{PublicKey, SecretKey, Timestamp, VersionRange};
-use quinn_proto::congestion::{Controller, ControllerFactory};
-use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
-use quinn_proto::{
-    AckFrequencyConfig, ClientConfig, EndpointConfig, RandomConnectionIdGenerator, ServerConfig,
-    TransportConfig, ValidationTokenConfig, VarInt,
-};
+use nestgate_wire::{PublicKey, SecretKey, VersionRange};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
@@ -20,12 +12,6 @@ use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::server::{AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage};
 use rustls::sign::{CertifiedKey, public_key_to_spki};
 use rustls::{CertificateError, DigitallySignedStruct, DistinguishedName, SignatureScheme};
-
-/// The largest QUIC packet. One more byte holds the subflow's generation.
-pub(crate) const MAX_QUIC_PACKET: usize = MAX_INNER_PACKET - 1;
-/// QUIC's flow-control window. Subflow streams are read at once, so it covers only the bytes in
-/// flight and behind a loss: 1 Gbit/s for 1 s.
-const QUIC_WINDOW: u32 = 128 << 20;
 
 /// Which end of a session a gateway is. The shop is the QUIC client.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,11 +25,10 @@ pub enum Side {
 /// What all sessions of one gateway share.
 pub struct Credentials {
     pub(crate) side: Side,
-    pub(crate) endpoint: Arc<EndpointConfig>,
     provider: Arc<CryptoProvider>,
     key: Arc<CertifiedKey>,
     /// quinn-proto takes `Instant`s. This arbitrary one stands for `Timestamp::ZERO`.
-    origin: Instant,
+    pub(crate) origin: Instant,
 }
 
 impl Credentials {
@@ -61,33 +46,15 @@ impl Credentials {
         let signing_key = aws_lc_rs::sign::any_eddsa_type(&document.as_ref().into())
             .expect("the document holds an Ed25519 key");
         let certificate = encode_public_key(&key.derive_public_key()).to_vec().into();
-        let mut endpoint = EndpointConfig::default();
-        // The relay header identifies the connection.
-        endpoint
-            .cid_generator(|| Box::new(RandomConnectionIdGenerator::new(0)))
-            .grease_quic_bit(false);
         Self {
             side,
-            endpoint: Arc::new(endpoint),
             provider: Arc::new(provider),
             key: Arc::new(CertifiedKey::new(vec![certificate], signing_key)),
             origin: Instant::now(),
         }
     }
 
-    pub(crate) fn to_instant(&self, time: Timestamp) -> Instant {
-        self.origin + Duration::from_nanos(time.as_nanos())
-    }
-
-    pub(crate) fn to_timestamp(&self, instant: Instant) -> Timestamp {
-        Timestamp::ZERO + instant.saturating_duration_since(self.origin)
-    }
-
-    pub(crate) fn make_client_config(
-        &self,
-        peer: &PublicKey,
-        recovery: Recovery,
-    ) -> Option<ClientConfig> {
+    pub(crate) fn make_client_config(&self, peer: &PublicKey) -> Option<rustls::ClientConfig> {
         let mut tls = rustls::ClientConfig::builder_with_provider(self.provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])
             .ok()?
@@ -98,16 +65,10 @@ impl Credentials {
             )));
         tls.alpn_protocols = list_alpn_protocols();
         tls.resumption = Resumption::disabled();
-        let mut config = ClientConfig::new(Arc::new(QuicClientConfig::try_from(tls).ok()?));
-        config.transport_config(make_transport_config(recovery));
-        Some(config)
+        Some(tls)
     }
 
-    pub(crate) fn make_server_config(
-        &self,
-        peer: &PublicKey,
-        recovery: Recovery,
-    ) -> Option<ServerConfig> {
+    pub(crate) fn make_server_config(&self, peer: &PublicKey) -> Option<rustls::ServerConfig> {
         let mut tls = rustls::ServerConfig::builder_with_provider(self.provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])
             .ok()?
@@ -116,14 +77,7 @@ impl Credentials {
         tls.alpn_protocols = list_alpn_protocols();
         tls.session_storage = Arc::new(NoServerSessionStorage {});
         tls.send_tls13_tickets = 0;
-        let mut config = ServerConfig::with_crypto(Arc::new(QuicServerConfig::try_from(tls).ok()?));
-        let mut tokens = ValidationTokenConfig::default();
-        tokens.sent(0);
-        config
-            .transport_config(make_transport_config(recovery))
-            .migration(false)
-            .validation_token_config(tokens);
-        Some(config)
+        Some(tls)
     }
 
     fn make_verifier(&self, peer: &PublicKey) -> Arc<PinnedKey> {
@@ -139,108 +93,6 @@ fn list_alpn_protocols() -> Vec<Vec<u8>> {
 
 fn encode_public_key(key: &PublicKey) -> SubjectPublicKeyInfoDer<'static> {
     public_key_to_spki(&alg_id::ED25519, key.signing)
-}
-
-fn make_transport_config(recovery: Recovery) -> Arc<TransportConfig> {
-    let (time_threshold, packet_threshold) = recovery.compute_thresholds();
-    // QUIC ACKs drive only loss recovery, so few are needed. A gap still gets one at once.
-    let mut ack_frequency = AckFrequencyConfig::default();
-    ack_frequency
-        .ack_eliciting_threshold(VarInt::from_u32(120))
-        .max_ack_delay(Some(MAX_ACK_DELAY))
-        .reordering_threshold(VarInt::from_u32(packet_threshold - 1));
-    let mut config = TransportConfig::default();
-    config
-        .congestion_controller_factory(Arc::new(NoController))
-        // The first probe timeout is three times this, and the outer layer has measured the RTT.
-        .initial_rtt((recovery.rtt / 2).max(Duration::from_millis(50)))
-        .initial_mtu(MAX_QUIC_PACKET as u16)
-        .min_mtu(MAX_QUIC_PACKET as u16)
-        .mtu_discovery_config(None)
-        .max_idle_timeout(None)
-        .max_concurrent_bidi_streams(VarInt::from_u32(0))
-        .max_concurrent_uni_streams(VarInt::from_u32(4))
-        .stream_receive_window(QUIC_WINDOW.into())
-        .receive_window(QUIC_WINDOW.into())
-        .send_window(QUIC_WINDOW.into())
-        .packet_threshold(packet_threshold)
-        .time_threshold(time_threshold)
-        .ack_frequency_config(Some(ack_frequency))
-        .allow_spin(false);
-    Arc::new(config)
-}
-
-/// The reordering that QUIC tolerates, in packets: more than one batch, in which the outer layer
-/// moves ACKs to the end. The time threshold of 9/8 RTT detects loss at low rates.
-const PACKET_THRESHOLD: u32 = 48;
-const TIME_THRESHOLD: f32 = 1.125;
-/// The longest time that a receiver holds an ACK.
-pub(crate) const MAX_ACK_DELAY: Duration = Duration::from_millis(40);
-/// The reordering that video and bulk tolerate: about two retransmissions of an LTE radio, or this
-/// many packets. A quinn receiver discards a packet that is as far behind, so waiting longer would
-/// only delay its retransmission. The packet limit is the lower one above 90 Mbit/s.
-const REORDERING_DELAY: Duration = Duration::from_millis(16);
-const REORDERING_PACKETS: u32 = 129;
-/// The time threshold multiplies the RTT, which can grow later, so it has this limit.
-const MAX_TIME_THRESHOLD: f32 = 4.0;
-
-/// How a subflow detects loss. quinn fixes the thresholds when a connection starts.
-#[derive(Clone, Copy)]
-pub(crate) struct Recovery {
-    /// The path's RTT; zero if it is unknown.
-    pub(crate) rtt: Duration,
-    /// Whether to retransmit later, in exchange for fewer spurious retransmissions.
-    pub(crate) tolerates_reordering: bool,
-}
-
-impl Recovery {
-    /// Returns the time threshold, in RTTs, and the packet threshold (RFC 9002, section 6.1).
-    fn compute_thresholds(self) -> (f32, u32) {
-        if !self.tolerates_reordering || self.rtt.is_zero() {
-            return (TIME_THRESHOLD, PACKET_THRESHOLD);
-        }
-        // A late packet that fills a gap waits for the next regular ACK.
-        let factor = 1.0 + (REORDERING_DELAY + MAX_ACK_DELAY).div_duration_f32(self.rtt);
-        (factor.clamp(TIME_THRESHOLD, MAX_TIME_THRESHOLD), REORDERING_PACKETS)
-    }
-}
-
-/// Replaces QUIC's congestion controller. A window above `u32::MAX` also disables quinn's pacer.
-struct NoController;
-
-impl ControllerFactory for NoController {
-    fn build(self: Arc<Self>, _now: Instant, _mtu: u16) -> Box<dyn Controller> {
-        Box::new(Self)
-    }
-}
-
-impl Controller for NoController {
-    fn on_congestion_event(
-        &mut self,
-        _now: Instant,
-        _sent: Instant,
-        _persistent: bool,
-        _lost_bytes: u64,
-    ) {
-    }
-
-    fn on_mtu_update(&mut self, _mtu: u16) {}
-
-    fn window(&self) -> u64 {
-        1 << 33
-    }
-
-    fn clone_box(&self) -> Box<dyn Controller> {
-        Box::new(Self)
-    }
-
-    fn initial_window(&self) -> u64 {
-        self.window()
-    }
-
-    fn into_any(self: Box<Self>) -> Box<dyn Any> {
-        self
-    }
 }
 
 /// Accepts exactly one public key. It never looks at the wall clock.

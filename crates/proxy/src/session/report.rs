@@ -22,6 +22,8 @@ const IDLE_REPORT_INTERVAL: Duration = Duration::from_secs(20);
 const REPORT_BYTES: u64 = 256 << 10;
 /// Above 1 Gbit/s, this limits the cost of such reports.
 const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(2);
+/// A lost packet of video or bulk causes a report, at most this often.
+const MIN_LOSS_REPORT_INTERVAL: Duration = Duration::from_millis(5);
 
 impl Session {
     /// Tells the peer to slow its video and bulk, because this end has no CPU time for them.
@@ -71,6 +73,20 @@ impl Session {
         Ok(())
     }
 
+    /// Records an elastic subflow's packet for the next receipt, which a gap makes due earlier.
+    pub(super) fn record_chunk_packet(
+        &mut self,
+        now: Timestamp,
+        index: SubflowIndex,
+        generation: u8,
+        number: u64,
+    ) {
+        let Some(subflow) = self.subflows.find(index, generation) else { return };
+        subflow.elastic.received.insert(now, number);
+        let loss_at = subflow.elastic.received.get_next_loss_time(now);
+        self.peer.loss_at = loss_at.into_iter().chain(self.peer.loss_at).min();
+    }
+
     /// Sends a report if one is due, and returns when the next one is.
     pub(super) fn send_report(&mut self, now: Timestamp) -> Timestamp {
         let preferred = self.peer.clock_sample_path.take().into_iter().chain(self.routes.control);
@@ -89,7 +105,7 @@ impl Session {
                 needs_answer: self.is_attachment_unconfirmed,
                 is_overloaded: std::mem::take(&mut self.peer.is_overloaded),
                 control_offset: self.flows.control.get_received_offset(),
-                subflows: self.subflows.make_receipts(),
+                subflows: self.subflows.make_receipts(now),
                 datagrams: self.peer.receipts.take_receipts(),
             };
             let mut frame = Vec::new();
@@ -97,7 +113,10 @@ impl Session {
             if let Some(subflow) = self.subflows.get_usable(index) {
                 subflow.send_datagram(now, frame.into(), false);
             }
-            (self.peer.reported_at, self.peer.unreported_bytes) = (Some(now), 0);
+            self.peer.reported_at = Some(now);
+            self.peer.unreported_bytes = 0;
+            self.peer.loss_at =
+                self.peer.loss_at.and_then(|_| self.subflows.get_next_loss_time(now));
         }
         self.get_report_time()
     }
@@ -122,6 +141,7 @@ impl Session {
         } else {
             IDLE_REPORT_INTERVAL
         };
-        reported_at + interval
+        let loss_at = self.peer.loss_at.unwrap_or(Timestamp::MAX);
+        (reported_at + interval).min(loss_at.max(reported_at + MIN_LOSS_REPORT_INTERVAL))
     }
 }

@@ -1,0 +1,82 @@
+//! Fills one QUIC packet with chunks of flows.
+
+use nestgate_wire::{Timestamp, encode_record};
+
+use crate::flow::table::{FlowId, FlowTable};
+use crate::message::DatagramHeader;
+use crate::quic::chunk::{bound_header_length, encode_chunk_header};
+use crate::quic::subflow::{SentChunk, Subflow};
+use crate::quic::subflow_set::reinject;
+
+/// A chunk shorter than this is not worth its header.
+const MIN_CHUNK: usize = 32;
+
+/// Collects the chunks of one packet, and records them as in flight.
+pub(super) struct ChunkWriter<'a> {
+    now: Timestamp,
+    subflow: &'a mut Subflow,
+    bytes: Vec<u8>,
+    capacity: usize,
+    /// Whether the chunks go into a DATAGRAM frame instead of the subflow's stream.
+    is_datagram: bool,
+}
+
+impl<'a> ChunkWriter<'a> {
+    /// Starts a packet of `packet_size` bytes on a priority subflow.
+    pub(super) fn for_stream(now: Timestamp, subflow: &'a mut Subflow, packet_size: usize) -> Self {
+        let capacity = subflow.get_stream_capacity(packet_size);
+        Self { now, subflow, bytes: Vec::new(), capacity, is_datagram: false }
+    }
+
+    /// Starts a DATAGRAM frame of at most `capacity` bytes on an elastic subflow.
+    pub(super) fn for_datagram(now: Timestamp, subflow: &'a mut Subflow, capacity: usize) -> Self {
+        let mut bytes = Vec::new();
+        encode_record(&DatagramHeader::Chunks { number: subflow.elastic.next_number }, &mut bytes);
+        subflow.elastic.next_number += 1;
+        Self { now, subflow, bytes, capacity, is_datagram: true }
+    }
+
+    pub(super) fn has_room(&self) -> bool {
+        self.bytes.len() + 2 * MIN_CHUNK < self.capacity
+    }
+
+    /// Adds at most `max_length` bytes of `flow`, after its first `skip` unsent ones. Returns the
+    /// length of the chunk with its header.
+    pub(super) fn add_chunk(
+        &mut self,
+        flows: &mut FlowTable,
+        flow: FlowId,
+        skip: usize,
+        max_length: usize,
+    ) -> usize {
+        let Some(send) = flows.get_stream_mut(flow).map(|stream| &mut stream.send) else {
+            return 0;
+        };
+        let start = self.bytes.len();
+        let header_length = bound_header_length(flow, send.get_end());
+        let room = self.capacity - start - header_length;
+        let Some(range) = send.take_unsent(skip, room.min(max_length)) else { return 0 };
+        let length = (range.end - range.start) as usize;
+        self.bytes.reserve(header_length + length);
+        encode_chunk_header(flow, range.start, length, &mut self.bytes);
+        send.copy_range(range.clone(), &mut self.bytes);
+        let position = if self.is_datagram {
+            self.subflow.elastic.next_number
+        } else {
+            self.subflow.get_written_length() + self.bytes.len() as u64
+        };
+        self.subflow.sent_chunks.push_back(SentChunk { flow, range, position, sent_at: self.now });
+        self.bytes.len() - start
+    }
+
+    /// Gives the bytes to the subflow, and returns their number.
+    pub(super) fn finish(self, flows: &mut FlowTable) -> usize {
+        let length = self.bytes.len();
+        if self.is_datagram {
+            self.subflow.send_datagram(self.now, self.bytes.into(), false);
+        } else if length > 0 && !self.subflow.write_stream(self.now, self.bytes) {
+            reinject(self.subflow.withdraw_chunks(), flows);
+        }
+        length
+    }
+}

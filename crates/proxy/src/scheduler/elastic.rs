@@ -1,0 +1,336 @@
+//! Sends video and bulk: the turns of the two classes, the choice of paths and the size of packets.
+
+use std::time::Duration;
+
+use nestgate_wire::frame::RELAY_OVERHEAD;
+use nestgate_wire::packet::MAX_BATCH_PACKETS;
+use nestgate_wire::{Class, MAX_PATHS, Timestamp};
+
+use super::chunk_writer::ChunkWriter;
+use super::{Content, Scheduler, emit_payload};
+use crate::quic::connection::DATAGRAM_OVERHEAD;
+use crate::quic::segment::TRAILER_LENGTH;
+use crate::quic::subflow_set::SubflowIndex;
+use crate::session::InnerPacket;
+
+/// Video gets this many bytes for each byte of bulk when both wait. Bulk is shed first, but never
+/// stalls.
+const VIDEO_WEIGHT: f64 = 15.0;
+/// Bulk also earns this many bytes per second, so that it has a turn each second at any rate.
+const MIN_BULK_RATE: f64 = 1500.0;
+/// The most bytes that bulk earns while it has nothing to send: one packet.
+const MAX_IDLE_BULK_CREDIT: f64 = 1500.0;
+/// The time constant of a class's average rate on a path, in seconds.
+const AVERAGE_TIME: f64 = 0.5;
+/// The segments of a packet take at most this many seconds at the path's rate. A receiver can read
+/// none of the packet before the last one, and other streams wait behind them.
+const MAX_PACKET_TIME: f64 = 0.016;
+/// The greatest probability that a packet of several segments loses one. It is under the 2% of
+/// headers that such a packet saves.
+const MAX_PACKET_LOSS: f64 = 0.01;
+/// A slower path takes only the backlog that the faster ones cannot send within this many seconds,
+/// which covers a camera's key frame, or that exceeds this many bytes per flow, which is half of
+/// what a blocked writer has queued.
+const SPILL_TIME: f64 = 0.25;
+const SPILL_BYTES: f64 = 65_536.0;
+/// The time for which the largest overhead of a packet is remembered.
+const OVERHEAD_WINDOW: Duration = Duration::from_secs(1);
+
+/// How video and bulk share one path.
+#[derive(Default)]
+pub(super) struct ClassShares {
+    /// Bulk goes before video while this is positive, in bytes.
+    bulk_credit: f64,
+    /// Per class, the bytes sent in about the last `AVERAGE_TIME`, and when they were last decayed.
+    pub(super) recent_bytes: [f64; 4],
+    decayed_at: Timestamp,
+}
+
+impl ClassShares {
+    pub(super) fn update(&mut self, now: Timestamp) {
+        let elapsed = (now - std::mem::replace(&mut self.decayed_at, now)).as_secs_f64();
+        if self.bulk_credit <= 0.0 {
+            self.bulk_credit = (self.bulk_credit + MIN_BULK_RATE * elapsed).min(1.0);
+        }
+        let decay = (-elapsed / AVERAGE_TIME).exp();
+        self.recent_bytes = self.recent_bytes.map(|bytes| bytes * decay);
+    }
+
+    fn select_class(&self, has_video: bool, has_bulk: bool) -> Option<Class> {
+        match (has_video, has_bulk) {
+            (false, false) => None,
+            (true, true) if self.bulk_credit > 0.0 => Some(Class::Bulk),
+            (true, _) => Some(Class::Video),
+            (false, true) => Some(Class::Bulk),
+        }
+    }
+
+    fn charge_turn(&mut self, class: Class, bytes: usize) {
+        let bytes = bytes as f64;
+        self.recent_bytes[class as usize] += bytes;
+        if class == Class::Video {
+            self.bulk_credit = self.bulk_credit.min(MAX_IDLE_BULK_CREDIT) + bytes / VIDEO_WEIGHT;
+        } else if self.bulk_credit > 0.0 {
+            self.bulk_credit -= bytes;
+        }
+    }
+
+    /// The bytes per second that `class` can expect of `path_rate`.
+    fn get_class_rate(&self, class: Class, path_rate: f64) -> f64 {
+        let video_rate = if class == Class::Bulk {
+            self.recent_bytes[Class::Video as usize] / AVERAGE_TIME
+        } else {
+            0.0
+        };
+        (path_rate - video_rate).max(path_rate / (1.0 + VIDEO_WEIGHT))
+    }
+}
+
+/// The bytes that QUIC has recently added to a packet beyond [`DATAGRAM_OVERHEAD`], mostly for an
+/// ACK frame. A packet that exceeds the estimate takes one more segment.
+#[derive(Default)]
+pub(super) struct OverheadFilter {
+    /// The maximum of the present window and of the previous one.
+    maxima: [u8; 2],
+    window_end: Timestamp,
+}
+
+impl OverheadFilter {
+    fn get_overhead(&self) -> usize {
+        DATAGRAM_OVERHEAD + usize::from(self.maxima[0].max(self.maxima[1]))
+    }
+
+    fn record_sample(&mut self, now: Timestamp, overhead: usize) {
+        if now >= self.window_end {
+            self.maxima = [0, self.maxima[0]];
+            self.window_end = now + OVERHEAD_WINDOW;
+        }
+        // Room for a rare, long ACK would cost more than its extra segment.
+        self.maxima[0] =
+            self.maxima[0].max(overhead.saturating_sub(DATAGRAM_OVERHEAD).min(24) as u8);
+    }
+}
+
+/// The segments of a packet on a path with `rate` bytes per second, which loses the fraction `loss`.
+fn compute_segment_count(rate: f64, loss: f32, segment_size: usize) -> usize {
+    let count =
+        (rate * MAX_PACKET_TIME / segment_size as f64).min(MAX_PACKET_LOSS / f64::from(loss));
+    (count as usize).clamp(1, MAX_BATCH_PACKETS)
+}
+
+impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
+    /// Tells the flow table how many unsent bytes keep the slow paths busy.
+    pub(super) fn update_read_ahead(&mut self) {
+        for class in [Class::Video, Class::Bulk] {
+            if self.flows.get_scheduled_count(class) > 0 {
+                let leads = (0..MAX_PATHS)
+                    .filter(|&path| self.can_use(path, class))
+                    .map(|path| self.measure_faster_paths(path, class).lead_bytes);
+                let total_rate: f64 =
+                    self.paths.iter().map(|path| path.controller.get_coupled_rate()).sum();
+                // The lead with a margin, and 2 ms of data between two reads of the application's socket.
+                self.flows.read_ahead[class as usize] =
+                    (1.25 * leads.fold(0.0, f64::max) + 0.002 * total_rate) as usize;
+            }
+        }
+    }
+
+    /// Returns whether traffic is left waiting.
+    pub(super) fn send_elastic_traffic(&mut self, path: usize) -> bool {
+        let has_backlog = self.send_bursts(path);
+        if has_backlog {
+            self.timeout = self.timeout.min(self.paths[path].pacer.get_send_time());
+        } else {
+            self.send_probe(path);
+        }
+        self.flush(path, Class::Video, Content::Control);
+        has_backlog
+    }
+
+    /// The unsent bytes of each flow that `path` leaves to faster paths.
+    pub(super) fn compute_skip(&self, path: usize, class: Class) -> usize {
+        if matches!(class, Class::Payment | Class::Voice) {
+            return 0;
+        }
+        let FasterPaths { rate, lead_bytes } = self.measure_faster_paths(path, class);
+        let flow_count = self.flows.get_scheduled_count(class).max(1) as f64;
+        (rate * SPILL_TIME / flow_count).min(SPILL_BYTES).max(lead_bytes / flow_count) as usize
+    }
+
+    /// Returns whether traffic is left waiting.
+    fn send_bursts(&mut self, path: usize) -> bool {
+        let wire_size = self.get_packet_size(path) + 1 + RELAY_OVERHEAD;
+        let mut burst = 0;
+        loop {
+            let unsent_class = self.get_unsent_class(path);
+            let [has_video, has_bulk] = [Class::Video, Class::Bulk]
+                .map(|class| unsent_class == Some(class) || self.has_work(path, class));
+            let Some(class) = self.paths[path].shares.select_class(has_video, has_bulk) else {
+                return false;
+            };
+            if burst == 0 {
+                burst = self.paths[path].pacer.get_burst(wire_size).min(MAX_BATCH_PACKETS);
+            }
+            if burst == 0 {
+                return true;
+            }
+            let bytes = self.send_elastic_turn(path, class, burst);
+            burst = burst.saturating_sub(bytes.div_ceil(wire_size));
+            self.paths[path].pacer.record_elastic_turn();
+        }
+    }
+
+    /// Sends at most `burst` outer packets in a turn of `class`, and returns their bytes.
+    fn send_elastic_turn(&mut self, path: usize, class: Class, burst: usize) -> usize {
+        if let Some(bytes) = self.send_unreliable(path, class, burst) {
+            self.paths[path].shares.charge_turn(class, bytes);
+            return bytes;
+        }
+        let mut bytes = 0;
+        // The streams of either class first complete the packet that has begun to leave.
+        if self.get_unsent_class(path).is_none() {
+            bytes = self.seal_chunks(path, class);
+        }
+        let sender = &mut self.paths[path];
+        let Some(subflow) = self.subflows.get_usable(SubflowIndex::new(path, class)) else {
+            return bytes;
+        };
+        if let Some(packet) = &mut subflow.elastic.unsent {
+            let template = Content::Chunks.make_packet(path, packet.class);
+            packet.emit_segments(burst, |segment| {
+                bytes += emit_payload(&mut sender.pacer, &mut self.emit, template, segment);
+            });
+        }
+        subflow.elastic.unsent.take_if(|packet| packet.is_sent());
+        subflow.elastic.probe_timer.restart(self.now, sender.controller.signal.loss);
+        bytes
+    }
+
+    /// Builds the next packet of the streams of `class`. Sends it if it needs no segments, and
+    /// returns the bytes sent.
+    fn seal_chunks(&mut self, path: usize, class: Class) -> usize {
+        let segment_size = self.get_packet_size(path) + 1;
+        let skip = self.compute_skip(path, class);
+        let sender = &mut self.paths[path];
+        let mut rate = sender.controller.get_estimate();
+        if self.datagrams.has_queued(Class::Video) || !self.routed[Class::Video as usize].is_empty()
+        {
+            // Those packets leave between the segments.
+            rate = sender.shares.get_class_rate(class, rate);
+        }
+        let packet_length =
+            match compute_segment_count(rate, sender.controller.signal.loss, segment_size) {
+                1 => segment_size,
+                segment_count => segment_count * (segment_size - TRAILER_LENGTH),
+            };
+        let Some(subflow) = self.subflows.get_usable(SubflowIndex::new(path, class)) else {
+            return 0;
+        };
+        let capacity = packet_length - 1 - sender.overhead.get_overhead();
+        let mut writer = ChunkWriter::for_datagram(self.now, subflow, capacity);
+        super::fill_packet(self.now, &mut writer, self.flows, class, skip, &sender.shares);
+        let frame_length = writer.finish(self.flows);
+        sender.shares.charge_turn(class, frame_length);
+        sender.longest_packet = 0;
+        let bytes = self.flush(path, class, Content::Chunks);
+        let sender = &mut self.paths[path];
+        let overhead = sender.longest_packet.saturating_sub(frame_length + 1);
+        sender.overhead.record_sample(self.now, overhead);
+        bytes
+    }
+
+    /// Sends an empty packet if the last chunks have had no receipt.
+    fn send_probe(&mut self, path: usize) {
+        let subflow = self.subflows.get_usable(SubflowIndex::new(path, Class::Bulk));
+        let Some(subflow) = subflow.filter(|subflow| !subflow.sent_chunks.is_empty()) else {
+            return;
+        };
+        if !self.paths[path].controller.signal.is_up() {
+            return;
+        }
+        let is_due = self.now >= subflow.elastic.probe_timer.expires_at;
+        if is_due {
+            subflow.elastic.probe_timer.back_off(self.now);
+        }
+        self.timeout = self.timeout.min(subflow.elastic.probe_timer.expires_at);
+        if is_due {
+            ChunkWriter::for_datagram(self.now, subflow, 0).finish(self.flows);
+            // As video, it would overtake the bulk packets in a queue.
+            self.flush(path, Class::Bulk, Content::Message);
+        }
+    }
+
+    /// The class of the packet whose segments have begun to leave on `path`.
+    pub(super) fn get_unsent_class(&mut self, path: usize) -> Option<Class> {
+        let subflow = self.subflows.get_usable(SubflowIndex::new(path, Class::Bulk))?;
+        // The test of `sent_chunks` spares an idle subflow a cache line.
+        if subflow.sent_chunks.is_empty() {
+            return None;
+        }
+        subflow.elastic.unsent.as_ref().map(|packet| packet.class)
+    }
+
+    fn measure_faster_paths(&self, path: usize, class: Class) -> FasterPaths {
+        let delay = self.paths[path].controller.get_forward_delay();
+        let mut faster = FasterPaths { rate: 0.0, lead_bytes: 0.0 };
+        for other in (0..MAX_PATHS).filter(|&other| other != path && self.can_use(other, class)) {
+            let sender = &self.paths[other];
+            let lead_time = delay - sender.controller.get_forward_delay();
+            if lead_time > 0.0 {
+                let rate = sender.shares.get_class_rate(class, sender.controller.get_estimate());
+                faster.rate += rate;
+                faster.lead_bytes += rate * lead_time;
+            }
+        }
+        faster
+    }
+}
+
+/// What the paths with less delay than a given one carry of a class.
+struct FasterPaths {
+    /// Bytes per second.
+    rate: f64,
+    /// The bytes that they deliver before a byte sent on the given path arrives.
+    lead_bytes: f64,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn packets_shrink_with_the_rate_and_with_loss() {
+        for (megabits, loss, expected_count) in [
+            (0.5, 0.0, 1),
+            (8.0, 0.0, 11),
+            (1000.0, 0.0, 44),
+            (1000.0, 0.003, 3),
+            (1000.0, 0.02, 1),
+        ] {
+            assert_eq!(compute_segment_count(megabits * 125e3, loss, 1436), expected_count);
+        }
+    }
+
+    #[test]
+    fn bulk_gets_a_sixteenth_beside_video_at_any_packet_size() {
+        for packet_length in [1400, 16_000, 63_000] {
+            let mut shares = ClassShares::default();
+            for _ in 0..1600 {
+                shares.charge_turn(shares.select_class(true, true).unwrap(), packet_length);
+            }
+            let bulk_turn_count =
+                shares.recent_bytes[Class::Bulk as usize] as usize / packet_length;
+            assert_eq!(bulk_turn_count, 100, "packet_length {packet_length}");
+        }
+    }
+
+    #[test]
+    fn overhead_of_an_ack_is_reserved_for_one_to_two_windows() {
+        let mut filter = OverheadFilter::default();
+        for (millis, ack_length, expected_reserve) in [(0, 9, 9), (1000, 0, 9), (2000, 0, 0)] {
+            let now = Timestamp::ZERO + Duration::from_millis(millis);
+            filter.record_sample(now, DATAGRAM_OVERHEAD + ack_length);
+            assert_eq!(filter.get_overhead(), DATAGRAM_OVERHEAD + expected_reserve);
+        }
+    }
+}
