@@ -47,6 +47,12 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} reaches no connector."
+      - alert: NestgateProblem
+        expr: nestgate_problem > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has a {{ $labels.subject }} problem; run `nestgate doctor` there."
       - alert: NestgateForgedPackets
         expr: rate(nestgate_dropped_packets_total{cause="forged"}[5m]) > 10
         for: 10m

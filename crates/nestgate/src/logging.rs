@@ -2,6 +2,7 @@
 
 use std::io::{self, IsTerminal};
 
+use nestgate_runtime::standard_error::StandardError;
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::filter::LevelFilter;
 
@@ -20,7 +21,8 @@ pub(crate) fn initialize_logging(format: LogFormat) {
         .with_default_directive(LevelFilter::INFO.into())
         .with_env_var("NESTGATE_LOG")
         .from_env_lossy();
-    let subscriber = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
+    let subscriber =
+        tracing_subscriber::fmt().with_env_filter(filter).with_writer(|| StandardError);
     match format {
         LogFormat::Text => {
             subscriber.with_ansi(io::stderr().is_terminal()).with_target(false).init();

@@ -10,9 +10,11 @@ mod operator;
 mod output;
 mod status;
 
+use std::io::Write;
 use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser, Subcommand};
+use nestgate_runtime::standard_error::StandardError;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -56,10 +58,12 @@ fn main() -> ExitCode {
         Command::Operator(command) => operator::run_command(command),
         Command::Lab(command) => lab::run_command(command),
     };
-    result.unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
+    let status = result.unwrap_or_else(|error| {
+        _ = StandardError.write_all(format!("error: {error:#}\n").as_bytes());
         ExitCode::from(ERROR_STATUS)
-    })
+    });
+    _ = StandardError.flush();
+    status
 }
 
 fn print_completions(shell: clap_complete::Shell) -> anyhow::Result<ExitCode> {

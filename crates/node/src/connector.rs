@@ -236,7 +236,7 @@ impl Gateway for Connector {
             });
             self.ownership.iter_mut().for_each(|ownership| ownership.set_policy(&policy));
             self.sessions.set_policy(now, policy);
-            self.policy.acknowledge_policy(None, &mut self.sessions.events);
+            self.policy.announce_policy(None, &mut self.sessions.events);
         }
         for index in self.hubs.handle_timeouts(now, &self.identity, &mut self.rng) {
             self.update_leg(now, index);

@@ -307,7 +307,7 @@ impl Gateway for Hub {
         };
         while let Some(policy) = self.policy.poll_policy(&mut self.events) {
             self.remove_revoked_peers();
-            self.policy.acknowledge_policy(None, &mut self.events);
+            self.policy.announce_policy(None, &mut self.events);
             self.schedule_announcements(now, |query| query.newest_version < policy.version());
         }
         if self.is_ready() {

@@ -31,6 +31,8 @@ pub(crate) struct PolicyAgent {
     tracker: VersionTracker,
     policy: Option<Arc<Policy>>,
     pub(crate) roster: Option<Arc<Roster>>,
+    /// A shop leaves the store to its hub.
+    is_shop: bool,
     next_request_id: u64,
     /// When the latest read began, and whether it is unanswered.
     latest_read: (Timestamp, bool),
@@ -43,6 +45,7 @@ impl PolicyAgent {
             tracker: VersionTracker::new(settings.policy_key, settings.stored_policy.clone()),
             policy: None,
             roster: None,
+            is_shop: false,
             next_request_id: 0,
             latest_read: (Timestamp::ZERO, false),
         }
@@ -120,7 +123,7 @@ impl PolicyAgent {
     }
 
     /// Returns a policy that must be applied now. The caller applies it, then calls
-    /// [`acknowledge_policy`](Self::acknowledge_policy).
+    /// [`announce_policy`](Self::announce_policy), and then this again for the acknowledgement.
     pub(crate) fn poll_policy(&mut self, events: &mut VecDeque<Event>) -> Option<Arc<Policy>> {
         loop {
             match self.tracker.poll_action()? {
@@ -128,18 +131,27 @@ impl PolicyAgent {
                     events.push_back(Event::Store(StoreRequest::PersistPolicy(signed)))
                 }
                 VersionAction::Apply(policy) => return Some(self.policy.insert(policy).clone()),
+                VersionAction::Acknowledge(version) => self.acknowledge_version(version, events),
             }
         }
     }
 
-    /// Announces the policy in force. A shop gives its group, and leaves the store to its hub.
-    pub(crate) fn acknowledge_policy(&self, group: Option<&str>, events: &mut VecDeque<Event>) {
+    /// Announces the policy in force. A shop gives its group.
+    pub(crate) fn announce_policy(&mut self, group: Option<&str>, events: &mut VecDeque<Event>) {
         let Some(policy) = self.policy.clone() else { return };
         let version = policy.version();
         tracing::debug!(%version, "policy applied");
         events.push_back(Event::PolicyApplied { policy, group: group.map(str::to_owned) });
-        events.extend(self.get_version().map(Event::PolicyAcknowledged));
-        if group.is_none() {
+        self.is_shop = group.is_some();
+    }
+
+    pub(crate) fn get_acknowledged_version(&self) -> Option<PolicyVersion> {
+        self.tracker.get_acknowledged()
+    }
+
+    fn acknowledge_version(&self, version: PolicyVersion, events: &mut VecDeque<Event>) {
+        events.push_back(Event::PolicyAcknowledged(version));
+        if !self.is_shop {
             events.push_back(Event::Store(StoreRequest::RecordAcknowledgement {
                 gateway: self.name.clone(),
                 version,

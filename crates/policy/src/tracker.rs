@@ -6,7 +6,7 @@ use nestgate_wire::PolicyVersion;
 
 use crate::{Policy, PolicyError, SignedPolicy, VerifyingKey};
 
-/// Decides when a gateway persists and applies policy versions.
+/// Decides when a gateway persists, applies and acknowledges policy versions.
 ///
 /// The disk may be older than a version that an earlier run acknowledged, so nothing is applied
 /// until [`handle_confirmation`](Self::handle_confirmation) gives a lower bound. Drain
@@ -21,6 +21,7 @@ pub struct VersionTracker {
     /// The disk holds this version or a higher one.
     persisted: PolicyVersion,
     applied: PolicyVersion,
+    acknowledged: PolicyVersion,
 }
 
 /// What the owner of a [`VersionTracker`] does next.
@@ -28,8 +29,10 @@ pub struct VersionTracker {
 pub enum VersionAction {
     /// Write this policy to the disk, then call [`VersionTracker::handle_persisted`].
     Persist(SignedPolicy),
-    /// Put this policy in force, then acknowledge its version.
+    /// Put this policy in force.
     Apply(Arc<Policy>),
+    /// Acknowledge this version, which is in force and on the disk.
+    Acknowledge(PolicyVersion),
 }
 
 impl VersionTracker {
@@ -41,7 +44,15 @@ impl VersionTracker {
         });
         let persisted = newest.as_ref().map(|(signed, _)| signed.version()).unwrap_or_default();
         let applied = PolicyVersion::default();
-        Self { key, newest, confirmed: None, requested: persisted, persisted, applied }
+        Self {
+            key,
+            newest,
+            confirmed: None,
+            requested: persisted,
+            persisted,
+            applied,
+            acknowledged: applied,
+        }
     }
 
     /// Takes a policy from the store or a peer. One that is not newer is ignored unverified.
@@ -73,7 +84,13 @@ impl VersionTracker {
         self.newest.as_ref().map(|(signed, _)| signed)
     }
 
-    /// Returns the next action. A version that is superseded before it is persisted is skipped.
+    /// The highest version that this run has acknowledged.
+    pub fn get_acknowledged(&self) -> Option<PolicyVersion> {
+        Some(self.acknowledged).filter(|version| version.0 > 0)
+    }
+
+    /// Returns the next action. Only the acknowledgement waits for the disk, so a disk that is
+    /// full, read-only or slow stops no traffic.
     pub fn poll_action(&mut self) -> Option<VersionAction> {
         let (signed, policy) = self.newest.as_ref()?;
         let version = signed.version();
@@ -81,9 +98,13 @@ impl VersionTracker {
             self.requested = version;
             return Some(VersionAction::Persist(signed.clone()));
         }
-        if version > self.applied && version <= self.persisted && version >= self.confirmed? {
+        if version > self.applied && version >= self.confirmed? {
             self.applied = version;
             return Some(VersionAction::Apply(Arc::clone(policy)));
+        }
+        if self.applied > self.acknowledged && self.applied <= self.persisted {
+            self.acknowledged = self.applied;
+            return Some(VersionAction::Acknowledge(self.applied));
         }
         None
     }

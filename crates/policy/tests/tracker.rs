@@ -109,8 +109,13 @@ impl Model {
                 VersionAction::Apply(policy) => {
                     let version = policy.version().0 as usize;
                     assert!(version > self.applied_in_this_run && version >= self.acknowledged);
-                    assert!(version <= self.disk && version >= self.committed_at_start);
-                    (self.applied_in_this_run, self.acknowledged) = (version, version);
+                    assert!(version >= self.committed_at_start);
+                    self.applied_in_this_run = version;
+                }
+                VersionAction::Acknowledge(PolicyVersion(version)) => {
+                    let version = version as usize;
+                    assert!(version == self.applied_in_this_run && version <= self.disk);
+                    self.acknowledged = version;
                 }
             }
         }
@@ -132,10 +137,11 @@ proptest! {
         steps.iter().for_each(|step| model.run_step(step));
         model.tracker.handle_confirmation(PolicyVersion(model.committed as u64));
         model.deliver_version(model.committed);
+        prop_assert_eq!(model.applied_in_this_run, model.committed);
         while !model.writes.is_empty() {
             model.run_step(&Step::CompleteWrite);
         }
-        prop_assert_eq!(model.applied_in_this_run, model.committed);
+        prop_assert_eq!(model.acknowledged, model.committed);
     }
 }
 

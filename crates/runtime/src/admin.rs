@@ -2,15 +2,16 @@
 //!
 //! A client sends one line, `status` or `drain`, and reads until the end of the stream.
 
+mod address;
 mod http;
 mod metrics;
 
-use std::fs::{self, Permissions};
+use std::fs;
 use std::io::{self, BufRead, BufReader, Read, Write};
-use std::os::unix::fs::{FileTypeExt, PermissionsExt};
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::sync::mpsc::{self, Sender};
 use std::thread;
 use std::time::Duration;
@@ -20,8 +21,12 @@ use nestgate_node::{ClassCounters, DropCounters, Status};
 use serde::{Deserialize, Serialize};
 use tracing::debug;
 
+use self::address::{bind_listener, check_peer, connect_stream};
 pub(crate) use self::http::start_http_server;
 pub use self::http::{fetch_remote_snapshot, read_token};
+use crate::event_log::EventLog;
+use crate::health::{Health, Problem};
+use crate::standard_error::DROPPED_LINE_COUNT;
 use crate::supervisor::Notification;
 use crate::usage::{Meter, UplinkUsage};
 use crate::worker::{Command, WorkerHandle};
@@ -38,6 +43,12 @@ pub struct Snapshot {
     pub workers: Vec<Status>,
     /// A shop's uplinks, in path order.
     pub uplinks: Vec<UplinkUsage>,
+    /// The faults that the operator must repair.
+    #[serde(default)]
+    pub problems: Vec<Problem>,
+    /// The lines that standard error and the flow log did not accept, since the start.
+    #[serde(default)]
+    pub dropped_log_line_count: u64,
 }
 
 /// Returns the state of each worker of the gateway that listens on `socket_path`.
@@ -76,7 +87,7 @@ impl Drain {
 
 fn send_request(socket_path: &Path, request: &str) -> anyhow::Result<UnixStream> {
     let connect_and_send = || {
-        let mut stream = UnixStream::connect(socket_path)?;
+        let mut stream = connect_stream(socket_path)?;
         stream.set_read_timeout(Some(TIMEOUT))?;
         stream.write_all(format!("{request}\n").as_bytes())?;
         io::Result::Ok(stream)
@@ -94,20 +105,8 @@ pub(crate) struct AdminSocket {
 impl AdminSocket {
     /// Replaces the socket of a process that has exited, and fails if one is running.
     pub(crate) fn bind(path: PathBuf) -> anyhow::Result<Self> {
-        ensure!(
-            UnixStream::connect(&path).is_err(),
-            "a gateway already runs at {}",
-            path.display()
-        );
-        let replace_socket = || {
-            if fs::symlink_metadata(&path).is_ok_and(|metadata| metadata.file_type().is_socket()) {
-                fs::remove_file(&path)?;
-            }
-            let listener = UnixListener::bind(&path)?;
-            fs::set_permissions(&path, Permissions::from_mode(0o600))?;
-            io::Result::Ok(listener)
-        };
-        let listener = replace_socket()
+        ensure!(connect_stream(&path).is_err(), "a gateway already runs at {}", path.display());
+        let listener = bind_listener(&path)
             .with_context(|| format!("cannot listen on admin_socket {}", path.display()))?;
         Ok(Self { path, listener })
     }
@@ -119,8 +118,10 @@ impl AdminSocket {
         supervisor: Sender<Notification>,
     ) -> io::Result<()> {
         let listener = self.listener.try_clone()?;
+        let path = self.path.clone();
         thread::Builder::new().name("admin".to_owned()).spawn(move || {
             serve_connections(listener.incoming(), |stream| {
+                check_peer(&stream, &path)?;
                 serve_client(stream, &source, &supervisor)
             });
         })?;
@@ -173,17 +174,26 @@ fn serve_connections<Stream>(
 pub(crate) struct SnapshotSource {
     pub(crate) workers: Vec<WorkerHandle>,
     pub(crate) meters: Vec<Arc<Meter>>,
+    pub(crate) health: Health,
+    pub(crate) log: EventLog,
 }
 
 impl SnapshotSource {
-    fn collect_snapshot(&self) -> io::Result<Snapshot> {
+    pub(crate) fn collect_statuses(&self) -> io::Result<Vec<Status>> {
         let request_status = |worker: &WorkerHandle| {
             let (reply, answer) = mpsc::channel();
             worker.send_command(Command::GetStatus(reply));
             answer.recv_timeout(TIMEOUT).map_err(io::Error::other)
         };
+        self.workers.iter().map(request_status).collect()
+    }
+
+    fn collect_snapshot(&self) -> io::Result<Snapshot> {
         Ok(Snapshot {
-            workers: self.workers.iter().map(request_status).collect::<io::Result<_>>()?,
+            workers: self.collect_statuses()?,
+            problems: self.health.list_problems(),
+            dropped_log_line_count: DROPPED_LINE_COUNT.load(Ordering::Relaxed)
+                + self.log.get_dropped_line_count(),
             uplinks: self.meters.iter().map(|meter| meter.get_usage()).collect(),
         })
     }

@@ -1,12 +1,13 @@
 //! Checks whether a host can run a gateway. It changes nothing in the host's network namespace.
 
 use std::fs;
+use std::io::Write;
 use std::net::{SocketAddr, TcpListener, UdpSocket};
 use std::path::Path;
 use std::thread;
 
 use anyhow::{Context, anyhow, bail, ensure};
-use nestgate_policy::Policy;
+use nestgate_policy::{MAX_SIGNED_POLICY_BYTES, Policy};
 use nestgate_wire::{PublicKey, Role, Transport};
 use nix::net::if_::if_nametoindex;
 use nix::sched::{CloneFlags, unshare};
@@ -14,11 +15,13 @@ use nix::sys::resource::{Resource, getrlimit};
 use nix::unistd::{AccessFlags, access};
 use socket2::{Protocol, Type};
 
-use crate::admin::{fetch_status, read_token};
+use crate::admin::{fetch_snapshot, read_token};
 use crate::config::{
     ConfigFile, ConnectorConfig, ForwardConfig, GatewayConfig, HubConfig, InterceptConfig,
     ShopConfig, StoreConfig, UplinkConfig,
 };
+use crate::health::Problem;
+pub use crate::health::Severity;
 use crate::intercept::run_tool;
 use crate::socket::{create_socket, create_tun_device, get_unspecified};
 use crate::store::Store;
@@ -27,19 +30,13 @@ use crate::store::Store;
 const MIN_BUFFER_LIMIT: u64 = 4 << 20;
 /// The smallest descriptor limit of a connector: one hub's share of the fleet has 5,250 flows.
 const MIN_DESCRIPTOR_LIMIT: u64 = 16_384;
+/// Enabling IPv6 forwarding deletes the default routes that router advertisements have set.
+const ACCEPT_RA_ADVICE: &str = ", after `sysctl -w net.ipv6.conf.INTERFACE.accept_ra=2` for each \
+    uplink that gets its route from router advertisements";
 /// Uses each nftables feature that interception needs.
 const PROBE_TABLE: &str = "table inet nestgate_probe { chain probe { \
     type filter hook prerouting priority mangle; fib daddr type local accept; \
     meta l4proto tcp tproxy ip to 127.0.0.1:1; reject with icmpx host-unreachable; }; }";
-
-/// How much a failed check matters.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Severity {
-    /// The gateway runs, with the stated restriction.
-    Warning,
-    /// The gateway does not start, or carries no traffic.
-    Error,
-}
 
 /// The result of one check.
 pub struct Finding {
@@ -54,8 +51,8 @@ pub struct Finding {
 /// Checks the gateway that the file at `config_path` describes. An invalid file is an error.
 pub fn check_host(config_path: &Path) -> anyhow::Result<Vec<Finding>> {
     let gateway = GatewayConfig::load(config_path)?;
-    let is_running = fetch_status(&gateway.get_admin_socket()).is_ok();
-    let mut doctor = Doctor { findings: Vec::new(), is_running };
+    let snapshot = fetch_snapshot(&gateway.get_admin_socket()).ok();
+    let mut doctor = Doctor { findings: Vec::new(), is_running: snapshot.is_some() };
     doctor.check_gateway(&gateway);
     match gateway.role {
         Role::Shop => {
@@ -95,6 +92,7 @@ pub fn check_host(config_path: &Path) -> anyhow::Result<Vec<Finding>> {
             doctor.check_edge(config.intercept.as_ref(), &config.forwards);
         }
     }
+    snapshot.into_iter().for_each(|snapshot| doctor.add_problems(snapshot.problems));
     Ok(doctor.findings)
 }
 
@@ -108,13 +106,24 @@ impl Doctor {
         self.findings.push(Finding { subject: subject.to_owned(), severity, result });
     }
 
+    fn add_problems(&mut self, problems: Vec<Problem>) {
+        if problems.is_empty() {
+            self.add_finding(Severity::Error, "running gateway", Ok(()));
+        }
+        for Problem { subject, severity, description } in problems {
+            self.add_finding(severity, &subject, Err(anyhow!(description)));
+        }
+    }
+
     fn check_gateway(&mut self, gateway: &GatewayConfig) {
         self.add_finding(Severity::Error, "key_file", gateway.read_key().map(drop));
-        let directory = gateway.state_directory.ancestors().find(|path| path.exists());
-        let directory = directory.unwrap_or(Path::new("."));
-        let result = access(directory, AccessFlags::W_OK)
-            .with_context(|| format!("cannot write to {}", directory.display()));
-        self.add_finding(Severity::Error, "state_directory", result);
+        let result = check_writable(&gateway.state_directory)
+            .context("policies will be applied but not acknowledged");
+        self.add_finding(Severity::Warning, "state_directory", result);
+        if let Some(path) = &gateway.flow_log {
+            let result = check_writable(path).context("its lines will be dropped");
+            self.add_finding(Severity::Warning, "flow_log", result);
+        }
         if let Some(path) = &gateway.metrics_token_file {
             self.add_finding(Severity::Error, "metrics_token_file", read_token(path).map(drop));
         }
@@ -207,16 +216,46 @@ impl Doctor {
             result.context("CAP_NET_ADMIN and the modules nft_tproxy and nft_fib_inet are needed");
         self.add_finding(Severity::Error, "nftables", result);
         self.add_finding(Severity::Warning, "TUN device", check_tun_device());
-        for name in ["net/ipv4/ip_forward", "net/ipv6/conf/all/forwarding"] {
+        for (name, precondition) in
+            [("net/ipv4/ip_forward", ""), ("net/ipv6/conf/all/forwarding", ACCEPT_RA_ADVICE)]
+        {
             let result = expect_setting(name, |value| value == 1, 1);
+            let result = result.map_err(|error| anyhow!("{error:#}{precondition}"));
             let result = result.context("ping and DNS from other hosts are not routed");
             self.add_finding(Severity::Warning, &name.replace('/', "."), result);
         }
+        self.add_finding(Severity::Warning, "router advertisements", check_router_advertisements());
         for interface in &intercept.interfaces {
             let result = if_nametoindex(interface.as_str()).map(drop).context("it does not exist");
             self.add_finding(Severity::Warning, &format!("interface {interface}"), result);
         }
     }
+}
+
+/// Writes the largest policy to an unnamed file on the disk of `path`, which need not exist yet.
+fn check_writable(path: &Path) -> anyhow::Result<()> {
+    let write_probe = || {
+        if path.exists() {
+            access(path, AccessFlags::W_OK)?;
+        }
+        let directory = path.ancestors().find(|path| path.is_dir()).unwrap_or(Path::new("."));
+        let mut file = tempfile::tempfile_in(directory)?;
+        file.write_all(&vec![0; MAX_SIGNED_POLICY_BYTES])?;
+        file.sync_all()
+    };
+    write_probe().with_context(|| format!("cannot write to {}", path.display()))
+}
+
+/// With `accept_ra=1`, the kernel ignores router advertisements while it forwards.
+fn check_router_advertisements() -> anyhow::Result<()> {
+    let routes = run_tool("ip", &["-6", "route", "show", "default", "proto", "ra"], "");
+    for route in routes.unwrap_or_default().lines() {
+        let interface = route.split_whitespace().skip_while(|word| *word != "dev").nth(1);
+        let name = format!("net/ipv6/conf/{}/accept_ra", interface.unwrap_or("all"));
+        expect_setting(&name, |value| value != 1, 2)
+            .context("IPv6 forwarding would delete the default route")?;
+    }
+    Ok(())
 }
 
 fn check_tun_device() -> anyhow::Result<()> {

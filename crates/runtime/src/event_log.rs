@@ -1,16 +1,12 @@
 //! The flow log: JSON lines with flow offsets and policy versions.
 
-use std::fs::{File, OpenOptions};
-use std::io::Write;
+use std::fs::File;
+use std::io;
 use std::os::unix::fs::OpenOptionsExt;
-use std::path::Path;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
-use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
 
-use anyhow::Context;
 use nestgate_node::FlowRecord;
 use nestgate_wire::PolicyVersion;
 use nix::time::ClockId;
@@ -18,11 +14,10 @@ use serde::{Deserialize, Serialize};
 use tracing::warn;
 
 use crate::clock::read_clock;
+use crate::log_queue::{LineWriter, LogQueue};
 
 /// The most batches of events that wait for the disk. Further events are dropped and reported.
 const QUEUE_CAPACITY: usize = 4096;
-/// The pause between writes, which spares workers a wake-up per event.
-const WRITE_INTERVAL: Duration = Duration::from_millis(5);
 
 /// One line of the log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,57 +60,104 @@ pub enum LogEvent {
 /// Queues events for the writer thread without blocking. The default value discards them.
 #[derive(Clone, Default)]
 pub(crate) struct EventLog {
-    sender: Option<SyncSender<Vec<LogLine>>>,
-    dropped_count: Arc<AtomicU64>,
+    queue: Option<LogQueue<Vec<LogLine>>>,
+    state: Arc<WriterState>,
+}
+
+#[derive(Default)]
+struct WriterState {
+    dropped_count: AtomicU64,
+    must_reopen: AtomicBool,
+    /// The error of the latest write.
+    failure: Mutex<Option<String>>,
 }
 
 impl EventLog {
-    /// Opens `path` for appending. The returned thread ends after the last clone is dropped.
-    pub(crate) fn open(path: &Path) -> anyhow::Result<(Self, JoinHandle<()>)> {
-        let file = OpenOptions::new().create(true).append(true).mode(0o640).open(path);
-        let file = file.with_context(|| format!("cannot open flow_log {}", path.display()))?;
-        let (sender, receiver) = sync_channel(QUEUE_CAPACITY);
-        let log = Self { sender: Some(sender), dropped_count: Arc::default() };
-        let dropped_count = log.dropped_count.clone();
-        let builder = thread::Builder::new().name("flow-log".to_owned());
-        Ok((log, builder.spawn(move || write_lines(file, &receiver, &dropped_count))?))
+    /// Starts a thread that appends to `path`. It opens the file too, because that can block.
+    pub(crate) fn start(path: PathBuf) -> io::Result<Self> {
+        let state = Arc::<WriterState>::default();
+        let mut writer = Writer { path, file: None, state: state.clone(), reported_count: 0 };
+        let queue =
+            LogQueue::start("flow-log", QUEUE_CAPACITY, move |it| writer.write_batches(it))?;
+        Ok(Self { queue: Some(queue), state })
     }
 
     pub(crate) fn is_enabled(&self) -> bool {
-        self.sender.is_some()
+        self.queue.is_some()
     }
 
     pub(crate) fn record_events(&self, events: impl IntoIterator<Item = LogEvent>) {
-        let Some(sender) = &self.sender else { return };
+        let Some(queue) = &self.queue else { return };
         let monotonic_ns = read_clock(ClockId::CLOCK_MONOTONIC) as u64;
         let unix_ms = read_clock(ClockId::CLOCK_REALTIME) / 1_000_000;
         let lines: Vec<_> =
             events.into_iter().map(|event| LogLine { monotonic_ns, unix_ms, event }).collect();
         let line_count = lines.len() as u64;
-        if line_count > 0 && sender.try_send(lines).is_err() {
-            self.dropped_count.fetch_add(line_count, Ordering::Relaxed);
+        if line_count > 0 && !queue.try_push(lines) {
+            self.state.dropped_count.fetch_add(line_count, Ordering::Relaxed);
         }
+    }
+
+    /// Makes the next write open the path again, as a log rotation requires.
+    pub(crate) fn reopen_file(&self) {
+        self.state.must_reopen.store(true, Ordering::Relaxed);
+    }
+
+    /// Waits for the queued events, with a timeout.
+    pub(crate) fn flush(&self) {
+        self.queue.iter().for_each(LogQueue::flush);
+    }
+
+    pub(crate) fn get_dropped_line_count(&self) -> u64 {
+        self.state.dropped_count.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn get_failure(&self) -> Option<String> {
+        self.state.failure.lock().expect("no holder of this lock panics").clone()
     }
 }
 
-fn write_lines(mut file: File, receiver: &Receiver<Vec<LogLine>>, dropped_count: &AtomicU64) {
-    let mut text = Vec::new();
-    let mut is_failing = false;
-    for first in receiver {
-        text.clear();
-        for line in first.into_iter().chain(receiver.try_iter().take(QUEUE_CAPACITY).flatten()) {
-            serde_json::to_writer(&mut text, &line).expect("every field has a JSON form");
+struct Writer {
+    path: PathBuf,
+    file: Option<LineWriter<File>>,
+    state: Arc<WriterState>,
+    /// The dropped lines that the log on standard error has reported.
+    reported_count: u64,
+}
+
+impl Writer {
+    fn write_batches(&mut self, batches: &[Vec<LogLine>]) {
+        let failure = self.append_lines(batches).err().map(|error| {
+            format!("dropping lines, because {} cannot be written: {error}", self.path.display())
+        });
+        let line_count = self.state.dropped_count.load(Ordering::Relaxed) - self.reported_count;
+        if failure.is_none() && line_count > 0 {
+            warn!(line_count, "dropped flow log lines that the file did not accept");
+            self.reported_count += line_count;
+        }
+        *self.state.failure.lock().expect("no holder of this lock panics") = failure;
+    }
+
+    fn append_lines(&mut self, batches: &[Vec<LogLine>]) -> io::Result<()> {
+        let WriterState { dropped_count, must_reopen, .. } = &*self.state;
+        if must_reopen.swap(false, Ordering::Relaxed) {
+            self.file = None;
+        }
+        let file = match &mut self.file {
+            Some(file) => file,
+            None => {
+                let file = File::options().create(true).append(true).mode(0o640).open(&self.path);
+                let line_count = batches.iter().flatten().count() as u64;
+                let file = file
+                    .inspect_err(|_| _ = dropped_count.fetch_add(line_count, Ordering::Relaxed))?;
+                self.file.insert(LineWriter::new(file))
+            }
+        };
+        let mut text = Vec::new();
+        for line in batches.iter().flatten() {
+            serde_json::to_writer(&mut text, line).expect("every field has a JSON form");
             text.push(b'\n');
         }
-        let result = file.write_all(&text);
-        if let (Err(error), false) = (&result, is_failing) {
-            warn!(%error, "cannot write the flow log");
-        }
-        is_failing = result.is_err();
-        let line_count = dropped_count.swap(0, Ordering::Relaxed);
-        if line_count > 0 {
-            warn!(line_count, "dropped flow log lines because the disk is too slow");
-        }
-        thread::sleep(WRITE_INTERVAL);
+        file.write_lines(&text, dropped_count)
     }
 }

@@ -1,30 +1,35 @@
 //! The main thread of a gateway: it starts the workers, and does the work that can block.
 
+mod monitor;
+mod versions;
+
 use std::io;
-use std::os::linux::net::SocketAddrExt;
-use std::os::unix::net::{SocketAddr, UnixDatagram, UnixStream};
+use std::os::unix::net::UnixStream;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
-use std::sync::{Arc, Mutex};
-use std::thread::{self, JoinHandle};
+use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use nestgate_node::{Event, Gateway, GatewaySettings};
+use nestgate_node::{Gateway, GatewaySettings};
 use nestgate_policy::{Policy, Roster};
-use nestgate_wire::PolicyVersion;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::sys::signal::{SigSet, Signal};
 use time::OffsetDateTime;
 use tracing::{error, info, warn};
 
+use self::monitor::{Monitor, notify_service_manager};
+use self::versions::VersionLog;
 use crate::admin::{AdminSocket, SnapshotSource, start_http_server};
 use crate::config::{GatewayConfig, StoreConfig, generate_seed};
 use crate::event_log::{EventLog, LogEvent};
+use crate::health::Health;
 use crate::intercept::Interception;
+use crate::standard_error;
 use crate::store::{Waker, load_stored_policy, start_store_client};
 use crate::usage::UsageFile;
-use crate::worker::{Applications, Command, EventLoop, Notice, WorkerHandle};
+use crate::worker::{Applications, Command, EventLoop, WorkerHandle};
 
 /// The pause after the interception rules could not be updated.
 const RULE_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -37,6 +42,10 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 /// The time after `drain_timeout_s` in which workers tell their peers about the flows that they reset.
 const RESET_DELIVERY_TIME: Duration = Duration::from_secs(1);
+
+/// The default action of each would end the process. A log that exceeds `RLIMIT_FSIZE` raises the last.
+const HANDLED_SIGNALS: [Signal; 4] =
+    [Signal::SIGTERM, Signal::SIGINT, Signal::SIGHUP, Signal::SIGXFSZ];
 
 /// A message to the main thread.
 pub(crate) enum Notification {
@@ -57,7 +66,6 @@ pub(crate) struct Supervisor<'a> {
     pub(crate) log: EventLog,
     pub(crate) interception: Option<Interception>,
     pub(crate) usage: Option<UsageFile>,
-    log_writer: Option<JoinHandle<()>>,
     admin_socket: AdminSocket,
     sender: Sender<Notification>,
     notifications: Receiver<Notification>,
@@ -71,7 +79,9 @@ impl<'a> Supervisor<'a> {
         store: Option<&'a StoreConfig>,
     ) -> anyhow::Result<Self> {
         let (sender, notifications) = mpsc::channel();
-        start_signal_thread(sender.clone())?;
+        let signals = SigSet::from_iter(HANDLED_SIGNALS);
+        signals.thread_block()?;
+        standard_error::start_writer_thread()?;
         let (_, descriptor_limit) = getrlimit(Resource::RLIMIT_NOFILE)?;
         setrlimit(Resource::RLIMIT_NOFILE, descriptor_limit, descriptor_limit)?;
         let settings = GatewaySettings {
@@ -81,19 +91,19 @@ impl<'a> Supervisor<'a> {
             stored_policy: load_stored_policy(config),
             seed: [0; 32],
         };
-        std::fs::create_dir_all(&config.state_directory).with_context(|| {
-            format!("cannot create state_directory {}", config.state_directory.display())
-        })?;
+        if let Err(error) = std::fs::create_dir_all(&config.state_directory) {
+            warn!(%error, "cannot create state_directory {}", config.state_directory.display());
+        }
         let admin_socket = AdminSocket::bind(config.get_admin_socket())?;
-        let (log, log_writer) = config.flow_log.as_deref().map(EventLog::open).transpose()?.unzip();
+        let log = config.flow_log.clone().map(EventLog::start).transpose()?.unwrap_or_default();
+        start_signal_thread(signals, sender.clone(), log.clone())?;
         Ok(Self {
             config,
             store,
             settings,
-            log: log.unwrap_or_default(),
+            log,
             interception: None,
             usage: None,
-            log_writer,
             admin_socket,
             sender,
             notifications,
@@ -110,10 +120,7 @@ impl<'a> Supervisor<'a> {
         let result = self.run_workers(workers, &create_gateway);
         self.save_usage();
         let removal = self.interception.map_or(Ok(()), Interception::remove_rules);
-        drop(self.log);
-        if let Some(writer) = self.log_writer {
-            writer.join().expect("the log writer does not panic");
-        }
+        self.log.flush();
         info!("stopped");
         result.and(removal)
     }
@@ -130,15 +137,20 @@ impl<'a> Supervisor<'a> {
         let wakers = handles.iter().cloned().map(create_waker).collect();
         let stores = start_store_client(self.config, self.store, wakers)?;
         let meters = self.usage.iter().flat_map(|file| file.meters.clone()).collect();
-        let source = SnapshotSource { workers: handles.clone(), meters };
+        let source = SnapshotSource {
+            workers: handles.clone(),
+            meters,
+            health: Health::default(),
+            log: self.log.clone(),
+        };
         if let Some(address) = self.config.metrics_address {
             start_http_server(address, self.config.metrics_token_file.as_deref(), &source)?;
         }
-        self.admin_socket.start_serving(source, self.sender.clone())?;
-        let versions = &VersionLog::new(self.log.clone(), handles.len());
+        self.admin_socket.start_serving(source.clone(), self.sender.clone())?;
+        let versions = &Arc::new(VersionLog::new(self.log.clone(), handles.len()));
         self.log.record_events([LogEvent::Started]);
         info!(role = %self.config.role, name = self.config.name, workers = handles.len(), "started");
-        notify_service_manager("READY=1");
+        Monitor::start(self.config.role, source, versions.clone())?;
         thread::scope(|scope| {
             let mut workers = workers.into_iter().zip(stores).enumerate();
             let started =
@@ -239,81 +251,20 @@ impl<'a> Supervisor<'a> {
     }
 }
 
-/// Logs a policy version when the last worker reaches it. Workers call it, so times are exact.
-struct VersionLog {
+fn start_signal_thread(
+    signals: SigSet,
+    supervisor: Sender<Notification>,
     log: EventLog,
-    applied: Mutex<Vec<PolicyVersion>>,
-    acknowledged: Mutex<Vec<PolicyVersion>>,
-}
-
-impl VersionLog {
-    fn new(log: EventLog, worker_count: usize) -> Self {
-        let create_versions = || Mutex::new(vec![PolicyVersion::default(); worker_count]);
-        Self { log, applied: create_versions(), acknowledged: create_versions() }
-    }
-
-    fn forward_notice(&self, index: usize, notice: Notice, supervisor: &Sender<Notification>) {
-        let notification = match notice {
-            // A fallback policy must not narrow the intercepted prefixes.
-            Notice::Event(Event::PolicyApplied { policy, group }) if policy.version().0 > 0 => {
-                update_version(&self.applied, index, policy.version(), |version| {
-                    info!(%version, "applied a policy");
-                    self.log.record_events([LogEvent::PolicyApplied { version }]);
-                });
-                (index == 0).then_some(Notification::PolicyApplied(policy, group))
-            }
-            Notice::Event(Event::PolicyAcknowledged(version)) => {
-                update_version(&self.acknowledged, index, version, |version| {
-                    self.log.record_events([LogEvent::PolicyAcknowledged { version }]);
-                });
-                None
-            }
-            Notice::Event(Event::Drained) => Some(Notification::WorkerDrained(index)),
-            Notice::Event(_) => None,
-            Notice::Roster(roster) => (index == 0).then_some(Notification::RosterChanged(roster)),
-        };
-        // The supervisor outlives its workers.
-        let _ = notification.map(|notification| supervisor.send(notification));
-    }
-}
-
-/// Stores a worker's version, and reports the lowest of all workers if that has changed.
-fn update_version(
-    versions: &Mutex<Vec<PolicyVersion>>,
-    index: usize,
-    version: PolicyVersion,
-    report_version: impl FnOnce(PolicyVersion),
-) {
-    let mut versions = versions.lock().expect("no holder of this lock panics");
-    let previous = versions.iter().min().copied();
-    versions[index] = version;
-    versions.iter().min().copied().filter(|lowest| Some(*lowest) != previous).map(report_version);
-}
-
-fn start_signal_thread(supervisor: Sender<Notification>) -> io::Result<()> {
-    let signals = SigSet::from_iter([Signal::SIGTERM, Signal::SIGINT]);
-    signals.thread_block()?;
+) -> io::Result<()> {
     thread::Builder::new().name("signals".to_owned()).spawn(move || {
         while let Ok(signal) = signals.wait() {
-            let _ = supervisor.send(match signal {
-                Signal::SIGTERM => Notification::DrainRequested(None),
-                _ => Notification::Interrupted,
-            });
+            match signal {
+                Signal::SIGTERM => _ = supervisor.send(Notification::DrainRequested(None)),
+                Signal::SIGINT => _ = supervisor.send(Notification::Interrupted),
+                Signal::SIGHUP => log.reopen_file(),
+                _ => {}
+            }
         }
     })?;
     Ok(())
-}
-
-/// Implements sd_notify(3), for units with `Type=notify`.
-fn notify_service_manager(state: &str) {
-    let Ok(path) = std::env::var("NOTIFY_SOCKET") else { return };
-    let address = match path.strip_prefix('@') {
-        Some(name) => SocketAddr::from_abstract_name(name),
-        None => SocketAddr::from_pathname(&path),
-    };
-    let result = address
-        .and_then(|address| UnixDatagram::unbound()?.send_to_addr(state.as_bytes(), &address));
-    if let Err(error) = result {
-        warn!(%error, path, "cannot notify the service manager");
-    }
 }

@@ -3,6 +3,7 @@
 //! The local disk, start-up reads, acknowledgements and the watch each have a thread, so that a
 //! store outage cannot delay a write to the disk. A shop has only the first.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
 use std::sync::{Arc, Weak};
@@ -66,7 +67,7 @@ pub fn start_store_client(
     store: Option<&StoreConfig>,
     wakers: Vec<Waker>,
 ) -> anyhow::Result<Vec<StoreHandle>> {
-    let file = PolicyFile::open(gateway)?;
+    let file = PolicyFile::open(gateway);
     let (senders, receivers): (Vec<_>, Vec<_>) = wakers.iter().map(|_| mpsc::channel()).unzip();
     let (writes, write_queue) = mpsc::channel();
     let (reads, read_queue) = mpsc::sync_channel(store.map_or(0, |_| MAX_PENDING_READS));
@@ -115,11 +116,18 @@ struct Client {
 
 impl Client {
     fn serve_writes(&self, mut file: PolicyFile, queue: &Receiver<(usize, SignedPolicy)>) {
-        for (worker_index, policy) in queue {
-            if self.retry_operation("persist the policy", || file.persist_policy(&policy)).is_some()
-            {
+        for first in queue {
+            // While the disk fails, only the newest request of each worker is kept.
+            let mut requests = BTreeMap::from([first]);
+            let persist_requests = || {
+                requests.extend(queue.try_iter());
+                requests.values().try_for_each(|policy| file.persist_policy(policy))
+            };
+            if self.retry_operation("persist the policy", persist_requests).is_some() {
                 self.disk_version.store(file.get_version().0, Ordering::SeqCst);
-                self.send_event(worker_index, StoreEvent::PolicyPersisted(policy.version()));
+                for (worker_index, policy) in requests {
+                    self.send_event(worker_index, StoreEvent::PolicyPersisted(policy.version()));
+                }
             }
         }
     }

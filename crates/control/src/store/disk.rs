@@ -42,7 +42,9 @@ pub fn replace_file(
     let write_and_rename = || {
         let mut temporary = tempfile::Builder::new()
             .permissions(Permissions::from_mode(0o644))
-            .tempfile_in(get_parent_directory(path))?;
+            .tempfile_in(get_parent_directory(path))
+            // Without the random file name, the messages of repeated failures are equal.
+            .map_err(|error| error.kind())?;
         write_content(temporary.as_file_mut())?;
         temporary.as_file().sync_all()?;
         temporary.persist(path)?;
@@ -77,22 +79,19 @@ pub(super) struct PolicyFile {
 }
 
 impl PolicyFile {
-    /// Creates the state directory if it is absent.
-    pub(super) fn open(gateway: &GatewayConfig) -> anyhow::Result<Self> {
-        let directory = &gateway.state_directory;
-        fs::create_dir_all(directory)
-            .with_context(|| format!("cannot create state_directory {}", directory.display()))?;
+    pub(super) fn open(gateway: &GatewayConfig) -> Self {
         let version = load_stored_policy(gateway).map(|policy| policy.version());
-        Ok(Self { path: get_policy_path(gateway), version: version.unwrap_or_default() })
+        Self { path: get_policy_path(gateway), version: version.unwrap_or_default() }
     }
 
     pub(super) fn get_version(&self) -> PolicyVersion {
         self.version
     }
 
-    /// Writes `policy` unless the file has the same or a higher version.
+    /// Writes `policy` unless the file has the same or a higher version. It creates the directory.
     pub(super) fn persist_policy(&mut self, policy: &SignedPolicy) -> anyhow::Result<()> {
         if policy.version() > self.version {
+            crate::deployment::create_directory(get_parent_directory(&self.path))?;
             replace_file(&self.path, |file| file.write_all(policy.as_bytes()))?;
             self.version = policy.version();
         }

@@ -25,6 +25,7 @@ pub(super) fn render_sample(
             "GATEWAY|ROLE|STATE|POLICY|ACTIVE PEERS|STANDBY|SESSIONS|FLOWS|SENT Mbit/s|HUB SWITCHES|DROPPED PACKETS",
             gateways.clone().map(|snapshot| build_gateway_row(&snapshot.workers)).collect(),
         ),
+        render_problems(gateways.clone()),
         render_fleet_summary(&sample.snapshots),
     ];
     sections.extend(render_paths(&sample.snapshots, arguments));
@@ -82,6 +83,17 @@ fn build_gateway_row(workers: &[Status]) -> Row {
     ]
 }
 
+fn render_problems<'a>(snapshots: impl Iterator<Item = &'a Snapshot>) -> String {
+    let rows = snapshots.flat_map(|snapshot| {
+        let name = &snapshot.workers[0].name;
+        snapshot
+            .problems
+            .iter()
+            .map(|it| vec![name.clone(), it.subject.clone(), it.description.clone()])
+    });
+    render_table("GATEWAY|PROBLEM|DESCRIPTION", rows.collect())
+}
+
 /// Counts the shops that the hubs in `snapshots` know.
 fn render_fleet_summary(snapshots: &[Snapshot]) -> String {
     let tunnels = snapshots.iter().flat_map(|snapshot| &snapshot.workers).flat_map(|w| &w.tunnels);
@@ -100,7 +112,7 @@ fn render_fleet_summary(snapshots: &[Snapshot]) -> String {
 
 fn render_paths(snapshots: &[Snapshot], arguments: &StatusArguments) -> [String; 2] {
     let mut rows = Vec::new();
-    for Snapshot { workers, uplinks } in snapshots {
+    for Snapshot { workers, uplinks, .. } in snapshots {
         for (worker, tunnel) in workers.iter().flat_map(|w| w.tunnels.iter().map(move |t| (w, t))) {
             let is_listed = match &arguments.peer {
                 Some(name) => nestgate_policy::is_same_name(name, &tunnel.peer),

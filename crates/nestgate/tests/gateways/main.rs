@@ -5,6 +5,7 @@ mod carrier;
 mod cluster;
 mod datagrams;
 mod differential;
+mod host_faults;
 mod lifecycle;
 mod monitoring;
 mod network;

@@ -16,8 +16,8 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 use std::thread;
 
-use nestgate_node::{compute_rank, select_worker};
-use nestgate_runtime::admin::fetch_status;
+use nestgate_node::{Status, compute_rank, select_worker};
+use nestgate_runtime::admin::{Snapshot, fetch_snapshot};
 use nestgate_runtime::config::GatewayConfig;
 use nestgate_wire::PathState;
 use nix::sys::signal::Signal;
@@ -263,7 +263,12 @@ impl Network {
         configure(command.arg(self.get_config_path(name)).stderr(log));
         let process = self.get_namespace(name).enter(|| command.spawn()).unwrap();
         self.processes.insert(name, process);
-        wait_until("the gateway starts", || fetch_status(&self.get_admin_socket(name)).is_ok());
+        wait_until("the gateway starts", || self.fetch_snapshot(name).is_ok());
+    }
+
+    /// Asks from the gateway's namespace, where an abstract admin socket is reachable too.
+    pub(crate) fn fetch_snapshot(&self, name: &str) -> anyhow::Result<Snapshot> {
+        self.get_namespace(name).enter(|| fetch_snapshot(&self.get_admin_socket(name)))
     }
 
     pub(crate) fn kill_gateway(&mut self, name: &str) {
@@ -271,11 +276,13 @@ impl Network {
         self.wait_for_exit(name);
     }
 
-    /// Waits until a shop or a connector has a policy, both hubs and its interception rules, and a
+    /// Waits until a shop or a connector has a policy, the running hubs and its rules, and a
     /// shop also a session with its preferred connector.
     pub(crate) fn wait_until_ready(&self, name: &str) {
         let shop = SHOP_NAMES.iter().position(|shop| *shop == name);
         let connector = shop.map(|index| CONNECTOR_NAMES[PREFERRED_CONNECTORS[index]]);
+        let is_running = |hub: &&str| self.fetch_snapshot(hub).is_ok();
+        let hub_count = HUB_NAMES.into_iter().filter(is_running).count();
         wait_until(&format!("{name} is connected"), || {
             self.fetch_statuses(name).iter().all(|status| {
                 let tunnels = status.tunnels.iter();
@@ -284,7 +291,7 @@ impl Network {
                 let has_session =
                     |peer| status.sessions.iter().any(|it| it.peer == peer && it.connected);
                 status.policy_version.is_some()
-                    && working.count() >= 2
+                    && working.count() >= hub_count
                     && connector.is_none_or(has_session)
             })
         });
@@ -349,6 +356,10 @@ impl Network {
 impl GatewayProcesses for Network {
     fn get_directory(&self) -> &Path {
         self.directory.path()
+    }
+
+    fn fetch_statuses(&self, name: &str) -> Vec<Status> {
+        self.fetch_snapshot(name).unwrap().workers
     }
 
     fn get_process(&self, name: &str) -> &Child {

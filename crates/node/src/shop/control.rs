@@ -106,9 +106,13 @@ impl Shop {
     }
 
     fn apply_new_policies(&mut self, now: Timestamp) {
+        let acknowledged_version = self.policy.get_acknowledged_version();
         while self.profile.is_some() && self.policy.poll_policy(&mut self.sessions.events).is_some()
         {
             self.apply_policy(now);
+        }
+        if self.policy.get_acknowledged_version() != acknowledged_version {
+            self.hubs.links.iter_mut().for_each(|link| link.needs_query = true);
         }
         let needs_fallback = self.profile.is_some() && self.policy.get_policy().is_none();
         if let Some((policy, _)) = self.fallback.take_if(|(_, at)| needs_fallback && now >= *at) {
@@ -129,7 +133,7 @@ impl Shop {
         self.services.set_policy(self.id, policy, &profile.group);
         self.sessions.peers.iter_mut().for_each(|(_, peer)| peer.shop.clone_from(profile));
         self.sessions.set_policy(now, policy.clone());
-        self.policy.acknowledge_policy(Some(&profile.group), &mut self.sessions.events);
+        self.policy.announce_policy(Some(&profile.group), &mut self.sessions.events);
         self.hubs.links.iter_mut().for_each(|link| link.needs_query = true);
     }
 
@@ -250,7 +254,7 @@ impl Shop {
                     uplinks: self.uplinks,
                     connectors: connectors.clone(),
                     newest_version: self.policy.get_newest_version(),
-                    acknowledged_version: self.policy.get_version(),
+                    acknowledged_version: self.policy.get_acknowledged_version(),
                     nonce: (!self.policy.is_confirmed()).then_some(self.nonce),
                     profile_hash: self.profile_hash,
                 };

@@ -12,6 +12,7 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 
 use super::Snapshot;
+use crate::health::Subject;
 
 type Labels = Vec<(&'static str, String)>;
 type Sample = (Labels, f64);
@@ -44,6 +45,7 @@ const PATH_SUMS: [Definition<PathStatus, f64>; 3] = [
 pub(super) fn encode_metrics(snapshot: &Snapshot) -> String {
     let mut metrics = Metrics(Registry::with_prefix("nestgate"));
     metrics.add_gateway_metrics(snapshot);
+    metrics.add_health_metrics(snapshot);
     metrics.add_tunnel_metrics(&snapshot.workers);
     metrics.add_traffic_metrics(&snapshot.workers);
     let mut text = String::new();
@@ -54,7 +56,7 @@ pub(super) fn encode_metrics(snapshot: &Snapshot) -> String {
 struct Metrics(Registry);
 
 impl Metrics {
-    fn add_gateway_metrics(&mut self, Snapshot { workers, uplinks }: &Snapshot) {
+    fn add_gateway_metrics(&mut self, Snapshot { workers, uplinks, .. }: &Snapshot) {
         let read_workers =
             |read: fn(&Status) -> f64| workers.iter().map(move |w| (vec![], read(w)));
         let identities = workers.iter().map(|worker| {
@@ -82,6 +84,16 @@ impl Metrics {
         let budgets =
             uplinks.filter_map(|(labels, usage)| Some((labels, usage.budget_bytes? as f64)));
         self.add_gauge("uplink_budget_bytes", "Monthly budget", add_values, budgets);
+    }
+
+    fn add_health_metrics(&mut self, snapshot: &Snapshot) {
+        let problems = Subject::ALL.iter().map(|subject| {
+            let exists = snapshot.problems.iter().any(|problem| problem.subject == subject.name);
+            (vec![build_label("subject", subject.name)], f64::from(exists))
+        });
+        self.add_gauge("problem", "Whether the operator must act", f64::max, problems);
+        let dropped = [(vec![], snapshot.dropped_log_line_count as f64)].into_iter();
+        self.add_counter("dropped_log_lines", "Lines that a log did not accept", dropped);
     }
 
     fn add_tunnel_metrics(&mut self, workers: &[Status]) {

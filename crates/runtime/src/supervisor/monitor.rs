@@ -1,0 +1,96 @@
+//! The thread that checks a gateway's health, and tells the service manager when it is ready.
+
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixDatagram};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use std::{io, thread};
+
+use nestgate_node::Status;
+use nestgate_wire::Role;
+use tracing::warn;
+
+use super::versions::VersionLog;
+use crate::admin::SnapshotSource;
+use crate::health::{Subject, find_connectivity_fault, has_working_tunnel};
+
+/// The time between two checks, before and after the gateway is ready.
+const START_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+const CHECK_INTERVAL: Duration = Duration::from_secs(2);
+/// A hub or a connector that has a policy is ready after this time even without a peer, because one
+/// of the two starts first. It exceeds the interval at which connectors dial a hub.
+const PEER_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub(super) struct Monitor {
+    role: Role,
+    source: SnapshotSource,
+    versions: Arc<VersionLog>,
+    policy_applied_at: Option<Instant>,
+    is_ready: bool,
+}
+
+impl Monitor {
+    pub(super) fn start(
+        role: Role,
+        source: SnapshotSource,
+        versions: Arc<VersionLog>,
+    ) -> io::Result<()> {
+        let mut monitor = Self { role, source, versions, policy_applied_at: None, is_ready: false };
+        let run_checks = move || loop {
+            monitor.check_workers();
+            monitor.check_host();
+            thread::sleep(if monitor.is_ready { CHECK_INTERVAL } else { START_CHECK_INTERVAL });
+        };
+        thread::Builder::new().name("health".to_owned()).spawn(run_checks).map(drop)
+    }
+
+    fn check_workers(&mut self) {
+        // A hub never loses its policy, and its status lists every shop.
+        if self.is_ready && self.role == Role::Hub {
+            return;
+        }
+        let Ok(workers) = self.source.collect_statuses() else { return };
+        let fault = workers.iter().find_map(find_connectivity_fault);
+        self.source.health.record_check(Subject::CONNECTIVITY, fault);
+        if !self.is_ready && self.can_serve(&workers) {
+            self.is_ready = true;
+            notify_service_manager("READY=1");
+        }
+    }
+
+    fn check_host(&mut self) {
+        let SnapshotSource { health, log, .. } = &self.source;
+        let fault = self.versions.find_unacknowledged_version().map(|version| {
+            format!("policy version {version} is in force but unacknowledged, because it cannot be written to the disk")
+        });
+        health.record_check(Subject::STATE_DIRECTORY, fault);
+        health.record_check(Subject::FLOW_LOG, log.get_failure());
+    }
+
+    /// A rolling restart proceeds when this holds. A shop has no replacement that would wait for it,
+    /// and must start without an uplink.
+    fn can_serve(&mut self, workers: &[Status]) -> bool {
+        let peer_role = match self.role {
+            Role::Shop => return true,
+            Role::Hub => Role::Connector,
+            Role::Connector => Role::Hub,
+        };
+        workers.iter().all(|worker| worker.policy_version.is_some())
+            && (self.policy_applied_at.get_or_insert_with(Instant::now).elapsed() >= PEER_TIMEOUT
+                || workers.iter().all(|worker| has_working_tunnel(worker, peer_role)))
+    }
+}
+
+/// Implements sd_notify(3), for units with `Type=notify`.
+pub(super) fn notify_service_manager(state: &str) {
+    let Ok(path) = std::env::var("NOTIFY_SOCKET") else { return };
+    let address = match path.strip_prefix('@') {
+        Some(name) => SocketAddr::from_abstract_name(name),
+        None => SocketAddr::from_pathname(&path),
+    };
+    let result = address
+        .and_then(|address| UnixDatagram::unbound()?.send_to_addr(state.as_bytes(), &address));
+    if let Err(error) = result {
+        warn!(%error, path, "cannot notify the service manager");
+    }
+}

@@ -1,0 +1,76 @@
+//! Combines the policy versions of a gateway's workers.
+
+use std::sync::Mutex;
+use std::sync::mpsc::Sender;
+
+use nestgate_node::Event;
+use nestgate_wire::PolicyVersion;
+use tracing::info;
+
+use super::Notification;
+use crate::event_log::{EventLog, LogEvent};
+use crate::worker::Notice;
+
+/// Logs a policy version when the last worker reaches it. Workers call it, so times are exact.
+pub(super) struct VersionLog {
+    log: EventLog,
+    applied: Mutex<Vec<PolicyVersion>>,
+    acknowledged: Mutex<Vec<PolicyVersion>>,
+}
+
+impl VersionLog {
+    pub(super) fn new(log: EventLog, worker_count: usize) -> Self {
+        let create_versions = || Mutex::new(vec![PolicyVersion::default(); worker_count]);
+        Self { log, applied: create_versions(), acknowledged: create_versions() }
+    }
+
+    /// Returns the version in force, unless it is acknowledged.
+    pub(super) fn find_unacknowledged_version(&self) -> Option<PolicyVersion> {
+        let [applied, acknowledged] = [&self.applied, &self.acknowledged].map(|versions| {
+            versions.lock().expect("no holder of this lock panics").iter().min().copied()
+        });
+        applied.filter(|_| applied > acknowledged)
+    }
+
+    pub(super) fn forward_notice(
+        &self,
+        index: usize,
+        notice: Notice,
+        supervisor: &Sender<Notification>,
+    ) {
+        let notification = match notice {
+            // A fallback policy must not narrow the intercepted prefixes.
+            Notice::Event(Event::PolicyApplied { policy, group }) if policy.version().0 > 0 => {
+                update_version(&self.applied, index, policy.version(), |version| {
+                    info!(%version, "applied a policy");
+                    self.log.record_events([LogEvent::PolicyApplied { version }]);
+                });
+                (index == 0).then_some(Notification::PolicyApplied(policy, group))
+            }
+            Notice::Event(Event::PolicyAcknowledged(version)) => {
+                update_version(&self.acknowledged, index, version, |version| {
+                    self.log.record_events([LogEvent::PolicyAcknowledged { version }]);
+                });
+                None
+            }
+            Notice::Event(Event::Drained) => Some(Notification::WorkerDrained(index)),
+            Notice::Event(_) => None,
+            Notice::Roster(roster) => (index == 0).then_some(Notification::RosterChanged(roster)),
+        };
+        // The supervisor outlives its workers.
+        let _ = notification.map(|notification| supervisor.send(notification));
+    }
+}
+
+/// Stores a worker's version, and reports the lowest of all workers if that has changed.
+fn update_version(
+    versions: &Mutex<Vec<PolicyVersion>>,
+    index: usize,
+    version: PolicyVersion,
+    report_version: impl FnOnce(PolicyVersion),
+) {
+    let mut versions = versions.lock().expect("no holder of this lock panics");
+    let previous = versions.iter().min().copied();
+    versions[index] = version;
+    versions.iter().min().copied().filter(|lowest| Some(*lowest) != previous).map(report_version);
+}
