@@ -100,7 +100,7 @@ fn full_state_disk_delays_only_the_acknowledgement() {
     check_failed_state_disk(
         "cat /dev/zero > /mnt/filler || true",
         "rm /mnt/filler",
-        "no storage space",
+        "No space left",
     );
 }
 
