@@ -91,7 +91,7 @@ install_unstable_wireguard_go() {
 
 install_test_dependencies() {
     install_build_dependencies
-    install_packages bind9-dnsutils dnsmasq-base etcd-client etcd-server ethtool faketime ffmpeg \
+    install_packages bind9-dnsutils bird2 dnsmasq-base etcd-client etcd-server ethtool faketime ffmpeg \
         iperf3 iputils-ping openssl prometheus rsync sip-tester tcpdump wireguard-go wireguard-tools
     install_python_environment
     cargo nextest --version >/dev/null 2>&1 || cargo install --locked cargo-nextest@0.9.143

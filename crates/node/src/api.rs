@@ -53,7 +53,7 @@ pub trait Gateway {
     fn handle_port_unreachable(&mut self, _now: Timestamp, _remote: SocketAddr) {}
 
     /// At a connector: starts to exchange applications' packets with the other connectors. A driver
-    /// that has a TUN device calls it once.
+    /// that has a TUN device calls it. Further calls do nothing.
     fn join_pool(&mut self, _now: Timestamp) {}
 
     /// At a connector: takes a packet for a shop, and returns true, unless its flow belongs here.

@@ -200,6 +200,9 @@ impl Gateway for Connector {
     }
 
     fn join_pool(&mut self, now: Timestamp) {
+        if self.ownership.is_some() {
+            return;
+        }
         let mut ownership = Ownership::new(now, pool::Pool::new(&self.identity, &mut self.rng));
         self.policy.get_policy().into_iter().for_each(|policy| ownership.set_policy(policy));
         self.ownership = Some(ownership);

@@ -1,6 +1,6 @@
 //! The headers of a routed IP packet.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 
 use etherparse::{Ipv6ExtensionSlice, LaxIpSlice};
 use nestgate_policy::Protocol;
@@ -26,8 +26,6 @@ pub struct PacketHeaders {
     pub traffic_class: u8,
     /// What the packet can be in its flow.
     pub kind: PacketKind,
-    /// The source in the IP header. Only in an ICMP error can it differ from that of `tuple`.
-    pub(crate) sender: IpAddr,
     pub(crate) fragment: Option<Fragment>,
 }
 
@@ -105,12 +103,11 @@ fn parse_headers(packet: &[u8]) -> Option<(PacketHeaders, &[u8])> {
         Some(Fragment { is_first: false, .. }) => (PacketKind::Data, [0, 0]),
         _ => parse_transport(protocol, transport)?,
     };
-    let sender = ip.source_addr();
     let tuple = FlowTuple {
-        source: SocketAddr::new(sender, source_port),
+        source: SocketAddr::new(ip.source_addr(), source_port),
         destination: SocketAddr::new(ip.destination_addr(), destination_port),
     };
-    Some((PacketHeaders { protocol, tuple, traffic_class, kind, sender, fragment }, transport))
+    Some((PacketHeaders { protocol, tuple, traffic_class, kind, fragment }, transport))
 }
 
 /// Needs only the first 8 bytes, which is all that an ICMP error must quote (RFC 792).

@@ -83,7 +83,7 @@ impl Policy {
         let pools = self.services().iter().filter(|service| service.connectors.len() > 1);
         let names: BTreeSet<_> = pools.flat_map(|service| &service.connectors).collect();
         let Some(index) = names.iter().position(|name| *name == connector) else {
-            return FIRST_SOURCE_PORT..=u16::MAX;
+            return 1..=u16::MAX;
         };
         let length = (FIRST_SOURCE_PORT..=u16::MAX).len() / names.len();
         let first = FIRST_SOURCE_PORT + (index * length) as u16;

@@ -117,5 +117,5 @@ fn access_rules_survive_serialization() {
 fn connectors_of_a_pool_have_disjoint_source_ports() {
     let policy = parse_policy(RULES).unwrap();
     let ranges = ["a", "b", "c"].map(|name| policy.get_source_ports(name));
-    assert_eq!(ranges, [1024..=65535, 1024..=33279, 33280..=65535]);
+    assert_eq!(ranges, [1..=65535, 1024..=33279, 33280..=65535]);
 }

@@ -1,16 +1,20 @@
 //! The application side of shops and connectors.
 
 mod datagram;
+mod dispatch;
 mod flow_log;
 mod listener;
 mod neighbor;
+mod packet_log;
 mod raw;
+mod socket_lookup;
 mod source_port;
 mod stream;
 mod syn;
 mod tcp;
 mod tcp_packet;
 mod tun;
+mod udp_packet;
 
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
@@ -25,8 +29,10 @@ use socket2::{Socket, Type};
 use tracing::{debug, info, warn};
 
 use self::datagram::{Datagrams, Delivery};
+use self::dispatch::Origin;
 use self::flow_log::FlowLog;
 use self::raw::RawSockets;
+use self::socket_lookup::SocketLookup;
 use self::tcp::TcpProxy;
 use self::tun::TunDevice;
 use crate::clock::{HostClockReader, get_time};
@@ -42,6 +48,8 @@ use crate::worker::{Applications, Source};
 pub(crate) struct EdgeSettings<'a> {
     pub(crate) intercept: Option<&'a InterceptConfig>,
     pub(crate) forwards: &'a [ForwardConfig],
+    /// `None` at a shop.
+    pub(crate) connector_name: Option<String>,
     pub(crate) worker_index: u16,
     pub(crate) worker_count: u16,
     pub(crate) log: EventLog,
@@ -58,6 +66,11 @@ pub(crate) struct EdgeSockets {
     datagrams: Datagrams,
     raw: RawSockets,
     tun: Option<TunDevice>,
+    packet_buffer: Vec<u8>,
+    /// Present at a connector that has a TUN device.
+    socket_lookup: Option<SocketLookup>,
+    /// `None` at a shop.
+    connector_name: Option<String>,
     /// Each forward, with the index of its socket while this worker serves it.
     forwards: Vec<(ForwardConfig, Option<usize>)>,
     roster: Option<Arc<Roster>>,
@@ -97,6 +110,9 @@ impl EdgeSockets {
             )?,
             datagrams: Datagrams::new(registry, options)?,
             tun: None,
+            packet_buffer: Vec::new(),
+            socket_lookup: None,
+            connector_name: settings.connector_name,
             forwards: settings.forwards.iter().map(|forward| (forward.clone(), None)).collect(),
             roster: None,
             worker_index: settings.worker_index,
@@ -123,7 +139,16 @@ impl EdgeSockets {
             })
             .ok();
         let tun_name = self.tun.is_some().then_some(name);
-        Ok(WorkerTarget { ports: [Some(ports_v4), ports_v6.ok()], tun_name })
+        if self.tun.is_some() && self.connector_name.is_some() {
+            self.socket_lookup =
+                Some(SocketLookup::open().context("cannot open a sock_diag socket")?);
+        }
+        // No other worker or process has this port, so none has the group.
+        let log_group = self.datagrams.open_log_group(&self.registry, ports_v4.udp).inspect_err(|error| {
+            warn!(%error, "NFLOG is unavailable: real-time datagrams from a bridge need bridge-nf-call-iptables=0");
+        });
+        let log_group = log_group.ok().map(|()| ports_v4.udp);
+        Ok(WorkerTarget { ports: [Some(ports_v4), ports_v6.ok()], tun_name, log_group })
     }
 
     fn open_proxy_ports(&mut self, loopback: IpAddr) -> io::Result<ProxyPorts> {
@@ -215,17 +240,28 @@ impl<G: Edge> Applications<G> for EdgeSockets {
     fn serve_sockets(&mut self, edge: &mut G, batch: &mut ReceiveBatch, cycle: &Cycle) {
         edge.set_batch_time(cycle.get_batch_time());
         self.datagrams.serve(edge, &self.raw, batch);
+        self.dispatch_datagrams(edge);
         self.tcp.serve(edge, cycle.is_loaded());
+        self.read_tun_device(edge);
         if let Some(tun) = &mut self.tun {
-            tun.read_packets(edge, &self.raw, |edge, packet| {
-                self.tcp.divert_packet(edge, &self.raw, packet)
-            });
             self.tcp.answer_syns(&self.raw, tun);
         }
     }
 
     fn handle_event(&mut self, edge: &mut G, event: Event) -> Option<Event> {
         match event {
+            Event::FlowOpened { flow, transport: Transport::Udp, tuple, .. }
+                if self.is_shop_address(tuple.destination.ip()) =>
+            {
+                self.datagrams.connect_to_shop(flow, tuple);
+            }
+            // Without the opener's address, the second shop could not apply its access rules.
+            Event::FlowOpened { flow, tuple, .. }
+                if self.is_shop_address(tuple.destination.ip())
+                    && !(self.options.preserves_source && self.tun.is_some()) =>
+            {
+                edge.reset_flow(get_time(), flow, ResetReason::Denied);
+            }
             Event::FlowOpened { flow, transport: Transport::Tcp, tuple, dscp, .. } => {
                 self.tcp.connect_stream(edge, flow, tuple, dscp);
             }
@@ -244,20 +280,26 @@ impl<G: Edge> Applications<G> for EdgeSockets {
                 self.datagrams.close(record.flow);
                 self.flow_log.record_closed_flow(*record);
             }
-            Event::Datagram { flow, deadline, payload, datagram_id, .. } => {
+            Event::Datagram { flow, deadline, traffic_class, payload, datagram_id } => {
                 self.datagrams.deliver(
                     edge,
                     &self.raw,
-                    Delivery { flow, deadline, payload, datagram_id },
+                    Delivery { flow, deadline, traffic_class, payload, datagram_id },
                 );
+                self.dispatch_datagrams(edge);
             }
             Event::DatagramUndelivered { flow, length, head } => {
                 self.datagrams.report_loss(&self.raw, flow, length, &head);
             }
-            Event::IpPacket(packet) => {
-                self.tun.iter_mut().for_each(|tun| tun.write_packet(&packet))
+            Event::IpPacket(packet) => self.deliver_packet(edge, &packet),
+            Event::PassedPacket { packet, received_at, hop } => {
+                self.dispatch_packet(edge, &packet, received_at, Origin::Pool(hop));
             }
-            Event::PolicyApplied { .. } => {
+            Event::PolicyApplied { ref policy, .. } => {
+                if let Some(name) = self.connector_name.as_ref().filter(|_| self.tun.is_some()) {
+                    self.tcp.source_ports.device_ports = policy.get_source_ports(name);
+                    edge.join_pool(get_time());
+                }
                 self.tcp.resume_openings(edge);
                 return Some(event);
             }
@@ -284,6 +326,8 @@ impl<G: Edge> Applications<G> for EdgeSockets {
         }
         self.tcp.handle_tick(edge);
         self.datagrams.handle_tick();
+        self.socket_lookup.iter_mut().for_each(SocketLookup::clear_cache);
+        self.tun.iter_mut().for_each(|tun| tun.restore_device(&self.registry));
         self.flow_log.record_changed_flows(edge);
     }
 

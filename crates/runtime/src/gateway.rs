@@ -14,7 +14,7 @@ use crate::clock::get_time;
 use crate::config::{ConnectorConfig, ForwardConfig, HubConfig, InterceptConfig, ShopConfig};
 use crate::edge::{EdgeSettings, EdgeSockets};
 use crate::enrollment::start_enrollment_service;
-use crate::intercept::{BYPASS_MARK, Interception, RuleInputs};
+use crate::intercept::{BYPASS_MARK, Interception, RuleInputs, load_shop_addresses};
 use crate::supervisor::Supervisor;
 use crate::tunnel_socket::Binding;
 use crate::usage::UsageFile;
@@ -134,6 +134,7 @@ impl EdgeConfig<'_> {
             let meters = self.bindings.iter().filter_map(|binding| binding.meter.clone()).collect();
             let host_clock = crate::clock::HostClockReader::new(supervisor.config);
             let settings = EdgeSettings {
+                connector_name: (role == Role::Connector).then(|| supervisor.settings.name.clone()),
                 intercept,
                 forwards,
                 worker_index,
@@ -152,13 +153,17 @@ impl EdgeConfig<'_> {
             let policy = stored_policy.and_then(|policy| policy.verify(&settings.policy_key).ok());
             supervisor.interception = Some(Interception::new(RuleInputs {
                 role,
+                name: settings.name.clone(),
+                state_directory: supervisor.config.state_directory.clone(),
                 config: config.clone(),
                 uplink_interfaces: self.bindings.into_iter().filter_map(|b| b.interface).collect(),
                 workers: targets.collect::<anyhow::Result<_>>()?,
                 policy: policy.map(Arc::new),
                 group: None,
                 roster: None,
-            }));
+                shop_addresses: load_shop_addresses(&supervisor.config.state_directory),
+                has_hub: false,
+            })?);
         }
         Ok(workers)
     }

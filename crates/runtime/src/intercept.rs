@@ -3,24 +3,32 @@
 //! A network namespace can have one intercepting gateway. Every installation replaces what an
 //! earlier process left, and the table rejects tunnel traffic whenever no gateway takes it.
 
+mod prefixes;
+mod routing;
 mod ruleset;
 
 use std::collections::BTreeSet;
-use std::io::{self, Read, Write};
-use std::path::Path;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use ipnet::IpNet;
-use nestgate_node::select_worker;
+use nestgate_node::{Event, ShopAddresses, compute_rank, select_worker};
 use nestgate_policy::{Policy, Roster};
 use nestgate_wire::Role;
 use nix::net::if_::if_nametoindex;
-use tracing::{debug, info, warn};
+use tracing::{info, warn};
 
+pub(crate) use self::prefixes::load_shop_addresses;
+use self::prefixes::{ShopPrefixes, save_shop_addresses};
+use self::routing::{
+    DEFAULT_METRIC, LOOPBACK_INDEX, PROXY_TABLE, PUBLISHED_TABLE, Route, RoutingTables, TUN_TABLE,
+};
 use self::ruleset::{DELETE_TABLE, build_guard_table, build_table};
 use crate::config::{ConfigFile, ConnectorConfig, GatewayConfig, InterceptConfig, ShopConfig};
+use crate::netlink::{Monitor, build_attribute, exchange_message};
 use crate::socket::create_netlink_socket;
 use crate::store::load_stored_policy;
 
@@ -34,24 +42,22 @@ const BYPASS_MASK: u32 = !1;
 pub(crate) const PROXY_MARK: u32 = 0x6e67_0002;
 /// Marks the TCP handshake packets that a worker reads before the kernel does.
 const SYN_MARK: u32 = 0x6e67_0003;
-/// The routing table that delivers packets with [`PROXY_MARK`] locally, and its rule's priority.
-const PROXY_TABLE: (u32, u32) = (28263, 90);
-/// The routing table that leads to the TUN devices, and its rule's priority.
-const TUN_TABLE: (u32, u32) = (28264, 91);
+/// Marks the packets that a connector's own sockets send from one shop to another.
+const TRANSIT_MARK: u32 = 0x6e67_0004;
 /// A TUN device's name is this prefix followed by its worker's index.
 pub(crate) const TUN_NAME_PREFIX: &str = "nestgate";
 /// The MTU of the TUN devices. The kernel fragments or refuses larger packets.
-const TUN_MTU: u16 = 1400;
-/// systemd-networkd removes the routes and rules of other programs, except for the kernel's.
-const OWNER: &str = "protocol kernel";
-/// The option of `ip` for each address family, indexed by `is_ipv6`.
-const FAMILY_OPTIONS: [&str; 2] = ["-4", "-6"];
+pub(crate) const TUN_MTU: u16 = 1400;
+/// The name of the nftables table, as netlink messages hold it.
+const TABLE_NAME: &[u8] = b"nestgate\0";
 
 /// Where rules send the traffic of one worker.
 pub(crate) struct WorkerTarget {
     /// The TPROXY sockets on the loopback address, indexed by `is_ipv6`.
     pub(crate) ports: [Option<ProxyPorts>; 2],
     pub(crate) tun_name: Option<String>,
+    /// The NFLOG group for real-time datagrams that arrive on a bridge.
+    pub(crate) log_group: Option<u16>,
 }
 
 #[derive(Clone, Copy)]
@@ -63,6 +69,8 @@ pub(crate) struct ProxyPorts {
 /// Everything that the rules depend on.
 pub(crate) struct RuleInputs {
     pub(crate) role: Role,
+    pub(crate) name: String,
+    pub(crate) state_directory: PathBuf,
     pub(crate) config: InterceptConfig,
     /// Traffic from these interfaces is never intercepted.
     pub(crate) uplink_interfaces: Vec<String>,
@@ -72,161 +80,224 @@ pub(crate) struct RuleInputs {
     /// A shop's group, once a policy is in force.
     pub(crate) group: Option<String>,
     pub(crate) roster: Option<Arc<Roster>>,
+    pub(crate) shop_addresses: ShopAddresses,
+    /// Whether a connector reaches a hub, and so publishes routes.
+    pub(crate) has_hub: bool,
 }
 
 /// Keeps the kernel's rules equal to [`RuleInputs`].
 pub(crate) struct Interception {
     pub(crate) inputs: RuleInputs,
     installed_table: String,
-    /// Each route's prefix and worker index; `None` before the rules are installed.
-    installed_routes: Option<BTreeSet<(IpNet, usize)>>,
+    /// The intercepted prefixes of each worker; `None` before the rules are installed.
+    installed_prefixes: Option<Vec<Vec<IpNet>>>,
+    routing_monitor: Monitor,
+    table_monitor: Monitor,
 }
 
 impl Interception {
-    pub(crate) fn new(inputs: RuleInputs) -> Self {
-        Self { inputs, installed_table: String::new(), installed_routes: None }
+    pub(crate) fn new(inputs: RuleInputs) -> anyhow::Result<Self> {
+        let routing_groups = [
+            libc::RTNLGRP_LINK,
+            libc::RTNLGRP_IPV4_ROUTE,
+            libc::RTNLGRP_IPV6_ROUTE,
+            libc::RTNLGRP_IPV4_RULE,
+            libc::RTNLGRP_IPV6_RULE,
+        ];
+        let routing_mask = routing_groups.iter().map(|group| 1 << (group - 1)).sum();
+        Ok(Self {
+            inputs,
+            installed_table: String::new(),
+            installed_prefixes: None,
+            routing_monitor: Monitor::open(libc::NETLINK_ROUTE, routing_mask)?,
+            table_monitor: Monitor::open(
+                libc::NETLINK_NETFILTER,
+                1 << (libc::NFNLGRP_NFTABLES - 1),
+            )
+            .context("cannot subscribe to changes of nftables")?,
+        })
     }
 
-    /// Installs what has changed. It blocks for tens of milliseconds.
+    /// Installs what differs from the kernel's state. It blocks for tens of milliseconds.
     pub(crate) fn update_rules(&mut self) -> anyhow::Result<()> {
-        let prefixes = self.inputs.get_worker_prefixes();
-        if self.installed_table.is_empty() && prefixes.iter().all(Vec::is_empty) {
+        let routing = RoutingTables::open()?;
+        let routes = routing.list_routes()?;
+        let prefixes = self.inputs.get_worker_prefixes(&routes);
+        if self.installed_prefixes.is_none() && prefixes.iter().all(Vec::is_empty) {
             // Keep the guard that an earlier process left until the prefixes are known.
             return Ok(());
         }
+        let prefixes = self.installed_prefixes.insert(prefixes);
         // Routes go first: a table without them would send marked packets to the default route.
-        self.update_routes(&prefixes)?;
-        let table = build_table(&self.inputs, &prefixes);
+        let mut devices = Vec::new();
+        for worker in &self.inputs.workers {
+            let device = worker.tun_name.as_deref().and_then(|name| if_nametoindex(name).ok());
+            device.map_or(Ok(()), |index| routing.enable_tun_device(index))?;
+            devices.push(device);
+        }
+        routing.set_routes(&routes, &self.inputs.build_routes(prefixes, &devices))?;
+        for is_ipv6 in [false, true].into_iter().filter(|it| self.inputs.has_family(*it)) {
+            routing.add_rules(is_ipv6)?;
+        }
+        let table = build_table(&self.inputs, prefixes);
         if table != self.installed_table {
             run_tool("nft", &["-f", "-"], &table)?;
+            self.table_monitor.take_changes(|_, _| false);
             info!(prefix_count = prefixes.concat().len(), "installed the interception rules");
             self.installed_table = table;
         }
         Ok(())
     }
 
-    /// Whether the installed table has disappeared, as it does in a firewall reload. If so, the
-    /// next [`update_rules`](Self::update_rules) installs it again.
-    pub(crate) fn detect_removed_table(&mut self) -> bool {
-        let is_removed = !self.installed_table.is_empty() && is_table_absent().unwrap_or(false);
-        if is_removed {
-            warn!("another program removed the nftables table; installing it again");
+    /// Whether [`update_rules`](Self::update_rules) is due, because the host's links, routes or
+    /// routing rules have changed, or another program has removed a part of the nftables table.
+    pub(crate) fn detect_host_changes(&mut self) -> bool {
+        // The second check finds a removal whose notification was discarded with the installation's.
+        let is_damaged = !self.installed_table.is_empty()
+            && (self.table_monitor.take_changes(is_table_deletion)
+                || is_table_absent().unwrap_or(false));
+        if is_damaged {
+            warn!("another program changed the nftables table; installing it again");
             self.installed_table.clear();
         }
-        is_removed
+        self.routing_monitor.take_changes(|_, _| true) || is_damaged
     }
 
     /// Removes the rules, except for the guard if `block_when_stopped` is set.
     pub(crate) fn remove_rules(self) -> anyhow::Result<()> {
-        if self.installed_routes.is_none() {
-            return Ok(());
-        }
+        let Some(prefixes) = self.installed_prefixes else { return Ok(()) };
         if !self.inputs.config.block_when_stopped {
             return remove_all_rules();
         }
-        run_tool("nft", &["-f", "-"], &build_guard_table(&self.inputs.get_worker_prefixes()))?;
-        remove_routing_rules();
-        Ok(())
-    }
-
-    fn update_routes(&mut self, prefixes: &[Vec<IpNet>]) -> anyhow::Result<()> {
-        let by_worker = prefixes.iter().enumerate();
-        let routes: BTreeSet<_> =
-            by_worker.flat_map(|(index, list)| list.iter().map(move |net| (*net, index))).collect();
-        // After a failure the kernel's state is unknown, so the next call starts from the beginning.
-        let installed = self.installed_routes.take();
-        if installed.is_none() {
-            remove_routing_rules();
-        }
-        for (family, option) in FAMILY_OPTIONS.iter().enumerate() {
-            if self.inputs.workers[0].ports[family].is_none() {
-                continue;
-            }
-            let mut commands =
-                installed.as_ref().map_or_else(|| self.build_setup(), |_| Vec::new());
-            let (empty, table) = (BTreeSet::new(), TUN_TABLE.0);
-            let installed = installed.as_ref().unwrap_or(&empty);
-            let is_in_family =
-                |route: &&(IpNet, usize)| usize::from(route.0.addr().is_ipv6()) == family;
-            for (prefix, _) in installed.difference(&routes).filter(is_in_family) {
-                commands.push(format!("route del {prefix} table {table}\n"));
-            }
-            for (prefix, index) in routes.difference(installed).filter(is_in_family) {
-                // Local applications need a route even without a TUN device.
-                let device = self.inputs.workers[*index].tun_name.as_deref().unwrap_or("lo");
-                commands
-                    .push(format!("route replace {prefix} dev {device} table {table} {OWNER}\n"));
-            }
-            if !commands.is_empty() {
-                run_tool("ip", &[option, "-batch", "-"], &commands.concat())?;
-            }
-        }
-        self.installed_routes = Some(routes);
-        Ok(())
-    }
-
-    fn build_setup(&self) -> Vec<String> {
-        let ((proxy_table, proxy_priority), (tun_table, tun_priority)) = (PROXY_TABLE, TUN_TABLE);
-        let devices = self.inputs.workers.iter().filter_map(|worker| worker.tun_name.as_ref());
-        let devices = devices.map(|name| format!("link set {name} mtu {TUN_MTU} up\n"));
-        let rules = [
-            format!("route replace local default dev lo table {proxy_table} {OWNER}\n"),
-            format!(
-                "rule add priority {proxy_priority} fwmark {PROXY_MARK} table {proxy_table} {OWNER}\n"
-            ),
-            format!(
-                "rule add priority {tun_priority} not fwmark {BYPASS_MARK}/{BYPASS_MASK} table {tun_table} {OWNER}\n"
-            ),
-        ];
-        devices.chain(rules).collect()
+        run_tool(
+            "nft",
+            &["-f", "-"],
+            &build_guard_table(self.inputs.role, &self.inputs.config, &prefixes),
+        )?;
+        RoutingTables::open()?.remove_all()
     }
 }
 
 impl RuleInputs {
+    /// Takes [`Event::ShopAddresses`] or [`Event::HubsReachable`].
+    pub(crate) fn handle_event(&mut self, event: Event) {
+        match event {
+            Event::ShopAddresses(addresses) if addresses != self.shop_addresses => {
+                save_shop_addresses(&self.state_directory, &addresses);
+                self.shop_addresses = addresses;
+            }
+            Event::HubsReachable(has_hub) => {
+                info!(
+                    is_published = has_hub,
+                    table = PUBLISHED_TABLE,
+                    "the shops' routes follow the reachability of hubs"
+                );
+                self.has_hub = has_hub;
+            }
+            _ => {}
+        }
+    }
+
+    fn has_family(&self, is_ipv6: bool) -> bool {
+        self.workers[0].ports[usize::from(is_ipv6)].is_some()
+    }
+
     /// The intercepted prefixes of each worker. Worker 0 has the configured ones, which can
     /// contain those of other workers.
-    fn get_worker_prefixes(&self) -> Vec<Vec<IpNet>> {
+    fn get_worker_prefixes(&self, routes: &BTreeSet<Route>) -> Vec<Vec<IpNet>> {
+        if self.role == Role::Shop {
+            let prefixes = ShopPrefixes {
+                config: &self.config,
+                uplink_interfaces: &self.uplink_interfaces,
+                policy: self.policy.as_deref(),
+                addresses: &self.shop_addresses,
+            };
+            return vec![prefixes.compute(routes)];
+        }
         let mut prefixes = vec![Vec::new(); self.workers.len()];
         prefixes[0].extend(&self.config.prefixes);
-        if self.role == Role::Shop {
-            let services = self.policy.iter().flat_map(|policy| policy.services());
-            prefixes[0].extend(services.flat_map(|service| &service.prefixes));
-        } else {
-            for shop in self.roster.iter().flat_map(|roster| roster.iter()) {
-                let index = select_worker(shop.key.derive_id(), self.workers.len() as u16);
-                prefixes[usize::from(index)].extend(&shop.prefixes);
-            }
+        for shop in self.roster.iter().flat_map(|roster| roster.iter()) {
+            let index = select_worker(shop.key.derive_id(), self.workers.len() as u16);
+            prefixes[usize::from(index)].extend(&shop.prefixes);
         }
         prefixes.iter().map(IpNet::aggregate).collect()
     }
+
+    /// `prefixes` and `devices`, the indexes of the TUN devices, have one element per worker.
+    fn build_routes(&self, prefixes: &[Vec<IpNet>], devices: &[Option<u32>]) -> BTreeSet<Route> {
+        let mut routes = BTreeSet::new();
+        let mut add_route = |table, prefix: IpNet, metric, interface_index| {
+            if self.has_family(prefix.addr().is_ipv6()) {
+                routes.insert(Route { table, prefix, metric, interface_index, has_gateway: false });
+            }
+        };
+        for prefix in IpNet::aggregate(&prefixes.concat()) {
+            add_route(PROXY_TABLE, prefix, DEFAULT_METRIC, LOOPBACK_INDEX);
+        }
+        for (prefixes, device) in prefixes.iter().zip(devices) {
+            // Local applications need a route even without a TUN device.
+            let device = device.unwrap_or(LOOPBACK_INDEX);
+            prefixes
+                .iter()
+                .for_each(|prefix| add_route(TUN_TABLE, *prefix, DEFAULT_METRIC, device));
+        }
+        // The kernel removes these routes with the device, however the process ends.
+        if let Some(device) = devices[0].filter(|_| self.has_hub) {
+            for (prefix, metric) in self.list_published_prefixes() {
+                add_route(PUBLISHED_TABLE, prefix, metric, device);
+            }
+        }
+        routes
+    }
+
+    /// The prefixes of the shops that may use this connector, each with the connector's position,
+    /// from 1, in that shop's order of preference.
+    fn list_published_prefixes(&self) -> Vec<(IpNet, u32)> {
+        let (Some(policy), Some(roster)) = (&self.policy, &self.roster) else { return Vec::new() };
+        let find_id = |name: &String| {
+            Some(policy.connectors().iter().find(|entry| entry.name == *name)?.key.derive_id())
+        };
+        let Some(own_id) = find_id(&self.name) else { return Vec::new() };
+        let services = policy.services().iter().enumerate();
+        let pools: Vec<(usize, Vec<_>)> = services
+            .filter(|(_, service)| service.connectors.contains(&self.name))
+            .map(|(index, service)| {
+                (index, service.connectors.iter().filter_map(find_id).collect())
+            })
+            .collect();
+        let mut published = Vec::new();
+        for shop in roster.iter() {
+            let pool =
+                pools.iter().find(|(index, _)| policy.is_service_allowed(&shop.group, *index));
+            let Some((_, members)) = pool else { continue };
+            let shop_id = shop.key.derive_id();
+            let own_rank = compute_rank(shop_id, own_id);
+            let position =
+                members.iter().filter(|id| compute_rank(shop_id, **id) <= own_rank).count();
+            published.extend(shop.prefixes.iter().map(|prefix| (prefix.trunc(), position as u32)));
+        }
+        published
+    }
+}
+
+/// Whether a notification of type `kind` says that a part of the gateway's tables was deleted.
+fn is_table_deletion(kind: u16, message: &[u8]) -> bool {
+    const DELETIONS: [i32; 3] =
+        [libc::NFT_MSG_DELTABLE, libc::NFT_MSG_DELRULE, libc::NFT_MSG_DELSETELEM];
+    DELETIONS.contains(&(kind & 0xff).into())
+        && message.windows(TABLE_NAME.len() - 1).any(|window| TABLE_NAME.starts_with(window))
 }
 
 /// Asks the kernel directly, because running `nft` this often would cost milliseconds of CPU time.
 fn is_table_absent() -> io::Result<bool> {
-    const NAME: &[u8; 12] = b"nestgate\0\0\0\0";
     const NFTA_TABLE_NAME: u16 = 1;
     let kind = (libc::NFNL_SUBSYS_NFTABLES << 8 | libc::NFT_MSG_GETTABLE) as u16;
-    let request = [
-        // nlmsghdr: length, type, flags, sequence number and port.
-        &36u32.to_ne_bytes()[..],
-        &kind.to_ne_bytes(),
-        &(libc::NLM_F_REQUEST as u16).to_ne_bytes(),
-        &[0; 8],
-        // nfgenmsg, and one attribute: length, type and value.
-        &[libc::NFPROTO_INET as u8, 0, 0, 0],
-        &16u16.to_ne_bytes(),
-        &NFTA_TABLE_NAME.to_ne_bytes(),
-        NAME,
-    ];
+    let request =
+        [vec![libc::NFPROTO_INET as u8, 0, 0, 0], build_attribute(NFTA_TABLE_NAME, TABLE_NAME)];
     let socket = create_netlink_socket(libc::NETLINK_NETFILTER)?;
-    socket.send(&request.concat())?;
-    let mut answer = [0; 20];
-    (&socket).read_exact(&mut answer)?;
-    let is_error = answer[4..6] == (libc::NLMSG_ERROR as u16).to_ne_bytes();
-    match i32::from_ne_bytes(answer.as_chunks().0[4]).wrapping_neg() {
-        _ if !is_error => Ok(false),
-        libc::ENOENT => Ok(true),
-        code => Err(io::Error::from_raw_os_error(code)),
+    match exchange_message(&socket, kind, 0, &request.concat(), &mut [0; 64]) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(true),
+        result => result.map(|_| false),
     }
 }
 
@@ -234,24 +305,32 @@ fn is_table_absent() -> io::Result<bool> {
 /// nothing if the table exists, or if the gateway does not block traffic when it is stopped.
 pub fn install_guard(config_path: &Path) -> anyhow::Result<()> {
     let gateway = GatewayConfig::load(config_path)?;
-    let config = match gateway.role {
-        Role::Shop => ShopConfig::load(config_path)?.intercept,
-        Role::Connector => ConnectorConfig::load(config_path)?.intercept,
-        Role::Hub => None,
+    let (config, uplinks) = match gateway.role {
+        Role::Shop => ShopConfig::load(config_path).map(|it| (it.intercept, it.uplinks))?,
+        Role::Connector => (ConnectorConfig::load(config_path)?.intercept, Vec::new()),
+        Role::Hub => return Ok(()),
     };
     let Some(config) = config.filter(|config| config.block_when_stopped) else { return Ok(()) };
     if !is_table_absent().context("cannot list the nftables tables")? {
         return Ok(());
     }
-    let policy = load_stored_policy(&gateway).filter(|_| gateway.role == Role::Shop);
-    let policy = policy.map(|policy| policy.verify(&gateway.policy_key)).transpose()?;
-    let services = policy.iter().flat_map(|policy| policy.services());
-    let prefixes = [config.prefixes, services.flat_map(|it| it.prefixes.clone()).collect()];
-    run_tool("nft", &["-f", "-"], &build_guard_table(&prefixes)).map(drop)
+    let mut prefixes = config.prefixes.clone();
+    if gateway.role == Role::Shop {
+        let policy = load_stored_policy(&gateway);
+        let policy = policy.map(|policy| policy.verify(&gateway.policy_key)).transpose()?;
+        let inputs = ShopPrefixes {
+            config: &config,
+            uplink_interfaces: &Vec::from_iter(uplinks.into_iter().filter_map(|it| it.interface)),
+            policy: policy.as_ref(),
+            addresses: &load_shop_addresses(&gateway.state_directory),
+        };
+        prefixes = inputs.compute(&RoutingTables::open()?.list_routes()?);
+    }
+    run_tool("nft", &["-f", "-"], &build_guard_table(gateway.role, &config, &[prefixes])).map(drop)
 }
 
 /// Removes what a stopped shop or connector has left in this network namespace. It fails while a
-/// gateway's TUN device exists, because a running gateway would not restore its routing rules.
+/// gateway's TUN device exists, because a running gateway would install the rules again.
 pub fn remove_leftover_rules() -> anyhow::Result<()> {
     let device = format!("{TUN_NAME_PREFIX}0");
     ensure!(if_nametoindex(&*device).is_err(), "a gateway is running on {device}; stop it first");
@@ -260,20 +339,7 @@ pub fn remove_leftover_rules() -> anyhow::Result<()> {
 
 fn remove_all_rules() -> anyhow::Result<()> {
     run_tool("nft", &["-f", "-"], DELETE_TABLE)?;
-    remove_routing_rules();
-    Ok(())
-}
-
-fn remove_routing_rules() {
-    let commands = [PROXY_TABLE, TUN_TABLE].map(|(table, priority)| {
-        format!("rule del priority {priority} table {table}\nroute flush table {table}\n")
-    });
-    for option in FAMILY_OPTIONS {
-        // `ip` reports a rule or a table that does not exist as an error.
-        if let Err(error) = run_tool("ip", &[option, "-force", "-batch", "-"], &commands.concat()) {
-            debug!("{error:#}");
-        }
-    }
+    RoutingTables::open()?.remove_all()
 }
 
 /// Runs `program` with `input` on its standard input, and returns its standard output.

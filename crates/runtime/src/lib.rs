@@ -11,6 +11,7 @@ pub mod gateway;
 pub mod health;
 pub mod intercept;
 mod log_queue;
+mod netlink;
 mod socket;
 pub mod standard_error;
 mod supervisor;

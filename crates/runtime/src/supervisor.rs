@@ -12,7 +12,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use nestgate_node::{Gateway, GatewaySettings};
+use nestgate_node::{Event, Gateway, GatewaySettings};
 use nestgate_policy::{Policy, Roster};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::sys::signal::{SigSet, Signal};
@@ -37,8 +37,8 @@ const RULE_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// How often the uplinks' byte counts are saved. A power loss forgets at most this much.
 const USAGE_SAVE_INTERVAL: Duration = Duration::from_secs(60);
 
-/// The longest time between two checks of the nftables table.
-const CHECK_INTERVAL: Duration = Duration::from_secs(2);
+/// The longest time between two checks of the host's routes and nftables.
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The time after `drain_timeout_s` in which workers tell their peers about the flows that they reset.
 const RESET_DELIVERY_TIME: Duration = Duration::from_secs(1);
@@ -51,6 +51,8 @@ const HANDLED_SIGNALS: [Signal; 4] =
 pub(crate) enum Notification {
     PolicyApplied(Arc<Policy>, Option<String>),
     RosterChanged(Arc<Roster>),
+    /// Another event on which the interception rules depend.
+    RuleEvent(Event),
     /// An admin client's stream stays open until the process exits.
     DrainRequested(Option<UnixStream>),
     Interrupted,
@@ -189,7 +191,7 @@ impl<'a> Supervisor<'a> {
                 warn!(drain_timeout_s = self.config.drain_timeout_s, "the drain timed out");
                 break;
             }
-            if self.interception.as_mut().is_some_and(Interception::detect_removed_table) {
+            if self.interception.as_mut().is_some_and(Interception::detect_host_changes) {
                 update_rules_at = Some(now);
             }
             if update_rules_at.take_if(|time| *time <= now).is_some()
@@ -218,7 +220,16 @@ impl<'a> Supervisor<'a> {
                 (Notification::RosterChanged(roster), Some(inputs)) => {
                     (inputs.roster, update_rules_at) = (Some(roster), Some(now));
                 }
-                (Notification::PolicyApplied(..) | Notification::RosterChanged(_), None) => {}
+                (Notification::RuleEvent(event), Some(inputs)) => {
+                    inputs.handle_event(event);
+                    update_rules_at = Some(now);
+                }
+                (
+                    Notification::PolicyApplied(..)
+                    | Notification::RosterChanged(_)
+                    | Notification::RuleEvent(_),
+                    None,
+                ) => {}
                 (Notification::DrainRequested(client), _) => {
                     self.drain_clients.extend(client);
                     drain_deadline.get_or_insert_with(|| self.start_drain(workers));

@@ -282,7 +282,10 @@ fn handle_events<G: Gateway>(
 ) -> bool {
     let mut has_input = false;
     while let Some(event) = gateway.poll_event() {
-        has_input |= matches!(event, Event::Datagram { .. } | Event::FlowOpened { .. });
+        has_input |= matches!(
+            event,
+            Event::Datagram { .. } | Event::FlowOpened { .. } | Event::PassedPacket { .. }
+        );
         match applications.handle_event(gateway, event) {
             Some(Event::Store(request)) => store.submit_request(request),
             Some(event) => notify(Notice::Event(event)),

@@ -175,6 +175,12 @@ fn plan_deployment(arguments: &InitArguments) -> anyhow::Result<Deployment> {
         arguments.shop.configure_shop(shop, &prefixes);
         shop.forwards.extend(example.iter().filter(|_| number == 1).cloned());
     }
+    // A shop learns the other shops' prefixes from a hub, which it may not reach at its first start.
+    let lans = deployment.roster.iter().flat_map(|shop| shop.prefixes.clone());
+    let lans = IpNet::aggregate(&lans.collect());
+    for intercept in deployment.shops.iter_mut().filter_map(|shop| shop.intercept.as_mut()) {
+        intercept.prefixes.extend(lans.iter().filter(|_| arguments.shops > 1));
+    }
     let name = "datacentre".to_owned();
     deployment.policy.services.push(Service { name, connectors, prefixes, ..Service::default() });
     deployment.policy.rules = build_example_rules();

@@ -46,7 +46,6 @@ impl From<FlowRequest> for PacketHeaders {
             tuple,
             traffic_class: dscp << 2,
             kind: PacketKind::Data,
-            sender: tuple.source.ip(),
             fragment: None,
         }
     }
@@ -78,8 +77,9 @@ impl<State> SessionTable<State> {
         headers: &PacketHeaders,
         is_from_shop: bool,
     ) -> Option<RoutedPacket> {
-        let is_own_address = profile.prefixes.iter().any(|it| it.contains(&headers.sender));
-        if is_own_address != is_from_shop || headers.tuple.source.ip().is_unspecified() {
+        let source = headers.tuple.source.ip();
+        let is_own_address = profile.prefixes.iter().any(|prefix| prefix.contains(&source));
+        if is_own_address != is_from_shop || source.is_unspecified() {
             return None;
         }
         let decide = |key: FlowKey, peer| {

@@ -16,13 +16,16 @@ use slab::Slab;
 use socket2::{Socket, Type};
 use tracing::debug;
 
+use super::dispatch::Origin;
 use super::neighbor::Neighbors;
+use super::packet_log::{open_packet_log, parse_logged_datagram};
 use super::raw::RawSockets;
+use super::udp_packet::build_udp_packet;
 use super::{Entrance, SocketOptions};
 use crate::clock::{WallClock, get_time};
 use crate::socket::{
-    Datagram, ReceiveBatch, Received, create_socket, register_source, send_before,
-    set_buffer_sizes, set_option, to_ip_address,
+    Datagram, ReceiveBatch, create_socket, register_source, send_before, set_buffer_sizes,
+    set_option, to_ip_address,
 };
 use crate::worker::Source;
 
@@ -40,13 +43,33 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(1);
 /// only the kernel's rate-limited port-unreachable errors.
 const LINGER_TIME: Duration = Duration::from_secs(3);
 const MAX_LINGERING_SOCKETS: usize = 4096;
+/// The promised limit. A real-time datagram has entered the tunnel no earlier than this before its deadline.
+const AGE_LIMIT: Duration = Duration::from_millis(150);
 
 /// A datagram for a local application.
 pub(super) struct Delivery {
     pub(super) flow: FlowHandle,
     pub(super) deadline: Timestamp,
+    pub(super) traffic_class: u8,
     pub(super) payload: Bytes,
     pub(super) datagram_id: DatagramId,
+}
+
+/// A datagram from a local application.
+pub(super) struct Arrival<'a> {
+    /// The addresses in its headers.
+    pub(super) tuple: FlowTuple,
+    /// The kernel's `CLOCK_REALTIME` stamp.
+    pub(super) wall_nanos: Option<i64>,
+    pub(super) traffic_class: u8,
+    pub(super) payload: &'a [u8],
+}
+
+/// A datagram, as an IP packet, that waits for the dispatcher.
+pub(super) struct PendingDatagram {
+    pub(super) packet: Vec<u8>,
+    pub(super) received_at: Timestamp,
+    pub(super) origin: Origin,
 }
 
 /// All datagram flows of a worker.
@@ -56,11 +79,14 @@ pub(super) struct Datagrams {
     /// Indexes of readable sockets; they can be stale.
     ready: VecDeque<usize>,
     flows: FxHashMap<FlowHandle, Flow>,
-    handles: FxHashMap<Addresses, FlowHandle>,
+    /// Oldest first, and the oldest sends. There are two if both ends have opened one at once.
+    handles: FxHashMap<Addresses, Vec<FlowHandle>>,
+    /// The owner empties it after each call that reads or delivers.
+    pub(super) pending: VecDeque<PendingDatagram>,
     wall_clock: WallClock,
     /// The step count for which all sockets were last marked readable.
     step_count: u64,
-    neighbors: Neighbors,
+    pub(super) neighbors: Neighbors,
     /// Datagrams whose next hop has no link-layer address yet, in their order.
     held: VecDeque<Delivery>,
     retry_at: Timestamp,
@@ -87,6 +113,12 @@ struct Addresses {
     gateway: SocketAddr,
 }
 
+impl From<FlowTuple> for Addresses {
+    fn from(FlowTuple { source, destination }: FlowTuple) -> Self {
+        Self { application: source, gateway: destination }
+    }
+}
+
 struct Flow {
     addresses: Addresses,
     route: Route,
@@ -97,6 +129,8 @@ struct Flow {
 #[derive(Clone, Copy)]
 enum Route {
     Raw,
+    /// The application is in another shop.
+    Transit,
     Forward(usize),
     Connected(usize),
 }
@@ -110,6 +144,7 @@ impl Datagrams {
             ready: VecDeque::new(),
             flows: FxHashMap::default(),
             handles: FxHashMap::default(),
+            pending: VecDeque::new(),
             step_count: wall_clock.get_step_count(),
             wall_clock,
             neighbors: Neighbors::open(options.get_mark())?,
@@ -131,6 +166,37 @@ impl Datagrams {
         socket.bind(&address.into())?;
         let port = to_ip_address(&socket.local_addr()?)?.port();
         Ok((self.insert_socket(registry, socket, Some(entrance))?, port))
+    }
+
+    /// Receives the datagrams that a rule logs to `group`.
+    pub(super) fn open_log_group(&mut self, registry: &Registry, group: u16) -> io::Result<()> {
+        let socket = open_packet_log(group)?;
+        set_buffer_sizes(&socket, KERNEL_BUFFER_SIZE)?;
+        self.insert_socket(registry, socket, Some(Entrance::Transparent)).map(drop)
+    }
+
+    /// The flow for a datagram that a local application has sent with `tuple`.
+    pub(super) fn find_flow(&self, tuple: FlowTuple) -> Option<FlowHandle> {
+        self.handles.get(&tuple.into())?.first().copied()
+    }
+
+    /// Opens the flow of an intercepted datagram.
+    pub(super) fn open_transparent_flow(
+        &mut self,
+        edge: &mut impl Edge,
+        request: FlowRequest,
+        is_from_shop: bool,
+    ) -> Result<FlowHandle, Refusal> {
+        let flow = edge.open_flow(get_time(), request)?;
+        let route = if is_from_shop { Route::Transit } else { Route::Raw };
+        self.insert_flow(flow, request.tuple.into(), route);
+        Ok(flow)
+    }
+
+    /// Adds a flow that a shop opened to another shop.
+    pub(super) fn connect_to_shop(&mut self, flow: FlowHandle, tuple: FlowTuple) {
+        let addresses = Addresses { application: tuple.destination, gateway: tuple.source };
+        self.insert_flow(flow, addresses, Route::Transit);
     }
 
     /// Closes a forward's socket. Returns its flows, which the caller resets.
@@ -166,7 +232,9 @@ impl Datagrams {
 
     pub(super) fn close(&mut self, handle: FlowHandle) {
         let Some(flow) = self.flows.remove(&handle) else { return };
-        if self.handles.get(&flow.addresses) == Some(&handle) {
+        let handles = self.handles.entry(flow.addresses).or_default();
+        handles.retain(|other| *other != handle);
+        if handles.is_empty() {
             self.handles.remove(&flow.addresses);
         }
         if let Route::Connected(index) = flow.route {
@@ -238,12 +306,32 @@ impl Datagrams {
         let Some(flow) = self.flows.get_mut(&delivery.flow) else {
             return edge.confirm_datagram(get_time(), delivery.datagram_id, DatagramOutcome::Lost);
         };
+        if let Route::Transit = flow.route {
+            let Addresses { application: destination, gateway: source } = flow.addresses;
+            let Delivery { traffic_class, ref payload, .. } = delivery;
+            let arrival = Arrival {
+                tuple: FlowTuple { source, destination },
+                wall_nanos: None,
+                traffic_class,
+                payload,
+            };
+            self.queue_for_dispatch(
+                &arrival,
+                get_time().min(delivery.deadline - AGE_LIMIT),
+                Origin::Proxied,
+            );
+            return edge.confirm_datagram(
+                get_time(),
+                delivery.datagram_id,
+                DatagramOutcome::Delivered,
+            );
+        }
         // The kernel would keep the datagram for up to 3 s while it resolves the next hop.
         let is_sendable = flow.held_count == 0
             && self.neighbors.is_resolved(get_time(), flow.addresses.application.ip());
         let deadline = delivery.deadline - WRITE_ALLOWANCE;
         let outcome = if is_sendable {
-            write_datagram(&self.sockets, raw, flow, &delivery.payload, deadline)
+            write_datagram(&self.sockets, raw, flow, &delivery, deadline)
         } else if get_time() >= deadline {
             DatagramOutcome::Expired
         } else if self.held.len() < MAX_HELD_DATAGRAMS {
@@ -301,7 +389,7 @@ impl Datagrams {
     }
 
     fn insert_flow(&mut self, handle: FlowHandle, addresses: Addresses, route: Route) {
-        self.handles.insert(addresses, handle);
+        self.handles.entry(addresses).or_default().push(handle);
         self.flows.insert(handle, Flow { addresses, route, held_count: 0 });
     }
 
@@ -324,18 +412,23 @@ impl Datagrams {
         }
         let now = get_time();
         for (received, payload) in batch.iter_mut() {
-            let Some(gateway) = received.local else { continue };
-            let addresses = Addresses { application: received.remote, gateway };
+            let arrival = match received.local {
+                Some(destination) => Some(Arrival {
+                    tuple: FlowTuple { source: received.remote, destination },
+                    wall_nanos: received.wall_nanos,
+                    traffic_class: received.traffic_class,
+                    payload,
+                }),
+                None => parse_logged_datagram(payload),
+            };
+            let Some(arrival) = arrival else { continue };
             // A datagram that was queued across a clock step has an unknown age, so it expires.
-            let stamp = received.wall_nanos.filter(|_| has_valid_stamps);
+            let stamp = arrival.wall_nanos.filter(|_| has_valid_stamps);
             let received_at = stamp
                 .map_or(Timestamp::ZERO, |stamp| self.wall_clock.convert_stamp(stamp).min(now));
-            let result =
-                self.find_or_open_flow(edge, now, index, addresses, received).and_then(|flow| {
-                    edge.send_datagram(now, flow, received_at, received.dscp << 2, payload)
-                });
-            if result.is_err() {
-                raw.report_datagram(received.remote, gateway, payload.len(), payload);
+            if self.send_arrival(edge, now, index, &arrival, received_at).is_err() {
+                let Arrival { tuple, payload, .. } = arrival;
+                raw.report_datagram(tuple.source, tuple.destination, payload.len(), payload);
             }
         }
         if self.sockets[index].is_closing && !self.sockets[index].is_queued {
@@ -343,27 +436,52 @@ impl Datagrams {
         }
     }
 
-    fn find_or_open_flow(
+    /// Takes a datagram from the socket at `index`.
+    fn send_arrival(
         &mut self,
         edge: &mut impl Edge,
         now: Timestamp,
         index: usize,
-        addresses: Addresses,
-        received: &Received,
-    ) -> Result<FlowHandle, Refusal> {
-        if let Some(flow) = self.handles.get(&addresses) {
-            return Ok(*flow);
-        }
-        let entrance = self.sockets[index].entrance.ok_or(Refusal::Denied)?;
-        let tuple = entrance.build_tuple(addresses.application, addresses.gateway);
-        let request = FlowRequest { transport: Transport::Udp, tuple, dscp: received.dscp };
-        let flow = edge.open_flow(now, request)?;
-        let route = match entrance {
-            Entrance::Transparent => Route::Raw,
-            Entrance::Forward { .. } => Route::Forward(index),
+        arrival: &Arrival<'_>,
+        received_at: Timestamp,
+    ) -> Result<(), Refusal> {
+        let Arrival { tuple, traffic_class, payload, .. } = *arrival;
+        let entrance = self.sockets[index].entrance;
+        let flow = match (self.find_flow(tuple), entrance) {
+            (Some(flow), _) => flow,
+            (None, None) => return Err(Refusal::Denied),
+            (None, Some(Entrance::Transparent)) => {
+                self.queue_for_dispatch(arrival, received_at, Origin::Proxied);
+                return Ok(());
+            }
+            (None, Some(forward)) => {
+                let request = FlowRequest {
+                    transport: Transport::Udp,
+                    tuple: forward.build_tuple(tuple.source, tuple.destination),
+                    dscp: traffic_class >> 2,
+                };
+                let flow = edge.open_flow(now, request)?;
+                self.insert_flow(flow, tuple.into(), Route::Forward(index));
+                flow
+            }
         };
-        self.insert_flow(flow, addresses, route);
-        Ok(flow)
+        match (edge.send_datagram(now, flow, received_at, traffic_class, payload), entrance) {
+            (Err(Refusal::NoPath), Some(Entrance::Transparent)) => {
+                self.queue_for_dispatch(arrival, received_at, Origin::Refused);
+                Ok(())
+            }
+            (result, _) => result,
+        }
+    }
+
+    fn queue_for_dispatch(
+        &mut self,
+        arrival: &Arrival<'_>,
+        received_at: Timestamp,
+        origin: Origin,
+    ) {
+        let packet = build_udp_packet(arrival.tuple, arrival.traffic_class, arrival.payload);
+        self.pending.extend(packet.map(|packet| PendingDatagram { packet, received_at, origin }));
     }
 }
 
@@ -383,18 +501,20 @@ fn write_datagram(
     sockets: &Slab<DatagramSocket>,
     raw: &RawSockets,
     flow: &Flow,
-    payload: &[u8],
+    &Delivery { traffic_class, ref payload, .. }: &Delivery,
     deadline: Timestamp,
 ) -> DatagramOutcome {
     let Addresses { application, gateway } = flow.addresses;
-    let datagram = Datagram { payload, ..Datagram::default() };
+    let datagram =
+        Datagram { destination: Some(application), traffic_class, payload, ..Datagram::default() };
     // An ICMP error for an earlier datagram fails one write on a connected socket.
     for _ in 0..2 {
         let result = match flow.route {
-            Route::Raw => raw.send_datagram(gateway, application, payload, deadline),
+            Route::Raw | Route::Transit => {
+                raw.send_datagram(gateway, application, traffic_class, payload, deadline)
+            }
             Route::Forward(index) => {
-                let (source, destination) = (Some(gateway.ip()), Some(application));
-                let datagram = Datagram { source, destination, ..datagram };
+                let datagram = Datagram { source: Some(gateway.ip()), ..datagram };
                 send_before(&sockets[index].socket, datagram, deadline)
             }
             Route::Connected(index) => send_before(&sockets[index].socket, datagram, deadline),

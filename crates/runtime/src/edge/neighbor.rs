@@ -1,21 +1,21 @@
 //! Tells whether a packet would leave at once, or wait for ARP or neighbor discovery.
 
-use std::io::{self, Read};
+use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use nestgate_wire::Timestamp;
-use netlink_packet_core::{Emitable, NLM_F_REQUEST, NetlinkMessage, NetlinkPayload};
 use netlink_packet_route::RouteNetlinkMessage;
 use netlink_packet_route::neighbour::{NeighbourAttribute, NeighbourMessage};
 use netlink_packet_route::route::{
     RouteAddress, RouteAttribute, RouteMessage, RouteType, RouteVia,
 };
 use rustc_hash::FxHashMap;
-use socket2::{Socket, Type};
+use socket2::Type;
 use tracing::debug;
 
-use crate::socket::{create_netlink_socket, create_socket};
+use crate::netlink::RouteSocket;
+use crate::socket::create_socket;
 
 /// How long a usable entry is trusted. The kernel probes an entry for 3 s before it fails.
 const RESOLVED_LIFETIME: Duration = Duration::from_millis(500);
@@ -33,9 +33,11 @@ const VALID_STATES: u16 = libc::NUD_PERMANENT
 
 /// A cache of the kernel's answers, with at most one entry per application address in use.
 pub(super) struct Neighbors {
-    netlink: Socket,
+    netlink: RouteSocket,
     mark: Option<u32>,
     entries: FxHashMap<IpAddr, Entry>,
+    /// Whether each address that was asked about since the last expiry is the host's own.
+    local_addresses: FxHashMap<IpAddr, bool>,
 }
 
 #[derive(Clone, Copy)]
@@ -47,8 +49,13 @@ struct Entry {
 
 impl Neighbors {
     pub(super) fn open(mark: Option<u32>) -> io::Result<Self> {
-        let netlink = create_netlink_socket(libc::NETLINK_ROUTE)?;
-        Ok(Self { netlink, mark, entries: FxHashMap::default() })
+        let netlink = RouteSocket::open()?;
+        Ok(Self {
+            netlink,
+            mark,
+            entries: FxHashMap::default(),
+            local_addresses: FxHashMap::default(),
+        })
     }
 
     /// Whether the next hop toward `address` is resolved. If it is not, resolution is started.
@@ -75,7 +82,17 @@ impl Neighbors {
         entry.unresolved_since.is_none()
     }
 
+    pub(super) fn is_local(&mut self, address: IpAddr) -> bool {
+        self.local_addresses.get(&address).copied().unwrap_or_else(|| {
+            let route = self.query_route(address);
+            let is_local = route.is_some_and(|route| route.header.kind == RouteType::Local);
+            self.local_addresses.insert(address, is_local);
+            is_local
+        })
+    }
+
     pub(super) fn remove_expired(&mut self, now: Timestamp) {
+        self.local_addresses.clear();
         self.entries.retain(|_, entry| now < entry.expires_at);
     }
 
@@ -84,18 +101,21 @@ impl Neighbors {
         socket.send_to(&[], &SocketAddr::new(address, DISCARD_PORT).into())
     }
 
-    /// Returns the interface index and the address of the next hop; `None` for a local address.
-    fn query_next_hop(&self, address: IpAddr) -> Option<(u32, IpAddr)> {
+    fn query_route(&self, address: IpAddr) -> Option<RouteMessage> {
         let mut request = RouteMessage::default();
         request.header.address_family = address.into();
         request.header.destination_prefix_length = if address.is_ipv4() { 32 } else { 128 };
         request.attributes.push(RouteAttribute::Destination(address.into()));
         request.attributes.extend(self.mark.map(RouteAttribute::Mark));
-        let RouteNetlinkMessage::NewRoute(route) =
-            self.query_kernel(RouteNetlinkMessage::GetRoute(request))?
-        else {
-            return None;
-        };
+        match self.query_kernel(RouteNetlinkMessage::GetRoute(request))? {
+            RouteNetlinkMessage::NewRoute(route) => Some(route),
+            _ => None,
+        }
+    }
+
+    /// Returns the interface index and the address of the next hop; `None` for a local address.
+    fn query_next_hop(&self, address: IpAddr) -> Option<(u32, IpAddr)> {
+        let route = self.query_route(address)?;
         let (mut interface_index, mut next_hop) = (None, address);
         for attribute in route.attributes {
             match attribute {
@@ -120,18 +140,9 @@ impl Neighbors {
         }
     }
 
-    /// The kernel answers within the send call, with exactly one message.
     fn query_kernel(&self, request: RouteNetlinkMessage) -> Option<RouteNetlinkMessage> {
-        let mut request = NetlinkMessage::from(request);
-        request.header.flags = NLM_F_REQUEST;
-        let mut bytes = Vec::new();
-        request.emit(&mut bytes).ok()?;
-        self.netlink.send(&bytes).ok()?;
-        let mut buffer = [0; 1024];
-        let length = (&self.netlink).read(&mut buffer).ok()?;
-        match NetlinkMessage::deserialize(&buffer[..length]).ok()?.payload {
-            NetlinkPayload::InnerMessage(answer) => Some(answer),
-            _ => None,
-        }
+        let mut answer = None;
+        self.netlink.send_request(request, 0, |message| answer = Some(message)).ok()?;
+        answer
     }
 }

@@ -74,6 +74,7 @@ impl RawSockets {
         &self,
         source: SocketAddr,
         destination: SocketAddr,
+        traffic_class: u8,
         payload: &[u8],
         deadline: Timestamp,
     ) -> io::Result<()> {
@@ -92,6 +93,7 @@ impl RawSockets {
         let datagram = Datagram {
             source: Some(source.ip()),
             destination: Some(SocketAddr::new(destination.ip(), 0)),
+            traffic_class,
             header: &header.to_bytes(),
             payload,
         };

@@ -3,8 +3,8 @@
 use std::io;
 
 use mio::Registry;
-use nestgate_node::{Edge, FlowHandle};
-use nestgate_policy::PortRange;
+use nestgate_node::{Edge, FlowHandle, PacketHeaders};
+use nestgate_policy::{PortRange, Protocol};
 use nestgate_wire::{FlowEnd, FlowTuple, Timestamp};
 use socket2::{Socket, Type};
 use tracing::debug;
@@ -53,7 +53,15 @@ impl TcpProxy {
         self.streams.serve(edge, is_loaded);
     }
 
-    /// Takes a packet from the TUN device if it belongs to a proxied connection.
+    /// Whether a packet, or the one that an ICMP error quotes, belongs to a proxied connection.
+    pub(super) fn is_proxied(&self, PacketHeaders { protocol, tuple, .. }: &PacketHeaders) -> bool {
+        let is_routed = |range: &PortRange| {
+            range.contains(tuple.source.port()) || range.contains(tuple.destination.port())
+        };
+        *protocol == Protocol::TCP && !self.routed_ports.iter().any(is_routed)
+    }
+
+    /// Takes a packet of a proxied connection if it is a SYN, a SYN-ACK or an ICMP error.
     pub(super) fn divert_packet(
         &mut self,
         edge: &mut impl Edge,
@@ -61,12 +69,6 @@ impl TcpProxy {
         packet: &[u8],
     ) -> bool {
         let Some((tuple, kind)) = TcpPacket::parse(packet) else { return false };
-        let is_routed = |range: &PortRange| {
-            range.contains(tuple.source.port()) || range.contains(tuple.destination.port())
-        };
-        if self.routed_ports.iter().any(is_routed) {
-            return false;
-        }
         match kind {
             TcpPacket::Syn(syn) => self.syns.hold(edge, tuple, syn, packet),
             TcpPacket::SynAck { dscp } => {

@@ -7,8 +7,10 @@ use nestgate_policy::{Opener, PortRange, Protocol, Rule, is_same_name};
 use nestgate_wire::{Class, Role};
 
 use super::{
-    BYPASS_MARK, BYPASS_MASK, PROXY_MARK, REPLY_MARK, RuleInputs, SYN_MARK, TUN_NAME_PREFIX,
+    BYPASS_MARK, BYPASS_MASK, PROXY_MARK, REPLY_MARK, RuleInputs, SYN_MARK, TRANSIT_MARK, TUN_MTU,
+    TUN_NAME_PREFIX,
 };
+use crate::config::InterceptConfig;
 
 /// Deletes the tables if they exist. What follows in a file is applied in the same transaction.
 pub(super) const DELETE_TABLE: &str = "table inet nestgate\ndelete table inet nestgate
@@ -33,12 +35,15 @@ const FAMILIES: [Family; 2] = [
 
 /// The table of a running gateway. `prefixes` has one list per worker.
 pub(super) fn build_table(inputs: &RuleInputs, prefixes: &[Vec<IpNet>]) -> String {
-    let mut items = build_guard(prefixes);
+    let mut items = build_guard(prefixes, &[]);
+    let shops = inputs.roster.iter().flat_map(|roster| roster.iter());
+    let shop_prefixes: Vec<_> = shops.flat_map(|shop| shop.prefixes.clone()).collect();
     for family @ Family { header, address_type, .. } in &FAMILIES {
         let key = format!("{address_type} . inet_service");
         items.push(format!(
             "set replies_{header} {{ type {key} . {key}; flags dynamic, timeout; timeout 5m; size {MAX_REPLY_FLOWS}; }}"
         ));
+        items.push(family.build_set("shops", &shop_prefixes));
         for (index, list) in prefixes.iter().enumerate().skip(1) {
             items.push(family.build_set(&format!("worker{index}"), list));
         }
@@ -50,11 +55,13 @@ pub(super) fn build_table(inputs: &RuleInputs, prefixes: &[Vec<IpNet>]) -> Strin
     });
     let output = [
         remember_replies,
+        build_connector_output(inputs),
         vec![format!("meta mark & {BYPASS_MASK} == {BYPASS_MARK} accept")],
         build_for_tunnel_prefixes("fib daddr type != local jump classify"),
     ];
     items.extend([
         build_chain("classify", None, &build_classification(inputs)),
+        build_chain("proxy", None, &build_proxy_rules(inputs)),
         build_chain("intercept", None, &build_interception(inputs)),
         build_chain(
             "prerouting",
@@ -91,21 +98,52 @@ fn build_mss_clamp(routed_ports: &[PortRange]) -> Vec<String> {
     ["iifname", "oifname"].map(build_rules).concat()
 }
 
-/// The table of a stopped gateway, which only rejects tunnel traffic.
-pub(super) fn build_guard_table(prefixes: &[Vec<IpNet>]) -> String {
-    wrap_table(&build_guard(prefixes))
+/// The rules for the packets that a connector's own sockets send from or to a shop's address.
+fn build_connector_output(inputs: &RuleInputs) -> Vec<String> {
+    let has_pool = inputs.policy.as_ref().is_some_and(|policy| policy.connectors().len() > 1);
+    let build_rules = |family @ Family { header, .. }: &Family| {
+        let (from_shop, to_shop) =
+            (format!("{header} saddr @shops_{header}"), format!("{header} daddr @shops_{header}"));
+        let max_segment_size = TUN_MTU - if family.is_ipv6 { 60 } else { 40 };
+        let crosses_tun = if has_pool { from_shop } else { format!("{from_shop} {to_shop}") };
+        [
+            // The answers can arrive through a TUN device, of this or of another connector.
+            format!(
+                "tcp flags & syn == syn {crosses_tun} tcp option maxseg size set {max_segment_size}"
+            ),
+            // Between two shops, these packets go back into the tunnel.
+            format!(
+                "meta mark {BYPASS_MARK} meta l4proto != udp {to_shop} fib daddr type != local meta mark set {TRANSIT_MARK} accept"
+            ),
+        ]
+    };
+    FAMILIES.iter().filter(|_| inputs.role == Role::Connector).flat_map(build_rules).collect()
 }
 
-fn build_guard(prefixes: &[Vec<IpNet>]) -> Vec<String> {
+/// The table of a stopped gateway, which only rejects tunnel traffic.
+pub(super) fn build_guard_table(
+    role: Role,
+    config: &InterceptConfig,
+    prefixes: &[Vec<IpNet>],
+) -> String {
+    // No process follows a stopped shop's routes, and a service's prefix can cover its LAN.
+    let lan_interfaces = if role == Role::Shop { &config.interfaces[..] } else { &[] };
+    wrap_table(&build_guard(prefixes, lan_interfaces))
+}
+
+fn build_guard(prefixes: &[Vec<IpNet>], lan_interfaces: &[String]) -> Vec<String> {
     let all_prefixes = prefixes.concat();
     let mut items = Vec::from(FAMILIES.map(|family| family.build_set("tunnel", &all_prefixes)));
-    let guard = [
+    let mut guard =
+        Vec::from_iter(lan_interfaces.iter().map(|name| format!("oifname {name:?} accept")));
+    guard.extend([
         format!("meta mark & {BYPASS_MASK} == {BYPASS_MARK} accept"),
-        format!("meta mark {PROXY_MARK} accept"),
+        // In the output hook, `oifname` is that of the route before the mark was set.
+        format!("meta mark {{ {PROXY_MARK}, {TRANSIT_MARK} }} accept"),
         format!("oifname \"{TUN_NAME_PREFIX}*\" accept"),
         "fib daddr type local accept".to_owned(),
         REJECT.to_owned(),
-    ];
+    ]);
     items.push(build_chain("guard", None, &guard));
     for hook in ["forward", "output"] {
         let kind = format!("filter hook {hook} priority filter");
@@ -113,12 +151,15 @@ fn build_guard(prefixes: &[Vec<IpNet>]) -> Vec<String> {
         items.push(build_chain(&format!("guard_{hook}"), Some(&kind), &rules));
     }
     // Another program may have removed the routing rule that keeps these packets on the host.
-    let backstop = [format!("meta mark {PROXY_MARK} oifname != \"lo\" drop")];
+    let backstop = [
+        format!("meta mark {PROXY_MARK} oifname != \"lo\" drop"),
+        format!("meta mark {TRANSIT_MARK} oifname != \"{TUN_NAME_PREFIX}*\" drop"),
+    ];
     items.push(build_chain("backstop", Some("filter hook postrouting priority filter"), &backstop));
     items
 }
 
-/// Hands marked packets to their worker's TPROXY socket, and lets the others reach a TUN device.
+/// Drops packets from other interfaces, and delivers those of the gateway's TCP connections.
 fn build_interception(inputs: &RuleInputs) -> Vec<String> {
     let mut rules = vec!["fib daddr type local accept".to_owned()];
     rules.extend(inputs.uplink_interfaces.iter().map(|name| format!("iifname {name:?} drop")));
@@ -126,12 +167,31 @@ fn build_interception(inputs: &RuleInputs) -> Vec<String> {
         let others = inputs.config.interfaces.iter().map(|name| format!(" iifname != {name:?}"));
         rules.push(format!("iifname != \"lo\"{} drop", others.collect::<String>()));
     }
-    rules.extend(["jump classify".to_owned(), format!("meta mark != {PROXY_MARK} accept")]);
+    if inputs.workers.iter().all(|worker| worker.tun_name.is_some()) {
+        // Other TCP goes to a TUN device: it is routed, or another connector may have its connection.
+        let unmarked_tcp = format!("tcp flags & (syn | ack) != syn meta mark != {PROXY_MARK}");
+        rules.extend([
+            format!("{unmarked_tcp} tcp flags & syn == 0 socket transparent 1 meta mark set {PROXY_MARK} accept"),
+            format!("{unmarked_tcp} socket transparent 1 goto proxy"),
+            format!("{unmarked_tcp} accept"),
+        ]);
+    }
+    rules.push("goto proxy".to_owned());
+    rules
+}
+
+/// Hands marked packets to their worker's TPROXY socket, and lets the others reach a TUN device.
+fn build_proxy_rules(inputs: &RuleInputs) -> Vec<String> {
+    let mut rules =
+        Vec::from(["jump classify".to_owned(), format!("meta mark != {PROXY_MARK} accept")]);
     // An injected ICMP error belongs to one of the gateway's TCP sockets.
     rules.push("meta l4proto { icmp, icmpv6 } accept".to_owned());
     for (index, worker) in inputs.workers.iter().enumerate().rev() {
         for (Family { header, loopback, .. }, ports) in FAMILIES.iter().zip(worker.ports) {
             let set = if index == 0 { "tunnel".to_owned() } else { format!("worker{index}") };
+            rules.extend(worker.log_group.map(|group| {
+                format!("meta iifkind \"bridge\" {header} daddr @{set}_{header} meta l4proto udp log group {group} drop")
+            }));
             for (protocol, port) in
                 ports.iter().flat_map(|ports| [("tcp", ports.tcp), ("udp", ports.udp)])
             {
@@ -171,15 +231,35 @@ fn build_classification(inputs: &RuleInputs) -> Vec<String> {
     rules.extend(build_for_families(|header| {
         format!("{header} saddr . udp sport . {header} daddr . udp dport @replies_{header} {proxy}")
     }));
+    let is_realtime =
+        |rule: &&Rule| rule.realtime.unwrap_or(matches!(rule.class, Class::Voice | Class::Video));
+    // A reply can reach a connector that has not seen its flow. A socket then records its arrival time.
+    let has_pool = inputs.role == Role::Connector && policy.connectors().len() > 1;
+    let listed_rules = policy.document().rules.iter();
+    let reply_rules: Vec<_> = listed_rules
+        .clone()
+        .filter(|rule| has_pool && is_realtime(rule))
+        .filter_map(build_reply_rule)
+        .collect();
     let default_rule = Rule::new(policy.document().default_class);
-    for rule in policy.document().rules.iter().chain([&default_rule]) {
-        let is_realtime =
-            rule.realtime.unwrap_or(matches!(rule.class, Class::Voice | Class::Video));
-        let verdict = if is_realtime { &proxy } else { "return" };
+    for rule in listed_rules.chain(&reply_rules).chain([&default_rule]) {
+        let verdict = if is_realtime(&rule) { &proxy } else { "return" };
         let conditions = FAMILIES.iter().filter_map(|family| family.translate_rule(inputs, rule));
         rules.extend(conditions.map(|condition| format!("{condition} {verdict}")));
     }
     rules
+}
+
+/// A rule that matches the replies to the flows that shops open under `rule`, if ports identify them.
+fn build_reply_rule(rule: &Rule) -> Option<Rule> {
+    let has_ports = !(rule.ports.is_empty() && rule.source_ports.is_empty());
+    (has_ports && rule.opened_by != Some(Opener::Service)).then(|| Rule {
+        ports: rule.source_ports.clone(),
+        source_ports: rule.ports.clone(),
+        dscp: Vec::new(),
+        opened_by: None,
+        ..rule.clone()
+    })
 }
 
 impl Family {

@@ -39,7 +39,8 @@ pub(crate) struct Received {
     pub(crate) segment_size: usize,
     /// The kernel's `CLOCK_REALTIME` stamp, with `SO_TIMESTAMPNS`.
     pub(crate) wall_nanos: Option<i64>,
-    pub(crate) dscp: u8,
+    /// The DSCP and ECN fields.
+    pub(crate) traffic_class: u8,
     /// The errno of an entry of the error queue.
     error_number: Option<u32>,
     length: usize,
@@ -143,7 +144,7 @@ unsafe fn parse_header(header: &libc::mmsghdr) -> Received {
             local: None,
             segment_size: length.max(1),
             wall_nanos: None,
-            dscp: 0,
+            traffic_class: 0,
             error_number: None,
             length,
         };
@@ -162,8 +163,10 @@ unsafe fn parse_header(header: &libc::mmsghdr) -> Received {
                 (libc::SOL_IP, libc::IP_ORIGDSTADDR) | (libc::SOL_IPV6, libc::IPV6_ORIGDSTADDR) => {
                     received.local = Some(read_address(data));
                 }
-                (libc::SOL_IP, libc::IP_TOS) => received.dscp = *data >> 2,
-                (libc::SOL_IPV6, libc::IPV6_TCLASS) => received.dscp = read_integer() as u8 >> 2,
+                (libc::SOL_IP, libc::IP_TOS) => received.traffic_class = *data,
+                (libc::SOL_IPV6, libc::IPV6_TCLASS) => {
+                    received.traffic_class = read_integer() as u8
+                }
                 (libc::SOL_IP, libc::IP_RECVERR) | (libc::SOL_IPV6, libc::IPV6_RECVERR) => {
                     let error = data.cast::<libc::sock_extended_err>().read_unaligned();
                     received.error_number = Some(error.ee_errno);

@@ -22,7 +22,7 @@ use nix::time::ClockId;
 use nix::unistd::gettid;
 use socket2::Socket;
 
-use super::batch::{ControlBuffer, write_source_address};
+use super::batch::{ControlBuffer, write_control_message, write_source_address};
 use super::check_result;
 use crate::clock::{get_time, to_boot_time};
 
@@ -45,6 +45,8 @@ pub struct Datagram<'a> {
     pub source: Option<IpAddr>,
     /// `None` on a connected socket.
     pub destination: Option<SocketAddr>,
+    /// The DSCP and ECN fields. A value other than 0 needs `destination`.
+    pub traffic_class: u8,
     /// Bytes that precede `payload`.
     pub header: &'a [u8],
     /// The remaining bytes.
@@ -82,7 +84,7 @@ fn send_with_hook(
 ) -> io::Result<()> {
     let destination = datagram.destination.map(SockaddrStorage::from);
     let mut control = ControlBuffer::default();
-    let message = build_message(destination.as_ref(), datagram.source, &mut control);
+    let message = build_message(destination.as_ref(), datagram, &mut control);
     loop {
         store_vectors([datagram.header, datagram.payload]);
         let now = get_time();
@@ -117,7 +119,7 @@ fn arm_timer(expires_at: Timestamp) -> io::Result<()> {
 
 fn build_message(
     destination: Option<&SockaddrStorage>,
-    source: Option<IpAddr>,
+    datagram: Datagram<'_>,
     control: &mut ControlBuffer,
 ) -> libc::msghdr {
     // SAFETY: all zeros is a valid `msghdr`.
@@ -130,7 +132,16 @@ fn build_message(
     message.msg_iovlen = 2;
     message.msg_control = ptr::from_mut(control).cast();
     // SAFETY: `msg_control` points to a `ControlBuffer`.
-    source.into_iter().for_each(|source| unsafe { write_source_address(&mut message, source) });
+    datagram.source.into_iter().for_each(|it| unsafe { write_source_address(&mut message, it) });
+    if let Some(destination) = datagram.destination.filter(|_| datagram.traffic_class != 0) {
+        let (level, kind) = match destination {
+            SocketAddr::V4(_) => (libc::SOL_IP, libc::IP_TOS),
+            SocketAddr::V6(_) => (libc::SOL_IPV6, libc::IPV6_TCLASS),
+        };
+        let value = c_int::from(datagram.traffic_class);
+        // SAFETY: as above, and at most the source address precedes it.
+        unsafe { write_control_message(&mut message, level, kind, value) };
+    }
     message
 }
 
@@ -171,7 +182,8 @@ mod tests {
         let destination = receiver.local_addr().ok();
         let mut results = Vec::new();
         for (index, &timeout) in (0u8..).zip(timeouts) {
-            let datagram = Datagram { source: None, destination, header: b"#", payload: &[index] };
+            let datagram =
+                Datagram { destination, header: b"#", payload: &[index], ..Datagram::default() };
             let pause =
                 || thread::sleep(if timeout < LONG_TIMEOUT { 2 * timeout } else { Duration::ZERO });
             let result = send_with_hook(&socket, datagram, get_time() + timeout, pause);

@@ -53,6 +53,9 @@ impl VersionLog {
                 });
                 None
             }
+            Notice::Event(event @ (Event::ShopAddresses(_) | Event::HubsReachable(_))) => {
+                (index == 0).then_some(Notification::RuleEvent(event))
+            }
             Notice::Event(Event::Drained) => Some(Notification::WorkerDrained(index)),
             Notice::Event(_) => None,
             Notice::Roster(roster) => (index == 0).then_some(Notification::RosterChanged(roster)),

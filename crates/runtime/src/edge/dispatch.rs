@@ -1,0 +1,146 @@
+//! Decides what becomes of an application's packet that no open flow has taken: it goes to another
+//! connector, to a local TCP socket or into a datagram flow, or it is routed.
+
+use std::net::IpAddr;
+
+use nestgate_node::{Edge, FlowRequest, PacketHeaders, PacketKind, PoolHop, PoolPacket, Refusal};
+use nestgate_wire::{Timestamp, Transport};
+
+use super::EdgeSockets;
+use super::raw::IcmpError;
+use super::udp_packet::fragment_udp_packet;
+use crate::clock::get_time;
+use crate::intercept::TUN_MTU;
+
+/// The most packets that one iteration of the event loop reads from the TUN device.
+const READ_BUDGET: usize = 64;
+
+/// Where a packet has come from.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Origin {
+    /// The TUN device, or another shop's routed traffic.
+    Routed,
+    /// The socket for real-time datagrams, or another shop's datagram flow.
+    Proxied,
+    /// Like `Proxied`, and its flow has no path.
+    Refused,
+    /// Another connector or worker.
+    Pool(PoolHop),
+}
+
+impl EdgeSockets {
+    pub(super) fn read_tun_device(&mut self, edge: &mut impl Edge) {
+        self.tun.iter_mut().for_each(|tun| tun.start_iteration(get_time()));
+        let mut buffer = std::mem::take(&mut self.packet_buffer);
+        buffer.resize(u16::MAX.into(), 0);
+        for _ in 0..READ_BUDGET {
+            let packet = self.tun.as_mut().and_then(|tun| tun.read_packet(&mut buffer));
+            let Some((packet, received_at)) = packet else { break };
+            self.dispatch_packet(edge, packet, received_at, Origin::Routed);
+        }
+        self.packet_buffer = buffer;
+    }
+
+    /// Dispatches the datagrams that have found no flow, or that go on to another shop.
+    pub(super) fn dispatch_datagrams(&mut self, edge: &mut impl Edge) {
+        while let Some(pending) = self.datagrams.pending.pop_front() {
+            self.dispatch_packet(edge, &pending.packet, pending.received_at, pending.origin);
+        }
+    }
+
+    /// Delivers a routed packet from the far gateway.
+    pub(super) fn deliver_packet(&mut self, edge: &mut impl Edge, packet: &[u8]) {
+        let headers = self.roster.as_ref().and_then(|_| PacketHeaders::parse(packet));
+        if headers.is_some_and(|headers| self.is_shop_address(headers.tuple.destination.ip())) {
+            self.dispatch_packet(edge, packet, get_time(), Origin::Routed);
+        } else if let Some(tun) = &mut self.tun {
+            tun.write_packet(packet);
+        }
+    }
+
+    /// Always false at a shop, which has no roster.
+    pub(super) fn is_shop_address(&self, address: IpAddr) -> bool {
+        self.roster.as_ref().is_some_and(|roster| roster.find_by_address(address).is_some())
+    }
+
+    pub(super) fn dispatch_packet(
+        &mut self,
+        edge: &mut impl Edge,
+        packet: &[u8],
+        received_at: Timestamp,
+        origin: Origin,
+    ) {
+        let Some(headers) = PacketHeaders::parse(packet) else { return };
+        let error = match self.carry_packet(edge, &headers, packet, received_at, origin) {
+            // A drop from a full queue of routed packets is the congestion signal.
+            Err(Refusal::LimitReached) if origin == Origin::Routed => return,
+            Err(Refusal::TooBig { mtu }) => IcmpError::TooBig { mtu },
+            Err(Refusal::Denied) => IcmpError::Prohibited,
+            Err(_) => IcmpError::HostUnreachable,
+            Ok(()) => return,
+        };
+        if headers.permits_icmp_error() {
+            self.raw.report_packet(headers.tuple.source.ip(), packet, error);
+        }
+    }
+
+    fn carry_packet(
+        &mut self,
+        edge: &mut impl Edge,
+        headers: &PacketHeaders,
+        packet: &[u8],
+        received_at: Timestamp,
+        origin: Origin,
+    ) -> Result<(), Refusal> {
+        let (now, PacketHeaders { tuple, traffic_class, .. }) = (get_time(), *headers);
+        let payload = match origin {
+            Origin::Routed => None,
+            _ => PacketHeaders::parse_datagram(packet).map(|(_, payload)| payload),
+        };
+        let mut has_no_path = origin == Origin::Refused;
+        if let Some(payload) = payload.filter(|_| !has_no_path)
+            && let Some(flow) = self.datagrams.find_flow(tuple)
+        {
+            match edge.send_datagram(now, flow, received_at, traffic_class, payload) {
+                Err(Refusal::NoPath) => has_no_path = true,
+                result => return result,
+            }
+        }
+        let is_stream = self.tcp.is_proxied(headers);
+        if self.can_belong_elsewhere(headers, is_stream) {
+            let hop = if let Origin::Pool(hop) = origin { hop } else { PoolHop::default() };
+            if edge.pass_packet(now, PoolPacket { bytes: packet, received_at, is_stream, hop }) {
+                return Ok(());
+            }
+        }
+        if has_no_path {
+            return Err(Refusal::NoPath);
+        }
+        if is_stream {
+            if !self.tcp.divert_packet(edge, &self.raw, packet) {
+                self.raw.inject_packet(packet);
+            }
+            return Ok(());
+        }
+        let Some(payload) = payload else { return edge.send_ip_packet(now, packet) };
+        let request = FlowRequest { transport: Transport::Udp, tuple, dscp: traffic_class >> 2 };
+        if self.tun.is_none() || !edge.is_routed(now, request) {
+            let is_from_shop = self.is_shop_address(tuple.source.ip());
+            let flow = self.datagrams.open_transparent_flow(edge, request, is_from_shop)?;
+            return edge.send_datagram(get_time(), flow, received_at, traffic_class, payload);
+        }
+        if packet.len() <= TUN_MTU.into() {
+            return edge.send_ip_packet(now, packet);
+        }
+        let fragments = fragment_udp_packet(packet, TUN_MTU.into()).ok_or(Refusal::Denied)?;
+        fragments.iter().try_for_each(|fragment| edge.send_ip_packet(now, fragment))
+    }
+
+    /// An application on a connector's own host can be unreachable from the other connectors.
+    fn can_belong_elsewhere(&mut self, headers: &PacketHeaders, is_stream: bool) -> bool {
+        let Some(sockets) = &mut self.socket_lookup else { return false };
+        let needs_socket = is_stream && headers.kind != PacketKind::Opening;
+        let has_socket = needs_socket && sockets.has_connection(headers.tuple);
+        !has_socket && !self.datagrams.neighbors.is_local(headers.tuple.source.ip())
+    }
+}

@@ -1,0 +1,80 @@
+//! Turns a datagram that a socket has received back into IP packets.
+
+use std::net::IpAddr;
+
+use etherparse::{
+    IpDscp, IpEcn, IpFragOffset, IpHeaders, IpNumber, Ipv4Header, Ipv6FragmentHeader, Ipv6Header,
+    PacketBuilder,
+};
+use nestgate_wire::FlowTuple;
+
+/// The hop limit in a reconstructed header.
+const HOP_LIMIT: u8 = 64;
+
+/// Returns `None` if the families differ, or `payload` is too long for one IP packet.
+pub(super) fn build_udp_packet(
+    tuple: FlowTuple,
+    traffic_class: u8,
+    payload: &[u8],
+) -> Option<Vec<u8>> {
+    let headers = match (tuple.source.ip(), tuple.destination.ip()) {
+        (IpAddr::V4(source), IpAddr::V4(destination)) => {
+            let header = Ipv4Header {
+                dscp: IpDscp::try_new(traffic_class >> 2).ok()?,
+                ecn: IpEcn::try_new(traffic_class & 3).ok()?,
+                identification: rand::random(),
+                dont_fragment: false,
+                time_to_live: HOP_LIMIT,
+                source: source.octets(),
+                destination: destination.octets(),
+                ..Ipv4Header::default()
+            };
+            IpHeaders::Ipv4(header, Default::default())
+        }
+        (IpAddr::V6(source), IpAddr::V6(destination)) => {
+            let header = Ipv6Header {
+                traffic_class,
+                hop_limit: HOP_LIMIT,
+                source: source.octets(),
+                destination: destination.octets(),
+                ..Ipv6Header::default()
+            };
+            IpHeaders::Ipv6(header, Default::default())
+        }
+        _ => return None,
+    };
+    let builder = PacketBuilder::ip(headers).udp(tuple.source.port(), tuple.destination.port());
+    let mut packet = Vec::with_capacity(builder.size(payload.len()));
+    builder.write(&mut packet, payload).ok()?;
+    Some(packet)
+}
+
+/// Splits a packet of [`build_udp_packet`] into fragments of at most `mtu` bytes.
+pub(super) fn fragment_udp_packet(packet: &[u8], mtu: usize) -> Option<Vec<Vec<u8>>> {
+    let (mut headers, datagram) = IpHeaders::from_slice(packet).ok()?;
+    let part_length = (mtu - Ipv6Header::LEN - Ipv6FragmentHeader::LEN) / 8 * 8;
+    let identification = rand::random();
+    let parts = (0..).step_by(part_length).zip(datagram.payload.chunks(part_length));
+    let fragments = parts.map(|(start, part): (usize, &[u8])| {
+        let offset = IpFragOffset::try_new((start / 8) as u16).ok()?;
+        let has_more = start + part.len() < datagram.payload.len();
+        match &mut headers {
+            IpHeaders::Ipv4(header, _) => {
+                header.fragment_offset = offset;
+                header.more_fragments = has_more;
+            }
+            IpHeaders::Ipv6(_, extensions) => {
+                let header =
+                    Ipv6FragmentHeader::new(IpNumber::UDP, offset, has_more, identification);
+                extensions.fragment = Some(header);
+            }
+        }
+        headers.set_next_headers(IpNumber::UDP);
+        headers.set_payload_len(part.len()).ok()?;
+        let mut fragment = Vec::with_capacity(mtu);
+        headers.write(&mut fragment).ok()?;
+        fragment.extend_from_slice(part);
+        Some(fragment)
+    });
+    fragments.collect()
+}

@@ -1,0 +1,119 @@
+//! Requests to the kernel's routing tables, and notifications of changes.
+
+use std::io::{self, Read};
+use std::os::fd::AsRawFd;
+
+use netlink_packet_core::{Emitable, NLM_F_DUMP, NLM_F_REQUEST, NetlinkMessage, NetlinkPayload};
+use netlink_packet_route::RouteNetlinkMessage;
+use nix::sys::socket::{NetlinkAddr, bind};
+use socket2::Socket;
+
+use crate::socket::create_netlink_socket;
+
+/// The kernel fills at most this much per read, unless it has seen a larger buffer.
+const BUFFER_SIZE: usize = 8192;
+/// The length of `nlmsghdr`.
+pub(crate) const HEADER_LENGTH: usize = 16;
+
+/// An rtnetlink socket. The kernel answers within the system calls, so nothing waits.
+pub(crate) struct RouteSocket(Socket);
+
+impl RouteSocket {
+    pub(crate) fn open() -> io::Result<Self> {
+        create_netlink_socket(libc::NETLINK_ROUTE).map(Self)
+    }
+
+    /// Sends `request`, and passes each answer to `handle_answer`.
+    pub(crate) fn send_request(
+        &self,
+        request: RouteNetlinkMessage,
+        flags: u16,
+        mut handle_answer: impl FnMut(RouteNetlinkMessage),
+    ) -> io::Result<()> {
+        let mut request = NetlinkMessage::from(request);
+        request.header.flags = NLM_F_REQUEST | flags;
+        let mut bytes = Vec::new();
+        request.emit(&mut bytes).map_err(io::Error::other)?;
+        self.0.send(&bytes)?;
+        let mut buffer = [0; BUFFER_SIZE];
+        loop {
+            let length = (&self.0).read(&mut buffer)?;
+            // Another program's route can have an attribute that the library cannot parse.
+            let messages = split_messages(&buffer[..length]).map(|(_, message)| message);
+            for message in messages.flat_map(NetlinkMessage::deserialize) {
+                match message.payload {
+                    NetlinkPayload::InnerMessage(answer) => handle_answer(answer),
+                    NetlinkPayload::Error(error) if !error.is_ack() => return Err(error.to_io()),
+                    _ => return Ok(()),
+                }
+            }
+            if flags & NLM_F_DUMP != NLM_F_DUMP {
+                return Ok(());
+            }
+        }
+    }
+}
+
+/// Receives the kernel's notifications.
+pub(crate) struct Monitor(Socket);
+
+impl Monitor {
+    /// `groups` is a bit mask of the multicast groups of `protocol`.
+    pub(crate) fn open(protocol: libc::c_int, groups: u32) -> io::Result<Self> {
+        let socket = create_netlink_socket(protocol)?;
+        bind(socket.as_raw_fd(), &NetlinkAddr::new(0, groups))?;
+        Ok(Self(socket))
+    }
+
+    /// Empties the queue. Returns whether it had overflowed, or `is_relevant` holds for the type and
+    /// the bytes of a message.
+    pub(crate) fn take_changes(&self, is_relevant: impl Fn(u16, &[u8]) -> bool) -> bool {
+        let (mut buffer, mut has_changed) = ([0; BUFFER_SIZE], false);
+        loop {
+            has_changed |= match (&self.0).read(&mut buffer) {
+                Ok(length) => {
+                    split_messages(&buffer[..length]).any(|(kind, it)| is_relevant(kind, it))
+                }
+                Err(error) if error.raw_os_error() == Some(libc::ENOBUFS) => true,
+                Err(_) => return has_changed,
+            };
+        }
+    }
+}
+
+/// Sends a request for which no library type exists. Returns the length of the answer in `buffer`.
+pub(crate) fn exchange_message(
+    socket: &Socket,
+    kind: u16,
+    flags: u16,
+    body: &[u8],
+    buffer: &mut [u8; 64],
+) -> io::Result<usize> {
+    let length = ((HEADER_LENGTH + body.len()) as u32).to_ne_bytes();
+    let flags = (NLM_F_REQUEST | flags).to_ne_bytes();
+    socket.send(&[&length[..], &kind.to_ne_bytes(), &flags, &[0; 8], body].concat())?;
+    let length = (&*socket).read(buffer)?;
+    let is_error = buffer[4..6] == (libc::NLMSG_ERROR as u16).to_ne_bytes();
+    match i32::from_ne_bytes(buffer.as_chunks().0[HEADER_LENGTH / 4]).wrapping_neg() {
+        code if is_error && code != 0 => Err(io::Error::from_raw_os_error(code)),
+        _ => Ok(length),
+    }
+}
+
+/// Encodes an attribute, with its padding.
+pub(crate) fn build_attribute(kind: u16, value: &[u8]) -> Vec<u8> {
+    let length = 4 + value.len();
+    let mut bytes = [&(length as u16).to_ne_bytes()[..], &kind.to_ne_bytes(), value].concat();
+    bytes.resize(length.next_multiple_of(4), 0);
+    bytes
+}
+
+/// The type and the bytes of each message.
+fn split_messages(mut bytes: &[u8]) -> impl Iterator<Item = (u16, &[u8])> {
+    std::iter::from_fn(move || {
+        let length = u32::from_ne_bytes(*bytes.first_chunk()?) as usize;
+        let message = bytes.get(..length.max(HEADER_LENGTH))?;
+        bytes = bytes.get(message.len().next_multiple_of(4)..).unwrap_or_default();
+        Some((u16::from_ne_bytes([message[4], message[5]]), message))
+    })
+}
