@@ -284,6 +284,7 @@ class Cluster:
         command = ["etcdctl", "endpoint", "health", "--command-timeout=1s", "--dial-timeout=1s"]
         command += ["--endpoints", ",".join(addresses), "--cacert", credentials / "etcd-ca.pem"]
         command += ["--cert", credentials / "etcd.pem", "--key", credentials / "etcd.key"]
+        command += ["--user", (credentials / "etcd.login").read_text().strip()]
 
         def is_healthy():
             return self.lab.start_program(self.connectors[0], *command).process.wait() == 0

@@ -24,7 +24,7 @@ use crate::config::{
     CONFIG_SCHEMA, ConfigFile, ConnectorConfig, GatewayConfig, HubConfig, OperatorConfig,
     ShopConfig, StoreConfig, UplinkConfig, generate_seed, write_private_file,
 };
-use crate::store::{PushOptions, Store};
+use crate::store::{PushOptions, Store, find_gateway_credentials};
 
 /// The name of the configuration file in a gateway's directory.
 pub const CONFIG_FILE_NAME: &str = "config.toml";
@@ -216,14 +216,14 @@ impl Deployment {
 
     /// Commits the roster and policy version 1 to an empty store. etcd must be running.
     pub fn populate_store(&self) -> anyhow::Result<Store> {
-        let config = self.resolve_store(&self.directory);
-        if let StoreConfig::Directory(path) = &config {
+        let config = OperatorConfig::load(&self.get_operator_config_path())?;
+        if let StoreConfig::Directory(path) = &config.store {
             create_directory(path)?;
         }
-        let store = Store::open(&config)?;
-        let options = PushOptions { version: Some(PolicyVersion(1)), after_restore: None };
+        let store = Store::open_as_operator(&config)?;
+        let options = PushOptions { version: Some(PolicyVersion(1)), ..PushOptions::default() };
         store.push_policy(&self.signing_key, &self.policy.to_toml(), options)?;
-        store.update_inventory(|inventory| {
+        store.update_inventory(&self.signing_key, |inventory| {
             inventory.shops = self.roster.iter().cloned().map(Into::into).collect();
             Ok(())
         })?;
@@ -257,11 +257,13 @@ impl Deployment {
 
     /// Returns the store as the gateway `name` sees it, and copies etcd's credentials to it.
     fn install_store(&self, name: &str) -> anyhow::Result<StoreConfig> {
-        if let StoreConfig::Directory(_) = self.store {
+        let StoreConfig::Etcd(operator) = self.resolve_store(&self.directory) else {
             return Ok(self.resolve_store(Path::new("..")));
-        }
-        let mut store = self.resolve_store(&self.directory);
-        for path in store.list_paths() {
+        };
+        let credentials = find_gateway_credentials(&operator);
+        let mut login_file = Some(credentials.get_login_file()).filter(|path| path.exists());
+        let mut store = StoreConfig::Etcd(credentials);
+        for path in store.list_paths().into_iter().chain(&mut login_file) {
             let file_name = PathBuf::from(path.file_name().unwrap_or_default());
             fs::copy(&*path, self.directory.join(name).join(&file_name))
                 .with_context(|| format!("cannot copy {}", path.display()))?;

@@ -1,7 +1,7 @@
 //! Enrollment: a device registers a key of its own making, using a one-time token.
 //!
 //! The device connects over TCP to a hub named in the token, and they exchange the two messages of
-//! Noise IK. The first has the token's secret and the device's public key; the second has the
+//! Noise IK. The first has the device's public key, signed with the token; the second has the
 //! outcome. Only the hub reads a clock, so the device's can be wrong.
 
 mod channel;
@@ -13,12 +13,13 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use nestgate_policy::HubEntry;
-use nestgate_wire::{PublicKey, SecretKey};
+use nestgate_wire::SecretKey;
 use serde::{Deserialize, Serialize};
 
 use self::channel::Channel;
 pub use self::service::start_enrollment_service;
 pub use self::token::{Token, issue_token};
+use crate::store::Claim;
 
 /// Covers two retransmissions of a SYN over a satellite link.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -39,14 +40,14 @@ pub struct Enrollment {
 /// Registers `key` with the first of the token's hubs that answers. Repeating it with the same key
 /// succeeds, so a lost response does not waste the token.
 pub fn enroll_device(token: &Token, key: &SecretKey) -> anyhow::Result<Enrollment> {
-    let request = Request { secret: token.secret, key: key.derive_public_key() };
+    let claim = Claim::new(&token::derive_token_key(&token.secret), key.derive_public_key());
     let mut failures = Vec::new();
     for (hub_key, addresses) in &token.hubs {
         for address in addresses {
             let exchange_messages = || {
                 let stream = TcpStream::connect_timeout(address, CONNECT_TIMEOUT)?;
                 let mut channel = Channel::new(stream, key, Some(hub_key))?;
-                channel.send_message(&request)?;
+                channel.send_message(&claim)?;
                 channel.receive_message(RESPONSE_TIMEOUT).context("no valid response")
             };
             match exchange_messages() {
@@ -60,12 +61,6 @@ pub fn enroll_device(token: &Token, key: &SecretKey) -> anyhow::Result<Enrollmen
         }
     }
     bail!("no hub completed the enrollment ({})", failures.join("; "))
-}
-
-#[derive(Serialize, Deserialize)]
-struct Request {
-    secret: token::Secret,
-    key: PublicKey,
 }
 
 #[derive(Serialize, Deserialize)]

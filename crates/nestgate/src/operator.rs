@@ -4,6 +4,7 @@ mod enroll;
 mod explain;
 mod init;
 mod policy;
+mod rotation;
 mod shop_arguments;
 mod shops;
 mod store;
@@ -11,10 +12,10 @@ mod store;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::Context;
-use nestgate_control::config::{ConfigFile, OperatorConfig, read_text_file};
+use anyhow::{Context, ensure};
+use nestgate_control::config::{ConfigFile, OperatorConfig, read_key_file, read_text_file};
 use nestgate_control::store::Store;
-use nestgate_policy::{Policy, SignedPolicy, SigningKey};
+use nestgate_policy::{Policy, SignedPolicy, SigningKey, VerifyingKey};
 use nestgate_wire::PolicyVersion;
 
 #[derive(clap::Subcommand)]
@@ -50,7 +51,7 @@ pub(crate) fn run_command(command: Command) -> anyhow::Result<ExitCode> {
 }
 
 #[derive(clap::Args)]
-struct OperatorArguments {
+pub(crate) struct OperatorArguments {
     /// The operator's configuration file.
     #[arg(long, global = true, value_name = "FILE", default_value = "operator.toml")]
     config: PathBuf,
@@ -65,7 +66,22 @@ struct Operator {
 impl Operator {
     fn open(arguments: &OperatorArguments) -> anyhow::Result<Self> {
         let config = OperatorConfig::load(&arguments.config)?;
-        Ok(Self { store: Store::open(&config.store)?, config })
+        Ok(Self { store: Store::open_as_operator(&config)?, config })
+    }
+
+    fn read_signing_key(&self) -> anyhow::Result<SigningKey> {
+        let key_file = &self.config.signing_key_file;
+        let key: SigningKey = read_key_file(key_file)?;
+        let public_key = key.derive_verifying_key();
+        let is_matching =
+            public_key == self.config.policy_key || public_key == self.read_current_key()?;
+        ensure!(is_matching, "{} is not the secret key of `policy_key`", key_file.display());
+        Ok(key)
+    }
+
+    /// `policy_key`, or its last successor.
+    fn read_current_key(&self) -> anyhow::Result<VerifyingKey> {
+        Ok(self.store.read_key_chain()?.find_signer(self.config.policy_key))
     }
 
     fn read_policy(&self) -> anyhow::Result<Policy> {
@@ -73,7 +89,13 @@ impl Operator {
     }
 
     fn verify_policy(&self, signed: &SignedPolicy) -> anyhow::Result<Policy> {
-        let policy = signed.verify(&self.config.policy_key);
+        let mut policy = signed.verify(&self.config.policy_key);
+        // Versions from before a rotation have the signature of a retired key.
+        if policy.is_err()
+            && let Some(key) = self.store.read_key_chain()?.list_retired_keys().first()
+        {
+            policy = signed.verify(key);
+        }
         policy.with_context(|| format!("policy version {} in the store", signed.version()))
     }
 }

@@ -163,7 +163,7 @@ fn list_targets(arguments: &StatusArguments) -> anyhow::Result<Vec<Target>> {
     }
     if let Some(path) = &arguments.fleet {
         let operator = OperatorConfig::load(path)?;
-        let signed = Store::open(&operator.store)?.read_policy();
+        let signed = Store::open_as_operator(&operator)?.read_policy();
         let signed = signed.context("cannot list the hubs; name them with --remote")?;
         for hub in signed.verify(&operator.policy_key)?.hubs() {
             let address = hub.get_connector_addresses().first();

@@ -8,6 +8,7 @@ use std::ops::RangeInclusive;
 use ipnet::IpNet;
 use nestgate_wire::{Class, LinkKind, PolicyVersion};
 
+use crate::stage::Candidate;
 use crate::validate::validate_document;
 use crate::{
     ConnectorEntry, HubEntry, Opener, PolicyDocument, PolicyError, PortRange, Protocol, Rule,
@@ -22,20 +23,21 @@ const FIRST_SOURCE_PORT: u16 = 1024;
 pub struct Policy {
     version: PolicyVersion,
     document: PolicyDocument,
+    pub(crate) candidate: Option<Candidate>,
 }
 
 impl Policy {
     /// Validates `document`.
     pub fn new(version: PolicyVersion, document: PolicyDocument) -> Result<Self, PolicyError> {
         validate_document(&document)?;
-        Ok(Self { version, document })
+        Ok(Self { version, document, candidate: None })
     }
 
     /// Parses and validates the text of a policy file.
     pub fn parse(version: PolicyVersion, text: &str) -> Result<Self, PolicyError> {
         let document = parse_toml(text)?;
         validate_document(&document).map_err(|error| error.with_line_in(text))?;
-        Ok(Self { version, document })
+        Ok(Self { version, document, candidate: None })
     }
 
     /// The number that the push assigned.

@@ -7,9 +7,11 @@
 mod access;
 mod classify;
 mod document;
+mod keys;
 mod roster;
 mod shop_ranges;
 mod signed;
+mod stage;
 mod syntax;
 mod tracker;
 mod validate;
@@ -19,8 +21,10 @@ pub use classify::{Decision, Denial, FlowDescriptor, Policy};
 pub use document::{
     ConnectorEntry, HubEntry, LinkRule, Opener, POLICY_SCHEMA, PolicyDocument, Rule, Service,
 };
+pub use keys::{KeyChain, MAX_KEY_ROTATIONS, Signature, SigningKey, VerifyingKey};
 pub use roster::{MAX_PREFIXES_PER_SHOP, MAX_SHOPS, Roster, RosterError, ShopRecord};
-pub use signed::{MAX_SIGNED_POLICY_BYTES, SignedPolicy, SigningKey, VerifyingKey};
+pub use signed::{MAX_SIGNED_POLICY_BYTES, PolicyMetadata, SignedPolicy};
+pub use stage::{CanarySet, Stage};
 pub use syntax::{
     DocumentError, HostRange, PortRange, Protocol, deserialize_prefixes, is_same_name,
     normalize_name, parse_prefix, parse_toml, validate_name,
@@ -46,4 +50,10 @@ pub enum PolicyError {
     /// The content was altered, or another key signed it.
     #[error("the signature does not match the policy key")]
     BadSignature,
+    /// The key chain is full.
+    #[error("the policy key was already rotated {MAX_KEY_ROTATIONS} times, which is the limit")]
+    TooManyRotations,
+    /// Hubs and connectors serve all shops, so their entries cannot differ between shops.
+    #[error("a staged policy cannot change [[hub]] or [[connector]] entries; push those first")]
+    StagedGateways,
 }

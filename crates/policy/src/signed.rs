@@ -1,47 +1,75 @@
-//! Policy keys and the signed form of a policy, which is both stored and sent.
+//! The signed form of a policy, which is both stored and sent.
 //!
 //! | bytes | field |
 //! | --- | --- |
 //! | 7 | `NGPOLCY` |
-//! | 1 | format, 1 |
+//! | 1 | format, 1 or 2 |
 //! | 8 | version, big-endian |
+//! | any | format 2 only: a length and [`PolicyMetadata`], in postcard. Appended fields are skipped |
 //! | any | the TOML text |
 //! | 64 | Ed25519 signature of all preceding bytes |
 
 use std::fmt;
-use std::str::FromStr;
 use std::sync::Arc;
 
-use aws_lc_rs::signature::{ED25519, UnparsedPublicKey};
-use base64::Engine;
-use base64::engine::general_purpose::STANDARD as BASE64;
-use nestgate_wire::{KeyError, PolicyVersion, SecretKey};
+use nestgate_wire::PolicyVersion;
 use serde::{Deserialize, Serialize};
 
-use crate::{Policy, PolicyError};
+use crate::{KeyChain, Policy, PolicyError, SigningKey, Stage, VerifyingKey};
 
 /// The largest signed policy: room for about 500 hubs and connectors and 1,000 rules.
 pub const MAX_SIGNED_POLICY_BYTES: usize = 256 * 1024;
 
 const MAGIC: &[u8; 7] = b"NGPOLCY";
-const FORMAT: u8 = 1;
-const HEADER_BYTES: usize = MAGIC.len() + 1 + size_of::<u64>();
+const PLAIN_FORMAT: u8 = 1;
+const METADATA_FORMAT: u8 = 2;
 const SIGNATURE_BYTES: usize = 64;
+
+/// What a push signs besides the text.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PolicyMetadata {
+    /// Leads from each earlier policy key to the one that signed this version.
+    pub key_chain: KeyChain,
+    /// The time of the push by the operator's clock, in seconds since the Unix epoch.
+    pub pushed_at: u64,
+    /// What `nestgate policy history` says about the version.
+    pub description: String,
+    /// Another text that some shops use instead.
+    pub stage: Option<Stage>,
+}
 
 /// A policy text with its version and signature. Clones share the bytes.
 #[derive(Clone, PartialEq, Eq)]
 pub struct SignedPolicy {
     version: PolicyVersion,
+    metadata: Option<Arc<PolicyMetadata>>,
+    text_offset: usize,
     bytes: Arc<[u8]>,
 }
 
 impl SignedPolicy {
     /// Signs `text` as `version`. It does not validate: [`verify`](Self::verify) does.
     pub fn sign(key: &SigningKey, version: PolicyVersion, text: &str) -> Self {
-        let mut bytes = [MAGIC, &[FORMAT][..], &version.0.to_be_bytes(), text.as_bytes()].concat();
-        let signature = key.0.derive_signing_key().sign(&bytes);
-        bytes.extend_from_slice(signature.as_ref());
-        Self { version, bytes: bytes.into() }
+        Self::sign_with_metadata(key, version, text, None)
+    }
+
+    /// Like [`sign`](Self::sign). With `metadata`, the result has format 2.
+    pub fn sign_with_metadata(
+        key: &SigningKey,
+        version: PolicyVersion,
+        text: &str,
+        metadata: Option<PolicyMetadata>,
+    ) -> Self {
+        let format = if metadata.is_some() { METADATA_FORMAT } else { PLAIN_FORMAT };
+        let mut bytes = [MAGIC, &[format][..], &version.0.to_be_bytes()].concat();
+        if let Some(metadata) = &metadata {
+            let record = postcard::to_vec(metadata).and_then(|body| postcard::to_vec(&body));
+            bytes.extend(record.expect("every field has a postcard form"));
+        }
+        let text_offset = bytes.len();
+        bytes.extend_from_slice(text.as_bytes());
+        bytes.extend_from_slice(key.sign_message(&bytes).as_ref());
+        Self { version, metadata: metadata.map(Arc::new), text_offset, bytes: bytes.into() }
     }
 
     /// Reads the header of [`as_bytes`](Self::as_bytes). It does not check the signature.
@@ -49,16 +77,31 @@ impl SignedPolicy {
         check_length(bytes.len())?;
         let rest = bytes.strip_prefix(MAGIC).ok_or(PolicyError::Malformed)?;
         let (&format, rest) = rest.split_first().ok_or(PolicyError::Malformed)?;
-        if format != FORMAT {
-            return Err(PolicyError::UnsupportedFormat(format));
+        let (version, rest) = rest.split_first_chunk().ok_or(PolicyError::Malformed)?;
+        let (metadata, rest) = match format {
+            PLAIN_FORMAT => (None, rest),
+            METADATA_FORMAT => postcard::take_from_bytes::<&[u8]>(rest)
+                .and_then(|(body, rest)| {
+                    Ok((Some(Arc::new(postcard::take_from_bytes(body)?.0)), rest))
+                })
+                .map_err(|_| PolicyError::Malformed)?,
+            _ => return Err(PolicyError::UnsupportedFormat(format)),
+        };
+        if rest.len() < SIGNATURE_BYTES {
+            return Err(PolicyError::Malformed);
         }
-        match rest.split_first_chunk() {
-            Some((version, rest)) if rest.len() >= SIGNATURE_BYTES => {
-                let version = PolicyVersion(u64::from_be_bytes(*version));
-                Ok(Self { version, bytes: bytes.into() })
-            }
-            _ => Err(PolicyError::Malformed),
-        }
+        let version = PolicyVersion(u64::from_be_bytes(*version));
+        Ok(Self { version, metadata, text_offset: bytes.len() - rest.len(), bytes: bytes.into() })
+    }
+
+    /// The metadata of format 2, which is trustworthy only after [`verify`](Self::verify).
+    pub fn get_metadata(&self) -> Option<&PolicyMetadata> {
+        self.metadata.as_deref()
+    }
+
+    /// The key whose signature [`verify`](Self::verify) requires: `key`, or its last successor.
+    pub fn find_signer(&self, key: &VerifyingKey) -> VerifyingKey {
+        self.get_metadata().map_or(*key, |metadata| metadata.key_chain.find_signer(*key))
     }
 
     /// The version in the header, which is trustworthy only after [`verify`](Self::verify).
@@ -73,7 +116,7 @@ impl SignedPolicy {
 
     /// The TOML text, which is trustworthy only after [`verify`](Self::verify).
     pub fn get_text(&self) -> Result<&str, PolicyError> {
-        let text = &self.bytes[HEADER_BYTES..self.bytes.len() - SIGNATURE_BYTES];
+        let text = &self.bytes[self.text_offset..self.bytes.len() - SIGNATURE_BYTES];
         str::from_utf8(text).map_err(|_| PolicyError::Malformed)
     }
 
@@ -81,79 +124,18 @@ impl SignedPolicy {
     pub fn verify(&self, key: &VerifyingKey) -> Result<Policy, PolicyError> {
         check_length(self.bytes.len())?;
         let (message, signature) = self.bytes.split_at(self.bytes.len() - SIGNATURE_BYTES);
-        UnparsedPublicKey::new(&ED25519, key.0)
-            .verify(message, signature)
-            .map_err(|_| PolicyError::BadSignature)?;
-        Policy::parse(self.version, self.get_text()?)
+        self.find_signer(key).verify_message(message, signature)?;
+        let policy = Policy::parse(self.version, self.get_text()?)?;
+        match self.get_metadata().and_then(|metadata| metadata.stage.as_ref()) {
+            Some(stage) => policy.with_stage(stage),
+            None => Ok(policy),
+        }
     }
 }
 
 impl fmt::Debug for SignedPolicy {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "SignedPolicy(version {}, {} bytes)", self.version, self.bytes.len())
-    }
-}
-
-/// The operator's secret key, which signs policies. `Debug` does not print it.
-#[derive(Clone, Debug)]
-pub struct SigningKey(SecretKey);
-
-impl SigningKey {
-    /// Wraps 32 uniformly random bytes.
-    pub fn from_seed(seed: [u8; 32]) -> Self {
-        Self(SecretKey::from_seed(seed))
-    }
-
-    /// The seed in base64, for the key file. `FromStr` reads it back.
-    pub fn to_base64(&self) -> String {
-        self.0.to_base64()
-    }
-
-    /// Derives the public key.
-    pub fn derive_verifying_key(&self) -> VerifyingKey {
-        VerifyingKey(self.0.derive_public_key().signing)
-    }
-}
-
-impl FromStr for SigningKey {
-    type Err = KeyError;
-
-    fn from_str(text: &str) -> Result<Self, KeyError> {
-        text.parse().map(Self)
-    }
-}
-
-/// The public key that verifies policies. Its text form is 32 bytes in base64.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(try_from = "String", into = "String")]
-pub struct VerifyingKey([u8; 32]);
-
-impl FromStr for VerifyingKey {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let bytes = BASE64.decode(text.trim()).ok().and_then(|bytes| bytes.try_into().ok());
-        bytes.map(Self).ok_or("expected a policy key of 32 bytes in base64")
-    }
-}
-
-impl TryFrom<String> for VerifyingKey {
-    type Error = &'static str;
-
-    fn try_from(text: String) -> Result<Self, Self::Error> {
-        text.parse()
-    }
-}
-
-impl From<VerifyingKey> for String {
-    fn from(key: VerifyingKey) -> Self {
-        key.to_string()
-    }
-}
-
-impl fmt::Display for VerifyingKey {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(&BASE64.encode(self.0))
     }
 }
 

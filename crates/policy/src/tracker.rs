@@ -58,7 +58,9 @@ impl VersionTracker {
     /// Takes a policy from the store or a peer. One that is not newer is ignored unverified.
     pub fn handle_candidate(&mut self, signed: SignedPolicy) -> Result<(), PolicyError> {
         if signed.version() > self.get_newest().map(SignedPolicy::version).unwrap_or_default() {
-            let policy = signed.verify(&self.key)?;
+            // After a rotation, the retired keys sign nothing that this gateway accepts.
+            let key = self.get_newest().map_or(self.key, |newest| newest.find_signer(&self.key));
+            let policy = signed.verify(&key)?;
             self.newest = Some((signed, Arc::new(policy)));
         }
         Ok(())

@@ -153,7 +153,9 @@ impl Doctor {
         find_key: impl FnOnce(&Policy) -> anyhow::Result<PublicKey>,
     ) {
         let check_policy = || {
-            let policy = Store::open(store)?.read_policy()?.verify(&gateway.policy_key)?;
+            let policy = Store::open_as_gateway(store, gateway)?
+                .read_policy()?
+                .verify(&gateway.policy_key)?;
             let is_listed = find_key(&policy)? == gateway.read_key()?.derive_public_key();
             ensure!(is_listed, "the policy lists another key for {:?}", gateway.name);
             Ok(())

@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ConnectorConfig, GatewayConfig, HubConfig, OperatorConfig, ShopConfig, StoreConfig,
+    ConnectorConfig, EtcdConfig, GatewayConfig, HubConfig, OperatorConfig, ShopConfig, StoreConfig,
     read_text_file, validate,
 };
 
@@ -105,6 +105,13 @@ impl StoreConfig {
                 vec![&mut etcd.ca_file, &mut etcd.certificate_file, &mut etcd.key_file]
             }
         }
+    }
+}
+
+impl EtcdConfig {
+    /// The optional file with the client's user name and password.
+    pub fn get_login_file(&self) -> PathBuf {
+        self.key_file.with_extension("login")
     }
 }
 

@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 
 const NOISE_PATTERN: &str = "Noise_IK_25519_AESGCM_SHA256";
 /// Versions the protocol, and separates it from the tunnel's handshake, which uses the same keys.
-const PROLOGUE: &[u8] = b"nestgate enrollment v1";
+const PROLOGUE: &[u8] = b"nestgate enrollment v2";
 const MAX_MESSAGE_BYTES: usize = u16::MAX as usize;
 const WRITE_TIMEOUT: Duration = Duration::from_secs(5);
 

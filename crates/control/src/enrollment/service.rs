@@ -10,10 +10,9 @@ use nestgate_policy::VerifyingKey;
 use nestgate_wire::SecretKey;
 
 use super::channel::Channel;
-use super::token::{TokenRefusal, redeem_token};
-use super::{Enrollment, Request, Response};
+use super::{Enrollment, Response};
 use crate::config::HubConfig;
-use crate::store::Store;
+use crate::store::{Claim, Store, TokenRefusal};
 
 /// The most open connections, each with a thread. Further ones are closed at once.
 const MAX_CONNECTIONS: usize = 64;
@@ -32,7 +31,7 @@ pub fn start_enrollment_service(config: &HubConfig) -> anyhow::Result<()> {
     let service = Arc::new(Service {
         key: config.gateway.read_key()?,
         policy_key: config.gateway.policy_key,
-        store: Mutex::new(Store::open(&config.store)?),
+        store: Mutex::new(Store::open_as_gateway(&config.store, &config.gateway)?),
     });
     let builder = thread::Builder::new().name("enrollment".to_owned());
     builder.spawn(move || accept_connections(&listener, &service))?;
@@ -72,10 +71,10 @@ impl Service {
     fn serve_connection(&self, stream: TcpStream) -> anyhow::Result<()> {
         let remote = stream.peer_addr()?;
         let mut channel = Channel::new(stream, &self.key, None)?;
-        let request: Request = channel.receive_message(REQUEST_TIMEOUT)?;
-        let is_own_key = channel.get_peer_key() == Some(&request.key.exchange[..]);
+        let claim: Claim = channel.receive_message(REQUEST_TIMEOUT)?;
+        let is_own_key = channel.get_peer_key() == Some(&claim.device_key.exchange[..]);
         ensure!(is_own_key, "the request has a key other than the handshake's");
-        let response = match self.enroll_shop(&request) {
+        let response = match self.enroll_shop(&claim) {
             Ok(enrollment) => {
                 tracing::info!(shop = enrollment.name, %remote, "enrolled a shop");
                 Response::Enrolled(enrollment)
@@ -89,14 +88,11 @@ impl Service {
         channel.send_message(&response)
     }
 
-    fn enroll_shop(&self, request: &Request) -> anyhow::Result<Enrollment> {
+    fn enroll_shop(&self, claim: &Claim) -> anyhow::Result<Enrollment> {
         let store = self.store.lock().unwrap_or_else(PoisonError::into_inner);
         // A restored store fails here: it may have tokens that were used or revoked since.
         let policy = store.read_policy()?.verify(&self.policy_key)?;
-        let shop = store.update_inventory(|inventory| {
-            let index = redeem_token(inventory, &request.secret, request.key)?;
-            Ok(inventory.shops[index].clone())
-        })?;
+        let shop = store.record_claim(claim)?;
         let services = policy.services().iter().enumerate();
         Ok(Enrollment {
             hubs: policy.hubs().iter().take(MAX_BOOTSTRAP_HUBS).cloned().collect(),

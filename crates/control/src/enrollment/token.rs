@@ -2,20 +2,20 @@
 
 use std::net::SocketAddr;
 use std::str::FromStr;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
-use nestgate_policy::{Policy, VerifyingKey};
-use nestgate_wire::{PublicKey, hash_with_label};
+use nestgate_policy::{Policy, SigningKey, VerifyingKey};
+use nestgate_wire::hash_with_label;
 use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
 
-use crate::store::{EnrollmentToken, Identity, Inventory};
+use crate::store::{EnrollmentToken, Identity, Inventory, get_unix_time};
 
 /// Starts the text form, and versions it.
-const TEXT_PREFIX: &str = "ngtoken1.";
+const TEXT_PREFIX: &str = "ngtoken2.";
 /// Detects a token that was truncated or mistyped.
 const CHECKSUM_BYTES: usize = 4;
 /// The most hubs in one token. Each adds about 55 characters.
@@ -48,6 +48,10 @@ impl FromStr for Token {
     /// Ignores white space, which mail programs insert into long lines.
     fn from_str(text: &str) -> anyhow::Result<Self> {
         let text: String = text.split_whitespace().collect();
+        ensure!(
+            !text.starts_with("ngtoken1."),
+            "an earlier release issued this token, which would reveal its secret to the hub; issue another with `nestgate shops token`"
+        );
         let encoded = text.strip_prefix(TEXT_PREFIX);
         let encoded = encoded.with_context(|| format!("a token starts with {TEXT_PREFIX:?}"))?;
         let bytes = BASE64.decode(encoded).unwrap_or_default();
@@ -70,9 +74,9 @@ pub fn issue_token(
 ) -> Token {
     let secret: Secret = rand::random();
     let shop = &mut inventory.shops[index];
-    let expires_at = get_unix_time().saturating_add(lifetime.as_secs());
-    shop.token =
-        Some(EnrollmentToken { secret_hash: hash_secret(&secret), expires_at, is_used: false });
+    let expires_at = get_unix_time().as_secs().saturating_add(lifetime.as_secs());
+    let public_key = derive_token_key(&secret).derive_verifying_key().to_bytes();
+    shop.token = Some(EnrollmentToken { public_key, expires_at, is_used: false });
     if shop.identity == Identity::Revoked {
         shop.identity = Identity::Pending;
     }
@@ -81,52 +85,11 @@ pub fn issue_token(
     Token { policy_key, secret, hubs }
 }
 
-/// Why a token does not enroll a device.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub(super) enum TokenRefusal {
-    #[error("it is unknown, or was replaced or revoked")]
-    Unknown,
-    #[error("another device has used it")]
-    Used,
-    #[error("it has expired")]
-    Expired,
-    #[error("the device's key is revoked or in use; delete the key file and enroll again")]
-    UnusableKey,
-}
-
-/// Gives `key` to the shop whose token has `secret`, and returns the shop's index.
-pub(super) fn redeem_token(
-    inventory: &mut Inventory,
-    secret: &Secret,
-    key: PublicKey,
-) -> Result<usize, TokenRefusal> {
-    let secret_hash = hash_secret(secret);
-    let tokens = inventory.shops.iter().enumerate();
-    let (index, token) = tokens
-        .filter_map(|(index, shop)| Some((index, shop.token?)))
-        .find(|(_, token)| token.secret_hash == secret_hash)
-        .ok_or(TokenRefusal::Unknown)?;
-    if token.is_used {
-        let is_repetition = inventory.shops[index].identity == Identity::Enrolled(key);
-        return is_repetition.then_some(index).ok_or(TokenRefusal::Used);
-    }
-    if get_unix_time() >= token.expires_at {
-        return Err(TokenRefusal::Expired);
-    }
-    inventory.set_identity(index, Identity::Enrolled(key));
-    inventory.shops[index].token = Some(EnrollmentToken { is_used: true, ..token });
-    inventory.build_roster().map(|_| index).map_err(|_| TokenRefusal::UnusableKey)
-}
-
-fn hash_secret(secret: &Secret) -> [u8; 32] {
-    hash_with_label(b"nestgate token secret v1", secret)
+pub(super) fn derive_token_key(secret: &Secret) -> SigningKey {
+    SigningKey::from_seed(hash_with_label(b"nestgate token key v2", secret))
 }
 
 fn compute_checksum(bytes: &[u8]) -> [u8; CHECKSUM_BYTES] {
     let [a, b, c, d, ..] = hash_with_label(b"nestgate token checksum v1", bytes);
     [a, b, c, d]
-}
-
-fn get_unix_time() -> u64 {
-    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs()
 }

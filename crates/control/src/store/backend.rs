@@ -20,8 +20,19 @@ pub(super) trait Backend: Send + Sync {
     /// Reads the revision without transferring the value.
     fn read_revision(&self, key: &str) -> anyhow::Result<Option<u64>>;
 
-    /// Reads every key that starts with `prefix`, which is `directory/`.
+    /// Reads every key that starts with `prefix`, which is `directory/`. Gateways write these
+    /// keys, so a malformed value is skipped.
     fn read_prefix(&self, prefix: &str) -> anyhow::Result<Vec<Entry>>;
+
+    /// Lists the names of the keys that start with `prefix`, in any order.
+    fn list_names(&self, prefix: &str) -> anyhow::Result<Vec<String>>;
+
+    fn delete(&self, key: &str) -> anyhow::Result<()>;
+
+    /// With the operator's credentials: limits what gateways can write, if the service can.
+    fn restrict_gateways(&self) -> anyhow::Result<()> {
+        Ok(())
+    }
 
     /// Writes a key that [`compare_and_swap`](Self::compare_and_swap) is never used on.
     fn write(&self, key: &str, value: &[u8]) -> anyhow::Result<()>;

@@ -15,7 +15,9 @@ use nestgate_policy::{MAX_SHOPS, SignedPolicy};
 use nestgate_wire::PolicyVersion;
 
 use super::disk::PolicyFile;
-use super::{Acknowledgements, INVENTORY_KEY, RestoredStore, Store, merge_acknowledgements};
+use super::{
+    Acknowledgements, ENROLLMENT_KEY, INVENTORY_KEY, RestoredStore, Store, merge_acknowledgements,
+};
 use crate::config::{GatewayConfig, StoreConfig};
 
 /// The most unanswered reads: one for every shop. Further ones are dropped, and shops repeat them.
@@ -80,7 +82,7 @@ pub fn start_store_client(
     });
     client.spawn_thread("store-disk", move |client| client.serve_writes(file, &write_queue))?;
     if let Some(config) = store {
-        let store = Arc::new(Store::open(config)?);
+        let store = Arc::new(Store::open_as_gateway(config, gateway)?);
         let (reader, writer) = (Arc::clone(&store), Arc::clone(&store));
         let name = gateway.name.clone();
         client
@@ -88,7 +90,12 @@ pub fn start_store_client(
         client.spawn_thread("store-report", move |client| {
             client.serve_acknowledgements(&writer, &name, &acknowledgement_queue);
         })?;
-        client.spawn_thread("store-watch", move |client| client.watch_store(&store))?;
+        let (copies, copy_queue) = mpsc::sync_channel(1);
+        let copier = Arc::clone(&store);
+        client.spawn_thread("store-copy", move |_| {
+            copy_queue.iter().for_each(|()| copier.save_newest_inventory());
+        })?;
+        client.spawn_thread("store-watch", move |client| client.watch_store(&store, &copies))?;
     }
     let handles = receivers.into_iter().enumerate().map(|(worker_index, events)| StoreHandle {
         worker_index,
@@ -177,22 +184,32 @@ impl Client {
         }
     }
 
-    fn watch_store(&self, store: &Store) {
+    /// `copies` wakes the thread that saves the inventory, so that a slow disk delays no update.
+    fn watch_store(&self, store: &Store, copies: &SyncSender<()>) {
         let mut published_policy = None;
-        let mut published_revision = None;
+        let mut published_revisions = None;
         let mut publish_changes = || {
             // The watch starts before the reads, so no change falls between them.
             let watch = store.backend.start_watch()?;
-            let mut roster = None;
-            if Some(store.backend.read_revision(INVENTORY_KEY)?) != published_revision {
-                let state = store.read_inventory_state()?;
-                roster = Some((state.revision, state.inventory.build_roster()?));
-            }
+            let revisions = [
+                store.backend.read_revision(INVENTORY_KEY)?,
+                store.backend.read_revision(ENROLLMENT_KEY)?,
+            ];
+            let has_changed = Some(revisions) != published_revisions;
+            let state = has_changed.then(|| store.read_inventory_state()).transpose()?;
             // This read is last because it also proves that the inventory is not from a backup.
             let policy = self.read_policy(store)?;
-            if let Some((revision, roster)) = roster {
-                published_revision = Some(revision);
+            if let Some(state) = state {
+                let roster = state.verified.build_inventory().build_roster()?;
+                published_revisions = Some(revisions);
                 self.broadcast_event(&StoreEvent::RosterChanged(Arc::new(roster)));
+                // A full queue has a request that will save this inventory too.
+                let _ = copies.try_send(());
+                if let Err(error) = store.restore_claims(&state) {
+                    tracing::warn!(
+                        "cannot restore the enrollments that the store has lost: {error:#}"
+                    );
+                }
             }
             if published_policy.as_ref() != Some(&policy) {
                 published_policy = Some(policy.clone());

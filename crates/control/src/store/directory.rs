@@ -40,7 +40,10 @@ impl DirectoryBackend {
             file.read_exact(header.as_flattened_mut())?;
             let [magic, revision, identity] = header;
             if magic != *MAGIC {
-                return Err(io::Error::other("not a store file of this release"));
+                return Err(io::Error::new(
+                    ErrorKind::InvalidData,
+                    "not a store file of this release",
+                ));
             }
             let is_restored = identity != get_file_identity(&file.metadata()?);
             let mut value = Vec::new();
@@ -102,7 +105,21 @@ impl Backend for DirectoryBackend {
 
     fn read_prefix(&self, prefix: &str) -> anyhow::Result<Vec<Entry>> {
         let paths = self.list_files(prefix)?;
-        paths.iter().filter_map(|path| self.read_file(path, u64::MAX).transpose()).collect()
+        let is_malformed = |error: &anyhow::Error| {
+            let kind = error.downcast_ref().map(io::Error::kind);
+            matches!(kind, Some(ErrorKind::InvalidData | ErrorKind::UnexpectedEof))
+        };
+        let results = paths.iter().filter_map(|path| self.read_file(path, u64::MAX).transpose());
+        results.filter(|result| !result.as_ref().is_err_and(is_malformed)).collect()
+    }
+
+    fn list_names(&self, prefix: &str) -> anyhow::Result<Vec<String>> {
+        let paths = self.list_files(prefix)?;
+        Ok(paths.iter().filter_map(|path| Some(path.file_name()?.to_str()?.to_owned())).collect())
+    }
+
+    fn delete(&self, key: &str) -> anyhow::Result<()> {
+        Ok(fs::remove_file(self.root.join(key))?)
     }
 
     fn write(&self, key: &str, value: &[u8]) -> anyhow::Result<()> {
@@ -146,7 +163,8 @@ impl Backend for DirectoryBackend {
     fn start_watch(&self) -> anyhow::Result<Watch> {
         let backend = Self::new(&self.root);
         let read_revisions = move || {
-            [super::POLICY_KEY, super::INVENTORY_KEY].map(|key| backend.read_revision(key).ok())
+            [super::POLICY_KEY, super::INVENTORY_KEY, super::ENROLLMENT_KEY]
+                .map(|key| backend.read_revision(key).ok())
         };
         let initial = read_revisions();
         let deadline = Instant::now() + WATCH_DURATION;

@@ -3,9 +3,11 @@
 //! In that form bytes are base64, 64-bit integers are strings, and zero values are omitted. A range
 //! request is linearizable unless it asks to be serializable.
 
+mod login;
+
 use std::io::{BufRead, BufReader};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
@@ -15,6 +17,7 @@ use serde_json::{Value, json};
 use ureq::tls::{Certificate, ClientCert, PemItem, PrivateKey, RootCerts, TlsConfig, parse_pem};
 use ureq::{Agent, Body};
 
+pub(super) use self::login::{Login, OPERATOR_USER};
 use super::backend::{Backend, Entry, Watch};
 use crate::config::{EtcdConfig, read_key_file, read_text_file};
 
@@ -37,6 +40,11 @@ const MAX_RESPONSE_BYTES: u64 = 64 << 20;
 /// Each member is tried this often, so that an operation outlasts a leader election.
 const ATTEMPTS_PER_MEMBER: usize = 2;
 
+/// A member answered with an error status.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+struct ErrorResponse(String);
+
 pub(super) struct EtcdBackend {
     agent: Agent,
     endpoints: Vec<String>,
@@ -44,6 +52,9 @@ pub(super) struct EtcdBackend {
     preferred_index: AtomicUsize,
     /// From the last response.
     cluster_id: AtomicU64,
+    login: Option<Login>,
+    /// The result of the last authentication; empty while the cluster requires none.
+    token: Mutex<Option<String>>,
 }
 
 impl EtcdBackend {
@@ -73,6 +84,8 @@ impl EtcdBackend {
             endpoints: config.endpoints.clone(),
             preferred_index: AtomicUsize::new(0),
             cluster_id: AtomicU64::new(0),
+            login: Login::load(config)?,
+            token: Mutex::default(),
         })
     }
 
@@ -80,8 +93,9 @@ impl EtcdBackend {
     pub(super) fn call_method(&self, method: &str, request: &Value) -> anyhow::Result<Value> {
         let timeout = if method == "kv/range" { RESPONSE_TIMEOUT } else { WRITE_TIMEOUT };
         self.try_members(|endpoint| {
-            let mut body =
-                self.post_request(endpoint, method, request, timeout, TRANSFER_TIMEOUT)?;
+            let mut body = self.send_with_token(endpoint, |token| {
+                self.post_request(endpoint, method, request, token, timeout, TRANSFER_TIMEOUT)
+            })?;
             let bytes = body.with_config().limit(MAX_RESPONSE_BYTES).read_to_vec()?;
             let response: Value = serde_json::from_slice(&bytes)?;
             self.cluster_id
@@ -117,11 +131,15 @@ impl EtcdBackend {
         endpoint: &str,
         method: &str,
         request: &Value,
+        token: &str,
         response_timeout: Duration,
         body_timeout: Duration,
     ) -> anyhow::Result<Body> {
-        let builder = self.agent.post(format!("{endpoint}/v3/{method}")).config();
-        let builder = builder.timeout_recv_response(Some(response_timeout));
+        let mut builder = self.agent.post(format!("{endpoint}/v3/{method}"));
+        if !token.is_empty() {
+            builder = builder.header("Authorization", token);
+        }
+        let builder = builder.config().timeout_recv_response(Some(response_timeout));
         let builder = builder.timeout_recv_body(Some(body_timeout)).build();
         let response = builder.content_type("application/json").send(request.to_string())?;
         let status = response.status();
@@ -129,16 +147,17 @@ impl EtcdBackend {
         if !status.is_success() {
             let text = body.read_to_string()?;
             let error: Value = serde_json::from_str(&text).unwrap_or_default();
-            bail!("{status}: {}", error["message"].as_str().unwrap_or(text.trim()));
+            let message = error["message"].as_str().unwrap_or(text.trim());
+            bail!(ErrorResponse(format!("{status}: {message}")));
         }
         Ok(body)
     }
 
-    fn read_range(&self, request: &Value) -> anyhow::Result<Vec<Entry>> {
+    fn read_range(&self, request: &Value) -> anyhow::Result<Vec<anyhow::Result<Entry>>> {
         let response = self.call_method("kv/range", request)?;
         let cluster_id = get_integer(&response["header"]["cluster_id"]);
         let pairs = response["kvs"].as_array().into_iter().flatten();
-        pairs.map(|pair| decode_entry(pair, cluster_id)).collect()
+        Ok(pairs.map(|pair| decode_entry(pair, cluster_id)).collect())
     }
 
     fn encode_value(&self, content: &[u8]) -> String {
@@ -149,7 +168,7 @@ impl EtcdBackend {
 
 impl Backend for EtcdBackend {
     fn read(&self, key: &str) -> anyhow::Result<Option<Entry>> {
-        Ok(self.read_range(&json!({ "key": encode_key(key) }))?.pop())
+        self.read_range(&json!({ "key": encode_key(key) }))?.pop().transpose()
     }
 
     fn read_revision(&self, key: &str) -> anyhow::Result<Option<u64>> {
@@ -160,7 +179,26 @@ impl Backend for EtcdBackend {
     }
 
     fn read_prefix(&self, prefix: &str) -> anyhow::Result<Vec<Entry>> {
-        self.read_range(&encode_range(prefix))
+        Ok(self.read_range(&encode_range(prefix))?.into_iter().flatten().collect())
+    }
+
+    fn list_names(&self, prefix: &str) -> anyhow::Result<Vec<String>> {
+        let mut request = encode_range(prefix);
+        request["keys_only"] = true.into();
+        let response = self.call_method("kv/range", &request)?;
+        let decode_name = |pair: &Value| {
+            let key = String::from_utf8(BASE64.decode(pair["key"].as_str()?).ok()?).ok()?;
+            Some(key.strip_prefix(KEY_PREFIX)?.strip_prefix(prefix)?.to_owned())
+        };
+        Ok(response["kvs"].as_array().into_iter().flatten().filter_map(decode_name).collect())
+    }
+
+    fn delete(&self, key: &str) -> anyhow::Result<()> {
+        self.call_method("kv/deleterange", &json!({ "key": encode_key(key) })).map(drop)
+    }
+
+    fn restrict_gateways(&self) -> anyhow::Result<()> {
+        self.enable_authentication().context("cannot enable etcd's authentication")
     }
 
     fn write(&self, key: &str, value: &[u8]) -> anyhow::Result<()> {
@@ -200,8 +238,16 @@ impl Backend for EtcdBackend {
     fn start_watch(&self) -> anyhow::Result<Watch> {
         let request = json!({ "create_request": encode_range("state/") });
         self.try_members(|endpoint| {
-            let body =
-                self.post_request(endpoint, "watch", &request, RESPONSE_TIMEOUT, WATCH_DURATION)?;
+            let body = self.send_with_token(endpoint, |token| {
+                self.post_request(
+                    endpoint,
+                    "watch",
+                    &request,
+                    token,
+                    RESPONSE_TIMEOUT,
+                    WATCH_DURATION,
+                )
+            })?;
             // Each message is one line. The first confirms the watch, and any other ends it.
             let mut lines = BufReader::new(body.into_reader()).lines();
             let first: Value = serde_json::from_str(&lines.next().context("empty response")??)?;

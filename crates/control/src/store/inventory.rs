@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, bail};
 use ipnet::IpNet;
-use nestgate_policy::{Policy, Roster, RosterError, ShopRecord, is_same_name, normalize_name};
+use nestgate_policy::{
+    Policy, Roster, RosterError, ShopRecord, SignedPolicy, is_same_name, normalize_name,
+};
 use nestgate_wire::PublicKey;
 use serde::{Deserialize, Serialize};
 
@@ -46,8 +48,8 @@ pub enum Identity {
 /// What the store knows about a token. It is not enough to enroll.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EnrollmentToken {
-    /// The hash of the token's secret.
-    pub secret_hash: [u8; 32],
+    /// The public half of the Ed25519 key that derives from the token's secret.
+    pub public_key: [u8; 32],
     /// The expiry by the hub's clock, in seconds since the Unix epoch.
     pub expires_at: u64,
     /// Whether a device has enrolled with it.
@@ -103,6 +105,17 @@ impl Inventory {
         self.shops[index].token = None;
     }
 
+    pub(super) fn iter_unused_tokens(&self) -> impl Iterator<Item = EnrollmentToken> {
+        self.shops.iter().filter_map(|shop| shop.token).filter(|token| !token.is_used)
+    }
+
+    /// Checks the shops against each other, and against the store's policy if it has one.
+    pub(super) fn validate(&self, policy: Option<&SignedPolicy>) -> anyhow::Result<()> {
+        self.build_roster()?;
+        let Some(signed) = policy else { return Ok(()) };
+        self.check_against_policy(&Policy::parse(signed.version(), signed.get_text()?)?)
+    }
+
     /// Rejects a shop that shares its name or identifier with a hub or a connector.
     pub(super) fn check_against_policy(&self, policy: &Policy) -> anyhow::Result<()> {
         let hubs = policy.hubs().iter().map(|hub| (&hub.name, hub.key));
@@ -118,6 +131,16 @@ impl Inventory {
             }
         }
         Ok(())
+    }
+}
+
+impl InventoryShop {
+    /// The key of an enrolled shop.
+    pub fn get_key(&self) -> Option<PublicKey> {
+        match self.identity {
+            Identity::Enrolled(key) => Some(key),
+            Identity::Pending | Identity::Revoked => None,
+        }
     }
 }
 

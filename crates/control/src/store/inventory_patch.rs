@@ -1,16 +1,19 @@
-//! Stores the inventory as an immutable base and a small patch, so that an enrollment writes a few
-//! kilobytes. A compare-and-swap of the patch, which names its base, commits both.
+//! Stores the inventory as an immutable base and a small patch, so that a revocation writes a few
+//! kilobytes. A compare-and-swap of the patch, which names its base, commits both. The signature
+//! follows the patch in the same value.
 
-use std::sync::{Arc, PoisonError};
+use std::sync::Arc;
 
-use anyhow::bail;
+use anyhow::anyhow;
 use nestgate_wire::PublicKey;
 use serde::{Deserialize, Serialize};
 
-use super::backend::Entry;
-use super::{INVENTORY_KEY, Inventory, InventoryShop, Store, decode_record, encode_record};
+use super::signed_inventory::{InventorySignature, VerifiedInventory};
+use super::{
+    BASE_PREFIX, INVENTORY_KEY, Inventory, InventoryShop, Store, decode_record, encode_record,
+    split_record,
+};
 
-const BASE_PREFIX: &str = "inventory/";
 /// A change that needs a longer patch writes a new base. The square root of 4,200 shops minimizes
 /// the bytes written during a rollout.
 const MAX_PATCH_LENGTH: usize = 64;
@@ -26,9 +29,19 @@ struct Patch {
     revoked_keys: Vec<PublicKey>,
 }
 
-/// The inventory at one revision.
-pub(super) struct InventoryState {
-    pub(super) inventory: Inventory,
+/// What a client remembers between reads.
+#[derive(Default)]
+pub(super) struct InventoryCache {
+    /// The key and the content of the base that was read last.
+    base_key: String,
+    base: Arc<Inventory>,
+    pub(super) verified: Option<Arc<VerifiedInventory>>,
+}
+
+/// The inventory as the store has it at one revision, unverified.
+pub(super) struct StoredInventory {
+    /// The inventory and its signature, or why they cannot be decoded.
+    pub(super) content: anyhow::Result<(Inventory, Option<InventorySignature>)>,
     /// The revision of the patch; `None` before the first write.
     pub(super) revision: Option<u64>,
     patch: Patch,
@@ -36,35 +49,58 @@ pub(super) struct InventoryState {
 }
 
 impl Store {
-    pub(super) fn read_inventory_state(&self) -> anyhow::Result<InventoryState> {
+    /// Fails only if the store cannot be read.
+    pub(super) fn read_stored_inventory(
+        &self,
+        cache: &mut InventoryCache,
+    ) -> anyhow::Result<StoredInventory> {
         let mut missing_key = String::new();
         loop {
             let entry = self.backend.read(INVENTORY_KEY)?;
-            let patch: Patch = decode_record(entry.as_ref())?;
-            match self.read_base(&patch)? {
-                Some(base) => {
-                    let revision = entry.map(|Entry { revision, .. }| revision);
-                    return Ok(InventoryState {
-                        inventory: patch.apply_to(&base),
-                        revision,
-                        patch,
-                        base,
-                    });
-                }
-                None if missing_key == patch.get_base_key() => {
-                    bail!("the store lacks {missing_key}")
-                }
-                // A writer has replaced the base since the patch was read.
-                None => missing_key = patch.get_base_key(),
+            let revision = entry.as_ref().map(|entry| entry.revision);
+            let build_result = |content| {
+                Ok(StoredInventory {
+                    content,
+                    revision,
+                    patch: Patch::default(),
+                    base: Arc::default(),
+                })
+            };
+            let Some(entry) = entry else { return build_result(Ok(Default::default())) };
+            let (patch, rest) = match split_record::<Patch>(&entry.value) {
+                Ok(parts) => parts,
+                Err(error) => return build_result(Err(error)),
+            };
+            let base_key = patch.get_base_key();
+            if cache.base_key != base_key {
+                cache.base = match self.backend.read(&base_key)?.map(|it| decode_record(&it.value))
+                {
+                    Some(Ok(base)) => Arc::new(base),
+                    Some(Err(error)) => return build_result(Err(error)),
+                    None if patch.generation == 0 => Arc::default(),
+                    None if missing_key == base_key => {
+                        return build_result(Err(anyhow!("the store lacks {base_key}")));
+                    }
+                    // A writer has replaced the base since the patch was read.
+                    None => {
+                        missing_key = base_key;
+                        continue;
+                    }
+                };
+                cache.base_key = base_key;
             }
+            let signature = (!rest.is_empty()).then(|| decode_record(rest)).transpose();
+            let content = signature.map(|signature| (patch.apply_to(&cache.base), signature));
+            return Ok(StoredInventory { content, revision, patch, base: Arc::clone(&cache.base) });
         }
     }
 
     /// Commits `inventory` if the store is still at `state`, and returns whether it did.
     pub(super) fn swap_inventory(
         &self,
-        state: &InventoryState,
+        state: &StoredInventory,
         inventory: &Inventory,
+        signature: &InventorySignature,
     ) -> anyhow::Result<bool> {
         let Patch { generation, nonce, .. } = state.patch;
         let shops = inventory.shops.iter().enumerate();
@@ -80,10 +116,14 @@ impl Store {
         let needs_base = patch.shops.len().max(patch.revoked_keys.len()) > MAX_PATCH_LENGTH
             || patch.apply_to(&state.base) != *inventory;
         if needs_base {
-            patch = Patch { generation: generation + 1, nonce: rand::random(), ..Patch::default() };
+            patch = Patch {
+                generation: generation.saturating_add(1),
+                nonce: rand::random(),
+                ..Patch::default()
+            };
             self.backend.write(&patch.get_base_key(), &encode_record(inventory)?)?;
         }
-        let value = encode_record(&patch)?;
+        let value = [encode_record(&patch)?, encode_record(signature)?].concat();
         let is_committed = self.backend.compare_and_swap(INVENTORY_KEY, state.revision, &value)?;
         if is_committed && needs_base {
             // No later patch can name an earlier generation.
@@ -93,19 +133,6 @@ impl Store {
             }
         }
         Ok(is_committed)
-    }
-
-    fn read_base(&self, patch: &Patch) -> anyhow::Result<Option<Arc<Inventory>>> {
-        let key = patch.get_base_key();
-        let mut cache = self.inventory_base.lock().unwrap_or_else(PoisonError::into_inner);
-        if cache.0 != key {
-            let entry = self.backend.read(&key)?;
-            if entry.is_none() && patch.generation > 0 {
-                return Ok(None);
-            }
-            *cache = (key, Arc::new(decode_record(entry.as_ref())?));
-        }
-        Ok(Some(Arc::clone(&cache.1)))
     }
 }
 

@@ -4,6 +4,7 @@
 //! the disk that can be lost.
 
 mod certificate;
+mod program;
 mod recovery;
 
 use std::fs;
@@ -16,34 +17,91 @@ use nestgate_policy::parse_toml;
 use serde::{Deserialize, Serialize};
 
 use self::certificate::Authority;
-use crate::config::{CONFIG_SCHEMA, EtcdConfig, read_text_file};
+use self::program::{EtcdVersion, run_program};
+use super::etcd::{Login, OPERATOR_USER};
+use crate::config::{CONFIG_SCHEMA, EtcdConfig, generate_seed, read_text_file};
+use crate::deployment::create_directory;
 
 /// etcd's default of 1.5 MiB holds an inventory of about 10,000 shops.
 const MAX_REQUEST_BYTES: usize = 16 << 20;
 
-/// Writes the certificates and the directories `member-1`, `member-2`, ... and `client` into
-/// `directory`. Each member serves clients at its address, and peers on the next port.
+/// A member drops its Raft log from memory after this many writes, except for the last 5,000
+/// entries. The default of etcd 3.4 and 3.5 is 100,000.
+const SNAPSHOT_COUNT: usize = 500;
+
+/// Writes the directories `member-1`, `member-2`, ..., `client` (the operator's credentials) and
+/// `gateway` into `directory`. Each member serves clients at its address, and peers on the next port.
 ///
-/// Returns the members and the clients' configuration. Every key derives from `seed`.
+/// Returns the members and the operator's configuration. Every secret derives from `seed`.
 pub fn create_etcd_cluster(
     directory: &Path,
     addresses: &[SocketAddr],
     seed: [u8; 32],
 ) -> anyhow::Result<(Vec<EtcdMember>, EtcdConfig)> {
     let directory = std::path::absolute(directory)?;
-    let authority = Authority::new(seed)?;
+    let members = write_directories(&directory, addresses, seed, None)?;
+    Ok((members, build_client_config(&directory.join("client"), addresses.iter())))
+}
+
+/// Writes the same directories for the existing cluster of `operator`, under new authorities.
+/// Passwords stay, because the members' data has them, and they are of no use without a certificate.
+pub fn renew_etcd_credentials(directory: &Path, operator: &EtcdConfig) -> anyhow::Result<()> {
+    let parse_address = |url: &String| {
+        let address = url.trim_start_matches("https://").trim_end_matches('/').parse();
+        address.with_context(|| format!("the endpoint {url:?} is not https://IP:PORT"))
+    };
+    let addresses =
+        operator.endpoints.iter().map(parse_address).collect::<anyhow::Result<Vec<_>>>()?;
+    write_directories(directory, &addresses, generate_seed(), Login::load(operator)?).map(drop)
+}
+
+/// The credentials to give to hubs and connectors. A cluster without logins has only one set.
+pub(crate) fn find_gateway_credentials(operator: &EtcdConfig) -> EtcdConfig {
+    if !operator.get_login_file().exists() {
+        return operator.clone();
+    }
+    let paths = build_client_config(&operator.key_file.with_file_name("../gateway"), [].iter());
+    EtcdConfig { endpoints: operator.endpoints.clone(), ..paths }
+}
+
+fn write_directories(
+    directory: &Path,
+    addresses: &[SocketAddr],
+    seed: [u8; 32],
+    login: Option<Login>,
+) -> anyhow::Result<Vec<EtcdMember>> {
+    let client_authority = Authority::new(seed, "nestgate store authority")?;
+    // Raft's port accepts any write from any certificate of its authority.
+    let peer_authority = Authority::new(seed, "nestgate store peer authority")?;
+    let login = login.unwrap_or_else(|| Login {
+        user: OPERATOR_USER.to_owned(),
+        password: super::hash_to_hex(&seed),
+    });
+    let write_client = |name: &str, server_address, login: &Login| {
+        let paths = build_client_config(&directory.join(name), [].iter());
+        create_directory(&directory.join(name))?;
+        client_authority.write_credentials(&paths, name, server_address)?;
+        login.save(&paths.get_login_file())
+    };
+    write_client("client", None, &login)?;
+    write_client("gateway", None, &login.derive_gateway_login())?;
     let mut members = Vec::new();
     for (index, address) in addresses.iter().enumerate() {
         ensure!(address.port() < u16::MAX, "{address} leaves no port for etcd's peers");
-        let directory = directory.join(get_member_name(index));
-        authority.write_credentials(&directory, &get_member_name(index), Some(address.ip()))?;
+        let name = get_member_name(index);
+        let directory = directory.join(&name);
+        write_client(&name, Some(address.ip()), &login)?;
+        peer_authority.write_credentials(
+            &build_peer_config(&directory),
+            &name,
+            Some(address.ip()),
+        )?;
         let file =
             MemberFile { schema: CONFIG_SCHEMA, address: *address, members: addresses.to_vec() };
         fs::write(directory.join("member.toml"), toml::to_string(&file)?)?;
         members.push(EtcdMember::load(&directory)?);
     }
-    authority.write_credentials(&directory.join("client"), "nestgate", None)?;
-    Ok((members, build_client_config(&directory.join("client"), addresses.iter())))
+    Ok(members)
 }
 
 /// One member of an etcd cluster.
@@ -81,9 +139,13 @@ impl EtcdMember {
     pub fn save_backup(&self, snapshot: &Path) -> anyhow::Result<()> {
         let client = build_client_config(&self.directory, [self.addresses[self.index]].iter());
         let mut command = Command::new("etcdctl");
+        if let Some(Login { user, password }) = Login::load(&client)? {
+            // Other users can read a process's arguments, but not its environment.
+            command.env("ETCDCTL_USER", format!("{user}:{password}"));
+        }
         command.args(["snapshot", "save"]).arg(snapshot).arg("--endpoints").args(client.endpoints);
         command.arg("--cacert").arg(client.ca_file).arg("--cert").arg(client.certificate_file);
-        run_etcdctl(command.arg("--key").arg(client.key_file))
+        run_program(command.arg("--key").arg(client.key_file)).map(drop)
     }
 
     /// Fills this member's empty data directory from a snapshot. Every member must restore the same
@@ -96,16 +158,17 @@ impl EtcdMember {
             fs::read(snapshot).with_context(|| format!("cannot read {}", snapshot.display()))?;
         // The identifier derives from the token, and no snapshot can contain its own hash.
         let token = super::hash_to_hex(&bytes);
-        let mut command = Command::new("etcdctl");
+        let mut command = Command::new(EtcdVersion::read_installed()?.get_restore_program());
         command.args(["snapshot", "restore"]).arg(snapshot);
         self.add_identity_arguments(&mut command, &self.format_initial_cluster());
-        run_etcdctl(command.args(["--initial-cluster-token", &token]))?;
+        run_program(command.args(["--initial-cluster-token", &token]))?;
         self.record_identity()
     }
 
-    fn build_command(&self, state: &str, initial_cluster: &str) -> Command {
+    fn build_command(&self, version: EtcdVersion, state: &str, initial_cluster: &str) -> Command {
         let client_url = format!("https://{}", self.addresses[self.index]);
-        let credentials = build_client_config(&self.directory, [].iter());
+        let client = build_client_config(&self.directory, [].iter());
+        let peer = self.find_peer_credentials().unwrap_or_else(|| client.clone());
         let mut command = Command::new("etcd");
         self.add_identity_arguments(&mut command, initial_cluster);
         command
@@ -117,16 +180,24 @@ impl EtcdMember {
             // itself, while it is stopped, and adds only a learner: neither can cost the quorum.
             .arg("--strict-reconfig-check=false")
             // A host with several addresses may not connect from the one in its certificate.
-            .arg("--experimental-peer-skip-client-san-verification")
+            .arg(version.get_peer_address_flag())
+            // Passwords are random, so a slow hash would only delay each command.
+            .arg("--bcrypt-cost=4")
+            .arg(format!("--snapshot-count={SNAPSHOT_COUNT}"))
             .args(["--pre-vote", "--logger=zap", "--log-level=warn"])
             .arg(format!("--max-request-bytes={MAX_REQUEST_BYTES}"));
-        for prefix in ["--", "--peer-"] {
+        for (prefix, credentials) in [("--", client), ("--peer-", peer)] {
             command.arg(format!("{prefix}client-cert-auth"));
             command.arg(format!("{prefix}trusted-ca-file")).arg(&credentials.ca_file);
             command.arg(format!("{prefix}cert-file")).arg(&credentials.certificate_file);
             command.arg(format!("{prefix}key-file")).arg(&credentials.key_file);
         }
         command
+    }
+
+    /// The first release wrote none, and used the clients' authority for peers too.
+    fn find_peer_credentials(&self) -> Option<EtcdConfig> {
+        Some(build_peer_config(&self.directory)).filter(|paths| paths.ca_file.exists())
     }
 
     fn add_identity_arguments(&self, command: &mut Command, initial_cluster: &str) {
@@ -184,17 +255,23 @@ fn build_client_config<'a>(
     }
 }
 
+fn build_peer_config(directory: &Path) -> EtcdConfig {
+    EtcdConfig {
+        endpoints: Vec::new(),
+        ca_file: directory.join("peer-ca.pem"),
+        certificate_file: directory.join("peer.pem"),
+        key_file: directory.join("peer.key"),
+    }
+}
+
 fn get_member_name(index: usize) -> String {
     format!("member-{}", index + 1)
 }
 
 fn format_peer_url(address: SocketAddr) -> String {
-    format!("https://{}", SocketAddr::new(address.ip(), address.port().saturating_add(1)))
+    format!("https://{}", get_peer_address(address))
 }
 
-fn run_etcdctl(command: &mut Command) -> anyhow::Result<()> {
-    let output = command.output().context("cannot run etcdctl; install the etcd-client package")?;
-    let message = String::from_utf8_lossy(&output.stderr);
-    ensure!(output.status.success(), "etcdctl failed: {}", message.trim());
-    Ok(())
+fn get_peer_address(client_address: SocketAddr) -> SocketAddr {
+    SocketAddr::new(client_address.ip(), client_address.port().saturating_add(1))
 }

@@ -122,7 +122,7 @@ pub(super) fn push_policy(
     let store = open_store(deployment, via)?;
     retry_until_timeout(|| {
         let options =
-            PushOptions { version: Some(PolicyVersion(spec.version)), after_restore: None };
+            PushOptions { version: Some(PolicyVersion(spec.version)), ..PushOptions::default() };
         match store.push_policy(deployment.get_signing_key(), &document.to_toml(), options) {
             Err(error) if !error.is::<StaleVersion>() => Err(error),
             _ => Ok(()),
@@ -131,15 +131,15 @@ pub(super) fn push_policy(
 }
 
 fn open_store(deployment: &Deployment, via: Option<usize>) -> anyhow::Result<Store> {
-    let mut config = OperatorConfig::load(&deployment.get_operator_config_path())?.store;
-    match (&mut config, via) {
+    let mut config = OperatorConfig::load(&deployment.get_operator_config_path())?;
+    match (&mut config.store, via) {
         (StoreConfig::Directory(path), _) => std::fs::create_dir_all(path)?,
         (StoreConfig::Etcd(etcd), Some(hub)) if hub < etcd.endpoints.len() => {
             etcd.endpoints.rotate_left(hub);
         }
         (StoreConfig::Etcd(_), _) => {}
     }
-    Store::open(&config)
+    Store::open_as_operator(&config)
 }
 
 fn retry_until_timeout<T>(operation: impl Fn() -> anyhow::Result<T>) -> anyhow::Result<T> {

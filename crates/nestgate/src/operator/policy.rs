@@ -6,9 +6,8 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
-use nestgate_control::config::read_key_file;
 use nestgate_control::store::{Identity, PushOptions, StaleVersion};
-use nestgate_policy::{Policy, SigningKey, is_same_name};
+use nestgate_policy::{Policy, is_same_name};
 use nestgate_wire::{Class, LinkKind, PolicyVersion, Role};
 use serde_json::json;
 
@@ -56,6 +55,8 @@ enum Command {
         #[arg(long)]
         force: bool,
     },
+    /// Replace the signing key. Gateways learn the new one with the next version, and then refuse the old.
+    RotateKey,
     /// Show which gateways have acknowledged the current version.
     Status {
         /// Wait this long (such as 10s) for all of them. The exit status is 1 on timeout.
@@ -81,6 +82,7 @@ pub(super) fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
             let options = PushOptions {
                 version: version.map(PolicyVersion),
                 after_restore: after_restore.map(PolicyVersion),
+                ..PushOptions::default()
             };
             push_policy(&open_operator()?, &text, &policy, options, force)
         }
@@ -88,6 +90,10 @@ pub(super) fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
             let operator = open_operator()?;
             let (policy, text) = read_version_text(&operator, Some(version))?;
             push_policy(&operator, &text, &policy, PushOptions::default(), force)
+        }
+        Command::RotateKey => {
+            super::rotation::rotate_key(&open_operator()?, &arguments.operator.config)?;
+            Ok(ExitCode::SUCCESS)
         }
         Command::Status { wait, json } => print_status(&open_operator()?, wait, json),
     }
@@ -129,10 +135,7 @@ fn push_policy(
     options: PushOptions,
     force: bool,
 ) -> anyhow::Result<ExitCode> {
-    let key_file = &operator.config.signing_key_file;
-    let key: SigningKey = read_key_file(key_file)?;
-    let is_matching = key.derive_verifying_key() == operator.config.policy_key;
-    ensure!(is_matching, "{} is not the secret key of `policy_key`", key_file.display());
+    let key = operator.read_signing_key()?;
     // An empty or restored store has no current policy. The push itself reports other failures.
     if let (false, Ok(current)) = (force, operator.read_policy()) {
         ensure!(

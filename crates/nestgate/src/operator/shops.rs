@@ -67,7 +67,7 @@ pub(super) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         }
         Command::List { json } => list_shops(&operator, json),
         Command::Revoke { names } => {
-            operator.store.update_inventory(|inventory| {
+            operator.store.update_inventory(&operator.read_signing_key()?, |inventory| {
                 for name in &names {
                     inventory.revoke_shop(inventory.find_index(name)?);
                 }
@@ -92,7 +92,9 @@ fn import_shops(
         import.merge_into(&mut operator.store.read_inventory()?).with_context(describe_failure)?
     } else {
         let store = &operator.store;
-        store.update_inventory(|shops| import.merge_into(shops).with_context(describe_failure))?
+        store.update_inventory(&operator.read_signing_key()?, |shops| {
+            import.merge_into(shops).with_context(describe_failure)
+        })?
     };
     if revoked > 0 {
         eprintln!("warning: listed shops that remain revoked: {revoked}");
@@ -138,8 +140,8 @@ fn list_shops(operator: &Operator, json: bool) -> anyhow::Result<()> {
 /// Issues a token for the shop named `name`, or for every pending shop.
 fn issue_tokens(operator: &Operator, name: Option<&str>, lifetime: Duration) -> anyhow::Result<()> {
     let policy = operator.read_policy()?;
-    let policy_key = operator.config.policy_key;
-    let rows = operator.store.update_inventory(|inventory| {
+    let policy_key = operator.read_current_key()?;
+    let rows = operator.store.update_inventory(&operator.read_signing_key()?, |inventory| {
         let indexes = match name {
             Some(name) => vec![inventory.find_index(name)?],
             None => (0..inventory.shops.len())

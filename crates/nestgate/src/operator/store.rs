@@ -6,8 +6,10 @@ use std::process;
 use std::time::Duration;
 
 use anyhow::Context;
-use nestgate_control::store::EtcdMember;
+use nestgate_control::config::{ConfigFile, OperatorConfig, StoreConfig};
+use nestgate_control::store::{EtcdMember, renew_etcd_credentials};
 
+use super::OperatorArguments;
 use crate::output::print_line;
 
 /// The pause between attempts to promote a learner.
@@ -35,6 +37,13 @@ pub(crate) enum Command {
     Backup { member: PathBuf, snapshot: PathBuf },
     /// Rebuild a member from a snapshot, after the loss of a majority. Repeat it for every member.
     Restore { member: PathBuf, snapshot: PathBuf },
+    /// Write new certificates for every member and client, which shut out the holders of the old ones.
+    RenewCredentials {
+        /// The directory to create.
+        directory: PathBuf,
+        #[command(flatten)]
+        operator: OperatorArguments,
+    },
 }
 
 pub(super) fn run_command(command: Command) -> anyhow::Result<()> {
@@ -64,6 +73,18 @@ pub(super) fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Backup { member, snapshot } => {
             EtcdMember::load(&member)?.save_backup(&snapshot)?;
             print_line(format_args!("saved {}", snapshot.display()))
+        }
+        Command::RenewCredentials { directory, operator } => {
+            let StoreConfig::Etcd(etcd) = OperatorConfig::load(&operator.config)?.store else {
+                anyhow::bail!("the store is a directory, which has no credentials");
+            };
+            renew_etcd_credentials(&directory, &etcd)?;
+            print_line(format_args!(
+                "Wrote {}. Stop all members, and copy over the old files:\n  \
+                 member-N/* to each member\n  client/ and gateway/ to the operator's etcd/\n  \
+                 gateway/* to each hub and connector\nThen start the members, and restart the hubs and connectors.",
+                directory.display()
+            ))
         }
         Command::Restore { member, snapshot } => {
             EtcdMember::load(&member)?.restore_backup(&snapshot)?;

@@ -1,7 +1,10 @@
 //! The store on real etcd members. It needs `etcd` and `etcdctl` in `PATH`.
 
 use std::fs;
+use std::net::SocketAddr;
 use std::process::Command;
+
+use nestgate_control::store::EtcdMember;
 
 use crate::fixture::{
     Fixture, Process, allocate_address, assert_nothing_is_served, wait_for_version, wait_until,
@@ -183,4 +186,86 @@ fn restored_cluster_serves_nothing_until_the_next_push() {
     fixture.assert_output("policy status", 2, "restored from a backup at version 1");
     fixture.assert_output("policy push policy.toml --after-restore 5", 0, "pushed version 6");
     wait_for_version(&handles[0], 6);
+}
+
+/// Runs `etcdctl` with the credentials in `directory`, and returns its error message.
+pub(crate) fn run_etcdctl(
+    fixture: &Fixture,
+    directory: &str,
+    arguments: &str,
+) -> Result<(), String> {
+    let mut command = Command::new("etcdctl");
+    command.current_dir(fixture.get_path(directory)).args(arguments.split(' '));
+    command.args(["--cacert=etcd-ca.pem", "--cert=etcd.pem", "--key=etcd.key", "--endpoints"]);
+    command.arg(get_first_member_address(fixture).to_string());
+    if let Ok(login) = fs::read_to_string(fixture.get_path(directory).join("etcd.login")) {
+        command.env("ETCDCTL_USER", login.trim());
+    }
+    let output = command.output().unwrap();
+    output.status.success().then_some(()).ok_or(String::from_utf8(output.stderr).unwrap())
+}
+
+fn get_first_member_address(fixture: &Fixture) -> SocketAddr {
+    fixture.read_file("etcd/member-1/member.toml").split('"').nth(1).unwrap().parse().unwrap()
+}
+
+#[test]
+fn hub_credentials_change_neither_the_state_nor_the_cluster() {
+    let (fixture, _members) = start_cluster(1);
+    run_etcdctl(&fixture, "hub-1", "get /nestgate/state/policy").unwrap();
+    for arguments in [
+        "put /nestgate/state/inventory forged",
+        "del /nestgate/state/policy",
+        "del --prefix /nestgate/inventory/",
+        "member add other --learner --peer-urls=https://127.0.0.1:1",
+        "auth disable",
+    ] {
+        let message = run_etcdctl(&fixture, "hub-1", arguments).unwrap_err();
+        assert!(message.contains("permission denied"), "{arguments}: {message}");
+    }
+    for key in ["enrollments/other", "acknowledgements/other", "state/enrollment"] {
+        run_etcdctl(&fixture, "hub-1", &format!("put /nestgate/{key} malformed")).unwrap();
+    }
+    fixture.assert_output("shops list", 0, "enrolled");
+    wait_for_version(&fixture.start_client("hub-2", 1)[0], 1);
+    fs::remove_file(fixture.get_path("hub-1/etcd.login")).unwrap();
+    run_etcdctl(&fixture, "hub-1", "get /nestgate/state/policy").unwrap_err();
+
+    let address = get_first_member_address(&fixture);
+    let can_reach_peer_port = |name: &str| {
+        let mut command = Command::new("openssl");
+        command.args([
+            "s_client",
+            "-tls1_2",
+            "-connect",
+            &format!("{}:{}", address.ip(), address.port() + 1),
+        ]);
+        command.args(["-cert", &format!("{name}.pem"), "-key", &format!("{name}.key")]);
+        command.current_dir(fixture.get_path("")).output().unwrap().status.success()
+    };
+    assert!(can_reach_peer_port("etcd/member-1/peer") && !can_reach_peer_port("hub-1/etcd"));
+}
+
+#[test]
+fn member_that_cannot_start_keeps_its_data_and_blocks_no_other() {
+    let (fixture, mut members) = start_cluster(5);
+    members[1].kill();
+    let data = fixture.get_path("etcd/member-2/data");
+    let output =
+        fixture.build_command("store run etcd/member-2").env("PATH", "/absent").output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("cannot run etcd"), "{output:?}");
+    let certificate = fixture.read_file("etcd/member-2/peer.pem");
+    fixture.write_file("etcd/member-2/peer.pem", "");
+    fixture.assert_output("store run etcd/member-2", 2, "its data is unchanged");
+    fixture.write_file("etcd/member-2/peer.pem", certificate);
+    assert!(data.join("etcd/member/wal").exists());
+
+    // The member is added as a learner, and its host fails before etcd starts.
+    EtcdMember::load(&fixture.get_path("etcd/member-2")).unwrap().prepare_start(false).unwrap();
+    assert!(data.join("etcd.previous/member/wal").exists());
+    members[0].kill();
+    restart_first_member(&fixture, &mut members);
+    members[1] = start_member(&fixture, 2);
+    wait_until("member 2 votes", || count_promotions(&fixture) == 7);
+    assert!(!data.join("etcd.previous").exists());
 }

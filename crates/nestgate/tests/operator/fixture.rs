@@ -6,9 +6,10 @@ use std::path::PathBuf;
 use std::process::{Child, Command};
 use std::time::{Duration, Instant};
 
-use nestgate_control::config::{ConfigFile, HubConfig};
-use nestgate_control::store::{StoreHandle, Waker, start_store_client};
+use nestgate_control::config::{ConfigFile, HubConfig, OperatorConfig};
+use nestgate_control::store::{Store, StoreHandle, Waker, start_store_client};
 use nestgate_node::{StoreEvent, StoreRequest};
+use nestgate_policy::SigningKey;
 use tempfile::TempDir;
 
 /// Bounds a hang on a loaded machine. It is not a speed target.
@@ -76,6 +77,15 @@ impl Fixture {
         let log =
             fs::File::options().create(true).append(true).open(self.get_path("processes.log"));
         Process(self.build_command(arguments).stderr(log.unwrap()).spawn().unwrap())
+    }
+
+    pub(crate) fn open_store(&self) -> Store {
+        Store::open_as_operator(&OperatorConfig::load(&self.get_path("operator.toml")).unwrap())
+            .unwrap()
+    }
+
+    pub(crate) fn read_signing_key(&self) -> SigningKey {
+        self.read_file("policy.key").parse().unwrap()
     }
 
     pub(crate) fn load_hub_config(&self, name: &str) -> HubConfig {

@@ -12,3 +12,4 @@ mod policy;
 mod shops;
 mod store;
 mod stored_data;
+mod trust;

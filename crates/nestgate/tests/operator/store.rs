@@ -4,7 +4,7 @@ use std::fs;
 use std::process::Command;
 use std::time::Duration;
 
-use nestgate_control::store::{Inventory, Store, load_stored_policy};
+use nestgate_control::store::{Inventory, load_stored_policy};
 use nestgate_node::{StoreEvent, StoreRequest};
 use nestgate_policy::SignedPolicy;
 use nestgate_wire::PolicyVersion;
@@ -37,24 +37,23 @@ pub(crate) fn check_concurrent_pushes(fixture: &Fixture) {
 pub(crate) fn check_concurrent_inventory_updates(fixture: &Fixture) {
     fixture.write_file("large.csv", build_inventory(200));
     fixture.run_command("shops import large.csv");
-    let open_store = || Store::open(&fixture.load_hub_config("hub-1").store).unwrap();
-    let mut expected = open_store().read_inventory().unwrap();
+    let mut expected = fixture.open_store().read_inventory().unwrap();
     (1..=200).for_each(|index| expected.revoke_shop(index));
     std::thread::scope(|scope| {
         for first_index in 1..=4 {
             scope.spawn(move || {
-                let store = open_store();
+                let store = fixture.open_store();
                 for index in (first_index..=200).step_by(4) {
                     let revoke_shop = |inventory: &mut Inventory| {
                         inventory.revoke_shop(index);
                         Ok(())
                     };
-                    store.update_inventory(revoke_shop).unwrap();
+                    store.update_inventory(&fixture.read_signing_key(), revoke_shop).unwrap();
                 }
             });
         }
     });
-    assert!(open_store().read_inventory().unwrap() == expected);
+    assert!(fixture.open_store().read_inventory().unwrap() == expected);
 }
 
 /// Checks reads, the watch and acknowledgements with two workers.
@@ -91,12 +90,12 @@ pub(crate) fn check_client(fixture: &Fixture) {
     wait_for_event(&handles[0], |event| has_shop_count(event, 0));
 }
 
-fn has_shop_count(event: &StoreEvent, count: usize) -> bool {
+pub(crate) fn has_shop_count(event: &StoreEvent, count: usize) -> bool {
     matches!(event, StoreEvent::RosterChanged(roster) if roster.iter().len() == count)
 }
 
 fn read_version(fixture: &Fixture, version: u64) -> SignedPolicy {
-    let store = Store::open(&fixture.load_hub_config("hub-1").store).unwrap();
+    let store = fixture.open_store();
     store.read_policy_version(PolicyVersion(version)).unwrap()
 }
 
@@ -177,4 +176,16 @@ fn store_below_the_local_disk_serves_nothing() {
     fs::rename(fixture.get_path("snapshot"), fixture.get_path("store/state/policy")).unwrap();
     fixture.assert_output("policy status", 0, "current version: 1");
     assert_nothing_is_served(&fixture.start_client("hub-1", 1)[0]);
+}
+
+#[test]
+fn history_keeps_the_last_thousand_versions() {
+    let fixture = Fixture::new("");
+    fixture.run_command("policy push policy.toml --version 2000");
+    for version in 2..=1001 {
+        fixture.write_file(&format!("store/history/{version}"), "");
+    }
+    fixture.run_command("policy push policy.toml");
+    let versions = fixture.open_store().list_history().unwrap();
+    assert_eq!((versions.len(), versions[0].0, versions[999].0), (1000, 2000, 3));
 }

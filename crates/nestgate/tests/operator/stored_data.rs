@@ -11,7 +11,9 @@ use std::time::UNIX_EPOCH;
 use serde_json::Value;
 
 use crate::cluster::{start_echo_server, wait_for_connection};
+use crate::etcd::run_etcdctl;
 use crate::fixture::{Fixture, Process, wait_until};
+use crate::store::copy_files;
 
 const GATEWAY_NAMES: [&str; 5] = ["hub-1", "hub-2", "connector-1", "shop-1", "shop-3"];
 
@@ -66,6 +68,8 @@ fn check_deployment(fixture: &Fixture, network: &str) {
     fixture.assert_output("shops import pending.csv", 0, "70 unchanged");
     fixture.write_file("token", fixture.run_command("shops token shop-2"));
     fixture.assert_output("enroll shop-4 --token-file token", 0, "enrolled as shop-2");
+    fixture.assert_output("enroll shop-5 --token-file unused-token", 2, "issue another");
+    assert!(fixture.get_path("inventory.signed").exists(), "the push did not sign the inventory");
     drop(gateways);
     start_gateways(fixture, network);
 }
@@ -97,12 +101,26 @@ fn etcd_deployment_of_version_1_carries_traffic_and_its_backup_is_restored() {
     let members = start_members();
     check_deployment(&fixture, "127.0.72");
 
+    fixture.run_command("store renew-credentials renewed");
+    drop(members);
+    copy_files(&fixture, "hub-1", "old-hub");
+    copy_files(&fixture, "renewed", "etcd");
+    GATEWAY_NAMES[..3].iter().for_each(|name| copy_files(&fixture, "renewed/gateway", name));
+    let members = start_members();
+    fixture.assert_output("policy push policy.toml", 0, "pushed version 4");
+    start_gateways(&fixture, "127.0.72");
+    let message = run_etcdctl(&fixture, "hub-1", "del /nestgate/state/policy").unwrap_err();
+    assert!(message.contains("permission denied"), "{message}");
+    copy_files(&fixture, "renewed/gateway/etcd-ca.pem", "old-hub/etcd-ca.pem");
+    run_etcdctl(&fixture, "old-hub", "get --command-timeout=1s /nestgate/state/policy")
+        .unwrap_err();
+
     drop(members);
     for directory in &directories {
         fs::remove_dir_all(fixture.get_path(directory).join("data")).unwrap();
         fixture.run_command(&format!("store restore {directory} snapshot.db"));
     }
     let _members = start_members();
-    fixture.assert_output("policy push policy.toml --after-restore 3", 0, "pushed version 4");
+    fixture.assert_output("policy push policy.toml --after-restore 4", 0, "pushed version 5");
     start_gateways(&fixture, "127.0.72");
 }

@@ -2,7 +2,6 @@
 
 use std::fs;
 use std::net::IpAddr;
-use std::path::Path;
 
 use nestgate_wire::{SecretKey, hash_with_label};
 use rcgen::{
@@ -10,9 +9,7 @@ use rcgen::{
     KeyPair, SanType,
 };
 
-use super::build_client_config;
-use crate::config::write_private_file;
-use crate::deployment::create_directory;
+use crate::config::{EtcdConfig, write_private_file};
 
 /// Issues certificates that are valid from 1975 to 4096, so that no clock fault stops the store.
 /// Its own key is never written.
@@ -22,9 +19,9 @@ pub(super) struct Authority {
 }
 
 impl Authority {
-    pub(super) fn new(seed: [u8; 32]) -> anyhow::Result<Self> {
-        let seed = hash_with_label(b"nestgate etcd authority", &seed);
-        let (mut parameters, key) = derive_subject(seed, "nestgate store authority")?;
+    pub(super) fn new(seed: [u8; 32], name: &str) -> anyhow::Result<Self> {
+        let seed = hash_with_label(name.as_bytes(), &seed);
+        let (mut parameters, key) = derive_subject(seed, name)?;
         parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         Ok(Self { seed, issuer: CertifiedIssuer::self_signed(parameters, key)? })
     }
@@ -32,7 +29,7 @@ impl Authority {
     /// Writes a client's credentials, which are also a server's if `server_address` is given.
     pub(super) fn write_credentials(
         &self,
-        directory: &Path,
+        paths: &EtcdConfig,
         name: &str,
         server_address: Option<IpAddr>,
     ) -> anyhow::Result<()> {
@@ -43,11 +40,9 @@ impl Authority {
             parameters.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
             parameters.subject_alt_names.push(SanType::IpAddress(address));
         }
-        let paths = build_client_config(directory, [].iter());
-        create_directory(directory)?;
         write_private_file(&paths.key_file, &key.serialize_pem())?;
-        fs::write(paths.certificate_file, parameters.signed_by(&key, &self.issuer)?.pem())?;
-        Ok(fs::write(paths.ca_file, self.issuer.pem())?)
+        fs::write(&paths.certificate_file, parameters.signed_by(&key, &self.issuer)?.pem())?;
+        Ok(fs::write(&paths.ca_file, self.issuer.pem())?)
     }
 }
 

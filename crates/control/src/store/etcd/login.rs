@@ -1,0 +1,150 @@
+//! etcd's users and roles. Its JSON interface takes no user from a certificate, so each client
+//! also has a password, which it exchanges for a token.
+
+use std::path::Path;
+use std::sync::PoisonError;
+
+use anyhow::Context;
+use serde_json::{Value, json};
+
+use super::{ErrorResponse, EtcdBackend, RESPONSE_TIMEOUT, encode_key, encode_range};
+use crate::config::{EtcdConfig, read_key_file, write_private_file};
+use crate::store::{ACKNOWLEDGEMENT_PREFIX, BASE_PREFIX, CLAIM_PREFIX, ENROLLMENT_KEY, POLICY_KEY};
+
+/// The operator and the members, who may do anything.
+pub(in crate::store) const OPERATOR_USER: &str = "nestgate-operator";
+/// Hubs and connectors. It is also the name of their role.
+const GATEWAY_USER: &str = "nestgate-gateway";
+
+/// The content of a login file, which is `USER:PASSWORD`.
+pub(in crate::store) struct Login {
+    pub(in crate::store) user: String,
+    pub(in crate::store) password: String,
+}
+
+impl Login {
+    /// Reads the login file beside the client's key, if there is one.
+    pub(in crate::store) fn load(config: &EtcdConfig) -> anyhow::Result<Option<Self>> {
+        let path = config.get_login_file();
+        if !path.exists() {
+            return Ok(None);
+        }
+        let text: String = read_key_file(&path)?;
+        let parts = text.trim().split_once(':');
+        let (user, password) =
+            parts.with_context(|| format!("{}: expected USER:PASSWORD", path.display()))?;
+        Ok(Some(Self { user: user.to_owned(), password: password.to_owned() }))
+    }
+
+    pub(in crate::store) fn save(&self, path: &Path) -> anyhow::Result<()> {
+        write_private_file(path, &format!("{}:{}", self.user, self.password))
+    }
+
+    /// The gateways' login, which is a hash of the operator's.
+    pub(in crate::store) fn derive_gateway_login(&self) -> Self {
+        let password = crate::store::hash_to_hex(self.password.as_bytes());
+        Self { user: GATEWAY_USER.to_owned(), password }
+    }
+}
+
+impl EtcdBackend {
+    /// Calls `send` with the last token, and again with a new one if the member refuses. A member
+    /// forgets its tokens when it restarts.
+    pub(super) fn send_with_token<T>(
+        &self,
+        endpoint: &str,
+        send: impl Fn(&str) -> anyhow::Result<T>,
+    ) -> anyhow::Result<T> {
+        let Some(login) = &self.login else { return send("") };
+        match self.get_token().map(|token| send(&token)) {
+            Some(Err(error)) if error.is::<ErrorResponse>() => {}
+            Some(result) => return result.inspect_err(|_| self.set_token(None)),
+            None => {}
+        }
+        let request = json!({ "name": login.user, "password": login.password });
+        let response = self.post_request(
+            endpoint,
+            "auth/authenticate",
+            &request,
+            "",
+            RESPONSE_TIMEOUT,
+            RESPONSE_TIMEOUT,
+        );
+        let token = match response {
+            Err(error) if error.to_string().contains("authentication is not enabled") => {
+                String::new()
+            }
+            response => {
+                let response: Value = serde_json::from_slice(&response?.read_to_vec()?)?;
+                response["token"].as_str().context("the response has no token")?.to_owned()
+            }
+        };
+        self.set_token(Some(token.clone()));
+        send(&token)
+    }
+
+    /// Creates the users and the gateways' role, unless that is done. Concurrent and interrupted
+    /// calls are harmless.
+    pub(super) fn enable_authentication(&self) -> anyhow::Result<()> {
+        let Some(login) = self.login.as_ref().filter(|login| login.user == OPERATOR_USER) else {
+            return Ok(());
+        };
+        self.call_method("kv/range", &json!({ "key": encode_key(POLICY_KEY), "keys_only": true }))?;
+        if self.get_token().is_some_and(|token| !token.is_empty()) {
+            return Ok(());
+        }
+        for role in ["root", GATEWAY_USER] {
+            self.add_if_absent("role", &json!({ "name": role }))?;
+        }
+        for (access, mut permission) in [
+            ("READ", encode_range("state/")),
+            ("READ", encode_range(BASE_PREFIX)),
+            ("READWRITE", encode_range(ACKNOWLEDGEMENT_PREFIX)),
+            ("READWRITE", encode_range(CLAIM_PREFIX)),
+            ("READWRITE", json!({ "key": encode_key(ENROLLMENT_KEY) })),
+        ] {
+            permission["permType"] = access.into();
+            self.call_method(
+                "auth/role/grant",
+                &json!({ "name": GATEWAY_USER, "perm": permission }),
+            )?;
+        }
+        // etcd requires a user named `root`.
+        for (user, password, role) in [
+            ("root", &login.password, "root"),
+            (OPERATOR_USER, &login.password, "root"),
+            (GATEWAY_USER, &login.derive_gateway_login().password, GATEWAY_USER),
+        ] {
+            self.add_if_absent("user", &json!({ "name": user, "password": password }))?;
+            self.call_method("auth/user/grant", &json!({ "user": user, "role": role }))?;
+        }
+        self.call_method("auth/enable", &json!({})).map(drop)
+    }
+
+    /// `kind` is `user` or `role`.
+    fn add_if_absent(&self, kind: &str, request: &Value) -> anyhow::Result<()> {
+        let is_listed = || {
+            let response = self.call_method(&format!("auth/{kind}/list"), &json!({}));
+            response.is_ok_and(|it| {
+                it[format!("{kind}s")]
+                    .as_array()
+                    .is_some_and(|names| names.contains(&request["name"]))
+            })
+        };
+        if !is_listed()
+            && let Err(error) = self.call_method(&format!("auth/{kind}/add"), request)
+            && !is_listed()
+        {
+            return Err(error);
+        }
+        Ok(())
+    }
+
+    fn get_token(&self) -> Option<String> {
+        self.token.lock().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+
+    fn set_token(&self, token: Option<String>) {
+        *self.token.lock().unwrap_or_else(PoisonError::into_inner) = token;
+    }
+}
