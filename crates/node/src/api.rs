@@ -27,7 +27,7 @@ pub const MAX_OPEN_ATTEMPTS: u8 = 3;
 /// 5. Wait for input or for [`poll_timeout`](Self::poll_timeout).
 pub trait Gateway {
     /// Takes one UDP payload from the tunnel socket with index `socket`, and decrypts it in place.
-    /// A shop has one socket per uplink; hubs and connectors have socket 0.
+    /// A shop has one socket per uplink; a connector has socket 0, and a hub one per local address.
     fn handle_packet(
         &mut self,
         now: Timestamp,
@@ -73,6 +73,12 @@ pub trait Gateway {
 
     /// Appends the next batch of packets to `buffer`, and describes it.
     fn poll_transmit(&mut self, now: Timestamp, buffer: &mut Vec<u8>) -> Option<Transmit>;
+
+    /// Returns the next tunnel socket that needs a new source port. The driver drains it before
+    /// [`poll_transmit`](Self::poll_transmit).
+    fn poll_rebind(&mut self) -> Option<usize> {
+        None
+    }
 
     /// When to call [`advance`](Self::advance) if no input arrives. It paces packets, so the
     /// driver's timer needs a precision of about 100 us.

@@ -32,6 +32,8 @@ const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(30);
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(500);
 /// The tunnel of a shop that is silent for this long is dropped.
 const SHOP_TIMEOUT: Duration = Duration::from_secs(20 * 60);
+/// Two gateways with one key are reported for this long.
+const KEY_CONFLICT_DURATION: Duration = Duration::from_secs(10 * 60);
 /// An active shop pings an idle path every second, and a metered one every minute. After this long
 /// without feedback the hub pings, so that its status shows a path that failed while it was idle.
 const IDLE_PATH_TIMEOUT: Duration = Duration::from_secs(4);
@@ -143,13 +145,18 @@ impl Hub {
         } else if let Some(index) = self.shops.find_by_key_index(header.key_index) {
             self.receive_from_shop(now, index, header, source, packet)
         } else {
-            self.confirm_keys(header, packet)?;
+            self.confirm_keys(now, header, packet)?;
             self.receive_packet(now, source, packet)
         }
     }
 
     /// Installs the keys of a handshake if `packet` proves that the initiator has them.
-    fn confirm_keys(&mut self, header: DataHeader, packet: &[u8]) -> Result<(), DropCause> {
+    fn confirm_keys(
+        &mut self,
+        now: Timestamp,
+        header: DataHeader,
+        packet: &[u8],
+    ) -> Result<(), DropCause> {
         let PendingKeys { peer, keys, .. } =
             self.acceptor.confirm_keys(header, packet, |peer, parameters| {
                 find_tunnel(&self.shops, &self.connectors, peer, parameters)
@@ -158,10 +165,11 @@ impl Hub {
         let (name, _) =
             find_member(&self.policy, peer, parameters.role).ok_or(DropCause::UnknownPeer)?;
         if parameters.role == Role::Shop {
-            self.shops.install_keys(peer, name, keys);
+            self.shops.install_keys(now, peer, name, keys);
         } else {
             self.connectors.worker_counts.insert(peer, parameters.worker_count);
             self.connectors.table.install_keys(
+                now,
                 ConnectorKey { id: peer, worker_index: parameters.worker_index },
                 name,
                 keys,
@@ -230,6 +238,7 @@ impl Hub {
     fn run_maintenance(&mut self, now: Timestamp) {
         let mut has_active_shops = false;
         for index in self.shops.list_indexes() {
+            self.shops.peers[index].key_conflict_at.take_if(|at| now - *at > KEY_CONFLICT_DURATION);
             let state = &self.shops.peers[index].state;
             has_active_shops |=
                 state.query.attach_counter.is_some() && now - state.received_at < DRAIN_TIMEOUT;
@@ -368,14 +377,15 @@ impl Gateway for Hub {
     fn get_status(&self, now: Timestamp) -> Status {
         let shops = self.shops.peers.iter().map(|(_, shop)| {
             let query = &shop.state.query;
-            TunnelStatus::new(
+            let status = TunnelStatus::new(
                 now,
                 &shop.name,
                 Role::Shop,
                 query.attach_counter.is_some(),
                 Some(&shop.tunnel),
                 &query.uplinks,
-            )
+            );
+            TunnelStatus { has_key_conflict: shop.key_conflict_at.is_some(), ..status }
         });
         let legs = self.connectors.table.peers.iter();
         let legs = legs.map(|(_, leg)| {

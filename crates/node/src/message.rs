@@ -82,6 +82,8 @@ pub(crate) struct Answer {
     /// Whether the hub reaches any connector.
     pub(crate) has_connectors: bool,
     pub(crate) is_draining: bool,
+    /// Whether another process has recently used the shop's key.
+    pub(crate) has_key_conflict: bool,
 }
 
 /// What the roster says about a shop.

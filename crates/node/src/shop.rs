@@ -3,6 +3,7 @@
 mod control;
 mod failover;
 mod hub_pool;
+mod rebinding;
 mod services;
 
 use std::net::SocketAddr;
@@ -21,6 +22,7 @@ use rand::{RngExt, SeedableRng};
 
 use self::failover::Failover;
 use self::hub_pool::HubPool;
+use self::rebinding::Rebinding;
 use self::services::Services;
 use crate::authorization::FlowKey;
 use crate::dialer::LocalIdentity;
@@ -52,6 +54,7 @@ pub struct Shop {
     profile_hash: u32,
     hubs: HubPool,
     failover: Failover,
+    rebinding: Rebinding,
     attachment: Option<Attachment>,
     services: Services,
     shares: PathShares,
@@ -115,6 +118,7 @@ impl Shop {
             profile_hash: 0,
             hubs,
             failover: Failover::default(),
+            rebinding: Rebinding::default(),
             attachment: None,
             services: Services::default(),
             shares: PathShares::default(),
@@ -329,6 +333,10 @@ impl Gateway for Shop {
         self.hubs.links.iter_mut().find_map(|link| link.dialer.poll_transmit(now, buffer))
     }
 
+    fn poll_rebind(&mut self) -> Option<usize> {
+        self.rebinding.poll_uplink()
+    }
+
     fn poll_timeout(&self) -> Timestamp {
         let timeout = self.sessions.poll_timeout().min(self.control_at);
         self.hubs.links.iter().map(|link| link.dialer.poll_timeout()).fold(timeout, Timestamp::min)
@@ -355,7 +363,8 @@ impl Gateway for Shop {
         let active = self.get_active_hub();
         let active_name =
             active.and_then(|hub| self.hubs.find_link(hub)).map(|link| link.dialer.name.clone());
-        let tunnels = self.hubs.links.iter().map(|link| &link.dialer).map(|dialer| {
+        let tunnels = self.hubs.links.iter().map(|link| {
+            let dialer = &link.dialer;
             let mut status = TunnelStatus::new(
                 now,
                 &dialer.name,
@@ -364,6 +373,7 @@ impl Gateway for Shop {
                 dialer.tunnel.as_ref(),
                 &self.uplinks,
             );
+            status.has_key_conflict = link.has_key_conflict();
             for path in &mut status.paths {
                 // Only the sessions know their clock credits.
                 path.realtime_capable |= (self.sessions.peers.iter()).any(|(_, peer)| {

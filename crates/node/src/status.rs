@@ -44,6 +44,9 @@ pub struct TunnelStatus {
     pub active: bool,
     /// The tunnel's paths.
     pub paths: Vec<PathStatus>,
+    /// Whether two processes have used the shop's key at once in the last ten minutes.
+    #[serde(default)]
+    pub has_key_conflict: bool,
 }
 
 /// One path, in the direction that this gateway sends.
@@ -135,6 +138,12 @@ impl TunnelStatus {
                 received_bytes,
             }
         });
-        Self { peer: peer.to_owned(), peer_role, active, paths: paths.collect() }
+        Self {
+            peer: peer.to_owned(),
+            peer_role,
+            active,
+            paths: paths.collect(),
+            has_key_conflict: false,
+        }
     }
 }

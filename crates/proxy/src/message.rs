@@ -64,6 +64,10 @@ pub(crate) enum DatagramHeader {
     Chunks {
         number: u64,
     },
+    /// The sender has discarded its flows with this instance of the receiver, which must start a new one.
+    Retired {
+        instance: u64,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -11,7 +11,7 @@ use bytes::{Bytes, BytesMut};
 use nestgate_wire::frame::RelayHeader;
 use nestgate_wire::{
     Attachment, Class, ClassCounters, FlowEnd, GatewayId, MAX_PATHS, PathSignal, PublicKey,
-    ResetReason, Routes, Timestamp, Transport, split_record,
+    ResetReason, Routes, Timestamp, Transport, encode_record, split_record,
 };
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -274,6 +274,12 @@ impl Session {
                             &mut self.flows,
                         );
                         (instance, self.maintenance_at) = (Some(announced), now);
+                    } else if let (None, Some(subflow)) =
+                        (instance, self.subflows.find(index, generation))
+                    {
+                        let mut frame = Vec::new();
+                        encode_record(&DatagramHeader::Retired { instance: announced }, &mut frame);
+                        subflow.send_datagram(now, frame.into(), false);
                     }
                     Ok(())
                 }
@@ -500,6 +506,14 @@ impl Session {
                         while !chunks.is_empty() {
                             let (flow, offset, data) = split_chunk(&mut chunks)?;
                             self.flows.receive_chunk(now, flow, offset, data)?;
+                        }
+                    }
+                    DatagramHeader::Retired { instance } => {
+                        if instance == self.subflows.local_instance {
+                            tracing::warn!(
+                                "another gateway with this key replaced the session; starting a new one"
+                            );
+                            self.reset(ResetReason::PeerLost);
                         }
                     }
                     DatagramHeader::Routed => {

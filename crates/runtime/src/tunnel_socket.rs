@@ -131,6 +131,16 @@ impl TunnelSockets {
 
     /// Sends everything that `gateway` has scheduled. A packet that the kernel refuses is lost.
     pub(crate) fn transmit(&mut self, gateway: &mut impl Gateway, registry: &Registry) {
+        while let Some(index) = gateway.poll_rebind() {
+            for endpoint in &mut self.endpoints[index * 2..][..2] {
+                if endpoint.socket.take().is_some() {
+                    tracing::debug!(
+                        socket = endpoint.binding.name,
+                        "no hub answers; changed the source port"
+                    );
+                }
+            }
+        }
         let mut now = get_time();
         while let Some(transmit) = gateway.poll_transmit(now, &mut self.buffer) {
             let offset = self.buffer.len() - transmit.length;

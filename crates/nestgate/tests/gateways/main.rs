@@ -16,3 +16,4 @@ mod routed;
 mod segmentation;
 mod streams;
 mod tcp_semantics;
+mod underlay;

@@ -15,6 +15,9 @@ pub(crate) struct HubPeer<Key, State> {
     pub(crate) name: String,
     pub(crate) tunnel: Tunnel,
     pub(crate) state: State,
+    /// When a run of the peer returned after another run had replaced it. Both were then alive.
+    pub(super) key_conflict_at: Option<Timestamp>,
+    replaced_run_id: Option<u64>,
 }
 
 /// The peers of one role.
@@ -60,7 +63,7 @@ impl<Key: Copy + Eq + Hash, State: Default> PeerTable<Key, State> {
     }
 
     /// Puts confirmed keys into use: in the tunnel that they continue, or in a new one.
-    pub(crate) fn install_keys(&mut self, key: Key, name: &str, keys: SessionKeys) {
+    pub(crate) fn install_keys(&mut self, now: Timestamp, key: Key, name: &str, keys: SessionKeys) {
         let key_index = keys.local.key_index;
         let index = match self.find_index(key) {
             Some(index) if self.peers[index].tunnel.is_rekey(&keys) => {
@@ -70,6 +73,15 @@ impl<Key: Copy + Eq + Hash, State: Default> PeerTable<Key, State> {
                 index
             }
             replaced => {
+                let previous = replaced.map(|index| &self.peers[index]);
+                let replaced_run_id = previous
+                    .map(|peer| peer.tunnel.get_handshake_parameters().1.run_id)
+                    .filter(|&run_id| run_id != keys.remote.run_id);
+                let has_conflict =
+                    previous.is_some_and(|peer| peer.replaced_run_id == Some(keys.remote.run_id));
+                if has_conflict {
+                    tracing::warn!(peer = name, "two gateways use the same key");
+                }
                 replaced.into_iter().for_each(|index| self.remove(index));
                 tracing::debug!(peer = name, "tunnel established");
                 let tunnel = Tunnel::new(self.kind, keys);
@@ -78,6 +90,8 @@ impl<Key: Copy + Eq + Hash, State: Default> PeerTable<Key, State> {
                     name: name.to_owned(),
                     tunnel,
                     state: State::default(),
+                    key_conflict_at: has_conflict.then_some(now),
+                    replaced_run_id,
                 })
             }
         };

@@ -28,6 +28,8 @@ const METERED_STANDBY_KEEPALIVE: Duration = Duration::from_secs(300);
 /// streams are reset after the second.
 const DATAGRAM_MOVE_DELAY: Duration = Duration::from_secs(1);
 const CONNECTOR_TIMEOUT: Duration = Duration::from_secs(30);
+/// After this long, a hub that finds a connector silent confirms the active hub's report of its exit.
+const EXIT_CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
 /// A longer gap between two runs of the control loop was a pause of this process. A connector's
 /// silence counts from its end, because the hub's latest answer is older than the pause.
 const MAX_CONTROL_GAP: Duration = Duration::from_secs(1);
@@ -42,6 +44,9 @@ impl Shop {
             self.failover.select_hub(now, &mut self.hubs, active, &connectors, &mut self.rng)
         {
             self.switch_hub(now, &switch);
+        }
+        for uplink in 0..self.identity.metered_sockets.len() {
+            self.rebinding.record_state(now, uplink, self.hubs.has_working_path(uplink));
         }
         self.check_sessions(now);
         self.shares.set_connectors(self.sessions.peers.iter().map(|(_, peer)| peer.id));
@@ -90,6 +95,16 @@ impl Shop {
         // An answer to an earlier query may lack connectors, but an exit cannot wait for the next.
         let is_decisive = answer.query_number == link.query_count
             || answer.connectors.iter().any(|report| report.state == ConnectorState::Exited);
+        if answer.has_key_conflict && !link.has_key_conflict() {
+            tracing::warn!(
+                hub = link.dialer.name,
+                "another gateway uses this shop's key; stop it, or enroll the shop again"
+            );
+            // The other gateway may have replaced this one at the connectors.
+            for index in self.sessions.list_indexes() {
+                self.sessions.update(index, |peer| peer.session.reconnect());
+            }
+        }
         (link.answer, link.answered_at) = (Some(answer), now);
         if is_active && is_decisive && self.attachment.is_some() {
             link.needs_query |= self.services.update(now, link);
@@ -188,7 +203,13 @@ impl Shop {
                 report.state == ConnectorState::Exited
                     && peer.state.run_id.map_or(is_replaced, |run_id| run_id == report.run_id)
             });
-            if has_exited {
+            // A firewall's `reject` looks like an exit to one hub, so the others must agree.
+            let is_exit_confirmed = self.hubs.iter_reports(peer.id).all(|other| {
+                other.state == ConnectorState::Exited
+                    || report.is_some_and(|report| report.run_id != other.run_id)
+                    || (!other.state.is_reachable() && silence > EXIT_CONFIRMATION_TIMEOUT)
+            });
+            if has_exited && is_exit_confirmed {
                 self.sessions.remove(index, ResetReason::PeerLost);
             } else if self.services.find_connector(peer.id).is_none() {
                 self.sessions.remove(index, ResetReason::Denied);

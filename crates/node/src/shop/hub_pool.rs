@@ -52,6 +52,10 @@ impl HubLink {
         self.answer.as_ref()?.connectors.iter().find(|report| report.id == connector)
     }
 
+    pub(super) fn has_key_conflict(&self) -> bool {
+        self.answer.as_ref().is_some_and(|answer| answer.has_key_conflict)
+    }
+
     pub(super) fn can_reach(&self, connector: GatewayId) -> bool {
         self.find_report(connector).is_some_and(|report| report.state.is_reachable())
     }
@@ -95,6 +99,19 @@ impl HubPool {
             }
         }
         self.sort_links();
+    }
+
+    /// What the hubs that answer say about `connector`.
+    pub(super) fn iter_reports(
+        &self,
+        connector: GatewayId,
+    ) -> impl Iterator<Item = &ConnectorReport> {
+        let working = self.links.iter().filter(|link| link.dialer.is_working());
+        working.filter_map(move |link| link.find_report(connector))
+    }
+
+    pub(super) fn has_working_path(&self, uplink: usize) -> bool {
+        self.links.iter().filter_map(|link| link.dialer.get_path(uplink)).any(|path| path.is_up())
     }
 
     pub(super) fn find_link(&self, hub: GatewayId) -> Option<&HubLink> {

@@ -78,7 +78,7 @@ impl InboundTunnels {
         };
         let mut member = None;
         if !self.has_key_index(header.key_index) {
-            member = Some(self.confirm_keys(connectors, source, header, bytes)?);
+            member = Some(self.confirm_keys(now, connectors, source, header, bytes)?);
         }
         let index = self.senders.find_by_key_index(header.key_index);
         let sender = self.senders.schedule_peer(index.ok_or(DropCause::UnknownPeer)?);
@@ -127,6 +127,7 @@ impl InboundTunnels {
 
     fn confirm_keys(
         &mut self,
+        now: Timestamp,
         connectors: &Connectors,
         source: PathAddress,
         header: DataHeader,
@@ -138,7 +139,12 @@ impl InboundTunnels {
         let (id, HandshakeParameters { worker_index, worker_count, .. }) =
             (pending.peer, pending.keys.remote);
         let connector = connectors.get(&id).ok_or(DropCause::UnknownPeer)?;
-        self.senders.install_keys(WorkerKey { id, worker_index }, &connector.name, pending.keys);
+        self.senders.install_keys(
+            now,
+            WorkerKey { id, worker_index },
+            &connector.name,
+            pending.keys,
+        );
         Ok(PoolMember { id, worker_index, worker_count, address: source.remote })
     }
 }
