@@ -50,6 +50,7 @@ impl Credentials {
             side,
             provider: Arc::new(provider),
             key: Arc::new(CertifiedKey::new(vec![certificate], signing_key)),
+            #[expect(clippy::disallowed_methods, reason = "`Instant` has no other constructor")]
             origin: Instant::now(),
         }
     }
