@@ -60,6 +60,11 @@ impl PacketHeaders {
         is_valid.then_some(Self { protocol: quote.protocol, tuple, ..outer })
     }
 
+    /// Whether the packet holds only a part of a UDP datagram.
+    pub fn is_udp_fragment(&self) -> bool {
+        self.protocol == Protocol::UDP && self.fragment.is_some()
+    }
+
     /// RFC 1812, section 4.3.2.7: no error about an error, a later fragment or a multicast packet.
     pub fn permits_icmp_error(&self) -> bool {
         self.kind != PacketKind::Error

@@ -1,6 +1,7 @@
 //! One session between a shop and a connector.
 
 mod age_bound;
+mod early_datagram;
 mod report;
 
 use std::collections::VecDeque;
@@ -20,7 +21,7 @@ use crate::datagram::{
     DatagramRefusal, DatagramSender, ReceiptLog, ReceivedDatagram, UndeliveredDatagram,
 };
 use crate::flow::table::{FlowId, FlowSummary, FlowTable};
-use crate::message::{DatagramHeader, FlowOpening};
+use crate::message::{ApplicationHeader, DatagramHeader, FlowOpening};
 use crate::quic::chunk::{StreamItem, split_chunk};
 use crate::quic::subflow::Incoming;
 use crate::quic::subflow_set::{SUBFLOW_CLASSES, SubflowIndex, SubflowSet};
@@ -113,6 +114,7 @@ pub struct Session {
 struct PeerState {
     instance: Option<u64>,
     receipts: ReceiptLog,
+    early_datagrams: Vec<(ApplicationHeader, Bytes)>,
     /// Stream bytes received since the last report.
     unreported_bytes: u64,
     /// See [`Session::report_overload`].
@@ -484,11 +486,7 @@ impl Session {
                 match header {
                     DatagramHeader::Report(report) => self.handle_report(now, path, report)?,
                     DatagramHeader::Application(header) => {
-                        if let Some(payload) = self.flows.receive_datagram(now, header, payload) {
-                            let datagram = self.datagrams.make_received(header, payload);
-                            self.plan_clock_sample(now, datagram.deadline);
-                            self.flows.events.push_back(SessionEvent::Datagram(datagram));
-                        }
+                        self.handle_datagram(now, header, payload)
                     }
                     DatagramHeader::Chunk { flow, offset } => {
                         self.peer.unreported_bytes += payload.len() as u64;
@@ -522,6 +520,7 @@ impl Session {
                 }
             }
         }
+        self.release_early_datagrams(now);
         Ok(())
     }
 }

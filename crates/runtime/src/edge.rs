@@ -35,6 +35,7 @@ use self::raw::RawSockets;
 use self::socket_lookup::SocketLookup;
 use self::tcp::TcpProxy;
 use self::tun::TunDevice;
+use self::udp_packet::Reassembler;
 use crate::clock::{HostClockReader, get_time};
 use crate::config::{ForwardConfig, InterceptConfig};
 use crate::cycle::Cycle;
@@ -67,6 +68,7 @@ pub(crate) struct EdgeSockets {
     raw: RawSockets,
     tun: Option<TunDevice>,
     packet_buffer: Vec<u8>,
+    reassembler: Reassembler,
     /// Present at a connector that has a TUN device.
     socket_lookup: Option<SocketLookup>,
     /// `None` at a shop.
@@ -111,6 +113,7 @@ impl EdgeSockets {
             datagrams: Datagrams::new(registry, options)?,
             tun: None,
             packet_buffer: Vec::new(),
+            reassembler: Reassembler::new(),
             socket_lookup: None,
             connector_name: settings.connector_name,
             forwards: settings.forwards.iter().map(|forward| (forward.clone(), None)).collect(),

@@ -71,6 +71,13 @@ impl EdgeSockets {
         origin: Origin,
     ) {
         let Some(headers) = PacketHeaders::parse(packet) else { return };
+        // The sender could not know whether a datagram flow here needs it whole.
+        if matches!(origin, Origin::Pool(_)) && headers.is_udp_fragment() {
+            if let Some(packet) = self.reassembler.add_fragment(&headers, packet) {
+                self.dispatch_packet(edge, &packet, received_at, origin);
+            }
+            return;
+        }
         let error = match self.carry_packet(edge, &headers, packet, received_at, origin) {
             // A drop from a full queue of routed packets is the congestion signal.
             Err(Refusal::LimitReached) if origin == Origin::Routed => return,

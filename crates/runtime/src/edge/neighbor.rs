@@ -5,8 +5,9 @@ use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use nestgate_wire::Timestamp;
+use netlink_packet_core::{NLM_F_ACK, NLM_F_CREATE};
 use netlink_packet_route::RouteNetlinkMessage;
-use netlink_packet_route::neighbour::{NeighbourAttribute, NeighbourMessage};
+use netlink_packet_route::neighbour::{NeighbourAttribute, NeighbourFlags, NeighbourMessage};
 use netlink_packet_route::route::{
     RouteAddress, RouteAttribute, RouteMessage, RouteType, RouteVia,
 };
@@ -47,6 +48,22 @@ struct Entry {
     expires_at: Timestamp,
 }
 
+#[derive(Clone, Copy)]
+struct NextHop {
+    interface_index: u32,
+    address: IpAddr,
+}
+
+impl NextHop {
+    fn build_message(self) -> NeighbourMessage {
+        let mut message = NeighbourMessage::default();
+        message.header.family = self.address.into();
+        message.header.ifindex = self.interface_index;
+        message.attributes.push(NeighbourAttribute::Destination(self.address.into()));
+        message
+    }
+}
+
 impl Neighbors {
     pub(super) fn open(mark: Option<u32>) -> io::Result<Self> {
         let netlink = RouteSocket::open()?;
@@ -65,12 +82,12 @@ impl Neighbors {
             return entry.unresolved_since.is_none();
         }
         // Without a route, the write itself fails at once.
-        let state =
-            self.query_next_hop(address).map_or(libc::NUD_NOARP, |hop| self.query_state(hop));
+        let next_hop = self.query_next_hop(address);
+        let state = next_hop.map_or(libc::NUD_NOARP, |hop| self.query_state(hop));
         let mut entry = Entry { unresolved_since: None, expires_at: now + RESOLVED_LIFETIME };
         if state & VALID_STATES == 0 {
             if state != libc::NUD_INCOMPLETE
-                && let Err(error) = self.start_resolution(address)
+                && let Some(Err(error)) = next_hop.map(|hop| self.start_resolution(address, hop))
             {
                 debug!(%address, %error, "cannot start address resolution");
             }
@@ -96,9 +113,15 @@ impl Neighbors {
         self.entries.retain(|_, entry| now < entry.expires_at);
     }
 
-    fn start_resolution(&self, address: IpAddr) -> io::Result<usize> {
-        let socket = create_socket(address, Type::DGRAM, None, self.mark)?;
-        socket.send_to(&[], &SocketAddr::new(address, DISCARD_PORT).into())
+    fn start_resolution(&self, address: IpAddr, next_hop: NextHop) -> io::Result<()> {
+        let mut request = next_hop.build_message();
+        request.header.flags = NeighbourFlags::Use;
+        let request = RouteNetlinkMessage::NewNeighbour(request);
+        self.netlink.send_request(request, NLM_F_ACK | NLM_F_CREATE, drop).or_else(|_| {
+            // A gateway with only forwards has no CAP_NET_ADMIN.
+            let socket = create_socket(address, Type::DGRAM, None, self.mark)?;
+            socket.send_to(&[], &SocketAddr::new(address, DISCARD_PORT).into()).map(drop)
+        })
     }
 
     fn query_route(&self, address: IpAddr) -> Option<RouteMessage> {
@@ -113,8 +136,8 @@ impl Neighbors {
         }
     }
 
-    /// Returns the interface index and the address of the next hop; `None` for a local address.
-    fn query_next_hop(&self, address: IpAddr) -> Option<(u32, IpAddr)> {
+    /// Returns `None` for a local address.
+    fn query_next_hop(&self, address: IpAddr) -> Option<NextHop> {
         let route = self.query_route(address)?;
         let (mut interface_index, mut next_hop) = (None, address);
         for attribute in route.attributes {
@@ -126,14 +149,12 @@ impl Neighbors {
                 _ => {}
             }
         }
-        (route.header.kind == RouteType::Unicast).then_some((interface_index?, next_hop))
+        (route.header.kind == RouteType::Unicast)
+            .then_some(NextHop { interface_index: interface_index?, address: next_hop })
     }
 
-    fn query_state(&self, (interface_index, next_hop): (u32, IpAddr)) -> u16 {
-        let mut request = NeighbourMessage::default();
-        request.header.family = next_hop.into();
-        request.header.ifindex = interface_index;
-        request.attributes.push(NeighbourAttribute::Destination(next_hop.into()));
+    fn query_state(&self, next_hop: NextHop) -> u16 {
+        let request = next_hop.build_message();
         match self.query_kernel(RouteNetlinkMessage::GetNeighbour(request)) {
             Some(RouteNetlinkMessage::NewNeighbour(entry)) => entry.header.state.into(),
             _ => libc::NUD_NONE,

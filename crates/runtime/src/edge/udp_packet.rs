@@ -1,15 +1,51 @@
-//! Turns a datagram that a socket has received back into IP packets.
+//! Converts between datagrams, whole IP packets and IP fragments.
 
 use std::net::IpAddr;
 
+use etherparse::defrag::IpDefragPool;
 use etherparse::{
     IpDscp, IpEcn, IpFragOffset, IpHeaders, IpNumber, Ipv4Header, Ipv6FragmentHeader, Ipv6Header,
-    PacketBuilder,
+    PacketBuilder, SlicedPacket, UdpSlice,
 };
+use nestgate_node::PacketHeaders;
 use nestgate_wire::FlowTuple;
 
 /// The hop limit in a reconstructed header.
 const HOP_LIMIT: u8 = 64;
+/// An incomplete datagram is dropped after one to two times this many later fragments.
+const REASSEMBLY_WINDOW: u64 = 128;
+
+/// Joins the fragments of UDP datagrams.
+pub(super) struct Reassembler {
+    /// Its timestamps are values of `fragment_count`.
+    pool: IpDefragPool<u64, ()>,
+    fragment_count: u64,
+}
+
+impl Reassembler {
+    pub(super) fn new() -> Self {
+        Self { pool: IpDefragPool::new(), fragment_count: 0 }
+    }
+
+    /// Returns the packet that `fragment` completes.
+    pub(super) fn add_fragment(
+        &mut self,
+        headers: &PacketHeaders,
+        fragment: &[u8],
+    ) -> Option<Vec<u8>> {
+        self.fragment_count += 1;
+        if self.fragment_count.is_multiple_of(REASSEMBLY_WINDOW) {
+            self.pool.retain(|count| self.fragment_count - count < REASSEMBLY_WINDOW);
+        }
+        let sliced = SlicedPacket::from_ip(fragment).ok()?;
+        let whole = self.pool.process_sliced_packet(&sliced, self.fragment_count, ()).ok()??;
+        let udp = UdpSlice::from_slice(&whole.payload).ok()?;
+        let mut tuple = headers.tuple;
+        tuple.source.set_port(udp.source_port());
+        tuple.destination.set_port(udp.destination_port());
+        build_udp_packet(tuple, headers.traffic_class, udp.payload())
+    }
+}
 
 /// Returns `None` if the families differ, or `payload` is too long for one IP packet.
 pub(super) fn build_udp_packet(

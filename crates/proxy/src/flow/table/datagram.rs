@@ -12,6 +12,11 @@ use crate::message::{ApplicationHeader, ControlMessage};
 const DATAGRAM_IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 
 impl FlowTable {
+    /// Whether `id` is a flow of the peer whose opening has not arrived.
+    pub(crate) fn is_opening_pending(&self, id: FlowId) -> bool {
+        !self.is_local(id) && id.0 > self.highest_remote_id
+    }
+
     /// Takes a datagram or a fragment from a subflow.
     pub(crate) fn receive_datagram(
         &mut self,
