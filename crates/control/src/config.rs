@@ -157,8 +157,11 @@ pub struct OperatorConfig {
     pub schema: u32,
     /// Verifies policy signatures.
     pub policy_key: VerifyingKey,
-    /// The secret key that signs policies. Only pushes and rollbacks read it.
+    /// The secret key that signs policies. Only commands that change the store read it.
     pub signing_key_file: PathBuf,
+    /// The token in the hubs' `metrics_token_file`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub metrics_token_file: Option<PathBuf>,
     /// The store.
     pub store: StoreConfig,
 }

@@ -15,19 +15,22 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use ipnet::IpNet;
 use nestgate_policy::{
-    ConnectorEntry, HubEntry, Policy, PolicyDocument, ShopRecord, SigningKey, VerifyingKey,
-    validate_name,
+    ConnectorEntry, DEFAULT_METRICS_PORT, HubEntry, Policy, PolicyDocument, ShopRecord, SigningKey,
+    VerifyingKey, validate_name,
 };
 use nestgate_wire::{GatewayId, PolicyVersion, PublicKey, Role, SecretKey, hash_with_label};
 
 use crate::config::{
     CONFIG_SCHEMA, ConfigFile, ConnectorConfig, GatewayConfig, HubConfig, OperatorConfig,
-    ShopConfig, StoreConfig, UplinkConfig, generate_seed, write_private_file,
+    ShopConfig, StoreConfig, UplinkConfig, generate_seed, read_key_file, write_private_file,
 };
 use crate::store::{PushOptions, Store, find_gateway_credentials};
 
 /// The name of the configuration file in a gateway's directory.
 pub const CONFIG_FILE_NAME: &str = "config.toml";
+const METRICS_TOKEN_FILE_NAME: &str = "metrics.token";
+/// The UDP port of a hub whose metrics port is the default. Other hubs keep the same difference.
+const USUAL_HUB_PORT: u16 = 7000;
 
 /// A deployment in memory. Add gateways, edit the public fields, then call
 /// [`write_files`](Self::write_files) and [`populate_store`](Self::populate_store).
@@ -45,6 +48,8 @@ pub struct Deployment {
     pub shops: Vec<ShopConfig>,
     /// The shops' identities.
     pub roster: Vec<ShopRecord>,
+    /// The token of the hubs that [`enable_hub_services`](Self::enable_hub_services) has changed.
+    metrics_token: Option<String>,
     directory: PathBuf,
     seed: [u8; 32],
     signing_key: SigningKey,
@@ -67,6 +72,9 @@ impl Deployment {
             roster: Vec::new(),
             directory: directory.to_owned(),
             seed,
+            metrics_token: Some(
+                SecretKey::from_seed(hash_with_label(b"nestgate metrics token", &seed)).to_base64(),
+            ),
             policy_key: signing_key.derive_verifying_key(),
             signing_key,
             keys: Vec::new(),
@@ -76,9 +84,11 @@ impl Deployment {
 
     /// Starts additions to an existing deployment, for which only
     /// [`write_gateway_files`](Self::write_gateway_files) is meaningful.
-    pub fn extend(directory: &Path, operator: &OperatorConfig) -> Self {
+    pub fn extend(directory: &Path, operator: &OperatorConfig) -> anyhow::Result<Self> {
+        let metrics_token =
+            operator.metrics_token_file.as_deref().map(read_key_file).transpose()?;
         let (store, policy_key) = (operator.store.clone(), operator.policy_key);
-        Self { store, policy_key, ..Self::new(directory, generate_seed()) }
+        Ok(Self { store, policy_key, metrics_token, ..Self::new(directory, generate_seed()) })
     }
 
     /// Adds a hub. With one address it listens on that; with several, on the first one's port of
@@ -102,6 +112,7 @@ impl Deployment {
             site,
             addresses,
             connector_addresses,
+            metrics_port: None,
             key,
             workers,
         });
@@ -114,6 +125,20 @@ impl Deployment {
             gateway,
             store: self.store.clone(),
         })
+    }
+
+    /// Turns on the TCP services of every hub: enrollment, and metrics and status.
+    pub fn enable_hub_services(&mut self) {
+        for (config, entry) in self.hubs.iter_mut().zip(&mut self.policy.hubs) {
+            config.enrollment_listen = Some(config.listen);
+            if self.metrics_token.is_some() {
+                let (port, offset) = (config.listen.port(), DEFAULT_METRICS_PORT - USUAL_HUB_PORT);
+                let port = port.checked_add(offset).unwrap_or_else(|| port - offset);
+                config.gateway.metrics_address = Some((config.listen.ip(), port).into());
+                config.gateway.metrics_token_file = Some(METRICS_TOKEN_FILE_NAME.into());
+                entry.metrics_port = (port != DEFAULT_METRICS_PORT).then_some(port);
+            }
+        }
     }
 
     /// Adds a connector with one worker. It serves nothing until a service names it.
@@ -181,10 +206,12 @@ impl Deployment {
             schema: CONFIG_SCHEMA,
             policy_key: self.policy_key,
             signing_key_file: "policy.key".into(),
+            metrics_token_file: Some(METRICS_TOKEN_FILE_NAME.into()),
             store: self.store.clone(),
         };
         let key_path = self.directory.join(&operator.signing_key_file);
         write_private_file(&key_path, &self.signing_key.to_base64())?;
+        self.write_metrics_token(&self.directory)?;
         operator.save(&self.get_operator_config_path())?;
         fs::write(self.directory.join("policy.toml"), self.policy.to_toml())?;
         self.write_gateway_files()
@@ -200,6 +227,9 @@ impl Deployment {
         }
         for hub in &self.hubs {
             let name = &hub.gateway.name;
+            if hub.gateway.metrics_token_file == Some(METRICS_TOKEN_FILE_NAME.into()) {
+                self.write_metrics_token(&self.directory.join(name))?;
+            }
             HubConfig { store: self.install_store(name)?, ..hub.clone() }
                 .save(&self.get_config_path(name))?;
         }
@@ -228,6 +258,11 @@ impl Deployment {
             Ok(())
         })?;
         Ok(store)
+    }
+
+    fn write_metrics_token(&self, directory: &Path) -> anyhow::Result<()> {
+        let path = directory.join(METRICS_TOKEN_FILE_NAME);
+        self.metrics_token.iter().try_for_each(|token| write_private_file(&path, token))
     }
 
     /// Derives a key whose identifier is unique in the deployment.

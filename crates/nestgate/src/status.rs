@@ -1,23 +1,23 @@
 //! `nestgate status`, `drain` and `doctor`.
 
+mod fleet;
 mod render;
+pub(crate) mod sampler;
 
 use std::io::{self, IsTerminal, Write};
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use anyhow::Context;
 use nestgate_control::config::{ConfigFile, GatewayConfig, OperatorConfig};
-use nestgate_control::store::Store;
-use nestgate_runtime::admin::{
-    Snapshot, fetch_remote_snapshot, fetch_snapshot, read_token, request_drain,
-};
+use nestgate_runtime::admin::{Snapshot, read_token, request_drain};
 use nestgate_runtime::doctor::{Severity, check_host};
 use nestgate_wire::Role;
 
+pub(crate) use self::fleet::list_shops;
+use self::sampler::{Sample, Sampler, Target};
 use crate::output::print_line;
 
 /// The time between the samples of `--watch`.
@@ -59,9 +59,9 @@ pub(crate) struct StatusArguments {
     /// The operator's configuration file: ask every hub in the policy, at its connector address.
     #[arg(long, value_name = "FILE", group = "gateways")]
     fleet: Option<PathBuf>,
-    /// The port of the hubs' `metrics_address`, for --fleet.
-    #[arg(long, default_value_t = 9464)]
-    port: u16,
+    /// The port of the hubs' `metrics_address`, for --fleet. Default: each hub's `metrics_port`.
+    #[arg(long)]
+    port: Option<u16>,
     /// The file with the remote gateways' `metrics_token_file` token.
     #[arg(long, value_name = "FILE")]
     token_file: Option<PathBuf>,
@@ -71,24 +71,15 @@ pub(crate) struct StatusArguments {
     /// List only this peer of the hubs.
     #[arg(long, value_name = "NAME")]
     peer: Option<String>,
+    /// List only the COUNT shops whose traffic fares worst.
+    #[arg(long, value_name = "COUNT", conflicts_with_all = ["all", "peer"])]
+    worst: Option<usize>,
     /// Refresh every second.
     #[arg(long)]
     watch: bool,
-    /// Print one JSON array per sample, with an element per gateway.
+    /// Print one JSON array per sample, with an element per gateway, or with --worst per shop.
     #[arg(long)]
     json: bool,
-}
-
-enum Target {
-    Local(PathBuf),
-    Remote(SocketAddr),
-}
-
-/// The answers of all targets at one time.
-struct Sample {
-    time: Instant,
-    snapshots: Vec<Snapshot>,
-    errors: Vec<anyhow::Error>,
 }
 
 pub(crate) fn run_command(command: Command) -> anyhow::Result<ExitCode> {
@@ -122,17 +113,19 @@ pub(crate) fn run_command(command: Command) -> anyhow::Result<ExitCode> {
 }
 
 fn show_status(arguments: &StatusArguments) -> anyhow::Result<ExitCode> {
-    let targets = list_targets(arguments)?;
-    let token = arguments.token_file.as_deref().map(read_token).transpose()?;
-    let mut sample = take_sample(&targets, token.as_deref());
+    let sampler = create_sampler(arguments)?;
+    let mut sample = sampler.take_sample();
     let mut previous = None;
     let has_rates = |snapshot: &Snapshot| snapshot.workers.iter().any(|w| w.role != Role::Hub);
     if !arguments.json && sample.snapshots.iter().any(has_rates) {
         thread::sleep(RATE_INTERVAL);
-        previous = Some(std::mem::replace(&mut sample, take_sample(&targets, token.as_deref())));
+        previous = Some(std::mem::replace(&mut sample, sampler.take_sample()));
     }
     loop {
-        let text = if arguments.json {
+        let text = if let (true, Some(count)) = (arguments.json, arguments.worst) {
+            let shops = list_shops(&sample);
+            serde_json::to_string(&shops[..count.min(shops.len())])? + "\n"
+        } else if arguments.json {
             serde_json::to_string(&sample.snapshots)? + "\n"
         } else {
             let is_redrawn = arguments.watch && io::stdout().is_terminal();
@@ -152,43 +145,21 @@ fn show_status(arguments: &StatusArguments) -> anyhow::Result<ExitCode> {
             return Ok(ExitCode::from(status));
         }
         thread::sleep(WATCH_INTERVAL);
-        previous = Some(std::mem::replace(&mut sample, take_sample(&targets, token.as_deref())));
+        previous = Some(std::mem::replace(&mut sample, sampler.take_sample()));
     }
 }
 
-fn list_targets(arguments: &StatusArguments) -> anyhow::Result<Vec<Target>> {
-    let mut targets: Vec<_> = arguments.remote.iter().copied().map(Target::Remote).collect();
+fn create_sampler(arguments: &StatusArguments) -> anyhow::Result<Sampler> {
+    let mut sampler = match &arguments.fleet {
+        Some(path) => Sampler::for_fleet(&OperatorConfig::load(path)?, arguments.port)?,
+        None => Sampler::default(),
+    };
+    sampler.targets.extend(arguments.remote.iter().copied().map(Target::Remote));
     for path in &arguments.config {
-        targets.push(Target::Local(GatewayConfig::load(path)?.get_admin_socket()));
+        sampler.targets.push(Target::Local(GatewayConfig::load(path)?.get_admin_socket()));
     }
-    if let Some(path) = &arguments.fleet {
-        let operator = OperatorConfig::load(path)?;
-        let signed = Store::open_as_operator(&operator)?.read_policy();
-        let signed = signed.context("cannot list the hubs; name them with --remote")?;
-        for hub in signed.verify(&operator.policy_key)?.hubs() {
-            let address = hub.get_connector_addresses().first();
-            let address = address.map(|address| SocketAddr::new(address.ip(), arguments.port));
-            targets.extend(address.map(Target::Remote));
-        }
+    if let Some(path) = &arguments.token_file {
+        sampler.token = Some(read_token(path)?);
     }
-    Ok(targets)
-}
-
-fn take_sample(targets: &[Target], token: Option<&str>) -> Sample {
-    let mut sample = Sample { time: Instant::now(), snapshots: Vec::new(), errors: Vec::new() };
-    thread::scope(|scope| {
-        let fetch_target = |target: &Target| match target {
-            Target::Local(socket_path) => fetch_snapshot(socket_path),
-            Target::Remote(address) => fetch_remote_snapshot(*address, token),
-        };
-        let threads: Vec<_> =
-            targets.iter().map(|target| scope.spawn(move || fetch_target(target))).collect();
-        for thread in threads {
-            match thread.join().expect("fetching does not panic") {
-                Ok(snapshot) => sample.snapshots.push(snapshot),
-                Err(error) => sample.errors.push(error),
-            }
-        }
-    });
-    sample
+    Ok(sampler)
 }

@@ -88,6 +88,9 @@ pub trait Gateway {
     /// the policy denied them. The driver uses it to enforce a monthly budget.
     fn set_uplink_limit(&mut self, _now: Timestamp, _uplink: usize, _lowest_class: Class) {}
 
+    /// At a shop: takes the worst fault of its host, which it reports to its hub.
+    fn set_host_problem(&mut self, _problem: Option<crate::HostProblem>) {}
+
     /// Starts to move work to other gateways. [`Event::Drained`] follows. A connector resets the
     /// streams that are open after `timeout`; hubs and shops have shorter limits of their own.
     fn start_drain(&mut self, now: Timestamp, timeout: Duration);
@@ -429,7 +432,7 @@ pub enum DatagramOutcome {
 }
 
 /// One line of the flow log.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct FlowRecord {
     /// The flow's handle in this process.
     pub flow: FlowHandle,
@@ -451,6 +454,9 @@ pub struct FlowRecord {
     pub delivered_bytes: u64,
     /// How the flow ended; `None` while it is open.
     pub end: Option<FlowEnd>,
+    /// For a voice flow, what the local application's current or last call got.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub call: Option<crate::CallQuality>,
 }
 
 impl Transmit {

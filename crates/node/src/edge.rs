@@ -1,5 +1,6 @@
 //! What shops and connectors share: the table of sessions.
 
+mod calls;
 mod drain;
 mod flows;
 mod interface;
@@ -24,6 +25,9 @@ use rand::rngs::StdRng;
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
+pub use self::calls::CallQuality;
+pub(crate) use self::calls::CallRecord;
+use self::calls::CallTable;
 pub(crate) use self::drain::Drain;
 pub(crate) use self::interface::implement_edge;
 pub(crate) use self::peer::Peer;
@@ -49,10 +53,12 @@ pub(crate) struct SessionTable<State> {
     pub(crate) backlog: Backlog,
     /// A connector's roster.
     pub(crate) roster: Option<Arc<Roster>>,
+    pub(crate) calls: CallTable,
     routed: RoutedState,
     side: Side,
     name: String,
     credentials: Arc<Credentials>,
+    /// A shop's is already selected for that shop, and has no candidate.
     policy: Option<Arc<Policy>>,
     indexes: FxHashMap<GatewayId, usize>,
     flows: FxHashMap<FlowHandle, (usize, FlowId)>,
@@ -74,6 +80,7 @@ impl<State> SessionTable<State> {
             host_clock: HostClock::default(),
             backlog: Backlog::default(),
             roster: None,
+            calls: CallTable::default(),
             routed: RoutedState::default(),
             side,
             name: name.to_owned(),
@@ -184,7 +191,8 @@ impl<State> SessionTable<State> {
     pub(crate) fn apply_policy(&mut self, now: Timestamp, index: usize) {
         let Some(policy) = &self.policy else { return };
         let peer = &mut self.peers[index];
-        peer.rules = make_path_rules(policy, &peer.shop.group, &peer.uplinks);
+        peer.rules =
+            make_path_rules(policy.select_for_shop(peer.id), &peer.shop.group, &peer.uplinks);
         for summary in peer.session.flows.iter_summaries().collect::<Vec<_>>() {
             let profile = self.authorize(
                 index,
@@ -243,6 +251,7 @@ impl<State> SessionTable<State> {
         while let Some(QueuedPacket { session, path, class, packet }) = self.backlog.pop(now) {
             self.update(session, |peer| peer.session.handle_packet(now, path, class, packet));
         }
+        self.calls.handle_timeout(now);
         self.work_queue.expire_timers(now);
         while let Some(index) = self.work_queue.get_ready(0) {
             let Some(peer) = self.peers.get_mut(index) else {

@@ -3,6 +3,7 @@
 
 pub(crate) mod acceptor;
 mod control;
+mod monitor;
 pub(crate) mod peers;
 mod relay;
 
@@ -18,6 +19,7 @@ use nestgate_wire::{
 use rustc_hash::FxHashMap;
 
 use self::acceptor::{Acceptor, Admission, PendingKeys};
+use self::monitor::ShopMonitor;
 use self::peers::PeerTable;
 use crate::message::{ConnectorState, Query};
 use crate::policy_agent::{PolicyAgent, PolicyDownload};
@@ -71,6 +73,8 @@ struct ShopState {
     confirmation: Option<Confirmation>,
     download: PolicyDownload,
     shares: PathShares,
+    /// Boxed, to keep it out of the cache lines that relaying reads.
+    monitor: Box<ShopMonitor>,
     received_at: Timestamp,
 }
 
@@ -246,6 +250,9 @@ impl Hub {
                 self.shops.remove(index);
             } else if state.query.attach_counter.is_some() {
                 self.ping_silent_paths(now, index);
+                self.shops.peers[index].update_health(now);
+            } else {
+                self.shops.peers[index].state.monitor.clear_state();
             }
         }
         let (Some(started_at), Some(active_at)) = (self.drain_started_at, &mut self.active_at)
@@ -385,7 +392,8 @@ impl Gateway for Hub {
                 Some(&shop.tunnel),
                 &query.uplinks,
             );
-            TunnelStatus { has_key_conflict: shop.key_conflict_at.is_some(), ..status }
+            let health = status.active.then(|| shop.get_health(now));
+            TunnelStatus { has_key_conflict: shop.key_conflict_at.is_some(), health, ..status }
         });
         let legs = self.connectors.table.peers.iter();
         let legs = legs.map(|(_, leg)| {

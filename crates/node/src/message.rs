@@ -36,6 +36,10 @@ pub(crate) enum Message {
     PoolMembers(Vec<PoolMember>),
     /// Connector to the connector that sends it packets: a reading of its clock.
     PoolClock { micros: u64 },
+    /// Shop to its active hub: what its traffic gets.
+    Report(Box<crate::TrafficReport>),
+    /// Shop to its active hub, once: a call that has ended.
+    Call(crate::edge::CallRecord),
 }
 
 /// The most members in one message, so that it fits a packet with IPv6 addresses.

@@ -8,7 +8,7 @@ use nestgate_policy::{
     MAX_SIGNED_POLICY_BYTES, Policy, Roster, SignedPolicy, VersionAction, VersionTracker,
 };
 use nestgate_tunnel::{Path, Tunnel};
-use nestgate_wire::{PolicyVersion, Timestamp};
+use nestgate_wire::{GatewayId, PolicyVersion, Timestamp};
 
 use crate::message::Message;
 use crate::{Event, GatewaySettings, StoreEvent, StoreRequest};
@@ -32,7 +32,7 @@ pub(crate) struct PolicyAgent {
     policy: Option<Arc<Policy>>,
     pub(crate) roster: Option<Arc<Roster>>,
     /// A shop leaves the store to its hub.
-    is_shop: bool,
+    shop: Option<GatewayId>,
     next_request_id: u64,
     /// When the latest read began, and whether it is unanswered.
     latest_read: (Timestamp, bool),
@@ -45,10 +45,15 @@ impl PolicyAgent {
             tracker: VersionTracker::new(settings.policy_key, settings.stored_policy.clone()),
             policy: None,
             roster: None,
-            is_shop: false,
+            shop: None,
             next_request_id: 0,
             latest_read: (Timestamp::ZERO, false),
         }
+    }
+
+    /// A shop's agent, which applies a staged version's candidate if `shop` is a canary.
+    pub(crate) fn for_shop(settings: &GatewaySettings, shop: GatewayId) -> Self {
+        Self { shop: Some(shop), ..Self::new(settings) }
     }
 
     pub(crate) fn get_name(&self) -> &str {
@@ -130,19 +135,21 @@ impl PolicyAgent {
                 VersionAction::Persist(signed) => {
                     events.push_back(Event::Store(StoreRequest::PersistPolicy(signed)))
                 }
-                VersionAction::Apply(policy) => return Some(self.policy.insert(policy).clone()),
+                VersionAction::Apply(policy) => {
+                    let policy = self.shop.map_or(&policy, |shop| policy.select_for_shop(shop));
+                    return Some(self.policy.insert(policy.clone()).clone());
+                }
                 VersionAction::Acknowledge(version) => self.acknowledge_version(version, events),
             }
         }
     }
 
     /// Announces the policy in force. A shop gives its group.
-    pub(crate) fn announce_policy(&mut self, group: Option<&str>, events: &mut VecDeque<Event>) {
+    pub(crate) fn announce_policy(&self, group: Option<&str>, events: &mut VecDeque<Event>) {
         let Some(policy) = self.policy.clone() else { return };
         let version = policy.version();
         tracing::debug!(%version, "policy applied");
         events.push_back(Event::PolicyApplied { policy, group: group.map(str::to_owned) });
-        self.is_shop = group.is_some();
     }
 
     pub(crate) fn get_acknowledged_version(&self) -> Option<PolicyVersion> {
@@ -151,7 +158,7 @@ impl PolicyAgent {
 
     fn acknowledge_version(&self, version: PolicyVersion, events: &mut VecDeque<Event>) {
         events.push_back(Event::PolicyAcknowledged(version));
-        if !self.is_shop {
+        if self.shop.is_none() {
             events.push_back(Event::Store(StoreRequest::RecordAcknowledgement {
                 gateway: self.name.clone(),
                 version,

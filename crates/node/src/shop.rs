@@ -4,6 +4,7 @@ mod control;
 mod failover;
 mod hub_pool;
 mod rebinding;
+mod reporter;
 mod services;
 
 use std::net::SocketAddr;
@@ -23,6 +24,7 @@ use rand::{RngExt, SeedableRng};
 use self::failover::Failover;
 use self::hub_pool::HubPool;
 use self::rebinding::Rebinding;
+use self::reporter::Reporter;
 use self::services::Services;
 use crate::authorization::FlowKey;
 use crate::dialer::LocalIdentity;
@@ -57,6 +59,7 @@ pub struct Shop {
     rebinding: Rebinding,
     attachment: Option<Attachment>,
     services: Services,
+    reporter: Reporter,
     shares: PathShares,
     sessions: SessionTable<ConnectorView>,
     control_at: Timestamp,
@@ -110,7 +113,7 @@ impl Shop {
         Self {
             id,
             uplinks,
-            policy: PolicyAgent::new(&gateway),
+            policy: PolicyAgent::for_shop(&gateway, id),
             download: PolicyDownload::default(),
             fallback: None,
             nonce: rng.random(),
@@ -121,6 +124,7 @@ impl Shop {
             rebinding: Rebinding::default(),
             attachment: None,
             services: Services::default(),
+            reporter: Reporter::default(),
             shares: PathShares::default(),
             sessions: SessionTable::new(Side::Shop, &gateway.name, &gateway.key, &mut rng),
             identity: LocalIdentity {
@@ -157,7 +161,8 @@ impl Shop {
     fn find_session(&mut self, now: Timestamp, key: &FlowKey) -> Result<usize, Refusal> {
         let (policy, profile) =
             self.policy.get_policy().zip(self.profile.as_ref()).ok_or(Refusal::NotReady)?;
-        let decision = key.decide(policy, profile, None, true).ok_or(Refusal::Denied)?;
+        let decision =
+            key.decide(policy, profile, None, true).ok_or_else(|| self.record_denial(key))?;
         if !self.sessions.has_flows() {
             // The keepalive interval depends on it.
             self.control_at = now;
@@ -326,7 +331,15 @@ impl Gateway for Shop {
     }
 
     fn poll_event(&mut self) -> Option<Event> {
-        self.sessions.events.pop_front()
+        let event = self.sessions.events.pop_front()?;
+        if let Event::FlowClosed(record) = &event {
+            self.reporter.record_closed_flow(record);
+        }
+        Some(event)
+    }
+
+    fn set_host_problem(&mut self, problem: Option<crate::HostProblem>) {
+        self.reporter.report.host_problem = problem;
     }
 
     fn poll_transmit(&mut self, now: Timestamp, buffer: &mut Vec<u8>) -> Option<Transmit> {

@@ -47,6 +47,9 @@ pub struct TunnelStatus {
     /// Whether two processes have used the shop's key at once in the last ten minutes.
     #[serde(default)]
     pub has_key_conflict: bool,
+    /// At a hub, the health of an active shop.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub health: Option<crate::ShopHealth>,
 }
 
 /// One path, in the direction that this gateway sends.
@@ -144,6 +147,7 @@ impl TunnelStatus {
             active,
             paths: paths.collect(),
             has_key_conflict: false,
+            health: None,
         }
     }
 }

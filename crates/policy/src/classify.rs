@@ -92,6 +92,11 @@ impl Policy {
         first..=first + (length - 1) as u16
     }
 
+    /// The class that the rules give to a flow, whether or not a service allows it.
+    pub fn find_class(&self, group: &str, flow: &FlowDescriptor) -> Class {
+        self.select_class(group, flow, 0).class
+    }
+
     pub(crate) fn select_class(
         &self,
         group: &str,

@@ -12,6 +12,8 @@ use crate::{AccessRule, PortRange, Protocol, Segment, deserialize_prefixes};
 
 /// The value of `schema` that this release reads and writes.
 pub const POLICY_SCHEMA: u32 = 1;
+/// The TCP port on which the operator's commands expect a hub's status.
+pub const DEFAULT_METRICS_PORT: u16 = 9464;
 
 /// The content of a policy file. It has no version: a push assigns one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -82,6 +84,9 @@ pub struct HubEntry {
     /// Where connectors reach worker 0; empty if they use `addresses`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub connector_addresses: Vec<SocketAddr>,
+    /// The port of its `metrics_address`, if that is not [`DEFAULT_METRICS_PORT`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub metrics_port: Option<u16>,
     /// Its identity.
     pub key: PublicKey,
     /// The number of workers.

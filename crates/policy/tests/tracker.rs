@@ -24,6 +24,7 @@ fn sign_policy(key_seed: u8, version: u64) -> SignedPolicy {
         site: "site".to_owned(),
         addresses: vec!["192.0.2.1:7000".parse().unwrap()],
         connector_addresses: Vec::new(),
+        metrics_port: None,
         key: SecretKey::from_seed([9; 32]).derive_public_key(),
         workers: 1,
     };

@@ -39,6 +39,9 @@ const MAX_REQUEST_LENGTH: u64 = 64;
 /// The state of a gateway process.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Snapshot {
+    /// The release that the process runs.
+    #[serde(default)]
+    pub software_version: String,
     /// The state of each worker.
     pub workers: Vec<Status>,
     /// A shop's uplinks, in path order.
@@ -190,6 +193,7 @@ impl SnapshotSource {
 
     fn collect_snapshot(&self) -> io::Result<Snapshot> {
         Ok(Snapshot {
+            software_version: env!("CARGO_PKG_VERSION").to_owned(),
             workers: self.collect_statuses()?,
             problems: self.health.list_problems(),
             dropped_log_line_count: DROPPED_LINE_COUNT.load(Ordering::Relaxed)

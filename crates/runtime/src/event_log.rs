@@ -20,7 +20,7 @@ use crate::log_queue::{LineWriter, LogQueue};
 const QUEUE_CAPACITY: usize = 4096;
 
 /// One line of the log.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct LogLine {
     /// The time of the event on `CLOCK_MONOTONIC`.
     pub monotonic_ns: u64,
@@ -32,7 +32,7 @@ pub struct LogLine {
 }
 
 /// What a line of the log records.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "event", rename_all = "snake_case")]
 pub enum LogEvent {
     /// The process has opened its sockets. Flow handles are unique per worker until the next start.

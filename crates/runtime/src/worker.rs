@@ -105,6 +105,7 @@ impl<G> Applications<G> for () {}
 /// A request to a worker from another thread.
 pub(crate) enum Command {
     GetStatus(Sender<Status>),
+    SetHostProblem(Option<nestgate_node::HostProblem>),
     Drain(Duration),
     Stop,
 }
@@ -243,6 +244,7 @@ impl EventLoop {
             match command {
                 // The requester may have timed out.
                 Command::GetStatus(reply) => drop(reply.send(gateway.get_status(get_time()))),
+                Command::SetHostProblem(problem) => gateway.set_host_problem(problem),
                 Command::Drain(timeout) => gateway.start_drain(get_time(), timeout),
                 Command::Stop => return true,
             }

@@ -76,6 +76,7 @@ pub struct Path {
     realtime_until: Timestamp,
     sent_bytes: u64,
     received_bytes: u64,
+    received_packet_count: u64,
 }
 
 impl Path {
@@ -107,6 +108,7 @@ impl Path {
             realtime_until: Timestamp::ZERO,
             sent_bytes: 0,
             received_bytes: 0,
+            received_packet_count: 0,
         }
     }
 
@@ -153,6 +155,11 @@ impl Path {
     /// IP bytes sent and received.
     pub fn get_byte_counts(&self) -> (u64, u64) {
         (self.sent_bytes, self.received_bytes)
+    }
+
+    /// The packets that the peer has sent, up to the newest that arrived, and those received.
+    pub fn get_incoming_packet_counts(&self) -> (u64, u64) {
+        (self.replay.get_highest(), self.received_packet_count)
     }
 
     /// Makes this the active end, which pings the path when it has been idle for `interval`.
@@ -235,6 +242,7 @@ impl Path {
     pub(crate) fn record_packet(&mut self, now: Timestamp, sequence: u64, delay: u32, size: usize) {
         let newest = (sequence > self.replay.get_highest()).then_some(sequence as u32);
         self.replay.insert(sequence);
+        self.received_packet_count += 1;
         self.collector.record_packet(now, newest, delay, size);
         self.liveness.record_received(now);
         self.received_bytes += (size + self.address.get_header_length()) as u64;

@@ -151,6 +151,7 @@ impl Flow {
         tuple: FlowTuple,
     ) -> Self {
         let record = FlowRecord {
+            call: None,
             flow: handle,
             peer: String::new(),
             opened_locally: false,

@@ -211,6 +211,7 @@ impl Deployment {
             site: get_name(index),
             addresses: vec![get_address(index, 0)],
             connector_addresses: vec![get_address(index, 0)],
+            metrics_port: None,
             key: get_key(index),
             workers: 1,
         });

@@ -92,7 +92,8 @@ impl ConfigFile for OperatorConfig {
     }
 
     fn list_paths(&mut self) -> Vec<&mut PathBuf> {
-        self.store.list_paths().into_iter().chain([&mut self.signing_key_file]).collect()
+        let paths = self.store.list_paths().into_iter().chain([&mut self.signing_key_file]);
+        paths.chain(&mut self.metrics_token_file).collect()
     }
 }
 

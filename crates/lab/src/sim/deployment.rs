@@ -58,6 +58,7 @@ impl Deployment {
                 site: topology::get_site_name(plan.get_hub_site(hub)),
                 addresses: add_port(topology::get_hub_address(hub)),
                 connector_addresses: add_port(topology::get_hub_inner_address(hub)),
+                metrics_port: None,
                 key,
                 workers: 1,
             });

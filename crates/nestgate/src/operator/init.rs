@@ -122,11 +122,11 @@ pub(super) fn create_deployment(arguments: &InitArguments) -> anyhow::Result<()>
 pub(super) fn provision_gateway(arguments: &ProvisionArguments) -> anyhow::Result<()> {
     let config_path = std::path::absolute(&arguments.operator.config)?;
     let directory = config_path.parent().context("--config is not a file")?;
-    let mut deployment = Deployment::extend(directory, &OperatorConfig::load(&config_path)?);
+    let mut deployment = Deployment::extend(directory, &OperatorConfig::load(&config_path)?)?;
     let name = match &arguments.gateway {
         NewGateway::Hub { name, address, site, workers } => {
-            let hub = deployment.add_hub(name, site, address.clone(), *workers);
-            hub.enrollment_listen = Some(hub.listen);
+            deployment.add_hub(name, site, address.clone(), *workers);
+            deployment.enable_hub_services();
             nestgate_policy::validate_hub(&deployment.policy.hubs[0], "hub")?;
             name
         }
@@ -147,8 +147,9 @@ fn plan_deployment(arguments: &InitArguments) -> anyhow::Result<Deployment> {
     for (index, address) in arguments.hub.iter().enumerate() {
         ensure!(!arguments.hub[..index].contains(address), "--hub {address} is repeated");
         let (name, site) = (format!("hub-{}", index + 1), format!("site-{}", index % 2 + 1));
-        deployment.add_hub(&name, &site, vec![*address], 1).enrollment_listen = Some(*address);
+        deployment.add_hub(&name, &site, vec![*address], 1);
     }
+    deployment.enable_hub_services();
     let connectors: Vec<_> = (1..=arguments.connectors).map(|n| format!("connector-{n}")).collect();
     for name in &connectors {
         // Routed packets, such as ping and DNS, leave the tunnel through its TUN device.

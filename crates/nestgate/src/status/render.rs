@@ -6,11 +6,12 @@ use nestgate_node::{ClassCounters, PathStatus, Status, TunnelStatus};
 use nestgate_runtime::admin::{Snapshot, list_datagram_outcomes, list_drops};
 use nestgate_wire::{Class, PathState, Role};
 
+use super::fleet::render_shops;
 use super::{Sample, StatusArguments};
 use crate::output::format_table;
 
-/// The most path rows of hubs and connectors without `--all`.
-const MAX_FAULT_ROWS: usize = 40;
+/// The most rows of a table without `--all`.
+pub(super) const MAX_FAULT_ROWS: usize = 40;
 
 type Row = Vec<String>;
 
@@ -22,12 +23,12 @@ pub(super) fn render_sample(
     let gateways = sample.snapshots.iter().filter(|snapshot| !snapshot.workers.is_empty());
     let mut sections = vec![
         render_table(
-            "GATEWAY|ROLE|STATE|POLICY|ACTIVE PEERS|STANDBY|SESSIONS|FLOWS|SENT Mbit/s|HUB SWITCHES|DROPPED PACKETS",
-            gateways.clone().map(|snapshot| build_gateway_row(&snapshot.workers)).collect(),
+            "GATEWAY|ROLE|STATE|VERSION|POLICY|ACTIVE PEERS|STANDBY|SESSIONS|FLOWS|SENT Mbit/s|HUB SWITCHES|DROPPED PACKETS",
+            gateways.clone().map(build_gateway_row).collect(),
         ),
         render_problems(gateways.clone()),
-        render_fleet_summary(&sample.snapshots),
     ];
+    sections.extend(render_shops(sample, arguments));
     sections.extend(render_paths(&sample.snapshots, arguments));
     for snapshot in gateways.filter(|snapshot| snapshot.workers[0].role != Role::Hub) {
         let earlier = previous.and_then(|previous| {
@@ -49,7 +50,7 @@ pub(super) fn render_sample(
     sections.iter().map(|section| format!("{section}\n")).collect::<Vec<_>>().join("\n")
 }
 
-fn build_gateway_row(workers: &[Status]) -> Row {
+fn build_gateway_row(Snapshot { workers, software_version, .. }: &Snapshot) -> Row {
     let tunnels = || workers.iter().flat_map(|worker| &worker.tunnels);
     let sessions = || workers.iter().flat_map(|worker| &worker.sessions);
     let count_peers = |is_active| {
@@ -68,6 +69,7 @@ fn build_gateway_row(workers: &[Status]) -> Row {
         workers[0].name.clone(),
         workers[0].role.to_string(),
         state.to_owned(),
+        software_version.clone(),
         format_option(version),
         count_peers(true).to_string(),
         count_peers(false).to_string(),
@@ -94,22 +96,6 @@ fn render_problems<'a>(snapshots: impl Iterator<Item = &'a Snapshot>) -> String 
     render_table("GATEWAY|PROBLEM|DESCRIPTION", rows.collect())
 }
 
-/// Counts the shops that the hubs in `snapshots` know.
-fn render_fleet_summary(snapshots: &[Snapshot]) -> String {
-    let tunnels = snapshots.iter().flat_map(|snapshot| &snapshot.workers).flat_map(|w| &w.tunnels);
-    let mut shops = BTreeMap::<_, &str>::new();
-    for tunnel in tunnels.filter(|tunnel| tunnel.peer_role == Role::Shop) {
-        let state = shops.entry(&tunnel.peer).or_insert("not active on these hubs");
-        if tunnel.active && is_reachable(tunnel) {
-            *state = if has_fault(tunnel) { "with a failed path" } else { "healthy" };
-        }
-    }
-    if shops.is_empty() {
-        return String::new();
-    }
-    format!("Shops: {}", format_counts(shops.into_values().map(|state| (state, 1))))
-}
-
 fn render_paths(snapshots: &[Snapshot], arguments: &StatusArguments) -> [String; 2] {
     let mut rows = Vec::new();
     for Snapshot { workers, uplinks, .. } in snapshots {
@@ -117,7 +103,9 @@ fn render_paths(snapshots: &[Snapshot], arguments: &StatusArguments) -> [String;
             let is_listed = match &arguments.peer {
                 Some(name) => nestgate_policy::is_same_name(name, &tunnel.peer),
                 None => {
-                    arguments.all || worker.role != Role::Hub || tunnel.active && has_fault(tunnel)
+                    arguments.all
+                        || worker.role != Role::Hub
+                        || tunnel.peer_role != Role::Shop && has_fault(tunnel)
                 }
             };
             for path in tunnel.paths.iter().filter(|_| is_listed) {
@@ -247,12 +235,12 @@ fn has_fault(tunnel: &TunnelStatus) -> bool {
 }
 
 /// Without rows the result is empty.
-fn render_table(header: &str, rows: Vec<Row>) -> String {
+pub(super) fn render_table(header: &str, rows: Vec<Row>) -> String {
     if rows.is_empty() { String::new() } else { format_table(header, rows) }
 }
 
 /// Sums the counts per name, and lists those above 0.
-fn format_counts<'a>(counts: impl Iterator<Item = (&'a str, u64)>) -> String {
+pub(super) fn format_counts<'a>(counts: impl Iterator<Item = (&'a str, u64)>) -> String {
     let mut totals = BTreeMap::<_, u64>::new();
     counts
         .filter(|(_, count)| *count > 0)
@@ -261,6 +249,6 @@ fn format_counts<'a>(counts: impl Iterator<Item = (&'a str, u64)>) -> String {
     format_option((!parts.is_empty()).then(|| parts.join(", ")))
 }
 
-fn format_option(value: Option<impl ToString>) -> String {
+pub(super) fn format_option(value: Option<impl ToString>) -> String {
     value.map_or_else(|| "-".to_owned(), |value| value.to_string())
 }

@@ -5,6 +5,7 @@ mod carrier;
 mod cluster;
 mod datagrams;
 mod differential;
+mod fleet_status;
 mod host_changes;
 mod host_faults;
 mod lifecycle;

@@ -40,7 +40,7 @@ fn status_shows_one_gateway_or_the_fleet_and_needs_the_token() {
     cluster.shop.run_script("ip link set lte down");
     let fleet_options = "--fleet operator.toml --token-file token";
     wait_until("the fleet shows the fault", || {
-        run_status(fleet_options).contains("Shops: 1 with a failed path")
+        run_status(fleet_options).contains("lte down  an uplink is down")
     });
     wait_until("the shop names the uplink and the cause", || {
         let output = run_status("--config shop/config.toml");

@@ -150,7 +150,12 @@ impl Connector {
         let can_open = !self.sessions.is_draining
             && session.is_some_and(|index| self.sessions.authorize(index, &key, true).is_some());
         let Some(ownership) = &mut self.ownership else { return Ok(false) };
-        let candidates = ownership.list_candidates(policy, roster, (shop, record), &headers);
+        let candidates = ownership.list_candidates(
+            policy.select_for_shop(shop),
+            roster,
+            (shop, record),
+            &headers,
+        );
         let Ownership { pool, port_ranges, .. } = ownership;
         let own_id = pool.get_id();
         let is_reachable = |id: &GatewayId| *id != own_id && pool.can_reach(*id, shop);

@@ -109,7 +109,9 @@ impl Pool {
     pub(super) fn set_policy(&mut self, policy: &Policy) {
         let entries = policy.connectors().iter();
         self.connectors = entries.map(|entry| (entry.key.derive_id(), entry.clone())).collect();
-        self.has_shop_to_shop_rules = policy.document().access_rules.iter().any(|rule| {
+        let texts = [policy].into_iter().chain(policy.get_candidate());
+        let mut rules = texts.flat_map(|policy| &policy.document().access_rules);
+        self.has_shop_to_shop_rules = rules.any(|rule| {
             rule.action == Action::Allow && !rule.from.is_empty() && !rule.to.is_empty()
         });
         self.links.retain(|link| self.connectors.contains_key(&link.dialer.hub));
@@ -152,6 +154,7 @@ impl Pool {
             site: String::new(),
             addresses: addresses.clone(),
             connector_addresses: Vec::new(),
+            metrics_port: None,
             key: connector.key,
             workers: 1,
         };

@@ -1,7 +1,7 @@
 //! Authorizes the flows of all sessions, and maps them to the handles and events of the driver.
 
 use nestgate_proxy::{FlowId, FlowOpening, FlowProfile, FlowTable, Session, SessionEvent, Side};
-use nestgate_wire::{MAX_PATHS, ResetReason, Timestamp};
+use nestgate_wire::{Class, MAX_PATHS, ResetReason, Timestamp, Transport};
 
 use super::SessionTable;
 use crate::authorization::FlowKey;
@@ -20,7 +20,8 @@ impl<State> SessionTable<State> {
         let profile =
             self.authorize(index, &FlowKey::from_opening(&opening), true).ok_or(Refusal::Denied)?;
         let id = self.peers[index].session.flows.open_flow(now, opening, profile);
-        let handle = self.register_flow(index, id.ok_or(Refusal::LimitReached)?);
+        let handle =
+            self.register_flow(index, id.ok_or(Refusal::LimitReached)?, &opening, profile.class);
         self.schedule_session(index);
         Ok(handle)
     }
@@ -46,6 +47,22 @@ impl<State> SessionTable<State> {
         Some(self.update(index, |peer| change(&mut peer.session, id)))
     }
 
+    pub(crate) fn send_datagram(
+        &mut self,
+        now: Timestamp,
+        flow: FlowHandle,
+        received_at: Timestamp,
+        traffic_class: u8,
+        payload: &[u8],
+    ) -> Result<(), Refusal> {
+        let (index, id) = *self.flows.get(&flow).ok_or(Refusal::NoPath)?;
+        self.calls.record_datagram(now, flow, &self.peers[index]);
+        let result = self.update(index, |peer| {
+            peer.session.send_datagram(now, id, received_at, traffic_class, payload)
+        });
+        Ok(result.inspect_err(|_| self.calls.record_loss(flow))?)
+    }
+
     /// The table and identifier of an open flow, for calls that give the session no work.
     pub(crate) fn find_flow_mut(&mut self, flow: FlowHandle) -> Option<(&mut FlowTable, FlowId)> {
         self.flows.get(&flow).map(|&(index, id)| (&mut self.peers[index].session.flows, id))
@@ -60,7 +77,8 @@ impl<State> SessionTable<State> {
         let records = self.peers.iter().flat_map(|(_, peer)| {
             let summaries = peer.session.flows.iter_summaries();
             summaries.filter_map(|summary| {
-                Some(peer.make_record(&summary, *peer.handles.get(&summary.flow)?, None))
+                let handle = *peer.handles.get(&summary.flow)?;
+                Some(peer.make_record(&summary, handle, None, self.calls.get_quality(handle)))
             })
         });
         records.collect()
@@ -76,7 +94,7 @@ impl<State> SessionTable<State> {
         let is_shop = self.side == Side::Shop;
         let connector = if is_shop { &peer.name } else { &self.name };
         key.authorize(
-            self.policy.as_ref()?,
+            self.policy.as_ref()?.select_for_shop(peer.id),
             &peer.shop,
             self.roster.as_deref(),
             connector,
@@ -84,17 +102,31 @@ impl<State> SessionTable<State> {
         )
     }
 
-    fn register_flow(&mut self, index: usize, id: FlowId) -> FlowHandle {
+    fn register_flow(
+        &mut self,
+        index: usize,
+        id: FlowId,
+        opening: &FlowOpening,
+        class: Class,
+    ) -> FlowHandle {
         let handle = FlowHandle(self.next_handle);
         self.next_handle += 1;
         self.flows.insert(handle, (index, id));
         self.peers[index].handles.insert(id, handle);
+        if class == Class::Voice && opening.transport == Transport::Udp {
+            let is_shop = self.side == Side::Shop;
+            let shop = if is_shop { &self.name } else { &self.peers[index].name };
+            self.calls.add_flow(handle, shop, is_shop, opening.tuple);
+        }
         handle
     }
 
     pub(super) fn handle_events(&mut self, index: usize) {
         while let Some(event) = self.peers[index].session.poll_event() {
             let event = self.translate_event(index, event);
+            if let Some(Event::DatagramUndelivered { flow, .. }) = event {
+                self.calls.record_loss(flow);
+            }
             let is_repeated = matches!(
                 (&event, self.events.back()),
                 (Some(Event::StreamReadable(flow)), Some(Event::StreamReadable(previous))) if flow == previous
@@ -115,7 +147,8 @@ impl<State> SessionTable<State> {
             SessionEvent::Closed(summary, end) => {
                 let handle = peer.handles.remove(&summary.flow)?;
                 self.flows.remove(&handle);
-                Event::FlowClosed(Box::new(peer.make_record(&summary, handle, Some(end))))
+                let call = self.calls.remove_flow(handle);
+                Event::FlowClosed(Box::new(peer.make_record(&summary, handle, Some(end), call)))
             }
             SessionEvent::Datagram(datagram) => {
                 let flow = *peer.handles.get(&datagram.flow)?;
@@ -153,7 +186,7 @@ impl<State> SessionTable<State> {
                 peer.session.flows.accept_flow(id, profile);
                 let (transport, tuple) = (opening.transport, opening.tuple);
                 Some(Event::FlowOpened {
-                    flow: self.register_flow(index, id),
+                    flow: self.register_flow(index, id, &opening, profile.class),
                     transport,
                     tuple,
                     class: profile.class,

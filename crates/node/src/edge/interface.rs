@@ -116,10 +116,7 @@ macro_rules! implement_edge {
                     traffic_class: u8,
                     payload: &[u8],
                 ) -> Result<(), Refusal> {
-                    let result = self.sessions.update_flow(flow, |session, id| {
-                        session.send_datagram(now, id, received_at, traffic_class, payload)
-                    });
-                    Ok(result.ok_or(Refusal::NoPath)??)
+                    self.sessions.send_datagram(now, flow, received_at, traffic_class, payload)
                 }
 
                 fn confirm_datagram(

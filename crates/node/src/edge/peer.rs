@@ -77,6 +77,7 @@ impl<State> Peer<State> {
         summary: &FlowSummary,
         flow: FlowHandle,
         end: Option<FlowEnd>,
+        call: Option<crate::CallQuality>,
     ) -> FlowRecord {
         let FlowSummary {
             opening,
@@ -99,6 +100,7 @@ impl<State> Peer<State> {
             acknowledged_bytes,
             delivered_bytes,
             end,
+            call,
         }
     }
 }

@@ -84,6 +84,7 @@ impl<State> SessionTable<State> {
         }
         let decide = |key: FlowKey, peer| {
             let policy = self.policy.as_ref()?;
+            let policy = shop.map_or(policy, |shop| policy.select_for_shop(shop));
             let decision = key.decide(policy, profile, self.roster.as_deref(), is_from_shop)?;
             let is_realtime = decision.realtime && !key.is_reply;
             Some((RoutedPacket { key, peer, is_realtime, kind: headers.kind }, decision.rule))

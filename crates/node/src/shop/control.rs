@@ -52,6 +52,7 @@ impl Shop {
         self.shares.set_connectors(self.sessions.peers.iter().map(|(_, peer)| peer.id));
         self.drain.advance(now, &mut self.sessions);
         let is_waiting = self.send_queries(now);
+        self.report_health(now);
         self.control_at = now
             + match self.failover.is_comparing(now) {
                 true => COMPARISON_INTERVAL,
@@ -153,11 +154,12 @@ impl Shop {
     }
 
     fn switch_hub(&mut self, now: Timestamp, &Switch { hub, graceful }: &Switch) {
+        let cause = self.describe_switch();
         let counter = self.attachment.map_or(0, |previous| previous.counter + 1);
         let attachment = *self.attachment.insert(Attachment { counter, hub, graceful });
         self.hubs.links.iter_mut().for_each(|link| link.needs_query = true);
         if let Some(link) = self.hubs.find_link_mut(hub) {
-            tracing::info!(hub = link.dialer.name, graceful, "active hub changed");
+            tracing::info!(hub = link.dialer.name, graceful, cause, "active hub changed");
             // A standby's paths are pinged rarely, so one may have failed unnoticed.
             link.dialer
                 .tunnel

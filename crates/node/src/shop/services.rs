@@ -7,6 +7,7 @@ use nestgate_wire::{GatewayId, Timestamp};
 
 use super::Shop;
 use super::hub_pool::HubLink;
+use crate::authorization::FlowKey;
 use crate::edge::RoutedPacket;
 use crate::message::ConnectorState;
 use crate::rendezvous::compute_rank;
@@ -44,7 +45,7 @@ impl Shop {
         let profile = self.policy.get_policy().and(self.profile.as_ref());
         let profile = profile.ok_or(Refusal::NotReady)?;
         let packet = self.sessions.resolve_packet(now, None, profile, headers, true);
-        let packet = packet.ok_or(Refusal::Denied)?;
+        let packet = packet.ok_or_else(|| self.record_denial(&FlowKey::from_packet(headers)))?;
         // Only the connector that carried the opener's packets knows that a reply is one.
         let has_path =
             |index: &usize| self.sessions.peers[*index].session.get_routes().control.is_some();

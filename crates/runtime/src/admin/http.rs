@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use subtle::ConstantTimeEq;
 
 use super::metrics::encode_metrics;
@@ -16,12 +16,14 @@ use crate::config::read_key_file;
 
 /// The longest request head in bytes.
 const MAX_REQUEST_LENGTH: usize = 8192;
-/// The most header fields in a request or a response.
+/// The most header fields in a request.
 const MAX_HEADER_COUNT: usize = 64;
 /// The longest response that the client reads, in bytes: 20,000 shops with four paths each.
 const MAX_RESPONSE_LENGTH: u64 = 64 << 20;
 /// The time in which a client must send its request.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
+/// The time in which a gateway must begin its response, so that a frozen one delays no fleet status.
+const RESPONSE_TIMEOUT: Duration = Duration::from_millis(1500);
 /// Clients that are served at once. Others wait in the listen backlog.
 const THREAD_COUNT: usize = 2;
 /// The shortest token in characters.
@@ -41,21 +43,23 @@ pub fn read_token(path: &Path) -> anyhow::Result<String> {
 /// Returns the snapshot of the gateway whose `metrics_address` is `address`.
 pub fn fetch_remote_snapshot(address: SocketAddr, token: Option<&str>) -> anyhow::Result<Snapshot> {
     let fetch = || {
-        let mut stream = TcpStream::connect_timeout(&address, REQUEST_TIMEOUT)?;
-        stream.set_read_timeout(Some(TIMEOUT))?;
-        let authorization = token.map(|token| format!("Authorization: Bearer {token}\r\n"));
-        let request = format!("GET /status HTTP/1.0\r\n{}\r\n", authorization.unwrap_or_default());
-        stream.write_all(request.as_bytes())?;
-        let mut bytes = Vec::new();
-        stream.take(MAX_RESPONSE_LENGTH).read_to_end(&mut bytes)?;
-        let mut headers = [httparse::EMPTY_HEADER; MAX_HEADER_COUNT];
-        let mut response = httparse::Response::new(&mut headers);
-        let httparse::Status::Complete(head_length) = response.parse(&bytes)? else {
-            anyhow::bail!("the response is incomplete");
-        };
-        let (code, reason) = (response.code.unwrap_or(0), response.reason.unwrap_or_default());
-        ensure!(code == 200, "HTTP status {code} {reason}");
-        Ok(serde_json::from_slice(&bytes[head_length..])?)
+        let config = ureq::Agent::config_builder().proxy(None).max_redirects(0);
+        let config = config
+            .timeout_connect(Some(REQUEST_TIMEOUT))
+            .timeout_recv_response(Some(RESPONSE_TIMEOUT));
+        let agent = config.timeout_global(Some(TIMEOUT)).build().new_agent();
+        let mut request = agent.get(format!("http://{address}/status"));
+        if let Some(token) = token {
+            request = request.header("Authorization", format!("Bearer {token}"));
+        }
+        let mut response = request.call().map_err(|error| match error {
+            ureq::Error::StatusCode(401) => {
+                anyhow!("401 Unauthorized; pass its token with --token-file")
+            }
+            error => error.into(),
+        })?;
+        let bytes = response.body_mut().with_config().limit(MAX_RESPONSE_LENGTH).read_to_vec()?;
+        anyhow::Ok(serde_json::from_slice(&bytes)?)
     };
     fetch().with_context(|| format!("cannot read the status at the metrics_address {address}"))
 }

@@ -1,5 +1,6 @@
-//! Prometheus metrics. Every label value comes from a fixed set, so the number of series does not
-//! depend on the number of shops or flows, and no configured text reaches a label.
+//! Prometheus metrics. Only a hub's `shop_` series grow with the fleet, and none with its flows.
+
+mod shops;
 
 use std::sync::atomic::AtomicU64;
 
@@ -48,6 +49,7 @@ pub(super) fn encode_metrics(snapshot: &Snapshot) -> String {
     metrics.add_health_metrics(snapshot);
     metrics.add_tunnel_metrics(&snapshot.workers);
     metrics.add_traffic_metrics(&snapshot.workers);
+    metrics.add_shop_metrics(&snapshot.workers);
     let mut text = String::new();
     encode(&mut text, &metrics.0).expect("a String accepts every write");
     text

@@ -242,7 +242,15 @@ fn build_classification(inputs: &RuleInputs) -> Vec<String> {
         .filter_map(build_reply_rule)
         .collect();
     let default_rule = Rule::new(policy.document().default_class);
-    for rule in listed_rules.chain(&reply_rules).chain([&default_rule]) {
+    // While a version is staged, a connector proxies what either text calls real-time. The worker
+    // routes the datagrams that their shop's text does not.
+    let candidate_rules = policy.get_candidate().into_iter().flat_map(|it| &it.document().rules);
+    for rule in candidate_rules
+        .filter(is_realtime)
+        .chain(listed_rules)
+        .chain(&reply_rules)
+        .chain([&default_rule])
+    {
         let verdict = if is_realtime(&rule) { &proxy } else { "return" };
         let conditions = FAMILIES.iter().filter_map(|family| family.translate_rule(inputs, rule));
         rules.extend(conditions.map(|condition| format!("{condition} {verdict}")));

@@ -6,13 +6,14 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use nestgate_node::Status;
+use nestgate_node::{HostProblem, Status};
 use nestgate_wire::Role;
 use tracing::warn;
 
 use super::versions::VersionLog;
 use crate::admin::SnapshotSource;
-use crate::health::{Subject, find_connectivity_fault, has_working_tunnel};
+use crate::health::{Severity, Subject, find_connectivity_fault, has_working_tunnel};
+use crate::worker::Command;
 
 /// The time between two checks, before and after the gateway is ready.
 const START_CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -39,6 +40,7 @@ impl Monitor {
         let run_checks = move || loop {
             monitor.check_workers();
             monitor.check_host();
+            monitor.report_host_problem();
             thread::sleep(if monitor.is_ready { CHECK_INTERVAL } else { START_CHECK_INTERVAL });
         };
         thread::Builder::new().name("health".to_owned()).spawn(run_checks).map(drop)
@@ -65,6 +67,16 @@ impl Monitor {
         });
         health.record_check(Subject::STATE_DIRECTORY, fault);
         health.record_check(Subject::FLOW_LOG, log.get_failure());
+    }
+
+    /// A hub sees a shop's connectivity itself.
+    fn report_host_problem(&self) {
+        let (Role::Shop, [worker]) = (self.role, &self.source.workers[..]) else { return };
+        let problems = self.source.health.list_problems().into_iter();
+        let problems = problems.filter(|it| it.subject != Subject::CONNECTIVITY.name).map(|it| {
+            HostProblem { subject: it.subject, is_error: it.severity == Severity::Error }
+        });
+        worker.send_command(Command::SetHostProblem(problems.max_by_key(|it| it.is_error)));
     }
 
     /// A rolling restart proceeds when this holds. A shop has no replacement that would wait for it,

@@ -1,0 +1,161 @@
+//! Combines the hubs' answers and the inventory into one state per shop.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use nestgate_node::{Fault, HealthLevel, ShopHealth, UplinkHealth};
+use nestgate_policy::is_same_name;
+use nestgate_wire::{PathState, Role};
+use serde::Serialize;
+
+use super::render::{MAX_FAULT_ROWS, format_counts, format_option, render_table};
+use super::{Sample, StatusArguments};
+use crate::output::join_items;
+
+/// One shop.
+#[derive(Default, Serialize)]
+pub(crate) struct ShopStatus<'a> {
+    pub(crate) name: &'a str,
+    /// `None` if the shop may be active on a hub that was not asked, or did not answer.
+    pub(crate) level: Option<HealthLevel>,
+    /// The active hub, and what it says.
+    hub: Option<&'a str>,
+    pub(crate) health: Option<&'a ShopHealth>,
+}
+
+impl ShopStatus<'_> {
+    pub(crate) fn describe_faults(&self) -> String {
+        let Some(health) = self.health else {
+            return match self.level {
+                None => "not active on a hub that answered".to_owned(),
+                Some(HealthLevel::Offline) => Fault::Offline.to_string(),
+                Some(_) => "reaches a hub, but is active on none".to_owned(),
+            };
+        };
+        let problem = health.report.as_ref().and_then(|report| report.host_problem.as_ref());
+        let describe_fault = |fault: &Fault| match (fault, problem) {
+            (Fault::HostError | Fault::HostWarning, Some(problem)) => {
+                format!("{fault} ({})", problem.subject)
+            }
+            _ => fault.to_string(),
+        };
+        join_items(health.faults.iter().map(describe_fault), "; ")
+    }
+
+    fn get_level_name(&self) -> &'static str {
+        self.level.map_or("unknown", HealthLevel::as_str)
+    }
+
+    fn get_software_version(&self) -> Option<&str> {
+        Some(&self.health?.report.as_ref()?.software_version)
+    }
+
+    /// Orders by level, then by the worst fault, the highest loss and the lowest RTT. An unknown
+    /// shop ranks just above a degraded one.
+    fn compute_rank(&self) -> impl Ord + use<> {
+        let working = self.health.into_iter().flat_map(|it| &it.uplinks).filter(|it| it.is_up);
+        let voice_loss_pct = self.health.map_or(0.0, |health| health.voice_loss_pct);
+        let loss_pct = working.clone().map(|it| it.loss_pct).fold(voice_loss_pct, f64::max);
+        let rtt_micros = working.map(|uplink| (uplink.rtt_ms * 1e3) as u64).min();
+        let fault = self.health.and_then(|health| health.faults.first().copied());
+        (
+            self.level.unwrap_or(HealthLevel::Degraded),
+            Reverse(fault),
+            (loss_pct * 10.0) as u32,
+            rtt_micros,
+        )
+    }
+}
+
+/// Every shop that is enrolled or that a hub knows, worst first.
+pub(crate) fn list_shops(sample: &Sample) -> Vec<ShopStatus<'_>> {
+    let level = sample.errors.is_empty().then_some(HealthLevel::Offline);
+    let enrolled = sample.roster.iter().map(|shop| ShopStatus {
+        name: &shop.name,
+        level,
+        ..ShopStatus::default()
+    });
+    let mut shops: BTreeMap<_, _> = enrolled.map(|shop| (shop.name, shop)).collect();
+    for worker in sample.snapshots.iter().flat_map(|snapshot| &snapshot.workers) {
+        for tunnel in worker.tunnels.iter().filter(|tunnel| tunnel.peer_role == Role::Shop) {
+            let name = tunnel.peer.as_str();
+            let unknown = || ShopStatus { name, ..ShopStatus::default() };
+            let shop = shops.entry(name).or_insert_with(unknown);
+            let level = tunnel.health.as_ref().map(ShopHealth::get_level);
+            let is_reachable = tunnel.paths.iter().any(|path| path.state == PathState::Up);
+            if shop.health.is_none() && is_reachable {
+                shop.level = shop.level.map(|_| HealthLevel::Failing);
+            }
+            // The hub that a shop has left without notice still lists it, as offline.
+            if level.is_some() && (shop.health.is_none() || level < shop.level) {
+                *shop = ShopStatus {
+                    name,
+                    level,
+                    hub: Some(&worker.name),
+                    health: tunnel.health.as_ref(),
+                };
+            }
+        }
+    }
+    let mut shops: Vec<_> = shops.into_values().collect();
+    shops.sort_by_cached_key(|shop| Reverse(shop.compute_rank()));
+    shops
+}
+
+/// The summary, the table of shops, and a note about omitted rows.
+pub(super) fn render_shops(sample: &Sample, arguments: &StatusArguments) -> [String; 3] {
+    let mut shops = list_shops(sample);
+    if shops.is_empty() {
+        return Default::default();
+    }
+    let policies: Vec<_> = shops
+        .iter()
+        .filter_map(|shop| Some(format!("on policy {}", shop.health?.policy_version?)))
+        .collect();
+    let releases: Vec<_> = shops
+        .iter()
+        .filter_map(|shop| Some(format!("on {}", shop.get_software_version()?)))
+        .collect();
+    let count_names = |names: &[String]| format_counts(names.iter().map(|name| (name.as_str(), 1)));
+    let summary = format!(
+        "Shops: {}\nVersions: {}; {}",
+        format_counts(shops.iter().map(|shop| (shop.get_level_name(), 1))),
+        count_names(&releases),
+        count_names(&policies),
+    );
+    shops.retain(|shop| match &arguments.peer {
+        Some(name) => is_same_name(name, shop.name),
+        None => {
+            arguments.all || arguments.worst.is_some() || shop.level != Some(HealthLevel::Healthy)
+        }
+    });
+    let limit = arguments.worst.unwrap_or(if arguments.all { usize::MAX } else { MAX_FAULT_ROWS });
+    let note = (arguments.worst.is_none() && shops.len() > limit)
+        .then(|| format!("{} more shops; use --all or --worst COUNT", shops.len() - limit));
+    let header = "SHOP|HEALTH|HUB|VERSION|POLICY|VOICE LOSS %|UPLINKS (RTT, LOSS)|CAUSE";
+    [
+        summary,
+        render_table(header, shops.iter().take(limit).map(build_row).collect()),
+        note.unwrap_or_default(),
+    ]
+}
+
+fn build_row(shop: &ShopStatus<'_>) -> Vec<String> {
+    let describe_uplink =
+        |&UplinkHealth { kind, is_up, rtt_ms, loss_pct, .. }: &UplinkHealth| match is_up {
+            true => format!("{kind} {rtt_ms:.0} ms {loss_pct:.1}%"),
+            false => format!("{kind} down"),
+        };
+    vec![
+        shop.name.to_owned(),
+        shop.get_level_name().to_owned(),
+        format_option(shop.hub),
+        format_option(shop.get_software_version()),
+        format_option(shop.health.and_then(|health| health.policy_version)),
+        format_option(shop.health.map(|health| format!("{:.1}", health.voice_loss_pct))),
+        format_option(
+            shop.health.map(|it| join_items(it.uplinks.iter().map(describe_uplink), ", ")),
+        ),
+        shop.describe_faults(),
+    ]
+}

@@ -1,0 +1,322 @@
+//! Measures each call in the direction that this gateway sends, and logs it when it ends.
+//!
+//! A call is a run of datagrams on one voice flow. Its loss is exact, because every datagram gets
+//! an outcome. Its delay is sampled from the path that carries it.
+
+use std::time::Duration;
+
+use nestgate_wire::{Class, FlowTuple, LinkKind, Timestamp};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use super::Peer;
+use crate::FlowHandle;
+
+/// A call ends after this long without a datagram. By then every outcome is known.
+const CALL_TIMEOUT: Duration = Duration::from_secs(3);
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
+/// The interval over which [`CallQuality::min_mos`] is computed, and between checks for ended calls.
+const SCORE_INTERVAL: Duration = Duration::from_secs(5);
+/// Fewer datagrams, one second of the usual 20 ms packets, are signalling or a keepalive.
+const MIN_DATAGRAM_COUNT: u32 = 50;
+/// The most ended calls that a shop keeps until it can report them to a hub.
+const MAX_UNREPORTED_CALLS: usize = 64;
+/// What phones add to the one-way delay: 20 ms of packetization and a 40 ms jitter buffer.
+const TERMINAL_DELAY_MS: f32 = 60.0;
+
+/// What one direction of a call got.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CallQuality {
+    /// The time from its first datagram to its last.
+    pub duration_s: f32,
+    /// The datagrams that the local application sent.
+    pub datagram_count: u32,
+    /// Of those, the share that was refused, expired or lost.
+    pub loss_pct: f32,
+    /// The mean round-trip time between shop and connector, queues included.
+    pub mean_rtt_ms: f32,
+    /// The greatest sample of that time.
+    pub max_rtt_ms: f32,
+    /// The kinds of uplink that carried it, in order of first use.
+    pub uplinks: Vec<LinkKind>,
+    /// The estimated mean opinion score, from 1 to 4.4.
+    pub mos: f32,
+    /// The same for its worst 5 s.
+    pub min_mos: f32,
+}
+
+/// A call that has ended.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct CallRecord {
+    tuple: FlowTuple,
+    /// The seconds from its last datagram until this record was logged or sent.
+    age_s: u32,
+    quality: CallQuality,
+}
+
+impl CallRecord {
+    /// `direction` is `up` for datagrams from the shop, and `down` for those to it.
+    pub(crate) fn write_log_line(&self, shop: &str, direction: &str) {
+        let quality = &self.quality;
+        let uplinks: Vec<_> = quality.uplinks.iter().map(|kind| kind.as_str()).collect();
+        tracing::info!(
+            shop,
+            direction,
+            source = %self.tuple.source,
+            destination = %self.tuple.destination,
+            ended_ago_s = self.age_s,
+            duration_s = round_to_hundredths(quality.duration_s),
+            loss_pct = round_to_hundredths(quality.loss_pct),
+            mean_rtt_ms = round_to_hundredths(quality.mean_rtt_ms),
+            max_rtt_ms = round_to_hundredths(quality.max_rtt_ms),
+            uplinks = uplinks.join(","),
+            mos = round_to_hundredths(quality.mos),
+            min_mos = round_to_hundredths(quality.min_mos),
+            "call ended"
+        );
+    }
+}
+
+/// The calls of one worker.
+#[derive(Default)]
+pub(crate) struct CallTable {
+    flows: FxHashMap<FlowHandle, VoiceFlow>,
+    scored_at: Timestamp,
+    /// A shop's ended calls, each with the time of its last datagram.
+    unreported: Vec<(CallRecord, Timestamp)>,
+}
+
+struct VoiceFlow {
+    shop: String,
+    is_upstream: bool,
+    tuple: FlowTuple,
+    call: Option<Call>,
+    previous: Option<CallQuality>,
+}
+
+impl CallTable {
+    pub(super) fn add_flow(
+        &mut self,
+        flow: FlowHandle,
+        shop: &str,
+        is_upstream: bool,
+        tuple: FlowTuple,
+    ) {
+        let shop = shop.to_owned();
+        self.flows.insert(flow, VoiceFlow { shop, is_upstream, tuple, call: None, previous: None });
+    }
+
+    /// Counts a datagram from the local application. It ignores flows that are not voice.
+    pub(super) fn record_datagram<State>(
+        &mut self,
+        now: Timestamp,
+        flow: FlowHandle,
+        peer: &Peer<State>,
+    ) {
+        let Some(flow) = self.flows.get_mut(&flow) else { return };
+        let call = flow.call.get_or_insert_with(|| Call::new(now));
+        call.sent_at = now;
+        call.interval.datagram_count += 1;
+        if now >= call.sample_at
+            && let Some(path) = peer.session.get_routes().pinned[Class::Voice as usize]
+        {
+            let signal = peer.session.get_signal(path);
+            let rtt = signal.base_rtt + signal.peak_queue_delay + signal.return_queue_delay;
+            call.sample_at = now + SAMPLE_INTERVAL;
+            call.record_sample(rtt * 1e3, peer.uplinks[path].map(|uplink| uplink.kind));
+        }
+    }
+
+    /// Counts a datagram that was refused, expired or lost.
+    pub(super) fn record_loss(&mut self, flow: FlowHandle) {
+        if let Some(call) = self.flows.get_mut(&flow).and_then(|flow| flow.call.as_mut()) {
+            call.interval.lost_count += 1;
+        }
+    }
+
+    /// The quality of the flow's current call, or else of its last.
+    pub(super) fn get_quality(&self, flow: FlowHandle) -> Option<CallQuality> {
+        let flow = self.flows.get(&flow)?;
+        flow.call.as_ref().and_then(Call::compute_quality).or_else(|| flow.previous.clone())
+    }
+
+    pub(super) fn remove_flow(&mut self, flow: FlowHandle) -> Option<CallQuality> {
+        let mut flow = self.flows.remove(&flow)?;
+        flow.end_call(Timestamp::ZERO, &mut self.unreported);
+        flow.previous
+    }
+
+    pub(super) fn handle_timeout(&mut self, now: Timestamp) {
+        if now - self.scored_at < SCORE_INTERVAL {
+            return;
+        }
+        self.scored_at = now;
+        for flow in self.flows.values_mut() {
+            match &mut flow.call {
+                Some(call) if now - call.sent_at >= CALL_TIMEOUT => {
+                    flow.end_call(now, &mut self.unreported)
+                }
+                Some(call) => call.end_interval(),
+                None => {}
+            }
+        }
+    }
+
+    pub(crate) fn poll_unreported(&mut self, now: Timestamp) -> Option<CallRecord> {
+        let (record, ended_at) = self.unreported.pop()?;
+        Some(CallRecord { age_s: (now - ended_at).as_secs() as u32, ..record })
+    }
+}
+
+impl VoiceFlow {
+    fn end_call(&mut self, now: Timestamp, unreported: &mut Vec<(CallRecord, Timestamp)>) {
+        let Some(call) = self.call.take() else { return };
+        let Some(quality) = call.compute_quality() else { return };
+        self.previous = Some(quality.clone());
+        let record =
+            CallRecord { tuple: self.tuple, age_s: (now - call.sent_at).as_secs() as u32, quality };
+        record.write_log_line(&self.shop, if self.is_upstream { "up" } else { "down" });
+        if self.is_upstream && unreported.len() < MAX_UNREPORTED_CALLS {
+            unreported.push((record, call.sent_at));
+        }
+    }
+}
+
+struct Call {
+    started_at: Timestamp,
+    sent_at: Timestamp,
+    sample_at: Timestamp,
+    /// The current score interval, and the sum of the earlier ones.
+    interval: Totals,
+    earlier: Totals,
+    max_rtt_ms: f32,
+    min_mos: f32,
+    uplinks: Vec<LinkKind>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Totals {
+    datagram_count: u32,
+    lost_count: u32,
+    rtt_sum_ms: f32,
+    sample_count: u32,
+}
+
+impl Call {
+    fn new(now: Timestamp) -> Self {
+        Self {
+            started_at: now,
+            sent_at: now,
+            sample_at: now,
+            interval: Totals::default(),
+            earlier: Totals::default(),
+            max_rtt_ms: 0.0,
+            min_mos: f32::MAX,
+            uplinks: Vec::new(),
+        }
+    }
+
+    fn record_sample(&mut self, rtt_ms: f32, uplink: Option<LinkKind>) {
+        self.interval.rtt_sum_ms += rtt_ms;
+        self.interval.sample_count += 1;
+        self.max_rtt_ms = self.max_rtt_ms.max(rtt_ms);
+        self.uplinks.extend(uplink.filter(|kind| !self.uplinks.contains(kind)));
+    }
+
+    /// An interval that is too short to score continues.
+    fn end_interval(&mut self) {
+        if let Some(mos) = self.interval.compute_mos() {
+            self.min_mos = self.min_mos.min(mos);
+            self.earlier = self.earlier.add_totals(std::mem::take(&mut self.interval));
+        }
+    }
+
+    fn compute_quality(&self) -> Option<CallQuality> {
+        let totals = self.earlier.add_totals(self.interval);
+        let mos = totals.compute_mos()?;
+        Some(CallQuality {
+            duration_s: (self.sent_at - self.started_at).as_secs_f32(),
+            datagram_count: totals.datagram_count,
+            loss_pct: totals.get_loss_pct(),
+            mean_rtt_ms: totals.get_mean_rtt_ms(),
+            max_rtt_ms: self.max_rtt_ms,
+            uplinks: self.uplinks.clone(),
+            mos,
+            min_mos: self.min_mos.min(mos).min(self.interval.compute_mos().unwrap_or(mos)),
+        })
+    }
+}
+
+impl Totals {
+    fn add_totals(self, other: Self) -> Self {
+        Self {
+            datagram_count: self.datagram_count.saturating_add(other.datagram_count),
+            lost_count: self.lost_count.saturating_add(other.lost_count),
+            rtt_sum_ms: self.rtt_sum_ms + other.rtt_sum_ms,
+            sample_count: self.sample_count + other.sample_count,
+        }
+    }
+
+    /// A loss can be reported in the interval after its datagram's, so the ratio can exceed 1.
+    fn get_loss_pct(self) -> f32 {
+        (100.0 * self.lost_count as f32 / self.datagram_count as f32).min(100.0)
+    }
+
+    fn get_mean_rtt_ms(self) -> f32 {
+        self.rtt_sum_ms / self.sample_count.max(1) as f32
+    }
+
+    fn compute_mos(self) -> Option<f32> {
+        (self.datagram_count >= MIN_DATAGRAM_COUNT)
+            .then(|| estimate_mos(self.get_mean_rtt_ms(), self.get_loss_pct()))
+    }
+}
+
+/// The E-model of ITU-T G.107 with Cole and Rosenbluth's linear delay term, for random loss and
+/// G.711 with loss concealment (a robustness factor of 25.1).
+fn estimate_mos(rtt_ms: f32, loss_pct: f32) -> f32 {
+    let delay_ms = rtt_ms / 2.0 + TERMINAL_DELAY_MS;
+    let delay_impairment = 0.024 * delay_ms + 0.11 * (delay_ms - 177.3).max(0.0);
+    let loss_impairment = 95.0 * loss_pct / (loss_pct + 25.1);
+    let rating = (93.2 - delay_impairment - loss_impairment).max(0.0);
+    (1.0 + 0.035 * rating + 7e-6 * rating * (rating - 60.0) * (100.0 - rating)).max(1.0)
+}
+
+fn round_to_hundredths(value: f32) -> f64 {
+    (f64::from(value) * 100.0).round() / 100.0
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn score_falls_with_loss_and_delay() {
+        for (rtt_ms, loss_pct, expected) in
+            [(20.0, 0.0, 4.37), (20.0, 7.0, 3.63), (600.0, 0.0, 3.33)]
+        {
+            let mos = estimate_mos(rtt_ms, loss_pct);
+            assert!((mos - expected).abs() < 0.01, "{rtt_ms} ms and {loss_pct}% give {mos}");
+        }
+    }
+
+    #[test]
+    fn short_outage_in_a_long_call_shows_in_the_minimum() {
+        let mut call = Call::new(Timestamp::ZERO);
+        for index in 0..100 {
+            call.interval.datagram_count = 250;
+            call.interval.lost_count = if index == 40 { 100 } else { 0 };
+            call.record_sample(
+                20.0,
+                Some(if index > 40 { LinkKind::Lte } else { LinkKind::Fiber }),
+            );
+            call.end_interval();
+        }
+        let quality = call.compute_quality().unwrap();
+        assert!(quality.mos > 4.3 && quality.min_mos < 2.0, "{quality:?}");
+        assert_eq!(
+            (quality.loss_pct, quality.uplinks),
+            (0.4, vec![LinkKind::Fiber, LinkKind::Lte])
+        );
+    }
+}

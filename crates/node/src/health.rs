@@ -1,0 +1,165 @@
+//! A shop's health, which its active hub derives from the tunnel and from the shop's reports.
+
+use std::fmt;
+
+use nestgate_wire::{LinkKind, MAX_PATHS, PolicyVersion};
+use serde::{Deserialize, Serialize};
+
+/// What a hub knows about the traffic of one of its active shops.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ShopHealth {
+    /// What is wrong, worst first.
+    pub faults: Vec<Fault>,
+    /// The shop's latest report; `None` until the first.
+    pub report: Option<TrafficReport>,
+    /// The policy version that the shop has acknowledged.
+    pub policy_version: Option<PolicyVersion>,
+    /// The share of the shop's recent voice datagrams that was not delivered.
+    pub voice_loss_pct: f64,
+    /// Whether the policy has recently denied a flow or a packet from the shop's LAN.
+    pub has_recent_denials: bool,
+    /// The shop's uplinks, in the order of its configuration.
+    pub uplinks: Vec<UplinkHealth>,
+}
+
+impl ShopHealth {
+    /// The level of the worst fault.
+    pub fn get_level(&self) -> HealthLevel {
+        self.faults.first().map_or(HealthLevel::Healthy, |fault| fault.get_level())
+    }
+}
+
+/// One uplink, in both directions.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct UplinkHealth {
+    /// Its index in the shop's configuration.
+    pub index: usize,
+    /// Its kind.
+    pub kind: LinkKind,
+    /// Whether it works.
+    pub is_up: bool,
+    /// The round-trip time between shop and hub, queues included.
+    pub rtt_ms: f64,
+    /// The recent packet loss of the worse direction.
+    pub loss_pct: f64,
+    /// IP bytes in both directions since the tunnel was set up.
+    pub byte_count: u64,
+}
+
+/// What only the shop can see. The counts are since its start.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TrafficReport {
+    /// The release that the shop runs.
+    pub software_version: String,
+    /// Whether a connector of each of its services is connected.
+    pub has_connectors: bool,
+    /// What its host's own checks have found.
+    pub host_problem: Option<HostProblem>,
+    /// Payment connections that failed or got no answer.
+    pub failed_payment_count: u64,
+    /// Those since the last byte that a payment connection received.
+    pub consecutive_payment_failures: u32,
+    /// Flows and packets from its LAN that the policy denied.
+    pub denied_count: u64,
+    /// The voice datagrams from its LAN.
+    pub voice: PacketCounts,
+    /// The packets from the active hub on each uplink.
+    pub downlinks: [PacketCounts; MAX_PATHS],
+}
+
+/// How many packets were sent, and how many of them did not arrive.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PacketCounts {
+    /// All packets.
+    pub sent: u64,
+    /// The lost ones.
+    pub lost: u64,
+}
+
+impl PacketCounts {
+    /// The packets that the peer has sent on `path`.
+    pub(crate) fn from_path(path: &nestgate_tunnel::Path) -> Self {
+        let (sent, received) = path.get_incoming_packet_counts();
+        Self { sent, lost: sent.saturating_sub(received) }
+    }
+}
+
+/// A fault of a gateway's host.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HostProblem {
+    /// The name under which `nestgate doctor` reports it.
+    pub subject: String,
+    /// Whether it stops traffic.
+    pub is_error: bool,
+}
+
+/// How well a shop works. The value is that of the metric `nestgate_shop_health`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum HealthLevel {
+    /// Nothing is wrong.
+    Healthy,
+    /// Its traffic passes, with loss or without a spare uplink.
+    Degraded,
+    /// It reaches a hub, but its payments or calls do not pass.
+    Failing,
+    /// It reaches no hub.
+    Offline,
+}
+
+impl HealthLevel {
+    /// The name in status output and logs.
+    pub fn as_str(self) -> &'static str {
+        ["healthy", "degraded", "failing", "offline"][self as usize]
+    }
+}
+
+impl fmt::Display for HealthLevel {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(self.as_str())
+    }
+}
+
+/// Why a shop is not healthy, worst first.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, thiserror::Error,
+)]
+#[serde(rename_all = "snake_case")]
+#[expect(missing_docs, reason = "the messages document the variants")]
+pub enum Fault {
+    #[error("reaches no hub")]
+    Offline,
+    #[error("two devices use its key")]
+    KeyConflict,
+    #[error("has no confirmed policy")]
+    NoPolicy,
+    #[error("reaches no connector of a service")]
+    NoConnector,
+    #[error("its host stops traffic")]
+    HostError,
+    #[error("payments fail")]
+    PaymentsFail,
+    #[error("calls fail")]
+    CallsFail,
+    #[error("a payment failed")]
+    PaymentFailed,
+    #[error("calls lose datagrams")]
+    VoiceLoss,
+    #[error("an uplink loses packets")]
+    PacketLoss,
+    #[error("an uplink is down")]
+    UplinkDown,
+    #[error("its host has a problem")]
+    HostWarning,
+}
+
+impl Fault {
+    /// How much the fault matters.
+    pub fn get_level(self) -> HealthLevel {
+        match self {
+            Self::Offline => HealthLevel::Offline,
+            _ if self <= Self::CallsFail => HealthLevel::Failing,
+            _ => HealthLevel::Degraded,
+        }
+    }
+}

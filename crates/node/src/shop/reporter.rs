@@ -1,0 +1,173 @@
+//! Tells the active hub what the shop's traffic gets, and logs the changes of its paths.
+
+use std::time::Duration;
+
+use nestgate_wire::{Class, FlowEnd, GatewayId, ResetReason, Timestamp};
+
+use super::Shop;
+use crate::authorization::FlowKey;
+use crate::message::Message;
+use crate::uplink_log::UplinkLog;
+use crate::{FlowRecord, PacketCounts, Refusal, TrafficReport};
+
+/// The time between reports. Each shares the packet of a query.
+const REPORT_INTERVAL: Duration = Duration::from_secs(5);
+/// The most calls that share one query's packet.
+const MAX_CALLS_PER_QUERY: usize = 4;
+/// The classes whose choice of uplink is logged.
+const PINNED_CLASSES: [Class; 2] = [Class::Payment, Class::Voice];
+
+#[derive(Default)]
+pub(super) struct Reporter {
+    pub(super) report: TrafficReport,
+    /// The last report that was sent, without the packet counts.
+    sent_report: TrafficReport,
+    /// The tunnel and the time of that report.
+    sent_tunnel_id: u64,
+    sent_at: Timestamp,
+    /// The bytes that payment connections had received at the last query.
+    payment_bytes: u64,
+    uplink_log: UplinkLog,
+    /// The uplink of each of `PINNED_CLASSES`, by connector.
+    pinned_paths: Vec<(GatewayId, [Option<usize>; 2])>,
+}
+
+impl Reporter {
+    pub(super) fn record_closed_flow(&mut self, record: &FlowRecord) {
+        let is_unanswered =
+            record.opened_locally && record.accepted_bytes > 0 && record.delivered_bytes == 0;
+        match record.end.filter(|_| record.class == Class::Payment) {
+            None => {}
+            Some(FlowEnd::Finished | FlowEnd::Reset(ResetReason::Application))
+                if !is_unanswered => {}
+            // One lost connector resets every till at once, which says nothing about the next payment.
+            Some(FlowEnd::Reset(
+                ResetReason::PeerLost | ResetReason::PeerTimeout | ResetReason::Shutdown,
+            )) => self.report.failed_payment_count += 1,
+            Some(_) => self.record_failed_payment(),
+        }
+    }
+
+    fn record_failed_payment(&mut self) {
+        self.report.failed_payment_count += 1;
+        self.report.consecutive_payment_failures =
+            self.report.consecutive_payment_failures.saturating_add(1);
+    }
+}
+
+impl Shop {
+    /// Counts a denied flow or packet. A payment that no service accepts has failed; one that an
+    /// access rule denies is that rule's purpose.
+    pub(super) fn record_denial(&mut self, key: &FlowKey) -> Refusal {
+        self.reporter.report.denied_count += 1;
+        let flow = key.build_descriptor(true);
+        if let Some((policy, profile)) = self.policy.get_policy().zip(self.profile.as_ref())
+            && policy.classify(&profile.group, &flow).is_err()
+            && policy.find_class(&profile.group, &flow) == Class::Payment
+        {
+            self.reporter.record_failed_payment();
+        }
+        Refusal::Denied
+    }
+
+    /// Call this after the queries of a run of the control loop.
+    pub(super) fn report_health(&mut self, now: Timestamp) {
+        self.log_path_changes(now);
+        let Some(link) = self.get_active_hub().and_then(|hub| self.hubs.find_link_mut(hub)) else {
+            return;
+        };
+        if link.queried_at != now {
+            return;
+        }
+        self.reporter.report.has_connectors = self.services.iter_current().all(|connector| {
+            let index = self.sessions.find_index(connector).filter(|_| link.can_reach(connector));
+            index.is_some_and(|index| self.sessions.peers[index].session.is_connected())
+        });
+        let Some(tunnel) = &mut link.dialer.tunnel else { return };
+        let calls = std::iter::from_fn(|| self.sessions.calls.poll_unreported(now));
+        if tunnel.find_control_path().is_some() {
+            calls.take(MAX_CALLS_PER_QUERY).for_each(|call| Message::Call(call).send(tunnel));
+        }
+        let reporter = &mut self.reporter;
+        let [payment, voice, ..] = self.sessions.sum_counters();
+        if std::mem::replace(&mut reporter.payment_bytes, payment.stream_bytes_delivered)
+            != payment.stream_bytes_delivered
+        {
+            reporter.report.consecutive_payment_failures = 0;
+        }
+        let is_due = now >= reporter.sent_at + REPORT_INTERVAL
+            || reporter.sent_tunnel_id != link.remote_tunnel_id;
+        if !is_due && reporter.report == reporter.sent_report {
+            return;
+        }
+        reporter.sent_at = now;
+        reporter.sent_tunnel_id = link.remote_tunnel_id;
+        reporter.sent_report.clone_from(&reporter.report);
+        let lost = voice.datagrams_refused + voice.datagrams_expired + voice.datagrams_lost;
+        let report = TrafficReport {
+            software_version: env!("CARGO_PKG_VERSION").to_owned(),
+            voice: PacketCounts { sent: voice.datagrams_delivered + lost, lost },
+            downlinks: std::array::from_fn(|index| {
+                tunnel.get_path(index).map(PacketCounts::from_path).unwrap_or_default()
+            }),
+            ..reporter.report.clone()
+        };
+        Message::Report(Box::new(report)).send(tunnel);
+    }
+
+    /// Says why the shop is about to leave its active hub.
+    pub(super) fn describe_switch(&self) -> &'static str {
+        let Some(hub) = self.get_active_hub() else { return "the shop has started" };
+        let Some(link) = self.hubs.find_link(hub) else { return "the previous hub was removed" };
+        let mut paths = link.dialer.tunnel.iter().flat_map(|tunnel| tunnel.iter_paths());
+        if link.answer.as_ref().is_some_and(|answer| answer.is_draining) {
+            "the previous hub is draining"
+        } else if self.sessions.peers.iter().any(|(_, peer)| !link.can_reach(peer.id)) {
+            "the previous hub does not reach a connector"
+        } else if !link.dialer.is_working() || paths.any(|(_, path)| path.is_suspect()) {
+            "the previous hub does not answer on an uplink"
+        } else {
+            "this hub is preferred, or serves the shop better"
+        }
+    }
+
+    fn log_path_changes(&mut self, now: Timestamp) {
+        let shop = self.policy.get_name();
+        let link = self.get_active_hub().and_then(|hub| self.hubs.find_link(hub));
+        if let Some(tunnel) = link.and_then(|link| link.dialer.tunnel.as_ref()) {
+            self.reporter.uplink_log.log_changes(now, shop, tunnel, &self.uplinks);
+        }
+        let known = &mut self.reporter.pinned_paths;
+        known.retain(|(connector, _)| self.sessions.find_index(*connector).is_some());
+        for (_, peer) in &self.sessions.peers {
+            let index = known.iter().position(|(connector, _)| *connector == peer.id);
+            let (_, paths) = match index {
+                Some(index) => &mut known[index],
+                None => known.push_mut((peer.id, [None; 2])),
+            };
+            let routes = peer.session.get_routes();
+            for (class, known_path) in PINNED_CLASSES.into_iter().zip(paths) {
+                let Some(path) = routes.pinned[class as usize] else { continue };
+                let Some(previous) = known_path.replace(path).filter(|it| *it != path) else {
+                    continue;
+                };
+                let signal = peer.session.get_signal(previous);
+                let cause = if routes.denied[class as usize][previous] {
+                    "the policy forbids the previous uplink"
+                } else if !signal.is_up() || signal.is_suspect {
+                    "the previous uplink does not answer"
+                } else {
+                    "this uplink is preferred, faster or loses less"
+                };
+                let [from, to] =
+                    [previous, path].map(|index| self.uplinks[index].map(|it| it.kind.as_str()));
+                tracing::info!(
+                    shop, %class, connector = peer.name, from, to, cause,
+                    previous_queue_ms = (signal.queue_delay * 1e3) as u32,
+                    previous_loss_pct = (signal.loss * 100.0).round() as u32,
+                    "traffic moved"
+                );
+            }
+        }
+    }
+}

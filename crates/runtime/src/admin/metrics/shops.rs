@@ -1,0 +1,70 @@
+//! The series that a hub exports for each of its active shops, which Prometheus cannot reach
+//! behind NAT: five per shop, and four per uplink.
+
+use nestgate_node::{HealthLevel, ShopHealth, Status, TrafficReport, UplinkHealth};
+
+use super::{Definition, Labels, Metrics, build_label};
+
+const SHOP_COUNTERS: [Definition<TrafficReport, u64>; 3] = [
+    ("shop_failed_payments", "Payment connections that failed", |it| it.failed_payment_count),
+    ("shop_voice_datagrams", "Voice datagrams from the shop's LAN", |it| it.voice.sent),
+    ("shop_lost_voice_datagrams", "Those that were not delivered", |it| it.voice.lost),
+];
+const UPLINK_GAUGES: [Definition<UplinkHealth, Option<f64>>; 3] = [
+    ("shop_uplink_up", "Whether the uplink works", |it| Some(it.is_up.into())),
+    ("shop_uplink_rtt_seconds", "RTT with queues", |it| it.is_up.then_some(it.rtt_ms / 1e3)),
+    ("shop_uplink_loss_ratio", "Recent loss of the worse direction", |it| {
+        it.is_up.then_some(it.loss_pct / 100.0)
+    }),
+];
+
+impl Metrics {
+    pub(super) fn add_shop_metrics(&mut self, workers: &[Status]) {
+        let tunnels = workers.iter().flat_map(|worker| &worker.tunnels);
+        let shops: Vec<(Labels, &ShopHealth)> = tunnels
+            .filter_map(|tunnel| {
+                Some((vec![build_label("shop", &tunnel.peer)], tunnel.health.as_ref()?))
+            })
+            .collect();
+        if shops.is_empty() {
+            return;
+        }
+        let levels = shops
+            .iter()
+            .map(|(labels, health)| (labels.clone(), f64::from(health.get_level() as u8)));
+        self.add_gauge(
+            "shop_health",
+            "0 healthy, 1 degraded, 2 failing, 3 offline",
+            f64::min,
+            levels,
+        );
+        // A shop that has left for another hub without notice looks offline here.
+        let online = shops.iter().filter(|(_, health)| health.get_level() != HealthLevel::Offline);
+        let reports = online.filter_map(|(labels, health)| Some((labels, health.report.as_ref()?)));
+        let versions = reports.clone().map(|(labels, report)| {
+            ([&labels[..], &[build_label("version", &report.software_version)]].concat(), 1.0)
+        });
+        self.add_gauge("shop_version", "The release that the shop runs", f64::max, versions);
+        for (name, help, read_value) in SHOP_COUNTERS {
+            self.add_counter(
+                name,
+                help,
+                reports.clone().map(|(labels, it)| (labels.clone(), read_value(it) as f64)),
+            );
+        }
+        let uplinks = shops.iter().flat_map(|(labels, health)| {
+            health.uplinks.iter().map(|uplink| {
+                let own_labels =
+                    [build_label("uplink", uplink.index), build_label("kind", uplink.kind)];
+                ([&labels[..], &own_labels].concat(), uplink)
+            })
+        });
+        for (name, help, read_value) in UPLINK_GAUGES {
+            let samples =
+                uplinks.clone().filter_map(|(labels, it)| Some((labels, read_value(it)?)));
+            self.add_gauge(name, help, f64::max, samples);
+        }
+        let bytes = uplinks.map(|(labels, uplink)| (labels, uplink.byte_count as f64));
+        self.add_counter("shop_uplink_bytes", "IP bytes in both directions", bytes);
+    }
+}
