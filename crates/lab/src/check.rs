@@ -10,6 +10,7 @@ mod judge;
 mod load;
 mod run;
 mod shop;
+mod voice_delay;
 mod window;
 
 use std::fs::{self, File};

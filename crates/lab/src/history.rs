@@ -5,15 +5,14 @@
 //! must keep their order; otherwise records can reach the checker in any order.
 
 mod file;
-mod histogram;
 mod recorder;
 
 use nestgate_node::FlowRecord;
+pub use nestgate_wire::Histogram;
 use nestgate_wire::{FlowTuple, PolicyVersion, Role, Timestamp};
 use serde::{Deserialize, Serialize};
 
 pub use self::file::{HistoryReader, HistoryWriter};
-pub use self::histogram::Histogram;
 pub use self::recorder::{HubRecorder, LinkRecorder, list_session_records};
 use crate::scenario::Direction;
 
@@ -63,7 +62,7 @@ pub enum Record {
         detail: String,
     },
     /// The accuracy of one emulator or generator thread. The checker pools these.
-    Harness(HarnessRecord),
+    Harness(Box<HarnessRecord>),
     /// A scenario field that the runner cannot honour. The exit status becomes 2.
     NotRun(String),
     /// A scenario field that does not apply to this runner. The exit status is unaffected.
@@ -74,6 +73,13 @@ pub enum Record {
         host: Host,
         /// All that the application read from it.
         bytes: Vec<u8>,
+    },
+    /// One round trip of the control stream, which bypasses the gateways.
+    ControlDelay {
+        /// The shop at which it started and ended.
+        shop: usize,
+        /// Its time above the links' base delays.
+        added_delay: std::time::Duration,
     },
 }
 
@@ -384,6 +390,8 @@ pub struct HarnessRecord {
     pub clock_error_micros: u64,
     /// The frames on the interfaces of gateway processes, indexed by `Role as usize`.
     pub frames: [InterfaceFrames; 3],
+    /// How long real-time packets stayed in gateway processes, indexed likewise.
+    pub voice_residence: [Histogram; 3],
 }
 
 /// The frames on some interfaces, as their hosts see them.

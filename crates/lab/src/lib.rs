@@ -3,6 +3,7 @@
 pub mod check;
 pub mod fuzz;
 pub mod history;
+mod leg;
 pub mod link;
 mod metric;
 pub mod namespace;

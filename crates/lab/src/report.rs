@@ -15,7 +15,7 @@ use serde::Serialize;
 pub(crate) use self::timeline::Timeline;
 use crate::check::{RunHistory, Runner};
 use crate::history::{HarnessRecord, InterfaceFrames};
-use crate::scenario::{Check, FaultKind};
+use crate::scenario::{Check, FaultKind, Scenario};
 
 /// A run is void if the harness is later than this at p99.
 const MAX_LATENESS_MS: f64 = 2.0;
@@ -56,6 +56,8 @@ pub struct Report {
     pub figures: Figures,
     /// The injected faults.
     pub faults: Vec<FaultMark>,
+    /// The scheduled changes of links and upstreams.
+    pub link_changes: Vec<ChangeMark>,
     /// The real time from set-up to verdict.
     pub wall_time_s: f64,
     /// The scenario's limit on that time.
@@ -150,6 +152,8 @@ pub struct Figures {
     /// What the generators offered, as a percentage of the scheduled datagrams or of the scheduled
     /// stream bytes, whichever is less. Backpressure lowers it too.
     pub offered_load_pct: f64,
+    /// Voice delay and its sources.
+    pub voice_delay: VoiceDelay,
     /// Packets between shops and hubs, in both directions together.
     pub hub_packets_per_s: f64,
     /// `payload_gbit` per core that hubs used.
@@ -170,6 +174,41 @@ pub struct Figures {
     pub lte_bytes: u64,
     /// IP bytes offered to satellite uplinks.
     pub satellite_bytes: u64,
+}
+
+/// Voice delay beside the harness's and the gateways' parts of it. No time around a fault is omitted.
+#[derive(Debug, Serialize)]
+pub struct VoiceDelay {
+    /// The round trip of delivered voice above the best base RTT.
+    pub voice: Option<DelayQuantiles>,
+    /// The same for the control stream, which bypasses the gateways. The simulator has none.
+    pub control: Option<DelayQuantiles>,
+    /// The largest difference between one shop's voice and its control stream, both at p99.
+    pub worst_above_control_ms: Option<f64>,
+    /// The time from the kernel's receive timestamp to the send, in each role's processes.
+    pub residence_p99_ms: BTreeMap<Role, f64>,
+}
+
+/// A delay at p99.
+#[derive(Debug, Serialize)]
+pub struct DelayQuantiles {
+    /// Of all shops' samples together.
+    pub pooled_p99_ms: f64,
+    /// Of the shop where it is largest.
+    pub worst_shop_p99_ms: f64,
+}
+
+/// One `change` of a link profile or an upstream. Times count from the end of warm-up.
+#[derive(Debug, Serialize)]
+pub struct ChangeMark {
+    /// The link or upstream, and its new values.
+    pub description: String,
+    /// When it starts.
+    pub start_s: f64,
+    /// When its ramp ends, if it has one.
+    pub end_s: Option<f64>,
+    /// The groups whose shops use the link.
+    pub groups: Vec<String>,
 }
 
 /// One injected fault. Times count from the end of warm-up.
@@ -272,6 +311,55 @@ impl HarnessSummary {
         } else {
             None
         }
+    }
+}
+
+impl ChangeMark {
+    pub(crate) fn list(scenario: &Scenario) -> Vec<Self> {
+        let list_groups = |is_user: &dyn Fn(&crate::scenario::ShopGroup) -> bool| {
+            Vec::from_iter(
+                scenario
+                    .shops
+                    .iter()
+                    .filter(|group| is_user(group))
+                    .map(|group| group.group.clone()),
+            )
+        };
+        let mut marks = Vec::new();
+        for (name, link) in &scenario.links {
+            let groups =
+                list_groups(&|group| group.uplinks.iter().any(|uplink| uplink.link == *name));
+            marks.extend(
+                link.changes
+                    .iter()
+                    .filter_map(|change| Self::new(&format!("link {name}"), change, &groups)),
+            );
+        }
+        for (name, upstream) in &scenario.upstreams {
+            let groups = list_groups(&|group| {
+                group.uplinks.iter().any(|uplink| uplink.upstream.as_ref() == Some(name))
+            });
+            marks.extend(
+                upstream
+                    .changes
+                    .iter()
+                    .filter_map(|change| Self::new(&format!("upstream {name}"), change, &groups)),
+            );
+        }
+        marks
+    }
+
+    fn new(target: &str, change: &impl Serialize, groups: &[String]) -> Option<Self> {
+        let mut fields = toml::Table::try_from(change).ok()?;
+        let start_s = fields.remove("at_s")?.as_float()?;
+        let ramp_s = fields.remove("ramp_s")?.as_float()?;
+        let values = Vec::from_iter(fields.iter().map(|(key, value)| format!("{key} = {value}")));
+        Some(Self {
+            description: format!("{target} changes to {}", values.join(", ")),
+            start_s,
+            end_s: (ramp_s > 0.0).then_some(start_s + ramp_s),
+            groups: groups.to_vec(),
+        })
     }
 }
 

@@ -1,8 +1,10 @@
 //! The simulator: the real state machines, link model and workloads in virtual time.
 //!
-//! One seed gives one history, on any number of threads. Computation takes no virtual time.
+//! One seed gives one history, on any number of threads. Computation takes no virtual time,
+//! unless the scenario gives hubs or connectors a `cpu_speed`.
 
 mod clock;
+mod cpu;
 mod deployment;
 mod engine;
 mod fault;

@@ -101,6 +101,21 @@ struct State {
     socket_owners: FxHashMap<SocketId, usize>,
     paused_flows: FxHashSet<usize>,
     last_read_time: Timestamp,
+    volume: Volume,
+}
+
+/// The reads and writes that moved payload.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Volume {
+    pub(crate) call_count: u64,
+    pub(crate) byte_count: u64,
+}
+
+impl Volume {
+    fn record_call(&mut self, length: usize) {
+        self.call_count += 1;
+        self.byte_count += length as u64;
+    }
 }
 
 /// What one endpoint can use while it runs.
@@ -189,6 +204,7 @@ impl Application {
         source: SocketAddr,
         payload: &[u8],
     ) {
+        self.state.volume.record_call(payload.len());
         if let Err(detail) = self.route_datagram(received_at, socket, source, payload) {
             let (time, host) = (received_at, self.state.host);
             self.state.records.push(Record::Misdelivery { time, host, reliable: false, detail });
@@ -255,6 +271,11 @@ impl Application {
         self.state.last_read_time
     }
 
+    /// Returns the reads and writes since the last call.
+    pub(crate) fn take_volume(&mut self) -> Volume {
+        std::mem::take(&mut self.state.volume)
+    }
+
     /// Removes the histogram of how late timers ran.
     pub fn take_lateness(&mut self) -> Histogram {
         std::mem::take(&mut self.lateness)
@@ -287,6 +308,7 @@ impl Application {
                 socket_owners: FxHashMap::default(),
                 paused_flows: FxHashSet::default(),
                 last_read_time: Timestamp::ZERO,
+                volume: Volume::default(),
             },
             endpoints: Slab::new(),
             timers: BinaryHeap::new(),

@@ -95,6 +95,12 @@ pub trait Gateway {
     /// streams that are open after `timeout`; hubs and shops have shorter limits of their own.
     fn start_drain(&mut self, now: Timestamp, timeout: Duration);
 
+    /// The number of real-time packets that the tunnels have received. By its changes the driver
+    /// knows which packets' residence time to measure.
+    fn get_realtime_packet_count(&self) -> u64 {
+        0
+    }
+
     /// Takes a snapshot for operators. Its cost grows with the number of peers.
     fn get_status(&self, now: Timestamp) -> Status;
 }

@@ -277,6 +277,10 @@ impl Gateway for Connector {
         self.maintenance_at = now;
     }
 
+    fn get_realtime_packet_count(&self) -> u64 {
+        self.sessions.realtime_packet_count
+    }
+
     fn get_status(&self, now: Timestamp) -> Status {
         let get_hub_name =
             |peer: &Peer<Downlink>| Some(self.hubs.legs.get(peer.state.leg?)?.dialer.name.clone());
@@ -304,6 +308,7 @@ impl Gateway for Connector {
                 .collect(),
             classes: self.sessions.sum_counters(),
             drops: self.sessions.backlog.add_drops(self.drops),
+            realtime_residence: Default::default(),
             hub_switch_count: 0,
         }
     }

@@ -51,6 +51,7 @@ pub(crate) struct SessionTable<State> {
     pub(crate) batch_time: Duration,
     pub(crate) host_clock: HostClock,
     pub(crate) backlog: Backlog,
+    pub(crate) realtime_packet_count: u64,
     /// A connector's roster.
     pub(crate) roster: Option<Arc<Roster>>,
     pub(crate) calls: CallTable,
@@ -79,6 +80,7 @@ impl<State> SessionTable<State> {
             batch_time: Duration::ZERO,
             host_clock: HostClock::default(),
             backlog: Backlog::default(),
+            realtime_packet_count: 0,
             roster: None,
             calls: CallTable::default(),
             routed: RoutedState::default(),
@@ -166,6 +168,7 @@ impl<State> SessionTable<State> {
         header: RelayHeader,
         payload: &[u8],
     ) {
+        self.realtime_packet_count += u64::from(header.realtime);
         let RelayHeader { path, class, .. } = header;
         let peer = &mut self.peers[index];
         let Some(packet) = peer.segments.insert(now, path, payload) else { return };

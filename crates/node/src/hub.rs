@@ -61,6 +61,7 @@ pub struct Hub {
     /// During a drain: when a shop last had this hub as its active one.
     active_at: Option<Timestamp>,
     drops: DropCounters,
+    realtime_packet_count: u64,
 }
 
 #[derive(Default)]
@@ -124,6 +125,7 @@ impl Hub {
             drain_started_at: None,
             active_at: None,
             drops: DropCounters::default(),
+            realtime_packet_count: 0,
         }
     }
 
@@ -381,6 +383,10 @@ impl Gateway for Hub {
         }
     }
 
+    fn get_realtime_packet_count(&self) -> u64 {
+        self.realtime_packet_count
+    }
+
     fn get_status(&self, now: Timestamp) -> Status {
         let shops = self.shops.peers.iter().map(|(_, shop)| {
             let query = &shop.state.query;
@@ -415,6 +421,7 @@ impl Gateway for Hub {
             sessions: Vec::new(),
             classes: Default::default(),
             drops: self.drops,
+            realtime_residence: Default::default(),
             hub_switch_count: 0,
         }
     }

@@ -372,6 +372,10 @@ impl Gateway for Shop {
         self.control_at = now;
     }
 
+    fn get_realtime_packet_count(&self) -> u64 {
+        self.sessions.realtime_packet_count
+    }
+
     fn get_status(&self, now: Timestamp) -> Status {
         let active = self.get_active_hub();
         let active_name =
@@ -409,6 +413,7 @@ impl Gateway for Shop {
                 .collect(),
             classes: self.sessions.sum_counters(),
             drops: self.sessions.backlog.add_drops(self.drops),
+            realtime_residence: Default::default(),
             hub_switch_count: self.attachment.map_or(0, |attachment| attachment.counter.into()),
         }
     }

@@ -31,6 +31,9 @@ pub struct Status {
     pub drops: DropCounters,
     /// How often a shop has switched hubs.
     pub hub_switch_count: u64,
+    /// How long real-time packets have stayed in the gateway. The driver fills it in.
+    #[serde(default)]
+    pub realtime_residence: nestgate_wire::Histogram,
 }
 
 /// One outer tunnel.

@@ -27,7 +27,8 @@ const GRID_STEP_NANOS: u64 = 500_000;
 /// A shorter sleep costs as much as the wake-ups that it saves.
 const MIN_SLEEP: Duration = Duration::from_micros(60);
 
-pub(crate) struct Cycle {
+/// The batching rules of one worker. The simulator uses them too.
+pub struct Cycle {
     started_at: Timestamp,
     /// The moving averages of the time between the starts of iterations, and of the work in one.
     average_length: Duration,
@@ -37,7 +38,8 @@ pub(crate) struct Cycle {
 }
 
 impl Cycle {
-    pub(crate) fn new(now: Timestamp, role: Role) -> Self {
+    /// Creates the state of an idle worker.
+    pub fn new(now: Timestamp, role: Role) -> Self {
         Self {
             started_at: now,
             average_length: 4 * FULL_LOAD_CYCLE,
@@ -47,14 +49,15 @@ impl Cycle {
     }
 
     /// Starts an iteration.
-    pub(crate) fn start(&mut self, now: Timestamp) {
+    pub fn start(&mut self, now: Timestamp) {
         let length = (now - self.started_at).min(4 * self.get_loaded_length());
         update_average(&mut self.average_length, length);
         self.contention.iter_mut().for_each(|contention| contention.update(now));
         self.started_at = now;
     }
 
-    pub(crate) fn end_work(&mut self, now: Timestamp) {
+    /// Ends the work of an iteration.
+    pub fn end_work(&mut self, now: Timestamp) {
         let work = (now - self.started_at).min(4 * self.get_loaded_length());
         update_average(&mut self.average_work, work);
     }
@@ -65,18 +68,24 @@ impl Cycle {
     }
 
     /// See [`Edge::set_batch_time`](nestgate_node::Edge::set_batch_time).
-    pub(crate) fn get_batch_time(&self) -> Duration {
+    pub fn get_batch_time(&self) -> Duration {
         FULL_LOAD_BATCH_TIME.mul_f64(self.get_load()).max(self.get_contended_length())
     }
 
     /// Sleeps outside epoll, so that arriving packets cause no wake-up. Returns the time.
     pub(crate) fn wait_for_end(&self, now: Timestamp) -> Timestamp {
-        let remaining = self.get_end() - now;
-        if !self.is_loaded() || remaining < MIN_SLEEP {
+        let remaining = self.get_sleep_time(now);
+        if remaining.is_zero() {
             return now;
         }
         std::thread::sleep(remaining);
         get_time()
+    }
+
+    /// How long a worker that has no work at `now` sleeps before it looks for more.
+    pub fn get_sleep_time(&self, now: Timestamp) -> Duration {
+        let remaining = self.get_end() - now;
+        if self.is_loaded() && remaining >= MIN_SLEEP { remaining } else { Duration::ZERO }
     }
 
     fn get_end(&self) -> Timestamp {

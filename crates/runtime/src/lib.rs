@@ -12,6 +12,7 @@ pub mod health;
 pub mod intercept;
 mod log_queue;
 mod netlink;
+mod residence;
 mod socket;
 pub mod standard_error;
 mod supervisor;
@@ -23,4 +24,5 @@ mod xdp_endpoint;
 pub use nestgate_control::{config, deployment, enrollment, store};
 
 pub use self::clock::get_time;
+pub use self::cycle::Cycle;
 pub use self::socket::{Datagram, send_before};

@@ -14,6 +14,7 @@ use tracing::{info, warn};
 
 use self::local_addresses::LocalAddresses;
 use crate::clock::get_time;
+use crate::residence::{self, Origin};
 use crate::socket::{
     Message, ReceiveBatch, SEND_BATCH_SIZE, create_socket, get_unspecified, receive_error,
     register_source, send_messages, set_buffer_sizes, set_option,
@@ -247,6 +248,7 @@ impl Endpoint {
             set_option(&socket, libc::SOL_IPV6, libc::IPV6_RECVERR, (*port != 0).into())?;
         }
         set_option(&socket, libc::SOL_UDP, libc::UDP_GRO, 1)?;
+        set_option(&socket, libc::SOL_SOCKET, libc::SO_TIMESTAMPNS, 1)?;
         if *port != 0 && address.is_none_or(|address| address.is_unspecified()) {
             match family {
                 IpAddr::V4(_) => set_option(&socket, libc::SOL_IP, libc::IP_RECVORIGDSTADDR, 1),
@@ -290,8 +292,12 @@ impl Endpoint {
                 let socket_index = received
                     .local
                     .map_or(self.index / 2, |local| local_addresses.assign_socket_index(local));
+                let realtime_count = gateway.get_realtime_packet_count();
                 for packet in payload.chunks_mut(received.segment_size) {
                     gateway.handle_packet(now, socket_index, received.remote, packet);
+                }
+                if gateway.get_realtime_packet_count() != realtime_count {
+                    residence::record_arrival(Origin::Tunnel, received.wall_nanos);
                 }
             }
             // A call that only cleared an ICMP error counts too.

@@ -12,6 +12,7 @@ use nestgate_wire::{Role, Timestamp};
 
 use crate::clock::{Timer, get_time};
 use crate::cycle::Cycle;
+use crate::residence::{self, Origin};
 use crate::socket::{ReceiveBatch, create_deadline_timer};
 use crate::store::StoreHandle;
 use crate::tunnel_socket::{Binding, TunnelSockets};
@@ -138,6 +139,7 @@ impl WorkerHandle {
 
 /// The role-independent I/O of one worker.
 pub(crate) struct EventLoop {
+    role: Role,
     poll: Poll,
     timer: Timer,
     cycle: Cycle,
@@ -155,6 +157,7 @@ impl EventLoop {
         let (sender, commands) = mpsc::channel();
         Ok(Self {
             timer: Timer::new(poll.registry(), Source::Wakeup.into())?,
+            role,
             poll,
             cycle: Cycle::new(get_time(), role),
             tunnels: TunnelSockets::new(bindings),
@@ -208,6 +211,9 @@ impl EventLoop {
             self.tunnels.receive(gateway, &mut self.batch);
             // Datagrams reach their applications before any stream is served.
             handle_events(gateway, applications, store, &mut notify);
+            if self.role != Role::Hub {
+                residence::record_departures(Origin::Tunnel);
+            }
             applications.serve_sockets(gateway, &mut self.batch, &self.cycle);
             if get_time() >= next_tick {
                 next_tick = get_time() + TICK_INTERVAL;
@@ -222,6 +228,9 @@ impl EventLoop {
                 gateway.advance(get_time());
             }
             self.tunnels.transmit(gateway, self.poll.registry());
+            [Origin::Tunnel, Origin::Application]
+                .into_iter()
+                .for_each(residence::record_departures);
             if is_stopping {
                 return Ok(());
             }
@@ -242,9 +251,12 @@ impl EventLoop {
     fn handle_commands(&mut self, gateway: &mut impl Gateway) -> bool {
         for command in self.commands.try_iter() {
             match command {
-                // The requester may have timed out.
-                Command::GetStatus(reply) => drop(reply.send(gateway.get_status(get_time()))),
                 Command::SetHostProblem(problem) => gateway.set_host_problem(problem),
+                Command::GetStatus(reply) => {
+                    let realtime_residence = residence::get_histogram();
+                    // The requester may have timed out.
+                    _ = reply.send(Status { realtime_residence, ..gateway.get_status(get_time()) });
+                }
                 Command::Drain(timeout) => gateway.start_drain(get_time(), timeout),
                 Command::Stop => return true,
             }

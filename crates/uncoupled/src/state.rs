@@ -92,6 +92,7 @@ impl GatewayState {
             sessions: Vec::new(),
             classes: Default::default(),
             drops: Default::default(),
+            realtime_residence: Default::default(),
             hub_switch_count: 0,
         }
     }

@@ -5,6 +5,7 @@ mod flow;
 pub mod frame;
 #[cfg(fuzzing)]
 pub mod fuzzing;
+mod histogram;
 mod identifier;
 mod key;
 pub mod packet;
@@ -16,6 +17,7 @@ mod version;
 
 pub use counter::{ClassCounters, DropCause, DropCounters};
 pub use flow::{FlowEnd, FlowTuple, ResetReason, Transport};
+pub use histogram::Histogram;
 pub use identifier::{Attachment, Class, GatewayId, LinkKind, MAX_PATHS, PolicyVersion, Role};
 pub use key::{KeyError, PublicKey, SecretKey, hash_with_label};
 pub use record::{MAX_RECORD_BODY, RecordError, decode_record_body, encode_record, split_record};

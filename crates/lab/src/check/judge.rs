@@ -8,12 +8,13 @@ use rayon::prelude::*;
 
 use super::invariant::{Findings, TITLES};
 use super::load::OfferedLoad;
+use super::voice_delay::VoiceDelayTotals;
 use super::{CheckOptions, RunHistory, Runner, ShopHistory, Window};
 use crate::history::GatewayEvent;
 use crate::metric::{self, Measurement, Value};
 use crate::report::{
-    CheckResult, FaultMark, Figures, HarnessSummary, InvariantResult, Outcome, Report, Timeline,
-    Violation,
+    ChangeMark, CheckResult, FaultMark, Figures, HarnessSummary, InvariantResult, Outcome, Report,
+    Timeline, Violation,
 };
 use crate::scenario::{Check, Service};
 use crate::workload::DATAGRAM_HEADER_BYTES;
@@ -51,6 +52,7 @@ struct TrafficTotals {
     payload_bytes: f64,
     hub_packets: f64,
     load: OfferedLoad,
+    voice_delay: VoiceDelayTotals,
     /// IP bytes offered, indexed by `LinkKind as usize`.
     link_bytes: [f64; 3],
 }
@@ -97,6 +99,7 @@ pub(super) fn judge_run(
         harness: HarnessSummary::new(&run.harness),
         figures: compute_figures(run, &totals.traffic),
         faults: FaultMark::list(run),
+        link_changes: ChangeMark::list(scenario),
         wall_time_s: started_at.elapsed().as_secs_f64(),
         wall_budget_s: scenario.run.wall_budget_s,
         timelines,
@@ -149,6 +152,7 @@ impl Totals {
         self.traffic.payload_bytes += other.traffic.payload_bytes;
         self.traffic.hub_packets += other.traffic.hub_packets;
         self.traffic.load.merge(&other.traffic.load);
+        self.traffic.voice_delay.merge(&other.traffic.voice_delay);
         for (own, other) in self.traffic.link_bytes.iter_mut().zip(other.traffic.link_bytes) {
             *own += other;
         }
@@ -213,7 +217,11 @@ impl CheckTotal {
 impl TrafficTotals {
     fn new(shop: &ShopHistory<'_>) -> Self {
         let window = Window::new(shop.run.get_default_interval());
-        let mut totals = Self { load: OfferedLoad::from_shop(shop), ..Self::default() };
+        let mut totals = Self {
+            load: OfferedLoad::from_shop(shop),
+            voice_delay: VoiceDelayTotals::from_shop(shop),
+            ..Self::default()
+        };
         for (_, flow) in &shop.flows {
             totals.payload_bytes += flow.sum_payload(0, &window) + flow.sum_payload(1, &window);
         }
@@ -297,6 +305,7 @@ fn compute_figures(run: &RunHistory, traffic: &TrafficTotals) -> Figures {
         |role| run.list_gateways(role).filter_map(metric::get_peak_rss_mb).reduce(f64::max);
     Figures {
         payload_gbit,
+        voice_delay: traffic.voice_delay.to_figures(run),
         offered_load_pct: traffic.load.get_percentage(),
         hub_packets_per_s,
         gbit_per_hub_core: hub_cores.map(|cores| payload_gbit / cores),

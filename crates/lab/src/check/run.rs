@@ -8,7 +8,7 @@ use nestgate_wire::Role;
 
 use super::Window;
 use crate::history::{
-    GatewayEvent, GatewayIndex, HarnessRecord, Host, LinkBin, LinkId, LinkSeries, Record,
+    GatewayEvent, GatewayIndex, HarnessRecord, Histogram, Host, LinkBin, LinkId, LinkSeries, Record,
 };
 use crate::scenario::{FaultAction, Plan};
 
@@ -24,6 +24,8 @@ pub(crate) struct RunHistory {
     pub(crate) upstreams: Vec<[LinkHistory; 2]>,
     /// Each gateway's events in time order, without its flow log.
     pub(crate) gateways: BTreeMap<GatewayIndex, Vec<(f64, GatewayEvent)>>,
+    /// The control stream's round trips above the base RTT, by shop.
+    pub(crate) control_delays: Vec<Histogram>,
     pub(crate) harness: HarnessRecord,
     /// Violations that need no analysis: the invariant's number, the time and a description.
     pub(crate) incidents: Vec<(usize, f64, String)>,
@@ -57,6 +59,7 @@ impl RunHistory {
             faults: Vec::new(),
             upstreams: vec![Default::default(); plan.upstreams.len()],
             gateways: BTreeMap::new(),
+            control_delays: vec![Histogram::default(); plan.shops.len()],
             harness: HarnessRecord::default(),
             incidents: Vec::new(),
             incomplete_headers: Vec::new(),
@@ -114,6 +117,9 @@ impl RunHistory {
                 total.transit_lost_packet_count += part.transit_lost_packet_count;
                 total.transit_delay.merge(&part.transit_delay);
                 total.clock_error_micros = total.clock_error_micros.max(part.clock_error_micros);
+                for (total, part) in total.voice_residence.iter_mut().zip(&part.voice_residence) {
+                    total.merge(part);
+                }
                 for (total, part) in total.frames.iter_mut().zip(part.frames) {
                     total.received.merge(part.received);
                     total.sent.merge(part.sent);
@@ -121,6 +127,10 @@ impl RunHistory {
             }
             Record::IncompleteHeader { host, bytes } => {
                 self.incomplete_headers.push((*host, bytes.clone()))
+            }
+            Record::ControlDelay { shop, added_delay } => {
+                let Some(delays) = self.control_delays.get_mut(*shop) else { return false };
+                delays.record(*added_delay);
             }
             Record::NotRun(field) => drop(self.not_run.insert(field.clone())),
             Record::NotApplied(field) => drop(self.not_applied.insert(field.clone())),

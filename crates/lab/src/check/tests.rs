@@ -250,7 +250,7 @@ impl History {
     fn add_lateness(&mut self, lateness: Duration) {
         let mut record = HarnessRecord::default();
         record.lateness.record(lateness);
-        self.records.push(Record::Harness(record));
+        self.records.push(Record::Harness(Box::new(record)));
     }
 }
 

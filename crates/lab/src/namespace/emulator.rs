@@ -4,6 +4,7 @@
 //! to one shard, so only NATs, upstreams and hub rate caps are shared. The model is given the
 //! kernel's timestamp of each packet, so a late read changes no queue and no arrival time.
 
+mod control_stream;
 mod fanout;
 mod links;
 mod mailbox;

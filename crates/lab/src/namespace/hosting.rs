@@ -283,7 +283,7 @@ impl HostThread {
         self.slots.iter_mut().for_each(|slot| slot.shop.finish(slot.time));
         let accuracy = std::mem::take(&mut self.accuracy);
         accuracy.log_summary();
-        self.report(Some(Record::Harness(accuracy)));
+        self.report(Some(Record::Harness(Box::new(accuracy))));
     }
 }
 

@@ -20,7 +20,9 @@ use super::network::get_gateway_name;
 use super::stack::{ADMIN_SOCKET_NAME, FLOW_LOG_NAME};
 use super::testbed::{Gateway, Gateways, Testbed};
 use super::{RecordSender, system};
-use crate::history::{GatewayEvent, GatewayIndex, Record, list_session_records};
+use crate::history::{
+    GatewayEvent, GatewayIndex, HarnessRecord, Histogram, Record, list_session_records,
+};
 use crate::scenario::Plan;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
@@ -40,6 +42,8 @@ struct Sampler {
     clock: ReferenceClock,
     records: RecordSender,
     status_log: Option<BufWriter<File>>,
+    /// The residence times in each gateway's previous status.
+    residence_totals: BTreeMap<GatewayIndex, Histogram>,
 }
 
 impl Monitor {
@@ -55,6 +59,7 @@ impl Monitor {
             gateways: testbed.gateways.clone(),
             clock,
             records,
+            residence_totals: BTreeMap::new(),
             status_log: status_path.map(File::create).transpose()?.map(BufWriter::new),
         };
         let (stop_sender, stop_receiver) = mpsc::channel();
@@ -67,7 +72,7 @@ impl Monitor {
                 }
                 sampler.sample_processes();
                 if needs_status {
-                    sampler.sample_status()?;
+                    sampler.sample_status(time)?;
                 }
             }
             sampler.sample_processes();
@@ -113,7 +118,7 @@ impl Sampler {
         _ = self.records.send(records.collect());
     }
 
-    fn sample_status(&mut self) -> anyhow::Result<()> {
+    fn sample_status(&mut self, scheduled_time: Timestamp) -> anyhow::Result<()> {
         for (&index, gateway) in
             self.gateways.iter().filter(|(_, gateway)| gateway.process.is_responsive())
         {
@@ -128,7 +133,20 @@ impl Sampler {
             }
             let records =
                 workers.iter().flat_map(|status| list_session_records(time, index, status));
-            _ = self.records.send(records.collect());
+            let mut records = Vec::from_iter(records);
+            let mut total = Histogram::default();
+            workers.iter().for_each(|status| total.merge(&status.realtime_residence));
+            let previous = self.residence_totals.insert(index, total.clone()).unwrap_or_default();
+            if self.plan.to_timestamp(0.0) < scheduled_time
+                && scheduled_time <= self.plan.get_stop_time()
+            {
+                let mut record = Box::<HarnessRecord>::default();
+                // After a restart, the counts begin at 0 again.
+                record.voice_residence[index.role as usize] =
+                    total.checked_sub(&previous).unwrap_or(total);
+                records.push(Record::Harness(record));
+            }
+            _ = self.records.send(records);
         }
         Ok(())
     }

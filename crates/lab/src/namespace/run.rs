@@ -155,14 +155,17 @@ fn measure_clock_error(testbed: &mut Testbed) -> anyhow::Result<Record> {
     let error_ns = first.error_ns.max((last.offset_ns - first.offset_ns).abs() + last.error_ns);
     debug!(?first, ?last, "measured the clock offset");
     let clock_error_micros = (error_ns as u64).div_ceil(1000);
-    Ok(Record::Harness(HarnessRecord { clock_error_micros, ..HarnessRecord::default() }))
+    Ok(Record::Harness(Box::new(HarnessRecord { clock_error_micros, ..HarnessRecord::default() })))
 }
 
-/// Namespaces cannot give a process its own wall clock.
+/// Namespaces cannot give a process its own wall clock or a slower core.
 fn list_unapplied_fields(plan: &Plan) -> Vec<Record> {
     let has_clock = plan.scenario.shops.iter().any(|group| group.clock.is_some());
     let has_step = plan.faults.iter().any(|fault| fault.kind == FaultKind::ClockStep);
-    let fields = [("clock", has_clock), ("clock_step", has_step)].into_iter();
+    let has_cpu_speed = plan.scenario.hubs.cpu_speed.is_some()
+        || plan.scenario.connectors.is_some_and(|connectors| connectors.cpu_speed.is_some());
+    let fields =
+        [("cpu_speed", has_cpu_speed), ("clock", has_clock), ("clock_step", has_step)].into_iter();
     fields
         .filter(|(_, is_used)| *is_used)
         .map(|(name, _)| Record::NotApplied(name.to_owned()))

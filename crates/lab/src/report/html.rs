@@ -24,6 +24,7 @@ pub(super) fn render_page(report: &Report) -> serde_json::Result<String> {
         "rows": report.list_rows(),
         "notes": report.list_notes(),
         "faults": report.faults,
+        "link_changes": report.link_changes,
     });
     // Serializing the timelines directly keeps their f32 values short.
     let data = serde_json::to_string(&(summary, &report.timelines))?;

@@ -68,7 +68,10 @@ function listFaults(timeline) {
     if (fault.shop && same && fault.start_s - same.start_s < FAULT_MERGE_S) same.shops.add(fault.shop);
     else faults.push({ ...fault, shops: new Set([fault.shop]) });
   }
-  return faults;
+  for (const change of report.link_changes.filter(({ groups }) => groups.includes(timeline.group))) {
+    faults.push({ ...change, kind: change.description, hubs: [], connectors: [] });
+  }
+  return faults.sort((first, second) => first.start_s - second.start_s);
 }
 
 function renderChart(timeline, chart, faults) {

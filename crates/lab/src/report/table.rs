@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use super::{CheckResult, InvariantResult, Outcome, Report, Violation};
+use super::{CheckResult, InvariantResult, Outcome, Report, Violation, VoiceDelay};
 use crate::check::Runner;
 use crate::scenario::{Aggregation, SettleOn, ShopFilter};
 
@@ -94,6 +94,7 @@ impl Report {
             format_number(figures.lte_bytes as f64 / 1e6),
             format_number(figures.satellite_bytes as f64 / 1e6),
         )];
+        lines.extend(figures.voice_delay.list_notes());
         for (name, gbit, packets) in [
             ("hub", figures.gbit_per_hub_core, figures.packets_per_s_per_hub_core),
             (
@@ -144,6 +145,33 @@ impl InvariantResult {
         let parts =
             self.named_counts.iter().map(|(name, count)| format!(", {count} of them {name}"));
         format!("{} violations{}", self.violation_count, String::from_iter(parts))
+    }
+}
+
+impl VoiceDelay {
+    fn list_notes(&self) -> Vec<String> {
+        let mut lines = Vec::new();
+        for (name, delay) in [("voice", &self.voice), ("control stream", &self.control)] {
+            lines.extend(delay.as_ref().map(|delay| {
+                format!(
+                    "{name} above the base RTT at p99: {:.2} ms pooled, {:.2} ms in the worst shop",
+                    delay.pooled_p99_ms, delay.worst_shop_p99_ms
+                )
+            }));
+        }
+        lines.extend(
+            self.worst_above_control_ms.map(|ms| {
+                format!("voice above the same shop's control stream: at most {ms:.2} ms")
+            }),
+        );
+        if !self.residence_p99_ms.is_empty() {
+            let times = self.residence_p99_ms.iter().map(|(role, ms)| format!("{role} {ms:.2} ms"));
+            lines.push(format!(
+                "voice inside a gateway at p99: {}",
+                Vec::from_iter(times).join(", ")
+            ));
+        }
+        lines
     }
 }
 

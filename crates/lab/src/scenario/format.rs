@@ -114,17 +114,29 @@ pub struct Hubs {
     /// The round-trip time between a hub and a connector.
     #[serde(default)]
     pub app_rtt_ms: f64,
+    /// The rate between one hub and one connector, in each direction; by default unlimited.
+    pub app_rate_mbit: Option<f64>,
+    /// The buffer in front of that rate.
+    #[serde(default = "get_constant::<10>")]
+    pub app_buffer_ms: f64,
+    /// A uniform extra delay between a hub and a connector, in each direction. It keeps the order.
+    #[serde(default)]
+    pub app_jitter_ms: f64,
+    /// The speed of a simulated hub's one worker, relative to a real core; by default infinite.
+    pub cpu_speed: Option<f64>,
     /// The round-trip time between sites, or between hubs if there is one site.
     #[serde(default)]
     pub peer_rtt_ms: f64,
 }
 
 /// `[connectors]`
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Connectors {
     /// The number of connector processes.
     pub count: usize,
+    /// The speed of a simulated connector's one worker, relative to a real core; by default infinite.
+    pub cpu_speed: Option<f64>,
     /// Puts the applications on one host behind a router, whose route to the shops this is. By
     /// default each connector has its own applications on its host.
     #[serde(default, skip_serializing_if = "Option::is_none")]

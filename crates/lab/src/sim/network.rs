@@ -10,6 +10,7 @@ use super::node::{Environment, Input};
 use super::process::ProcessInput;
 use super::queue::TimeQueue;
 use crate::history::{GatewayIndex, HubRecorder, Record};
+use crate::leg::LegQueue;
 use crate::link::{Endpoint, Nat, SharedQueue, UDP_OVERHEAD_BYTES, UplinkQueue};
 use crate::scenario::{Direction, Plan};
 use crate::topology::{self, AddressOwner, HUB_PORT};
@@ -69,6 +70,8 @@ pub(super) struct Interfaces {
     /// Packets that have not entered a shop's downlinks yet, with their socket indices.
     pub(super) downlink_offers: TimeQueue<(usize, Packet)>,
     rate_caps: Vec<SharedQueue>,
+    /// The legs from this node, by destination.
+    legs: FxHashMap<GatewayIndex, LegQueue>,
     hub_recorder: HubRecorder,
     /// Per remote address, when the ICMP rate limiter will be full again.
     icmp_refill_times: FxHashMap<SocketAddr, Timestamp>,
@@ -93,6 +96,7 @@ impl Interfaces {
             uplinks: uplinks.collect(),
             downlink_offers: TimeQueue::default(),
             rate_caps: rate_caps.map(|_| SharedQueue::for_hub(plan)).collect(),
+            legs: FxHashMap::default(),
             hub_recorder: HubRecorder::default(),
             icmp_refill_times: FxHashMap::default(),
         }
@@ -238,7 +242,7 @@ impl Interfaces {
     }
 
     fn send_in_datacenter(
-        &self,
+        &mut self,
         environment: &Environment,
         now: Timestamp,
         destination: SocketAddr,
@@ -250,8 +254,17 @@ impl Interfaces {
             Some(AddressOwner::Connector(index)) => GatewayIndex { role: Role::Connector, index },
             _ => return,
         };
-        if !environment.cuts.is_blocked(get_endpoint(self.gateway), get_endpoint(target)) {
-            outbox.datacenter_inputs.push((now + environment.datacenter_delay, target, input));
+        let size = if let Input::Datacenter(packet) = &input { packet.get_ip_size() } else { 0 };
+        let create_leg = || LegQueue::new(&environment.deployment.plan, self.gateway, target);
+        if !environment.cuts.is_blocked(get_endpoint(self.gateway), get_endpoint(target))
+            && let Some(time) =
+                self.legs.entry(target).or_insert_with(create_leg).offer_packet(now, size)
+        {
+            outbox.datacenter_inputs.push((
+                time.max(now + environment.datacenter_delay),
+                target,
+                input,
+            ));
         }
     }
 }

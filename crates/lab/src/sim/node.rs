@@ -11,6 +11,7 @@ use nestgate_policy::SignedPolicy;
 use nestgate_wire::{Role, Timestamp};
 
 use super::clock::LocalClock;
+use super::cpu::Work;
 use super::deployment::Deployment;
 use super::lan::Lan;
 use super::log::set_log_context;
@@ -145,7 +146,13 @@ impl Node {
         let local_now = self.clock.to_local(now);
         let machine =
             deployment.create_machine(local_now, self.gateway, self.start_count, self.disk.clone());
-        self.process = Some(Process::new(machine, now));
+        let scenario = &deployment.plan.scenario;
+        let cpu_speed = match self.gateway.role {
+            Role::Shop => None,
+            Role::Hub => scenario.hubs.cpu_speed,
+            Role::Connector => scenario.connectors.and_then(|connectors| connectors.cpu_speed),
+        };
+        self.process = Some(Process::new(machine, now, cpu_speed));
     }
 
     /// Kills the process.
@@ -359,6 +366,11 @@ impl Node {
                 assert!(iteration < MAX_ITERATIONS, "the gateway transmits without end");
                 buffer.clear();
                 let Some(transmit) = gateway.poll_transmit(local_now, buffer) else { break };
+                process.cpu.add_work(Work::SentBatch, 1);
+                process.cpu.add_work(
+                    Work::SentPacket,
+                    transmit.length.div_ceil(transmit.segment_size) as u64,
+                );
                 let route = (transmit.socket, transmit.destination);
                 for payload in buffer[..transmit.length].chunks(transmit.segment_size) {
                     let Some(packets) = &mut self.external_packets else {
@@ -379,6 +391,11 @@ impl Node {
             }
         });
         process.timeout = self.clock.to_reference(gateway.poll_timeout()).max(self.now + MIN_SLEEP);
+        if let Some(lan) = &mut self.lan {
+            let volume = lan.application.take_volume();
+            process.cpu.add_work(Work::ApplicationCall, volume.call_count);
+            process.cpu.add_work(Work::ApplicationByte, volume.byte_count);
+        }
         process.record_turn(self.now);
     }
 

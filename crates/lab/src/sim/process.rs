@@ -6,20 +6,18 @@ use std::time::Duration;
 
 use nestgate_node::{Edge, Gateway, StoreEvent};
 use nestgate_policy::SignedPolicy;
-use nestgate_wire::Timestamp;
+use nestgate_runtime::Cycle;
+use nestgate_wire::{Role, Timestamp};
 
+use super::cpu::{CpuMeter, Work};
 use super::network::Packet;
 
 /// The receive buffer of the tunnel sockets, which fills while the process is paused.
-const SOCKET_BUFFER_BYTES: usize = 4 << 20;
+const SOCKET_BUFFER_BYTES: usize = 16 << 20;
 /// What the kernel charges to that buffer per packet beyond the payload.
 const PACKET_OVERHEAD_BYTES: usize = 800;
-/// The least time between two turns of a loaded event loop: the runtime's shortest cycle.
-const LOADED_CYCLE: Duration = Duration::from_micros(150);
-/// An event loop is loaded while the average time between its turns is below this.
-const LOADED_INTERVAL: Duration = Duration::from_micros(200);
-/// The number of turns in that average.
-const AVERAGE_TURN_COUNT: u32 = 64;
+/// The most packets that one turn takes from the socket buffer, as in the runtime.
+const MAX_TURN_PACKETS: usize = 1200;
 
 /// The state machine of any role.
 pub(super) enum Machine {
@@ -60,19 +58,22 @@ pub(super) struct Process {
     pub(super) machine: Machine,
     /// When to call `advance`, on the reference clock.
     pub(super) timeout: Timestamp,
-    turn_started_at: Timestamp,
-    average_interval: Duration,
+    pub(super) cpu: CpuMeter,
+    /// The runtime's own batching rules.
+    cycle: Cycle,
+    cycle_end: Timestamp,
     inputs: VecDeque<ProcessInput>,
     buffered_bytes: usize,
 }
 
 impl Process {
-    pub(super) fn new(machine: Machine, now: Timestamp) -> Self {
+    pub(super) fn new(machine: Machine, now: Timestamp, cpu_speed: Option<f64>) -> Self {
         Self {
             machine,
             timeout: now,
-            turn_started_at: now,
-            average_interval: 2 * LOADED_INTERVAL,
+            cpu: CpuMeter::new(cpu_speed),
+            cycle: create_cycle(now),
+            cycle_end: now,
             inputs: VecDeque::new(),
             buffered_bytes: 0,
         }
@@ -81,19 +82,27 @@ impl Process {
     /// Makes the process run at `now`, after the reference clock has got a new origin.
     pub(super) fn reset_timers(&mut self, now: Timestamp) {
         self.timeout = now;
-        self.turn_started_at = now;
+        self.cycle = create_cycle(now);
+        self.cycle_end = now;
     }
 
     /// The earliest start of the next turn. Input that arrives before it waits.
     pub(super) fn get_cycle_end(&self) -> Timestamp {
-        let is_loaded = self.average_interval < LOADED_INTERVAL;
-        self.turn_started_at + if is_loaded { LOADED_CYCLE } else { Duration::ZERO }
+        self.cycle_end
     }
 
+    /// Charges the turn that ran at `now`, and decides when the next one may start.
     pub(super) fn record_turn(&mut self, now: Timestamp) {
-        let interval = now - std::mem::replace(&mut self.turn_started_at, now);
-        self.average_interval =
-            (self.average_interval * (AVERAGE_TURN_COUNT - 1) + interval) / AVERAGE_TURN_COUNT;
+        self.cpu.add_work(Work::Turn, 1);
+        let work_end = now + self.cpu.take_time();
+        self.cycle.start(now);
+        self.cycle.end_work(work_end);
+        let is_busy = self.has_input() || self.timeout <= work_end;
+        self.cycle_end =
+            work_end + if is_busy { Duration::ZERO } else { self.cycle.get_sleep_time(work_end) };
+        if let Some(edge) = self.machine.get_edge() {
+            edge.set_batch_time(self.cycle.get_batch_time());
+        }
     }
 
     /// Queues `input`. A packet that does not fit into the socket buffer is dropped.
@@ -111,13 +120,14 @@ impl Process {
         !self.inputs.is_empty()
     }
 
-    /// Passes all input to the state machine, whose clock reads `now`.
+    /// Passes one turn's input to the state machine, whose clock reads `now`.
     pub(super) fn handle_inputs(&mut self, now: Timestamp, disk: &mut Option<SignedPolicy>) {
         let gateway = self.machine.get_gateway();
-        self.buffered_bytes = 0;
-        for input in self.inputs.drain(..) {
+        for input in self.inputs.drain(..self.inputs.len().min(MAX_TURN_PACKETS)) {
             match input {
                 ProcessInput::Packet { socket, mut packet } => {
+                    self.buffered_bytes -= packet.payload.len() + PACKET_OVERHEAD_BYTES;
+                    self.cpu.add_work(Work::ReceivedPacket, 1);
                     gateway.handle_packet(now, socket, packet.source, &mut packet.payload);
                 }
                 ProcessInput::PortUnreachable(remote) => {
@@ -133,4 +143,9 @@ impl Process {
             }
         }
     }
+}
+
+/// A shop's own cycle would also read the scheduler statistics of the simulator's thread.
+fn create_cycle(now: Timestamp) -> Cycle {
+    Cycle::new(now, Role::Hub)
 }

@@ -8,6 +8,11 @@ fn hosted_shops_deliver_and_suffer_their_faults() {
     let report =
         read_report(command.arg(get_scenario_path("hosted")).args(["--shop-processes", "1"]));
     assert_invariants_hold(&report);
+    let delay = &report["figures"]["voice_delay"];
+    assert!(delay["control"]["pooled_p99_ms"].as_f64() > Some(0.0), "{delay:#}");
+    for role in ["shop", "hub", "connector"] {
+        assert!(delay["residence_p99_ms"][role].as_f64() > Some(0.0), "{delay:#}");
+    }
     for check in report["checks"].as_array().expect("a list of checks") {
         assert_eq!(check["holds"], true, "{check:#}");
     }

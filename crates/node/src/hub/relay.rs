@@ -26,6 +26,7 @@ impl Hub {
         shop.tunnel.handle_packet(now, header, Some(source), packet, |item| {
             let result = match item {
                 Received::Relay(relay, payload) => {
+                    self.realtime_packet_count += u64::from(relay.realtime);
                     let leg = self.connectors.find_leg(relay.peer, shop_id).and_then(|leg| {
                         self.connectors.table.schedule_peer(leg).tunnel.get_path_mut(0)
                     });
@@ -74,6 +75,7 @@ impl Hub {
         leg.tunnel.handle_packet(now, header, Some(source), packet, |item| {
             let result = match item {
                 Received::Relay(relay, payload) => {
+                    self.realtime_packet_count += u64::from(relay.realtime);
                     self.shops.find_index(relay.peer).ok_or(DropCause::NoRoute).and_then(|shop| {
                         let shop = self.shops.schedule_peer(shop);
 

@@ -429,6 +429,8 @@ impl Datagrams {
             if self.send_arrival(edge, now, index, &arrival, received_at).is_err() {
                 let Arrival { tuple, payload, .. } = arrival;
                 raw.report_datagram(tuple.source, tuple.destination, payload.len(), payload);
+            } else {
+                crate::residence::record_arrival(crate::residence::Origin::Application, stamp);
             }
         }
         if self.sockets[index].is_closing && !self.sockets[index].is_queued {

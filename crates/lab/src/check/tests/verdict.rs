@@ -57,7 +57,7 @@ fn inaccurate_harness_voids_the_run() {
         history.add_lateness(Duration::from_micros(lateness_micros));
         let counts =
             HarnessRecord { packet_count: 1_000_000, dropped_packet_count, ..Default::default() };
-        history.records.push(Record::Harness(counts));
+        history.records.push(Record::Harness(Box::new(counts)));
         assert_eq!(history.judge(create_options()).exit_status, expected);
     }
 }

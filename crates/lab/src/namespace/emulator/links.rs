@@ -9,9 +9,11 @@ use nestgate_wire::{Role, Timestamp};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Outages;
+use super::control_stream::ControlStream;
 use super::packet::{End, Packet, parse_destination};
 use super::transport::NextHop;
 use crate::history::{GatewayIndex, HubRecorder, Record};
+use crate::leg::LegQueue;
 use crate::link::{Arrival, Endpoint, Nat, SharedQueue, UplinkQueue, convert_millis};
 use crate::namespace::clock::ReferenceClock;
 use crate::namespace::network::get_link_gateway;
@@ -95,8 +97,11 @@ pub(super) struct Links {
     uplinks: [FxHashMap<usize, Uplink>; 2],
     /// Limits the clear-text records to one per shop and flush.
     clear_text_shops: FxHashSet<usize>,
+    /// The legs whose packets this shard gets, by source and destination.
+    legs: FxHashMap<[GatewayIndex; 2], LegQueue>,
+    pub(super) control_stream: ControlStream,
     hub_recorder: HubRecorder,
-    records: Vec<Record>,
+    pub(super) records: Vec<Record>,
     record_sender: Option<RecordSender>,
 }
 
@@ -155,7 +160,13 @@ impl Links {
             let indices = (0..plan.uplinks.len()).filter(|&index| is_own(plan.uplinks[index].shop));
             indices.map(|index| (index, create_uplink(index))).collect()
         };
+        let mut sending_shops = placement.list_local_shops();
+        sending_shops.retain(|&shop| {
+            record_sender.is_some() && shard_map.get_shard(shop, Direction::Up) == shard
+        });
         Self {
+            legs: FxHashMap::default(),
+            control_stream: ControlStream::new(plan.clone(), sending_shops),
             uplinks: Direction::ALL.map(create_uplinks),
             clock: shared.clock,
             outages: Outages::default(),
@@ -199,6 +210,7 @@ impl Links {
     /// Whether a route has no queue and stays on this machine, so that a GSO batch can pass it whole.
     pub(super) fn can_pass_batch(&self, route: Route) -> bool {
         route.access.is_none()
+            && self.shared.plan.scenario.hubs.app_rate_mbit.is_none()
             && self.shared.placement.is_local(get_link_gateway(route.destination))
     }
 
@@ -283,7 +295,7 @@ impl Links {
                     .ok()?
             }
             _ => {
-                let time = time + self.pass_datacenter(route, length);
+                let time = self.pass_datacenter(time, route, length)?;
                 Arrival { time, ecn, is_duplicated: false }
             }
         };
@@ -354,6 +366,8 @@ impl Links {
     ) -> Option<Arrival> {
         if access.direction == Direction::Down {
             self.scan_packet(time, route.destination, packet);
+        } else {
+            self.control_stream.record_packet(access.shop, access.hub, packet.get_wire_length());
         }
         let uplink = self.find_uplink(access)?;
         if let (Some(nat), Direction::Up) = (&uplink.nat, access.direction) {
@@ -365,14 +379,22 @@ impl Links {
         uplink.queue.offer(time, packet.as_bytes().len(), packet.get_ecn()).result.ok()
     }
 
-    /// Counts a packet between two data-centre nodes, and returns its one-way delay.
-    fn pass_datacenter(&self, route: Route, length: usize) -> Duration {
+    /// Counts a packet between two data-centre nodes, and returns when it arrives.
+    fn pass_datacenter(
+        &mut self,
+        time: Timestamp,
+        route: Route,
+        length: usize,
+    ) -> Option<Timestamp> {
         let plan = &self.shared.plan;
         let hubs = &plan.scenario.hubs;
         let rtt_ms = match (route.source, route.destination) {
             (AddressOwner::Connector(connector), _) | (_, AddressOwner::Connector(connector)) => {
                 self.shared.connector_bytes[connector].fetch_add(length as u64, Ordering::Relaxed);
-                hubs.app_rtt_ms
+                let ends = [route.source, route.destination].map(get_link_gateway);
+                let leg =
+                    self.legs.entry(ends).or_insert_with(|| LegQueue::new(plan, ends[0], ends[1]));
+                return leg.offer_packet(time, length);
             }
             (AddressOwner::Hub(first), AddressOwner::Hub(second))
                 if hubs.sites > 1 && plan.get_hub_site(first) == plan.get_hub_site(second) =>
@@ -381,7 +403,7 @@ impl Links {
             }
             _ => hubs.peer_rtt_ms,
         };
-        convert_millis(rtt_ms / 2.0)
+        Some(time + convert_millis(rtt_ms / 2.0))
     }
 
     fn is_blocked(&self, route: Route) -> bool {

@@ -12,6 +12,7 @@ use nestgate_wire::Timestamp;
 use slab::Slab;
 
 use super::Outages;
+use super::control_stream::Probe;
 use super::links::{Links, Route, Stage, Transit};
 use super::mailbox::{HostedPacket, Mailboxes};
 use super::packet::Packet;
@@ -102,6 +103,9 @@ impl Shard {
             let has_remote_backlog = self.pipeline.receive_remote_packets();
             let delivery_count = self.deliver_due_packets();
             let now = self.pipeline.links.clock.get_time();
+            while let Some(probe) = self.pipeline.links.control_stream.poll_probe(now) {
+                self.pipeline.forward_probe(now, probe);
+            }
             if now >= self.next_flush {
                 self.next_flush = now + FLUSH_INTERVAL;
                 self.pipeline.links.flush_records(now - FLUSH_LAG, None);
@@ -127,7 +131,10 @@ impl Shard {
         accuracy.transit_lost_packet_count =
             transport.map_or(0, |transport| transport.count_lost());
         accuracy.log_summary();
-        links.flush_records(links.clock.get_time() + FLUSH_LAG, Some(Record::Harness(accuracy)));
+        links.flush_records(
+            links.clock.get_time() + FLUSH_LAG,
+            Some(Record::Harness(Box::new(accuracy))),
+        );
     }
 
     /// Returns `false` when the emulator stops.
@@ -155,6 +162,7 @@ impl Shard {
         let clock = pipeline.links.clock;
         // A short stage, such as a hub's rate cap, can end before the next wake-up would.
         let mut now = clock.get_time();
+        let mut probes = Vec::new();
         while self.deliveries.len() < MAX_DELIVERY_COUNT {
             let due = pipeline.pop_due(now).or_else(|| {
                 now = clock.get_time();
@@ -163,6 +171,10 @@ impl Shard {
             let Some((time, mut transit)) = due else { break };
             if transit.stage != Stage::Delivery {
                 pipeline.pass_stage(time, transit);
+                continue;
+            }
+            if let Some(probe) = Probe::parse(&transit.packet) {
+                probes.push((time, probe));
                 continue;
             }
             if !pipeline.links.accept_delivery(time, &mut transit) {
@@ -197,6 +209,11 @@ impl Shard {
             }
         });
         accuracy.dropped_packet_count += refused_count as u64;
+        for (due_time, mut probe) in probes {
+            let now = clock.get_time();
+            probe.added_delay += now - due_time;
+            pipeline.forward_probe(now, probe);
+        }
         self.deliveries.drain(..).count()
     }
 
@@ -236,6 +253,18 @@ impl Pipeline {
         self.accuracy.frames[get_link_gateway(source).role as usize]
             .sent
             .record_frame(packet_count);
+    }
+
+    fn forward_probe(&mut self, now: Timestamp, mut probe: Probe) {
+        let Some(hop) = self.links.control_stream.create_hop(&mut probe) else {
+            return self.links.records.push(probe.into_record());
+        };
+        if let Some(route) = self.links.find_route(hop.source, hop.packet.as_bytes()) {
+            self.forward(
+                now + hop.delay,
+                Transit { packet: hop.packet, route, stage: Stage::Delivery },
+            );
+        }
     }
 
     fn receive_hosted_packets(&mut self) {

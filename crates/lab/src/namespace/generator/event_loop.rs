@@ -134,7 +134,7 @@ impl Generator {
         }
         (accuracy.packet_count, accuracy.dropped_packet_count) = self.sockets.count_datagrams();
         accuracy.log_summary();
-        self.report(Some(Record::Harness(accuracy)));
+        self.report(Some(Record::Harness(Box::new(accuracy))));
         _ = self.responses.send(Response::Finished);
     }
 

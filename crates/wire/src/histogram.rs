@@ -9,8 +9,7 @@ const PRECISION_BITS: u32 = 5;
 /// The width of the narrowest bucket.
 const UNIT_NANOS: u64 = 16_000;
 
-/// Counts durations in logarithmic buckets. It is small when few buckets are used, which matters
-/// because every link has ten per second.
+/// Counts durations in logarithmic buckets. It is small when few buckets are used.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Histogram {
     /// Bucket indices in increasing order, with their counts.
@@ -37,6 +36,17 @@ impl Histogram {
         for &(bucket, count) in &other.buckets {
             self.add_count(bucket, count);
         }
+    }
+
+    /// Returns the counts since `earlier`, or `None` if that is no earlier state of this histogram.
+    pub fn checked_sub(&self, earlier: &Self) -> Option<Self> {
+        let mut buckets = self.buckets.clone();
+        for &(bucket, count) in &earlier.buckets {
+            let index = buckets.binary_search_by_key(&bucket, |entry| entry.0).ok()?;
+            buckets[index].1 = buckets[index].1.checked_sub(count)?;
+        }
+        buckets.retain(|&(_, count)| count > 0);
+        Some(Self { buckets })
     }
 
     /// The upper bound of the bucket that holds the nearest-rank `quantile` (0 to 1), in

@@ -1,0 +1,69 @@
+//! Sets voice delay beside the control stream's and the time inside the gateways.
+
+use nestgate_wire::{Class, Role};
+
+use super::{RunHistory, ShopHistory};
+use crate::history::Histogram;
+use crate::link::convert_millis;
+use crate::metric::list_added_rtts;
+use crate::report::{DelayQuantiles, VoiceDelay};
+
+/// Round trips above the base RTT, from the end of warm-up to the end of traffic.
+#[derive(Default)]
+pub(super) struct VoiceDelayTotals {
+    voice: DelayTotal,
+    control: DelayTotal,
+    max_excess_ms: Option<f64>,
+}
+
+#[derive(Default)]
+struct DelayTotal {
+    pooled: Histogram,
+    worst_p99_ms: f64,
+}
+
+impl VoiceDelayTotals {
+    pub(super) fn from_shop(shop: &ShopHistory<'_>) -> Self {
+        let interval = shop.run.get_default_interval();
+        let mut voice = Histogram::default();
+        for (_, call) in shop.flows.iter().filter(|(plan, _)| plan.class == Class::Voice) {
+            for (_, added_ms) in
+                list_added_rtts(shop, call).filter(|(time, _)| interval.contains(time))
+            {
+                voice.record(convert_millis(added_ms.max(0.0).into()));
+            }
+        }
+        let control = shop.run.control_delays[shop.index].clone();
+        let quantiles = voice.get_quantile_ms(0.99).zip(control.get_quantile_ms(0.99));
+        let [voice, control] = [voice, control].map(|pooled| DelayTotal {
+            worst_p99_ms: pooled.get_quantile_ms(0.99).unwrap_or(0.0),
+            pooled,
+        });
+        Self { voice, control, max_excess_ms: quantiles.map(|(voice, control)| voice - control) }
+    }
+
+    pub(super) fn merge(&mut self, other: &Self) {
+        for (own, other) in [(&mut self.voice, &other.voice), (&mut self.control, &other.control)] {
+            own.pooled.merge(&other.pooled);
+            own.worst_p99_ms = own.worst_p99_ms.max(other.worst_p99_ms);
+        }
+        self.max_excess_ms =
+            self.max_excess_ms.into_iter().chain(other.max_excess_ms).reduce(f64::max);
+    }
+
+    pub(super) fn to_figures(&self, run: &RunHistory) -> VoiceDelay {
+        let [voice, control] = [&self.voice, &self.control].map(|total| {
+            let pooled_p99_ms = total.pooled.get_quantile_ms(0.99)?;
+            Some(DelayQuantiles { pooled_p99_ms, worst_shop_p99_ms: total.worst_p99_ms })
+        });
+        let get_residence = |role: Role| {
+            Some((role, run.harness.voice_residence[role as usize].get_quantile_ms(0.99)?))
+        };
+        VoiceDelay {
+            voice,
+            control,
+            worst_above_control_ms: self.max_excess_ms,
+            residence_p99_ms: Role::ALL.into_iter().filter_map(get_residence).collect(),
+        }
+    }
+}

@@ -1,0 +1,88 @@
+//! The model of a leg: the network between one hub and one connector. Both runners use it.
+
+use std::time::Duration;
+
+use nestgate_wire::Timestamp;
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
+
+use crate::history::GatewayIndex;
+use crate::link::convert_millis;
+use crate::scenario::{Hubs, Plan, derive_seed};
+
+/// One direction of a leg: a tail-drop queue, a delay, and jitter that keeps the order.
+pub(crate) struct LegQueue {
+    hubs: Hubs,
+    rng: Xoshiro256PlusPlus,
+    busy_until: Timestamp,
+    last_arrival: Timestamp,
+}
+
+impl LegQueue {
+    pub(crate) fn new(plan: &Plan, source: GatewayIndex, destination: GatewayIndex) -> Self {
+        let seed = derive_seed(plan.scenario.seed, &format!("leg {source} to {destination}"), 0);
+        Self {
+            hubs: plan.scenario.hubs,
+            rng: Xoshiro256PlusPlus::seed_from_u64(seed),
+            busy_until: Timestamp::ZERO,
+            last_arrival: Timestamp::ZERO,
+        }
+    }
+
+    /// Returns when a packet of `size` IP bytes arrives, or `None` if the buffer is full.
+    pub(crate) fn offer_packet(&mut self, now: Timestamp, size: usize) -> Option<Timestamp> {
+        let Hubs { app_rtt_ms, app_rate_mbit, app_buffer_ms, app_jitter_ms, .. } = self.hubs;
+        let mut departure = now;
+        if let Some(rate_mbit) = app_rate_mbit {
+            if self.busy_until - now > convert_millis(app_buffer_ms) {
+                return None;
+            }
+            let serialization_time = Duration::from_secs_f64(size as f64 * 8e-6 / rate_mbit);
+            departure = self.busy_until.max(now) + serialization_time;
+            self.busy_until = departure;
+        }
+        let delay = convert_millis(app_rtt_ms / 2.0 + app_jitter_ms * self.rng.random::<f64>());
+        self.last_arrival = self.last_arrival.max(departure + delay);
+        Some(self.last_arrival)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::path::Path;
+
+    use nestgate_wire::Role;
+
+    use super::*;
+    use crate::scenario::Scenario;
+
+    fn create_queue(fields: &str) -> LegQueue {
+        let text =
+            include_str!("../../../scenarios/hub-share.toml").replace("app_rtt_ms = 0.2", fields);
+        let plan = Plan::new(Scenario::parse(&text, Path::new("test.toml")).unwrap()).unwrap();
+        let [hub, connector] =
+            [Role::Hub, Role::Connector].map(|role| GatewayIndex { role, index: 0 });
+        LegQueue::new(&plan, hub, connector)
+    }
+
+    #[test]
+    fn burst_leaves_at_the_rate_until_the_buffer_is_full() {
+        let mut queue = create_queue("app_rtt_ms = 2\napp_rate_mbit = 8\napp_buffer_ms = 2.5");
+        let arrivals = [(); 4].map(|()| queue.offer_packet(Timestamp::ZERO, 1000));
+        let millis = arrivals.map(|arrival| Some((arrival? - Timestamp::ZERO).as_millis()));
+        assert_eq!(millis, [Some(2), Some(3), Some(4), None]);
+    }
+
+    #[test]
+    fn jitter_covers_its_range_and_keeps_the_order() {
+        let mut queue = create_queue("app_jitter_ms = 5");
+        let times =
+            Vec::from_iter((0..1000).map(|millis| Timestamp::ZERO + Duration::from_millis(millis)));
+        let arrivals =
+            Vec::from_iter(times.iter().map(|&time| queue.offer_packet(time, 100).unwrap()));
+        assert!(arrivals.is_sorted());
+        let delays =
+            arrivals.iter().zip(&times).map(|(&arrival, &time)| (arrival - time).as_millis());
+        assert_eq!((delays.clone().min(), delays.max()), (Some(0), Some(4)));
+    }
+}

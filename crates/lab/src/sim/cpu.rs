@@ -1,0 +1,60 @@
+//! The CPU time of a simulated hub or connector.
+//!
+//! A turn of the event loop takes effect at its start, and the next one cannot start before its
+//! cost has passed. The costs are those of one virtual AMD EPYC core at the fleet's traffic mix; see
+//! `journal/simulated-cpu.md`.
+
+use std::time::Duration;
+
+/// A unit of work.
+#[derive(Clone, Copy)]
+pub(super) enum Work {
+    /// One iteration of the event loop, with its system calls and its wake-up.
+    Turn,
+    /// The reception and outer decryption of one packet.
+    ReceivedPacket,
+    /// One GSO batch that is sent.
+    SentBatch,
+    /// The outer encryption of one packet.
+    SentPacket,
+    /// One read from or write to an application, with the session's work for it.
+    ApplicationCall,
+    /// One byte of such a call: the inner layer and the copies.
+    ApplicationByte,
+}
+
+impl Work {
+    fn get_cost_nanos(self) -> u64 {
+        match self {
+            Self::Turn => 30_000,
+            Self::ReceivedPacket => 2_200,
+            Self::SentBatch => 8_600,
+            Self::SentPacket => 600,
+            Self::ApplicationCall => 15_000,
+            Self::ApplicationByte => 5,
+        }
+    }
+}
+
+/// Adds the cost of a turn.
+pub(super) struct CpuMeter {
+    /// The speed relative to one core. With `None`, computation takes no time.
+    speed: Option<f64>,
+    cost_nanos: u64,
+}
+
+impl CpuMeter {
+    pub(super) fn new(speed: Option<f64>) -> Self {
+        Self { speed, cost_nanos: 0 }
+    }
+
+    pub(super) fn add_work(&mut self, work: Work, count: u64) {
+        self.cost_nanos += work.get_cost_nanos() * count;
+    }
+
+    /// Returns the time of the work since the last call.
+    pub(super) fn take_time(&mut self) -> Duration {
+        let cost = Duration::from_nanos(std::mem::take(&mut self.cost_nanos));
+        self.speed.map_or(Duration::ZERO, |speed| cost.div_f64(speed))
+    }
+}
