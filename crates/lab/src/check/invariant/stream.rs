@@ -152,12 +152,21 @@ fn find_violation(
 /// Compares the offsets that gateways acknowledged with what applications read. Connections that
 /// reused a port are compared in sum.
 pub(super) fn check_flow_log(shop: &ShopHistory<'_>, findings: &mut Findings) {
+    let deadline = shop.run.plan.get_drain_deadline().as_secs_f64();
     let mut read_bytes = BTreeMap::<_, u64>::new();
+    // An error excuses late accepted bytes, but not late acknowledged ones.
+    let mut excused_late_bytes = BTreeMap::<_, u64>::new();
     for connection in shop.flows.iter().flat_map(|(_, flow)| flow.connections.values()) {
         let Some(tuple) = connection.tuple else { continue };
         for direction in Direction::ALL {
             let total = connection.streams[direction as usize].read.get_total();
             *read_bytes.entry((get_key(&tuple), direction)).or_default() += total;
+            if connection.get_failure_time().is_some_and(|time| time <= deadline) {
+                let timely =
+                    connection.streams[direction as usize].read.get_total_at(deadline) as u64;
+                *excused_late_bytes.entry((get_key(&tuple), direction)).or_default() +=
+                    total - timely;
+            }
         }
     }
 
@@ -184,17 +193,19 @@ pub(super) fn check_flow_log(shop: &ShopHistory<'_>, findings: &mut Findings) {
     for ((key, direction, role), flows) in claims {
         let acknowledged: u64 = flows.values().map(|&(bytes, _)| bytes).sum();
         let read = read_bytes.get(&(key, direction)).copied().unwrap_or(0);
-        if acknowledged > read {
+        let timely = read - excused_late_bytes.get(&(key, direction)).unwrap_or(&0);
+        if acknowledged > timely {
             let time = flows.values().map(|&(_, time)| time).fold(0.0, f64::max);
             let detail = format!(
                 "{} port {} to {}, {}: the {role}'s flow log has {acknowledged} bytes \
-                 acknowledged, but the application received {read}",
+                 acknowledged, but the application received {read}, {timely} of them within drain_s",
                 shop.plan.name,
                 key.0,
                 key.1,
                 direction.as_str()
             );
-            findings.add_named_violation(2, LOST_BYTES, time, &detail);
+            let name = if acknowledged > read { LOST_BYTES } else { LATE_BYTES };
+            findings.add_named_violation(2, name, time, &detail);
         }
     }
 }

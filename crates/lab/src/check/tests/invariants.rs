@@ -96,6 +96,12 @@ fn invariant_2_tells_lost_bytes_from_late_ones() {
     assert_eq!(count_lost_and_late(|history| history.read(UPLOAD, 20.1, 2)), [0, 1]);
     assert_eq!(count_lost_and_late(|history| history.read(UPLOAD, 20.1, 1)), [1, 0]);
     assert_eq!(count_lost_and_late(|history| history.read(UPLOAD, 319.0, 1)), [0, 1]);
+    let read_acknowledged_bytes_late = |history: &mut History| {
+        history.add_connection_event(UPLOAD, UP, ConnectionEvent::Failed(to_timestamp(3.0)));
+        history.add_flow_log(Role::Shop, 3.0, json!({ "acknowledged_bytes": 1002 }));
+        history.read(UPLOAD, 21.0, 2);
+    };
+    assert_eq!(count_lost_and_late(read_acknowledged_bytes_late), [0, 1]);
     let fail_after_deadline = |history: &mut History| {
         history.add_connection_event(UPLOAD, UP, ConnectionEvent::Failed(to_timestamp(21.0)));
     };
