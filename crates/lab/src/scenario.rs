@@ -15,8 +15,8 @@ use std::path::{Path, PathBuf};
 pub use check::{Aggregation, Check, Metric, SettleOn, ShopFilter};
 pub use curve::Curve;
 pub use fault::{
-    CutPeer, Disk, Fault, FaultAction, FaultDirection, FaultKind, HubTarget, NatChange,
-    ScheduledFault,
+    CutPeer, Degradation, Disk, Fault, FaultAction, FaultDirection, FaultKind, HubTarget,
+    NatChange, ScheduledFault,
 };
 pub use format::*;
 pub use link::*;

@@ -134,15 +134,31 @@ impl Connector {
     /// Takes a leg's latest measurements. If its state has changed, so has that of its shops' paths.
     fn update_leg(&mut self, now: Timestamp, index: usize) {
         let leg = &mut self.hubs.legs[index];
+        let was_up = leg.condition.is_up;
         if leg.update_condition() {
-            let condition = leg.condition;
-            tracing::info!(hub = leg.dialer.name, is_up = condition.is_up, "hub state changed");
+            if leg.condition.is_up != was_up {
+                tracing::info!(hub = leg.dialer.name, is_up = !was_up, "hub state changed");
+            }
             for session in self.sessions.list_indexes() {
                 if self.sessions.peers[session].state.leg == Some(index) {
-                    self.sessions.update(session, |peer| replay_signals(now, peer, condition));
+                    self.apply_leg_condition(now, session);
                 }
             }
         }
+    }
+
+    /// Tells a session the state of its leg, and whether the standby hub should take copies.
+    fn apply_leg_condition(&mut self, now: Timestamp, session: usize) {
+        let peer = &self.sessions.peers[session];
+        let get_condition = |leg: Option<usize>| Some(self.hubs.legs.get(leg?)?.condition);
+        let Some(condition) = get_condition(peer.state.leg) else { return };
+        let standby = peer.session.get_standby().and_then(|hub| self.hubs.find_leg(hub, peer.id));
+        let is_suspect = !condition.is_responsive
+            && get_condition(standby).is_some_and(|standby| standby.is_responsive);
+        self.sessions.update(session, |peer| {
+            peer.session.set_hub_suspect(now, is_suspect);
+            replay_signals(now, peer, condition);
+        });
     }
 
     /// Ends the sessions of revoked shops, and follows changes of groups and prefixes.
@@ -165,6 +181,9 @@ impl Connector {
     fn run_maintenance(&mut self, now: Timestamp) {
         self.maintain_pool(now);
         for index in self.sessions.list_indexes() {
+            if std::mem::take(&mut self.sessions.peers[index].state.depends_on_standby) {
+                self.apply_leg_condition(now, index);
+            }
             let peer = &self.sessions.peers[index];
             let silence = now - peer.session.get_receive_time();
             let is_waiting = peer.state.is_routed_packet_unanswered(now, silence)
@@ -252,7 +271,8 @@ impl Gateway for Connector {
             self.run_maintenance(now);
         }
         self.sessions.advance(now, |shop, downlink, packet| {
-            let path = downlink.leg.and_then(|leg| self.hubs.schedule_path(leg));
+            let leg = packet.hub.map_or(downlink.leg, |hub| self.hubs.find_leg(hub, shop));
+            let path = leg.and_then(|leg| self.hubs.schedule_path(leg));
             relay_packet(now, path, shop, packet, &mut self.drops);
         });
     }

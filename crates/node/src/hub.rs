@@ -6,6 +6,7 @@ mod control;
 mod monitor;
 pub(crate) mod peers;
 mod relay;
+mod stalls;
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -21,6 +22,7 @@ use rustc_hash::FxHashMap;
 use self::acceptor::{Acceptor, Admission, PendingKeys};
 use self::monitor::ShopMonitor;
 use self::peers::PeerTable;
+use self::stalls::StallDetector;
 use crate::message::{ConnectorState, Query};
 use crate::policy_agent::{PolicyAgent, PolicyDownload};
 use crate::shares::PathShares;
@@ -60,6 +62,7 @@ pub struct Hub {
     drain_started_at: Option<Timestamp>,
     /// During a drain: when a shop last had this hub as its active one.
     active_at: Option<Timestamp>,
+    stalls: StallDetector,
     drops: DropCounters,
     realtime_packet_count: u64,
 }
@@ -124,6 +127,7 @@ impl Hub {
             maintenance_at: now,
             drain_started_at: None,
             active_at: None,
+            stalls: StallDetector::default(),
             drops: DropCounters::default(),
             realtime_packet_count: 0,
         }
@@ -317,6 +321,7 @@ impl Gateway for Hub {
     }
 
     fn advance(&mut self, now: Timestamp) {
+        self.detect_stalls(now);
         let needs_read = self.has_waiting_shops || !self.policy.is_confirmed();
         self.read_at = if needs_read {
             self.policy.request_read(now, &mut self.events)

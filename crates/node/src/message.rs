@@ -88,6 +88,8 @@ pub(crate) struct Answer {
     pub(crate) is_draining: bool,
     /// Whether another process has recently used the shop's key.
     pub(crate) has_key_conflict: bool,
+    /// Whether the hub's process has recently been frozen several times.
+    pub(crate) is_stalling: bool,
 }
 
 /// What the roster says about a shop.

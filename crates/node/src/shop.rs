@@ -2,7 +2,9 @@
 
 mod control;
 mod failover;
+mod hub_health;
 mod hub_pool;
+mod hub_test;
 mod rebinding;
 mod reporter;
 mod services;
@@ -22,7 +24,8 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 use self::failover::Failover;
-use self::hub_pool::HubPool;
+use self::hub_health::HubHealth;
+use self::hub_pool::{HubLink, HubPool};
 use self::rebinding::Rebinding;
 use self::reporter::Reporter;
 use self::services::Services;
@@ -57,6 +60,7 @@ pub struct Shop {
     hubs: HubPool,
     failover: Failover,
     rebinding: Rebinding,
+    hub_health: HubHealth,
     attachment: Option<Attachment>,
     services: Services,
     reporter: Reporter,
@@ -78,6 +82,8 @@ struct ConnectorView {
     /// The base RTT between hub and connector, in seconds.
     leg_rtt: f32,
     reachable_at: Timestamp,
+    /// What the session was last told about the active hub.
+    is_hub_suspect: bool,
 }
 
 impl ConnectorView {
@@ -122,6 +128,7 @@ impl Shop {
             hubs,
             failover: Failover::default(),
             rebinding: Rebinding::default(),
+            hub_health: HubHealth::default(),
             attachment: None,
             services: Services::default(),
             reporter: Reporter::default(),
@@ -158,6 +165,29 @@ impl Shop {
         self.attachment.map(|attachment| attachment.hub)
     }
 
+    fn get_tunnel_status(&self, now: Timestamp, link: &HubLink) -> TunnelStatus {
+        let dialer = &link.dialer;
+        let is_active = self.get_active_hub() == Some(dialer.hub);
+        let mut status = TunnelStatus::new(
+            now,
+            &dialer.name,
+            Role::Hub,
+            is_active,
+            dialer.tunnel.as_ref(),
+            &self.uplinks,
+        );
+        status.has_key_conflict = link.has_key_conflict();
+        for path in &mut status.paths {
+            path.impairment = link.get_impairment();
+            for (_, peer) in self.sessions.peers.iter().filter(|_| is_active) {
+                let routes = peer.session.get_routes();
+                path.realtime_capable |= routes.realtime_capable[path.index];
+                path.impairment = path.impairment.or(routes.impairments[path.index]);
+            }
+        }
+        status
+    }
+
     fn find_session(&mut self, now: Timestamp, key: &FlowKey) -> Result<usize, Refusal> {
         let (policy, profile) =
             self.policy.get_policy().zip(self.profile.as_ref()).ok_or(Refusal::NotReady)?;
@@ -179,7 +209,8 @@ impl Shop {
             return Some(index);
         }
         let entry = self.services.find_connector(connector)?;
-        let view = ConnectorView { run_id: None, leg_rtt: 0.0, reachable_at: now };
+        let view =
+            ConnectorView { run_id: None, leg_rtt: 0.0, reachable_at: now, is_hub_suspect: false };
         let index = self.sessions.insert(now, &entry.name, entry.key, self.profile.clone()?, view);
         let peer = &mut self.sessions.peers[index];
         peer.uplinks = self.uplinks;
@@ -198,7 +229,8 @@ impl Shop {
         for index in self.sessions.list_indexes() {
             for path in 0..MAX_PATHS {
                 let peer = &self.sessions.peers[index];
-                let is_reachable = link.is_some_and(|link| link.can_reach(peer.id));
+                let is_reachable = link.is_some_and(|link| link.can_reach(peer.id))
+                    || peer.session.is_hub_suspect(now);
                 let signal = link
                     .and_then(|link| link.dialer.get_path(path))
                     .map(|path| path.get_signal(now));
@@ -310,13 +342,11 @@ impl Gateway for Shop {
         if has_changed
             || std::mem::replace(&mut self.suspect_paths, suspect_paths) != suspect_paths
             || now >= self.control_at
+            || self.is_hub_test_due(now)
         {
             self.run_control_loop(now);
         }
-        let mut dialer = self
-            .get_active_hub()
-            .and_then(|hub| self.hubs.find_link_mut(hub))
-            .map(|link| &mut link.dialer);
+        let active = self.get_active_hub();
         self.sessions.advance(now, |connector, _, packet| {
             self.shares.record_packet(
                 now,
@@ -325,7 +355,8 @@ impl Gateway for Shop {
                 packet.class,
                 packet.payload.len(),
             );
-            let path = dialer.as_mut().and_then(|dialer| dialer.get_path_mut(packet.path));
+            let link = packet.hub.or(active).and_then(|hub| self.hubs.find_link_mut(hub));
+            let path = link.and_then(|link| link.dialer.get_path_mut(packet.path));
             relay_packet(now, path, connector, packet, &mut self.drops);
         });
     }
@@ -380,25 +411,7 @@ impl Gateway for Shop {
         let active = self.get_active_hub();
         let active_name =
             active.and_then(|hub| self.hubs.find_link(hub)).map(|link| link.dialer.name.clone());
-        let tunnels = self.hubs.links.iter().map(|link| {
-            let dialer = &link.dialer;
-            let mut status = TunnelStatus::new(
-                now,
-                &dialer.name,
-                Role::Hub,
-                active == Some(dialer.hub),
-                dialer.tunnel.as_ref(),
-                &self.uplinks,
-            );
-            status.has_key_conflict = link.has_key_conflict();
-            for path in &mut status.paths {
-                // Only the sessions know their clock credits.
-                path.realtime_capable |= (self.sessions.peers.iter()).any(|(_, peer)| {
-                    status.active && peer.session.get_routes().realtime_capable[path.index]
-                });
-            }
-            status
-        });
+        let tunnels = self.hubs.links.iter().map(|link| self.get_tunnel_status(now, link));
         Status {
             name: self.policy.get_name().to_owned(),
             role: Role::Shop,

@@ -2,8 +2,8 @@
 
 use nestgate_tunnel::Tunnel;
 use nestgate_wire::{
-    AgeBoundSource, ClockCredit, LinkKind, MAX_PATHS, PathState, PolicyVersion, Role, Timestamp,
-    is_realtime_capable,
+    AgeBoundSource, ClockCredit, Impairment, LinkKind, MAX_PATHS, PathState, PolicyVersion, Role,
+    Timestamp, is_realtime_capable,
 };
 pub use nestgate_wire::{ClassCounters, DropCounters};
 use serde::{Deserialize, Serialize};
@@ -80,6 +80,9 @@ pub struct PathStatus {
     pub mtu: u16,
     /// Whether the path is fast enough for real-time datagrams.
     pub realtime_capable: bool,
+    /// Why the path serves calls and payments badly. Only a shop reports it.
+    #[serde(default)]
+    pub impairment: Option<Impairment>,
     /// IP bytes sent.
     pub sent_bytes: u64,
     /// IP bytes received.
@@ -140,6 +143,7 @@ impl TunnelStatus {
                 loss_pct: f64::from(signal.loss) * 100.0,
                 mtu: path.get_mtu(),
                 realtime_capable: is_realtime_capable(signal, &signals, ClockCredit::default()),
+                impairment: None,
                 sent_bytes,
                 received_bytes,
             }

@@ -90,6 +90,7 @@ impl UndeliveredDatagram {
 pub(crate) struct DatagramFrame {
     pub(crate) flow: FlowId,
     pub(crate) realtime: bool,
+    pub(crate) is_fragment: bool,
     pub(crate) bytes: Bytes,
 }
 
@@ -205,7 +206,12 @@ impl DatagramSender {
             let mut bytes = Vec::with_capacity(payload.len() + 32);
             encode_record(&DatagramHeader::Application(header), &mut bytes);
             bytes.extend_from_slice(payload);
-            DatagramFrame { flow, realtime, bytes: bytes.into() }
+            DatagramFrame {
+                flow,
+                realtime,
+                is_fragment: header.fragment.is_some(),
+                bytes: bytes.into(),
+            }
         };
         if payload.len() <= MAX_WHOLE_LENGTH {
             return Some(encode_frame(None, payload));

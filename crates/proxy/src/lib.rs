@@ -9,6 +9,7 @@ mod datagram;
 mod flow;
 mod message;
 mod quic;
+mod redundancy;
 mod repeater;
 mod routed;
 mod scheduler;
@@ -16,7 +17,7 @@ mod session;
 
 pub use datagram::{DatagramRefusal, ReceivedDatagram, UndeliveredDatagram};
 pub use flow::table::{FlowId, FlowProfile, FlowSummary, FlowTable, MAX_FLOWS};
-pub use message::FlowOpening;
+pub use message::{FlowOpening, HubProbe};
 pub use quic::segment::SegmentJoiner;
 pub use quic::subflow::is_handshake_start;
 pub use quic::tls::{Credentials, Side};

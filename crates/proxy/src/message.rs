@@ -1,7 +1,7 @@
 //! The messages of a session. Each is a [record](nestgate_wire::encode_record): new variants and
 //! fields go last.
 
-use nestgate_wire::{Attachment, FlowTuple, ResetReason, Transport};
+use nestgate_wire::{Attachment, FlowTuple, GatewayId, ResetReason, Transport};
 use serde::{Deserialize, Serialize};
 
 use crate::FlowId;
@@ -68,6 +68,23 @@ pub(crate) enum DatagramHeader {
     Retired {
         instance: u64,
     },
+    /// The active hub may have failed. The receiver copies voice and payments through `standby` too.
+    HubSuspect {
+        standby: GatewayId,
+    },
+    /// From the shop a probe, and from the connector its echo. Padding follows.
+    HubProbe(HubProbe),
+}
+
+/// A probe that crosses one hub to the connector, and back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HubProbe {
+    /// That hub.
+    pub hub: GatewayId,
+    /// Identifies the probe.
+    pub number: u32,
+    /// Whether it is padded to a full packet, in both directions.
+    pub is_large: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -103,6 +120,10 @@ pub(crate) struct Report {
     pub(crate) datagrams: Vec<DatagramReceipt>,
     /// Present about once per second.
     pub(crate) clock_details: Option<ClockDetails>,
+    /// The shop's standby hub.
+    pub(crate) standby: Option<GatewayId>,
+    /// The percentage of the sender's recent packets that was lost.
+    pub(crate) loss_percent: u8,
 }
 
 /// What tightens the receiver's bound of the clock offset. Times are microseconds.

@@ -5,14 +5,16 @@
 //! order, and takes none while the faster paths have room.
 
 mod chunk_writer;
+mod copies;
 mod elastic;
 
 use std::time::Duration;
 
 use nestgate_wire::frame::{MAX_INNER_PACKET, RELAY_OVERHEAD};
-use nestgate_wire::{Class, MAX_PATHS, Routes, Timestamp, encode_record};
+use nestgate_wire::{Class, GatewayId, MAX_PATHS, Routes, Timestamp, encode_record};
 
 use self::chunk_writer::ChunkWriter;
+pub(crate) use self::copies::{Copies, HubMessage};
 use self::elastic::{ClassShares, OverheadFilter};
 use crate::congestion::controller::PathController;
 use crate::congestion::pacer::{Pacer, PriorityTraffic};
@@ -72,6 +74,7 @@ impl Content {
         let class = if class == Class::Voice { Class::Payment } else { class };
         InnerPacket {
             path,
+            hub: None,
             class,
             realtime: self == Self::Realtime,
             deferrable: false,
@@ -90,6 +93,9 @@ pub(crate) struct Scheduler<'a, Emit> {
     pub(crate) flows: &'a mut FlowTable,
     pub(crate) datagrams: &'a mut DatagramSender,
     pub(crate) routed: &'a mut [RoutedQueue; 4],
+    pub(crate) copies: &'a mut Copies,
+    /// The hub of the packets that leave next, if that need not be the active one.
+    pub(crate) hub: Option<GatewayId>,
     pub(crate) buffer: &'a mut Vec<u8>,
     pub(crate) emit: Emit,
     /// When there is more to send without new input.
@@ -118,6 +124,7 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
             let has_elastic_backlog = self.send_elastic_traffic(path);
             self.paths[path].pacer.has_backlog = has_priority_backlog || has_elastic_backlog;
         }
+        self.send_copies();
         self.timeout
     }
 
@@ -125,6 +132,7 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
     fn send_priority_traffic(&mut self, path: usize) -> bool {
         let index = SubflowIndex::new(path, Class::Payment);
         let mut has_backlog = false;
+        let chunk_count = self.count_priority_chunks(path);
         while self.routes.control == Some(path) && self.write_control(index) {
             // The last control chunk shares its packet with the first datagram or payment.
             if self.flows.control.send.get_unsent_length() > 0 {
@@ -148,6 +156,7 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
                 self.paths[path].pacer.charge_priority(traffic, bytes);
             }
         }
+        self.record_priority_chunks(path, chunk_count);
         self.repeat_overdue_chunks(path);
         // What is left may be a retransmission, which must not meet a full buffer again.
         let busy_until = self.paths[path].pacer.shallow.get_busy_end();
@@ -204,26 +213,18 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
     /// Sends the next datagram of `class`, if there is one, and returns its bytes on `path`.
     fn send_datagram(&mut self, path: usize, class: Class) -> Option<usize> {
         let now = self.now;
-        let subflow = self.subflows.get_usable(SubflowIndex::new(path, class))?;
         let sender = &self.paths[path];
         let transit_time = Duration::from_secs_f32(
             sender.age_bound.unwrap_or(0.0) + sender.controller.signal.peak_queue_delay,
         );
         let frame = self.datagrams.pop_frame(now, class, transit_time)?;
-        let (frame, is_realtime) = (frame.bytes, frame.realtime);
-        subflow.send_datagram(now, frame.clone(), is_realtime);
-        // The receiver's order check drops the later of the two.
-        if let Some(other) = self.routes.voice_copy.filter(|_| is_realtime && class == Class::Voice)
-            && let Some(subflow) = self.subflows.get_usable(SubflowIndex::new(other, class))
-        {
-            subflow.send_datagram(now, frame, true);
-            self.flush(other, class, Content::Message);
+        let repeat = self.record_datagram(path, class, &frame);
+        let subflow = self.subflows.get_usable(SubflowIndex::new(path, class))?;
+        for bytes in repeat.into_iter().chain([frame.bytes]) {
+            subflow.send_datagram(now, bytes, frame.realtime);
         }
-        Some(self.flush(
-            path,
-            class,
-            if is_realtime { Content::Realtime } else { Content::Message },
-        ))
+        let content = if frame.realtime { Content::Realtime } else { Content::Message };
+        Some(self.flush(path, class, content))
     }
 
     /// Sends up to `burst` routed packets of `class` if it is their turn, and returns their bytes.
@@ -287,7 +288,8 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
         let mut bytes = 0;
         for subflow in self.subflows.iter_slot(SubflowIndex::new(path, class)) {
             let deferrable = content == Content::Control && subflow.has_deferrable_control();
-            let template = InnerPacket { deferrable, ..content.make_packet(path, class) };
+            let template =
+                InnerPacket { deferrable, hub: self.hub, ..content.make_packet(path, class) };
             let mut emit = |payload: &[u8]| {
                 bytes += emit_payload(&mut sender.pacer, &mut self.emit, template, payload);
             };

@@ -2,6 +2,7 @@
 
 mod age_bound;
 mod early_datagram;
+mod hubs;
 mod report;
 
 use std::collections::VecDeque;
@@ -17,6 +18,7 @@ use nestgate_wire::{
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
+use self::hubs::HubState;
 use crate::datagram::{
     DatagramRefusal, DatagramSender, ReceiptLog, ReceivedDatagram, UndeliveredDatagram,
 };
@@ -27,7 +29,7 @@ use crate::quic::subflow::Incoming;
 use crate::quic::subflow_set::{SUBFLOW_CLASSES, SubflowIndex, SubflowSet};
 use crate::quic::tls::{Credentials, Side};
 use crate::routed::RoutedQueue;
-use crate::scheduler::{PathSender, Scheduler};
+use crate::scheduler::{Copies, PathSender, Scheduler};
 
 /// The time between checks of subflows and idle flows.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
@@ -43,6 +45,8 @@ pub(crate) struct ProtocolError(pub(crate) &'static str);
 pub struct InnerPacket<'a> {
     /// The index of the shop's uplink.
     pub path: usize,
+    /// The hub that relays it, if that need not be the active one.
+    pub hub: Option<GatewayId>,
     /// Its class. Payments, voice and session control share `Class::Payment`.
     pub class: Class,
     /// Whether it holds a real-time datagram.
@@ -97,6 +101,8 @@ pub struct Session {
     adjusted_routes: Routes,
     datagrams: DatagramSender,
     routed: [RoutedQueue; 4],
+    copies: Copies,
+    hubs: HubState,
     peer: PeerState,
     retired_instances: VecDeque<u64>,
     attachment: Option<Attachment>,
@@ -148,6 +154,8 @@ impl Session {
             adjusted_routes: Routes::default(),
             datagrams: DatagramSender::default(),
             routed: Default::default(),
+            copies: Copies::default(),
+            hubs: HubState::default(),
             peer: PeerState::default(),
             retired_instances: VecDeque::new(),
             attachment: None,
@@ -224,6 +232,7 @@ impl Session {
         (self.is_attachment_unconfirmed, self.peer.reported_at) = (true, None);
         if previous.is_some() {
             self.attached_at = now;
+            self.forget_previous_hub();
         }
         if previous.is_some() && !attachment.graceful {
             for path in 0..MAX_PATHS {
@@ -369,14 +378,18 @@ impl Session {
             self.flows.run_maintenance(now);
             self.datagrams.expire_queued(now);
             self.update_age_bounds();
+            self.measure_loss(now);
             self.paths.iter_mut().for_each(|path| path.update_class_shares(now));
         }
         if now >= self.datagrams.poll_timeout() {
             self.datagrams.handle_timeout(now);
         }
         self.flows.advanced_at = now;
-        let timeout =
-            self.send_report(now).min(self.maintenance_at).min(self.datagrams.poll_timeout());
+        let timeout = self
+            .update_hub_state(now)
+            .min(self.send_report(now))
+            .min(self.maintenance_at)
+            .min(self.datagrams.poll_timeout());
         let scheduler = Scheduler {
             now,
             batch_time: batch_time.as_secs_f64(),
@@ -386,6 +399,8 @@ impl Session {
             flows: &mut self.flows,
             datagrams: &mut self.datagrams,
             routed: &mut self.routed,
+            copies: &mut self.copies,
+            hub: None,
             buffer,
             emit,
             timeout,
@@ -450,6 +465,7 @@ impl Session {
 
     fn discard_peer_state(&mut self, reason: ResetReason) {
         self.datagrams.reset();
+        self.copies = Copies::default();
         self.flows.clear(reason);
         self.peer = PeerState::default();
         self.maintenance_at = Timestamp::ZERO;
@@ -514,6 +530,10 @@ impl Session {
                             self.reset(ResetReason::PeerLost);
                         }
                     }
+                    DatagramHeader::HubSuspect { standby } => {
+                        self.handle_suspicion(now, path, standby)
+                    }
+                    DatagramHeader::HubProbe(probe) => self.handle_probe(path, probe),
                     DatagramHeader::Routed => {
                         self.flows.events.push_back(SessionEvent::Routed(payload))
                     }

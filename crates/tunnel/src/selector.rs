@@ -4,6 +4,8 @@
 //! proportional to the gain (Fischer and Vöcking, 2005), and returns after a hold-down. Once it
 //! flaps between overloaded paths, its moves are damped (`journal/path-moves.md`).
 
+mod quality;
+
 use std::time::Duration;
 
 use nestgate_wire::{
@@ -12,6 +14,8 @@ use nestgate_wire::{
 };
 use rand::RngExt;
 use rand::rngs::StdRng;
+
+use self::quality::PathQuality;
 
 /// The time between two chances to move: five round trips of a fiber path.
 const DECISION_INTERVAL: Duration = Duration::from_millis(100);
@@ -23,8 +27,8 @@ const MIN_GAIN_DECISIONS: u32 = 4;
 /// The cost of one level of the policy's preference, and of losing every packet.
 const PREFERENCE_COST: f32 = 0.050;
 const LOSS_COST: f32 = 1.0;
-/// Loss below this fraction is ordinary for a radio link.
-const TOLERATED_LOSS: f32 = 0.03;
+/// Repeats repair a loss below this fraction, so it is no reason to move.
+const TOLERATED_LOSS: f32 = 0.06;
 /// The hold-down of a path that was left. It doubles with each flap, up to the maximum.
 const MIN_HOLD_DOWN: Duration = Duration::from_secs(1);
 const MAX_HOLD_DOWN: Duration = Duration::from_secs(32);
@@ -38,8 +42,8 @@ const DRAINING_COST: f32 = 0.003;
 const MAX_SPARE_LOAD_COST: f32 = 0.005;
 /// Each time the load cost of a path that was left rises from there to this, the returns of other
 /// shops have overloaded it again. That halves the probability of a return, up to a limit.
-const RELAPSE_LOAD_COST: f32 = 0.025;
-const MAX_RELAPSE_COUNT: u8 = 3;
+const REPEATED_OVERLOAD_COST: f32 = 0.025;
+const MAX_REPEATED_OVERLOAD_COUNT: u8 = 3;
 
 /// What the policy and the configuration say about one path.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -56,6 +60,7 @@ pub struct PathSelector {
     /// One per class, and the last for session control.
     pins: [Pin; 5],
     histories: [PathHistory; MAX_PATHS],
+    qualities: [PathQuality; MAX_PATHS],
     next_decision_at: Timestamp,
 }
 
@@ -85,9 +90,10 @@ impl Pin {
                 self.gain_decisions = 0;
                 return 0.0;
             }
-            (false, true) => {
-                (DAMPED_RETURN.0 / f32::from(1u8 << target.relapse_count), DAMPED_RETURN.1)
-            }
+            (false, true) => (
+                DAMPED_RETURN.0 / f32::from(1u8 << target.repeated_overload_count),
+                DAMPED_RETURN.1,
+            ),
         };
         let age = self.gain_decisions.saturating_sub(MIN_GAIN_DECISIONS) as f32;
         first_probability * (age / doubling_decisions).exp2()
@@ -106,7 +112,7 @@ struct PathHistory {
     was_overloaded: bool,
     base_rtt: f32,
     /// The overloads since `was_overloaded` was set, and whether the latest one has ended.
-    relapse_count: u8,
+    repeated_overload_count: u8,
     has_spare_capacity: bool,
 }
 
@@ -114,11 +120,13 @@ impl PathHistory {
     fn record_load_cost(&mut self, now: Timestamp, load_cost: f32) {
         self.load_cost = load_cost;
         if !self.is_recently_overloaded(now) {
-            (self.relapse_count, self.has_spare_capacity) = (0, false);
+            (self.repeated_overload_count, self.has_spare_capacity) = (0, false);
         } else if load_cost < MAX_SPARE_LOAD_COST {
             self.has_spare_capacity = true;
-        } else if load_cost > RELAPSE_LOAD_COST && std::mem::take(&mut self.has_spare_capacity) {
-            self.relapse_count = (self.relapse_count + 1).min(MAX_RELAPSE_COUNT);
+        } else if load_cost > REPEATED_OVERLOAD_COST && std::mem::take(&mut self.has_spare_capacity)
+        {
+            self.repeated_overload_count =
+                (self.repeated_overload_count + 1).min(MAX_REPEATED_OVERLOAD_COUNT);
         }
     }
 
@@ -136,7 +144,8 @@ impl PathHistory {
         self.held_until = now + self.hold_down;
     }
 
-    /// Without loss, the failure was a stall, often of the other gateway. One stall is no flap.
+    /// Without `has_loss`, the failure was a stall, often of the other gateway. That shortens the
+    /// hold-down by `MIN_HOLD_DOWN`, so the first stall causes none.
     fn record_recovery(&mut self, now: Timestamp, has_loss: bool) {
         self.held_until = if has_loss {
             self.held_until.max(now + MIN_HOLD_DOWN)
@@ -152,6 +161,11 @@ impl PathSelector {
         self.next_decision_at
     }
 
+    /// Takes every signal of `path`.
+    pub fn record_signal(&mut self, now: Timestamp, path: usize, signal: &PathSignal) {
+        self.qualities[path].record_signal(now, signal);
+    }
+
     /// Chooses the routes. Call it when a path's state or the rules change, and at the decision time.
     pub fn select_routes(
         &mut self,
@@ -165,7 +179,7 @@ impl PathSelector {
         if is_decision {
             self.next_decision_at = now + DECISION_INTERVAL.mul_f32(rng.random_range(0.8..1.2));
         }
-        // After a route change, a move is no return, so it must not be damped.
+        // A rise of `base_rtt` clears `was_overloaded`, so that the move that it causes is not damped.
         let has_route_change = (self.histories.iter().zip(signals))
             .any(|(history, signal)| signal.base_rtt > history.base_rtt + MIN_GAIN);
         for (history, signal) in self.histories.iter_mut().zip(signals) {
@@ -181,7 +195,12 @@ impl PathSelector {
         }
 
         let realtime_capable = signals.map(|signal| is_realtime_capable(&signal, signals, credit));
-        let mut routes = Routes { realtime_capable, ..Routes::default() };
+        let mut routes = Routes {
+            realtime_capable,
+            repeat_counts: self.qualities.each_ref().map(|quality| quality.get_repeat_count(now)),
+            impairments: self.qualities.each_ref().map(|quality| quality.get_impairment(now)),
+            ..Routes::default()
+        };
         for slot in 0..self.pins.len() {
             let preferences =
                 rules.map(|rules| rules.preferences.get(slot).copied().unwrap_or(Some(0)));
@@ -197,19 +216,14 @@ impl PathSelector {
                 )
             });
             let path = self.move_pin(now, slot, &costs, is_decision, rng);
-            if slot == Class::Voice as usize
-                && let Some(path) = path.filter(|&path| signals[path].is_unfit_for_voice())
-            {
-                let needs_spare = self.is_flapping(now) && !signals[path].is_suspect;
-                let is_sound = |other: &usize| {
-                    realtime_capable[*other]
-                        && !signals[*other].is_unfit_for_voice()
-                        && (!needs_spare || self.histories[*other].load_cost < MAX_SPARE_LOAD_COST)
-                };
-                let others = (0..MAX_PATHS)
-                    .filter(is_sound)
-                    .filter_map(|other| Some((other, costs[other]?)));
-                routes.voice_copy = others.min_by(|a, b| a.1.total_cmp(&b.1)).map(|best| best.0);
+            if let (Some(copy_path), Some(path)) = (routes.copy_paths.get_mut(slot), path) {
+                let others = (0..MAX_PATHS).filter(|&other| {
+                    other != path
+                        && realtime_capable[other]
+                        && self.is_copy_useful(now, signals, path, other)
+                });
+                let others = others.filter_map(|other| Some((other, costs[other]?)));
+                *copy_path = others.min_by(|a, b| a.1.total_cmp(&b.1)).map(|(other, _)| other);
             }
             if slot < Class::ALL.len() {
                 routes.pinned[slot] = path;
@@ -220,6 +234,26 @@ impl PathSelector {
             }
         }
         routes
+    }
+
+    /// Whether traffic that is pinned to `path` should be copied to `other`.
+    fn is_copy_useful(
+        &self,
+        now: Timestamp,
+        signals: &[PathSignal; MAX_PATHS],
+        path: usize,
+        other: usize,
+    ) -> bool {
+        let (quality, other_quality) = (&self.qualities[path], &self.qualities[other]);
+        let needs_spare_capacity = self.is_flapping(now) && !signals[path].is_suspect;
+        let covers_failure = signals[path].is_unfit_for_voice()
+            && !signals[other].is_unfit_for_voice()
+            && (!needs_spare_capacity || self.histories[other].load_cost < MAX_SPARE_LOAD_COST);
+        // A faster path that was left for its stalls still delivers most packets first.
+        let is_faster = signals[other].base_rtt + MIN_GAIN < signals[path].base_rtt;
+        let covers_stalls = (quality.is_unsteady() || (is_faster && other_quality.is_unsteady()))
+            && other_quality.can_take_copies(now);
+        covers_failure || covers_stalls
     }
 
     /// Whether traffic has recently left two overloaded paths, or one of them twice.
@@ -265,7 +299,7 @@ impl PathSelector {
         let target = &self.histories[best];
         let is_overloaded =
             self.histories[path].load_cost - target.load_cost > 0.5 * (cost - best_cost);
-        let mut should_move = costs_differ_in_base(cost, best_cost);
+        let mut should_move = exceeds_immediate_switch_threshold(cost, best_cost);
         if is_decision && !should_move {
             pin.gain_decisions += 1;
             let is_eviction_over = pin.evicted_from == Some(best);
@@ -292,7 +326,7 @@ impl PathSelector {
 
 /// Whether the present path is so much slower that it is a different kind of link: a satellite,
 /// where the traffic went only because nothing else worked.
-fn costs_differ_in_base(cost: f32, best_cost: f32) -> bool {
+fn exceeds_immediate_switch_threshold(cost: f32, best_cost: f32) -> bool {
     cost > best_cost + 3.0 * MAX_REALTIME_DELAY
 }
 

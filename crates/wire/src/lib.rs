@@ -22,7 +22,7 @@ pub use identifier::{Attachment, Class, GatewayId, LinkKind, MAX_PATHS, PolicyVe
 pub use key::{KeyError, PublicKey, SecretKey, hash_with_label};
 pub use record::{MAX_RECORD_BODY, RecordError, decode_record_body, encode_record, split_record};
 pub use route::{
-    AgeBoundSource, ClockCredit, HostClock, MAX_REALTIME_DELAY, Routes, UtcOffset,
+    AgeBoundSource, ClockCredit, HostClock, Impairment, MAX_REALTIME_DELAY, Routes, UtcOffset,
     compute_age_bound, is_realtime_capable,
 };
 pub use signal::{DRAIN_PERIOD, PathSignal, PathState};

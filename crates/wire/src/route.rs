@@ -15,14 +15,36 @@ pub struct Routes {
     pub control: Option<usize>,
     /// The path of each class's datagrams, and of payment and voice streams.
     pub pinned: [Option<usize>; 4],
-    /// The path that carries a copy of each voice datagram while the pinned one is suspect.
-    pub voice_copy: Option<usize>,
+    /// The second path that carries a copy of payments, and that of voice.
+    pub copy_paths: [Option<usize>; 2],
+    /// How often each path carries voice and payments again, to repair its random loss.
+    pub repeat_counts: [u8; MAX_PATHS],
+    /// What is wrong with each working path.
+    pub impairments: [Option<Impairment>; MAX_PATHS],
     /// The working paths that each class may use now.
     pub usable: [[bool; MAX_PATHS]; 4],
     /// The paths that the policy forbids to each class.
     pub denied: [[bool; MAX_PATHS]; 4],
     /// The paths that can deliver a real-time datagram within its age limit.
     pub realtime_capable: [bool; MAX_PATHS],
+}
+
+named_enum! {
+    /// Why a path that works serves calls and payments badly.
+    Impairment[6] {
+        /// It has a standing queue that its senders do not control.
+        Congested = "congested",
+        /// It loses packets.
+        Lossy = "lossy",
+        /// It often stalls, or loses several packets in a row.
+        Unsteady = "unsteady",
+        /// Its hub loses packets that another hub passes.
+        HubLossy = "hub_lossy",
+        /// Its hub loses the large packets that another hub passes.
+        HubDropsLargePackets = "hub_drops_large_packets",
+        /// Its hub's process is repeatedly frozen.
+        HubStalls = "hub_stalls",
+    }
 }
 
 /// What the host and its operator know about the gateway's clock.

@@ -44,7 +44,14 @@ pub fn generate_scenario(seed: u64) -> Scenario {
     let is_long = !is_failover_test && rng.random_bool(0.1);
     let max_fault_s = if is_long { MAX_LONG_FAULT_S } else { MAX_FAULT_S };
     let text = String::new();
-    let mut generator = Generator { rng, text, is_failover_test, hub_count, max_fault_s };
+    let mut generator = Generator {
+        rng,
+        degradation_rng: Xoshiro256PlusPlus::seed_from_u64(!seed),
+        text,
+        is_failover_test,
+        hub_count,
+        max_fault_s,
+    };
     generator.add_header(seed);
     let link_count = generator.rng.random_range(1..=4);
     (0..link_count).for_each(|index| generator.add_link(index));
@@ -80,6 +87,10 @@ pub fn generate_scenario(seed: u64) -> Scenario {
             generator.add_fault(kind, link_count, group_count);
         }
     }
+    generator.add_degradation(0.3, |generator| {
+        generator.add_fault("hub_degrade", link_count, group_count)
+    });
+    generator.add_degradation(0.15, Generator::add_stalling_hub);
     let mut scenario = Scenario::parse(&generator.text, Path::new("generated.toml"))
         .expect("the generator writes valid scenarios");
     let end_s = scenario.faults.iter().map(get_end_s).fold(LAST_FAULT_S, f64::max).ceil();
@@ -92,6 +103,8 @@ pub fn generate_scenario(seed: u64) -> Scenario {
 
 struct Generator {
     rng: Xoshiro256PlusPlus,
+    /// Draws degraded hubs and links, so that the rest of a seed's scenario does not depend on them.
+    degradation_rng: Xoshiro256PlusPlus,
     text: String,
     /// Whether the scenario has steady links and one hub fault, so that the 3 s promise applies.
     is_failover_test: bool,
@@ -130,6 +143,7 @@ impl Generator {
             add_line!(self, "{direction}.rate_mbit = {}", self.draw(0.8, 6.0));
             add_line!(self, "{direction}.buffer_ms = {}", self.choose(&[20, 100, 300, 800]));
             add_line!(self, "{direction}.jitter_ms = {}", self.choose(&[0, 0, 2, 10]));
+            self.add_degradation(0.25, |generator| generator.add_queue_limit(direction));
             if self.is_rough(0.5) {
                 add_line!(self, "{direction}.loss_pct = {}", self.choose(&[0.1, 1.0, 5.0]));
                 add_line!(self, "{direction}.loss_burst = {}", self.choose(&[1, 1, 4]));
@@ -157,6 +171,39 @@ impl Generator {
             let value = self.draw(min, max);
             add_line!(self, "{key} = {}", if key == "mtu" { value.round() } else { value });
         }
+        self.add_degradation(0.1, |generator| generator.add_lossy_period(index));
+    }
+
+    /// Calls `add_text` with `probability`, and makes all draws from `degradation_rng`.
+    fn add_degradation(&mut self, probability: f64, add_text: impl FnOnce(&mut Self)) {
+        std::mem::swap(&mut self.rng, &mut self.degradation_rng);
+        if self.is_rough(probability) {
+            add_text(self);
+        }
+        std::mem::swap(&mut self.rng, &mut self.degradation_rng);
+    }
+
+    fn add_queue_limit(&mut self, direction: &str) {
+        if self.rng.random_bool(0.5) {
+            add_line!(self, "{direction}.buffer_packets = {}", self.choose(&[4, 16, 64]));
+        } else {
+            add_line!(self, "{direction}.policer.rate_mbit = {}", self.draw(0.8, 4.0));
+            add_line!(self, "{direction}.policer.burst_kb = {}", self.choose(&[4, 15, 100]));
+        }
+    }
+
+    fn add_lossy_period(&mut self, index: usize) {
+        let start_s = self.draw(0.1, LAST_FAULT_S / 2.0);
+        for (at_s, loss_pct) in [(start_s, self.choose(&[10, 20, 50])), (LAST_FAULT_S, 0)] {
+            add_line!(self, "[[link.link{index}.change]]\nat_s = {at_s}\nloss_pct = {loss_pct}");
+        }
+    }
+
+    fn add_stalling_hub(&mut self) {
+        add_line!(self, "[[fault]]\nkind = 'hub_pause'\nat_s = {}", self.draw(0.1, LAST_FAULT_S));
+        add_line!(self, "hub = '{}'", self.choose(&["index:0", "index:0", "all"]));
+        add_line!(self, "for_s = {}", self.draw(0.04, 0.12));
+        add_line!(self, "repeat = 12\nevery_s = {}", self.draw(0.15, 0.5));
     }
 
     fn add_upstream(&mut self) {
@@ -294,6 +341,14 @@ impl Generator {
                     "drop = [{peers}]\ndirection = '{}'",
                     self.choose(&["in", "out", "both"])
                 );
+            }
+            "hub_degrade" => {
+                let peers = self.choose(&["'shops'", "'apps'", "'shops', 'apps'"]);
+                add_line!(self, "drop = [{peers}]");
+                add_line!(self, "direction = '{}'", self.choose(&["in", "out", "both"]));
+                let effects =
+                    ["loss_pct = 5", "loss_pct = 20", "loss_pct = 60", "mtu = 1000", "mtu = 1300"];
+                add_line!(self, "{}", self.choose(&effects));
             }
             "uplink_blackhole" => {
                 add_line!(self, "link = 'link{}'", self.rng.random_range(0..link_count));

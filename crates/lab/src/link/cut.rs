@@ -1,6 +1,8 @@
-//! The `hub_cut` faults that are in effect.
+//! The `hub_cut` and `hub_degrade` faults that are in effect.
 
-use crate::scenario::{CutPeer, FaultAction};
+use rand::{Rng, RngExt};
+
+use crate::scenario::{CutPeer, Degradation, FaultAction};
 
 /// One end of a packet's route, as far as cuts distinguish it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -13,7 +15,7 @@ pub enum Endpoint {
     Hub(usize),
 }
 
-/// The `hub_cut` faults that are in effect.
+/// The `hub_cut` and `hub_degrade` faults that are in effect.
 #[derive(Clone, Debug, Default)]
 pub struct HubCuts {
     cuts: Vec<Cut>,
@@ -26,13 +28,21 @@ struct Cut {
     peers: Vec<CutPeer>,
     inbound: bool,
     outbound: bool,
+    degradation: Option<Degradation>,
 }
 
 impl HubCuts {
     /// Starts the fault with `fault_index` on the resolved `hubs`, if `action` is a cut.
     pub fn start(&mut self, fault_index: usize, action: &FaultAction, hubs: &[usize]) {
-        if let FaultAction::HubCut { peers, inbound, outbound, .. } = action.clone() {
-            self.cuts.push(Cut { fault_index, hubs: hubs.to_vec(), peers, inbound, outbound });
+        if let FaultAction::HubCut { peers, inbound, outbound, degradation, .. } = action.clone() {
+            self.cuts.push(Cut {
+                fault_index,
+                hubs: hubs.to_vec(),
+                peers,
+                inbound,
+                outbound,
+                degradation,
+            });
         }
     }
 
@@ -41,16 +51,32 @@ impl HubCuts {
         self.cuts.retain(|cut| cut.fault_index != fault_index);
     }
 
-    /// Whether packets from `source` to `destination` are dropped.
+    /// Whether all packets from `source` to `destination` are dropped.
     pub fn is_blocked(&self, source: Endpoint, destination: Endpoint) -> bool {
-        self.cuts.iter().any(|cut| {
-            (cut.outbound && cut.separates(source, destination))
-                || (cut.inbound && cut.separates(destination, source))
+        self.cuts.iter().any(|cut| cut.degradation.is_none() && cut.affects(source, destination))
+    }
+
+    /// Whether one IP packet of `size` bytes from `source` to `destination` is dropped.
+    pub fn drops_packet(
+        &self,
+        source: Endpoint,
+        destination: Endpoint,
+        size: usize,
+        rng: &mut impl Rng,
+    ) -> bool {
+        self.cuts.iter().filter(|cut| cut.affects(source, destination)).any(|cut| {
+            cut.degradation
+                .is_none_or(|Degradation { loss, mtu }| size > mtu || rng.random_bool(loss))
         })
     }
 }
 
 impl Cut {
+    fn affects(&self, source: Endpoint, destination: Endpoint) -> bool {
+        (self.outbound && self.separates(source, destination))
+            || (self.inbound && self.separates(destination, source))
+    }
+
     fn separates(&self, inside: Endpoint, outside: Endpoint) -> bool {
         let is_inside =
             |endpoint| matches!(endpoint, Endpoint::Hub(hub) if self.hubs.contains(&hub));

@@ -149,7 +149,13 @@ fn nat_filters_expires_and_rebinds() {
 #[test]
 fn hubs_that_are_cut_together_reach_each_other() {
     let peers = vec![CutPeer::Peers, CutPeer::Apps];
-    let action = FaultAction::HubCut { hub: HubTarget::All, peers, inbound: true, outbound: false };
+    let action = FaultAction::HubCut {
+        hub: HubTarget::All,
+        peers,
+        inbound: true,
+        outbound: false,
+        degradation: None,
+    };
     let mut cuts = HubCuts::default();
     cuts.start(7, &action, &[0, 1]);
     assert!(cuts.is_blocked(Endpoint::Hub(2), Endpoint::Hub(0)));

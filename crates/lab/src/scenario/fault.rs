@@ -39,6 +39,10 @@ pub struct Fault {
     pub drop: Option<Vec<CutPeer>>,
     /// The affected direction; by default both.
     pub direction: Option<FaultDirection>,
+    /// The percentage of packets that a degraded hub loses.
+    pub loss_pct: Option<f64>,
+    /// The largest IP packet that a degraded hub passes.
+    pub mtu: Option<usize>,
     /// What a NAT rebinding changes; by default the port.
     pub new: Option<NatChange>,
     /// The size of a clock step.
@@ -70,6 +74,8 @@ impl Fault {
             restart_after_s: None,
             drop: None,
             direction: None,
+            loss_pct: None,
+            mtu: None,
             new: None,
             by_ms: None,
             version: None,
@@ -87,6 +93,7 @@ pub enum FaultKind {
     HubKill,
     HubPause,
     HubCut,
+    HubDegrade,
     HubDrain,
     ConnectorKill,
     ConnectorPause,
@@ -178,6 +185,15 @@ pub enum CutPeer {
     Peers,
 }
 
+/// The packets that `hub_degrade` drops.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Degradation {
+    /// The probability of each packet's loss.
+    pub loss: f64,
+    /// Larger IP packets are always lost.
+    pub mtu: usize,
+}
+
 /// The `direction` of a fault.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -232,8 +248,14 @@ pub enum FaultAction {
     /// Every process of the hubs is frozen.
     HubPause { hub: HubTarget },
     /// Packets between the hubs and `peers` are dropped: to the hubs if `inbound`, from them if
-    /// `outbound`.
-    HubCut { hub: HubTarget, peers: Vec<CutPeer>, inbound: bool, outbound: bool },
+    /// `outbound`. With a `degradation`, only some are.
+    HubCut {
+        hub: HubTarget,
+        peers: Vec<CutPeer>,
+        inbound: bool,
+        outbound: bool,
+        degradation: Option<Degradation>,
+    },
     /// The hubs are drained by the operator's command, and then stopped.
     HubDrain { hub: HubTarget },
     /// The busiest connector process is killed. Its kernel and applications keep running.

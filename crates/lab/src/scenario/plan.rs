@@ -11,9 +11,9 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
 use super::{
-    Clock, Curve, Direction, Fault, FaultAction, FaultDirection, FaultKind, HubTarget, LinkChange,
-    LinkProfile, Run, Scenario, ScenarioError, ScheduledFault, Service, ShopGroup, Traffic,
-    Upstream, UpstreamChange, read_text,
+    Clock, Curve, CutPeer, Degradation, Direction, Fault, FaultAction, FaultDirection, FaultKind,
+    HubTarget, LinkChange, LinkProfile, Run, Scenario, ScenarioError, ScheduledFault, Service,
+    ShopGroup, Traffic, Upstream, UpstreamChange, read_text,
 };
 
 /// A scenario with every count expanded and every seed-dependent constant drawn.
@@ -335,11 +335,15 @@ impl Plan {
         match fault.kind {
             FaultKind::HubKill => vec![FaultAction::HubKill { hub, disk }],
             FaultKind::HubPause => vec![FaultAction::HubPause { hub }],
-            FaultKind::HubCut => vec![FaultAction::HubCut {
+            FaultKind::HubCut | FaultKind::HubDegrade => vec![FaultAction::HubCut {
                 hub,
-                peers: fault.drop.clone().unwrap_or_default(),
+                peers: fault.drop.clone().unwrap_or(vec![CutPeer::Shops, CutPeer::Apps]),
                 inbound: affects(FaultDirection::In),
                 outbound: affects(FaultDirection::Out),
+                degradation: (fault.kind == FaultKind::HubDegrade).then(|| Degradation {
+                    loss: fault.loss_pct.unwrap_or(0.0) / 100.0,
+                    mtu: fault.mtu.unwrap_or(usize::MAX),
+                }),
             }],
             FaultKind::HubDrain => vec![FaultAction::HubDrain { hub }],
             FaultKind::ConnectorKill => vec![FaultAction::ConnectorKill { disk }],

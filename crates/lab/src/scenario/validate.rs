@@ -156,6 +156,7 @@ impl Scenario {
             FaultKind::HubKill => ("hub", "disk restart_after_s for_s", ""),
             FaultKind::HubPause => ("hub", "for_s", ""),
             FaultKind::HubCut => ("hub drop", "direction for_s", ""),
+            FaultKind::HubDegrade => ("hub", "loss_pct mtu drop direction for_s", ""),
             FaultKind::HubDrain => ("hub", "restart_after_s for_s", ""),
             FaultKind::ConnectorKill => ("", "disk restart_after_s for_s", ""),
             FaultKind::ConnectorPause => ("", "for_s", ""),
@@ -181,7 +182,10 @@ impl Scenario {
         require(count <= MAX_FAULT_OCCURRENCES, "repeat", cause)?;
         let has_one_length = fault.for_s.is_none() || fault.restart_after_s.is_none();
         require(has_one_length, "for_s", "cannot be combined with restart_after_s")?;
-        let is_cut = fault.kind == FaultKind::HubCut;
+        let is_degradation = fault.kind == FaultKind::HubDegrade;
+        let has_effect = !is_degradation || fault.loss_pct.is_some() || fault.mtu.is_some();
+        require(has_effect, "kind", "hub_degrade requires loss_pct or mtu")?;
+        let is_cut = fault.kind == FaultKind::HubCut || is_degradation;
         match fault.direction.unwrap_or_default() {
             FaultDirection::Both => Ok(()),
             FaultDirection::In | FaultDirection::Out => {

@@ -4,6 +4,8 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use nestgate_wire::{Role, Timestamp};
+use rand::SeedableRng;
+use rand::rngs::Xoshiro256PlusPlus;
 use rustc_hash::FxHashMap;
 
 use super::node::{Environment, Input};
@@ -12,7 +14,7 @@ use super::queue::TimeQueue;
 use crate::history::{GatewayIndex, HubRecorder, Record};
 use crate::leg::LegQueue;
 use crate::link::{Endpoint, Nat, SharedQueue, UDP_OVERHEAD_BYTES, UplinkQueue};
-use crate::scenario::{Direction, Plan};
+use crate::scenario::{Direction, Plan, derive_seed};
 use crate::topology::{self, AddressOwner, HUB_PORT};
 use crate::workload::contains_marker;
 
@@ -73,6 +75,8 @@ pub(super) struct Interfaces {
     /// The legs from this node, by destination.
     legs: FxHashMap<GatewayIndex, LegQueue>,
     hub_recorder: HubRecorder,
+    /// Draws the losses of degraded hubs.
+    rng: Xoshiro256PlusPlus,
     /// Per remote address, when the ICMP rate limiter will be full again.
     icmp_refill_times: FxHashMap<SocketAddr, Timestamp>,
 }
@@ -98,6 +102,11 @@ impl Interfaces {
             rate_caps: rate_caps.map(|_| SharedQueue::for_hub(plan)).collect(),
             legs: FxHashMap::default(),
             hub_recorder: HubRecorder::default(),
+            rng: Xoshiro256PlusPlus::seed_from_u64(derive_seed(
+                plan.scenario.seed,
+                gateway.role.as_str(),
+                gateway.index,
+            )),
             icmp_refill_times: FxHashMap::default(),
         }
     }
@@ -198,7 +207,7 @@ impl Interfaces {
     ) -> Option<Timestamp> {
         let mut route = [Endpoint::Shop, Endpoint::Hub(self.gateway.index)];
         route.rotate_left(direction as usize);
-        if environment.cuts.is_blocked(route[0], route[1]) {
+        if environment.cuts.drops_packet(route[0], route[1], size, &mut self.rng) {
             return None;
         }
         let arrival = self.rate_caps[direction as usize].offer(now, size, 0).result.ok()?;
@@ -256,7 +265,8 @@ impl Interfaces {
         };
         let size = if let Input::Datacenter(packet) = &input { packet.get_ip_size() } else { 0 };
         let create_leg = || LegQueue::new(&environment.deployment.plan, self.gateway, target);
-        if !environment.cuts.is_blocked(get_endpoint(self.gateway), get_endpoint(target))
+        let [source, destination] = [self.gateway, target].map(get_endpoint);
+        if !environment.cuts.drops_packet(source, destination, size, &mut self.rng)
             && let Some(time) =
                 self.legs.entry(target).or_insert_with(create_leg).offer_packet(now, size)
         {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use nestgate_node::{ClassCounters, PathStatus, Status, TunnelStatus};
 use nestgate_runtime::admin::{Snapshot, list_datagram_outcomes, list_drops};
-use nestgate_wire::{Class, PathState, Role};
+use nestgate_wire::{Class, Impairment, PathState, Role};
 
 use super::fleet::render_shops;
 use super::{Sample, StatusArguments};
@@ -137,7 +137,15 @@ fn build_path_row(
         PathState::Up if tunnel.active && !path.realtime_capable => {
             "too slow for real-time traffic"
         }
-        PathState::Up => "",
+        PathState::Up => match path.impairment {
+            None => "",
+            Some(Impairment::Congested) => "other traffic keeps a queue",
+            Some(Impairment::Lossy) => "loses packets",
+            Some(Impairment::Unsteady) => "stalls often",
+            Some(Impairment::HubLossy) => "the hub loses packets",
+            Some(Impairment::HubDropsLargePackets) => "the hub drops large packets",
+            Some(Impairment::HubStalls) => "the hub's process freezes",
+        },
     };
     vec![
         worker.name.clone(),

@@ -19,6 +19,8 @@ pub(super) struct Downlink {
     pub(super) signalled_at: Option<Timestamp>,
     /// When a local application last sent the shop a routed packet.
     pub(super) routed_at: Option<Timestamp>,
+    /// Whether a path counts as up only because of the standby hub. That expires after a time.
+    pub(super) depends_on_standby: bool,
     /// The attach counter that the shop has authenticated.
     attach_counter: Option<u32>,
     /// The latest signal of each path with the leg that it came from. A signal can arrive before
@@ -78,6 +80,14 @@ impl LegReceiver<'_> {
                 peer.reset_routes();
             }
             replay_signals(now, peer, condition);
+        } else if peer.state.leg != Some(leg)
+            && peer.session.works_through_standby(now, header.path)
+            && !peer.session.get_signal(header.path).is_up()
+        {
+            peer.state.depends_on_standby = true;
+            let known = *peer.session.get_signal(header.path);
+            let signal = PathSignal { state: PathState::Up, sample_interval: 0.0, ..known };
+            peer.handle_signal(now, header.path, signal);
         }
         Ok(())
     }
@@ -98,9 +108,8 @@ impl LegReceiver<'_> {
             self.sessions.apply_policy(now, index);
         }
         if is_current {
-            self.sessions.update(index, |peer| {
-                peer.handle_signal(now, path, add_leg(signal.signal, condition))
-            });
+            self.sessions
+                .update(index, |peer| pass_signal(now, peer, path, signal.signal, condition));
         }
         Ok(())
     }
@@ -137,13 +146,34 @@ pub(super) fn insert_session(
 pub(super) fn replay_signals(now: Timestamp, peer: &mut Peer<Downlink>, condition: LegCondition) {
     for (path, latest) in peer.state.signals.into_iter().enumerate() {
         if let Some((_, latest)) = latest.filter(|latest| peer.state.leg == Some(latest.0)) {
-            peer.handle_signal(
+            pass_signal(
                 now,
+                peer,
                 path,
-                add_leg(PathSignal { sample_interval: 0.0, ..latest.signal }, condition),
+                PathSignal { sample_interval: 0.0, ..latest.signal },
+                condition,
             );
         }
     }
+}
+
+/// A path that the active hub has lost stays up while the standby hub takes its copies.
+fn pass_signal(
+    now: Timestamp,
+    peer: &mut Peer<Downlink>,
+    path: usize,
+    signal: PathSignal,
+    leg: LegCondition,
+) {
+    let mut extended = add_leg(signal, leg);
+    if !extended.is_up()
+        && ((signal.is_up() && peer.session.is_hub_suspect(now))
+            || peer.session.works_through_standby(now, path))
+    {
+        extended.state = PathState::Up;
+        peer.state.depends_on_standby = true;
+    }
+    peer.handle_signal(now, path, extended);
 }
 
 /// Extends a signal of the hub's downlink to the whole way from the connector.

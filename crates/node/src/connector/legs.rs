@@ -3,15 +3,15 @@
 use nestgate_policy::HubEntry;
 use nestgate_tunnel::Path;
 use nestgate_wire::packet::Packet;
-use nestgate_wire::{Role, Timestamp};
+use nestgate_wire::{GatewayId, Role, Timestamp};
 use rand::rngs::StdRng;
 use slab::Slab;
 
-use crate::Transmit;
 use crate::dialer::{Dialer, LocalIdentity};
 use crate::hub::LEG_KEEPALIVE;
 use crate::message::Message;
 use crate::work_queue::WorkQueue;
+use crate::{Transmit, select_worker};
 
 /// The tunnel to one hub worker.
 pub(super) struct Leg {
@@ -25,21 +25,30 @@ pub(super) struct Leg {
 #[derive(Clone, Copy, Default)]
 pub(super) struct LegCondition {
     pub(super) is_up: bool,
+    /// Whether the leg is up and its feedback is not overdue.
+    pub(super) is_responsive: bool,
     pub(super) base_rtt: f32,
     pub(super) queue_delay: f32,
 }
 
 impl Leg {
-    /// Takes the latest measurements, and returns whether the leg has failed or recovered.
+    /// Takes the latest measurements, and returns whether the leg has failed, become suspect or
+    /// recovered.
     pub(super) fn update_condition(&mut self) -> bool {
-        let was_up = self.condition.is_up;
+        let previous = self.condition;
         self.condition = self.dialer.get_path_mut(0).map_or_else(LegCondition::default, |path| {
             path.set_keepalive(LEG_KEEPALIVE);
             let (base_rtt, queue_delay) =
                 (path.get_base_rtt().as_secs_f32(), path.get_congestion_delay().as_secs_f32());
-            LegCondition { is_up: path.is_up(), base_rtt, queue_delay }
+            LegCondition {
+                is_up: path.is_up(),
+                is_responsive: !path.is_suspect(),
+                base_rtt,
+                queue_delay,
+            }
         });
-        self.condition.is_up != was_up
+        self.condition.is_up != previous.is_up
+            || self.condition.is_responsive != previous.is_responsive
     }
 }
 
@@ -88,6 +97,13 @@ impl LegTable {
         let (index, leg) = self.legs.iter_mut().find(|(_, leg)| leg.dialer.is_recipient(packet))?;
         self.work_queue.mark_ready(index);
         Some((index, leg))
+    }
+
+    /// The index of the leg to the worker of `hub` that serves `shop`.
+    pub(super) fn find_leg(&self, hub: GatewayId, shop: GatewayId) -> Option<usize> {
+        let mut legs = self.legs.iter().filter(|(_, leg)| leg.dialer.hub == hub);
+        legs.find(|(_, leg)| leg.worker_index == select_worker(shop, leg.worker_count))
+            .map(|(index, _)| index)
     }
 
     /// The path of the leg at `index`, scheduled for sending.

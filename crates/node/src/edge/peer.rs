@@ -32,10 +32,11 @@ impl<State> Peer<State> {
     pub(crate) fn handle_signal(&mut self, now: Timestamp, path: usize, signal: PathSignal) {
         self.needs_routes |=
             self.session.get_signal(path).get_condition() != signal.get_condition();
+        self.selector.record_signal(now, path, &signal);
         self.session.handle_signal(now, path, signal);
     }
 
-    /// Chooses all paths afresh. They failed with their hub, so none deserves a hold-down.
+    /// Discards the hold-downs and loss history of all paths, which the previous hub has caused.
     pub(crate) fn reset_routes(&mut self) {
         (self.selector, self.needs_routes) = (PathSelector::default(), true);
     }

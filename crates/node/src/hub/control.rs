@@ -208,6 +208,7 @@ impl Hub {
             has_connectors: legs.iter().any(|(_, leg)| leg.state.state.is_reachable()),
             is_draining: self.drain_started_at.is_some(),
             has_key_conflict: shop.key_conflict_at.is_some(),
+            is_stalling: self.stalls.is_stalling(),
         })
     }
 }

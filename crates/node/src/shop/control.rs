@@ -38,6 +38,7 @@ impl Shop {
     pub(super) fn run_control_loop(&mut self, now: Timestamp) {
         self.apply_new_policies(now);
         let active = self.get_active_hub();
+        let test_at = self.test_hubs(now);
         self.hubs.update_links(now, active, &mut self.rng);
         let connectors: Vec<_> = self.sessions.peers.iter().map(|(_, peer)| peer.id).collect();
         if let Some(switch) =
@@ -48,17 +49,18 @@ impl Shop {
         for uplink in 0..self.identity.metered_sockets.len() {
             self.rebinding.record_state(now, uplink, self.hubs.has_working_path(uplink));
         }
+        self.update_standbys(now);
         self.check_sessions(now);
         self.shares.set_connectors(self.sessions.peers.iter().map(|(_, peer)| peer.id));
         self.drain.advance(now, &mut self.sessions);
         let is_waiting = self.send_queries(now);
         self.report_health(now);
-        self.control_at = now
-            + match self.failover.is_comparing(now) {
-                true => COMPARISON_INTERVAL,
-                false if is_waiting || self.attachment.is_none() => BUSY_INTERVAL,
-                false => IDLE_INTERVAL,
-            };
+        let interval = match self.failover.is_comparing(now) {
+            true => COMPARISON_INTERVAL,
+            false if is_waiting || self.attachment.is_none() => BUSY_INTERVAL,
+            false => IDLE_INTERVAL,
+        };
+        self.control_at = (now + interval).min(test_at).min(self.failover.get_move_time());
     }
 
     pub(super) fn handle_message(&mut self, now: Timestamp, position: usize, message: Message) {
@@ -155,6 +157,7 @@ impl Shop {
 
     fn switch_hub(&mut self, now: Timestamp, &Switch { hub, graceful }: &Switch) {
         let cause = self.describe_switch();
+        self.hub_health.handle_hub_change(now);
         let counter = self.attachment.map_or(0, |previous| previous.counter + 1);
         let attachment = *self.attachment.insert(Attachment { counter, hub, graceful });
         self.hubs.links.iter_mut().for_each(|link| link.needs_query = true);
@@ -170,6 +173,7 @@ impl Shop {
         for index in self.sessions.list_indexes() {
             self.sessions.update(index, |peer| {
                 peer.session.set_attachment(now, attachment);
+                peer.state.is_hub_suspect = false;
                 if !graceful {
                     peer.reset_routes();
                 }

@@ -29,6 +29,9 @@ const START_WAIT: Duration = Duration::from_millis(300);
 const DRAIN_SPREAD: Duration = Duration::from_secs(2);
 const RETURN_DELAY: std::ops::Range<Duration> = Duration::from_secs(10)..Duration::from_secs(60);
 
+/// Shops leave an impaired hub within this time.
+const IMPAIRMENT_SPREAD: Duration = Duration::from_millis(100);
+
 /// A decision to change the active hub.
 pub(super) struct Switch {
     pub(super) hub: GatewayId,
@@ -53,6 +56,8 @@ struct Comparison {
     next_round_at: Timestamp,
     /// When another hub first answered.
     answered_at: Option<Timestamp>,
+    /// Whether the active hub has answered on another uplink since the start.
+    is_active_alive: bool,
 }
 
 enum Step {
@@ -68,6 +73,7 @@ impl Comparison {
             ends_at: now + COMPARISON_TIMEOUT + 3 * rtt,
             next_round_at: now,
             answered_at: None,
+            is_active_alive: false,
         }
     }
 
@@ -106,6 +112,17 @@ impl Failover {
             .any(|comparison| now < comparison.ends_at)
     }
 
+    /// Whether the active hub has stopped answering, and no comparison has shown why.
+    pub(super) fn is_active_hub_suspect(&self, now: Timestamp) -> bool {
+        let mut comparisons = self.uplinks.iter().flatten();
+        comparisons.any(|comparison| now < comparison.ends_at && !comparison.is_active_alive)
+    }
+
+    /// When a voluntary move is due.
+    pub(super) fn get_move_time(&self) -> Timestamp {
+        self.planned.map_or(Timestamp::MAX, |(_, at)| at)
+    }
+
     /// Queues the probes that are due, and returns a decision. `connectors` have sessions.
     pub(super) fn select_hub(
         &mut self,
@@ -122,10 +139,7 @@ impl Failover {
                 .find_map(|uplink| self.compare_uplink(now, links, active, uplink, connectors))
                 .or_else(|| self.compare_connectors(now, links, active, connectors))
                 .map(|hub| Switch { hub, graceful: false })
-                .or_else(|| {
-                    self.plan_move(now, links, active, connectors, rng)
-                        .map(|hub| Switch { hub, graceful: true })
-                }),
+                .or_else(|| self.plan_move(now, links, active, connectors, rng)),
         };
         switch.inspect(|_| *self = Self::default())
     }
@@ -182,6 +196,7 @@ impl Failover {
                 !path.is_suspect()
                     && path.get_progress_time() >= Some(comparison.started_at + path.get_base_rtt())
             });
+        comparison.is_active_alive = is_alive;
         let has_failed = !active_dialer.get_path(uplink).is_some_and(Path::is_up)
             && (!is_alive || now >= comparison.started_at + LIVE_HUB_MARGIN);
         match comparison.advance(now, rtt, best.and_then(|best| get_answer_time(&links[best]))) {
@@ -226,7 +241,7 @@ impl Failover {
         None
     }
 
-    /// Leaves a draining hub, or returns to a more preferred one, after a random delay.
+    /// Leaves a draining or impaired hub, or returns to a more preferred one, after a random delay.
     fn plan_move(
         &mut self,
         now: Timestamp,
@@ -234,31 +249,36 @@ impl Failover {
         active: usize,
         connectors: &[GatewayId],
         rng: &mut StdRng,
-    ) -> Option<GatewayId> {
+    ) -> Option<Switch> {
         let active_link = &links[active];
         let is_draining = active_link.answer.as_ref().is_some_and(|answer| answer.is_draining);
+        let is_impaired = active_link.get_impairment().is_some();
         let is_as_good = |link: &HubLink| {
             let is_up =
                 |link: &HubLink, uplink| link.dialer.get_path(uplink).is_some_and(Path::is_up);
             link.is_healthy()
+                && (is_draining || link.get_impairment().is_none())
                 && count_reached(link, connectors) >= count_reached(active_link, connectors)
                 && (is_draining
                     || (0..MAX_PATHS)
                         .all(|uplink| is_up(link, uplink) || !is_up(active_link, uplink)))
         };
-        let candidates = if is_draining { links } else { &links[..active] };
+        let candidates = if is_draining || is_impaired { links } else { &links[..active] };
         let Some(target) =
             candidates.iter().find(|link| is_as_good(link)).map(|link| link.dialer.hub)
         else {
             self.planned = None;
             return None;
         };
-        self.planned
-            .take_if(|&mut (hub, at)| hub != target || (is_draining && at > now + DRAIN_SPREAD));
-        let delays = if is_draining { Duration::ZERO..DRAIN_SPREAD } else { RETURN_DELAY };
+        let delays = match (is_impaired, is_draining) {
+            (true, _) => Duration::ZERO..IMPAIRMENT_SPREAD,
+            (false, true) => Duration::ZERO..DRAIN_SPREAD,
+            (false, false) => RETURN_DELAY,
+        };
+        self.planned.take_if(|&mut (hub, at)| hub != target || at > now + delays.end);
         let (hub, at) =
             *self.planned.get_or_insert_with(|| (target, now + rng.random_range(delays)));
-        (now >= at).then_some(hub)
+        (now >= at).then_some(Switch { hub, graceful: !is_impaired })
     }
 }
 
@@ -288,8 +308,10 @@ fn find_best(
 ) -> Option<usize> {
     let candidates =
         (0..links.len()).rev().filter(|&index| index != active && is_candidate(&links[index]));
-    candidates
-        .max_by_key(|&index| (count_reached(&links[index], connectors), links[index].is_healthy()))
+    candidates.max_by_key(|&index| {
+        let link = &links[index];
+        (count_reached(link, connectors), link.is_healthy(), link.get_impairment().is_none())
+    })
 }
 
 fn count_reached(link: &HubLink, connectors: &[GatewayId]) -> usize {

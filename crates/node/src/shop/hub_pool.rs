@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use nestgate_policy::HubEntry;
-use nestgate_wire::{GatewayId, Role, Timestamp};
+use nestgate_wire::{GatewayId, Impairment, Role, Timestamp};
 use rand::rngs::StdRng;
 
 use crate::dialer::Dialer;
@@ -34,11 +34,27 @@ pub(super) struct HubLink {
     pub(super) needs_query: bool,
     /// When the link became healthy or unhealthy.
     pub(super) changed_at: Timestamp,
+    pub(super) finding: Option<Finding>,
     was_healthy: bool,
     needed_at: Timestamp,
 }
 
+/// What the latest test of a hub has found.
+#[derive(Clone, Copy)]
+pub(super) struct Finding {
+    pub(super) impairment: Impairment,
+    pub(super) retest_at: Timestamp,
+}
+
 impl HubLink {
+    /// Why the hub is used only while no other one works.
+    pub(super) fn get_impairment(&self) -> Option<Impairment> {
+        let is_stalling = self.answer.as_ref().is_some_and(|answer| answer.is_stalling);
+        is_stalling
+            .then_some(Impairment::HubStalls)
+            .or(self.finding.map(|finding| finding.impairment))
+    }
+
     /// Whether the hub answers, reaches a connector and is not draining.
     pub(super) fn is_healthy(&self) -> bool {
         self.dialer.is_working()
@@ -122,7 +138,21 @@ impl HubPool {
         self.links.iter_mut().find(|link| link.dialer.hub == hub)
     }
 
-    /// Dials hubs in order until two are healthy, and drops the tunnels after those.
+    /// The most preferred hub beside `active` that reaches `connector`, unimpaired if there is one.
+    pub(super) fn find_standby(
+        &self,
+        active: GatewayId,
+        connector: GatewayId,
+    ) -> Option<GatewayId> {
+        let others = self.links.iter().filter(|link| link.dialer.hub != active);
+        others
+            .filter(|link| link.is_healthy() && link.can_reach(connector))
+            .min_by_key(|link| link.get_impairment().is_some())
+            .map(|link| link.dialer.hub)
+    }
+
+    /// Dials hubs in order until two are healthy, and drops the tunnels after those. Only the first
+    /// impaired hub is replaced, so that a fault of all hubs causes no storm of handshakes.
     pub(super) fn update_links(
         &mut self,
         now: Timestamp,
@@ -141,6 +171,7 @@ impl HubPool {
         let is_urgent = !self.links.iter().any(HubLink::is_healthy);
         let grace = if is_urgent && active.is_some() { URGENT_DIAL_GRACE } else { DIAL_GRACE };
         let mut usable_count = 0;
+        let mut has_impaired = false;
         for (id, hub) in &self.entries {
             if usable_count == HEALTHY_HUB_COUNT {
                 break;
@@ -162,6 +193,7 @@ impl HubPool {
                         queried_at: now,
                         needs_query: true,
                         changed_at: now,
+                        finding: None,
                         was_healthy: false,
                         needed_at: now,
                     });
@@ -171,7 +203,10 @@ impl HubPool {
             link.needed_at = now;
             let grace =
                 if link.answer.is_some() { grace.min(REPLACEMENT_DIAL_GRACE) } else { grace };
-            usable_count += usize::from(link.is_healthy() || now - link.changed_at < grace);
+            let is_replaced =
+                link.get_impairment().is_some() && !std::mem::replace(&mut has_impaired, true);
+            usable_count +=
+                usize::from(!is_replaced && (link.is_healthy() || now - link.changed_at < grace));
         }
         self.links.retain(|link| now - link.needed_at < LINGER);
         self.links.iter_mut().for_each(|link| link.dialer.is_urgent = is_urgent);

@@ -122,6 +122,8 @@ impl Shop {
         let mut paths = link.dialer.tunnel.iter().flat_map(|tunnel| tunnel.iter_paths());
         if link.answer.as_ref().is_some_and(|answer| answer.is_draining) {
             "the previous hub is draining"
+        } else if link.get_impairment().is_some() {
+            "the previous hub loses packets or stalls"
         } else if self.sessions.peers.iter().any(|(_, peer)| !link.can_reach(peer.id)) {
             "the previous hub does not reach a connector"
         } else if !link.dialer.is_working() || paths.any(|(_, path)| path.is_suspect()) {

@@ -106,6 +106,11 @@ impl QuicConnection {
         self.connection.stats().frame_rx.handshake_done > 0
     }
 
+    pub(crate) fn count_sent_and_lost_packets(&self) -> [u64; 2] {
+        let stats = self.connection.stats().path;
+        [stats.sent_packets, stats.lost_packets]
+    }
+
     /// Takes a QUIC packet, and returns whether it is addressed to this connection.
     pub(crate) fn handle_packet(&mut self, now: Timestamp, packet: BytesMut) -> bool {
         let instant = to_instant(self.origin, now);

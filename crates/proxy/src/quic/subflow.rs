@@ -159,6 +159,10 @@ impl Subflow {
         self.connection.is_handshake_confirmed()
     }
 
+    pub(crate) fn count_sent_and_lost_packets(&self) -> [u64; 2] {
+        self.connection.count_sent_and_lost_packets()
+    }
+
     pub(crate) fn is_usable(&self) -> bool {
         self.is_usable
     }

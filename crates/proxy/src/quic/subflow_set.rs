@@ -319,7 +319,6 @@ impl SubflowSet {
                 }
             }
         }
-        adjusted.voice_copy.take_if(|path| adjusted.pinned[Class::Voice as usize] == Some(*path));
         adjusted
     }
 

@@ -44,6 +44,7 @@ impl Session {
         let arrival =
             Arrival { at: now, path, queue_delay: self.get_signal(path).return_queue_delay };
         self.datagrams.peer_clock.record_sample(arrival, report.clock, report.clock_details);
+        self.read_hub_fields(&report);
         if report.is_overloaded {
             self.paths.iter_mut().for_each(|path| path.controller.handle_overload(now));
         }
@@ -102,6 +103,8 @@ impl Session {
                 clock: self.datagrams.peer_clock.read_micros(now),
                 clock_details: self.datagrams.peer_clock.take_details(now),
                 attachment: self.attachment,
+                standby: self.get_standby(),
+                loss_percent: self.take_loss_percent(),
                 needs_answer: self.is_attachment_unconfirmed,
                 is_overloaded: std::mem::take(&mut self.peer.is_overloaded),
                 control_offset: self.flows.control.get_received_offset(),

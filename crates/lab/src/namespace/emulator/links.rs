@@ -6,6 +6,8 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use nestgate_wire::{Role, Timestamp};
+use rand::SeedableRng;
+use rand::rngs::Xoshiro256PlusPlus;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Outages;
@@ -20,7 +22,7 @@ use crate::namespace::network::get_link_gateway;
 use crate::namespace::placement::Placement;
 use crate::namespace::shard_map::ShardMap;
 use crate::namespace::{RecordSender, lock};
-use crate::scenario::{Direction, Plan, UplinkPlan};
+use crate::scenario::{Direction, Plan, UplinkPlan, derive_seed};
 use crate::topology::{AddressOwner, find_address_owner, get_uplink_address};
 use crate::workload::contains_marker;
 
@@ -101,6 +103,8 @@ pub(super) struct Links {
     legs: FxHashMap<[GatewayIndex; 2], LegQueue>,
     pub(super) control_stream: ControlStream,
     hub_recorder: HubRecorder,
+    /// Draws the losses of degraded hubs.
+    rng: Xoshiro256PlusPlus,
     pub(super) records: Vec<Record>,
     record_sender: Option<RecordSender>,
 }
@@ -174,6 +178,7 @@ impl Links {
             shard_map: shard_map.clone(),
             clear_text_shops: FxHashSet::default(),
             hub_recorder: HubRecorder::default(),
+            rng: Xoshiro256PlusPlus::seed_from_u64(derive_seed(plan.scenario.seed, "shard", shard)),
             records: Vec::new(),
             record_sender,
             shared,
@@ -285,7 +290,7 @@ impl Links {
                 }
                 result.ok()?
             }
-            _ if self.is_blocked(route) => return None,
+            _ if self.drops_packet(route, length) => return None,
             (Stage::Hub, Some(Access { hub, shop, direction, .. })) => {
                 self.hub_recorder.record_packet(time, hub, shop, length);
                 self.shared.hub_bytes[hub].fetch_add(length as u64, Ordering::Relaxed);
@@ -406,17 +411,19 @@ impl Links {
         Some(time + convert_millis(rtt_ms / 2.0))
     }
 
-    fn is_blocked(&self, route: Route) -> bool {
+    fn drops_packet(&mut self, route: Route, length: usize) -> bool {
         let to_endpoint = |owner| match owner {
             AddressOwner::Uplink { .. } => Endpoint::Shop,
             AddressOwner::Hub(hub) => Endpoint::Hub(hub),
             AddressOwner::Connector(_) => Endpoint::Application,
         };
         self.is_disconnected(route.destination)
-            || self
-                .outages
-                .cuts
-                .is_blocked(to_endpoint(route.source), to_endpoint(route.destination))
+            || self.outages.cuts.drops_packet(
+                to_endpoint(route.source),
+                to_endpoint(route.destination),
+                length,
+                &mut self.rng,
+            )
     }
 }
 

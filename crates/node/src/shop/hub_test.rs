@@ -1,0 +1,201 @@
+//! A paired test of two hubs: equal probes cross both, on one uplink, to one connector and back. A
+//! lossy uplink or connector affects both alike, so a difference is the fault of a hub
+//! (`journal/degraded-hubs.md`).
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use nestgate_proxy::HubProbe;
+use nestgate_wire::{GatewayId, Impairment, Timestamp};
+
+/// The time between two pairs of probes, plus a 32nd of the RTT. They take under 160 kbit/s,
+/// and twice that while only the tested hub loses them.
+const PAIR_INTERVAL: Duration = Duration::from_millis(9);
+/// A probe is lost if its echo takes this much longer than 5/4 of the RTT.
+const ECHO_MARGIN: Duration = Duration::from_millis(60);
+/// The tested hub is lossy if it loses `MIN_LOST_COUNT` probes more than `LOSS_RATIO` times those
+/// of the reference. With equal hubs, chance gives that in about one test of 1,000.
+const MIN_LOST_COUNT: u32 = 10;
+const LOSS_RATIO: u32 = 5;
+/// Further consecutive losses do not count, so that one pause of the hub is no finding.
+const MAX_COUNTED_RUN_LENGTH: u32 = 4;
+/// The test ends when the reference has lost this many probes: the fault is then elsewhere.
+const MAX_REFERENCE_LOST_COUNT: u32 = 4;
+/// It also ends after this many pairs, and `PAIRS_PER_LOSS` more for each loss of the tested hub.
+/// It thus continues to a verdict where the round trip loses over 3%.
+const MIN_PAIR_COUNT: u32 = 50;
+const PAIRS_PER_LOSS: u32 = 30;
+/// One large pair leaves per RTT and `LARGE_INTERVAL`, until one crosses the tested hub. The
+/// `LARGE_PAIR_COUNT` pairs outlast the outer layer's adaptation to a smaller MTU.
+const LARGE_INTERVAL: Duration = Duration::from_millis(30);
+const LARGE_PAIR_COUNT: u32 = 8;
+
+const TESTED: usize = 0;
+const REFERENCE: usize = 1;
+
+/// What a test has shown.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Verdict {
+    Impaired(Impairment),
+    /// The tested hub is no worse than the reference.
+    Equal,
+}
+
+pub(super) struct HubTest {
+    /// The tested hub and the reference.
+    hubs: [GatewayId; 2],
+    next_number: u32,
+    next_pair_at: Timestamp,
+    next_large_at: Timestamp,
+    /// The pairs without a result, up to the one before `next_number`.
+    pending: VecDeque<Pair>,
+    small: Counts,
+    large: Counts,
+    /// The latest consecutive losses of the tested hub.
+    lost_run_length: u32,
+}
+
+struct Pair {
+    expires_at: Timestamp,
+    is_large: bool,
+    is_echoed: [bool; 2],
+}
+
+#[derive(Default)]
+struct Counts {
+    pair_count: u32,
+    lost_counts: [u32; 2],
+}
+
+impl HubTest {
+    /// Starts a test. `first_number` distinguishes its probes from those of earlier tests.
+    pub(super) fn new(tested: GatewayId, reference: GatewayId, first_number: u32) -> Self {
+        Self {
+            hubs: [tested, reference],
+            next_number: first_number,
+            next_pair_at: Timestamp::ZERO,
+            next_large_at: Timestamp::ZERO,
+            pending: VecDeque::new(),
+            small: Counts::default(),
+            large: Counts::default(),
+            lost_run_length: 0,
+        }
+    }
+
+    pub(super) fn get_tested_hub(&self) -> GatewayId {
+        self.hubs[TESTED]
+    }
+
+    /// When the next pair is due.
+    pub(super) fn poll_timeout(&self) -> Timestamp {
+        self.next_pair_at
+    }
+
+    /// Returns the probes that are due. That of the tested hub leaves first, so that a full queue
+    /// on the uplink drops the other.
+    pub(super) fn poll_pair(&mut self, now: Timestamp, rtt: Duration) -> Option<[HubProbe; 2]> {
+        if now < self.next_pair_at {
+            return None;
+        }
+        let is_one_sided = matches!(self.small.lost_counts, [(2..), 0]);
+        self.next_pair_at = now + (PAIR_INTERVAL + rtt / 32) / if is_one_sided { 2 } else { 1 };
+        let is_large = now >= self.next_large_at && self.large.pair_count < LARGE_PAIR_COUNT;
+        if is_large {
+            self.next_large_at = now + LARGE_INTERVAL + rtt;
+        }
+        let expires_at = now + rtt * 5 / 4 + ECHO_MARGIN;
+        self.pending.push_back(Pair { expires_at, is_large, is_echoed: [false; 2] });
+        let number = self.next_number;
+        self.next_number = number.wrapping_add(1);
+        Some(self.hubs.map(|hub| HubProbe { hub, number, is_large }))
+    }
+
+    pub(super) fn handle_echo(&mut self, probe: HubProbe) {
+        let age = self.next_number.wrapping_sub(probe.number) as usize;
+        let pair =
+            self.pending.len().checked_sub(age).and_then(|index| self.pending.get_mut(index));
+        if let Some((pair, hub)) = pair.zip(self.hubs.iter().position(|&hub| hub == probe.hub)) {
+            pair.is_echoed[hub] = true;
+            if pair.is_large && hub == TESTED {
+                self.next_large_at = Timestamp::MAX;
+            }
+        }
+    }
+
+    /// Returns the verdict, once there is one.
+    pub(super) fn poll_verdict(&mut self, now: Timestamp) -> Option<Verdict> {
+        while let Some(pair) = self.pending.pop_front_if(|pair| now >= pair.expires_at) {
+            let counts = if pair.is_large { &mut self.large } else { &mut self.small };
+            counts.pair_count += 1;
+            self.lost_run_length =
+                if pair.is_echoed[TESTED] { 0 } else { self.lost_run_length + 1 };
+            let is_counted = pair.is_large || self.lost_run_length <= MAX_COUNTED_RUN_LENGTH;
+            counts.lost_counts[TESTED] += u32::from(is_counted && !pair.is_echoed[TESTED]);
+            counts.lost_counts[REFERENCE] += u32::from(!pair.is_echoed[REFERENCE]);
+        }
+        let [tested_count, reference_count] = self.small.lost_counts;
+        let drops_large = self.large.lost_counts[TESTED] == self.large.pair_count
+            && self.large.lost_counts[REFERENCE] <= 1;
+        let is_complete = self.small.pair_count >= MIN_PAIR_COUNT + PAIRS_PER_LOSS * tested_count;
+        if tested_count >= MIN_LOST_COUNT + LOSS_RATIO * reference_count {
+            Some(Verdict::Impaired(Impairment::HubLossy))
+        } else if drops_large && self.large.pair_count >= LARGE_PAIR_COUNT {
+            Some(Verdict::Impaired(Impairment::HubDropsLargePackets))
+        } else {
+            (reference_count >= MAX_REFERENCE_LOST_COUNT || (is_complete && !drops_large))
+                .then_some(Verdict::Equal)
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    const TESTED_HUB: GatewayId = GatewayId(1);
+
+    /// Returns the verdict and its time in milliseconds, on an uplink with an RTT of 20 ms.
+    fn run_test(mut is_lost: impl FnMut(HubProbe) -> bool) -> (Verdict, u64) {
+        let mut test = HubTest::new(TESTED_HUB, GatewayId(2), u32::MAX - 20);
+        loop {
+            let now = test.poll_timeout();
+            let pair = test.poll_pair(now, Duration::from_millis(20)).unwrap();
+            pair.into_iter()
+                .filter(|&probe| !is_lost(probe))
+                .for_each(|echo| test.handle_echo(echo));
+            if let Some(verdict) = test.poll_verdict(now) {
+                return (verdict, now.as_micros() / 1000);
+            }
+        }
+    }
+
+    #[test]
+    fn faults_of_the_tested_hub_are_named_in_time() {
+        let (verdict, millis) =
+            run_test(|probe| probe.hub == TESTED_HUB && probe.number.is_multiple_of(3));
+        assert_eq!((verdict, millis < 600), (Verdict::Impaired(Impairment::HubLossy), true));
+        let (verdict, millis) = run_test(|probe| probe.hub == TESTED_HUB && probe.is_large);
+        let expected = Verdict::Impaired(Impairment::HubDropsLargePackets);
+        assert_eq!((verdict, millis < 600), (expected, true));
+    }
+
+    #[test]
+    fn faults_of_the_uplink_are_not_attributed_to_the_hub() {
+        assert_eq!(run_test(|probe| probe.is_large).0, Verdict::Equal);
+        let mut rng = StdRng::seed_from_u64(1);
+        for loss in [0.0, 0.02, 0.06, 0.2, 0.5, 1.0] {
+            let verdicts = (0..2000).map(|_| run_test(|_| rng.random_bool(loss)).0);
+            let false_count = verdicts.filter(|&verdict| verdict != Verdict::Equal).count();
+            assert!(false_count <= 6, "{false_count} false verdicts at a loss of {loss}");
+        }
+    }
+
+    #[test]
+    fn one_pause_of_the_tested_hub_is_no_loss() {
+        let is_paused = |probe: HubProbe| probe.hub == TESTED_HUB && probe.number < 15;
+        assert_eq!(run_test(is_paused).0, Verdict::Equal);
+    }
+}

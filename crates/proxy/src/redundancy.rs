@@ -1,0 +1,198 @@
+//! Copies of voice datagrams and payment chunks: what was sent recently, and which copies are due
+//! (`journal/redundancy.md`). The receiver drops what it already has.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use nestgate_wire::{Class, MAX_PATHS, Timestamp, encode_record};
+
+use crate::flow::table::{FlowId, FlowTable};
+use crate::message::DatagramHeader;
+
+/// The time from an original to each repeat on its path. The next datagram of a call would overtake
+/// a repeat, so it takes the pending one into its own packet.
+const REPEAT_DELAYS: [Duration; 2] = [Duration::from_millis(5), Duration::from_millis(22)];
+/// A route that begins to take copies gets the datagrams of the last voice interval, and the chunks
+/// that a hub can have lost before it became suspect behind an RTT of 150 ms.
+const DATAGRAM_RETENTION: Duration = Duration::from_millis(25);
+const CHUNK_RETENTION: Duration = Duration::from_millis(300);
+/// The most retained originals of a class.
+const MAX_ORIGINAL_COUNT: usize = 128;
+/// A stream with more unacknowledged bytes is a transfer, for which one round trip does not matter.
+const MAX_COPIED_STREAM_BYTES: usize = 16 << 10;
+/// The most stream bytes in one copy: with all headers it fits a 1,280-byte IPv4 path.
+const MAX_COPY_LENGTH: u64 = 1150;
+
+/// What a copy repeats.
+pub(crate) enum Payload {
+    /// The frame of a whole real-time datagram.
+    Datagram(Bytes),
+    /// Offsets in a stream.
+    Chunk(Range<u64>),
+}
+
+/// Where copies go.
+#[derive(Clone, Copy)]
+pub(crate) enum CopyRoute {
+    /// A path of the active hub, which carries each payload `1 + repeat_count` times.
+    Path {
+        path: usize,
+        repeat_count: u8,
+    },
+    Standby,
+}
+
+struct Original {
+    flow: FlowId,
+    payload: Payload,
+    sent_at: Timestamp,
+    /// Whether a later datagram of the flow has left.
+    has_successor: bool,
+    /// The transmissions on each path, and last those through the standby hub.
+    send_counts: [u8; MAX_PATHS + 1],
+}
+
+impl Original {
+    fn is_expired(&self, now: Timestamp) -> bool {
+        now - self.sent_at
+            > match self.payload {
+                Payload::Datagram(_) => DATAGRAM_RETENTION,
+                Payload::Chunk(_) => CHUNK_RETENTION,
+            }
+    }
+
+    /// Counts the transmissions that are due on `route`. Returns whether there were any, and when
+    /// the next one is due.
+    fn take_due(&mut self, now: Timestamp, route: CopyRoute) -> (bool, Timestamp) {
+        let (index, repeat_count) = match route {
+            CopyRoute::Path { path, repeat_count } => (path, usize::from(repeat_count)),
+            CopyRoute::Standby => (MAX_PATHS, 0),
+        };
+        let mut times = REPEAT_DELAYS.iter().take(repeat_count).map(|&delay| self.sent_at + delay);
+        let elapsed_count = times.clone().filter(|&at| self.has_successor || at <= now).count();
+        let due_count = 1 + elapsed_count as u8;
+        let is_due = self.send_counts[index] < due_count && !self.is_expired(now);
+        let next_at = times.nth(elapsed_count).unwrap_or(Timestamp::MAX);
+        self.send_counts[index] = self.send_counts[index].max(due_count);
+        (is_due, next_at)
+    }
+}
+
+/// The recent originals of one class. Session control counts as payments.
+#[derive(Default)]
+pub(crate) struct CopyQueue {
+    originals: VecDeque<Original>,
+}
+
+impl CopyQueue {
+    /// Records an original that leaves on `path`.
+    pub(crate) fn push(&mut self, now: Timestamp, path: usize, flow: FlowId, payload: Payload) {
+        while self.originals.pop_front_if(|original| original.is_expired(now)).is_some() {}
+        if self.originals.len() == MAX_ORIGINAL_COUNT {
+            self.originals.pop_front();
+        }
+        let send_counts = std::array::from_fn(|index| u8::from(index == path));
+        let original = Original { flow, payload, sent_at: now, has_successor: false, send_counts };
+        self.originals.push_back(original);
+    }
+
+    /// Makes the repeats of the latest datagram of `flow` due, because the next one leaves. Returns
+    /// the one for `route`.
+    pub(crate) fn take_last_repeat(
+        &mut self,
+        now: Timestamp,
+        flow: FlowId,
+        route: CopyRoute,
+    ) -> Option<Bytes> {
+        let original = self.originals.iter_mut().rev().find(|original| original.flow == flow)?;
+        original.has_successor = true;
+        match (original.take_due(now, route), &original.payload) {
+            ((true, _), Payload::Datagram(frame)) => Some(frame.clone()),
+            _ => None,
+        }
+    }
+
+    /// Passes the DATAGRAM frames that are due on `route` to `send_frame`, and returns when the next
+    /// one is due. A flow that the policy has taken out of `class` gets none.
+    pub(crate) fn poll_copies(
+        &mut self,
+        now: Timestamp,
+        class: Class,
+        route: CopyRoute,
+        flows: &mut FlowTable,
+        mut send_frame: impl FnMut(Bytes),
+    ) -> Timestamp {
+        let mut timeout = Timestamp::MAX;
+        for original in &mut self.originals {
+            let (is_due, next_at) = original.take_due(now, route);
+            timeout = timeout.min(next_at);
+            let flow = original.flow;
+            if !is_due || (flow != FlowId::CONTROL && flows.get_class(flow) != Some(class)) {
+                continue;
+            }
+            match &original.payload {
+                Payload::Datagram(frame) => send_frame(frame.clone()),
+                Payload::Chunk(range) => encode_chunk(flows, flow, range, &mut send_frame),
+            }
+        }
+        timeout
+    }
+}
+
+/// Passes the frames with the unacknowledged bytes of `range` to `send_frame`.
+fn encode_chunk(
+    flows: &mut FlowTable,
+    flow: FlowId,
+    range: &Range<u64>,
+    mut send_frame: impl FnMut(Bytes),
+) {
+    let Some(send) = flows.get_stream_mut(flow).map(|stream| &stream.send) else { return };
+    if send.get_length() > MAX_COPIED_STREAM_BYTES {
+        return;
+    }
+    for offset in (range.start.max(send.get_start())..range.end).step_by(MAX_COPY_LENGTH as usize) {
+        let mut frame = Vec::new();
+        encode_record(&DatagramHeader::Chunk { flow, offset }, &mut frame);
+        send.copy_range(offset..range.end.min(offset + MAX_COPY_LENGTH), &mut frame);
+        send_frame(frame.into());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::quic::tls::Side;
+
+    /// The milliseconds in which `route` gets a copy of a datagram that left on path 0 at time 0.
+    fn list_copy_times(route: CopyRoute, first_ms: u64, successor_ms: u64) -> Vec<u64> {
+        let (mut queue, mut flows) = (CopyQueue::default(), FlowTable::new(Side::Shop));
+        queue.push(Timestamp::ZERO, 0, FlowId::CONTROL, Payload::Datagram(Bytes::new()));
+        let mut times = Vec::new();
+        for millis in first_ms..50 {
+            let now = Timestamp::ZERO + Duration::from_millis(millis);
+            if millis == successor_ms {
+                times.extend(queue.take_last_repeat(now, FlowId::CONTROL, route).map(|_| millis));
+            }
+            queue.poll_copies(now, Class::Voice, route, &mut flows, |_| times.push(millis));
+        }
+        times
+    }
+
+    #[test]
+    fn repeats_are_spaced_and_never_follow_the_next_datagram() {
+        let make_route = |path, repeat_count| CopyRoute::Path { path, repeat_count };
+        assert_eq!(list_copy_times(make_route(0, 0), 0, 20), [0; 0]);
+        assert_eq!(list_copy_times(make_route(0, 1), 0, 20), [5]);
+        assert_eq!(list_copy_times(make_route(0, 2), 0, 20), [5, 20]);
+        assert_eq!(list_copy_times(make_route(0, 2), 0, 2), [2]);
+        assert_eq!(list_copy_times(make_route(1, 2), 0, 400), [0, 5, 22]);
+    }
+
+    #[test]
+    fn new_route_gets_only_a_recent_datagram() {
+        assert_eq!(list_copy_times(CopyRoute::Standby, 15, 400), [15]);
+        assert_eq!(list_copy_times(CopyRoute::Standby, 30, 400), [0; 0]);
+    }
+}

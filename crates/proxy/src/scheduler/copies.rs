@@ -1,0 +1,132 @@
+//! Sends the copies of voice and payments, and the messages that must cross a particular hub.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use nestgate_wire::{Class, GatewayId, MAX_PATHS};
+
+use super::{Content, Scheduler};
+use crate::congestion::pacer::PriorityTraffic;
+use crate::datagram::DatagramFrame;
+use crate::flow::table::FlowId;
+use crate::quic::subflow_set::SubflowIndex;
+use crate::redundancy::{CopyQueue, CopyRoute, Payload};
+use crate::session::InnerPacket;
+
+/// What a session sends beside the originals.
+#[derive(Default)]
+pub(crate) struct Copies {
+    /// The standby hub, while it takes copies.
+    pub(crate) standby: Option<GatewayId>,
+    pub(crate) hub_messages: VecDeque<HubMessage>,
+    /// Those of payments and of voice, indexed by `Class as usize`.
+    queues: [CopyQueue; 2],
+}
+
+/// A DATAGRAM frame for one path of one hub.
+pub(crate) struct HubMessage {
+    pub(crate) hub: GatewayId,
+    pub(crate) path: usize,
+    pub(crate) frame: Bytes,
+}
+
+impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
+    /// Records a datagram that is about to leave on `path`. Returns the repeat that must precede it.
+    pub(super) fn record_datagram(
+        &mut self,
+        path: usize,
+        class: Class,
+        frame: &DatagramFrame,
+    ) -> Option<Bytes> {
+        if class != Class::Voice || !frame.realtime || frame.is_fragment {
+            return None;
+        }
+        let queue = &mut self.copies.queues[class as usize];
+        let route = CopyRoute::Path { path, repeat_count: self.routes.repeat_counts[path] };
+        let has_repeats = self.routes.repeat_counts.iter().any(|&count| count > 0);
+        let repeat = has_repeats.then(|| queue.take_last_repeat(self.now, frame.flow, route));
+        queue.push(self.now, path, frame.flow, Payload::Datagram(frame.bytes.clone()));
+        repeat.flatten()
+    }
+
+    /// The number of chunks in flight on the priority subflow of `path`.
+    pub(super) fn count_priority_chunks(&mut self, path: usize) -> usize {
+        let subflow = self.subflows.get_usable(SubflowIndex::new(path, Class::Payment));
+        subflow.map_or(0, |subflow| subflow.sent_chunks.len())
+    }
+
+    /// Records the chunks of that subflow after the first `known_count`.
+    pub(super) fn record_priority_chunks(&mut self, path: usize, known_count: usize) {
+        let subflow = self.subflows.get_usable(SubflowIndex::new(path, Class::Payment));
+        for chunk in subflow.iter().flat_map(|subflow| subflow.sent_chunks.iter().skip(known_count))
+        {
+            let is_voice = chunk.flow != FlowId::CONTROL
+                && self.flows.get_class(chunk.flow) == Some(Class::Voice);
+            let class = if is_voice { Class::Voice } else { Class::Payment };
+            let payload = Payload::Chunk(chunk.range.clone());
+            self.copies.queues[class as usize].push(self.now, path, chunk.flow, payload);
+        }
+    }
+
+    /// Sends all that is due. Call it after the originals.
+    pub(super) fn send_copies(&mut self) {
+        if self.copies.standby.is_some() || !self.copies.hub_messages.is_empty() {
+            // No waiting report may share their packets: it attaches to the hub that relays it.
+            for path in 0..MAX_PATHS {
+                self.flush(path, Class::Payment, Content::Message);
+            }
+        }
+        while let Some(HubMessage { hub, path, frame }) = self.copies.hub_messages.pop_front() {
+            if let Some(subflow) = self.subflows.get_usable(SubflowIndex::new(path, Class::Payment))
+            {
+                subflow.send_datagram(self.now, frame, false);
+                self.flush_through(Some(hub), path, Content::Message);
+            }
+        }
+        for class in [Class::Voice, Class::Payment] {
+            let Some(pinned) = self.routes.pinned[class as usize] else { continue };
+            if self.copies.standby.is_some() {
+                self.send_class_copies(class, pinned, CopyRoute::Standby);
+            }
+            for path in std::iter::once(pinned).chain(self.routes.copy_paths[class as usize]) {
+                let repeat_count = self.routes.repeat_counts[path];
+                if path != pinned || repeat_count > 0 {
+                    self.send_class_copies(class, path, CopyRoute::Path { path, repeat_count });
+                }
+            }
+        }
+    }
+
+    /// Copies count against the rate of their class. Those that exceed it are skipped.
+    fn send_class_copies(&mut self, class: Class, path: usize, route: CopyRoute) {
+        let Some(subflow) = self.subflows.get_usable(SubflowIndex::new(path, class)) else {
+            return;
+        };
+        let is_voice = class == Class::Voice;
+        let traffic = if is_voice { PriorityTraffic::Voice } else { PriorityTraffic::Payments };
+        let has_credit = self.paths[path].pacer.get_priority_send_time(traffic) <= self.now;
+        let mut has_frames = false;
+        let queue = &mut self.copies.queues[class as usize];
+        let next_at = queue.poll_copies(self.now, class, route, self.flows, |frame| {
+            if has_credit {
+                subflow.send_datagram(self.now, frame, false);
+                has_frames = true;
+            }
+        });
+        self.timeout = self.timeout.min(next_at);
+        if has_frames {
+            let hub = self.copies.standby.filter(|_| matches!(route, CopyRoute::Standby));
+            let content = if is_voice { Content::Realtime } else { Content::Message };
+            let bytes = self.flush_through(hub, path, content);
+            self.paths[path].pacer.charge_priority(traffic, bytes);
+        }
+    }
+
+    /// Flushes the priority subflow of `path` through `hub`, and returns the bytes.
+    fn flush_through(&mut self, hub: Option<GatewayId>, path: usize, content: Content) -> usize {
+        self.hub = hub;
+        let bytes = self.flush(path, Class::Payment, content);
+        self.hub = None;
+        bytes
+    }
+}

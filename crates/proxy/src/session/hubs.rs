@@ -1,0 +1,230 @@
+//! What a session does about a hub that may have failed: it sends copies through the standby hub,
+//! measures its loss from end to end, and echoes the probes that compare two hubs.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use nestgate_wire::{Class, GatewayId, Impairment, Timestamp, encode_record};
+
+use super::Session;
+use crate::message::{DatagramHeader, HubProbe, Report};
+use crate::quic::subflow_set::SubflowIndex;
+use crate::quic::tls::Side;
+use crate::scheduler::HubMessage;
+
+/// While the active hub is suspect, the peer is told so at this interval. It sends copies for one
+/// RTT and `PEER_SUSPICION_HOLD` after each notice, which covers the shop's comparison of hubs.
+const NOTICE_INTERVAL: Duration = Duration::from_millis(40);
+const PEER_SUSPICION_HOLD: Duration = Duration::from_millis(100);
+/// A suspicion that has led to no change of hub in this time causes no more copies.
+const MAX_SUSPICION: Duration = Duration::from_secs(1);
+/// The most messages that wait for the scheduler, and echoes that wait for the owner.
+const MAX_PENDING_COUNT: usize = 64;
+/// The padding of a large probe. With all headers and an ACK it just fits the 1,200 bytes of UDP
+/// payload that every path must carry. To any greater limit, the outer layer adapts.
+const LARGE_PROBE_PADDING: usize = 1110;
+/// The loss averages this time, and counts at least `MIN_LOSS_PACKETS` as sent.
+const LOSS_TIME: Duration = Duration::from_secs(1);
+const MIN_LOSS_PACKETS: f32 = 50.0;
+/// The stream bytes that count as one packet.
+const PACKET_BYTES: u64 = 1400;
+/// A loss that has doubled and risen by this many percent is reported at once.
+const LOSS_STEP_PERCENT: u8 = 3;
+
+#[derive(Default)]
+pub(super) struct HubState {
+    standby: Option<GatewayId>,
+    suspected_at: Option<Timestamp>,
+    next_notice_at: Timestamp,
+    peer_suspects_until: Timestamp,
+    /// The path of the peer's latest notice.
+    notice_path: usize,
+    echoes: VecDeque<HubProbe>,
+    /// The loss on the control path's priority subflow, and that of all streams.
+    meters: [LossMeter; 2],
+    /// The loss of this end's packets in its latest report, and that in the peer's.
+    reported_loss_percent: u8,
+    peer_loss_percent: u8,
+}
+
+/// Derives a recent loss from cumulative counts of sent and lost packets.
+#[derive(Clone, Copy, Default)]
+struct LossMeter {
+    updated_at: Timestamp,
+    totals: [u64; 2],
+    recent_counts: [f32; 2],
+}
+
+impl LossMeter {
+    fn record_totals(&mut self, now: Timestamp, totals: [u64; 2]) {
+        let decay = (-(now - self.updated_at).div_duration_f32(LOSS_TIME)).exp();
+        let recent_counts = std::array::from_fn(|index| {
+            self.recent_counts[index] * decay
+                + totals[index].saturating_sub(self.totals[index]) as f32
+        });
+        *self = Self { updated_at: now, totals, recent_counts };
+    }
+
+    fn get_loss(&self) -> f32 {
+        let [sent_count, lost_count] = self.recent_counts;
+        (lost_count / sent_count.max(MIN_LOSS_PACKETS)).min(1.0)
+    }
+}
+
+impl Session {
+    /// At the shop: names the hub that takes copies while the active one is suspect.
+    pub fn set_standby(&mut self, hub: Option<GatewayId>) {
+        if hub.is_some() && hub != self.hubs.standby {
+            self.peer.reported_at = None;
+        }
+        self.hubs.standby = hub;
+    }
+
+    /// The standby hub that the shop has named.
+    pub fn get_standby(&self) -> Option<GatewayId> {
+        self.hubs.standby
+    }
+
+    /// Says whether the active hub may have failed. Both ends then copy voice, payments and session
+    /// control through the standby.
+    pub fn set_hub_suspect(&mut self, now: Timestamp, is_suspect: bool) {
+        self.hubs.suspected_at = is_suspect.then(|| self.hubs.suspected_at.unwrap_or(now));
+    }
+
+    /// Whether this end's own suspicion causes copies at `now`.
+    pub fn is_hub_suspect(&self, now: Timestamp) -> bool {
+        self.hubs.suspected_at.is_some_and(|at| now - at < MAX_SUSPICION)
+    }
+
+    /// Whether the peer has just shown that `path` works through the standby hub.
+    pub fn works_through_standby(&self, now: Timestamp, path: usize) -> bool {
+        now < self.hubs.peer_suspects_until && path == self.hubs.notice_path
+    }
+
+    /// Whether a standing queue on the control path can explain overdue feedback.
+    pub fn is_uplink_congested(&self) -> bool {
+        self.routes
+            .control
+            .is_some_and(|path| self.routes.impairments[path] == Some(Impairment::Congested))
+    }
+
+    /// The fraction of packets that was recently lost between the two ends, in the worse direction.
+    pub fn get_end_to_end_loss(&self) -> f32 {
+        f32::from(self.get_loss_percent().max(self.hubs.peer_loss_percent)) / 100.0
+    }
+
+    /// Sends `probe` on `path`. The connector echoes those of the shop, through the same hub.
+    pub fn send_probe(&mut self, path: usize, probe: HubProbe) {
+        let padding = if probe.is_large { LARGE_PROBE_PADDING } else { 0 };
+        self.queue_hub_message(probe.hub, path, &DatagramHeader::HubProbe(probe), padding);
+    }
+
+    /// At the shop: returns the next probe whose echo has arrived.
+    pub fn poll_echo(&mut self) -> Option<HubProbe> {
+        self.hubs.echoes.pop_front()
+    }
+
+    /// Discards the suspicion and loss that belong to the previous active hub.
+    pub(super) fn forget_previous_hub(&mut self) {
+        let meters = self.hubs.meters.map(|meter| LossMeter { recent_counts: [0.0; 2], ..meter });
+        self.hubs = HubState { meters, ..HubState::default() };
+    }
+
+    pub(super) fn handle_probe(&mut self, path: usize, probe: HubProbe) {
+        match self.subflows.credentials.side {
+            Side::Connector => self.send_probe(path, probe),
+            Side::Shop if self.hubs.echoes.len() < MAX_PENDING_COUNT => {
+                self.hubs.echoes.push_back(probe)
+            }
+            Side::Shop => {}
+        }
+    }
+
+    pub(super) fn handle_suspicion(&mut self, now: Timestamp, path: usize, standby: GatewayId) {
+        if self.subflows.credentials.side == Side::Connector {
+            self.hubs.standby = Some(standby);
+        }
+        let rtt = Duration::from_secs_f32(self.get_signal(path).base_rtt);
+        self.hubs.notice_path = path;
+        self.hubs.peer_suspects_until = now + (rtt + PEER_SUSPICION_HOLD).min(MAX_SUSPICION);
+    }
+
+    pub(super) fn read_hub_fields(&mut self, report: &Report) {
+        self.hubs.peer_loss_percent = report.loss_percent;
+        if self.subflows.credentials.side == Side::Connector {
+            self.hubs.standby = report.standby;
+        }
+    }
+
+    /// The loss for a report that leaves now.
+    pub(super) fn take_loss_percent(&mut self) -> u8 {
+        self.hubs.reported_loss_percent = self.get_loss_percent();
+        self.hubs.reported_loss_percent
+    }
+
+    /// Counts what the inner layer has lost. Unlike the outer layer's loss, that covers both legs.
+    pub(super) fn measure_loss(&mut self, now: Timestamp) {
+        let index = self.routes.control.map(|path| SubflowIndex::new(path, Class::Payment));
+        let Some(subflow) = index.and_then(|index| self.subflows.get_usable(index)) else { return };
+        let mut stream_totals = [0; 2];
+        for counters in &self.flows.counters {
+            stream_totals[0] += counters.stream_bytes_accepted / PACKET_BYTES;
+            stream_totals[1] += counters.stream_bytes_reinjected / PACKET_BYTES;
+        }
+        let totals = [subflow.count_sent_and_lost_packets(), stream_totals];
+        for (meter, totals) in self.hubs.meters.iter_mut().zip(totals) {
+            meter.record_totals(now, totals);
+            // These packets were lost with the previous hub.
+            if now - self.attached_at < LOSS_TIME {
+                meter.recent_counts = [0.0; 2];
+            }
+        }
+    }
+
+    /// Decides whether the standby takes copies, and queues the notice for the peer. Returns when
+    /// the next one is due.
+    pub(super) fn update_hub_state(&mut self, now: Timestamp) -> Timestamp {
+        if self.get_loss_percent() >= 2 * self.hubs.reported_loss_percent + LOSS_STEP_PERCENT {
+            self.peer.reported_at = None;
+        }
+        let is_suspect = self.is_hub_suspect(now);
+        // A shop that only waits for a response notices nothing until its next keepalive.
+        let is_downlink_suspect = self.subflows.credentials.side == Side::Connector
+            && self.routes.control.is_some_and(|path| self.get_signal(path).is_suspect)
+            && !self.is_uplink_congested();
+        self.copies.standby = self.hubs.standby.filter(|&hub| {
+            (is_suspect || is_downlink_suspect || now < self.hubs.peer_suspects_until)
+                && self.attachment.is_some_and(|attachment| attachment.hub != hub)
+                && self.flows.get_flow_count() > 0
+        });
+        let (true, Some(hub), Some(path)) = (is_suspect, self.copies.standby, self.routes.control)
+        else {
+            return Timestamp::MAX;
+        };
+        if now >= self.hubs.next_notice_at {
+            self.hubs.next_notice_at = now + NOTICE_INTERVAL;
+            self.queue_hub_message(hub, path, &DatagramHeader::HubSuspect { standby: hub }, 0);
+        }
+        self.hubs.next_notice_at
+    }
+
+    fn get_loss_percent(&self) -> u8 {
+        let path_loss = self.routes.control.map_or(0.0, |path| self.get_signal(path).loss);
+        (100.0 * self.hubs.meters.iter().map(LossMeter::get_loss).fold(path_loss, f32::max)) as u8
+    }
+
+    fn queue_hub_message(
+        &mut self,
+        hub: GatewayId,
+        path: usize,
+        header: &DatagramHeader,
+        padding: usize,
+    ) {
+        if self.copies.hub_messages.len() < MAX_PENDING_COUNT {
+            let mut frame = Vec::new();
+            encode_record(header, &mut frame);
+            frame.resize(frame.len() + padding, 0);
+            self.copies.hub_messages.push_back(HubMessage { hub, path, frame: frame.into() });
+        }
+    }
+}

@@ -1,0 +1,133 @@
+//! What calls and payments need on one path: repeats against random loss, or a copy on another
+//! path against stalls (`journal/redundancy.md`). Times are seconds.
+
+use std::time::Duration;
+
+use nestgate_wire::{Impairment, PathSignal, Timestamp};
+
+/// The time constant of the average loss.
+const LOSS_TIME: f32 = 5.0;
+/// The loss from which a packet is repeated once, and twice. Each keeps the residual loss of a
+/// call under 0.3%, up to a loss of 14%.
+const REPEAT_THRESHOLDS: [LossThreshold; 2] = [
+    LossThreshold { average: 0.003, recent: 0.025 },
+    LossThreshold { average: 0.02, recent: 0.05 },
+];
+/// Repeats continue this long after the loss has fallen under their threshold.
+const REPEAT_HOLD: Duration = Duration::from_secs(5);
+/// With more loss than this, the repeats may be its cause, as behind a full policer.
+const MAX_REPAIRED_LOSS: f32 = 0.25;
+/// After that or congestion, a path takes no copies for this long. Sooner, the shops of a full
+/// upstream would overload it again as soon as its queue has drained.
+const COPY_BACKOFF: Duration = Duration::from_secs(30);
+/// A packet that waits this long in one direction takes most of a call's 30 ms.
+const SPIKE_DELAY: f32 = 0.020;
+/// A path is congested while its standing queue has exceeded the budget by `SPIKE_DELAY` for this
+/// fraction of the last `CONGESTION_TIME`. The stalls of a radio link are shorter.
+const CONGESTED_FRACTION: f32 = 0.6;
+const CONGESTION_TIME: f32 = 1.0;
+/// A path is unsteady from this many stalls, each of which decays over `STALL_TIME`, until under
+/// `STEADY_STALL_COUNT` remain. The start of a transfer causes one or two.
+const UNSTEADY_STALL_COUNT: f32 = 2.5;
+const STEADY_STALL_COUNT: f32 = 0.5;
+const MAX_STALL_COUNT: f32 = 5.0;
+const STALL_TIME: f32 = 15.0;
+/// Symptoms closer than this belong to one stall.
+const STALL_SPACING: Duration = Duration::from_millis(200);
+/// A failure that lasts this long and loses packets is an outage, which a hold-down handles.
+const MIN_OUTAGE: Duration = Duration::from_millis(500);
+
+struct LossThreshold {
+    /// The limit of the average over `LOSS_TIME`.
+    average: f32,
+    /// The limit of [`PathSignal::loss`], which covers as few as 50 packets.
+    recent: f32,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct PathQuality {
+    average_loss: f32,
+    /// Per threshold, when its repeat ends.
+    repeat_until: [Timestamp; 2],
+    backoff_until: Timestamp,
+    congested_fraction: f32,
+    stall_count: f32,
+    stalled_at: Timestamp,
+    is_unsteady: bool,
+    failed_at: Option<Timestamp>,
+}
+
+impl PathQuality {
+    pub(super) fn record_signal(&mut self, now: Timestamp, signal: &PathSignal) {
+        if !signal.is_up() {
+            self.failed_at.get_or_insert(now);
+            return;
+        }
+        let (sent_count, lost_count) = signal.sample_packets;
+        if self.failed_at.take().is_some_and(|at| now - at > MIN_OUTAGE && lost_count > 0) {
+            *self = Self::default();
+            return;
+        }
+        // One report of an idle path covers a second, and says as little as any other.
+        let weight = signal.sample_interval.min(0.1);
+        self.average_loss += (signal.loss - self.average_loss) * weight / LOSS_TIME;
+        for (until, threshold) in self.repeat_until.iter_mut().zip(REPEAT_THRESHOLDS) {
+            if self.average_loss > threshold.average || signal.loss > threshold.recent {
+                *until = now + REPEAT_HOLD;
+            }
+        }
+        let has_queue = signal.queue_delay - signal.jitter > signal.queue_budget + SPIKE_DELAY;
+        self.congested_fraction +=
+            (f32::from(has_queue) - self.congested_fraction) * weight / CONGESTION_TIME;
+        if signal.loss > MAX_REPAIRED_LOSS || self.is_congested() {
+            self.backoff_until = now + COPY_BACKOFF;
+        }
+
+        self.stall_count *= (1.0 - signal.sample_interval / STALL_TIME).max(0.0);
+        // Independent losses exceed this in about one report of 10,000.
+        let is_loss_burst = f32::from(lost_count) > 3.0 + 3.0 * signal.loss * f32::from(sent_count);
+        let is_spike = signal.peak_queue_delay > signal.queue_budget + SPIKE_DELAY;
+        if signal.is_suspect || is_spike || (is_loss_burst && now < self.repeat_until[0]) {
+            if now - self.stalled_at > STALL_SPACING {
+                self.stall_count = (self.stall_count + 1.0).min(MAX_STALL_COUNT);
+            }
+            self.stalled_at = now;
+        }
+        self.is_unsteady = self.stall_count
+            > if self.is_unsteady { STEADY_STALL_COUNT } else { UNSTEADY_STALL_COUNT };
+    }
+
+    /// How often a packet is sent again on this path.
+    pub(super) fn get_repeat_count(&self, now: Timestamp) -> u8 {
+        if !self.can_take_copies(now) {
+            return 0;
+        }
+        self.repeat_until.iter().filter(|&&until| now < until).count() as u8
+    }
+
+    /// Whether the path often stalls, or loses several packets in a row.
+    pub(super) fn is_unsteady(&self) -> bool {
+        self.is_unsteady
+    }
+
+    /// Whether copies here help another path. Where repeats leave gaps, a datagram on this path can
+    /// overtake its predecessor on the other, which the receiver must then drop.
+    pub(super) fn can_take_copies(&self, now: Timestamp) -> bool {
+        now >= self.backoff_until
+    }
+
+    /// Whether the path has a standing queue, which copies would lengthen for all of its users.
+    fn is_congested(&self) -> bool {
+        self.congested_fraction > CONGESTED_FRACTION
+    }
+
+    pub(super) fn get_impairment(&self, now: Timestamp) -> Option<Impairment> {
+        if self.is_congested() {
+            Some(Impairment::Congested)
+        } else if now < self.repeat_until[0] {
+            Some(Impairment::Lossy)
+        } else {
+            self.is_unsteady.then_some(Impairment::Unsteady)
+        }
+    }
+}
