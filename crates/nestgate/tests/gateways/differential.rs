@@ -88,6 +88,10 @@ impl Host<'_> {
         SocketAddr::new(replace_host_number(self.first_address, self.number), port)
     }
 
+    fn is_server(&self) -> bool {
+        SERVERS.as_flattened().contains(&self.first_address)
+    }
+
     fn is_ipv6(&self) -> bool {
         self.get_address(0).is_ipv6()
     }

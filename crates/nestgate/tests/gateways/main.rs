@@ -1,6 +1,7 @@
 //! Runs real gateway processes in anonymous network namespaces. These tests need root.
 #![allow(clippy::unwrap_used)]
 
+mod applications;
 mod carrier;
 mod cluster;
 mod datagrams;

@@ -18,6 +18,8 @@ use crate::cluster::build_payload;
 
 /// The lengths around the tunnel's MTU are the largest that fit it in IPv6 and IPv4, and one more.
 const LENGTHS: [usize; 12] = [0, 1, 40, 172, 172, 1200, 1352, 1353, 1372, 1373, 1472, 5000];
+/// This many of the first [`LENGTHS`] need no fragmentation in either family.
+const UNFRAGMENTED_COUNT: usize = 7;
 /// An ICMP error must quote this much of a datagram's payload.
 const QUOTED_LENGTH: usize = 64;
 
@@ -149,11 +151,17 @@ impl Conversation for Exchange<'_> {
             && peer.is_none_or(|peer| peer == index);
         // The result of a second call would depend on when the ICMP error arrives.
         let count = if is_accepted { rng.random_range(1..=4) } else { 1 };
-        Some(Step::Send {
-            from: index,
-            to,
-            lengths: (0..count).map(|_| choose_item(rng, &LENGTHS)).collect(),
-        })
+        // The kernel's `reject` answers no fragment.
+        let candidates =
+            if port == PROHIBITED_PORT { &LENGTHS[..UNFRAGMENTED_COUNT] } else { &LENGTHS };
+        let mut lengths: Vec<_> = (0..count).map(|_| choose_item(rng, candidates)).collect();
+        // ECMP can send fragments on another path than whole datagrams, so their order is undefined.
+        if self.hosts[index % 2].is_server()
+            && lengths.iter().any(|length| *length >= LENGTHS[UNFRAGMENTED_COUNT])
+        {
+            lengths.truncate(1);
+        }
+        Some(Step::Send { from: index, to, lengths })
     }
 
     fn apply_step(&mut self, step: &Step) -> Vec<String> {
