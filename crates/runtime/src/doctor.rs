@@ -20,6 +20,7 @@ use crate::config::{
     ConfigFile, ConnectorConfig, ForwardConfig, GatewayConfig, HubConfig, InterceptConfig,
     ShopConfig, StoreConfig, UplinkConfig,
 };
+use crate::firewall::check_chain_policies;
 use crate::health::Problem;
 pub use crate::health::Severity;
 use crate::intercept::run_tool;
@@ -36,7 +37,10 @@ const ACCEPT_RA_ADVICE: &str = ", after `sysctl -w net.ipv6.conf.INTERFACE.accep
 /// Uses each nftables feature that interception needs.
 const PROBE_TABLE: &str = "table inet nestgate_probe { chain probe { \
     type filter hook prerouting priority mangle; fib daddr type local accept; \
-    meta l4proto tcp tproxy ip to 127.0.0.1:1; reject with icmpx host-unreachable; }; }";
+    socket transparent 1 accept; meta l4proto tcp tproxy ip to 127.0.0.1:1; \
+    reject with icmpx host-unreachable; }; }
+    table ip nestgate_probe { chain probe { dup to ip daddr; }; }
+    table ip6 nestgate_probe { chain probe { dup to ip6 daddr; }; }";
 
 /// The result of one check.
 pub struct Finding {
@@ -214,9 +218,12 @@ impl Doctor {
         let Some(intercept) = intercept else { return };
         self.add_finding(Severity::Error, "iproute2", run_tool("ip", &["-V"], "").map(drop));
         let result = run_tool("nft", &["--check", "-f", "-"], PROBE_TABLE).map(drop);
-        let result =
-            result.context("CAP_NET_ADMIN and the modules nft_tproxy and nft_fib_inet are needed");
+        let result = result.context(
+            "CAP_NET_ADMIN and the modules nft_tproxy, nft_socket, nft_fib_inet, nft_dup_ipv4 and \
+            nft_dup_ipv6 are needed",
+        );
         self.add_finding(Severity::Error, "nftables", result);
+        self.add_finding(Severity::Warning, "firewall", check_chain_policies());
         self.add_finding(Severity::Warning, "TUN device", check_tun_device());
         for (name, precondition) in
             [("net/ipv4/ip_forward", ""), ("net/ipv6/conf/all/forwarding", ACCEPT_RA_ADVICE)]

@@ -43,10 +43,12 @@ pub(crate) struct Subject {
 
 impl Subject {
     pub(crate) const CONNECTIVITY: Self = Self { name: "connectivity", severity: Severity::Error };
+    pub(crate) const FIREWALL: Self = Self { name: "firewall", severity: Severity::Error };
     pub(crate) const FLOW_LOG: Self = Self { name: "flow_log", severity: Severity::Warning };
     pub(crate) const STATE_DIRECTORY: Self =
         Self { name: "state_directory", severity: Severity::Warning };
-    pub(crate) const ALL: &[Self] = &[Self::CONNECTIVITY, Self::FLOW_LOG, Self::STATE_DIRECTORY];
+    pub(crate) const ALL: &[Self] =
+        &[Self::CONNECTIVITY, Self::FIREWALL, Self::FLOW_LOG, Self::STATE_DIRECTORY];
 }
 
 /// The conditions of one gateway, by subject.

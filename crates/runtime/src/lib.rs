@@ -7,6 +7,7 @@ mod cycle;
 pub mod doctor;
 mod edge;
 pub mod event_log;
+mod firewall;
 pub mod gateway;
 pub mod health;
 pub mod intercept;

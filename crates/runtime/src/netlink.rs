@@ -87,7 +87,7 @@ pub(crate) fn exchange_message(
     kind: u16,
     flags: u16,
     body: &[u8],
-    buffer: &mut [u8; 64],
+    buffer: &mut [u8],
 ) -> io::Result<usize> {
     let length = ((HEADER_LENGTH + body.len()) as u32).to_ne_bytes();
     let flags = (NLM_F_REQUEST | flags).to_ne_bytes();
@@ -106,6 +106,18 @@ pub(crate) fn build_attribute(kind: u16, value: &[u8]) -> Vec<u8> {
     let mut bytes = [&(length as u16).to_ne_bytes()[..], &kind.to_ne_bytes(), value].concat();
     bytes.resize(length.next_multiple_of(4), 0);
     bytes
+}
+
+/// Returns the value of the first attribute of type `kind` in `bytes`.
+pub(crate) fn find_attribute(mut bytes: &[u8], kind: u16) -> Option<&[u8]> {
+    loop {
+        let [length, flags_and_kind] = bytes.as_chunks().0.first_chunk()?.map(u16::from_ne_bytes);
+        let value = bytes.get(4..length.into())?;
+        if flags_and_kind & libc::NLA_TYPE_MASK as u16 == kind {
+            return Some(value);
+        }
+        bytes = bytes.get(usize::from(length).next_multiple_of(4)..)?;
+    }
 }
 
 /// The type and the bytes of each message.

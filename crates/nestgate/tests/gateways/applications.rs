@@ -1,7 +1,7 @@
 //! Unmodified programs on the two-connector deployment with default settings: all at once, on
 //! uplinks at 90% load, and across the crash of their hub.
 
-use std::fs::{self, File};
+use std::fs;
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::thread;

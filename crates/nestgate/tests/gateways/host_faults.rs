@@ -162,6 +162,44 @@ fn shop_without_a_hub_says_so() {
 }
 
 #[test]
+fn firewall_that_drops_application_traffic_is_reported() {
+    let network = Network::start(PoolRoute::Static(0));
+    let edges = &PATH_GATEWAYS[1..];
+    let rules = [
+        ("input", "meta mark 0x6e670002 accept"),
+        ("forward", "iifname \"nestgate*\" accept"),
+        ("forward", "oifname \"nestgate*\" accept"),
+    ];
+    for name in edges {
+        network.get_namespace(name).run_script(
+            "nft 'table inet host { chain forward { type filter hook forward priority 0; policy drop; }
+                chain input { type filter hook input priority 0; policy drop
+                    iif lo accept; ct state established,related accept; meta l4proto icmpv6 accept; }; }'",
+        );
+        assert!(network.run_doctor(name).1.contains("`inet host input` has `policy drop`"));
+    }
+    // Each gateway gets a proxied and a routed datagram from its own side.
+    for port in [10_000, 53] {
+        network.lans[0].bind_udp(DEVICES[0][0], 0).send_to(b"", (SERVERS[0][0], port)).unwrap();
+        network.servers[0].bind_udp(SERVERS[0][0], 0).send_to(b"", (DEVICES[0][0], port)).unwrap();
+    }
+    for name in edges {
+        rules.iter().for_each(|(_, rule)| network.assert_problem_is_reported(name, rule));
+        assert_eq!(network.run_doctor(name).0, 1);
+        for (chain, rule) in rules {
+            network
+                .get_namespace(name)
+                .run_script(&format!("nft 'add rule inet host {chain} {rule}'"));
+        }
+    }
+    (0..SHOP_NAMES.len()).for_each(|shop| network.assert_traffic_passes(shop));
+    for name in edges {
+        network.wait_until_healthy(name);
+        assert!(network.run_doctor(name).1.contains("ok       firewall"));
+    }
+}
+
+#[test]
 fn hub_notifies_the_service_manager_when_it_serves() {
     let mut network = Network::start(PoolRoute::Static(0));
     let [socket_path, store, moved_store] =

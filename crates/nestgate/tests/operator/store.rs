@@ -146,10 +146,11 @@ fn failed_write_is_not_reported_and_is_retried() {
     let wakers = vec![Box::new(|| ()) as _];
     let handles = nestgate_control::store::start_store_client(&gateway, None, wakers).unwrap();
     fs::remove_dir(&gateway.state_directory).unwrap();
+    fs::write(&gateway.state_directory, "not a directory").unwrap();
     handles[0].submit_request(StoreRequest::PersistPolicy(read_version(&fixture, 1)));
     std::thread::sleep(Duration::from_millis(300));
     assert!(handles[0].poll_event().is_none());
-    fs::create_dir(&gateway.state_directory).unwrap();
+    fs::remove_file(&gateway.state_directory).unwrap();
     wait_for_event(&handles[0], |event| matches!(event, StoreEvent::PolicyPersisted(_)));
 }
 

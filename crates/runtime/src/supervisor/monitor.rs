@@ -12,6 +12,7 @@ use tracing::warn;
 
 use super::versions::VersionLog;
 use crate::admin::SnapshotSource;
+use crate::firewall::FirewallMonitor;
 use crate::health::{Severity, Subject, find_connectivity_fault, has_working_tunnel};
 use crate::worker::Command;
 
@@ -26,6 +27,7 @@ pub(super) struct Monitor {
     role: Role,
     source: SnapshotSource,
     versions: Arc<VersionLog>,
+    firewall: FirewallMonitor,
     policy_applied_at: Option<Instant>,
     is_ready: bool,
 }
@@ -36,7 +38,14 @@ impl Monitor {
         source: SnapshotSource,
         versions: Arc<VersionLog>,
     ) -> io::Result<()> {
-        let mut monitor = Self { role, source, versions, policy_applied_at: None, is_ready: false };
+        let mut monitor = Self {
+            role,
+            source,
+            versions,
+            firewall: FirewallMonitor::new(),
+            policy_applied_at: None,
+            is_ready: false,
+        };
         let run_checks = move || loop {
             monitor.check_workers();
             monitor.check_host();
@@ -67,6 +76,9 @@ impl Monitor {
         });
         health.record_check(Subject::STATE_DIRECTORY, fault);
         health.record_check(Subject::FLOW_LOG, log.get_failure());
+        if self.role != Role::Hub {
+            health.record_check(Subject::FIREWALL, self.firewall.find_fault());
+        }
     }
 
     /// A hub sees a shop's connectivity itself.
