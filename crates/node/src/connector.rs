@@ -191,8 +191,10 @@ impl Connector {
             if silence > SESSION_TIMEOUT {
                 self.sessions.remove(index, ResetReason::PeerTimeout);
             } else if is_waiting || peer.state.leg.is_none() {
-                let is_shops_leg =
-                    |leg: &Leg| leg.worker_index == select_worker(peer.id, leg.worker_count);
+                // A shop whose configuration lacks the hub's `workers` uses worker 0.
+                let is_shops_leg = |leg: &Leg| {
+                    [0, select_worker(peer.id, leg.worker_count)].contains(&leg.worker_index)
+                };
                 self.hubs.send_message(&Message::Invite(peer.id), is_shops_leg);
             }
         }

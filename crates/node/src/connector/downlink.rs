@@ -60,8 +60,9 @@ impl LegReceiver<'_> {
         let Self { now, leg, condition, .. } = *self;
         let peer = &mut self.sessions.peers[index];
         // Handshakes are answered through the hub that relayed them. After a shop's restart, only
-        // its old session would speak against that, and that session is silent.
+        // its old session would speak against that, and that session is silent or has no path.
         let is_unattached = peer.state.attach_counter.is_none()
+            || peer.session.get_routes().control.is_none()
             || now - peer.session.get_receive_time() > SILENCE_BEFORE_INVITATION;
         if is_unattached
             && peer.state.leg != Some(leg)
