@@ -195,6 +195,10 @@ pub struct GatewayConfig {
     /// The seconds after which a draining gateway resets its remaining flows and exits.
     #[serde(default = "get_default_drain_timeout")]
     pub drain_timeout_s: u32,
+    /// The MB that the flows of a shop or a connector may buffer, in the process and in its sockets.
+    /// By default it is 768, or half of the host's memory if that is less.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub memory_limit_mb: Option<u32>,
     /// Declares that the wall clock is always within this of UTC. If shop and connector both do,
     /// calls work up to an RTT of about 260 ms instead of 140 ms. It is off if absent, because the
     /// 150 ms promise then rests on the declaration (`journal/age-bound.md`).
@@ -220,6 +224,7 @@ impl GatewayConfig {
             metrics_token_file: None,
             flow_log: None,
             drain_timeout_s: get_default_drain_timeout(),
+            memory_limit_mb: None,
             max_clock_error_ms: None,
             min_one_way_delay_ms: None,
         }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use ipnet::IpNet;
 use nestgate_policy::{Policy, Roster, SignedPolicy};
+pub use nestgate_proxy::{DEFAULT_MEMORY_LIMIT, ResourceBudget, Resources};
 use nestgate_tunnel::{Batch, PathAddress};
 use nestgate_wire::{Class, FlowEnd, FlowTuple, PolicyVersion, ResetReason, Timestamp, Transport};
 use serde::{Deserialize, Serialize};
@@ -117,6 +118,9 @@ pub trait Edge: Gateway {
     /// Without a call, the gateway's clock counts as raw, and nothing is declared.
     fn set_host_clock(&mut self, _clock: nestgate_wire::HostClock) {}
 
+    /// Replaces the default limits on flows and memory. Call it before any other method.
+    fn set_budget(&mut self, _budget: Arc<ResourceBudget>) {}
+
     /// Opens a flow from a local application. Data can be written at once, but a driver that can
     /// delay the application's TCP handshake does so until [`Event::StreamConnected`].
     fn open_flow(&mut self, now: Timestamp, request: FlowRequest) -> Result<FlowHandle, Refusal>;
@@ -141,6 +145,11 @@ pub trait Edge: Gateway {
 
     /// The class of an open flow, if the gateway has classes.
     fn get_flow_class(&mut self, _flow: FlowHandle) -> Option<Class> {
+        None
+    }
+
+    /// The bytes of memory that the budget allows for the receive buffer of a stream's socket.
+    fn get_socket_buffer_size(&mut self, _flow: FlowHandle) -> Option<usize> {
         None
     }
 
@@ -238,6 +247,13 @@ pub enum Event {
     StreamReadable(FlowHandle),
     /// [`Edge::poll_write_capacity`] is above 0 again.
     StreamWritable(FlowHandle),
+    /// [`Edge::get_socket_buffer_size`] has changed.
+    SocketBufferResized {
+        /// The stream.
+        flow: FlowHandle,
+        /// The new size in bytes.
+        size: usize,
+    },
     /// A flow has ended and its handle is invalid. Unless the record says
     /// [`FlowEnd::Finished`], the driver resets the application's TCP connection. The next
     /// datagram of a closed UDP flow opens a new flow.

@@ -5,6 +5,7 @@ mod drain;
 mod flows;
 mod interface;
 mod peer;
+mod refusal_log;
 mod routed;
 mod tracker;
 
@@ -13,7 +14,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nestgate_policy::{Policy, Roster};
-use nestgate_proxy::{Credentials, FlowId, FlowSummary, InnerPacket, Session, Side};
+use nestgate_proxy::{
+    Credentials, FlowId, FlowSummary, InnerPacket, ResourceBudget, Session, Side,
+};
 use nestgate_tunnel::{Path, PathSelector};
 use nestgate_wire::frame::RelayHeader;
 use nestgate_wire::{
@@ -31,6 +34,7 @@ use self::calls::CallTable;
 pub(crate) use self::drain::Drain;
 pub(crate) use self::interface::implement_edge;
 pub(crate) use self::peer::Peer;
+pub(crate) use self::refusal_log::{RefusalCause, RefusalLog};
 pub(crate) use self::routed::RoutedPacket;
 use self::routed::RoutedState;
 use crate::authorization::{FlowKey, make_path_rules};
@@ -56,6 +60,8 @@ pub(crate) struct SessionTable<State> {
     pub(crate) roster: Option<Arc<Roster>>,
     pub(crate) calls: CallTable,
     routed: RoutedState,
+    pub(crate) budget: Arc<ResourceBudget>,
+    pub(crate) refusals: RefusalLog,
     side: Side,
     name: String,
     credentials: Arc<Credentials>,
@@ -84,6 +90,8 @@ impl<State> SessionTable<State> {
             roster: None,
             calls: CallTable::default(),
             routed: RoutedState::default(),
+            budget: Arc::default(),
+            refusals: RefusalLog::default(),
             side,
             name: name.to_owned(),
             credentials: Arc::new(Credentials::new(side, key)),
@@ -126,6 +134,7 @@ impl<State> SessionTable<State> {
             needs_routes: true,
             handles: FxHashMap::default(),
         });
+        self.peers[index].session.flows.set_budget(self.budget.clone());
         self.indexes.insert(id, index);
         self.work_queue.mark_ready(index);
         index
@@ -255,6 +264,7 @@ impl<State> SessionTable<State> {
             self.update(session, |peer| peer.session.handle_packet(now, path, class, packet));
         }
         self.calls.handle_timeout(now);
+        self.refusals.advance(now);
         self.work_queue.expire_timers(now);
         while let Some(index) = self.work_queue.get_ready(0) {
             let Some(peer) = self.peers.get_mut(index) else {

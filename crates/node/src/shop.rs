@@ -197,8 +197,7 @@ impl Shop {
             // The keepalive interval depends on it.
             self.control_at = now;
         }
-        self.services
-            .get_current(decision.service)
+        self.select_connector(now, &decision)
             .and_then(|connector| self.open_session(now, connector))
             .ok_or(Refusal::Denied)
     }

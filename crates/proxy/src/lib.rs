@@ -16,6 +16,7 @@ mod scheduler;
 mod session;
 
 pub use datagram::{DatagramRefusal, ReceivedDatagram, UndeliveredDatagram};
+pub use flow::budget::{DEFAULT_MEMORY_LIMIT, Limit, ResourceBudget, Resources};
 pub use flow::table::{FlowId, FlowProfile, FlowSummary, FlowTable, MAX_FLOWS};
 pub use message::{FlowOpening, HubProbe};
 pub use quic::segment::SegmentJoiner;

@@ -5,6 +5,7 @@ use nestgate_wire::{Attachment, FlowTuple, GatewayId, ResetReason, Transport};
 use serde::{Deserialize, Serialize};
 
 use crate::FlowId;
+use crate::flow::table::Owner;
 
 /// What the opener of a flow says about it. Each end classifies it by its own policy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,6 +45,11 @@ pub(crate) enum ControlMessage {
     Abort {
         flow: FlowId,
         length: Option<u64>,
+    },
+    /// The sender is short of memory: the largest window of `owner`'s flows is halved this often.
+    WindowLimit {
+        owner: Owner,
+        halvings: u8,
     },
 }
 

@@ -76,6 +76,8 @@ pub enum SessionEvent {
     Readable(FlowId),
     /// A stream has write capacity again.
     Writable(FlowId),
+    /// The receive buffer of a stream's socket should have this many bytes.
+    SocketBufferResized(FlowId, usize),
     /// A flow has ended.
     Closed(Box<FlowSummary>, FlowEnd),
     /// A datagram has arrived.

@@ -128,7 +128,7 @@ fn read_streams(session: &mut Session) -> usize {
     let mut total_length = 0;
     while let Some(event) = session.poll_event() {
         match event {
-            SessionEvent::Opened(flow, _) => session.flows.accept_flow(flow, PROFILE),
+            SessionEvent::Opened(flow, _) => session.flows.accept_flow(flow, PROFILE).unwrap(),
             SessionEvent::Readable(flow) => {
                 let (slices, _) = session.flows.peek_stream(flow).unwrap();
                 let length = slices[0].len() + slices[1].len();

@@ -274,6 +274,9 @@ impl<G: Edge> Applications<G> for EdgeSockets {
                     edge.reset_flow(get_time(), flow, ResetReason::ConnectFailed);
                 }
             }
+            Event::SocketBufferResized { flow, size } => {
+                self.tcp.streams.resize_receive_buffer(flow, size)
+            }
             Event::StreamConnected { flow, dscp } => self.tcp.syns.release(flow, dscp),
             Event::StreamReadable(flow) | Event::StreamWritable(flow) => {
                 self.tcp.streams.schedule_flow(flow);

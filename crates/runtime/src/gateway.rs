@@ -3,6 +3,8 @@
 //! Each function takes the constructor of the state machine, and returns when the gateway has
 //! drained (SIGTERM or the admin socket), was interrupted (SIGINT) or has failed.
 
+mod budget;
+
 use std::net::Ipv4Addr;
 use std::sync::Arc;
 
@@ -10,6 +12,7 @@ use anyhow::Context;
 use nestgate_node::{ConnectorSettings, Edge, Gateway, HubSettings, ShopSettings, UplinkSettings};
 use nestgate_wire::{Role, Timestamp};
 
+use self::budget::create_budget;
 use crate::clock::get_time;
 use crate::config::{ConnectorConfig, ForwardConfig, HubConfig, InterceptConfig, ShopConfig};
 use crate::edge::{EdgeSettings, EdgeSockets};
@@ -43,6 +46,7 @@ pub fn run_shop<G: Edge>(
         worker_count: 1,
     };
     let workers = edge.open_workers(&mut supervisor)?;
+    let budget = create_budget(&config.gateway, workers.len())?;
     supervisor.run(workers, |gateway, _| {
         let uplinks = config.uplinks.iter().map(|uplink| UplinkSettings {
             name: uplink.name.clone(),
@@ -51,7 +55,9 @@ pub fn run_shop<G: Edge>(
         });
         let settings =
             ShopSettings { gateway, hubs: config.hubs.clone(), uplinks: uplinks.collect() };
-        create_shop(get_time(), settings)
+        let mut shop = create_shop(get_time(), settings);
+        shop.set_budget(budget.clone());
+        shop
     })
 }
 
@@ -105,9 +111,12 @@ pub fn run_connector<G: Edge>(
         worker_count: config.workers,
     };
     let workers = edge.open_workers(&mut supervisor)?;
+    let budget = create_budget(&config.gateway, workers.len())?;
     supervisor.run(workers, |gateway, worker_index| {
         let settings = ConnectorSettings { gateway, worker_index, worker_count: config.workers };
-        create_connector(get_time(), settings)
+        let mut connector = create_connector(get_time(), settings);
+        connector.set_budget(budget.clone());
+        connector
     })
 }
 

@@ -76,6 +76,11 @@ fn validate_gateway(schema: u32, gateway: &GatewayConfig) -> Validation {
         require(gateway.role == Role::Shop, key, "only a shop can declare this")?;
         require(delay_ms < 140, key, format!("expected 0 to 139, not {delay_ms}"))?;
     }
+    if let Some(limit_mb) = gateway.memory_limit_mb {
+        let key = "gateway.memory_limit_mb";
+        require(gateway.role != Role::Hub, key, "a hub has no flows to limit")?;
+        require(limit_mb >= 16, key, format!("expected at least 16, not {limit_mb}"))?;
+    }
     let is_local = gateway.metrics_address.is_none_or(|address| address.ip().is_loopback());
     let message = "an address other than loopback needs `metrics_token_file`";
     require(is_local || gateway.metrics_token_file.is_some(), "gateway.metrics_address", message)

@@ -1,9 +1,9 @@
 //! Authorizes the flows of all sessions, and maps them to the handles and events of the driver.
 
 use nestgate_proxy::{FlowId, FlowOpening, FlowProfile, FlowTable, Session, SessionEvent, Side};
-use nestgate_wire::{Class, MAX_PATHS, ResetReason, Timestamp, Transport};
+use nestgate_wire::{Class, FlowEnd, MAX_PATHS, ResetReason, Timestamp, Transport};
 
-use super::SessionTable;
+use super::{RefusalCause, SessionTable};
 use crate::authorization::FlowKey;
 use crate::{DatagramId, Event, FlowHandle, FlowRecord, Refusal};
 
@@ -20,8 +20,12 @@ impl<State> SessionTable<State> {
         let profile =
             self.authorize(index, &FlowKey::from_opening(&opening), true).ok_or(Refusal::Denied)?;
         let id = self.peers[index].session.flows.open_flow(now, opening, profile);
-        let handle =
-            self.register_flow(index, id.ok_or(Refusal::LimitReached)?, &opening, profile.class);
+        let id = id.map_err(|limit| {
+            let peer = Some(&*self.peers[index].name);
+            self.refusals.record_refusal(RefusalCause::Limit(limit), peer, &opening);
+            Refusal::LimitReached
+        })?;
+        let handle = self.register_flow(index, id, &opening, profile.class);
         self.schedule_session(index);
         Ok(handle)
     }
@@ -144,9 +148,19 @@ impl<State> SessionTable<State> {
             }
             SessionEvent::Readable(id) => Event::StreamReadable(*peer.handles.get(&id)?),
             SessionEvent::Writable(id) => Event::StreamWritable(*peer.handles.get(&id)?),
+            SessionEvent::SocketBufferResized(id, size) => {
+                Event::SocketBufferResized { flow: *peer.handles.get(&id)?, size }
+            }
             SessionEvent::Closed(summary, end) => {
                 let handle = peer.handles.remove(&summary.flow)?;
                 self.flows.remove(&handle);
+                if end == FlowEnd::Reset(ResetReason::LimitReached) {
+                    self.refusals.record_refusal(
+                        RefusalCause::Reset,
+                        Some(&peer.name),
+                        &summary.opening,
+                    );
+                }
                 let call = self.calls.remove_flow(handle);
                 Event::FlowClosed(Box::new(peer.make_record(&summary, handle, Some(end), call)))
             }
@@ -181,9 +195,12 @@ impl<State> SessionTable<State> {
         self.peers[index].session.flows.get_class(id)?;
         let profile = self.authorize(index, &FlowKey::from_opening(&opening), false);
         let peer = &mut self.peers[index];
-        match profile {
-            Some(profile) if peer.handles.len() < 2 * nestgate_proxy::MAX_FLOWS => {
-                peer.session.flows.accept_flow(id, profile);
+        let result = profile.ok_or(RefusalCause::Denied).and_then(|profile| {
+            peer.session.flows.accept_flow(id, profile).map_err(RefusalCause::Limit)?;
+            Ok(profile)
+        });
+        match result {
+            Ok(profile) => {
                 let (transport, tuple) = (opening.transport, opening.tuple);
                 Some(Event::FlowOpened {
                     flow: self.register_flow(index, id, &opening, profile.class),
@@ -193,10 +210,10 @@ impl<State> SessionTable<State> {
                     dscp: opening.dscp,
                 })
             }
-            _ => {
+            Err(cause) => {
                 let reason =
                     if profile.is_some() { ResetReason::LimitReached } else { ResetReason::Denied };
-                tracing::debug!(peer = peer.name, ?opening, %reason, "refused a flow");
+                self.refusals.record_refusal(cause, Some(&peer.name), &opening);
                 peer.session.flows.reset_flow(id, reason);
                 None
             }

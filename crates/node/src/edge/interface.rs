@@ -37,8 +37,23 @@ macro_rules! implement_edge {
                     now: Timestamp,
                     request: FlowRequest,
                 ) -> Result<FlowHandle, Refusal> {
-                    let index = self.find_session(now, &FlowKey::from_opening(&request.into()))?;
-                    self.sessions.open_flow(now, index, request.into())
+                    let opening = request.into();
+                    let index = self.find_session(now, &FlowKey::from_opening(&opening));
+                    let flow = index.and_then(|index| self.sessions.open_flow(now, index, opening));
+                    if flow == Err(Refusal::Denied) {
+                        let cause = $crate::edge::RefusalCause::Denied;
+                        self.sessions.refusals.record_refusal(cause, None, &opening);
+                    }
+                    flow
+                }
+
+                fn set_budget(&mut self, budget: std::sync::Arc<$crate::ResourceBudget>) {
+                    self.sessions.budget = budget;
+                }
+
+                fn get_socket_buffer_size(&mut self, flow: FlowHandle) -> Option<usize> {
+                    let (flows, id) = self.sessions.find_flow_mut(flow)?;
+                    flows.get_socket_buffer_size(id)
                 }
 
                 fn check_pending_stream(&mut self, now: Timestamp, flow: FlowHandle) {

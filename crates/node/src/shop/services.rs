@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use nestgate_policy::{ConnectorEntry, Policy};
+use nestgate_policy::{ConnectorEntry, Decision, Policy};
 use nestgate_wire::{GatewayId, Timestamp};
 
 use super::Shop;
@@ -30,6 +30,8 @@ struct Pool {
     connectors: Vec<(GatewayId, ConnectorEntry)>,
     /// The index of the connector that gets new flows.
     current: usize,
+    /// The next working connector, which gets the flows that the current one has no room for.
+    overflow: Option<usize>,
     /// Until then, only a new flow opens a session with the current connector.
     settled_at: Timestamp,
     /// The number of connectors that the queries name.
@@ -37,6 +39,23 @@ struct Pool {
 }
 
 impl Shop {
+    /// The connector for a new flow.
+    pub(super) fn select_connector(
+        &self,
+        now: Timestamp,
+        decision: &Decision,
+    ) -> Option<GatewayId> {
+        let is_full = |connector| {
+            self.sessions.find_index(connector).is_some_and(|index| {
+                self.sessions.peers[index].session.flows.is_peer_full(now, decision.class)
+            })
+        };
+        let current = self.services.get_current(decision.service)?;
+        let pool = &self.services.pools[decision.service];
+        let overflow = pool.overflow.map(|index| pool.connectors[index].0);
+        overflow.filter(|&overflow| is_full(current) && !is_full(overflow)).or(Some(current))
+    }
+
     pub(super) fn resolve_packet(
         &mut self,
         now: Timestamp,
@@ -72,7 +91,7 @@ impl Services {
             connectors.sort_by_cached_key(|(id, _)| compute_rank(shop, *id));
             let current = connectors.iter().position(|(id, _)| previous.contains(id)).unwrap_or(0);
             let watched_count = current + WATCHED_PER_SERVICE;
-            Pool { connectors, current, settled_at: Timestamp::ZERO, watched_count }
+            Pool { connectors, current, overflow: None, settled_at: Timestamp::ZERO, watched_count }
         });
         self.pools = pools.collect();
     }
@@ -92,6 +111,7 @@ impl Services {
                     pool.settled_at = now + SETTLING_TIME;
                 }
                 pool.current = first;
+                pool.overflow = working.get(1).copied();
             }
             let watched_count =
                 working.get(WATCHED_PER_SERVICE - 1).map_or(pool.connectors.len(), |last| last + 1);

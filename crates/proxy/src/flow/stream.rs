@@ -3,7 +3,6 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use nestgate_wire::Timestamp;
 
 use crate::flow::reassembler::Reassembler;
 use crate::flow::send_buffer::SendBuffer;
@@ -33,8 +32,6 @@ pub(crate) struct Stream {
     pub(crate) is_finish_acknowledged: bool,
     /// Whether the flow is in its class's round-robin queue.
     pub(crate) is_scheduled: bool,
-    /// When the application was told that there is no write capacity.
-    pub(crate) blocked_at: Option<Timestamp>,
 
     reassembler: Reassembler,
     /// Bytes in order that the driver has not consumed.
@@ -58,6 +55,19 @@ impl Stream {
 
     pub(crate) fn get_held_length(&self) -> usize {
         self.held_length
+    }
+
+    /// The bytes of both buffers, and those that wait in the socket's send queue.
+    pub(crate) fn get_memory(&self) -> usize {
+        let spare_capacity = self.readable.capacity() - self.readable.len();
+        let socket_length = (self.get_consumed_offset() - self.delivered.offset) as usize;
+        self.send.get_length() + self.held_length + spare_capacity + socket_length
+    }
+
+    pub(crate) fn release_spare_memory(&mut self) {
+        if self.readable.is_empty() {
+            self.readable.shrink_to_fit();
+        }
     }
 
     /// Whether every byte up to the end of stream has arrived.

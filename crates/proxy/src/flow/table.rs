@@ -3,7 +3,10 @@
 mod abort;
 mod control;
 mod datagram;
+mod isolation;
 mod round_robin;
+#[cfg(test)]
+mod tests;
 mod window;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -13,18 +16,21 @@ use nestgate_wire::{Class, ClassCounters, FlowEnd, ResetReason, Timestamp, Trans
 use serde::{Deserialize, Serialize};
 
 use self::abort::PeerAbort;
+pub(crate) use self::isolation::Owner;
+use self::isolation::OwnerState;
 use self::round_robin::schedule_flow;
-use self::window::MAX_HELD_BYTES;
+use self::window::Window;
 use crate::datagram::DatagramReceiver;
+use crate::flow::budget::{Limit, Reservation, get_class_limit};
 use crate::flow::stream::{Delivery, Stream};
 use crate::message::{ControlMessage, FlowOpening};
 use crate::quic::tls::Side;
 use crate::session::{ProtocolError, SessionEvent};
 
 /// The most open flows of a session.
-pub const MAX_FLOWS: usize = 8192;
+pub const MAX_FLOWS: usize = 16_384;
 /// No flow is opened while the control flow has more unacknowledged bytes than this.
-const MAX_CONTROL_BACKLOG: usize = 512 << 10;
+const MAX_CONTROL_BACKLOG: usize = 1 << 20;
 /// The most flows whose data can arrive before their opening, given that backlog.
 const MAX_EARLY_FLOWS: usize = MAX_CONTROL_BACKLOG / 16;
 
@@ -71,12 +77,15 @@ struct Flow {
     /// `None` while only data has arrived.
     opening: Option<FlowOpening>,
     profile: FlowProfile,
+    /// Whether it counts against its owner's share of the flows.
+    is_admitted: bool,
     /// Whether the local opener waits for [`SessionEvent::Connected`].
     is_connecting: bool,
     /// Whether the local application has reset its connection.
     is_aborted: bool,
     peer_abort: Option<PeerAbort>,
     stream: Stream,
+    window: Window,
     datagrams: DatagramReceiver,
     datagram_at: Timestamp,
 }
@@ -87,10 +96,12 @@ impl Flow {
             opening: None,
             // Datagrams can share a packet with the opening, and must keep their order too.
             profile: FlowProfile { class: Class::Bulk, realtime: true, early_accept: false },
+            is_admitted: false,
             is_connecting: false,
             is_aborted: false,
             peer_abort: None,
             stream: Stream::default(),
+            window: Window::default(),
             datagrams: DatagramReceiver::default(),
             datagram_at: now,
         })
@@ -117,8 +128,13 @@ pub struct FlowTable {
     /// The flows with deliveries that the peer has not been told, and their bytes.
     unannounced: Vec<FlowId>,
     pub(crate) unannounced_bytes: u64,
-    unacknowledged_bytes: usize,
-    held_bytes: usize,
+    /// The bytes in all send and receive buffers: now, and at the last measurement of usage.
+    buffered_bytes: usize,
+    measured_bytes: usize,
+    reservation: Reservation,
+    owners: BTreeMap<Owner, OwnerState>,
+    /// When the peer last refused a flow of each class because of a limit.
+    refused_at: [Option<Timestamp>; 4],
     /// When the session last ran. It dates the start of backpressure.
     pub(crate) advanced_at: Timestamp,
     pub(crate) counters: [ClassCounters; 4],
@@ -138,41 +154,57 @@ impl FlowTable {
             read_ahead: [0; 4],
             unannounced: Vec::new(),
             unannounced_bytes: 0,
-            unacknowledged_bytes: 0,
-            held_bytes: 0,
-            advanced_at: Timestamp::MAX,
+            buffered_bytes: 0,
+            measured_bytes: 0,
+            reservation: Reservation::default(),
+            owners: BTreeMap::new(),
+            refused_at: [None; 4],
+            advanced_at: Timestamp::ZERO,
             counters: Default::default(),
             events: VecDeque::new(),
         }
     }
 
-    /// Opens a flow. Returns `None` at [`MAX_FLOWS`], or while too many openings are unconfirmed.
+    /// Opens a flow.
     pub fn open_flow(
         &mut self,
         now: Timestamp,
         opening: FlowOpening,
         profile: FlowProfile,
-    ) -> Option<FlowId> {
-        if self.flows.len() >= MAX_FLOWS || self.control.send.get_length() > MAX_CONTROL_BACKLOG {
-            return None;
+    ) -> Result<FlowId, Limit> {
+        // A flood of datagram flows leaves half of the backlog to streams.
+        let divisor = if opening.transport == Transport::Udp { 2 } else { 1 };
+        if self.control.send.get_length()
+            > get_class_limit(MAX_CONTROL_BACKLOG, profile.class) / divisor
+        {
+            return Err(Limit::ControlBacklog);
         }
+        self.advanced_at = now;
         let id = FlowId(self.next_local_id);
-        self.next_local_id += 2;
         let flow = self.flows.entry(id).or_insert(Flow::new(now));
         flow.opening = Some(opening);
         flow.is_connecting = opening.transport == Transport::Tcp;
+        self.accept_flow(id, profile).inspect_err(|_| drop(self.flows.remove(&id)))?;
+        self.next_local_id += 2;
         if profile.early_accept {
             self.handle_connected(id, 0);
         }
-        self.accept_flow(id, profile);
         self.send_control(ControlMessage::Open(id, opening));
-        Some(id)
+        Ok(id)
     }
 
-    /// Accepts a flow after [`SessionEvent::Opened`].
-    pub fn accept_flow(&mut self, id: FlowId, profile: FlowProfile) {
-        self.counters[profile.class as usize].flows_opened += 1;
+    /// Accepts a flow after [`SessionEvent::Opened`]. After an error, the caller resets it.
+    pub fn accept_flow(&mut self, id: FlowId, profile: FlowProfile) -> Result<(), Limit> {
         self.set_profile(id, profile);
+        let Some(owner) = self.flows.get(&id).map(|flow| flow.get_owner()) else { return Ok(()) };
+        let window_limit = self.admit_flow(owner)?;
+        if let Some(flow) = self.flows.get_mut(&id) {
+            flow.is_admitted = true;
+            flow.window.limit = window_limit;
+        }
+        self.apply_window(self.advanced_at, id);
+        self.counters[profile.class as usize].flows_opened += 1;
+        Ok(())
     }
 
     /// Tells the opener that the destination has accepted, with a SYN-ACK that had `dscp`.
@@ -210,9 +242,10 @@ impl FlowTable {
             return;
         };
         flow.stream.send.append(data);
-        self.unacknowledged_bytes += data.len();
+        flow.window.record_read(data.len());
         self.counters[flow.profile.class as usize].stream_bytes_accepted += data.len() as u64;
         schedule_flow(&mut self.schedules, id, flow);
+        self.add_buffered_bytes(data.len());
     }
 
     /// Ends the local application's bytes.
@@ -232,7 +265,8 @@ impl FlowTable {
 
     /// Removes bytes that the driver has written to the application.
     pub fn consume_stream(&mut self, id: FlowId, length: usize) {
-        self.held_bytes -= self.flows.get_mut(&id).map_or(0, |flow| flow.stream.consume(length));
+        self.buffered_bytes -=
+            self.flows.get_mut(&id).map_or(0, |flow| flow.stream.consume(length));
     }
 
     /// Records that the application's host has `offset` bytes, and the end of stream if `finished`.
@@ -276,13 +310,15 @@ impl FlowTable {
             self.remove_flow(id, FlowEnd::Reset(reason));
         }
         let events = std::mem::take(&mut self.events);
-        *self = Self { events, counters: self.counters, ..Self::new(self.side) };
+        let reservation = Reservation::new(self.reservation.budget.clone());
+        *self = Self { events, reservation, counters: self.counters, ..Self::new(self.side) };
     }
 
     /// Runs the periodic checks of all flows.
     pub(crate) fn run_maintenance(&mut self, now: Timestamp) {
         self.close_idle_flows(now);
         self.reset_stalled_aborts(now);
+        self.enforce_limits(now);
     }
 
     /// Takes a chunk from a subflow.
@@ -309,7 +345,6 @@ impl FlowTable {
         let new_count = flow.stream.receive(offset, data)?;
         self.counters[flow.profile.class as usize].stream_bytes_duplicated +=
             (length - new_count) as u64;
-        self.held_bytes += new_count;
         let event = SessionEvent::Readable(id);
         if flow.stream.get_received_offset() > received_offset
             && flow.opening.is_some()
@@ -317,7 +352,8 @@ impl FlowTable {
         {
             self.events.push_back(event);
         }
-        if self.held_bytes > MAX_HELD_BYTES { Err(ProtocolError("session window")) } else { Ok(()) }
+        self.add_buffered_bytes(new_count);
+        Ok(())
     }
 
     pub(crate) fn get_stream_mut(&mut self, id: FlowId) -> Option<&mut Stream> {
@@ -346,8 +382,10 @@ impl FlowTable {
 
     fn remove_flow(&mut self, id: FlowId, end: FlowEnd) -> bool {
         let Some(flow) = self.flows.remove(&id) else { return false };
-        self.unacknowledged_bytes -= flow.stream.send.get_length();
-        self.held_bytes -= flow.stream.get_held_length();
+        self.buffered_bytes -= flow.stream.send.get_length() + flow.stream.get_held_length();
+        if flow.is_admitted {
+            self.release_flow(flow.get_owner());
+        }
         // Only a datagram flow can be finished by one end alone.
         let is_truncated =
             end == FlowEnd::Finished && !flow.is_datagram_flow() && !flow.stream.is_complete();

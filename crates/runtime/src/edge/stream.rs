@@ -15,10 +15,13 @@ use socket2::Socket;
 use tracing::debug;
 
 use crate::clock::get_time;
-use crate::socket::{get_unacknowledged_length, register_source, set_buffer_sizes, to_ip_address};
+use crate::socket::{
+    get_unacknowledged_length, register_source, set_buffer_sizes, set_option, to_ip_address,
+};
 use crate::worker::Source;
 
-/// Bytes per kernel buffer, which the kernel doubles: 2 Gbit/s at 2 ms of LAN round-trip time.
+/// Bytes per kernel buffer, which the kernel doubles: 2 Gbit/s at 2 ms of LAN round-trip time. The
+/// receive buffer has this size only in the handshake, where it determines the window scale.
 const KERNEL_BUFFER_SIZE: i32 = 512 << 10;
 /// The most bytes that one turn of a stream moves in each direction.
 const TURN_SIZE: usize = 256 << 10;
@@ -209,6 +212,12 @@ impl Streams {
         self.schedule_stream(index);
     }
 
+    pub(super) fn resize_receive_buffer(&self, flow: FlowHandle, size: usize) {
+        if let Some(&index) = self.indexes.get(&flow) {
+            set_tcp_receive_buffer(&self.streams[index].socket, size);
+        }
+    }
+
     pub(super) fn record_syn_ack(&mut self, tuple: FlowTuple, dscp: u8) {
         if self.syn_ack_dscps.len() >= MAX_SYN_ACKS {
             self.syn_ack_dscps.clear();
@@ -284,7 +293,12 @@ impl Streams {
         is_loaded: bool,
     ) {
         let Some(stream) = self.streams.get_mut(index) else { return };
-        stream.class = stream.class.or_else(|| edge.get_flow_class(stream.flow));
+        if stream.class.is_none() {
+            stream.class = edge.get_flow_class(stream.flow);
+            if let Some(size) = edge.get_socket_buffer_size(stream.flow) {
+                set_tcp_receive_buffer(&stream.socket, size);
+            }
+        }
         let unanswered_length = stream.unanswered_length;
         let flow = stream.flow;
         if stream.state == State::Connecting && (stream.is_writable || stream.has_error) {
@@ -317,6 +331,18 @@ impl Streams {
             stream.timer = Some(time);
             self.timers.push(Reverse((time, index)));
         }
+    }
+}
+
+/// Limits the memory of a connection's receive queue to `size` bytes.
+fn set_tcp_receive_buffer(socket: &Socket, size: usize) {
+    let half_size = (size / 2) as i32;
+    let result = set_option(socket, libc::SOL_SOCKET, libc::SO_RCVBUFFORCE, half_size)
+        .or_else(|_| set_option(socket, libc::SOL_SOCKET, libc::SO_RCVBUF, half_size))
+        // The kernel lowers the clamp for a small buffer, and does not raise it for a larger one.
+        .and_then(|()| set_option(socket, libc::SOL_TCP, libc::TCP_WINDOW_CLAMP, size as i32));
+    if let Err(error) = result {
+        debug!(%error, size, "cannot resize a receive buffer");
     }
 }
 

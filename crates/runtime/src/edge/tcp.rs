@@ -5,7 +5,7 @@ use std::io;
 use mio::Registry;
 use nestgate_node::{Edge, FlowHandle, PacketHeaders};
 use nestgate_policy::{PortRange, Protocol};
-use nestgate_wire::{FlowEnd, FlowTuple, Timestamp};
+use nestgate_wire::{FlowEnd, FlowTuple, ResetReason, Timestamp};
 use socket2::{Socket, Type};
 use tracing::debug;
 
@@ -123,7 +123,12 @@ impl TcpProxy {
             socket.and_then(|socket| self.streams.insert(&self.registry, flow, socket, false));
         if let Err(error) = result {
             debug!(destination = %tuple.destination, %error, "cannot connect");
-            edge.reset_flow(get_time(), flow, classify_connect_error(&error));
+            let reason = match classify_connect_error(&error) {
+                // For an `unreachable` route, an IPv6 router reports that it has no route.
+                ResetReason::HostUnreachable if family.is_ipv6() => ResetReason::NetworkUnreachable,
+                reason => reason,
+            };
+            edge.reset_flow(get_time(), flow, reason);
         }
     }
 

@@ -1,6 +1,6 @@
 //! The control flow, whose messages open, acknowledge and close the others.
 
-use nestgate_wire::{FlowEnd, RecordError, Timestamp, encode_record, split_record};
+use nestgate_wire::{FlowEnd, RecordError, ResetReason, Timestamp, encode_record, split_record};
 
 use super::{Flow, FlowId, FlowTable, MAX_EARLY_FLOWS, MAX_FLOWS};
 use crate::flow::stream::Delivery;
@@ -57,15 +57,26 @@ impl FlowTable {
                 if offset > end || (finished && !(flow.stream.is_send_finished && offset == end)) {
                     return Err(ProtocolError("acknowledgement of unsent data"));
                 }
-                self.unacknowledged_bytes -= flow.stream.send.acknowledge(offset);
+                let length = flow.stream.send.acknowledge(offset);
+                self.buffered_bytes -= length;
+                flow.window.record_delivery(now, length);
                 flow.stream.is_finish_acknowledged |= finished;
-                self.wake_writer(now, id);
+                self.apply_window(now, id);
                 self.remove_if_complete(id);
             }
             ControlMessage::Close(id, reason) => {
+                if reason == Some(ResetReason::LimitReached)
+                    && self.is_local(id)
+                    && let Some(class) = self.get_class(id)
+                {
+                    self.refused_at[class as usize] = Some(now);
+                }
                 self.remove_flow(id, reason.map_or(FlowEnd::Finished, FlowEnd::Reset));
             }
             ControlMessage::Connected { flow, dscp } => self.handle_connected(flow, dscp),
+            ControlMessage::WindowLimit { owner, halvings } => {
+                self.handle_window_limit(now, owner, halvings)
+            }
             ControlMessage::Abort { flow, length } => self.handle_abort(now, flow, length),
         }
         Ok(())

@@ -1,20 +1,91 @@
 //! Flow control: how many bytes a stream takes from its application.
+//!
+//! A sender keeps bytes until they are delivered, so its window bounds the memory of both gateways.
+//! The window follows what the far application reads, and a stalled reader's stays small.
+
+use std::time::Duration;
 
 use nestgate_wire::Timestamp;
 
-use super::{FlowId, FlowTable, MAX_FLOWS};
+use super::{FlowId, FlowTable};
 use crate::flow::stream::FLOW_WINDOW;
 use crate::session::SessionEvent;
 
-/// Above this many unacknowledged bytes in a session, each flow may hold only `MIN_FLOW_WINDOW`.
-const SESSION_WINDOW: usize = 64 << 20;
-const MIN_FLOW_WINDOW: usize = 32 << 10;
-/// The most bytes that a peer within those limits can make this end hold, with a margin of two.
-pub(super) const MAX_HELD_BYTES: usize = 2 * (SESSION_WINDOW + MAX_FLOWS * MIN_FLOW_WINDOW);
+/// The bytes in the kernel's receive buffer of a new stream: the default of Linux.
+const INITIAL_SOCKET_BUFFER: usize = 128 << 10;
+/// The largest such buffer: 2 Gbit/s at 2 ms of LAN round-trip time, and the kernel's overhead.
+const MAX_SOCKET_BUFFER: usize = 1 << 20;
+/// The window of a new stream. It exceeds the bytes after which a receiver reports at once.
+const INITIAL_WINDOW: usize = 320 << 10;
+/// The window of a stream whose owner has no headroom.
+pub(super) const MIN_WINDOW: usize = 32 << 10;
+/// The window is `WINDOW_GAIN` times the bytes delivered in about the last `DELIVERY_AVERAGE_TIME`.
+/// It can triple per round trip, and covers the repair of two losses on a 600 ms path.
+const WINDOW_GAIN: f32 = 2.0;
+const DELIVERY_AVERAGE_TIME: Duration = Duration::from_secs(2);
 /// The unsent bytes that a flow may hold beyond what the scheduler needs for slow paths.
 const MIN_READ_AHEAD: usize = 128 << 10;
 /// A blocked writer is woken when it can write this much.
 const MIN_WRITE: usize = 16 << 10;
+
+/// The most unacknowledged bytes of one stream, and the socket buffer that feeds it.
+pub(super) struct Window {
+    /// The bound that the owner's share of the memory sets.
+    pub(super) limit: usize,
+    /// A decaying sum of the delivered bytes, as of `delivered_at`.
+    pub(super) recent_bytes: f32,
+    pub(super) delivered_at: Timestamp,
+    /// When the application was told that there is no write capacity.
+    blocked_at: Option<Timestamp>,
+    socket_buffer_size: usize,
+    /// The most bytes in the socket buffer. A smaller size takes effect only as bytes are read.
+    socket_buffer_bound: usize,
+}
+
+impl Default for Window {
+    fn default() -> Self {
+        Self {
+            limit: FLOW_WINDOW,
+            recent_bytes: 0.0,
+            delivered_at: Timestamp::ZERO,
+            blocked_at: None,
+            socket_buffer_size: INITIAL_SOCKET_BUFFER,
+            socket_buffer_bound: INITIAL_SOCKET_BUFFER,
+        }
+    }
+}
+
+impl Window {
+    pub(super) fn record_delivery(&mut self, now: Timestamp, length: usize) {
+        let interval = now - std::mem::replace(&mut self.delivered_at, now);
+        let decay = (-interval.div_duration_f32(DELIVERY_AVERAGE_TIME)).exp();
+        self.recent_bytes = self.recent_bytes * decay + length as f32;
+    }
+
+    pub(super) fn record_read(&mut self, length: usize) {
+        self.socket_buffer_bound =
+            self.socket_buffer_bound.saturating_sub(length).max(self.socket_buffer_size);
+    }
+
+    /// The bytes in the socket's receive buffer, which fills only while the stream is blocked.
+    pub(super) fn get_socket_memory(&self) -> usize {
+        if self.blocked_at.is_some() { self.socket_buffer_bound } else { 0 }
+    }
+
+    fn get_size(&self) -> usize {
+        let needed = ((WINDOW_GAIN * self.recent_bytes) as usize).max(INITIAL_WINDOW);
+        needed.min(self.limit).max(MIN_WINDOW)
+    }
+
+    /// Returns the socket buffer's size if it changes. It is an eighth of a large window.
+    fn update_socket_buffer(&mut self) -> Option<usize> {
+        let window = self.get_size();
+        let size = (window / 8).clamp(INITIAL_SOCKET_BUFFER, MAX_SOCKET_BUFFER).min(window);
+        let size = 1 << size.ilog2();
+        self.socket_buffer_bound = self.socket_buffer_bound.max(size);
+        (std::mem::replace(&mut self.socket_buffer_size, size) != size).then_some(size)
+    }
+}
 
 impl FlowTable {
     /// How many bytes the stream accepts. After 0, [`SessionEvent::Writable`] follows.
@@ -23,32 +94,46 @@ impl FlowTable {
         if capacity == 0
             && let Some(flow) = self.flows.get_mut(&id)
         {
-            flow.stream.blocked_at.get_or_insert(self.advanced_at);
+            flow.window.blocked_at.get_or_insert(self.advanced_at);
         }
         capacity
     }
 
-    fn get_write_capacity(&self, id: FlowId) -> usize {
-        let Some(flow) = self.flows.get(&id) else { return 0 };
-        let (class, send) = (flow.profile.class as usize, &flow.stream.send);
-        let window = (send.get_length() + SESSION_WINDOW.saturating_sub(self.unacknowledged_bytes))
-            .clamp(MIN_FLOW_WINDOW, FLOW_WINDOW);
-        let read_ahead =
-            MIN_READ_AHEAD + self.read_ahead[class] / self.schedules[class].len().max(1);
-        let capacity = window
-            .saturating_sub(send.get_length())
-            .min(read_ahead.saturating_sub(send.get_unsent_length()));
-        if capacity < MIN_WRITE { 0 } else { capacity }
+    /// Tells the driver what follows from a change of a stream's window.
+    pub(super) fn apply_window(&mut self, now: Timestamp, id: FlowId) {
+        let flow = self.flows.get_mut(&id);
+        if let Some(size) = flow.and_then(|flow| flow.window.update_socket_buffer()) {
+            self.events.push_back(SessionEvent::SocketBufferResized(id, size));
+        }
+        self.wake_writer(now, id);
     }
 
     pub(super) fn wake_writer(&mut self, now: Timestamp, id: FlowId) {
         if self.get_write_capacity(id) > 0
             && let Some(flow) = self.flows.get_mut(&id)
-            && let Some(blocked_at) = flow.stream.blocked_at.take()
+            && let Some(blocked_at) = flow.window.blocked_at.take()
         {
             self.counters[flow.profile.class as usize].backpressure_micros +=
                 (now - blocked_at).as_micros() as u64;
             self.events.push_back(SessionEvent::Writable(id));
         }
+    }
+
+    fn get_write_capacity(&self, id: FlowId) -> usize {
+        let Some(flow) = self.flows.get(&id) else { return 0 };
+        let (class, send) = (flow.profile.class as usize, &flow.stream.send);
+        let read_ahead =
+            MIN_READ_AHEAD + self.read_ahead[class] / self.schedules[class].len().max(1);
+        let capacity = flow
+            .window
+            .get_size()
+            .saturating_sub(send.get_length())
+            .min(read_ahead.saturating_sub(send.get_unsent_length()));
+        if capacity < MIN_WRITE { 0 } else { capacity }
+    }
+
+    /// The size that the receive buffer of a stream's socket should have, in bytes.
+    pub fn get_socket_buffer_size(&self, id: FlowId) -> Option<usize> {
+        self.flows.get(&id).map(|flow| flow.window.socket_buffer_size)
     }
 }

@@ -1,0 +1,108 @@
+//! The flows and the memory of one gateway process, and each owner's share of them.
+//!
+//! Shares are dynamic thresholds (Choudhury and Hahne): an owner may grow only while it holds less
+//! than what is still free. However many owners try to take everything, some is left for a new one.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use nestgate_wire::Class;
+
+/// The default of a gateway's memory limit, in bytes.
+pub const DEFAULT_MEMORY_LIMIT: usize = 768_000_000;
+/// Video and bulk leave this part of every limit to payments and voice.
+const RESERVE_DIVISOR: usize = 8;
+
+/// An amount of both resources.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Resources {
+    /// Flows. Each can need a file descriptor.
+    pub flow_count: usize,
+    /// Bytes in the flows' buffers, in this process and in its sockets.
+    pub memory: usize,
+}
+
+/// The limits that all workers of a shop or a connector share.
+#[derive(Debug)]
+pub struct ResourceBudget {
+    limit: Resources,
+    flow_count: AtomicUsize,
+    memory: AtomicUsize,
+}
+
+/// The limit that refuses a flow.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Limit {
+    /// Its opener or its shop has its share of the flows.
+    Flows,
+    /// Its opener or its shop has its share of the memory.
+    Memory,
+    /// The peer has not received too many earlier openings.
+    ControlBacklog,
+}
+
+/// What one session holds of a budget. Dropping it releases that.
+#[derive(Default)]
+pub(crate) struct Reservation {
+    pub(crate) budget: Arc<ResourceBudget>,
+    usage: Resources,
+}
+
+impl ResourceBudget {
+    /// Creates a budget of which nothing is used.
+    pub fn new(limit: Resources) -> Self {
+        Self { limit, flow_count: AtomicUsize::new(0), memory: AtomicUsize::new(0) }
+    }
+
+    /// What all sessions hold.
+    pub fn get_usage(&self) -> Resources {
+        Resources {
+            flow_count: self.flow_count.load(Ordering::Relaxed),
+            memory: self.memory.load(Ordering::Relaxed),
+        }
+    }
+
+    pub(crate) fn get_limit(&self) -> Resources {
+        self.limit
+    }
+}
+
+impl Default for ResourceBudget {
+    fn default() -> Self {
+        Self::new(Resources { flow_count: 1 << 20, memory: DEFAULT_MEMORY_LIMIT })
+    }
+}
+
+impl Reservation {
+    pub(crate) fn new(budget: Arc<ResourceBudget>) -> Self {
+        Self { budget, usage: Resources::default() }
+    }
+
+    pub(crate) fn get_usage(&self) -> Resources {
+        self.usage
+    }
+
+    pub(crate) fn set_usage(&mut self, usage: Resources) {
+        let previous = std::mem::replace(&mut self.usage, usage);
+        if previous != usage {
+            let ResourceBudget { flow_count, memory, .. } = &*self.budget;
+            flow_count
+                .fetch_add(usage.flow_count.wrapping_sub(previous.flow_count), Ordering::Relaxed);
+            memory.fetch_add(usage.memory.wrapping_sub(previous.memory), Ordering::Relaxed);
+        }
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.set_usage(Resources::default());
+    }
+}
+
+/// The part of `limit` up to which flows of `class` may fill it.
+pub(crate) fn get_class_limit(limit: usize, class: Class) -> usize {
+    match class {
+        Class::Payment | Class::Voice => limit,
+        Class::Video | Class::Bulk => limit - limit / RESERVE_DIVISOR,
+    }
+}

@@ -1,0 +1,226 @@
+//! Keeps each owner of flows within its share of the gateway's budget.
+//!
+//! An owner that nears its share of the memory first gets smaller windows, in both directions, and
+//! then no new flows. Flows are reset only if the gateway exceeds its limit all the same.
+
+use std::cmp::Reverse;
+use std::net::{IpAddr, Ipv4Addr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use nestgate_wire::{Class, ResetReason, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use super::window::MIN_WINDOW;
+use super::{Flow, FlowTable, MAX_FLOWS};
+use crate::flow::budget::{Limit, Reservation, ResourceBudget, Resources, get_class_limit};
+use crate::flow::stream::FLOW_WINDOW;
+use crate::message::ControlMessage;
+use crate::quic::tls::Side;
+
+/// The bytes of an idle flow: about 1 kB here and 3 kB for its socket.
+const FLOW_OVERHEAD: usize = 4 << 10;
+/// Usage is measured at each maintenance, and whenever the buffers have grown by this many bytes.
+const MEASUREMENT_STEP: usize = 2 << 20;
+/// Windows halve this many times while an owner's headroom falls from half of the limit to zero.
+const WINDOW_HALVINGS: usize = (FLOW_WINDOW / MIN_WINDOW).ilog2() as usize + 1;
+/// A window limit is repeated at the first interval, and expires at the peer after the second.
+const LIMIT_REPEAT_INTERVAL: Duration = Duration::from_secs(2);
+const LIMIT_LIFETIME: Duration = Duration::from_secs(10);
+/// A shop prefers another connector for this long after a refusal.
+const REFUSAL_HOLD_TIME: Duration = Duration::from_secs(5);
+/// Only a session with more than this part of the memory limit loses flows. An outage, in which
+/// hundreds of shops each hold a little, then resets nothing.
+const EVICTION_DIVISOR: usize = 8;
+
+/// The flows of one class that one host has opened.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Owner {
+    pub(super) address: IpAddr,
+    pub(super) class: Class,
+}
+
+#[derive(Default)]
+pub(super) struct OwnerState {
+    usage: Resources,
+    /// How often this end halves the largest window, and when the peer was last told.
+    halvings: u8,
+    announced_at: Timestamp,
+    /// How often the peer halves it, and when that expires.
+    peer_halvings: u8,
+    peer_expires_at: Timestamp,
+}
+
+impl OwnerState {
+    fn get_window_limit(&self) -> usize {
+        FLOW_WINDOW >> self.halvings.max(self.peer_halvings)
+    }
+}
+
+impl Flow {
+    pub(super) fn get_owner(&self) -> Owner {
+        let address = self.opening.map(|opening| opening.tuple.source.ip());
+        Owner {
+            address: address.unwrap_or(Ipv4Addr::UNSPECIFIED.into()),
+            class: self.profile.class,
+        }
+    }
+
+    fn get_memory(&self) -> usize {
+        FLOW_OVERHEAD + self.stream.get_memory() + self.window.get_socket_memory()
+    }
+}
+
+impl FlowTable {
+    /// Makes the session count against `budget`. Call it before the first flow opens.
+    pub fn set_budget(&mut self, budget: Arc<ResourceBudget>) {
+        self.reservation = Reservation::new(budget);
+    }
+
+    /// Whether the peer has recently refused a flow of `class` because of a limit.
+    pub fn is_peer_full(&self, now: Timestamp, class: Class) -> bool {
+        self.refused_at[class as usize].is_some_and(|time| now - time < REFUSAL_HOLD_TIME)
+    }
+
+    /// Counts a new flow of `owner` if it has headroom, and returns the flow's window limit.
+    pub(super) fn admit_flow(&mut self, owner: Owner) -> Result<usize, Limit> {
+        let usage = self.owners.get(&owner).map(|state| state.usage).unwrap_or_default();
+        match compute_headroom(&self.reservation, self.side, owner.class, usage) {
+            Resources { flow_count: 0, .. } => return Err(Limit::Flows),
+            Resources { memory: 0, .. } => return Err(Limit::Memory),
+            _ => {}
+        }
+        let mut session_usage = self.reservation.get_usage();
+        let state = self.owners.entry(owner).or_default();
+        for usage in [&mut session_usage, &mut state.usage] {
+            usage.flow_count += 1;
+        }
+        self.reservation.set_usage(session_usage);
+        Ok(state.get_window_limit())
+    }
+
+    /// Reverses [`admit_flow`](Self::admit_flow). The next measurement releases the memory.
+    pub(super) fn release_flow(&mut self, owner: Owner) {
+        let mut session_usage = self.reservation.get_usage();
+        let owner_usage = self.owners.get_mut(&owner).map(|state| &mut state.usage);
+        for usage in owner_usage.into_iter().chain([&mut session_usage]) {
+            usage.flow_count = usage.flow_count.saturating_sub(1);
+        }
+        self.reservation.set_usage(session_usage);
+    }
+
+    pub(super) fn handle_window_limit(&mut self, now: Timestamp, owner: Owner, halvings: u8) {
+        if let Some(state) = self.owners.get_mut(&owner) {
+            state.peer_halvings = halvings.min(WINDOW_HALVINGS as u8);
+            state.peer_expires_at = now + LIMIT_LIFETIME;
+        }
+    }
+
+    /// Counts `length` new bytes in the buffers.
+    pub(super) fn add_buffered_bytes(&mut self, length: usize) {
+        self.buffered_bytes += length;
+        if self.buffered_bytes > self.measured_bytes + MEASUREMENT_STEP {
+            self.enforce_limits(self.advanced_at);
+        }
+    }
+
+    /// Measures every owner's usage, and sets the window limits of its flows.
+    pub(super) fn enforce_limits(&mut self, now: Timestamp) {
+        self.measure_usage();
+        if self.evict_flows() {
+            self.measure_usage();
+        }
+        let mut messages = Vec::new();
+        // Repetitions would pile up during an outage.
+        let can_repeat = self.control.send.get_unsent_length() == 0;
+        for (&owner, state) in &mut self.owners {
+            let limit = get_class_limit(self.reservation.budget.get_limit().memory, owner.class);
+            let headroom = compute_headroom(&self.reservation, self.side, owner.class, state.usage);
+            let doublings = 2.0 * WINDOW_HALVINGS as f64 * headroom.memory as f64 / limit as f64;
+            let halvings = WINDOW_HALVINGS.saturating_sub(doublings as usize) as u8;
+            let is_repetition_due =
+                halvings > 0 && can_repeat && now - state.announced_at >= LIMIT_REPEAT_INTERVAL;
+            if std::mem::replace(&mut state.halvings, halvings) != halvings || is_repetition_due {
+                state.announced_at = now;
+                messages.push(ControlMessage::WindowLimit { owner, halvings });
+            }
+            if now >= state.peer_expires_at {
+                state.peer_halvings = 0;
+            }
+        }
+        messages.into_iter().for_each(|message| self.send_control(message));
+        let mut changed = Vec::new();
+        for (&id, flow) in self.flows.iter_mut().filter(|(_, flow)| !flow.is_datagram_flow()) {
+            let limit = self.owners[&flow.get_owner()].get_window_limit();
+            if std::mem::replace(&mut flow.window.limit, limit) != limit {
+                changed.push(id);
+            }
+            if limit < FLOW_WINDOW {
+                flow.stream.release_spare_memory();
+            }
+        }
+        changed.into_iter().for_each(|id| self.apply_window(now, id));
+    }
+
+    fn measure_usage(&mut self) {
+        let mut session_usage = Resources::default();
+        self.owners.values_mut().for_each(|state| state.usage = Resources::default());
+        for flow in self.flows.values() {
+            let state = self.owners.entry(flow.get_owner()).or_default();
+            let memory = flow.get_memory();
+            for usage in [&mut session_usage, &mut state.usage] {
+                usage.flow_count += usize::from(flow.is_admitted);
+                usage.memory += memory;
+            }
+        }
+        self.owners.retain(|_, state| state.usage.memory > 0);
+        self.reservation.set_usage(session_usage);
+        self.measured_bytes = self.buffered_bytes;
+    }
+
+    /// Resets the largest flows of the largest owner while the gateway is above its memory limit.
+    /// Returns whether it reset any.
+    fn evict_flows(&mut self) -> bool {
+        let limit = self.reservation.budget.get_limit().memory;
+        let mut excess = self.reservation.budget.get_usage().memory.saturating_sub(limit);
+        if excess == 0 || self.reservation.get_usage().memory <= limit / EVICTION_DIVISOR {
+            return false;
+        }
+        let largest = self.owners.iter().max_by_key(|(_, state)| state.usage.memory);
+        let largest = largest.map(|(owner, _)| *owner);
+        let flows = self.flows.iter().filter(|(_, flow)| Some(flow.get_owner()) == largest);
+        let mut flows: Vec<_> = flows.map(|(&id, flow)| (Reverse(flow.get_memory()), id)).collect();
+        flows.sort_unstable();
+        for (Reverse(memory), id) in flows {
+            self.reset_flow(id, ResetReason::LimitReached);
+            excess = excess.saturating_sub(memory);
+            if excess == 0 {
+                break;
+            }
+        }
+        true
+    }
+}
+
+/// What an owner with `usage` may still take. Alone, it gets half of a shop's limit and two fifths of
+/// a connector's. All owners of one shop together get two thirds of a connector's.
+fn compute_headroom(
+    session: &Reservation,
+    side: Side,
+    class: Class,
+    usage: Resources,
+) -> Resources {
+    let (limit, total) = (session.budget.get_limit(), session.budget.get_usage());
+    let compute_for_session = |select: fn(Resources) -> usize| {
+        let threshold = if side == Side::Connector { select(session.get_usage()) / 2 } else { 0 };
+        get_class_limit(select(limit), class).saturating_sub(select(total) + threshold)
+    };
+    let free_entries =
+        get_class_limit(MAX_FLOWS, class).saturating_sub(session.get_usage().flow_count);
+    Resources {
+        flow_count: compute_for_session(|it| it.flow_count)
+            .min(free_entries)
+            .saturating_sub(usage.flow_count),
+        memory: compute_for_session(|it| it.memory).saturating_sub(usage.memory),
+    }
+}

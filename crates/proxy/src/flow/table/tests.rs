@@ -1,0 +1,190 @@
+//! Two flow tables, joined without a network.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use nestgate_wire::FlowTuple;
+
+use super::*;
+use crate::flow::budget::{ResourceBudget, Resources};
+
+const SHOP: usize = 0;
+const CONNECTOR: usize = 1;
+
+struct Pair {
+    now: Timestamp,
+    tables: [FlowTable; 2],
+    /// The flows that have ended at each end.
+    ends: [Vec<(FlowId, FlowEnd)>; 2],
+}
+
+impl Pair {
+    fn new() -> Self {
+        let tables = [Side::Shop, Side::Connector].map(FlowTable::new);
+        Self { now: Timestamp::ZERO, tables, ends: Default::default() }
+    }
+
+    /// Advances 100 ms, and moves all unsent bytes in both directions.
+    fn exchange(&mut self) {
+        self.now += Duration::from_millis(100);
+        for (from, to) in [(SHOP, CONNECTOR), (CONNECTOR, SHOP)] {
+            let [sender, receiver] = self.tables.get_disjoint_mut([from, to]).unwrap();
+            sender.run_maintenance(self.now);
+            sender.announce_deliveries();
+            let ids: Vec<_> =
+                [FlowId::CONTROL].into_iter().chain(sender.flows.keys().copied()).collect();
+            for id in ids {
+                let send = &mut sender.get_stream_mut(id).unwrap().send;
+                while let Some(range) = send.take_unsent(0, 1 << 16) {
+                    let mut bytes = Vec::new();
+                    send.copy_range(range.clone(), &mut bytes);
+                    receiver.receive_chunk(self.now, id, range.start, bytes.into()).unwrap();
+                }
+                while let Some(event) = receiver.events.pop_front() {
+                    match event {
+                        SessionEvent::Opened(id, _)
+                            if receiver.accept_flow(id, create_profile(Class::Bulk)).is_err() =>
+                        {
+                            receiver.reset_flow(id, ResetReason::LimitReached);
+                        }
+                        SessionEvent::Closed(summary, end) => {
+                            self.ends[to].push((summary.flow, end))
+                        }
+                        _ => {}
+                    }
+                }
+            }
+        }
+    }
+
+    /// Delivers the readable bytes of a flow at the connector, and returns their number.
+    fn deliver(&mut self, id: FlowId) -> usize {
+        let table = &mut self.tables[CONNECTOR];
+        let length = table.peek_stream(id).unwrap().0.iter().map(|slice| slice.len()).sum();
+        table.consume_stream(id, length);
+        table.confirm_delivery(id, u64::MAX, true);
+        length
+    }
+}
+
+fn create_profile(class: Class) -> FlowProfile {
+    FlowProfile { class, ..Flow::new(Timestamp::ZERO).profile }
+}
+
+fn open_stream(table: &mut FlowTable, device: u8, class: Class) -> Result<FlowId, Limit> {
+    let source = ([192, 0, 2, device], 1).into();
+    let tuple = FlowTuple { source, destination: source };
+    let opening = FlowOpening { transport: Transport::Tcp, tuple, dscp: 0 };
+    table.open_flow(table.advanced_at, opening, create_profile(class))
+}
+
+/// Opens streams until one is refused, and returns their number.
+fn exhaust_flows(table: &mut FlowTable, device: u8, class: Class) -> usize {
+    std::iter::from_fn(|| open_stream(table, device, class).ok()).count()
+}
+
+fn fill_stream(table: &mut FlowTable, id: FlowId) {
+    while let capacity @ 1.. = table.poll_write_capacity(id) {
+        table.write_stream(id, &vec![0; capacity]);
+    }
+}
+
+fn create_budget(flow_count: usize, memory: usize) -> Arc<ResourceBudget> {
+    Arc::new(ResourceBudget::new(Resources { flow_count, memory }))
+}
+
+#[test]
+fn no_number_of_bulk_openers_takes_the_reserve_or_a_whole_connector() {
+    let budget = create_budget(8000, usize::MAX / 2);
+    let mut tables: Vec<_> = (0..20).map(|_| FlowTable::new(Side::Connector)).collect();
+    tables.iter_mut().for_each(|table| table.set_budget(budget.clone()));
+    assert_eq!(exhaust_flows(&mut tables[0], 0, Class::Bulk), 7000 * 2 / 5);
+    for (index, table) in tables.iter_mut().enumerate() {
+        (0..=255).for_each(|device| _ = exhaust_flows(table, device, Class::Bulk));
+        if index == 0 {
+            assert_eq!(table.get_flow_count(), 7000 * 2 / 3 + 1);
+        }
+    }
+    assert_eq!(budget.get_usage().flow_count, 7000);
+    assert_eq!(exhaust_flows(&mut tables[19], 0, Class::Payment), 1000 * 2 / 5);
+    drop(tables);
+    assert_eq!(budget.get_usage(), Resources::default());
+}
+
+#[test]
+fn closed_flow_frees_its_share_at_once() {
+    let mut table = FlowTable::new(Side::Shop);
+    assert_eq!(exhaust_flows(&mut table, 1, Class::Payment), MAX_FLOWS / 2);
+    table.reset_flow(FlowId(2), ResetReason::Application);
+    assert_eq!(exhaust_flows(&mut table, 1, Class::Payment), 1);
+}
+
+#[test]
+fn window_grows_only_with_deliveries() {
+    let mut pair = Pair::new();
+    pair.tables[SHOP].read_ahead = [100 << 20; 4];
+    let [stalled, healthy] =
+        [1, 1].map(|device| open_stream(&mut pair.tables[SHOP], device, Class::Bulk).unwrap());
+    let mut largest_delivery = 0;
+    for _ in 0..12 {
+        [stalled, healthy].into_iter().for_each(|id| fill_stream(&mut pair.tables[SHOP], id));
+        pair.exchange();
+        largest_delivery = pair.deliver(healthy).max(largest_delivery);
+    }
+    assert_eq!((pair.deliver(stalled), largest_delivery), (320 << 10, 10 << 20));
+}
+
+#[test]
+fn receiver_shrinks_the_windows_of_one_owner_and_then_refuses_it() {
+    let (mut pair, budget) = (Pair::new(), create_budget(1 << 20, 20 << 20));
+    pair.tables[CONNECTOR].set_budget(budget.clone());
+    let mut ids = Vec::new();
+    while pair.ends[SHOP].is_empty() {
+        ids.push(open_stream(&mut pair.tables[SHOP], 1, Class::Bulk).unwrap());
+        ids.iter().for_each(|&id| fill_stream(&mut pair.tables[SHOP], id));
+        pair.exchange();
+    }
+    assert_eq!(pair.ends[SHOP], [(ids[ids.len() - 1], FlowEnd::Reset(ResetReason::LimitReached))]);
+    assert!(pair.tables[SHOP].is_peer_full(pair.now, Class::Bulk));
+    assert!(budget.get_usage().memory < 8 << 20, "{:?}", budget.get_usage());
+    assert_eq!(pair.deliver(ids[ids.len() - 3]), 32 << 10);
+    let other = open_stream(&mut pair.tables[SHOP], 2, Class::Bulk).unwrap();
+    for _ in 0..3 {
+        fill_stream(&mut pair.tables[SHOP], other);
+        pair.exchange();
+    }
+    assert_eq!(pair.deliver(other), 320 << 10);
+}
+
+#[test]
+fn idle_flows_that_all_fill_lose_only_their_owners_excess() {
+    let (mut table, budget) = (FlowTable::new(Side::Shop), create_budget(1 << 20, 20 << 20));
+    table.set_budget(budget.clone());
+    let bystander = open_stream(&mut table, 2, Class::Bulk).unwrap();
+    let ids: Vec<_> = (0..1000).map(|_| open_stream(&mut table, 1, Class::Bulk).unwrap()).collect();
+    [bystander].into_iter().chain(ids).for_each(|id| fill_stream(&mut table, id));
+    table.run_maintenance(Timestamp::ZERO);
+    assert!((19 << 20..=20 << 20).contains(&budget.get_usage().memory), "{:?}", budget.get_usage());
+    assert_eq!(table.get_class(bystander), Some(Class::Bulk));
+}
+
+#[test]
+fn abort_waits_for_a_reader_that_has_written_nothing() {
+    for has_written in [false, true] {
+        let mut pair = Pair::new();
+        let id = open_stream(&mut pair.tables[SHOP], 1, Class::Bulk).unwrap();
+        pair.tables[SHOP].write_stream(id, b"answer");
+        pair.tables[SHOP].abort_stream(id, true);
+        pair.exchange();
+        if has_written {
+            pair.tables[CONNECTOR].write_stream(id, b"request");
+        }
+        (0..25).for_each(|_| pair.exchange());
+        if !has_written {
+            assert_eq!(pair.deliver(id), 6);
+            (0..2).for_each(|_| pair.exchange());
+        }
+        let expected = vec![(id, FlowEnd::Reset(ResetReason::Application))];
+        assert_eq!(pair.ends, [expected.clone(), expected]);
+    }
+}
