@@ -4,6 +4,7 @@ mod enroll;
 mod explain;
 mod init;
 mod policy;
+mod rollout;
 mod rotation;
 mod shop_arguments;
 mod shops;

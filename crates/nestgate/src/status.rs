@@ -16,7 +16,7 @@ use nestgate_runtime::admin::{Snapshot, read_token, request_drain};
 use nestgate_runtime::doctor::{Severity, check_host};
 use nestgate_wire::Role;
 
-pub(crate) use self::fleet::list_shops;
+pub(crate) use self::fleet::{ShopStatus, list_shops};
 use self::sampler::{Sample, Sampler, Target};
 use crate::output::print_line;
 

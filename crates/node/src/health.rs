@@ -1,9 +1,14 @@
 //! A shop's health, which its active hub derives from the tunnel and from the shop's reports.
 
 use std::fmt;
+use std::time::Duration;
 
-use nestgate_wire::{LinkKind, MAX_PATHS, PolicyVersion};
+use nestgate_wire::{LinkKind, MAX_PATHS, PolicyVersion, Timestamp};
 use serde::{Deserialize, Serialize};
+
+/// The time constant of recent counts: long enough for a scrape to see a burst of loss, and for an
+/// idle uplink's two packets a second to show 7% of loss.
+const DECAY_TIME: Duration = Duration::from_secs(30);
 
 /// What a hub knows about the traffic of one of its active shops.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -16,8 +21,6 @@ pub struct ShopHealth {
     pub policy_version: Option<PolicyVersion>,
     /// The share of the shop's recent voice datagrams that was not delivered.
     pub voice_loss_pct: f64,
-    /// Whether the policy has recently denied a flow or a packet from the shop's LAN.
-    pub has_recent_denials: bool,
     /// The shop's uplinks, in the order of its configuration.
     pub uplinks: Vec<UplinkHealth>,
 }
@@ -59,10 +62,14 @@ pub struct TrafficReport {
     pub failed_payment_count: u64,
     /// Those since the last byte that a payment connection received.
     pub consecutive_payment_failures: u32,
-    /// Flows and packets from its LAN that the policy denied.
-    pub denied_count: u64,
+    /// Whether a payment has failed in the last minute.
+    pub has_recent_payment_failure: bool,
+    /// Whether the policy has denied a flow or a packet from its LAN in the last minute.
+    pub has_recent_denial: bool,
     /// The voice datagrams from its LAN.
-    pub voice: PacketCounts,
+    pub voice_datagram_count: u64,
+    /// The recent ones. The shop keeps this count, so that it survives a change of hub.
+    pub recent_voice: PacketCounts,
     /// The packets from the active hub on each uplink.
     pub downlinks: [PacketCounts; MAX_PATHS],
 }
@@ -77,10 +84,36 @@ pub struct PacketCounts {
 }
 
 impl PacketCounts {
+    pub(crate) fn get_loss_ratio(self) -> f64 {
+        (self.lost as f64 / self.sent.max(1) as f64).min(1.0)
+    }
+
     /// The packets that the peer has sent on `path`.
     pub(crate) fn from_path(path: &nestgate_tunnel::Path) -> Self {
         let (sent, received) = path.get_incoming_packet_counts();
         Self { sent, lost: sent.saturating_sub(received) }
+    }
+}
+
+/// The increases of a pair of counters, which decay with [`DECAY_TIME`].
+#[derive(Default)]
+pub(crate) struct RecentCounts {
+    previous: Option<(PacketCounts, Timestamp)>,
+    sent: f64,
+    lost: f64,
+}
+
+impl RecentCounts {
+    pub(crate) fn record_totals(&mut self, now: Timestamp, totals: PacketCounts) {
+        let Some((previous, time)) = self.previous.replace((totals, now)) else { return };
+        let factor = (-(now - time).div_duration_f64(DECAY_TIME)).exp();
+        self.sent = self.sent * factor + totals.sent.saturating_sub(previous.sent) as f64;
+        // A reordered packet counts as lost until it arrives, so `lost` can decrease.
+        self.lost = (self.lost * factor + totals.lost as f64 - previous.lost as f64).max(0.0);
+    }
+
+    pub(crate) fn get_counts(&self) -> PacketCounts {
+        PacketCounts { sent: self.sent.round() as u64, lost: self.lost.round() as u64 }
     }
 }
 
@@ -127,7 +160,7 @@ impl fmt::Display for HealthLevel {
 #[serde(rename_all = "snake_case")]
 #[expect(missing_docs, reason = "the messages document the variants")]
 pub enum Fault {
-    #[error("reaches no hub")]
+    #[error("does not reach this hub")]
     Offline,
     #[error("two devices use its key")]
     KeyConflict,

@@ -3,6 +3,7 @@
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use nestgate_policy::{
@@ -72,6 +73,11 @@ pub(super) fn explain_flow(arguments: &Arguments) -> anyhow::Result<ExitCode> {
             .or_else(|| find_owner(arguments.to))
             .context("no shop's prefixes contain --from or --to; pass --shop")?,
     };
+    let stable = Arc::new(policy);
+    let policy =
+        shop.get_key().map_or(&stable, |key| stable.select_for_shop(key.derive_id())).clone();
+    let origin =
+        if Arc::ptr_eq(&policy, &stable) { origin } else { format!("the candidate of {origin}") };
     let opened_by_shop = !has_address(shop, arguments.to);
     let (shop_address, service_address) =
         if opened_by_shop { (source, arguments.to) } else { (arguments.to, source) };

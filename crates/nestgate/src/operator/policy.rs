@@ -3,14 +3,15 @@
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::ensure;
 use nestgate_control::store::{Identity, PushOptions, StaleVersion};
-use nestgate_policy::{Policy, is_same_name};
+use nestgate_policy::{Policy, SignedPolicy, is_same_name};
 use nestgate_wire::{Class, LinkKind, PolicyVersion, Role};
 use serde_json::json;
 
+use super::rollout::{RolloutArguments, abort_version, get_stage, promote_version, stage_policy};
 use super::{Operator, OperatorArguments, read_policy_file};
 use crate::output::{format_table, join_items, print_line};
 
@@ -33,7 +34,21 @@ enum Command {
     /// Compare the current policy with a file. The exit status is 1 if they differ.
     Diff { file: PathBuf },
     /// Print the text of the current or an earlier version.
-    Show { version: Option<u64> },
+    Show {
+        version: Option<u64>,
+        /// Print the text that the selected shops of a staged version use.
+        #[arg(long)]
+        candidate: bool,
+    },
+    /// List the latest versions, newest first.
+    History {
+        /// How many versions to list.
+        #[arg(long, value_name = "COUNT", default_value_t = 20)]
+        limit: usize,
+        /// Print JSON.
+        #[arg(long)]
+        json: bool,
+    },
     /// Number, sign and commit a policy file.
     Push {
         file: PathBuf,
@@ -46,11 +61,15 @@ enum Command {
         /// Push even if no current hub remains.
         #[arg(long)]
         force: bool,
+        #[command(flatten)]
+        rollout: RolloutArguments,
     },
+    /// Give the candidate of the staged version to every shop.
+    Promote,
     /// Push the text of an earlier version under the next number.
     Rollback {
-        /// The earlier version.
-        version: u64,
+        /// The earlier version. Without it, the staged version is withdrawn.
+        version: Option<u64>,
         /// Push even if no current hub remains.
         #[arg(long)]
         force: bool,
@@ -73,12 +92,37 @@ pub(super) fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     match arguments.command {
         Command::Validate { file } => validate_file(&file),
         Command::Diff { file } => print_difference(&open_operator()?, &file),
-        Command::Show { version } => {
+        Command::Show { version, candidate: true } => {
+            let operator = open_operator()?;
+            let signed = read_version(&operator, version)?;
+            operator.verify_policy(&signed)?;
+            print_line(get_stage(&signed)?.text.trim_end())?;
+            Ok(ExitCode::SUCCESS)
+        }
+        Command::History { limit, json } => print_history(&open_operator()?, limit, json),
+        Command::Promote => {
+            let operator = open_operator()?;
+            promote_version(&operator, &operator.store.read_policy()?)
+        }
+        Command::Rollback { version: None, .. } => {
+            let operator = open_operator()?;
+            abort_version(&operator, &operator.store.read_policy()?, "")
+        }
+        Command::Show { version, candidate: false } => {
             print_line(read_version_text(&open_operator()?, version)?.1.trim_end())?;
             Ok(ExitCode::SUCCESS)
         }
-        Command::Push { file, version, after_restore, force } => {
+        Command::Push { file, version, after_restore, force, rollout } => {
             let (text, policy) = read_policy_file(&file)?;
+            if rollout.is_staged() {
+                warn_about_denied_classes(&policy);
+                return stage_policy(
+                    &open_operator()?,
+                    &text,
+                    version.map(PolicyVersion),
+                    &rollout,
+                );
+            }
             let options = PushOptions {
                 version: version.map(PolicyVersion),
                 after_restore: after_restore.map(PolicyVersion),
@@ -86,10 +130,17 @@ pub(super) fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
             };
             push_policy(&open_operator()?, &text, &policy, options, force)
         }
-        Command::Rollback { version, force } => {
+        Command::Rollback { version: Some(version), force } => {
             let operator = open_operator()?;
             let (policy, text) = read_version_text(&operator, Some(version))?;
-            push_policy(&operator, &text, &policy, PushOptions::default(), force)
+            let description = format!("the text of version {version}");
+            push_policy(
+                &operator,
+                &text,
+                &policy,
+                PushOptions { description, ..PushOptions::default() },
+                force,
+            )
         }
         Command::RotateKey => {
             super::rotation::rotate_key(&open_operator()?, &arguments.operator.config)?;
@@ -164,12 +215,54 @@ fn push_policy(
     Ok(ExitCode::SUCCESS)
 }
 
+fn print_history(operator: &Operator, limit: usize, json: bool) -> anyhow::Result<ExitCode> {
+    let mut versions = vec![operator.store.read_policy()?];
+    let earlier = operator.store.list_history()?.into_iter();
+    let current_version = versions[0].version();
+    // One more version than is listed gives the last one's changes.
+    for version in earlier.filter(|version| *version < current_version).take(limit) {
+        versions.push(operator.store.read_policy_version(version)?);
+    }
+    let (mut rows, mut entries) = (Vec::new(), Vec::new());
+    for (index, signed) in versions.iter().enumerate().take(limit) {
+        operator.verify_policy(signed)?;
+        let previous_text = versions.get(index + 1).map_or(Ok(""), SignedPolicy::get_text)?;
+        let stage = get_stage(signed).ok();
+        let text = stage.map_or(signed.get_text(), |stage| Ok(&stage.text))?;
+        let difference = similar::TextDiff::from_lines(previous_text, text);
+        let [added, removed] = [similar::ChangeTag::Insert, similar::ChangeTag::Delete]
+            .map(|tag| difference.iter_all_changes().filter(|change| change.tag() == tag).count());
+        let metadata = signed.get_metadata();
+        let pushed_at = metadata.map(|it| {
+            humantime::format_rfc3339(UNIX_EPOCH + Duration::from_secs(it.pushed_at)).to_string()
+        });
+        let description = metadata.map_or("", |metadata| &metadata.description);
+        entries.push(json!({
+            "version": signed.version(), "pushed_at": pushed_at, "staged": stage.is_some(),
+            "added_lines": added, "removed_lines": removed, "description": description,
+        }));
+        let pushed_at = pushed_at.unwrap_or("-".to_owned());
+        rows.push([
+            signed.version().to_string(),
+            pushed_at,
+            format!("+{added} -{removed}"),
+            description.to_owned(),
+        ]);
+    }
+    match json {
+        true => print_line(json!(entries))?,
+        false => print_line(format_table("VERSION|PUSHED|LINES|DESCRIPTION", rows))?,
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
 fn print_status(
     operator: &Operator,
     wait: Option<Duration>,
     json: bool,
 ) -> anyhow::Result<ExitCode> {
-    let policy = operator.read_policy()?;
+    let signed = operator.store.read_policy()?;
+    let policy = operator.verify_policy(&signed)?;
     let version = policy.version();
     let shops = operator.store.read_inventory()?.shops;
     let shops = shops.iter().filter(|shop| matches!(shop.identity, Identity::Enrolled(_)));
@@ -194,7 +287,9 @@ fn print_status(
         let gateways: Vec<_> = entries.collect();
         print_line(json!({ "version": version, "lagging": lagging.len(), "gateways": gateways }))?;
     } else {
-        print_line(format_args!("current version: {version}"))?;
+        let staged = signed.get_metadata().filter(|metadata| metadata.stage.is_some());
+        let note = staged.map(|metadata| format!(" ({})", metadata.description));
+        print_line(format_args!("current version: {version}{}", note.unwrap_or_default()))?;
         let rows = Role::ALL.map(|role| {
             let [total, behind] = [&gateways, &lagging]
                 .map(|list| list.iter().filter(|(listed, _)| *listed == role).count());
@@ -217,11 +312,15 @@ fn read_version_text(
     operator: &Operator,
     version: Option<u64>,
 ) -> anyhow::Result<(Policy, String)> {
-    let signed = match version {
-        Some(version) => operator.store.read_policy_version(PolicyVersion(version))?,
-        None => operator.store.read_policy()?,
-    };
+    let signed = read_version(operator, version)?;
     Ok((operator.verify_policy(&signed)?, signed.get_text()?.to_owned()))
+}
+
+fn read_version(operator: &Operator, version: Option<u64>) -> anyhow::Result<SignedPolicy> {
+    match version {
+        Some(version) => operator.store.read_policy_version(PolicyVersion(version)),
+        None => operator.store.read_policy(),
+    }
 }
 
 fn has_common_hub(current: &Policy, next: &Policy) -> bool {

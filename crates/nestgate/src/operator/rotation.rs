@@ -8,9 +8,9 @@ use anyhow::Context;
 use nestgate_control::config::{generate_seed, read_key_file, read_text_file, write_private_file};
 use nestgate_control::store::{PushOptions, replace_file, sync_file};
 use nestgate_policy::SigningKey;
-use nestgate_wire::PolicyVersion;
 
 use super::Operator;
+use super::rollout::{get_next_version, get_stage};
 use crate::output::print_line;
 
 pub(super) fn rotate_key(operator: &Operator, config_path: &Path) -> anyhow::Result<()> {
@@ -28,9 +28,9 @@ pub(super) fn rotate_key(operator: &Operator, config_path: &Path) -> anyhow::Res
         store.rotate_key(&operator.read_signing_key()?, &next_key)?;
     }
     let options = PushOptions {
-        version: Some(PolicyVersion(current.version().0.saturating_add(1))),
+        version: Some(get_next_version(&current)),
         description: "rotated the key".to_owned(),
-        stage: current.get_metadata().and_then(|metadata| metadata.stage.clone()),
+        stage: get_stage(&current).ok().cloned(),
         after_restore: None,
     };
     let version = store.push_policy(&next_key, current.get_text()?, options);

@@ -19,16 +19,16 @@ pub(crate) struct ShopStatus<'a> {
     /// `None` if the shop may be active on a hub that was not asked, or did not answer.
     pub(crate) level: Option<HealthLevel>,
     /// The active hub, and what it says.
-    hub: Option<&'a str>,
+    pub(crate) hub: Option<&'a str>,
     pub(crate) health: Option<&'a ShopHealth>,
 }
 
 impl ShopStatus<'_> {
     pub(crate) fn describe_faults(&self) -> String {
-        let Some(health) = self.health else {
+        let Some(health) = self.health.filter(|_| self.level != Some(HealthLevel::Offline)) else {
             return match self.level {
                 None => "not active on a hub that answered".to_owned(),
-                Some(HealthLevel::Offline) => Fault::Offline.to_string(),
+                Some(HealthLevel::Offline) => "reaches no hub".to_owned(),
                 Some(_) => "reaches a hub, but is active on none".to_owned(),
             };
         };

@@ -123,7 +123,10 @@ fn logs_explain_a_call_during_an_outage() {
         assert!(has_line(&log, &["uplink failed", "shop-1", "fiber", "cause=\"nothing arrives"]));
     }
     wait_until("a hub logs the health", || {
-        has_line(&read_hub_logs(), &["shop health changed", "shop-1", "an uplink is down"])
+        has_line(
+            &read_hub_logs(),
+            &["shop health changed", "shop-1", "calls ", "an uplink is down"],
+        )
     });
     assert!(has_line(
         &network.read_log("shop-1"),

@@ -17,6 +17,7 @@ mod pools;
 mod probes;
 mod routed;
 mod segmentation;
+mod staged_policy;
 mod streams;
 mod tcp_semantics;
 mod underlay;

@@ -60,7 +60,7 @@ fn explain_gives_the_rule_class_links_and_denial() {
     fixture.assert_output(call, 0, "links:   fiber or lte or satellite\n");
     fixture.assert_output(&format!("{call} --policy policy.toml"), 0, "lte; never satellite");
     fixture.assert_output("explain --from 10.0.0.5 --to 10.128.0.9:22", 0, "by the service");
-    fixture.assert_output("explain --from 10.128.0.9 --to 10.128.1.9:22", 1, "in no service's");
+    fixture.assert_output("explain --from 10.128.0.9 --to 10.128.1.9:22", 1, "between two shops");
     fixture.assert_output(&format!("{call} --shop shop-1"), 1, "not in the shop's prefixes");
     fixture.assert_output("explain --to 10.0.0.5:80", 2, "pass --shop");
 }
@@ -89,4 +89,23 @@ fn init_writes_nothing_after_an_error() {
     fixture.assert_output("init new --uplink fiber --uplink lte", 2, "needs an `interface`");
     fixture.assert_output("init new --shops 3 --shop-range 10.1.0.0/23", 2, "is too small");
     assert!(!fixture.get_path("new").exists());
+}
+
+#[test]
+fn unsafe_staged_pushes_change_nothing() {
+    let fixture = Fixture::new(&format!("--hub {}", crate::fixture::allocate_address()));
+    fixture.write_file("next.toml", fixture.read_file("policy.toml").replace("site-1", "site-9"));
+    for (command, expected) in [
+        ("push policy.toml --shop other", "no enrolled shop is named \"other\""),
+        ("push policy.toml --percent 0", "expected a number above 0"),
+        ("push policy.toml --watch 1s", "--percent"),
+        ("push policy.toml --percent 5%", "none of the selected shops as online"),
+        ("push next.toml --percent 5 --hold", "cannot change [[hub]]"),
+        ("promote", "version 1 is not staged"),
+        ("rollback", "version 1 is not staged"),
+    ] {
+        fixture.assert_output(&format!("policy {command}"), 2, expected);
+    }
+    fixture.assert_output("policy push policy.toml --percent 5 --hold", 0, "pushed version 2");
+    fixture.assert_output("policy rollback", 0, "version 3: rolled back version 2");
 }

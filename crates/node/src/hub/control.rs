@@ -26,7 +26,7 @@ impl Hub {
             Message::Query(query) if query.number > shop.state.query.number => {
                 self.handle_query(now, index, path, query)
             }
-            Message::Report(report) => shop.state.monitor.handle_report(*report),
+            Message::Report(report) => shop.state.monitor.handle_report(now, *report),
             Message::Call(call) => shop.state.monitor.handle_call(&shop.name, &call),
             message => self.policy.handle_transfer(
                 now,

@@ -7,13 +7,10 @@ use nestgate_wire::{GatewayId, MAX_PATHS, Timestamp};
 use super::ShopState;
 use super::peers::HubPeer;
 use crate::edge::CallRecord;
+use crate::health::RecentCounts;
 use crate::uplink_log::UplinkLog;
 use crate::{Fault, HealthLevel, PacketCounts, ShopHealth, TrafficReport, UplinkHealth};
 
-/// The time constant, in seconds, with which counts decay. It defines "recent".
-const DECAY_TIME: f64 = 30.0;
-/// One event counts as recent until it has decayed to this, which takes about a minute.
-const RECENT_COUNT: f64 = 0.13;
 /// An uplink is lossy from this ratio. Radio links lose up to 1% in normal operation.
 const PACKET_LOSS_LIMIT: f64 = 0.02;
 /// Voice loss is audible from the first ratio, and makes a call useless from the second.
@@ -25,8 +22,8 @@ const MIN_LOST_COUNT: f64 = 3.0;
 const PAYMENT_FAILURE_LIMIT: u32 = 3;
 /// A new tunnel has this long, several satellite round trips, before its faults are logged.
 const START_DELAY: Duration = Duration::from_secs(5);
-/// A shop's calls are not logged beyond this recent count, so that no shop can flood the log.
-const MAX_RECENT_CALLS: f64 = 100.0;
+/// The most calls of one shop that are logged between two updates, so that none floods the log.
+const MAX_CALLS_PER_UPDATE: u8 = 4;
 /// The longest text that is taken from a report, in characters.
 const MAX_TEXT_LENGTH: usize = 32;
 
@@ -35,18 +32,14 @@ pub(super) struct ShopMonitor {
     report: Option<TrafficReport>,
     uplink_log: UplinkLog,
     /// For each uplink, the packets from the shop and those to it.
-    uplinks: [[RecentLoss; 2]; MAX_PATHS],
-    voice: RecentLoss,
-    recent_payment_failures: f64,
-    recent_denials: f64,
-    recent_calls: f64,
+    uplinks: [[RecentCounts; 2]; MAX_PATHS],
+    logged_call_count: u8,
     started_at: Option<Timestamp>,
-    updated_at: Timestamp,
     logged_faults: Vec<Fault>,
 }
 
 impl ShopMonitor {
-    pub(super) fn handle_report(&mut self, mut report: TrafficReport) {
+    pub(super) fn handle_report(&mut self, now: Timestamp, mut report: TrafficReport) {
         let subject = report.host_problem.as_mut().map(|problem| &mut problem.subject);
         for text in subject.into_iter().chain([&mut report.software_version]) {
             text.retain(|character| {
@@ -55,20 +48,14 @@ impl ShopMonitor {
             text.truncate(MAX_TEXT_LENGTH);
         }
         for ([_, downlink], counts) in self.uplinks.iter_mut().zip(report.downlinks) {
-            downlink.record_counts(counts);
-        }
-        self.voice.record_counts(report.voice);
-        if let Some(previous) = &self.report {
-            self.recent_payment_failures +=
-                report.failed_payment_count.saturating_sub(previous.failed_payment_count) as f64;
-            self.recent_denials += report.denied_count.saturating_sub(previous.denied_count) as f64;
+            downlink.record_totals(now, counts);
         }
         self.report = Some(report);
     }
 
     pub(super) fn handle_call(&mut self, shop: &str, call: &CallRecord) {
-        if self.recent_calls < MAX_RECENT_CALLS {
-            self.recent_calls += 1.0;
+        if self.logged_call_count < MAX_CALLS_PER_UPDATE {
+            self.logged_call_count += 1;
             call.write_log_line(shop, "up");
         }
     }
@@ -76,8 +63,16 @@ impl ShopMonitor {
     /// Forgets a shop that has moved to another hub, so that its return starts from new baselines.
     pub(super) fn clear_state(&mut self) {
         if self.started_at.is_some() {
-            *self = Self { recent_calls: self.recent_calls, ..Self::default() };
+            *self = Self::default();
         }
+    }
+
+    fn get_voice_counts(&self) -> PacketCounts {
+        self.report.as_ref().map(|report| report.recent_voice).unwrap_or_default()
+    }
+
+    fn get_uplink_counts(&self, index: usize) -> [PacketCounts; 2] {
+        self.uplinks[index].each_ref().map(RecentCounts::get_counts)
     }
 }
 
@@ -85,22 +80,10 @@ impl HubPeer<GatewayId, ShopState> {
     /// Call this about twice a second while the shop is active.
     pub(super) fn update_health(&mut self, now: Timestamp) {
         let monitor = &mut *self.state.monitor;
-        let elapsed = now - std::mem::replace(&mut monitor.updated_at, now);
-        let factor = (-elapsed.as_secs_f64() / DECAY_TIME).exp();
-        for loss in monitor.uplinks.as_flattened_mut().iter_mut().chain([&mut monitor.voice]) {
-            loss.sent *= factor;
-            loss.lost *= factor;
-        }
-        for count in [
-            &mut monitor.recent_payment_failures,
-            &mut monitor.recent_denials,
-            &mut monitor.recent_calls,
-        ] {
-            *count *= factor;
-        }
+        monitor.logged_call_count = 0;
         for (index, path) in self.tunnel.iter_paths() {
             match path.is_up() {
-                true => monitor.uplinks[index][0].record_counts(PacketCounts::from_path(path)),
+                true => monitor.uplinks[index][0].record_totals(now, PacketCounts::from_path(path)),
                 // The packets of an outage are no random loss.
                 false => monitor.uplinks[index] = Default::default(),
             }
@@ -123,14 +106,14 @@ impl HubPeer<GatewayId, ShopState> {
         let uplinks = self.state.query.uplinks.iter().enumerate().filter_map(|(index, uplink)| {
             let path = self.tunnel.get_path(index);
             let signal = path.map(|path| path.get_signal(now)).unwrap_or_default();
-            let [up, down] = &monitor.uplinks[index];
+            let [up, down] = monitor.get_uplink_counts(index);
             Some(UplinkHealth {
                 index,
                 kind: uplink.as_ref()?.kind,
                 is_up: signal.is_up(),
                 rtt_ms: f64::from(signal.base_rtt + signal.queue_delay + signal.return_queue_delay)
                     * 1e3,
-                loss_pct: up.get_ratio().max(down.get_ratio()) * 100.0,
+                loss_pct: up.get_loss_ratio().max(down.get_loss_ratio()) * 100.0,
                 byte_count: path
                     .map(|path| path.get_byte_counts())
                     .map_or(0, |(sent, received)| sent + received),
@@ -140,8 +123,7 @@ impl HubPeer<GatewayId, ShopState> {
             faults: self.list_faults(),
             report: monitor.report.clone(),
             policy_version: self.state.query.acknowledged_version,
-            voice_loss_pct: monitor.voice.get_ratio() * 100.0,
-            has_recent_denials: monitor.recent_denials > RECENT_COUNT,
+            voice_loss_pct: monitor.get_voice_counts().get_loss_ratio() * 100.0,
             uplinks: uplinks.collect(),
         }
     }
@@ -155,14 +137,15 @@ impl HubPeer<GatewayId, ShopState> {
         let report = monitor.report.as_ref();
         let host_problem = report.and_then(|report| report.host_problem.as_ref());
         // A logged fault ends at half its limit, so that a ratio near the limit does not flap.
-        let check_loss = |fault, losses: &[RecentLoss], limit: f64| {
+        let check_loss = |fault, counts: &[PacketCounts], limit: f64| {
             let scale = if monitor.logged_faults.contains(&fault) { 0.5 } else { 1.0 };
-            let exceeds_limit = |loss: &RecentLoss| {
-                loss.lost >= MIN_LOST_COUNT * scale && loss.get_ratio() >= limit * scale
+            let exceeds_limit = |it: &PacketCounts| {
+                it.lost as f64 >= MIN_LOST_COUNT * scale && it.get_loss_ratio() >= limit * scale
             };
-            (fault, losses.iter().any(exceeds_limit))
+            (fault, counts.iter().any(exceeds_limit))
         };
-        let voice = std::slice::from_ref(&monitor.voice);
+        let voice = &[monitor.get_voice_counts()][..];
+        let uplinks: [_; MAX_PATHS] = std::array::from_fn(|index| monitor.get_uplink_counts(index));
         let (_, do_calls_fail) = check_loss(Fault::CallsFail, voice, VOICE_FAILURE_LIMIT);
         let do_payments_fail =
             report.is_some_and(|it| it.consecutive_payment_failures >= PAYMENT_FAILURE_LIMIT);
@@ -175,10 +158,10 @@ impl HubPeer<GatewayId, ShopState> {
             (Fault::CallsFail, do_calls_fail),
             (
                 Fault::PaymentFailed,
-                !do_payments_fail && monitor.recent_payment_failures > RECENT_COUNT,
+                !do_payments_fail && report.is_some_and(|it| it.has_recent_payment_failure),
             ),
             check_loss(Fault::VoiceLoss, if do_calls_fail { &[] } else { voice }, VOICE_LOSS_LIMIT),
-            check_loss(Fault::PacketLoss, monitor.uplinks.as_flattened(), PACKET_LOSS_LIMIT),
+            check_loss(Fault::PacketLoss, uplinks.as_flattened(), PACKET_LOSS_LIMIT),
             (
                 Fault::UplinkDown,
                 (0..MAX_PATHS).any(|index| query.uplinks[index].is_some() && !is_up(index)),
@@ -186,27 +169,5 @@ impl HubPeer<GatewayId, ShopState> {
             (Fault::HostWarning, host_problem.is_some_and(|problem| !problem.is_error)),
         ];
         checks.into_iter().filter_map(|(fault, is_present)| is_present.then_some(fault)).collect()
-    }
-}
-
-/// The decaying increases of a pair of counters.
-#[derive(Default)]
-struct RecentLoss {
-    previous: Option<PacketCounts>,
-    sent: f64,
-    lost: f64,
-}
-
-impl RecentLoss {
-    fn record_counts(&mut self, counts: PacketCounts) {
-        if let Some(previous) = self.previous.replace(counts).filter(|it| it.sent <= counts.sent) {
-            self.sent += (counts.sent - previous.sent) as f64;
-            // A reordered packet counts as lost until it arrives, so `lost` can decrease.
-            self.lost = (self.lost + counts.lost as f64 - previous.lost as f64).max(0.0);
-        }
-    }
-
-    fn get_ratio(&self) -> f64 {
-        (self.lost / self.sent.max(1.0)).min(1.0)
     }
 }

@@ -6,12 +6,15 @@ use nestgate_wire::{Class, FlowEnd, GatewayId, ResetReason, Timestamp};
 
 use super::Shop;
 use crate::authorization::FlowKey;
+use crate::health::RecentCounts;
 use crate::message::Message;
 use crate::uplink_log::UplinkLog;
 use crate::{FlowRecord, PacketCounts, Refusal, TrafficReport};
 
 /// The time between reports. Each shares the packet of a query.
 const REPORT_INTERVAL: Duration = Duration::from_secs(5);
+/// A failed payment or a denial counts as recent for this long.
+const RECENT_EVENT_AGE: Duration = Duration::from_secs(60);
 /// The most calls that share one query's packet.
 const MAX_CALLS_PER_QUERY: usize = 4;
 /// The classes whose choice of uplink is logged.
@@ -27,9 +30,29 @@ pub(super) struct Reporter {
     sent_at: Timestamp,
     /// The bytes that payment connections had received at the last query.
     payment_bytes: u64,
+    denied_count: u64,
+    denials: CounterAge,
+    payment_failures: CounterAge,
+    voice: RecentCounts,
     uplink_log: UplinkLog,
     /// The uplink of each of `PINNED_CLASSES`, by connector.
     pinned_paths: Vec<(GatewayId, [Option<usize>; 2])>,
+}
+
+/// Remembers when a counter last changed.
+#[derive(Default)]
+struct CounterAge {
+    count: u64,
+    changed_at: Timestamp,
+}
+
+impl CounterAge {
+    fn has_recent_change(&mut self, now: Timestamp, count: u64) -> bool {
+        if std::mem::replace(&mut self.count, count) != count {
+            self.changed_at = now;
+        }
+        count > 0 && now - self.changed_at < RECENT_EVENT_AGE
+    }
 }
 
 impl Reporter {
@@ -59,7 +82,7 @@ impl Shop {
     /// Counts a denied flow or packet. A payment that no service accepts has failed; one that an
     /// access rule denies is that rule's purpose.
     pub(super) fn record_denial(&mut self, key: &FlowKey) -> Refusal {
-        self.reporter.report.denied_count += 1;
+        self.reporter.denied_count += 1;
         let flow = key.build_descriptor(true);
         if let Some((policy, profile)) = self.policy.get_policy().zip(self.profile.as_ref())
             && policy.classify(&profile.group, &flow).is_err()
@@ -95,6 +118,10 @@ impl Shop {
         {
             reporter.report.consecutive_payment_failures = 0;
         }
+        reporter.report.has_recent_denial =
+            reporter.denials.has_recent_change(now, reporter.denied_count);
+        reporter.report.has_recent_payment_failure =
+            reporter.payment_failures.has_recent_change(now, reporter.report.failed_payment_count);
         let is_due = now >= reporter.sent_at + REPORT_INTERVAL
             || reporter.sent_tunnel_id != link.remote_tunnel_id;
         if !is_due && reporter.report == reporter.sent_report {
@@ -104,9 +131,12 @@ impl Shop {
         reporter.sent_tunnel_id = link.remote_tunnel_id;
         reporter.sent_report.clone_from(&reporter.report);
         let lost = voice.datagrams_refused + voice.datagrams_expired + voice.datagrams_lost;
+        let sent = voice.datagrams_delivered + lost;
+        reporter.voice.record_totals(now, PacketCounts { sent, lost });
         let report = TrafficReport {
             software_version: env!("CARGO_PKG_VERSION").to_owned(),
-            voice: PacketCounts { sent: voice.datagrams_delivered + lost, lost },
+            voice_datagram_count: sent,
+            recent_voice: reporter.voice.get_counts(),
             downlinks: std::array::from_fn(|index| {
                 tunnel.get_path(index).map(PacketCounts::from_path).unwrap_or_default()
             }),

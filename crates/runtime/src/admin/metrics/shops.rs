@@ -5,10 +5,9 @@ use nestgate_node::{HealthLevel, ShopHealth, Status, TrafficReport, UplinkHealth
 
 use super::{Definition, Labels, Metrics, build_label};
 
-const SHOP_COUNTERS: [Definition<TrafficReport, u64>; 3] = [
+const SHOP_COUNTERS: [Definition<TrafficReport, u64>; 2] = [
     ("shop_failed_payments", "Payment connections that failed", |it| it.failed_payment_count),
-    ("shop_voice_datagrams", "Voice datagrams from the shop's LAN", |it| it.voice.sent),
-    ("shop_lost_voice_datagrams", "Those that were not delivered", |it| it.voice.lost),
+    ("shop_voice_datagrams", "Voice datagrams from the shop's LAN", |it| it.voice_datagram_count),
 ];
 const UPLINK_GAUGES: [Definition<UplinkHealth, Option<f64>>; 3] = [
     ("shop_uplink_up", "Whether the uplink works", |it| Some(it.is_up.into())),
@@ -40,6 +39,13 @@ impl Metrics {
         );
         // A shop that has left for another hub without notice looks offline here.
         let online = shops.iter().filter(|(_, health)| health.get_level() != HealthLevel::Offline);
+        let losses = online.clone().map(|(labels, it)| (labels.clone(), it.voice_loss_pct / 100.0));
+        self.add_gauge(
+            "shop_voice_loss_ratio",
+            "Recent voice that was not delivered",
+            f64::max,
+            losses,
+        );
         let reports = online.filter_map(|(labels, health)| Some((labels, health.report.as_ref()?)));
         let versions = reports.clone().map(|(labels, report)| {
             ([&labels[..], &[build_label("version", &report.software_version)]].concat(), 1.0)

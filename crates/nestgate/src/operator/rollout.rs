@@ -1,0 +1,299 @@
+//! A staged push: a few shops, the canaries, get the new text first, and their health decides
+//! whether all shops get it.
+
+use std::collections::{HashMap, HashSet};
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use nestgate_control::store::PushOptions;
+use nestgate_node::HealthLevel;
+use nestgate_policy::{CanarySet, Roster, SignedPolicy, Stage, is_same_name};
+use nestgate_wire::PolicyVersion;
+
+use super::Operator;
+use crate::output::{join_items, print_line};
+use crate::status::sampler::Sampler;
+use crate::status::{ShopStatus, list_shops};
+
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+/// A regression must show in this many samples in a row, which a change of hub does not.
+const REGRESSION_SAMPLE_COUNT: usize = 3;
+/// The most canaries that the reason for a rollback names.
+const MAX_NAMED_SHOPS: usize = 3;
+
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("canaries").multiple(true))]
+pub(super) struct RolloutArguments {
+    /// Stage the push: first to this percentage of the enrolled shops, rounded up.
+    #[arg(long, value_name = "PERCENT", group = "canaries", value_parser = parse_percentage)]
+    #[arg(conflicts_with = "after_restore")]
+    percent: Option<f64>,
+    /// Stage the push: first to this shop. Repeatable.
+    #[arg(long, value_name = "NAME", group = "canaries", conflicts_with = "after_restore")]
+    shop: Vec<String>,
+    /// How long those shops must stay as healthy as before. The exit status is 1 after a rollback.
+    #[arg(long, value_name = "DURATION", default_value = "5m", requires = "canaries")]
+    #[arg(value_parser = humantime::parse_duration)]
+    watch: Duration,
+    /// Do not watch: leave the version staged for `policy promote` or `policy rollback`.
+    #[arg(long, requires = "canaries", conflicts_with = "watch")]
+    hold: bool,
+    /// Accept that the new text denies traffic that those shops send.
+    #[arg(long, requires = "canaries")]
+    allow_denials: bool,
+}
+
+impl RolloutArguments {
+    pub(super) fn is_staged(&self) -> bool {
+        self.percent.is_some() || !self.shop.is_empty()
+    }
+
+    /// A percentage takes the lowest identifiers, so a larger one includes every smaller one.
+    fn select_canaries(&self, roster: &Roster) -> anyhow::Result<CanarySet> {
+        let mut ids: Vec<_> = roster.iter().map(|shop| shop.key.derive_id().0).collect();
+        ensure!(!ids.is_empty(), "no shop is enrolled");
+        ids.sort_unstable();
+        let count = self.percent.map(|percent| (ids.len() as f64 * percent / 100.0).ceil());
+        let mut ranges =
+            Vec::from_iter(count.map(|count| 0..=ids[(count as usize).clamp(1, ids.len()) - 1]));
+        for name in &self.shop {
+            let shop = roster.iter().find(|shop| is_same_name(&shop.name, name));
+            let id = shop
+                .with_context(|| format!("no enrolled shop is named {name:?}"))?
+                .key
+                .derive_id()
+                .0;
+            ranges.push(id..=id);
+        }
+        Ok(CanarySet(ranges))
+    }
+}
+
+pub(super) fn stage_policy(
+    operator: &Operator,
+    text: &str,
+    version: Option<PolicyVersion>,
+    arguments: &RolloutArguments,
+) -> anyhow::Result<ExitCode> {
+    let sampler = Sampler::for_fleet(&operator.config, None)?;
+    let canaries = arguments.select_canaries(&sampler.roster)?;
+    let selected = sampler.roster.iter().filter(|shop| canaries.contains(shop.key.derive_id()));
+    let canary_names: HashSet<_> = selected.map(|shop| shop.name.as_str()).collect();
+    let description =
+        format!("staged for {} of {} shops", canary_names.len(), sampler.roster.iter().len());
+    let push_stage = || {
+        let current = operator.store.read_policy()?;
+        ensure!(
+            version.is_none_or(|version| version == get_next_version(&current)),
+            "a staged push takes the number after the current version, {}",
+            current.version()
+        );
+        let stage = Stage { canaries: canaries.clone(), text: text.to_owned() };
+        let version =
+            replace_version(operator, &current, current.get_text()?, &description, Some(stage))?;
+        operator.store.read_policy_version(version)
+    };
+    if arguments.hold {
+        return push_stage().map(|_| ExitCode::SUCCESS);
+    }
+    let sample = sampler.take_sample();
+    let baseline = list_shops(&sample)
+        .into_iter()
+        .filter(|shop| shop.health.is_some() && shop.level < Some(HealthLevel::Offline));
+    let baseline: HashMap<_, _> = baseline.map(|shop| (shop.name, shop)).collect();
+    ensure!(
+        canary_names.iter().any(|name| baseline.contains_key(name)),
+        "nothing was pushed, because the hubs report none of the selected shops as online{}",
+        sample.errors.first().map(|error| format!(": {error:#}")).unwrap_or_default()
+    );
+    let staged = push_stage()?;
+    let duration = humantime::format_duration(arguments.watch);
+    eprintln!(
+        "watching for {duration}; after an interruption, run `policy promote` or `policy rollback`"
+    );
+    let watch = Watch { baseline, canary_names, allow_denials: arguments.allow_denials };
+    match watch.wait_for_regression(&sampler, staged.version(), arguments.watch) {
+        None => promote_version(operator, &staged),
+        Some(reason) => {
+            abort_version(operator, &staged, &format!(": {reason}")).map(|_| ExitCode::FAILURE)
+        }
+    }
+}
+
+/// Gives the candidate of `staged` to every shop.
+pub(super) fn promote_version(
+    operator: &Operator,
+    staged: &SignedPolicy,
+) -> anyhow::Result<ExitCode> {
+    let description = format!("promoted version {}", staged.version());
+    replace_version(operator, staged, &get_stage(staged)?.text, &description, None)?;
+    Ok(ExitCode::SUCCESS)
+}
+
+/// Returns the canaries of `staged` to its stable text.
+pub(super) fn abort_version(
+    operator: &Operator,
+    staged: &SignedPolicy,
+    reason: &str,
+) -> anyhow::Result<ExitCode> {
+    get_stage(staged)?;
+    let description = format!("rolled back version {}{reason}", staged.version());
+    replace_version(operator, staged, staged.get_text()?, &description, None)?;
+    Ok(ExitCode::SUCCESS)
+}
+
+pub(super) fn get_stage(signed: &SignedPolicy) -> anyhow::Result<&Stage> {
+    let stage = signed.get_metadata().and_then(|metadata| metadata.stage.as_ref());
+    stage.with_context(|| format!("version {} is not staged", signed.version()))
+}
+
+/// Pushes the version after `current`. It fails if someone else has pushed since.
+fn replace_version(
+    operator: &Operator,
+    current: &SignedPolicy,
+    text: &str,
+    description: &str,
+    stage: Option<Stage>,
+) -> anyhow::Result<PolicyVersion> {
+    operator.verify_policy(current)?;
+    let version = Some(get_next_version(current));
+    let options =
+        PushOptions { version, after_restore: None, description: description.to_owned(), stage };
+    let version = operator.store.push_policy(&operator.read_signing_key()?, text, options);
+    let version = version.with_context(|| format!("cannot push \"{description}\""))?;
+    print_line(format_args!("pushed version {version}: {description}"))?;
+    Ok(version)
+}
+
+pub(super) fn get_next_version(current: &SignedPolicy) -> PolicyVersion {
+    PolicyVersion(current.version().0.saturating_add(1))
+}
+
+struct Watch<'a> {
+    /// The shops that were online before the push.
+    baseline: HashMap<&'a str, ShopStatus<'a>>,
+    canary_names: HashSet<&'a str>,
+    allow_denials: bool,
+}
+
+impl Watch<'_> {
+    /// Returns why the version must be rolled back, or `None` after `duration`.
+    fn wait_for_regression(
+        &self,
+        sampler: &Sampler,
+        version: PolicyVersion,
+        duration: Duration,
+    ) -> Option<String> {
+        let start = Instant::now();
+        let mut failed_sample_count = 0;
+        loop {
+            std::thread::sleep(SAMPLE_INTERVAL);
+            let required_version = (start.elapsed() >= duration).then_some(version);
+            let reason =
+                self.evaluate_sample(&list_shops(&sampler.take_sample()), required_version);
+            failed_sample_count = if reason.is_some() { failed_sample_count + 1 } else { 0 };
+            if failed_sample_count == REGRESSION_SAMPLE_COUNT
+                || (required_version.is_some() && reason.is_none())
+            {
+                return reason;
+            }
+        }
+    }
+
+    fn evaluate_sample(
+        &self,
+        shops: &[ShopStatus<'_>],
+        required_version: Option<PolicyVersion>,
+    ) -> Option<String> {
+        let shops = shops.iter().filter(|shop| self.baseline.contains_key(shop.name));
+        let (canaries, others): (Vec<_>, Vec<_>) =
+            shops.partition(|shop| self.canary_names.contains(shop.name));
+        let [regressions, other_regressions] = [&canaries, &others].map(|group| -> Vec<_> {
+            let describe_shop = |shop: &&ShopStatus<'_>| {
+                Some(format!("{} ({})", shop.name, self.find_regression(shop, required_version)?))
+            };
+            group.iter().filter_map(describe_shop).collect()
+        });
+        let expected_count =
+            (canaries.len() * other_regressions.len()) as f64 / others.len().max(1) as f64;
+        // An outage of the whole fleet is no regression, but it proves nothing either.
+        let lacks_evidence = required_version.is_some() && 2 * regressions.len() > canaries.len();
+        (lacks_evidence || is_significant(regressions.len(), expected_count)).then(|| {
+            let names = join_items(regressions.iter().take(MAX_NAMED_SHOPS), ", ");
+            format!("{} of {} shops got worse: {names}", regressions.len(), canaries.len())
+        })
+    }
+
+    fn find_regression(
+        &self,
+        shop: &ShopStatus<'_>,
+        required_version: Option<PolicyVersion>,
+    ) -> Option<String> {
+        let before = self.baseline[shop.name].health?;
+        let Some(after) = shop.health else { return Some(shop.describe_faults()) };
+        let [had_denial, has_denial] = [before, after]
+            .map(|health| health.report.as_ref().is_some_and(|it| it.has_recent_denial));
+        let has_new_fault = after.faults.iter().any(|fault| !before.faults.contains(fault));
+        if has_new_fault && after.get_level() >= before.get_level() {
+            Some(shop.describe_faults())
+        } else if has_denial && !had_denial && !self.allow_denials {
+            Some("the policy denies its traffic".to_owned())
+        } else {
+            (after.policy_version < required_version)
+                .then(|| "has not acknowledged the version".to_owned())
+        }
+    }
+}
+
+/// Whether `count` is over three standard deviations above the mean of a Poisson distribution.
+fn is_significant(count: usize, expected_count: f64) -> bool {
+    count as f64 > expected_count + 3.0 * expected_count.sqrt()
+}
+
+fn parse_percentage(text: &str) -> Result<f64, &'static str> {
+    let percent = text.trim_end_matches('%').parse().ok();
+    percent.filter(|it| *it > 0.0 && *it <= 100.0).ok_or("expected a number above 0, up to 100")
+}
+
+#[cfg(test)]
+mod tests {
+    use nestgate_node::{Fault, ShopHealth};
+
+    use super::*;
+
+    #[test]
+    fn canaries_are_compared_with_the_other_shops() {
+        let names: Vec<_> = (0..2000).map(|index| index.to_string()).collect();
+        let healthy =
+            ShopHealth { policy_version: Some(PolicyVersion(2)), ..ShopHealth::default() };
+        let degraded = ShopHealth { faults: vec![Fault::UplinkDown], ..healthy.clone() };
+        // The first 100 shops are the canaries.
+        let build_shops = |canary_fault_count: usize, other_fault_count: usize| -> Vec<_> {
+            let faulty = 100 - canary_fault_count..100 + other_fault_count;
+            let shops = names.iter().enumerate().map(|(index, name)| {
+                let health = Some(if faulty.contains(&index) { &degraded } else { &healthy });
+                ShopStatus { name, health, level: health.map(ShopHealth::get_level), hub: None }
+            });
+            shops.collect()
+        };
+        let watch = Watch {
+            baseline: build_shops(0, 0).into_iter().map(|shop| (shop.name, shop)).collect(),
+            canary_names: names[..100].iter().map(String::as_str).collect(),
+            allow_denials: false,
+        };
+        for (canary_fault_count, other_fault_count, required_version, expected) in [
+            (0, 0, Some(2), false),
+            (0, 0, Some(3), true),
+            (1, 0, None, true),
+            (2, 19, Some(2), false),
+            (10, 19, None, true),
+            (100, 1900, None, false),
+            (100, 1900, Some(2), true),
+        ] {
+            let shops = build_shops(canary_fault_count, other_fault_count);
+            let reason = watch.evaluate_sample(&shops, required_version.map(PolicyVersion));
+            assert_eq!(reason.is_some(), expected, "{canary_fault_count}, {other_fault_count}");
+        }
+    }
+}
