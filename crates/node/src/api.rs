@@ -477,7 +477,7 @@ pub struct FlowRecord {
     /// How the flow ended; `None` while it is open.
     pub end: Option<FlowEnd>,
     /// For a voice flow, what the local application's current or last call got.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(default)]
     pub call: Option<crate::CallQuality>,
 }
 
