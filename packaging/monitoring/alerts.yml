@@ -64,3 +64,15 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Uplink {{ $labels.uplink }} of {{ $labels.instance }} sheds bulk to stay in its monthly budget."
+      - alert: NestgateShopFailing
+        expr: min by (shop) (nestgate_shop_health) == 2
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "The payments or calls of {{ $labels.shop }} fail. `nestgate status --fleet` has the cause."
+      - alert: NestgateShopOffline
+        expr: count by (shop) (last_over_time(nestgate_shop_health[1d])) unless on (shop) nestgate_shop_health < 3
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.shop }} reaches no hub."

@@ -15,8 +15,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use ipnet::IpNet;
 use nestgate_policy::{
-    ConnectorEntry, DEFAULT_METRICS_PORT, HubEntry, Policy, PolicyDocument, ShopRecord, SigningKey,
-    VerifyingKey, validate_name,
+    ConnectorEntry, DEFAULT_METRICS_PORT, HubAddress, HubEntry, Policy, PolicyDocument, ShopRecord,
+    SigningKey, VerifyingKey, validate_name,
 };
 use nestgate_wire::{GatewayId, PolicyVersion, PublicKey, Role, SecretKey, hash_with_label};
 
@@ -91,8 +91,7 @@ impl Deployment {
         Ok(Self { store, policy_key, metrics_token, ..Self::new(directory, generate_seed()) })
     }
 
-    /// Adds a hub. With one address it listens on that; with several, on the first one's port of
-    /// every local address.
+    /// Adds a hub that has only IP addresses.
     pub fn add_hub(
         &mut self,
         name: &str,
@@ -100,9 +99,26 @@ impl Deployment {
         addresses: Vec<SocketAddr>,
         workers: u16,
     ) -> &mut HubConfig {
+        self.add_hub_with_names(
+            name,
+            site,
+            addresses.into_iter().map(Into::into).collect(),
+            workers,
+        )
+    }
+
+    /// Adds a hub. With one IP address it listens on that; with several or with a DNS name, on the
+    /// first one's port of every local address.
+    pub fn add_hub_with_names(
+        &mut self,
+        name: &str,
+        site: &str,
+        addresses: Vec<HubAddress>,
+        workers: u16,
+    ) -> &mut HubConfig {
         let (gateway, key) = self.add_gateway(Role::Hub, name);
         let listen = match addresses[..] {
-            [address] => address,
+            [HubAddress::Ip(address)] => address,
             _ => get_wildcard_address(&addresses),
         };
         let (name, site) = (name.to_owned(), site.to_owned());
@@ -315,13 +331,13 @@ impl Deployment {
 }
 
 /// The first address's port on every local address. An IPv6 socket receives IPv4 too.
-fn get_wildcard_address(addresses: &[SocketAddr]) -> SocketAddr {
-    let ip = if addresses.iter().any(SocketAddr::is_ipv6) {
+fn get_wildcard_address(addresses: &[HubAddress]) -> SocketAddr {
+    let ip = if addresses.iter().any(|it| it.get_socket_address().is_none_or(|it| it.is_ipv6())) {
         IpAddr::from(Ipv6Addr::UNSPECIFIED)
     } else {
         IpAddr::from(Ipv4Addr::UNSPECIFIED)
     };
-    SocketAddr::new(ip, addresses.first().map_or(0, SocketAddr::port))
+    SocketAddr::new(ip, addresses.first().map_or(0, HubAddress::get_port))
 }
 
 /// Creates a directory and its parents.

@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use self::channel::Channel;
 pub use self::service::start_enrollment_service;
 pub use self::token::{Token, issue_token};
+use crate::resolver::resolve_address;
 use crate::store::Claim;
 
 /// Covers two retransmissions of a SYN over a satellite link.
@@ -43,7 +44,10 @@ pub fn enroll_device(token: &Token, key: &SecretKey) -> anyhow::Result<Enrollmen
     let claim = Claim::new(&token::derive_token_key(&token.secret), key.derive_public_key());
     let mut failures = Vec::new();
     for (hub_key, addresses) in &token.hubs {
-        for address in addresses {
+        let results = addresses.iter().map(resolve_address);
+        let resolved = results
+            .filter_map(|result| result.map_err(|error| failures.push(format!("{error:#}"))).ok());
+        for address in &resolved.flatten().collect::<Vec<_>>() {
             let exchange_messages = || {
                 let stream = TcpStream::connect_timeout(address, CONNECT_TIMEOUT)?;
                 let mut channel = Channel::new(stream, key, Some(hub_key))?;

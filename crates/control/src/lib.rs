@@ -5,4 +5,5 @@
 pub mod config;
 pub mod deployment;
 pub mod enrollment;
+pub mod resolver;
 pub mod store;

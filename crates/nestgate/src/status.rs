@@ -5,13 +5,13 @@ mod render;
 pub(crate) mod sampler;
 
 use std::io::{self, IsTerminal, Write};
-use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::thread;
 use std::time::Duration;
 
 use nestgate_control::config::{ConfigFile, GatewayConfig, OperatorConfig};
+use nestgate_policy::HubAddress;
 use nestgate_runtime::admin::{Snapshot, read_token, request_drain};
 use nestgate_runtime::doctor::{Severity, check_host};
 use nestgate_wire::Role;
@@ -55,7 +55,7 @@ pub(crate) struct StatusArguments {
     config: Vec<PathBuf>,
     /// The `metrics_address` of gateways on other hosts.
     #[arg(long, value_name = "ADDRESS", num_args = 1.., group = "gateways")]
-    remote: Vec<SocketAddr>,
+    remote: Vec<HubAddress>,
     /// The operator's configuration file: ask every hub in the policy, at its connector address.
     #[arg(long, value_name = "FILE", group = "gateways")]
     fleet: Option<PathBuf>,
@@ -154,7 +154,7 @@ fn create_sampler(arguments: &StatusArguments) -> anyhow::Result<Sampler> {
         Some(path) => Sampler::for_fleet(&OperatorConfig::load(path)?, arguments.port)?,
         None => Sampler::default(),
     };
-    sampler.targets.extend(arguments.remote.iter().copied().map(Target::Remote));
+    sampler.targets.extend(arguments.remote.iter().cloned().map(Target::Remote));
     for path in &arguments.config {
         sampler.targets.push(Target::Local(GatewayConfig::load(path)?.get_admin_socket()));
     }

@@ -344,7 +344,7 @@ pub struct ShopAddresses {
     pub shop_ranges: Vec<IpNet>,
 }
 
-/// Work for the store or the local disk. Shops issue only `PersistPolicy`.
+/// Work for the store or the local disk. Shops issue only `PersistPolicy` and `ResolveHost`.
 #[derive(Clone, Debug)]
 pub enum StoreRequest {
     /// Start a linearizable read of the current policy, and answer with
@@ -356,6 +356,8 @@ pub enum StoreRequest {
     /// Write the policy to the local disk, sync it, and answer with
     /// [`StoreEvent::PolicyPersisted`].
     PersistPolicy(SignedPolicy),
+    /// Look up a hub's DNS name, and answer with [`StoreEvent::HostResolved`] unless that fails.
+    ResolveHost(String),
     /// Record in the store that a gateway (this one, or a hub's shop) acknowledged a version.
     RecordAcknowledgement {
         /// The gateway's name.
@@ -381,6 +383,13 @@ pub enum StoreEvent {
     RosterChanged(Arc<Roster>),
     /// The answer to [`StoreRequest::PersistPolicy`].
     PolicyPersisted(PolicyVersion),
+    /// An answer to any worker's [`StoreRequest::ResolveHost`].
+    HostResolved {
+        /// The DNS name.
+        host: String,
+        /// Its addresses, sorted.
+        ips: Vec<std::net::IpAddr>,
+    },
 }
 
 /// Identifies a flow within one gateway process. Handles are never reused.

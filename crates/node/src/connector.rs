@@ -179,6 +179,9 @@ impl Connector {
     }
 
     fn run_maintenance(&mut self, now: Timestamp) {
+        for (_, leg) in &mut self.hubs.legs {
+            leg.dialer.request_lookups(now, &mut self.sessions.events);
+        }
         self.maintain_pool(now);
         for index in self.sessions.list_indexes() {
             if std::mem::take(&mut self.sessions.peers[index].state.depends_on_standby) {
@@ -238,6 +241,13 @@ impl Gateway for Connector {
 
     fn handle_store_event(&mut self, now: Timestamp, event: StoreEvent) {
         let is_roster = matches!(event, StoreEvent::RosterChanged(_));
+        if let StoreEvent::HostResolved { host, ips } = &event {
+            for (index, leg) in &mut self.hubs.legs {
+                if leg.dialer.handle_lookup(now, host, ips) {
+                    self.hubs.work_queue.mark_ready(index);
+                }
+            }
+        }
         self.policy.handle_store_event(event);
         if is_roster {
             self.apply_roster(now);

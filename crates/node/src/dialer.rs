@@ -1,6 +1,7 @@
 //! The tunnel from a shop or a connector to one hub worker, and the handshakes that keep it alive.
 
 mod key_usage;
+mod names;
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -16,6 +17,7 @@ use rand::RngExt;
 use rand::rngs::StdRng;
 
 use self::key_usage::KeyUsage;
+use self::names::AddressList;
 use crate::Transmit;
 
 /// A tunnel with no working path for this long gets a handshake, as the hub may have restarted.
@@ -48,6 +50,7 @@ pub(crate) struct Dialer {
     pub(crate) is_urgent: bool,
     hub_key: [u8; 32],
     addresses: Vec<SocketAddr>,
+    names: AddressList,
     tunnel_id: u64,
     handshake: Option<(Initiator, Timestamp)>,
     /// The sockets and addresses to which the initiation must still be sent.
@@ -71,13 +74,15 @@ impl Dialer {
         worker_index: u16,
         rng: &mut StdRng,
     ) -> Self {
+        let mut names = AddressList::default();
         Self {
             hub: hub.key.derive_id(),
             name: hub.name.clone(),
             tunnel: None,
             is_urgent: true,
             hub_key: hub.key.exchange,
-            addresses: list_addresses(role, hub, worker_index),
+            addresses: names.set_entry(role, hub, worker_index),
+            names,
             tunnel_id: rng.random(),
             handshake: None,
             unsent_initiations: Vec::new(),
@@ -93,7 +98,7 @@ impl Dialer {
 
     /// Takes the hub's entry in a newer policy. Working paths keep their addresses.
     pub(crate) fn update_entry(&mut self, role: Role, hub: &HubEntry, worker_index: u16) {
-        self.addresses = list_addresses(role, hub, worker_index);
+        self.addresses = self.names.set_entry(role, hub, worker_index);
         self.name.clone_from(&hub.name);
     }
 
@@ -355,12 +360,4 @@ impl Dialer {
         }
         Ok(())
     }
-}
-
-fn list_addresses(role: Role, hub: &HubEntry, worker_index: u16) -> Vec<SocketAddr> {
-    let addresses = if role == Role::Shop { &hub.addresses } else { hub.get_connector_addresses() };
-    addresses
-        .iter()
-        .map(|address| SocketAddr::new(address.ip(), address.port().wrapping_add(worker_index)))
-        .collect()
 }

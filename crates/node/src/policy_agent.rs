@@ -121,6 +121,7 @@ impl PolicyAgent {
                 return Some((request_id, version));
             }
             StoreEvent::PolicyChanged(policy) => drop(self.handle_candidate(policy)),
+            StoreEvent::HostResolved { .. } => {}
             StoreEvent::RosterChanged(roster) => self.roster = Some(roster),
             StoreEvent::PolicyPersisted(version) => self.tracker.handle_persisted(version),
         }

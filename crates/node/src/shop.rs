@@ -325,6 +325,11 @@ impl Gateway for Shop {
     }
 
     fn handle_store_event(&mut self, now: Timestamp, event: StoreEvent) {
+        if let StoreEvent::HostResolved { host, ips } = &event {
+            for link in &mut self.hubs.links {
+                link.dialer.handle_lookup(now, host, ips);
+            }
+        }
         self.policy.handle_store_event(event);
         self.control_at = now;
     }

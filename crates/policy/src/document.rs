@@ -1,14 +1,12 @@
 //! The policy as operators write it. A match field that is absent, or empty in memory, matches
 //! everything.
 
-use std::net::SocketAddr;
-
 use ipnet::IpNet;
 use nestgate_wire::{Class, LinkKind, PublicKey};
 use serde::{Deserialize, Serialize};
 
 use crate::syntax::{deserialize_prefix_selector, deserialize_selector};
-use crate::{AccessRule, PortRange, Protocol, Segment, deserialize_prefixes};
+use crate::{AccessRule, HubAddress, PortRange, Protocol, Segment, deserialize_prefixes};
 
 /// The value of `schema` that this release reads and writes.
 pub const POLICY_SCHEMA: u32 = 1;
@@ -80,10 +78,10 @@ pub struct HubEntry {
     #[serde(default = "get_default_site")]
     pub site: String,
     /// Where shops reach worker 0. Worker `i` listens on the port plus `i`.
-    pub addresses: Vec<SocketAddr>,
+    pub addresses: Vec<HubAddress>,
     /// Where connectors reach worker 0; empty if they use `addresses`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub connector_addresses: Vec<SocketAddr>,
+    pub connector_addresses: Vec<HubAddress>,
     /// The port of its `metrics_address`, if that is not [`DEFAULT_METRICS_PORT`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub metrics_port: Option<u16>,
@@ -96,7 +94,7 @@ pub struct HubEntry {
 
 impl HubEntry {
     /// Where connectors reach worker 0.
-    pub fn get_connector_addresses(&self) -> &[SocketAddr] {
+    pub fn get_connector_addresses(&self) -> &[HubAddress] {
         if self.connector_addresses.is_empty() {
             &self.addresses
         } else {

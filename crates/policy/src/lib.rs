@@ -5,6 +5,7 @@
 //! a [`Policy`] comes into force. Shops are listed separately, in the [`Roster`].
 
 mod access;
+mod address;
 mod classify;
 mod document;
 mod keys;
@@ -17,6 +18,7 @@ mod tracker;
 mod validate;
 
 pub use access::{AccessRule, Action, Remote, Segment, ShopLan};
+pub use address::HubAddress;
 pub use classify::{Decision, Denial, FlowDescriptor, Policy};
 pub use document::{
     ConnectorEntry, DEFAULT_METRICS_PORT, HubEntry, LinkRule, Opener, POLICY_SCHEMA,

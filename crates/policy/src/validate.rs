@@ -82,9 +82,11 @@ pub fn validate_hub(hub: &HubEntry, path: &str) -> Result<(), DocumentError> {
         for (index, address) in addresses.iter().enumerate() {
             let message = if index >= MAX_HUB_ADDRESSES {
                 format!("the limit is {MAX_HUB_ADDRESSES} addresses")
-            } else if address.ip().is_unspecified() || address.port() == 0 {
+            } else if address.get_socket_address().is_some_and(|it| it.ip().is_unspecified())
+                || address.get_port() == 0
+            {
                 format!("{address} is not an address that other gateways can send to")
-            } else if address.port().checked_add(workers - 1).is_none() {
+            } else if address.get_port().checked_add(workers - 1).is_none() {
                 format!("{workers} workers starting at {address} need ports above 65535")
             } else {
                 continue;

@@ -61,7 +61,13 @@ pub fn check_host(config_path: &Path) -> anyhow::Result<Vec<Finding>> {
     match gateway.role {
         Role::Shop => {
             let config = ShopConfig::load(config_path)?;
-            let hubs: Vec<_> = config.hubs.iter().flat_map(|hub| hub.addresses.clone()).collect();
+            let mut hubs = Vec::new();
+            for address in config.hubs.iter().flat_map(|hub| &hub.addresses) {
+                match nestgate_control::resolver::resolve_address(address) {
+                    Ok(addresses) => hubs.extend(addresses),
+                    Err(error) => doctor.add_finding(Severity::Warning, "hub name", Err(error)),
+                }
+            }
             config.uplinks.iter().for_each(|uplink| doctor.check_uplink(uplink, &hubs));
             doctor.check_edge(config.intercept.as_ref(), &config.forwards);
         }

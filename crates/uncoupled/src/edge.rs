@@ -48,10 +48,11 @@ impl EdgeGateway {
     /// Creates a shop.
     pub fn new_shop(now: Timestamp, settings: ShopSettings) -> Self {
         let id = settings.gateway.key.derive_public_key().derive_id();
-        let hub_address = select_for_shop(&settings.hubs, id).and_then(|hub| hub.addresses.first());
+        let hub_address = select_for_shop(&settings.hubs, id)
+            .and_then(|hub| hub.addresses.first()?.get_socket_address());
         let seed = hash_with_label(b"outer", &settings.gateway.seed);
         let factory = &mut QuicFactory::new(Layer::Outer, seed);
-        let tunnel = Tunnel::new(factory, id, settings.uplinks.len(), hub_address.copied());
+        let tunnel = Tunnel::new(factory, id, settings.uplinks.len(), hub_address);
         let carrier = Carrier::Shop { tunnel, timeout: now, group: String::new() };
         Self::new(now, Role::Shop, settings.gateway, carrier)
     }
@@ -105,9 +106,12 @@ impl EdgeGateway {
     fn send_hellos(&mut self) {
         let Some((_, policy)) = &self.state.policy else { return };
         let frame = Frame { kind: FrameKind::Hello, gateway: self.state.id, payload: &[] };
-        for address in policy.hubs().iter().filter_map(|hub| hub.get_connector_addresses().first())
+        for address in policy
+            .hubs()
+            .iter()
+            .filter_map(|hub| hub.get_connector_addresses().first()?.get_socket_address())
         {
-            self.state.output.send_frame(0, *address, frame);
+            self.state.output.send_frame(0, address, frame);
         }
     }
 

@@ -45,7 +45,7 @@ impl GatewayState {
                 return self.accept_policy(policy);
             }
             StoreEvent::RosterChanged(roster) => self.roster = roster,
-            StoreEvent::PolicyPersisted(_) => {}
+            StoreEvent::PolicyPersisted(_) | StoreEvent::HostResolved { .. } => {}
         }
         false
     }

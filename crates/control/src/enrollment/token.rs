@@ -1,13 +1,12 @@
 //! Enrollment tokens: their text form, and how they are issued and redeemed.
 
-use std::net::SocketAddr;
 use std::str::FromStr;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
-use nestgate_policy::{Policy, SigningKey, VerifyingKey};
+use nestgate_policy::{HubAddress, Policy, SigningKey, VerifyingKey};
 use nestgate_wire::hash_with_label;
 use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
@@ -30,7 +29,7 @@ pub struct Token {
     pub policy_key: VerifyingKey,
     pub(super) secret: Secret,
     /// The X25519 key and the addresses of each hub.
-    pub(super) hubs: Vec<([u8; 32], Vec<SocketAddr>)>,
+    pub(super) hubs: Vec<([u8; 32], Vec<HubAddress>)>,
 }
 
 impl Token {

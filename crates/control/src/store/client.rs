@@ -19,6 +19,7 @@ use super::{
     Acknowledgements, ENROLLMENT_KEY, INVENTORY_KEY, RestoredStore, Store, merge_acknowledgements,
 };
 use crate::config::{GatewayConfig, StoreConfig};
+use crate::resolver::Resolver;
 
 /// The most unanswered reads: one for every shop. Further ones are dropped, and shops repeat them.
 const MAX_PENDING_READS: usize = MAX_SHOPS;
@@ -35,6 +36,7 @@ pub struct StoreHandle {
     worker_index: usize,
     events: Receiver<StoreEvent>,
     queues: Arc<RequestQueues>,
+    client: Arc<Client>,
 }
 
 impl StoreHandle {
@@ -50,6 +52,15 @@ impl StoreHandle {
             }
             StoreRequest::PersistPolicy(policy) => {
                 let _ = self.queues.writes.send((self.worker_index, policy));
+            }
+            StoreRequest::ResolveHost(host) => {
+                let client = Arc::clone(&self.client);
+                self.client.resolver.start_lookup(&host, move |host, ips| {
+                    client.broadcast_event(&StoreEvent::HostResolved {
+                        host: host.to_owned(),
+                        ips: ips.to_vec(),
+                    });
+                });
             }
             StoreRequest::RecordAcknowledgement { gateway, version } => {
                 let _ = self.queues.acknowledgements.send((self.worker_index, gateway, version));
@@ -78,6 +89,7 @@ pub fn start_store_client(
     let client = Arc::new(Client {
         workers: senders.into_iter().zip(wakers).collect(),
         queues: Arc::downgrade(&queues),
+        resolver: Resolver::new(&gateway.state_directory),
         disk_version: AtomicU64::new(file.get_version().0),
     });
     client.spawn_thread("store-disk", move |client| client.serve_writes(file, &write_queue))?;
@@ -101,6 +113,7 @@ pub fn start_store_client(
         worker_index,
         events,
         queues: Arc::clone(&queues),
+        client: Arc::clone(&client),
     });
     Ok(handles.collect())
 }
@@ -118,6 +131,7 @@ struct Client {
     workers: Vec<(Sender<StoreEvent>, Waker)>,
     /// Dangles once every handle is dropped.
     queues: Weak<RequestQueues>,
+    resolver: Arc<Resolver>,
     disk_version: AtomicU64,
 }
 

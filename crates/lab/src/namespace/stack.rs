@@ -111,8 +111,9 @@ pub(super) fn build_deployment(plan: &Plan, options: &Options, directory: &Path)
         config.listen = SocketAddr::from(([0; 4], HUB_PORT));
         config.xdp_interface = options.has_hub_xdp.then(|| get_wan_interface(0));
         set_lab_paths(&mut config.gateway);
-        deployment.policy.hubs[hub].connector_addresses =
-            vec![(topology::get_hub_inner_address(hub), HUB_PORT).into()];
+        deployment.policy.hubs[hub].connector_addresses = vec![
+            std::net::SocketAddr::from((topology::get_hub_inner_address(hub), HUB_PORT)).into(),
+        ];
     }
     let default_worker_count =
         plan.shops.len().div_ceil(plan.connector_count * SHOPS_PER_CONNECTOR_WORKER).max(1);

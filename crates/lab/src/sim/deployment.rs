@@ -52,7 +52,7 @@ impl Deployment {
         let mut document = PolicyDocument::default();
         for hub in 0..plan.hub_count {
             let (name, key) = create_identity(Role::Hub, hub);
-            let add_port = |address| vec![SocketAddr::from((address, topology::HUB_PORT))];
+            let add_port = |address| vec![SocketAddr::from((address, topology::HUB_PORT)).into()];
             document.hubs.push(HubEntry {
                 name,
                 site: topology::get_site_name(plan.get_hub_site(hub)),

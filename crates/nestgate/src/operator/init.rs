@@ -10,7 +10,9 @@ use nestgate_control::config::{
 };
 use nestgate_control::deployment::Deployment;
 use nestgate_control::store::create_etcd_cluster;
-use nestgate_policy::{MAX_SHOPS, MAX_WORKERS, PortRange, Protocol, Rule, Service, parse_prefix};
+use nestgate_policy::{
+    HubAddress, MAX_SHOPS, MAX_WORKERS, PortRange, Protocol, Rule, Service, parse_prefix,
+};
 use nestgate_wire::Class;
 
 use super::OperatorArguments;
@@ -24,9 +26,9 @@ const EXAMPLE_FORWARD: &str = "tcp/127.0.0.1:8081=127.0.0.1:8080";
 pub(crate) struct InitArguments {
     /// The directory to create. It must be absent or empty.
     directory: PathBuf,
-    /// A hub's UDP address. Repeatable; hubs alternate between two sites.
-    #[arg(long, value_name = "IP:PORT", default_values = ["127.0.0.1:7000", "127.0.0.1:7100"])]
-    hub: Vec<SocketAddr>,
+    /// A hub's UDP address, with an IP address or a DNS name. Repeatable; hubs alternate between two sites.
+    #[arg(long, value_name = "HOST:PORT", default_values = ["127.0.0.1:7000", "127.0.0.1:7100"])]
+    hub: Vec<HubAddress>,
     /// The number of connectors.
     #[arg(long, value_name = "COUNT", default_value_t = 1)]
     #[arg(value_parser = clap::value_parser!(u16).range(1..=256))]
@@ -64,8 +66,8 @@ enum NewGateway {
     Hub {
         name: String,
         /// Its UDP address. Repeatable.
-        #[arg(long, required = true, value_name = "IP:PORT")]
-        address: Vec<SocketAddr>,
+        #[arg(long, required = true, value_name = "HOST:PORT")]
+        address: Vec<HubAddress>,
         /// Its failure domain.
         #[arg(long)]
         site: String,
@@ -125,7 +127,7 @@ pub(super) fn provision_gateway(arguments: &ProvisionArguments) -> anyhow::Resul
     let mut deployment = Deployment::extend(directory, &OperatorConfig::load(&config_path)?)?;
     let name = match &arguments.gateway {
         NewGateway::Hub { name, address, site, workers } => {
-            deployment.add_hub(name, site, address.clone(), *workers);
+            deployment.add_hub_with_names(name, site, address.clone(), *workers);
             deployment.enable_hub_services();
             nestgate_policy::validate_hub(&deployment.policy.hubs[0], "hub")?;
             name
@@ -147,7 +149,7 @@ fn plan_deployment(arguments: &InitArguments) -> anyhow::Result<Deployment> {
     for (index, address) in arguments.hub.iter().enumerate() {
         ensure!(!arguments.hub[..index].contains(address), "--hub {address} is repeated");
         let (name, site) = (format!("hub-{}", index + 1), format!("site-{}", index % 2 + 1));
-        deployment.add_hub(&name, &site, vec![*address], 1);
+        deployment.add_hub_with_names(&name, &site, vec![address.clone()], 1);
     }
     deployment.enable_hub_services();
     let connectors: Vec<_> = (1..=arguments.connectors).map(|n| format!("connector-{n}")).collect();

@@ -1,6 +1,5 @@
 //! Asks several gateways for their state at once.
 
-use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread;
@@ -9,12 +8,12 @@ use std::time::Instant;
 use anyhow::Context;
 use nestgate_control::config::OperatorConfig;
 use nestgate_control::store::Store;
-use nestgate_policy::{DEFAULT_METRICS_PORT, Roster};
+use nestgate_policy::{DEFAULT_METRICS_PORT, HubAddress, Roster};
 use nestgate_runtime::admin::{Snapshot, fetch_remote_snapshot, fetch_snapshot, read_token};
 
 pub(crate) enum Target {
     Local(PathBuf),
-    Remote(SocketAddr),
+    Remote(HubAddress),
 }
 
 #[derive(Default)]
@@ -42,7 +41,7 @@ impl Sampler {
         let policy = signed.verify(&operator.policy_key)?;
         let targets = policy.hubs().iter().filter_map(|hub| {
             let port = port.or(hub.metrics_port).unwrap_or(DEFAULT_METRICS_PORT);
-            Some(Target::Remote(SocketAddr::new(hub.get_connector_addresses().first()?.ip(), port)))
+            Some(Target::Remote(hub.get_connector_addresses().first()?.with_port(port)))
         });
         Ok(Self {
             targets: targets.collect(),
@@ -62,7 +61,7 @@ impl Sampler {
         thread::scope(|scope| {
             let fetch_target = |target: &Target| match target {
                 Target::Local(socket_path) => fetch_snapshot(socket_path),
-                Target::Remote(address) => fetch_remote_snapshot(*address, token),
+                Target::Remote(address) => fetch_remote_snapshot(address, token),
             };
             let threads: Vec<_> = self
                 .targets

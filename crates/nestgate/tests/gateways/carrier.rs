@@ -77,8 +77,9 @@ fn tunnel_uses_the_address_family_that_works() {
         let hubs = deployment.hubs.iter_mut().zip(&mut deployment.policy.hubs);
         for ((config, entry), port) in hubs.zip([4500, 4600]) {
             config.listen = build_address("::", port);
-            entry.addresses = ["10.2.0.1", "fd02::1"].map(|ip| build_address(ip, port)).into();
-            entry.connector_addresses = vec![build_address("10.4.0.1", port)];
+            entry.addresses =
+                ["10.2.0.1", "fd02::1"].map(|ip| build_address(ip, port).into()).into();
+            entry.connector_addresses = vec![build_address("10.4.0.1", port).into()];
         }
     });
     add_uplink_rule(&cluster, "meta nfproto ipv4 meta l4proto udp drop");

@@ -9,6 +9,7 @@ mod differential;
 mod fleet_status;
 mod host_changes;
 mod host_faults;
+mod hub_names;
 mod isolation;
 mod lifecycle;
 mod monitoring;

@@ -96,18 +96,33 @@ fn prometheus_scrapes_every_metric_of_the_dashboard_and_evaluates_the_alerts() {
     wait_until("all gateways are scraped", || {
         has_result("count(nestgate_policy_version == 1) == 3")
     });
-    let dashboard = fs::read(format!("{MONITORING_DIRECTORY}/grafana-dashboard.json")).unwrap();
-    let dashboard: Value = serde_json::from_slice(&dashboard).unwrap();
-    for panel in dashboard["panels"].as_array().unwrap() {
-        let query = panel["targets"][0]["expr"].as_str().unwrap();
-        let query = query.replace("$instance", ".*").replace("$__rate_interval", "1m");
-        wait_until(&query, || has_result(&query));
-    }
+    wait_until("the shop is healthy", || has_result("nestgate_shop_health == 0"));
     assert!(!has_result("ALERTS"));
     cluster.shop.run_script("ip link set lte down");
     wait_until("an alert is pending", || {
         has_result(r#"ALERTS{alertname="NestgatePathsDown",kind="lte"}"#)
     });
+    let queries = ["dashboard", "fleet", "shop"].into_iter().flat_map(list_queries);
+    let (absence_queries, other_queries): (Vec<_>, Vec<_>) =
+        queries.partition(|query| query.contains("unless"));
+    other_queries.iter().for_each(|query| wait_until(query, || has_result(query)));
+    assert!(absence_queries.len() == 1 && !has_result(&absence_queries[0]));
+    let directory = cluster.directory.path().display();
+    cluster.hub.run_script(&format!("cd {directory}; {NESTGATE} shops revoke shop"));
+    wait_until("the shop is reported as absent", || {
+        has_result(&absence_queries[0]) && has_result(r#"ALERTS{alertname="NestgateShopOffline"}"#)
+    });
+}
+
+/// The query of each panel of a dashboard, with its variables filled in.
+fn list_queries(name: &str) -> Vec<String> {
+    let dashboard = fs::read(format!("{MONITORING_DIRECTORY}/grafana-{name}.json")).unwrap();
+    let dashboard: Value = serde_json::from_slice(&dashboard).unwrap();
+    let queries = dashboard["panels"].as_array().unwrap().iter().map(|panel| {
+        let query = panel["targets"][0]["expr"].as_str().unwrap();
+        query.replace("$instance", ".*").replace("$shop", "shop").replace("$__rate_interval", "1m")
+    });
+    queries.collect()
 }
 
 #[test]

@@ -16,7 +16,8 @@ fn hub_on_a_wildcard_address_answers_from_the_dialled_one() {
             hub.listen.set_ip(wildcard.parse().unwrap());
         }
         deployment.hubs[1].listen.set_port(4600);
-        deployment.policy.hubs[1].addresses[0].set_port(4600);
+        let address = &mut deployment.policy.hubs[1].addresses[0];
+        *address = address.with_port(4600);
     });
     for namespace in [&cluster.shop, &cluster.connector] {
         namespace.run_script(

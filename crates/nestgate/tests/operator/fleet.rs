@@ -11,7 +11,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use mio::unix::SourceFd;
-use nestgate_control::config::{ConfigFile, ShopConfig, write_private_file};
+use nestgate_control::config::{ConfigFile, ShopConfig};
 use nestgate_node::{
     Event, Gateway, GatewaySettings, Shop, ShopSettings, StoreEvent, StoreRequest, UplinkSettings,
 };
@@ -22,7 +22,7 @@ use crate::fixture::{Fixture, allocate_address, wait_until};
 const SHOP_COUNT: usize = 4200;
 const HUB_COUNT: usize = 12;
 const THREAD_COUNT: usize = 4;
-const STATUS_COMMAND: &str = "status --fleet operator.toml --token-file token";
+const STATUS_COMMAND: &str = "status --fleet operator.toml";
 
 #[test]
 #[ignore = "a measurement, which needs several cores"]
@@ -35,16 +35,7 @@ fn fleet_commands_are_timed() {
         |n| fixture.start_process(&format!("store run etcd/member-{n} --new-cluster"));
     let mut processes = Vec::from([1, 2, 3].map(start_member));
     wait_until("etcd has a leader", || fixture.is_successful("policy push policy.toml"));
-    write_private_file(&fixture.get_path("token"), "0123456789abcdef").unwrap();
-    for (number, address) in (1..).zip(&hubs) {
-        let name = format!("hub-{number}/config.toml");
-        let table = format!(
-            "[gateway]\nmetrics_address = '{}:9464'\nmetrics_token_file = '../token'",
-            address.ip()
-        );
-        fixture.write_file(&name, fixture.read_file(&name).replace("[gateway]", &table));
-        processes.push(fixture.start_process(&format!("hub --config {name}")));
-    }
+    processes.extend((1..=HUB_COUNT).map(|number| fixture.start_gateway(&format!("hub-{number}"))));
     processes.push(fixture.start_process("connector --config connector-1/config.toml"));
     write_inventory(fixture, "default");
     fixture.run_command("shops import shops.csv");
@@ -62,6 +53,26 @@ fn fleet_commands_are_timed() {
     print_duration("start until all are connected", || wait_for_shops(SHOP_COUNT));
     for round in 0..5 {
         print_duration("status --fleet", || _ = fixture.run_command(STATUS_COMMAND));
+        print_duration("scrape of all hubs, one after another", || {
+            let header =
+                format!("Authorization: Bearer {}", fixture.read_file("metrics.token").trim());
+            let urls = (1..=HUB_COUNT).map(|number| {
+                let config = fixture.load_hub_config(&format!("hub-{number}"));
+                format!("http://{}/metrics", config.gateway.metrics_address.unwrap())
+            });
+            let mut command = std::process::Command::new("curl");
+            let output = command.args(["--noproxy", "*", "--header", &header]).args(urls).output();
+            let text = String::from_utf8(output.unwrap().stdout).unwrap();
+            assert!(text.matches("nestgate_shop_health{").count() >= SHOP_COUNT);
+        });
+        for command in [
+            "policy push policy.toml --percent 5 --hold",
+            "policy promote",
+            "policy push policy.toml --percent 5 --watch 0s",
+            "policy history",
+        ] {
+            print_duration(command, || _ = fixture.run_command(command));
+        }
         write_inventory(fixture, &format!("group-{round}"));
         for command in
             ["policy push policy.toml", "policy status --wait 60s", "shops import shops.csv"]

@@ -152,7 +152,7 @@ impl Pool {
         let entry = HubEntry {
             name: connector.name.clone(),
             site: String::new(),
-            addresses: addresses.clone(),
+            addresses: addresses.iter().copied().map(Into::into).collect(),
             connector_addresses: Vec::new(),
             metrics_port: None,
             key: connector.key,

@@ -55,6 +55,9 @@ impl Shop {
         self.drain.advance(now, &mut self.sessions);
         let is_waiting = self.send_queries(now);
         self.report_health(now);
+        for link in &mut self.hubs.links {
+            link.dialer.request_lookups(now, &mut self.sessions.events);
+        }
         let interval = match self.failover.is_comparing(now) {
             true => COMPARISON_INTERVAL,
             false if is_waiting || self.attachment.is_none() => BUSY_INTERVAL,

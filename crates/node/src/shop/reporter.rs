@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use nestgate_wire::{Class, FlowEnd, GatewayId, ResetReason, Timestamp};
+use nestgate_wire::{Class, FlowEnd, GatewayId, Impairment, ResetReason, Timestamp};
 
 use super::Shop;
 use crate::authorization::FlowKey;
@@ -159,7 +159,8 @@ impl Shop {
         } else if !link.dialer.is_working() || paths.any(|(_, path)| path.is_suspect()) {
             "the previous hub does not answer on an uplink"
         } else {
-            "this hub is preferred, or serves the shop better"
+            link.get_impairment()
+                .map_or("this hub is preferred or less loaded", describe_impairment)
         }
     }
 
@@ -189,7 +190,8 @@ impl Shop {
                 } else if !signal.is_up() || signal.is_suspect {
                     "the previous uplink does not answer"
                 } else {
-                    "this uplink is preferred, faster or loses less"
+                    routes.impairments[previous]
+                        .map_or("this uplink is preferred or faster", describe_impairment)
                 };
                 let [from, to] =
                     [previous, path].map(|index| self.uplinks[index].map(|it| it.kind.as_str()));
@@ -201,5 +203,16 @@ impl Shop {
                 );
             }
         }
+    }
+}
+
+fn describe_impairment(impairment: Impairment) -> &'static str {
+    match impairment {
+        Impairment::Congested => "other traffic keeps a queue on the previous uplink",
+        Impairment::Lossy => "the previous uplink loses packets",
+        Impairment::Unsteady => "the previous uplink stalls often",
+        Impairment::HubLossy => "the previous hub loses packets",
+        Impairment::HubDropsLargePackets => "the previous hub drops large packets",
+        Impairment::HubStalls => "the previous hub's process freezes",
     }
 }

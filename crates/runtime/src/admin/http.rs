@@ -40,8 +40,11 @@ pub fn read_token(path: &Path) -> anyhow::Result<String> {
     Ok(token)
 }
 
-/// Returns the snapshot of the gateway whose `metrics_address` is `address`.
-pub fn fetch_remote_snapshot(address: SocketAddr, token: Option<&str>) -> anyhow::Result<Snapshot> {
+/// Returns the snapshot of the gateway whose `metrics_address` is `address`, as `HOST:PORT`.
+pub fn fetch_remote_snapshot(
+    address: impl std::fmt::Display,
+    token: Option<&str>,
+) -> anyhow::Result<Snapshot> {
     let fetch = || {
         let config = ureq::Agent::config_builder().proxy(None).max_redirects(0);
         let config = config
