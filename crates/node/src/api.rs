@@ -55,7 +55,7 @@ pub trait Gateway {
 
     /// At a connector: starts to exchange applications' packets with the other connectors. A driver
     /// that has a TUN device calls it. Further calls do nothing.
-    fn join_pool(&mut self, _now: Timestamp) {}
+    fn join_pool(&mut self) {}
 
     /// At a connector: takes a packet for a shop, and returns true, unless its flow belongs here.
     /// The driver offers the packets for which it has neither a socket nor a working datagram flow.

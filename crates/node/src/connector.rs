@@ -4,6 +4,7 @@ mod downlink;
 mod legs;
 mod ownership;
 mod pool;
+mod pool_control;
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -111,24 +112,19 @@ impl Connector {
             condition: leg.condition,
             sessions: &mut self.sessions,
             policy: &self.policy,
-            pool_members: Vec::new(),
+            pool_messages: Vec::new(),
         };
         leg.dialer.handle_packet(now, &self.identity, source, bytes, |_, item| {
             if let Err(cause) = receiver.handle_item(item) {
                 self.drops.record(cause);
             }
         })?;
-        if let Some(ownership) = &mut self.ownership {
-            for member in receiver.pool_members {
-                ownership.answered_at = Some(now);
-                ownership.pool.add_member(now, &self.identity, member);
-            }
-        }
+        let pool_messages = receiver.pool_messages;
         if let Some(path) = leg.dialer.get_path_mut(0) {
             path.set_onward_delay(self.sessions.backlog.get_signalled_delay());
         }
         self.update_leg(now, index);
-        Ok(())
+        pool_messages.into_iter().try_for_each(|it| self.handle_pool_message(now, index, it))
     }
 
     /// Takes a leg's latest measurements. If its state has changed, so has that of its shops' paths.
@@ -138,6 +134,7 @@ impl Connector {
         if leg.update_condition() {
             if leg.condition.is_up != was_up {
                 tracing::info!(hub = leg.dialer.name, is_up = !was_up, "hub state changed");
+                self.query_pool_members(index);
             }
             for session in self.sessions.list_indexes() {
                 if self.sessions.peers[session].state.leg == Some(index) {
@@ -223,11 +220,11 @@ impl Gateway for Connector {
         }
     }
 
-    fn join_pool(&mut self, now: Timestamp) {
+    fn join_pool(&mut self) {
         if self.ownership.is_some() {
             return;
         }
-        let mut ownership = Ownership::new(now, pool::Pool::new(&self.identity, &mut self.rng));
+        let mut ownership = Ownership::new(pool::Pool::new(&self.identity, &mut self.rng));
         self.policy.get_policy().into_iter().for_each(|policy| ownership.set_policy(policy));
         self.ownership = Some(ownership);
     }
@@ -294,8 +291,7 @@ impl Gateway for Connector {
     }
 
     fn poll_transmit(&mut self, now: Timestamp, buffer: &mut Vec<u8>) -> Option<Transmit> {
-        let transmit = self.hubs.poll_transmit(now, buffer);
-        transmit.or_else(|| self.ownership.as_mut()?.pool.poll_transmit(now, buffer))
+        self.poll_pool_transmit(now, buffer).or_else(|| self.hubs.poll_transmit(now, buffer))
     }
 
     fn poll_timeout(&self) -> Timestamp {

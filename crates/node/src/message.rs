@@ -40,6 +40,9 @@ pub(crate) enum Message {
     Report(Box<crate::TrafficReport>),
     /// Shop to its active hub, once: a call that has ended.
     Call(crate::edge::CallRecord),
+    /// An encrypted packet of a tunnel between two connectors. On its way to the hub it names the
+    /// receiving worker, and from the hub the sending one.
+    PoolRelay { connector: GatewayId, worker_index: u16, packet: Vec<u8> },
 }
 
 /// The most members in one message, so that it fits a packet with IPv6 addresses.

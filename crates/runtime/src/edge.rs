@@ -304,7 +304,7 @@ impl<G: Edge> Applications<G> for EdgeSockets {
             Event::PolicyApplied { ref policy, .. } => {
                 if let Some(name) = self.connector_name.as_ref().filter(|_| self.tun.is_some()) {
                     self.tcp.source_ports.device_ports = policy.get_source_ports(name);
-                    edge.join_pool(get_time());
+                    edge.join_pool();
                 }
                 self.tcp.resume_openings(edge);
                 return Some(event);

@@ -171,7 +171,7 @@ impl EdgeConfig<'_> {
                 group: None,
                 roster: None,
                 shop_addresses: load_shop_addresses(&supervisor.config.state_directory),
-                has_hub: false,
+                has_hub: None,
             })?);
         }
         Ok(workers)

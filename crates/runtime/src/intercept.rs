@@ -81,8 +81,9 @@ pub(crate) struct RuleInputs {
     pub(crate) group: Option<String>,
     pub(crate) roster: Option<Arc<Roster>>,
     pub(crate) shop_addresses: ShopAddresses,
-    /// Whether a connector reaches a hub, and so publishes routes.
-    pub(crate) has_hub: bool,
+    /// Whether a connector reaches a hub, and so publishes routes. Until that is known, the routes
+    /// of the process that this one has replaced stay.
+    pub(crate) has_hub: Option<bool>,
 }
 
 /// Keeps the kernel's rules equal to [`RuleInputs`].
@@ -135,7 +136,11 @@ impl Interception {
             device.map_or(Ok(()), |index| routing.enable_tun_device(index))?;
             devices.push(device);
         }
-        routing.set_routes(&routes, &self.inputs.build_routes(prefixes, &devices))?;
+        let mut expected = self.inputs.build_routes(prefixes, &devices);
+        if self.inputs.has_hub.is_none() {
+            expected.extend(routes.iter().filter(|route| route.table == PUBLISHED_TABLE));
+        }
+        routing.set_routes(&routes, &expected)?;
         for is_ipv6 in [false, true].into_iter().filter(|it| self.inputs.has_family(*it)) {
             routing.add_rules(is_ipv6)?;
         }
@@ -160,7 +165,11 @@ impl Interception {
             warn!("another program changed the nftables table; installing it again");
             self.installed_table.clear();
         }
-        self.routing_monitor.take_changes(|_, _| true) || is_damaged
+        // A shop follows the main table. On a connector, a routing daemon can change that constantly.
+        let is_relevant = |kind, message: &[u8]| {
+            self.inputs.role == Role::Shop || !routing::is_main_table_change(kind, message)
+        };
+        self.routing_monitor.take_changes(is_relevant) || is_damaged
     }
 
     /// Removes the rules, except for the guard if `block_when_stopped` is set.
@@ -192,7 +201,7 @@ impl RuleInputs {
                     table = PUBLISHED_TABLE,
                     "the shops' routes follow the reachability of hubs"
                 );
-                self.has_hub = has_hub;
+                self.has_hub = Some(has_hub);
             }
             _ => {}
         }
@@ -242,7 +251,7 @@ impl RuleInputs {
                 .for_each(|prefix| add_route(TUN_TABLE, *prefix, DEFAULT_METRIC, device));
         }
         // The kernel removes these routes with the device, however the process ends.
-        if let Some(device) = devices[0].filter(|_| self.has_hub) {
+        if let Some(device) = devices[0].filter(|_| self.has_hub == Some(true)) {
             for (prefix, metric) in self.list_published_prefixes() {
                 add_route(PUBLISHED_TABLE, prefix, metric, device);
             }

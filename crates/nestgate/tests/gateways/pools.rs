@@ -43,6 +43,25 @@ fn connections_survive_a_change_of_route() {
     }
 }
 
+#[test]
+fn connectors_that_cannot_reach_each_other_pass_packets_through_a_hub() {
+    let mut network = Network::create(PoolRoute::Static(0));
+    network.internet.run_script(
+        r#"nft 'table inet firewall { chain forward { type filter hook forward priority 0;
+        iifname "connector*" oifname "connector*" drop; }; }'"#,
+    );
+    network.start_all_gateways();
+    network.assert_traffic_passes(1);
+    for name in HUB_NAMES {
+        let (client, server) = network.open_stream(1, 0);
+        network.kill_gateway(name);
+        assert_recovery(&network, Instant::now());
+        exchange_bytes(&client, &server, 100_000);
+        network.start_gateway(name);
+        CONNECTOR_NAMES.into_iter().chain(SHOP_NAMES).for_each(|it| network.wait_until_ready(it));
+    }
+}
+
 /// Promise 2: the age includes the time in the connector that passes the datagram.
 #[test]
 fn reply_expires_in_a_paused_connector_that_does_not_own_its_flow() {

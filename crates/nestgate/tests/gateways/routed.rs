@@ -141,6 +141,11 @@ fn packet_for_another_shop_never_leaves_in_clear() {
         let counters = network.internet.run_script("nft list table inet observer");
         assert_eq!(counters.matches("packets 0 ").count(), 2, "{counters}");
     };
+    // The third shop has lost the route to its own LAN.
+    network.shops[2].run_script("ip link set lan down");
+    for port in [DNS_PORT, RTP_PORT] {
+        assert!(!network.get_server(0).can_query(network.get_device(2, 0), port));
+    }
     assert_no_leak(&network);
     ["hub-1", "hub-2", "shop-1"].into_iter().for_each(|name| network.kill_gateway(name));
     assert_no_leak(&network);

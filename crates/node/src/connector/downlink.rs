@@ -8,7 +8,7 @@ use nestgate_wire::{DropCause, GatewayId, MAX_PATHS, PathSignal, PathState, Time
 use super::SILENCE_BEFORE_INVITATION;
 use super::legs::LegCondition;
 use crate::edge::{Peer, SessionTable};
-use crate::message::{DownlinkSignal, Message, PoolMember, ShopProfile};
+use crate::message::{DownlinkSignal, Message, ShopProfile};
 use crate::policy_agent::PolicyAgent;
 
 /// How a shop is reached.
@@ -35,8 +35,8 @@ pub(super) struct LegReceiver<'a> {
     pub(super) condition: LegCondition,
     pub(super) sessions: &'a mut SessionTable<Downlink>,
     pub(super) policy: &'a PolicyAgent,
-    /// Collects the hub's answer to [`Message::PoolQuery`].
-    pub(super) pool_members: Vec<PoolMember>,
+    /// Collects the messages that concern the pool.
+    pub(super) pool_messages: Vec<Message>,
 }
 
 impl LegReceiver<'_> {
@@ -45,8 +45,8 @@ impl LegReceiver<'_> {
             Received::Relay(header, packet) => self.handle_relay(header, packet),
             Received::Message(bytes) => match Message::parse(bytes)? {
                 Message::Signal(signal) => self.handle_signal(signal),
-                Message::PoolMembers(members) => {
-                    self.pool_members.extend(members);
+                message @ (Message::PoolMembers(_) | Message::PoolRelay { .. }) => {
+                    self.pool_messages.push(message);
                     Ok(())
                 }
                 _ => Err(DropCause::Malformed),

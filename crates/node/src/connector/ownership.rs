@@ -12,23 +12,16 @@ use rustc_hash::FxHashMap;
 use super::Connector;
 use super::downlink::Downlink;
 use super::pool::{OutgoingPacket, Pool};
+use super::pool_control::PoolControl;
 use crate::authorization::FlowKey;
 use crate::edge::RoutedPacket;
-use crate::message::Message;
-use crate::{
-    Event, PacketHeaders, PacketKind, PoolHop, PoolPacket, Refusal, compute_rank, select_worker,
-};
+use crate::{PacketHeaders, PacketKind, PoolHop, PoolPacket, Refusal, compute_rank, select_worker};
 
 /// A shop that gets routed packets and is silent for this long may have lost the session. It is
 /// above the RTT of a satellite link.
 const ROUTED_SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A hub sends a signal every second for each session that a shop has.
 const SIGNAL_TIMEOUT: Duration = Duration::from_secs(2);
-/// The time between requests for the other connectors' addresses, once a hub has answered.
-const QUERY_INTERVAL: Duration = Duration::from_secs(1);
-/// How long hubs must be reachable, or all unreachable, before the routes follow. Shops and other
-/// connectors need about 300 ms on fiber to connect to a connector that has started.
-const ROUTE_HOLD_TIME: Duration = Duration::from_millis(750);
 /// Ends a loop between connectors whose policy versions give different orders.
 const MAX_HOP_COUNT: u8 = 64;
 
@@ -39,23 +32,16 @@ pub(super) struct Ownership {
     orders: FxHashMap<(GatewayId, usize), Vec<GatewayId>>,
     /// The source ports of each connector that shares them with others.
     port_ranges: Vec<(GatewayId, std::ops::RangeInclusive<u16>)>,
-    pub(super) answered_at: Option<Timestamp>,
-    query_count: usize,
-    is_serving: bool,
-    /// When the reachability of hubs last agreed with `is_serving`.
-    confirmed_at: Timestamp,
+    pub(super) control: PoolControl,
 }
 
 impl Ownership {
-    pub(super) fn new(now: Timestamp, pool: Pool) -> Self {
+    pub(super) fn new(pool: Pool) -> Self {
         Self {
             pool,
             orders: FxHashMap::default(),
             port_ranges: Vec::new(),
-            answered_at: None,
-            query_count: 0,
-            is_serving: false,
-            confirmed_at: now,
+            control: PoolControl::default(),
         }
     }
 
@@ -199,25 +185,5 @@ impl Connector {
     fn find_live_session(&self, now: Timestamp, shop: GatewayId) -> Option<usize> {
         let index = self.sessions.find_index(shop)?;
         (now - self.sessions.peers[index].state.signalled_at? < SIGNAL_TIMEOUT).then_some(index)
-    }
-
-    /// Asks the hubs in turn for the other connectors' addresses, and reports whether any answers.
-    pub(super) fn maintain_pool(&mut self, now: Timestamp) {
-        let Some(ownership) = &mut self.ownership else { return };
-        let legs = self.hubs.legs.iter().filter(|(_, leg)| leg.dialer.is_working());
-        let working: Vec<_> = legs.map(|(index, _)| index).collect();
-        if working.is_empty() != ownership.is_serving {
-            ownership.confirmed_at = now;
-        } else if now - ownership.confirmed_at >= ROUTE_HOLD_TIME {
-            ownership.is_serving = !working.is_empty();
-            ownership.confirmed_at = now;
-            self.sessions.events.push_back(Event::HubsReachable(ownership.is_serving));
-        }
-        let is_due = ownership.answered_at.is_none_or(|time| now - time >= QUERY_INTERVAL);
-        if is_due && ownership.pool.needs_members() && !working.is_empty() {
-            ownership.query_count += 1;
-            let path = self.hubs.schedule_path(working[ownership.query_count % working.len()]);
-            path.into_iter().for_each(|path| Message::PoolQuery.send_on(path));
-        }
     }
 }

@@ -1,9 +1,11 @@
 //! The tunnels on which connectors pass applications' packets to each other.
 //!
 //! A worker sends on the tunnels that it has dialled, and receives on those that it has accepted.
-//! Hubs tell it the other workers' addresses; the keys come from the policy.
+//! Hubs tell it the other workers' addresses; the keys come from the policy. While the direct
+//! tunnel to a worker is down, a second one runs through a hub.
 
 mod inbound;
+pub(super) mod relay;
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -49,11 +51,13 @@ pub(super) struct Pool {
     connectors: FxHashMap<GatewayId, ConnectorEntry>,
     /// Whether flows between shops are possible. Those cross from any worker to any other.
     has_shop_to_shop_rules: bool,
+    /// The direct ones first.
     links: Vec<Link>,
     /// Whether any of `links` may have something to send, or a new timeout.
     has_work: bool,
     timeout: Timestamp,
-    inbound: InboundTunnels,
+    /// The direct and the relayed ones.
+    inbound: [InboundTunnels; 2],
     rng: StdRng,
 }
 
@@ -62,6 +66,7 @@ struct Link {
     dialer: Dialer,
     worker_index: u16,
     worker_count: u16,
+    is_relayed: bool,
     addresses: Vec<SocketAddr>,
     clock: Option<ClockSample>,
     /// When to log that the tunnel is down.
@@ -92,7 +97,7 @@ impl Pool {
             links: Vec::new(),
             has_work: false,
             timeout: Timestamp::MAX,
-            inbound: InboundTunnels::new(&identity.key, rng.random()),
+            inbound: [(); 2].map(|()| InboundTunnels::new(&identity.key, rng.random())),
             rng: StdRng::from_rng(rng),
         }
     }
@@ -115,7 +120,7 @@ impl Pool {
             rule.action == Action::Allow && !rule.from.is_empty() && !rule.to.is_empty()
         });
         self.links.retain(|link| self.connectors.contains_key(&link.dialer.hub));
-        self.inbound.remove_revoked(&self.connectors);
+        self.inbound.iter_mut().for_each(|inbound| inbound.remove_revoked(&self.connectors));
     }
 
     /// Dials `member` if it shares shops with this worker, or adds the address to its tunnel.
@@ -141,7 +146,13 @@ impl Pool {
             link.dialer.hub != id || link.worker_count == worker_count || link.dialer.is_working()
         });
         let is_member = |link: &Link| link.dialer.hub == id && link.worker_index == worker_index;
-        let position = self.links.iter().position(is_member);
+        let is_relayed = relay::is_relayed(address);
+        let position =
+            self.links.iter().position(|link| is_member(link) && link.is_relayed == is_relayed);
+        let is_direct = |link: &Link| is_member(link) && !link.is_relayed && link.is_usable();
+        if is_relayed && self.links.iter().any(is_direct) {
+            return position.into_iter().for_each(|position| drop(self.links.remove(position)));
+        }
         let mut addresses = vec![address];
         if let Some(link) = position.map(|position| &mut self.links[position]) {
             if link.addresses.contains(&address) {
@@ -170,12 +181,14 @@ impl Pool {
                 dialer: Dialer::new(now, Role::Connector, &entry, 0, &mut self.rng),
                 worker_index,
                 worker_count,
+                is_relayed,
                 addresses,
                 clock: None,
                 warning_at: now + WARNING_DELAY,
             },
         };
         self.links.push(link);
+        self.links.sort_by_key(|link| link.is_relayed);
         self.has_work = true;
     }
 
@@ -220,14 +233,14 @@ impl Pool {
         events: &mut VecDeque<Event>,
     ) -> Result<(), DropCause> {
         let packet = Packet::parse(bytes)?;
+        let inbound = &mut self.inbound[usize::from(relay::is_relayed(source.remote))];
         let mut links = self.links.iter_mut();
         let link = match packet {
-            Packet::Data(header) if self.inbound.has_key_index(header.key_index) => None,
+            Packet::Data(header) if inbound.has_key_index(header.key_index) => None,
             _ => links.find(|link| link.dialer.is_recipient(&packet)),
         };
         let Some(Link { dialer, clock, warning_at, .. }) = link else {
-            let member =
-                self.inbound.handle_packet(now, &self.connectors, source, bytes, events)?;
+            let member = inbound.handle_packet(now, &self.connectors, source, bytes, events)?;
             member.into_iter().for_each(|member| self.add_member(now, identity, member));
             return Ok(());
         };
@@ -248,7 +261,7 @@ impl Pool {
     }
 
     pub(super) fn advance(&mut self, now: Timestamp, identity: &LocalIdentity) {
-        self.inbound.advance(now, &self.connectors);
+        self.inbound.iter_mut().for_each(|inbound| inbound.advance(now, &self.connectors));
         self.has_work |= now >= self.timeout;
         for link in self.links.iter_mut().take_while(|_| self.has_work) {
             if link.dialer.handle_timeout(now, identity, &mut self.rng) && !link.dialer.is_working()
@@ -273,11 +286,11 @@ impl Pool {
             self.timeout = timeouts.min().unwrap_or(Timestamp::MAX);
             self.has_work = false;
         }
-        self.inbound.poll_transmit(now, buffer)
+        self.inbound.iter_mut().find_map(|inbound| inbound.poll_transmit(now, buffer))
     }
 
     pub(super) fn poll_timeout(&self) -> Timestamp {
-        self.timeout.min(self.inbound.poll_timeout())
+        self.inbound.iter().map(InboundTunnels::poll_timeout).fold(self.timeout, Timestamp::min)
     }
 }
 
@@ -295,17 +308,20 @@ impl Link {
     fn can_carry(&self, connector: GatewayId, shop: GatewayId) -> bool {
         self.dialer.hub == connector
             && self.worker_index == select_worker(shop, self.worker_count)
-            && self.clock.is_some()
-            && self.dialer.is_working()
+            && self.is_usable()
+    }
+
+    fn is_usable(&self) -> bool {
+        self.clock.is_some() && self.dialer.is_working()
     }
 
     fn warn_if_unreachable(&mut self, now: Timestamp) {
-        if now >= self.warning_at {
+        if now >= self.warning_at && !self.is_relayed {
             self.warning_at = Timestamp::MAX;
             tracing::warn!(
                 connector = self.dialer.name,
                 addresses = ?self.addresses,
-                "cannot reach a running connector by UDP; TCP packets for its connections that are routed to this host are lost"
+                "cannot reach a running connector by UDP; packets for its flows take the longer way through a hub"
             );
         }
     }

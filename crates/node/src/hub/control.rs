@@ -42,6 +42,17 @@ impl Hub {
         match *message {
             Message::Draining => leg.state.is_draining = true,
             Message::PoolQuery => self.send_pool_members(index),
+            Message::PoolRelay { connector: id, worker_index, ref packet } => {
+                let relayed = Message::PoolRelay {
+                    connector: leg.key.id,
+                    worker_index: leg.key.worker_index,
+                    packet: packet.clone(),
+                };
+                let legs = &mut self.connectors.table;
+                if let Some(receiver) = legs.find_index(super::ConnectorKey { id, worker_index }) {
+                    relayed.send(&mut legs.schedule_peer(receiver).tunnel);
+                }
+            }
             Message::Invite(shop) => {
                 let is_active =
                     |&shop: &usize| self.shops.peers[shop].state.query.attach_counter.is_some();

@@ -15,7 +15,7 @@ use netlink_packet_route::rule::{RuleAction, RuleAttribute, RuleFlags, RuleMessa
 use netlink_packet_route::{AddressFamily, RouteNetlinkMessage};
 
 use super::{BYPASS_MARK, BYPASS_MASK, PROXY_MARK, TUN_MTU};
-use crate::netlink::RouteSocket;
+use crate::netlink::{HEADER_LENGTH, RouteSocket};
 
 /// Delivers packets with [`PROXY_MARK`] locally. It has no default route, because with
 /// `src_valid_mark=1` that would make every source address look like the host's own.
@@ -122,6 +122,13 @@ impl RoutingTables {
             result => result,
         }
     }
+}
+
+/// Whether a notification of type `kind` concerns a route of the main table.
+pub(super) fn is_main_table_change(kind: u16, message: &[u8]) -> bool {
+    // The fifth byte of `rtmsg` is the table.
+    [libc::RTM_NEWROUTE, libc::RTM_DELROUTE].contains(&kind)
+        && message.get(HEADER_LENGTH + 4) == Some(&libc::RT_TABLE_MAIN)
 }
 
 fn build_rules(family: AddressFamily) -> [RuleMessage; 2] {

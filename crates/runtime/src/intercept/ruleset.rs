@@ -56,10 +56,16 @@ pub(super) fn build_table(inputs: &RuleInputs, prefixes: &[Vec<IpNet>]) -> Strin
     let output = [
         remember_replies,
         build_connector_output(inputs),
+        build_containment(inputs),
         vec![format!("meta mark & {BYPASS_MASK} == {BYPASS_MARK} accept")],
         build_for_tunnel_prefixes("fib daddr type != local jump classify"),
     ];
     items.extend([
+        build_chain(
+            "containment",
+            Some("filter hook forward priority filter"),
+            &build_containment(inputs),
+        ),
         build_chain("classify", None, &build_classification(inputs)),
         build_chain("proxy", None, &build_proxy_rules(inputs)),
         build_chain("intercept", None, &build_interception(inputs)),
@@ -119,6 +125,20 @@ fn build_connector_output(inputs: &RuleInputs) -> Vec<String> {
         ]
     };
     FAMILIES.iter().filter(|_| inputs.role == Role::Connector).flat_map(build_rules).collect()
+}
+
+/// Keeps packets for those of a shop's own addresses that have no route off its uplinks.
+fn build_containment(inputs: &RuleInputs) -> Vec<String> {
+    let uplinks: Vec<_> = inputs.uplink_interfaces.iter().map(|name| format!("{name:?}")).collect();
+    let build_rule = |family: &Family| {
+        let prefixes = family.format_prefixes(&inputs.shop_addresses.own_prefixes)?;
+        Some(format!(
+            "{} daddr {prefixes} oifname {} {REJECT}",
+            family.header,
+            format_list(&uplinks)?
+        ))
+    };
+    FAMILIES.iter().filter_map(build_rule).collect()
 }
 
 /// The table of a stopped gateway, which only rejects tunnel traffic.

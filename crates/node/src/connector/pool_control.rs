@@ -1,0 +1,111 @@
+//! What a connector's pool needs from hubs: the other connectors' addresses, and a relay.
+
+use std::time::Duration;
+
+use nestgate_tunnel::PathAddress;
+use nestgate_wire::{DropCause, Timestamp};
+
+use super::Connector;
+use super::pool::relay::RelayAddress;
+use crate::message::{Message, PoolMember};
+use crate::{Event, Transmit};
+
+/// The time between requests for the other connectors' addresses, once a hub has answered.
+const QUERY_INTERVAL: Duration = Duration::from_secs(1);
+/// How long hubs must be reachable, or all unreachable, before the routes follow. Shops and other
+/// connectors need about 300 ms on fiber to connect to a connector that has started.
+const ROUTE_HOLD_TIME: Duration = Duration::from_millis(750);
+
+#[derive(Default)]
+pub(super) struct PoolControl {
+    answered_at: Option<Timestamp>,
+    query_count: usize,
+    /// Whether a hub is reachable, since when that has been so, and what the driver was last told.
+    has_hub: bool,
+    changed_at: Option<Timestamp>,
+    reported: Option<bool>,
+}
+
+impl Connector {
+    /// Asks the hubs in turn for the other connectors' addresses, and reports whether any answers.
+    pub(super) fn maintain_pool(&mut self, now: Timestamp) {
+        let Some(control) = self.ownership.as_mut().map(|it| &mut it.control) else { return };
+        let legs = self.hubs.legs.iter().filter(|(_, leg)| leg.dialer.is_working());
+        let working: Vec<_> = legs.map(|(index, _)| index).collect();
+        let has_hub = !working.is_empty();
+        if std::mem::replace(&mut control.has_hub, has_hub) != has_hub {
+            control.changed_at = None;
+        }
+        let is_stable = now - *control.changed_at.get_or_insert(now) >= ROUTE_HOLD_TIME;
+        if is_stable && control.reported.replace(has_hub) != Some(has_hub) {
+            self.sessions.events.push_back(Event::HubsReachable(has_hub));
+        }
+        if has_hub && control.answered_at.is_none_or(|time| now - time >= QUERY_INTERVAL) {
+            control.query_count += 1;
+            let leg = working[control.query_count % working.len()];
+            self.query_pool_members(leg);
+        }
+    }
+
+    pub(super) fn query_pool_members(&mut self, leg: usize) {
+        if self.ownership.as_ref().is_some_and(|ownership| ownership.pool.needs_members())
+            && let Some(path) = self.hubs.schedule_path(leg)
+        {
+            Message::PoolQuery.send_on(path);
+        }
+    }
+
+    /// Takes a `PoolMembers` or `PoolRelay` message from `leg`.
+    pub(super) fn handle_pool_message(
+        &mut self,
+        now: Timestamp,
+        leg: usize,
+        message: Message,
+    ) -> Result<(), DropCause> {
+        let ownership = self.ownership.as_mut().ok_or(DropCause::NoRoute)?;
+        match message {
+            Message::PoolMembers(members) => {
+                ownership.control.answered_at = Some(now);
+                for member @ PoolMember { id: connector, worker_index, .. } in members {
+                    let address = RelayAddress { connector, worker_index, leg }.encode();
+                    ownership.pool.add_member(now, &self.identity, member);
+                    ownership.pool.add_member(
+                        now,
+                        &self.identity,
+                        PoolMember { address, ..member },
+                    );
+                }
+                Ok(())
+            }
+            Message::PoolRelay { connector, worker_index, mut packet } => {
+                let remote = RelayAddress { connector, worker_index, leg }.encode();
+                let (source, events) =
+                    (PathAddress { socket: 0, remote }, &mut self.sessions.events);
+                ownership.pool.handle_packet(now, &self.identity, source, &mut packet, events)
+            }
+            _ => Err(DropCause::Malformed),
+        }
+    }
+
+    /// Returns the pool's next direct packets, and queues its relayed ones on their legs.
+    pub(super) fn poll_pool_transmit(
+        &mut self,
+        now: Timestamp,
+        buffer: &mut Vec<u8>,
+    ) -> Option<Transmit> {
+        loop {
+            let transmit = self.ownership.as_mut()?.pool.poll_transmit(now, buffer)?;
+            let Some(RelayAddress { connector, worker_index, leg }) =
+                RelayAddress::decode(transmit.destination)
+            else {
+                return Some(transmit);
+            };
+            let packets: Vec<_> = buffer.drain(buffer.len() - transmit.length..).collect();
+            let Some(path) = self.hubs.schedule_path(leg) else { continue };
+            for packet in packets.chunks(transmit.segment_size) {
+                Message::PoolRelay { connector, worker_index, packet: packet.to_vec() }
+                    .send_on(path);
+            }
+        }
+    }
+}
