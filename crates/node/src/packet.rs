@@ -54,9 +54,9 @@ impl PacketHeaders {
             return Some(outer);
         }
         let (quote, _) = parse_headers(transport.get(HEADER_LENGTH..)?)?;
-        let FlowTuple { source, destination } = quote.tuple;
-        let tuple = FlowTuple { source: destination, destination: source };
-        let is_valid = source.ip() == outer.tuple.destination.ip() && outer.fragment.is_none();
+        let tuple = reverse_tuple(quote.tuple);
+        let is_valid =
+            tuple.destination.ip() == outer.tuple.destination.ip() && outer.fragment.is_none();
         is_valid.then_some(Self { protocol: quote.protocol, tuple, ..outer })
     }
 
@@ -78,6 +78,10 @@ impl PacketHeaders {
         let is_whole = headers.protocol == Protocol::UDP && headers.fragment.is_none();
         is_whole.then_some((headers, transport.get(HEADER_LENGTH..)?))
     }
+}
+
+pub(crate) fn reverse_tuple(tuple: FlowTuple) -> FlowTuple {
+    FlowTuple { source: tuple.destination, destination: tuple.source }
 }
 
 /// Also returns the bytes after the IP headers. It does not look into an ICMP error.

@@ -62,6 +62,11 @@ impl Namespace {
         self.enter(|| Command::new(program).args(arguments).output().unwrap())
     }
 
+    /// The output of `nft list`. It can be empty, because nft 1.0.6 aborts if a table is replaced meanwhile.
+    pub(crate) fn list_rules(&self, object: &str) -> String {
+        String::from_utf8(self.run_program("nft", &["list", object]).stdout).unwrap()
+    }
+
     /// Returns the standard output of a shell script that must succeed.
     pub(crate) fn run_script(&self, script: &str) -> String {
         let output = self.run_program("sh", &["-ec", script]);
@@ -242,7 +247,7 @@ impl Cluster {
             wait_until("a ping passes", send_ping);
         }
         for namespace in [&self.shop, &self.connector] {
-            let list_rules = || namespace.run_script("nft list chain inet nestgate classify");
+            let list_rules = || namespace.list_rules("chain inet nestgate classify");
             wait_until("the policy's rules exist", || list_rules().contains("dport"));
         }
     }

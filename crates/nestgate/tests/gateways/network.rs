@@ -296,7 +296,7 @@ impl Network {
             })
         });
         wait_until(&format!("{name} has the policy's rules"), || {
-            let rules = self.get_namespace(name).run_script("nft list ruleset");
+            let rules = self.get_namespace(name).list_rules("ruleset");
             rules.contains("dscp") && (shop.is_some() || rules.contains("fd80:"))
         });
     }

@@ -117,6 +117,9 @@ impl<State> SessionTable<State> {
         self.next_handle += 1;
         self.flows.insert(handle, (index, id));
         self.peers[index].handles.insert(id, handle);
+        if opening.transport == Transport::Udp {
+            self.routed.datagram_flows.insert(opening.tuple, opening.dscp);
+        }
         if class == Class::Voice && opening.transport == Transport::Udp {
             let is_shop = self.side == Side::Shop;
             let shop = if is_shop { &self.name } else { &self.peers[index].name };
@@ -154,6 +157,9 @@ impl<State> SessionTable<State> {
             SessionEvent::Closed(summary, end) => {
                 let handle = peer.handles.remove(&summary.flow)?;
                 self.flows.remove(&handle);
+                if summary.opening.transport == Transport::Udp {
+                    self.routed.datagram_flows.remove(&summary.opening.tuple);
+                }
                 if end == FlowEnd::Reset(ResetReason::LimitReached) {
                     self.refusals.record_refusal(
                         RefusalCause::Reset,

@@ -1,5 +1,7 @@
 //! Authorizes and classifies routed packets, by the flows that they belong to.
 
+use std::collections::HashMap;
+
 use nestgate_policy::Protocol;
 use nestgate_proxy::{ROUTED_MTU, Side};
 use nestgate_wire::{Class, FlowTuple, GatewayId, ResetReason, Timestamp, Transport};
@@ -9,7 +11,7 @@ use super::SessionTable;
 use super::tracker::{FlowTracker, FragmentTable, TrackedFlow, TrackingKey};
 use crate::authorization::FlowKey;
 use crate::message::ShopProfile;
-use crate::packet::{PacketHeaders, PacketKind};
+use crate::packet::{PacketHeaders, PacketKind, reverse_tuple};
 use crate::{FlowRequest, Refusal};
 
 /// Ports below this one belong to well-known services (RFC 6335), never to an RTP stream.
@@ -21,6 +23,8 @@ pub(super) struct RoutedState {
     /// A connector has one per shop. A shop has one for all its connectors, under `None`.
     trackers: FxHashMap<Option<GatewayId>, FlowTracker>,
     fragments: FragmentTable,
+    /// The opener's DSCP in each proxied datagram flow. ICMP errors about those flows are routed.
+    pub(super) datagram_flows: HashMap<FlowTuple, u8>,
 }
 
 impl RoutedState {
@@ -96,8 +100,10 @@ impl<State> SessionTable<State> {
             (_, Some(flow)) if flow.opened_by_shop != is_from_shop => {
                 decide(key.into_reply(flow.dscp), Some(flow.peer))
             }
-            // Proxied flows are not tracked, so either side may have opened the quoted one.
-            (PacketKind::Error, None) => decide(key.into_reply(0), None),
+            (PacketKind::Error, None) => {
+                let opening = self.routed.datagram_flows.get(&reverse_tuple(headers.tuple));
+                opening.and_then(|dscp| decide(key.into_reply(*dscp), None))
+            }
             _ => None,
         };
         let Some((reply, rule)) = reply else { return Some(decide(key, None)?.0) };
@@ -149,7 +155,7 @@ impl<State> SessionTable<State> {
     /// Closes the datagram flow, if another session has one, whose `reply` the session at `index`
     /// has routed. That connector has returned and gets the replies, so the flow must move to it.
     fn close_bypassed_flow(&mut self, index: usize, reply: FlowTuple) {
-        let tuple = FlowTuple { source: reply.destination, destination: reply.source };
+        let tuple = reverse_tuple(reply);
         for other in self.list_indexes().into_iter().filter(|other| *other != index) {
             let bypassed = self.peers[other].session.flows.iter_summaries().find(|summary| {
                 summary.opening.transport == Transport::Udp && summary.opening.tuple == tuple

@@ -5,6 +5,7 @@
 mod field;
 mod handshake;
 mod network;
+mod routed;
 
 use std::time::Duration;
 

@@ -64,7 +64,7 @@ pub(crate) struct Network {
     hub: Hub,
     /// The gateways from index 1.
     edges: Vec<Box<dyn Edge>>,
-    policy: SignedPolicy,
+    pub(crate) policy: SignedPolicy,
     in_flight: BTreeMap<(Timestamp, u64), Packet>,
     packet_count: u64,
     busy_until: BTreeMap<(usize, usize), Timestamp>,

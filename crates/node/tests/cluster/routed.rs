@@ -1,0 +1,75 @@
+//! What a connector enforces by itself, and the start of a datagram flow.
+
+use etherparse::{Icmpv4Type, PacketBuilder, icmpv4};
+use nestgate_node::StoreEvent;
+use nestgate_policy::{SignedPolicy, SigningKey};
+use nestgate_wire::{PolicyVersion, Transport};
+
+use crate::network::{CONNECTORS, Network, SHOP};
+
+const DEVICE: [u8; 4] = [10, 0, 3, 9];
+const SERVER: [u8; 4] = [172, 16, 1, 9];
+
+/// Only the connector gets the stricter policy, so the shop sends everything.
+#[test]
+fn connector_enforces_ports_and_access_rules_on_routed_packets() {
+    let mut network = Network::new();
+    let text = network
+        .policy
+        .get_text()
+        .unwrap()
+        .replace("[[service]]", "[[service]]\nports = [53, 8583]")
+        + "[[segment]]\nname = 'cameras'\nhosts = [9]\n\
+           [[access]]\naction = 'deny'\nfrom = ['cameras']\nports = [8583]";
+    let policy = SignedPolicy::sign(&SigningKey::from_seed([9; 32]), PolicyVersion(2), &text);
+    let now = network.now;
+    network.get_gateway(CONNECTORS[0]).handle_store_event(now, StoreEvent::PolicyChanged(policy));
+    network.run_for(0.1);
+    let mut is_delivered = |gateway, packet: Vec<u8>| {
+        let now = network.now;
+        network.get_edge(gateway).send_ip_packet(now, &packet).unwrap();
+        network.run_for(0.1);
+        std::mem::take(&mut network.routed_packet_count) == 1
+    };
+    let build_upstream = |source_port, port| build_datagram((DEVICE, source_port), (SERVER, port));
+    assert!(is_delivered(SHOP, build_upstream(4000, 53)));
+    assert!(!is_delivered(SHOP, build_upstream(4000, 8583)));
+    assert!(is_delivered(SHOP, build_datagram(([10, 0, 3, 10], 4000), (SERVER, 8583))));
+
+    let request = build_datagram((SERVER, 161), (DEVICE, 4000));
+    assert!(!is_delivered(SHOP, build_upstream(4000, 161)));
+    assert!(!is_delivered(SHOP, build_port_unreachable(&request)));
+    assert!(is_delivered(CONNECTORS[0], request.clone()));
+    assert!(is_delivered(SHOP, build_upstream(4000, 161)));
+    assert!(is_delivered(SHOP, build_port_unreachable(&request)));
+    assert!(!is_delivered(SHOP, build_upstream(4001, 161)));
+}
+
+/// A datagram that fills its packet leaves before the opening of its flow.
+#[test]
+fn first_datagram_of_a_flow_arrives_whatever_its_length() {
+    let mut network = Network::new();
+    for (length, sent_count) in [0, 172, 1200, 1352, 1372, 1373, 3000].into_iter().zip(1..) {
+        let source = format!("10.0.3.9:{sent_count}");
+        let flow = network.open_flow(SHOP, Transport::Udp, &source, "172.16.1.9:5004").unwrap();
+        let now = network.now;
+        network.get_edge(SHOP).send_datagram(now, flow, now, 0, &vec![0; length]).unwrap();
+        network.run_for(0.2);
+        let received_count = network.sum_flows(CONNECTORS[0], |flow| flow.datagram_count as u64);
+        assert_eq!(received_count, sent_count, "{length} bytes");
+    }
+}
+
+fn build_datagram(source: ([u8; 4], u16), destination: ([u8; 4], u16)) -> Vec<u8> {
+    let mut packet = Vec::new();
+    let builder = PacketBuilder::ipv4(source.0, destination.0, 64).udp(source.1, destination.1);
+    builder.write(&mut packet, b"query").unwrap();
+    packet
+}
+
+fn build_port_unreachable(quote: &[u8]) -> Vec<u8> {
+    let mut packet = Vec::new();
+    let kind = Icmpv4Type::DestinationUnreachable(icmpv4::DestUnreachableHeader::Port);
+    PacketBuilder::ipv4(DEVICE, SERVER, 64).icmpv4(kind).write(&mut packet, quote).unwrap();
+    packet
+}
