@@ -2,6 +2,7 @@
 
 #![allow(clippy::unwrap_used)]
 
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -236,4 +237,61 @@ fn lost_finished_is_repeated_between_the_probes_of_quic() {
     assert!(pair.sessions[SHOP].is_connected() && !pair.sessions[CONNECTOR].is_connected());
     pair.run_for(300, |_, packet| packet.path == 1);
     assert!(pair.sessions[CONNECTOR].is_connected());
+}
+
+#[test]
+fn slower_path_carries_only_the_backlog_that_the_faster_one_has_no_room_for() {
+    for (length, expects_spill) in [(10_000, false), (120_000, true)] {
+        let mut pair = Pair::new();
+        let has_spilled = Cell::new(false);
+        pair.start_transfer(SHOP, Class::Video, length);
+        pair.run_for(3000, |_, packet| {
+            has_spilled.update(|known| known || (packet.path == 1 && packet.payload.len() > 1000));
+            false
+        });
+        assert_eq!(pair.read_lengths[CONNECTOR], length);
+        assert_eq!(has_spilled.get(), expects_spill, "length {length}");
+    }
+}
+
+#[test]
+fn lost_packet_of_bulk_is_sent_again_once_also_if_it_is_the_last() {
+    for lost_index in 0..3 {
+        let mut pair = Pair::new();
+        let packet_count = Cell::new(0);
+        pair.start_transfer(SHOP, Class::Bulk, 4000);
+        pair.run_for(400, |_, packet| {
+            packet.payload.len() > 1000
+                && packet_count.replace(packet_count.get() + 1) == lost_index
+        });
+        assert_eq!(pair.read_lengths[CONNECTOR], 4000, "lost_index {lost_index}");
+        assert_eq!(packet_count.get(), 4, "lost_index {lost_index}");
+    }
+}
+
+#[test]
+fn lost_reports_cause_no_retransmission_of_bulk() {
+    let mut pair = Pair::new();
+    pair.start_transfer(SHOP, Class::Bulk, 10_000);
+    pair.run_for(600, |end, _| end == CONNECTOR);
+    pair.run_for(3000, |_, packet| {
+        assert!(packet.payload.len() < 1000, "a retransmission of {}", packet.class);
+        false
+    });
+    assert_eq!(pair.read_lengths[CONNECTOR], 10_000);
+}
+
+#[test]
+fn payment_leaves_before_waiting_video_and_bulk() {
+    let mut pair = Pair::new();
+    for class in [Class::Bulk, Class::Video, Class::Payment] {
+        pair.start_transfer(SHOP, class, 5000);
+    }
+    let classes = RefCell::new(Vec::new());
+    pair.run_for(1000, |_, packet| {
+        classes.borrow_mut().extend((packet.payload.len() > 500).then_some(packet.class));
+        false
+    });
+    assert_eq!(classes.borrow()[..4], [Class::Payment; 4]);
+    assert_eq!(pair.read_lengths[CONNECTOR], 15_000);
 }
