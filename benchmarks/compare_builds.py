@@ -86,7 +86,6 @@ CASES = {
         for count in (1, 4)
     },
     "voice-only": Case(get_benchmark_path("voice-only")),
-    "voice-only-xdp": Case(get_benchmark_path("voice-only"), "--hub-xdp"),
     "first-request": Case(get_benchmark_path("first-request"), checks=PAYMENT_CHECKS),
     "short-connections": Case(
         get_benchmark_path("short-connections"), "--connector-workers 4", PAYMENT_CHECKS

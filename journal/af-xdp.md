@@ -30,7 +30,25 @@ The figures flatter AF_XDP: its receive copy runs in the sender's softirq, here 
 CPU time. Generic XDP also copies each GSO batch that it then passes on. That probably explains the lower payload on the
 saturated machine, but was not profiled.
 
+## On the fleet's traffic, with the shops in the lab's threads
+
+One run each, at a cycle of 1 ms.
+
+| load | UDP socket | with AF_XDP |
+| --- | --- | --- |
+| 40% of `hub-share`, idle machine: hub cores | 0.64, 0.64 | 0.52 |
+| the same: connector cores | 1.30, 1.35 | 1.37 |
+| the same: the hub's peak memory, MB | 25, 26 | 42 |
+| 10% of `hub-share`, busy machine: hub cores | 0.30, 0.34 | 0.27, 0.30 |
+| the same: `perf` samples in the emulator's softirq | 973, 1,041 | 949, 930 |
+
+The earlier suspicion was wrong: the softirq does no more work, because the copy replaces the IP and UDP receive code. The hub
+really saves 11 to 19%. That is 3 to 5% of hub plus connectors, which is the difference between two equal runs, and the hub would
+still need over one core for `hub-share`.
+
 ## Choice
 
-The UDP socket stays the default. AF_XDP wins only for voice, and it bypasses the host's firewall and routing table.
-Zero-copy mode on a real network card could change that, and none was available.
+Deleted; `0033f83` is the last commit that has it. It could not become the default. It bypasses the host's firewall and routing
+table, turns off GRO for the whole interface, and needs `CAP_BPF` and `CAP_NET_ADMIN` in the one process that faces the internet.
+As an option, 4% did not pay for 613 lines, 14 `unsafe` sites and hand-assembled BPF. Zero-copy mode on a real network card would
+save more, and none was available.

@@ -114,9 +114,7 @@ pub struct HubConfig {
     /// The TCP address on which shops enroll; off if absent.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub enrollment_listen: Option<SocketAddr>,
-    /// The interface on which single IPv4 packets use `AF_XDP`; off if absent. It gives a hub core
-    /// about 28% more voice packets. It is off because it bypasses the firewall and the routing table;
-    /// turn it on for a hub that carries mostly voice (`journal/af-xdp.md`).
+    /// Accepted so that stored files still open. It has no effect (`journal/af-xdp.md`).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub xdp_interface: Option<String>,
     /// The settings that every role has.

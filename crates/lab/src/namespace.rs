@@ -51,8 +51,6 @@ pub struct Options {
     pub store: StoreKind,
     /// The worker threads of each hub.
     pub hub_worker_count: u16,
-    /// Whether hubs use `AF_XDP`.
-    pub has_hub_xdp: bool,
     /// The worker threads of each connector; by default in proportion to its shops.
     pub connector_worker_count: Option<u16>,
     /// How many shops are processes. The lab's threads host the others. `None` means all.

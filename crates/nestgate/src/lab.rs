@@ -58,9 +58,6 @@ struct GatewayArguments {
     /// The worker threads of each hub.
     #[arg(long, value_name = "N", default_value_t = 1)]
     hub_workers: u16,
-    /// Give the hubs, which must have one worker, an AF_XDP socket beside their UDP socket.
-    #[arg(long)]
-    hub_xdp: bool,
     /// The worker threads of each connector. [default: one for every 100 of its shops]
     #[arg(long, value_name = "N")]
     connector_workers: Option<u16>,
@@ -95,7 +92,6 @@ impl GatewayArguments {
             stack: self.stack,
             store: self.store,
             hub_worker_count: self.hub_workers,
-            has_hub_xdp: self.hub_xdp,
             connector_worker_count: self.connector_workers,
             shop_process_count: None,
             log_directory,

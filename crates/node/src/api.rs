@@ -37,18 +37,6 @@ pub trait Gateway {
         packet: &mut [u8],
     );
 
-    /// Like [`handle_packet`](Self::handle_packet) on socket 0, for a driver that learns return
-    /// routes. Returns whether the packet is known to be authentic and no replay. Only a hub tells.
-    fn handle_and_verify_packet(
-        &mut self,
-        now: Timestamp,
-        remote: SocketAddr,
-        packet: &mut [u8],
-    ) -> bool {
-        self.handle_packet(now, 0, remote, packet);
-        false
-    }
-
     /// Reports an ICMP port-unreachable error for a packet sent to `remote`. A hub uses it to
     /// distinguish an exited connector from a paused one.
     fn handle_port_unreachable(&mut self, _now: Timestamp, _remote: SocketAddr) {}

@@ -288,18 +288,6 @@ impl Gateway for Hub {
         }
     }
 
-    fn handle_and_verify_packet(
-        &mut self,
-        now: Timestamp,
-        remote: SocketAddr,
-        packet: &mut [u8],
-    ) -> bool {
-        // An initiation is only queued, and is authenticated later.
-        let is_data = matches!(Packet::parse(packet), Ok(Packet::Data(_)));
-        let result = self.receive_packet(now, PathAddress { socket: 0, remote }, packet);
-        result.map_err(|cause| self.drops.record(cause)).is_ok() && is_data
-    }
-
     fn handle_port_unreachable(&mut self, now: Timestamp, remote: SocketAddr) {
         for index in self.connectors.table.list_indexes() {
             let leg = &mut self.connectors.table.peers[index];

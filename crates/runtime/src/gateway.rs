@@ -22,7 +22,6 @@ use crate::supervisor::Supervisor;
 use crate::tunnel_socket::Binding;
 use crate::usage::UsageFile;
 use crate::worker::EventLoop;
-use crate::xdp_endpoint::XdpEndpoint;
 
 /// Runs a shop.
 pub fn run_shop<G: Edge>(
@@ -84,13 +83,9 @@ pub fn run_hub<G: Gateway>(
         }
         Ok((event_loop, ()))
     };
-    let mut workers = (0..config.workers).map(open_worker).collect::<anyhow::Result<Vec<_>>>()?;
-    if let Some(interface) = &config.xdp_interface {
-        let endpoints = XdpEndpoint::open_all(interface, config.listen.port(), config.workers)
-            .with_context(|| format!("cannot use AF_XDP on xdp_interface {interface:?}"))?;
-        for ((event_loop, ()), endpoint) in workers.iter_mut().zip(endpoints) {
-            event_loop.add_xdp_endpoint(endpoint)?;
-        }
+    let workers = (0..config.workers).map(open_worker).collect::<anyhow::Result<Vec<_>>>()?;
+    if config.xdp_interface.is_some() {
+        tracing::warn!("xdp_interface has no effect; all packets use the UDP socket");
     }
     supervisor.run(workers, |gateway, _| create_hub(get_time(), HubSettings { gateway }))
 }

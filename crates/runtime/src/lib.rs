@@ -20,7 +20,6 @@ mod supervisor;
 mod tunnel_socket;
 pub mod usage;
 mod worker;
-mod xdp_endpoint;
 
 pub use nestgate_control::{config, deployment, enrollment, store};
 

@@ -2,8 +2,6 @@
 
 mod batch;
 mod deadline;
-mod xdp;
-mod xdp_program;
 
 use std::fs::{File, OpenOptions};
 use std::io;
@@ -21,8 +19,6 @@ pub(crate) use self::batch::{
 };
 pub(crate) use self::deadline::create_deadline_timer;
 pub use self::deadline::{Datagram, send_before};
-pub(crate) use self::xdp::XdpSocket;
-pub(crate) use self::xdp_program::attach_xdp_program;
 
 /// Creates a non-blocking socket of the family of `address`, with an optional firewall mark.
 pub(crate) fn create_socket(

@@ -21,7 +21,6 @@ use crate::socket::{
 };
 use crate::usage::Meter;
 use crate::worker::Source;
-use crate::xdp_endpoint::XdpEndpoint;
 
 /// Bytes per kernel buffer: 20 ms at 3.35 Gbit/s. The kernel allocates only what is queued.
 const KERNEL_BUFFER_SIZE: i32 = 8 << 20;
@@ -53,7 +52,6 @@ pub(crate) struct Binding {
 
 /// The tunnel sockets of one worker. Each binding has one endpoint per address family.
 pub(crate) struct TunnelSockets {
-    pub(crate) xdp: Option<XdpEndpoint>,
     endpoints: Vec<Endpoint>,
     local_addresses: LocalAddresses,
     buffer: Vec<u8>,
@@ -94,7 +92,6 @@ impl TunnelSockets {
             is_failure_logged: false,
         });
         Self {
-            xdp: None,
             endpoints: endpoints.collect(),
             local_addresses: LocalAddresses::default(),
             buffer: Vec::new(),
@@ -113,13 +110,8 @@ impl TunnelSockets {
         endpoint.has_errors |= has_errors;
     }
 
-    pub(crate) fn set_xdp_ready(&mut self) {
-        self.xdp.iter_mut().for_each(|xdp| xdp.is_readable = true);
-    }
-
     pub(crate) fn has_input(&self) -> bool {
-        self.xdp.as_ref().is_some_and(|xdp| xdp.is_readable)
-            || self.endpoints.iter().any(|endpoint| endpoint.is_readable || endpoint.has_errors)
+        self.endpoints.iter().any(|endpoint| endpoint.is_readable || endpoint.has_errors)
     }
 
     /// Passes a bounded amount from each readable socket to `gateway`.
@@ -127,7 +119,6 @@ impl TunnelSockets {
         self.endpoints
             .iter_mut()
             .for_each(|endpoint| endpoint.receive(gateway, batch, &mut self.local_addresses));
-        self.xdp.iter_mut().for_each(|xdp| xdp.receive(gateway));
     }
 
     /// Sends everything that `gateway` has scheduled. A packet that the kernel refuses is lost.
@@ -145,15 +136,6 @@ impl TunnelSockets {
         let mut now = get_time();
         while let Some(transmit) = gateway.poll_transmit(now, &mut self.buffer) {
             let offset = self.buffer.len() - transmit.length;
-            // A peer's packets keep their order: after one in `queue`, the next ones follow it there.
-            let follows_queued =
-                self.queue.last().is_some_and(|(_, last)| last.destination == transmit.destination);
-            if let Some(xdp) = self.xdp.as_mut().filter(|_| !follows_queued)
-                && xdp.queue_message(now, make_message(&self.buffer, offset, &transmit))
-            {
-                self.buffer.truncate(offset);
-                continue;
-            }
             self.queue.push((offset, transmit));
             if self.queue.len() == SEND_BATCH_SIZE || self.buffer.len() >= FLUSH_THRESHOLD {
                 self.flush(registry);
@@ -175,7 +157,6 @@ impl TunnelSockets {
     }
 
     fn flush(&mut self, registry: &Registry) {
-        self.xdp.iter_mut().for_each(XdpEndpoint::flush);
         let get_source = |transmit: &Transmit| self.local_addresses.get_source(transmit.socket);
         let select_endpoint = |transmit: &Transmit| {
             let binding_index = get_source(transmit).map_or(transmit.socket, |_| 0);

@@ -16,7 +16,6 @@ use crate::residence::{self, Origin};
 use crate::socket::{ReceiveBatch, create_deadline_timer};
 use crate::store::StoreHandle;
 use crate::tunnel_socket::{Binding, TunnelSockets};
-use crate::xdp_endpoint::XdpEndpoint;
 
 /// The period of housekeeping: interface checks, retries and flow log lines.
 const TICK_INTERVAL: Duration = Duration::from_secs(1);
@@ -39,7 +38,6 @@ pub(crate) enum Source {
     Listener(usize),
     Stream(usize),
     Datagram(usize),
-    Xdp,
 }
 
 impl From<Source> for Token {
@@ -52,7 +50,6 @@ impl From<Source> for Token {
             Source::Listener(index) => (4, index),
             Source::Stream(index) => (5, index),
             Source::Datagram(index) => (6, index),
-            Source::Xdp => (7, 0),
         };
         Self(index << 3 | kind)
     }
@@ -67,7 +64,6 @@ impl From<Token> for Source {
             4 => Self::Listener(token >> 3),
             5 => Self::Stream(token >> 3),
             6 => Self::Datagram(token >> 3),
-            7 => Self::Xdp,
             _ => Self::Wakeup,
         }
     }
@@ -172,13 +168,6 @@ impl EventLoop {
         self.tunnels.listen(self.poll.registry(), family)
     }
 
-    /// Adds a hub's `AF_XDP` socket.
-    pub(crate) fn add_xdp_endpoint(&mut self, endpoint: XdpEndpoint) -> io::Result<()> {
-        endpoint.register(self.poll.registry())?;
-        self.tunnels.xdp = Some(endpoint);
-        Ok(())
-    }
-
     pub(crate) fn get_registry(&self) -> &Registry {
         self.poll.registry()
     }
@@ -239,7 +228,6 @@ impl EventLoop {
             for event in &events {
                 match event.token().into() {
                     Source::Wakeup => {}
-                    Source::Xdp => self.tunnels.set_xdp_ready(),
                     Source::Tunnel(index) => self.tunnels.set_ready(index, event.is_error()),
                     source => applications.set_ready(source, event),
                 }

@@ -109,7 +109,6 @@ pub(super) fn build_deployment(plan: &Plan, options: &Options, directory: &Path)
         let name = get_name(Role::Hub, hub);
         let config = deployment.add_hub(&name, &site, addresses, options.hub_worker_count);
         config.listen = SocketAddr::from(([0; 4], HUB_PORT));
-        config.xdp_interface = options.has_hub_xdp.then(|| get_wan_interface(0));
         set_lab_paths(&mut config.gateway);
         deployment.policy.hubs[hub].connector_addresses = vec![
             std::net::SocketAddr::from((topology::get_hub_inner_address(hub), HUB_PORT)).into(),

@@ -6,7 +6,6 @@ use std::os::fd::AsRawFd;
 use std::thread;
 use std::time::Duration;
 
-use nestgate_runtime::admin::fetch_status;
 use nestgate_runtime::config::ForwardConfig;
 use nestgate_runtime::event_log::LogEvent;
 use nestgate_wire::Transport;
@@ -157,56 +156,6 @@ fn datagrams_in_the_socket_of_a_closed_flow_are_refused() {
         }
         refusal_count >= DATAGRAM_COUNT
     });
-}
-
-#[test]
-fn hub_with_xdp_bypasses_its_udp_socket() {
-    let cluster = start_with_xdp();
-    let (client, server) = cluster.open_stream();
-    exchange_bytes(&client, &server, 1 << 20);
-}
-
-/// The forged packet has the shop's address and port, and goes to another address of the hub.
-#[test]
-fn forged_packet_does_not_change_an_xdp_return_route() {
-    let cluster = start_with_xdp();
-    let (client, server) = open_call(&cluster);
-    let caller = exchange_datagram(&client, &server, 172);
-    cluster.shop.run_script(
-        "port=$(ss -4Huan | grep -Po '%fiber:\\K[0-9]+'); nft add table ip test
-        nft add chain ip test out '{ type filter hook output priority 0; }'
-        nft add rule ip test out udp sport 4999 udp sport set $port
-        nft add chain ip test in '{ type filter hook input priority 0; }'
-        nft add rule ip test in ip saddr 10.2.0.1 udp sport 4500 counter",
-    );
-    let count_malformed =
-        || fetch_status(&cluster.get_admin_socket("hub-0")).unwrap()[0].drops.malformed;
-    // The shop's next packet would restore the route.
-    cluster.send_signal("shop", Signal::SIGSTOP);
-    let forger = cluster.shop.bind_udp("10.2.0.2", 4999);
-    forger.send_to(b"forged", "10.2.0.1:4500").unwrap();
-    wait_until("the hub drops the packet", || count_malformed() > 0);
-    server.send_to(b"answer", caller).unwrap();
-    thread::sleep(PAUSE);
-    let rules = cluster.shop.run_script("nft list chain ip test in");
-    assert!(rules.contains("counter packets 0 "), "{rules}");
-}
-
-/// On the shop's uplink, the hubs' UDP sockets can pass only batches and handshake responses (0x11).
-fn start_with_xdp() -> Cluster {
-    let mut cluster = Cluster::create(|deployment| {
-        deployment.shops[0].uplinks.truncate(1);
-        deployment.hubs[0].xdp_interface = Some("fiber".to_owned());
-    });
-    cluster.hub.run_script(
-        "nft add table inet test; nft add chain inet test in '{ type filter hook input priority 0; }'
-        nft add chain inet test out '{ type filter hook output priority 0; }'
-        nft add rule inet test in iifname fiber meta l4proto udp meta length '<=' 1500 drop
-        nft add rule inet test out meta l4proto udp @th,64,8 0x11 accept
-        nft add rule inet test out oifname fiber meta l4proto udp meta length '<=' 1500 drop",
-    );
-    cluster.start_all_gateways();
-    cluster
 }
 
 /// Promise 2: age includes the time in either gateway's socket buffers.

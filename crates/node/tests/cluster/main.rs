@@ -107,19 +107,6 @@ fn forged_replayed_and_truncated_packets_are_dropped_and_counted_by_every_role()
 }
 
 #[test]
-fn hub_verifies_a_data_packet_once_and_an_initiation_never() {
-    let mut network = start_upload();
-    // The shop's latest packet is still in flight. The stranger sends only initiations.
-    for (source, expected) in [(SHOP, true), (SHOP, false), (STRANGER, false)] {
-        let (now, mut bytes) = (network.now, network.last_packets[&(source, HUB)].bytes.clone());
-        let remote = "192.0.2.9:9".parse().unwrap();
-        let is_verified =
-            network.get_gateway(HUB).handle_and_verify_packet(now, remote, &mut bytes);
-        assert_eq!(is_verified, expected, "source {source}");
-    }
-}
-
-#[test]
 fn rekeying_under_load_loses_no_packet() {
     let get_key_index =
         |network: &Network, route| match WirePacket::parse(&network.last_packets[&route].bytes) {
