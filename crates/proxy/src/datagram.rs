@@ -16,8 +16,8 @@ pub(crate) use self::clock::Arrival;
 use self::clock::PeerClock;
 use self::queue::{FairQueue, QueuedDatagram};
 pub(crate) use self::receiver::{DatagramReceiver, ReceiptLog};
+use crate::flow::descriptor::{FlowId, FlowProfile};
 use crate::message::{ApplicationHeader, DatagramHeader, DatagramReceipt};
-use crate::{FlowId, FlowProfile};
 
 /// The promised limit of 150 ms, less 2 ms for the LAN at both ends.
 const REALTIME_AGE_LIMIT: Duration = Duration::from_millis(148);

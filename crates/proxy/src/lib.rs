@@ -6,21 +6,29 @@
 
 mod congestion;
 mod datagram;
+mod error;
+mod event;
 mod flow;
 mod message;
+mod packet;
 mod quic;
 mod redundancy;
 mod repeater;
 mod routed;
 mod scheduler;
 mod session;
+mod side;
 
 pub use datagram::{DatagramRefusal, ReceivedDatagram, UndeliveredDatagram};
+pub use event::SessionEvent;
 pub use flow::budget::{DEFAULT_MEMORY_LIMIT, Limit, ResourceBudget, Resources};
-pub use flow::table::{FlowId, FlowProfile, FlowSummary, FlowTable, MAX_FLOWS};
-pub use message::{FlowOpening, HubProbe};
+pub use flow::descriptor::{FlowId, FlowOpening, FlowProfile, FlowSummary};
+pub use flow::table::{FlowTable, MAX_FLOWS};
+pub use message::HubProbe;
+pub use packet::InnerPacket;
 pub use quic::segment::SegmentJoiner;
 pub use quic::subflow::is_handshake_start;
-pub use quic::tls::{Credentials, Side};
+pub use quic::tls::Credentials;
 pub use routed::ROUTED_MTU;
-pub use session::{InnerPacket, Session, SessionEvent};
+pub use session::Session;
+pub use side::Side;

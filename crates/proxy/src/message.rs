@@ -1,22 +1,11 @@
 //! The messages of a session. Each is a [record](nestgate_wire::encode_record): new variants and
 //! fields go last.
 
-use nestgate_wire::{Attachment, FlowTuple, GatewayId, ResetReason, Transport};
+use nestgate_wire::{Attachment, GatewayId, ResetReason};
 use serde::{Deserialize, Serialize};
 
-use crate::FlowId;
+use crate::flow::descriptor::{FlowId, FlowOpening};
 use crate::flow::table::Owner;
-
-/// What the opener of a flow says about it. Each end classifies it by its own policy.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct FlowOpening {
-    /// Its transport protocol.
-    pub transport: Transport,
-    /// Its addresses.
-    pub tuple: FlowTuple,
-    /// The DSCP of its first packet.
-    pub dscp: u8,
-}
 
 /// A reliable message. These form the bytes of flow 0, so they arrive once and in order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -8,7 +8,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use nestgate_wire::{Class, MAX_PATHS, Timestamp, encode_record};
 
-use crate::flow::table::{FlowId, FlowTable};
+use crate::flow::descriptor::FlowId;
+use crate::flow::table::FlowTable;
 use crate::message::DatagramHeader;
 
 /// The time from an original to each repeat on its path. The next datagram of a call would overtake
@@ -163,7 +164,7 @@ fn encode_chunk(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::quic::tls::Side;
+    use crate::side::Side;
 
     /// The milliseconds in which `route` gets a copy of a datagram that left on path 0 at time 0.
     fn list_copy_times(route: CopyRoute, first_ms: u64, successor_ms: u64) -> Vec<u64> {

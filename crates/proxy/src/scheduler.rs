@@ -19,14 +19,15 @@ use self::elastic::{ClassShares, OverheadFilter};
 use crate::congestion::controller::PathController;
 use crate::congestion::pacer::{Pacer, PriorityTraffic};
 use crate::datagram::DatagramSender;
-use crate::flow::table::{FlowId, FlowTable};
+use crate::flow::descriptor::FlowId;
+use crate::flow::table::FlowTable;
 use crate::message::DatagramHeader;
+use crate::packet::InnerPacket;
 use crate::quic::connection::MAX_QUIC_PACKET;
 use crate::quic::segment::SegmentedPacket;
 use crate::quic::subflow_set::{SubflowIndex, SubflowSet};
 use crate::repeater::ChunkRepeater;
 use crate::routed::RoutedQueue;
-use crate::session::InnerPacket;
 
 /// Where video or bulk is slow, its flows share each packet, with this many bytes or more each.
 const MIN_TURN: usize = 96;

@@ -10,85 +10,33 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use nestgate_wire::frame::RelayHeader;
 use nestgate_wire::{
-    Attachment, Class, ClassCounters, FlowEnd, GatewayId, MAX_PATHS, PathSignal, PublicKey,
-    ResetReason, Routes, Timestamp, Transport, encode_record, split_record,
+    Attachment, Class, ClassCounters, MAX_PATHS, PathSignal, PublicKey, ResetReason, Routes,
+    Timestamp, Transport, encode_record, split_record,
 };
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
 use self::hubs::HubState;
-use crate::datagram::{
-    DatagramRefusal, DatagramSender, ReceiptLog, ReceivedDatagram, UndeliveredDatagram,
-};
-use crate::flow::table::{FlowId, FlowSummary, FlowTable};
-use crate::message::{ApplicationHeader, DatagramHeader, FlowOpening};
+use crate::datagram::{DatagramRefusal, DatagramSender, ReceiptLog};
+use crate::error::ProtocolError;
+use crate::event::SessionEvent;
+use crate::flow::descriptor::FlowId;
+use crate::flow::table::FlowTable;
+use crate::message::{ApplicationHeader, DatagramHeader};
+use crate::packet::InnerPacket;
 use crate::quic::chunk::{StreamItem, split_chunk};
 use crate::quic::subflow::Incoming;
 use crate::quic::subflow_set::{SUBFLOW_CLASSES, SubflowIndex, SubflowSet};
-use crate::quic::tls::{Credentials, Side};
+use crate::quic::tls::Credentials;
 use crate::routed::RoutedQueue;
 use crate::scheduler::{Copies, PathSender, Scheduler};
+use crate::side::Side;
 
 /// The time between checks of subflows and idle flows.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
 /// The number of earlier instances of the peer that are refused.
 const MAX_RETIRED_INSTANCES: usize = 32;
-
-/// The peer sent something that a correct implementation never sends.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct ProtocolError(pub(crate) &'static str);
-
-/// A packet for the outer layer.
-#[derive(Clone, Copy, Debug)]
-pub struct InnerPacket<'a> {
-    /// The index of the shop's uplink.
-    pub path: usize,
-    /// The hub that relays it, if that need not be the active one.
-    pub hub: Option<GatewayId>,
-    /// Its class. Payments, voice and session control share `Class::Payment`.
-    pub class: Class,
-    /// Whether it holds a real-time datagram.
-    pub realtime: bool,
-    /// See [`RelayHeader::deferrable`].
-    pub deferrable: bool,
-    /// A QUIC packet, followed by the generation of its subflow, or a segment of that.
-    pub payload: &'a [u8],
-}
-
-impl InnerPacket<'_> {
-    /// The header with which a hub relays the packet to `peer`.
-    pub fn make_header(&self, peer: GatewayId) -> RelayHeader {
-        let Self { path, class, realtime, deferrable, .. } = *self;
-        RelayHeader { peer, path, class, realtime, deferrable }
-    }
-}
-
-/// What a session tells its owner.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum SessionEvent {
-    /// The peer opened a flow. The owner accepts or resets it.
-    Opened(FlowId, FlowOpening),
-    /// The opener of a stream may complete its handshake, with this DSCP.
-    Connected(FlowId, u8),
-    /// A stream has new bytes, or its end.
-    Readable(FlowId),
-    /// A stream has write capacity again.
-    Writable(FlowId),
-    /// The receive buffer of a stream's socket should have this many bytes.
-    SocketBufferResized(FlowId, usize),
-    /// A flow has ended.
-    Closed(Box<FlowSummary>, FlowEnd),
-    /// A datagram has arrived.
-    Datagram(ReceivedDatagram),
-    /// A datagram of this end expired or was lost.
-    Undelivered(UndeliveredDatagram),
-    /// A routed IP packet has arrived. Its contents are not checked.
-    Routed(Bytes),
-    /// At the connector: the shop has chosen a hub.
-    Attached(Attachment),
-}
 
 /// One end of a session.
 ///

@@ -4,9 +4,9 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 
+use crate::error::ProtocolError;
 use crate::flow::reassembler::Reassembler;
 use crate::flow::send_buffer::SendBuffer;
-use crate::session::ProtocolError;
 
 /// The most unacknowledged bytes of a flow. A sender keeps bytes until they are delivered, so this
 /// also bounds the receiver. It covers 70 Mbit/s while a loss on a 600 ms path is repaired.

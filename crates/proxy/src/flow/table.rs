@@ -13,7 +13,6 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use nestgate_wire::{Class, ClassCounters, FlowEnd, ResetReason, Timestamp, Transport};
-use serde::{Deserialize, Serialize};
 
 use self::abort::PeerAbort;
 pub(crate) use self::isolation::Owner;
@@ -21,11 +20,13 @@ use self::isolation::OwnerState;
 use self::round_robin::schedule_flow;
 use self::window::Window;
 use crate::datagram::DatagramReceiver;
+use crate::error::ProtocolError;
+use crate::event::SessionEvent;
 use crate::flow::budget::{Limit, Reservation, get_class_limit};
+use crate::flow::descriptor::{FlowId, FlowOpening, FlowProfile, FlowSummary};
 use crate::flow::stream::{Delivery, Stream};
-use crate::message::{ControlMessage, FlowOpening};
-use crate::quic::tls::Side;
-use crate::session::{ProtocolError, SessionEvent};
+use crate::message::ControlMessage;
+use crate::side::Side;
 
 /// The most open flows of a session.
 pub const MAX_FLOWS: usize = 16_384;
@@ -33,45 +34,6 @@ pub const MAX_FLOWS: usize = 16_384;
 const MAX_CONTROL_BACKLOG: usize = 1 << 20;
 /// The most flows whose data can arrive before their opening, given that backlog.
 const MAX_EARLY_FLOWS: usize = MAX_CONTROL_BACKLOG / 16;
-
-/// Identifies a flow within a session. Shops use even numbers and connectors odd ones. They
-/// increase, so a late chunk of a closed flow cannot open it again.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct FlowId(pub(crate) u64);
-
-impl FlowId {
-    pub(crate) const CONTROL: Self = Self(0);
-}
-
-/// How the policy treats a flow.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct FlowProfile {
-    /// Its class.
-    pub class: Class,
-    /// Whether its datagrams are ordered and expire after 150 ms.
-    pub realtime: bool,
-    /// Whether its opener is connected before the destination has accepted.
-    pub early_accept: bool,
-}
-
-/// The state of a flow.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct FlowSummary {
-    /// The flow.
-    pub flow: FlowId,
-    /// What its opener said.
-    pub opening: FlowOpening,
-    /// Whether this end opened it.
-    pub opened_locally: bool,
-    /// Its class.
-    pub class: Class,
-    /// Stream bytes taken from the application.
-    pub accepted_bytes: u64,
-    /// Stream bytes that the peer has delivered.
-    pub acknowledged_bytes: u64,
-    /// Stream bytes that this end has delivered.
-    pub delivered_bytes: u64,
-}
 
 struct Flow {
     /// `None` while only data has arrived.

@@ -4,8 +4,8 @@
 use bytes::{Buf, Bytes};
 use nestgate_wire::{decode_message, encode_message};
 
-use crate::FlowId;
-use crate::session::ProtocolError;
+use crate::error::ProtocolError;
+use crate::flow::descriptor::FlowId;
 
 /// The longest chunk header: three varints.
 const MAX_HEADER: usize = 25;

@@ -7,7 +7,8 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use nestgate_wire::Timestamp;
 
-use crate::FlowId;
+use crate::error::ProtocolError;
+use crate::flow::descriptor::FlowId;
 use crate::flow::reassembler::Reassembler;
 use crate::message::{Progress, SubflowReceipt};
 use crate::quic::chunk::{ChunkParser, StreamItem};
@@ -17,7 +18,6 @@ use crate::quic::connection::{
 use crate::quic::handshake_repeater::HandshakeRepeater;
 use crate::quic::recovery::{ProbeTimer, ReceivedPackets};
 use crate::quic::segment::{SEGMENT_MARKER, SegmentedPacket};
-use crate::session::ProtocolError;
 
 /// The most out-of-order pieces of a subflow's stream: 128 MB in full packets.
 const MAX_PIECES: usize = 100_000;

@@ -13,7 +13,8 @@ use crate::message::{Report, SubflowReceipt};
 use crate::quic::connection::{ConnectionKind, ConnectionSettings};
 use crate::quic::segment::SEGMENT_MARKER;
 use crate::quic::subflow::{SentChunk, Subflow, SubflowSettings};
-use crate::quic::tls::{Credentials, Side};
+use crate::quic::tls::Credentials;
+use crate::side::Side;
 
 /// The classes that have a subflow on each path. Voice and control use that of payments (the
 /// priority subflow), and bulk uses that of video (the elastic subflow).

@@ -13,14 +13,7 @@ use rustls::server::{AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage};
 use rustls::sign::{CertifiedKey, public_key_to_spki};
 use rustls::{CertificateError, DigitallySignedStruct, DistinguishedName, SignatureScheme};
 
-/// Which end of a session a gateway is. The shop is the QUIC client.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Side {
-    /// The shop.
-    Shop,
-    /// The connector.
-    Connector,
-}
+use crate::side::Side;
 
 /// What all sessions of one gateway share.
 pub struct Credentials {

@@ -2,7 +2,8 @@
 
 use nestgate_wire::{Timestamp, encode_record};
 
-use crate::flow::table::{FlowId, FlowTable};
+use crate::flow::descriptor::FlowId;
+use crate::flow::table::FlowTable;
 use crate::message::DatagramHeader;
 use crate::quic::chunk::{bound_header_length, encode_chunk_header};
 use crate::quic::subflow::{SentChunk, Subflow};

@@ -8,10 +8,10 @@ use nestgate_wire::{Class, GatewayId, MAX_PATHS};
 use super::{Content, Scheduler};
 use crate::congestion::pacer::PriorityTraffic;
 use crate::datagram::DatagramFrame;
-use crate::flow::table::FlowId;
+use crate::flow::descriptor::FlowId;
+use crate::packet::InnerPacket;
 use crate::quic::subflow_set::SubflowIndex;
 use crate::redundancy::{CopyQueue, CopyRoute, Payload};
-use crate::session::InnerPacket;
 
 /// What a session sends beside the originals.
 #[derive(Default)]

@@ -8,10 +8,10 @@ use nestgate_wire::{Class, MAX_PATHS, Timestamp};
 
 use super::chunk_writer::ChunkWriter;
 use super::{Content, Scheduler, emit_payload};
+use crate::packet::InnerPacket;
 use crate::quic::connection::DATAGRAM_OVERHEAD;
 use crate::quic::segment::TRAILER_LENGTH;
 use crate::quic::subflow_set::SubflowIndex;
-use crate::session::InnerPacket;
 
 /// Video gets this many bytes for each byte of bulk when both wait. Bulk is shed first, but never
 /// stalls.

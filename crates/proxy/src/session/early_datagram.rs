@@ -4,7 +4,7 @@ use bytes::Bytes;
 use nestgate_wire::Timestamp;
 
 use super::Session;
-use crate::SessionEvent;
+use crate::event::SessionEvent;
 use crate::message::ApplicationHeader;
 
 /// The most datagrams and fragments that wait, about 350 kB: a camera's first keyframe.

@@ -9,8 +9,8 @@ use nestgate_wire::{Class, GatewayId, Impairment, Timestamp, encode_record};
 use super::Session;
 use crate::message::{DatagramHeader, HubProbe, Report};
 use crate::quic::subflow_set::SubflowIndex;
-use crate::quic::tls::Side;
 use crate::scheduler::HubMessage;
+use crate::side::Side;
 
 /// While the active hub is suspect, the peer is told so at this interval. It sends copies for one
 /// RTT and `PEER_SUSPICION_HOLD` after each notice, which covers the shop's comparison of hubs.

@@ -4,11 +4,13 @@ use std::time::Duration;
 
 use nestgate_wire::{Class, MAX_PATHS, Timestamp, encode_record};
 
-use super::{ProtocolError, Session, SessionEvent};
+use super::Session;
 use crate::datagram::Arrival;
+use crate::error::ProtocolError;
+use crate::event::SessionEvent;
 use crate::message::{DatagramHeader, Report};
 use crate::quic::subflow_set::SubflowIndex;
-use crate::quic::tls::Side;
+use crate::side::Side;
 
 /// The time between reports: while the peer has not confirmed an attachment, while stream bytes
 /// arrive, while only datagrams arrive, while flows are open, and when idle.

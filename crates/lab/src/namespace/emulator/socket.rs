@@ -25,6 +25,8 @@ const VIRTIO_GSO_UDP_L4: u8 = 5;
 /// The limits of a UDP GSO batch: `UDP_MAX_SEGMENTS`, and a frame under `GSO_LEGACY_MAX_SIZE`.
 const MAX_SEGMENT_COUNT: usize = 64;
 const MAX_BATCH_LENGTH: usize = 65_000;
+/// A batch that fits the MTU is delivered as single packets.
+const MIN_BATCH_LENGTH: usize = 1500;
 /// The requested socket buffers, in bytes: about 50 ms at 5 Gbit/s.
 pub(super) const SOCKET_BUFFER_SIZE: usize = 32 << 20;
 const ETHER_TYPE_IPV4: u16 = libc::ETH_P_IP as u16;
@@ -207,7 +209,7 @@ impl PacketSocket {
             length += next_length;
             count += 1;
         }
-        if self.supports_udp_gso != Some(false) { count } else { 1 }
+        if length > MIN_BATCH_LENGTH && self.supports_udp_gso != Some(false) { count } else { 1 }
     }
 
     #[expect(unsafe_code)]

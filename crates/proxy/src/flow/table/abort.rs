@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use nestgate_wire::{ResetReason, Timestamp};
 
-use super::{FlowId, FlowTable};
+use super::FlowTable;
+use crate::flow::descriptor::FlowId;
 use crate::message::ControlMessage;
 
 /// An application that has written to an aborted stream is reset when it reads nothing for this long.

@@ -2,10 +2,12 @@
 
 use nestgate_wire::{FlowEnd, RecordError, ResetReason, Timestamp, encode_record, split_record};
 
-use super::{Flow, FlowId, FlowTable, MAX_EARLY_FLOWS, MAX_FLOWS};
+use super::{Flow, FlowTable, MAX_EARLY_FLOWS, MAX_FLOWS};
+use crate::error::ProtocolError;
+use crate::event::SessionEvent;
+use crate::flow::descriptor::FlowId;
 use crate::flow::stream::Delivery;
 use crate::message::ControlMessage;
-use crate::session::{ProtocolError, SessionEvent};
 
 impl FlowTable {
     pub(super) fn read_control_messages(&mut self, now: Timestamp) -> Result<(), ProtocolError> {
@@ -120,8 +122,9 @@ mod tests {
     use nestgate_wire::{FlowTuple, Transport};
 
     use super::*;
-    use crate::message::{ApplicationHeader, FlowOpening};
-    use crate::quic::tls::Side;
+    use crate::flow::descriptor::FlowOpening;
+    use crate::message::ApplicationHeader;
+    use crate::side::Side;
 
     #[test]
     fn duplicate_datagram_is_dropped_before_its_flow_is_accepted() {

@@ -5,7 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use nestgate_wire::{FlowEnd, Timestamp};
 
-use super::{Flow, FlowId, FlowProfile, FlowTable};
+use super::{Flow, FlowTable};
+use crate::flow::descriptor::{FlowId, FlowProfile};
 use crate::message::{ApplicationHeader, ControlMessage};
 
 /// A datagram flow ends after this long without a datagram (RFC 4787, REQ-5).

@@ -16,7 +16,7 @@ use super::{Flow, FlowTable, MAX_FLOWS};
 use crate::flow::budget::{Limit, Reservation, ResourceBudget, Resources, get_class_limit};
 use crate::flow::stream::FLOW_WINDOW;
 use crate::message::ControlMessage;
-use crate::quic::tls::Side;
+use crate::side::Side;
 
 /// The bytes of an idle flow: about 1 kB here and 3 kB for its socket.
 const FLOW_OVERHEAD: usize = 4 << 10;

@@ -7,9 +7,10 @@ use std::time::Duration;
 
 use nestgate_wire::Timestamp;
 
-use super::{FlowId, FlowTable};
+use super::FlowTable;
+use crate::event::SessionEvent;
+use crate::flow::descriptor::FlowId;
 use crate::flow::stream::FLOW_WINDOW;
-use crate::session::SessionEvent;
 
 /// The bytes in the kernel's receive buffer of a new stream: the default of Linux.
 const INITIAL_SOCKET_BUFFER: usize = 128 << 10;

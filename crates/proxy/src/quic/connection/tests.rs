@@ -4,7 +4,7 @@ use nestgate_wire::SecretKey;
 
 use super::config::MAX_LARGE_PACKET;
 use super::*;
-use crate::Side;
+use crate::side::Side;
 
 struct Pair {
     now: Timestamp,

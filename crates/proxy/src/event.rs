@@ -1,0 +1,32 @@
+//! What a session tells its owner.
+
+use bytes::Bytes;
+use nestgate_wire::{Attachment, FlowEnd};
+
+use crate::datagram::{ReceivedDatagram, UndeliveredDatagram};
+use crate::flow::descriptor::{FlowId, FlowOpening, FlowSummary};
+
+/// What a session tells its owner.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum SessionEvent {
+    /// The peer opened a flow. The owner accepts or resets it.
+    Opened(FlowId, FlowOpening),
+    /// The opener of a stream may complete its handshake, with this DSCP.
+    Connected(FlowId, u8),
+    /// A stream has new bytes, or its end.
+    Readable(FlowId),
+    /// A stream has write capacity again.
+    Writable(FlowId),
+    /// The receive buffer of a stream's socket should have this many bytes.
+    SocketBufferResized(FlowId, usize),
+    /// A flow has ended.
+    Closed(Box<FlowSummary>, FlowEnd),
+    /// A datagram has arrived.
+    Datagram(ReceivedDatagram),
+    /// A datagram of this end expired or was lost.
+    Undelivered(UndeliveredDatagram),
+    /// A routed IP packet has arrived. Its contents are not checked.
+    Routed(Bytes),
+    /// At the connector: the shop has chosen a hub.
+    Attached(Attachment),
+}

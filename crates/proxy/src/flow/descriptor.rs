@@ -1,0 +1,54 @@
+//! What identifies and describes a flow.
+
+use nestgate_wire::{Class, FlowTuple, Transport};
+use serde::{Deserialize, Serialize};
+
+/// Identifies a flow within a session. Shops use even numbers and connectors odd ones. They
+/// increase, so a late chunk of a closed flow cannot open it again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct FlowId(pub(crate) u64);
+
+impl FlowId {
+    pub(crate) const CONTROL: Self = Self(0);
+}
+
+/// How the policy treats a flow.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FlowProfile {
+    /// Its class.
+    pub class: Class,
+    /// Whether its datagrams are ordered and expire after 150 ms.
+    pub realtime: bool,
+    /// Whether its opener is connected before the destination has accepted.
+    pub early_accept: bool,
+}
+
+/// The state of a flow.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FlowSummary {
+    /// The flow.
+    pub flow: FlowId,
+    /// What its opener said.
+    pub opening: FlowOpening,
+    /// Whether this end opened it.
+    pub opened_locally: bool,
+    /// Its class.
+    pub class: Class,
+    /// Stream bytes taken from the application.
+    pub accepted_bytes: u64,
+    /// Stream bytes that the peer has delivered.
+    pub acknowledged_bytes: u64,
+    /// Stream bytes that this end has delivered.
+    pub delivered_bytes: u64,
+}
+
+/// What the opener of a flow says about it. Each end classifies it by its own policy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FlowOpening {
+    /// Its transport protocol.
+    pub transport: Transport,
+    /// Its addresses.
+    pub tuple: FlowTuple,
+    /// The DSCP of its first packet.
+    pub dscp: u8,
+}
