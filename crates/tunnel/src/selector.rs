@@ -15,7 +15,7 @@ use nestgate_wire::{
 use rand::RngExt;
 use rand::rngs::StdRng;
 
-use self::quality::PathQuality;
+use self::quality::{COPY_BACKOFF, PathQuality};
 
 /// The time between two chances to move: five round trips of a fiber path.
 const DECISION_INTERVAL: Duration = Duration::from_millis(100);
@@ -61,6 +61,8 @@ pub struct PathSelector {
     pins: [Pin; 5],
     histories: [PathHistory; MAX_PATHS],
     qualities: [PathQuality; MAX_PATHS],
+    /// See [`Routes::is_overloaded`].
+    overloaded_until: Timestamp,
     next_decision_at: Timestamp,
 }
 
@@ -194,10 +196,19 @@ impl PathSelector {
             history.record_load_cost(now, compute_load_cost(signal));
         }
 
+        let voice_path = self.pins[Class::Voice as usize].path;
+        if voice_path.is_some_and(|path| self.qualities[path].is_overflowing(&signals[path])) {
+            self.overloaded_until = now + COPY_BACKOFF;
+        }
+        let is_overloaded = now < self.overloaded_until;
         let realtime_capable = signals.map(|signal| is_realtime_capable(&signal, signals, credit));
         let mut routes = Routes {
             realtime_capable,
-            repeat_counts: self.qualities.each_ref().map(|quality| quality.get_repeat_count(now)),
+            repeat_counts: self
+                .qualities
+                .each_ref()
+                .map(|quality| if is_overloaded { 0 } else { quality.get_repeat_count(now) }),
+            is_overloaded,
             impairments: self.qualities.each_ref().map(|quality| quality.get_impairment(now)),
             ..Routes::default()
         };
@@ -252,7 +263,8 @@ impl PathSelector {
         // A faster path that was left for its stalls still delivers most packets first.
         let is_faster = signals[other].base_rtt + MIN_GAIN < signals[path].base_rtt;
         let covers_stalls = (quality.is_unsteady() || (is_faster && other_quality.is_unsteady()))
-            && other_quality.can_take_copies(now);
+            && other_quality.can_take_copies(now)
+            && now >= self.overloaded_until;
         covers_failure || covers_stalls
     }
 

@@ -59,8 +59,8 @@ impl Shop {
         for index in self.sessions.list_indexes() {
             let peer = &self.sessions.peers[index];
             let standby = self.hubs.find_standby(active.dialer.hub, peer.id);
-            let is_silent =
-                self.failover.is_active_hub_suspect(now) && !peer.session.is_uplink_congested();
+            let is_silent = self.failover.is_active_hub_suspect(now)
+                && !peer.session.get_routes().is_overloaded;
             let is_suspect = standby.is_some()
                 && peer.session.is_connected()
                 && (is_silent || !active.can_reach(peer.id));
@@ -148,7 +148,8 @@ impl Shop {
         reference: GatewayId,
     ) -> Option<RunningTest> {
         let session = &self.sessions.peers[self.sessions.find_index(connector)?].session;
-        let path = session.get_routes().control.filter(|_| session.is_connected())?;
+        let routes = session.get_routes();
+        let path = routes.control.filter(|_| !routes.is_overloaded && session.is_connected())?;
         let signal = session.get_signal(path);
         let queue_delay = signal.queue_delay.max(signal.return_queue_delay) - signal.jitter;
         (queue_delay < MAX_QUEUE_DELAY).then(|| {

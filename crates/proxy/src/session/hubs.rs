@@ -4,7 +4,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use nestgate_wire::{Class, GatewayId, Impairment, Timestamp, encode_record};
+use nestgate_wire::{Class, GatewayId, Timestamp, encode_record};
 
 use super::Session;
 use crate::message::{DatagramHeader, HubProbe, Report};
@@ -101,13 +101,6 @@ impl Session {
         now < self.hubs.peer_suspects_until && path == self.hubs.notice_path
     }
 
-    /// Whether a standing queue on the control path can explain overdue feedback.
-    pub fn is_uplink_congested(&self) -> bool {
-        self.routes
-            .control
-            .is_some_and(|path| self.routes.impairments[path] == Some(Impairment::Congested))
-    }
-
     /// The fraction of packets that was recently lost between the two ends, in the worse direction.
     pub fn get_end_to_end_loss(&self) -> f32 {
         f32::from(self.get_loss_percent().max(self.hubs.peer_loss_percent)) / 100.0
@@ -191,7 +184,7 @@ impl Session {
         // A shop that only waits for a response notices nothing until its next keepalive.
         let is_downlink_suspect = self.subflows.credentials.side == Side::Connector
             && self.routes.control.is_some_and(|path| self.get_signal(path).is_suspect)
-            && !self.is_uplink_congested();
+            && !self.routes.is_overloaded;
         self.copies.standby = self.hubs.standby.filter(|&hub| {
             (is_suspect || is_downlink_suspect || now < self.hubs.peer_suspects_until)
                 && self.attachment.is_some_and(|attachment| attachment.hub != hub)

@@ -19,13 +19,15 @@ const REPEAT_HOLD: Duration = Duration::from_secs(5);
 const MAX_REPAIRED_LOSS: f32 = 0.25;
 /// After that or congestion, a path takes no copies for this long. Sooner, the shops of a full
 /// upstream would overload it again as soon as its queue has drained.
-const COPY_BACKOFF: Duration = Duration::from_secs(30);
+pub(super) const COPY_BACKOFF: Duration = Duration::from_secs(30);
 /// A packet that waits this long in one direction takes most of a call's 30 ms.
 const SPIKE_DELAY: f32 = 0.020;
 /// A path is congested while its standing queue has exceeded the budget by `SPIKE_DELAY` for this
 /// fraction of the last `CONGESTION_TIME`. The stalls of a radio link are shorter.
 const CONGESTED_FRACTION: f32 = 0.6;
 const CONGESTION_TIME: f32 = 1.0;
+/// Copies pause from this fraction, which a full buffer reaches before its losses show.
+const MAX_COPY_FRACTION: f32 = 0.25;
 /// A path is unsteady from this many stalls, each of which decays over `STALL_TIME`, until under
 /// `STEADY_STALL_COUNT` remain. The start of a transfer causes one or two.
 const UNSTEADY_STALL_COUNT: f32 = 2.5;
@@ -65,7 +67,7 @@ impl PathQuality {
         }
         let (sent_count, lost_count) = signal.sample_packets;
         if self.failed_at.take().is_some_and(|at| now - at > MIN_OUTAGE && lost_count > 0) {
-            *self = Self::default();
+            *self = Self { backoff_until: self.backoff_until, ..Self::default() };
             return;
         }
         // One report of an idle path covers a second, and says as little as any other.
@@ -113,7 +115,12 @@ impl PathQuality {
     /// Whether copies here help another path. Where repeats leave gaps, a datagram on this path can
     /// overtake its predecessor on the other, which the receiver must then drop.
     pub(super) fn can_take_copies(&self, now: Timestamp) -> bool {
-        now >= self.backoff_until
+        now >= self.backoff_until && self.congested_fraction < MAX_COPY_FRACTION
+    }
+
+    /// Whether a full buffer explains the loss in `signal`.
+    pub(super) fn is_overflowing(&self, signal: &PathSignal) -> bool {
+        self.congested_fraction >= MAX_COPY_FRACTION && signal.loss > REPEAT_THRESHOLDS[1].recent
     }
 
     /// Whether the path has a standing queue, which copies would lengthen for all of its users.
