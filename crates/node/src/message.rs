@@ -75,7 +75,7 @@ pub(crate) struct Query {
     pub(crate) profile_hash: u32,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Answer {
     /// The number of the latest query, and of this answer.
     pub(crate) query_number: u32,
@@ -137,7 +137,7 @@ pub(crate) struct Uplink {
     pub(crate) lowest_class: Class,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct ConnectorReport {
     pub(crate) id: GatewayId,
     pub(crate) state: ConnectorState,

@@ -13,7 +13,7 @@ mod message;
 mod packet;
 mod quic;
 mod redundancy;
-mod repeater;
+mod retransmitter;
 mod routed;
 mod scheduler;
 mod session;

@@ -26,7 +26,7 @@ use crate::packet::InnerPacket;
 use crate::quic::connection::MAX_QUIC_PACKET;
 use crate::quic::segment::SegmentedPacket;
 use crate::quic::subflow_set::{SubflowIndex, SubflowSet};
-use crate::repeater::ChunkRepeater;
+use crate::retransmitter::ChunkRetransmitter;
 use crate::routed::RoutedQueue;
 
 /// Where video or bulk is slow, its flows share each packet, with this many bytes or more each.
@@ -39,7 +39,7 @@ pub(crate) struct PathSender {
     pub(crate) pacer: Pacer,
     /// See [`compute_age_bound`](nestgate_wire::compute_age_bound).
     pub(crate) age_bound: Option<f32>,
-    repeater: ChunkRepeater,
+    retransmitter: ChunkRetransmitter,
     shares: ClassShares,
     overhead: OverheadFilter,
     /// The length of the longest QUIC packet, with the generation, since the latest chunks.
@@ -172,12 +172,15 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
     fn repeat_overdue_chunks(&mut self, path: usize) {
         let index = SubflowIndex::new(path, Class::Payment);
         let Some(subflow) = self.subflows.get_usable(index) else { return };
-        let PathSender { repeater, controller, .. } = &mut self.paths[path];
-        let copy = repeater.poll_copy(self.now, subflow, controller, self.flows);
-        self.timeout = self.timeout.min(repeater.poll_timeout(subflow));
-        if let Some(frame) = copy {
+        let PathSender { retransmitter, controller, pacer, .. } = &mut self.paths[path];
+        let send_at = pacer.get_priority_send_time(PriorityTraffic::Payments);
+        let copy = (send_at <= self.now)
+            .then(|| retransmitter.poll_copy(self.now, subflow, controller, self.flows));
+        self.timeout = self.timeout.min(retransmitter.poll_timeout(subflow).max(send_at));
+        if let Some(frame) = copy.flatten() {
             subflow.send_datagram(self.now, frame, false);
-            self.flush(path, Class::Payment, Content::Message);
+            let bytes = self.flush(path, Class::Payment, Content::Message);
+            self.paths[path].pacer.charge_priority(PriorityTraffic::Payments, bytes);
         }
     }
 

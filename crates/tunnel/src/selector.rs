@@ -5,6 +5,8 @@
 //! flaps between overloaded paths, its moves are damped (`journal/path-moves.md`).
 
 mod quality;
+#[cfg(test)]
+mod tests;
 
 use std::time::Duration;
 
@@ -352,35 +354,4 @@ fn compute_load_cost(signal: &PathSignal) -> f32 {
     (signal.queue_delay - signal.queue_budget).max(0.0)
         + (signal.return_queue_delay - signal.queue_budget).max(0.0)
         + LOSS_COST * (signal.loss - TOLERATED_LOSS).max(0.0)
-}
-
-#[cfg(test)]
-mod tests {
-    use nestgate_wire::PathState;
-    use rand::SeedableRng;
-
-    use super::*;
-
-    #[test]
-    fn route_change_ends_the_damping() {
-        let (mut selector, mut now) = (PathSelector::default(), Timestamp::ZERO);
-        let mut rng = StdRng::seed_from_u64(1);
-        let rules = [PathRules { preferences: [Some(0); 4], metered: false }; MAX_PATHS];
-        // Runs 3 s with one `(base_rtt, queue_delay)` per path.
-        let mut run_phase = |delays: [(f32, f32); 2]| {
-            let mut signals = [PathSignal::default(); MAX_PATHS];
-            for (signal, delays) in signals.iter_mut().zip(delays) {
-                (signal.state, (signal.base_rtt, signal.queue_delay)) = (PathState::Up, delays);
-            }
-            for _ in 0..300 {
-                now += Duration::from_millis(10);
-                selector.select_routes(now, &signals, &rules, ClockCredit::default(), &mut rng);
-            }
-            (selector.pins[Class::Voice as usize].path, selector.is_flapping(now))
-        };
-        assert_eq!(run_phase([(0.02, 0.0), (0.06, 0.0)]), (Some(0), false));
-        assert_eq!(run_phase([(0.02, 0.15), (0.06, 0.0)]).0, Some(1));
-        assert_eq!(run_phase([(0.02, 0.0), (0.06, 0.1)]), (Some(0), true));
-        assert_eq!(run_phase([(0.12, 0.0), (0.06, 0.0)]), (Some(1), false));
-    }
 }

@@ -8,7 +8,9 @@ use serde::{Deserialize, Serialize};
 pub const MAX_PATHS: usize = 4;
 
 /// A gateway's short identifier, derived from its public key and unique in a deployment.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct GatewayId(pub u32);
 
 impl fmt::Display for GatewayId {

@@ -3,6 +3,9 @@
 //! Silence alone does not show whether the hub or the uplink has failed. So the shop asks all its
 //! hubs at once, and switches only if another one reaches what the active one does not.
 
+#[cfg(test)]
+mod tests;
+
 use std::time::Duration;
 
 use nestgate_tunnel::{Path, Tunnel};

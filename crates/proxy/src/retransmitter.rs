@@ -1,8 +1,8 @@
 //! Repeats the overdue chunks of payments and session control, in small datagrams.
 //!
-//! QUIC retransmits a full packet once per round trip at best. A short tail-drop buffer that is
-//! never empty drops that packet again and again, but admits small ones. With a round trip of
-//! 600 ms, three such losses exceed the failover limit (`journal/payment-recovery.md`).
+//! QUIC retransmits a full packet once per round trip at best, and a short buffer that is never
+//! empty drops it again and again. With a round trip of 600 ms, three such losses exceed the
+//! failover limit (`journal/payment-recovery.md`).
 
 use std::time::Duration;
 
@@ -18,18 +18,17 @@ use crate::quic::subflow::Subflow;
 const RECEIPT_DELAY: Duration = Duration::from_millis(125);
 /// The most stream bytes in one copy. It fits a 2 kB buffer behind a full packet.
 const MAX_COPY_LENGTH: u64 = 400;
-/// Copies take this fraction of the path's rate, and may always take `MIN_RATE` bytes per second.
-const RATE_FRACTION: f64 = 0.125;
-const MIN_RATE: f64 = 8000.0;
-/// The headers of all layers on a copy, in bytes.
-const COPY_OVERHEAD: u64 = 100;
+/// Two copies are the time of this many bytes apart, so that they do not meet the same full buffer:
+/// three packets. Their rate counts against that of payments.
+const SPACING_BYTES: f64 = 4500.0;
+const MAX_SPACING: Duration = Duration::from_millis(60);
 /// The pause after a round is an eighth of the timeout. It doubles this many times while the same
 /// chunk is the oldest.
 const MAX_DOUBLINGS: u32 = 3;
 
 /// The state of one payment subflow. A round copies each overdue chunk once.
 #[derive(Default)]
-pub(crate) struct ChunkRepeater {
+pub(crate) struct ChunkRetransmitter {
     /// No copy is due before this.
     next_copy_at: Timestamp,
     /// When the oldest chunk was sent. The rounds start again when this changes.
@@ -39,7 +38,7 @@ pub(crate) struct ChunkRepeater {
     round_count: u32,
 }
 
-impl ChunkRepeater {
+impl ChunkRetransmitter {
     /// When to call [`poll_copy`](Self::poll_copy).
     pub(crate) fn poll_timeout(&self, subflow: &Subflow) -> Timestamp {
         if subflow.sent_chunks.is_empty() { Timestamp::MAX } else { self.next_copy_at }
@@ -59,7 +58,8 @@ impl ChunkRepeater {
         let timeout = Duration::from_secs_f32(controller.signal.get_rtt()) + RECEIPT_DELAY;
         let oldest_sent_at = subflow.sent_chunks.front()?.sent_at;
         if std::mem::replace(&mut self.oldest_sent_at, oldest_sent_at) != oldest_sent_at {
-            (self.copied_offset, self.round_count) = (0, 0);
+            self.copied_offset = 0;
+            self.round_count = 0;
         }
         if now < oldest_sent_at + timeout {
             self.next_copy_at = oldest_sent_at + timeout;
@@ -69,12 +69,12 @@ impl ChunkRepeater {
             controller.signal.is_up().then(|| self.copy_next(now - timeout, subflow, flows));
         let Some(frame) = frame.flatten() else {
             self.next_copy_at = now + timeout / 8 * (1 << self.round_count.min(MAX_DOUBLINGS));
-            (self.copied_offset, self.round_count) = (0, self.round_count.saturating_add(1));
+            self.copied_offset = 0;
+            self.round_count = self.round_count.saturating_add(1);
             return None;
         };
-        let rate = (RATE_FRACTION * controller.get_estimate()).max(MIN_RATE);
-        let size = frame.len() as u64 + COPY_OVERHEAD;
-        self.next_copy_at = now + Duration::from_secs_f64(size as f64 / rate);
+        let spacing = Duration::from_secs_f64(SPACING_BYTES / controller.get_estimate());
+        self.next_copy_at = now + spacing.min(MAX_SPACING);
         Some(frame)
     }
 

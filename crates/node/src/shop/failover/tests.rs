@@ -1,0 +1,215 @@
+//! The decisions of one shop with real tunnels to two hubs, each over fiber and LTE.
+
+use std::collections::BTreeMap;
+
+use nestgate_policy::HubEntry;
+use nestgate_tunnel::{HandshakeParameters, Initiator, PathAddress, Responder, TunnelKind};
+use nestgate_wire::packet::Packet;
+use nestgate_wire::{Role, SecretKey, VersionRange};
+use rand::SeedableRng;
+
+use super::*;
+use crate::message::{Answer, ConnectorReport, ConnectorState};
+
+const CONNECTOR: GatewayId = GatewayId(9);
+const FIBER: usize = 0;
+/// The one-way delay of each uplink.
+const DELAYS: [Duration; 2] = [Duration::from_millis(10), Duration::from_millis(30)];
+
+struct InFlight {
+    hub: usize,
+    is_upward: bool,
+    bytes: Vec<u8>,
+}
+
+struct Fixture {
+    now: Timestamp,
+    failover: Failover,
+    pool: HubPool,
+    /// The index of the active hub in the pool, where 0 is the preferred one.
+    active: usize,
+    hub_tunnels: Vec<Tunnel>,
+    in_flight: BTreeMap<Timestamp, Vec<InFlight>>,
+    rng: StdRng,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let now = Timestamp::ZERO + Duration::from_secs(100);
+        let mut rng = StdRng::seed_from_u64(1);
+        let mut pool = HubPool::new(GatewayId(1), [1, 2].map(make_hub_entry).into());
+        pool.update_links(now, None, &mut rng);
+        let mut hub_tunnels = Vec::new();
+        for link in &mut pool.links {
+            let [mut shop_end, hub_end] = make_tunnel_ends(now);
+            for (_, path) in shop_end.iter_paths_mut() {
+                path.set_keepalive(Duration::from_millis(20));
+            }
+            link.dialer.tunnel = Some(shop_end);
+            let report =
+                ConnectorReport { id: CONNECTOR, state: ConnectorState::Up, ..Default::default() };
+            link.answer = Some(Answer {
+                connectors: vec![report],
+                has_connectors: true,
+                ..Answer::default()
+            });
+            hub_tunnels.push(hub_end);
+        }
+        let (failover, in_flight) = Default::default();
+        let mut fixture = Self { now, failover, pool, active: 0, hub_tunnels, in_flight, rng };
+        assert_eq!(fixture.run_until_switch(1000, |_, _| false), None);
+        fixture
+    }
+
+    fn get_answer(&mut self, hub: usize) -> &mut Answer {
+        self.pool.links[hub].answer.as_mut().unwrap()
+    }
+
+    /// Returns the milliseconds until a switch, and whether it is graceful. `is_dropped` takes the
+    /// indexes of a hub and an uplink.
+    fn run_until_switch(
+        &mut self,
+        max_millis: u32,
+        is_dropped: impl Fn(usize, usize) -> bool,
+    ) -> Option<(u32, bool)> {
+        (1..=max_millis).find_map(|millis| {
+            self.now += Duration::from_millis(1);
+            self.exchange_packets(&is_dropped);
+            let active = Some(self.pool.links[self.active].dialer.hub);
+            let Self { now, failover, pool, rng, .. } = self;
+            let switch = failover.select_hub(*now, pool, active, &[CONNECTOR], rng)?;
+            self.active = 1 - self.active;
+            assert_eq!(switch.hub, self.pool.links[self.active].dialer.hub);
+            Some((millis, switch.graceful))
+        })
+    }
+
+    fn exchange_packets(&mut self, is_dropped: impl Fn(usize, usize) -> bool) {
+        let now = self.now;
+        for mut packet in self.in_flight.remove(&now).unwrap_or_default() {
+            let Ok(Packet::Data(header)) = Packet::parse(&packet.bytes) else { continue };
+            let tunnel = self.get_tunnel(packet.hub, packet.is_upward);
+            tunnel.handle_packet(now, header, None, &mut packet.bytes, |_| ()).unwrap();
+        }
+        for (hub, is_upward) in [(0, true), (0, false), (1, true), (1, false)] {
+            self.get_tunnel(hub, !is_upward).handle_timeout(now);
+            let mut buffer = Vec::new();
+            while let Some(batch) = self.get_tunnel(hub, !is_upward).poll_transmit(now, &mut buffer)
+            {
+                let (uplink, bytes) = (batch.address.socket, std::mem::take(&mut buffer));
+                if !is_dropped(hub, uplink) {
+                    let packets = self.in_flight.entry(now + DELAYS[uplink]).or_default();
+                    packets.push(InFlight { hub, is_upward, bytes });
+                }
+            }
+        }
+    }
+
+    fn get_tunnel(&mut self, hub: usize, is_hub_end: bool) -> &mut Tunnel {
+        if is_hub_end {
+            &mut self.hub_tunnels[hub]
+        } else {
+            self.pool.links[hub].dialer.tunnel.as_mut().unwrap()
+        }
+    }
+}
+
+fn make_hub_entry(seed: u8) -> HubEntry {
+    let key = SecretKey::from_seed([seed; 32]).derive_public_key();
+    let text = format!("name = 'hub-{seed}'\nkey = '{key}'\naddresses = ['192.0.2.1:1']");
+    nestgate_policy::parse_toml(&text).unwrap()
+}
+
+/// The shop's and the hub's end of one tunnel.
+fn make_tunnel_ends(now: Timestamp) -> [Tunnel; 2] {
+    let parameters = HandshakeParameters {
+        versions: VersionRange::SUPPORTED,
+        role: Role::Shop,
+        run_id: 1,
+        tunnel_id: 1,
+        key_index: 1,
+        worker_index: 0,
+        worker_count: 1,
+        has_aes: false,
+    };
+    let [shop_key, hub_key] = [1, 2].map(|seed| SecretKey::from_seed([seed; 32]));
+    let exchange_key = hub_key.derive_public_key().exchange;
+    let mut initiator = Initiator::new(&shop_key, &exchange_key, parameters).unwrap();
+    let mut initiation = Vec::new();
+    initiator.get_packet(&Default::default()).encode(&mut initiation);
+    let Ok(Packet::Initiation { message, .. }) = Packet::parse(&initiation) else {
+        panic!("expected an initiation");
+    };
+    let pending = Responder::new(&hub_key).read_initiation(message).unwrap();
+    let (hub_keys, response) =
+        pending.accept(HandshakeParameters { role: Role::Hub, ..parameters }).unwrap();
+    let Ok(Packet::Response { message, .. }) = Packet::parse(&response) else {
+        panic!("expected a response");
+    };
+    [initiator.handle_response(message).unwrap(), hub_keys].map(|keys| {
+        let mut tunnel = Tunnel::new(TunnelKind::Uplinks, keys);
+        for socket in 0..DELAYS.len() {
+            let remote = "192.0.2.1:1".parse().unwrap();
+            tunnel.set_path_address(now, socket, PathAddress { socket, remote });
+        }
+        tunnel
+    })
+}
+
+#[test]
+fn silent_hub_is_suspect_first_and_then_left() {
+    let mut fixture = Fixture::new();
+    assert_eq!(fixture.run_until_switch(75, |hub, _| hub == 0), None);
+    assert!(fixture.failover.is_active_hub_suspect(fixture.now));
+    let switch = fixture.run_until_switch(1000, |hub, _| hub == 0);
+    assert!(matches!(switch, Some((30..=80, false))), "{switch:?}");
+}
+
+#[test]
+fn short_pause_of_the_hub_causes_no_switch() {
+    let mut fixture = Fixture::new();
+    assert_eq!(fixture.run_until_switch(70, |hub, _| hub == 0), None);
+    assert_eq!(fixture.run_until_switch(2000, |_, _| false), None);
+}
+
+#[test]
+fn failed_uplink_causes_no_switch_and_clears_the_hub() {
+    let mut fixture = Fixture::new();
+    assert_eq!(fixture.run_until_switch(200, |_, uplink| uplink == FIBER), None);
+    assert!(!fixture.failover.is_active_hub_suspect(fixture.now));
+    assert_eq!(fixture.run_until_switch(3000, |_, _| true), None);
+    assert_eq!(fixture.run_until_switch(3000, |_, _| false), None);
+}
+
+#[test]
+fn hub_that_answers_only_on_lte_is_left_after_a_longer_comparison() {
+    let switch = Fixture::new().run_until_switch(2000, |hub, uplink| (hub, uplink) == (0, FIBER));
+    assert!(matches!(switch, Some((750..=850, false))), "{switch:?}");
+}
+
+#[test]
+fn silent_connector_moves_the_shop_only_if_the_standby_reaches_it() {
+    for (standby_state, expects_switch) in
+        [(ConnectorState::Silent, false), (ConnectorState::Up, true)]
+    {
+        let mut fixture = Fixture::new();
+        fixture.get_answer(0).connectors[0].state = ConnectorState::Silent;
+        assert_eq!(fixture.run_until_switch(200, |_, _| false), None, "the answer is old");
+        fixture.get_answer(1).connectors[0].state = standby_state;
+        fixture.pool.links[1].answered_at = fixture.now;
+        assert_eq!(fixture.run_until_switch(100, |_, _| false).is_some(), expects_switch);
+    }
+}
+
+#[test]
+fn impaired_hub_is_left_only_for_a_better_one_and_regained_slowly() {
+    let mut fixture = Fixture::new();
+    (0..2).for_each(|hub| fixture.get_answer(hub).is_stalling = true);
+    assert_eq!(fixture.run_until_switch(1000, |_, _| false), None);
+    fixture.get_answer(1).is_stalling = false;
+    assert!(fixture.run_until_switch(102, |_, _| false).is_some());
+    assert_eq!(fixture.run_until_switch(61_000, |_, _| false), None);
+    fixture.get_answer(0).is_stalling = false;
+    let switch = fixture.run_until_switch(61_000, |_, _| false);
+    assert!(matches!(switch, Some((10_000.., true))), "{switch:?}");
+}

@@ -1,0 +1,107 @@
+use nestgate_wire::PathState;
+use rand::SeedableRng;
+
+use super::*;
+
+const VOICE: usize = Class::Voice as usize;
+
+/// A sender with fiber of 20 ms and LTE of 60 ms.
+struct Sender {
+    selector: PathSelector,
+    rules: [PathRules; MAX_PATHS],
+    now: Timestamp,
+    rng: StdRng,
+}
+
+impl Sender {
+    fn new() -> Self {
+        Self {
+            selector: PathSelector::default(),
+            rules: [PathRules { preferences: [Some(0); 4], metered: false }; MAX_PATHS],
+            now: Timestamp::ZERO,
+            rng: StdRng::seed_from_u64(1),
+        }
+    }
+
+    /// Runs with one signal per path and 10 ms, which `impair` changes. It takes the milliseconds.
+    fn run_for(&mut self, duration_s: u32, impair: impl Fn(u32, &mut [PathSignal])) -> Routes {
+        let mut routes = Routes::default();
+        for millis in (0..1000 * duration_s).step_by(10) {
+            self.now += Duration::from_millis(10);
+            let mut signals = [PathSignal::default(); MAX_PATHS];
+            for (signal, base_rtt) in signals.iter_mut().zip([0.02, 0.06]) {
+                *signal =
+                    PathSignal { state: PathState::Up, base_rtt, sample_interval: 0.01, ..*signal };
+            }
+            impair(millis, &mut signals);
+            for (path, signal) in signals.iter().enumerate() {
+                self.selector.record_signal(self.now, path, signal);
+            }
+            let credit = ClockCredit::default();
+            routes =
+                self.selector.select_routes(self.now, &signals, &self.rules, credit, &mut self.rng);
+        }
+        routes
+    }
+}
+
+fn add_fiber_spikes(millis: u32, signals: &mut [PathSignal]) {
+    signals[0].peak_queue_delay = if millis % 1000 == 500 { 0.05 } else { 0.0 };
+}
+
+#[test]
+fn route_change_ends_the_damping() {
+    let mut sender = Sender::new();
+    // Runs 3 s with one `(base_rtt, queue_delay)` per path.
+    let mut run_phase = |delays: [(f32, f32); 2]| {
+        let routes = sender.run_for(3, |_, signals| {
+            for (signal, delays) in signals.iter_mut().zip(delays) {
+                (signal.base_rtt, signal.queue_delay) = delays;
+            }
+        });
+        (routes.pinned[VOICE], sender.selector.is_flapping(sender.now))
+    };
+    assert_eq!(run_phase([(0.02, 0.0), (0.06, 0.0)]), (Some(0), false));
+    assert_eq!(run_phase([(0.02, 0.15), (0.06, 0.0)]).0, Some(1));
+    assert_eq!(run_phase([(0.02, 0.0), (0.06, 0.1)]), (Some(0), true));
+    assert_eq!(run_phase([(0.12, 0.0), (0.06, 0.0)]), (Some(1), false));
+}
+
+#[test]
+fn repeats_follow_random_loss_and_end_with_it() {
+    let mut sender = Sender::new();
+    for (loss, expected_count) in [(0.001, 0), (0.01, 1), (0.05, 2), (0.0, 0)] {
+        let routes = sender.run_for(30, |_, signals| signals[0].loss = loss);
+        assert_eq!(routes.repeat_counts[..2], [expected_count, 0], "loss {loss}");
+        assert_eq!((routes.pinned[VOICE], routes.copy_paths), (Some(0), [None; 2]));
+    }
+}
+
+#[test]
+fn stalls_cause_copies_except_on_a_metered_or_denied_path() {
+    let mut sender = Sender::new();
+    assert_eq!(sender.run_for(2, add_fiber_spikes).copy_paths, [None; 2]);
+    assert_eq!(sender.run_for(2, add_fiber_spikes).copy_paths, [Some(1); 2]);
+    sender.rules[1].preferences[VOICE] = None;
+    assert_eq!(sender.run_for(1, add_fiber_spikes).copy_paths, [Some(1), None]);
+    sender.rules[1].metered = true;
+    assert_eq!(sender.run_for(1, add_fiber_spikes).copy_paths, [None; 2]);
+    sender.rules[1].metered = false;
+    assert_eq!(sender.run_for(40, |_, _| ()).copy_paths, [None; 2]);
+}
+
+#[test]
+fn overflowing_buffer_stops_repeats_and_lasting_copies() {
+    let mut sender = Sender::new();
+    assert!(!sender.run_for(1, |_, _| ()).is_overloaded);
+    sender.run_for(1, |_, signals| {
+        signals[0].queue_delay = 0.2;
+        signals[0].loss = 0.1;
+    });
+    let routes = sender.run_for(10, |millis, signals| {
+        add_fiber_spikes(millis, signals);
+        signals.iter_mut().for_each(|signal| signal.loss = 0.03);
+    });
+    assert!(routes.is_overloaded);
+    assert_eq!((routes.repeat_counts, routes.copy_paths), ([0; MAX_PATHS], [None; 2]));
+}
