@@ -1,6 +1,6 @@
 """Both ends of a call on plain UDP sockets: one datagram every 20 ms in each direction.
 
-Usage: promise_calls.py GATEWAY ADDRESS. GATEWAY names the shop or connector beside this program,
+Usage: promise_calls.py GATEWAY ADDRESS. GATEWAY names the shop beside this program, or "server",
 and ADDRESS is the applications' address.
 """
 
@@ -17,7 +17,7 @@ from promise_common import STOP_PATH, Port, generate_bytes, log_event, raise_pri
 DATAGRAM_BYTES = 172
 HEADER_BYTES = 32
 INTERVAL_S = 0.02
-# A connector's application stops sending to a shop that has been silent for this long.
+# The server stops sending to a shop that has been silent for this long.
 PEER_TIMEOUT_S = 10
 # A wake-up that is later than this is logged as harness error.
 LATENESS_THRESHOLD_S = 0.002
@@ -79,6 +79,7 @@ class CallEndpoint:
         log_event(
             "datagram_received",
             time=parse_time(control),
+            source_address=peer[0],
             is_intact=data == create_datagram(expected_shop, sender, int(sequence)),
             **parse_header(data),
         )

@@ -29,6 +29,8 @@ class Port(IntEnum):
     ABORTED_UPLOAD = 25004
 
 
+# The lab's node that runs the data centre's applications.
+SERVER = "server"
 # Each policy version permits one of these, so a connection shows which version was in force.
 PROBE_PORTS = range(30000, 30016)
 # Clients start and finish when these files appear in the working directory.

@@ -12,7 +12,7 @@ from promise_common import log_event, raise_priority
 # Linux constants that the socket module lacks.
 ETH_P_ALL, ETH_P_IP = 0x0003, 0x0800
 # The start of a call's datagram, and of a stream.
-PAYLOAD_PATTERN = re.compile(rb"shop-\d+ (shop|connector)-\d+ \d|\d+\.\d+\.\d+\.10:\d{4}")
+PAYLOAD_PATTERN = re.compile(rb"shop-\d+ (shop-\d+|server) \d|\d+\.\d+\.\d+\.10:\d{4}")
 # The lab's applications are in 172.16.0.0/16.
 APPLICATION_PREFIX = bytes([172, 16])
 LOG_INTERVAL_PACKETS = 1000

@@ -1,7 +1,7 @@
 """Both ends of payments, file transfers and policy probes on plain TCP sockets.
 
-Usage: promise_streams.py GATEWAY ADDRESS PEER_ADDRESS... GATEWAY names the shop or connector beside
-this program. It listens on ADDRESS, and connects to each PEER_ADDRESS.
+Usage: promise_streams.py GATEWAY ADDRESS PEER_ADDRESS... GATEWAY names the shop beside this
+program, or "server". It listens on ADDRESS, and connects to each PEER_ADDRESS.
 """
 
 import itertools
@@ -16,6 +16,7 @@ from functools import lru_cache, partial
 
 from promise_common import (
     PROBE_PORTS,
+    SERVER,
     START_PATH,
     STOP_PATH,
     Port,
@@ -24,7 +25,7 @@ from promise_common import (
     raise_priority,
 )
 
-# A connection starts with its client's address, which the server's socket does not show.
+# A connection starts with its client's address, because the server can see another port.
 HEADER_BYTES = 24
 BLOCK_BYTES = 4096
 SOCKET_BUFFER_BYTES = 64 * 1024
@@ -100,6 +101,7 @@ class Stream:
         log_event(event, source=self.source, port=self.port, side=self.side, **fields)
 
 
+Address = tuple[str, int]
 Application = Callable[[Stream], None]
 
 
@@ -160,7 +162,7 @@ OPENED_BY_SHOP: dict[int, tuple[Application, Application]] = {
     Port.SLOWLY_READ_DOWNLOAD: (receive_file_slowly, send_file),
     Port.ABORTED_UPLOAD: (abort_file, receive_file),
 }
-OPENED_BY_CONNECTOR: dict[int, tuple[Application, Application]] = {
+OPENED_BY_SERVER: dict[int, tuple[Application, Application]] = {
     Port.PAYMENTS_TO_SHOP: (send_payments, answer_payments),
 }
 
@@ -183,11 +185,11 @@ def connect_repeatedly(
         time.sleep(RECONNECT_DELAY_S)
 
 
-def serve_stream(application: Application, connection: socket.socket) -> None:
+def serve_stream(application: Application, connection: socket.socket, peer: Address) -> None:
     stream = Stream(connection, connection.getsockname()[1], None)
     with suppress(ConnectionResetError):
         stream.receive_header()
-        stream.log_event("open")
+        stream.log_event("open", peer_address=peer[0])
         stream.run_application(application)
 
 
@@ -196,21 +198,24 @@ def probe_policy(address: str) -> None:
     for port in itertools.takewhile(lambda _: not STOP_PATH.exists(), itertools.cycle(PROBE_PORTS)):
         start = time.time()
         with suppress(OSError), socket.create_connection((address, port), PROBE_TIMEOUT_S) as probe:
-            if connector := probe.recv(100).decode():
-                log_event("probe_permitted", start=start, port=port, connector=connector)
+            source = "{}:{}".format(*probe.getsockname())
+            if probe.recv(1):
+                log_event("probe_permitted", start=start, source=source, port=port)
         time.sleep(PROBE_INTERVAL_S)
 
 
-def start_server(address: tuple[str, int], serve: Callable[[socket.socket], object]) -> None:
+def start_server(
+    address: tuple[str, int], serve: Callable[[socket.socket, Address], object]
+) -> None:
     listener = socket.create_server(address)
 
-    def serve_and_close(connection: socket.socket) -> None:
+    def serve_and_close(connection: socket.socket, peer: Address) -> None:
         with connection, suppress(ConnectionError):
-            serve(connection)
+            serve(connection, peer)
 
     def accept_connections() -> None:
         while True:
-            start_thread(serve_and_close, listener.accept()[0])
+            start_thread(serve_and_close, *listener.accept())
 
     start_thread(accept_connections)
 
@@ -222,14 +227,13 @@ def start_thread(function: Callable[..., None], *arguments: object) -> None:
 def main() -> None:
     gateway, address, *peer_addresses = sys.argv[1:]
     raise_priority()
-    role, index = gateway.split("-")
-    # A source address identifies a connection, so none is used twice. Connectors share an address.
-    if role == "shop":
-        clients, servers, first_port = OPENED_BY_SHOP, OPENED_BY_CONNECTOR, 11000
+    # A source address identifies a connection, so none is used twice.
+    if gateway != SERVER:
+        clients, servers, first_port = OPENED_BY_SHOP, OPENED_BY_SERVER, 11000
     else:
-        clients, servers, first_port = OPENED_BY_CONNECTOR, OPENED_BY_SHOP, 2000 + 4000 * int(index)
+        clients, servers, first_port = OPENED_BY_SERVER, OPENED_BY_SHOP, 2000
         for port in PROBE_PORTS:
-            start_server((address, port), lambda probe: probe.send(gateway.encode()))
+            start_server((address, port), lambda probe, _: probe.send(b"1"))
     for port, (_, server) in servers.items():
         start_server((address, port), partial(serve_stream, server))
     print("listening", file=sys.stderr, flush=True)
@@ -239,7 +243,7 @@ def main() -> None:
     for peer_address in peer_addresses:
         for port, (client, _) in clients.items():
             start_thread(connect_repeatedly, sources, (peer_address, port), client)
-        if role == "shop":
+        if gateway != SERVER:
             start_thread(probe_policy, peer_address)
     threading.Event().wait()
 

@@ -18,11 +18,6 @@ from promise_common import PROBE_PORTS
 
 ETHERNET_HEADER_BYTES = 14
 UNDO_ACTIONS = {"pause": "resume", "cut": "heal"}
-DROP_FIBER_RULES = """
-table inet fault {
-    chain input { type filter hook input priority 0; iifname "wan0" drop; }
-}
-"""
 DENY_FIBER_RULE = """
 [[link_rule]]
 classes = ["voice"]
@@ -82,9 +77,12 @@ class Cluster:
         config = self.lab.nodes[node]["config"]
         return self.run_command(node, NESTGATE, *arguments, "--config", config)
 
+    def read_file(self, path):
+        return (self.mount_root / path.relative_to("/")).read_text()
+
     def read_flow_log(self, node):
-        path = self.mount_root / self.directory.relative_to("/") / node / "flows.jsonl"
-        return [json.loads(line) for line in path.read_text().split("\n")[:-1]]
+        text = self.read_file(self.directory / node / "flows.jsonl")
+        return [json.loads(line) for line in text.split("\n")[:-1]]
 
     def get_status(self, node):
         return json.loads(self.run_gateway_command(node, "status", "--json"))[0]["workers"][0]
@@ -233,13 +231,6 @@ class Cluster:
             self.wait_for_gateway(hub)
 
     @contextmanager
-    def drop_fiber_downlink(self, shop):
-        with self.log_interval("fault", kind="uplink", nodes=[], shop=shop):
-            self.run_command(shop, "nft", DROP_FIBER_RULES)
-            yield
-            self.run_command(shop, "nft", "delete table inet fault")
-
-    @contextmanager
     def restore_store(self):
         """Kills every hub, and restores etcd and their disks from the backup. The block runs while
         the restored store awaits its push."""
@@ -284,7 +275,7 @@ class Cluster:
         command = ["etcdctl", "endpoint", "health", "--command-timeout=1s", "--dial-timeout=1s"]
         command += ["--endpoints", ",".join(addresses), "--cacert", credentials / "etcd-ca.pem"]
         command += ["--cert", credentials / "etcd.pem", "--key", credentials / "etcd.key"]
-        command += ["--user", (credentials / "etcd.login").read_text().strip()]
+        command += ["--user", self.read_file(credentials / "etcd.login").strip()]
 
         def is_healthy():
             return self.lab.start_program(self.connectors[0], *command).process.wait() == 0

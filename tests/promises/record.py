@@ -14,8 +14,6 @@ class Connection:
     port: int
     events: dict = field(default_factory=lambda: defaultdict(list))
     shop: str | None = None
-    # Unknown if the connection never reached a connector's application.
-    connector: str | None = None
 
     def get_total(self, side, name):
         return next((event["total"] for event in self.events[side, name]), None)
@@ -31,6 +29,8 @@ class Record:
         self.max_lateness_s = max(
             (event["time"] - event["start"] for event in self.events["harness_late"]), default=0
         )
+        streams = (line for line in self.events["flow"] if line["transport"] == "tcp")
+        self.stream_logs = group_events(streams, get_connection_key)
         self.connections = {}
         for event in (event for event in events if "side" in event):
             self.add_stream_event(event)
@@ -47,8 +47,13 @@ class Record:
         if event["node"].startswith("shop"):
             connection.shop = event["node"]
         else:
-            connection.connector = event["node"]
             connection.shop = connection.shop or self.shops.get(event.get("destination"))
+
+    def list_connectors(self, key, start=0, end=math.inf):
+        """Returns the connectors that the flow logs name for a connection."""
+        lines = (line for line in self.stream_logs.get(key, []) if start <= line["time"] <= end)
+        names = {line[field] for line in lines for field in ["node", "peer"]}
+        return [name for name in names if name.startswith("connector")]
 
     def list_faults(self, nodes, start=0, end=math.inf, kinds=None):
         """Returns the faults that hit one of `nodes` at some time from `start` to `end`."""
@@ -109,6 +114,11 @@ class PolicyHistory:
     def list_pushes(self, min_version, time):
         """Returns the pushes that started before `time` and may have `min_version` or above."""
         return [p for version, p in self.pushes if version >= min_version and p["start"] < time]
+
+
+def get_connection_key(line):
+    """Returns the source and the destination port in a line of a flow log."""
+    return line["tuple"]["source"], int(line["tuple"]["destination"].split(":")[1])
 
 
 def group_events(events, get_key):

@@ -11,9 +11,18 @@ from contextlib import ExitStack
 
 from cluster import repeat_in_background
 from conftest import TESTS_DIRECTORY
+from degradation import (
+    drop_fiber_downlink,
+    drop_hub_packets,
+    fill_state_disk,
+    limit_hub_rate,
+    overload_shop,
+    route_through_all_connectors,
+)
 from lab_topology import wait_until
-from promise_common import PROBE_PORTS, START_PATH, STOP_PATH
+from promise_common import PROBE_PORTS, SERVER, START_PATH, STOP_PATH
 from record import Record
+from routing import start_routing_daemons
 
 WARMUP_S = 5
 STEADY_S = 8
@@ -33,6 +42,7 @@ LONG_LIVED_GATEWAYS = ["shop-1", "hub-0", "connector-0"]
 
 def record_run(cluster, inject_faults, waits_until_idle):
     lab = cluster.lab
+    start_routing_daemons(cluster)
     # Only the old disks and the backup permit the first probe port.
     assert cluster.push_policy(PROBE_PORTS[0])
     cluster.wait_for_policy()
@@ -83,7 +93,7 @@ def record_run(cluster, inject_faults, waits_until_idle):
 
 
 def start_applications(cluster):
-    """Returns each program with the name of the gateway beside it."""
+    """Returns each program with the name of its shop, or with `SERVER`."""
     lab, programs = cluster.lab, []
     lans = {shop: shop.replace("shop", "lan") for shop in cluster.shops}
     lan_addresses = [lab.nodes[lan]["addresses"][0] for lan in lans.values()]
@@ -92,13 +102,12 @@ def start_applications(cluster):
         command = [sys.executable, TESTS_DIRECTORY / "applications" / name, gateway, *addresses]
         programs.append((gateway, lab.start_program(lans.get(gateway, gateway), *command)))
 
-    for connector in cluster.connectors:
-        start_program(connector, "promise_streams.py", lab.application_address, *lan_addresses)
+    start_program(SERVER, "promise_streams.py", lab.application_address, *lan_addresses)
     for shop, address in zip(cluster.shops, lan_addresses, strict=True):
         start_program(shop, "promise_streams.py", address, lab.application_address)
         sniffer_path = TESTS_DIRECTORY / "applications/promise_sniffer.py"
         programs.append((shop, lab.start_program(shop, sys.executable, sniffer_path)))
-    for gateways in [cluster.connectors, cluster.shops]:
+    for gateways in [[SERVER], cluster.shops]:
         for gateway in gateways:
             start_program(gateway, "promise_calls.py", lab.application_address)
         for _, program in programs:
@@ -157,10 +166,14 @@ def inject_each_fault(cluster):
         lambda hub, _: cluster.kill_node(hub, "old"),
         lambda hub, standby: cluster.suspend_nodes("cut", hub, standby),
         lambda *_: cluster.suspend_nodes("cut", *cluster.hubs),
-        lambda *_: cluster.drop_fiber_downlink(shop),
+        lambda *_: drop_fiber_downlink(cluster, shop),
+        lambda hub, _: drop_hub_packets(cluster, hub, 30),
+        lambda *_: overload_shop(cluster, shop),
     ]:
         hold_fault(cluster, create_fault(*cluster.list_hubs(shop)[:2]), HUB_FAULT_S)
-    hold_fault(cluster, cluster.drain_hub(cluster.list_hubs(shop)[0]), 0)
+    with fill_state_disk(cluster, shop), route_through_all_connectors(cluster):
+        hold_fault(cluster, limit_hub_rate(cluster, cluster.list_hubs(shop)[0], 1), HUB_FAULT_S)
+        hold_fault(cluster, cluster.drain_hub(cluster.list_hubs(shop)[0]), 0)
     hold_fault(cluster, cluster.deny_fiber_to_voice(), EDGE_FAULT_S)
     hold_fault(cluster, cluster.throttle_node(cluster.find_connector(shop)), HUB_FAULT_S)
     hold_fault(cluster, cluster.suspend_nodes("cut", cluster.find_connector(shop)), HUB_FAULT_S)
@@ -209,13 +222,22 @@ def inject_random_faults(cluster, duration_s, seed):
 
 def draw_fault(cluster, generator, node, disks):
     faults = [cluster.suspend_nodes("pause", node), cluster.suspend_nodes("cut", node)]
-    faults.append(cluster.throttle_node(node))
+    faults += [cluster.throttle_node(node), fill_state_disk(cluster, node)]
+    if node in cluster.hubs:
+        faults.append(drop_hub_packets(cluster, node, generator.randint(2, 50)))
+        faults.append(limit_hub_rate(cluster, node, generator.randint(1, 10)))
+    if node in cluster.shops:
+        faults.append(overload_shop(cluster, node))
+    if node == cluster.connectors[0]:
+        faults.append(route_through_all_connectors(cluster))
     if node not in LONG_LIVED_GATEWAYS:
         faults += [cluster.kill_node(node, generator.choice(disks)) for _ in range(2)]
         if node in cluster.hubs:
             faults.append(cluster.drain_hub(node))
     if node in cluster.shops[:-1]:
-        faults.append(cluster.drop_fiber_downlink(node))
+        faults += [
+            drop_fiber_downlink(cluster, node, loss) for loss in [100, generator.randint(2, 30)]
+        ]
     # Two of these must not overlap.
     if node == cluster.shops[0]:
         faults.append(cluster.deny_fiber_to_voice())

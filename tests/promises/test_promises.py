@@ -17,8 +17,8 @@ import pytest
 from cluster import Cluster
 from conftest import NESTGATE
 from lab_topology import Lab
-from promise_common import PROBE_PORTS, Port
-from record import PolicyHistory, Record, group_events, overlaps_interval
+from promise_common import PROBE_PORTS, SERVER, Port
+from record import PolicyHistory, Record, get_connection_key, group_events, overlaps_interval
 from schedule import LONG_LIVED_GATEWAYS, inject_each_fault, inject_random_faults, record_run
 
 TOPOLOGY_PATH = Path(__file__).with_name("topology.toml")
@@ -29,7 +29,10 @@ SHOP_LINKS = {
 }
 HUBS = [f"hub-{index}" for index in range(TOPOLOGY["hubs"]["count"])]
 CONNECTORS = [f"connector-{index}" for index in range(TOPOLOGY["connectors"]["count"])]
+SERVER_ADDRESS = "172.16.0.10"
 SIDES = [("client", "server"), ("server", "client")]
+# Under overload, video takes precedence over these.
+BULK_APPLICATIONS = {port.name for port in Port if port >= Port.UPLOAD}
 
 SOAK_MINUTES = float(os.environ.get("NESTGATE_SOAK_MINUTES", 0))
 SOAK_SEED = int(os.environ.get("NESTGATE_SOAK_SEED", 1))
@@ -80,6 +83,11 @@ def get_call_direction(event):
     return event["shop"], "up" if event["sender"] == event["shop"] else "down"
 
 
+def list_sending_gateways(event):
+    """Returns the gateways that can have taken a datagram from its application."""
+    return CONNECTORS if event["sender"] == SERVER else [event["sender"]]
+
+
 def test_bytes_arrive_in_order_exactly_once(record):
     violations = [(event["time"], str(event)) for event in record.events["corruption"]]
     for key, connection in record.connections.items():
@@ -99,8 +107,8 @@ def test_bytes_arrive_in_order_exactly_once(record):
 def test_acknowledged_bytes_are_delivered_whichever_gateway_dies(record):
     violations, sender_roles = [], set()
     for line in list_stream_log_lines(record):
-        port = int(line["tuple"]["destination"].split(":")[1])
-        connection = record.connections[line["tuple"]["source"], port]
+        source, port = get_connection_key(line)
+        connection = record.connections[source, port]
         near_side, far_side = SIDES[0] if line["opened_locally"] else SIDES[1]
         for side, name in [(far_side, "acknowledged_bytes"), (near_side, "delivered_bytes")]:
             received_bytes = connection.get_total(side, "close") or 0
@@ -114,21 +122,25 @@ def test_acknowledged_bytes_are_delivered_whichever_gateway_dies(record):
 
 
 def list_stream_log_lines(record):
-    return [
-        line
-        for line in record.events["flow"]
-        if line["transport"] == "tcp"
-        and int(line["tuple"]["destination"].split(":")[1]) not in PROBE_PORTS
-    ]
+    logs = record.stream_logs.items()
+    return [line for (_, port), lines in logs if port not in PROBE_PORTS for line in lines]
+
+
+def test_applications_see_the_address_of_their_peer(record):
+    addresses = {shop: address for address, shop in record.shops.items()}
+    for event in record.events["datagram_received"]:
+        assert event["source_address"] == addresses.get(event["sender"], SERVER_ADDRESS), event
+    accepts = [event for event in record.events["open"] if event["side"] == "server"]
+    for event in accepts:
+        # A connection that ends before its header has no source.
+        assert event["source"].partition(":")[0] in [event["peer_address"], ""], event
+    assert {event["peer_address"] for event in accepts} == {*record.shops, SERVER_ADDRESS}
 
 
 def test_only_the_death_of_its_shop_or_connector_resets_a_flow(record):
     violations = []
-    for connection in record.connections.values():
-        gateways = [
-            connection.shop,
-            *([connection.connector] if connection.connector else CONNECTORS),
-        ]
+    for key, connection in record.connections.items():
+        gateways = [connection.shop, *(record.list_connectors(key) or CONNECTORS)]
         errors = connection.events["client", "error"] + connection.events["server", "error"]
         if errors and connection.port != Port.ABORTED_UPLOAD:
             error = min(errors, key=lambda event: event["time"])
@@ -170,6 +182,8 @@ def test_flows_resume_within_3_s(record):
     for key, times in list_progress_times(record).items():
         outages = record.list_faults([key[0], *CONNECTORS], kinds={*STOP_KINDS, "cut"})
         outages += [fault for fault in record.faults if set(fault["nodes"]) == set(HUBS)]
+        if key[1] in BULK_APPLICATIONS:
+            outages += record.list_faults([key[0]], kinds=["overload"])
         # An outage restarts the time limit.
         times = [time for time in times if record.start < time < record.end]
         times += [time for outage in outages for time in (outage["start"], outage["time"])]
@@ -200,7 +214,9 @@ def test_calls_leave_a_failed_connector_within_3_s(record):
                     violations.append((start, f"{key} did not resume"))
     print(f"\n{checked_count} connector faults checked")
     assert_no_violation(record, violations)
-    assert checked_count or not IS_BENCHMARK
+    if not checked_count and not IS_BENCHMARK:
+        pytest.skip("the applications waited too long for a core during every connector fault")
+    assert checked_count
 
 
 def list_progress_times(record):
@@ -211,12 +227,11 @@ def list_progress_times(record):
         times[shop, "CALL", direction].append(event["time"])
     for connection in record.connections.values():
         port = Port(connection.port)
-        opener = connection.connector if port == Port.PAYMENTS_TO_SHOP else connection.shop
         for side in ["client", "server"] if port != Port.ABORTED_UPLOAD else []:
             for event in connection.events[side, "read"]:
-                times[connection.shop, port.name, opener, side].append(event["time"])
-    # Per shop: a call and four payment flows in both directions, and four files.
-    assert len(times) == 14 * len(SHOP_LINKS)
+                times[connection.shop, port.name, side].append(event["time"])
+    # Per shop: a call and three payment flows in both directions, and four files.
+    assert len(times) == 12 * len(SHOP_LINKS)
     return times
 
 
@@ -228,7 +243,9 @@ def test_every_datagram_is_delivered_or_refused(record):
         key, start = get_datagram_id(event), event["time"]
         if key in delivered:
             continue
-        faults = record.list_faults([event["sender"]], start, start + MAX_REFUSAL_DELAY_S)
+        faults = record.list_faults(
+            list_sending_gateways(event), start, start + MAX_REFUSAL_DELAY_S
+        )
         kinds = {fault["kind"] for fault in faults}
         if key not in refusals:
             if "kill" not in kinds:
@@ -280,7 +297,9 @@ def test_no_flow_is_permitted_by_a_version_below_an_acknowledged_one(record):
     history = PolicyHistory(record)
     violations, probes = [], record.events["probe_permitted"]
     for probe in probes:
-        nodes = [probe["node"], probe["connector"]]
+        # A probe's source port is used again later.
+        key, interval = (probe["source"], probe["port"]), (probe["start"], probe["time"] + 5)
+        nodes = [probe["node"], *record.list_connectors(key, *interval)]
         version = max(history.get_acknowledged_version(node, probe["start"]) for node in nodes)
         if all(
             push["port"] != probe["port"] for push in history.list_pushes(version, probe["time"])
@@ -302,7 +321,8 @@ def test_no_datagram_takes_a_link_that_the_acknowledged_version_denies(record):
         start, end = sent[get_datagram_id(event)]["start"], event["time"]
         if not any(overlaps_interval(denial, start, end) for denial in denials):
             continue
-        version = history.get_acknowledged_version(event["sender"], start)
+        senders = list_sending_gateways(event)
+        version = min(history.get_acknowledged_version(sender, start) for sender in senders)
         if all(push["denies_fiber"] for push in history.list_pushes(version, end)):
             checked_calls.add(get_call_direction(event))
             if end - start < min_delay_s:
