@@ -90,6 +90,9 @@ pub fn generate_scenario(seed: u64) -> Scenario {
     generator.add_degradation(0.3, |generator| {
         generator.add_fault("hub_degrade", link_count, group_count)
     });
+    generator.add_degradation(0.1, |generator| {
+        generator.add_fault("port_blackhole", link_count, group_count)
+    });
     generator.add_degradation(0.15, Generator::add_stalling_hub);
     let mut scenario = Scenario::parse(&generator.text, Path::new("generated.toml"))
         .expect("the generator writes valid scenarios");
@@ -314,7 +317,7 @@ impl Generator {
             "[[fault]]\nkind = '{kind}'\nat_s = {}",
             self.draw(1.0, LAST_FAULT_S + 1.0) - 1.0
         );
-        if !["nat_rebind", "clock_step", "policy_push"].contains(&kind) {
+        if !["nat_rebind", "port_blackhole", "clock_step", "policy_push"].contains(&kind) {
             let min_s = self.max_fault_s * if self.is_failover_test { 0.9 } else { 0.01 };
             add_line!(self, "for_s = {}", self.draw(min_s, self.max_fault_s));
         }
@@ -341,6 +344,9 @@ impl Generator {
                     "drop = [{peers}]\ndirection = '{}'",
                     self.choose(&["in", "out", "both"])
                 );
+                // Only another hub that reaches the connector can tell a rejection from its exit.
+                let rejects = self.is_failover_test && self.degradation_rng.random_bool(0.5);
+                add_line!(self, "reject = {rejects}");
             }
             "hub_degrade" => {
                 let peers = self.choose(&["'shops'", "'apps'", "'shops', 'apps'"]);

@@ -29,12 +29,15 @@ struct Cut {
     inbound: bool,
     outbound: bool,
     degradation: Option<Degradation>,
+    rejects: bool,
 }
 
 impl HubCuts {
     /// Starts the fault with `fault_index` on the resolved `hubs`, if `action` is a cut.
     pub fn start(&mut self, fault_index: usize, action: &FaultAction, hubs: &[usize]) {
-        if let FaultAction::HubCut { peers, inbound, outbound, degradation, .. } = action.clone() {
+        if let FaultAction::HubCut { peers, inbound, outbound, degradation, rejects, .. } =
+            action.clone()
+        {
             self.cuts.push(Cut {
                 fault_index,
                 hubs: hubs.to_vec(),
@@ -42,6 +45,7 @@ impl HubCuts {
                 inbound,
                 outbound,
                 degradation,
+                rejects,
             });
         }
     }
@@ -54,6 +58,12 @@ impl HubCuts {
     /// Whether all packets from `source` to `destination` are dropped.
     pub fn is_blocked(&self, source: Endpoint, destination: Endpoint) -> bool {
         self.cuts.iter().any(|cut| cut.degradation.is_none() && cut.affects(source, destination))
+    }
+
+    /// Whether an ICMP error answers the packets from `source` to `destination`.
+    pub fn is_rejected(&self, source: Endpoint, destination: Endpoint) -> bool {
+        destination == Endpoint::Application
+            && self.cuts.iter().any(|cut| cut.rejects && cut.affects(source, destination))
     }
 
     /// Whether one IP packet of `size` bytes from `source` to `destination` is dropped.

@@ -5,7 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use nestgate_wire::Timestamp;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::scenario::{FaultAction, NatChange, Plan};
 use crate::topology::get_public_address;
@@ -20,6 +20,9 @@ pub struct Nat {
     socket: usize,
     idle_timeout: Duration,
     rebindings: VecDeque<(Timestamp, NatChange)>,
+    blackhole_times: VecDeque<Timestamp>,
+    /// The pairs of a local and a remote address that a `port_blackhole` fault has hit.
+    blackholed_pairs: FxHashSet<(SocketAddr, SocketAddr)>,
     /// The number of address changes so far.
     generation: u32,
     next_port: u16,
@@ -35,7 +38,7 @@ struct Mapping {
 }
 
 impl Nat {
-    /// Creates the NAT of an uplink that has `nat_idle_s` or a `nat_rebind` fault.
+    /// Creates the NAT of an uplink that has `nat_idle_s` or a `nat_rebind` or `port_blackhole` fault.
     pub fn new(plan: &Plan, uplink: usize) -> Option<Self> {
         let rebindings = plan.faults.iter().filter_map(|fault| match &fault.action {
             FaultAction::NatRebind { uplinks, new, .. } if uplinks.contains(&uplink) => {
@@ -44,18 +47,33 @@ impl Nat {
             _ => None,
         });
         let rebindings: VecDeque<_> = rebindings.collect();
+        let blackholes = plan.faults.iter().filter(|fault| {
+            matches!(&fault.action, FaultAction::PortBlackhole { uplinks, .. } if uplinks.contains(&uplink))
+        });
+        let blackhole_times: VecDeque<_> = blackholes.map(|fault| fault.start).collect();
         let uplink = &plan.uplinks[uplink];
         let idle_s = uplink.profile.nat_idle_s;
-        (idle_s.is_some() || !rebindings.is_empty()).then(|| Self {
+        (idle_s.is_some() || !rebindings.is_empty() || !blackhole_times.is_empty()).then(|| Self {
             shop: uplink.shop,
             socket: uplink.socket,
             idle_timeout: idle_s.map_or(Duration::MAX, Duration::from_secs_f64),
             rebindings,
+            blackhole_times,
+            blackholed_pairs: FxHashSet::default(),
             generation: 0,
             next_port: FIRST_PORT,
             ports: FxHashMap::default(),
             mappings: FxHashMap::default(),
         })
+    }
+
+    /// Whether the packets from `local` to `remote` are dropped.
+    pub fn is_blackholed(&mut self, now: Timestamp, local: SocketAddr, remote: SocketAddr) -> bool {
+        while self.blackhole_times.pop_front_if(|time| *time <= now).is_some() {
+            self.blackholed_pairs.extend(self.ports.drain().map(|(pair, _)| pair));
+            self.mappings.clear();
+        }
+        self.blackholed_pairs.contains(&(local, remote))
     }
 
     /// Returns the public source address of a packet from `local` to `remote`.

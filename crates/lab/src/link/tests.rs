@@ -155,6 +155,7 @@ fn hubs_that_are_cut_together_reach_each_other() {
         inbound: true,
         outbound: false,
         degradation: None,
+        rejects: false,
     };
     let mut cuts = HubCuts::default();
     cuts.start(7, &action, &[0, 1]);

@@ -150,6 +150,9 @@ impl FaultInjector {
             | FaultAction::ShopPause { .. } => {
                 targets.iter().for_each(|&gateway| testbed.set_paused(gateway, true));
             }
+            FaultAction::HubCut { rejects: true, .. } => {
+                return Some(Record::NotRun("hub_cut with reject".to_owned()));
+            }
             FaultAction::HubCut { .. } => {
                 let hubs = list_indices(targets, Role::Hub);
                 testbed.update_outages(|outages| outages.cuts.start(index, &fault.action, &hubs));
@@ -179,6 +182,7 @@ impl FaultInjector {
             | FaultAction::HubClockStep { .. }
             | FaultAction::UplinkBlackhole { .. }
             | FaultAction::NatRebind { .. }
+            | FaultAction::PortBlackhole { .. }
             | FaultAction::AppStopReading { .. } => {}
         }
         None

@@ -39,6 +39,8 @@ pub struct Fault {
     pub drop: Option<Vec<CutPeer>>,
     /// The affected direction; by default both.
     pub direction: Option<FaultDirection>,
+    /// Whether a cut answers the hub's packets for connectors with ICMP port-unreachable errors.
+    pub reject: Option<bool>,
     /// The percentage of packets that a degraded hub loses.
     pub loss_pct: Option<f64>,
     /// The largest IP packet that a degraded hub passes.
@@ -74,6 +76,7 @@ impl Fault {
             restart_after_s: None,
             drop: None,
             direction: None,
+            reject: None,
             loss_pct: None,
             mtu: None,
             new: None,
@@ -101,6 +104,7 @@ pub enum FaultKind {
     ShopPause,
     UplinkBlackhole,
     NatRebind,
+    PortBlackhole,
     ClockStep,
     PolicyPush,
     AppStopReading,
@@ -248,13 +252,14 @@ pub enum FaultAction {
     /// Every process of the hubs is frozen.
     HubPause { hub: HubTarget },
     /// Packets between the hubs and `peers` are dropped: to the hubs if `inbound`, from them if
-    /// `outbound`. With a `degradation`, only some are.
+    /// `outbound`. With a `degradation`, only some are. With `rejects`, ICMP errors answer those for connectors.
     HubCut {
         hub: HubTarget,
         peers: Vec<CutPeer>,
         inbound: bool,
         outbound: bool,
         degradation: Option<Degradation>,
+        rejects: bool,
     },
     /// The hubs are drained by the operator's command, and then stopped.
     HubDrain { hub: HubTarget },
@@ -270,6 +275,9 @@ pub enum FaultAction {
     UplinkBlackhole { shop: usize, uplinks: Vec<usize>, up: bool, down: bool },
     /// The shop's `uplinks` lose their NAT mappings and get a `new` public port or address.
     NatRebind { shop: usize, uplinks: Vec<usize>, new: NatChange },
+    /// The shop's `uplinks` drop, for the rest of the run, each pair of UDP addresses that they have
+    /// carried so far.
+    PortBlackhole { shop: usize, uplinks: Vec<usize> },
     /// The shop's wall clock jumps.
     ClockStep { shop: usize, by_ms: f64 },
     /// The hubs' wall clocks jump.
@@ -288,6 +296,7 @@ impl FaultAction {
             | Self::ShopPause { shop }
             | Self::UplinkBlackhole { shop, .. }
             | Self::NatRebind { shop, .. }
+            | Self::PortBlackhole { shop, .. }
             | Self::ClockStep { shop, .. }
             | Self::AppStopReading { shop, .. } => Some(*shop),
             _ => None,

@@ -340,6 +340,7 @@ impl Plan {
                 peers: fault.drop.clone().unwrap_or(vec![CutPeer::Shops, CutPeer::Apps]),
                 inbound: affects(FaultDirection::In),
                 outbound: affects(FaultDirection::Out),
+                rejects: fault.reject == Some(true),
                 degradation: (fault.kind == FaultKind::HubDegrade).then(|| Degradation {
                     loss: fault.loss_pct.unwrap_or(0.0) / 100.0,
                     mtu: fault.mtu.unwrap_or(usize::MAX),
@@ -368,6 +369,9 @@ impl Plan {
                     up,
                     down,
                 })
+            }),
+            FaultKind::PortBlackhole => map_shops(&|shop| {
+                Some(FaultAction::PortBlackhole { shop, uplinks: select_uplinks(shop)? })
             }),
             FaultKind::NatRebind => map_shops(&|shop| {
                 let new = fault.new.unwrap_or_default();

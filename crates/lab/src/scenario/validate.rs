@@ -155,7 +155,7 @@ impl Scenario {
         let (required, optional, selector) = match fault.kind {
             FaultKind::HubKill => ("hub", "disk restart_after_s for_s", ""),
             FaultKind::HubPause => ("hub", "for_s", ""),
-            FaultKind::HubCut => ("hub drop", "direction for_s", ""),
+            FaultKind::HubCut => ("hub drop", "direction reject for_s", ""),
             FaultKind::HubDegrade => ("hub", "loss_pct mtu drop direction for_s", ""),
             FaultKind::HubDrain => ("hub", "restart_after_s for_s", ""),
             FaultKind::ConnectorKill => ("", "disk restart_after_s for_s", ""),
@@ -163,6 +163,7 @@ impl Scenario {
             FaultKind::ShopRestart => ("", "disk restart_after_s for_s", SHOPS),
             FaultKind::ShopPause => ("", "for_s", SHOPS),
             FaultKind::UplinkBlackhole => ("", "link direction for_s", SHOPS),
+            FaultKind::PortBlackhole => ("", "link", SHOPS),
             FaultKind::NatRebind => ("", "link new", SHOPS),
             FaultKind::ClockStep if fault.hub.is_some() => ("by_ms", "hub for_s", ""),
             FaultKind::ClockStep => ("by_ms", "for_s", SHOPS),

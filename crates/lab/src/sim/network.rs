@@ -59,6 +59,8 @@ pub(super) struct Outbox {
 pub(super) struct Uplink {
     pub(super) queues: [UplinkQueue; 2],
     nat: Option<Nat>,
+    /// How often the shop has asked for a new source port.
+    pub(super) rebind_count: u16,
 }
 
 /// The network interfaces of one node.
@@ -91,6 +93,7 @@ impl Interfaces {
         let uplinks = uplinks.map(|index| Uplink {
             queues: Direction::ALL.map(|direction| UplinkQueue::new(plan, index, direction)),
             nat: Nat::new(plan, index),
+            rebind_count: 0,
         });
         let rate_caps = Direction::ALL.iter().filter(|_| gateway.role == Role::Hub);
         Self {
@@ -111,6 +114,11 @@ impl Interfaces {
         }
     }
 
+    /// The UDP port of the tunnel socket with index `socket`.
+    pub(super) fn get_port(&self, socket: usize) -> u16 {
+        self.port ^ self.uplinks.get(socket).map_or(0, |uplink| (uplink.rebind_count % 128) << 8)
+    }
+
     /// Sends one packet from the tunnel socket with index `socket`.
     pub(super) fn send(
         &mut self,
@@ -123,7 +131,7 @@ impl Interfaces {
         let plan = &environment.deployment.plan;
         let index = self.gateway.index;
         let size = payload.len() + UDP_OVERHEAD_BYTES;
-        let port = self.port;
+        let port = self.get_port(socket);
         let create_packet = |address| Packet {
             source: SocketAddr::from((address, port)),
             destination,
@@ -142,6 +150,9 @@ impl Interfaces {
                 let mut packet = create_packet(topology::get_uplink_address(index, socket));
                 let link = &mut self.uplinks[socket];
                 if let Some(nat) = &mut link.nat {
+                    if nat.is_blackholed(now, packet.source, destination) {
+                        return link.queues[Direction::Up as usize].record_loss(now);
+                    }
                     packet.source = nat.translate_outbound(now, packet.source, destination);
                 }
                 let Ok(arrival) = link.queues[Direction::Up as usize].offer(now, size, 0).result
@@ -265,6 +276,14 @@ impl Interfaces {
         };
         let size = if let Input::Datacenter(packet) = &input { packet.get_ip_size() } else { 0 };
         let create_leg = || LegQueue::new(&environment.deployment.plan, self.gateway, target);
+        if environment.cuts.is_rejected(get_endpoint(self.gateway), get_endpoint(target)) {
+            let error = Input::Process(ProcessInput::PortUnreachable(destination));
+            outbox.datacenter_inputs.push((
+                now + environment.datacenter_delay,
+                self.gateway,
+                error,
+            ));
+        }
         let [source, destination] = [self.gateway, target].map(get_endpoint);
         if !environment.cuts.drops_packet(source, destination, size, &mut self.rng)
             && let Some(time) =

@@ -238,7 +238,7 @@ impl Node {
         let input = match input {
             Input::Downlink { socket, packet } => {
                 let packet = self.interfaces.translate_inbound(self.now, socket, packet);
-                let packet = packet.filter(|packet| self.is_port_open(packet));
+                let packet = packet.filter(|packet| self.is_port_open(socket, packet));
                 packet.map(|packet| ProcessInput::Packet { socket, packet })
             }
             Input::Uplink { shop, packet } if self.has_power => {
@@ -251,7 +251,7 @@ impl Node {
                 }
                 None
             }
-            Input::Datacenter(packet) if self.is_port_open(&packet) => {
+            Input::Datacenter(packet) if self.is_port_open(0, &packet) => {
                 if self.gateway.role == Role::Connector {
                     self.interfaces.total_bytes += packet.payload.len() as u64;
                 }
@@ -275,8 +275,8 @@ impl Node {
         }
     }
 
-    fn is_port_open(&self, packet: &Packet) -> bool {
-        self.process.is_some() && packet.destination.port() == self.interfaces.port
+    fn is_port_open(&self, socket: usize, packet: &Packet) -> bool {
+        self.process.is_some() && packet.destination.port() == self.interfaces.get_port(socket)
     }
 
     /// Runs the applications and the process until neither has work at this instant.
@@ -361,6 +361,11 @@ impl Node {
     fn transmit_packets(&mut self, environment: &Environment, local_now: Timestamp) {
         let Some(process) = &mut self.process else { return };
         let gateway = process.machine.get_gateway();
+        while let Some(socket) = gateway.poll_rebind() {
+            if let Some(uplink) = self.interfaces.uplinks.get_mut(socket) {
+                uplink.rebind_count = uplink.rebind_count.wrapping_add(1);
+            }
+        }
         TRANSMIT_BUFFER.with_borrow_mut(|buffer| {
             for iteration in 0.. {
                 assert!(iteration < MAX_ITERATIONS, "the gateway transmits without end");
@@ -383,7 +388,7 @@ impl Node {
                         );
                         continue;
                     };
-                    let port = self.interfaces.port;
+                    let port = self.interfaces.get_port(transmit.socket);
                     let packet =
                         hosted::create_external_packet(self.gateway.index, port, route, payload);
                     packets.push((self.now, packet));

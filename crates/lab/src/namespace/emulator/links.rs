@@ -377,6 +377,10 @@ impl Links {
         let uplink = self.find_uplink(access)?;
         if let (Some(nat), Direction::Up) = (&uplink.nat, access.direction) {
             let [local, remote] = get_endpoints(packet);
+            if lock(nat).is_blackholed(time, local, remote) {
+                uplink.queue.record_loss(time);
+                return None;
+            }
             if let SocketAddr::V4(public) = lock(nat).translate_outbound(time, local, remote) {
                 packet.set_endpoint(End::Source, public);
             }

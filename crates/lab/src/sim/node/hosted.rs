@@ -107,7 +107,7 @@ impl HostedShop {
         socket: usize,
         packet: Packet,
     ) -> Duration {
-        if self.node.is_port_open(&packet) {
+        if self.node.is_port_open(socket, &packet) {
             self.node.inbox.push(time, Input::Process(ProcessInput::Packet { socket, packet }));
         }
         self.node.now - time
