@@ -1,21 +1,30 @@
-//! `nestgate shop`, `hub`, `connector`, `guard` and `cleanup`.
+//! `nestgate shop`, `hub`, `connector`, `upgrade`, `guard` and `cleanup`.
 
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use nestgate_node::{Connector, Hub, Shop};
-use nestgate_runtime::config::{ConfigFile, ConnectorConfig, HubConfig, ShopConfig};
-use nestgate_runtime::gateway::{run_connector, run_hub, run_shop};
+use nestgate_runtime::admin::request_upgrade;
+use nestgate_runtime::config::{ConfigFile, ConnectorConfig, GatewayConfig, HubConfig, ShopConfig};
+use nestgate_runtime::gateway::{Start, run_connector, run_hub, run_shop};
+use nestgate_runtime::handover::TAKE_OVER_ARGUMENT;
 use nestgate_runtime::intercept::{install_guard, remove_leftover_rules};
+
+use crate::output::print_line;
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
     /// Run a shop gateway.
-    Shop(GatewayArguments),
+    Shop(EdgeArguments),
     /// Run a hub.
     Hub(GatewayArguments),
     /// Run a connector.
-    Connector(GatewayArguments),
+    Connector(EdgeArguments),
+    /// Replace the process of a running shop or connector, and keep all its flows.
+    ///
+    /// The gateway starts its program file again, which reads the configuration again. If that
+    /// fails, the old process continues.
+    Upgrade(GatewayArguments),
     /// Reject the tunnel traffic of a shop or a connector until it starts. Run it at boot.
     Guard {
         /// The gateway's configuration file.
@@ -35,12 +44,27 @@ pub(crate) struct GatewayArguments {
     config: PathBuf,
 }
 
+#[derive(clap::Args)]
+pub(crate) struct EdgeArguments {
+    #[command(flatten)]
+    gateway: GatewayArguments,
+    /// Take over the sockets and flows of the running gateway, which then exits.
+    #[arg(long = TAKE_OVER_ARGUMENT)]
+    take_over: bool,
+}
+
+impl EdgeArguments {
+    fn get_start(&self) -> Start {
+        if self.take_over { Start::TakeOver } else { Start::Fresh }
+    }
+}
+
 pub(crate) fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Shop(arguments) => {
-            let config = ShopConfig::load(&arguments.config)?;
+            let config = ShopConfig::load(&arguments.gateway.config)?;
             let fallback = config.build_fallback_policy()?;
-            run_shop(&config, |now, settings| {
+            run_shop(&config, arguments.get_start(), |now, settings| {
                 let mut shop = Shop::new(now, settings);
                 fallback.iter().for_each(|policy| shop.set_fallback_policy(now, policy.clone()));
                 shop
@@ -48,7 +72,13 @@ pub(crate) fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         }
         Command::Hub(arguments) => run_hub(&HubConfig::load(&arguments.config)?, Hub::new),
         Command::Connector(arguments) => {
-            run_connector(&ConnectorConfig::load(&arguments.config)?, Connector::new)
+            let config = ConnectorConfig::load(&arguments.gateway.config)?;
+            run_connector(&config, arguments.get_start(), Connector::new)
+        }
+        Command::Upgrade(arguments) => {
+            let answer =
+                request_upgrade(&GatewayConfig::load(&arguments.config)?.get_admin_socket())?;
+            Ok(print_line(answer)?)
         }
         Command::Guard { config } => install_guard(&config),
         Command::Cleanup => remove_leftover_rules(),

@@ -12,7 +12,7 @@ use nestgate_tunnel::{Batch, PathAddress};
 use nestgate_wire::{Class, FlowEnd, FlowTuple, PolicyVersion, ResetReason, Timestamp, Transport};
 use serde::{Deserialize, Serialize};
 
-use crate::Status;
+use crate::{EdgeState, HandoverError, Status};
 
 /// The most flows that a driver opens for one SYN, while each ends with a reason that is a
 /// [gateway's fault](ResetReason::is_gateway_fault) before [`Event::StreamConnected`].
@@ -187,6 +187,17 @@ pub trait Edge: Gateway {
     /// because it is a reply to a routed packet or is not real-time.
     fn is_routed(&mut self, _now: Timestamp, _request: FlowRequest) -> bool {
         false
+    }
+
+    /// Copies what a new process needs to continue every flow. Call it when no event is queued.
+    /// Afterwards, only one of the two gateways may run.
+    fn export_state(&mut self) -> Result<EdgeState, HandoverError> {
+        Err(HandoverError::Unsupported)
+    }
+
+    /// Continues the flows of `state`, with their handles, in a gateway that has had no input.
+    fn import_state(&mut self, _now: Timestamp, _state: EdgeState) -> Result<(), HandoverError> {
+        Err(HandoverError::Unsupported)
     }
 
     /// The state of every open flow, for the flow log.

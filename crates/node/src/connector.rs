@@ -175,6 +175,17 @@ impl Connector {
         }
     }
 
+    fn export_role_state(&mut self) -> crate::EdgeState {
+        self.sessions.export_state(&self.policy)
+    }
+
+    fn import_role_state(&mut self, now: Timestamp, mut state: crate::EdgeState) {
+        if let Some(roster) = state.roster.take() {
+            self.handle_store_event(now, StoreEvent::RosterChanged(roster));
+        }
+        self.sessions.import_state(now, state, Downlink::default);
+    }
+
     fn run_maintenance(&mut self, now: Timestamp) {
         for (_, leg) in &mut self.hubs.legs {
             leg.dialer.request_lookups(now, &mut self.sessions.events);

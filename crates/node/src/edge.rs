@@ -3,6 +3,7 @@
 mod calls;
 mod drain;
 mod flows;
+mod handover;
 mod interface;
 mod peer;
 mod refusal_log;
@@ -32,6 +33,7 @@ pub use self::calls::CallQuality;
 pub(crate) use self::calls::CallRecord;
 use self::calls::CallTable;
 pub(crate) use self::drain::Drain;
+pub use self::handover::{EdgeState, HandoverError};
 pub(crate) use self::interface::implement_edge;
 pub(crate) use self::peer::Peer;
 pub(crate) use self::refusal_log::{RefusalCause, RefusalLog};

@@ -25,6 +25,7 @@ mod work_queue;
 pub use api::*;
 pub use connector::Connector;
 pub use edge::CallQuality;
+pub use edge::{EdgeState, HandoverError};
 pub use health::*;
 pub use hub::Hub;
 pub use packet::{PacketHeaders, PacketKind};

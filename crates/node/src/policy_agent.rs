@@ -80,6 +80,23 @@ impl PolicyAgent {
         self.tracker.get_newest().map_or(PolicyVersion(0), SignedPolicy::version)
     }
 
+    /// The newest signed policy, once a version is in force.
+    pub(crate) fn export_policy(&self) -> Option<bytes::Bytes> {
+        let signed = self.get_version().and(self.tracker.get_newest())?;
+        Some(signed.as_bytes().to_vec().into())
+    }
+
+    /// Takes the policy of the process that this one replaces. That process has confirmed its
+    /// versions and has acknowledged none above this one, so no read of the store is needed.
+    pub(crate) fn import_policy(
+        &mut self,
+        bytes: &[u8],
+    ) -> Result<(), nestgate_policy::PolicyError> {
+        let signed = SignedPolicy::from_bytes(bytes.to_vec())?;
+        self.tracker.handle_confirmation(signed.version());
+        self.tracker.handle_candidate(signed)
+    }
+
     pub(crate) fn is_confirmed(&self) -> bool {
         self.tracker.is_confirmed()
     }

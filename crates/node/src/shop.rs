@@ -2,6 +2,7 @@
 
 mod control;
 mod failover;
+mod handover;
 mod hub_health;
 mod hub_pool;
 mod hub_test;
@@ -87,6 +88,10 @@ struct ConnectorView {
 }
 
 impl ConnectorView {
+    fn new(now: Timestamp) -> Self {
+        Self { run_id: None, leg_rtt: 0.0, reachable_at: now, is_hub_suspect: false }
+    }
+
     /// Extends a signal of an uplink to the whole way to the connector. The hub has already added
     /// the leg's queue delay.
     fn add_leg(&self, signal: PathSignal) -> PathSignal {
@@ -208,8 +213,7 @@ impl Shop {
             return Some(index);
         }
         let entry = self.services.find_connector(connector)?;
-        let view =
-            ConnectorView { run_id: None, leg_rtt: 0.0, reachable_at: now, is_hub_suspect: false };
+        let view = ConnectorView::new(now);
         let index = self.sessions.insert(now, &entry.name, entry.key, self.profile.clone()?, view);
         let peer = &mut self.sessions.peers[index];
         peer.uplinks = self.uplinks;

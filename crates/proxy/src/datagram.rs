@@ -143,6 +143,15 @@ impl Outcomes {
 }
 
 impl DatagramSender {
+    pub(crate) fn get_next_sequence(&self) -> u64 {
+        self.first_sequence + self.unacknowledged.len() as u64
+    }
+
+    /// Call it before the first datagram.
+    pub(crate) fn set_next_sequence(&mut self, sequence: u64) {
+        self.first_sequence = sequence;
+    }
+
     pub(crate) fn push(
         &mut self,
         flow: FlowId,

@@ -30,5 +30,5 @@ pub use quic::segment::SegmentJoiner;
 pub use quic::subflow::is_handshake_start;
 pub use quic::tls::Credentials;
 pub use routed::ROUTED_MTU;
-pub use session::Session;
+pub use session::{Session, SessionState};
 pub use side::Side;

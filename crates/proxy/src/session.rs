@@ -2,6 +2,7 @@
 
 mod age_bound;
 mod early_datagram;
+mod handover;
 mod hubs;
 mod report;
 
@@ -17,6 +18,7 @@ use nestgate_wire::{
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
+pub use self::handover::SessionState;
 use self::hubs::HubState;
 use crate::datagram::{DatagramRefusal, DatagramSender, ReceiptLog};
 use crate::error::ProtocolError;
@@ -406,8 +408,10 @@ impl Session {
         if let Some(previous) = self.peer.instance.filter(|&previous| previous != instance) {
             self.retired_instances.truncate(MAX_RETIRED_INSTANCES - 1);
             self.retired_instances.push_front(previous);
-            self.subflows.remove_instance(previous);
-            self.discard_peer_state(ResetReason::PeerLost);
+            self.subflows.remove_instance(previous, &mut self.flows);
+            if !handover::is_continuation(previous, instance) {
+                self.discard_peer_state(ResetReason::PeerLost);
+            }
         }
         (self.peer.instance, self.peer.reported_at) = (Some(instance), None);
         true

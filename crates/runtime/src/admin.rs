@@ -1,6 +1,7 @@
 //! The admin socket: a Unix socket that only the gateway's user can open.
 //!
-//! A client sends one line, `status` or `drain`, and reads until the end of the stream.
+//! A client sends one line, `status`, `drain` or `upgrade`, and reads the answer. A new process
+//! sends `handover` to [replace](crate::handover) this one.
 
 mod address;
 mod http;
@@ -25,6 +26,7 @@ use self::address::{bind_listener, check_peer, connect_stream};
 pub(crate) use self::http::start_http_server;
 pub use self::http::{fetch_remote_snapshot, read_token};
 use crate::event_log::EventLog;
+use crate::handover::inherit_or_open;
 use crate::health::{Health, Problem};
 use crate::standard_error::DROPPED_LINE_COUNT;
 use crate::supervisor::Notification;
@@ -33,6 +35,10 @@ use crate::worker::{Command, WorkerHandle};
 
 /// The longest wait for a client, a gateway or a worker.
 const TIMEOUT: Duration = Duration::from_secs(5);
+/// It exceeds the time after which a gateway gives up on its successor.
+const UPGRADE_TIMEOUT: Duration = Duration::from_secs(60);
+/// The start of the answer to a successful `upgrade`.
+pub(crate) const UPGRADE_CONFIRMATION: &str = "upgraded";
 /// The longest request in bytes.
 const MAX_REQUEST_LENGTH: u64 = 64;
 
@@ -77,6 +83,18 @@ pub fn request_drain(socket_path: &Path) -> anyhow::Result<Drain> {
     Ok(Drain(stream.into_inner()))
 }
 
+/// Makes a shop or a connector start its program again and hand all flows to it. Returns the
+/// gateway's confirmation. After an error, the old process is still running.
+pub fn request_upgrade(socket_path: &Path) -> anyhow::Result<String> {
+    let stream = send_request(socket_path, "upgrade")?;
+    stream.set_read_timeout(Some(UPGRADE_TIMEOUT))?;
+    let mut answer = String::new();
+    BufReader::new(stream).read_line(&mut answer).context("the gateway did not answer")?;
+    ensure!(!answer.starts_with("expected"), "the running release has no `upgrade`; restart it");
+    ensure!(answer.starts_with(UPGRADE_CONFIRMATION), "the upgrade failed: {}", answer.trim());
+    Ok(answer.trim().to_owned())
+}
+
 /// A drain in progress. Dropping this does not cancel it.
 pub struct Drain(UnixStream);
 
@@ -88,7 +106,7 @@ impl Drain {
     }
 }
 
-fn send_request(socket_path: &Path, request: &str) -> anyhow::Result<UnixStream> {
+pub(crate) fn send_request(socket_path: &Path, request: &str) -> anyhow::Result<UnixStream> {
     let connect_and_send = || {
         let mut stream = connect_stream(socket_path)?;
         stream.set_read_timeout(Some(TIMEOUT))?;
@@ -102,16 +120,23 @@ fn send_request(socket_path: &Path, request: &str) -> anyhow::Result<UnixStream>
 /// The listening side. Dropping it removes the socket file.
 pub(crate) struct AdminSocket {
     path: PathBuf,
-    listener: UnixListener,
+    listener: Arc<UnixListener>,
+    /// Whether the file belongs to a predecessor or a successor, and so must stay.
+    pub(crate) is_shared: bool,
 }
 
 impl AdminSocket {
-    /// Replaces the socket of a process that has exited, and fails if one is running.
-    pub(crate) fn bind(path: PathBuf) -> anyhow::Result<Self> {
-        ensure!(connect_stream(&path).is_err(), "a gateway already runs at {}", path.display());
-        let listener = bind_listener(&path)
+    /// Replaces the socket of a process that has exited, and fails if one is running. If
+    /// `is_shared`, it inherits the socket of the running one.
+    pub(crate) fn bind(path: PathBuf, is_shared: bool) -> anyhow::Result<Self> {
+        ensure!(
+            is_shared || connect_stream(&path).is_err(),
+            "a gateway already runs at {}",
+            path.display()
+        );
+        let listener = inherit_or_open("admin".to_owned(), || bind_listener(&path))
             .with_context(|| format!("cannot listen on admin_socket {}", path.display()))?;
-        Ok(Self { path, listener })
+        Ok(Self { path, listener, is_shared })
     }
 
     /// Serves one client at a time on a new thread.
@@ -135,7 +160,9 @@ impl AdminSocket {
 impl Drop for AdminSocket {
     fn drop(&mut self) {
         // The next start replaces a file that is left.
-        let _ = fs::remove_file(&self.path);
+        if !self.is_shared {
+            let _ = fs::remove_file(&self.path);
+        }
     }
 }
 
@@ -148,14 +175,18 @@ fn serve_client(
     stream.set_write_timeout(Some(TIMEOUT))?;
     let mut request = String::new();
     BufReader::new((&stream).take(MAX_REQUEST_LENGTH)).read_line(&mut request)?;
+    let send_notification =
+        |notification| supervisor.send(notification).map_err(|_| io::ErrorKind::BrokenPipe.into());
     match request.trim() {
         "status" => stream.write_all(&serde_json::to_vec(&source.collect_snapshot()?)?),
         "drain" => {
             let notification = Notification::DrainRequested(Some(stream.try_clone()?));
             stream.write_all(b"draining\n")?;
-            supervisor.send(notification).map_err(|_| io::ErrorKind::BrokenPipe.into())
+            send_notification(notification)
         }
-        _ => stream.write_all(b"expected `status` or `drain`\n"),
+        "upgrade" => send_notification(Notification::UpgradeRequested(stream)),
+        "handover" => send_notification(Notification::HandoverRequested(stream)),
+        _ => stream.write_all(b"expected `status`, `drain` or `upgrade`\n"),
     }
 }
 

@@ -3,6 +3,7 @@
 mod datagram;
 mod dispatch;
 mod flow_log;
+mod handover;
 mod listener;
 mod neighbor;
 mod packet_log;
@@ -40,6 +41,7 @@ use crate::clock::{HostClockReader, get_time};
 use crate::config::{ForwardConfig, InterceptConfig};
 use crate::cycle::Cycle;
 use crate::event_log::EventLog;
+use crate::handover::Channel;
 use crate::intercept::{BYPASS_MARK, ProxyPorts, TUN_NAME_PREFIX, WorkerTarget};
 use crate::socket::{ReceiveBatch, create_socket, get_unspecified, set_transparent};
 use crate::usage::Meter;
@@ -54,6 +56,8 @@ pub(crate) struct EdgeSettings<'a> {
     pub(crate) worker_index: u16,
     pub(crate) worker_count: u16,
     pub(crate) log: EventLog,
+    /// The roster of the process that this one replaces.
+    pub(crate) roster: Option<Arc<Roster>>,
     pub(crate) host_clock: HostClockReader,
     /// One per uplink of a shop.
     pub(crate) meters: Vec<Arc<Meter>>,
@@ -117,7 +121,7 @@ impl EdgeSockets {
             socket_lookup: None,
             connector_name: settings.connector_name,
             forwards: settings.forwards.iter().map(|forward| (forward.clone(), None)).collect(),
-            roster: None,
+            roster: settings.roster,
             worker_index: settings.worker_index,
             worker_count: settings.worker_count,
             uplinks: settings.meters.into_iter().map(|meter| (meter, Class::Bulk)).collect(),
@@ -342,6 +346,14 @@ impl<G: Edge> Applications<G> for EdgeSockets {
             return Timestamp::ZERO;
         }
         self.tcp.poll_timeout().min(self.datagrams.poll_timeout())
+    }
+
+    fn send_state(&mut self, edge: &mut G, channel: &Channel) -> anyhow::Result<()> {
+        self.send_worker_state(edge, channel)
+    }
+
+    fn receive_state(&mut self, edge: &mut G, channel: &Channel) -> anyhow::Result<()> {
+        self.receive_worker_state(edge, channel)
     }
 
     fn reset_flows(&mut self, edge: &mut G) {

@@ -23,12 +23,22 @@ use crate::tunnel_socket::Binding;
 use crate::usage::UsageFile;
 use crate::worker::EventLoop;
 
+/// How a shop or a connector starts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Start {
+    /// With no flows. It fails if the gateway is running.
+    Fresh,
+    /// With the sockets and flows of the running process, which then exits.
+    TakeOver,
+}
+
 /// Runs a shop.
 pub fn run_shop<G: Edge>(
     config: &ShopConfig,
+    start: Start,
     create_shop: impl Fn(Timestamp, ShopSettings) -> G + Sync,
 ) -> anyhow::Result<()> {
-    let mut supervisor = Supervisor::new(&config.gateway, None)?;
+    let mut supervisor = Supervisor::new(&config.gateway, None, start)?;
     let meters = &supervisor.usage.insert(UsageFile::load(config)).meters;
     let bindings = config.uplinks.iter().zip(meters).map(|(uplink, meter)| Binding {
         meter: Some(meter.clone()),
@@ -65,7 +75,7 @@ pub fn run_hub<G: Gateway>(
     config: &HubConfig,
     create_hub: impl Fn(Timestamp, HubSettings) -> G + Sync,
 ) -> anyhow::Result<()> {
-    let supervisor = Supervisor::new(&config.gateway, Some(&config.store))?;
+    let supervisor = Supervisor::new(&config.gateway, Some(&config.store), Start::Fresh)?;
     start_enrollment_service(config)?;
     let address = config.listen.ip();
     let open_worker = |index| {
@@ -93,9 +103,10 @@ pub fn run_hub<G: Gateway>(
 /// Runs a connector.
 pub fn run_connector<G: Edge>(
     config: &ConnectorConfig,
+    start: Start,
     create_connector: impl Fn(Timestamp, ConnectorSettings) -> G + Sync,
 ) -> anyhow::Result<()> {
-    let mut supervisor = Supervisor::new(&config.gateway, Some(&config.store))?;
+    let mut supervisor = Supervisor::new(&config.gateway, Some(&config.store), start)?;
     let binding =
         Binding { name: "hubs".to_owned(), address: config.bind_address, ..Binding::default() };
     let edge = EdgeConfig {
@@ -144,6 +155,7 @@ impl EdgeConfig<'_> {
                 worker_index,
                 worker_count,
                 log,
+                roster: supervisor.roster.clone(),
                 host_clock,
                 meters,
             };
@@ -164,7 +176,7 @@ impl EdgeConfig<'_> {
                 workers: targets.collect::<anyhow::Result<_>>()?,
                 policy: policy.map(Arc::new),
                 group: None,
-                roster: None,
+                roster: supervisor.roster.clone(),
                 shop_addresses: load_shop_addresses(&supervisor.config.state_directory),
                 has_hub: None,
             })?);

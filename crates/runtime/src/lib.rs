@@ -9,6 +9,7 @@ mod edge;
 pub mod event_log;
 mod firewall;
 pub mod gateway;
+pub mod handover;
 pub mod health;
 pub mod intercept;
 mod log_queue;

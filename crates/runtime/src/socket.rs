@@ -2,6 +2,7 @@
 
 mod batch;
 mod deadline;
+mod rights;
 
 use std::fs::{File, OpenOptions};
 use std::io;
@@ -19,6 +20,7 @@ pub(crate) use self::batch::{
 };
 pub(crate) use self::deadline::create_deadline_timer;
 pub use self::deadline::{Datagram, send_before};
+pub(crate) use self::rights::{MAX_DESCRIPTORS_PER_MESSAGE, receive_descriptors};
 
 /// Creates a non-blocking socket of the family of `address`, with an optional firewall mark.
 pub(crate) fn create_socket(

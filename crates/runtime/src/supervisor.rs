@@ -1,11 +1,13 @@
 //! The main thread of a gateway: it starts the workers, and does the work that can block.
 
 mod monitor;
+mod upgrade;
 mod versions;
 
 use std::io;
 use std::os::unix::net::UnixStream;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread;
@@ -21,9 +23,11 @@ use tracing::{error, info, warn};
 
 use self::monitor::{Monitor, notify_service_manager};
 use self::versions::VersionLog;
-use crate::admin::{AdminSocket, SnapshotSource, start_http_server};
+use crate::admin::{AdminSocket, SnapshotSource, send_request, start_http_server};
 use crate::config::{GatewayConfig, StoreConfig, generate_seed};
 use crate::event_log::{EventLog, LogEvent};
+use crate::gateway::Start;
+use crate::handover::Successor;
 use crate::health::Health;
 use crate::intercept::Interception;
 use crate::standard_error;
@@ -43,6 +47,10 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// The time after `drain_timeout_s` in which workers tell their peers about the flows that they reset.
 const RESET_DELIVERY_TIME: Duration = Duration::from_secs(1);
 
+/// A successor leaves its predecessor's rules for this long. A connector confirms its hubs meanwhile,
+/// so it does not withdraw its published routes.
+const INHERITED_RULE_TIME: Duration = Duration::from_secs(3);
+
 /// The default action of each would end the process. A log that exceeds `RLIMIT_FSIZE` raises the last.
 const HANDLED_SIGNALS: [Signal; 4] =
     [Signal::SIGTERM, Signal::SIGINT, Signal::SIGHUP, Signal::SIGXFSZ];
@@ -55,6 +63,8 @@ pub(crate) enum Notification {
     RuleEvent(Event),
     /// An admin client's stream stays open until the process exits.
     DrainRequested(Option<UnixStream>),
+    UpgradeRequested(UnixStream),
+    HandoverRequested(UnixStream),
     Interrupted,
     WorkerDrained(usize),
     WorkerFailed(io::Error),
@@ -72,6 +82,12 @@ pub(crate) struct Supervisor<'a> {
     sender: Sender<Notification>,
     notifications: Receiver<Notification>,
     drain_clients: Vec<UnixStream>,
+    pub(crate) roster: Option<Arc<Roster>>,
+    /// Present until this process has taken over from a running one.
+    successor: Option<Successor>,
+    /// The executable's path at the start, where a package installs the next release.
+    program: Option<PathBuf>,
+    upgrade_client: Option<UnixStream>,
 }
 
 impl<'a> Supervisor<'a> {
@@ -79,6 +95,7 @@ impl<'a> Supervisor<'a> {
     pub(crate) fn new(
         config: &'a GatewayConfig,
         store: Option<&'a StoreConfig>,
+        start: Start,
     ) -> anyhow::Result<Self> {
         let (sender, notifications) = mpsc::channel();
         let signals = SigSet::from_iter(HANDLED_SIGNALS);
@@ -96,7 +113,12 @@ impl<'a> Supervisor<'a> {
         if let Err(error) = std::fs::create_dir_all(&config.state_directory) {
             warn!(%error, "cannot create state_directory {}", config.state_directory.display());
         }
-        let admin_socket = AdminSocket::bind(config.get_admin_socket())?;
+        let successor = (start == Start::TakeOver).then(|| {
+            let stream = send_request(&config.get_admin_socket(), "handover")?;
+            Successor::receive_offer(stream, settings.key.derive_public_key())
+        });
+        let successor = successor.transpose().context("cannot take over the running gateway")?;
+        let admin_socket = AdminSocket::bind(config.get_admin_socket(), successor.is_some())?;
         let log = config.flow_log.clone().map(EventLog::start).transpose()?.unwrap_or_default();
         start_signal_thread(signals, sender.clone(), log.clone())?;
         Ok(Self {
@@ -110,6 +132,10 @@ impl<'a> Supervisor<'a> {
             sender,
             notifications,
             drain_clients: Vec::new(),
+            roster: successor.as_ref().and_then(|successor| successor.roster.clone()),
+            successor,
+            program: std::env::current_exe().ok(),
+            upgrade_client: None,
         })
     }
 
@@ -120,6 +146,11 @@ impl<'a> Supervisor<'a> {
         create_gateway: impl Fn(GatewaySettings, u16) -> G + Sync,
     ) -> anyhow::Result<()> {
         let result = self.run_workers(workers, &create_gateway);
+        if self.admin_socket.is_shared {
+            // The rules and the state directory belong to the other process.
+            self.log.flush();
+            return result;
+        }
         self.save_usage();
         let removal = self.interception.map_or(Ok(()), Interception::remove_rules);
         self.log.flush();
@@ -132,7 +163,12 @@ impl<'a> Supervisor<'a> {
         workers: Vec<(EventLoop, A)>,
         create_gateway: &(impl Fn(GatewaySettings, u16) -> G + Sync),
     ) -> anyhow::Result<()> {
-        self.interception.as_mut().map_or(Ok(()), Interception::update_rules)?;
+        let mut successor = self.successor.take();
+        let imports = successor.as_mut().map(|successor| successor.create_imports(workers.len()));
+        let mut imports = imports.transpose()?.into_iter().flatten();
+        if successor.is_none() {
+            self.interception.as_mut().map_or(Ok(()), Interception::update_rules)?;
+        }
         let handles: Vec<_> =
             workers.iter().map(|(event_loop, _)| event_loop.get_handle()).collect();
         let create_waker = |handle: WorkerHandle| Box::new(move || handle.wake()) as Waker;
@@ -148,11 +184,10 @@ impl<'a> Supervisor<'a> {
         if let Some(address) = self.config.metrics_address {
             start_http_server(address, self.config.metrics_token_file.as_deref(), &source)?;
         }
-        self.admin_socket.start_serving(source.clone(), self.sender.clone())?;
         let versions = &Arc::new(VersionLog::new(self.log.clone(), handles.len()));
-        self.log.record_events([LogEvent::Started]);
-        info!(role = %self.config.role, name = self.config.name, workers = handles.len(), "started");
-        Monitor::start(self.config.role, source, versions.clone())?;
+        if successor.is_none() {
+            self.log.record_events([LogEvent::Started]);
+        }
         thread::scope(|scope| {
             let mut workers = workers.into_iter().zip(stores).enumerate();
             let started =
@@ -160,11 +195,19 @@ impl<'a> Supervisor<'a> {
                     let settings =
                         GatewaySettings { seed: generate_seed(), ..self.settings.clone() };
                     let sender = self.sender.clone();
+                    let import = imports.next();
                     let builder = thread::Builder::new().name(format!("worker-{index}"));
                     let run_worker = move || {
                         let notify = |notice| versions.forward_notice(index, notice, &sender);
                         let result = catch_unwind(AssertUnwindSafe(|| {
                             let mut gateway = create_gateway(settings, index as u16);
+                            if let Some(import) = import
+                                && !import.import_state(|channel| {
+                                    applications.receive_state(&mut gateway, channel)
+                                })
+                            {
+                                return Ok(());
+                            }
                             event_loop.run(&mut gateway, &mut applications, &store, notify)
                         }));
                         if let Err(error) = result.unwrap_or(Err(io::Error::other("it panicked"))) {
@@ -173,17 +216,28 @@ impl<'a> Supervisor<'a> {
                     };
                     builder.spawn_scoped(scope, run_worker).map(drop)
                 });
-            let result =
-                started.map_err(Into::into).and_then(|()| self.supervise_workers(&handles));
+            let result = started.map_err(Into::into).and_then(|()| {
+                let rule_delay = successor.as_ref().map(|_| INHERITED_RULE_TIME);
+                successor.map_or(Ok(()), Successor::take_over)?;
+                self.admin_socket.is_shared = false;
+                self.admin_socket.start_serving(source.clone(), self.sender.clone())?;
+        info!(role = %self.config.role, name = self.config.name, workers = handles.len(), "started");
+        Monitor::start(self.config.role, source, versions.clone())?;
+                self.supervise_workers(&handles, Instant::now() + rule_delay.unwrap_or_default())
+            });
             handles.iter().for_each(|handle| handle.send_command(Command::Stop));
             result
         })
     }
 
-    fn supervise_workers(&mut self, workers: &[WorkerHandle]) -> anyhow::Result<()> {
+    fn supervise_workers(
+        &mut self,
+        workers: &[WorkerHandle],
+        first_update_at: Instant,
+    ) -> anyhow::Result<()> {
         let mut drain_deadline = None;
         let mut is_drained = vec![false; workers.len()];
-        let mut update_rules_at = None;
+        let mut update_rules_at = Some(first_update_at);
         let mut save_usage_at = Instant::now();
         while is_drained.contains(&false) {
             let now = Instant::now();
@@ -194,6 +248,7 @@ impl<'a> Supervisor<'a> {
             if self.interception.as_mut().is_some_and(Interception::detect_host_changes) {
                 update_rules_at = Some(now);
             }
+            update_rules_at = update_rules_at.map(|time| time.max(first_update_at));
             if update_rules_at.take_if(|time| *time <= now).is_some()
                 && let Some(Err(error)) = self.interception.as_mut().map(Interception::update_rules)
             {
@@ -211,6 +266,9 @@ impl<'a> Supervisor<'a> {
             let Ok(notification) = self.notifications.recv_timeout(deadline - now) else {
                 continue;
             };
+            if let Notification::RosterChanged(roster) = &notification {
+                self.roster = Some(roster.clone());
+            }
             let inputs = self.interception.as_mut().map(|interception| &mut interception.inputs);
             match (notification, inputs) {
                 (Notification::PolicyApplied(policy, group), Some(inputs)) => {
@@ -233,6 +291,14 @@ impl<'a> Supervisor<'a> {
                 (Notification::DrainRequested(client), _) => {
                     self.drain_clients.extend(client);
                     drain_deadline.get_or_insert_with(|| self.start_drain(workers));
+                }
+                (Notification::UpgradeRequested(client), _) => {
+                    self.start_upgrade(client, drain_deadline.is_some())
+                }
+                (Notification::HandoverRequested(successor), _) => {
+                    if self.serve_handover(successor, workers, drain_deadline.is_some()) {
+                        break;
+                    }
                 }
                 (Notification::Interrupted, _) => break,
                 (Notification::WorkerDrained(index), _) => is_drained[index] = true,

@@ -14,6 +14,7 @@ use tracing::{info, warn};
 
 use self::local_addresses::LocalAddresses;
 use crate::clock::get_time;
+use crate::handover::inherit_or_open;
 use crate::residence::{self, Origin};
 use crate::socket::{
     Message, ReceiveBatch, SEND_BATCH_SIZE, create_socket, get_unspecified, receive_error,
@@ -63,7 +64,7 @@ struct Endpoint {
     index: usize,
     binding: Binding,
     /// Opened by the first send, so that an absent interface or family blocks nothing.
-    socket: Option<Socket>,
+    socket: Option<Arc<Socket>>,
     /// The index of `binding.interface` when the socket was opened.
     interface_index: Option<u32>,
     /// The average size of recent messages, which GRO makes vary from one packet to 64 KiB.
@@ -211,6 +212,20 @@ impl Binding {
 
 impl Endpoint {
     fn open(&mut self, registry: &Registry, family: IpAddr) -> io::Result<()> {
+        self.interface_index = self.binding.get_interface_index();
+        // A successor keeps the port, because a hub takes a closed one for the connector's exit.
+        let Binding { name, address, mark, .. } = &self.binding;
+        let thread = std::thread::current();
+        let settings = (thread.name(), family.is_ipv6(), address, self.interface_index, mark);
+        let socket =
+            inherit_or_open(format!("tunnel {name} {settings:?}"), || self.create_socket(family))?;
+        register_source(registry, &socket, Source::Tunnel(self.index).into(), Interest::READABLE)?;
+        self.socket = Some(socket);
+        self.is_segmenting = true;
+        Ok(())
+    }
+
+    fn create_socket(&self, family: IpAddr) -> io::Result<Socket> {
         let Binding { interface, address, port, mark, .. } = &self.binding;
         let socket = create_socket(family, Type::DGRAM, None, *mark)?;
         // The tunnel probes the MTU itself: set DF, and ignore the kernel's path MTU cache.
@@ -237,14 +252,11 @@ impl Endpoint {
             }?;
         }
         set_buffer_sizes(&socket, KERNEL_BUFFER_SIZE)?;
-        self.interface_index = self.binding.get_interface_index();
         if let Some(interface) = interface {
             socket.bind_device(Some(interface.as_bytes()))?;
         }
         socket.bind(&SocketAddr::new(address.unwrap_or(get_unspecified(family)), *port).into())?;
-        register_source(registry, &socket, Source::Tunnel(self.index).into(), Interest::READABLE)?;
-        (self.socket, self.is_segmenting) = (Some(socket), true);
-        Ok(())
+        Ok(socket)
     }
 
     fn receive(

@@ -12,6 +12,7 @@ use nestgate_wire::{Role, Timestamp};
 
 use crate::clock::{Timer, get_time};
 use crate::cycle::Cycle;
+use crate::handover::{Channel, ExportRequest};
 use crate::residence::{self, Origin};
 use crate::socket::{ReceiveBatch, create_deadline_timer};
 use crate::store::StoreHandle;
@@ -93,17 +94,36 @@ pub(crate) trait Applications<G> {
         Timestamp::MAX
     }
 
+    /// Sends all flows and their sockets to the process that replaces this one.
+    fn send_state(&mut self, _gateway: &mut G, _channel: &Channel) -> anyhow::Result<()> {
+        Err(nestgate_node::HandoverError::Unsupported.into())
+    }
+
+    /// Takes what [`send_state`](Self::send_state) has sent.
+    fn receive_state(&mut self, _gateway: &mut G, _channel: &Channel) -> anyhow::Result<()> {
+        Err(nestgate_node::HandoverError::Unsupported.into())
+    }
+
     /// Resets all flows, because the process exits.
     fn reset_flows(&mut self, _gateway: &mut G) {}
 }
 
 impl<G> Applications<G> for () {}
 
+/// Why a worker ends.
+#[derive(PartialEq, Eq)]
+enum Exit {
+    Stopped,
+    /// A new process has its sockets.
+    HandedOver,
+}
+
 /// A request to a worker from another thread.
 pub(crate) enum Command {
     GetStatus(Sender<Status>),
     SetHostProblem(Option<nestgate_node::HostProblem>),
     Drain(Duration),
+    Export(ExportRequest),
     Stop,
 }
 
@@ -188,7 +208,11 @@ impl EventLoop {
         let mut events = Events::with_capacity(EVENT_CAPACITY);
         let mut next_tick = Timestamp::ZERO;
         loop {
-            let is_stopping = self.handle_commands(gateway);
+            let exit = self.handle_commands(gateway, applications);
+            if exit == Some(Exit::HandedOver) {
+                return Ok(());
+            }
+            let is_stopping = exit.is_some();
             while let Some(event) = store.poll_event() {
                 if let StoreEvent::RosterChanged(roster) = &event {
                     applications.set_roster(roster.clone());
@@ -235,8 +259,11 @@ impl EventLoop {
         }
     }
 
-    /// Returns whether the worker must stop.
-    fn handle_commands(&mut self, gateway: &mut impl Gateway) -> bool {
+    fn handle_commands<G: Gateway>(
+        &mut self,
+        gateway: &mut G,
+        applications: &mut impl Applications<G>,
+    ) -> Option<Exit> {
         for command in self.commands.try_iter() {
             match command {
                 Command::SetHostProblem(problem) => gateway.set_host_problem(problem),
@@ -246,10 +273,15 @@ impl EventLoop {
                     _ = reply.send(Status { realtime_residence, ..gateway.get_status(get_time()) });
                 }
                 Command::Drain(timeout) => gateway.start_drain(get_time(), timeout),
-                Command::Stop => return true,
+                Command::Export(request) => {
+                    if request.export_state(|channel| applications.send_state(gateway, channel)) {
+                        return Some(Exit::HandedOver);
+                    }
+                }
+                Command::Stop => return Some(Exit::Stopped),
             }
         }
-        false
+        None
     }
 
     fn wait_for_events(&mut self, events: &mut Events, deadline: Timestamp) -> io::Result<()> {

@@ -120,7 +120,9 @@ impl ShopHistory<'_> {
             action if action.get_failed_hubs().is_some() => {
                 self.find_serving_hub(start).is_some_and(|hub| fault.hubs.contains(&hub))
             }
-            FaultAction::ConnectorKill { .. } | FaultAction::ConnectorPause => {
+            FaultAction::ConnectorKill { .. }
+            | FaultAction::ConnectorPause
+            | FaultAction::ConnectorUpgrade => {
                 let earlier =
                     self.connector_activity.iter().take_while(|a| a.0.as_secs_f64() <= start);
                 earlier.last().is_some_and(|(_, connector)| fault.connectors.contains(connector))

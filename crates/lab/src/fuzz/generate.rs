@@ -94,6 +94,10 @@ pub fn generate_scenario(seed: u64) -> Scenario {
         generator.add_fault("port_blackhole", link_count, group_count)
     });
     generator.add_degradation(0.15, Generator::add_stalling_hub);
+    for kind in ["shop_upgrade", "connector_upgrade"] {
+        generator
+            .add_degradation(0.35, |generator| generator.add_fault(kind, link_count, group_count));
+    }
     let mut scenario = Scenario::parse(&generator.text, Path::new("generated.toml"))
         .expect("the generator writes valid scenarios");
     let end_s = scenario.faults.iter().map(get_end_s).fold(LAST_FAULT_S, f64::max).ceil();
@@ -106,7 +110,7 @@ pub fn generate_scenario(seed: u64) -> Scenario {
 
 struct Generator {
     rng: Xoshiro256PlusPlus,
-    /// Draws degraded hubs and links, so that the rest of a seed's scenario does not depend on them.
+    /// Draws degradations and upgrades, so that the rest of a seed's scenario does not depend on them.
     degradation_rng: Xoshiro256PlusPlus,
     text: String,
     /// Whether the scenario has steady links and one hub fault, so that the 3 s promise applies.
@@ -317,7 +321,9 @@ impl Generator {
             "[[fault]]\nkind = '{kind}'\nat_s = {}",
             self.draw(1.0, LAST_FAULT_S + 1.0) - 1.0
         );
-        if !["nat_rebind", "port_blackhole", "clock_step", "policy_push"].contains(&kind) {
+        if !["nat_rebind", "port_blackhole", "clock_step", "policy_push"].contains(&kind)
+            && !kind.ends_with("_upgrade")
+        {
             let min_s = self.max_fault_s * if self.is_failover_test { 0.9 } else { 0.01 };
             add_line!(self, "for_s = {}", self.draw(min_s, self.max_fault_s));
         }

@@ -107,13 +107,21 @@ impl FaultInjector {
                     self.hub_selector.resolve(plan, target, fault.label.as_deref(), &is_healthy),
                 )
             }
-            (FaultAction::ConnectorKill { .. } | FaultAction::ConnectorPause, _) => {
+            (
+                FaultAction::ConnectorKill { .. }
+                | FaultAction::ConnectorPause
+                | FaultAction::ConnectorUpgrade,
+                _,
+            ) => {
                 let is_healthy = self.active.list_health(Role::Connector, plan.connector_count);
                 (Role::Connector, Vec::from_iter(self.connector_rates.find_busiest(&is_healthy)))
             }
-            (FaultAction::ShopRestart { shop, .. } | FaultAction::ShopPause { shop }, _) => {
-                (Role::Shop, vec![*shop])
-            }
+            (
+                FaultAction::ShopRestart { shop, .. }
+                | FaultAction::ShopPause { shop }
+                | FaultAction::ShopUpgrade { shop },
+                _,
+            ) => (Role::Shop, vec![*shop]),
             _ => return Vec::new(),
         };
         indices.into_iter().map(|index| GatewayIndex { role, index }).collect()
@@ -128,8 +136,13 @@ impl FaultInjector {
     ) -> Option<Record> {
         let plan = testbed.plan.clone();
         let fault = &plan.faults[index];
-        let needs_nestgate =
-            matches!(fault.action, FaultAction::HubDrain { .. } | FaultAction::PolicyPush { .. });
+        let needs_nestgate = matches!(
+            fault.action,
+            FaultAction::HubDrain { .. }
+                | FaultAction::PolicyPush { .. }
+                | FaultAction::ConnectorUpgrade
+                | FaultAction::ShopUpgrade { .. }
+        );
         if needs_nestgate && !testbed.options.stack.is_nestgate() {
             return Some(Record::NotRun(format!("{} on another stack", fault.kind)));
         }
@@ -156,6 +169,11 @@ impl FaultInjector {
             FaultAction::HubCut { .. } => {
                 let hubs = list_indices(targets, Role::Hub);
                 testbed.update_outages(|outages| outages.cuts.start(index, &fault.action, &hubs));
+            }
+            FaultAction::ConnectorUpgrade | FaultAction::ShopUpgrade { .. } => {
+                let result =
+                    targets.iter().try_for_each(|&gateway| testbed.upgrade_gateway(gateway));
+                return result.err().map(|error| Record::NotRun(format!("an upgrade: {error:#}")));
             }
             FaultAction::HubDrain { .. } => {
                 for gateway in targets.iter().filter_map(|hub| testbed.gateways.get(hub)) {

@@ -49,8 +49,13 @@ impl Process {
     }
 
     /// Starts `command`, in place of the running program if there is one.
-    pub(super) fn start(&self, mut command: Command) -> anyhow::Result<()> {
+    pub(super) fn start(&self, command: Command) -> anyhow::Result<()> {
         self.kill();
+        self.start_successor(command)
+    }
+
+    /// Starts `command`, and leaves it to the running program to exit.
+    pub(super) fn start_successor(&self, mut command: Command) -> anyhow::Result<()> {
         let log = File::options().create(true).append(true).open(&self.log_path);
         let log = log.with_context(|| format!("cannot open {}", self.log_path.display()))?;
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
@@ -63,7 +68,9 @@ impl Process {
         })?;
         let host_pid = system::get_host_pid(&child)?;
         let instance = Instance { child, host_pid, is_paused: false, is_exit_expected: false };
-        *lock(&self.instance) = Some(instance);
+        if let Some(mut predecessor) = lock(&self.instance).replace(instance) {
+            std::thread::spawn(move || predecessor.child.wait());
+        }
         Ok(())
     }
 

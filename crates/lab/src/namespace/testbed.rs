@@ -181,6 +181,18 @@ impl Testbed {
         gateway.start()
     }
 
+    /// Starts a process that takes over a running shop or connector.
+    pub(super) fn upgrade_gateway(&self, index: GatewayIndex) -> anyhow::Result<()> {
+        self.hosted_shops.apply_action(index, ShopAction::Upgrade);
+        let gateway = self.gateways.get(&index).filter(|gateway| gateway.process.is_responsive());
+        let Some(Gateway { command_line, process, .. }) = gateway else { return Ok(()) };
+        let mut command = Command::new(&command_line[0]);
+        command
+            .args(&command_line[1..])
+            .arg(format!("--{}", nestgate_runtime::handover::TAKE_OVER_ARGUMENT));
+        process.start_successor(command)
+    }
+
     /// Freezes or resumes a gateway, with its etcd member.
     pub(super) fn set_paused(&self, index: GatewayIndex, is_paused: bool) {
         self.hosted_shops.apply_action(index, ShopAction::SetPaused(is_paused));

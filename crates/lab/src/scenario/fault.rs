@@ -100,6 +100,8 @@ pub enum FaultKind {
     HubDrain,
     ConnectorKill,
     ConnectorPause,
+    ConnectorUpgrade,
+    ShopUpgrade,
     ShopRestart,
     ShopPause,
     UplinkBlackhole,
@@ -267,6 +269,10 @@ pub enum FaultAction {
     ConnectorKill { disk: Disk },
     /// The busiest connector process is frozen.
     ConnectorPause,
+    /// A new process takes over the busiest connector.
+    ConnectorUpgrade,
+    /// A new process takes over the shop's gateway.
+    ShopUpgrade { shop: usize },
     /// The shop's gateway is killed, and restarts with `disk`.
     ShopRestart { shop: usize, disk: Disk },
     /// The shop's gateway is frozen.
@@ -293,6 +299,7 @@ impl FaultAction {
     pub fn get_shop(&self) -> Option<usize> {
         match self {
             Self::ShopRestart { shop, .. }
+            | Self::ShopUpgrade { shop }
             | Self::ShopPause { shop }
             | Self::UplinkBlackhole { shop, .. }
             | Self::NatRebind { shop, .. }

@@ -295,8 +295,12 @@ impl Plan {
             for repetition in 0..fault.repeat.unwrap_or(1) {
                 let start = self
                     .to_timestamp(first_s + f64::from(repetition) * fault.every_s.unwrap_or(0.0));
-                // A shop_restart without a delay restarts the gateway at once.
-                let default_s = (fault.kind == FaultKind::ShopRestart).then_some(0.0);
+                // A shop_restart without a delay restarts the gateway at once, and an upgrade has no duration.
+                let default_s = matches!(
+                    fault.kind,
+                    FaultKind::ShopRestart | FaultKind::ShopUpgrade | FaultKind::ConnectorUpgrade
+                )
+                .then_some(0.0);
                 let length_s = fault.restart_after_s.or(fault.for_s).or(default_s);
                 occurrences.push(ScheduledFault {
                     source_index,
@@ -360,6 +364,8 @@ impl Plan {
             FaultKind::ShopRestart => {
                 map_shops(&|shop| Some(FaultAction::ShopRestart { shop, disk }))
             }
+            FaultKind::ConnectorUpgrade => vec![FaultAction::ConnectorUpgrade],
+            FaultKind::ShopUpgrade => map_shops(&|shop| Some(FaultAction::ShopUpgrade { shop })),
             FaultKind::ShopPause => map_shops(&|shop| Some(FaultAction::ShopPause { shop })),
             FaultKind::UplinkBlackhole => map_shops(&|shop| {
                 let (up, down) = (affects(FaultDirection::Up), affects(FaultDirection::Down));

@@ -160,6 +160,8 @@ impl Scenario {
             FaultKind::HubDrain => ("hub", "restart_after_s for_s", ""),
             FaultKind::ConnectorKill => ("", "disk restart_after_s for_s", ""),
             FaultKind::ConnectorPause => ("", "for_s", ""),
+            FaultKind::ConnectorUpgrade => ("", "", ""),
+            FaultKind::ShopUpgrade => ("", "", SHOPS),
             FaultKind::ShopRestart => ("", "disk restart_after_s for_s", SHOPS),
             FaultKind::ShopPause => ("", "for_s", SHOPS),
             FaultKind::UplinkBlackhole => ("", "link direction for_s", SHOPS),

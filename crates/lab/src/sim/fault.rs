@@ -67,6 +67,9 @@ impl FaultInjector {
                 FaultAction::HubPause { .. }
                 | FaultAction::ConnectorPause
                 | FaultAction::ShopPause { .. } => node.is_paused = true,
+                FaultAction::ConnectorUpgrade | FaultAction::ShopUpgrade { .. } => {
+                    node.inbox.push(now, Input::Upgrade)
+                }
                 FaultAction::HubDrain { .. } => {
                     node.inbox.push(now, Input::Process(ProcessInput::Drain))
                 }
@@ -120,7 +123,12 @@ impl FaultInjector {
             (FaultAction::HubClockStep { hub, .. }, _) | (_, Some(hub)) => {
                 (Role::Hub, self.resolve_hubs(world, hub, fault.label.as_deref()))
             }
-            (FaultAction::ConnectorKill { .. } | FaultAction::ConnectorPause, _) => {
+            (
+                FaultAction::ConnectorKill { .. }
+                | FaultAction::ConnectorPause
+                | FaultAction::ConnectorUpgrade,
+                _,
+            ) => {
                 let is_healthy =
                     self.active.list_health(Role::Connector, world.plan.connector_count);
                 (Role::Connector, Vec::from_iter(self.connector_rates.find_busiest(&is_healthy)))

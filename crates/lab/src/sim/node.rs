@@ -1,6 +1,7 @@
 //! One simulated machine: a gateway process with its clock, disk, interfaces and applications.
 
 pub(super) mod hosted;
+mod upgrade;
 
 use std::cell::RefCell;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -60,6 +61,8 @@ pub(super) enum Input {
     Process(ProcessInput),
     /// Input for the process with this start count only.
     Reply(u16, ProcessInput),
+    /// A new process takes over from the running one.
+    Upgrade,
 }
 
 pub(super) struct Node {
@@ -268,6 +271,7 @@ impl Node {
             }
             Input::Uplink { .. } | Input::Datacenter(_) => None,
             Input::Process(input) => Some(input),
+            Input::Upgrade => return self.upgrade_process(environment),
             Input::Reply(start_count, input) => (start_count == self.start_count).then_some(input),
         };
         if let (Some(input), Some(process)) = (input, &mut self.process) {

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use nestgate_runtime::config::{ConfigFile, ConnectorConfig, HubConfig, ShopConfig};
-use nestgate_runtime::gateway::{run_connector, run_hub, run_shop};
+use nestgate_runtime::gateway::{Start, run_connector, run_hub, run_shop};
 use nestgate_uncoupled::{EdgeGateway, Hub};
 
 #[derive(clap::Args)]
@@ -23,10 +23,12 @@ enum Role {
 
 pub(super) fn run_gateway(Arguments { role, config }: Arguments) -> anyhow::Result<()> {
     match role {
-        Role::Shop => run_shop(&ShopConfig::load(&config)?, EdgeGateway::new_shop),
+        Role::Shop => run_shop(&ShopConfig::load(&config)?, Start::Fresh, EdgeGateway::new_shop),
         Role::Hub => run_hub(&HubConfig::load(&config)?, Hub::new),
-        Role::Connector => {
-            run_connector(&ConnectorConfig::load(&config)?, EdgeGateway::new_connector)
-        }
+        Role::Connector => run_connector(
+            &ConnectorConfig::load(&config)?,
+            Start::Fresh,
+            EdgeGateway::new_connector,
+        ),
     }
 }

@@ -22,3 +22,4 @@ mod staged_policy;
 mod streams;
 mod tcp_semantics;
 mod underlay;
+mod upgrade;

@@ -22,7 +22,7 @@ use rand::{RngExt, SeedableRng};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use self::inbound::InboundTunnels;
+use self::inbound::{InboundTunnels, NewSender};
 use crate::dialer::{Dialer, LocalIdentity};
 use crate::message::{Message, PoolMember};
 use crate::{Event, PoolHop, Transmit, select_worker};
@@ -240,8 +240,15 @@ impl Pool {
             _ => links.find(|link| link.dialer.is_recipient(&packet)),
         };
         let Some(Link { dialer, clock, warning_at, .. }) = link else {
-            let member = inbound.handle_packet(now, &self.connectors, source, bytes, events)?;
-            member.into_iter().for_each(|member| self.add_member(now, identity, member));
+            let sender = inbound.handle_packet(now, &self.connectors, source, bytes, events)?;
+            if let Some(NewSender { member, is_new_process }) = sender {
+                if is_new_process {
+                    self.links.retain(|link| {
+                        link.dialer.hub != member.id || link.worker_index != member.worker_index
+                    });
+                }
+                self.add_member(now, identity, member);
+            }
             return Ok(());
         };
         self.has_work = true;

@@ -115,6 +115,18 @@ impl<State> SessionTable<State> {
     ) -> FlowHandle {
         let handle = FlowHandle(self.next_handle);
         self.next_handle += 1;
+        self.bind_handle(handle, index, id, opening, class);
+        handle
+    }
+
+    pub(super) fn bind_handle(
+        &mut self,
+        handle: FlowHandle,
+        index: usize,
+        id: FlowId,
+        opening: &FlowOpening,
+        class: Class,
+    ) {
         self.flows.insert(handle, (index, id));
         self.peers[index].handles.insert(id, handle);
         if opening.transport == Transport::Udp {
@@ -125,7 +137,6 @@ impl<State> SessionTable<State> {
             let shop = if is_shop { &self.name } else { &self.peers[index].name };
             self.calls.add_flow(handle, shop, is_shop, opening.tuple);
         }
-        handle
     }
 
     pub(super) fn handle_events(&mut self, index: usize) {

@@ -167,6 +167,22 @@ macro_rules! implement_edge {
                     self.sessions.host_clock = clock;
                 }
 
+                fn export_state(&mut self) -> Result<$crate::EdgeState, $crate::HandoverError> {
+                    Ok(self.export_role_state())
+                }
+
+                fn import_state(
+                    &mut self,
+                    now: Timestamp,
+                    state: $crate::EdgeState,
+                ) -> Result<(), $crate::HandoverError> {
+                    if let Some(policy) = &state.policy {
+                        self.policy.import_policy(policy)?;
+                    }
+                    self.import_role_state(now, state);
+                    Ok(())
+                }
+
                 fn get_flow_records(&self) -> Vec<FlowRecord> {
                     self.sessions.get_flow_records()
                 }

@@ -6,6 +6,7 @@ use nestgate_policy::Protocol;
 use nestgate_proxy::{ROUTED_MTU, Side};
 use nestgate_wire::{Class, FlowTuple, GatewayId, ResetReason, Timestamp, Transport};
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 
 use super::SessionTable;
 use super::tracker::{FlowTracker, FragmentTable, TrackedFlow, TrackingKey};
@@ -18,7 +19,7 @@ use crate::{FlowRequest, Refusal};
 const FIRST_USER_PORT: u16 = 1024;
 
 /// The state of the routed packets of all sessions.
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct RoutedState {
     /// A connector has one per shop. A shop has one for all its connectors, under `None`.
     trackers: FxHashMap<Option<GatewayId>, FlowTracker>,

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use nestgate_policy::Protocol;
 use nestgate_wire::{FlowTuple, GatewayId, Timestamp};
+use serde::{Deserialize, Serialize};
 
 use crate::packet::PacketHeaders;
 
@@ -22,14 +23,14 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
 const MAX_FRAGMENTED_DATAGRAMS: usize = 4096;
 
 /// A routed flow, the same in both directions.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(super) struct TrackingKey {
     protocol: u8,
     shop_address: SocketAddr,
     remote_address: SocketAddr,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct TrackedFlow {
     pub(super) opened_by_shop: bool,
     /// The DSCP of the opener's latest packet.
@@ -40,7 +41,7 @@ pub(super) struct TrackedFlow {
 }
 
 /// The routed flows of one shop.
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct FlowTracker {
     entries: HashMap<TrackingKey, TrackedFlow>,
     sweep_at: Timestamp,
@@ -95,14 +96,14 @@ impl FlowTracker {
 }
 
 /// The ports of recent fragmented datagrams.
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct FragmentTable {
     tuples: HashMap<FragmentKey, FlowTuple>,
     /// The keys of `tuples`, oldest first.
     keys: VecDeque<FragmentKey>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 struct FragmentKey {
     origin: Option<GatewayId>,
     protocol: u8,

@@ -15,7 +15,7 @@ const RECEIPT_REPEATS: u8 = 3;
 #[derive(Default)]
 pub(crate) struct DatagramReceiver {
     /// The lowest sequence number that keeps the order.
-    next_sequence: u64,
+    pub(crate) next_sequence: u64,
     partial: Option<PartialDatagram>,
 }
 

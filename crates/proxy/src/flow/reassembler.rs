@@ -13,6 +13,14 @@ pub(crate) struct Reassembler {
 }
 
 impl Reassembler {
+    pub(crate) fn new(offset: u64) -> Self {
+        Self { offset, ..Self::default() }
+    }
+
+    pub(crate) fn iter_pieces(&self) -> impl Iterator<Item = (u64, Bytes)> {
+        self.pieces.iter().map(|(&offset, piece)| (offset, piece.clone()))
+    }
+
     pub(crate) fn get_offset(&self) -> u64 {
         self.offset
     }

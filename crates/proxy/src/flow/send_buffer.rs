@@ -24,6 +24,19 @@ pub(crate) struct SendBuffer {
 }
 
 impl SendBuffer {
+    /// A buffer that holds `data` from the offset `start`, and has the ranges `unsent` left to send.
+    pub(crate) fn from_parts(start: u64, data: &[u8], unsent: Vec<Range<u64>>) -> Self {
+        let mut buffer = Self { start, end: start, blocks_start: start, ..Self::default() };
+        buffer.append(data);
+        buffer.unsent_length = unsent.iter().map(|range| (range.end - range.start) as usize).sum();
+        buffer.unsent = unsent.into();
+        buffer
+    }
+
+    pub(crate) fn iter_unsent(&self) -> impl Iterator<Item = Range<u64>> {
+        self.unsent.iter().cloned()
+    }
+
     pub(crate) fn get_start(&self) -> u64 {
         self.start
     }

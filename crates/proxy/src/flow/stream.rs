@@ -1,9 +1,13 @@
 //! Both directions of one reliable flow.
 
+mod handover;
+
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
+pub(crate) use self::handover::StreamState;
 use crate::error::ProtocolError;
 use crate::flow::reassembler::Reassembler;
 use crate::flow::send_buffer::SendBuffer;
@@ -17,7 +21,7 @@ const RETAINED_CAPACITY: usize = 64 << 10;
 const MAX_PIECES: usize = FLOW_WINDOW / 100;
 
 /// What the application host's receive queue has received of a stream.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Delivery {
     pub(crate) offset: u64,
     /// Whether it has the end of stream.

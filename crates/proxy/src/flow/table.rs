@@ -3,6 +3,7 @@
 mod abort;
 mod control;
 mod datagram;
+mod handover;
 mod isolation;
 mod round_robin;
 #[cfg(test)]
@@ -15,6 +16,7 @@ use bytes::Bytes;
 use nestgate_wire::{Class, ClassCounters, FlowEnd, ResetReason, Timestamp, Transport};
 
 use self::abort::PeerAbort;
+pub(crate) use self::handover::FlowTableState;
 pub(crate) use self::isolation::Owner;
 use self::isolation::OwnerState;
 use self::round_robin::schedule_flow;

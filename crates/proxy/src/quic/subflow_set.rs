@@ -85,7 +85,7 @@ pub(crate) struct SubflowSet {
     /// Identifies the state of this end's flows. It changes whenever this end discards that state
     /// by its own decision, so that the peer cannot continue a flow that no longer exists.
     pub(crate) local_instance: u64,
-    peer_key: PublicKey,
+    pub(crate) peer_key: PublicKey,
     slots: [Slot; SUBFLOW_COUNT],
     rng: StdRng,
 }
@@ -113,14 +113,18 @@ impl SubflowSet {
         }
     }
 
-    /// Drops the subflows of an earlier instance of the peer.
-    pub(crate) fn remove_instance(&mut self, peer_instance: u64) {
+    /// The generation of each slot's latest handshake.
+    pub(crate) fn iter_generations_mut(&mut self) -> impl Iterator<Item = &mut u8> {
+        self.slots.iter_mut().map(|slot| &mut slot.next_generation)
+    }
+
+    /// Drops the subflows of an earlier instance of the peer, and returns their chunks to the flows.
+    pub(crate) fn remove_instance(&mut self, peer_instance: u64, flows: &mut FlowTable) {
         for slot in &mut self.slots {
-            if slot
-                .current
-                .take_if(|subflow| subflow.get_peer_instance() == Some(peer_instance))
-                .is_some()
+            if let Some(removed) =
+                slot.current.take_if(|subflow| subflow.get_peer_instance() == Some(peer_instance))
             {
+                reinject(removed.sent_chunks, flows);
                 slot.next_connect_at = Timestamp::ZERO;
             }
         }

@@ -13,6 +13,7 @@ use subtle::ConstantTimeEq;
 use super::metrics::encode_metrics;
 use super::{Snapshot, SnapshotSource, TIMEOUT, serve_connections};
 use crate::config::read_key_file;
+use crate::handover::inherit_or_open;
 
 /// The longest request head in bytes.
 const MAX_REQUEST_LENGTH: usize = 8192;
@@ -74,7 +75,7 @@ pub(crate) fn start_http_server(
 ) -> anyhow::Result<()> {
     let authorization =
         token_file.map(read_token).transpose()?.map(|token| format!("Bearer {token}"));
-    let listener = TcpListener::bind(address)
+    let listener = inherit_or_open(format!("HTTP {address}"), || TcpListener::bind(address))
         .with_context(|| format!("cannot listen on metrics_address {address}"))?;
     let shared = Arc::new((listener, authorization, source.clone()));
     for _ in 0..THREAD_COUNT {

@@ -2,9 +2,12 @@
 //!
 //! All datagrams of a flow arrive on one socket, so the gateway reads them in their order.
 
+mod handover;
+
 use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -16,6 +19,7 @@ use slab::Slab;
 use socket2::{Socket, Type};
 use tracing::debug;
 
+pub(super) use self::handover::DatagramFlowState;
 use super::dispatch::Origin;
 use super::neighbor::Neighbors;
 use super::packet_log::{open_packet_log, parse_logged_datagram};
@@ -23,6 +27,7 @@ use super::raw::RawSockets;
 use super::udp_packet::build_udp_packet;
 use super::{Entrance, SocketOptions};
 use crate::clock::{WallClock, get_time};
+use crate::handover::inherit_or_open;
 use crate::socket::{
     Datagram, ReceiveBatch, create_socket, register_source, send_before, set_buffer_sizes,
     set_option, to_ip_address,
@@ -95,7 +100,7 @@ pub(super) struct Datagrams {
 }
 
 struct DatagramSocket {
-    socket: Socket,
+    socket: Arc<Socket>,
     /// `None` for the connected socket of one flow.
     entrance: Option<Entrance>,
     is_queued: bool,
@@ -161,16 +166,19 @@ impl Datagrams {
         address: SocketAddr,
         entrance: Entrance,
     ) -> io::Result<(usize, u16)> {
-        let socket = self.options.create_listener(address, Type::DGRAM, entrance)?;
-        configure_datagram_socket(&socket, address)?;
-        socket.bind(&address.into())?;
+        let socket = inherit_or_open(format!("UDP {address}"), || {
+            let socket = self.options.create_listener(address, Type::DGRAM, entrance)?;
+            configure_datagram_socket(&socket, address)?;
+            socket.bind(&address.into())?;
+            Ok(socket)
+        })?;
         let port = to_ip_address(&socket.local_addr()?)?.port();
         Ok((self.insert_socket(registry, socket, Some(entrance))?, port))
     }
 
     /// Receives the datagrams that a rule logs to `group`.
     pub(super) fn open_log_group(&mut self, registry: &Registry, group: u16) -> io::Result<()> {
-        let socket = open_packet_log(group)?;
+        let socket = inherit_or_open(format!("NFLOG {group}"), || open_packet_log(group))?;
         set_buffer_sizes(&socket, KERNEL_BUFFER_SIZE)?;
         self.insert_socket(registry, socket, Some(Entrance::Transparent)).map(drop)
     }
@@ -225,7 +233,7 @@ impl Datagrams {
         configure_datagram_socket(&socket, application)?;
         socket.connect(&application.into())?;
         let gateway = to_ip_address(&socket.local_addr()?)?;
-        let route = Route::Connected(self.insert_socket(registry, socket, None)?);
+        let route = Route::Connected(self.insert_socket(registry, Arc::new(socket), None)?);
         self.insert_flow(flow, Addresses { application, gateway }, route);
         Ok(())
     }
@@ -372,7 +380,7 @@ impl Datagrams {
     fn insert_socket(
         &mut self,
         registry: &Registry,
-        socket: Socket,
+        socket: Arc<Socket>,
         entrance: Option<Entrance>,
     ) -> io::Result<usize> {
         let token = Source::Datagram(self.sockets.vacant_key()).into();

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 use mio::{Interest, Registry};
 use nestgate_node::{Edge, FlowRequest, Refusal};
@@ -14,6 +15,7 @@ use super::stream::{Streams, configure_stream_socket};
 use super::syn::{Handshake, SynTable};
 use super::{Entrance, SocketOptions};
 use crate::clock::get_time;
+use crate::handover::inherit_or_open;
 use crate::socket::{get_syn_dscp, register_source, set_dscp, set_option, to_ip_address};
 use crate::worker::Source;
 
@@ -26,7 +28,7 @@ const ACCEPT_BUDGET: usize = 16;
 pub(super) struct Listeners(Slab<Listener>);
 
 struct Listener {
-    socket: Socket,
+    socket: Arc<Socket>,
     address: SocketAddr,
     entrance: Entrance,
     is_readable: bool,
@@ -43,12 +45,15 @@ impl Listeners {
         address: SocketAddr,
         entrance: Entrance,
     ) -> io::Result<(usize, u16)> {
-        let socket = options.create_listener(address, Type::STREAM, entrance)?;
-        configure_stream_socket(&socket)?;
-        set_option(&socket, libc::SOL_TCP, libc::TCP_SAVE_SYN, 1)?;
-        socket.set_reuse_address(true)?;
-        socket.bind(&address.into())?;
-        socket.listen(BACKLOG)?;
+        let socket = inherit_or_open(format!("TCP {address}"), || {
+            let socket = options.create_listener(address, Type::STREAM, entrance)?;
+            configure_stream_socket(&socket)?;
+            set_option(&socket, libc::SOL_TCP, libc::TCP_SAVE_SYN, 1)?;
+            socket.set_reuse_address(true)?;
+            socket.bind(&address.into())?;
+            socket.listen(BACKLOG)?;
+            Ok(socket)
+        })?;
         let port = to_ip_address(&socket.local_addr()?)?.port();
         let token = Source::Listener(self.0.vacant_key()).into();
         register_source(registry, &socket, token, Interest::READABLE)?;

@@ -1,5 +1,7 @@
 //! The TCP connections of proxied streams.
 
+mod handover;
+
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 use std::io::{self, IoSlice, Read};
@@ -10,10 +12,12 @@ use mio::{Interest, Registry};
 use nestgate_node::{Edge, FlowHandle};
 use nestgate_wire::{Class, FlowEnd, FlowTuple, ResetReason, Timestamp};
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 use slab::Slab;
 use socket2::Socket;
 use tracing::debug;
 
+pub(super) use self::handover::StreamState;
 use crate::clock::get_time;
 use crate::socket::{
     get_unacknowledged_length, register_source, set_buffer_sizes, set_option, to_ip_address,
@@ -86,7 +90,7 @@ pub(super) struct Streams {
     buffer: Vec<u8>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 enum State {
     Connecting,
     Established,

@@ -9,6 +9,7 @@ use std::time::Duration;
 use nestgate_node::{Edge, FlowHandle, FlowRequest, MAX_OPEN_ATTEMPTS, Refusal};
 use nestgate_wire::{FlowTuple, ResetReason, Timestamp, Transport};
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 
 use super::raw::IcmpError;
 use super::tcp_packet::{Syn, build_reset};
@@ -20,15 +21,17 @@ const EXPIRY_MARGIN: Duration = Duration::from_secs(4);
 /// The most SYNs that wait for the first policy. Their senders retransmit further ones.
 const MAX_WAITING_SYNS: usize = 4096;
 
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct SynTable {
     entries: FxHashMap<FlowTuple, Entry>,
     /// The entries whose state has a flow.
     tuples: FxHashMap<FlowHandle, FlowTuple>,
+    #[serde(skip)]
     pub(super) answers: Vec<Answer>,
 }
 
 /// What ends the wait of a SYN's sender.
+#[derive(Clone)]
 pub(super) enum Answer {
     /// This SYN goes to the listener, which answers with `dscp`.
     Accept {
@@ -55,6 +58,7 @@ pub(super) enum Handshake {
     NotHeld,
 }
 
+#[derive(Clone, Serialize, Deserialize)]
 struct Entry {
     syn: Syn,
     packet: Vec<u8>,
@@ -64,7 +68,7 @@ struct Entry {
     expires_at: Timestamp,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 enum State {
     AwaitingPolicy,
     /// The far gateway is connecting.

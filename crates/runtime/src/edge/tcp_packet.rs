@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 
 use etherparse::{IpNumber, IpSlice, LaxIpSlice, PacketBuilder, TcpSlice};
 use nestgate_wire::FlowTuple;
+use serde::{Deserialize, Serialize};
 
 /// The bytes of an ICMP error before the quoted packet.
 const ICMP_HEADER_LENGTH: usize = 8;
@@ -19,7 +20,7 @@ pub(super) enum TcpPacket {
     IcmpError,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Syn {
     pub(super) sequence_number: u32,
     pub(super) dscp: u8,

@@ -2,16 +2,18 @@
 
 use std::fs::File;
 use std::io::{self, Read, Write};
+use std::sync::Arc;
 
 use mio::{Interest, Registry};
 use nestgate_wire::Timestamp;
 use tracing::{debug, warn};
 
+use crate::handover::inherit_or_open;
 use crate::socket::{create_tun_device, register_source};
 use crate::worker::Source;
 
 pub(super) struct TunDevice {
-    file: File,
+    file: Arc<File>,
     name: String,
     pub(super) is_readable: bool,
     /// A time after which all waiting packets have arrived. The device has no receive timestamps.
@@ -21,7 +23,7 @@ pub(super) struct TunDevice {
 
 impl TunDevice {
     pub(super) fn open(registry: &Registry, name: &str) -> io::Result<Self> {
-        let file = create_tun_device(name)?;
+        let file = inherit_or_open(format!("TUN {name}"), || create_tun_device(name))?;
         register_source(registry, &file, Source::TunDevice.into(), Interest::READABLE)?;
         Ok(Self {
             file,

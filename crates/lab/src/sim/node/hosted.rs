@@ -32,6 +32,7 @@ pub(crate) struct HostedShop {
 pub(crate) enum ShopAction {
     Kill,
     Restart(Disk),
+    Upgrade,
     SetPaused(bool),
     SetReading { flows: Vec<usize>, is_enabled: bool },
 }
@@ -129,6 +130,7 @@ impl HostedShop {
         match action {
             ShopAction::Kill => node.stop(now),
             ShopAction::Restart(disk) => node.start(&self.environment, now, disk),
+            ShopAction::Upgrade => node.upgrade_process(&self.environment),
             ShopAction::SetPaused(is_paused) => node.is_paused = is_paused,
             ShopAction::SetReading { flows, is_enabled } => {
                 if let Some(lan) = &mut node.lan {

@@ -36,6 +36,13 @@ struct SenderState {
     clock_at: Timestamp,
 }
 
+/// A worker that has completed its handshake.
+pub(super) struct NewSender {
+    pub(super) member: PoolMember,
+    /// Whether it replaces another process. After an upgrade, both have the same address.
+    pub(super) is_new_process: bool,
+}
+
 pub(super) struct InboundTunnels {
     acceptor: Acceptor,
     senders: PeerTable<WorkerKey, SenderState>,
@@ -67,7 +74,7 @@ impl InboundTunnels {
         source: PathAddress,
         bytes: &mut [u8],
         events: &mut VecDeque<Event>,
-    ) -> Result<Option<PoolMember>, DropCause> {
+    ) -> Result<Option<NewSender>, DropCause> {
         let header = match Packet::parse(bytes)? {
             Packet::Initiation { checksum, cookie, message } => {
                 self.acceptor.handle_initiation(now, source, checksum, cookie, message)?;
@@ -76,9 +83,9 @@ impl InboundTunnels {
             Packet::Data(header) => header,
             _ => return Err(DropCause::UnknownPeer),
         };
-        let mut member = None;
+        let mut new_sender = None;
         if !self.has_key_index(header.key_index) {
-            member = Some(self.confirm_keys(now, connectors, source, header, bytes)?);
+            new_sender = Some(self.confirm_keys(now, connectors, source, header, bytes)?);
         }
         let index = self.senders.find_by_key_index(header.key_index);
         let sender = self.senders.schedule_peer(index.ok_or(DropCause::UnknownPeer)?);
@@ -91,7 +98,7 @@ impl InboundTunnels {
             sender.state.clock_at = now + CLOCK_INTERVAL;
             Message::PoolClock { micros: now.as_nanos() / 1000 }.send(&mut sender.tunnel);
         }
-        Ok(member)
+        Ok(new_sender)
     }
 
     pub(super) fn advance(&mut self, now: Timestamp, connectors: &Connectors) {
@@ -132,20 +139,24 @@ impl InboundTunnels {
         source: PathAddress,
         header: DataHeader,
         packet: &[u8],
-    ) -> Result<PoolMember, DropCause> {
+    ) -> Result<NewSender, DropCause> {
         let pending = self.acceptor.confirm_keys(header, packet, |id, parameters| {
             self.senders.get_tunnel(WorkerKey { id, worker_index: parameters.worker_index })
         })?;
-        let (id, HandshakeParameters { worker_index, worker_count, .. }) =
+        let (id, HandshakeParameters { worker_index, worker_count, run_id, .. }) =
             (pending.peer, pending.keys.remote);
         let connector = connectors.get(&id).ok_or(DropCause::UnknownPeer)?;
+        let previous = self.senders.get_tunnel(WorkerKey { id, worker_index });
+        let is_new_process =
+            previous.is_some_and(|tunnel| tunnel.get_handshake_parameters().1.run_id != run_id);
         self.senders.install_keys(
             now,
             WorkerKey { id, worker_index },
             &connector.name,
             pending.keys,
         );
-        Ok(PoolMember { id, worker_index, worker_count, address: source.remote })
+        let member = PoolMember { id, worker_index, worker_count, address: source.remote };
+        Ok(NewSender { member, is_new_process })
     }
 }
 

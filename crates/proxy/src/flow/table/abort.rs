@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use nestgate_wire::{ResetReason, Timestamp};
+use serde::{Deserialize, Serialize};
 
 use super::FlowTable;
 use crate::flow::descriptor::FlowId;
@@ -16,7 +17,7 @@ use crate::message::ControlMessage;
 const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The far application's reset, while it waits for the delivery of earlier bytes.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct PeerAbort {
     /// The bytes before the reset; `None` while the peer still reads them from its socket.
     length: Option<u64>,

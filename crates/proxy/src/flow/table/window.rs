@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use nestgate_wire::Timestamp;
+use serde::{Deserialize, Serialize};
 
 use super::FlowTable;
 use crate::event::SessionEvent;
@@ -30,6 +31,8 @@ const MIN_READ_AHEAD: usize = 128 << 10;
 const MIN_WRITE: usize = 16 << 10;
 
 /// The most unacknowledged bytes of one stream, and the socket buffer that feeds it.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(default)]
 pub(super) struct Window {
     /// The bound that the owner's share of the memory sets.
     pub(super) limit: usize,

@@ -1,0 +1,77 @@
+//! The state of a stream, as a new process receives it.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::{Delivery, Stream};
+use crate::flow::reassembler::Reassembler;
+use crate::flow::send_buffer::SendBuffer;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct StreamState {
+    unacknowledged: Piece,
+    /// The parts of `unacknowledged` that the peer is not known to hold.
+    unsent: Vec<Range<u64>>,
+    is_send_finished: bool,
+    is_finish_acknowledged: bool,
+    readable: Piece,
+    out_of_order: Vec<Piece>,
+    final_length: Option<u64>,
+    delivered: Delivery,
+    announced: Delivery,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Piece {
+    offset: u64,
+    bytes: Bytes,
+}
+
+impl Stream {
+    pub(crate) fn export_state(&self) -> StreamState {
+        let mut unacknowledged = Vec::with_capacity(self.send.get_length());
+        self.send.copy_range(self.send.get_start()..self.send.get_end(), &mut unacknowledged);
+        let readable = <[_; 2]>::from(self.readable.as_slices()).concat();
+        let pieces = self.reassembler.iter_pieces();
+        StreamState {
+            unacknowledged: Piece { offset: self.send.get_start(), bytes: unacknowledged.into() },
+            unsent: self.send.iter_unsent().collect(),
+            is_send_finished: self.is_send_finished,
+            is_finish_acknowledged: self.is_finish_acknowledged,
+            readable: Piece { offset: self.get_consumed_offset(), bytes: readable.into() },
+            out_of_order: pieces.map(|(offset, bytes)| Piece { offset, bytes }).collect(),
+            final_length: self.final_length,
+            delivered: self.delivered,
+            announced: self.announced,
+        }
+    }
+}
+
+impl From<StreamState> for Stream {
+    fn from(state: StreamState) -> Self {
+        let StreamState { unacknowledged, readable, .. } = state;
+        let mut held_length = readable.bytes.len();
+        let mut reassembler = Reassembler::new(readable.offset + held_length as u64);
+        for Piece { offset, bytes } in state.out_of_order {
+            held_length += reassembler.insert(offset, bytes, drop);
+        }
+        Self {
+            send: SendBuffer::from_parts(
+                unacknowledged.offset,
+                &unacknowledged.bytes,
+                state.unsent,
+            ),
+            is_send_finished: state.is_send_finished,
+            is_finish_acknowledged: state.is_finish_acknowledged,
+            is_scheduled: false,
+            reassembler,
+            readable: Vec::from(readable.bytes).into(),
+            held_length,
+            final_length: state.final_length,
+            delivered: state.delivered,
+            announced: state.announced,
+        }
+    }
+}

@@ -1,0 +1,81 @@
+//! The flows of a session, as a new process receives them.
+
+use nestgate_wire::{Class, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use super::abort::PeerAbort;
+use super::round_robin::schedule_flow;
+use super::window::Window;
+use super::{Flow, FlowId, FlowTable};
+use crate::flow::descriptor::FlowOpening;
+use crate::flow::stream::StreamState;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FlowTableState {
+    control: StreamState,
+    next_local_id: u64,
+    highest_remote_id: u64,
+    flows: Vec<FlowState>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct FlowState {
+    id: FlowId,
+    opening: Option<FlowOpening>,
+    /// The policy determines the rest of the profile again.
+    class: Class,
+    is_connecting: bool,
+    is_aborted: bool,
+    peer_abort: Option<PeerAbort>,
+    stream: StreamState,
+    window: Window,
+    next_datagram_sequence: u64,
+}
+
+impl FlowTable {
+    pub(crate) fn export_state(&self) -> FlowTableState {
+        let flows = self.flows.iter().map(|(&id, flow)| FlowState {
+            id,
+            opening: flow.opening,
+            class: flow.profile.class,
+            is_connecting: flow.is_connecting,
+            is_aborted: flow.is_aborted,
+            peer_abort: flow.peer_abort,
+            stream: flow.stream.export_state(),
+            window: flow.window.clone(),
+            next_datagram_sequence: flow.datagrams.next_sequence,
+        });
+        FlowTableState {
+            control: self.control.export_state(),
+            next_local_id: self.next_local_id,
+            highest_remote_id: self.highest_remote_id,
+            flows: flows.collect(),
+        }
+    }
+
+    /// Fills an empty table.
+    pub(crate) fn import_state(&mut self, now: Timestamp, state: FlowTableState) {
+        self.control = state.control.into();
+        self.next_local_id = state.next_local_id;
+        self.highest_remote_id = state.highest_remote_id;
+        self.advanced_at = now;
+        for state in state.flows {
+            let mut flow = Flow::new(now);
+            flow.opening = state.opening;
+            flow.profile.class = state.class;
+            flow.is_admitted = state.opening.is_some();
+            flow.is_connecting = state.is_connecting;
+            flow.is_aborted = state.is_aborted;
+            flow.peer_abort = state.peer_abort;
+            flow.stream = state.stream.into();
+            flow.window = state.window;
+            flow.datagrams.next_sequence = state.next_datagram_sequence;
+            self.buffered_bytes += flow.stream.send.get_length() + flow.stream.get_held_length();
+            if flow.stream.delivered != flow.stream.announced {
+                self.unannounced.push(state.id);
+            }
+            schedule_flow(&mut self.schedules, state.id, &mut flow);
+            self.flows.insert(state.id, flow);
+        }
+    }
+}

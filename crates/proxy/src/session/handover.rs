@@ -1,0 +1,67 @@
+//! Continues a session in a new process. Flows are kept; subflows and rate estimates start again.
+
+use std::collections::VecDeque;
+
+use nestgate_wire::{PublicKey, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use super::Session;
+use crate::flow::table::FlowTableState;
+use crate::quic::subflow_set::SubflowIndex;
+
+/// The bits of an instance that count the processes that have held its flows.
+const PROCESS_MASK: u64 = 0xff;
+
+/// What a new process needs to continue a session.
+#[derive(Serialize, Deserialize)]
+pub struct SessionState {
+    flows: FlowTableState,
+    local_instance: u64,
+    peer_instance: Option<u64>,
+    retired_instances: VecDeque<u64>,
+    /// The peer takes a handshake that repeats a generation for a packet of the old subflow.
+    subflow_generations: Vec<u8>,
+    next_datagram_sequence: u64,
+}
+
+impl Session {
+    /// Copies the state. The session remains usable, and sends its chunks in flight again.
+    pub fn export_state(&mut self) -> SessionState {
+        for index in SubflowIndex::iter_all() {
+            self.subflows.reinject_chunks(index, &mut self.flows, |_| true);
+        }
+        SessionState {
+            flows: self.flows.export_state(),
+            local_instance: self.subflows.local_instance,
+            peer_instance: self.peer.instance,
+            retired_instances: self.retired_instances.clone(),
+            subflow_generations: self.subflows.iter_generations_mut().map(|it| *it).collect(),
+            next_datagram_sequence: self.datagrams.get_next_sequence(),
+        }
+    }
+
+    /// The identity of the other end.
+    pub fn get_peer_key(&self) -> PublicKey {
+        self.subflows.peer_key
+    }
+
+    /// Gives a new session the state of its predecessor.
+    pub fn import_state(&mut self, now: Timestamp, state: SessionState) {
+        self.flows.import_state(now, state.flows);
+        let process_count = state.local_instance.wrapping_add(1) & PROCESS_MASK;
+        self.subflows.local_instance = state.local_instance & !PROCESS_MASK | process_count;
+        self.peer.instance = state.peer_instance;
+        self.retired_instances = state.retired_instances;
+        for (slot, generation) in
+            self.subflows.iter_generations_mut().zip(state.subflow_generations)
+        {
+            *slot = generation;
+        }
+        self.datagrams.set_next_sequence(state.next_datagram_sequence);
+    }
+}
+
+/// Whether the peer with `instance` has the flows of the one with `previous`.
+pub(super) fn is_continuation(previous: u64, instance: u64) -> bool {
+    (previous ^ instance) & !PROCESS_MASK == 0
+}

@@ -1,0 +1,90 @@
+//! The datagram flows of a worker, as a new process receives them.
+
+use std::io;
+use std::net::SocketAddr;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::Arc;
+
+use mio::Registry;
+use nestgate_node::FlowHandle;
+use serde::{Deserialize, Serialize};
+
+use super::{Addresses, DatagramSocket, Datagrams, Route};
+
+#[derive(Serialize, Deserialize)]
+pub(in crate::edge) struct DatagramFlowState {
+    flow: FlowHandle,
+    application: SocketAddr,
+    gateway: SocketAddr,
+    route: RouteState,
+}
+
+#[derive(Serialize, Deserialize)]
+enum RouteState {
+    Raw,
+    Transit,
+    Forward { listen: Option<SocketAddr> },
+    Connected,
+}
+
+impl Datagrams {
+    /// Appends the socket of each flow that has its own to `sockets`.
+    pub(in crate::edge) fn export_state<'a>(
+        &'a self,
+        sockets: &mut Vec<BorrowedFd<'a>>,
+    ) -> Vec<DatagramFlowState> {
+        let states = self.handles.values().flatten().map(|&handle| {
+            let flow = &self.flows[&handle];
+            let route = match flow.route {
+                Route::Raw => RouteState::Raw,
+                Route::Transit => RouteState::Transit,
+                Route::Forward(index) => {
+                    RouteState::Forward { listen: self.sockets[index].get_local_address() }
+                }
+                Route::Connected(index) => {
+                    sockets.push(self.sockets[index].socket.as_fd());
+                    RouteState::Connected
+                }
+            };
+            let Addresses { application, gateway } = flow.addresses;
+            DatagramFlowState { flow: handle, application, gateway, route }
+        });
+        states.collect()
+    }
+
+    pub(in crate::edge) fn import_state(
+        &mut self,
+        registry: &Registry,
+        states: Vec<DatagramFlowState>,
+        mut sockets: impl Iterator<Item = OwnedFd>,
+    ) -> io::Result<()> {
+        for DatagramFlowState { flow, application, gateway, route } in states {
+            let route = match route {
+                RouteState::Raw => Route::Raw,
+                RouteState::Transit => Route::Transit,
+                RouteState::Forward { listen } => {
+                    let mut listeners = self.sockets.iter().filter(|(_, it)| it.entrance.is_some());
+                    // The flow of a forward that the configuration no longer has ends as idle.
+                    let Some((index, _)) =
+                        listeners.find(|(_, it)| it.get_local_address() == listen)
+                    else {
+                        continue;
+                    };
+                    Route::Forward(index)
+                }
+                RouteState::Connected => {
+                    let socket = sockets.next().ok_or(io::ErrorKind::UnexpectedEof)?;
+                    Route::Connected(self.insert_socket(registry, Arc::new(socket.into()), None)?)
+                }
+            };
+            self.insert_flow(flow, Addresses { application, gateway }, route);
+        }
+        Ok(())
+    }
+}
+
+impl DatagramSocket {
+    fn get_local_address(&self) -> Option<SocketAddr> {
+        self.socket.local_addr().ok()?.as_socket()
+    }
+}

@@ -1,0 +1,54 @@
+//! Transfers the flows of one worker, with their sockets, to a new process.
+
+use nestgate_node::{Edge, EdgeState};
+use serde::{Deserialize, Serialize};
+
+use super::EdgeSockets;
+use super::datagram::DatagramFlowState;
+use super::stream::StreamState;
+use super::syn::SynTable;
+use crate::clock::get_time;
+use crate::handover::Channel;
+
+/// Its descriptors are the sockets of `streams`, followed by those of `datagram_flows`.
+#[derive(Serialize, Deserialize)]
+struct WorkerState {
+    edge: EdgeState,
+    streams: Vec<StreamState>,
+    syns: SynTable,
+    datagram_flows: Vec<DatagramFlowState>,
+}
+
+impl EdgeSockets {
+    pub(super) fn send_worker_state(
+        &mut self,
+        edge: &mut impl Edge,
+        channel: &Channel,
+    ) -> anyhow::Result<()> {
+        if let Some(tun) = &mut self.tun {
+            self.tcp.answer_syns(&self.raw, tun);
+        }
+        let mut sockets = Vec::new();
+        let state = WorkerState {
+            edge: edge.export_state()?,
+            streams: self.tcp.streams.export_state(&mut sockets),
+            syns: self.tcp.syns.clone(),
+            datagram_flows: self.datagrams.export_state(&mut sockets),
+        };
+        channel.send_message(&state, &sockets)
+    }
+
+    pub(super) fn receive_worker_state(
+        &mut self,
+        edge: &mut impl Edge,
+        channel: &Channel,
+    ) -> anyhow::Result<()> {
+        let (mut state, sockets) = channel.receive_message::<WorkerState>()?;
+        let mut sockets = sockets.into_iter();
+        state.edge.roster.clone_from(&self.roster);
+        edge.import_state(get_time(), state.edge)?;
+        self.tcp.syns = state.syns;
+        self.tcp.streams.import_state(&self.registry, state.streams, &mut sockets)?;
+        Ok(self.datagrams.import_state(&self.registry, state.datagram_flows, sockets)?)
+    }
+}

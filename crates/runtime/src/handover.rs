@@ -1,0 +1,47 @@
+//! Replaces the process of a shop or a connector without closing a socket.
+//!
+//! The new process, the successor, connects to the admin socket of the old one, the predecessor.
+//!
+//! 1. The predecessor sends an [`Offer`] with its listeners and devices, and keeps forwarding.
+//! 2. The successor sets up its workers, and sends [`Step::Ready`].
+//! 3. Each old worker stops, and sends its flows and their sockets to its new counterpart.
+//! 4. The successor sends [`Step::Imported`], and the predecessor answers [`Step::Commit`] and exits.
+//!
+//! The successor uses no socket before the commit, so the predecessor can resume after any failure.
+
+mod channel;
+mod descriptors;
+mod predecessor;
+mod successor;
+
+use nestgate_policy::ShopRecord;
+use nestgate_wire::PublicKey;
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::channel::Channel;
+pub(crate) use self::descriptors::inherit_or_open;
+pub(crate) use self::predecessor::{ExportRequest, hand_over, spawn_successor};
+pub(crate) use self::successor::Successor;
+
+/// The argument that makes a gateway command the successor of a running process.
+pub const TAKE_OVER_ARGUMENT: &str = "take-over";
+/// Increases when a release cannot read the state of the previous one.
+const FORMAT_VERSION: u32 = 1;
+
+/// Its descriptors are those of `descriptor_names`, followed by one channel per worker.
+#[derive(Serialize, Deserialize)]
+struct Offer {
+    format_version: u32,
+    key: PublicKey,
+    descriptor_names: Vec<String>,
+    /// The number of descriptors that the predecessor has open.
+    open_descriptor_count: usize,
+    roster: Option<Vec<ShopRecord>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Step {
+    Ready,
+    Imported,
+    Commit,
+}

@@ -1,0 +1,43 @@
+//! The listeners and devices that pass from one process to the next, by name.
+
+use std::io;
+use std::os::fd::{AsFd, OwnedFd};
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
+
+type Descriptor = dyn AsFd + Send + Sync;
+
+static REGISTRY: Mutex<Registry> = Mutex::new(Registry { open: Vec::new(), inherited: Vec::new() });
+
+/// Both lists are in the order of opening, which distinguishes equal names.
+struct Registry {
+    open: Vec<(String, Weak<Descriptor>)>,
+    inherited: Vec<(String, OwnedFd)>,
+}
+
+/// Returns the predecessor's descriptor with `name`, or else calls `open`. While the result is alive,
+/// a successor is offered it. `name` must contain every setting that `open` depends on.
+pub(crate) fn inherit_or_open<T: AsFd + From<OwnedFd> + Send + Sync + 'static>(
+    name: String,
+    open: impl FnOnce() -> io::Result<T>,
+) -> io::Result<Arc<T>> {
+    let inherited = lock_registry().inherited.extract_if(.., |(other, _)| *other == name).next();
+    let value = Arc::new(inherited.map_or_else(open, |(_, descriptor)| Ok(descriptor.into()))?);
+    let mut registry = lock_registry();
+    registry.open.retain(|(_, descriptor)| descriptor.strong_count() > 0);
+    registry.open.push((name, Arc::<T>::downgrade(&value)));
+    Ok(value)
+}
+
+pub(super) fn list_open_descriptors() -> (Vec<String>, Vec<Arc<Descriptor>>) {
+    let registry = lock_registry();
+    registry.open.iter().filter_map(|(name, weak)| Some((name.clone(), weak.upgrade()?))).unzip()
+}
+
+/// Replaces the inherited descriptors, and closes those that nothing has claimed.
+pub(super) fn set_inherited_descriptors(descriptors: Vec<(String, OwnedFd)>) {
+    lock_registry().inherited = descriptors;
+}
+
+fn lock_registry() -> MutexGuard<'static, Registry> {
+    REGISTRY.lock().expect("no holder of this lock panics")
+}
