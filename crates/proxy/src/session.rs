@@ -254,8 +254,8 @@ impl Session {
         });
         incoming.clear();
         self.incoming = incoming;
-        if let Err(ProtocolError(subject)) = result {
-            tracing::warn!(subject, "the peer violated the session protocol");
+        if let Err(error) = result {
+            tracing::warn!(%error, "the peer violated the session protocol");
             self.reset(ResetReason::ProtocolError);
         }
     }
@@ -449,8 +449,8 @@ impl Session {
             }
             Incoming::Datagram(frame) => {
                 self.received_at = now;
-                let (header, payload) =
-                    split_record(&frame).map_err(|_| ProtocolError("datagram header"))?;
+                let (header, payload) = split_record(&frame)
+                    .map_err(|_| ProtocolError::Malformed("datagram header"))?;
                 let Some(header) = header else { return Ok(()) };
                 let payload = frame.slice_ref(payload);
                 match header {

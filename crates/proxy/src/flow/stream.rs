@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::handover::StreamState;
 use crate::error::ProtocolError;
+use crate::flow::descriptor::FlowId;
 use crate::flow::reassembler::Reassembler;
 use crate::flow::send_buffer::SendBuffer;
 
@@ -85,15 +86,22 @@ impl Stream {
     }
 
     /// Takes received bytes, and returns how many were new.
-    pub(crate) fn receive(&mut self, offset: u64, data: Bytes) -> Result<usize, ProtocolError> {
+    pub(crate) fn receive(
+        &mut self,
+        flow: FlowId,
+        offset: u64,
+        data: Bytes,
+    ) -> Result<usize, ProtocolError> {
         let limit = self
             .final_length
             .unwrap_or(u64::MAX)
             .min(self.get_consumed_offset() + FLOW_WINDOW as u64);
-        if offset.saturating_add(data.len() as u64) > limit
-            || self.reassembler.get_piece_count() > MAX_PIECES
-        {
-            return Err(ProtocolError("data beyond the flow's window or end"));
+        let end = offset.saturating_add(data.len() as u64);
+        if end > limit {
+            return Err(ProtocolError::DataBeyondLimit { flow, offset: end, limit });
+        }
+        if self.reassembler.get_piece_count() > MAX_PIECES {
+            return Err(ProtocolError::TooManyPieces { limit: MAX_PIECES });
         }
         let new_count =
             self.reassembler.insert(offset, data, |piece| self.readable.extend(&piece[..]));
@@ -101,9 +109,14 @@ impl Stream {
         Ok(new_count)
     }
 
-    pub(crate) fn set_final_length(&mut self, length: u64) -> Result<(), ProtocolError> {
-        if length < self.get_received_offset() || self.final_length.replace(length).is_some() {
-            return Err(ProtocolError("end of stream"));
+    pub(crate) fn set_final_length(
+        &mut self,
+        flow: FlowId,
+        length: u64,
+    ) -> Result<(), ProtocolError> {
+        let received_offset = self.get_received_offset();
+        if length < received_offset || self.final_length.replace(length).is_some() {
+            return Err(ProtocolError::InvalidEnd { flow, length, received_offset });
         }
         Ok(())
     }

@@ -294,19 +294,17 @@ impl FlowTable {
         data: Bytes,
     ) -> Result<(), ProtocolError> {
         if id == FlowId::CONTROL {
-            self.control.receive(offset, data)?;
+            self.control.receive(id, offset, data)?;
             return self.read_control_messages(now);
         }
         if !self.is_local(id) && id.0 > self.highest_remote_id {
-            if self.flows.len() > MAX_FLOWS + MAX_EARLY_FLOWS {
-                return Err(ProtocolError("too many flows"));
-            }
+            self.check_flow_count()?;
             self.flows.entry(id).or_insert_with(|| Flow::new(now));
         }
         let length = data.len();
         let Some(flow) = self.flows.get_mut(&id) else { return Ok(()) };
         let received_offset = flow.stream.get_received_offset();
-        let new_count = flow.stream.receive(offset, data)?;
+        let new_count = flow.stream.receive(id, offset, data)?;
         self.counters[flow.profile.class as usize].stream_bytes_duplicated +=
             (length - new_count) as u64;
         let event = SessionEvent::Readable(id);
@@ -330,6 +328,11 @@ impl FlowTable {
     /// The class of a flow; `None` for the control flow and closed flows.
     pub fn get_class(&self, id: FlowId) -> Option<Class> {
         self.flows.get(&id).map(|flow| flow.profile.class)
+    }
+
+    fn check_flow_count(&self) -> Result<(), ProtocolError> {
+        let limit = MAX_FLOWS + MAX_EARLY_FLOWS;
+        if self.flows.len() > limit { Err(ProtocolError::TooManyFlows { limit }) } else { Ok(()) }
     }
 
     fn handle_connected(&mut self, id: FlowId, dscp: u8) {

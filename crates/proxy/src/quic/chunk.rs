@@ -26,7 +26,7 @@ pub(crate) fn bound_header_length(flow: FlowId, end: u64) -> usize {
 pub(crate) fn split_chunk(bytes: &mut Bytes) -> Result<(FlowId, u64, Bytes), ProtocolError> {
     let ((flow, offset, length), rest) = decode_message::<(FlowId, u64, u32)>(bytes)
         .filter(|((.., length), rest)| *length as usize <= rest.len())
-        .ok_or(ProtocolError("chunk header"))?;
+        .ok_or(ProtocolError::Malformed("chunk header"))?;
     bytes.advance(bytes.len() - rest.len());
     Ok((flow, offset, bytes.split_to(length as usize)))
 }
@@ -74,7 +74,7 @@ impl ChunkParser {
             let Some((instance, rest)) = parsed else {
                 bytes.clear();
                 return if header.len() == MAX_HEADER {
-                    Err(ProtocolError("chunk header"))
+                    Err(ProtocolError::Malformed("chunk header"))
                 } else {
                     Ok(None)
                 };
@@ -90,7 +90,8 @@ impl ChunkParser {
             return Ok(None);
         };
         let length = remaining.min(bytes.len());
-        let end = offset.checked_add(length as u64).ok_or(ProtocolError("chunk offset"))?;
+        let end =
+            offset.checked_add(length as u64).ok_or(ProtocolError::Malformed("chunk offset"))?;
         self.current = (length < remaining).then_some((flow, end, remaining - length));
         Ok(Some(StreamItem::Data(flow, offset, bytes.split_to(length))))
     }

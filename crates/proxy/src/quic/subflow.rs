@@ -395,7 +395,7 @@ impl Subflow {
             });
         });
         if self.reassembler.get_piece_count() > MAX_PIECES {
-            return Err(ProtocolError("too many gaps in a subflow"));
+            return Err(ProtocolError::TooManyPieces { limit: MAX_PIECES });
         }
         result.map(|()| has_new_data)
     }

@@ -8,6 +8,7 @@ use super::Session;
 use crate::datagram::Arrival;
 use crate::error::ProtocolError;
 use crate::event::SessionEvent;
+use crate::flow::descriptor::FlowId;
 use crate::message::{DatagramHeader, Report};
 use crate::quic::subflow_set::SubflowIndex;
 use crate::side::Side;
@@ -39,8 +40,13 @@ impl Session {
         path: usize,
         report: Report,
     ) -> Result<(), ProtocolError> {
-        if report.control_offset > self.flows.control.send.get_end() {
-            return Err(ProtocolError("receipt for unsent control messages"));
+        let length = self.flows.control.send.get_end();
+        if report.control_offset > length {
+            return Err(ProtocolError::AcknowledgedUnsentData {
+                flow: FlowId::CONTROL,
+                offset: report.control_offset,
+                length,
+            });
         }
         self.flows.control.send.acknowledge(report.control_offset);
         let arrival =

@@ -2,7 +2,7 @@
 
 use nestgate_wire::{FlowEnd, RecordError, ResetReason, Timestamp, encode_record, split_record};
 
-use super::{Flow, FlowTable, MAX_EARLY_FLOWS, MAX_FLOWS};
+use super::{Flow, FlowTable};
 use crate::error::ProtocolError;
 use crate::event::SessionEvent;
 use crate::flow::descriptor::FlowId;
@@ -16,7 +16,9 @@ impl FlowTable {
             let (message, rest) = match split_record(bytes) {
                 Ok(record) => record,
                 Err(RecordError::Incomplete) => return Ok(()),
-                Err(RecordError::TooLong) => return Err(ProtocolError("control message")),
+                Err(RecordError::TooLong) => {
+                    return Err(ProtocolError::Malformed("control message"));
+                }
             };
             let length = bytes.len() - rest.len();
             self.control.consume(length);
@@ -33,12 +35,11 @@ impl FlowTable {
     ) -> Result<(), ProtocolError> {
         match message {
             ControlMessage::Open(id, opening) => {
-                if self.is_local(id)
-                    || id.0 <= self.highest_remote_id
-                    || self.flows.len() > MAX_FLOWS + MAX_EARLY_FLOWS
-                {
-                    return Err(ProtocolError("flow opening"));
+                let highest_id = self.highest_remote_id;
+                if self.is_local(id) || id.0 <= highest_id {
+                    return Err(ProtocolError::InvalidFlowId { flow: id, highest_id });
                 }
+                self.check_flow_count()?;
                 self.highest_remote_id = id.0;
                 let flow = self.flows.entry(id).or_insert_with(|| Flow::new(now));
                 flow.opening = Some(opening);
@@ -49,7 +50,7 @@ impl FlowTable {
             }
             ControlMessage::Finish { flow: id, length } => {
                 if let Some(flow) = self.flows.get_mut(&id) {
-                    flow.stream.set_final_length(length)?;
+                    flow.stream.set_final_length(id, length)?;
                     self.events.push_back(SessionEvent::Readable(id));
                 }
             }
@@ -57,7 +58,11 @@ impl FlowTable {
                 let Some(flow) = self.flows.get_mut(&id) else { return Ok(()) };
                 let end = flow.stream.send.get_end();
                 if offset > end || (finished && !(flow.stream.is_send_finished && offset == end)) {
-                    return Err(ProtocolError("acknowledgement of unsent data"));
+                    return Err(ProtocolError::AcknowledgedUnsentData {
+                        flow: id,
+                        offset,
+                        length: end,
+                    });
                 }
                 let length = flow.stream.send.acknowledge(offset);
                 self.buffered_bytes -= length;
