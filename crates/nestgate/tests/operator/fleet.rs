@@ -48,7 +48,13 @@ fn fleet_commands_are_timed() {
     }
     let wait_for_shops = |count: usize| {
         let expected = format!("Shops: {count} healthy\n");
-        wait_until(&expected, || fixture.run_command(STATUS_COMMAND).contains(&expected));
+        wait_until(&expected, || {
+            std::thread::sleep(Duration::from_secs(1));
+            let output = fixture.build_command(STATUS_COMMAND).output().unwrap().stdout;
+            let text = String::from_utf8(output).unwrap();
+            println!("{}", text.lines().find(|line| line.starts_with("Shops")).unwrap_or_default());
+            text.contains(&expected)
+        });
     };
     print_duration("start until all are connected", || wait_for_shops(SHOP_COUNT));
     for round in 0..5 {
