@@ -112,6 +112,11 @@ impl RecentCounts {
         self.lost = (self.lost * factor + totals.lost as f64 - previous.lost as f64).max(0.0);
     }
 
+    /// Leaves out the increases until the next totals.
+    pub(crate) fn skip_interval(&mut self) {
+        self.previous = None;
+    }
+
     pub(crate) fn get_counts(&self) -> PacketCounts {
         PacketCounts { sent: self.sent.round() as u64, lost: self.lost.round() as u64 }
     }
@@ -194,5 +199,27 @@ impl Fault {
             _ if self <= Self::CallsFail => HealthLevel::Failing,
             _ => HealthLevel::Degraded,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn outage_neither_counts_as_loss_nor_erases_it() {
+        let mut recent = RecentCounts::default();
+        for (sent, lost, is_after_outage) in
+            [(50, 50, false), (150, 60, false), (650, 560, true), (750, 570, false)]
+        {
+            if is_after_outage {
+                recent.skip_interval();
+            }
+            recent.record_totals(Timestamp::ZERO, PacketCounts { sent, lost });
+        }
+        assert_eq!(recent.get_counts(), PacketCounts { sent: 200, lost: 20 });
+        recent
+            .record_totals(Timestamp::ZERO + DECAY_TIME * 5, PacketCounts { sent: 850, lost: 570 });
+        assert_eq!(recent.get_counts().lost, 0);
     }
 }

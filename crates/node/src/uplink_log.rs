@@ -1,12 +1,18 @@
 //! Logs the failures and recoveries of a shop's uplinks. Both the shop and its active hub do.
 
+use std::time::Duration;
+
 use nestgate_tunnel::Tunnel;
 use nestgate_wire::{MAX_PATHS, PathState, Timestamp};
 
 use crate::message::Uplink;
 
+/// A new tunnel has this long, several satellite round trips, before its faults are logged.
+pub(crate) const START_DELAY: Duration = Duration::from_secs(5);
+
 #[derive(Default)]
 pub(crate) struct UplinkLog {
+    started_at: Option<Timestamp>,
     failed_at: [Option<Timestamp>; MAX_PATHS],
 }
 
@@ -19,19 +25,25 @@ impl UplinkLog {
         tunnel: &Tunnel,
         uplinks: &[Option<Uplink>; MAX_PATHS],
     ) {
-        for (uplink, path) in tunnel.iter_paths() {
+        let is_starting = now - *self.started_at.get_or_insert(now) < START_DELAY;
+        for (uplink, failed_at) in self.failed_at.iter_mut().enumerate() {
             let Some(kind) = uplinks[uplink].map(|uplink| uplink.kind.as_str()) else { continue };
-            let failed_at = &mut self.failed_at[uplink];
-            if let Some(time) = failed_at.take_if(|_| path.is_up()) {
+            let path = tunnel.get_path(uplink);
+            let is_up = path.is_some_and(|path| path.is_up());
+            if let Some(time) = failed_at.take_if(|_| is_up) {
                 tracing::info!(
                     shop,
                     uplink,
                     kind,
-                    down_s = (now - time).as_secs(),
+                    down_ms = (now - time).as_millis() as u64,
                     "uplink recovered"
                 );
-            } else if !path.is_up() && failed_at.is_none() {
-                let cause = match path.get_signal(now).state {
+            } else if !is_up && failed_at.is_none() {
+                let cause = match path.map_or(PathState::Connecting, |it| it.get_signal(now).state)
+                {
+                    PathState::Connecting if !is_starting => {
+                        "it has not worked since the tunnel was set up"
+                    }
                     PathState::Up | PathState::Connecting => continue,
                     PathState::SendFailed => "packets arrive, but the peer receives none",
                     PathState::Silent if tunnel.iter_paths().any(|(_, path)| path.is_up()) => {

@@ -22,6 +22,8 @@ use crate::fixture::{Fixture, allocate_address, wait_until};
 const SHOP_COUNT: usize = 4200;
 const HUB_COUNT: usize = 12;
 const THREAD_COUNT: usize = 4;
+/// The shops start evenly over this time, so that their handshakes fit a small machine.
+const START_DURATION: Duration = Duration::from_secs(30);
 const STATUS_COMMAND: &str = "status --fleet operator.toml";
 
 #[test]
@@ -56,7 +58,7 @@ fn fleet_commands_are_timed() {
             text.contains(&expected)
         });
     };
-    print_duration("start until all are connected", || wait_for_shops(SHOP_COUNT));
+    wait_for_shops(SHOP_COUNT);
     for round in 0..5 {
         print_duration("status --fleet", || _ = fixture.run_command(STATUS_COMMAND));
         print_duration("scrape of all hubs, one after another", || {
@@ -146,19 +148,25 @@ fn run_shops(config: &ShopConfig, first_index: usize, is_stopped: &AtomicBool) {
             .unwrap();
         shops.push((create_shop(config, index), socket));
     }
+    let mut timeouts: Vec<_> = (0..shops.len() as u32)
+        .map(|index| get_time() + START_DURATION * index / shops.len() as u32)
+        .collect();
     while !is_stopped.load(Ordering::Relaxed) {
         poll.poll(&mut events, Some(Duration::from_millis(2))).unwrap();
         for event in &events {
             let (shop, socket) = &mut shops[event.token().0];
-            run_shop(shop, socket);
+            timeouts[event.token().0] = run_shop(shop, socket);
         }
         let now = get_time();
-        let expired = shops.iter_mut().filter(|(shop, _)| shop.poll_timeout() <= now);
-        expired.for_each(|(shop, socket)| run_shop(shop, socket));
+        for (index, timeout) in timeouts.iter_mut().enumerate().filter(|(_, it)| **it <= now) {
+            let (shop, socket) = &mut shops[index];
+            *timeout = run_shop(shop, socket);
+        }
     }
 }
 
-fn run_shop(shop: &mut Shop, socket: &UdpSocket) {
+/// Returns when the shop must run again.
+fn run_shop(shop: &mut Shop, socket: &UdpSocket) -> Timestamp {
     let mut packet = [0; 1500];
     while let Ok((length, remote)) = socket.recv_from(&mut packet) {
         shop.handle_packet(get_time(), 0, remote, &mut packet[..length]);
@@ -178,4 +186,5 @@ fn run_shop(shop: &mut Shop, socket: &UdpSocket) {
         }
         buffer.clear();
     }
+    shop.poll_timeout()
 }

@@ -8,9 +8,11 @@ use super::ShopState;
 use super::peers::HubPeer;
 use crate::edge::CallRecord;
 use crate::health::RecentCounts;
-use crate::uplink_log::UplinkLog;
+use crate::uplink_log::{START_DELAY, UplinkLog};
 use crate::{Fault, HealthLevel, PacketCounts, ShopHealth, TrafficReport, UplinkHealth};
 
+/// A shorter outage is logged, but does not change the health.
+const MIN_OUTAGE: Duration = Duration::from_secs(2);
 /// An uplink is lossy from this ratio. Radio links lose up to 1% in normal operation.
 const PACKET_LOSS_LIMIT: f64 = 0.02;
 /// Voice loss is audible from the first ratio, and makes a call useless from the second.
@@ -20,8 +22,6 @@ const VOICE_FAILURE_LIMIT: f64 = 0.2;
 const MIN_LOST_COUNT: f64 = 3.0;
 /// Payments fail when this many in a row have.
 const PAYMENT_FAILURE_LIMIT: u32 = 3;
-/// A new tunnel has this long, several satellite round trips, before its faults are logged.
-const START_DELAY: Duration = Duration::from_secs(5);
 /// The most calls of one shop that are logged between two updates, so that none floods the log.
 const MAX_CALLS_PER_UPDATE: u8 = 4;
 /// The longest text that is taken from a report, in characters.
@@ -85,11 +85,11 @@ impl HubPeer<GatewayId, ShopState> {
             match path.is_up() {
                 true => monitor.uplinks[index][0].record_totals(now, PacketCounts::from_path(path)),
                 // The packets of an outage are no random loss.
-                false => monitor.uplinks[index] = Default::default(),
+                false => monitor.uplinks[index].iter_mut().for_each(RecentCounts::skip_interval),
             }
         }
         monitor.uplink_log.log_changes(now, &self.name, &self.tunnel, &self.state.query.uplinks);
-        let faults = self.list_faults();
+        let faults = self.list_faults(now);
         let monitor = &mut self.state.monitor;
         if now - *monitor.started_at.get_or_insert(now) >= START_DELAY
             && faults != monitor.logged_faults
@@ -120,7 +120,7 @@ impl HubPeer<GatewayId, ShopState> {
             })
         });
         ShopHealth {
-            faults: self.list_faults(),
+            faults: self.list_faults(now),
             report: monitor.report.clone(),
             policy_version: self.state.query.acknowledged_version,
             voice_loss_pct: monitor.get_voice_counts().get_loss_ratio() * 100.0,
@@ -128,9 +128,13 @@ impl HubPeer<GatewayId, ShopState> {
         }
     }
 
-    fn list_faults(&self) -> Vec<Fault> {
+    fn list_faults(&self, now: Timestamp) -> Vec<Fault> {
         let ShopState { monitor, query, .. } = &self.state;
-        let is_up = |index| self.tunnel.get_path(index).is_some_and(|path| path.is_up());
+        let is_up = |index| {
+            self.tunnel.get_path(index).is_some_and(|path| {
+                path.is_up() || path.get_progress_time().is_some_and(|time| now - time < MIN_OUTAGE)
+            })
+        };
         if !(0..MAX_PATHS).any(is_up) {
             return vec![Fault::Offline];
         }
