@@ -108,13 +108,13 @@ struct State {
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Volume {
     pub(crate) call_count: u64,
-    pub(crate) byte_count: u64,
+    pub(crate) read_byte_count: u64,
 }
 
 impl Volume {
-    fn record_call(&mut self, length: usize) {
+    fn record_read(&mut self, length: usize) {
         self.call_count += 1;
-        self.byte_count += length as u64;
+        self.read_byte_count += length as u64;
     }
 }
 
@@ -204,7 +204,7 @@ impl Application {
         source: SocketAddr,
         payload: &[u8],
     ) {
-        self.state.volume.record_call(payload.len());
+        self.state.volume.record_read(payload.len());
         if let Err(detail) = self.route_datagram(received_at, socket, source, payload) {
             let (time, host) = (received_at, self.state.host);
             self.state.records.push(Record::Misdelivery { time, host, reliable: false, detail });

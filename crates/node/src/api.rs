@@ -84,6 +84,10 @@ pub trait Gateway {
     /// streams that are open after `timeout`; hubs and shops have shorter limits of their own.
     fn start_drain(&mut self, now: Timestamp, timeout: Duration);
 
+    /// Reports how long the oldest packet of this turn has waited in its socket. Hubs and connectors shed bulk
+    /// while that delay persists.
+    fn record_input_delay(&mut self, _delay: Duration) {}
+
     /// The number of real-time packets that the tunnels have received. By its changes the driver
     /// knows which packets' residence time to measure.
     fn get_realtime_packet_count(&self) -> u64 {

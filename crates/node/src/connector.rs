@@ -23,6 +23,7 @@ use crate::authorization::FlowKey;
 use crate::dialer::LocalIdentity;
 use crate::edge::{Drain, Peer, SESSION_TIMEOUT, SessionTable, implement_edge, relay_packet};
 use crate::message::{Message, ShopProfile};
+use crate::overload::WorkerDelay;
 use crate::policy_agent::PolicyAgent;
 use crate::{
     ConnectorSettings, Event, Gateway, Refusal, Status, StoreEvent, Transmit, TunnelStatus,
@@ -45,6 +46,7 @@ pub struct Connector {
     read_at: Timestamp,
     maintenance_at: Timestamp,
     drain: Drain,
+    worker_delay: WorkerDelay,
     drops: DropCounters,
     rng: StdRng,
 }
@@ -70,6 +72,7 @@ impl Connector {
             read_at: now,
             maintenance_at: now,
             drain: Drain::default(),
+            worker_delay: WorkerDelay::default(),
             drops: DropCounters::default(),
             rng,
         }
@@ -110,6 +113,7 @@ impl Connector {
             now,
             leg: index,
             condition: leg.condition,
+            limiter: &mut leg.limiter,
             sessions: &mut self.sessions,
             policy: &self.policy,
             pool_messages: Vec::new(),
@@ -156,6 +160,25 @@ impl Connector {
             peer.session.set_hub_suspect(now, is_suspect);
             replay_signals(now, peer, condition);
         });
+    }
+
+    fn update_rate_limits(&mut self, now: Timestamp) {
+        let Some(sample) = self.worker_delay.poll_sample(now) else { return };
+        let mut has_limits = false;
+        for (index, leg) in &mut self.hubs.legs {
+            if let Some(path) = leg.dialer.get_path_mut(0) {
+                leg.limiter.update(now, sample, path);
+                self.hubs.work_queue.set_timer(index, path.poll_timeout());
+                has_limits |= leg.limiter.get_limits().is_some();
+            }
+        }
+        for (_, peer) in self.sessions.peers.iter_mut().take_while(|_| has_limits) {
+            if let Some(limits) =
+                peer.state.leg.and_then(|leg| self.hubs.legs.get(leg)?.limiter.get_limits())
+            {
+                peer.session.set_rate_limits(now, limits);
+            }
+        }
     }
 
     /// Ends the sessions of revoked shops, and follows changes of groups and prefixes.
@@ -280,6 +303,7 @@ impl Gateway for Connector {
             self.sessions.set_policy(now, policy);
             self.policy.announce_policy(None, &mut self.sessions.events);
         }
+        self.update_rate_limits(now);
         for index in self.hubs.handle_timeouts(now, &self.identity, &mut self.rng) {
             self.update_leg(now, index);
         }
@@ -291,6 +315,20 @@ impl Gateway for Connector {
             self.run_maintenance(now);
         }
         self.sessions.advance(now, |shop, downlink, packet| {
+            if let Some(leg) = downlink.leg.and_then(|leg| self.hubs.legs.get_mut(leg)) {
+                // Identifiers are uniform, so few of a leg's shops share a remainder.
+                leg.limiter.record_packet(
+                    shop.0 as usize % 4096,
+                    packet.class,
+                    packet.payload.len(),
+                );
+                if let Some(path) = leg.dialer.get_path(0)
+                    && let Err(cause) =
+                        leg.limiter.admit_packet(path, packet.class, packet.payload.len())
+                {
+                    return self.drops.record(cause);
+                }
+            }
             let leg = packet.hub.map_or(downlink.leg, |hub| self.hubs.find_leg(hub, shop));
             let path = leg.and_then(|leg| self.hubs.schedule_path(leg));
             relay_packet(now, path, shop, packet, &mut self.drops);
@@ -314,6 +352,10 @@ impl Gateway for Connector {
     fn start_drain(&mut self, now: Timestamp, timeout: Duration) {
         self.drain.start(now, timeout, &mut self.sessions);
         self.maintenance_at = now;
+    }
+
+    fn record_input_delay(&mut self, delay: Duration) {
+        self.worker_delay.record_sample(delay.max(self.sessions.backlog.get_signalled_delay()));
     }
 
     fn get_realtime_packet_count(&self) -> u64 {

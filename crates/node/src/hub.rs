@@ -24,6 +24,7 @@ use self::monitor::ShopMonitor;
 use self::peers::PeerTable;
 use self::stalls::StallDetector;
 use crate::message::{ConnectorState, Query};
+use crate::overload::{LegLimiter, WorkerDelay};
 use crate::policy_agent::{PolicyAgent, PolicyDownload};
 use crate::shares::PathShares;
 use crate::{Event, Gateway, HubSettings, Status, StoreEvent, Transmit, TunnelStatus};
@@ -65,6 +66,7 @@ pub struct Hub {
     stalls: StallDetector,
     drops: DropCounters,
     realtime_packet_count: u64,
+    worker_delay: WorkerDelay,
 }
 
 #[derive(Default)]
@@ -102,6 +104,7 @@ struct ConnectorKey {
 
 #[derive(Default)]
 struct LegState {
+    limiter: LegLimiter,
     /// What shops have been told.
     state: ConnectorState,
     is_draining: bool,
@@ -130,6 +133,7 @@ impl Hub {
             stalls: StallDetector::default(),
             drops: DropCounters::default(),
             realtime_packet_count: 0,
+            worker_delay: WorkerDelay::default(),
         }
     }
 
@@ -328,6 +332,7 @@ impl Gateway for Hub {
             self.maintenance_at = now + MAINTENANCE_INTERVAL;
             self.run_maintenance(now);
         }
+        self.update_rate_limits(now);
         for index in self.shops.handle_timeouts(now) {
             self.send_all_signals(now, index);
         }
@@ -374,6 +379,10 @@ impl Gateway for Hub {
             (self.drain_started_at, self.active_at) = (Some(now), Some(now));
             self.schedule_announcements(now, |_| true);
         }
+    }
+
+    fn record_input_delay(&mut self, delay: Duration) {
+        self.worker_delay.record_sample(delay);
     }
 
     fn get_realtime_packet_count(&self) -> u64 {

@@ -12,6 +12,7 @@ mod edge;
 mod health;
 mod hub;
 mod message;
+mod overload;
 mod packet;
 mod policy_agent;
 mod rendezvous;

@@ -43,6 +43,10 @@ pub(crate) enum Message {
     /// An encrypted packet of a tunnel between two connectors. On its way to the hub it names the
     /// receiving worker, and from the hub the sending one.
     PoolRelay { connector: GatewayId, worker_index: u16, packet: Vec<u8> },
+    /// Either way between hub and connector: how long the sender's input waits for CPU time.
+    InputDelay { micros: u32 },
+    /// Hub to shop: what it may send to `connector`.
+    RateLimits { connector: GatewayId, limits: nestgate_wire::RateLimits },
 }
 
 /// The most members in one message, so that it fits a packet with IPv6 addresses.
@@ -193,6 +197,13 @@ impl Message {
         if bytes.len() > MAX_INNER_PACKET || path.send_message(&bytes).is_err() {
             tracing::debug!(length = bytes.len(), "dropped a tunnel message");
         }
+    }
+
+    /// Like [`send_on`](Self::send_on), but causes no packet of its own.
+    pub(crate) fn piggyback_on(&self, path: &mut Path) {
+        let mut bytes = Vec::with_capacity(32);
+        encode_message(self, &mut bytes);
+        _ = path.piggyback_message(&bytes);
     }
 
     /// Queues the message on the path that the tunnel prefers, or on all if none works.

@@ -32,8 +32,8 @@ use crate::quic::subflow::Incoming;
 use crate::quic::subflow_set::{SUBFLOW_CLASSES, SubflowIndex, SubflowSet};
 use crate::quic::tls::Credentials;
 use crate::routed::RoutedQueue;
-use crate::scheduler::{Copies, PathSender, Scheduler};
 use crate::side::Side;
+use crate::scheduler::{Copies, PathSender, RateLimiter, Scheduler};
 
 /// The time between checks of subflows and idle flows.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
@@ -55,6 +55,7 @@ pub struct Session {
     routed: [RoutedQueue; 4],
     copies: Copies,
     hubs: HubState,
+    rate_limiter: RateLimiter,
     peer: PeerState,
     retired_instances: VecDeque<u64>,
     attachment: Option<Attachment>,
@@ -108,6 +109,7 @@ impl Session {
             routed: Default::default(),
             copies: Copies::default(),
             hubs: HubState::default(),
+            rate_limiter: RateLimiter::default(),
             peer: PeerState::default(),
             retired_instances: VecDeque::new(),
             attachment: None,
@@ -171,6 +173,11 @@ impl Session {
                 None => has_failed && routes.control.is_some(),
             });
         }
+    }
+
+    /// Takes the limits of an overloaded data centre. They expire unless they are renewed.
+    pub fn set_rate_limits(&mut self, now: Timestamp, limits: nestgate_wire::RateLimits) {
+        self.rate_limiter.set_limits(now, limits);
     }
 
     /// The routes in force.
@@ -353,6 +360,7 @@ impl Session {
             routed: &mut self.routed,
             copies: &mut self.copies,
             hub: None,
+            rate_limiter: &mut self.rate_limiter,
             buffer,
             emit,
             timeout,

@@ -48,6 +48,12 @@ pub(crate) fn record_departures(origin: Origin) {
     });
 }
 
+/// Returns the time since a receive timestamp.
+pub(crate) fn measure_age(wall_nanos: Option<i64>) -> Duration {
+    let age_nanos = wall_nanos.map_or(0, |stamp| read_clock(ClockId::CLOCK_REALTIME) - stamp);
+    Duration::from_nanos(age_nanos.max(0) as u64)
+}
+
 /// Returns the calling worker's residence times since its start.
 pub(crate) fn get_histogram() -> Histogram {
     METER.with_borrow(|meter| meter.histogram.clone())

@@ -278,6 +278,9 @@ impl Endpoint {
                 batch.receive(socket, (RECEIVE_BUDGET - cost).div_ceil(self.message_cost));
             let now = get_time();
             for (received, payload) in batch.iter_mut() {
+                if cost == 0 {
+                    gateway.record_input_delay(residence::measure_age(received.wall_nanos));
+                }
                 self.binding.count_packets(received.remote, payload, received.segment_size);
                 cost += payload.len().max(MIN_MESSAGE_COST);
                 self.message_cost =

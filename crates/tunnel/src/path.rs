@@ -30,7 +30,7 @@ const MAX_ACK_WAIT: Duration = Duration::from_millis(20);
 const MAX_BACKBONE_ACK_WAIT: Duration = Duration::from_millis(2);
 
 /// The delay, in seconds, that a busy event loop adds without being overloaded.
-const SCHEDULING_DELAY: f64 = 0.003;
+const SCHEDULING_DELAY: f64 = 0.006;
 
 /// Where a path's packets go.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -175,6 +175,11 @@ impl Path {
         self.collector.onward_delay = delay.as_micros() as u32;
     }
 
+    /// The queue delay in the latest report.
+    pub fn get_queue_delay(&self) -> Duration {
+        Duration::from_nanos((self.estimator.get_queue_delay() * 1e9) as u64)
+    }
+
     /// The queue delay that is not explained by the scheduling of the two processes.
     pub fn get_congestion_delay(&self) -> Duration {
         Duration::from_nanos(((self.estimator.get_queue_delay() - SCHEDULING_DELAY) * 1e9) as u64)
@@ -190,6 +195,11 @@ impl Path {
     pub fn send_message(&mut self, message: &[u8]) -> Result<(), DropCause> {
         (self.is_eliciting, self.send_at) = (true, Timestamp::ZERO);
         self.queues.push(Priority::Urgent, &Frame::Message(message), self.get_frame_capacity())
+    }
+
+    /// Queues a short message that leaves with the next packet, such as the next feedback.
+    pub fn piggyback_message(&mut self, message: &[u8]) -> Result<(), DropCause> {
+        self.queues.push(Priority::Short, &Frame::Message(message), self.get_frame_capacity())
     }
 
     /// Queues an inner packet.

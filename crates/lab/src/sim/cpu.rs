@@ -19,7 +19,7 @@ pub(super) enum Work {
     SentPacket,
     /// One read from or write to an application, with the session's work for it.
     ApplicationCall,
-    /// One byte of such a call: the inner layer and the copies.
+    /// One byte that a session sends or delivers: the inner layer and the copies.
     ApplicationByte,
 }
 
@@ -31,7 +31,7 @@ impl Work {
             Self::SentBatch => 8_600,
             Self::SentPacket => 600,
             Self::ApplicationCall => 15_000,
-            Self::ApplicationByte => 5,
+            Self::ApplicationByte => 3,
         }
     }
 }

@@ -275,7 +275,7 @@ impl Node {
             Input::Reply(start_count, input) => (start_count == self.start_count).then_some(input),
         };
         if let (Some(input), Some(process)) = (input, &mut self.process) {
-            process.push_input(input);
+            process.push_input(self.clock.to_local(self.now), input);
         }
     }
 
@@ -380,6 +380,9 @@ impl Node {
                     Work::SentPacket,
                     transmit.length.div_ceil(transmit.segment_size) as u64,
                 );
+                if self.lan.is_some() {
+                    process.cpu.add_work(Work::ApplicationByte, transmit.length as u64);
+                }
                 let route = (transmit.socket, transmit.destination);
                 for payload in buffer[..transmit.length].chunks(transmit.segment_size) {
                     let Some(packets) = &mut self.external_packets else {
@@ -403,7 +406,7 @@ impl Node {
         if let Some(lan) = &mut self.lan {
             let volume = lan.application.take_volume();
             process.cpu.add_work(Work::ApplicationCall, volume.call_count);
-            process.cpu.add_work(Work::ApplicationByte, volume.byte_count);
+            process.cpu.add_work(Work::ApplicationByte, volume.read_byte_count);
         }
         process.record_turn(self.now);
     }

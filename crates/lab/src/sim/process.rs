@@ -62,7 +62,8 @@ pub(super) struct Process {
     /// The runtime's own batching rules.
     cycle: Cycle,
     cycle_end: Timestamp,
-    inputs: VecDeque<ProcessInput>,
+    /// Each with its arrival time on the gateway's clock.
+    inputs: VecDeque<(Timestamp, ProcessInput)>,
     buffered_bytes: usize,
 }
 
@@ -106,14 +107,14 @@ impl Process {
     }
 
     /// Queues `input`. A packet that does not fit into the socket buffer is dropped.
-    pub(super) fn push_input(&mut self, input: ProcessInput) {
+    pub(super) fn push_input(&mut self, now: Timestamp, input: ProcessInput) {
         if let ProcessInput::Packet { packet, .. } = &input {
             if self.buffered_bytes >= SOCKET_BUFFER_BYTES {
                 return;
             }
             self.buffered_bytes += packet.payload.len() + PACKET_OVERHEAD_BYTES;
         }
-        self.inputs.push_back(input);
+        self.inputs.push_back((now, input));
     }
 
     pub(super) fn has_input(&self) -> bool {
@@ -123,7 +124,10 @@ impl Process {
     /// Passes one turn's input to the state machine, whose clock reads `now`.
     pub(super) fn handle_inputs(&mut self, now: Timestamp, disk: &mut Option<SignedPolicy>) {
         let gateway = self.machine.get_gateway();
-        for input in self.inputs.drain(..self.inputs.len().min(MAX_TURN_PACKETS)) {
+        if let Some(&(arrival_time, _)) = self.inputs.front() {
+            gateway.record_input_delay(now - arrival_time);
+        }
+        for (_, input) in self.inputs.drain(..self.inputs.len().min(MAX_TURN_PACKETS)) {
             match input {
                 ProcessInput::Packet { socket, mut packet } => {
                     self.buffered_bytes -= packet.payload.len() + PACKET_OVERHEAD_BYTES;

@@ -184,7 +184,7 @@ impl Connection {
                 Ok(length) => {
                     self.outbound.offset += length as u64;
                     self.last_write_bytes = length;
-                    context.state.volume.record_call(length);
+                    context.state.volume.call_count += 1;
                     // After a short write the next one probably blocks, so it is kept small.
                     chunk_bytes = if length < chunk.len() { MIN_WRITE_BYTES } else { 2 * length };
                     if let Some(batch) =
@@ -294,7 +294,7 @@ impl Connection {
     fn count_read(&mut self, state: &mut State, now: Timestamp, length: usize) {
         self.inbound.offset += length as u64;
         state.last_read_time = now;
-        state.volume.record_call(length);
+        state.volume.record_read(length);
         if let Some(batch) = self.inbound.progress.add_bytes(now, length, self.merge_gap) {
             self.record(state, ConnectionEvent::Read(batch));
         }

@@ -121,7 +121,7 @@ impl DatagramEndpoint {
             Host::Connector(index) => index as u16,
         };
         let direction = context.state.get_send_direction();
-        context.state.volume.record_call(length);
+        context.state.volume.call_count += 1;
         loop {
             let sent_at = context.get_time();
             let header = DatagramHeader { flow: self.flow, sequence, sent_at, direction, sender };

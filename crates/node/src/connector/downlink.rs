@@ -9,6 +9,7 @@ use super::SILENCE_BEFORE_INVITATION;
 use super::legs::LegCondition;
 use crate::edge::{Peer, SessionTable};
 use crate::message::{DownlinkSignal, Message, ShopProfile};
+use crate::overload::LegLimiter;
 use crate::policy_agent::PolicyAgent;
 
 /// How a shop is reached.
@@ -33,6 +34,7 @@ pub(super) struct LegReceiver<'a> {
     pub(super) now: Timestamp,
     pub(super) leg: usize,
     pub(super) condition: LegCondition,
+    pub(super) limiter: &'a mut LegLimiter,
     pub(super) sessions: &'a mut SessionTable<Downlink>,
     pub(super) policy: &'a PolicyAgent,
     /// Collects the messages that concern the pool.
@@ -44,6 +46,10 @@ impl LegReceiver<'_> {
         match item {
             Received::Relay(header, packet) => self.handle_relay(header, packet),
             Received::Message(bytes) => match Message::parse(bytes)? {
+                Message::InputDelay { micros } => {
+                    self.limiter.set_peer_delay(self.now, micros);
+                    Ok(())
+                }
                 Message::Signal(signal) => self.handle_signal(signal),
                 message @ (Message::PoolMembers(_) | Message::PoolRelay { .. }) => {
                     self.pool_messages.push(message);

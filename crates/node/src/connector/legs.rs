@@ -10,6 +10,7 @@ use slab::Slab;
 use crate::dialer::{Dialer, LocalIdentity};
 use crate::hub::LEG_KEEPALIVE;
 use crate::message::Message;
+use crate::overload::LegLimiter;
 use crate::work_queue::WorkQueue;
 use crate::{Transmit, select_worker};
 
@@ -19,6 +20,7 @@ pub(super) struct Leg {
     pub(super) worker_index: u16,
     pub(super) worker_count: u16,
     pub(super) condition: LegCondition,
+    pub(super) limiter: LegLimiter,
 }
 
 /// What a leg adds to the signals of its shops.
@@ -86,6 +88,7 @@ impl LegTable {
                         worker_index,
                         worker_count: hub.workers,
                         condition: LegCondition::default(),
+                        limiter: LegLimiter::default(),
                     }));
                 }
             }

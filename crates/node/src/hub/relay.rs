@@ -23,14 +23,23 @@ impl Hub {
         let shop = &mut self.shops.peers[index];
         let (shop_id, state) = (shop.key, &mut shop.state);
         let (mut messages, mut onward_delay) = (Vec::new(), Duration::ZERO);
+        let mut limit_message = None;
         shop.tunnel.handle_packet(now, header, Some(source), packet, |item| {
             let result = match item {
                 Received::Relay(relay, payload) => {
                     self.realtime_packet_count += u64::from(relay.realtime);
                     let leg = self.connectors.find_leg(relay.peer, shop_id).and_then(|leg| {
-                        self.connectors.table.schedule_peer(leg).tunnel.get_path_mut(0)
+                        let leg = self.connectors.table.schedule_peer(leg);
+                        if leg.state.limiter.record_packet(index, relay.class, payload.len())
+                            && let Some(limits) = leg.state.limiter.get_limits()
+                        {
+                            limit_message =
+                                Some(Message::RateLimits { connector: relay.peer, limits });
+                        }
+                        Some((leg.tunnel.get_path_mut(0)?, &mut leg.state.limiter))
                     });
-                    leg.ok_or(DropCause::NoRoute).and_then(|leg| {
+                    leg.ok_or(DropCause::NoRoute).and_then(|(leg, limiter)| {
+                        limiter.admit_packet(leg, relay.class, payload.len())?;
                         onward_delay = leg.get_congestion_delay();
                         leg.send_relay(now, RelayHeader { peer: shop_id, ..relay }, payload)
                     })
@@ -47,6 +56,7 @@ impl Hub {
         })?;
         state.received_at = now;
         if let Some(path) = shop.tunnel.get_path_mut(header.path) {
+            limit_message.iter().for_each(|message| message.piggyback_on(path));
             if !onward_delay.is_zero() {
                 path.set_onward_delay(onward_delay);
             }
@@ -102,10 +112,26 @@ impl Hub {
             path.set_keepalive(LEG_KEEPALIVE);
         }
         for message in messages {
-            self.handle_connector_message(index, &message);
+            match message {
+                Message::InputDelay { micros } => {
+                    self.connectors.table.peers[index].state.limiter.set_peer_delay(now, micros)
+                }
+                message => self.handle_connector_message(index, &message),
+            }
         }
         self.update_connector_state(now, index);
         Ok(())
+    }
+
+    pub(super) fn update_rate_limits(&mut self, now: Timestamp) {
+        let Some(sample) = self.worker_delay.poll_sample(now) else { return };
+        let table = &mut self.connectors.table;
+        for (index, leg) in &mut table.peers {
+            if let Some(path) = leg.tunnel.get_path_mut(0) {
+                leg.state.limiter.update(now, sample, path);
+                table.work_queue.set_timer(index, path.poll_timeout());
+            }
+        }
     }
 
     /// Sends the state of every path of a shop to its connectors.

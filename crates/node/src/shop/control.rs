@@ -67,6 +67,12 @@ impl Shop {
     }
 
     pub(super) fn handle_message(&mut self, now: Timestamp, position: usize, message: Message) {
+        if let Message::RateLimits { connector, limits } = message {
+            if let Some(index) = self.sessions.find_index(connector) {
+                self.sessions.peers[index].session.set_rate_limits(now, limits);
+            }
+            return;
+        }
         self.control_at = now;
         match message {
             Message::Answer(answer) => self.handle_answer(now, position, answer),

@@ -25,6 +25,8 @@ const AVERAGE_TIME: f64 = 0.5;
 /// The segments of a packet take at most this many seconds at the path's rate. A receiver can read
 /// none of the packet before the last one, and other streams wait behind them.
 const MAX_PACKET_TIME: f64 = 0.016;
+/// Under a rate limit, a packet holds this many times as much, because CPU time is then scarce.
+const LIMITED_PACKET_FACTOR: f64 = 2.0;
 /// The greatest probability that a packet of several segments loses one. It is under the 2% of
 /// headers that such a packet saves.
 const MAX_PACKET_LOSS: f64 = 0.01;
@@ -163,8 +165,10 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
         let mut burst = 0;
         loop {
             let unsent_class = self.get_unsent_class(path);
-            let [has_video, has_bulk] = [Class::Video, Class::Bulk]
-                .map(|class| unsent_class == Some(class) || self.has_work(path, class));
+            let [has_video, has_bulk] = [Class::Video, Class::Bulk].map(|class| {
+                unsent_class == Some(class)
+                    || (self.has_work(path, class) && self.is_within_limit(path, class))
+            });
             let Some(class) = self.paths[path].shares.select_class(has_video, has_bulk) else {
                 return false;
             };
@@ -180,10 +184,28 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
         }
     }
 
+    /// Whether the data centre's limit lets `class` start a packet on `path`. If only time is
+    /// missing, it sets the timer.
+    fn is_within_limit(&mut self, path: usize, class: Class) -> bool {
+        if self.rate_limiter.get_rate(self.now, class).is_none() {
+            return true;
+        }
+        // The bottleneck is behind all paths, so a second one would gain nothing.
+        if self.routes.pinned[class as usize].is_some_and(|pinned| pinned != path) {
+            return false;
+        }
+        let send_time = self.rate_limiter.get_send_time(class);
+        if send_time > self.now {
+            self.timeout = self.timeout.min(send_time);
+        }
+        send_time <= self.now
+    }
+
     /// Sends at most `burst` outer packets in a turn of `class`, and returns their bytes.
     fn send_elastic_turn(&mut self, path: usize, class: Class, burst: usize) -> usize {
         if let Some(bytes) = self.send_unreliable(path, class, burst) {
             self.paths[path].shares.charge_turn(class, bytes);
+            self.rate_limiter.record_sent(self.now, class, bytes);
             return bytes;
         }
         let mut bytes = 0;
@@ -218,6 +240,9 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
             // Those packets leave between the segments.
             rate = sender.shares.get_class_rate(class, rate);
         }
+        if let Some(limit) = self.rate_limiter.get_rate(self.now, class) {
+            rate = rate.min(LIMITED_PACKET_FACTOR * limit);
+        }
         let packet_length =
             match compute_segment_count(rate, sender.controller.signal.loss, segment_size) {
                 1 => segment_size,
@@ -231,6 +256,7 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
         super::fill_packet(self.now, &mut writer, self.flows, class, skip, &sender.shares);
         let frame_length = writer.finish(self.flows);
         sender.shares.charge_turn(class, frame_length);
+        self.rate_limiter.record_sent(self.now, class, frame_length);
         sender.longest_packet = 0;
         let bytes = self.flush(path, class, Content::Chunks);
         let sender = &mut self.paths[path];

@@ -1,0 +1,269 @@
+//! Sheds bulk, and then video, when a hub, a connector or the leg between them is full.
+//!
+//! Such a bottleneck is common to all uplinks of a shop, so a queue on one path is the wrong signal
+//! for it: senders would try their other paths. Instead, each end of a leg limits every session
+//! whose packets it sends into that leg. `journal/overload.md` has the measurements behind the
+//! constants. Rates are bytes per second, and delays are seconds.
+
+use std::num::NonZero;
+use std::time::Duration;
+
+use nestgate_tunnel::Path;
+use nestgate_wire::{Class, DropCause, RateLimits, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use crate::message::Message;
+
+/// The time between two updates. A delay counts only if it lasts this long, so a stall does not.
+const UPDATE_INTERVAL: Duration = Duration::from_millis(20);
+/// The standing delay at a limit of `REFERENCE_RATE`. It falls by `TARGET_SLOPE` for each factor e
+/// of the limit, so the legs and directions that share a core converge to equal limits, as in Swift
+/// (Kumar et al., 2020).
+const TARGET_DELAY: f64 = 0.004;
+const TARGET_SLOPE: f64 = 0.001;
+const REFERENCE_RATE: f64 = 1e6;
+const MIN_TARGET_DELAY: f64 = 0.002;
+const MAX_TARGET_DELAY: f64 = 0.007;
+/// Bulk is dropped while a leg's queue exceeds this. Limits need a round trip to the shops, in which
+/// a sudden overload would fill any buffer.
+const DROP_DELAY: f64 = 0.01;
+/// Below this delay there is capacity to spare, and a worker does not report its own.
+const IDLE_DELAY: f64 = 0.001;
+/// The gains of a PI controller on the logarithm of the limit, in 1/s and 1/s^2. For a feedback delay
+/// T of 60 ms they are 1/(2 T) and a quarter of that per T.
+const PROPORTIONAL_GAIN: f64 = 8.0;
+const INTEGRAL_GAIN: f64 = 33.0;
+/// After `GROWTH_ONSET_COUNT` consecutive idle updates, each raises the limit by this much more than
+/// the last, up to `MAX_GROWTH`.
+const GROWTH_STEP: f64 = 0.002;
+const GROWTH_ONSET_COUNT: u32 = 8;
+const MAX_GROWTH: f64 = 0.1;
+/// No session stalls: these are 64 and 256 kbit/s.
+const MIN_BULK_RATE: f64 = 8e3;
+const MIN_VIDEO_RATE: f64 = 32e3;
+/// A limit stays below this multiple of its class's whole rate, so that it binds again soon.
+const MAX_HEADROOM: f64 = 2.0;
+/// The consecutive updates above the target after which bulk is limited; after which video is too,
+/// with bulk at its minimum; and after which the delay counts as foreign, with both at theirs.
+const BULK_ONSET_COUNT: u32 = 2;
+const VIDEO_ONSET_COUNT: u32 = 10;
+const FOREIGN_DELAY_COUNT: u32 = 50;
+/// A limit ends after this many consecutive idle updates.
+const RELEASE_COUNT: u32 = 50;
+
+/// What limits the traffic of a leg.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Bottleneck {
+    Hub,
+    Leg,
+    Connector,
+}
+
+/// The least time that a worker's input has waited in each update interval.
+#[derive(Default)]
+pub(crate) struct WorkerDelay {
+    min_delay: Option<Duration>,
+    updated_at: Timestamp,
+}
+
+/// The measurements of one update interval that all legs of a worker share.
+#[derive(Clone, Copy)]
+pub(crate) struct WorkerSample {
+    interval: f64,
+    delay: Duration,
+}
+
+impl WorkerDelay {
+    pub(crate) fn record_sample(&mut self, delay: Duration) {
+        self.min_delay = Some(self.min_delay.map_or(delay, |min_delay| min_delay.min(delay)));
+    }
+
+    /// Ends the interval if it is over.
+    pub(crate) fn poll_sample(&mut self, now: Timestamp) -> Option<WorkerSample> {
+        let interval = now - self.updated_at;
+        (interval >= UPDATE_INTERVAL).then(|| {
+            self.updated_at = now;
+            WorkerSample {
+                interval: interval.as_secs_f64(),
+                delay: self.min_delay.take().unwrap_or_default(),
+            }
+        })
+    }
+}
+
+/// The limits of the traffic that one worker sends into one leg.
+#[derive(Default)]
+pub(crate) struct LegLimiter {
+    video: ClassLimit,
+    bulk: ClassLimit,
+    /// The far worker's latest [`Message::InputDelay`], and when it expires.
+    peer_delay: Duration,
+    peer_delay_expires_at: Timestamp,
+    /// The part of the delay that shedding did not remove.
+    foreign_delay: f64,
+    previous_delay: f64,
+    /// The bulk bytes that were dropped in this interval.
+    dropped_byte_count: usize,
+    congested_count: u32,
+    idle_count: u32,
+    /// The moving averages of the own, the leg's and the far worker's delay.
+    mean_delays: [f64; 3],
+}
+
+#[derive(Default)]
+struct ClassLimit {
+    limit: Option<f64>,
+    /// The bytes of this interval, and a bit for each of its senders.
+    byte_count: usize,
+    senders: Vec<u64>,
+    /// The moving averages of the whole rate and of the number of senders.
+    rate: f64,
+    sender_count: f64,
+}
+
+impl LegLimiter {
+    /// Counts a packet of the session with the small index `sender`. Returns whether it is that
+    /// session's first one of an elastic `class` in this interval.
+    pub(crate) fn record_packet(&mut self, sender: usize, class: Class, length: usize) -> bool {
+        let class = match class {
+            Class::Payment | Class::Voice => return false,
+            Class::Video => &mut self.video,
+            Class::Bulk => &mut self.bulk,
+        };
+        class.byte_count += length;
+        if class.senders.len() <= sender / 64 {
+            class.senders.resize(sender / 64 + 1, 0);
+        }
+        let (word, bit) = (&mut class.senders[sender / 64], 1 << (sender % 64));
+        std::mem::replace(word, *word | bit) & bit == 0
+    }
+
+    /// Refuses a bulk packet of `length` bytes while the queue of the leg's `path` would delay voice.
+    pub(crate) fn admit_packet(
+        &mut self,
+        path: &Path,
+        class: Class,
+        length: usize,
+    ) -> Result<(), DropCause> {
+        if class == Class::Bulk
+            && path.get_queue_delay().as_secs_f64() > DROP_DELAY + self.foreign_delay
+        {
+            self.dropped_byte_count += length;
+            return Err(DropCause::QueueFull);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn set_peer_delay(&mut self, now: Timestamp, delay_micros: u32) {
+        self.peer_delay = Duration::from_micros(delay_micros.into());
+        self.peer_delay_expires_at = now + UPDATE_INTERVAL * 3 / 2;
+    }
+
+    /// Returns `None` while nothing is limited.
+    pub(crate) fn get_limits(&self) -> Option<RateLimits> {
+        let to_integer = |limit: f64| NonZero::new(limit as u32);
+        Some(RateLimits {
+            video: self.video.limit.and_then(to_integer),
+            bulk: to_integer(self.bulk.limit?),
+        })
+    }
+
+    /// Returns the cause of the limits at a hub.
+    pub(crate) fn get_bottleneck(&self) -> Option<Bottleneck> {
+        self.bulk.limit?;
+        let delays = [Bottleneck::Hub, Bottleneck::Leg, Bottleneck::Connector]
+            .into_iter()
+            .zip(self.mean_delays);
+        delays.max_by(|first, second| first.1.total_cmp(&second.1)).map(|(cause, _)| cause)
+    }
+
+    /// Ends an interval, and tells the far worker the own delay.
+    pub(crate) fn update(&mut self, now: Timestamp, sample: WorkerSample, path: &mut Path) {
+        if sample.delay.as_secs_f64() > IDLE_DELAY && path.is_up() {
+            Message::InputDelay { micros: sample.delay.as_micros() as u32 }.send_on(path);
+        }
+        let peer_delay =
+            if now < self.peer_delay_expires_at { self.peer_delay } else { Duration::ZERO };
+        // A leg's measured delay includes the wait in the far worker's socket.
+        let path_delay = if path.is_suspect() { Duration::ZERO } else { path.get_queue_delay() };
+        let delays = [sample.delay, path_delay.saturating_sub(peer_delay), peer_delay];
+        for (mean, delay) in self.mean_delays.iter_mut().zip(delays) {
+            *mean += (delay.as_secs_f64() - *mean) / 32.0;
+        }
+        self.update_limits(
+            sample.interval,
+            sample.delay.max(path_delay).max(peer_delay).as_secs_f64(),
+        );
+        tracing::trace!(
+            ?delays,
+            self.bulk.rate,
+            self.bulk.limit,
+            self.video.limit,
+            "updated the rate limits"
+        );
+    }
+
+    fn update_limits(&mut self, interval: f64, delay: f64) {
+        // Dropped bytes count like the queue that they would have built.
+        let dropped_time = interval * std::mem::take(&mut self.dropped_byte_count) as f64
+            / self.bulk.byte_count.max(1) as f64;
+        self.video.end_interval(interval);
+        self.bulk.end_interval(interval);
+        self.foreign_delay = self.foreign_delay.min(delay);
+        let delay = delay - self.foreign_delay;
+        let rise = delay - std::mem::replace(&mut self.previous_delay, delay) + dropped_time;
+        let target = self.bulk.limit.map_or(TARGET_DELAY, |limit| {
+            (TARGET_DELAY - TARGET_SLOPE * (limit / REFERENCE_RATE).ln())
+                .clamp(MIN_TARGET_DELAY, MAX_TARGET_DELAY)
+        });
+        self.idle_count = if delay < IDLE_DELAY { self.idle_count.saturating_add(1) } else { 0 };
+
+        let is_video_limited = self.video.limit.is_some();
+        let (class, min_rate) = if is_video_limited {
+            (&mut self.video, MIN_VIDEO_RATE)
+        } else {
+            (&mut self.bulk, MIN_BULK_RATE)
+        };
+        let can_shed = class.limit.is_some_and(|limit| limit > min_rate);
+        self.congested_count =
+            if delay > target && !can_shed { self.congested_count + 1 } else { 0 };
+        let Some(limit) = &mut class.limit else {
+            if self.congested_count >= BULK_ONSET_COUNT {
+                self.congested_count = 0;
+                self.bulk.start_limit(rise / interval, MIN_BULK_RATE);
+            }
+            return;
+        };
+        let growth = (GROWTH_STEP * f64::from(self.idle_count.saturating_sub(GROWTH_ONSET_COUNT)))
+            .min(MAX_GROWTH);
+        let change =
+            growth - PROPORTIONAL_GAIN * rise - INTEGRAL_GAIN * (delay - target) * interval;
+        let max_limit = MAX_HEADROOM * class.rate.max(min_rate);
+        *limit = (*limit * change.clamp(-0.5, 0.5).exp()).clamp(min_rate, max_limit);
+        if self.idle_count >= RELEASE_COUNT || (is_video_limited && *limit == max_limit) {
+            class.limit = None;
+            self.idle_count = 0;
+        } else if is_video_limited && self.congested_count >= FOREIGN_DELAY_COUNT {
+            self.foreign_delay += delay;
+            self.previous_delay = 0.0;
+        } else if !is_video_limited && self.congested_count >= VIDEO_ONSET_COUNT {
+            self.congested_count = 0;
+            self.video.start_limit(rise / interval, MIN_VIDEO_RATE);
+        }
+    }
+}
+
+impl ClassLimit {
+    fn end_interval(&mut self, interval: f64) {
+        let sender_count: u32 = self.senders.drain(..).map(u64::count_ones).sum();
+        self.sender_count += (f64::from(sender_count) - self.sender_count) / 4.0;
+        self.rate += (std::mem::take(&mut self.byte_count) as f64 / interval - self.rate) / 4.0;
+    }
+
+    /// Starts at the mean sender's share of the capacity. A delay that rises by `slope` seconds per
+    /// second means that the load is 1 + `slope` times the capacity.
+    fn start_limit(&mut self, slope: f64, min_rate: f64) {
+        let mean_rate = self.rate / self.sender_count.max(1.0);
+        self.limit = Some((mean_rate / (1.0 + slope.clamp(0.0, 1.0))).max(min_rate));
+    }
+}

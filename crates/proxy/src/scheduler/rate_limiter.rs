@@ -1,0 +1,63 @@
+//! Applies the data centre's [`RateLimits`] to one session (`journal/overload.md`).
+
+use std::time::Duration;
+
+use nestgate_wire::{Class, RateLimits, Timestamp};
+
+/// Limits end unless they are renewed within this time, which exceeds a satellite's round trip.
+const LIFETIME: Duration = Duration::from_secs(1);
+/// A sender that wakes late may catch up on this much time.
+const MAX_CREDIT: Duration = Duration::from_millis(10);
+
+/// One token bucket per class, shared by all paths.
+#[derive(Default)]
+pub(crate) struct RateLimiter {
+    limits: RateLimits,
+    expires_at: Timestamp,
+    /// When each class may send next.
+    send_times: [Timestamp; 4],
+}
+
+impl RateLimiter {
+    pub(crate) fn set_limits(&mut self, now: Timestamp, limits: RateLimits) {
+        self.limits = limits;
+        self.expires_at = now + LIFETIME;
+    }
+
+    /// Returns the limit of `class` in bytes per second.
+    pub(crate) fn get_rate(&self, now: Timestamp, class: Class) -> Option<f64> {
+        self.limits.get_rate(class).filter(|_| now < self.expires_at)
+    }
+
+    pub(super) fn get_send_time(&self, class: Class) -> Timestamp {
+        self.send_times[class as usize]
+    }
+
+    pub(super) fn record_sent(&mut self, now: Timestamp, class: Class, byte_count: usize) {
+        if let Some(rate) = self.get_rate(now, class) {
+            let send_time = &mut self.send_times[class as usize];
+            *send_time = (*send_time).max(now - MAX_CREDIT)
+                + Duration::from_secs_f64(byte_count as f64 / rate).min(LIFETIME);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::num::NonZero;
+
+    use super::*;
+
+    #[test]
+    fn limit_paces_its_class_until_it_expires() {
+        let mut limiter = RateLimiter::default();
+        let now = Timestamp::ZERO;
+        limiter.set_limits(now, RateLimits { video: None, bulk: NonZero::new(10_000) });
+        for class in [Class::Video, Class::Bulk, Class::Bulk] {
+            limiter.record_sent(now, class, 1000);
+        }
+        assert_eq!(limiter.get_send_time(Class::Video), now);
+        assert_eq!(limiter.get_send_time(Class::Bulk), now + Duration::from_millis(200));
+        assert_eq!(limiter.get_rate(now + LIFETIME, Class::Bulk), None);
+    }
+}
