@@ -129,9 +129,9 @@ pub struct HubConfig {
 pub struct ConnectorConfig {
     /// The format version, [`CONFIG_SCHEMA`].
     pub schema: u32,
-    /// The number of worker threads.
-    #[serde(default = "get_default_worker_count")]
-    pub workers: u16,
+    /// The number of worker threads; see [`get_worker_count`](Self::get_worker_count).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub workers: Option<u16>,
     /// The source address of the tunnel sockets; by default the kernel selects it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub bind_address: Option<IpAddr>,
@@ -370,6 +370,16 @@ pub struct EtcdConfig {
 
 fn get_default_drain_timeout() -> u32 {
     30
+}
+
+impl ConnectorConfig {
+    /// Returns `workers`, or one for every two cores that the process may use, which leaves the
+    /// others to the kernel's TCP and to applications. Each worker keeps a tunnel to every hub worker,
+    /// so the default is at most 8.
+    pub fn get_worker_count(&self) -> u16 {
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        self.workers.unwrap_or((core_count / 2).clamp(1, 8) as u16)
+    }
 }
 
 fn get_default_worker_count() -> u16 {

@@ -157,13 +157,13 @@ impl Deployment {
         }
     }
 
-    /// Adds a connector with one worker. It serves nothing until a service names it.
+    /// Adds a connector. It serves nothing until a service names it.
     pub fn add_connector(&mut self, name: &str) -> &mut ConnectorConfig {
         let (gateway, key) = self.add_gateway(Role::Connector, name);
         self.policy.connectors.push(ConnectorEntry { name: name.to_owned(), key });
         self.connectors.push_mut(ConnectorConfig {
             schema: CONFIG_SCHEMA,
-            workers: 1,
+            workers: None,
             bind_address: None,
             gateway,
             store: self.store.clone(),

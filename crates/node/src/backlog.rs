@@ -71,6 +71,9 @@ impl Backlog {
 
     /// Removes the next packet of the turn at `now`. `None` ends the turn.
     pub(crate) fn pop(&mut self, now: Timestamp) -> Option<QueuedPacket> {
+        if self.full_turn_at == Some(now) {
+            return None;
+        }
         let next = self.packets.pop_front_if(|_| self.handled_cost < TURN_COST);
         let cost = next.as_ref().map_or(0, QueuedPacket::get_cost);
         self.handled_cost += cost;

@@ -149,6 +149,8 @@ pub(crate) struct ConnectorReport {
     pub(crate) run_id: u32,
     /// The base RTT between hub and connector.
     pub(crate) rtt_micros: u32,
+    /// What is full, if traffic with the connector is being shed.
+    pub(crate) bottleneck: Option<crate::overload::Bottleneck>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,6 +6,7 @@ mod handover;
 mod hub_health;
 mod hub_pool;
 mod hub_test;
+mod rebalance;
 mod rebinding;
 mod reporter;
 mod services;

@@ -351,7 +351,7 @@ impl Session {
             .min(self.datagrams.poll_timeout());
         let scheduler = Scheduler {
             now,
-            batch_time: batch_time.as_secs_f64(),
+            batch_time: batch_time.max(self.rate_limiter.get_batch_time(now)).as_secs_f64(),
             routes: &self.adjusted_routes,
             paths: &mut self.paths,
             subflows: &mut self.subflows,

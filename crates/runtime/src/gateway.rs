@@ -107,6 +107,7 @@ pub fn run_connector<G: Edge>(
     create_connector: impl Fn(Timestamp, ConnectorSettings) -> G + Sync,
 ) -> anyhow::Result<()> {
     let mut supervisor = Supervisor::new(&config.gateway, Some(&config.store), start)?;
+    let worker_count = config.get_worker_count();
     let binding =
         Binding { name: "hubs".to_owned(), address: config.bind_address, ..Binding::default() };
     let edge = EdgeConfig {
@@ -114,12 +115,12 @@ pub fn run_connector<G: Edge>(
         bindings: vec![binding],
         intercept: config.intercept.as_ref(),
         forwards: &config.forwards,
-        worker_count: config.workers,
+        worker_count,
     };
     let workers = edge.open_workers(&mut supervisor)?;
     let budget = create_budget(&config.gateway, workers.len())?;
     supervisor.run(workers, |gateway, worker_index| {
-        let settings = ConnectorSettings { gateway, worker_index, worker_count: config.workers };
+        let settings = ConnectorSettings { gateway, worker_index, worker_count };
         let mut connector = create_connector(get_time(), settings);
         connector.set_budget(budget.clone());
         connector

@@ -44,7 +44,7 @@ pub(super) fn validate_hub(config: &HubConfig) -> Validation {
 
 pub(super) fn validate_connector(config: &ConnectorConfig) -> Validation {
     validate_gateway(config.schema, &config.gateway)?;
-    validate_worker_count(config.workers)?;
+    validate_worker_count(config.get_worker_count())?;
     validate_store(&config.store)?;
     validate_ingress(config.intercept.as_ref(), &config.forwards)
 }

@@ -118,7 +118,7 @@ pub(super) fn build_deployment(plan: &Plan, options: &Options, directory: &Path)
         plan.shops.len().div_ceil(plan.connector_count * SHOPS_PER_CONNECTOR_WORKER).max(1);
     for connector in 0..plan.connector_count {
         let config = deployment.add_connector(&get_name(Role::Connector, connector));
-        config.workers = options.connector_worker_count.unwrap_or(default_worker_count as u16);
+        config.workers = options.connector_worker_count.or(Some(default_worker_count as u16));
         config.intercept = Some(build_intercept_config());
         set_lab_paths(&mut config.gateway);
     }

@@ -198,6 +198,7 @@ impl Hub {
                 id,
                 state: if is_suspect { ConnectorState::Silent } else { leg.state.state },
                 run_id: leg.tunnel.get_handshake_parameters().1.run_id as u32,
+                bottleneck: leg.state.limiter.get_bottleneck(),
                 rtt_micros: path.get_base_rtt().as_micros() as u32,
             })
         });

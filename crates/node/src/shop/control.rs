@@ -9,6 +9,7 @@ use super::Shop;
 use super::failover::Switch;
 use crate::edge::SESSION_TIMEOUT;
 use crate::message::{Answer, ConnectorState, MAX_WATCHED_CONNECTORS, Message, Query};
+use crate::overload::Bottleneck;
 
 /// The time between runs of the control loop: during a comparison of hubs, while something is
 /// pending, and otherwise.
@@ -117,6 +118,8 @@ impl Shop {
                 self.sessions.update(index, |peer| peer.session.reconnect());
             }
         }
+        let mut bottlenecks = answer.connectors.iter().filter_map(|report| report.bottleneck);
+        link.load.record_state(now, bottlenecks.any(|cause| cause != Bottleneck::Connector));
         (link.answer, link.answered_at) = (Some(answer), now);
         if is_active && is_decisive && self.attachment.is_some() {
             link.needs_query |= self.services.update(now, link);

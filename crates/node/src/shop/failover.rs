@@ -244,7 +244,7 @@ impl Failover {
         None
     }
 
-    /// Leaves a draining or impaired hub, or returns to a more preferred one, after a random delay.
+    /// Leaves a draining, impaired or full hub, or returns to a more preferred one, after a random delay.
     fn plan_move(
         &mut self,
         now: Timestamp,
@@ -256,17 +256,20 @@ impl Failover {
         let active_link = &links[active];
         let is_draining = active_link.answer.as_ref().is_some_and(|answer| answer.is_draining);
         let is_impaired = active_link.get_impairment().is_some();
+        let is_full = active_link.load.get_full_time(now).is_some();
         let is_as_good = |link: &HubLink| {
             let is_up =
                 |link: &HubLink, uplink| link.dialer.get_path(uplink).is_some_and(Path::is_up);
             link.is_healthy()
                 && (is_draining || link.get_impairment().is_none())
+                && (is_draining || is_impaired || link.load.has_room(now))
                 && count_reached(link, connectors) >= count_reached(active_link, connectors)
                 && (is_draining
                     || (0..MAX_PATHS)
                         .all(|uplink| is_up(link, uplink) || !is_up(active_link, uplink)))
         };
-        let candidates = if is_draining || is_impaired { links } else { &links[..active] };
+        let candidates =
+            if is_draining || is_impaired || is_full { links } else { &links[..active] };
         let Some(target) =
             candidates.iter().find(|link| is_as_good(link)).map(|link| link.dialer.hub)
         else {
@@ -276,6 +279,7 @@ impl Failover {
         let delays = match (is_impaired, is_draining) {
             (true, _) => Duration::ZERO..IMPAIRMENT_SPREAD,
             (false, true) => Duration::ZERO..DRAIN_SPREAD,
+            (false, false) if is_full => super::rebalance::MOVE_DELAY,
             (false, false) => RETURN_DELAY,
         };
         self.planned.take_if(|&mut (hub, at)| hub != target || at > now + delays.end);

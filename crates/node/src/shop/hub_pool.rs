@@ -6,6 +6,7 @@ use nestgate_policy::HubEntry;
 use nestgate_wire::{GatewayId, Impairment, Role, Timestamp};
 use rand::rngs::StdRng;
 
+use super::rebalance::LoadHistory;
 use crate::dialer::Dialer;
 use crate::message::{Answer, ConnectorReport};
 use crate::rendezvous::compute_rank;
@@ -35,6 +36,7 @@ pub(super) struct HubLink {
     /// When the link became healthy or unhealthy.
     pub(super) changed_at: Timestamp,
     pub(super) finding: Option<Finding>,
+    pub(super) load: LoadHistory,
     was_healthy: bool,
     needed_at: Timestamp,
 }
@@ -194,6 +196,7 @@ impl HubPool {
                         needs_query: true,
                         changed_at: now,
                         finding: None,
+                        load: LoadHistory::default(),
                         was_healthy: false,
                         needed_at: now,
                     });

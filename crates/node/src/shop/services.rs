@@ -7,9 +7,11 @@ use nestgate_wire::{GatewayId, Timestamp};
 
 use super::Shop;
 use super::hub_pool::HubLink;
+use super::rebalance::{LoadHistory, MOVE_DELAY};
 use crate::authorization::FlowKey;
 use crate::edge::RoutedPacket;
 use crate::message::ConnectorState;
+use crate::overload::Bottleneck;
 use crate::rendezvous::compute_rank;
 use crate::{PacketHeaders, Refusal};
 
@@ -36,6 +38,34 @@ struct Pool {
     settled_at: Timestamp,
     /// The number of connectors that the queries name.
     watched_count: usize,
+    /// In the order of `connectors`.
+    loads: Vec<LoadHistory>,
+    /// How long the shop stays with a full connector.
+    move_delay: Duration,
+    /// The full connector that the shop has left.
+    avoided: Option<usize>,
+}
+
+impl Pool {
+    /// Chooses among the `working` connectors. Open flows stay with their connector in any case.
+    fn select_connector(
+        &mut self,
+        now: Timestamp,
+        link: &HubLink,
+        working: &[usize],
+    ) -> Option<usize> {
+        for ((id, _), load) in self.connectors.iter().zip(&mut self.loads) {
+            let bottleneck = link.find_report(*id).and_then(|report| report.bottleneck);
+            load.record_state(now, bottleneck == Some(Bottleneck::Connector));
+        }
+        self.avoided.take_if(|index| self.loads[*index].has_room(now));
+        if self.loads.get(self.current)?.get_full_time(now) >= Some(self.move_delay)
+            && working.iter().any(|&index| self.loads[index].has_room(now))
+        {
+            self.avoided = Some(self.current);
+        }
+        working.iter().copied().min_by_key(|&index| self.avoided == Some(index))
+    }
 }
 
 impl Shop {
@@ -91,7 +121,20 @@ impl Services {
             connectors.sort_by_cached_key(|(id, _)| compute_rank(shop, *id));
             let current = connectors.iter().position(|(id, _)| previous.contains(id)).unwrap_or(0);
             let watched_count = current + WATCHED_PER_SERVICE;
-            Pool { connectors, current, overflow: None, settled_at: Timestamp::ZERO, watched_count }
+            // Identifiers are uniform, so they spread the shops' moves.
+            let fraction = f64::from(shop.0) / f64::from(u32::MAX);
+            let move_delay =
+                MOVE_DELAY.start + (MOVE_DELAY.end - MOVE_DELAY.start).mul_f64(fraction);
+            Pool {
+                loads: vec![LoadHistory::default(); connectors.len()],
+                move_delay,
+                avoided: None,
+                connectors,
+                current,
+                overflow: None,
+                settled_at: Timestamp::ZERO,
+                watched_count,
+            }
         });
         self.pools = pools.collect();
     }
@@ -106,8 +149,9 @@ impl Services {
             let is_up = |index: &usize| get_state(*index) == Some(ConnectorState::Up);
             let working: Vec<_> =
                 (0..pool.connectors.len()).filter(is_up).take(WATCHED_PER_SERVICE).collect();
-            if let Some(&first) = working.first() {
-                if get_state(pool.current) == Some(ConnectorState::Silent) {
+            let is_silent = get_state(pool.current) == Some(ConnectorState::Silent);
+            if let Some(first) = pool.select_connector(now, link, &working) {
+                if is_silent {
                     pool.settled_at = now + SETTLING_TIME;
                 }
                 pool.current = first;

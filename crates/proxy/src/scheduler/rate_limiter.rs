@@ -8,6 +8,8 @@ use nestgate_wire::{Class, RateLimits, Timestamp};
 const LIFETIME: Duration = Duration::from_secs(1);
 /// A sender that wakes late may catch up on this much time.
 const MAX_CREDIT: Duration = Duration::from_millis(10);
+/// A hub sends a burst with one system call, so a limited session sends bursts of this length.
+const LIMITED_BATCH_TIME: Duration = Duration::from_millis(4);
 
 /// One token bucket per class, shared by all paths.
 #[derive(Default)]
@@ -27,6 +29,11 @@ impl RateLimiter {
     /// Returns the limit of `class` in bytes per second.
     pub(crate) fn get_rate(&self, now: Timestamp, class: Class) -> Option<f64> {
         self.limits.get_rate(class).filter(|_| now < self.expires_at)
+    }
+
+    /// Returns the least length of a burst.
+    pub(crate) fn get_batch_time(&self, now: Timestamp) -> Duration {
+        if now < self.expires_at { LIMITED_BATCH_TIME } else { Duration::ZERO }
     }
 
     pub(super) fn get_send_time(&self, class: Class) -> Timestamp {

@@ -1,0 +1,39 @@
+//! Decides when a shop leaves a full hub or connector for one with room (`journal/overload.md`).
+
+use std::ops::Range;
+use std::time::Duration;
+
+use nestgate_wire::Timestamp;
+
+/// A shop moves after a delay in this range, and only if the overload lasts that long. About 5% of
+/// the shops leave per second, and an overload shows as ended within 2 s, so few too many leave.
+pub(super) const MOVE_DELAY: Range<Duration> = Duration::from_secs(2)..Duration::from_secs(20);
+/// A gateway has room if it has not been full for this long. A shop that can fill any gateway by
+/// itself therefore moves at most once in this time.
+const RECOVERY_TIME: Duration = Duration::from_secs(60);
+
+/// When one hub or connector was full.
+#[derive(Clone, Default)]
+pub(super) struct LoadHistory {
+    /// The start of the present overload.
+    full_since: Option<Timestamp>,
+    room_at: Timestamp,
+}
+
+impl LoadHistory {
+    pub(super) fn record_state(&mut self, now: Timestamp, is_full: bool) {
+        self.full_since = is_full.then(|| self.full_since.unwrap_or(now));
+        if is_full {
+            self.room_at = now + RECOVERY_TIME;
+        }
+    }
+
+    /// Returns how long the present overload has lasted.
+    pub(super) fn get_full_time(&self, now: Timestamp) -> Option<Duration> {
+        self.full_since.map(|start| now - start)
+    }
+
+    pub(super) fn has_room(&self, now: Timestamp) -> bool {
+        self.full_since.is_none() && now >= self.room_at
+    }
+}
