@@ -19,7 +19,7 @@ const UPDATE_INTERVAL: Duration = Duration::from_millis(20);
 /// The standing delay at a limit of `REFERENCE_RATE`. It falls by `TARGET_SLOPE` for each factor e
 /// of the limit, so the legs and directions that share a core converge to equal limits, as in Swift
 /// (Kumar et al., 2020).
-const TARGET_DELAY: f64 = 0.004;
+const TARGET_DELAY: f64 = 0.0045;
 const TARGET_SLOPE: f64 = 0.001;
 const REFERENCE_RATE: f64 = 1e6;
 const MIN_TARGET_DELAY: f64 = 0.002;
@@ -38,6 +38,8 @@ const INTEGRAL_GAIN: f64 = 33.0;
 const GROWTH_STEP: f64 = 0.002;
 const GROWTH_ONSET_COUNT: u32 = 8;
 const MAX_GROWTH: f64 = 0.1;
+/// A class that is further than this fraction below its rate at saturation grows in proportion.
+const RATE_NOISE: f64 = 0.1;
 /// No session stalls: these are 64 and 256 kbit/s.
 const MIN_BULK_RATE: f64 = 8e3;
 const MIN_VIDEO_RATE: f64 = 32e3;
@@ -119,6 +121,8 @@ struct ClassLimit {
     /// The moving averages of the whole rate and of the number of senders.
     rate: f64,
     sender_count: f64,
+    /// The moving average of `rate` while there was a queue.
+    full_rate: f64,
 }
 
 impl LegLimiter {
@@ -236,6 +240,15 @@ impl LegLimiter {
         };
         let growth = (GROWTH_STEP * f64::from(self.idle_count.saturating_sub(GROWTH_ONSET_COUNT)))
             .min(MAX_GROWTH);
+        if self.idle_count == 0 {
+            class.full_rate += (class.rate - class.full_rate) / 8.0;
+        }
+        let unused_fraction = 1.0 - class.rate / class.full_rate.max(min_rate);
+        let growth = if self.idle_count > 0 {
+            growth.max(MAX_GROWTH * (unused_fraction - RATE_NOISE))
+        } else {
+            0.0
+        };
         let change =
             growth - PROPORTIONAL_GAIN * rise - INTEGRAL_GAIN * (delay - target) * interval;
         let max_limit = MAX_HEADROOM * class.rate.max(min_rate);
@@ -263,7 +276,79 @@ impl ClassLimit {
     /// Starts at the mean sender's share of the capacity. A delay that rises by `slope` seconds per
     /// second means that the load is 1 + `slope` times the capacity.
     fn start_limit(&mut self, slope: f64, min_rate: f64) {
+        self.full_rate = 0.0;
         let mean_rate = self.rate / self.sender_count.max(1.0);
         self.limit = Some((mean_rate / (1.0 + slope.clamp(0.0, 1.0))).max(min_rate));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use super::*;
+
+    const SENDER_COUNT: usize = 100;
+    const CAPACITY: f64 = 1e8;
+
+    /// A fluid queue whose senders learn their limits three intervals late.
+    #[derive(Default)]
+    struct Model {
+        limiter: LegLimiter,
+        pending_limits: VecDeque<RateLimits>,
+        queue_delay: f64,
+        extra_delay: f64,
+    }
+
+    impl Model {
+        /// Offers video and bulk, as fractions of the capacity. Returns their last rates likewise.
+        fn run_intervals(&mut self, count: usize, demands: [f64; 2]) -> [f64; 2] {
+            let interval = UPDATE_INTERVAL.as_secs_f64();
+            let mut loads = demands;
+            self.pending_limits.resize(3, RateLimits::default());
+            for _ in 0..count {
+                let limits = self.pending_limits.pop_front().unwrap();
+                for (index, class) in [Class::Video, Class::Bulk].into_iter().enumerate() {
+                    let demand = demands[index] * CAPACITY / SENDER_COUNT as f64;
+                    let rate = limits.get_rate(class).map_or(demand, |limit| limit.min(demand));
+                    loads[index] = rate * SENDER_COUNT as f64 / CAPACITY;
+                    for sender in 0..SENDER_COUNT {
+                        self.limiter.record_packet(sender, class, (rate * interval) as usize);
+                    }
+                }
+                self.queue_delay =
+                    (self.queue_delay + (loads[0] + loads[1] - 1.0) * interval).clamp(0.0, 0.1);
+                self.limiter.update_limits(interval, self.queue_delay + self.extra_delay);
+                self.pending_limits.push_back(self.limiter.get_limits().unwrap_or_default());
+            }
+            loads
+        }
+    }
+
+    #[test]
+    fn bulk_gets_what_video_leaves_until_the_overload_ends() {
+        let mut model = Model::default();
+        let [video, bulk] = model.run_intervals(250, [0.5, 4.0]);
+        assert!(video == 0.5 && (0.45..0.55).contains(&bulk), "{video}, {bulk}");
+        assert!(model.queue_delay < 0.01, "{} s", model.queue_delay);
+        model.run_intervals(60, [0.5, 0.1]);
+        assert_eq!(model.limiter.get_limits(), None);
+    }
+
+    #[test]
+    fn video_is_limited_only_with_bulk_at_its_minimum() {
+        let mut model = Model::default();
+        let [video, bulk] = model.run_intervals(500, [2.0, 1.0]);
+        assert!((0.9..1.1).contains(&video) && bulk < 0.01, "{video}, {bulk}");
+        assert!(model.queue_delay < 0.015, "{} s", model.queue_delay);
+        model.run_intervals(100, [0.5, 0.1]);
+        assert_eq!(model.limiter.get_limits(), None);
+    }
+
+    #[test]
+    fn delay_that_shedding_does_not_remove_is_accepted() {
+        let mut model = Model { extra_delay: 0.03, ..Model::default() };
+        assert_eq!(model.run_intervals(1000, [0.3, 0.3]), [0.3, 0.3]);
+        assert_eq!(model.limiter.get_limits(), None);
     }
 }

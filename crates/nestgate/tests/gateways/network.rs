@@ -197,8 +197,15 @@ impl Network {
             fs::create_dir(self.get_directory()).unwrap();
         }
         let workers = format!("workers = {WORKER_COUNT}");
-        for name in HUB_NAMES.into_iter().chain(CONNECTOR_NAMES) {
+        for name in HUB_NAMES {
             self.replace_text(&format!("{name}/config.toml"), "workers = 1", &workers);
+        }
+        for name in CONNECTOR_NAMES {
+            self.replace_text(
+                &format!("{name}/config.toml"),
+                "schema = ",
+                &format!("{workers}\nschema = "),
+            );
         }
         self.replace_text("policy.toml", "workers = 1", &workers);
         self.run_nestgate("policy push policy.toml");

@@ -58,6 +58,10 @@ impl Pool {
             let bottleneck = link.find_report(*id).and_then(|report| report.bottleneck);
             load.record_state(now, bottleneck == Some(Bottleneck::Connector));
         }
+        self.avoid_full_connector(now, working)
+    }
+
+    fn avoid_full_connector(&mut self, now: Timestamp, working: &[usize]) -> Option<usize> {
         self.avoided.take_if(|index| self.loads[*index].has_room(now));
         if self.loads.get(self.current)?.get_full_time(now) >= Some(self.move_delay)
             && working.iter().any(|&index| self.loads[index].has_room(now))
@@ -202,6 +206,31 @@ mod tests {
     use nestgate_wire::{PolicyVersion, SecretKey};
 
     use super::*;
+
+    #[test]
+    fn full_connector_is_left_after_the_delay_and_only_for_one_with_room() {
+        for (is_other_full, expected) in [(false, [0, 0, 1, 1, 0]), (true, [0; 5])] {
+            let mut pool = Pool {
+                connectors: Vec::new(),
+                current: 0,
+                settled_at: Timestamp::ZERO,
+                watched_count: 2,
+                overflow: None,
+                loads: vec![LoadHistory::default(); 2],
+                move_delay: Duration::from_secs(5),
+                avoided: None,
+            };
+            let steps = [(0, true), (4, true), (5, true), (64, false), (65, false)];
+            let choices = steps.map(|(seconds, is_full)| {
+                let now = Timestamp::ZERO + Duration::from_secs(seconds);
+                pool.loads[0].record_state(now, is_full);
+                pool.loads[1].record_state(now, is_other_full);
+                pool.current = pool.avoid_full_connector(now, &[0, 1]).unwrap();
+                pool.current
+            });
+            assert_eq!(choices, expected);
+        }
+    }
 
     #[test]
     fn new_policy_keeps_the_connector_that_replaced_a_failed_one() {
