@@ -6,16 +6,31 @@ use std::path::Path;
 use std::sync::Arc;
 
 use nestgate_lab::fuzz::{FuzzOptions, run_seeds};
-use nestgate_lab::scenario::{Plan, Scenario};
+use nestgate_lab::scenario::{Metric, Plan, Scenario};
 use nestgate_lab::sim::{SimOptions, Stack, StoreModel, judge_simulation};
 
-/// Larger scenarios take many minutes each.
+/// A larger scenario takes minutes, so it must be listed in `SKIPPED` or `REDUCED`.
 const MAX_SHOP_COUNT: usize = 100;
-/// The scenario whose capacity trace is not in the repository.
-const TRACE_SCENARIO: &str = "real-lte.toml";
+/// The scenarios that do not run, with the reason.
+const SKIPPED: [(&str, &str); 3] = [
+    ("real-lte", "its capacity trace is not in the repository"),
+    ("herding-fleet", "its reduced copy is that of herding"),
+    ("fleet-wide", "its reduced copy is that of fleet, with more idle hubs"),
+];
+/// The scenarios that run with this fraction of their shops and of their shared capacity.
+const REDUCED: [(&str, f64); 6] = [
+    ("failover-storm", 0.06),
+    ("fleet", 0.002),
+    ("fleet-thin", 0.005),
+    ("herding", 0.25),
+    ("hub-share", 0.1),
+    ("thin-senders", 0.1),
+];
+/// The scenarios whose checks are known to fail. Their invariants must hold.
+const KNOWN_FAILURES: [&str; 1] = ["thin-senders"];
 
 #[test]
-fn every_small_acceptance_scenario_passes() {
+fn every_acceptance_scenario_passes() {
     run_scenarios(".");
 }
 
@@ -30,8 +45,13 @@ fn every_promise_scenario_passes() {
 }
 
 #[test]
-fn every_small_trap_scenario_passes() {
+fn every_trap_scenario_passes() {
     run_scenarios("traps");
+}
+
+#[test]
+fn every_overload_scenario_passes() {
+    run_scenarios("overload");
 }
 
 /// `nestgate lab fuzz --seed N --count 1` reduces a seed that fails here.
@@ -59,15 +79,56 @@ fn run_scenarios(directory_name: &str) {
         Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios").join(directory_name);
     let paths = directory.read_dir().unwrap().map(|entry| entry.unwrap().path());
     let plans = paths
-        .filter(|path| path.is_file() && !path.ends_with(TRACE_SCENARIO))
-        .map(|path| Arc::new(Plan::new(Scenario::load(&path).unwrap()).unwrap()))
-        .filter(|plan| plan.shops.len() <= MAX_SHOP_COUNT);
+        .filter(|path| path.is_file())
+        .map(|path| Scenario::load(&path).unwrap())
+        .filter(|scenario| SKIPPED.iter().all(|(name, _)| *name != scenario.name))
+        .map(|scenario| Arc::new(create_plan(scenario)));
     let simulate = |plan| judge_simulation(plan, &options, None, None, &|_| ()).unwrap();
     let (passed, failed): (Vec<_>, Vec<_>) = std::thread::scope(|scope| {
         let threads: Vec<_> = plans.map(|plan| scope.spawn(|| simulate(plan))).collect();
         let reports = threads.into_iter().map(|thread| thread.join().unwrap());
-        reports.partition(|report| report.exit_status == 0)
+        reports.partition(|report| {
+            if KNOWN_FAILURES.contains(&report.scenario.as_str()) {
+                assert_ne!(report.exit_status, 0, "remove {} from KNOWN_FAILURES", report.scenario);
+                return report.invariants.iter().all(|invariant| invariant.violation_count == 0);
+            }
+            report.exit_status == 0
+        })
     });
     assert_eq!(failed.iter().map(|report| &report.verdict[..]).collect::<Vec<_>>(), [""; 0]);
     assert!(!passed.is_empty());
+}
+
+fn create_plan(mut scenario: Scenario) -> Plan {
+    let Some(&(_, fraction)) = REDUCED.iter().find(|(name, _)| *name == scenario.name) else {
+        let plan = Plan::new(scenario).unwrap();
+        assert!(plan.shops.len() <= MAX_SHOP_COUNT, "list {} in REDUCED", plan.scenario.name);
+        return plan;
+    };
+    let full_rate = sum_paced_rates(&scenario);
+    for group in &mut scenario.shops {
+        group.count = (group.count as f64 * fraction).ceil() as usize;
+    }
+    for upstream in scenario.upstreams.values_mut() {
+        let changes = upstream
+            .changes
+            .iter_mut()
+            .flat_map(|change| [&mut change.up_mbit, &mut change.down_mbit]);
+        for rate in changes.flatten().chain([&mut upstream.up_mbit, &mut upstream.down_mbit]) {
+            *rate *= fraction;
+        }
+    }
+    // A hash spreads only large numbers of shops evenly.
+    scenario.checks.retain(|check| check.metric != Metric::HubPeakToMean);
+    let rate_fraction = sum_paced_rates(&scenario) / full_rate;
+    for check in scenario.checks.iter_mut().filter(|check| check.metric == Metric::PayloadTotalGbit)
+    {
+        check.min = check.min.map(|min| min * rate_fraction);
+    }
+    Plan::new(scenario).unwrap()
+}
+
+fn sum_paced_rates(scenario: &Scenario) -> f64 {
+    let plan = Plan::new(scenario.clone()).unwrap();
+    plan.flows.iter().filter_map(|flow| flow.traffic.rate_mbit).sum()
 }

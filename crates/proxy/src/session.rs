@@ -32,8 +32,8 @@ use crate::quic::subflow::Incoming;
 use crate::quic::subflow_set::{SUBFLOW_CLASSES, SubflowIndex, SubflowSet};
 use crate::quic::tls::Credentials;
 use crate::routed::RoutedQueue;
-use crate::side::Side;
 use crate::scheduler::{Copies, PathSender, RateLimiter, Scheduler};
+use crate::side::Side;
 
 /// The time between checks of subflows and idle flows.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
