@@ -137,6 +137,8 @@ mod tests {
         assert!(backlog.pop(now).is_none(), "the first turn is used up");
         assert!(!backlog.try_bypass(1), "a packet must not overtake the backlog");
         backlog.remove_session(0);
+        assert!(backlog.pop(now).is_none(), "a second turn needs a later time");
+        let now = now + Duration::from_micros(1);
         assert!(
             std::iter::from_fn(|| backlog.pop(now))
                 .map(|packet| packet.session)
