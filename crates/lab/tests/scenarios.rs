@@ -24,10 +24,9 @@ const REDUCED: [(&str, f64); 6] = [
     ("fleet-thin", 0.005),
     ("herding", 0.25),
     ("hub-share", 0.1),
+    // A known failure at its full size of 2,000 shops.
     ("thin-senders", 0.1),
 ];
-/// The scenarios whose checks are known to fail. Their invariants must hold.
-const KNOWN_FAILURES: [&str; 1] = ["thin-senders"];
 
 #[test]
 fn every_acceptance_scenario_passes() {
@@ -87,13 +86,7 @@ fn run_scenarios(directory_name: &str) {
     let (passed, failed): (Vec<_>, Vec<_>) = std::thread::scope(|scope| {
         let threads: Vec<_> = plans.map(|plan| scope.spawn(|| simulate(plan))).collect();
         let reports = threads.into_iter().map(|thread| thread.join().unwrap());
-        reports.partition(|report| {
-            if KNOWN_FAILURES.contains(&report.scenario.as_str()) {
-                assert_ne!(report.exit_status, 0, "remove {} from KNOWN_FAILURES", report.scenario);
-                return report.invariants.iter().all(|invariant| invariant.violation_count == 0);
-            }
-            report.exit_status == 0
-        })
+        reports.partition(|report| report.exit_status == 0)
     });
     assert_eq!(failed.iter().map(|report| &report.verdict[..]).collect::<Vec<_>>(), [""; 0]);
     assert!(!passed.is_empty());
