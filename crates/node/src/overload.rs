@@ -106,6 +106,8 @@ pub(crate) struct LegLimiter {
     previous_delay: f64,
     /// The bulk bytes that were dropped in this interval.
     dropped_byte_count: usize,
+    /// The least queue delay that a packet of this interval found on the leg.
+    min_path_delay: Option<Duration>,
     congested_count: u32,
     idle_count: u32,
     /// The moving averages of the own, the leg's and the far worker's delay.
@@ -149,9 +151,11 @@ impl LegLimiter {
         class: Class,
         length: usize,
     ) -> Result<(), DropCause> {
-        if class == Class::Bulk
-            && path.get_queue_delay().as_secs_f64() > DROP_DELAY + self.foreign_delay
-        {
+        let delay = path.get_queue_delay();
+        self.min_path_delay =
+            Some(self.min_path_delay.map_or(delay, |min_delay| min_delay.min(delay)));
+        let drop_delay = DROP_DELAY + self.foreign_delay + path.get_jitter().as_secs_f64();
+        if class == Class::Bulk && delay.as_secs_f64() > drop_delay {
             self.dropped_byte_count += length;
             return Err(DropCause::QueueFull);
         }
@@ -188,8 +192,10 @@ impl LegLimiter {
         }
         let peer_delay =
             if now < self.peer_delay_expires_at { self.peer_delay } else { Duration::ZERO };
+        let min_path_delay =
+            self.min_path_delay.take().unwrap_or_default().saturating_sub(path.get_jitter());
+        let path_delay = if path.is_suspect() { Duration::ZERO } else { min_path_delay };
         // A leg's measured delay includes the wait in the far worker's socket.
-        let path_delay = if path.is_suspect() { Duration::ZERO } else { path.get_queue_delay() };
         let delays = [sample.delay, path_delay.saturating_sub(peer_delay), peer_delay];
         for (mean, delay) in self.mean_delays.iter_mut().zip(delays) {
             *mean += (delay.as_secs_f64() - *mean) / 32.0;

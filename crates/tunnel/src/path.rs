@@ -180,6 +180,11 @@ impl Path {
         Duration::from_nanos((self.estimator.get_queue_delay() * 1e9) as u64)
     }
 
+    /// The queue delay that the path shows without congestion.
+    pub fn get_jitter(&self) -> Duration {
+        Duration::from_nanos((self.estimator.get_jitter() * 1e9) as u64)
+    }
+
     /// The queue delay that is not explained by the scheduling of the two processes.
     pub fn get_congestion_delay(&self) -> Duration {
         Duration::from_nanos(((self.estimator.get_queue_delay() - SCHEDULING_DELAY) * 1e9) as u64)
