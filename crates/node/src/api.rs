@@ -306,14 +306,23 @@ pub enum Event {
         /// The argument for [`Gateway::pass_packet`].
         hop: PoolHop,
     },
-    /// A connector in a pool has begun or ceased to reach a hub, so it publishes or withdraws routes.
-    HubsReachable(bool),
+    /// What a connector reaches has changed, and with it the metrics of the routes that it publishes.
+    Reachability(Reachability),
     /// A shop has learned its addresses, or they have changed.
     ShopAddresses(ShopAddresses),
     /// The gateway has begun to acknowledge this version.
     PolicyAcknowledged(PolicyVersion),
     /// A drain is complete, and the process can exit.
     Drained,
+}
+
+/// What a connector reaches.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Reachability {
+    /// Whether it reaches any hub.
+    pub has_hub: bool,
+    /// The other connectors that it reaches, directly or through a hub.
+    pub connectors: std::collections::BTreeSet<nestgate_wire::GatewayId>,
 }
 
 /// The argument of [`Gateway::pass_packet`].

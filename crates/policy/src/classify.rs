@@ -11,18 +11,17 @@ use nestgate_wire::{Class, LinkKind, PolicyVersion};
 use crate::stage::Candidate;
 use crate::validate::validate_document;
 use crate::{
-    ConnectorEntry, HubEntry, Opener, PolicyDocument, PolicyError, PortRange, Protocol, Rule,
-    Service, is_same_name, parse_toml,
+    ConnectorEntry, FIRST_USER_PORT, HubEntry, Opener, PolicyDocument, PolicyError, PortRange,
+    Protocol, Rule, Service, is_same_name, parse_toml,
 };
-
-/// The first port after the system ports (RFC 6335).
-const FIRST_SOURCE_PORT: u16 = 1024;
 
 /// A validated policy with its version.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Policy {
     version: PolicyVersion,
     document: PolicyDocument,
+    /// See [`Rule::build_reverse_rule`]. Each has the index of its original.
+    reverse_rules: Vec<(usize, Rule)>,
     pub(crate) candidate: Option<Candidate>,
 }
 
@@ -30,14 +29,24 @@ impl Policy {
     /// Validates `document`.
     pub fn new(version: PolicyVersion, document: PolicyDocument) -> Result<Self, PolicyError> {
         validate_document(&document)?;
-        Ok(Self { version, document, candidate: None })
+        Ok(Self {
+            version,
+            reverse_rules: build_reverse_rules(&document),
+            document,
+            candidate: None,
+        })
     }
 
     /// Parses and validates the text of a policy file.
     pub fn parse(version: PolicyVersion, text: &str) -> Result<Self, PolicyError> {
         let document = parse_toml(text)?;
         validate_document(&document).map_err(|error| error.with_line_in(text))?;
-        Ok(Self { version, document, candidate: None })
+        Ok(Self {
+            version,
+            reverse_rules: build_reverse_rules(&document),
+            document,
+            candidate: None,
+        })
     }
 
     /// The number that the push assigned.
@@ -48,6 +57,11 @@ impl Policy {
     /// The whole document.
     pub fn document(&self) -> &PolicyDocument {
         &self.document
+    }
+
+    /// The rules that apply after those of the document. See [`Rule::build_reverse_rule`].
+    pub fn iter_reverse_rules(&self) -> impl Iterator<Item = &Rule> {
+        self.reverse_rules.iter().map(|(_, rule)| rule)
     }
 
     /// The hubs; at least one.
@@ -87,8 +101,8 @@ impl Policy {
         let Some(index) = names.iter().position(|name| *name == connector) else {
             return 1..=u16::MAX;
         };
-        let length = (FIRST_SOURCE_PORT..=u16::MAX).len() / names.len();
-        let first = FIRST_SOURCE_PORT + (index * length) as u16;
+        let length = (FIRST_USER_PORT..=u16::MAX).len() / names.len();
+        let first = FIRST_USER_PORT + (index * length) as u16;
         first..=first + (length - 1) as u16
     }
 
@@ -104,7 +118,10 @@ impl Policy {
         service: usize,
     ) -> Decision {
         let rules = &self.document.rules;
-        let rule = rules.iter().position(|rule| matches_rule(rule, group, flow));
+        let rule = rules.iter().position(|rule| matches_rule(rule, group, flow)).or_else(|| {
+            let mut reverse_rules = self.reverse_rules.iter();
+            reverse_rules.find(|(_, rule)| matches_rule(rule, group, flow)).map(|(index, _)| *index)
+        });
         let class = rule.map_or(self.document.default_class, |index| rules[index].class);
         let realtime = rule.and_then(|index| rules[index].realtime);
         let realtime = Protocol(flow.protocol) == Protocol::UDP
@@ -214,6 +231,11 @@ pub enum Denial {
         /// The index in [`Policy::services`].
         service: usize,
     },
+}
+
+fn build_reverse_rules(document: &PolicyDocument) -> Vec<(usize, Rule)> {
+    let rules = document.rules.iter().enumerate();
+    rules.filter_map(|(index, rule)| Some((index, rule.build_reverse_rule()?))).collect()
 }
 
 fn matches_rule(rule: &Rule, group: &str, flow: &FlowDescriptor) -> bool {

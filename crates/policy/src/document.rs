@@ -13,6 +13,9 @@ pub const POLICY_SCHEMA: u32 = 1;
 /// The TCP port on which the operator's commands expect a hub's status.
 pub const DEFAULT_METRICS_PORT: u16 = 9464;
 
+/// The first port after the system ports (RFC 6335), which belong to well-known services.
+pub const FIRST_USER_PORT: u16 = 1024;
+
 /// The content of a policy file. It has no version: a push assigns one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -201,6 +204,34 @@ impl Rule {
             realtime: None,
             early_accept: false,
         }
+    }
+
+    /// Whether the UDP flows that match have the real-time age limit.
+    pub fn is_realtime(&self) -> bool {
+        self.realtime.unwrap_or(matches!(self.class, Class::Voice | Class::Video))
+    }
+
+    /// For a real-time rule with ports: the rule that matches the opposite direction of its flows.
+    /// Either end of a call can be the first whose packet a gateway sees, as after a change of
+    /// connector. It excludes system ports, so that a DNS query from an RTP port does not match.
+    pub fn build_reverse_rule(&self) -> Option<Self> {
+        let all_ports = [PortRange { first: 1, last: u16::MAX }];
+        let ranges = if self.source_ports.is_empty() { &all_ports[..] } else { &self.source_ports };
+        let ranges =
+            ranges.iter().map(|it| PortRange { first: it.first.max(FIRST_USER_PORT), ..*it });
+        let ports: Vec<_> = ranges.filter(|range| range.first <= range.last).collect();
+        let has_ports = !(self.ports.is_empty() && self.source_ports.is_empty());
+        let is_udp = self.protocol.is_none_or(|protocol| protocol == Protocol::UDP);
+        (self.is_realtime() && is_udp && has_ports && !ports.is_empty()).then(|| Self {
+            protocol: Some(Protocol::UDP),
+            ports,
+            source_ports: self.ports.clone(),
+            opened_by: self.opened_by.map(|opener| match opener {
+                Opener::Shop => Opener::Service,
+                Opener::Service => Opener::Shop,
+            }),
+            ..self.clone()
+        })
     }
 }
 

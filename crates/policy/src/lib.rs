@@ -21,8 +21,8 @@ pub use access::{AccessRule, Action, Remote, Segment, ShopLan};
 pub use address::HubAddress;
 pub use classify::{Decision, Denial, FlowDescriptor, Policy};
 pub use document::{
-    ConnectorEntry, DEFAULT_METRICS_PORT, HubEntry, LinkRule, Opener, POLICY_SCHEMA,
-    PolicyDocument, Rule, Service,
+    ConnectorEntry, DEFAULT_METRICS_PORT, FIRST_USER_PORT, HubEntry, LinkRule, Opener,
+    POLICY_SCHEMA, PolicyDocument, Rule, Service,
 };
 pub use keys::{KeyChain, MAX_KEY_ROTATIONS, Signature, SigningKey, VerifyingKey};
 pub use roster::{MAX_PREFIXES_PER_SHOP, MAX_SHOPS, Roster, RosterError, ShopRecord};

@@ -90,7 +90,7 @@ pub(crate) struct EdgeSockets {
 
 /// How a local application's flow reaches the gateway.
 #[derive(Clone, Copy)]
-enum Entrance {
+enum Ingress {
     Transparent,
     Forward { destination: SocketAddr },
 }
@@ -140,7 +140,9 @@ impl EdgeSockets {
             .open_proxy_ports(Ipv6Addr::LOCALHOST.into())
             .inspect_err(|error| warn!(%error, "IPv6 traffic is not intercepted"));
         let name = format!("{TUN_NAME_PREFIX}{}", self.worker_index);
-        self.tun = TunDevice::open(&self.registry, &name)
+        // It makes TCP that goes on to another connector several times cheaper (journal/connector-pools.md).
+        let has_offload = self.connector_name.is_some() && !self.tcp.has_routed_ports();
+        self.tun = TunDevice::open(&self.registry, &name, has_offload)
             .inspect_err(|error| {
                 warn!(%error, "cannot create a TUN device: all UDP is proxied, and protocols other than TCP and UDP are rejected");
             })
@@ -160,8 +162,8 @@ impl EdgeSockets {
 
     fn open_proxy_ports(&mut self, loopback: IpAddr) -> io::Result<ProxyPorts> {
         let address = SocketAddr::new(loopback, 0);
-        let (_, tcp) = self.open_listener(Transport::Tcp, address, Entrance::Transparent)?;
-        let (_, udp) = self.open_listener(Transport::Udp, address, Entrance::Transparent)?;
+        let (_, tcp) = self.open_listener(Transport::Tcp, address, Ingress::Transparent)?;
+        let (_, udp) = self.open_listener(Transport::Udp, address, Ingress::Transparent)?;
         Ok(ProxyPorts { tcp, udp })
     }
 
@@ -169,13 +171,13 @@ impl EdgeSockets {
         &mut self,
         transport: Transport,
         address: SocketAddr,
-        entrance: Entrance,
+        ingress: Ingress,
     ) -> io::Result<(usize, u16)> {
         match transport {
             Transport::Tcp => {
-                self.tcp.listeners.open(&self.registry, self.options, address, entrance)
+                self.tcp.listeners.open(&self.registry, self.options, address, ingress)
             }
-            Transport::Udp => self.datagrams.open_listener(&self.registry, address, entrance),
+            Transport::Udp => self.datagrams.open_listener(&self.registry, address, ingress),
         }
     }
 
@@ -193,7 +195,7 @@ impl EdgeSockets {
             if socket_index.is_none() && self.is_forward_owner(forward) {
                 let ForwardConfig { transport, listen, destination } = *forward;
                 let (socket_index, _) = self
-                    .open_listener(transport, listen, Entrance::Forward { destination })
+                    .open_listener(transport, listen, Ingress::Forward { destination })
                     .with_context(|| {
                         format!("cannot listen on {transport} {listen} for [[forward]]")
                     })?;
@@ -363,7 +365,7 @@ impl<G: Edge> Applications<G> for EdgeSockets {
     }
 }
 
-impl Entrance {
+impl Ingress {
     /// The tuple of a flow from the application at `remote` to the socket address `local`.
     fn build_tuple(self, remote: SocketAddr, local: SocketAddr) -> FlowTuple {
         match self {
@@ -390,10 +392,10 @@ impl SocketOptions {
         self,
         address: SocketAddr,
         kind: Type,
-        entrance: Entrance,
+        ingress: Ingress,
     ) -> io::Result<Socket> {
         let socket = create_socket(address.ip(), kind, None, self.get_mark())?;
-        if let Entrance::Transparent = entrance {
+        if let Ingress::Transparent = ingress {
             set_transparent(&socket, address.ip())?;
         }
         Ok(socket)

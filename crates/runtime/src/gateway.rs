@@ -179,7 +179,7 @@ impl EdgeConfig<'_> {
                 group: None,
                 roster: supervisor.roster.clone(),
                 shop_addresses: load_shop_addresses(&supervisor.config.state_directory),
-                has_hub: None,
+                reachability: None,
             })?);
         }
         Ok(workers)

@@ -15,9 +15,9 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use ipnet::IpNet;
-use nestgate_node::{Event, ShopAddresses, compute_rank, select_worker};
+use nestgate_node::{Event, Reachability, ShopAddresses, compute_rank, select_worker};
 use nestgate_policy::{Policy, Roster};
-use nestgate_wire::Role;
+use nestgate_wire::{GatewayId, Role};
 use nix::net::if_::if_nametoindex;
 use tracing::{info, warn};
 
@@ -81,9 +81,8 @@ pub(crate) struct RuleInputs {
     pub(crate) group: Option<String>,
     pub(crate) roster: Option<Arc<Roster>>,
     pub(crate) shop_addresses: ShopAddresses,
-    /// Whether a connector reaches a hub, and so publishes routes. Until that is known, the routes
-    /// of the process that this one has replaced stay.
-    pub(crate) has_hub: Option<bool>,
+    /// What a connector reaches; `None` for the first second of its run.
+    pub(crate) reachability: Option<Reachability>,
 }
 
 /// Keeps the kernel's rules equal to [`RuleInputs`].
@@ -137,8 +136,11 @@ impl Interception {
             devices.push(device);
         }
         let mut expected = self.inputs.build_routes(prefixes, &devices);
-        if self.inputs.has_hub.is_none() {
-            expected.extend(routes.iter().filter(|route| route.table == PUBLISHED_TABLE));
+        let inherited = routes.iter().filter(|route| route.table == PUBLISHED_TABLE);
+        if self.inputs.reachability.is_none() && inherited.clone().next().is_some() {
+            // This process replaces another, whose routes must not flap.
+            expected.retain(|route| route.table != PUBLISHED_TABLE);
+            expected.extend(inherited);
         }
         routing.set_routes(&routes, &expected)?;
         for is_ipv6 in [false, true].into_iter().filter(|it| self.inputs.has_family(*it)) {
@@ -188,20 +190,17 @@ impl Interception {
 }
 
 impl RuleInputs {
-    /// Takes [`Event::ShopAddresses`] or [`Event::HubsReachable`].
+    /// Takes [`Event::ShopAddresses`] or [`Event::Reachability`].
     pub(crate) fn handle_event(&mut self, event: Event) {
         match event {
             Event::ShopAddresses(addresses) if addresses != self.shop_addresses => {
                 save_shop_addresses(&self.state_directory, &addresses);
                 self.shop_addresses = addresses;
             }
-            Event::HubsReachable(has_hub) => {
-                info!(
-                    is_published = has_hub,
-                    table = PUBLISHED_TABLE,
-                    "the shops' routes follow the reachability of hubs"
-                );
-                self.has_hub = Some(has_hub);
+            Event::Reachability(reachability) => {
+                let connector_count = reachability.connectors.len();
+                info!(reachability.has_hub, connector_count, "updating the published routes");
+                self.reachability = Some(reachability);
             }
             _ => {}
         }
@@ -251,7 +250,7 @@ impl RuleInputs {
                 .for_each(|prefix| add_route(TUN_TABLE, *prefix, DEFAULT_METRIC, device));
         }
         // The kernel removes these routes with the device, however the process ends.
-        if let Some(device) = devices[0].filter(|_| self.has_hub == Some(true)) {
+        if let Some(device) = devices[0] {
             for (prefix, metric) in self.list_published_prefixes() {
                 add_route(PUBLISHED_TABLE, prefix, metric, device);
             }
@@ -259,8 +258,7 @@ impl RuleInputs {
         routes
     }
 
-    /// The prefixes of the shops that may use this connector, each with the connector's position,
-    /// from 1, in that shop's order of preference.
+    /// The prefixes of the shops that may use this connector, each with its metric.
     fn list_published_prefixes(&self) -> Vec<(IpNet, u32)> {
         let (Some(policy), Some(roster)) = (&self.policy, &self.roster) else { return Vec::new() };
         let find_id = |name: &String| {
@@ -281,12 +279,26 @@ impl RuleInputs {
             let Some((_, members)) = pool else { continue };
             let shop_id = shop.key.derive_id();
             let own_rank = compute_rank(shop_id, own_id);
-            let position =
-                members.iter().filter(|id| compute_rank(shop_id, **id) <= own_rank).count();
-            published.extend(shop.prefixes.iter().map(|prefix| (prefix.trunc(), position as u32)));
+            let preferred = members.iter().filter(|id| compute_rank(shop_id, **id) < own_rank);
+            let metric = compute_metric(&Vec::from_iter(preferred), self.reachability.as_ref());
+            published.extend(shop.prefixes.iter().map(|prefix| (prefix.trunc(), metric)));
         }
         published
     }
+}
+
+/// The metric of a shop's routes, given the connectors that the shop prefers to this one.
+fn compute_metric(preferred: &[&GatewayId], reachability: Option<&Reachability>) -> u32 {
+    /// The difference between two positions in a shop's order.
+    const STEP: u32 = 10;
+    /// A connector without a hub still refuses each datagram, which a router without a route does not.
+    const LAST_RESORT: u32 = 10_000;
+    let Some(reachability) = reachability.filter(|reachability| reachability.has_hub) else {
+        return LAST_RESORT + STEP * (1 + preferred.len() as u32);
+    };
+    let live_count = preferred.iter().filter(|id| reachability.connectors.contains(id)).count();
+    // A frozen connector keeps its routes, so the one that takes its position must undercut them.
+    STEP * (1 + live_count as u32) - u32::from(live_count < preferred.len())
 }
 
 /// Whether a notification of type `kind` says that a part of the gateway's tables was deleted.

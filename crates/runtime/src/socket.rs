@@ -143,7 +143,8 @@ pub(crate) fn get_syn_dscp(socket: &Socket) -> u8 {
     }
 }
 
-/// Creates a non-blocking TUN device, which exists until the file is closed.
+/// Creates a non-blocking TUN device, which exists until the file is closed. A `virtio_net_hdr`
+/// precedes each packet.
 #[expect(unsafe_code)]
 pub(crate) fn create_tun_device(name: &str) -> io::Result<File> {
     let mut options = OpenOptions::new();
@@ -154,10 +155,20 @@ pub(crate) fn create_tun_device(name: &str) -> io::Result<File> {
     for (target, byte) in request.ifr_name[..libc::IFNAMSIZ - 1].iter_mut().zip(name.bytes()) {
         *target = byte as libc::c_char;
     }
-    request.ifr_ifru.ifru_flags = (libc::IFF_TUN | libc::IFF_NO_PI) as libc::c_short;
+    request.ifr_ifru.ifru_flags =
+        (libc::IFF_TUN | libc::IFF_NO_PI | libc::IFF_VNET_HDR) as libc::c_short;
     // SAFETY: TUNSETIFF reads and writes one `ifreq`.
     check_result(unsafe { libc::ioctl(file.as_raw_fd(), libc::TUNSETIFF, &raw mut request) })?;
     Ok(file)
+}
+
+/// Sets whether a TUN device takes TCP packets of up to 64 KiB, and packets without a checksum.
+#[expect(unsafe_code)]
+pub(crate) fn set_tun_offload(device: &File, is_enabled: bool) -> io::Result<()> {
+    let flags = if is_enabled { libc::TUN_F_CSUM | libc::TUN_F_TSO4 | libc::TUN_F_TSO6 } else { 0 };
+    let flags = libc::c_ulong::from(flags);
+    // SAFETY: TUNSETOFFLOAD takes its argument by value.
+    check_result(unsafe { libc::ioctl(device.as_raw_fd(), libc::TUNSETOFFLOAD, flags) }).map(drop)
 }
 
 fn check_result(result: c_int) -> io::Result<usize> {

@@ -106,11 +106,16 @@ fn application_on_a_connector_reaches_a_shop_after_its_restart() {
 }
 
 #[test]
-fn bird_announces_the_published_routes_and_follows_a_connector_that_dies_and_returns() {
+fn bird_announces_the_published_routes_and_follows_a_connector_that_freezes_dies_and_returns() {
     let mut network = Network::create(PoolRoute::Ecmp);
     network.router.run_script(&SHOP_RANGES.map(|range| format!("ip route del {range};")).concat());
     let _daemons = start_routing_daemons(&network);
     network.start_all_gateways();
+    wait_for_routes(&network, PREFERRED_CONNECTORS);
+
+    network.send_signal("connector-2", Signal::SIGSTOP);
+    assert_recovery(&network, Instant::now());
+    network.send_signal("connector-2", Signal::SIGCONT);
     wait_for_routes(&network, PREFERRED_CONNECTORS);
 
     let start = Instant::now();

@@ -28,7 +28,7 @@ use crate::message::{Message, PoolMember};
 use crate::{Event, PoolHop, Transmit, select_worker};
 
 /// The time between pings on an idle tunnel. A busy one detects a failure within about 100 ms.
-const KEEPALIVE: Duration = Duration::from_secs(1);
+const KEEPALIVE: Duration = Duration::from_millis(500);
 /// The addresses kept per worker. Hubs in different networks see different ones.
 const MAX_ADDRESSES: usize = 4;
 /// A tunnel that is down for this long, while hubs report its worker, is logged.
@@ -190,6 +190,12 @@ impl Pool {
         self.links.push(link);
         self.links.sort_by_key(|link| link.is_relayed);
         self.has_work = true;
+    }
+
+    /// The other connectors with a reachable worker. One can repeat.
+    pub(super) fn iter_reachable(&self) -> impl Iterator<Item = GatewayId> {
+        let usable = self.links.iter().filter(|link| link.is_usable());
+        usable.map(|link| link.dialer.hub).filter(|id| *id != self.id)
     }
 
     /// Whether the worker of `connector` that serves `shop` is reachable.

@@ -6,39 +6,43 @@ use nestgate_tunnel::PathAddress;
 use nestgate_wire::{DropCause, Timestamp};
 
 use super::Connector;
+use super::ownership::Ownership;
 use super::pool::relay::RelayAddress;
 use crate::message::{Message, PoolMember};
-use crate::{Event, Transmit};
+use crate::{Event, Reachability, Transmit};
 
 /// The time between requests for the other connectors' addresses, once a hub has answered.
 const QUERY_INTERVAL: Duration = Duration::from_secs(1);
-/// How long hubs must be reachable, or all unreachable, before the routes follow. Shops and other
+/// How long a change of reachability must last before the routes follow. Shops and other
 /// connectors need about 300 ms on fiber to connect to a connector that has started.
-const ROUTE_HOLD_TIME: Duration = Duration::from_millis(750);
+const ROUTE_HOLD_TIME: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(super) struct PoolControl {
     answered_at: Option<Timestamp>,
     query_count: usize,
-    /// Whether a hub is reachable, since when that has been so, and what the driver was last told.
-    has_hub: bool,
+    /// What is reachable, since when that has been so, and what the driver was last told.
+    reachability: Reachability,
     changed_at: Option<Timestamp>,
-    reported: Option<bool>,
+    reported: Option<Reachability>,
 }
 
 impl Connector {
-    /// Asks the hubs in turn for the other connectors' addresses, and reports whether any answers.
+    /// Asks the hubs in turn for the other connectors' addresses, and reports what is reachable.
     pub(super) fn maintain_pool(&mut self, now: Timestamp) {
-        let Some(control) = self.ownership.as_mut().map(|it| &mut it.control) else { return };
+        let Some(Ownership { control, pool, .. }) = &mut self.ownership else { return };
         let legs = self.hubs.legs.iter().filter(|(_, leg)| leg.dialer.is_working());
         let working: Vec<_> = legs.map(|(index, _)| index).collect();
         let has_hub = !working.is_empty();
-        if std::mem::replace(&mut control.has_hub, has_hub) != has_hub {
+        let reachability = Reachability { has_hub, connectors: pool.iter_reachable().collect() };
+        if control.reachability != reachability {
+            control.reachability = reachability.clone();
             control.changed_at = None;
         }
         let is_stable = now - *control.changed_at.get_or_insert(now) >= ROUTE_HOLD_TIME;
-        if is_stable && control.reported.replace(has_hub) != Some(has_hub) {
-            self.sessions.events.push_back(Event::HubsReachable(has_hub));
+        if is_stable && control.reported.as_ref() != Some(&reachability) {
+            control.reported = Some(reachability.clone());
+            self.sessions.events.push_back(Event::Reachability(reachability));
         }
         if has_hub && control.answered_at.is_none_or(|time| now - time >= QUERY_INTERVAL) {
             control.query_count += 1;

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use nestgate_policy::Protocol;
+use nestgate_policy::{FIRST_USER_PORT, Protocol};
 use nestgate_proxy::{ROUTED_MTU, Side};
 use nestgate_wire::{Class, FlowTuple, GatewayId, ResetReason, Timestamp, Transport};
 use rustc_hash::FxHashMap;
@@ -14,9 +14,6 @@ use crate::authorization::FlowKey;
 use crate::message::ShopProfile;
 use crate::packet::{PacketHeaders, PacketKind, reverse_tuple};
 use crate::{FlowRequest, Refusal};
-
-/// Ports below this one belong to well-known services (RFC 6335), never to an RTP stream.
-const FIRST_USER_PORT: u16 = 1024;
 
 /// The state of the routed packets of all sessions.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -141,8 +138,10 @@ impl<State> SessionTable<State> {
         let Some(headers) = self.routed.fragments.parse_packet(Some(peer.id), packet) else {
             return false;
         };
-        let is_new_at_shop =
-            shop.is_none() && self.find_tracked_flow(now, None, &headers, false).is_none();
+        let is_new_at_shop = shop.is_none()
+            && self
+                .find_tracked_flow(now, None, &headers, false)
+                .is_none_or(|flow| flow.peer != peer.id);
         let routed = self.resolve_packet(now, shop, &peer.shop, &headers, shop.is_some());
         let is_allowed =
             routed.is_some_and(|it| self.admit_packet(now, index, &it, false).is_some());

@@ -3,6 +3,7 @@
 //! All datagrams of a flow arrive on one socket, so the gateway reads them in their order.
 
 mod handover;
+mod receive;
 
 use std::collections::VecDeque;
 use std::io;
@@ -13,7 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use mio::{Interest, Registry};
 use nestgate_node::{DatagramId, DatagramOutcome, Edge, FlowHandle, FlowRequest, Refusal};
-use nestgate_wire::{FlowTuple, Timestamp, Transport};
+use nestgate_wire::{FlowTuple, Timestamp};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 use socket2::{Socket, Type};
@@ -22,10 +23,9 @@ use tracing::debug;
 pub(super) use self::handover::DatagramFlowState;
 use super::dispatch::Origin;
 use super::neighbor::Neighbors;
-use super::packet_log::{open_packet_log, parse_logged_datagram};
+use super::packet_log::open_packet_log;
 use super::raw::RawSockets;
-use super::udp_packet::build_udp_packet;
-use super::{Entrance, SocketOptions};
+use super::{Ingress, SocketOptions};
 use crate::clock::{WallClock, get_time};
 use crate::handover::inherit_or_open;
 use crate::socket::{
@@ -102,7 +102,7 @@ pub(super) struct Datagrams {
 struct DatagramSocket {
     socket: Arc<Socket>,
     /// `None` for the connected socket of one flow.
-    entrance: Option<Entrance>,
+    ingress: Option<Ingress>,
     is_queued: bool,
     /// Its flow has ended, and it is removed once it is empty.
     is_closing: bool,
@@ -128,6 +128,10 @@ struct Flow {
     addresses: Addresses,
     route: Route,
     held_count: usize,
+    /// The latest deadline that another flow with the same addresses has delivered. A call has two
+    /// flows after its route has moved to another connector, and must stay in order.
+    superseded_until: Timestamp,
+    has_siblings: bool,
 }
 
 /// How datagrams are written to the application. The payload is a socket index.
@@ -164,23 +168,23 @@ impl Datagrams {
         &mut self,
         registry: &Registry,
         address: SocketAddr,
-        entrance: Entrance,
+        ingress: Ingress,
     ) -> io::Result<(usize, u16)> {
         let socket = inherit_or_open(format!("UDP {address}"), || {
-            let socket = self.options.create_listener(address, Type::DGRAM, entrance)?;
+            let socket = self.options.create_listener(address, Type::DGRAM, ingress)?;
             configure_datagram_socket(&socket, address)?;
             socket.bind(&address.into())?;
             Ok(socket)
         })?;
         let port = to_ip_address(&socket.local_addr()?)?.port();
-        Ok((self.insert_socket(registry, socket, Some(entrance))?, port))
+        Ok((self.insert_socket(registry, socket, Some(ingress))?, port))
     }
 
     /// Receives the datagrams that a rule logs to `group`.
     pub(super) fn open_log_group(&mut self, registry: &Registry, group: u16) -> io::Result<()> {
         let socket = inherit_or_open(format!("NFLOG {group}"), || open_packet_log(group))?;
         set_buffer_sizes(&socket, KERNEL_BUFFER_SIZE)?;
-        self.insert_socket(registry, socket, Some(Entrance::Transparent)).map(drop)
+        self.insert_socket(registry, socket, Some(Ingress::Transparent)).map(drop)
     }
 
     /// The flow for a datagram that a local application has sent with `tuple`.
@@ -338,7 +342,9 @@ impl Datagrams {
         let is_sendable = flow.held_count == 0
             && self.neighbors.is_resolved(get_time(), flow.addresses.application.ip());
         let deadline = delivery.deadline - WRITE_ALLOWANCE;
-        let outcome = if is_sendable {
+        let outcome = if delivery.deadline < flow.superseded_until {
+            DatagramOutcome::Expired
+        } else if is_sendable {
             write_datagram(&self.sockets, raw, flow, &delivery, deadline)
         } else if get_time() >= deadline {
             DatagramOutcome::Expired
@@ -348,6 +354,11 @@ impl Datagrams {
         } else {
             DatagramOutcome::Lost
         };
+        if flow.has_siblings && outcome == DatagramOutcome::Delivered {
+            for sibling in self.handles[&flow.addresses].iter().filter(|it| **it != delivery.flow) {
+                self.flows.entry(*sibling).and_modify(|it| it.superseded_until = delivery.deadline);
+            }
+        }
         edge.confirm_datagram(get_time(), delivery.datagram_id, outcome);
     }
 
@@ -381,7 +392,7 @@ impl Datagrams {
         &mut self,
         registry: &Registry,
         socket: Arc<Socket>,
-        entrance: Option<Entrance>,
+        ingress: Option<Ingress>,
     ) -> io::Result<usize> {
         let token = Source::Datagram(self.sockets.vacant_key()).into();
         register_source(registry, &socket, token, Interest::READABLE)?;
@@ -389,7 +400,7 @@ impl Datagrams {
         let (is_queued, is_closing) = (false, false);
         Ok(self.sockets.insert(DatagramSocket {
             socket,
-            entrance,
+            ingress,
             is_queued,
             is_closing,
             step_count,
@@ -397,101 +408,17 @@ impl Datagrams {
     }
 
     fn insert_flow(&mut self, handle: FlowHandle, addresses: Addresses, route: Route) {
-        self.handles.entry(addresses).or_default().push(handle);
-        self.flows.insert(handle, Flow { addresses, route, held_count: 0 });
-    }
-
-    fn read_socket(
-        &mut self,
-        edge: &mut impl Edge,
-        raw: &RawSockets,
-        batch: &mut ReceiveBatch,
-        index: usize,
-    ) {
-        let Some(socket) = self.sockets.get_mut(index) else { return };
-        let step_count = self.wall_clock.get_step_count();
-        socket.is_queued = batch.receive(&socket.socket, usize::MAX);
-        self.wall_clock.detect_step();
-        let has_valid_stamps = socket.step_count == self.wall_clock.get_step_count();
-        if socket.is_queued {
-            self.ready.push_back(index);
-        } else {
-            socket.step_count = step_count;
+        let handles = self.handles.entry(addresses).or_default();
+        let has_siblings = !handles.is_empty();
+        for sibling in handles.iter() {
+            self.flows.entry(*sibling).and_modify(|flow| flow.has_siblings = true);
         }
-        let now = get_time();
-        for (received, payload) in batch.iter_mut() {
-            let arrival = match received.local {
-                Some(destination) => Some(Arrival {
-                    tuple: FlowTuple { source: received.remote, destination },
-                    wall_nanos: received.wall_nanos,
-                    traffic_class: received.traffic_class,
-                    payload,
-                }),
-                None => parse_logged_datagram(payload),
-            };
-            let Some(arrival) = arrival else { continue };
-            // A datagram that was queued across a clock step has an unknown age, so it expires.
-            let stamp = arrival.wall_nanos.filter(|_| has_valid_stamps);
-            let received_at = stamp
-                .map_or(Timestamp::ZERO, |stamp| self.wall_clock.convert_stamp(stamp).min(now));
-            if self.send_arrival(edge, now, index, &arrival, received_at).is_err() {
-                let Arrival { tuple, payload, .. } = arrival;
-                raw.report_datagram(tuple.source, tuple.destination, payload.len(), payload);
-            } else {
-                crate::residence::record_arrival(crate::residence::Origin::Application, stamp);
-            }
-        }
-        if self.sockets[index].is_closing && !self.sockets[index].is_queued {
-            self.sockets.remove(index);
-        }
-    }
-
-    /// Takes a datagram from the socket at `index`.
-    fn send_arrival(
-        &mut self,
-        edge: &mut impl Edge,
-        now: Timestamp,
-        index: usize,
-        arrival: &Arrival<'_>,
-        received_at: Timestamp,
-    ) -> Result<(), Refusal> {
-        let Arrival { tuple, traffic_class, payload, .. } = *arrival;
-        let entrance = self.sockets[index].entrance;
-        let flow = match (self.find_flow(tuple), entrance) {
-            (Some(flow), _) => flow,
-            (None, None) => return Err(Refusal::Denied),
-            (None, Some(Entrance::Transparent)) => {
-                self.queue_for_dispatch(arrival, received_at, Origin::Proxied);
-                return Ok(());
-            }
-            (None, Some(forward)) => {
-                let request = FlowRequest {
-                    transport: Transport::Udp,
-                    tuple: forward.build_tuple(tuple.source, tuple.destination),
-                    dscp: traffic_class >> 2,
-                };
-                let flow = edge.open_flow(now, request)?;
-                self.insert_flow(flow, tuple.into(), Route::Forward(index));
-                flow
-            }
-        };
-        match (edge.send_datagram(now, flow, received_at, traffic_class, payload), entrance) {
-            (Err(Refusal::NoPath), Some(Entrance::Transparent)) => {
-                self.queue_for_dispatch(arrival, received_at, Origin::Refused);
-                Ok(())
-            }
-            (result, _) => result,
-        }
-    }
-
-    fn queue_for_dispatch(
-        &mut self,
-        arrival: &Arrival<'_>,
-        received_at: Timestamp,
-        origin: Origin,
-    ) {
-        let packet = build_udp_packet(arrival.tuple, arrival.traffic_class, arrival.payload);
-        self.pending.extend(packet.map(|packet| PendingDatagram { packet, received_at, origin }));
+        handles.push(handle);
+        let superseded_until = Timestamp::ZERO;
+        self.flows.insert(
+            handle,
+            Flow { addresses, route, held_count: 0, superseded_until, has_siblings },
+        );
     }
 }
 

@@ -12,7 +12,8 @@ use super::udp_packet::fragment_udp_packet;
 use crate::clock::get_time;
 use crate::intercept::TUN_MTU;
 
-/// The most packets that one iteration of the event loop reads from the TUN device.
+/// The most packets that one iteration of the event loop reads from the TUN device. A TCP packet
+/// above the MTU counts once per segment.
 const READ_BUDGET: usize = 64;
 
 /// Where a packet has come from.
@@ -32,10 +33,12 @@ impl EdgeSockets {
     pub(super) fn read_tun_device(&mut self, edge: &mut impl Edge) {
         self.tun.iter_mut().for_each(|tun| tun.start_iteration(get_time()));
         let mut buffer = std::mem::take(&mut self.packet_buffer);
-        buffer.resize(u16::MAX.into(), 0);
-        for _ in 0..READ_BUDGET {
+        buffer.resize(1 << 16, 0);
+        let mut packet_count = 0;
+        while packet_count < READ_BUDGET {
             let packet = self.tun.as_mut().and_then(|tun| tun.read_packet(&mut buffer));
             let Some((packet, received_at)) = packet else { break };
+            packet_count += packet.len().div_ceil(TUN_MTU.into());
             self.dispatch_packet(edge, packet, received_at, Origin::Routed);
         }
         self.packet_buffer = buffer;

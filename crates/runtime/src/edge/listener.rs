@@ -13,7 +13,7 @@ use tracing::{debug, warn};
 
 use super::stream::{Streams, configure_stream_socket};
 use super::syn::{Handshake, SynTable};
-use super::{Entrance, SocketOptions};
+use super::{Ingress, SocketOptions};
 use crate::clock::get_time;
 use crate::handover::inherit_or_open;
 use crate::socket::{get_syn_dscp, register_source, set_dscp, set_option, to_ip_address};
@@ -30,7 +30,7 @@ pub(super) struct Listeners(Slab<Listener>);
 struct Listener {
     socket: Arc<Socket>,
     address: SocketAddr,
-    entrance: Entrance,
+    ingress: Ingress,
     is_readable: bool,
     /// A connection that waits for the first policy. Later ones wait in the backlog.
     held: Option<(Socket, FlowRequest)>,
@@ -43,10 +43,10 @@ impl Listeners {
         registry: &Registry,
         options: SocketOptions,
         address: SocketAddr,
-        entrance: Entrance,
+        ingress: Ingress,
     ) -> io::Result<(usize, u16)> {
         let socket = inherit_or_open(format!("TCP {address}"), || {
-            let socket = options.create_listener(address, Type::STREAM, entrance)?;
+            let socket = options.create_listener(address, Type::STREAM, ingress)?;
             configure_stream_socket(&socket)?;
             set_option(&socket, libc::SOL_TCP, libc::TCP_SAVE_SYN, 1)?;
             socket.set_reuse_address(true)?;
@@ -58,7 +58,7 @@ impl Listeners {
         let token = Source::Listener(self.0.vacant_key()).into();
         register_source(registry, &socket, token, Interest::READABLE)?;
         Ok((
-            self.0.insert(Listener { socket, address, entrance, is_readable: false, held: None }),
+            self.0.insert(Listener { socket, address, ingress, is_readable: false, held: None }),
             port,
         ))
     }
@@ -76,7 +76,7 @@ impl Listeners {
     /// Sets the DSCP of the SYN-ACKs of the TPROXY listeners.
     pub(super) fn set_dscp(&self, dscp: u8) {
         for (_, listener) in &self.0 {
-            if let Entrance::Transparent = listener.entrance {
+            if let Ingress::Transparent = listener.ingress {
                 _ = set_dscp(&listener.socket, listener.address.ip(), dscp);
             }
         }
@@ -138,7 +138,7 @@ impl Listener {
         let result = self.socket.accept4(libc::SOCK_NONBLOCK | libc::SOCK_CLOEXEC);
         let result = result.and_then(|(socket, remote)| {
             let local = to_ip_address(&socket.local_addr()?)?;
-            let tuple = self.entrance.build_tuple(to_ip_address(&remote)?, local);
+            let tuple = self.ingress.build_tuple(to_ip_address(&remote)?, local);
             let dscp = get_syn_dscp(&socket);
             Ok((socket, FlowRequest { transport: Transport::Tcp, tuple, dscp }))
         });

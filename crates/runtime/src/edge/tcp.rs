@@ -53,6 +53,10 @@ impl TcpProxy {
         self.streams.serve(edge, is_loaded);
     }
 
+    pub(super) fn has_routed_ports(&self) -> bool {
+        !self.routed_ports.is_empty()
+    }
+
     /// Whether a packet, or the one that an ICMP error quotes, belongs to a proxied connection.
     pub(super) fn is_proxied(&self, PacketHeaders { protocol, tuple, .. }: &PacketHeaders) -> bool {
         let is_routed = |range: &PortRange| {

@@ -1,20 +1,26 @@
 //! The TUN device that carries routed IP packets.
 
 use std::fs::File;
-use std::io::{self, Read, Write};
+use std::io::{self, IoSlice, IoSliceMut, Read, Write};
 use std::sync::Arc;
 
+use etherparse::checksum::Sum16BitWords;
 use mio::{Interest, Registry};
 use nestgate_wire::Timestamp;
 use tracing::{debug, warn};
 
 use crate::handover::inherit_or_open;
-use crate::socket::{create_tun_device, register_source};
+use crate::socket::{create_tun_device, register_source, set_tun_offload};
 use crate::worker::Source;
+
+/// The length of `virtio_net_hdr`, and its flag `VIRTIO_NET_HDR_F_NEEDS_CSUM`.
+const HEADER_LENGTH: usize = 10;
+const NEEDS_CHECKSUM: u8 = 1;
 
 pub(super) struct TunDevice {
     file: Arc<File>,
     name: String,
+    has_offload: bool,
     pub(super) is_readable: bool,
     /// A time after which all waiting packets have arrived. The device has no receive timestamps.
     empty_at: Timestamp,
@@ -22,12 +28,15 @@ pub(super) struct TunDevice {
 }
 
 impl TunDevice {
-    pub(super) fn open(registry: &Registry, name: &str) -> io::Result<Self> {
+    /// With `has_offload`, a TCP packet can exceed the MTU, so it cannot be routed.
+    pub(super) fn open(registry: &Registry, name: &str, has_offload: bool) -> io::Result<Self> {
         let file = inherit_or_open(format!("TUN {name}"), || create_tun_device(name))?;
+        set_tun_offload(&file, has_offload)?;
         register_source(registry, &file, Source::TunDevice.into(), Interest::READABLE)?;
         Ok(Self {
             file,
             name: name.to_owned(),
+            has_offload,
             is_readable: false,
             empty_at: Timestamp::ZERO,
             served_at: Timestamp::ZERO,
@@ -37,7 +46,8 @@ impl TunDevice {
     /// Creates the device again if another program has deleted it.
     pub(super) fn restore_device(&mut self, registry: &Registry) {
         if self.file.write(&[]).is_err_and(|error| error.raw_os_error() == Some(libc::EBADFD)) {
-            let result = Self::open(registry, &self.name).map(|device| *self = device);
+            let result =
+                Self::open(registry, &self.name, self.has_offload).map(|device| *self = device);
             warn!(
                 device = self.name,
                 ?result,
@@ -59,17 +69,35 @@ impl TunDevice {
         &mut self,
         buffer: &'a mut [u8],
     ) -> Option<(&'a [u8], Timestamp)> {
-        let length = self.is_readable.then(|| self.file.read(buffer))?;
+        let mut header = [0; HEADER_LENGTH];
+        let mut slices = [IoSliceMut::new(&mut header), IoSliceMut::new(buffer)];
+        let length = self.is_readable.then(|| self.file.read_vectored(&mut slices))?;
         if length.is_err() {
             self.is_readable = false;
             self.empty_at = self.served_at;
         }
-        Some((&buffer[..length.ok()?], self.empty_at))
+        let packet = buffer.get_mut(..length.ok()?.checked_sub(HEADER_LENGTH)?)?;
+        if header[0] & NEEDS_CHECKSUM != 0 {
+            complete_checksum(header, packet)?;
+        }
+        Some((packet, self.empty_at))
     }
 
     pub(super) fn write_packet(&mut self, packet: &[u8]) {
-        if let Err(error) = self.file.write(packet) {
+        let slices = [IoSlice::new(&[0; HEADER_LENGTH]), IoSlice::new(packet)];
+        if let Err(error) = self.file.write_vectored(&slices) {
             debug!(%error, "cannot write a packet to the TUN device");
         }
     }
+}
+
+/// Does what a network card does with `csum_start` and `csum_offset`. The field holds the sum of
+/// the pseudo-header.
+fn complete_checksum(header: [u8; HEADER_LENGTH], packet: &mut [u8]) -> Option<()> {
+    let [.., start, offset] = *header.as_chunks().0 else { return None };
+    let segment = packet.get_mut(usize::from(u16::from_ne_bytes(start))..)?;
+    let checksum = Sum16BitWords::new().add_slice(segment).to_ones_complement_with_no_zero();
+    *segment.get_mut(usize::from(u16::from_ne_bytes(offset))..)?.first_chunk_mut()? =
+        checksum.to_ne_bytes();
+    Some(())
 }

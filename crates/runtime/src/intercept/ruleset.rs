@@ -4,7 +4,7 @@ use std::fmt::Display;
 
 use ipnet::IpNet;
 use nestgate_policy::{Opener, PortRange, Protocol, Rule, is_same_name};
-use nestgate_wire::{Class, Role};
+use nestgate_wire::Role;
 
 use super::{
     BYPASS_MARK, BYPASS_MASK, PROXY_MARK, REPLY_MARK, RuleInputs, SYN_MARK, TRANSIT_MARK, TUN_MTU,
@@ -252,43 +252,15 @@ fn build_classification(inputs: &RuleInputs) -> Vec<String> {
     rules.extend(build_for_families(|header| {
         format!("{header} saddr . udp sport . {header} daddr . udp dport @replies_{header} {proxy}")
     }));
-    let is_realtime =
-        |rule: &&Rule| rule.realtime.unwrap_or(matches!(rule.class, Class::Voice | Class::Video));
-    // A reply can reach a connector that has not seen its flow. A socket then records its arrival time.
-    let has_pool = inputs.role == Role::Connector && policy.connectors().len() > 1;
-    let listed_rules = policy.document().rules.iter();
-    let reply_rules: Vec<_> = listed_rules
-        .clone()
-        .filter(|rule| has_pool && is_realtime(rule))
-        .filter_map(build_reply_rule)
-        .collect();
     let default_rule = Rule::new(policy.document().default_class);
-    // While a version is staged, a connector proxies what either text calls real-time. The worker
-    // routes the datagrams that their shop's text does not.
-    let candidate_rules = policy.get_candidate().into_iter().flat_map(|it| &it.document().rules);
-    for rule in candidate_rules
-        .filter(is_realtime)
-        .chain(listed_rules)
-        .chain(&reply_rules)
-        .chain([&default_rule])
+    for rule in
+        policy.document().rules.iter().chain(policy.iter_reverse_rules()).chain([&default_rule])
     {
-        let verdict = if is_realtime(&rule) { &proxy } else { "return" };
+        let verdict = if rule.is_realtime() { &proxy } else { "return" };
         let conditions = FAMILIES.iter().filter_map(|family| family.translate_rule(inputs, rule));
         rules.extend(conditions.map(|condition| format!("{condition} {verdict}")));
     }
     rules
-}
-
-/// A rule that matches the replies to the flows that shops open under `rule`, if ports identify them.
-fn build_reply_rule(rule: &Rule) -> Option<Rule> {
-    let has_ports = !(rule.ports.is_empty() && rule.source_ports.is_empty());
-    (has_ports && rule.opened_by != Some(Opener::Service)).then(|| Rule {
-        ports: rule.source_ports.clone(),
-        source_ports: rule.ports.clone(),
-        dscp: Vec::new(),
-        opened_by: None,
-        ..rule.clone()
-    })
 }
 
 impl Family {

@@ -53,7 +53,7 @@ impl VersionLog {
                 });
                 None
             }
-            Notice::Event(event @ (Event::ShopAddresses(_) | Event::HubsReachable(_))) => {
+            Notice::Event(event @ (Event::ShopAddresses(_) | Event::Reachability(_))) => {
                 (index == 0).then_some(Notification::RuleEvent(event))
             }
             Notice::Event(Event::Drained) => Some(Notification::WorkerDrained(index)),

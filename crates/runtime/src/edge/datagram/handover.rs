@@ -63,7 +63,7 @@ impl Datagrams {
                 RouteState::Raw => Route::Raw,
                 RouteState::Transit => Route::Transit,
                 RouteState::Forward { listen } => {
-                    let mut listeners = self.sockets.iter().filter(|(_, it)| it.entrance.is_some());
+                    let mut listeners = self.sockets.iter().filter(|(_, it)| it.ingress.is_some());
                     // The flow of a forward that the configuration no longer has ends as idle.
                     let Some((index, _)) =
                         listeners.find(|(_, it)| it.get_local_address() == listen)

@@ -1,0 +1,108 @@
+//! Reads the datagrams of local applications.
+
+use nestgate_node::{Edge, FlowRequest, Refusal};
+use nestgate_wire::{FlowTuple, Timestamp, Transport};
+
+use super::{Arrival, Datagrams, PendingDatagram, Route};
+use crate::clock::get_time;
+use crate::edge::Ingress;
+use crate::edge::dispatch::Origin;
+use crate::edge::packet_log::parse_logged_datagram;
+use crate::edge::raw::RawSockets;
+use crate::edge::udp_packet::build_udp_packet;
+use crate::socket::ReceiveBatch;
+
+impl Datagrams {
+    pub(super) fn read_socket(
+        &mut self,
+        edge: &mut impl Edge,
+        raw: &RawSockets,
+        batch: &mut ReceiveBatch,
+        index: usize,
+    ) {
+        let Some(socket) = self.sockets.get_mut(index) else { return };
+        let step_count = self.wall_clock.get_step_count();
+        socket.is_queued = batch.receive(&socket.socket, usize::MAX);
+        self.wall_clock.detect_step();
+        let has_valid_stamps = socket.step_count == self.wall_clock.get_step_count();
+        if socket.is_queued {
+            self.ready.push_back(index);
+        } else {
+            socket.step_count = step_count;
+        }
+        let now = get_time();
+        for (received, payload) in batch.iter_mut() {
+            let arrival = match received.local {
+                Some(destination) => Some(Arrival {
+                    tuple: FlowTuple { source: received.remote, destination },
+                    wall_nanos: received.wall_nanos,
+                    traffic_class: received.traffic_class,
+                    payload,
+                }),
+                None => parse_logged_datagram(payload),
+            };
+            let Some(arrival) = arrival else { continue };
+            // A datagram that was queued across a clock step has an unknown age, so it expires.
+            let stamp = arrival.wall_nanos.filter(|_| has_valid_stamps);
+            let received_at = stamp
+                .map_or(Timestamp::ZERO, |stamp| self.wall_clock.convert_stamp(stamp).min(now));
+            if self.send_arrival(edge, now, index, &arrival, received_at).is_err() {
+                let Arrival { tuple, payload, .. } = arrival;
+                raw.report_datagram(tuple.source, tuple.destination, payload.len(), payload);
+            } else {
+                crate::residence::record_arrival(crate::residence::Origin::Application, stamp);
+            }
+        }
+        if self.sockets[index].is_closing && !self.sockets[index].is_queued {
+            self.sockets.remove(index);
+        }
+    }
+
+    /// Takes a datagram from the socket at `index`.
+    fn send_arrival(
+        &mut self,
+        edge: &mut impl Edge,
+        now: Timestamp,
+        index: usize,
+        arrival: &Arrival<'_>,
+        received_at: Timestamp,
+    ) -> Result<(), Refusal> {
+        let Arrival { tuple, traffic_class, payload, .. } = *arrival;
+        let ingress = self.sockets[index].ingress;
+        let flow = match (self.find_flow(tuple), ingress) {
+            (Some(flow), _) => flow,
+            (None, None) => return Err(Refusal::Denied),
+            (None, Some(Ingress::Transparent)) => {
+                self.queue_for_dispatch(arrival, received_at, Origin::Proxied);
+                return Ok(());
+            }
+            (None, Some(forward)) => {
+                let request = FlowRequest {
+                    transport: Transport::Udp,
+                    tuple: forward.build_tuple(tuple.source, tuple.destination),
+                    dscp: traffic_class >> 2,
+                };
+                let flow = edge.open_flow(now, request)?;
+                self.insert_flow(flow, tuple.into(), Route::Forward(index));
+                flow
+            }
+        };
+        match (edge.send_datagram(now, flow, received_at, traffic_class, payload), ingress) {
+            (Err(Refusal::NoPath), Some(Ingress::Transparent)) => {
+                self.queue_for_dispatch(arrival, received_at, Origin::Refused);
+                Ok(())
+            }
+            (result, _) => result,
+        }
+    }
+
+    pub(super) fn queue_for_dispatch(
+        &mut self,
+        arrival: &Arrival<'_>,
+        received_at: Timestamp,
+        origin: Origin,
+    ) {
+        let packet = build_udp_packet(arrival.tuple, arrival.traffic_class, arrival.payload);
+        self.pending.extend(packet.map(|packet| PendingDatagram { packet, received_at, origin }));
+    }
+}
