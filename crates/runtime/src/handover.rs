@@ -32,11 +32,19 @@ const FORMAT_VERSION: u32 = 1;
 #[derive(Serialize, Deserialize)]
 struct Offer {
     format_version: u32,
-    key: PublicKey,
+    process: ProcessState,
     descriptor_names: Vec<String>,
     /// The number of descriptors that the predecessor has open.
     open_descriptor_count: usize,
-    roster: Option<Vec<ShopRecord>>,
+}
+
+/// The state that belongs to no single worker.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ProcessState {
+    pub(crate) key: PublicKey,
+    pub(crate) roster: Option<Vec<ShopRecord>>,
+    /// The text of the installed nftables table. Installing it again could reorder datagrams.
+    pub(crate) installed_table: String,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

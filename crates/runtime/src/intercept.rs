@@ -88,7 +88,7 @@ pub(crate) struct RuleInputs {
 /// Keeps the kernel's rules equal to [`RuleInputs`].
 pub(crate) struct Interception {
     pub(crate) inputs: RuleInputs,
-    installed_table: String,
+    pub(crate) installed_table: String,
     /// The intercepted prefixes of each worker; `None` before the rules are installed.
     installed_prefixes: Option<Vec<Vec<IpNet>>>,
     routing_monitor: Monitor,

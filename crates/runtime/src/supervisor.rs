@@ -166,8 +166,12 @@ impl<'a> Supervisor<'a> {
         let mut successor = self.successor.take();
         let imports = successor.as_mut().map(|successor| successor.create_imports(workers.len()));
         let mut imports = imports.transpose()?.into_iter().flatten();
-        if successor.is_none() {
-            self.interception.as_mut().map_or(Ok(()), Interception::update_rules)?;
+        match (&mut self.interception, &successor) {
+            (Some(rules), Some(successor)) => {
+                rules.installed_table.clone_from(&successor.installed_table)
+            }
+            (Some(rules), None) => rules.update_rules()?,
+            (None, _) => {}
         }
         let handles: Vec<_> =
             workers.iter().map(|(event_loop, _)| event_loop.get_handle()).collect();

@@ -11,13 +11,11 @@ use std::time::{Duration, Instant};
 use std::{env, fs, process, thread};
 
 use anyhow::Context;
-use nestgate_policy::Roster;
-use nestgate_wire::PublicKey;
 use nix::sys::socket::{getsockopt, sockopt};
 use tracing::error;
 
 use super::descriptors::list_open_descriptors;
-use super::{Channel, FORMAT_VERSION, Offer, Step, TAKE_OVER_ARGUMENT};
+use super::{Channel, FORMAT_VERSION, Offer, ProcessState, Step, TAKE_OVER_ARGUMENT};
 use crate::worker::{Command, WorkerHandle};
 
 /// The longest wait for a successor's setup, during which traffic flows.
@@ -54,15 +52,14 @@ impl ExportRequest {
 /// After an error, the workers continue.
 pub(crate) fn hand_over(
     stream: UnixStream,
-    key: PublicKey,
-    roster: Option<&Roster>,
+    process: ProcessState,
     workers: &[WorkerHandle],
 ) -> anyhow::Result<i32> {
     let mut has_handed_over = HAS_HANDED_OVER.lock().expect("no holder of this lock panics");
     let process_id = getsockopt(&stream, sockopt::PeerCredentials)?.pid();
     let successor = Channel(stream);
     successor.set_timeout(SETUP_TIMEOUT)?;
-    let channels = send_offer(&successor, key, roster, workers.len())?;
+    let channels = send_offer(&successor, process, workers.len())?;
     successor.wait_for_step(Step::Ready)?;
     successor.set_timeout(IMPORT_TIMEOUT)?;
     let mut commits = Vec::new();
@@ -105,17 +102,15 @@ pub(crate) fn spawn_successor(program: &Path, mut client: UnixStream) -> anyhow:
 /// Returns this end of each worker's channel.
 fn send_offer(
     successor: &Channel,
-    key: PublicKey,
-    roster: Option<&Roster>,
+    process: ProcessState,
     worker_count: usize,
 ) -> anyhow::Result<Vec<Arc<Channel>>> {
     let (descriptor_names, open_descriptors) = list_open_descriptors();
     let offer = Offer {
         format_version: FORMAT_VERSION,
-        key,
+        process,
         descriptor_names,
         open_descriptor_count: fs::read_dir("/proc/self/fd").map_or(0, Iterator::count),
-        roster: roster.map(|roster| roster.iter().cloned().collect()),
     };
     let pairs: Vec<_> = (0..worker_count).map(|_| UnixStream::pair()).collect::<Result<_, _>>()?;
     let mut descriptors: Vec<_> = open_descriptors.iter().map(AsFd::as_fd).collect();

@@ -22,6 +22,7 @@ const CLAIM_TIMEOUT: Duration = Duration::from_secs(5);
 /// A handover that the predecessor has offered.
 pub(crate) struct Successor {
     pub(crate) roster: Option<Arc<Roster>>,
+    pub(crate) installed_table: String,
     predecessor: Channel,
     worker_channels: Vec<Channel>,
     /// For each worker, the result of its import and the sender of its commit.
@@ -46,7 +47,7 @@ impl Successor {
             version == FORMAT_VERSION,
             "its state has format {version}, not {FORMAT_VERSION}; restart it"
         );
-        ensure!(offer.key == key, "key_file has changed; restart the gateway");
+        ensure!(offer.process.key == key, "key_file has changed; restart the gateway");
         // Each growth of a descriptor table waits for an RCU grace period, which would add to the stall.
         let highest = FcntlArg::F_DUPFD_CLOEXEC(offer.open_descriptor_count.try_into()?);
         _ = fcntl(&predecessor.0, highest).and_then(nix::unistd::close);
@@ -55,7 +56,8 @@ impl Successor {
             offer.descriptor_names.into_iter().zip(&mut descriptors).collect(),
         );
         Ok(Self {
-            roster: offer.roster.map(Roster::new).transpose()?.map(Arc::new),
+            installed_table: offer.process.installed_table,
+            roster: offer.process.roster.map(Roster::new).transpose()?.map(Arc::new),
             predecessor,
             worker_channels: descriptors.map(|descriptor| Channel(descriptor.into())).collect(),
             imports: Vec::new(),

@@ -10,7 +10,7 @@ use tracing::{error, info};
 use super::Supervisor;
 use super::monitor::notify_service_manager;
 use crate::admin::UPGRADE_CONFIRMATION;
-use crate::handover::{hand_over, spawn_successor};
+use crate::handover::{ProcessState, hand_over, spawn_successor};
 use crate::worker::WorkerHandle;
 
 impl Supervisor<'_> {
@@ -34,10 +34,17 @@ impl Supervisor<'_> {
         is_draining: bool,
     ) -> bool {
         self.save_usage();
-        let key = self.settings.key.derive_public_key();
-        let result = self
-            .check_upgrade(is_draining)
-            .and_then(|()| hand_over(successor, key, self.roster.as_deref(), workers));
+        let process = ProcessState {
+            key: self.settings.key.derive_public_key(),
+            roster: self.roster.as_ref().map(|roster| roster.iter().cloned().collect()),
+            installed_table: self
+                .interception
+                .as_ref()
+                .map(|it| it.installed_table.clone())
+                .unwrap_or_default(),
+        };
+        let result =
+            self.check_upgrade(is_draining).and_then(|()| hand_over(successor, process, workers));
         let Ok(process_id) = result.inspect_err(|error| {
             error!("the handover failed, and this process continues: {error:#}")
         }) else {
