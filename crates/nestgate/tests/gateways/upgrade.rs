@@ -3,7 +3,7 @@
 use std::fs;
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpStream, UdpSocket};
-use std::os::unix::net::UnixStream;
+use std::os::unix::net::{UnixDatagram, UnixStream};
 use std::process::Output;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
@@ -11,7 +11,8 @@ use std::time::{Duration, Instant};
 
 use nestgate_runtime::config::ForwardConfig;
 use nestgate_wire::Transport;
-use nix::sys::signal::Signal;
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::{Pid, getpgid};
 
 use crate::cluster::*;
 use crate::isolation::{open_streams, raise_descriptor_limit};
@@ -130,6 +131,31 @@ fn old_process_continues_if_the_new_one_fails() {
     exchange_bytes(&client, &server, 3_000_000);
     wait_until("the handover times out", || network.read_log("shop-1").contains("Imported"));
     network.assert_traffic_passes(0);
+}
+
+/// systemd stops a main process without a drain if it had another parent when it was announced.
+#[test]
+fn upgrade_command_announces_a_successor_that_is_no_child_of_the_old_process() {
+    let mut network = Network::create(PoolRoute::Static(0));
+    let socket_path = network.get_directory().join("notify.sock");
+    let service_manager = UnixDatagram::bind(&socket_path).unwrap();
+    service_manager.set_read_timeout(Some(TIMEOUT)).unwrap();
+    network.start_gateway_with("shop-1", |command| _ = command.env("NOTIFY_SOCKET", &socket_path));
+    assert!(run_upgrade(&network, "shop-1").status.success());
+    assert!(network.wait_for_exit("shop-1").success());
+    let successor = loop {
+        let mut message = [0; 64];
+        let length = service_manager.recv(&mut message).unwrap();
+        if let Some(id) = str::from_utf8(&message[..length]).unwrap().strip_prefix("MAINPID=") {
+            break Pid::from_raw(id.parse().unwrap());
+        }
+    };
+    let (statuses, process_group) =
+        (network.fetch_statuses("shop-1"), getpgid(Some(successor)).unwrap());
+    kill(successor, Signal::SIGINT).unwrap();
+    assert_eq!(statuses[0].name, "shop-1");
+    assert!(process_group != successor && kill(process_group, None).is_err(), "its parent runs");
+    wait_until("the successor stops", || !network.get_admin_socket("shop-1").exists());
 }
 
 fn run_upgrade(network: &Network, name: &str) -> Output {

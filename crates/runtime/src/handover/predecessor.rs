@@ -1,17 +1,20 @@
 //! The old process's side of a handover.
 
-use std::io::Write;
+use std::io::{self, Write};
 use std::net::Shutdown;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
+use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::sync::mpsc::{self, Receiver};
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use std::{env, fs, process, thread};
 
 use anyhow::Context;
+use nix::sys::signal::{Signal, killpg};
 use nix::sys::socket::{getsockopt, sockopt};
+use nix::unistd::Pid;
 use tracing::error;
 
 use super::descriptors::list_open_descriptors;
@@ -24,7 +27,6 @@ pub(super) const SETUP_TIMEOUT: Duration = Duration::from_secs(10);
 const IMPORT_TIMEOUT: Duration = Duration::from_millis(2500);
 /// A spawned successor that has not taken over after this long is killed.
 const SUCCESSOR_TIMEOUT: Duration = Duration::from_secs(30);
-const EXIT_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
 static HAS_HANDED_OVER: Mutex<bool> = Mutex::new(false);
 
@@ -81,19 +83,31 @@ pub(crate) fn hand_over(
 pub(crate) fn spawn_successor(program: &Path, mut client: UnixStream) -> anyhow::Result<()> {
     let flag = format!("--{TAKE_OVER_ARGUMENT}");
     let arguments = env::args_os().skip(1).filter(|argument| *argument != *flag);
-    let child = process::Command::new(program).args(arguments).arg(&flag).spawn();
-    let mut child = child.with_context(|| format!("cannot run {}", program.display()))?;
-    let deadline = Instant::now() + SUCCESSOR_TIMEOUT;
+    let (mut exit_monitor, output) = UnixStream::pair()?;
+    exit_monitor.set_read_timeout(Some(SUCCESSOR_TIMEOUT))?;
+    // The shell exits at once, so the successor becomes a child of the service manager. systemd
+    // would not wait for the drain of any other main process.
+    let mut shell = process::Command::new("/bin/sh")
+        .args(["-c", r#""$0" "$@" &"#])
+        .arg(program)
+        .args(arguments)
+        .arg(&flag)
+        .stdout(OwnedFd::from(output))
+        .process_group(0)
+        .spawn()
+        .context("cannot run /bin/sh")?;
+    let process_group = Pid::from_raw(shell.id().try_into()?);
+    shell.wait()?;
     thread::Builder::new().name("successor".to_owned()).spawn(move || {
-        while matches!(child.try_wait(), Ok(None)) && Instant::now() < deadline {
-            thread::sleep(EXIT_CHECK_INTERVAL);
-        }
+        let has_exited = io::copy(&mut exit_monitor, &mut io::sink()).is_ok();
         // The lock keeps a handover from committing to a process that is being killed.
-        if let Ok(false) = HAS_HANDED_OVER.lock().as_deref()
-            && let Ok(status) = child.kill().and_then(|()| child.wait())
-        {
-            error!(%status, "the new process did not take over");
-            _ = writeln!(client, "the new process ended with {status}; its log has the cause");
+        if let Ok(false) = HAS_HANDED_OVER.lock().as_deref() {
+            if !has_exited {
+                _ = killpg(process_group, Signal::SIGKILL);
+            }
+            let outcome = if has_exited { "exited" } else { "timed out" };
+            error!("the new process {outcome} before it took over");
+            _ = writeln!(client, "the new process {outcome}; the gateway's log has the cause");
         }
     })?;
     Ok(())
