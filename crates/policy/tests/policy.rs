@@ -102,6 +102,20 @@ fn longest_allowed_prefix_selects_the_service() {
 }
 
 #[test]
+fn realtime_rule_with_ports_also_matches_the_opposite_direction_of_a_call() {
+    let policy =
+        parse_policy(&(build_text() + "[[rule]]\nports = [15000]\nclass = 'voice'")).unwrap();
+    let find_rule = |protocol, service_address| {
+        let shop_address = "10.128.0.70:15000".parse().unwrap();
+        let flow = FlowDescriptor { shop_address, ..build_flow(protocol, service_address) };
+        policy.classify("default", &flow).unwrap().rule
+    };
+    assert_eq!(find_rule(Protocol::UDP, "10.0.0.1:40000"), Some(3));
+    assert_eq!(find_rule(Protocol::UDP, "10.0.0.1:53"), None);
+    assert_eq!(find_rule(Protocol::TCP, "10.0.0.1:40000"), None);
+}
+
+#[test]
 fn first_matching_rule_selects_the_class() {
     let policy = parse_policy(&build_text()).unwrap();
     let classify_flow = |flow| {

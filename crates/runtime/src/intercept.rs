@@ -26,7 +26,7 @@ use self::prefixes::{ShopPrefixes, save_shop_addresses};
 use self::routing::{
     DEFAULT_METRIC, LOOPBACK_INDEX, PROXY_TABLE, PUBLISHED_TABLE, Route, RoutingTables, TUN_TABLE,
 };
-use self::ruleset::{DELETE_TABLE, build_guard_table, build_table};
+use self::ruleset::{DELETE_TABLE, build_guard_table, build_table, build_update};
 use crate::config::{ConfigFile, ConnectorConfig, GatewayConfig, InterceptConfig, ShopConfig};
 use crate::netlink::{Monitor, build_attribute, exchange_message};
 use crate::socket::create_netlink_socket;
@@ -148,7 +148,9 @@ impl Interception {
         }
         let table = build_table(&self.inputs, prefixes);
         if table != self.installed_table {
-            run_tool("nft", &["-f", "-"], &table)?;
+            // After a failure the kernel's table is unknown, so the next attempt replaces it.
+            let previous = std::mem::take(&mut self.installed_table);
+            run_tool("nft", &["-f", "-"], &build_update(&previous, &table))?;
             self.table_monitor.take_changes(|_, _| false);
             info!(prefix_count = prefixes.concat().len(), "installed the interception rules");
             self.installed_table = table;

@@ -156,7 +156,7 @@ fn start_routing_daemons(network: &Network) -> Vec<Daemon> {
         for neighbor in ["1", "2"].map(|number| pattern.replace('N', number)) {
             router_config += &format!(
                 "\nprotocol bgp {{ local as 65000; neighbor {neighbor} as 65001; passive; bfd on;
-                {family} {{ import all; export none; }}; }}"
+                error wait time 1, 5; {family} {{ import all; export none; }}; }}"
             );
         }
     }

@@ -44,6 +44,22 @@ fn call_becomes_voice_if_only_the_second_sender_matches_a_rule() {
     assert!(can_send(&server, &phone, 172) && can_send(&phone, &server, 172));
 }
 
+/// Only the record of the marked datagrams makes the unmarked replies real-time.
+#[test]
+fn policy_push_changes_the_rules_and_keeps_the_replies_of_a_call_in_their_flow() {
+    let network = Network::start(PoolRoute::Static(0));
+    let (phone, server) = (network.get_device(0, 0).bind_udp(0), network.get_server(0).bind_udp(0));
+    transfer_traffic_class(&server, &phone, 46 << 2);
+    network.replace_text("policy.toml", SERVICE_PREFIXES[0], "10.0.0.0/15");
+    network.replace_text("policy.toml", "10000-20000", "10000-19999");
+    network.extend_policy(&format_denial("bulk"));
+    let list_rules = || network.shops[0].list_rules("ruleset");
+    wait_until("the rules change", || list_rules().contains("19999"));
+    let rules = list_rules();
+    assert!(rules.contains("10.0.0.0/15") && !rules.contains("10000-20000"), "{rules}");
+    assert!(can_send(&phone, &server, 172));
+}
+
 /// No link may carry voice, so an answer that counted as voice would be lost.
 #[test]
 fn dns_query_from_a_voice_port_is_answered() {

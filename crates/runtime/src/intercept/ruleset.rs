@@ -85,6 +85,35 @@ pub(super) fn build_table(inputs: &RuleInputs, prefixes: &[Vec<IpNet>]) -> Strin
     wrap_table(&items) + &build_for_families(build_syn_table).concat()
 }
 
+/// The transaction that turns `previous` into `next`, both results of [`build_table`].
+///
+/// If they have the same chains and sets, it keeps those. A packet can miss both the old and the
+/// new hook of a table that is replaced, and the sets of replies would be emptied.
+pub(super) fn build_update(previous: &str, next: &str) -> String {
+    fn list_declarations(text: &str) -> Vec<&str> {
+        let is_declaration = |line: &&str| {
+            ["table ", "chain ", "set "].iter().any(|keyword| line.starts_with(keyword))
+        };
+        text.lines()
+            .filter(is_declaration)
+            .filter_map(|line| line.split(" elements").next())
+            .map(|line| line.trim_end_matches([' ', '}']))
+            .collect()
+    }
+    let declarations = list_declarations(next);
+    let definitions = next.strip_prefix(DELETE_TABLE);
+    let Some(definitions) = definitions.filter(|_| declarations == list_declarations(previous))
+    else {
+        return next.to_owned();
+    };
+    let build_flush = |line: &str| match line.split(' ').collect::<Vec<_>>()[..] {
+        ["table", family, name] => Some(format!("flush table {family} {name}\n")),
+        ["set", name, .., "interval;"] => Some(format!("flush set inet nestgate {name}\n")),
+        _ => None,
+    };
+    declarations.into_iter().filter_map(build_flush).collect::<String>() + definitions
+}
+
 /// Moves packets with [`SYN_MARK`] to the TUN device of their destination. Forwarding cannot do so:
 /// it drops a packet that matches a local socket, even one in `TIME_WAIT`. `inet` has no `dup`.
 fn build_syn_table(header: &str) -> String {
