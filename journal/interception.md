@@ -57,3 +57,39 @@ Receive timestamps are wall-clock. Expiring everything until a socket is next fo
 expire the first datagram on an idle socket, minutes later. So a step makes the loop read all sockets
 at once. The step is detected by `TFD_TIMER_CANCEL_ON_SET`, and by comparing the two clocks after each
 `recvmmsg`, which covers a pause between `epoll_wait` and the read.
+
+## A LAN on a bridge
+
+With `bridge-nf-call-iptables=1`, prerouting runs inside the bridge, and `ip_rcv` then orphans the packet, which discards
+TPROXY's socket. TCP needs none: a SYN is injected again through the loopback device, and later packets find their socket by
+their addresses. For real-time UDP:
+
+| Option | Result |
+| --- | --- |
+| Set the sysctl to 0 | Breaks the container runtime that set it. |
+| Through the TUN device | No receive timestamps, and an idle shop's safe bound would be its whole sleep. |
+| A second pass through a veth pair | Fails with reverse-path filtering, and adds devices. |
+| NFLOG | **Chosen**, for every bridge whatever the sysctl, so that a change of it needs no detection. It has timestamps and whole datagrams. It does not verify the UDP checksum. |
+
+## `src_valid_mark=1`
+
+The reverse-path lookup then uses the packet's mark, finds `local default` in the TPROXY table, and calls every source a martian.
+The table now has a local route per intercepted prefix.
+
+## Local routes inside a service's prefix
+
+A rule with `suppress_prefixlength` per prefix would fix routing, but not the nftables sets, which would still reject the traffic.
+The gateway subtracts the more specific routes from its prefixes, and both follow from that. Routes through an uplink's gateway do
+not count, because DHCP option 121 could otherwise take payments out of the tunnel.
+
+## Restoring
+
+Routes are compared with a netlink dump whenever a notification says that something changed, so one function installs, updates
+and repairs them. The table was first deleted and created in one transaction at each change. That emptied the sets of replies, and
+a namespace run showed two voice datagrams swapped at that instant, so chains and sets are now flushed in place.
+
+## The first datagram
+
+The differential test lost the first real-time datagram to a host, and ARP was the first suspect. All the lost ones had 1,352 bytes
+or more: such a datagram fills its packet and leaves before its flow's opening, and the receiver dropped it. It now waits there. The
+same test saw the empty datagram to the discard port that started address resolution, which is now a netlink request (`NTF_USE`).
