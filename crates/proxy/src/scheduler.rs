@@ -109,27 +109,45 @@ pub(crate) struct Scheduler<'a, Emit> {
 impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
     /// Sends all that is allowed now, and returns when to run again.
     pub(crate) fn run(mut self) -> Timestamp {
-        let mut order: [usize; MAX_PATHS] = std::array::from_fn(|path| path);
-        order.sort_by(|&a, &b| {
-            self.paths[a]
-                .controller
-                .signal
-                .base_rtt
-                .total_cmp(&self.paths[b].controller.signal.base_rtt)
-        });
-        self.update_read_ahead();
-        for path in order {
-            if !self.subflows.has_subflows(path) {
-                continue;
+        let (mut order, mut active_count) = ([0; MAX_PATHS], 0);
+        for path in 0..MAX_PATHS {
+            if self.is_idle(path) {
+                self.timeout = self.timeout.min(self.subflows.idle_until[path]);
+            } else if self.subflows.has_subflows(path) {
+                order[active_count] = path;
+                active_count += 1;
+            } else {
+                self.subflows.idle_until[path] = Timestamp::MAX;
             }
-            self.paths[path].pacer.batch_time = self.batch_time;
-            self.paths[path].pacer.refill(self.now);
-            let has_priority_backlog = self.send_priority_traffic(path);
-            let has_elastic_backlog = self.send_elastic_traffic(path);
-            self.paths[path].pacer.has_backlog = has_priority_backlog || has_elastic_backlog;
+        }
+        let get_rtt = |path: usize| self.paths[path].controller.signal.base_rtt;
+        order[..active_count].sort_by(|&a, &b| get_rtt(a).total_cmp(&get_rtt(b)));
+        self.update_read_ahead();
+        for &path in &order[..active_count] {
+            self.run_path(path);
         }
         self.send_copies();
         self.timeout
+    }
+
+    /// Whether `path` needs no turn. That spares the cache misses for its pacer and subflows.
+    fn is_idle(&self, path: usize) -> bool {
+        self.now < self.subflows.idle_until[path]
+            && self.routes.control != Some(path)
+            && !self.routes.pinned.contains(&Some(path))
+            && [Class::Video, Class::Bulk].map(|class| self.flows.get_scheduled_count(class))
+                == [0; 2]
+    }
+
+    fn run_path(&mut self, path: usize) {
+        let other_timeout = std::mem::replace(&mut self.timeout, Timestamp::MAX);
+        self.paths[path].pacer.batch_time = self.batch_time;
+        self.paths[path].pacer.refill(self.now);
+        let has_priority_backlog = self.send_priority_traffic(path);
+        let has_backlog = self.send_elastic_traffic(path) || has_priority_backlog;
+        self.paths[path].pacer.has_backlog = has_backlog;
+        self.subflows.idle_until[path] = if has_backlog { Timestamp::ZERO } else { self.timeout };
+        self.timeout = self.timeout.min(other_timeout);
     }
 
     /// Returns whether traffic is left waiting.
@@ -298,6 +316,8 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
             let template =
                 InnerPacket { deferrable, hub: self.hub, ..content.make_packet(path, class) };
             let mut emit = |payload: &[u8]| {
+                // The path need not have had a turn.
+                sender.pacer.refill(self.now);
                 bytes += emit_payload(&mut sender.pacer, &mut self.emit, template, payload);
             };
             let mut unsent = None;

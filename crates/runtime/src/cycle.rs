@@ -2,30 +2,42 @@
 //! network card's interrupt moderation, and lengthens its bursts. `journal/batching.md` has the
 //! measurements behind the constants.
 
+use std::ops::Range;
 use std::time::Duration;
 
-use nestgate_wire::{Role, Timestamp};
+use nestgate_wire::Timestamp;
 
 use crate::clock::get_time;
-use crate::contention::Contention;
 
-/// The least time between the iterations of a loaded worker, with CPU to spare and without. A call
-/// passes six event loops in a round trip and waits half of this time in each.
-const LIGHT_LOAD_CYCLE: Duration = Duration::from_micros(150);
-const FULL_LOAD_CYCLE: Duration = Duration::from_micros(500);
-/// The length of a burst at full load: three packets at 8 Mbit/s.
-const FULL_LOAD_BATCH_TIME: Duration = Duration::from_millis(4);
-/// The load goes from light to full over this range of the worker's utilization.
-const UTILIZATION_RANGE: (f64, f64) = (0.4, 0.7);
-/// A shop that shares its cores with many others has a cycle of this many times its wait for a core,
-/// after the wait on an idle host. A call loses the whole cycle at worst, once in each direction.
-const CYCLE_PER_WAIT: u32 = 16;
-const IDLE_WAIT: Duration = Duration::from_micros(60);
-const MAX_CONTENDED_CYCLE: Duration = Duration::from_millis(6);
-/// Cycles of at least four steps end at a multiple of this, so that processes share a timer interrupt.
-const GRID_STEP_NANOS: u64 = 500_000;
+/// The least time between the iterations of a loaded worker. A call passes four such workers in a
+/// round trip, and waits up to this long in each.
+const CYCLE_LENGTH: Ramp =
+    Ramp { utilization: 0.25..0.7, time: Duration::from_micros(150)..Duration::from_micros(1500) };
+/// The length of a burst of video or bulk, which queues ahead of voice on a full link. The maximum
+/// is three packets at 8 Mbit/s.
+const BATCH_TIME: Ramp =
+    Ramp { utilization: 0.4..0.7, time: Duration::ZERO..Duration::from_millis(4) };
+/// A cycle lasts no longer than this many bytes take. More would leave the L2 cache, and fill the
+/// socket buffers of a fast flow.
+const MAX_CYCLE_BYTES: f64 = 262_144.0;
+/// A worker is loaded if its next input arrives within this time after a cycle, on average.
+const MAX_LOADED_WAIT: Duration = Duration::from_micros(850);
 /// A shorter sleep costs as much as the wake-ups that it saves.
 const MIN_SLEEP: Duration = Duration::from_micros(60);
+
+/// A time that grows linearly over a range of the worker's utilization.
+struct Ramp {
+    utilization: Range<f64>,
+    time: Range<Duration>,
+}
+
+impl Ramp {
+    fn get_time(&self, utilization: f64) -> Duration {
+        let Range { start, end } = self.utilization;
+        let fraction = ((utilization - start) / (end - start)).clamp(0.0, 1.0);
+        self.time.start + (self.time.end - self.time.start).mul_f64(fraction)
+    }
+}
 
 /// The batching rules of one worker. The simulator uses them too.
 pub struct Cycle {
@@ -33,18 +45,18 @@ pub struct Cycle {
     /// The moving averages of the time between the starts of iterations, and of the work in one.
     average_length: Duration,
     average_work: Duration,
-    /// Only a shop has it. The iterations of hubs and connectors serve many shops already.
-    contention: Option<Contention>,
+    /// The same for the bytes of tunnel packets in the busier direction.
+    average_bytes: f64,
 }
 
 impl Cycle {
     /// Creates the state of an idle worker.
-    pub fn new(now: Timestamp, role: Role) -> Self {
+    pub fn new(now: Timestamp) -> Self {
         Self {
             started_at: now,
-            average_length: 4 * FULL_LOAD_CYCLE,
+            average_length: 2 * MAX_LOADED_WAIT,
             average_work: Duration::ZERO,
-            contention: (role == Role::Shop).then(Contention::default),
+            average_bytes: 0.0,
         }
     }
 
@@ -52,7 +64,6 @@ impl Cycle {
     pub fn start(&mut self, now: Timestamp) {
         let length = (now - self.started_at).min(4 * self.get_loaded_length());
         update_average(&mut self.average_length, length);
-        self.contention.iter_mut().for_each(|contention| contention.update(now));
         self.started_at = now;
     }
 
@@ -62,6 +73,11 @@ impl Cycle {
         update_average(&mut self.average_work, work);
     }
 
+    /// Records the bytes that an iteration has received or sent, whichever are more.
+    pub fn record_bytes(&mut self, byte_count: usize) {
+        self.average_bytes += (byte_count as f64 - self.average_bytes) / 32.0;
+    }
+
     /// Whether iterations are so frequent that a sleep is likely to save wake-ups.
     pub(crate) fn is_loaded(&self) -> bool {
         self.average_length < self.get_loaded_length()
@@ -69,7 +85,7 @@ impl Cycle {
 
     /// See [`Edge::set_batch_time`](nestgate_node::Edge::set_batch_time).
     pub fn get_batch_time(&self) -> Duration {
-        FULL_LOAD_BATCH_TIME.mul_f64(self.get_load()).max(self.get_contended_length())
+        BATCH_TIME.get_time(self.get_utilization())
     }
 
     /// Sleeps outside epoll, so that arriving packets cause no wake-up. Returns the time.
@@ -84,33 +100,21 @@ impl Cycle {
 
     /// How long a worker that has no work at `now` sleeps before it looks for more.
     pub fn get_sleep_time(&self, now: Timestamp) -> Duration {
-        let remaining = self.get_end() - now;
+        let remaining = self.started_at + self.get_length() - now;
         if self.is_loaded() && remaining >= MIN_SLEEP { remaining } else { Duration::ZERO }
     }
 
-    fn get_end(&self) -> Timestamp {
-        let busy_length =
-            LIGHT_LOAD_CYCLE + (FULL_LOAD_CYCLE - LIGHT_LOAD_CYCLE).mul_f64(self.get_load());
-        let length = busy_length.max(self.get_contended_length());
-        let is_long = length.as_nanos() as u64 >= 4 * GRID_STEP_NANOS;
-        let step = if is_long { GRID_STEP_NANOS } else { 1 };
-        Timestamp::from_nanos((self.started_at + length).as_nanos() / step * step)
+    fn get_length(&self) -> Duration {
+        let fill_time = self.average_length.mul_f64(MAX_CYCLE_BYTES / self.average_bytes.max(1.0));
+        CYCLE_LENGTH.get_time(self.get_utilization()).min(fill_time)
     }
 
     fn get_loaded_length(&self) -> Duration {
-        2 * FULL_LOAD_CYCLE.max(self.get_contended_length())
+        CYCLE_LENGTH.get_time(self.get_utilization()) + MAX_LOADED_WAIT
     }
 
-    fn get_contended_length(&self) -> Duration {
-        let wait = self.contention.as_ref().map_or(Duration::ZERO, Contention::get_mean_wait);
-        (wait.saturating_sub(IDLE_WAIT) * CYCLE_PER_WAIT).min(MAX_CONTENDED_CYCLE)
-    }
-
-    /// The position of the utilization in its range, from 0 to 1.
-    fn get_load(&self) -> f64 {
-        let utilization = self.average_work.div_duration_f64(self.average_length.max(MIN_SLEEP));
-        let (low, high) = UTILIZATION_RANGE;
-        ((utilization - low) / (high - low)).clamp(0.0, 1.0)
+    fn get_utilization(&self) -> f64 {
+        self.average_work.div_duration_f64(self.average_length.max(MIN_SLEEP))
     }
 }
 
@@ -124,17 +128,21 @@ mod tests {
 
     #[test]
     fn cycle_and_batch_time_grow_with_utilization() {
-        for (work_micros, expected_cycle, expected_batch) in
-            [(20, 150..151, 0..1), (55, 315..335, 1900..2100), (90, 500..501, 4000..4001)]
-        {
+        for (work_micros, byte_count, expected_cycle, expected_batch) in [
+            (20, 0, 150..151, 0..1),
+            (55, 0, 1030..1070, 1900..2100),
+            (90, 0, 1500..1501, 4000..4001),
+            (90, 65_536, 390..410, 4000..4001),
+        ] {
             let mut now = Timestamp::ZERO + Duration::from_secs(1);
-            let mut cycle = Cycle::new(now, Role::Connector);
+            let mut cycle = Cycle::new(now);
             for _ in 0..1000 {
+                cycle.record_bytes(byte_count);
                 cycle.end_work(now + Duration::from_micros(work_micros));
                 now += Duration::from_micros(100);
                 cycle.start(now);
             }
-            let (length, batch_time) = (cycle.get_end() - now, cycle.get_batch_time());
+            let (length, batch_time) = (cycle.get_length(), cycle.get_batch_time());
             assert!(expected_cycle.contains(&length.as_micros()), "{work_micros}: {length:?}");
             assert!(expected_batch.contains(&batch_time.as_micros()), "{batch_time:?}");
         }

@@ -2,7 +2,6 @@
 
 pub mod admin;
 mod clock;
-mod contention;
 mod cycle;
 pub mod doctor;
 mod edge;

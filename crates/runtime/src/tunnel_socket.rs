@@ -115,15 +115,21 @@ impl TunnelSockets {
         self.endpoints.iter().any(|endpoint| endpoint.is_readable || endpoint.has_errors)
     }
 
-    /// Passes a bounded amount from each readable socket to `gateway`.
-    pub(crate) fn receive(&mut self, gateway: &mut impl Gateway, batch: &mut ReceiveBatch) {
+    /// Passes a bounded amount from each readable socket to `gateway`, and returns its bytes.
+    pub(crate) fn receive(
+        &mut self,
+        gateway: &mut impl Gateway,
+        batch: &mut ReceiveBatch,
+    ) -> usize {
         self.endpoints
             .iter_mut()
-            .for_each(|endpoint| endpoint.receive(gateway, batch, &mut self.local_addresses));
+            .map(|endpoint| endpoint.receive(gateway, batch, &mut self.local_addresses))
+            .sum()
     }
 
     /// Sends everything that `gateway` has scheduled. A packet that the kernel refuses is lost.
-    pub(crate) fn transmit(&mut self, gateway: &mut impl Gateway, registry: &Registry) {
+    /// Returns the bytes.
+    pub(crate) fn transmit(&mut self, gateway: &mut impl Gateway, registry: &Registry) -> usize {
         while let Some(index) = gateway.poll_rebind() {
             for endpoint in &mut self.endpoints[index * 2..][..2] {
                 if endpoint.socket.take().is_some() {
@@ -135,7 +141,9 @@ impl TunnelSockets {
             }
         }
         let mut now = get_time();
+        let mut byte_count = 0;
         while let Some(transmit) = gateway.poll_transmit(now, &mut self.buffer) {
+            byte_count += transmit.length;
             let offset = self.buffer.len() - transmit.length;
             self.queue.push((offset, transmit));
             if self.queue.len() == SEND_BATCH_SIZE || self.buffer.len() >= FLUSH_THRESHOLD {
@@ -144,6 +152,7 @@ impl TunnelSockets {
             }
         }
         self.flush(registry);
+        byte_count
     }
 
     /// Allows failed endpoints to open again, and closes those whose interface was replaced.
@@ -264,10 +273,11 @@ impl Endpoint {
         gateway: &mut impl Gateway,
         batch: &mut ReceiveBatch,
         local_addresses: &mut LocalAddresses,
-    ) {
+    ) -> usize {
         let Some(socket) = &self.socket else {
-            (self.is_readable, self.has_errors) = (false, false);
-            return;
+            self.is_readable = false;
+            self.has_errors = false;
+            return 0;
         };
         if self.has_errors {
             self.has_errors = receive_errors(socket, gateway);
@@ -299,6 +309,7 @@ impl Endpoint {
             // A call that only cleared an ICMP error counts too.
             cost += usize::from(self.is_readable) * MIN_MESSAGE_COST;
         }
+        cost
     }
 
     fn send<'a>(

@@ -175,7 +175,7 @@ impl EventLoop {
             timer: Timer::new(poll.registry(), Source::Wakeup.into())?,
             role,
             poll,
-            cycle: Cycle::new(get_time(), role),
+            cycle: Cycle::new(get_time()),
             tunnels: TunnelSockets::new(bindings),
             batch: ReceiveBatch::new(batch_size),
             commands,

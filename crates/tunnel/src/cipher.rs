@@ -2,7 +2,11 @@
 
 use aws_lc_rs::aead::{AES_256_GCM, Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
 use nestgate_wire::DropCause;
-use nestgate_wire::packet::{DATA_HEADER_LENGTH, TAG_LENGTH};
+use nestgate_wire::frame::{Frame, RELAY_HEADER_LENGTH};
+use nestgate_wire::packet::{DATA_HEADER_LENGTH, DataHeader, TAG_LENGTH};
+
+/// The encrypted bytes of a partly encrypted packet: the timestamp and the relay frame's header.
+const ENCRYPTED_PREFIX_LENGTH: usize = 4 + RELAY_HEADER_LENGTH;
 
 /// The key of one direction. A nonce is the path index and the path's sequence number.
 pub(crate) struct PacketKey(LessSafeKey);
@@ -15,13 +19,26 @@ impl PacketKey {
     }
 
     /// Encrypts the packet that starts at `start` and ends with `buffer`, and appends its tag.
-    pub(crate) fn seal(&self, path: usize, sequence: u64, buffer: &mut Vec<u8>, start: usize) {
+    pub(crate) fn seal(
+        &self,
+        header: DataHeader,
+        sequence: u64,
+        buffer: &mut Vec<u8>,
+        start: usize,
+    ) {
         #[cfg(fuzzing)]
         nestgate_wire::fuzzing::corrupt_plaintext("Packet", buffer, start + DATA_HEADER_LENGTH);
-        let (header, body) = buffer[start..].split_at_mut(DATA_HEADER_LENGTH);
+        let (header_bytes, mut body) = buffer[start..].split_at_mut(DATA_HEADER_LENGTH);
+        if header.is_partly_encrypted {
+            body = &mut body[..ENCRYPTED_PREFIX_LENGTH];
+        }
         let tag = self
             .0
-            .seal_in_place_separate_tag(make_nonce(path, sequence), Aad::from(header), body)
+            .seal_in_place_separate_tag(
+                make_nonce(header.path, sequence),
+                Aad::from(header_bytes),
+                body,
+            )
             .expect("a packet is far below the algorithm's length limit");
         buffer.extend_from_slice(&tag.as_ref()[..TAG_LENGTH]);
     }
@@ -29,16 +46,27 @@ impl PacketKey {
     /// Decrypts a whole packet in place, and returns the plaintext.
     pub(crate) fn open<'a>(
         &self,
-        path: usize,
+        header: DataHeader,
         sequence: u64,
         packet: &'a mut [u8],
     ) -> Result<&'a [u8], DropCause> {
-        let (header, body) =
+        let (header_bytes, body) =
             packet.split_at_mut_checked(DATA_HEADER_LENGTH).ok_or(DropCause::Malformed)?;
-        match self.0.open_in_place(make_nonce(path, sequence), Aad::from(header), body) {
-            Ok(plaintext) => Ok(plaintext),
-            Err(_) => Err(DropCause::Forged),
+        let (nonce, aad) = (make_nonce(header.path, sequence), Aad::from(header_bytes));
+        if !header.is_partly_encrypted {
+            return Ok(self.0.open_in_place(nonce, aad, body).map_err(|_| DropCause::Forged)?);
         }
+        let (plaintext, tag) =
+            body.split_last_chunk_mut::<TAG_LENGTH>().ok_or(DropCause::Malformed)?;
+        let prefix = plaintext.first_chunk_mut().ok_or(DropCause::Malformed)?;
+        let ciphertext: [u8; ENCRYPTED_PREFIX_LENGTH] = *prefix;
+        self.0
+            .open_separate_gather(nonce, aad, &ciphertext, tag, prefix)
+            .map_err(|_| DropCause::Forged)?;
+        // Anyone can append bytes after the relay frame, so they must not be parsed as frames.
+        let mut rest = &plaintext[4..];
+        Frame::parse(&mut rest)?;
+        Ok(&plaintext[..plaintext.len() - rest.len()])
     }
 }
 
@@ -57,4 +85,59 @@ fn make_nonce(path: usize, sequence: u64) -> Nonce {
     nonce[3] = path as u8;
     nonce[4..].copy_from_slice(&sequence.to_be_bytes());
     Nonce::assume_unique_for_key(nonce)
+}
+
+#[cfg(test)]
+mod tests {
+    use nestgate_wire::frame::RelayHeader;
+    use nestgate_wire::packet::Packet;
+    use nestgate_wire::{Class, GatewayId};
+
+    use super::*;
+
+    const INNER_PACKET: &[u8] = b"inner packet";
+
+    /// Returns the packet, with two bytes of padding, and its plaintext without them.
+    fn seal_partly(key: &PacketKey) -> (Vec<u8>, Vec<u8>) {
+        let header = DataHeader { path: 0, key_index: 7, sequence: 1, is_partly_encrypted: true };
+        let relay = RelayHeader {
+            peer: GatewayId(5),
+            path: 0,
+            class: Class::Bulk,
+            realtime: false,
+            deferrable: false,
+        };
+        let (mut packet, mut plaintext) = (Vec::new(), vec![9; 4]);
+        Frame::Relay(relay, INNER_PACKET).encode(&mut plaintext);
+        Packet::Data(header).encode(&mut packet);
+        packet.extend(plaintext.iter().chain(&[0; 2]));
+        key.seal(header, 1, &mut packet, 0);
+        (packet, plaintext)
+    }
+
+    fn open_packet(key: &PacketKey, mut packet: Vec<u8>) -> Option<Vec<u8>> {
+        let Ok(Packet::Data(header)) = Packet::parse(&packet) else { return None };
+        key.open(header, 1, &mut packet).ok().map(<[u8]>::to_vec)
+    }
+
+    #[test]
+    fn changed_bit_of_a_partly_encrypted_packet_reaches_only_the_inner_packet() {
+        for use_aes in [true, false] {
+            let key = PacketKey::new(&[1; 32], use_aes);
+            let (packet, plaintext) = seal_partly(&key);
+            let inner_start = DATA_HEADER_LENGTH + ENCRYPTED_PREFIX_LENGTH;
+            let inner_end = inner_start + INNER_PACKET.len();
+            assert_eq!(&packet[inner_start..inner_end], INNER_PACKET);
+            assert_ne!(packet[DATA_HEADER_LENGTH..inner_end], plaintext);
+            for index in (0..inner_start).chain(inner_end..packet.len()) {
+                let is_padding = (inner_end..inner_end + 2).contains(&index);
+                for bit in 0..8 {
+                    let mut changed = packet.clone();
+                    changed[index] ^= 1 << bit;
+                    let expected = is_padding.then(|| plaintext.clone());
+                    assert_eq!(open_packet(&key, changed), expected, "byte {index}, bit {bit}");
+                }
+            }
+        }
+    }
 }

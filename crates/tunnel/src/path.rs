@@ -342,7 +342,7 @@ impl Path {
         let segment_size = if now < self.send_at {
             let size = self.probe_size.take()?;
             let frames = |_: &mut ClassQueues, buffer: &mut Vec<u8>| Frame::Ping.encode(buffer);
-            self.write_packet(now, keys, size, buffer, frames);
+            self.write_packet(now, keys, size, false, buffer, frames);
             size
         } else {
             self.write_queued_packets(now, keys, buffer)
@@ -372,7 +372,11 @@ impl Path {
         for (index, &length) in lengths.iter().enumerate() {
             let size =
                 if index + 1 < lengths.len() { segment_size } else { length + DATA_OVERHEAD };
-            self.write_packet(now, keys, size, buffer, |queues, buffer| {
+            // QUIC has encrypted and authenticated it. On an uplink, a second layer also hides
+            // that it is QUIC.
+            let is_partly_encrypted =
+                self.kind == TunnelKind::Backbone && self.queues.is_elastic_relay_next(length);
+            self.write_packet(now, keys, size, is_partly_encrypted, buffer, |queues, buffer| {
                 queues.pop_packet(length, buffer)
             });
         }
@@ -386,17 +390,19 @@ impl Path {
         now: Timestamp,
         keys: &SessionKeys,
         size: usize,
+        is_partly_encrypted: bool,
         buffer: &mut Vec<u8>,
         write_frames: impl FnOnce(&mut ClassQueues, &mut Vec<u8>),
     ) {
         self.sent_sequence += 1;
         let start = buffer.len();
         let (key_index, sequence) = (keys.remote.key_index, self.sent_sequence as u32);
-        Packet::Data(DataHeader { path: self.index, key_index, sequence }).encode(buffer);
+        let header = DataHeader { path: self.index, key_index, sequence, is_partly_encrypted };
+        Packet::Data(header).encode(buffer);
         buffer.extend((now.as_micros() as u32).to_be_bytes());
         write_frames(&mut self.queues, buffer);
         buffer.resize(start + size - nestgate_wire::packet::TAG_LENGTH, 0);
-        keys.send.seal(self.index, self.sent_sequence, buffer, start);
+        keys.send.seal(header, self.sent_sequence, buffer, start);
         self.sent_bytes += (size + self.address.get_header_length()) as u64;
     }
 

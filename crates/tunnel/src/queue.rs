@@ -124,6 +124,18 @@ impl ClassQueues {
         plan
     }
 
+    /// Whether the next `length` bytes are one relay frame of video or bulk.
+    pub(crate) fn is_elastic_relay_next(&self, length: usize) -> bool {
+        let [urgent, elastic @ .., _] = &self.queues;
+        let next = elastic.iter().find(|queue| !queue.lengths.is_empty());
+        urgent.lengths.is_empty()
+            && next.is_some_and(|queue| {
+                let frame = Frame::parse(&mut &queue.bytes[queue.sent_bytes..]);
+                usize::from(queue.lengths[queue.sent_frames]) == length
+                    && matches!(frame, Ok(Some(Frame::Relay(..))))
+            })
+    }
+
     /// Moves the frames of the next planned packet, `length` bytes, to `buffer`.
     pub(crate) fn pop_packet(&mut self, mut length: usize, buffer: &mut Vec<u8>) {
         for queue in &mut self.queues {

@@ -140,7 +140,7 @@ impl Tunnel {
         let path = continued.and_then(|tunnel| tunnel.get_path(header.path));
         let sequence =
             expand_counter(path.map_or(0, |path| path.replay.get_highest()), header.sequence);
-        keys.receive.open(header.path, sequence, &mut packet.to_vec()).is_ok()
+        keys.receive.open(header, sequence, &mut packet.to_vec()).is_ok()
     }
 
     /// Decrypts a data packet in place, and passes its contents to `deliver`.
@@ -165,7 +165,7 @@ impl Tunnel {
             return Err(DropCause::Replayed);
         }
         let size = packet.len();
-        let plaintext = keys.receive.open(header.path, sequence, packet)?;
+        let plaintext = keys.receive.open(header, sequence, packet)?;
         let (timestamp, frames) = plaintext.split_first_chunk().ok_or(DropCause::Malformed)?;
         let path = match source {
             Some(address) if sequence > highest => self.set_path_address(now, header.path, address),

@@ -19,6 +19,8 @@ const INITIATION: u8 = 0x10;
 const RESPONSE: u8 = 0x11;
 const COOKIE: u8 = 0x12;
 const DATA: u8 = 0x20;
+/// A flag in the first byte of a data packet, above the path.
+const PARTLY_ENCRYPTED: u8 = 0x04;
 /// The layout of handshake packets. The protocol version is negotiated inside them.
 const HANDSHAKE_FORMAT: u8 = 2;
 
@@ -66,6 +68,9 @@ pub struct DataHeader {
     pub key_index: u32,
     /// The low 32 bits of the path's sequence number.
     pub sequence: u32,
+    /// Whether the packet holds one relay frame, whose inner packet this layer neither encrypts nor
+    /// authenticates.
+    pub is_partly_encrypted: bool,
 }
 
 impl<'a> Packet<'a> {
@@ -82,11 +87,12 @@ impl<'a> Packet<'a> {
                 Some(Self::Response { key_index: u32::from_be_bytes([a, b, c, d]), message })
             }
             [kind, a, b, c, d, e, f, g, h, ..] if bytes.len() >= DATA_OVERHEAD => {
-                let path = usize::from(kind ^ DATA);
+                let path = usize::from((kind & !PARTLY_ENCRYPTED) ^ DATA);
                 (path < MAX_PATHS).then_some(Self::Data(DataHeader {
                     path,
                     key_index: u32::from_be_bytes([a, b, c, d]),
                     sequence: u32::from_be_bytes([e, f, g, h]),
+                    is_partly_encrypted: kind & PARTLY_ENCRYPTED != 0,
                 }))
             }
             _ => None,
@@ -114,7 +120,8 @@ impl<'a> Packet<'a> {
                 buffer.extend(message);
             }
             Self::Data(header) => {
-                buffer.push(DATA | header.path as u8);
+                let flag = if header.is_partly_encrypted { PARTLY_ENCRYPTED } else { 0 };
+                buffer.push(DATA | flag | header.path as u8);
                 buffer.extend(header.key_index.to_be_bytes());
                 buffer.extend(header.sequence.to_be_bytes());
             }
@@ -142,7 +149,12 @@ mod tests {
             (Packet::Response { key_index: 7, message: b"noise" }, b"\x11\x02\0\0\0\x07noise"),
             (Packet::Cookie { checksum, cookie }, b"\x12\x02checksum........cookie.........."),
             (
-                Packet::Data(DataHeader { path: 3, key_index: 7, sequence: 9 }),
+                Packet::Data(DataHeader {
+                    path: 3,
+                    key_index: 7,
+                    sequence: 9,
+                    is_partly_encrypted: false,
+                }),
                 b"\x23\0\0\0\x07\0\0\0\x09",
             ),
         ] {
@@ -154,7 +166,12 @@ mod tests {
 
     #[test]
     fn data_packet_needs_room_for_timestamp_and_tag() {
-        let packet = Packet::Data(DataHeader { path: 3, key_index: 7, sequence: 9 });
+        let packet = Packet::Data(DataHeader {
+            path: 3,
+            key_index: 7,
+            sequence: 9,
+            is_partly_encrypted: false,
+        });
         let mut bytes = Vec::new();
         packet.encode(&mut bytes);
         bytes.resize(DATA_OVERHEAD, 0);

@@ -7,7 +7,7 @@ use std::time::Duration;
 use nestgate_node::{Edge, Gateway, StoreEvent};
 use nestgate_policy::SignedPolicy;
 use nestgate_runtime::Cycle;
-use nestgate_wire::{Role, Timestamp};
+use nestgate_wire::Timestamp;
 
 use super::cpu::{CpuMeter, Work};
 use super::network::Packet;
@@ -151,5 +151,5 @@ impl Process {
 
 /// A shop's own cycle would also read the scheduler statistics of the simulator's thread.
 fn create_cycle(now: Timestamp) -> Cycle {
-    Cycle::new(now, Role::Hub)
+    Cycle::new(now)
 }

@@ -5,6 +5,7 @@ use nestgate_tunnel::Path;
 use nestgate_wire::packet::Packet;
 use nestgate_wire::{GatewayId, Role, Timestamp};
 use rand::rngs::StdRng;
+use rustc_hash::FxHashMap;
 use slab::Slab;
 
 use crate::dialer::{Dialer, LocalIdentity};
@@ -59,6 +60,8 @@ impl Leg {
 pub(super) struct LegTable {
     pub(super) legs: Slab<Leg>,
     pub(super) work_queue: WorkQueue,
+    /// The leg that last had each key index. Entries can be stale.
+    recipients: FxHashMap<u32, usize>,
 }
 
 impl LegTable {
@@ -97,9 +100,22 @@ impl LegTable {
 
     /// The leg that `packet` belongs to, scheduled for sending.
     pub(super) fn find_recipient(&mut self, packet: &Packet<'_>) -> Option<(usize, &mut Leg)> {
-        let (index, leg) = self.legs.iter_mut().find(|(_, leg)| leg.dialer.is_recipient(packet))?;
+        let key_index = if let Packet::Data(header) = packet { header.key_index } else { 0 };
+        let is_recipient = |leg: &Leg| leg.dialer.is_recipient(packet);
+        let index = match self.recipients.get(&key_index) {
+            Some(&index) if self.legs.get(index).is_some_and(is_recipient) => index,
+            _ => {
+                let (index, _) = self.legs.iter().find(|(_, leg)| is_recipient(leg))?;
+                // A leg has two key indexes at most, and each rekey leaves a stale one.
+                if self.recipients.len() > 4 * self.legs.len() {
+                    self.recipients.clear();
+                }
+                self.recipients.insert(key_index, index);
+                index
+            }
+        };
         self.work_queue.mark_ready(index);
-        Some((index, leg))
+        Some((index, &mut self.legs[index]))
     }
 
     /// The index of the leg to the worker of `hub` that serves `shop`.

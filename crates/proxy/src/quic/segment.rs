@@ -36,17 +36,18 @@ pub(crate) struct SegmentedPacket {
 }
 
 impl SegmentedPacket {
-    /// `segment_size` includes the trailer.
-    pub(crate) fn new(id: u8, class: Class, packet: &[u8], segment_size: usize) -> Self {
+    /// `segment_size` includes the trailer. A `packet` that fills most of its buffer is taken
+    /// instead of copied.
+    pub(crate) fn new(id: u8, class: Class, packet: &mut Vec<u8>, segment_size: usize) -> Self {
         let data_length = segment_size - TRAILER_LENGTH;
-        Self {
-            class,
-            bytes: [packet, &[0; TRAILER_LENGTH]].concat(),
-            data_length,
-            id,
-            next_index: 0,
-            segment_count: packet.len().div_ceil(data_length) as u8,
-        }
+        let segment_count = packet.len().div_ceil(data_length) as u8;
+        packet.extend([0; TRAILER_LENGTH]);
+        let bytes = if 2 * packet.len() > packet.capacity() {
+            std::mem::take(packet)
+        } else {
+            packet.clone()
+        };
+        Self { class, bytes, data_length, id, next_index: 0, segment_count }
     }
 
     pub(crate) fn is_sent(&self) -> bool {
@@ -162,7 +163,8 @@ mod tests {
     use super::*;
 
     fn split_packet(id: u8, packet: &[u8]) -> Vec<Vec<u8>> {
-        let mut segmented = SegmentedPacket::new(id, Class::Bulk, packet, 10 + TRAILER_LENGTH);
+        let mut segmented =
+            SegmentedPacket::new(id, Class::Bulk, &mut packet.to_vec(), 10 + TRAILER_LENGTH);
         let mut segments = Vec::new();
         while !segmented.is_sent() {
             segmented.emit_segments(2, |segment| segments.push(segment.to_vec()));

@@ -25,6 +25,8 @@ const MAX_PIECES: usize = 100_000;
 const VOICE_TIMER_SLACK: Duration = Duration::from_millis(22);
 /// No data depends on the timers of a confirmed elastic connection, so they run this much later.
 const ELASTIC_TIMER_SLACK: Duration = Duration::from_millis(400);
+/// Between those timers, such a connection is asked for an ACK once in this many received packets.
+const ELASTIC_POLL_PACKETS: u8 = 32;
 /// A 1-RTT packet longer than this holds more than ACKs and other control frames.
 const MAX_CONTROL_PACKET: usize = 100;
 
@@ -63,6 +65,8 @@ pub(crate) struct Subflow {
     is_usable: bool,
     /// Whether a receipt has shown that the peer can use this connection too.
     is_confirmed: bool,
+    /// The packets received, modulo 256.
+    received_count: u8,
     timeout: Timestamp,
     datagram_sent_at: Timestamp,
     pub(crate) sent_chunks: VecDeque<SentChunk>,
@@ -132,6 +136,7 @@ impl Subflow {
             needs_poll: true,
             is_usable: false,
             is_confirmed: false,
+            received_count: 0,
             timeout: Timestamp::MAX,
             datagram_sent_at: Timestamp::ZERO,
             sent_chunks: VecDeque::new(),
@@ -193,14 +198,22 @@ impl Subflow {
         if !self.connection.handle_packet(now, packet) {
             return Ok(());
         }
-        self.needs_poll = true;
+        self.received_count = self.received_count.wrapping_add(1);
+        if self.has_deferrable_control()
+            && is_short_header
+            && !self.received_count.is_multiple_of(ELASTIC_POLL_PACKETS)
+        {
+            self.timeout = self.timeout.min(now);
+        } else {
+            self.needs_poll = true;
+        }
         self.unanswered_since = None;
         if self.handshake_repeater.is_some()
             && self.is_handshake_confirmed()
             && self.handshake_repeater.take().is_some_and(|repeater| repeater.has_sent_copy())
         {
             // The ACK shows which data was lost with the Finished, before the backed-off probe.
-            self.connection.send_ping();
+            self.send_ping();
         }
         if self.connection.is_handshaking() {
             return Ok(());
@@ -321,12 +334,12 @@ impl Subflow {
     }
 
     /// Runs the timers that are due, and passes every packet to `emit`, each followed by the
-    /// generation. `buffer` is scratch space.
+    /// generation. `buffer` is scratch space, which `emit` may take.
     pub(crate) fn transmit(
         &mut self,
         now: Timestamp,
         buffer: &mut Vec<u8>,
-        mut emit: impl FnMut(&[u8]),
+        mut emit: impl FnMut(&mut Vec<u8>),
     ) {
         let is_timer_due = now >= self.poll_timeout();
         if !std::mem::take(&mut self.needs_poll) && !is_timer_due {
@@ -343,18 +356,25 @@ impl Subflow {
         self.update_usability();
         self.timeout = self.connection.poll_timeout();
         if let Some(repeater) = &mut self.handshake_repeater {
-            repeater.poll_packet(now).into_iter().for_each(emit);
+            if let Some(packet) = repeater.poll_packet(now) {
+                emit(&mut packet.to_vec());
+            }
             self.timeout = self.timeout.min(repeater.poll_timeout());
         }
     }
 
-    fn emit_packets(&mut self, now: Timestamp, buffer: &mut Vec<u8>, emit: &mut impl FnMut(&[u8])) {
+    fn emit_packets(
+        &mut self,
+        now: Timestamp,
+        buffer: &mut Vec<u8>,
+        emit: &mut impl FnMut(&mut Vec<u8>),
+    ) {
         while self.connection.poll_packet(now, buffer) {
             buffer.push(self.generation);
-            emit(buffer);
             if let Some(repeater) = &mut self.handshake_repeater {
                 repeater.record_datagram(now, buffer, !self.connection.is_handshaking());
             }
+            emit(buffer);
         }
     }
 

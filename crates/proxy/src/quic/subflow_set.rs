@@ -87,6 +87,9 @@ pub(crate) struct SubflowSet {
     pub(crate) local_instance: u64,
     pub(crate) peer_key: PublicKey,
     slots: [Slot; SUBFLOW_COUNT],
+    /// Per path, until when its subflows have nothing to send by themselves. Any mutable access to
+    /// one resets the time.
+    pub(crate) idle_until: [Timestamp; MAX_PATHS],
     rng: StdRng,
 }
 
@@ -94,7 +97,14 @@ impl SubflowSet {
     pub(crate) fn new(credentials: Arc<Credentials>, peer_key: PublicKey, mut rng: StdRng) -> Self {
         let slots =
             std::array::from_fn(|_| Slot { next_generation: rng.random(), ..Slot::default() });
-        Self { credentials, local_instance: rng.random(), peer_key, slots, rng }
+        Self {
+            credentials,
+            local_instance: rng.random(),
+            peer_key,
+            slots,
+            idle_until: Default::default(),
+            rng,
+        }
     }
 
     pub(crate) fn renew_instance(&mut self) {
@@ -132,11 +142,13 @@ impl SubflowSet {
 
     /// The current subflow and the handshake that may replace it.
     pub(crate) fn iter_slot(&mut self, index: SubflowIndex) -> impl Iterator<Item = &mut Subflow> {
+        self.idle_until[index.get_path()] = Timestamp::ZERO;
         let slot = &mut self.slots[index.0];
         slot.current.iter_mut().chain(&mut slot.candidate).map(Box::as_mut)
     }
 
     pub(crate) fn get_usable(&mut self, index: SubflowIndex) -> Option<&mut Subflow> {
+        self.idle_until[index.get_path()] = Timestamp::ZERO;
         self.slots[index.0].current.as_deref_mut().filter(|subflow| subflow.is_usable())
     }
 
@@ -234,6 +246,7 @@ impl SubflowSet {
         signals: [&PathSignal; MAX_PATHS],
         flows: &mut FlowTable,
     ) -> Timestamp {
+        self.idle_until = Default::default();
         let mut next_connect_at = Timestamp::MAX;
         let is_shop = self.credentials.side == Side::Shop;
         for index in SubflowIndex::iter_all() {

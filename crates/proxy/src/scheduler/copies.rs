@@ -104,6 +104,7 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
         };
         let is_voice = class == Class::Voice;
         let traffic = if is_voice { PriorityTraffic::Voice } else { PriorityTraffic::Payments };
+        self.paths[path].pacer.refill(self.now);
         let has_credit = self.paths[path].pacer.get_priority_send_time(traffic) <= self.now;
         let mut has_frames = false;
         let queue = &mut self.copies.queues[class as usize];

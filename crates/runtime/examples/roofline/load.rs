@@ -38,11 +38,12 @@ pub(crate) struct Shops {
 
 impl Shops {
     pub(crate) fn new(relay: SocketAddr, shops: &[usize]) -> Result<Self> {
-        let keys: Vec<_> = (0..=shops[shops.len() - 1]).map(Key::new).collect();
+        // The last key is that of the sinks.
+        let keys: Vec<_> = (0..shops[shops.len() - 1] + 2).map(Key::new).collect();
         let build_packets = |shop: usize, flow: u8, length: usize| {
             let mut inner = (shop as u16).to_be_bytes().to_vec();
             inner.resize(length, 0);
-            keys[shop].seal(&mut inner, 0);
+            keys[shop].seal(&mut inner, 0..length);
             let packets = split_packet(shop, flow, &inner).map(|frame| {
                 let mut output = Output::default();
                 output.push_frame(&keys, shop, relay, frame);

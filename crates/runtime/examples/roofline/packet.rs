@@ -5,6 +5,7 @@
 
 use std::io::{IoSlice, IoSliceMut};
 use std::net::{SocketAddr, UdpSocket};
+use std::ops::Range;
 use std::os::fd::AsRawFd;
 
 use anyhow::Result;
@@ -20,6 +21,8 @@ const FRAME_HEADER_LENGTH: usize = 6;
 pub(crate) const SEGMENT_LENGTH: usize = MAX_UDP_PAYLOAD - 2 - FRAME_HEADER_LENGTH - TAG_LENGTH;
 /// The flow of a shop's call.
 pub(crate) const VOICE_FLOW: u8 = u8::MAX;
+/// Marks a packet between relay and sink that is one full segment. Only its frame header is encrypted.
+const PARTLY_ENCRYPTED: u8 = 0x80;
 const BATCH_SIZE: usize = 32;
 
 pub(crate) struct Key(LessSafeKey);
@@ -30,10 +33,10 @@ impl Key {
         Self(LessSafeKey::new(key.expect("the key has 32 bytes")))
     }
 
-    /// Encrypts `buffer` from `start`, and appends the tag.
-    pub(crate) fn seal(&self, buffer: &mut Vec<u8>, start: usize) {
+    /// Encrypts `range` of `buffer`, and appends the tag.
+    pub(crate) fn seal(&self, buffer: &mut Vec<u8>, range: Range<usize>) {
         let nonce = Nonce::assume_unique_for_key([0; 12]);
-        let tag = self.0.seal_in_place_separate_tag(nonce, Aad::empty(), &mut buffer[start..]);
+        let tag = self.0.seal_in_place_separate_tag(nonce, Aad::empty(), &mut buffer[range]);
         buffer.extend_from_slice(tag.expect("the packet is short").as_ref());
     }
 
@@ -65,8 +68,20 @@ pub(crate) fn open_packet<'a>(
     keys: &[Key],
     packet: &'a mut [u8],
 ) -> (usize, impl Iterator<Item = Frame<'a>> + use<'a>) {
-    let key_index = usize::from(u16::from_be_bytes([packet[0], packet[1]]));
-    let mut bytes = keys[key_index].open(&mut packet[2..]).expect("the packet is authentic");
+    let key_index = usize::from(u16::from_be_bytes([packet[0] & !PARTLY_ENCRYPTED, packet[1]]));
+    let is_partly_encrypted = packet[0] & PARTLY_ENCRYPTED != 0;
+    let (key, body) = (&keys[key_index], &mut packet[2..]);
+    let length = body.len() - TAG_LENGTH;
+    let is_authentic = if is_partly_encrypted {
+        let mut sealed = [0; FRAME_HEADER_LENGTH + TAG_LENGTH];
+        sealed[..FRAME_HEADER_LENGTH].copy_from_slice(&body[..FRAME_HEADER_LENGTH]);
+        sealed[FRAME_HEADER_LENGTH..].copy_from_slice(&body[length..]);
+        key.open(&mut sealed).map(|header| body[..header.len()].copy_from_slice(header)).is_some()
+    } else {
+        key.open(body).is_some()
+    };
+    assert!(is_authentic, "the packet with key index {key_index} is corrupt");
+    let mut bytes = &body[..length];
     let frames = std::iter::from_fn(move || {
         let (&[a, b, flow, is_last, c, d], rest) = bytes.split_first_chunk()?;
         let payload;
@@ -116,7 +131,13 @@ impl Output {
 
     pub(crate) fn seal_packet(&mut self, keys: &[Key]) {
         if let Some((start, key)) = self.open_packet.take() {
-            keys[key].seal(&mut self.buffer, start + 2);
+            let is_full = self.buffer[start + 6..][..2] == (SEGMENT_LENGTH as u16).to_be_bytes();
+            let mut end = self.buffer.len();
+            if is_full && key == keys.len() - 1 {
+                self.buffer[start] |= PARTLY_ENCRYPTED;
+                end = start + 2 + FRAME_HEADER_LENGTH;
+            }
+            keys[key].seal(&mut self.buffer, start + 2..end);
         }
     }
 

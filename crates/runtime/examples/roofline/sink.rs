@@ -10,7 +10,7 @@ use crate::Schedule;
 use crate::packet::{Input, Key, Output, VOICE_FLOW, bind_socket, open_packet, split_packet};
 
 /// The reads of a download per second.
-const READ_FREQUENCY: f64 = 25.0;
+const READ_FREQUENCY: f64 = 12.5;
 
 pub(crate) struct Sink {
     socket: UdpSocket,
@@ -54,7 +54,7 @@ impl Sink {
         let (keys, mut packet) = (&self.keys, Vec::new());
         let mut send_packet = |shop: usize, flow: u8, bytes: &[u8]| {
             bytes.clone_into(&mut packet);
-            keys[shop].seal(&mut packet, 0);
+            keys[shop].seal(&mut packet, 0..bytes.len());
             for frame in split_packet(shop, flow, &packet) {
                 self.output.push_frame(keys, keys.len() - 1, self.relay, frame);
             }

@@ -34,7 +34,7 @@ const ITERATION_BUDGET: Duration = Duration::from_micros(400);
 /// The first and the longest interval between checks for the application's TCP acknowledgement.
 const CONFIRM_INTERVALS: [Duration; 2] = [Duration::from_millis(2), Duration::from_millis(64)];
 /// A loaded worker reads a slow one-way stream at this interval, so that its bytes cross the hub in
-/// larger batches.
+/// larger batches. Bulk waits twice as long as the other classes.
 const SLOW_READ_INTERVAL: Duration = Duration::from_millis(40);
 /// A stream is slow below this many bytes per second (4 Mbit/s), averaged over `RATE_AVERAGE_TIME`.
 const MAX_SLOW_RATE: f32 = 500_000.0;
@@ -212,8 +212,15 @@ impl Streams {
         }
         stream.is_readable |= event.is_readable() || event.is_read_closed();
         stream.needs_full_drain |= event.is_read_closed() || event.is_priority();
+        // The timer of a postponed read gives the stream its turn.
+        let is_waiting = stream.timer == Some(stream.next_read_at)
+            && stream.is_writable
+            && !stream.has_error
+            && !stream.needs_full_drain;
         stream.is_writable |= event.is_writable();
-        self.schedule_stream(index);
+        if !is_waiting {
+            self.schedule_stream(index);
+        }
     }
 
     pub(super) fn resize_receive_buffer(&self, flow: FlowHandle, size: usize) {
@@ -372,7 +379,8 @@ impl Stream {
             && length >= MIN_SLOW_READ
             && self.unanswered_length >= ONE_WAY_LENGTH
         {
-            self.next_read_at = now + SLOW_READ_INTERVAL;
+            let factor = if self.class == Some(Class::Bulk) { 2 } else { 1 };
+            self.next_read_at = now + factor * SLOW_READ_INTERVAL;
         }
     }
 
