@@ -1,7 +1,6 @@
 //! Faults of the network that carries the outer tunnel, and a second gateway with a shop's key.
 
 use std::net::TcpStream;
-use std::process::{Command, Stdio};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -83,14 +82,13 @@ fn shop_recovers_from_a_copy_of_its_disk_and_reports_it() {
     network.wait_until_ready("shop-1");
     network.kill_gateway("shop-2");
     let directory = network.get_directory().display();
-    network.shops[1].run_script(&format!("cp --recursive {directory}/shop-1 {directory}/copy"));
-    let mut command = Command::new(NESTGATE);
-    command.args(["shop", "--config"]).arg(network.get_config_path("copy")).stderr(Stdio::null());
-    let copy = network.shops[1].enter(|| command.spawn()).unwrap();
-    network.processes.insert("copy", copy);
+    network.shops[1].run_script(&format!(
+        "cd {directory}; rm --recursive shop-2; cp --recursive shop-1 shop-2"
+    ));
+    network.start_gateway("shop-2");
     thread::sleep(Duration::from_secs(2));
-    assert!(!network.fetch_statuses("copy")[0].sessions.is_empty());
-    network.kill_gateway("copy");
+    assert!(!network.fetch_statuses("shop-2")[0].sessions.is_empty());
+    network.kill_gateway("shop-2");
 
     let ended_at = Instant::now();
     let listener = network.servers[0].listen_tcp(SERVERS[0][0]);
