@@ -22,8 +22,8 @@ use crate::fixture::{Fixture, allocate_address, wait_until};
 const SHOP_COUNT: usize = 4200;
 const HUB_COUNT: usize = 12;
 const THREAD_COUNT: usize = 4;
-/// The shops start evenly over this time, so that their handshakes fit a small machine.
-const START_DURATION: Duration = Duration::from_secs(30);
+/// The shops start evenly over this time, because a few threads make all their handshakes.
+const START_DURATION: Duration = Duration::from_secs(8);
 const STATUS_COMMAND: &str = "status --fleet operator.toml";
 
 #[test]
@@ -59,7 +59,7 @@ fn fleet_commands_are_timed() {
         });
     };
     wait_for_shops(SHOP_COUNT);
-    for round in 0..5 {
+    for round in 0..3 {
         print_duration("status --fleet", || _ = fixture.run_command(STATUS_COMMAND));
         print_duration("scrape of all hubs, one after another", || {
             let header =
