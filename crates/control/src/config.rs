@@ -18,7 +18,9 @@ use nestgate_wire::{Class, LinkKind, PolicyVersion, Role, SecretKey, Transport};
 use serde::{Deserialize, Serialize};
 
 pub use self::file::ConfigFile;
-pub use self::text_file::{generate_seed, read_key_file, read_text_file, write_private_file};
+pub use self::text_file::{
+    create_directory, generate_seed, read_key_file, read_text_file, write_private_file,
+};
 
 /// The value of `schema` that this release reads and writes.
 pub const CONFIG_SCHEMA: u32 = 1;

@@ -22,7 +22,8 @@ use nestgate_wire::{GatewayId, PolicyVersion, PublicKey, Role, SecretKey, hash_w
 
 use crate::config::{
     CONFIG_SCHEMA, ConfigFile, ConnectorConfig, GatewayConfig, HubConfig, OperatorConfig,
-    ShopConfig, StoreConfig, UplinkConfig, generate_seed, read_key_file, write_private_file,
+    ShopConfig, StoreConfig, UplinkConfig, create_directory, generate_seed, read_key_file,
+    write_private_file,
 };
 use crate::store::{PushOptions, Store, find_gateway_credentials};
 
@@ -338,9 +339,4 @@ fn get_wildcard_address(addresses: &[HubAddress]) -> SocketAddr {
         IpAddr::from(Ipv4Addr::UNSPECIFIED)
     };
     SocketAddr::new(ip, addresses.first().map_or(0, HubAddress::get_port))
-}
-
-/// Creates a directory and its parents.
-pub fn create_directory(path: &Path) -> anyhow::Result<()> {
-    fs::create_dir_all(path).with_context(|| format!("cannot create {}", path.display()))
 }

@@ -124,7 +124,7 @@ impl Store {
     ) -> anyhow::Result<()> {
         // Names can contain any character; keys are also file names.
         let key = format!("{ACKNOWLEDGEMENT_PREFIX}{}", hash_to_hex(reporter.as_bytes()));
-        let entry = self.backend.read(&key)?;
+        let entry = self.backend.read_untrusted(&key)?;
         let mut table =
             entry.and_then(|entry| decode_record(&entry.value).ok()).unwrap_or_default();
         merge_acknowledgements(&mut table, batch);

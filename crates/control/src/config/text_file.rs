@@ -56,3 +56,8 @@ pub fn write_private_file(path: &Path, content: &str) -> anyhow::Result<()> {
 pub fn generate_seed() -> [u8; 32] {
     rand::random()
 }
+
+/// Creates a directory and its parents.
+pub fn create_directory(path: &Path) -> anyhow::Result<()> {
+    fs::create_dir_all(path).with_context(|| format!("cannot create {}", path.display()))
+}

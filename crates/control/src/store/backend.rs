@@ -9,6 +9,11 @@ pub(super) struct Entry {
     pub(super) is_restored: bool,
 }
 
+/// A stored value lacks the backend's header.
+#[derive(Debug, thiserror::Error)]
+#[error("a value in the store has a format that this release cannot read")]
+pub(super) struct MalformedValue;
+
 /// Blocks until a key under `state/` may have changed since the watch started. It may return early.
 pub(super) type Watch = Box<dyn FnOnce()>;
 
@@ -16,6 +21,18 @@ pub(super) type Watch = Box<dyn FnOnce()>;
 /// A key is `directory/name`.
 pub(super) trait Backend: Send + Sync {
     fn read(&self, key: &str) -> anyhow::Result<Option<Entry>>;
+
+    /// Reads a key that gateways write. A malformed value is returned as an empty one.
+    fn read_untrusted(&self, key: &str) -> anyhow::Result<Option<Entry>> {
+        // The revision is read first, so that a swap fails if the value has changed since.
+        let Some(revision) = self.read_revision(key)? else { return Ok(None) };
+        match self.read(key) {
+            Err(error) if error.is::<MalformedValue>() => {
+                Ok(Some(Entry { value: Vec::new(), revision, is_restored: false }))
+            }
+            result => result,
+        }
+    }
 
     /// Reads the revision without transferring the value.
     fn read_revision(&self, key: &str) -> anyhow::Result<Option<u64>>;

@@ -90,9 +90,8 @@ impl Store {
         token: &EnrollmentToken,
         claim: &Claim,
     ) -> anyhow::Result<bool> {
-        let key =
-            format!("{CLAIM_PREFIX}{:020}-{}", token.expires_at, hash_to_hex(&token.public_key));
-        let entry = self.backend.read(&key)?;
+        let key = build_key(token);
+        let entry = self.backend.read_untrusted(&key)?;
         let existing = entry.as_ref().and_then(|entry| decode_record::<Claim>(&entry.value).ok());
         if existing.is_some_and(|it| it.token_key == token.public_key && it.is_authentic()) {
             return Ok(false);
@@ -104,9 +103,16 @@ impl Store {
         )
     }
 
-    /// Every claim in the store, unverified.
-    pub(super) fn read_claims(&self) -> anyhow::Result<Vec<Claim>> {
-        let entries = self.backend.read_prefix(CLAIM_PREFIX)?;
+    /// The claims in the store, unverified. They include those of the unused tokens in `inventory`.
+    pub(super) fn read_claims(&self, inventory: &Inventory) -> anyhow::Result<Vec<Claim>> {
+        if inventory.iter_unused_tokens().next().is_none() {
+            return Ok(Vec::new());
+        }
+        // A hub can fill the prefix beyond the size of one response, which must not stop a gateway.
+        let entries = self.backend.read_prefix(CLAIM_PREFIX).or_else(|_| {
+            let read_claim = |token| self.backend.read_untrusted(&build_key(&token)).transpose();
+            inventory.iter_unused_tokens().filter_map(read_claim).collect()
+        })?;
         Ok(entries.iter().filter_map(|entry| decode_record(&entry.value).ok()).collect())
     }
 
@@ -150,6 +156,11 @@ pub(super) fn apply_claims(mut inventory: Inventory, claims: &Claims) -> Invento
         inventory.shops[index].token = Some(EnrollmentToken { is_used: true, ..token });
     }
     inventory
+}
+
+/// The expiry comes first, so that one range covers the old claims.
+fn build_key(token: &EnrollmentToken) -> String {
+    format!("{CLAIM_PREFIX}{:020}-{}", token.expires_at, hash_to_hex(&token.public_key))
 }
 
 fn build_message(device_key: &PublicKey) -> Vec<u8> {

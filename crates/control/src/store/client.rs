@@ -201,6 +201,7 @@ impl Client {
     /// `copies` wakes the thread that saves the inventory, so that a slow disk delays no update.
     fn watch_store(&self, store: &Store, copies: &SyncSender<()>) {
         let mut published_policy = None;
+        let mut published_inventory = None;
         let mut published_revisions = None;
         let mut publish_changes = || {
             // The watch starts before the reads, so no change falls between them.
@@ -214,11 +215,14 @@ impl Client {
             // This read is last because it also proves that the inventory is not from a backup.
             let policy = self.read_policy(store)?;
             if let Some(state) = state {
-                let roster = state.verified.build_inventory().build_roster()?;
+                if published_inventory.as_ref() != Some(&state.verified) {
+                    let roster = state.verified.build_inventory().build_roster()?;
+                    self.broadcast_event(&StoreEvent::RosterChanged(Arc::new(roster)));
+                    published_inventory = Some(Arc::clone(&state.verified));
+                    // A full queue has a request that will save this inventory too.
+                    let _ = copies.try_send(());
+                }
                 published_revisions = Some(revisions);
-                self.broadcast_event(&StoreEvent::RosterChanged(Arc::new(roster)));
-                // A full queue has a request that will save this inventory too.
-                let _ = copies.try_send(());
                 if let Err(error) = store.restore_claims(&state) {
                     tracing::warn!(
                         "cannot restore the enrollments that the store has lost: {error:#}"

@@ -91,7 +91,7 @@ impl PolicyFile {
     /// Writes `policy` unless the file has the same or a higher version. It creates the directory.
     pub(super) fn persist_policy(&mut self, policy: &SignedPolicy) -> anyhow::Result<()> {
         if policy.version() > self.version {
-            crate::deployment::create_directory(get_parent_directory(&self.path))?;
+            crate::config::create_directory(get_parent_directory(&self.path))?;
             replace_file(&self.path, |file| file.write_all(policy.as_bytes()))?;
             self.version = policy.version();
         }

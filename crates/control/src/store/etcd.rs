@@ -18,7 +18,7 @@ use ureq::tls::{Certificate, ClientCert, PemItem, PrivateKey, RootCerts, TlsConf
 use ureq::{Agent, Body};
 
 pub(super) use self::login::{Login, OPERATOR_USER};
-use super::backend::{Backend, Entry, Watch};
+use super::backend::{Backend, Entry, MalformedValue, Watch};
 use crate::config::{EtcdConfig, read_key_file, read_text_file};
 
 const KEY_PREFIX: &str = "/nestgate/";
@@ -265,7 +265,7 @@ fn decode_entry(pair: &Value, cluster_id: u64) -> anyhow::Result<Entry> {
             revision: get_revision(pair, cluster_id),
             is_restored: u64::from_be_bytes(*writer_cluster_id) != cluster_id,
         }),
-        _ => bail!("a value under {KEY_PREFIX} in etcd has a format that this release cannot read"),
+        _ => bail!(MalformedValue),
     }
 }
 

@@ -19,8 +19,7 @@ use serde::{Deserialize, Serialize};
 use self::certificate::Authority;
 use self::program::{EtcdVersion, run_program};
 use super::etcd::{Login, OPERATOR_USER};
-use crate::config::{CONFIG_SCHEMA, EtcdConfig, generate_seed, read_text_file};
-use crate::deployment::create_directory;
+use crate::config::{CONFIG_SCHEMA, EtcdConfig, create_directory, generate_seed, read_text_file};
 
 /// etcd's default of 1.5 MiB holds an inventory of about 10,000 shops.
 const MAX_REQUEST_BYTES: usize = 16 << 20;

@@ -172,8 +172,6 @@ impl Store {
     pub(super) fn read_inventory_state(&self) -> anyhow::Result<InventoryState> {
         let mut cache = self.lock_cache();
         let known = cache.verified.clone().or_else(|| self.load_inventory_copy());
-        // The operator deletes a claim after it commits the inventory that includes it.
-        let stored_claims = self.read_claims()?;
         let stored = self.read_stored_inventory(&mut cache)?;
         let (mut verified, is_rejected) =
             match (self.verify_stored(&stored, known.as_deref()), &known) {
@@ -185,6 +183,7 @@ impl Store {
                 }
                 (Err(error), None) => return Err(error.context("the store's inventory is invalid")),
             };
+        let stored_claims = self.read_claims(&verified.inventory)?;
         let known_claims = known.map(|known| known.claims.clone()).unwrap_or_default();
         verified.claims = merge_claims(&verified.inventory, &known_claims, &stored_claims);
         let verified = Arc::new(verified);

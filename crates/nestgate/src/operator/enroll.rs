@@ -4,10 +4,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use nestgate_control::config::{
-    ConfigFile, GatewayConfig, ShopConfig, generate_seed, read_key_file, read_text_file,
-    write_private_file,
+    ConfigFile, GatewayConfig, ShopConfig, create_directory, generate_seed, read_key_file,
+    read_text_file, write_private_file,
 };
-use nestgate_control::deployment::{CONFIG_FILE_NAME, create_directory};
+use nestgate_control::deployment::CONFIG_FILE_NAME;
 use nestgate_control::enrollment::{Token, enroll_device};
 use nestgate_control::store::sync_file;
 use nestgate_wire::{Role, SecretKey};

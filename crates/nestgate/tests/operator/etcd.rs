@@ -7,18 +7,24 @@ use std::process::Command;
 use nestgate_control::store::EtcdMember;
 
 use crate::fixture::{
-    Fixture, Process, allocate_address, assert_nothing_is_served, wait_for_version, wait_until,
+    Fixture, Process, allocate_address, assert_nothing_is_served, wait_for_event, wait_for_version,
+    wait_until,
 };
 use crate::shops::build_inventory;
 use crate::store::{
     check_client, check_concurrent_inventory_updates, check_concurrent_pushes, copy_files,
+    has_shop_count,
 };
 
 /// Starts a new cluster, and gives it policy version 1 and one shop.
 fn start_cluster(member_count: usize) -> (Fixture, Vec<Process>) {
     let options: String =
         (0..member_count).map(|_| format!(" --etcd {}", allocate_address())).collect();
-    let fixture = Fixture::new(&options);
+    let fixture = Fixture::new(&format!(
+        "{options} --hub {} --hub {}",
+        allocate_address(),
+        allocate_address()
+    ));
     let members = (1..=member_count)
         .map(|number| {
             fixture.start_process(&format!("store run etcd/member-{number} --new-cluster"))
@@ -188,7 +194,7 @@ fn restored_cluster_serves_nothing_until_the_next_push() {
     wait_for_version(&handles[0], 6);
 }
 
-/// Runs `etcdctl` with the credentials in `directory`, and returns its error message.
+/// Runs `etcdctl` with the credentials and the file `input` in `directory`, and returns its error message.
 pub(crate) fn run_etcdctl(
     fixture: &Fixture,
     directory: &str,
@@ -200,6 +206,9 @@ pub(crate) fn run_etcdctl(
     command.arg(get_first_member_address(fixture).to_string());
     if let Ok(login) = fs::read_to_string(fixture.get_path(directory).join("etcd.login")) {
         command.env("ETCDCTL_USER", login.trim());
+    }
+    if let Ok(input) = fs::File::open(fixture.get_path(directory).join("input")) {
+        command.stdin(input);
     }
     let output = command.output().unwrap();
     output.status.success().then_some(()).ok_or(String::from_utf8(output.stderr).unwrap())
@@ -268,4 +277,19 @@ fn member_that_cannot_start_keeps_its_data_and_blocks_no_other() {
     members[1] = start_member(&fixture, 2);
     wait_until("member 2 votes", || count_promotions(&fixture) == 7);
     assert!(!data.join("etcd.previous").exists());
+}
+
+#[test]
+fn oversized_enrollment_prefix_hides_no_shop() {
+    let (fixture, _members) = start_cluster(1);
+    let _hub = fixture.start_gateway("hub-1");
+    fixture.write_file("north.csv", "name,prefixes\nnorth,10.1.0.0/24\n");
+    fixture.run_command("shops import north.csv");
+    fixture.write_file("token", fixture.run_command("shops token north"));
+    wait_until("the device enrolls", || fixture.is_successful("enroll north --token-file token"));
+    fixture.write_file("hub-1/input", vec![b'x'; 2_000_000]);
+    for index in 0..26 {
+        run_etcdctl(&fixture, "hub-1", &format!("put /nestgate/enrollments/{index}")).unwrap();
+    }
+    wait_for_event(&fixture.start_client("hub-2", 1)[0], |event| has_shop_count(event, 2));
 }

@@ -17,7 +17,7 @@ use tracing::{info, warn};
 
 use super::program::{EtcdVersion, run_program};
 use super::{EtcdMember, build_client_config, format_peer_url, get_peer_address};
-use crate::deployment::create_directory;
+use crate::config::create_directory;
 use crate::store::backend::Backend;
 use crate::store::disk::get_file_identity;
 use crate::store::etcd::EtcdBackend;
