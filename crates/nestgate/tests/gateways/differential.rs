@@ -24,6 +24,7 @@ use crate::cluster::*;
 use crate::network::*;
 
 const DEFAULT_SEQUENCE_COUNT: u64 = 200;
+const MAX_STEP_COUNT: usize = 14;
 const THREAD_COUNT: u64 = 20;
 /// Each host has this many further addresses, and the seed selects one. It is a multiple of
 /// [`THREAD_COUNT`], so concurrent sequences share no address.
@@ -45,13 +46,11 @@ const QUIET_TIME: Duration = Duration::from_millis(5);
 const LONG_QUIET_TIME: Duration = Duration::from_millis(250);
 
 #[test]
-#[ignore = "the gateways still differ from a router"]
 fn sequences_agree_with_a_router_under_a_static_route() {
     compare_sequences(PoolRoute::Static(0));
 }
 
 #[test]
-#[ignore = "the gateways still differ from a router"]
 fn sequences_agree_with_a_router_under_ecmp() {
     compare_sequences(PoolRoute::Ecmp);
 }
@@ -62,8 +61,8 @@ trait Conversation {
     /// What the applications can observe between two steps.
     type State: Debug + PartialEq;
 
-    /// Selects the next step from the state under the routers. `None` ends the sequence.
-    fn draw_step(&mut self, rng: &mut Rng) -> Option<Self::Step>;
+    /// Selects the next step from the state under the routers.
+    fn draw_step(&mut self, rng: &mut Rng) -> Self::Step;
 
     /// Returns the result of each call.
     fn apply_step(&mut self, step: &Self::Step) -> Vec<String>;
@@ -99,7 +98,7 @@ impl Host<'_> {
     fn bind_socket(&self, kind: Type, protocol: Protocol, port: u16) -> Socket {
         let domain = Domain::for_address(self.get_address(port));
         let socket = self.namespace.enter(|| Socket::new(domain, kind, Some(protocol))).unwrap();
-        socket.set_reuse_address(kind == Type::STREAM && port != 0).unwrap();
+        socket.set_reuse_address(kind == Type::STREAM).unwrap();
         socket.bind(&self.get_address(port).into()).unwrap();
         socket
     }
@@ -117,6 +116,11 @@ fn compare_sequences(route: PoolRoute) {
     let first_seed = read_variable("NESTGATE_FIRST_SEED").unwrap_or(default_seed);
     let networks = [Network::create_plain(route), Network::start(route)];
     networks.iter().for_each(configure_hosts);
+    // A new session starts at a low rate, at which a burst of real-time datagrams would expire.
+    for shop in 0..DEVICES.len() {
+        let (client, server) = networks[1].open_stream(shop, 0);
+        exchange_bytes(&client, &server, 5_000_000);
+    }
     let (compared_count, difference_count) = (AtomicUsize::new(0), AtomicUsize::new(0));
     let compare_seeds = |offset| {
         let seeds =
@@ -220,8 +224,8 @@ fn record_trace<C: Conversation>(
     quiet_time: Duration,
 ) -> Trace<C> {
     let mut trace = Vec::new();
-    for _ in 0..rng.random_range(3..=12) {
-        let Some(step) = conversation.draw_step(&mut rng) else { break };
+    for _ in 0..rng.random_range(3..=MAX_STEP_COUNT) {
+        let step = conversation.draw_step(&mut rng);
         let results = conversation.apply_step(&step);
         let mut state = conversation.observe_state();
         loop {

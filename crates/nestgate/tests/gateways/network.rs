@@ -168,8 +168,10 @@ impl Network {
             PoolRoute::Static(index) => index..index + 1,
             PoolRoute::Ecmp => 0..2,
         };
+        // Policy 1 would use the sending socket's hash, which a packet keeps across veth.
         self.router.run_script(
-            "cd /proc/sys/net; echo 1 | tee ipv4/fib_multipath_hash_policy ipv6/fib_multipath_hash_policy",
+            "cd /proc/sys/net; echo 3 | tee ipv?/fib_multipath_hash_policy
+            echo 0x37 | tee ipv?/fib_multipath_hash_fields",
         );
         for (family, range) in SHOP_RANGES.into_iter().enumerate() {
             let format_hop = |index| {

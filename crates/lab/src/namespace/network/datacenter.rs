@@ -17,9 +17,13 @@ use crate::topology::{APPLICATION_ADDRESS, APPLICATION_PREFIX};
 
 /// The router's address toward the server.
 pub(in crate::namespace) const ROUTER_ADDRESS: Ipv4Addr = Ipv4Addr::new(172, 16, 0, 1);
-/// ECMP hashes ports too, so the flows of one shop spread over all connectors.
-const ROUTER_SYSCTLS: [(&str, &str); 2] =
-    [("ipv4/ip_forward", "1"), ("ipv4/fib_multipath_hash_policy", "1")];
+/// ECMP hashes ports too, so the flows of one shop spread over all connectors. Hash policy 1
+/// would use the sending socket's hash, which a packet keeps across veth.
+const ROUTER_SYSCTLS: [(&str, &str); 3] = [
+    ("ipv4/ip_forward", "1"),
+    ("ipv4/fib_multipath_hash_policy", "3"),
+    ("ipv4/fib_multipath_hash_fields", "0x37"),
+];
 
 pub(in crate::namespace) struct Datacenter {
     pub(in crate::namespace) router: NetworkNamespace,

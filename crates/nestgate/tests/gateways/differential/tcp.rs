@@ -1,4 +1,5 @@
-//! The sequences of one TCP connection. Side 0 connects, and side 1 accepts.
+//! The sequences of TCP. Side 0 connects and side 1 accepts. When both have closed, side 0 connects
+//! again from the same port.
 
 use std::collections::BTreeSet;
 use std::io::{self, Read, Write};
@@ -15,7 +16,7 @@ use socket2::{Protocol, Socket, Type};
 
 use super::udp::{enable_dscp_reports, receive_message};
 use super::{
-    ABSENT_HOST_NUMBER, Conversation, EFFECT_TIMEOUT, Host, PROHIBITED_PORT, Rng,
+    ABSENT_HOST_NUMBER, Conversation, EFFECT_TIMEOUT, Host, MAX_STEP_COUNT, PROHIBITED_PORT, Rng,
     UNROUTED_HOST_NUMBER, choose_item, draw_dscp, format_result,
 };
 use crate::cluster::{TIMEOUT, build_payload};
@@ -28,7 +29,8 @@ const MAX_TRANSFER_BYTES: usize = 1_000_000;
 /// `POLLRDHUP`: the peer has ended its stream.
 const POLL_PEER_SHUTDOWN: PollFlags = PollFlags::from_bits_retain(nix::libc::POLLRDHUP);
 /// Side `i` sends these bytes, from offset `i`.
-static PAYLOAD: LazyLock<Vec<u8>> = LazyLock::new(|| build_payload(13 * MAX_TRANSFER_BYTES));
+static PAYLOAD: LazyLock<Vec<u8>> =
+    LazyLock::new(|| build_payload(MAX_STEP_COUNT * MAX_TRANSFER_BYTES));
 
 #[derive(Debug, PartialEq)]
 pub(super) enum Step {
@@ -87,7 +89,8 @@ pub(super) struct SocketState {
 pub(super) struct Connection<'a> {
     hosts: [Host<'a>; 2],
     ends: [Option<End>; 2],
-    has_connected: bool,
+    /// 0 before the first connection.
+    client_port: u16,
 }
 
 struct End {
@@ -104,7 +107,7 @@ struct End {
 
 impl<'a> Connection<'a> {
     pub(super) fn new(hosts: [Host<'a>; 2]) -> Self {
-        Self { hosts, ends: [None, None], has_connected: false }
+        Self { hosts, ends: [None, None], client_port: 0 }
     }
 
     fn connect(
@@ -116,7 +119,8 @@ impl<'a> Connection<'a> {
     ) -> io::Result<Vec<String>> {
         let [(client, client_capture), (listener, server_capture)] = [0, 1].map(|side| {
             let host = self.hosts[side];
-            let socket = host.bind_socket(Type::STREAM, Protocol::TCP, [0, port][side]);
+            let socket =
+                host.bind_socket(Type::STREAM, Protocol::TCP, [self.client_port, port][side]);
             host.set_dscp(&socket, dscp[side]);
             socket.set_tcp_nodelay(true).unwrap();
             socket.set_write_timeout(Some(TIMEOUT)).unwrap();
@@ -125,6 +129,7 @@ impl<'a> Connection<'a> {
             enable_dscp_reports(&host, &capture);
             (socket, capture)
         });
+        self.client_port = client.local_addr()?.as_socket().unwrap().port();
         let server = self.hosts[1];
         let destination = match target {
             Target::Listener => listener.listen(8).map(|()| server.get_address(port))?,
@@ -158,8 +163,8 @@ impl Conversation for Connection<'_> {
     /// `None` for a closed socket.
     type State = [Option<SocketState>; 2];
 
-    fn draw_step(&mut self, rng: &mut Rng) -> Option<Step> {
-        if !self.has_connected {
+    fn draw_step(&mut self, rng: &mut Rng) -> Step {
+        if self.ends.iter().all(Option::is_none) {
             let failures = [
                 Target::ClosedPort,
                 Target::ProhibitedPort,
@@ -174,30 +179,30 @@ impl Conversation for Connection<'_> {
                 Vec::new()
             };
             let dscp = [draw_dscp(rng), draw_dscp(rng)];
-            return Some(Step::Connect { target, port: choose_item(rng, &PORTS), dscp, calls });
+            return Step::Connect { target, port: choose_item(rng, &PORTS), dscp, calls };
         }
         let states = self.observe_state();
         let first_side = rng.random_range(0..2);
-        let side = [first_side, 1 - first_side].into_iter().find(|&side| states[side].is_some())?;
-        let (state, peer_state) = (states[side].as_ref()?, states[1 - side].as_ref());
-        let can_transfer = peer_state.is_some() && !self.ends[side].as_ref()?.is_shut_down;
+        let side =
+            [first_side, 1 - first_side].into_iter().find(|&side| states[side].is_some()).unwrap();
+        let (state, peer_state) = (states[side].as_ref().unwrap(), states[1 - side].as_ref());
+        let can_transfer = peer_state.is_some() && !self.ends[side].as_ref().unwrap().is_shut_down;
         if can_transfer && rng.random_bool(0.15) {
             // A close with unread input discards an unpredictable part of the output.
             let close = if state.unread_bytes == 0 { Call::Close } else { Call::Shutdown };
-            return Some(Step::Transfer {
+            return Step::Transfer {
                 side,
                 length: rng.random_range(1..=MAX_TRANSFER_BYTES),
                 read_delay: Duration::from_millis(choose_item(rng, &[0, 100])),
                 last_call: choose_item(rng, &[Call::TakeError, Call::Shutdown, close]),
-            });
+            };
         }
-        Some(Step::Calls { side, calls: draw_calls(rng, peer_state) })
+        Step::Calls { side, calls: draw_calls(rng, peer_state) }
     }
 
     fn apply_step(&mut self, step: &Step) -> Vec<String> {
         match *step {
             Step::Connect { target, port, dscp, ref calls } => {
-                self.has_connected = true;
                 let results = self.connect(target, port, dscp, calls);
                 results.unwrap_or_else(|error| vec![format_result(Err::<(), _>(error))])
             }

@@ -17,9 +17,11 @@ use super::{Conversation, Host, PROHIBITED_PORT, Rng, choose_item, draw_dscp, fo
 use crate::cluster::build_payload;
 
 /// The lengths around the tunnel's MTU are the largest that fit it in IPv6 and IPv4, and one more.
-const LENGTHS: [usize; 12] = [0, 1, 40, 172, 172, 1200, 1352, 1353, 1372, 1373, 1472, 5000];
+const LENGTHS: [usize; 13] = [0, 1, 40, 172, 172, 1200, 1352, 1353, 1372, 1373, 1472, 5000, 30_000];
 /// This many of the first [`LENGTHS`] need no fragmentation in either family.
 const UNFRAGMENTED_COUNT: usize = 7;
+/// The datagrams of a burst, such as a video frame. All fit the default receive buffer.
+const BURST_LENGTH: usize = 40;
 /// An ICMP error must quote this much of a datagram's payload.
 const QUOTED_LENGTH: usize = 64;
 
@@ -125,35 +127,42 @@ impl Conversation for Exchange<'_> {
     type Step = Step;
     type State = [Vec<Observation>; 4];
 
-    fn draw_step(&mut self, rng: &mut Rng) -> Option<Step> {
+    fn draw_step(&mut self, rng: &mut Rng) -> Step {
         if self.options.is_empty() {
-            return Some(Step::Open([0, 1, 2, 3].map(|index| {
+            return Step::Open([0, 1, 2, 3].map(|index| {
                 // The two sockets of a side differ in their fixed ports, and in the others' parity.
                 let [rtp, ephemeral] = [5000..10_000, 16_384..30_000]
                     .map(|range| 2 * rng.random_range(range) + index as u16 / 2);
                 let [first, second] = if index < 2 { [53, 5060] } else { [123, PROHIBITED_PORT] };
                 let port = choose_item(rng, &[first, second, rtp, rtp, ephemeral, ephemeral]);
                 draw_options(rng, index, port)
-            })));
+            }));
         }
         let index = choose_item(rng, &[0, 0, 0, 1, 1, 1, 2, 3]);
         let options = self.options[index];
         if self.sockets[index].is_none() || rng.random_bool(0.1) {
-            return Some(Step::Reopen(index, draw_options(rng, index, options.port)));
+            return Step::Reopen(index, draw_options(rng, index, options.port));
         }
         if rng.random_bool(0.1) {
-            return Some(Step::Close(index));
+            return Step::Close(index);
         }
         let to = options.peer.unwrap_or_else(|| draw_peer(rng, index));
         let Options { port, peer, .. } = self.options[to];
         let is_accepted = self.sockets[to].is_some()
             && port != PROHIBITED_PORT
             && peer.is_none_or(|peer| peer == index);
+        if !is_accepted && options.peer.is_none() && !options.has_error_queue {
+            // This socket ignores the ICMP error, which could then reach its replacement.
+            return Step::Reopen(index, Options { has_error_queue: true, ..options });
+        }
         // The result of a second call would depend on when the ICMP error arrives.
-        let count = if is_accepted { rng.random_range(1..=4) } else { 1 };
+        let count = if is_accepted { choose_item(rng, &[1, 1, 2, 3, 4, BURST_LENGTH]) } else { 1 };
         // The kernel's `reject` answers no fragment.
-        let candidates =
-            if port == PROHIBITED_PORT { &LENGTHS[..UNFRAGMENTED_COUNT] } else { &LENGTHS };
+        let candidates = if port == PROHIBITED_PORT || count == BURST_LENGTH {
+            &LENGTHS[..UNFRAGMENTED_COUNT]
+        } else {
+            &LENGTHS
+        };
         let mut lengths: Vec<_> = (0..count).map(|_| choose_item(rng, candidates)).collect();
         // ECMP can send fragments on another path than whole datagrams, so their order is undefined.
         if self.hosts[index % 2].is_server()
@@ -161,7 +170,7 @@ impl Conversation for Exchange<'_> {
         {
             lengths.truncate(1);
         }
-        Some(Step::Send { from: index, to, lengths })
+        Step::Send { from: index, to, lengths }
     }
 
     fn apply_step(&mut self, step: &Step) -> Vec<String> {
@@ -248,7 +257,7 @@ pub(super) fn enable_dscp_reports(host: &Host<'_>, socket: &Socket) {
 
 /// Calls `recvmsg` without blocking.
 pub(super) fn receive_message(socket: &Socket, flags: MsgFlags) -> Result<Message, Errno> {
-    let (mut payload, mut control) = (vec![0; 8192], vec![0; 256]);
+    let (mut payload, mut control) = (vec![0; 32_768], vec![0; 256]);
     let mut vectors = [IoSliceMut::new(&mut payload)];
     let flags = flags | MsgFlags::MSG_DONTWAIT;
     let message =
