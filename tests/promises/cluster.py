@@ -223,6 +223,15 @@ class Cluster:
             self.is_fiber_denied = False
 
     @contextmanager
+    def upgrade_node(self, node):
+        pid = self.list_pids()[node]
+        with self.log_interval("fault", kind="upgrade", nodes=[node]):
+            self.apply_action("upgrade", node)
+            wait_until(lambda: self.list_pids()[node] != pid, f"{node} has no new process")
+            self.wait_for_gateway(node)
+        yield
+
+    @contextmanager
     def drain_hub(self, hub):
         with self.log_interval("fault", kind="drain", nodes=[hub]):
             self.run_gateway_command(hub, "drain")

@@ -176,8 +176,12 @@ def inject_each_fault(cluster):
         hold_fault(cluster, cluster.drain_hub(cluster.list_hubs(shop)[0]), 0)
     hold_fault(cluster, cluster.deny_fiber_to_voice(), EDGE_FAULT_S)
     hold_fault(cluster, cluster.throttle_node(cluster.find_connector(shop)), HUB_FAULT_S)
-    hold_fault(cluster, cluster.suspend_nodes("cut", cluster.find_connector(shop)), HUB_FAULT_S)
+    for node in [cluster.find_connector(shop), shop]:
+        hold_fault(cluster, cluster.upgrade_node(node), 0)
     for action in ["pause", "cut"]:
+        hold_fault(
+            cluster, cluster.suspend_nodes(action, cluster.find_connector(shop)), HUB_FAULT_S
+        )
         for node in [cluster.find_connector(shop), shop]:
             hold_fault(cluster, cluster.suspend_nodes(action, node), EDGE_FAULT_S)
     hold_fault(cluster, cluster.kill_node(cluster.find_connector(shop), "empty"), EDGE_FAULT_S)
@@ -232,8 +236,9 @@ def draw_fault(cluster, generator, node, disks):
         faults.append(route_through_all_connectors(cluster))
     if node not in LONG_LIVED_GATEWAYS:
         faults += [cluster.kill_node(node, generator.choice(disks)) for _ in range(2)]
-        if node in cluster.hubs:
-            faults.append(cluster.drain_hub(node))
+        faults.append(
+            cluster.drain_hub(node) if node in cluster.hubs else cluster.upgrade_node(node)
+        )
     if node in cluster.shops[:-1]:
         faults += [
             drop_fiber_downlink(cluster, node, loss) for loss in [100, generator.randint(2, 30)]

@@ -179,9 +179,11 @@ def test_no_datagram_is_older_than_150_ms(record):
 
 def test_flows_resume_within_3_s(record):
     violations, longest_stalls = [], defaultdict(float)
+    backoffs = list_connect_backoffs(record)
     for key, times in list_progress_times(record).items():
         outages = record.list_faults([key[0], *CONNECTORS], kinds={*STOP_KINDS, "cut"})
         outages += [fault for fault in record.faults if set(fault["nodes"]) == set(HUBS)]
+        outages += backoffs[key[:2]]
         if key[1] in BULK_APPLICATIONS:
             outages += record.list_faults([key[0]], kinds=["overload"])
         # An outage restarts the time limit.
@@ -197,6 +199,23 @@ def test_flows_resume_within_3_s(record):
         "\nlongest stalls:", *(f"{name} {s:.2f} s;" for name, s in sorted(longest_stalls.items()))
     )
     assert_no_violation(record, violations)
+
+
+def list_connect_backoffs(record):
+    """Returns, by shop and application, the intervals in which only the client's kernel has a SYN.
+
+    A killed gateway loses the SYNs that it holds. The client then at most doubles its wait.
+    """
+    backoffs = defaultdict(list)
+    for connection in record.connections.values():
+        for attempt in connection.events["client", "open"]:
+            results = connection.events["server", "open"] + connection.events["client", "close"]
+            start, end = attempt["time"], min(event["time"] for event in results)
+            for kill in record.list_faults([connection.shop, *CONNECTORS], start, end, ["kill"]):
+                retransmission_time = min(end, 2 * kill["time"] - start)
+                interval = {"start": kill["time"], "time": max(kill["time"], retransmission_time)}
+                backoffs[connection.shop, Port(connection.port).name].append(interval)
+    return backoffs
 
 
 def test_calls_leave_a_failed_connector_within_3_s(record):
@@ -248,7 +267,7 @@ def test_every_datagram_is_delivered_or_refused(record):
         )
         kinds = {fault["kind"] for fault in faults}
         if key not in refusals:
-            if "kill" not in kinds:
+            if not kinds & {"kill", "upgrade"}:
                 violations[key[:2], "silently dropped", int(start)].append(start)
         elif not kinds & STOP_KINDS:
             end = refusals[key]["time"]

@@ -79,17 +79,26 @@ pub enum NodeAction {
     Cut,
     /// Undo a cut.
     Heal,
+    /// Let a new process of a shop or a connector take over.
+    Upgrade,
 }
 
 impl FromStr for NodeAction {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let mut actions =
-            [Self::Kill, Self::Restart, Self::Pause, Self::Resume, Self::Cut, Self::Heal]
-                .into_iter();
+        let mut actions = [
+            Self::Kill,
+            Self::Restart,
+            Self::Pause,
+            Self::Resume,
+            Self::Cut,
+            Self::Heal,
+            Self::Upgrade,
+        ]
+        .into_iter();
         (actions.find(|action| format!("{action:?}").eq_ignore_ascii_case(text)))
-            .ok_or("expected kill, restart, pause, resume, cut or heal")
+            .ok_or("expected kill, restart, pause, resume, cut, heal or upgrade")
     }
 }
 
@@ -243,6 +252,10 @@ fn apply_action(testbed: &mut Testbed, action: NodeAction, node: &str) -> anyhow
         NodeAction::Restart => {
             testbed.kill_gateway(gateway);
             testbed.restart_gateway(gateway, Disk::Kept)?;
+        }
+        NodeAction::Upgrade => {
+            ensure!(gateway.role != Role::Hub, "a hub holds no flows; use restart");
+            testbed.upgrade_gateway(gateway)?;
         }
         NodeAction::Pause => testbed.set_paused(gateway, true),
         NodeAction::Resume => testbed.set_paused(gateway, false),

@@ -25,7 +25,7 @@ pub(crate) enum Command {
     Exec {
         #[command(flatten)]
         lab: LabName,
-        /// lan-N, shop-N, hub-N or connector-N.
+        /// lan-N, shop-N, hub-N, connector-N, router or server.
         node: String,
         /// The program and its arguments.
         #[arg(last = true, required = true)]
@@ -35,7 +35,7 @@ pub(crate) enum Command {
     Fault {
         #[command(flatten)]
         lab: LabName,
-        /// kill, restart, pause, resume, cut or heal.
+        /// kill, restart, pause, resume, cut, heal or upgrade.
         action: NodeAction,
         /// shop-N, hub-N or connector-N.
         node: String,

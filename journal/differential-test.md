@@ -1,0 +1,42 @@
+# Comparing nestgate with a router
+
+## Problem
+
+Ordinary programs lost bytes or saw wrong addresses and errors, while every scenario passed. The lab ran its own clients, on
+each connector's host, so replies always reached the connector that owned the flow.
+
+## Options
+
+| option | result |
+| --- | --- |
+| One test per known fault | Kept for slow cases, such as a 130 s outage. It finds nothing new. |
+| Two scripts that run freely on both ends, with their logs compared | Not built. Results such as `EPIPE` on a second write depend on the round-trip time, so two routers would differ too. |
+| One call at a time, each followed by a pause | Not built. It never has data and a close in flight together, which is where bytes were lost. |
+| Steps of up to four calls without a pause; the routers' state selects the next step | Chosen. |
+
+The routers run first and record each step's results and the state after it. nestgate replays the steps, and has 5 s to reach each
+state. It must keep the last one for 250 ms. A difference is repeated only if a slower run of the routers gives another reference.
+
+## Results
+
+Namespaces on three cores of a busy machine.
+
+| candidate | sequences that differ |
+| --- | --- |
+| a second set of routers, as the control | 0 of 3,000 |
+| the gateways before any repair | 59 of 66 |
+| with the held SYN, preserved addresses and connector pools | 39 of 400 |
+| with datagrams kept until their flow's opening arrives, and ICMPv6 codes mapped | 6 of 5,000 |
+
+It found two faults that no list had: the first real-time datagram of a flow could overtake the flow's opening and was refused, and an
+IPv6 `unreachable` route gave `EHOSTUNREACH` for `ENETUNREACH`. A separate probe found that a byte sent with `MSG_OOB` vanished.
+
+## Wrong guesses
+
+- The refused first datagram was put down to ARP at the far gateway. It also happened with a known neighbour.
+- Under ECMP, a write followed by an abort lost its last segment in 4 of 2,500 sequences, which looked like reordering in the pool.
+  Linux's hash policy 1 uses the sending socket's hash, which a packet keeps across veth, and a closed socket's reset has none.
+  The test's router so sent one connection over two paths. With policy 3, which hashes the header, the difference was gone.
+- ECMP hashes fragments without ports, and nftables' `reject` answers no fragment. The generator avoids both cases.
+- On a session that had carried nothing, 5 of 2,000 sequences lost real-time datagrams while 20 threads sent bursts.
+  The test now transfers 5 MB first, and `docs/transparency.md` lists the limit.
