@@ -15,8 +15,11 @@ const REPEAT_THRESHOLDS: [LossThreshold; 2] = [
 ];
 /// Repeats continue this long after the loss has fallen under their threshold.
 const REPEAT_HOLD: Duration = Duration::from_secs(5);
-/// With more loss than this, the repeats may be its cause, as behind a full policer.
-const MAX_REPAIRED_LOSS: f32 = 0.25;
+/// With more loss than this, the repeats may be its cause, as behind a full policer. They pause,
+/// and resume early only if half of that loss remains after `REPEAT_PAUSE`.
+const HEAVY_LOSS: f32 = 0.25;
+/// Two time constants of [`PathSignal::loss`].
+const REPEAT_PAUSE: Duration = Duration::from_secs(4);
 /// After that or congestion, a path takes no copies for this long. Sooner, the shops of a full
 /// upstream would overload it again as soon as its queue has drained.
 pub(super) const COPY_BACKOFF: Duration = Duration::from_secs(30);
@@ -51,7 +54,12 @@ pub(super) struct PathQuality {
     average_loss: f32,
     /// Per threshold, when its repeat ends.
     repeat_until: [Timestamp; 2],
+    /// When the backoff after congestion ends, and that after heavy loss.
     backoff_until: Timestamp,
+    heavy_loss_until: Timestamp,
+    repeats_paused_at: Option<Timestamp>,
+    /// The loss that remained in the latest pause.
+    unrepeated_loss: f32,
     congested_fraction: f32,
     stall_count: f32,
     stalled_at: Timestamp,
@@ -81,7 +89,8 @@ impl PathQuality {
         let has_queue = signal.queue_delay - signal.jitter > signal.queue_budget + SPIKE_DELAY;
         self.congested_fraction +=
             (f32::from(has_queue) - self.congested_fraction) * weight / CONGESTION_TIME;
-        if signal.loss > MAX_REPAIRED_LOSS || self.is_congested() {
+        self.check_heavy_loss(now, signal.loss);
+        if self.is_congested() {
             self.backoff_until = now + COPY_BACKOFF;
         }
 
@@ -99,9 +108,30 @@ impl PathQuality {
             > if self.is_unsteady { STEADY_STALL_COUNT } else { UNSTEADY_STALL_COUNT };
     }
 
+    fn check_heavy_loss(&mut self, now: Timestamp, loss: f32) {
+        if loss > HEAVY_LOSS {
+            self.heavy_loss_until = now + COPY_BACKOFF;
+        } else if now >= self.heavy_loss_until {
+            self.unrepeated_loss = 0.0;
+            self.repeats_paused_at = None;
+        }
+        match self.repeats_paused_at {
+            None if loss > HEAVY_LOSS + self.unrepeated_loss => self.repeats_paused_at = Some(now),
+            Some(at)
+                if now - at > REPEAT_PAUSE
+                    && loss > HEAVY_LOSS / 2.0
+                    && self.unrepeated_loss == 0.0 =>
+            {
+                self.unrepeated_loss = loss;
+                self.repeats_paused_at = None;
+            }
+            _ => {}
+        }
+    }
+
     /// How often a packet is sent again on this path.
     pub(super) fn get_repeat_count(&self, now: Timestamp) -> u8 {
-        if !self.can_take_copies(now) {
+        if !self.has_room(now) || self.repeats_paused_at.is_some() {
             return 0;
         }
         self.repeat_until.iter().filter(|&&until| now < until).count() as u8
@@ -115,6 +145,10 @@ impl PathQuality {
     /// Whether copies here help another path. Where repeats leave gaps, a datagram on this path can
     /// overtake its predecessor on the other, which the receiver must then drop.
     pub(super) fn can_take_copies(&self, now: Timestamp) -> bool {
+        self.has_room(now) && now >= self.heavy_loss_until
+    }
+
+    fn has_room(&self, now: Timestamp) -> bool {
         now >= self.backoff_until && self.congested_fraction < MAX_COPY_FRACTION
     }
 

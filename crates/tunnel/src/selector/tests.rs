@@ -105,3 +105,21 @@ fn overflowing_buffer_stops_repeats_and_lasting_copies() {
     assert!(routes.is_overloaded);
     assert_eq!((routes.repeat_counts, routes.copy_paths), ([0; MAX_PATHS], [None; 2]));
 }
+
+#[test]
+fn heavy_loss_is_repaired_only_if_the_repeats_do_not_cause_it() {
+    // The loss without and with repeats, and the seconds of 100 with repeats.
+    for (losses, expected_seconds) in
+        [([0.3, 0.3], 90..100), ([0.05, 0.6], 0..10), ([0.2, 0.7], 0..10)]
+    {
+        let mut sender = Sender::new();
+        let (mut is_repeating, mut repeat_seconds) = (false, 0);
+        for _ in 0..100 {
+            let routes =
+                sender.run_for(1, |_, signals| signals[0].loss = losses[usize::from(is_repeating)]);
+            is_repeating = routes.repeat_counts[0] > 0;
+            repeat_seconds += u32::from(is_repeating);
+        }
+        assert!(expected_seconds.contains(&repeat_seconds), "{repeat_seconds} s at {losses:?}");
+    }
+}
