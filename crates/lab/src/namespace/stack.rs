@@ -120,6 +120,8 @@ pub(super) fn build_deployment(plan: &Plan, options: &Options, directory: &Path)
         let config = deployment.add_connector(&get_name(Role::Connector, connector));
         config.workers = options.connector_worker_count.or(Some(default_worker_count as u16));
         config.intercept = Some(build_intercept_config());
+        config.gateway.max_clock_error_ms =
+            plan.shops.iter().filter_map(|shop| shop.declarations.max_clock_error_ms).min();
         set_lab_paths(&mut config.gateway);
     }
     for (index, shop) in plan.shops.iter().enumerate() {
@@ -132,6 +134,8 @@ pub(super) fn build_deployment(plan: &Plan, options: &Options, directory: &Path)
             prefixes: vec![APPLICATION_PREFIX.into()],
             ..build_intercept_config()
         });
+        config.gateway.min_one_way_delay_ms = shop.declarations.min_one_way_delay_ms;
+        config.gateway.max_clock_error_ms = shop.declarations.max_clock_error_ms;
         set_lab_paths(&mut config.gateway);
     }
     topology::set_policy_rules(&mut deployment.policy, &plan.scenario.policies[0]);

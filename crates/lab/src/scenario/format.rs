@@ -199,6 +199,18 @@ pub struct ShopGroup {
     pub flows: BTreeMap<String, usize>,
     /// The clock error of each shop.
     pub clock: Option<Clock>,
+    /// What each shop's configuration declares for the age bound.
+    pub declare: Option<Declarations>,
+}
+
+/// The keys of a gateway's configuration that tighten the age bound of real-time datagrams.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Declarations {
+    /// The least delay between the shop and a connector.
+    pub min_one_way_delay_ms: Option<u16>,
+    /// The greatest error of the wall clock. Only a gateway process has one.
+    pub max_clock_error_ms: Option<u16>,
 }
 
 /// One uplink of a shop group.

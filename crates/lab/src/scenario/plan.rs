@@ -11,9 +11,9 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
 use super::{
-    Clock, Curve, CutPeer, Degradation, Direction, Fault, FaultAction, FaultDirection, FaultKind,
-    HubTarget, LinkChange, LinkProfile, Run, Scenario, ScenarioError, ScheduledFault, Service,
-    ShopGroup, Traffic, Upstream, UpstreamChange, read_text,
+    Clock, Curve, CutPeer, Declarations, Degradation, Direction, Fault, FaultAction,
+    FaultDirection, FaultKind, HubTarget, LinkChange, LinkProfile, Run, Scenario, ScenarioError,
+    ScheduledFault, Service, ShopGroup, Traffic, Upstream, UpstreamChange, read_text,
 };
 
 /// A scenario with every count expanded and every seed-dependent constant drawn.
@@ -52,6 +52,8 @@ pub struct ShopPlan {
     pub flows: Range<usize>,
     /// Its clock error.
     pub clock: Clock,
+    /// What its configuration declares for the age bound.
+    pub declarations: Declarations,
 }
 
 /// One shop's instance of a link profile. Arrays are indexed by `Direction as usize`, and the
@@ -282,6 +284,7 @@ impl Plan {
                 uplinks: first_uplink..self.uplinks.len(),
                 flows: first_flow..self.flows.len(),
                 clock: group.clock.unwrap_or_default(),
+                declarations: group.declare.unwrap_or_default(),
             });
         }
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use nestgate_node::{Event, FlowRecord, Status, StoreRequest};
 use nestgate_policy::SignedPolicy;
-use nestgate_wire::{Role, Timestamp};
+use nestgate_wire::{HostClock, Role, Timestamp};
 
 use super::clock::LocalClock;
 use super::cpu::Work;
@@ -147,8 +147,15 @@ impl Node {
         }
         set_log_context(deployment.plan.scenario.run.to_seconds(now), self.gateway);
         let local_now = self.clock.to_local(now);
-        let machine =
+        let mut machine =
             deployment.create_machine(local_now, self.gateway, self.start_count, self.disk.clone());
+        if let (Role::Shop, Some(edge)) = (self.gateway.role, machine.get_edge())
+            && let Some(millis) =
+                deployment.plan.shops[self.gateway.index].declarations.min_one_way_delay_ms
+        {
+            let min_one_way_delay = Duration::from_millis(millis.into());
+            edge.set_host_clock(HostClock { min_one_way_delay, ..HostClock::default() });
+        }
         let scenario = &deployment.plan.scenario;
         let cpu_speed = match self.gateway.role {
             Role::Shop => None,
