@@ -166,3 +166,31 @@ treats every majority alike.
 
 Of the 30 files in `scenarios/{failover,field,promises}` that end within four minutes and have at most 100 shops, 28 passed on that busy machine. `whole-site`
 missed its voice delay (52 ms) and `gradual-return` its stall limit (163 ms, at all shops). On an idle machine they passed, with 7.2 and 22 ms.
+
+## Copies through the standby
+
+The stall was 191 ms, and the target 100 ms. Of that time, 73 ms are the comparison of hubs, which prevents false switches.
+
+| option | verdict |
+| --- | --- |
+| A shorter margin | Not built. Without any margin the table above still adds up to 110 ms, and each stall of a hub's event loop would move its shops. |
+| Always send voice and payments through both hubs | Not built. It doubles the small packets, which are most of a hub's CPU time. |
+| Send the same QUIC packets through both hubs while one is suspect | Not built. A payment would wait behind the gap in the QUIC stream, and what was lost before the suspicion would not be sent again. |
+| Copy datagrams and chunks through the standby while the hub is suspect | Chosen. The decision to switch is unchanged. |
+
+The first copies include the chunks of the last 300 ms and each call's latest datagram. Whichever end notices first tells the
+other. That is usually the connector, whose leg has almost no RTT. Two cases failed at first, both with a hub cut off from its shops:
+
+- The hub told the connector that the shop's only path had failed, so the connector refused datagrams although the standby
+  worked: 150 to 210 ms. A path on which a notice has arrived through the standby now counts as up.
+- A shop that only waited for a response had nothing outstanding, and noticed at its next keepalive: 125 ms. The connector now
+  also copies when the hub reports overdue feedback.
+
+A shop whose standby has failed too, and is not replaced yet, still needs 430 to 490 ms.
+
+Longest stall of payments and voice on fiber, simulated, one run each: 83 ms in `hub-faults` and 60 ms in `failover-storm`.
+On LTE, `hub-faults` has 266 ms.
+
+False switches were counted with 28 shops that have one bad uplink each (1 to 30% loss, bursts, 40 ms of jitter) and healthy hubs,
+in three runs of 120 s: 271 before, 271 with the copies, and 149 once repeats also ran at heavy loss. All but about five are on
+links with 20% loss or more. Seven pairs of recorded LTE links had none, before or after.

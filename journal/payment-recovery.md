@@ -77,3 +77,24 @@ One upload on a 20 ms link, one run each:
 
 So above 150 Mbit/s every packet that is 10 ms late is sent twice, which costs a point of goodput here, and no threshold
 changes that. The threshold is now 129.
+
+## With a packet-limited buffer
+
+A review suspected that both repeaters only exploit the emulator, whose byte-limited buffer admits small packets. The link
+model now has `buffer_packets`, and each mechanism was switched off in turn. The table has the longest payment stall in seconds,
+as the median and the worst of ten seeds. The second scenario had two greedy uploads added.
+
+| scenario | buffer | all | without chunk copies | without `ShallowBuffer` | without handshake copies |
+| --- | --- | --- | --- | --- | --- |
+| `short-buffer` | 2 kB | 1.1, 1.7 | 2.1, 3.6 | 1.4, 1.4 | |
+| | 1 packet | 1.6, 1.9 | 3.6, 5.0 | 1.6, 2.9 | |
+| | 3 packets | 1.0, 1.5 | 1.4, 1.9 | 1.3, 1.4 | |
+| `interrupted-handshake` | 2 kB | 1.1, 1.3 | | | 1.3, 3.3 |
+| | 1 packet | 2.0, 3.5 | | | 3.9, 9.0 |
+| | 3 packets | 1.0, 1.1 | | | 3.2, 3.3 |
+
+The suspicion was wrong: both repeaters gain most where the size of a packet does not matter. They help because they try again
+sooner than QUIC's backoff does, so both stay. `ShallowBuffer` gains 0 to 0.3 s at the median, and no run needs it to meet 3 s.
+
+Chunk copies no longer have a rate of their own. They count against the rate of payments, and are only spaced. Two packet
+times of spacing left two of ten runs over 3 s with the one-packet buffer, so it is three, which is about what the old rate gave.

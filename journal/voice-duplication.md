@@ -1,5 +1,7 @@
 # Voice duplication
 
+Partly superseded: `redundancy.md` adds repeats on the same path and lasting copies to the rule chosen here.
+
 ## Problem
 
 A path fails only after three packets are overdue, so that ordinary loss does not move traffic. A call is silent during that

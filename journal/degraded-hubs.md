@@ -1,0 +1,45 @@
+# Hubs that answer, but serve badly
+
+## Problem
+
+Failover needs silence. A hub that loses 20%, freezes for 60 ms at a time or drops large packets still answers pings, so its
+shops stayed. Leaving on loss alone is wrong too: most loss is the uplink's, and follows the shop to the next hub.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Compare the outer layer's loss of both hubs | Rejected. An idle standby has one packet a second, and neither figure covers the leg to the connector. |
+| Probe both hubs all the time | Rejected. Finding 20% loss in a second takes some 50 probes a second, which is one more call per shop and hub. |
+| On loss, send pairs of probes through both hubs to the connector | Chosen for loss and size. It costs nothing on a clean path. |
+| Find freezes by late probes | Not built. A freeze is over before a test starts, so tests would have to run for seconds, at all shops of a host that is already short of CPU time. |
+| The hub measures its own freezes | Chosen. It needs no traffic, and the shop also knows whether the standby is better. It does not see stalls of the network. |
+
+The test is sequential. The tested hub must lose ten probes more than five times those of the reference. A unit test runs 2,000
+tests of equal hubs at each of six loss rates, and allows 0.3% false verdicts at each. In 168 shop-minutes on uplinks with 1 to 30%
+loss, no hub was found impaired. The tested hub's probe leaves first, so a full uplink buffer errs toward staying.
+
+## What failed
+
+- **One loss figure for the session.** An upload's bytes diluted the lost voice packets, and with loss only between hub and connector,
+  busy shops stayed for 8 s or more. The priority subflow now has a figure of its own.
+- **Full-size probes.** The tunnel lowered its MTU to 1,228 bytes and halved them, so they passed a hub with a limit of 1,000 bytes,
+  while packets of 1,001 to 1,228 bytes still vanished. Shops returned to it, and payments had 300 ms added at p99. A large probe
+  is now just under the size that every path must carry. For a greater limit the adaptation is enough, and the shop stays.
+- **A constant probe rate.** With 20% loss in one direction of one leg, shops with only a call took 1.1 s. The rate now doubles
+  while only the tested hub loses.
+- **Each verdict started a test of the new hub,** because the lost probes counted as loss. Tests now pause for 2 s.
+
+## Results
+
+Simulated, with four of nine shops on the faulty hub, one seed, before the probe rate doubled. The time from the fault to the switch:
+
+| fault | shops with a call | a shop with only payments |
+| --- | --- | --- |
+| 20% loss everywhere | 0.39 to 0.47 s | 0.67 s |
+| 20% loss from the connectors only | 0.72 to 1.10 s | 0.84 s |
+| 3% loss everywhere | 1.3 to 1.6 s | 1.8 s |
+| no packets over 1,000 bytes | 0.54 to 0.96 s | 2.2 s; it must first lose a large payment |
+
+A hub that freezes four times a second is left after the third freeze. From 1 s after each of the faults in
+`scenarios/failover/*-hub.toml`, calls have 99.9% delivery and meet 30 ms, on five seeds.
