@@ -152,6 +152,9 @@ pub trait Edge: Gateway {
     /// Appends application bytes, at most the write capacity.
     fn write_stream(&mut self, now: Timestamp, flow: FlowHandle, data: &[u8]);
 
+    /// Reports that the next byte to be written is TCP urgent data. The write capacity can become 0.
+    fn mark_urgent(&mut self, _flow: FlowHandle) {}
+
     /// Marks the end of the local application's bytes (a TCP half-close).
     fn finish_stream(&mut self, now: Timestamp, flow: FlowHandle);
 
@@ -248,6 +251,13 @@ pub enum Event {
     },
     /// [`Edge::peek_stream`] has new bytes or the end of stream.
     StreamReadable(FlowHandle),
+    /// A byte that has not arrived yet is TCP urgent data. As in TCP, it replaces an earlier mark.
+    StreamUrgent {
+        /// The stream.
+        flow: FlowHandle,
+        /// The byte's offset.
+        offset: u64,
+    },
     /// [`Edge::poll_write_capacity`] is above 0 again.
     StreamWritable(FlowHandle),
     /// [`Edge::get_socket_buffer_size`] has changed.

@@ -15,6 +15,8 @@ pub enum SessionEvent {
     Connected(FlowId, u8),
     /// A stream has new bytes, or its end.
     Readable(FlowId),
+    /// The byte at this offset of a received stream is TCP urgent data.
+    Urgent(FlowId, u64),
     /// A stream has write capacity again.
     Writable(FlowId),
     /// The receive buffer of a stream's socket should have this many bytes.

@@ -40,6 +40,13 @@ pub(crate) enum ControlMessage {
         owner: Owner,
         halvings: u8,
     },
+    /// The byte at `offset` is TCP urgent data. The sender holds it until `UrgentReceived`, so that
+    /// it cannot overtake this message.
+    Urgent {
+        flow: FlowId,
+        offset: u64,
+    },
+    UrgentReceived(FlowId),
 }
 
 /// The start of a QUIC DATAGRAM frame.

@@ -283,6 +283,9 @@ impl<G: Edge> Applications<G> for EdgeSockets {
             Event::SocketBufferResized { flow, size } => {
                 self.tcp.streams.resize_receive_buffer(flow, size)
             }
+            Event::StreamUrgent { flow, offset } => {
+                self.tcp.streams.set_urgent_offset(flow, offset)
+            }
             Event::StreamConnected { flow, dscp } => self.tcp.syns.release(flow, dscp),
             Event::StreamReadable(flow) | Event::StreamWritable(flow) => {
                 self.tcp.streams.schedule_flow(flow);

@@ -119,12 +119,27 @@ pub(crate) fn set_buffer_sizes(socket: &Socket, size: c_int) -> io::Result<()> {
 }
 
 /// The sequence numbers that the TCP peer has not acknowledged (`SIOCOUTQ`). A FIN counts as one.
-#[expect(unsafe_code)]
 pub(crate) fn get_unacknowledged_length(socket: &Socket) -> io::Result<u64> {
-    let mut length: c_int = 0;
-    // SAFETY: SIOCOUTQ, which equals TIOCOUTQ, writes one `c_int`.
-    check_result(unsafe { libc::ioctl(socket.as_raw_fd(), libc::TIOCOUTQ, &raw mut length) })?;
-    Ok(length as u64)
+    Ok(query_socket(socket, SocketQuery::UnacknowledgedLength)? as u64)
+}
+
+/// Whether the next byte to read is TCP urgent data.
+pub(crate) fn is_at_urgent_mark(socket: &Socket) -> bool {
+    query_socket(socket, SocketQuery::AtUrgentMark).is_ok_and(|value| value != 0)
+}
+
+/// `SIOCOUTQ` and `SIOCATMARK`, from `linux/sockios.h`.
+enum SocketQuery {
+    UnacknowledgedLength = libc::TIOCOUTQ as isize,
+    AtUrgentMark = 0x8905,
+}
+
+#[expect(unsafe_code)]
+fn query_socket(socket: &Socket, query: SocketQuery) -> io::Result<c_int> {
+    let mut value: c_int = 0;
+    // SAFETY: each of these requests writes one `c_int`.
+    check_result(unsafe { libc::ioctl(socket.as_raw_fd(), query as _, &raw mut value) })?;
+    Ok(value)
 }
 
 /// The DSCP of the SYN of a connection whose listener has `TCP_SAVE_SYN`; 0 after a SYN cookie.

@@ -172,6 +172,43 @@ fn source_port_is_reused_while_the_gateway_is_in_time_wait() {
 }
 
 #[test]
+fn urgent_byte_keeps_its_position_and_its_mark() {
+    let cluster = Cluster::start(|_| {});
+    for (is_inline, expected) in [(true, "ab!cd"), (false, "abcd")] {
+        let (client, server) = cluster.open_stream();
+        for (mut sender, mut receiver) in [(&client, &server), (&server, &client)] {
+            SockRef::from(receiver).set_out_of_band_inline(is_inline).unwrap();
+            SockRef::from(sender).send_out_of_band(b"ab!").unwrap();
+            sender.write_all(b"cd").unwrap();
+            sender.shutdown(std::net::Shutdown::Write).unwrap();
+            let mut received = String::new();
+            receiver.read_to_string(&mut received).unwrap();
+            assert_eq!(received, expected);
+        }
+    }
+}
+
+#[test]
+fn replaced_source_port_is_no_routed_port() {
+    let cluster = Cluster::start(|deployment| {
+        for table in [&mut deployment.shops[0].intercept, &mut deployment.connectors[0].intercept] {
+            table.as_mut().unwrap().routed_tcp_ports =
+                vec![PortRange { first: 1024, last: 32_000 }];
+        }
+    });
+    let listener = cluster.server.listen_tcp(SERVER[0]);
+    let address = listener.local_addr().unwrap();
+    for port in 62_000..62_020 {
+        let _occupant =
+            cluster.connector.enter(|| std::net::TcpListener::bind(("0.0.0.0", port))).unwrap();
+        let client = create_socket(&cluster.lan, address);
+        client.bind(&build_address(DEVICE[0], port).into()).unwrap();
+        client.connect_timeout(&address.into(), TIMEOUT).unwrap();
+        assert_ne!(accept_stream(&listener).peer_addr().unwrap().port(), port);
+    }
+}
+
+#[test]
 fn reserved_ports_fail_no_connection() {
     for preserve_source in [false, true] {
         let cluster = Cluster::start(|deployment| {

@@ -161,6 +161,9 @@ impl<State> SessionTable<State> {
                 Event::StreamConnected { flow: *peer.handles.get(&id)?, dscp }
             }
             SessionEvent::Readable(id) => Event::StreamReadable(*peer.handles.get(&id)?),
+            SessionEvent::Urgent(id, offset) => {
+                Event::StreamUrgent { flow: *peer.handles.get(&id)?, offset }
+            }
             SessionEvent::Writable(id) => Event::StreamWritable(*peer.handles.get(&id)?),
             SessionEvent::SocketBufferResized(id, size) => {
                 Event::SocketBufferResized { flow: *peer.handles.get(&id)?, size }

@@ -96,6 +96,10 @@ macro_rules! implement_edge {
                         .update_flow(flow, |session, id| session.flows.write_stream(id, data));
                 }
 
+                fn mark_urgent(&mut self, flow: FlowHandle) {
+                    self.sessions.update_flow(flow, |session, id| session.flows.mark_urgent(id));
+                }
+
                 fn finish_stream(&mut self, _now: Timestamp, flow: FlowHandle) {
                     self.sessions.update_flow(flow, |session, id| session.flows.finish_stream(id));
                 }

@@ -212,6 +212,15 @@ impl FlowTable {
         self.add_buffered_bytes(data.len());
     }
 
+    /// Makes the next byte urgent. The stream has no write capacity until the peer knows that.
+    pub fn mark_urgent(&mut self, id: FlowId) {
+        if let Some(flow) = self.flows.get_mut(&id) {
+            flow.window.is_held = true;
+            let offset = flow.stream.send.get_end();
+            self.send_control(ControlMessage::Urgent { flow: id, offset });
+        }
+    }
+
     /// Ends the local application's bytes.
     pub fn finish_stream(&mut self, id: FlowId) {
         if let Some(flow) = self.flows.get_mut(&id).filter(|flow| !flow.stream.is_send_finished) {

@@ -4,6 +4,7 @@ use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 
+use nestgate_policy::PortRange;
 use nestgate_wire::FlowTuple;
 use socket2::Socket;
 
@@ -22,16 +23,18 @@ const IP_LOCAL_PORT_RANGE: libc::c_int = 51;
 pub(super) struct SourcePorts {
     /// The ports of connections that have a far device's address.
     pub(super) device_ports: RangeInclusive<u16>,
+    /// Replies to a port of `routed_tcp_ports` would be routed, and never reach the socket.
+    excluded_ports: Vec<PortRange>,
     /// The first ports of the windows in the host's ephemeral range, as of the gateway's start;
     /// `None` if the range is unknown or short.
     window_starts: Option<RangeInclusive<u16>>,
 }
 
 impl SourcePorts {
-    pub(super) fn read() -> Self {
+    pub(super) fn new(excluded_ports: Vec<PortRange>) -> Self {
         let text = std::fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range");
         let window_starts = text.ok().and_then(|text| parse_window_starts(&text));
-        Self { device_ports: 1..=u16::MAX, window_starts }
+        Self { device_ports: 1..=u16::MAX, excluded_ports, window_starts }
     }
 
     /// Starts a connection from the address in `tuple.source`, and from its port if that is one of
@@ -47,6 +50,7 @@ impl SourcePorts {
         let first = (*self.device_ports.start()).max(1024).min(last);
         let random = std::iter::repeat_with(|| rand::random_range(first..=last));
         let ports = original.into_iter().chain(random.take(MAX_PORT_ATTEMPTS));
+        let ports = ports.filter(|port| !self.excluded_ports.iter().any(|it| it.contains(*port)));
         connect_first_available(
             tuple.destination,
             ports.map(|port| {

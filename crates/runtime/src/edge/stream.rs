@@ -1,11 +1,11 @@
 //! The TCP connections of proxied streams.
 
 mod handover;
+mod transfer;
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
-use std::io::{self, IoSlice, Read};
-use std::net::Shutdown;
+use std::io;
 use std::time::Duration;
 
 use mio::{Interest, Registry};
@@ -19,9 +19,7 @@ use tracing::debug;
 
 pub(super) use self::handover::StreamState;
 use crate::clock::get_time;
-use crate::socket::{
-    get_unacknowledged_length, register_source, set_buffer_sizes, set_option, to_ip_address,
-};
+use crate::socket::{register_source, set_buffer_sizes, set_option, to_ip_address};
 use crate::worker::Source;
 
 /// Bytes per kernel buffer, which the kernel doubles: 2 Gbit/s at 2 ms of LAN round-trip time. The
@@ -51,6 +49,7 @@ pub(super) fn configure_stream_socket(socket: &Socket) -> io::Result<()> {
     // Until a flow has ended cleanly, closing it, also by SIGKILL, must not look like its end.
     socket.set_linger(Some(Duration::ZERO))?;
     socket.set_tcp_nodelay(true)?;
+    socket.set_out_of_band_inline(true)?;
     // The host's `tcp_keepalive_*` settings apply, so an idle device may sleep for two hours.
     socket.set_keepalive(true)?;
     set_buffer_sizes(socket, KERNEL_BUFFER_SIZE)
@@ -114,6 +113,11 @@ struct Stream {
     has_error: bool,
     /// Whether a short read can leave input behind: an end of stream, or data after an urgent mark.
     needs_full_drain: bool,
+    /// Whether the receive queue has urgent data, and whether the flow knows that it is next.
+    has_urgent_input: bool,
+    is_mark_reported: bool,
+    /// The value of `written` at which the next byte is sent as urgent data.
+    urgent_offset: Option<u64>,
     has_keepalive: bool,
     /// Whether `read` has returned the end of stream or an error.
     has_read_end: bool,
@@ -175,6 +179,9 @@ impl Streams {
             is_writable: is_connected,
             has_error: false,
             needs_full_drain: false,
+            has_urgent_input: false,
+            is_mark_reported: false,
+            urgent_offset: None,
             has_keepalive: true,
             has_read_end: false,
             has_read_fin: false,
@@ -217,6 +224,7 @@ impl Streams {
             && stream.is_writable
             && !stream.has_error
             && !stream.needs_full_drain;
+        stream.has_urgent_input |= event.is_priority();
         stream.is_writable |= event.is_writable();
         if !is_waiting {
             self.schedule_stream(index);
@@ -226,6 +234,12 @@ impl Streams {
     pub(super) fn resize_receive_buffer(&self, flow: FlowHandle, size: usize) {
         if let Some(&index) = self.indexes.get(&flow) {
             set_tcp_receive_buffer(&self.streams[index].socket, size);
+        }
+    }
+
+    pub(super) fn set_urgent_offset(&mut self, flow: FlowHandle, offset: u64) {
+        if let Some(&index) = self.indexes.get(&flow) {
+            self.streams[index].urgent_offset = Some(offset);
         }
     }
 
@@ -382,153 +396,5 @@ impl Stream {
             let factor = if self.class == Some(Class::Bulk) { 2 } else { 1 };
             self.next_read_at = now + factor * SLOW_READ_INTERVAL;
         }
-    }
-
-    fn complete_connect(&mut self) -> io::Result<()> {
-        self.state = State::Established;
-        if self.has_error
-            && let Some(error) = self.socket.take_error()?
-        {
-            // These errors mean that the host accepted the connection, and reset it afterwards.
-            if !matches!(error.kind(), io::ErrorKind::ConnectionReset | io::ErrorKind::BrokenPipe) {
-                return Err(error);
-            }
-            self.record_error(&error);
-        }
-        Ok(())
-    }
-
-    /// Takes one turn. Returns whether another turn could make progress.
-    fn transfer(&mut self, edge: &mut impl Edge, now: Timestamp, buffer: &mut [u8]) -> bool {
-        let mut has_more_output = false;
-        match self.state {
-            State::Connecting => return false,
-            State::Established if self.has_error => {
-                self.state = State::Failed { is_end_reliable: true };
-            }
-            State::Established => match self.write_to_application(edge) {
-                Ok(has_more) => has_more_output = has_more,
-                Err(error) => self.record_error(&error),
-            },
-            State::Failed { .. } => {}
-        }
-        if self.state != State::Established {
-            self.is_readable = true;
-            self.needs_full_drain = true;
-        }
-        self.confirm_delivery(edge, now);
-        self.read_from_application(edge, now, buffer) || has_more_output
-    }
-
-    fn record_error(&mut self, error: &io::Error) {
-        debug!(flow = self.flow.0, %error, "the application's connection failed");
-        // `shutdown` returns ENOTCONN, and leaves the socket's error for `read`.
-        let is_end_reliable =
-            matches!(error.kind(), io::ErrorKind::BrokenPipe | io::ErrorKind::NotConnected);
-        self.state = State::Failed { is_end_reliable };
-    }
-
-    fn report_failure(&mut self, edge: &mut impl Edge, now: Timestamp) {
-        // A host that has forgotten its closed socket answers the FIN with a reset. Nothing is lost.
-        if self.has_read_fin && self.has_written_end && self.confirmed + 1 >= self.written {
-            edge.confirm_delivery(now, self.flow, self.written - 1, true);
-        } else {
-            edge.abort_stream(now, self.flow, self.has_read_end);
-        }
-    }
-
-    fn write_to_application(&mut self, edge: &mut impl Edge) -> io::Result<bool> {
-        if self.has_written_end {
-            return Ok(false);
-        }
-        let view = edge.peek_stream(self.flow);
-        let [first, second] = view.slices;
-        let (is_finished, remaining) = (view.finished, first.len() + second.len());
-        if remaining > 0 && self.is_writable {
-            let first = &first[..first.len().min(TURN_SIZE)];
-            let second = &second[..second.len().min(TURN_SIZE - first.len())];
-            let slices = [IoSlice::new(first), IoSlice::new(second)];
-            match self.socket.send_vectored_with_flags(&slices, libc::MSG_NOSIGNAL) {
-                Ok(length) => {
-                    edge.consume_stream(self.flow, length);
-                    self.add_written(length);
-                    // Consuming can expose further bytes without an event.
-                    let view = edge.peek_stream(self.flow);
-                    return Ok(view.finished || view.slices.iter().any(|slice| !slice.is_empty()));
-                }
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => self.is_writable = false,
-                Err(error) => return Err(error),
-            }
-        }
-        if remaining == 0 && is_finished {
-            self.socket.shutdown(Shutdown::Write)?;
-            self.has_written_end = true;
-            self.add_written(1);
-        }
-        Ok(false)
-    }
-
-    fn add_written(&mut self, length: usize) {
-        self.written += length as u64;
-        (self.unanswered_length, self.next_read_at) = (0, Timestamp::ZERO);
-        self.confirm_interval = CONFIRM_INTERVALS[0];
-    }
-
-    /// Confirms what the application's host has acknowledged. A returned `write` is not enough:
-    /// the bytes would be lost with this process.
-    fn confirm_delivery(&mut self, edge: &mut impl Edge, now: Timestamp) {
-        if self.confirmed == self.written {
-            return;
-        }
-        let Ok(unacknowledged_length) = get_unacknowledged_length(&self.socket) else { return };
-        let delivered = self.written.saturating_sub(unacknowledged_length);
-        if delivered > self.confirmed {
-            self.confirmed = delivered;
-            let is_finished = self.has_written_end && delivered == self.written;
-            edge.confirm_delivery(now, self.flow, delivered - u64::from(is_finished), is_finished);
-        }
-    }
-
-    fn read_from_application(
-        &mut self,
-        edge: &mut impl Edge,
-        now: Timestamp,
-        buffer: &mut [u8],
-    ) -> bool {
-        let mut budget = buffer.len();
-        while self.is_readable
-            && !self.has_read_end
-            && (now >= self.next_read_at || self.needs_full_drain)
-        {
-            if budget == 0 {
-                return true;
-            }
-            let capacity = edge.poll_write_capacity(self.flow).min(budget);
-            if capacity == 0 {
-                break;
-            }
-            match (&self.socket).read(&mut buffer[..capacity]) {
-                Ok(0) => {
-                    self.has_read_end = true;
-                    self.has_read_fin = self.state != State::Failed { is_end_reliable: false };
-                    if self.has_read_fin {
-                        edge.finish_stream(now, self.flow);
-                    }
-                }
-                Ok(length) => {
-                    edge.write_stream(now, self.flow, &buffer[..length]);
-                    budget -= length;
-                    self.unanswered_length = self.unanswered_length.saturating_add(length);
-                    // A short read has emptied the socket, and epoll reports further data.
-                    self.is_readable = length == capacity || self.needs_full_drain;
-                }
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => self.is_readable = false,
-                Err(error) => {
-                    self.has_read_end = true;
-                    self.record_error(&error);
-                }
-            }
-        }
-        false
     }
 }

@@ -37,14 +37,15 @@ impl TcpProxy {
         options: SocketOptions,
         intercept: Option<&InterceptConfig>,
     ) -> io::Result<Self> {
+        let routed_ports = intercept.map(|it| it.routed_tcp_ports.clone()).unwrap_or_default();
         Ok(Self {
             listeners: Listeners::default(),
             streams: Streams::new(),
             syns: SynTable::default(),
-            source_ports: SourcePorts::read(),
+            source_ports: SourcePorts::new(routed_ports.clone()),
             registry: registry.try_clone()?,
             options,
-            routed_ports: intercept.map(|it| it.routed_tcp_ports.clone()).unwrap_or_default(),
+            routed_ports,
         })
     }
 

@@ -84,6 +84,16 @@ impl FlowTable {
             ControlMessage::WindowLimit { owner, halvings } => {
                 self.handle_window_limit(now, owner, halvings)
             }
+            ControlMessage::Urgent { flow, offset } => {
+                self.events.push_back(SessionEvent::Urgent(flow, offset));
+                self.send_control(ControlMessage::UrgentReceived(flow));
+            }
+            ControlMessage::UrgentReceived(id) => {
+                if let Some(flow) = self.flows.get_mut(&id) {
+                    flow.window.is_held = false;
+                    self.wake_writer(now, id);
+                }
+            }
             ControlMessage::Abort { flow, length } => self.handle_abort(now, flow, length),
         }
         Ok(())

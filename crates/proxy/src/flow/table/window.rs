@@ -36,9 +36,11 @@ const MIN_WRITE: usize = 16 << 10;
 pub(super) struct Window {
     /// The bound that the owner's share of the memory sets.
     pub(super) limit: usize,
+    /// Whether the next byte waits until the peer knows that it is urgent.
+    pub(super) is_held: bool,
     /// A decaying sum of the delivered bytes, as of `delivered_at`.
-    pub(super) recent_bytes: f32,
-    pub(super) delivered_at: Timestamp,
+    recent_bytes: f32,
+    delivered_at: Timestamp,
     /// When the application was told that there is no write capacity.
     blocked_at: Option<Timestamp>,
     socket_buffer_size: usize,
@@ -50,6 +52,7 @@ impl Default for Window {
     fn default() -> Self {
         Self {
             limit: FLOW_WINDOW,
+            is_held: false,
             recent_bytes: 0.0,
             delivered_at: Timestamp::ZERO,
             blocked_at: None,
@@ -124,7 +127,7 @@ impl FlowTable {
     }
 
     fn get_write_capacity(&self, id: FlowId) -> usize {
-        let Some(flow) = self.flows.get(&id) else { return 0 };
+        let Some(flow) = self.flows.get(&id).filter(|flow| !flow.window.is_held) else { return 0 };
         let (class, send) = (flow.profile.class as usize, &flow.stream.send);
         let read_ahead =
             MIN_READ_AHEAD + self.read_ahead[class] / self.schedules[class].len().max(1);

@@ -16,6 +16,7 @@ pub(in crate::edge) struct StreamState {
     has_read_end: bool,
     has_read_fin: bool,
     has_written_end: bool,
+    urgent_offset: Option<u64>,
     written: u64,
     confirmed: u64,
 }
@@ -33,6 +34,7 @@ impl Streams {
             has_read_end: stream.has_read_end,
             has_read_fin: stream.has_read_fin,
             has_written_end: stream.has_written_end,
+            urgent_offset: stream.urgent_offset,
             written: stream.written,
             confirmed: stream.confirmed,
         });
@@ -53,6 +55,7 @@ impl Streams {
             stream.has_read_end = state.has_read_end;
             stream.has_read_fin = state.has_read_fin;
             stream.has_written_end = state.has_written_end;
+            stream.urgent_offset = state.urgent_offset;
             stream.written = state.written;
             stream.confirmed = state.confirmed;
         }

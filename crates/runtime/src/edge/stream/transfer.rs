@@ -1,0 +1,178 @@
+//! Moves the bytes, the end and the errors of one TCP connection between its socket and its flow.
+
+use std::io::{self, IoSlice, Read};
+use std::net::Shutdown;
+
+use nestgate_node::Edge;
+use nestgate_wire::Timestamp;
+use tracing::debug;
+
+use super::{CONFIRM_INTERVALS, State, Stream, TURN_SIZE};
+use crate::socket::{get_unacknowledged_length, is_at_urgent_mark};
+
+impl Stream {
+    pub(super) fn complete_connect(&mut self) -> io::Result<()> {
+        self.state = State::Established;
+        if self.has_error
+            && let Some(error) = self.socket.take_error()?
+        {
+            // These errors mean that the host accepted the connection, and reset it afterwards.
+            if !matches!(error.kind(), io::ErrorKind::ConnectionReset | io::ErrorKind::BrokenPipe) {
+                return Err(error);
+            }
+            self.record_error(&error);
+        }
+        Ok(())
+    }
+
+    /// Takes one turn. Returns whether another turn could make progress.
+    pub(super) fn transfer(
+        &mut self,
+        edge: &mut impl Edge,
+        now: Timestamp,
+        buffer: &mut [u8],
+    ) -> bool {
+        let mut has_more_output = false;
+        match self.state {
+            State::Connecting => return false,
+            State::Established if self.has_error => {
+                self.state = State::Failed { is_end_reliable: true };
+            }
+            State::Established => match self.write_to_application(edge) {
+                Ok(has_more) => has_more_output = has_more,
+                Err(error) => self.record_error(&error),
+            },
+            State::Failed { .. } => {}
+        }
+        if self.state != State::Established {
+            self.is_readable = true;
+            self.needs_full_drain = true;
+        }
+        self.confirm_delivery(edge, now);
+        self.read_from_application(edge, now, buffer) || has_more_output
+    }
+
+    fn record_error(&mut self, error: &io::Error) {
+        debug!(flow = self.flow.0, %error, "the application's connection failed");
+        // `shutdown` returns ENOTCONN, and leaves the socket's error for `read`.
+        let is_end_reliable =
+            matches!(error.kind(), io::ErrorKind::BrokenPipe | io::ErrorKind::NotConnected);
+        self.state = State::Failed { is_end_reliable };
+    }
+
+    pub(super) fn report_failure(&mut self, edge: &mut impl Edge, now: Timestamp) {
+        // A host that has forgotten its closed socket answers the FIN with a reset. Nothing is lost.
+        if self.has_read_fin && self.has_written_end && self.confirmed + 1 >= self.written {
+            edge.confirm_delivery(now, self.flow, self.written - 1, true);
+        } else {
+            edge.abort_stream(now, self.flow, self.has_read_end);
+        }
+    }
+
+    fn write_to_application(&mut self, edge: &mut impl Edge) -> io::Result<bool> {
+        if self.has_written_end {
+            return Ok(false);
+        }
+        let view = edge.peek_stream(self.flow);
+        let [first, second] = view.slices;
+        let (is_finished, remaining) = (view.finished, first.len() + second.len());
+        if remaining > 0 && self.is_writable {
+            let (max_length, flags) =
+                match self.urgent_offset.and_then(|offset| offset.checked_sub(self.written)) {
+                    Some(0) => (1, libc::MSG_OOB),
+                    distance => (distance.unwrap_or(u64::MAX).min(TURN_SIZE as u64) as usize, 0),
+                };
+            let first = &first[..first.len().min(max_length)];
+            let second = &second[..second.len().min(max_length - first.len())];
+            let slices = [IoSlice::new(first), IoSlice::new(second)];
+            match self.socket.send_vectored_with_flags(&slices, flags | libc::MSG_NOSIGNAL) {
+                Ok(length) => {
+                    edge.consume_stream(self.flow, length);
+                    self.add_written(length);
+                    // Consuming can expose further bytes without an event.
+                    let view = edge.peek_stream(self.flow);
+                    return Ok(view.finished || view.slices.iter().any(|slice| !slice.is_empty()));
+                }
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => self.is_writable = false,
+                Err(error) => return Err(error),
+            }
+        }
+        if remaining == 0 && is_finished {
+            self.socket.shutdown(Shutdown::Write)?;
+            self.has_written_end = true;
+            self.add_written(1);
+        }
+        Ok(false)
+    }
+
+    fn add_written(&mut self, length: usize) {
+        self.written += length as u64;
+        (self.unanswered_length, self.next_read_at) = (0, Timestamp::ZERO);
+        self.confirm_interval = CONFIRM_INTERVALS[0];
+    }
+
+    /// Confirms what the application's host has acknowledged. A returned `write` is not enough:
+    /// the bytes would be lost with this process.
+    fn confirm_delivery(&mut self, edge: &mut impl Edge, now: Timestamp) {
+        if self.confirmed == self.written {
+            return;
+        }
+        let Ok(unacknowledged_length) = get_unacknowledged_length(&self.socket) else { return };
+        let delivered = self.written.saturating_sub(unacknowledged_length);
+        if delivered > self.confirmed {
+            self.confirmed = delivered;
+            let is_finished = self.has_written_end && delivered == self.written;
+            edge.confirm_delivery(now, self.flow, delivered - u64::from(is_finished), is_finished);
+        }
+    }
+
+    fn read_from_application(
+        &mut self,
+        edge: &mut impl Edge,
+        now: Timestamp,
+        buffer: &mut [u8],
+    ) -> bool {
+        let mut budget = buffer.len();
+        while self.is_readable
+            && !self.has_read_end
+            && (now >= self.next_read_at || self.needs_full_drain)
+        {
+            if budget == 0 {
+                return true;
+            }
+            if self.has_urgent_input && is_at_urgent_mark(&self.socket) {
+                self.has_urgent_input = false;
+                if !std::mem::replace(&mut self.is_mark_reported, true) {
+                    edge.mark_urgent(self.flow);
+                }
+            }
+            let capacity = edge.poll_write_capacity(self.flow).min(budget);
+            if capacity == 0 {
+                break;
+            }
+            match (&self.socket).read(&mut buffer[..capacity]) {
+                Ok(0) => {
+                    self.has_read_end = true;
+                    self.has_read_fin = self.state != State::Failed { is_end_reliable: false };
+                    if self.has_read_fin {
+                        edge.finish_stream(now, self.flow);
+                    }
+                }
+                Ok(length) => {
+                    edge.write_stream(now, self.flow, &buffer[..length]);
+                    budget -= length;
+                    self.is_mark_reported = false;
+                    self.unanswered_length = self.unanswered_length.saturating_add(length);
+                    // A short read has emptied the socket, and epoll reports further data.
+                    self.is_readable = length == capacity || self.needs_full_drain;
+                }
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => self.is_readable = false,
+                Err(error) => {
+                    self.has_read_end = true;
+                    self.record_error(&error);
+                }
+            }
+        }
+        false
+    }
+}
