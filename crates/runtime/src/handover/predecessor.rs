@@ -8,14 +8,14 @@ use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::sync::mpsc::{self, Receiver};
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{env, fs, process, thread};
 
 use anyhow::Context;
 use nix::sys::signal::{Signal, killpg};
 use nix::sys::socket::{getsockopt, sockopt};
 use nix::unistd::Pid;
-use tracing::error;
+use tracing::{error, info};
 
 use super::descriptors::list_open_descriptors;
 use super::{Channel, FORMAT_VERSION, Offer, ProcessState, Step, TAKE_OVER_ARGUMENT};
@@ -64,6 +64,7 @@ pub(crate) fn hand_over(
     let channels = send_offer(&successor, process, workers.len())?;
     successor.wait_for_step(Step::Ready)?;
     successor.set_timeout(IMPORT_TIMEOUT)?;
+    let paused_at = Instant::now();
     let mut commits = Vec::new();
     for (worker, channel) in workers.iter().zip(&channels) {
         let (sender, commit) = mpsc::channel();
@@ -76,6 +77,11 @@ pub(crate) fn hand_over(
     result.and_then(|()| successor.send_message(&Step::Commit, &[]))?;
     commits.iter().for_each(|commit| _ = commit.send(()));
     *has_handed_over = true;
+    info!(
+        process_id,
+        pause_ms = paused_at.elapsed().as_millis() as u64,
+        "a new process has taken over"
+    );
     Ok(process_id)
 }
 

@@ -5,7 +5,7 @@ use std::os::unix::net::UnixStream;
 
 use anyhow::{Context, ensure};
 use nestgate_wire::Role;
-use tracing::{error, info};
+use tracing::error;
 
 use super::Supervisor;
 use super::monitor::notify_service_manager;
@@ -52,7 +52,6 @@ impl Supervisor<'_> {
         };
         self.admin_socket.is_shared = true;
         notify_service_manager(&format!("MAINPID={process_id}"));
-        info!(process_id, "a new process has taken over");
         if let Some(client) = &mut self.upgrade_client {
             _ = writeln!(
                 client,

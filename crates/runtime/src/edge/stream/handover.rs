@@ -5,6 +5,7 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 
 use mio::Registry;
 use nestgate_node::FlowHandle;
+use nestgate_wire::Class;
 use serde::{Deserialize, Serialize};
 
 use super::{State, Streams};
@@ -12,6 +13,7 @@ use super::{State, Streams};
 #[derive(Serialize, Deserialize)]
 pub(in crate::edge) struct StreamState {
     flow: FlowHandle,
+    class: Option<Class>,
     state: State,
     has_read_end: bool,
     has_read_fin: bool,
@@ -30,6 +32,7 @@ impl Streams {
         sockets.extend(self.streams.iter().map(|(_, stream)| stream.socket.as_fd()));
         let states = self.streams.iter().map(|(_, stream)| StreamState {
             flow: stream.flow,
+            class: stream.class,
             state: stream.state,
             has_read_end: stream.has_read_end,
             has_read_fin: stream.has_read_fin,
@@ -51,6 +54,8 @@ impl Streams {
         for (state, socket) in states.into_iter().zip(sockets) {
             self.insert(registry, state.flow, socket.into(), state.state != State::Connecting)?;
             let stream = &mut self.streams[self.indexes[&state.flow]];
+            stream.class = state.class;
+            stream.is_readable = false;
             stream.state = state.state;
             stream.has_read_end = state.has_read_end;
             stream.has_read_fin = state.has_read_fin;
