@@ -33,6 +33,8 @@ const IDLE_DELAY: f64 = 0.001;
 /// T of 60 ms they are 1/(2 T) and a quarter of that per T.
 const PROPORTIONAL_GAIN: f64 = 8.0;
 const INTEGRAL_GAIN: f64 = 33.0;
+/// A class with 1/n of the load must change n times as much for the same effect, up to this n.
+const MAX_GAIN_FACTOR: f64 = 6.0;
 /// After `GROWTH_ONSET_COUNT` consecutive idle updates, each raises the limit by this much more than
 /// the last, up to `MAX_GROWTH`.
 const GROWTH_STEP: f64 = 0.002;
@@ -228,6 +230,7 @@ impl LegLimiter {
         });
         self.idle_count = if delay < IDLE_DELAY { self.idle_count.saturating_add(1) } else { 0 };
 
+        let total_rate = self.video.rate + self.bulk.rate;
         let is_video_limited = self.video.limit.is_some();
         let (class, min_rate) = if is_video_limited {
             (&mut self.video, MIN_VIDEO_RATE)
@@ -255,8 +258,9 @@ impl LegLimiter {
         } else {
             0.0
         };
-        let change =
-            growth - PROPORTIONAL_GAIN * rise - INTEGRAL_GAIN * (delay - target) * interval;
+        let gain = (total_rate / class.rate.max(min_rate)).clamp(1.0, MAX_GAIN_FACTOR);
+        let change = growth
+            - gain * (PROPORTIONAL_GAIN * rise + INTEGRAL_GAIN * (delay - target) * interval);
         let max_limit = MAX_HEADROOM * class.rate.max(min_rate);
         *limit = (*limit * change.clamp(-0.5, 0.5).exp()).clamp(min_rate, max_limit);
         if self.idle_count >= RELEASE_COUNT || (is_video_limited && *limit == max_limit) {
