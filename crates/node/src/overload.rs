@@ -22,13 +22,14 @@ const UPDATE_INTERVAL: Duration = Duration::from_millis(20);
 const TARGET_DELAY: f64 = 0.0045;
 const TARGET_SLOPE: f64 = 0.001;
 const REFERENCE_RATE: f64 = 1e6;
-const MIN_TARGET_DELAY: f64 = 0.002;
+const MIN_TARGET_DELAY: f64 = 0.003;
 const MAX_TARGET_DELAY: f64 = 0.007;
 /// Bulk is dropped while a leg's queue exceeds this. Limits need a round trip to the shops, in which
 /// a sudden overload would fill any buffer.
 const DROP_DELAY: f64 = 0.01;
-/// Below this delay there is capacity to spare, and a worker does not report its own.
-const IDLE_DELAY: f64 = 0.001;
+/// Below this delay there is capacity to spare, and a worker does not report its own. It exceeds
+/// the longest sleep of a loaded event loop.
+const IDLE_DELAY: f64 = 0.002;
 /// The gains of a PI controller on the logarithm of the limit, in 1/s and 1/s^2. For a feedback delay
 /// T of 60 ms they are 1/(2 T) and a quarter of that per T.
 const PROPORTIONAL_GAIN: f64 = 8.0;

@@ -79,6 +79,9 @@ pub(super) struct CoreLayout {
     shop_cores: Vec<usize>,
     /// One core for each shard, if those are reserved.
     emulator_cores: Vec<usize>,
+    /// The cores of hubs and connectors, if those are reserved. There they need no real-time priority,
+    /// with which the kernel suspends a saturated worker for 50 ms in every second.
+    datacenter_cores: Vec<usize>,
     /// The cores of everything else.
     shared_cores: Vec<usize>,
     pub(super) shard_map: ShardMap,
@@ -103,7 +106,7 @@ pub(super) struct Tick {
 }
 
 impl CoreLayout {
-    pub(super) fn new(plan: &Plan, placement: &Placement) -> Self {
+    pub(super) fn new(plan: &Plan, placement: &Placement, datacenter_worker_count: usize) -> Self {
         let shops = placement.list_local_shops();
         let gateways = placement.list_local_gateways();
         let is_single_machine = placement.machine_count == 1;
@@ -117,6 +120,7 @@ impl CoreLayout {
             (CORES.clone(), vec![], vec![]);
         let mut shard_count = core_count.div_ceil(CORES_PER_SHARD).min(plan.shops.len() + 1);
         let mut datacenter_shard_count = 0;
+        let mut datacenter_cores = Vec::new();
         if can_pin && (is_overloaded || !is_single_machine) {
             let share = if is_single_machine { SHOP_CORE_SHARE } else { SHOP_MACHINE_CORE_SHARE };
             shard_count = (core_count as f64 * share) as usize;
@@ -124,6 +128,10 @@ impl CoreLayout {
             datacenter_shard_count = shared_cores.len().div_ceil(CORES_PER_DATACENTER_SHARD);
         } else if is_single_machine && core_count >= CORES_PER_SHARD {
             emulator_cores = shared_cores.split_off(core_count - shard_count);
+            if process_count < shops.len() && datacenter_worker_count <= shared_cores.len() / 2 {
+                datacenter_cores =
+                    shared_cores.split_off(shared_cores.len() - datacenter_worker_count);
+            }
         } else if shops.is_empty() && gateways.iter().any(|gateway| gateway.role == Role::Hub) {
             // One shard fills the datagrams to the shops' machines better than several.
             (shard_count, datacenter_shard_count) =
@@ -135,6 +143,7 @@ impl CoreLayout {
                 || (is_overloaded && (can_pin || process_count < shops.len())),
             shop_cores,
             emulator_cores,
+            datacenter_cores,
             shared_cores,
             shard_map: ShardMap::new(plan, &shops, shard_count, datacenter_shard_count),
         }
@@ -162,7 +171,12 @@ impl CoreLayout {
             Role::Shop => {
                 self.create_policy(SHOP_PRIORITY, Some(self.get_shop_shard(gateway.index)))
             }
-            Role::Hub | Role::Connector => self.create_policy(DATACENTER_PRIORITY, None),
+            _ if self.datacenter_cores.is_empty() => self.create_policy(DATACENTER_PRIORITY, None),
+            Role::Hub | Role::Connector => ThreadPolicy {
+                cores: self.datacenter_cores.clone(),
+                is_realtime: false,
+                ..self.create_policy(DATACENTER_PRIORITY, None)
+            },
         }
     }
 
@@ -175,9 +189,10 @@ impl CoreLayout {
         get_core_count().div_ceil(CORES_PER_HOST_THREAD)
     }
 
-    /// Host threads have the lowest priority, so they may use what is left of any core.
+    /// Host threads have the lowest priority, so they may use what is left of the lab's cores.
     pub(super) fn get_host_policy(&self) -> ThreadPolicy {
-        ThreadPolicy { cores: CORES.clone(), ..self.create_policy(HOST_PRIORITY, None) }
+        let cores = CORES.iter().copied().filter(|core| !self.datacenter_cores.contains(core));
+        ThreadPolicy { cores: cores.collect(), ..self.create_policy(HOST_PRIORITY, None) }
     }
 
     pub(super) fn get_shard_policy(&self, shard: usize) -> ThreadPolicy {

@@ -76,7 +76,9 @@ impl Testbed {
         };
         let mut deployment = stack::build_deployment(&plan, &options, &sandbox.work_directory);
         let placement = Placement::new(&plan, &deployment, &options);
-        let cores = CoreLayout::new(&plan, &placement);
+        let worker_counts = (deployment.hubs.iter().map(|hub| hub.workers))
+            .chain(deployment.connectors.iter().map(|connector| connector.get_worker_count()));
+        let cores = CoreLayout::new(&plan, &placement, worker_counts.map(usize::from).sum());
         let network = Network::create(&plan, &placement.list_local_gateways())?;
         debug!("configured the network");
         let clock_offset = cluster.measure_clock_offset()?;

@@ -88,6 +88,10 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
             if self.copies.standby.is_some() {
                 self.send_class_copies(class, pinned, CopyRoute::Standby);
             }
+            if self.rate_limiter.get_rate(self.now, Class::Video).is_some() {
+                // The data centre is so overloaded that it sheds video, and copies would add to that.
+                continue;
+            }
             for path in std::iter::once(pinned).chain(self.routes.copy_paths[class as usize]) {
                 let repeat_count = self.routes.repeat_counts[path];
                 if path != pinned || repeat_count > 0 {
