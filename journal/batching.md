@@ -1,5 +1,7 @@
 # Batching: what a packet costs, and why `hub-share` does not pass
 
+Partly superseded: [datapath-cost.md](datapath-cost.md) replaces the inbox and the cycle, and removes the shop's sleep under contention.
+
 All figures are from namespaces on one machine with 32 virtual AMD EPYC cores, unless they say "simulated". "Quiet" means
 that nothing else ran on it, and gives the range of three alternating runs. "Shared" means that compilers ran on other
 cores; those runs show a direction only. Runs were cut to 3 to 8 s of warm-up and 3 to 6 s of traffic.
