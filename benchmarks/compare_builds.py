@@ -44,6 +44,7 @@ def get_benchmark_path(name: str) -> str:
 
 HUB_SHARE = "scenarios/hub-share.toml"
 HUB_SHARE_FIFTH = get_benchmark_path("hub-share-fifth")
+ONE_WORKER_EACH = "--hub-workers 1 --connector-workers 1"
 PAYMENT_CHECKS: dict[str, CheckFields] = {
     "voice_ms": VOICE,
     "payment_ms": {"metric": "payment_added_p99_ms"},
@@ -68,16 +69,21 @@ CASES = {
             "resets": {"metric": "flow_resets"},
         },
     ),
-    "hub-share-fifth": Case(HUB_SHARE_FIFTH),
+    "hub-share-fifth": Case(HUB_SHARE_FIFTH, ONE_WORKER_EACH),
     **{
         f"hub-share-{percent}": Case(
-            HUB_SHARE, "--connector-workers 2 --basis brief", shop_fraction=percent / 100
+            HUB_SHARE, f"{ONE_WORKER_EACH} --basis brief", shop_fraction=percent / 100
         )
         for percent in (40, 55)
     },
     "single-flow": Case(get_benchmark_path("single-flow"), wrapper=NORMAL_PRIORITY),
-    "hub-share": Case(HUB_SHARE),
-    "hub-share-3-workers": Case(HUB_SHARE, "--hub-workers 3 --connector-workers 3"),
+    **{
+        f"hub-share-{hubs}-{connectors}": Case(
+            HUB_SHARE,
+            f"--shop-processes 20 --hub-workers {hubs} --connector-workers {connectors}",
+        )
+        for hubs, connectors in ((1, 2), (2, 2), (2, 3))
+    },
     **{
         f"{name}-{count}": Case(
             get_benchmark_path(name), f"--{name} {count}", wrapper=NORMAL_PRIORITY
