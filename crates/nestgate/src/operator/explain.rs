@@ -166,6 +166,9 @@ fn authorize_flow(
         Denial::ForeignAddress => {
             format!("{} is not in the shop's prefixes", flow.shop_address.ip())
         }
+        Denial::NoService if flow.opened_by_shop => {
+            format!("{denial}; unless the shop intercepts it, it follows the host's own routes")
+        }
         Denial::NoService | Denial::OtherShop => denial.to_string(),
         Denial::AccessRule { rule } => describe_access_rule(policy, shop, flow, Some(rule)),
         Denial::GroupNotAllowed { service } | Denial::PortNotAllowed { service } => {

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use ipnet::IpNet;
 use nestgate_control::config::{
-    ConfigFile, InterceptConfig, OperatorConfig, StoreConfig, generate_seed,
+    ConfigFile, ConnectorConfig, InterceptConfig, OperatorConfig, StoreConfig, generate_seed,
 };
 use nestgate_control::deployment::Deployment;
 use nestgate_control::store::create_etcd_cluster;
@@ -133,7 +133,10 @@ pub(super) fn provision_gateway(arguments: &ProvisionArguments) -> anyhow::Resul
             name
         }
         NewGateway::Connector { name } => {
-            deployment.add_connector(name);
+            // Without `[intercept]`, the shops that hash to it would lose ping and DNS.
+            let first = ConnectorConfig::load(&deployment.get_config_path("connector-1"));
+            deployment.add_connector(name).intercept =
+                first.map_or(Some(InterceptConfig::default()), |config| config.intercept);
             name
         }
     };

@@ -351,6 +351,8 @@ fn list_groups(policy: &Policy) -> BTreeSet<&str> {
     let document = policy.document();
     (document.services.iter().flat_map(|service| &service.groups))
         .chain(document.rules.iter().flat_map(|rule| &rule.groups))
+        .chain(document.segments.iter().flat_map(|segment| &segment.groups))
+        .chain(document.access_rules.iter().flat_map(|rule| &rule.groups))
         .chain(document.link_rules.iter().flat_map(|rule| &rule.groups))
         .map(String::as_str)
         .collect()

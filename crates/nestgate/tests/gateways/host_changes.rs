@@ -19,7 +19,9 @@ fn lan_on_a_bridge_works_with_bridge_netfilter_and_source_validation_by_mark() {
     );
     network.start_all_gateways();
     for namespace in [&network.shops[0], &network.connectors[0], &network.connectors[1]] {
-        namespace.run_script("echo 1 > /proc/sys/net/ipv4/conf/all/src_valid_mark");
+        namespace.run_script(
+            "cd /proc/sys/net/ipv4/conf; echo 1 > all/src_valid_mark; echo 2 > all/rp_filter",
+        );
     }
     for (value, route) in [(0, PoolRoute::Static(0)), (1, PoolRoute::Static(1))] {
         network.set_pool_route(route);

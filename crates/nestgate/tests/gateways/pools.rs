@@ -43,6 +43,38 @@ fn connections_survive_a_change_of_route() {
     }
 }
 
+/// The new connector has three workers, and the source port ranges of the others move.
+#[test]
+fn third_connector_joins_without_a_reset() {
+    let network = Network::start(PoolRoute::Static(0));
+    let pairs = (0..SHOP_NAMES.len()).flat_map(|shop| network.list_pairs(shop));
+    let streams: Vec<_> = pairs.map(|(from, to)| open_connection(from, to)).collect();
+    let host = Namespace::create();
+    host.connect_to(&network.internet, "third", 7);
+    host.connect_to(&network.router, "third-inside", 8);
+    for ((services, shops), link) in
+        SERVICE_PREFIXES.iter().zip(SHOP_RANGES).zip(["10.8.0.", "fd08::"])
+    {
+        host.run_script(&format!("ip route add {services} via {link}1"));
+        network.router.run_script(&format!("ip route add {shops} via {link}2 metric 2000"));
+    }
+    let entry = network.run_nestgate("provision connector connector-3");
+    network.replace_text("connector-3/config.toml", "schema = 1", "schema = 1\nworkers = 3");
+    network.replace_text("policy.toml", "connectors = [", "connectors = ['connector-3', ");
+    network.extend_policy(&entry);
+    let mut command = Command::new(NESTGATE);
+    command.args(["connector", "--config"]).arg(network.get_config_path("connector-3"));
+    let _connector = Daemon(host.enter(|| command.spawn()).unwrap());
+    wait_until("it reaches both connectors", || {
+        let routes = host.run_script("ip route list table all");
+        ["10", "20", "30"].iter().any(|metric| routes.contains(&format!("metric {metric} ")))
+    });
+    assert_recovery(&network, Instant::now());
+    network.router.run_script(&SHOP_RANGES.map(|range| format!("ip route del {range};")).concat());
+    assert_recovery(&network, Instant::now());
+    streams.iter().for_each(|(client, server)| exchange_bytes(client, server, 100_000));
+}
+
 #[test]
 fn connectors_that_cannot_reach_each_other_pass_packets_through_a_hub() {
     let mut network = Network::create(PoolRoute::Static(0));
