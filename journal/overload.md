@@ -66,3 +66,65 @@ the flag both carried all 1.85 Gbit/s, on 0.79 to 0.85 hub cores, with 18 to 29 
 
 A hub has no backlog, because forwarding is all its work. It relies on larger batches and on the senders' reaction.
 Where voice and feedback alone fill a connector's core, nothing is left to postpone.
+
+That left the hub, and it did collapse. The next section replaces this conclusion.
+
+# Explicit rate limits
+
+## Problem
+
+`hub-share` on one hub worker, with the lab out of the way ([hosted-shops.md](hosted-shops.md)), carried 1.17 of 3.35 Gbit/s. Voice
+waited 88 ms in the hub at p99 and 1.2 ms in the harness, and 2.6 GB went over LTE and 0.45 GB over satellite. The data centre's queue
+reached each sender as a queue on one path. The sender then tried its other paths, whose larger delay budgets won the competition for
+the same core, and whose small packets cost more per byte.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| A backlog in the hub, as in the connector | Not built. Receiving is about half of a hub's work, so it cannot get ahead of its socket |
+| Flag the path signal as "not this path" | Not built. It stops the spill, but the queue still sits at the senders' budgets, which reach 100 ms without a call |
+| Limit what the gateway reads from applications | Not built. It needs no scheduler change, but bytes already buffered keep flowing |
+| The bottleneck computes one rate per session, as in RCP | Chosen. The path controllers see an application-limited sender and need no change |
+
+The limit is a ceiling: the inner controller still makes every increase. Each end of a leg limits what it sends into that leg, from the
+largest of its own input delay, the far worker's and the leg's queue. One controller thus covers all three bottlenecks, and the only message
+to a shop rides on a packet that leaves anyway.
+
+## Steps
+
+Simulated, `scenarios/overload/`. Cells are the worst shop's voice in ms, then the payload in Mbit/s at 2x and 4x. The offered load of the
+hub and the connector rose with their measured capacity between rows, and the first row charges the connector 5 ns per byte instead of 3.
+
+| change | hub | connector | leg |
+| --- | --- | --- | --- |
+| before | 83; 334, 391 | 145; 371, 385 | 144; 143, 124 |
+| limits with a PI controller, one path per limited class (delays from the controller's log) | queue settles at 3 ms | 3 ms | 100 ms at the onset, then swings from 0 to 28 ms |
+| drop bulk above 10 ms of leg queue; wait 8 updates before fast growth | 24; 354, 317 | 46; 559, 566 | 20; 157, 157 |
+| one backlog turn per instant; limited sessions send bursts of 4 ms | 20; 361, 348 | 26; 550, 579 | 21; 159, 159 |
+| target of 4.5 ms instead of 4; growth in proportion to the unused rate | 23; 363, 359 | 24; 558, 574 | 21; 160, 160 |
+
+The worst fiber shop's mean rate on LTE fell from 6 to 13 Mbit/s to about 0.035, which is its keepalives.
+
+A fifth of `hub-share` on a fifth of a core has mostly video, and bulk is 5% of its load. With one gain for all cases, the controller needed
+4 s to settle: 376 Mbit/s and 139 MB on LTE, against 365 Mbit/s, 319 MB and 95 ms without limits. Dividing the gain by the class's share gave
+391 Mbit/s, 70 MB (the rural shops' own) and 22 ms.
+
+## Wrong guesses
+
+- **Limits alone protect voice.** They take a round trip to the shops, and 32 shops that start together filled a 100 ms buffer in 0.2 s. Only the
+  gateway in front of the leg reacts fast enough.
+- **A leg's latest delay sample is its queue.** On real machines, whose network adds a few ms of jitter, flagships' bulk was still draining 13 s after
+  the traffic had stopped. The controller now takes the least sample of an interval, less the measured jitter. In the simulator, 6 ms of jitter then costs no payload.
+- **The first runs on real sockets showed that the controller fails there**: voice waited 35 to 63 ms in a saturated worker. The worker had 0.95 cores,
+  because the kernel suspends a saturated real-time thread for 50 ms each second. The lab now gives those workers reserved cores instead of that priority.
+- **A flow that runs throughout shows recovery.** A paced source catches up, so it kept the leg full by itself. The scenarios' test flow starts when
+  the overload ends, on a link that cannot fill the leg.
+
+## Moving shops
+
+A hub's answer names the bottleneck per connector. Shops leave after 2 to 20 s, and only for a gateway that has not been full for 60 s, so
+a fleet that is full everywhere stays still. A connector owns its flows' sockets, so only new flows can move.
+
+Hubs' workers do not follow the cores. Each worker has a port in the signed policy, and a count that changed with the hardware would send
+shops to ports that no firewall admits. One port for all workers needs steering by key index, which was not built.

@@ -1,0 +1,54 @@
+# Taking the lab out of the measurement
+
+Figures are from namespaces on one idle machine with 32 virtual AMD EPYC cores, without link-time optimization.
+
+## Problem
+
+Shop processes with their namespaces and generators took 24 of 32 cores in `failover-storm` ([lab-cost.md](lab-cost.md)). Nobody could
+tell whether a failure was the product's or the lab's.
+
+## Hosted shops
+
+| option | verdict |
+| --- | --- |
+| Many shops per process, each with its real event loop and sockets | Not built. Half of the cost is each namespace's kernel state, which would stay |
+| State machines inside the emulator's threads | Not built. A busy shop would delay the deliveries to the hub, whose timing is what is measured |
+| The simulator's shop in threads of its own, joined to the emulator by mailboxes | Chosen |
+
+A shop runs behind the clock, three times per upward delay of its fastest uplink. Its events keep their exact times, and the link's delay hides the lag.
+The threads can therefore have the lowest priority. Their lateness was invisible at first: the hub's rate cap moves a late packet's time forward, so
+starved threads showed as 134 ms of voice delay in a run that was 2.4 ms late. They now record it themselves.
+
+Two fifths of `hub-share`, two workers per gateway, 8 s; three alternating runs, with the data path before its redesign:
+
+| | all 140 shops as processes | 8 processes |
+| --- | --- | --- |
+| packets/s at the hub | 154,364 to 154,694 | 154,157 to 154,392 |
+| hub cores | 1.16 to 1.21 | 1.15 to 1.20 |
+| connector cores | 2.80 to 2.92 | 2.59 to 2.82 |
+| packets per batch: hub receives; sends | 1.42 to 1.43; 3.47 to 3.54 | 1.40 to 1.41; 3.51 to 3.82 |
+| connectors receive; send | 10.3 to 13.3; 7.0 to 8.8 | 5.6 to 6.5; 5.6 to 6.4 |
+| voice in the hub at p99, ms | 1.5 to 6.9 | 0.53 to 0.64 |
+| voice, worst shop, ms | 17 to 36 | 15 to 18 |
+
+Everything agrees within 10% except the batches on the leg. The likely cause is in the last rows: beside 140 processes, gateways wait for cores, and collect more per turn.
+A hosted shop lacks the runtime's socket code, so its memory, its kernel TCP and its delayed reads are measured only in the processes.
+
+## Control stream and residence time
+
+A control stream through the links' queues would take capacity from small scenarios, and would count queues that the gateways cause as the harness's.
+The probes therefore take only the base delays, through the same threads and the same datagrams between machines. That is the stricter baseline.
+Unlike lateness, it is sampled evenly in time: on real machines it showed 59 ms at p99 where packets showed 5.9 ms, because senders stop during a stall.
+
+Residence time comes from the gateways, since the emulator cannot recognize encrypted voice. It omits a datagram's wait for its pacer.
+
+## The checker
+
+- A late harness passes if nothing fails and 99% of the scheduled datagrams and paced bytes were offered, flow by flow.
+- Invariant 2 has `lost_bytes` and `late_bytes`. The run goes on while bytes arrive within 10 s of each other, for at most 300 s.
+  All 239 violations of the collapsed `hub-share` were late, and none was lost.
+
+Both changes had an independent model review. It found one gap: an acknowledged byte that was first read after `drain_s`, on a flow with a timely
+error, had failed before and now passed. It counts as late again, with a test.
+
+The verdict keeps the word `VOID`: the scenario format defines it, scripts match it, and "invalid" already names a bad file with the same exit status.
