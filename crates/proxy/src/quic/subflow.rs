@@ -32,7 +32,12 @@ const MAX_CONTROL_PACKET: usize = 100;
 
 /// Whether an inner packet looks like a client's QUIC Initial (RFC 9000, section 17.2.2).
 pub fn is_handshake_start(packet: &[u8]) -> bool {
-    packet.len() >= 1200 && packet[0] & 0xb0 == 0x80 && packet.last() != Some(&SEGMENT_MARKER)
+    is_quic_initial(packet) && packet.last() != Some(&SEGMENT_MARKER)
+}
+
+/// Ignores the last byte, which is part of the authentication tag once the generation is removed.
+fn is_quic_initial(packet: &[u8]) -> bool {
+    packet.len() >= 1200 && packet[0] & 0xb0 == 0x80
 }
 
 /// What a subflow received.
@@ -120,7 +125,7 @@ impl Subflow {
         settings: &SubflowSettings<'_>,
         packet: &[u8],
     ) -> Option<Box<Self>> {
-        let connection = is_handshake_start(packet)
+        let connection = is_quic_initial(packet)
             .then(|| QuicConnection::accept(now, &settings.connection, packet))??;
         Some(Self::new(now, settings, connection))
     }
