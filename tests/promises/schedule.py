@@ -202,6 +202,8 @@ def inject_random_faults(cluster, duration_s, seed):
     """Applies one fault, or two that overlap, at a time."""
     generator = random.Random(seed)
     deadline = time.monotonic() + duration_s
+    # A short run may never draw this one.
+    hold_fault(cluster, cluster.deny_fiber_to_voice(), EDGE_FAULT_S)
     while time.monotonic() < deadline:
         first_node, second_node = generator.sample(cluster.gateways, 2)
         if generator.random() < 0.05:

@@ -184,6 +184,8 @@ def test_flows_resume_within_3_s(record):
         outages = record.list_faults([key[0], *CONNECTORS], kinds={*STOP_KINDS, "cut"})
         outages += [fault for fault in record.faults if set(fault["nodes"]) == set(HUBS)]
         outages += backoffs[key[:2]]
+        if key[1] != "CALL":
+            outages += list_retransmission_backoffs(record)
         if key[1] in BULK_APPLICATIONS:
             outages += record.list_faults([key[0]], kinds=["overload"])
         # An outage restarts the time limit.
@@ -199,6 +201,16 @@ def test_flows_resume_within_3_s(record):
         "\nlongest stalls:", *(f"{name} {s:.2f} s;" for name, s in sorted(longest_stalls.items()))
     )
     assert_no_violation(record, violations)
+
+
+def list_retransmission_backoffs(record):
+    """Returns the intervals in which the server's TCP may still wait for a retransmission timeout.
+
+    The router avoids a paused or cut connector, so its sockets miss the server's segments. The
+    timeout then grows to at most the duration of the fault.
+    """
+    faults = record.list_faults(CONNECTORS, kinds=["pause", "cut"])
+    return [{"start": f["time"], "time": 2 * f["time"] - f["start"]} for f in faults]
 
 
 def list_connect_backoffs(record):
