@@ -11,9 +11,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use nestgate_wire::{Class, ClassCounters, Timestamp, encode_record};
+use serde::{Deserialize, Serialize};
 
 pub(crate) use self::clock::Arrival;
-use self::clock::PeerClock;
+use self::clock::{ClockHistory, PeerClock};
 use self::queue::{FairQueue, QueuedDatagram};
 pub(crate) use self::receiver::{DatagramReceiver, ReceiptLog};
 use crate::flow::descriptor::{FlowId, FlowProfile};
@@ -68,7 +69,7 @@ pub struct ReceivedDatagram {
 }
 
 /// An accepted datagram that expired or was lost.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct UndeliveredDatagram {
     /// Its flow.
     pub flow: FlowId,
@@ -107,6 +108,14 @@ pub(crate) struct DatagramSender {
     first_sequence: u64,
 }
 
+/// The part of a [`DatagramSender`] that outlives an upgrade.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct DatagramState {
+    first_sequence: u64,
+    unacknowledged: Vec<Option<(Class, UndeliveredDatagram)>>,
+    clock: ClockHistory,
+}
+
 struct SentDatagram {
     datagram: UndeliveredDatagram,
     class: Class,
@@ -143,13 +152,28 @@ impl Outcomes {
 }
 
 impl DatagramSender {
-    pub(crate) fn get_next_sequence(&self) -> u64 {
-        self.first_sequence + self.unacknowledged.len() as u64
+    /// Copies what a new process needs. There, the queued datagrams count as sent and lost.
+    pub(crate) fn export_state(&self) -> DatagramState {
+        let sent = (self.unacknowledged.iter())
+            .map(|sent| sent.as_ref().map(|sent| (sent.class, sent.datagram.clone())));
+        let queued = Class::ALL.into_iter().zip(&self.queues).flat_map(|(class, queue)| {
+            queue.iter().map(move |queued| Some((class, UndeliveredDatagram::new(queued))))
+        });
+        DatagramState {
+            first_sequence: self.first_sequence,
+            unacknowledged: sent.chain(queued).collect(),
+            clock: self.peer_clock.export_history(),
+        }
     }
 
     /// Call it before the first datagram.
-    pub(crate) fn set_next_sequence(&mut self, sequence: u64) {
-        self.first_sequence = sequence;
+    pub(crate) fn import_state(&mut self, now: Timestamp, state: DatagramState) {
+        let lost_at = now + RECEIPT_TIMEOUT;
+        let restore = |(class, datagram)| SentDatagram { datagram, class, lost_at };
+        self.first_sequence = state.first_sequence;
+        self.unacknowledged =
+            state.unacknowledged.into_iter().map(|sent| sent.map(restore)).collect();
+        self.peer_clock.import_history(state.clock);
     }
 
     pub(crate) fn push(

@@ -150,9 +150,13 @@ impl HostClockReader {
         }
         self.next_read_at = now + HOST_CLOCK_INTERVAL;
         // Neither of these two clocks counts a suspend, so their difference is only the slew.
-        self.clock.slew_nanos = measure_precisely(|| {
-            bound_difference(ClockId::CLOCK_MONOTONIC, || read_clock(ClockId::CLOCK_MONOTONIC_RAW))
-        });
+        // Without the phase, the raw clock is the same for the process that replaces this one.
+        self.clock.slew_nanos = *PHASE_NANOS
+            + measure_precisely(|| {
+                bound_difference(ClockId::CLOCK_MONOTONIC, || {
+                    read_clock(ClockId::CLOCK_MONOTONIC_RAW)
+                })
+            });
         self.clock.utc = self.max_utc_error.map(|error| UtcOffset {
             nanos: measure_precisely(measure_offset),
             max_error: error + Duration::from_nanos(OFFSET_TOLERANCE_NANOS as u64),

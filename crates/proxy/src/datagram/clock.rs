@@ -10,6 +10,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use nestgate_wire::{AgeBoundSource, ClockCredit, HostClock, Timestamp};
+use serde::{Deserialize, Serialize};
 
 use crate::message::{ClockDetails, ClockEcho};
 
@@ -29,7 +30,7 @@ const DETAILS_INTERVAL: Duration = Duration::from_millis(900);
 const MIN_CREDIT: f32 = 0.010;
 
 /// A bound of the offset at every local time.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 struct Bound {
     offset: i128,
     at: i128,
@@ -50,6 +51,13 @@ impl Bound {
         }
         is_tighter
     }
+}
+
+/// The proven bounds. They hold for every process until the host restarts.
+#[derive(Serialize, Deserialize)]
+pub(super) struct ClockHistory {
+    lower_bound: Option<Bound>,
+    upper_bounds: VecDeque<Bound>,
 }
 
 /// How a report arrived.
@@ -83,6 +91,16 @@ impl PeerClock {
     /// Forgets the peer's clock, after the peer has restarted.
     pub(crate) fn reset(&mut self) {
         *self = Self { host: self.host, ..Self::default() };
+    }
+
+    pub(super) fn export_history(&self) -> ClockHistory {
+        ClockHistory { lower_bound: self.proven, upper_bounds: self.upper_bounds.clone() }
+    }
+
+    pub(super) fn import_history(&mut self, history: ClockHistory) {
+        self.proven = history.lower_bound;
+        self.latest_upper = history.upper_bounds.back().copied();
+        self.upper_bounds = history.upper_bounds;
     }
 
     /// The raw clock in microseconds, rounded down.

@@ -87,6 +87,10 @@ impl FairQueue {
         self.queued_bytes == 0
     }
 
+    pub(super) fn iter(&self) -> impl Iterator<Item = &QueuedDatagram> {
+        self.turns.iter().flat_map(|flow| &self.flows[flow].entries).map(|entry| &entry.datagram)
+    }
+
     /// Returns whether there was room for `datagram`.
     pub(super) fn push(&mut self, datagram: QueuedDatagram) -> bool {
         if self.queued_bytes > MAX_QUEUE_BYTES {

@@ -82,3 +82,19 @@ fn every_datagram_has_exactly_one_outcome() {
     let lengths = sender.outcomes.undelivered.iter().map(|datagram| datagram.length);
     assert_eq!(lengths.collect::<Vec<_>>(), [101, 103, 102]);
 }
+
+#[test]
+fn new_process_reports_the_undelivered_datagrams_of_its_predecessor() {
+    let mut predecessor = make_sender(&[100, 101, 102]);
+    for _ in 0..2 {
+        pop_decoded(&mut predecessor, 0).unwrap();
+    }
+    let mut sender = DatagramSender::default();
+    sender.import_state(make_time(10), predecessor.export_state());
+    sender.handle_receipt(DatagramReceipt { first: 1, count: 1, expired: false });
+    sender.handle_timeout(make_time(1000));
+    let lengths = sender.outcomes.undelivered.iter().map(|datagram| datagram.length);
+    assert_eq!(lengths.collect::<Vec<_>>(), [100, 102]);
+    sender.push(FLOW, VOICE, make_time(1000), 0, &[7]).unwrap();
+    assert_eq!(pop_decoded(&mut sender, 1000).unwrap().0.sequence, 3);
+}

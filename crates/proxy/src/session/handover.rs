@@ -6,6 +6,7 @@ use nestgate_wire::{PublicKey, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::Session;
+use crate::datagram::DatagramState;
 use crate::flow::table::FlowTableState;
 use crate::quic::subflow_set::SubflowIndex;
 
@@ -21,7 +22,7 @@ pub struct SessionState {
     retired_instances: VecDeque<u64>,
     /// The peer takes a handshake that repeats a generation for a packet of the old subflow.
     subflow_generations: Vec<u8>,
-    next_datagram_sequence: u64,
+    datagrams: DatagramState,
 }
 
 impl Session {
@@ -36,7 +37,7 @@ impl Session {
             peer_instance: self.peer.instance,
             retired_instances: self.retired_instances.clone(),
             subflow_generations: self.subflows.iter_generations_mut().map(|it| *it).collect(),
-            next_datagram_sequence: self.datagrams.get_next_sequence(),
+            datagrams: self.datagrams.export_state(),
         }
     }
 
@@ -57,7 +58,7 @@ impl Session {
         {
             *slot = generation;
         }
-        self.datagrams.set_next_sequence(state.next_datagram_sequence);
+        self.datagrams.import_state(now, state.datagrams);
     }
 }
 
