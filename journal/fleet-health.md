@@ -21,6 +21,9 @@ voice loss, failed payments and denials. The same run had the old hub log "reach
 The controller's loss estimate ages out too fast to rank an idle shop. Health uses sequence numbers at each receiver, with a 30 s decay.
 An idle shop with 7% loss on one uplink was logged as degraded after 5 s, and showed 7.1% after 55 s (namespaces, one run).
 
+At first an outage cleared an uplink's loss, so that it would not count as loss. A link that lost 30% failed for half a second every few
+seconds, and showed 0%. An outage now only skips its own interval, and the same link shows 28%.
+
 A call's loss is measured at its sender, where every datagram already gets an outcome. The receiver's age is an upper bound
 that includes the return delay, so delay comes from the path's signal. The cost is one hash lookup per datagram sent.
 

@@ -39,6 +39,7 @@ from the signer of its newest policy. No new state is stored.
 ## etcd releases
 
 Debian 12 has 3.4.23, conda-forge's newest is 3.4.16, and Debian unstable has 3.5.30. The store's tests ran on all three.
+A rolling upgrade from 3.4.23 to 3.5.30 after 6,500 writes, so that each learner needed a snapshot, took 3 to 4 s per member and kept the roles.
 No 3.6 package was available, so its flag name and `etcdutl` follow its release notes and were not run. `store run` passes
 its flags to `etcd --version` before it touches any data, so a wrong flag costs nothing.
 

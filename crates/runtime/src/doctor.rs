@@ -25,7 +25,7 @@ use crate::health::Problem;
 pub use crate::health::Severity;
 use crate::intercept::run_tool;
 use crate::socket::{create_socket, create_tun_device, get_unspecified};
-use crate::store::Store;
+use nestgate_control::store::Store;
 
 /// The smallest socket buffer limit of a hub or a connector in bytes: 10 ms at 3.35 Gbit/s.
 const MIN_BUFFER_LIMIT: u64 = 4 << 20;

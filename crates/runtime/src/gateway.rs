@@ -16,12 +16,12 @@ use self::budget::create_budget;
 use crate::clock::get_time;
 use crate::config::{ConnectorConfig, ForwardConfig, HubConfig, InterceptConfig, ShopConfig};
 use crate::edge::{EdgeSettings, EdgeSockets};
-use crate::enrollment::start_enrollment_service;
 use crate::intercept::{BYPASS_MARK, Interception, RuleInputs, load_shop_addresses};
 use crate::supervisor::Supervisor;
 use crate::tunnel_socket::Binding;
 use crate::usage::UsageFile;
 use crate::worker::EventLoop;
+use nestgate_control::enrollment::start_enrollment_service;
 
 /// How a shop or a connector starts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -30,7 +30,7 @@ use self::ruleset::{DELETE_TABLE, build_guard_table, build_table, build_update};
 use crate::config::{ConfigFile, ConnectorConfig, GatewayConfig, InterceptConfig, ShopConfig};
 use crate::netlink::{Monitor, build_attribute, exchange_message};
 use crate::socket::create_netlink_socket;
-use crate::store::load_stored_policy;
+use nestgate_control::store::load_stored_policy;
 
 /// Marks the gateway's own packets, which use the host's ordinary routes.
 pub(crate) const BYPASS_MARK: u32 = 0x6e67_0000;

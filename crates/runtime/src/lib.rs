@@ -21,7 +21,7 @@ mod tunnel_socket;
 pub mod usage;
 mod worker;
 
-pub use nestgate_control::{config, deployment, enrollment, store};
+pub use nestgate_control::config;
 
 pub use self::clock::get_time;
 pub use self::cycle::Cycle;

@@ -31,9 +31,9 @@ use crate::handover::Successor;
 use crate::health::Health;
 use crate::intercept::Interception;
 use crate::standard_error;
-use crate::store::{Waker, load_stored_policy, start_store_client};
 use crate::usage::UsageFile;
 use crate::worker::{Applications, Command, EventLoop, WorkerHandle};
+use nestgate_control::store::{Waker, load_stored_policy, start_store_client};
 
 /// The pause after the interception rules could not be updated.
 const RULE_RETRY_DELAY: Duration = Duration::from_secs(1);

@@ -14,7 +14,7 @@ use time::OffsetDateTime;
 use tracing::warn;
 
 use crate::config::ShopConfig;
-use crate::store::replace_file;
+use nestgate_control::store::replace_file;
 
 /// The percentage of the budget from which bulk is shed. Video is shed from 100%.
 const BULK_LIMIT_PERCENT: u64 = 80;

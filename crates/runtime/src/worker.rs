@@ -15,8 +15,8 @@ use crate::cycle::Cycle;
 use crate::handover::{Channel, ExportRequest};
 use crate::residence::{self, Origin};
 use crate::socket::{ReceiveBatch, create_deadline_timer};
-use crate::store::StoreHandle;
 use crate::tunnel_socket::{Binding, TunnelSockets};
+use nestgate_control::store::StoreHandle;
 
 /// The period of housekeeping: interface checks, retries and flow log lines.
 const TICK_INTERVAL: Duration = Duration::from_secs(1);

@@ -14,8 +14,8 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::Context;
+use nestgate_control::deployment::Deployment;
 use nestgate_runtime::config::{ConfigFile, ShopConfig};
-use nestgate_runtime::deployment::Deployment;
 use nestgate_wire::{Role, Timestamp};
 use tracing::Dispatch;
 

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
+use nestgate_control::deployment::Deployment;
 use nestgate_node::compute_rank;
-use nestgate_runtime::deployment::Deployment;
 use nestgate_wire::Role;
 
 use super::Options;

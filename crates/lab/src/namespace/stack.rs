@@ -5,9 +5,9 @@ use std::net::SocketAddr;
 use std::path::Path;
 use std::str::FromStr;
 
+use nestgate_control::deployment::Deployment;
 use nestgate_policy::PortRange;
 use nestgate_runtime::config::{GatewayConfig, InterceptConfig, UplinkConfig};
-use nestgate_runtime::deployment::Deployment;
 use nestgate_wire::{Role, hash_with_label};
 
 use super::Options;

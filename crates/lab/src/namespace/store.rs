@@ -8,9 +8,9 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
+use nestgate_control::deployment::Deployment;
+use nestgate_control::store::{EtcdMember, PushOptions, StaleVersion, Store, create_etcd_cluster};
 use nestgate_runtime::config::{ConfigFile, OperatorConfig, StoreConfig};
-use nestgate_runtime::deployment::Deployment;
-use nestgate_runtime::store::{EtcdMember, PushOptions, StaleVersion, Store, create_etcd_cluster};
 use nestgate_wire::PolicyVersion;
 
 use super::process::Process;

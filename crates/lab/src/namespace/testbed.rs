@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use anyhow::{Context, bail};
-use nestgate_runtime::deployment::Deployment;
+use nestgate_control::deployment::Deployment;
 use nestgate_runtime::event_log::LogEvent;
 use nestgate_wire::{Role, hash_with_label};
 use tracing::{debug, warn};

@@ -6,12 +6,12 @@ use std::process::ExitCode;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
+use nestgate_control::store::{Identity, InventoryShop};
 use nestgate_policy::{
     Decision, Denial, FlowDescriptor, Policy, Protocol, Remote, ShopLan, is_same_name,
 };
 use nestgate_runtime::admin::{Snapshot, fetch_remote_snapshot, fetch_snapshot, read_token};
 use nestgate_runtime::config::GatewayConfig;
-use nestgate_runtime::store::{Identity, InventoryShop};
 use nestgate_wire::{Class, LinkKind, PathState};
 
 use super::{Operator, OperatorArguments, read_policy_file};

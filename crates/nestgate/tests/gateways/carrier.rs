@@ -4,7 +4,7 @@ use std::fs;
 use std::net::SocketAddr;
 use std::process::Command;
 
-use nestgate_runtime::deployment::Deployment;
+use nestgate_control::deployment::Deployment;
 use nestgate_wire::PathState;
 
 use crate::cluster::*;

@@ -10,11 +10,11 @@ use std::process::{Child, Command, ExitStatus, Output};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use nestgate_control::deployment::Deployment;
 use nestgate_node::Status;
 use nestgate_policy::{PortRange, Rule, Service};
 use nestgate_runtime::admin::fetch_status;
 use nestgate_runtime::config::{GatewayConfig, InterceptConfig, UplinkConfig};
-use nestgate_runtime::deployment::Deployment;
 use nestgate_runtime::event_log::{LogEvent, LogLine};
 use nestgate_wire::{Class, LinkKind};
 use nix::sched::{CloneFlags, setns, unshare};

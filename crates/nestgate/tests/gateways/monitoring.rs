@@ -3,8 +3,8 @@
 use std::fs;
 use std::process::{Command, Stdio};
 
+use nestgate_control::deployment::Deployment;
 use nestgate_runtime::config::write_private_file;
-use nestgate_runtime::deployment::Deployment;
 use serde_json::{Value, json};
 
 use crate::cluster::*;
