@@ -44,6 +44,8 @@ struct PartHeader {
     hop: PoolHop,
     offset: u32,
     is_last: bool,
+    /// Equal in all parts of a packet. After a burst of losses, offsets alone could join two packets.
+    packet_number: u32,
 }
 
 pub(super) struct Pool {
@@ -56,6 +58,7 @@ pub(super) struct Pool {
     /// Whether any of `links` may have something to send, or a new timeout.
     has_work: bool,
     timeout: Timestamp,
+    packet_count: u32,
     /// The direct and the relayed ones.
     inbound: [InboundTunnels; 2],
     rng: StdRng,
@@ -97,6 +100,7 @@ impl Pool {
             links: Vec::new(),
             has_work: false,
             timeout: Timestamp::MAX,
+            packet_count: 0,
             inbound: [(); 2].map(|()| InboundTunnels::new(&identity.key, rng.random())),
             rng: StdRng::from_rng(rng),
         }
@@ -216,13 +220,18 @@ impl Pool {
             .and_then(|link| link.clock.zip(link.dialer.get_path_mut(0)))
             .ok_or(DropCause::NoRoute)?;
         self.has_work = true;
+        self.packet_count = self.packet_count.wrapping_add(1);
+        let packet_number = self.packet_count;
         let received_micros = clock.translate(received_at).as_nanos() / 1000;
         let relay = RelayHeader { peer: shop, path: 0, class, realtime: false, deferrable: false };
         let mut payload = Vec::with_capacity(nestgate_wire::frame::MAX_INNER_PACKET);
         for (offset, part) in (0..).step_by(ROUTED_MTU).zip(bytes.chunks(ROUTED_MTU)) {
             let is_last = offset as usize + part.len() == bytes.len();
             payload.clear();
-            encode_record(&PartHeader { received_micros, hop, offset, is_last }, &mut payload);
+            encode_record(
+                &PartHeader { received_micros, hop, offset, is_last, packet_number },
+                &mut payload,
+            );
             payload.extend_from_slice(part);
             path.send_relay(now, relay, &payload)?;
         }

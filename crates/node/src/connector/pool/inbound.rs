@@ -30,9 +30,9 @@ struct WorkerKey {
 
 #[derive(Default)]
 struct SenderState {
-    /// The parts of an incomplete packet, and its `received_micros`.
+    /// The parts of an incomplete packet, and its number.
     partial: Vec<u8>,
-    received_micros: u64,
+    packet_number: u32,
     clock_at: Timestamp,
 }
 
@@ -164,13 +164,12 @@ impl SenderState {
     /// Returns the packet that the part completes. A packet with a lost part is dropped.
     fn receive_part(&mut self, now: Timestamp, payload: &[u8]) -> Option<Event> {
         let (header, part) = split_record(payload).ok()?;
-        let PartHeader { received_micros, hop, offset, is_last } = header?;
+        let PartHeader { received_micros, hop, offset, is_last, packet_number } = header?;
         if offset == 0 {
             self.partial.clear();
-            self.received_micros = received_micros;
+            self.packet_number = packet_number;
         }
-        let is_next =
-            offset as usize == self.partial.len() && received_micros == self.received_micros;
+        let is_next = offset as usize == self.partial.len() && packet_number == self.packet_number;
         if !is_next || self.partial.len() + part.len() > MAX_PACKET_LENGTH {
             return None;
         }
@@ -180,5 +179,28 @@ impl SenderState {
             received_at: Timestamp::from_nanos(received_micros.saturating_mul(1000)).min(now),
             hop,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn parts_of_two_packets_are_never_joined() {
+        let mut state = SenderState::default();
+        let mut receive_part = |packet_number: u32, offset| {
+            let header =
+                PartHeader { packet_number, offset, is_last: offset > 0, ..Default::default() };
+            let mut payload = Vec::new();
+            nestgate_wire::encode_record(&header, &mut payload);
+            payload.push(packet_number as u8);
+            match state.receive_part(Timestamp::ZERO, &payload)? {
+                Event::PassedPacket { packet, .. } => Some(packet),
+                _ => None,
+            }
+        };
+        assert_eq!([receive_part(1, 0), receive_part(2, 1)], [None, None]);
+        assert_eq!([receive_part(3, 0), receive_part(3, 1)], [None, Some(vec![3, 3])]);
     }
 }
