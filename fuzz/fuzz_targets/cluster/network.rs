@@ -209,8 +209,8 @@ impl Deployment {
         let hubs = [2, 3].map(|index| HubEntry {
             name: get_name(index),
             site: get_name(index),
-            addresses: vec![get_address(index, 0)],
-            connector_addresses: vec![get_address(index, 0)],
+            addresses: vec![get_address(index, 0).into()],
+            connector_addresses: vec![get_address(index, 0).into()],
             metrics_port: None,
             key: get_key(index),
             workers: 1,
