@@ -25,14 +25,19 @@ live process reacts.
 
 That alone recovered in 2.9 s (namespaces, three runs), nearly all of it the timeout after which a shop replaces a silent
 subflow. The hub sees the conflict sooner, as a run that returns after it was replaced, and the shop now reconnects on
-that. The slower path remains when the copy reaches other hubs or hub workers than the shop; the conflict then shows only
-in the shop's log. The first version of the test hit this by accident.
+that: 0.004 to 0.52 s in 24 runs. The slower path remains when the copy reaches other hubs than the shop; the conflict then shows only
+in the shop's log.
 
 ## A dropped pair of addresses
 
 A shop takes a new source port when no hub has answered on an uplink for 2 s. With all its pairs dropped, a stream
-stalled 2.4 s (namespaces). Changing the port for one silent hub was rejected: it loses the packets in flight from the
+stalled 2.1 to 2.5 s (namespaces, 24 runs). Changing the port for one silent hub was rejected: it loses the packets in flight from the
 others, at every hub outage. Connectors keep their ports, because a closed port is how a hub recognizes an exit.
+
+One run in ten took 5.2 to 8.5 s. The first guess, QUIC's probe backoff, was wrong: more pings changed nothing. The shop
+had dialled worker 0 from its configuration, and its policy named worker 1. The handshake after the outage went there,
+while the connector kept sending through worker 0. A shop now moves as soon as its worker changes, and attaches again
+whenever another worker or run of its active hub answers.
 
 ## `reject` between a hub and a connector
 

@@ -49,6 +49,7 @@ pub(crate) struct Dialer {
     /// Whether traffic waits for this hub. Initiations are then frequent, and use metered sockets.
     pub(crate) is_urgent: bool,
     hub_key: [u8; 32],
+    worker_index: u16,
     addresses: Vec<SocketAddr>,
     names: AddressList,
     tunnel_id: u64,
@@ -81,6 +82,7 @@ impl Dialer {
             tunnel: None,
             is_urgent: true,
             hub_key: hub.key.exchange,
+            worker_index,
             addresses: names.set_entry(role, hub, worker_index),
             names,
             tunnel_id: rng.random(),
@@ -100,6 +102,10 @@ impl Dialer {
     pub(crate) fn update_entry(&mut self, role: Role, hub: &HubEntry, worker_index: u16) {
         self.addresses = self.names.set_entry(role, hub, worker_index);
         self.name.clone_from(&hub.name);
+        if std::mem::replace(&mut self.worker_index, worker_index) != worker_index {
+            // Only the previous worker has the keys, so a path that failed could not recover.
+            self.key_usage.request_rekey();
+        }
     }
 
     pub(crate) fn get_path(&self, index: usize) -> Option<&Path> {

@@ -25,7 +25,7 @@ use nestgate_wire::{
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
-use self::failover::Failover;
+use self::failover::{Failover, Switch};
 use self::hub_health::HubHealth;
 use self::hub_pool::{HubLink, HubPool};
 use self::rebinding::Rebinding;
@@ -288,13 +288,17 @@ impl Shop {
         if let Some(path) = link.dialer.get_path_mut(source.socket) {
             path.set_onward_delay(self.sessions.backlog.get_signalled_delay());
         }
-        let remote_tunnel_id = link
-            .dialer
-            .tunnel
-            .as_ref()
-            .map_or(0, |tunnel| tunnel.get_handshake_parameters().1.tunnel_id);
-        if std::mem::replace(&mut link.remote_tunnel_id, remote_tunnel_id) != remote_tunnel_id {
-            (link.answer, link.query_count, self.control_at) = (None, 0, now);
+        let remote = link.dialer.tunnel.as_ref().map(|tunnel| *tunnel.get_handshake_parameters().1);
+        let mut has_new_worker = false;
+        if let Some(remote) = remote.filter(|remote| remote.tunnel_id != link.remote_tunnel_id) {
+            link.remote_tunnel_id = remote.tunnel_id;
+            has_new_worker = link
+                .remote_run_id
+                .replace(remote.run_id)
+                .is_some_and(|run_id| run_id != remote.run_id);
+            link.answer = None;
+            link.query_count = 0;
+            self.control_at = now;
         }
         if let Some((path, signal)) = signal.filter(|_| is_active) {
             for (connector, signal) in self.shares.divide_signal(now, path, signal) {
@@ -306,6 +310,10 @@ impl Shop {
                     });
                 }
             }
+        }
+        if let Some(hub) = self.get_active_hub().filter(|_| is_active && has_new_worker) {
+            // A connector keeps sending through the worker that relayed the last attachment.
+            self.switch_hub(now, &Switch { hub, graceful: false });
         }
         for message in messages {
             self.handle_message(now, position, message);

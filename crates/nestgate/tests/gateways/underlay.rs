@@ -76,10 +76,6 @@ fn firewall_reject_between_one_hub_and_a_connector_resets_no_flow() {
 #[test]
 fn shop_recovers_from_a_copy_of_its_disk_and_reports_it() {
     let mut network = Network::start(PoolRoute::Static(0));
-    // With the policy on its disk, the shop dials the same hub worker as the copy will.
-    network.kill_gateway("shop-1");
-    network.start_gateway("shop-1");
-    network.wait_until_ready("shop-1");
     network.kill_gateway("shop-2");
     let directory = network.get_directory().display();
     network.shops[1].run_script(&format!(

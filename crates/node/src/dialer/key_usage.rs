@@ -29,6 +29,10 @@ impl KeyUsage {
         self.rekey_at
     }
 
+    pub(super) fn request_rekey(&mut self) {
+        self.rekey_at = self.installed_at;
+    }
+
     /// Takes the tunnel's packet count, and returns whether the keys have expired.
     pub(super) fn check_expiry(&mut self, now: Timestamp, packet_count: u64) -> bool {
         let used_count = packet_count - self.initial_packet_count;

@@ -167,8 +167,12 @@ impl Shop {
         self.hubs.links.iter_mut().for_each(|link| link.needs_query = true);
     }
 
-    fn switch_hub(&mut self, now: Timestamp, &Switch { hub, graceful }: &Switch) {
-        let cause = self.describe_switch();
+    pub(super) fn switch_hub(&mut self, now: Timestamp, &Switch { hub, graceful }: &Switch) {
+        let cause = if self.get_active_hub() == Some(hub) {
+            "the hub has restarted, or another of its workers answers"
+        } else {
+            self.describe_switch()
+        };
         self.hub_health.handle_hub_change(now);
         let counter = self.attachment.map_or(0, |previous| previous.counter + 1);
         let attachment = *self.attachment.insert(Attachment { counter, hub, graceful });

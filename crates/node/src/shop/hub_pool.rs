@@ -29,6 +29,8 @@ pub(super) struct HubLink {
     pub(super) answer: Option<Answer>,
     /// The tunnel identifier that `answer` and the query numbers belong to.
     pub(super) remote_tunnel_id: u64,
+    /// Identifies the hub's worker and its run.
+    pub(super) remote_run_id: Option<u64>,
     pub(super) answered_at: Timestamp,
     pub(super) query_count: u32,
     pub(super) queried_at: Timestamp,
@@ -190,6 +192,7 @@ impl HubPool {
                         ),
                         answer: None,
                         remote_tunnel_id: 0,
+                        remote_run_id: None,
                         answered_at: now,
                         query_count: 0,
                         queried_at: now,
