@@ -12,8 +12,10 @@
 //! | up | [`Nat::translate_outbound`], [`UplinkQueue`], upstream [`SharedQueue`], [`HubCuts`], hub [`SharedQueue`] |
 //! | down | [`HubCuts`], hub [`SharedQueue`], upstream [`SharedQueue`], [`UplinkQueue`], [`Nat::translate_inbound`] |
 
+mod buffer;
 mod capacity;
 mod cross_traffic;
+mod cubic;
 mod cut;
 mod fifo;
 mod nat;
@@ -25,6 +27,7 @@ mod uplink;
 use std::time::Duration;
 
 pub use capacity::Capacity;
+pub use cubic::measure_cubic_rate;
 pub use cut::{Endpoint, HubCuts};
 pub use nat::Nat;
 use nestgate_wire::Timestamp;

@@ -81,6 +81,7 @@ pub(crate) fn measure_shop(shop: &ShopHistory<'_>, check: &Check) -> Option<Meas
         Metric::PaymentsFailed => reliable::measure_failed_payments(selection),
         Metric::FlowResets => reliable::measure_resets(selection),
         Metric::BacklogMaxKb => reliable::measure_backlog(selection),
+        Metric::CompletionMeanMs => reliable::measure_completion_time(selection),
         Metric::StallMaxMs => measure_stall(selection),
         Metric::LinkLoadPct => link::measure_load(selection),
         Metric::LinkQueueP99Ms => link::measure_queue(selection),

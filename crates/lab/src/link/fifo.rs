@@ -9,7 +9,7 @@ use super::{Capacity, QueueService};
 #[derive(Clone, Debug)]
 pub(super) struct Fifo {
     pub(super) capacity: Capacity,
-    limit_bytes: usize,
+    pub(super) limit_bytes: usize,
     pub(super) limit_packets: usize,
     /// The transmission start and size of each waiting packet.
     waiting: VecDeque<(Timestamp, usize)>,

@@ -4,11 +4,12 @@ use nestgate_wire::Timestamp;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
+use super::buffer::{Flow, SharedBuffer};
 use super::cross_traffic::CrossTrafficSources;
 use super::fifo::Fifo;
 use super::{Arrival, Capacity, DropCause, Passage, convert_millis};
 use crate::history::{LinkId, LinkRecorder, Record};
-use crate::scenario::{Curve, Direction, Plan, derive_seed};
+use crate::scenario::{Curve, Direction, Plan, QueueDiscipline, derive_seed};
 
 /// The buffer in front of a hub's rate cap. Scenarios do not set it; this is a switch port's.
 const HUB_BUFFER_MS: f64 = 10.0;
@@ -16,7 +17,7 @@ const HUB_BUFFER_MS: f64 = 10.0;
 /// One direction of an upstream, with its cross traffic, or of a hub's rate cap.
 #[derive(Debug)]
 pub struct SharedQueue {
-    fifo: Fifo,
+    buffer: SharedBuffer,
     /// `None` for a hub's rate cap.
     recorder: Option<LinkRecorder>,
     loss_pct: Curve,
@@ -40,7 +41,7 @@ impl SharedQueue {
             loss_pct: upstream_plan.loss_pct.clone(),
             extra_rtt_ms: upstream_plan.extra_rtt_ms.clone(),
             cross_traffic: CrossTrafficSources::new(plan, upstream, direction),
-            ..Self::new(Fifo::new(capacity, initial_mbit, spec.buffer_ms), seed)
+            ..Self::new(Fifo::new(capacity, initial_mbit, spec.buffer_ms), spec.queue, seed)
         }
     }
 
@@ -48,12 +49,12 @@ impl SharedQueue {
     pub fn for_hub(plan: &Plan) -> Self {
         let rate_mbit = plan.scenario.hubs.rate_mbit;
         let capacity = Capacity::from_rate(Curve::new(rate_mbit, []));
-        Self::new(Fifo::new(capacity, rate_mbit, HUB_BUFFER_MS), 0)
+        Self::new(Fifo::new(capacity, rate_mbit, HUB_BUFFER_MS), QueueDiscipline::Fifo, 0)
     }
 
-    fn new(fifo: Fifo, seed: u64) -> Self {
+    fn new(fifo: Fifo, discipline: QueueDiscipline, seed: u64) -> Self {
         Self {
-            fifo,
+            buffer: SharedBuffer::new(fifo, discipline),
             recorder: None,
             loss_pct: Curve::new(0.0, []),
             extra_rtt_ms: Curve::new(0.0, []),
@@ -64,19 +65,19 @@ impl SharedQueue {
         }
     }
 
-    /// Decides the fate of an IP packet of `size` bytes. A `now` that is earlier than that of the
-    /// previous call counts as equal to it.
-    pub fn offer(&mut self, now: Timestamp, size: usize, ecn: u8) -> Passage {
+    /// Decides the fate of an IP packet of `size` bytes of `uplink`, which matters only with a queue
+    /// per flow. A `now` that is earlier than that of the previous call counts as equal to it.
+    pub fn offer(&mut self, now: Timestamp, uplink: usize, size: usize, ecn: u8) -> Passage {
         self.advance(now);
-        let passage = self.decide_passage(size, ecn);
+        let passage = self.decide_passage(uplink, size, ecn);
         if let Some(recorder) = &mut self.recorder {
             passage.record(recorder, self.now, size);
         }
         passage
     }
 
-    fn decide_passage(&mut self, size: usize, ecn: u8) -> Passage {
-        let Some(service) = self.fifo.enqueue(self.now, size) else {
+    fn decide_passage(&mut self, uplink: usize, size: usize, ecn: u8) -> Passage {
+        let Some(service) = self.buffer.enqueue(self.now, Flow::Uplink(uplink), size) else {
             return Passage::reject(DropCause::BufferFull);
         };
         let result = if self.rng.random::<f64>() * 100.0 < self.loss_pct.get_value(self.now) {
@@ -93,13 +94,14 @@ impl SharedQueue {
     /// can call it periodically to bound the work of one offer.
     pub fn advance(&mut self, now: Timestamp) {
         self.now = self.now.max(now);
-        self.cross_traffic.advance(self.now, &mut self.fifo, &self.loss_pct, &mut self.rng);
+        self.cross_traffic.advance(self.now, &mut self.buffer, &self.loss_pct, &mut self.rng);
     }
 
     /// Removes an upstream's records of the bins that end by `until`. They count only the shops'
     /// packets. A hub's rate cap has no records.
     pub fn flush_record(&mut self, until: Timestamp) -> Option<Record> {
-        let get_capacity_bytes = |start, end| self.fifo.capacity.get_bytes(start, end) as u64;
+        let get_capacity_bytes =
+            |start, end| self.buffer.fifo.capacity.get_bytes(start, end) as u64;
         Some(self.recorder.as_mut()?.flush(until, get_capacity_bytes))
     }
 

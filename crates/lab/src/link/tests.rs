@@ -3,7 +3,9 @@ use std::path::Path;
 use std::sync::Arc;
 
 use super::*;
-use crate::scenario::{CutPeer, Direction, FaultAction, HubTarget, Plan, Scenario};
+use crate::scenario::{
+    CutPeer, Direction, FaultAction, HubTarget, Plan, QueueDiscipline, Scenario,
+};
 
 /// A 12 Mbit/s link, on which a 1,500-byte packet takes 1 ms.
 fn create_plan(link_fields: &str, up_fields: &str, sections: &str) -> Plan {
@@ -112,7 +114,7 @@ fn cubic_cross_traffic_fills_the_upstream_and_its_buffer() {
     let source = "[[cross_traffic]]\nupstream = 'isp'\ndirection = 'up'\nkind = 'cubic'\n\
                   flows = 4\nstop_s = 20";
     let mut queue = SharedQueue::for_upstream(&create_plan("", "", source), 0, Direction::Up);
-    let mut get_wait = |millis| queue.offer(at_ms(millis), 40, 0).service.map(|s| s.wait);
+    let mut get_wait = |millis| queue.offer(at_ms(millis), 0, 40, 0).service.map(|s| s.wait);
     let waits: Vec<_> = (50..200).filter_map(|tick| get_wait(tick * 100)).collect();
     let mean_wait = waits.iter().sum::<Duration>() / waits.len() as u32;
     assert!((60..100).contains(&mean_wait.as_millis()), "{mean_wait:?}");
@@ -217,4 +219,28 @@ fn handover_interrupts_the_link_and_changes_its_delay() {
     assert_eq!(first, before);
     assert_ne!(before, after);
     assert_eq!(during, after + Duration::from_millis(70));
+}
+
+#[test]
+fn cubic_flow_fills_a_clean_link_but_not_a_lossy_one() {
+    let [clean_rate, lossy_rate] = ["", ", loss_pct = 2"].map(|up_fields| {
+        let plan = create_plan("", up_fields, "");
+        measure_cubic_rate(&plan, 0, Direction::Up, at_ms(0), at_ms(5000)..at_ms(25_000))
+    });
+    assert!((10.5e6..11.6e6).contains(&clean_rate), "{clean_rate}");
+    // The formula of Mathis et al. (1997) gives 2.4 Mbit/s.
+    assert!((1.8e6..3.2e6).contains(&lossy_rate), "{lossy_rate}");
+}
+
+#[test]
+fn per_flow_queue_isolates_a_shop_from_cross_traffic() {
+    let source = "[[cross_traffic]]\nupstream = 'isp'\ndirection = 'up'\nkind = 'cubic'\nflows = 2";
+    let mut plan = create_plan("", "", source);
+    plan.upstreams[0].spec.queue = QueueDiscipline::PerFlow;
+    let mut queue = SharedQueue::for_upstream(&plan, 0, Direction::Up);
+    let mut get_wait =
+        |millis| queue.offer(at_ms(millis), 0, 1500, 0).service.map(|service| service.wait);
+    assert!((0..500).all(|tick| get_wait(tick * 10) == Some(Duration::ZERO)));
+    let accepted_count = (5000..14_000).filter_map(get_wait).count();
+    assert!((2950..3200).contains(&accepted_count), "{accepted_count}");
 }

@@ -38,6 +38,30 @@ pub(super) fn measure_resets(selection: &Selection<'_>) -> Option<Measurement> {
     ))
 }
 
+/// The mean time from `connect` until the receiver has read the end of a bulk file.
+pub(super) fn measure_completion_time(selection: &Selection<'_>) -> Option<Measurement> {
+    let mut total_time = 0.0;
+    let mut file_count = 0;
+    for (plan, flow) in selection.list_flows().filter(|(plan, _)| plan.class == Class::Bulk) {
+        let direction = get_data_direction(plan)? as usize;
+        let is_selected = selection.list_directions().any(|selected| selected == direction);
+        for connection in flow.connections.values().filter(|_| is_selected) {
+            let opened_at = connection.streams.iter().find_map(|stream| stream.opened_at);
+            let Some(opened_at) = opened_at.filter(|&time| selection.window.contains(time)) else {
+                continue;
+            };
+            let stream = &connection.streams[direction];
+            total_time += if stream.is_read_finished {
+                stream.read_finished_at - opened_at
+            } else {
+                f64::INFINITY
+            };
+            file_count += 1;
+        }
+    }
+    (file_count > 0).then(|| Measurement::Ratio(total_time * 1e3, f64::from(file_count)))
+}
+
 pub(super) fn measure_backlog(selection: &Selection<'_>) -> Option<Measurement> {
     let flows = selection.list_flows().filter(|(plan, _)| plan.service == Service::Reliable);
     let streams =

@@ -121,6 +121,7 @@ pub enum Metric {
     StallMaxMs,
     FlowResets,
     BacklogMaxKb,
+    CompletionMeanMs,
     LinkLoadPct,
     LinkQueueP99Ms,
     GoodputPct,

@@ -225,9 +225,23 @@ pub struct Upstream {
     pub down_mbit: f64,
     /// The size of each buffer, converted to bytes at the initial rate.
     pub buffer_ms: f64,
+    /// How flows share each buffer.
+    #[serde(default)]
+    pub queue: QueueDiscipline,
     /// Scheduled changes.
     #[serde(rename = "change", default, skip_serializing_if = "Vec::is_empty")]
     pub changes: Vec<UpstreamChange>,
+}
+
+/// How flows share the buffer of an upstream.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum QueueDiscipline {
+    /// One queue for all.
+    #[default]
+    Fifo,
+    /// A queue for each uplink and each foreign sender, with equal shares of rate and buffer.
+    PerFlow,
 }
 
 /// A scheduled change of an upstream.

@@ -221,7 +221,7 @@ impl Interfaces {
         if environment.cuts.drops_packet(route[0], route[1], size, &mut self.rng) {
             return None;
         }
-        let arrival = self.rate_caps[direction as usize].offer(now, size, 0).result.ok()?;
+        let arrival = self.rate_caps[direction as usize].offer(now, 0, size, 0).result.ok()?;
         self.total_bytes += size as u64;
         self.hub_recorder.record_packet(now, self.gateway.index, shop, size);
         Some(arrival.time)
@@ -320,7 +320,7 @@ impl UpstreamStage {
         end: Timestamp,
     ) -> Option<(Option<Timestamp>, AccessPacket)> {
         let (time, access) = self.arrivals.pop_before(end)?;
-        let result = self.queue.offer(time, access.packet.get_ip_size(), 0).result;
+        let result = self.queue.offer(time, access.uplink, access.packet.get_ip_size(), 0).result;
         Some((result.ok().map(|arrival| arrival.time), access))
     }
 }

@@ -1,4 +1,4 @@
-//! `nestgate lab sim` and `nestgate lab fuzz`.
+//! `nestgate lab sim`, `nestgate lab fuzz` and `nestgate lab population`.
 
 use std::io::{self, IsTerminal};
 use std::path::PathBuf;
@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use nestgate_lab::fuzz::{self, FuzzOptions};
+use nestgate_lab::population;
 use nestgate_lab::sim::{self, SimOptions, Stack, StoreModel, TraceOptions};
 
 use super::ScenarioArguments;
@@ -20,6 +21,8 @@ pub(crate) enum Command {
     Sim(SimArguments),
     /// Run random scenarios in the simulator, and write each failing one as a scenario file.
     Fuzz(FuzzArguments),
+    /// Simulate random shops on realistic links, and judge their link load and voice delay.
+    Population(PopulationArguments),
 }
 
 #[derive(clap::Args)]
@@ -77,10 +80,24 @@ pub(crate) struct FuzzArguments {
     stack: Stack,
 }
 
+#[derive(clap::Args)]
+pub(crate) struct PopulationArguments {
+    /// The seed of the first shop.
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    seed: u32,
+    /// The number of shops, which have consecutive seeds.
+    #[arg(long, value_name = "N", default_value_t = 1000, value_parser = clap::value_parser!(u32).range(1..=1_000_000))]
+    count: u32,
+    /// Write the scenario of each shop that misses a criterion there.
+    #[arg(long, value_name = "DIR")]
+    output_dir: Option<PathBuf>,
+}
+
 pub(crate) fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Sim(arguments) => run_simulation(arguments),
         Command::Fuzz(arguments) => run_fuzzer(arguments),
+        Command::Population(arguments) => run_population(arguments),
     }
 }
 
@@ -139,6 +156,17 @@ fn run_fuzzer(arguments: FuzzArguments) -> anyhow::Result<ExitCode> {
     show_progress("");
     print_line(format!("{failure_count} of {run_count} seeds failed"))?;
     Ok(u8::from(failure_count > 0).into())
+}
+
+fn run_population(arguments: PopulationArguments) -> anyhow::Result<ExitCode> {
+    let first_seed = u64::from(arguments.seed);
+    let seeds = first_seed..first_seed + u64::from(arguments.count);
+    let report_progress = |count| show_progress(&format!("{count} of {} shops", arguments.count));
+    let summary =
+        population::evaluate_shops(seeds, arguments.output_dir.as_deref(), &report_progress)?;
+    show_progress("");
+    print_line(&summary)?;
+    Ok(u8::from(!summary.has_passed()).into())
 }
 
 /// Replaces the current line of a terminal on standard error.

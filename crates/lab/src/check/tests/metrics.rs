@@ -314,3 +314,16 @@ fn spurious_retransmits_are_counted_per_shop_at_both_ends() {
     history.assert_metric("spurious_retransmit_pct", "direction = 'down'", 4.0);
     history.assert_metric("spurious_retransmit_pct", "over = 'pooled'", 0.1);
 }
+
+#[test]
+fn completion_time_runs_from_connect_to_the_end_of_the_file() {
+    let mut history = History::new();
+    history.open_connection(UPLOAD, 1.0);
+    history.open_connection(UPLOAD + SECOND_SHOP, 4.0);
+    let finish_at = |time_s| ConnectionEvent::ReadFinished(to_timestamp(time_s));
+    history.add_connection_event(UPLOAD, DOWN, finish_at(1.2));
+    history.assert_metric("completion_mean_ms", "window_s = [0, 2]", 200.0);
+    assert!(!history.measure("completion_mean_ms", "").holds);
+    history.add_connection_event(UPLOAD + SECOND_SHOP, DOWN, finish_at(4.6));
+    history.assert_metric("completion_mean_ms", "over = 'pooled'", 400.0);
+}

@@ -282,7 +282,7 @@ impl Links {
             (Stage::Uplink, Some(access)) => self.pass_uplink(time, access, route, packet)?,
             (Stage::Upstream, Some(access)) => {
                 let upstream = &self.shared.upstreams[access.upstream?][access.direction as usize];
-                let result = lock(upstream).offer(time, length, ecn).result;
+                let result = lock(upstream).offer(time, access.uplink, length, ecn).result;
                 if result.is_err()
                     && let Some(uplink) = self.find_uplink(access)
                 {
@@ -295,7 +295,7 @@ impl Links {
                 self.hub_recorder.record_packet(time, hub, shop, length);
                 self.shared.hub_bytes[hub].fetch_add(length as u64, Ordering::Relaxed);
                 lock(&self.shared.hubs[hub][direction as usize])
-                    .offer(time, length, ecn)
+                    .offer(time, 0, length, ecn)
                     .result
                     .ok()?
             }
