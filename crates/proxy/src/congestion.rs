@@ -1,11 +1,23 @@
 //! Congestion control: the sending rate and window of each path.
+//!
+//! [`model`] filters the outer layer's signals and decides nothing. [`state`] has the states and
+//! their one transition function, and [`law`] derives the rate and window from state and model.
+//! [`loss`] and [`overload`] only set upper bounds. [`controller`] connects these parts, and
+//! [`pacer`] enforces the result.
+//!
+//! Unless a type says otherwise, times are seconds, sizes bytes and rates bytes per second. A round
+//! is one loop delay. `journal/controller-state-machine.md` has the origin of the constants.
 
-pub(crate) mod caution;
 pub(crate) mod controller;
-pub(crate) mod cruise;
-pub(crate) mod drain;
-pub(crate) mod foreign_queue;
-pub(crate) mod loss;
-pub(crate) mod overload;
+mod cross_traffic;
+mod law;
+mod loss;
+mod model;
+mod overload;
 pub(crate) mod pacer;
-pub(crate) mod shallow_buffer;
+mod shallow_buffer;
+mod sharing;
+mod spike_filter;
+mod state;
+#[cfg(test)]
+mod tests;

@@ -37,6 +37,9 @@ use crate::side::Side;
 
 /// The time between checks of subflows and idle flows.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
+/// The queue delay, in seconds, that the data centre keeps while it limits rates. The paths'
+/// controllers must not yield to it as well.
+const RATE_LIMIT_QUEUE_DELAY: f32 = 0.007;
 /// The number of earlier instances of the peer that are refused.
 const MAX_RETIRED_INSTANCES: usize = 32;
 
@@ -97,7 +100,7 @@ impl Session {
     ) -> Self {
         let mut paths: [PathSender; MAX_PATHS] = Default::default();
         for path in &mut paths {
-            path.pacer.set_allowance(now, path.controller.get_allowance(now));
+            path.pacer.set_limits(now, path.controller.get_send_limits(now));
         }
         Self {
             flows: FlowTable::new(credentials.side),
@@ -132,14 +135,14 @@ impl Session {
         let has_resumed = signal.is_up() && !controller.signal.is_up();
         let age =
             if has_resumed { Duration::ZERO } else { Duration::from_secs_f32(signal.feedback_age) };
-        let backlog = pacer.record_reported(now - age);
-        // The outer layer takes twice the spread of the delay for jitter, and bursts add to the spread.
-        let batch_time = pacer.batch_time as f32;
-        signal.jitter = (signal.jitter - 2.0 * batch_time).max(0.0);
-        signal.peak_queue_delay = (signal.peak_queue_delay - batch_time).max(signal.queue_delay);
+        let sent = pacer.record_reported(now - age);
+        if self.rate_limiter.get_rate(now, Class::Bulk).is_some() {
+            signal.queue_budget += RATE_LIMIT_QUEUE_DELAY;
+            signal.elastic_budget += RATE_LIMIT_QUEUE_DELAY;
+        }
         let _span = tracing::trace_span!("path", path).entered();
-        controller.handle_signal(now, signal, backlog, total_rate);
-        pacer.set_allowance(now, controller.get_allowance(now));
+        controller.handle_signal(now, signal, sent, total_rate);
+        pacer.set_limits(now, controller.get_send_limits(now));
         if has_resumed {
             self.subflows.resume_path(now, path, &mut self.flows);
             self.maintenance_at = now;

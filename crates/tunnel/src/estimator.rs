@@ -1,21 +1,30 @@
 //! Derives delay, rate and loss from feedback. Times are seconds, rates bytes per second.
 
-use nestgate_wire::frame::Feedback;
+mod jitter;
 
+use std::time::Duration;
+
+use nestgate_wire::frame::Feedback;
 use nestgate_wire::{DRAIN_PERIOD, PathSignal, Timestamp};
+
+use self::jitter::{DelaySample, JitterFilter};
 
 /// The queue budget of a path with real-time traffic: a sixth of the 5 ms that a call may lose
 /// in a round trip, as both directions, bursts and the scheduling of three gateways share that.
 const REALTIME_BUDGET: f64 = 0.0008;
 /// The queue budget of other paths, plus `BUDGET_PER_RTT` of the base RTT. A longer control loop
 /// needs a longer queue to keep the link busy.
-const ELASTIC_BUDGET: f64 = 0.008;
+const ELASTIC_BUDGET: f64 = 0.004;
 const BUDGET_PER_RTT: f64 = 0.02;
-/// A path with a long RTT may have this fraction of its base RTT as jitter.
-const MAX_JITTER_PER_RTT: f64 = 0.08;
+/// The allowance for jitter in timeouts is at most the greater of this time and this fraction of the
+/// base RTT.
+const MAX_JITTER_MARGIN: f64 = 0.009;
+const MAX_JITTER_MARGIN_PER_RTT: f64 = 0.08;
 /// Small packets that beat every large one by more than this and the jitter have bypassed the
 /// queue, as some modems let them.
 const MAX_SMALL_PACKET_LEAD: f64 = 0.008;
+/// Small packets may wait behind large ones for this long after a report with a large one.
+const LARGE_PACKET_HOLD: Duration = Duration::from_millis(100);
 /// A rise of the delay between two reports from which a route change is considered.
 const MIN_STEP: f64 = 0.010;
 /// A queue grows by this much per second at the greatest overload that the controllers cause.
@@ -23,7 +32,11 @@ const MAX_RAMP_SLOPE: f64 = 0.2;
 /// The queue that returns after a drain is no step, so a rise counts from the average of this time.
 const AVERAGE_QUEUE_TIME: f64 = 0.5;
 /// The length of each of the two windows for the serialization time.
-const SERIALIZATION_WINDOW: f64 = 10.0;
+const SERIALIZATION_WINDOW: f64 = 30.0;
+/// A link that delivers under this fraction of its earlier rate behind this queue delay has been
+/// throttled, and has a new serialization time.
+const THROTTLED_RATE_FRACTION: f64 = 0.25;
+const THROTTLED_QUEUE_DELAY: f64 = 0.25;
 /// The number of packets that the loss estimate averages, and the time after which they age out.
 const LOSS_PACKETS: f64 = 400.0;
 const LOSS_TIME: f64 = 2.0;
@@ -40,14 +53,12 @@ pub(crate) struct Estimator {
     step: Option<Step>,
     serialization: SerializationTime,
     queue_delay: f64,
-    /// The average of `queue_delay` over `AVERAGE_QUEUE_TIME`.
+    /// The average standing queue delay over `AVERAGE_QUEUE_TIME`.
     average_queue_delay: f64,
     peak_queue_delay: f64,
     return_queue_delay: f64,
-    /// The average difference between the greatest and least delay in a report.
-    spread: f64,
-    /// The least delay in the latest report, if it had only small packets.
-    small_only_delay: Option<f64>,
+    jitter: JitterFilter,
+    large_packets_until: Timestamp,
     sample_interval: f64,
     sample_rate: f64,
     sample_packets: (u16, u16),
@@ -63,7 +74,7 @@ pub(crate) struct Estimator {
 struct Step {
     started_at: Timestamp,
     height: f64,
-    least_queue_delay: f64,
+    min_queue_delay: f64,
     report_count: u32,
     /// The reports whose queue delay was near `height`.
     level_report_count: u32,
@@ -81,7 +92,7 @@ impl Estimator {
         let rtt = f64::from((feedback.delay.wrapping_add(return_delay) as i32).max(1)) / 1e6;
         let sent_at = feedback.received_at.wrapping_sub(feedback.delay);
         let age = ((now.as_micros() as u32).wrapping_sub(sent_at) as i32).max(0);
-        self.reported_at = now - std::time::Duration::from_micros(age as u64);
+        self.reported_at = now - Duration::from_micros(age as u64);
         self.forward_micros +=
             i64::from(feedback.delay.wrapping_sub(self.forward_micros as u32) as i32);
         let forward = self.forward_micros as f64 / 1e6;
@@ -91,7 +102,7 @@ impl Estimator {
         }
         self.update_delays(now, &feedback, forward, rtt - forward);
         self.follow_step(now);
-        if self.queue_delay > REALTIME_BUDGET + self.get_jitter()
+        if self.get_standing_delay() > REALTIME_BUDGET
             && self.capacity.is_none_or(|capacity| self.average_rate > capacity / 4.0)
         {
             self.capacity = Some(self.average_rate);
@@ -108,8 +119,8 @@ impl Estimator {
             queue_delay: self.queue_delay as f32,
             peak_queue_delay: self.peak_queue_delay as f32,
             return_queue_delay: self.return_queue_delay as f32,
-            // The sender's bursts take half of its budget, and their spread is no jitter.
-            jitter: (self.get_jitter() - queue_budget.min(ELASTIC_BUDGET)).max(0.0) as f32,
+            jitter: self.get_jitter() as f32,
+            jitter_delay: self.jitter.get_jitter_delay() as f32,
             serialization_time: self.serialization.get() as f32,
             queue_budget: queue_budget as f32,
             elastic_budget: elastic_budget as f32,
@@ -148,12 +159,18 @@ impl Estimator {
         })
     }
 
-    /// In-order links add jitter as a floor under the delay. The floor is about twice the spread
-    /// within a report, after the 0.5 ms that the sender's own bursts cause.
-    pub(crate) fn get_jitter(&self) -> f64 {
-        let max_jitter =
-            (0.008 + BUDGET_PER_RTT * self.base_rtt).max(MAX_JITTER_PER_RTT * self.base_rtt);
-        (2.0 * (self.spread - 0.0005)).clamp(0.0, max_jitter)
+    /// The greatest delay that packets usually have with an empty queue.
+    fn get_jitter(&self) -> f64 {
+        self.jitter.get_amplitude()
+    }
+
+    /// The allowance for jitter in timeouts. `get_rtt_bound` already includes that of one report.
+    pub(crate) fn get_jitter_margin(&self) -> f64 {
+        self.get_jitter().min(MAX_JITTER_MARGIN.max(MAX_JITTER_MARGIN_PER_RTT * self.base_rtt))
+    }
+
+    fn get_standing_delay(&self) -> f64 {
+        self.queue_delay - self.jitter.get_jitter_delay()
     }
 
     pub(crate) fn get_average_rate(&self) -> f64 {
@@ -187,73 +204,83 @@ impl Estimator {
     }
 
     fn update_delays(&mut self, now: Timestamp, feedback: &Feedback, forward: f64, backward: f64) {
-        let to_seconds = |(least, greatest): (i32, i32)| {
-            (forward + f64::from(least) / 1e6, forward + f64::from(greatest) / 1e6)
+        let to_seconds = |(min_delay, max_delay): (i32, i32)| {
+            (forward + f64::from(min_delay) / 1e6, forward + f64::from(max_delay) / 1e6)
         };
         let small = feedback.small_delays.map(to_seconds);
         let large = feedback.large_delays.map(to_seconds);
-        let least =
-            [small, large].iter().flatten().fold(forward, |least, range| least.min(range.0));
+        let min_delay = [small, large]
+            .iter()
+            .flatten()
+            .fold(forward, |min_delay, range| min_delay.min(range.0));
 
         // Clock drift moves the two directions oppositely and leaves their sum unchanged. So the
         // base RTT is a minimum, and its split is the nearest one that makes no queue negative.
-        self.base_rtt = self.base_rtt.min(least + backward).max(1e-6);
-        self.base_forward = self.base_forward.max(self.base_rtt - backward).min(least);
+        self.base_rtt = self.base_rtt.min(min_delay + backward).max(1e-6);
+        self.base_forward = self.base_forward.max(self.base_rtt - backward).min(min_delay);
         self.return_queue_delay = (backward + self.base_forward - self.base_rtt).clamp(0.0, 1e3);
 
         let get_excess =
             |range: Option<(f64, f64)>| range.map_or(f64::MAX, |range| range.0 - self.base_forward);
         self.serialization.update(now, get_excess(small), get_excess(large), self.average_rate);
         let serialization = self.serialization.get();
-        let large =
-            large.map(|(least, greatest)| (least - serialization, greatest - serialization));
-        let (least, greatest) = [small, large]
+        let large = large
+            .map(|(min_delay, max_delay)| (min_delay - serialization, max_delay - serialization));
+        let (min_delay, max_delay) = [small, large]
             .into_iter()
             .flatten()
             .reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)))
             .unwrap_or((forward, forward));
         let max_lead = MAX_SMALL_PACKET_LEAD + 2.0 * self.get_jitter();
-        let queued = large.map_or(least, |range| least.max(range.0 - max_lead));
-        let queue_delay = (queued - self.base_forward).clamp(0.0, 1e3);
+        let queued = large.map_or(min_delay, |range| min_delay.max(range.0 - max_lead));
+        let previous_delay = self.get_standing_delay();
+        self.queue_delay = (queued - self.base_forward).clamp(0.0, 1e3);
+        self.peak_queue_delay = (max_delay - self.base_forward).clamp(self.queue_delay, 1e3);
+        if large.is_some() {
+            self.large_packets_until = now + LARGE_PACKET_HOLD;
+        }
+        let sample = DelaySample {
+            base_delay: self.base_forward,
+            min_delay: self.queue_delay,
+            max_delay: self.peak_queue_delay,
+            max_rise: f64::from(feedback.max_delay_rise) / 1e6,
+            serialization_time: if now < self.large_packets_until { serialization } else { 0.0 },
+            packet_count: f64::from(self.sample_packets.0.max(1)),
+            interval: self.sample_interval,
+            average_rate: self.average_rate,
+        };
+        self.jitter.record_sample(now, &sample);
+        self.detect_step(now, previous_delay);
+    }
+
+    /// Starts a step if the standing delay has risen from `previous_delay` faster than a queue does.
+    fn detect_step(&mut self, now: Timestamp, previous_delay: f64) {
+        let standing_delay = self.get_standing_delay();
         let max_ramp = MAX_RAMP_SLOPE * self.sample_interval.min(0.1);
-        let previous_delay = self.queue_delay.max(self.average_queue_delay);
-        self.average_queue_delay += (queue_delay - self.average_queue_delay)
+        let rise = standing_delay - previous_delay.max(self.average_queue_delay);
+        self.average_queue_delay += (standing_delay - self.average_queue_delay)
             * (self.sample_interval / AVERAGE_QUEUE_TIME).min(1.0);
-        if queue_delay - previous_delay > MIN_STEP + max_ramp && self.step.is_none() {
+        if rise > MIN_STEP + max_ramp && self.step.is_none() {
             self.step = Some(Step {
                 started_at: now,
-                height: queue_delay - self.queue_delay,
-                least_queue_delay: queue_delay,
+                height: standing_delay - previous_delay,
+                min_queue_delay: standing_delay,
                 report_count: 0,
                 level_report_count: 0,
             });
-        }
-        self.queue_delay = queue_delay;
-        self.peak_queue_delay = (greatest - self.base_forward).clamp(queue_delay, 1e3);
-        // A slow sender has no two large packets in one report, so consecutive reports serve.
-        let small_only_delay = (large.is_none() && self.sample_interval < 0.1).then_some(least);
-        let change = std::mem::replace(&mut self.small_only_delay, small_only_delay)
-            .zip(small_only_delay)
-            .map(|(previous, latest)| (latest - previous).abs());
-        if let Some(spread) =
-            large.map(|range| range.1 - range.0).filter(|&spread| spread > 0.0).or(change)
-        {
-            // The bound keeps a stall or a growing queue from being taken for jitter.
-            let spread = spread.min(2.0 * self.spread + 0.001);
-            // Jitter is in every report and scheduling noise in some, so low values weigh more.
-            self.spread += (spread - self.spread) / if spread > self.spread { 64.0 } else { 16.0 };
         }
     }
 
     /// Raises the base delay after a step that neither drains nor grows. A queue builds as a
     /// ramp, so the standing queue of a shared upstream never raises it.
     fn follow_step(&mut self, now: Timestamp) {
+        let standing_delay = self.get_standing_delay();
         let Some(step) = &mut self.step else { return };
-        step.least_queue_delay = step.least_queue_delay.min(self.queue_delay);
+        step.min_queue_delay = step.min_queue_delay.min(standing_delay);
         step.report_count += 1;
-        let rise = step.least_queue_delay;
+        let rise = step.min_queue_delay;
         let max_level = 1.25 * step.height + MIN_STEP;
-        step.level_report_count += u32::from(self.queue_delay <= max_level);
+        step.level_report_count += u32::from(standing_delay <= max_level);
         let has_ended = step.report_count >= 4
             && (now - step.started_at).as_secs_f64() > 1.0 + 4.0 * (self.base_rtt + rise);
         let is_level = 2 * step.level_report_count > step.report_count;
@@ -262,6 +289,7 @@ impl Estimator {
         } else if has_ended {
             let rise = rise.min(step.height);
             self.base_forward += rise;
+            self.jitter.raise_base_delay(rise);
             self.base_rtt += rise + self.return_queue_delay;
             self.queue_delay -= rise;
             self.peak_queue_delay -= rise;
@@ -283,24 +311,24 @@ struct SerializationTime {
 
 #[derive(Clone, Copy)]
 struct Window {
-    least_small_delay: f64,
-    least_large_delay: f64,
-    highest_rate: f64,
+    min_small_delay: f64,
+    min_large_delay: f64,
+    max_rate: f64,
 }
 
 impl Default for Window {
     fn default() -> Self {
         // The rate is 240 kbit/s, the slowest link on which a large packet is worth sending.
-        Self { least_small_delay: f64::MAX, least_large_delay: f64::MAX, highest_rate: 3e4 }
+        Self { min_small_delay: f64::MAX, min_large_delay: f64::MAX, max_rate: 3e4 }
     }
 }
 
 impl Window {
     fn merge(self, other: Self) -> Self {
         Self {
-            least_small_delay: self.least_small_delay.min(other.least_small_delay),
-            least_large_delay: self.least_large_delay.min(other.least_large_delay),
-            highest_rate: self.highest_rate.max(other.highest_rate),
+            min_small_delay: self.min_small_delay.min(other.min_small_delay),
+            min_large_delay: self.min_large_delay.min(other.min_large_delay),
+            max_rate: self.max_rate.max(other.max_rate),
         }
     }
 }
@@ -309,25 +337,31 @@ impl SerializationTime {
     fn update(
         &mut self,
         now: Timestamp,
-        least_small_delay: f64,
-        least_large_delay: f64,
-        highest_rate: f64,
+        min_small_delay: f64,
+        min_large_delay: f64,
+        max_rate: f64,
     ) {
+        let earlier_rate = self.windows[0].merge(self.windows[1]).max_rate;
+        if min_small_delay.min(min_large_delay) > THROTTLED_QUEUE_DELAY
+            && max_rate < THROTTLED_RATE_FRACTION * earlier_rate
+        {
+            self.windows = Default::default();
+        }
         if (now - self.window_started_at).as_secs_f64() > SERIALIZATION_WINDOW {
             self.windows = [Window::default(), self.windows[0]];
             self.window_started_at = now;
         }
         self.windows[0] =
-            self.windows[0].merge(Window { least_small_delay, least_large_delay, highest_rate });
+            self.windows[0].merge(Window { min_small_delay, min_large_delay, max_rate });
     }
 
     fn get(&self) -> f64 {
-        let Window { least_small_delay, least_large_delay, highest_rate } =
+        let Window { min_small_delay, min_large_delay, max_rate } =
             self.windows[0].merge(self.windows[1]);
-        if least_large_delay == f64::MAX {
+        if min_large_delay == f64::MAX {
             return 0.0;
         }
-        (least_large_delay - least_small_delay).clamp(0.0, 1500.0 / highest_rate)
+        (min_large_delay - min_small_delay).clamp(0.0, 1500.0 / max_rate)
     }
 }
 

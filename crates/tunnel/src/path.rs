@@ -182,7 +182,7 @@ impl Path {
 
     /// The queue delay that the path shows without congestion.
     pub fn get_jitter(&self) -> Duration {
-        Duration::from_nanos((self.estimator.get_jitter() * 1e9) as u64)
+        Duration::from_nanos((self.estimator.get_jitter_margin() * 1e9) as u64)
     }
 
     /// The queue delay that is not explained by the scheduling of the two processes.
@@ -288,7 +288,7 @@ impl Path {
             self.estimator.clear_loss();
         }
         let rtt = self.estimator.get_rtt_bound().unwrap_or_default();
-        self.liveness.record_progress(now, sequence, rtt, self.estimator.get_jitter());
+        self.liveness.record_progress(now, sequence, rtt, self.estimator.get_jitter_margin());
         self.mtu.handle_feedback(now, feedback.max_size.into(), self.liveness.get_timeout());
         self.update_check_time();
         true

@@ -21,6 +21,8 @@ pub(crate) struct FeedbackCollector {
     report: Feedback,
     /// The least and greatest delay of small and of large packets.
     delays: [Option<(u32, u32)>; 2],
+    /// The delay of the previous small and large packet.
+    previous_delays: [Option<u32>; 2],
     /// When the oldest unreported packet that needs feedback arrived.
     unreported_since: Option<Timestamp>,
     unreported_large_count: u32,
@@ -64,11 +66,16 @@ impl FeedbackCollector {
         self.report.max_size = self.report.max_size.max(size as u16);
         let is_large = size >= LARGE_PACKET;
         self.unreported_large_count += u32::from(is_large);
-        let (least, greatest) = self.delays[usize::from(is_large)].get_or_insert((delay, delay));
-        if (delay.wrapping_sub(*least) as i32) < 0 {
-            *least = delay;
-        } else if (delay.wrapping_sub(*greatest) as i32) > 0 {
-            *greatest = delay;
+        if let Some(previous_delay) = self.previous_delays[usize::from(is_large)].replace(delay) {
+            let rise = (delay.wrapping_sub(previous_delay) as i32).max(0) as u32;
+            self.report.max_delay_rise = self.report.max_delay_rise.max(rise);
+        }
+        let (min_delay, max_delay) =
+            self.delays[usize::from(is_large)].get_or_insert((delay, delay));
+        if (delay.wrapping_sub(*min_delay) as i32) < 0 {
+            *min_delay = delay;
+        } else if (delay.wrapping_sub(*max_delay) as i32) > 0 {
+            *max_delay = delay;
         }
     }
 
@@ -113,9 +120,9 @@ impl FeedbackCollector {
         let max_fall = received_at.wrapping_sub(self.reported_onward.1) / 4 * 3;
         let onward = self.onward_delay.max(self.reported_onward.0.saturating_sub(max_fall));
         let relative = |other: u32| other.wrapping_sub(delay) as i32;
-        let [small_delays, large_delays] = self
-            .delays
-            .map(|delays| delays.map(|(least, greatest)| (relative(least), relative(greatest))));
+        let [small_delays, large_delays] = self.delays.map(|delays| {
+            delays.map(|(min_delay, max_delay)| (relative(min_delay), relative(max_delay)))
+        });
         let feedback = Feedback {
             small_delays,
             large_delays,
@@ -124,7 +131,8 @@ impl FeedbackCollector {
             ..self.report
         };
         *self = Self {
-            report: Feedback { max_size: 0, ..self.report },
+            report: Feedback { max_size: 0, max_delay_rise: 0, ..self.report },
+            previous_delays: self.previous_delays,
             sent_at: now,
             reported_onward: (onward, received_at),
             busy_wait: self.busy_wait,

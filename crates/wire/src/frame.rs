@@ -90,6 +90,8 @@ pub struct Feedback {
     pub large_delays: Option<(i32, i32)>,
     /// The largest UDP payload since the last report.
     pub max_size: u16,
+    /// The greatest rise of the delay between two consecutive packets of one size class.
+    pub max_delay_rise: u32,
 }
 
 impl<'a> Frame<'a> {

@@ -29,11 +29,11 @@ pub struct PathSignal {
     pub peak_queue_delay: f32,
     /// The queue delay in the opposite direction.
     pub return_queue_delay: f32,
-    /// The queue delay that the path shows without congestion.
+    /// The greatest queue delay that packets usually have without congestion.
     pub jitter: f32,
     /// The time that the path's links take to transmit a full-size packet; 0 if unknown.
     pub serialization_time: f32,
-    /// The queue delay above `jitter` that senders aim for.
+    /// The standing queue delay that senders aim for.
     pub queue_budget: f32,
     /// The queue budget that the path has without real-time traffic.
     pub elastic_budget: f32,
@@ -60,6 +60,8 @@ pub struct PathSignal {
     /// The forward delay with an empty queue plus the offset between the tunnel's two clocks, in
     /// wrapping microseconds. The offset cancels in the difference between two paths.
     pub base_forward_micros: u32,
+    /// The part of `queue_delay` that jitter explains.
+    pub jitter_delay: f32,
 }
 
 impl PathSignal {
@@ -78,6 +80,11 @@ impl PathSignal {
         (self.is_up(), self.is_up() && self.is_unfit_for_voice())
     }
 
+    /// The queue delay without jitter.
+    pub fn get_standing_delay(&self) -> f32 {
+        (self.queue_delay - self.jitter_delay).max(0.0)
+    }
+
     /// The round-trip time with the present queues.
     pub fn get_rtt(&self) -> f32 {
         self.base_rtt + self.queue_delay + self.return_queue_delay
@@ -91,6 +98,7 @@ impl PathSignal {
             self.peak_queue_delay,
             self.return_queue_delay,
             self.jitter,
+            self.jitter_delay,
             self.serialization_time,
             self.queue_budget,
             self.elastic_budget,

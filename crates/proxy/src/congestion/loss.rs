@@ -1,164 +1,131 @@
-//! Separates congestion loss, which falls with the rate, from random loss, which does not.
-//! Policers and shallow buffers drop packets before the delay rises, so loss must count too.
+//! The upper bound that loss sets on the rate. Policers and shallow buffers drop packets before
+//! the delay rises.
+//!
+//! Loss above the random loss lowers the bound to just under the rate that was delivered. Loss that
+//! continues there cannot come from the rate, so it raises the estimate of the random loss.
 
 use std::time::Duration;
 
 use nestgate_wire::{PathSignal, Timestamp};
 
-/// Loss counts as congestion when it exceeds the random loss by this fraction.
-const LOSS_MARGIN: f64 = 0.02;
-/// A round is one loop delay and at least this many packets.
-const ROUND_PACKETS: f64 = 20.0;
-/// Loss is random if it continues at a sending rate under this fraction of the peak delivery rate. A policer drops
-/// packets only at its own rate. The peak decays over `PEAK_TIME` seconds.
-const TEST_FRACTION: f64 = 0.8;
-const PEAK_TIME: f64 = 20.0;
-/// Greater loss is never taken as random.
-const MAX_RANDOM_LOSS: f64 = 0.2;
-/// The random loss may return to the loss of the latest test while it is within this factor of it.
-const MAX_RECOVERY_FACTOR: f64 = 2.0;
-/// It may do so for this long after a queue has shown that the buffer holds the elastic budget.
-/// In a shallower buffer, the same allowance would hide congestion loss.
-const DEEP_BUFFER_DURATION: Duration = Duration::from_secs(20);
-/// The number of packets that the random loss averages.
-const AVERAGE_PACKETS: f64 = 500.0;
-/// The queue target halves in each round with congestion loss, and regains this much per second.
-const BUDGET_RECOVERY: f64 = 0.04;
-/// Loss behind a longer queue is not caused by a target that exceeds the buffer.
-const MAX_SHALLOW_QUEUE: f32 = 0.030;
+use super::model::PathModel;
 
-pub(crate) struct LossClassifier {
-    random_loss: f64,
-    /// The loss in the latest round under `TEST_FRACTION` of the peak rate.
-    tested_loss: f64,
-    deep_buffer_until: Timestamp,
-    round_started_at: Timestamp,
-    /// Packets sent and lost in this round.
-    round: (f64, f64),
-    /// The bytes delivered in this round.
-    round_bytes: f64,
-    /// Whether this round or the previous one has had congestion loss.
-    is_congestion: bool,
-    peak_rate: f64,
-    budget_factor: f64,
-}
+/// Loss counts as congestion above `RANDOM_LOSS_FACTOR` times the random loss plus `LOSS_MARGIN`.
+const RANDOM_LOSS_FACTOR: f64 = 1.5;
+const LOSS_MARGIN: f64 = 0.006;
+/// The bound falls when the losses above that sum to this many (Page's CUSUM test), plus those
+/// that the random loss causes in `THRESHOLD_PACKETS`.
+const MIN_EXCESS_LOSSES: f64 = 4.5;
+const THRESHOLD_PACKETS: f64 = 100.0;
+/// One report adds at most this fraction of that sum, so that a single burst of losses is ignored.
+const MAX_REPORT_FRACTION: f64 = 0.4;
+/// The bound falls to this fraction of the delivered rate, and by at most `MAX_CUT`.
+const SAFE_FRACTION: f64 = 0.95;
+const MAX_CUT: f64 = 0.5;
+/// It returns to the delivered rate after this many rounds, along a cubic curve that starts flat,
+/// and ends at `MAX_BOUND_FACTOR` times that rate.
+const RECOVERY_ROUNDS: f64 = 11.0;
+const MAX_BOUND_FACTOR: f64 = 1.5;
+/// Each return costs a few packets, so a round counts as at least this long.
+const MIN_ROUND_TIME: f64 = 0.06;
+/// The number of packets that the random loss averages. Greater loss is never taken as random.
+const AVERAGE_PACKETS: f64 = 250.0;
+const MAX_RANDOM_LOSS: f64 = 0.25;
+/// Loss behind a longer queue needs no bound, because the delay already lowers the rate.
+const MAX_SHALLOW_QUEUE: f64 = 0.030;
+/// The buffer counts as shallow for this long after congestion loss.
+const SHALLOW_BUFFER_DURATION: Duration = Duration::from_secs(15);
 
-impl Default for LossClassifier {
-    fn default() -> Self {
-        Self {
-            random_loss: 0.0,
-            tested_loss: 0.0,
-            deep_buffer_until: Timestamp::ZERO,
-            round_started_at: Timestamp::ZERO,
-            round: (0.0, 0.0),
-            round_bytes: 0.0,
-            is_congestion: false,
-            peak_rate: 0.0,
-            budget_factor: 1.0,
-        }
-    }
-}
-
-impl LossClassifier {
-    pub(crate) fn is_congestion(&self) -> bool {
-        self.is_congestion
-    }
-
+#[derive(Default)]
+pub(super) struct LossBound {
     /// The fraction of packets that the path loses at any rate.
-    pub(crate) fn get_random_loss(&self) -> f64 {
-        self.random_loss
+    random_loss: f64,
+    excess: ExcessLoss,
+    bound: Option<Bound>,
+    /// Reports until then cover packets that were sent before the bound last fell.
+    ignore_samples_until: Timestamp,
+    shallow_until: Timestamp,
+}
+
+/// The reports since the loss was last within the expected one.
+#[derive(Default)]
+struct ExcessLoss {
+    excess_count: f64,
+    sent_count: f64,
+    /// The sum of the sending rates of the delivered packets.
+    delivered_rate_sum: f64,
+}
+
+#[derive(Clone, Copy)]
+struct Bound {
+    /// The rate that the path delivered during the loss.
+    delivered_rate: f64,
+    elapsed_rounds: f64,
+}
+
+impl Bound {
+    fn compute_factor(&self) -> f64 {
+        SAFE_FRACTION + (1.0 - SAFE_FRACTION) * (self.elapsed_rounds / RECOVERY_ROUNDS).powi(3)
+    }
+}
+
+impl LossBound {
+    pub(super) fn get_max_rate(&self) -> f64 {
+        self.bound.map_or(f64::INFINITY, |bound| bound.delivered_rate * bound.compute_factor())
     }
 
-    pub(crate) fn get_budget_factor(&self) -> f64 {
-        self.budget_factor
+    /// Whether the bound has fallen in the last round.
+    pub(super) fn is_congested(&self, now: Timestamp) -> bool {
+        now < self.ignore_samples_until
     }
 
-    /// Takes a signal with a sample.
-    pub(crate) fn observe(&mut self, now: Timestamp, signal: &PathSignal, loop_delay: f64) {
-        if signal.queue_delay > signal.elastic_budget + signal.jitter + signal.serialization_time {
-            self.deep_buffer_until = now + DEEP_BUFFER_DURATION;
+    pub(super) fn has_shallow_buffer(&self, now: Timestamp) -> bool {
+        now < self.shallow_until
+    }
+
+    /// Takes a signal with a sample, which `model` has already recorded.
+    pub(super) fn record_sample(&mut self, now: Timestamp, signal: &PathSignal, model: &PathModel) {
+        if let Some(bound) = &mut self.bound {
+            bound.elapsed_rounds +=
+                model.sample.rounds * (model.loop_delay / MIN_ROUND_TIME).min(1.0);
         }
-        self.round_bytes += f64::from(signal.delivery_rate * signal.sample_interval);
-        self.round.0 += f64::from(signal.sample_packets.0);
-        self.round.1 += f64::from(signal.sample_packets.1);
-        let (sent_count, lost_count) = self.round;
-        // Two standard deviations of the count of random losses, and one more packet.
-        let expected_count = self.random_loss * sent_count;
-        let has_excess = lost_count
-            > expected_count + 2.0 * expected_count.sqrt() + LOSS_MARGIN * sent_count + 1.0;
-        self.is_congestion |= has_excess;
-        let elapsed = (now - self.round_started_at).as_secs_f64();
-        if sent_count < ROUND_PACKETS || elapsed < loop_delay {
+        self.bound.take_if(|bound| bound.compute_factor() > MAX_BOUND_FACTOR);
+        if self.is_congested(now) || model.get_excess_delay() > MAX_SHALLOW_QUEUE {
             return;
         }
-        (self.round, self.round_started_at, self.is_congestion) = ((0.0, 0.0), now, has_excess);
-        let delivered = std::mem::take(&mut self.round_bytes) / elapsed;
-        self.peak_rate = delivered.max(self.peak_rate * (1.0 - elapsed / PEAK_TIME));
-        // The outer layer's average subtracts packets that were only reordered.
-        let loss = (lost_count / sent_count).min(2.0 * f64::from(signal.loss));
-        let is_underused = delivered
-            < TEST_FRACTION * self.peak_rate * (1.0 - lost_count / sent_count)
-            && signal.queue_delay < signal.queue_budget + signal.jitter;
-        let limit = if is_underused { MAX_RANDOM_LOSS } else { self.get_untested_limit(now) };
-        if is_underused || !has_excess {
-            self.random_loss +=
-                (loss - self.random_loss) * (sent_count / AVERAGE_PACKETS).min(0.25);
-            self.random_loss = self.random_loss.min(limit);
+        let sent_count = f64::from(signal.sample_packets.0);
+        let lost_count = f64::from(signal.sample_packets.1);
+        // The outer layer's average subtracts packets that were only reordered, and falls when the
+        // random loss ends.
+        let average_loss = f64::from(signal.loss);
+        let threshold = MIN_EXCESS_LOSSES + THRESHOLD_PACKETS * self.random_loss;
+        let expected_count = (RANDOM_LOSS_FACTOR * self.random_loss + LOSS_MARGIN) * sent_count;
+        let excess_count = (lost_count - expected_count).min(MAX_REPORT_FRACTION * threshold);
+
+        let send_rate = model.sample.send_rate.max(model.delivery_rate);
+        let is_rate_safe = model.sample.send_rate == 0.0
+            || self.bound.is_some_and(|bound| bound.compute_factor() < 1.0);
+        if is_rate_safe || average_loss < self.random_loss / 2.0 {
+            let error = expected_count + excess_count - self.random_loss * sent_count;
+            self.random_loss =
+                (self.random_loss + error / AVERAGE_PACKETS.max(sent_count)).min(MAX_RANDOM_LOSS);
         }
-        if is_underused {
-            self.tested_loss =
-                loss.min(f64::from(signal.loss)).min(MAX_RANDOM_LOSS).max(self.random_loss);
-        }
-        self.tested_loss = self.tested_loss.min(MAX_RECOVERY_FACTOR * self.random_loss);
-        self.budget_factor =
-            if has_excess && signal.queue_delay < MAX_SHALLOW_QUEUE + signal.jitter {
-                self.budget_factor / 2.0
-            } else {
-                self.budget_factor + BUDGET_RECOVERY * elapsed
+
+        self.excess.excess_count += excess_count;
+        self.excess.sent_count += sent_count;
+        self.excess.delivered_rate_sum += (sent_count - lost_count).max(0.0) * send_rate;
+        if self.excess.excess_count <= 0.0 {
+            self.excess = ExcessLoss::default();
+        } else if self.excess.excess_count >= threshold && model.sample.send_rate > 0.0 {
+            let excess = std::mem::take(&mut self.excess);
+            if average_loss < LOSS_MARGIN / 2.0 {
+                return;
             }
-            .clamp(0.1, 1.0);
-    }
-
-    /// The greatest random loss after a round near the peak rate. Without `tested_loss`, the
-    /// average could only fall, and the rounds' variance would take it down to `LOSS_MARGIN`.
-    fn get_untested_limit(&self, now: Timestamp) -> f64 {
-        let tested_loss = if now < self.deep_buffer_until { self.tested_loss } else { 0.0 };
-        self.random_loss.max(tested_loss).max(LOSS_MARGIN)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// The random loss after rounds of 100 packets: one at the peak rate with `first_queue_delay`,
-    /// 20 at half of it with `test_lost_count` losses, and 100 at the peak rate with 3 and 7 in turn.
-    fn compute_random_loss(first_queue_delay: f32, test_lost_count: u16) -> f64 {
-        let (mut classifier, mut now) = (LossClassifier::default(), Timestamp::ZERO);
-        let rounds = std::iter::once((1e6, first_queue_delay, 0))
-            .chain([(5e5, 0.0, test_lost_count); 20])
-            .chain([(1e6, 0.0, 3), (1e6, 0.0, 7)].repeat(50));
-        for (delivery_rate, queue_delay, lost_count) in rounds {
-            now += Duration::from_millis(100);
-            let signal = PathSignal {
-                delivery_rate,
-                queue_delay,
-                sample_interval: 0.1,
-                sample_packets: (100, lost_count),
-                loss: 0.05,
-                queue_budget: 0.001,
-                elastic_budget: 0.008,
-                ..PathSignal::default()
-            };
-            classifier.observe(now, &signal, 0.05);
+            let delivered_rate = (excess.delivered_rate_sum / excess.sent_count)
+                .clamp(MAX_CUT * send_rate, send_rate);
+            self.bound = Some(Bound { delivered_rate, elapsed_rounds: 0.0 });
+            self.ignore_samples_until = now + Duration::from_secs_f64(model.loop_delay);
+            self.shallow_until = now + SHALLOW_BUFFER_DURATION;
         }
-        classifier.get_random_loss()
-    }
-
-    #[test]
-    fn only_tested_loss_before_a_deep_buffer_stays_random() {
-        assert!((compute_random_loss(0.020, 5) - 0.05).abs() < 0.002);
-        assert!(compute_random_loss(0.002, 5) < 0.031);
-        assert!(compute_random_loss(0.020, 0) <= LOSS_MARGIN);
     }
 }

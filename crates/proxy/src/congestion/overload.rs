@@ -1,37 +1,41 @@
-//! Cuts the rate while the receiver reports that its backlog exceeds what signals show. Rates are
-//! bytes per second. `journal/overload.md` has the measurements.
+//! The upper bound on the rate while the receiver reports that its backlog exceeds what signals
+//! show. `journal/overload.md` has the measurements.
 
 use std::time::Duration;
 
 use nestgate_wire::Timestamp;
 
-/// Reports multiply the estimate by this (RFC 9438's beta), once per interval.
+/// A report bounds the rate by this fraction of the estimate (RFC 9438's beta), for one interval.
 const CUT_FACTOR: f64 = 0.7;
 const CUT_INTERVAL: Duration = Duration::from_millis(80);
 /// Voice and payments bypass the receiver's backlog, so they keep their rate for this long after a cut.
 const HOLD_DURATION: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
-pub(crate) struct Overload {
+pub(super) struct OverloadBound {
     /// The time of the latest cut.
     cut_at: Option<Timestamp>,
+    max_rate: f64,
     /// The estimate of voice and payments at that time.
     held_estimate: f64,
 }
 
-impl Overload {
-    /// Takes a report. Returns the reduced `estimate`, or `None` within `CUT_INTERVAL` of a cut.
-    pub(crate) fn cut_estimate(&mut self, now: Timestamp, estimate: f64) -> Option<f64> {
-        if self.has_cut_within(now, CUT_INTERVAL) {
-            return None;
+impl OverloadBound {
+    /// Takes a report. Those within `CUT_INTERVAL` of a cut have no effect.
+    pub(super) fn record_report(&mut self, now: Timestamp, estimate: f64) {
+        if !self.has_cut_within(now, CUT_INTERVAL) {
+            self.held_estimate = self.get_priority_estimate(now, estimate);
+            self.max_rate = CUT_FACTOR * estimate;
+            self.cut_at = Some(now);
         }
-        self.held_estimate = self.get_priority_estimate(now, estimate);
-        self.cut_at = Some(now);
-        Some(estimate * CUT_FACTOR)
+    }
+
+    pub(super) fn get_max_rate(&self, now: Timestamp) -> f64 {
+        if self.has_cut_within(now, CUT_INTERVAL) { self.max_rate } else { f64::INFINITY }
     }
 
     /// The estimate for voice and payments: `estimate` without the recent cuts.
-    pub(crate) fn get_priority_estimate(&self, now: Timestamp, estimate: f64) -> f64 {
+    pub(super) fn get_priority_estimate(&self, now: Timestamp, estimate: f64) -> f64 {
         let is_held = self.has_cut_within(now, HOLD_DURATION);
         if is_held { self.held_estimate.max(estimate) } else { estimate }
     }
@@ -47,10 +51,12 @@ mod tests {
 
     #[test]
     fn reports_cut_once_per_interval_and_spare_priority_traffic() {
-        let (mut overload, mut estimate) = (Overload::default(), 1e6);
+        let mut overload = OverloadBound::default();
+        let mut estimate: f64 = 1e6;
         for millis in 0..100 {
             let now = Timestamp::ZERO + Duration::from_millis(millis);
-            estimate = overload.cut_estimate(now, estimate).unwrap_or(estimate);
+            overload.record_report(now, estimate);
+            estimate = estimate.min(overload.get_max_rate(now));
         }
         assert_eq!(estimate, 1e6 * CUT_FACTOR * CUT_FACTOR);
         let during_hold = Timestamp::ZERO + HOLD_DURATION;

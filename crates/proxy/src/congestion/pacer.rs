@@ -1,6 +1,7 @@
 //! Enforces the controller's rate and window on one path. Times are seconds, sizes bytes.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use nestgate_wire::Timestamp;
@@ -12,8 +13,8 @@ const MAX_CREDIT_TIME: f64 = 0.001;
 /// The batch time makes a burst no longer than this: 16 packets. Longer ones save little CPU time.
 const MAX_BATCH_BYTES: f64 = 24_000.0;
 /// Payments and voice never wait for elastic traffic, so they can overdraw the credit. Elastic
-/// traffic repays at most this much.
-const MAX_DEBT: f64 = 80_000.0;
+/// traffic waits for at most this many bytes of credit.
+const MAX_TOKEN_DEFICIT: f64 = 80_000.0;
 /// The burst of payments, and that of voice, which leaves without pacing.
 const PRIORITY_BURST: f64 = 16_000.0;
 /// Elastic traffic may send one packet after this long without one, also if voice takes the whole
@@ -24,8 +25,8 @@ const MAX_HISTORY: usize = 8192;
 const HISTORY_SPACING: Duration = Duration::from_micros(250);
 
 /// What the controller allows on a path.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Allowance {
+#[derive(Clone, Debug, Default)]
+pub(crate) struct SendLimits {
     /// The rate of all traffic.
     pub(crate) rate: f64,
     /// The rate of payments, and that of voice.
@@ -34,10 +35,19 @@ pub(crate) struct Allowance {
     pub(crate) window: f64,
     /// The time's worth of elastic traffic that leaves back to back.
     pub(crate) burst_time: f64,
-    /// The start and end of a period in which no credit accrues.
-    pub(crate) pause: (Timestamp, Timestamp),
+    /// A period in which no credit accrues.
+    pub(crate) pause: Range<Timestamp>,
     /// Whether the link's buffer may hold only one packet, so that payments leave one by one.
     pub(crate) is_shallow: bool,
+}
+
+/// How the packets of one report were sent.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct SendSample {
+    /// The fraction of the time in which traffic waited for the pacer.
+    pub(crate) pacing_limited_fraction: f64,
+    /// The sending rate in that part of the time; 0 if there was none.
+    pub(crate) rate: f64,
 }
 
 /// The traffic that has a credit of its own.
@@ -51,12 +61,29 @@ pub(crate) enum PriorityTraffic {
 struct Totals {
     at: Timestamp,
     sent_bytes: f64,
-    backlog_time: f64,
+    pacing_limited_time: f64,
+    /// The credit used in `pacing_limited_time`. Unlike `sent_bytes`, it has no steps of a packet.
+    paced_bytes: f64,
+}
+
+impl Totals {
+    /// The totals at `at`, which is between `self.at` and the next send in `next`.
+    fn interpolate(self, next: &Self, at: Timestamp) -> Self {
+        let at = at.max(self.at);
+        let fraction = ((at - self.at).as_secs_f64() / (next.at - self.at).as_secs_f64()).min(1.0);
+        Self {
+            at,
+            sent_bytes: self.sent_bytes,
+            pacing_limited_time: self.pacing_limited_time
+                + fraction * (next.pacing_limited_time - self.pacing_limited_time),
+            paced_bytes: self.paced_bytes + fraction * (next.paced_bytes - self.paced_bytes),
+        }
+    }
 }
 
 #[derive(Default)]
 pub(crate) struct Pacer {
-    allowance: Allowance,
+    limits: SendLimits,
     credit: f64,
     priority_credits: [f64; 2],
     pub(crate) shallow: ShallowBuffer,
@@ -74,17 +101,18 @@ pub(crate) struct Pacer {
 }
 
 impl Pacer {
-    pub(crate) fn set_allowance(&mut self, now: Timestamp, allowance: Allowance) {
+    pub(crate) fn set_limits(&mut self, now: Timestamp, limits: SendLimits) {
         self.refill(now);
-        self.allowance = allowance;
+        self.limits = limits;
     }
 
     /// Adds the credit earned since the last call.
     pub(crate) fn refill(&mut self, now: Timestamp) {
         let elapsed = (now.as_nanos() - self.totals.at.as_nanos()) as f64 / 1e9;
-        let Allowance { rate, priority_rate, pause, .. } = self.allowance;
-        let paused = (now.min(pause.1) - self.totals.at.max(pause.0)).as_secs_f64();
+        let SendLimits { rate, priority_rate, ref pause, .. } = self.limits;
+        let paused = (now.min(pause.end) - self.totals.at.max(pause.start)).as_secs_f64();
         let was_waiting_for_timer = self.has_backlog && self.credit < 0.0 && !self.is_window_full;
+        let previous_credit = self.credit;
         let credit = self.credit + rate * (elapsed - paused);
         if elapsed > 0.0 {
             // One stall of an idle host earns no burst, which would queue the voice behind it.
@@ -100,7 +128,8 @@ impl Pacer {
             .map(|credit| (credit + priority_rate * elapsed).min(PRIORITY_BURST));
         self.totals.at = now;
         if self.has_backlog {
-            self.totals.backlog_time += elapsed;
+            self.totals.pacing_limited_time += elapsed;
+            self.totals.paced_bytes += (self.credit - previous_credit).max(0.0);
         }
     }
 
@@ -111,7 +140,7 @@ impl Pacer {
         {
             return usize::from(self.totals.at >= self.elastic_sent_at + MAX_ELASTIC_GAP);
         }
-        let Allowance { rate, burst_time, .. } = self.allowance;
+        let SendLimits { rate, burst_time, .. } = self.limits;
         let bytes = (self.credit + rate * burst_time).min(room);
         (bytes as usize / packet_size).max(1)
     }
@@ -132,10 +161,10 @@ impl Pacer {
         }
         let batch_at = self.elastic_sent_at + Duration::from_secs_f64(self.get_burst_interval());
         let send_at = self
-            .get_repayment_time(self.credit, self.allowance.rate)
+            .get_refill_time(self.credit, self.limits.rate)
             .max(self.shallow.get_elastic_send_time())
             .max(batch_at);
-        let (start, end) = self.allowance.pause;
+        let Range { start, end } = self.limits.pause;
         if self.credit < 0.0 && send_at > start {
             send_at + (end - start.max(self.totals.at))
         } else {
@@ -146,7 +175,7 @@ impl Pacer {
     /// When `traffic` may leave.
     pub(crate) fn get_priority_send_time(&self, traffic: PriorityTraffic) -> Timestamp {
         let credit = self.priority_credits[traffic as usize];
-        let send_at = self.get_repayment_time(credit, self.allowance.priority_rate);
+        let send_at = self.get_refill_time(credit, self.limits.priority_rate);
         match traffic {
             PriorityTraffic::Payments => send_at.max(self.shallow.get_payment_send_time()),
             PriorityTraffic::Voice => send_at,
@@ -160,12 +189,14 @@ impl Pacer {
 
     /// Records a packet of any class.
     pub(crate) fn record_sent(&mut self, bytes: usize) {
-        let max_debt = MAX_DEBT.min(self.allowance.window);
-        self.credit = (self.credit - bytes as f64).max(-max_debt);
+        let max_deficit = MAX_TOKEN_DEFICIT.min(self.limits.window);
+        let credit = self.credit - bytes as f64;
+        self.credit = credit.max(-max_deficit);
+        self.totals.paced_bytes += (self.credit - credit).min(bytes as f64);
         self.totals.sent_bytes += bytes as f64;
         self.is_window_full = self.get_window_room() <= 0.0;
-        if self.allowance.is_shallow {
-            self.shallow.record_packet(self.totals.at, bytes, self.allowance.priority_rate);
+        if self.limits.is_shallow {
+            self.shallow.record_packet(self.totals.at, bytes, self.limits.priority_rate);
         }
         let is_full = self.history.len() == MAX_HISTORY;
         match self.history.back_mut() {
@@ -176,33 +207,38 @@ impl Pacer {
         }
     }
 
-    /// Records that the packets sent until `sent_at` have left the path. Returns the fraction of
-    /// their sending time with a backlog.
-    pub(crate) fn record_reported(&mut self, sent_at: Timestamp) -> f64 {
+    /// Records that the packets sent until `sent_at` have left the path. Returns how those since
+    /// the previous call were sent.
+    pub(crate) fn record_reported(&mut self, sent_at: Timestamp) -> SendSample {
         let previous = self.reported;
         while let Some(totals) =
             self.history.pop_front_if(|totals| totals.at <= sent_at + HISTORY_SPACING)
         {
             self.reported = totals;
         }
+        self.reported =
+            self.reported.interpolate(self.history.front().unwrap_or(&self.totals), sent_at);
         let elapsed = (self.reported.at - previous.at).as_secs_f64();
-        if elapsed > 0.0 {
-            (self.reported.backlog_time - previous.backlog_time) / elapsed
-        } else {
-            f64::from(self.has_backlog)
+        let limited_time = self.reported.pacing_limited_time - previous.pacing_limited_time;
+        if elapsed <= 0.0 || limited_time < HISTORY_SPACING.as_secs_f64() {
+            return SendSample::default();
+        }
+        SendSample {
+            pacing_limited_fraction: (limited_time / elapsed).min(1.0),
+            rate: (self.reported.paced_bytes - previous.paced_bytes) / limited_time,
         }
     }
 
     /// The least time between two bursts that the timer starts.
     fn get_burst_interval(&self) -> f64 {
-        self.batch_time.min(MAX_BATCH_BYTES / self.allowance.rate)
+        self.batch_time.min(MAX_BATCH_BYTES / self.limits.rate)
     }
 
     fn get_window_room(&self) -> f64 {
-        self.allowance.window - (self.totals.sent_bytes - self.reported.sent_bytes)
+        self.limits.window - (self.totals.sent_bytes - self.reported.sent_bytes)
     }
 
-    fn get_repayment_time(&self, credit: f64, rate: f64) -> Timestamp {
+    fn get_refill_time(&self, credit: f64, rate: f64) -> Timestamp {
         if credit >= 0.0 {
             return self.totals.at;
         }
@@ -217,9 +253,9 @@ mod tests {
     #[test]
     fn elastic_traffic_gets_a_packet_although_voice_takes_the_whole_rate() {
         let mut pacer = Pacer::default();
-        pacer.set_allowance(
+        pacer.set_limits(
             Timestamp::ZERO,
-            Allowance { rate: 1e3, window: 1e6, ..Allowance::default() },
+            SendLimits { rate: 1e3, window: 1e6, ..SendLimits::default() },
         );
         pacer.record_sent(50_000);
         assert_eq!(pacer.get_send_time(), Timestamp::ZERO + MAX_ELASTIC_GAP);
@@ -233,10 +269,10 @@ mod tests {
     fn pause_postpones_the_send_time() {
         let at = |millis| Timestamp::ZERO + Duration::from_millis(millis);
         let mut pacer = Pacer::default();
-        let pause = (at(5), at(25));
-        pacer.set_allowance(
+        let pause = at(5)..at(25);
+        pacer.set_limits(
             at(0),
-            Allowance { rate: 1e5, window: 1e6, pause, ..Allowance::default() },
+            SendLimits { rate: 1e5, window: 1e6, pause, ..SendLimits::default() },
         );
         pacer.record_sent(1000);
         assert_eq!(pacer.get_send_time().as_micros(), 30_000);
@@ -250,8 +286,8 @@ mod tests {
     fn count_packets_and_bursts(batch_time: f64, lateness: Duration) -> (usize, usize) {
         let mut pacer = Pacer { has_backlog: true, batch_time, ..Pacer::default() };
         let mut now = Timestamp::ZERO;
-        let allowance = Allowance { rate: 1.5e6, window: 1e9, ..Allowance::default() };
-        pacer.set_allowance(now, allowance);
+        let limits = SendLimits { rate: 1.5e6, window: 1e9, ..SendLimits::default() };
+        pacer.set_limits(now, limits);
         let (mut packet_count, mut burst_count) = (0, 0);
         while now < Timestamp::ZERO + Duration::from_secs(2) {
             pacer.refill(now);

@@ -32,6 +32,10 @@ const STALL_TIMEOUT_RTTS: f32 = 8.0;
 /// data for `SUSPENSION_TIME`.
 const MIN_ELASTIC_STALL_TIMEOUT: Duration = Duration::from_millis(400);
 const SUSPENSION_TIME: Duration = Duration::from_secs(2);
+/// Another path also takes over when the queue delay exceeds the first of these times, and the
+/// chunks in flight need more than the second to leave the queue. Both are in seconds.
+const LONG_QUEUE_DELAY: f32 = 0.25;
+const MAX_DRAIN_TIME: f32 = 1.0;
 /// QUIC's RTT estimate is wrong if it exceeds twice the outer layer's by this much, which is more
 /// than any delay of an ACK.
 const RTT_MARGIN: Duration = Duration::from_millis(100);
@@ -379,6 +383,7 @@ impl SubflowSet {
                 continue;
             }
             let stall_time = reported_at - *subflow.stalled_since.get_or_insert(reported_at);
+            let is_throttled = is_behind_long_queue(subflow, signals[path]);
             let can_suspend = class != Class::Payment
                 && self.find_alternative(now, path, class, routes, signals).is_some();
             let timeout = Duration::from_secs_f32(STALL_TIMEOUT_RTTS * signals[path].get_rtt())
@@ -389,6 +394,12 @@ impl SubflowSet {
                 if can_suspend {
                     self.slots[index.0].suspended_until = now + SUSPENSION_TIME;
                 }
+                has_restarted = true;
+            } else if can_suspend && is_throttled {
+                let queue_delay = Duration::from_secs_f32(signals[path].queue_delay);
+                tracing::debug!(path, ?queue_delay, "withdrew the chunks behind a long queue");
+                self.reinject_chunks(index, flows, |_| true);
+                self.slots[index.0].suspended_until = now + queue_delay.min(SUSPENSION_TIME);
                 has_restarted = true;
             }
         }
@@ -437,6 +448,15 @@ impl SubflowSet {
         };
         SubflowSettings { connection, local_instance: self.local_instance, generation }
     }
+}
+
+/// Whether the path's capacity has fallen so far that its chunks would stall their flows.
+fn is_behind_long_queue(subflow: &Subflow, signal: &PathSignal) -> bool {
+    let lengths = subflow.sent_chunks.iter().map(|chunk| chunk.range.end - chunk.range.start);
+    signal.queue_delay > LONG_QUEUE_DELAY
+        && (signal.queue_delay > MAX_DRAIN_TIME
+            || lengths.sum::<u64>() as f32
+                > signal.delivery_rate * (MAX_DRAIN_TIME + signal.base_rtt))
 }
 
 pub(crate) fn reinject(chunks: impl IntoIterator<Item = SentChunk>, flows: &mut FlowTable) {

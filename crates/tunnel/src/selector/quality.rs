@@ -86,7 +86,7 @@ impl PathQuality {
                 *until = now + REPEAT_HOLD;
             }
         }
-        let has_queue = signal.queue_delay - signal.jitter > signal.queue_budget + SPIKE_DELAY;
+        let has_queue = signal.get_standing_delay() > signal.queue_budget + SPIKE_DELAY;
         self.congested_fraction +=
             (f32::from(has_queue) - self.congested_fraction) * weight / CONGESTION_TIME;
         self.check_heavy_loss(now, signal.loss);

@@ -1,0 +1,283 @@
+//! Detects queue delay that does not respond to this sender: the queue of shops with a higher
+//! target, foreign traffic that fills a buffer, or a longer route. Yielding to it would starve the
+//! sender and shorten no queue.
+
+use nestgate_wire::Timestamp;
+
+use super::sharing::SharedQueueDetector;
+
+/// The queue responds if it falls to this fraction of its peak.
+const RESPONSE_FRACTION: f64 = 0.8;
+/// It is not the sender's own if it has not done so `PROBE_TIME` and `PROBE_ROUNDS` after the
+/// excess delays of the rounds have summed to `PROBE_EXCESS_ROUNDS`. The rate law has by then cut
+/// the rate faster than a link loses capacity.
+const PROBE_TIME: f64 = 0.8;
+const PROBE_ROUNDS: f64 = 2.0;
+const PROBE_EXCESS_ROUNDS: f64 = 1.0;
+/// A short queue counts as a longer route from this sum. A slow fall of the capacity looks the
+/// same, so the rate then returns by at most `MAX_ROUTE_GAIN`.
+const ROUTE_EXCESS_ROUNDS: f64 = 0.4;
+const MAX_ROUTE_GAIN: f64 = 1.12;
+/// Other shops keep a queue of at most this many times the target of a shop without a call.
+const MAX_SHARED_TARGETS: f64 = 1.4;
+/// A pause has emptied the queue if it falls to this fraction within `RESPONSE_ROUNDS`.
+const EMPTIED_FRACTION: f64 = 0.4;
+const RESPONSE_ROUNDS: f64 = 3.0;
+/// If it has not, the remainder is a change of the route. It could also be the share of senders
+/// that did not pause, and would then grow with each pause. So a long remainder counts only if the
+/// queue exceeded this many targets, or has cut the rate to `STARVED_FRACTION`.
+const MIN_RESIDUAL_TARGETS: f64 = 1.3;
+const STARVED_FRACTION: f64 = 0.6;
+/// A queue up to this many times the one that the latest pause emptied is not foreign.
+const MAX_EMPTIED_FACTOR: f64 = 2.0;
+/// Nor is one under `MAX_CROWDED_DELAY` for a sender under `MAX_CROWDED_RATE` (2 Mbit/s). Many slow
+/// shops keep such a queue, and they have too few packets to see all that a pause does.
+const MAX_CROWDED_DELAY: f64 = 0.045;
+const MAX_CROWDED_RATE: f64 = 250_000.0;
+
+/// What the model knows at one sample.
+pub(super) struct QueueSample {
+    pub(super) standing_delay: f64,
+    pub(super) target_delay: f64,
+    /// The target of a shop without real-time traffic: at this sender's rate, and at any rate.
+    pub(super) elastic_target_delay: f64,
+    pub(super) min_elastic_target_delay: f64,
+    pub(super) loop_delay: f64,
+    pub(super) base_rtt: f64,
+    pub(super) rate: f64,
+    pub(super) uncontended_rate: f64,
+    /// `rate` as a fraction of the line rate; 0 if that is unknown.
+    pub(super) line_load: f64,
+    pub(super) has_congestion_loss: bool,
+    /// Whether the rate does not fall with the queue, which therefore cannot be tested.
+    pub(super) has_rate_floor: bool,
+}
+
+/// Who keeps a queue that does not respond.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum QueueOwner {
+    /// Shops without a call. Only an equal target gives an equal share.
+    OtherShops,
+    /// Traffic that does not pass through gateways.
+    Foreign,
+    /// The delay is no queue: the route has become longer.
+    Route,
+}
+
+/// The finding that a queue does not respond.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) struct Detection {
+    pub(super) owner: QueueOwner,
+    /// The rate before the reduction that had no effect.
+    pub(super) reference_rate: f64,
+}
+
+#[derive(Default)]
+pub(super) struct CrossTrafficDetector {
+    ignored_delay: f64,
+    /// Whether foreign traffic causes `ignored_delay`.
+    is_foreign: bool,
+    sharing: SharedQueueDetector,
+    round: Round,
+    probe: Option<Probe>,
+    detection: Option<Detection>,
+    pause: PauseResponse,
+    /// The values of the previous sample.
+    base_rtt: f64,
+    standing_delay: f64,
+    has_rate_floor: bool,
+}
+
+/// The queue delay before the latest pause, and the minimum just after it.
+#[derive(Default)]
+struct PauseResponse {
+    ended_at: Timestamp,
+    delay_before: f64,
+    min_delay_after: f64,
+    /// The sum and the number of the delays from one round after it.
+    delay_sum: f64,
+    sample_count: f64,
+    is_pending: bool,
+}
+
+/// A period in which the queue is above the target, so that the rate falls.
+#[derive(Default)]
+struct Probe {
+    /// The rate when the queue last fell.
+    reference_rate: f64,
+    /// The greatest queue delay of the rounds since then.
+    peak_delay: f64,
+    /// The sum of their delays above the target, each divided by the loop delay.
+    excess_rounds: f64,
+    /// The time since `excess_rounds` reached `PROBE_EXCESS_ROUNDS`.
+    reduced_time: f64,
+}
+
+/// The samples of one round, whose mean is free of most noise.
+#[derive(Default)]
+struct Round {
+    started_at: Timestamp,
+    first_rate: f64,
+    delay_sum: f64,
+    sample_count: f64,
+}
+
+impl CrossTrafficDetector {
+    /// The part of the standing queue delay that is foreign.
+    pub(super) fn get_ignored_delay(&self) -> f64 {
+        self.ignored_delay
+    }
+
+    pub(super) fn is_queue_shared(&self) -> bool {
+        self.sharing.is_shared()
+    }
+
+    /// What the latest sample has proved.
+    pub(super) fn get_detection(&self) -> Option<Detection> {
+        self.detection
+    }
+
+    pub(super) fn limit_ignored_delay(&mut self, standing_delay: f64) {
+        self.ignored_delay = self.ignored_delay.min(standing_delay);
+    }
+
+    /// Records that all gateways pause until `pause_end`.
+    pub(super) fn record_pause(&mut self, pause_end: Timestamp) {
+        let delay = self.standing_delay;
+        self.pause = PauseResponse {
+            ended_at: pause_end,
+            delay_before: delay,
+            min_delay_after: delay,
+            is_pending: true,
+            ..PauseResponse::default()
+        };
+        self.sharing.record_pause(pause_end);
+    }
+
+    pub(super) fn record_sample(&mut self, now: Timestamp, sample: &QueueSample) {
+        self.standing_delay = sample.standing_delay;
+        let had_rate_floor = std::mem::replace(&mut self.has_rate_floor, sample.has_rate_floor);
+        let is_above_target = sample.standing_delay > self.ignored_delay + sample.target_delay;
+        if had_rate_floor && !sample.has_rate_floor && is_above_target {
+            self.ignored_delay = 0.0;
+        }
+        let base_rtt_rise =
+            sample.base_rtt - std::mem::replace(&mut self.base_rtt, sample.base_rtt);
+        if self.pause.is_pending {
+            // A fall of the base RTT reveals queue that was hidden before the pause.
+            self.pause.delay_before -= base_rtt_rise.min(0.0);
+            self.follow_pause(now, sample);
+        }
+        let owner = if base_rtt_rise > sample.target_delay {
+            Some(QueueOwner::Route)
+        } else {
+            self.advance_round(now, sample)
+        };
+        self.detection = owner.and_then(|owner| {
+            Some(Detection { owner, reference_rate: self.probe.take()?.reference_rate })
+        });
+    }
+
+    fn follow_pause(&mut self, now: Timestamp, sample: &QueueSample) {
+        let pause = &mut self.pause;
+        pause.min_delay_after = pause.min_delay_after.min(sample.standing_delay);
+        pause.is_pending =
+            (now - pause.ended_at).as_secs_f64() < RESPONSE_ROUNDS * sample.loop_delay;
+        if (now - pause.ended_at).as_secs_f64() > sample.loop_delay {
+            pause.delay_sum += sample.standing_delay;
+            pause.sample_count += 1.0;
+        }
+        let is_yielding = pause.delay_before
+            > self.ignored_delay + MIN_RESIDUAL_TARGETS * sample.target_delay
+            || sample.rate < STARVED_FRACTION * sample.uncontended_rate;
+        let max_residual_delay = if is_yielding {
+            self.ignored_delay + MAX_CROWDED_DELAY
+        } else {
+            sample.min_elastic_target_delay
+        };
+        // A pause drains only the length of the target, and a slow sender can miss its effect.
+        let is_partial = sample.uncontended_rate < MAX_CROWDED_RATE
+            || pause.delay_before > MAX_SHARED_TARGETS * sample.elastic_target_delay;
+        let min_residual_delay =
+            pause.delay_before * if is_partial { RESPONSE_FRACTION } else { EMPTIED_FRACTION };
+        if !pause.is_pending
+            && (min_residual_delay..max_residual_delay).contains(&pause.min_delay_after)
+        {
+            // Noise lowers the minimum, and the refill raises the mean.
+            let mean_delay = pause.delay_sum / pause.sample_count;
+            self.ignored_delay = mean_delay.min(2.0 * pause.min_delay_after);
+        }
+    }
+
+    /// Returns the queue's owner at the end of the round that proves it.
+    fn advance_round(&mut self, now: Timestamp, sample: &QueueSample) -> Option<QueueOwner> {
+        self.round.delay_sum += sample.standing_delay - self.ignored_delay;
+        self.round.sample_count += 1.0;
+        if (now - self.round.started_at).as_secs_f64() < sample.loop_delay {
+            return None;
+        }
+        let next_round = Round { started_at: now, first_rate: sample.rate, ..Round::default() };
+        let round = std::mem::replace(&mut self.round, next_round);
+        let delay = round.delay_sum / round.sample_count;
+
+        let total_delay = self.ignored_delay + delay;
+        self.ignored_delay = self.ignored_delay.min(total_delay.max(0.0));
+        let is_short = total_delay < MAX_SHARED_TARGETS * sample.elastic_target_delay;
+        self.is_foreign &= !is_short;
+        let is_kept_by_shops = !self.is_foreign && self.is_kept_by_shops(total_delay, sample);
+        if self.sharing.record_round(now, delay, is_short || is_kept_by_shops, sample) {
+            return Some(QueueOwner::OtherShops);
+        }
+        if delay < sample.target_delay || sample.has_rate_floor {
+            self.probe = None;
+            return None;
+        }
+        let probe = self
+            .probe
+            .get_or_insert(Probe { reference_rate: round.first_rate, ..Probe::default() });
+        probe.record_round(total_delay, delay - sample.target_delay, sample);
+        let is_small_rise =
+            !self.is_foreign && delay < MAX_SHARED_TARGETS * sample.elastic_target_delay;
+        let has_probe_ended = if is_small_rise {
+            probe.excess_rounds > ROUTE_EXCESS_ROUNDS
+        } else {
+            probe.reduced_time >= PROBE_TIME + PROBE_ROUNDS * sample.loop_delay
+        };
+        if !has_probe_ended {
+            return None;
+        }
+        if is_kept_by_shops {
+            // Slower shops keep this queue, and this one is above its share.
+            self.probe = None;
+            return None;
+        }
+        self.ignored_delay = total_delay;
+        if !is_small_rise {
+            self.is_foreign = true;
+            return Some(QueueOwner::Foreign);
+        }
+        probe.reference_rate = probe.reference_rate.min(MAX_ROUTE_GAIN * sample.rate);
+        Some(QueueOwner::Route)
+    }
+
+    fn is_kept_by_shops(&self, delay: f64, sample: &QueueSample) -> bool {
+        let PauseResponse { delay_before, min_delay_after, .. } = self.pause;
+        let was_emptied = min_delay_after < EMPTIED_FRACTION * delay_before;
+        let rate = self.probe.as_ref().map_or(sample.rate, |probe| probe.reference_rate);
+        (was_emptied && delay < MAX_EMPTIED_FACTOR * delay_before)
+            || (rate < MAX_CROWDED_RATE && delay < MAX_CROWDED_DELAY)
+    }
+}
+
+impl Probe {
+    /// Takes the mean queue delay of a round, and the part of it to which the rate law responds.
+    fn record_round(&mut self, delay: f64, excess_delay: f64, sample: &QueueSample) {
+        if sample.has_congestion_loss || delay < RESPONSE_FRACTION * self.peak_delay {
+            *self = Self { reference_rate: sample.rate, ..Self::default() };
+        } else if self.excess_rounds > PROBE_EXCESS_ROUNDS {
+            self.reduced_time += sample.loop_delay;
+        }
+        self.peak_delay = self.peak_delay.max(delay);
+        self.excess_rounds += excess_delay / sample.loop_delay;
+    }
+}

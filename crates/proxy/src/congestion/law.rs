@@ -1,0 +1,228 @@
+//! The rate law: pure functions of the state and the model.
+//!
+//! The estimate follows the rate at which the bottleneck serves this sender, and the sender paces
+//! at `gain x estimate`. The state selects the gain.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use nestgate_wire::{PathSignal, Timestamp};
+
+use super::model::{PACKET_SIZE, PathModel};
+use super::state::State;
+
+/// 1 Mbit/s at the start, and never under two packets in 240 ms.
+pub(super) const INITIAL_RATE: f64 = 125_000.0;
+pub(super) const MIN_RATE: f64 = 12_500.0;
+/// Payments and voice each get at least 512 kbit/s: four calls.
+pub(super) const MIN_PRIORITY_RATE: f64 = 64_000.0;
+
+/// The greatest growth per round in `Startup` and in `ProbeUp`.
+const MAX_STARTUP_GROWTH: f64 = 1.0;
+const MAX_PROBE_GROWTH: f64 = 0.6;
+/// Beside real-time traffic, one round of that growth on a full link adds at most this queue delay.
+const STARTUP_OVERSHOOT: f64 = 0.025;
+const PROBE_OVERSHOOT: f64 = 0.016;
+/// The serialization time shows the line rate, up to which `Startup` uses this gain. A shaper can
+/// allow less than the line rate, so `SERIALIZATION_ERROR` also keeps that rate under 30 Mbit/s.
+const MAX_STARTUP_GAIN: f64 = 2.5;
+const SERIALIZATION_ERROR: f64 = 0.0004;
+/// Many shops can start together behind a hub or an upstream. So above `INITIAL_WINDOW` per round
+/// (RFC 6928), the rate grows by at most itself in this time.
+const MIN_DOUBLING_TIME: f64 = 0.16;
+const INITIAL_WINDOW: f64 = 15_000.0;
+/// The first round of `ProbeUp` adds this fraction of the target to the queue of a full link.
+const FIRST_STEP_FRACTION: f64 = 0.3;
+/// The step stays the same for this many rounds, until its effect shows. It then grows by
+/// `STEP_GROWTH` per round.
+const FIRST_STEP_ROUNDS: f64 = 2.0;
+const STEP_GROWTH: f64 = 1.55;
+/// A queue error is corrected over this many rounds. A delayed first-order loop is stable above
+/// 2/pi, and free of overshoot above e.
+const CORRECTION_ROUNDS: f64 = 1.3;
+const MIN_GAIN: f64 = 0.5;
+const MAX_STEADY_GAIN: f64 = 1.05;
+
+/// The rounds over which the estimate follows samples: while the rate grows, and with a queue.
+const PROBE_FILTER_ROUNDS: f64 = 0.2;
+const STEADY_FILTER_ROUNDS: f64 = 0.5;
+/// With this queue delay above the target, the delivery rate of an app-limited sender counts half
+/// as much as a sample.
+const OVERLOAD_DELAY: f64 = 0.018;
+
+/// Voice and payments are slowed from this queue delay above the target of elastic traffic.
+const PRIORITY_HEADROOM: f64 = 0.012;
+const MAX_PRIORITY_GAIN: f64 = 1.25;
+
+/// The window covers the feedback delay, this much scheduling delay, these multiples of the target
+/// and of the jitter, and this many packets.
+const WINDOW_SLACK: f64 = 0.01;
+const WINDOW_TARGETS: f64 = 3.5;
+const WINDOW_JITTERS: f64 = 1.3;
+const WINDOW_EXTRA_PACKETS: f64 = 2.0;
+
+/// The full spike level removes this time from the window, which stops the sender when the
+/// capacity falls.
+const SPIKE_BACKOFF_WINDOW: f64 = 0.025;
+/// It also ignores this fraction of a sample's excess over the estimate. A radio link delivers its
+/// backlog after a gap at a rate that it does not sustain.
+const SPIKE_BACKOFF_RISE: f64 = 0.8;
+
+/// Without real-time traffic, it instead adds this multiple to the first step of `ProbeUp`, so that
+/// the rate returns with the capacity.
+const SPIKE_STEP_BOOST: f64 = 8.0;
+
+/// A pause lasts this many times the target plus `PAUSE_PHASE_ERROR`, which is the usual difference
+/// between the senders' starts.
+const PAUSE_TARGETS: f64 = 1.25;
+const PAUSE_PHASE_ERROR: f64 = 0.005;
+const MAX_PAUSE: f64 = 0.3;
+/// A new path may have been measured only behind the first packets of many other senders. In its
+/// first `INITIAL_PAUSE_PERIOD`, a pause therefore drains this many bytes per sender.
+const INITIAL_PAUSE_BYTES: f64 = 12_000.0;
+const INITIAL_PAUSE_PERIOD: Duration = Duration::from_secs(9);
+/// The burst on a path without real-time traffic. Longer ones save little CPU time.
+const MAX_BURST_TIME: f64 = 0.004;
+
+/// The estimate after the model's latest sample.
+pub(super) fn compute_estimate(state: State, model: &PathModel, estimate: f64) -> f64 {
+    if let Some(detection) = model.cross_traffic.get_detection() {
+        return detection.reference_rate.max(get_rate_floor(state));
+    }
+    let sample = model.sample;
+    let sample_rounds = sample.rounds * sample.pacing_limited_fraction;
+    let follow = |rate: f64, weight: f64| estimate + (rate - estimate) * weight.min(1.0);
+    let excess_delay = model.get_excess_delay();
+    match state {
+        State::ProbeRtt { .. } => estimate,
+        State::Startup | State::ProbeUp => {
+            // Short bursts build no queue at any rate, so beside a call they prove little.
+            let is_proof = !sample.is_app_limited() || !model.carries_realtime;
+            let weight = if is_proof {
+                1.0 / PROBE_FILTER_ROUNDS
+            } else {
+                sample.pacing_limited_fraction.powi(2)
+            };
+            // Voice and payments are not paced, so only the delivery rate shows them.
+            let unpaced_rate = if sample.is_app_limited() { model.delivery_rate } else { 0.0 };
+            follow(sample.rate.min(sample.send_rate), sample_rounds * weight)
+                .max(estimate)
+                .max(unpaced_rate)
+        }
+        State::Steady | State::Competing { .. } => {
+            let has_queued_burst = sample.send_rate > 0.0 && excess_delay > model.target_delay;
+            // A long queue lengthens the loop delay, but leaves no doubt about the rate.
+            let speedup =
+                1.0 + excess_delay / (model.loop_delay - excess_delay).max(OVERLOAD_DELAY);
+            let next = if sample.is_app_limited() && (has_queued_burst || model.is_overloaded()) {
+                let confidence = excess_delay / (excess_delay + OVERLOAD_DELAY);
+                follow(
+                    model.delivery_rate,
+                    sample.rounds * speedup * confidence / STEADY_FILTER_ROUNDS,
+                )
+            } else {
+                let rise_backoff =
+                    if sample.rate > estimate { model.get_spike_backoff() } else { 0.0 };
+                let confidence = 1.0 - SPIKE_BACKOFF_RISE * rise_backoff;
+                follow(sample.rate, sample_rounds * speedup * confidence / STEADY_FILTER_ROUNDS)
+            };
+            next.max(get_rate_floor(state))
+        }
+    }
+}
+
+/// The pacing rate of all traffic together.
+pub(super) fn compute_rate(state: State, model: &PathModel, estimate: f64) -> f64 {
+    (compute_gain(state, model, estimate) * estimate).max(get_rate_floor(state))
+}
+
+/// The rate of voice, and that of payments. Their target is above that of any elastic traffic, so
+/// they are slowed only where they overload the path themselves.
+pub(super) fn compute_priority_rate(state: State, model: &PathModel, estimate: f64) -> f64 {
+    let gain = compute_correction(model, model.elastic_target_delay + PRIORITY_HEADROOM);
+    (gain.min(MAX_PRIORITY_GAIN) * estimate).max(compute_rate(state, model, estimate))
+}
+
+/// The most unreported bytes at `rate`. The window stops the sender within one round when the
+/// capacity falls or signals stop.
+pub(super) fn compute_window(model: &PathModel, signal: &PathSignal, rate: f64) -> f64 {
+    let window_time =
+        f64::from(signal.base_rtt + signal.return_queue_delay + signal.feedback_interval)
+            + model.cross_traffic.get_ignored_delay()
+            + WINDOW_TARGETS * model.target_delay
+            + WINDOW_JITTERS * f64::from(signal.jitter)
+            + WINDOW_SLACK;
+    let backoff_time = (SPIKE_BACKOFF_WINDOW * model.get_spike_backoff())
+        .min(window_time - f64::from(signal.base_rtt + signal.feedback_interval / 2.0));
+    rate * (window_time - backoff_time) + WINDOW_EXTRA_PACKETS * PACKET_SIZE
+}
+
+/// The time's worth of elastic traffic that may leave back to back.
+pub(super) fn compute_burst_time(signal: &PathSignal) -> f64 {
+    if signal.carries_realtime { f64::from(signal.queue_budget / 2.0) } else { MAX_BURST_TIME }
+}
+
+/// The pause at the next instant at which all senders drain their queues; empty if none is needed.
+pub(super) fn plan_pause(
+    now: Timestamp,
+    state: State,
+    model: &PathModel,
+    signal: &PathSignal,
+    estimate: f64,
+) -> Range<Timestamp> {
+    let is_new_path = model.first_sample_at.is_some_and(|at| now - at < INITIAL_PAUSE_PERIOD);
+    let own_delay = if matches!(state, State::Competing { .. }) {
+        model.queue_delay
+    } else {
+        model.target_delay
+    };
+    let kept_delay = own_delay + model.cross_traffic.get_ignored_delay();
+    let hidden_delay = if is_new_path { INITIAL_PAUSE_BYTES / estimate } else { 0.0 };
+    let duration = if state == State::Startup {
+        0.0
+    } else {
+        (PAUSE_TARGETS * kept_delay + PAUSE_PHASE_ERROR).max(hidden_delay).min(MAX_PAUSE)
+    };
+    let start = now + Duration::from_secs_f32(signal.time_to_drain);
+    start..start + Duration::from_secs_f64(duration)
+}
+
+fn compute_gain(state: State, model: &PathModel, estimate: f64) -> f64 {
+    let limit_growth = |growth: f64, overshoot: f64| {
+        let max_growth = overshoot / model.loop_delay;
+        if model.carries_realtime { growth.min(max_growth) } else { growth }
+    };
+    match state {
+        State::Startup => {
+            let line_rate = PACKET_SIZE / (model.serialization_time + SERIALIZATION_ERROR);
+            let gain = (line_rate / estimate)
+                .max(1.0 + limit_growth(MAX_STARTUP_GROWTH, STARTUP_OVERSHOOT));
+            let max_gain = (1.0 + model.loop_delay / MIN_DOUBLING_TIME)
+                .max(INITIAL_WINDOW / model.loop_delay / estimate);
+            gain.min(max_gain).min(MAX_STARTUP_GAIN)
+        }
+        State::ProbeUp => {
+            let boost = 1.0 + SPIKE_STEP_BOOST * (model.spike_level - model.get_spike_backoff());
+            let first_step = boost * FIRST_STEP_FRACTION * model.target_delay / model.loop_delay;
+            let step =
+                first_step * STEP_GROWTH.powf((model.empty_rounds - FIRST_STEP_ROUNDS).max(0.0));
+            1.0 + limit_growth(step.min(MAX_PROBE_GROWTH), PROBE_OVERSHOOT)
+        }
+        State::ProbeRtt { is_refilling: false, .. } => {
+            compute_correction(model, model.target_delay).min(1.0)
+        }
+        State::Steady | State::Competing { .. } | State::ProbeRtt { .. } => {
+            compute_correction(model, model.target_delay).min(MAX_STEADY_GAIN)
+        }
+    }
+}
+
+/// The gain that takes the queue to `target_delay` in `CORRECTION_ROUNDS`.
+fn compute_correction(model: &PathModel, target_delay: f64) -> f64 {
+    let correction_time = CORRECTION_ROUNDS * model.loop_delay;
+    (1.0 + (target_delay - model.queue_delay) / correction_time).max(MIN_GAIN)
+}
+
+fn get_rate_floor(state: State) -> f64 {
+    if let State::Competing { rate_floor, .. } = state { rate_floor } else { 0.0 }
+}

@@ -1,0 +1,85 @@
+//! Detects that a path with real-time traffic shares its queue with shops that have none. Their
+//! target is higher, so they would take all of the capacity.
+
+use nestgate_wire::Timestamp;
+
+use super::cross_traffic::QueueSample;
+
+/// The rate law takes a sender's own queue to the target within a few rounds. Each round at the
+/// other shops' level adds 1 to the evidence, any other subtracts `CONTRARY_ROUND_WEIGHT`, and the
+/// queue is shared from `MIN_EVIDENCE_ROUNDS`.
+const MIN_EVIDENCE_ROUNDS: f64 = 6.0;
+const CONTRARY_ROUND_WEIGHT: f64 = 1.5;
+/// That level is at least this many times the sender's own target.
+const MIN_SHARED_TARGETS: f64 = 1.3;
+/// Above this fraction of the line rate, the queue is that of the shop's own link.
+const MAX_LINE_LOAD: f64 = 0.5;
+/// Other shops rebuild their queue within this time and `REFILL_ROUNDS` after a pause.
+const REFILL_TIME: f64 = 0.6;
+const REFILL_ROUNDS: f64 = 6.0;
+/// Until this many rounds after a pause, a round has samples from before it.
+const STALE_ROUNDS: f64 = 2.0;
+
+pub(super) enum SharedQueueDetector {
+    Exclusive {
+        evidence_rounds: f64,
+    },
+    Shared,
+    /// The queue was shared before a pause. The sender leaves it to the others to rebuild it.
+    Unconfirmed {
+        pause_end: Timestamp,
+    },
+}
+
+impl Default for SharedQueueDetector {
+    fn default() -> Self {
+        Self::Exclusive { evidence_rounds: 0.0 }
+    }
+}
+
+impl SharedQueueDetector {
+    pub(super) fn is_shared(&self) -> bool {
+        matches!(self, Self::Shared)
+    }
+
+    pub(super) fn record_pause(&mut self, pause_end: Timestamp) {
+        if self.is_shared() {
+            *self = Self::Unconfirmed { pause_end };
+        }
+    }
+
+    /// Takes the mean queue delay of a round. `is_plausible` is whether shops can keep so long a
+    /// queue. Returns whether the queue has just proved shared.
+    pub(super) fn record_round(
+        &mut self,
+        now: Timestamp,
+        delay: f64,
+        is_plausible: bool,
+        sample: &QueueSample,
+    ) -> bool {
+        let is_evidence = is_plausible
+            && sample.target_delay < sample.elastic_target_delay
+            && sample.line_load < MAX_LINE_LOAD
+            && delay
+                > sample.min_elastic_target_delay.max(MIN_SHARED_TARGETS * sample.target_delay);
+        let is_proved = match self {
+            Self::Shared => false,
+            Self::Exclusive { evidence_rounds } => {
+                let change = if is_evidence { 1.0 } else { -CONTRARY_ROUND_WEIGHT };
+                *evidence_rounds = (*evidence_rounds + change).max(0.0);
+                *evidence_rounds >= MIN_EVIDENCE_ROUNDS
+            }
+            Self::Unconfirmed { pause_end } => {
+                let elapsed = (now - *pause_end).as_secs_f64();
+                if elapsed > REFILL_TIME + REFILL_ROUNDS * sample.loop_delay {
+                    *self = Self::default();
+                }
+                is_evidence && elapsed > STALE_ROUNDS * sample.loop_delay
+            }
+        };
+        if is_proved {
+            *self = Self::Shared;
+        }
+        is_proved
+    }
+}

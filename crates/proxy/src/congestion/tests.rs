@@ -1,0 +1,104 @@
+//! Closed-loop tests of the controller and the pacer.
+
+mod bottleneck;
+
+use self::bottleneck::{Bottleneck, Statistics};
+
+#[track_caller]
+fn assert_full(statistics: &Statistics, max_queue_delay: f64) {
+    assert!(statistics.loads.iter().sum::<f64>() > 0.93, "{statistics:?}");
+    assert!(statistics.max_queue_delay < max_queue_delay, "{statistics:?}");
+}
+
+/// A link of 20 Mbit/s and 40 ms, which a sender with a call has filled.
+fn create_full_link() -> Bottleneck {
+    let mut link = Bottleneck::new(20.0, 0.04, true);
+    link.run(10.0);
+    link
+}
+
+#[test]
+fn link_is_full_with_a_short_queue_after_3_s_and_10_rtts() {
+    for (rate_mbit, base_rtt, has_call, max_queue_delay) in [
+        (2.0, 0.02, true, 0.015),
+        (20.0, 0.06, true, 0.004),
+        (100.0, 0.12, true, 0.003),
+        (300.0, 0.01, false, 0.012),
+        (10.0, 0.6, false, 0.060),
+    ] {
+        let mut link = Bottleneck::new(rate_mbit, base_rtt, has_call);
+        link.run(3.0 + 10.0 * base_rtt);
+        assert_full(&link.run(10.0), max_queue_delay);
+    }
+}
+
+#[test]
+fn startup_beside_a_call_queues_under_50_ms() {
+    for rate_mbit in [3.0, 10.0, 17.0, 50.0] {
+        let statistics = Bottleneck::new(rate_mbit, 0.06, true).run(5.0);
+        assert!(statistics.max_queue_delay < 0.050, "{rate_mbit} Mbit/s: {statistics:?}");
+    }
+}
+
+#[test]
+fn rate_follows_the_capacity_within_3_s() {
+    let mut link = create_full_link();
+    for rate_mbit in [8.0, 60.0, 3.0, 20.0] {
+        link.rate_mbit = rate_mbit;
+        link.run(3.0);
+        assert_full(&link.run(4.0), 0.012);
+    }
+}
+
+#[test]
+fn random_loss_does_not_lower_the_rate() {
+    for random_loss in [0.01, 0.05] {
+        let mut link = create_full_link();
+        link.random_loss = random_loss;
+        link.run(5.0);
+        assert_full(&link.run(20.0), 0.020);
+    }
+}
+
+#[test]
+fn buffer_under_the_target_overflows_rarely() {
+    let mut link = Bottleneck::new(20.0, 0.04, false);
+    link.buffer_time = 0.002;
+    link.run(5.0);
+    let statistics = link.run(20.0);
+    assert!(statistics.loads[0] > 0.9 && statistics.overflow_loss < 0.01, "{statistics:?}");
+}
+
+#[test]
+fn late_sender_gets_an_equal_share_with_or_without_a_call() {
+    for has_call in [true, false] {
+        let mut link = create_full_link();
+        link.add_sender(has_call);
+        link.run(15.0);
+        let statistics = link.run(20.0);
+        assert_full(&statistics, 0.020);
+        assert!(statistics.loads.iter().all(|&load| load > 0.4), "{statistics:?}");
+    }
+}
+
+#[test]
+fn sender_competes_with_a_foreign_queue_and_recovers_after_it() {
+    let mut link = create_full_link();
+    link.foreign_delay = 0.15;
+    link.run(3.0);
+    let statistics = link.run(20.0);
+    assert!(statistics.loads[0] > 0.45, "{statistics:?}");
+    link.foreign_delay = 0.0;
+    link.run(5.0);
+    assert_full(&link.run(5.0), 0.020);
+}
+
+#[test]
+fn slightly_longer_route_does_not_starve_the_sender() {
+    for foreign_delay in [0.002, 0.005, 0.012] {
+        let mut link = create_full_link();
+        link.foreign_delay = foreign_delay;
+        link.run(6.0);
+        assert_full(&link.run(10.0), 0.020);
+    }
+}
