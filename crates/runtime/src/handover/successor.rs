@@ -25,7 +25,7 @@ pub(crate) struct Successor {
     pub(crate) installed_table: String,
     predecessor: Channel,
     worker_channels: Vec<Channel>,
-    /// For each worker, the result of its import and the sender of its commit.
+    /// For each worker, the results of its setup and its import, and the sender of its commit.
     imports: Vec<(Receiver<anyhow::Result<()>>, Sender<()>)>,
 }
 
@@ -85,10 +85,11 @@ impl Successor {
             thread::sleep(CLAIM_TIMEOUT);
             set_inherited_descriptors(Vec::new());
         })?;
+        let wait_for_workers = || self.imports.iter().try_for_each(|(result, _)| result.recv()?);
+        // A worker's setup seeds the TLS library's generator, which takes about 20 ms.
+        wait_for_workers()?;
         self.predecessor.send_message(&Step::Ready, &[])?;
-        for (result, _) in &self.imports {
-            result.recv()?.context("cannot import a worker's state")?;
-        }
+        wait_for_workers().context("cannot import a worker's state")?;
         self.predecessor.send_message(&Step::Imported, &[])?;
         // The predecessor either commits or closes the stream. A timeout could make both exit.
         self.predecessor.0.set_read_timeout(None)?;
@@ -104,6 +105,7 @@ impl Import {
         self,
         receive_state: impl FnOnce(&Channel) -> anyhow::Result<()>,
     ) -> bool {
+        _ = self.result.send(Ok(()));
         _ = self.result.send(receive_state(&self.channel));
         self.commit.recv().is_ok()
     }

@@ -13,11 +13,16 @@ use crate::flow::send_buffer::SendBuffer;
 pub(crate) struct StreamState {
     unacknowledged: Piece,
     /// The parts of `unacknowledged` that the peer is not known to hold.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     unsent: Vec<Range<u64>>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_send_finished: bool,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_finish_acknowledged: bool,
     readable: Piece,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     out_of_order: Vec<Piece>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     final_length: Option<u64>,
     delivered: Delivery,
     announced: Delivery,

@@ -18,17 +18,22 @@ pub(crate) struct FlowTableState {
     flows: Vec<FlowState>,
 }
 
+/// Default values are omitted, because traffic pauses while thousands of these are encoded.
 #[derive(Serialize, Deserialize)]
 struct FlowState {
     id: FlowId,
     opening: Option<FlowOpening>,
     /// The policy determines the rest of the profile again.
     class: Class,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_connecting: bool,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_aborted: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
     peer_abort: Option<PeerAbort>,
     stream: StreamState,
-    window: Window,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    window: Option<Window>,
     next_datagram_sequence: u64,
 }
 
@@ -42,7 +47,7 @@ impl FlowTable {
             is_aborted: flow.is_aborted,
             peer_abort: flow.peer_abort,
             stream: flow.stream.export_state(),
-            window: flow.window.clone(),
+            window: (!flow.window.is_initial()).then(|| flow.window.clone()),
             next_datagram_sequence: flow.datagrams.next_sequence,
         });
         FlowTableState {
@@ -68,7 +73,7 @@ impl FlowTable {
             flow.is_aborted = state.is_aborted;
             flow.peer_abort = state.peer_abort;
             flow.stream = state.stream.into();
-            flow.window = state.window;
+            flow.window = state.window.unwrap_or_default();
             flow.datagrams.next_sequence = state.next_datagram_sequence;
             self.buffered_bytes += flow.stream.send.get_length() + flow.stream.get_held_length();
             if flow.stream.delivered != flow.stream.announced {

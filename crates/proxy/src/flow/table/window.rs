@@ -79,6 +79,11 @@ impl Window {
         if self.blocked_at.is_some() { self.socket_buffer_bound } else { 0 }
     }
 
+    /// Whether it acts like the window of a new stream.
+    pub(super) fn is_initial(&self) -> bool {
+        self.get_size() == INITIAL_WINDOW && !self.is_held && self.blocked_at.is_none()
+    }
+
     fn get_size(&self) -> usize {
         let needed = ((WINDOW_GAIN * self.recent_bytes) as usize).max(INITIAL_WINDOW);
         needed.min(self.limit).max(MIN_WINDOW)

@@ -15,9 +15,13 @@ pub(in crate::edge) struct StreamState {
     flow: FlowHandle,
     class: Option<Class>,
     state: State,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     has_read_end: bool,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     has_read_fin: bool,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     has_written_end: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
     urgent_offset: Option<u64>,
     written: u64,
     confirmed: u64,
