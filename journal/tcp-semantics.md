@@ -21,6 +21,12 @@ closed socket after 60 s in `FIN_WAIT2`, and answers the gateway's keepalive pro
   delivered: through a router, those would have drawn the reset too.
 - The keepalive time of 60 s reset the connections of a device that slept for two minutes. The host's default now applies.
 
+With the kernel's default timers (namespaces, one run each): 3,000,000 of 3,000,000 bytes reached a reader at 18 kB/s, 40 of 40
+messages outlasted a 130 s outage, and 200 of 200 answers preceded their reset.
+
+The differential test then showed that an urgent byte was dropped, because the gateway read without `SO_OOBINLINE`. Its mark now
+travels on the control flow. The byte waits for the peer's answer, since another subflow could otherwise deliver it first.
+
 ## Holding the SYN
 
 | Option | Result |
@@ -42,3 +48,6 @@ and 60 fuzz seeds pass with it (simulated).
 
 A random window of 256 ports can lie within `ip_local_reserved_ports`. The gateway now tries eight windows and then the whole
 range. A preserved address is bound explicitly, with the client's own port first, so the ephemeral range does not apply to it.
+
+In one lab run, a connection never completed. Its logs show an open flow with no byte at both ends. The probable cause is that
+the random replacement port fell into `routed_tcp_ports`, so that the SYN-ACK was routed. Those ports are now excluded.

@@ -45,6 +45,8 @@ define_tests!(
     similar_paths,
     slow_link_added,
     stalled_reader,
+    upgrade_many_flows,
+    upgrades,
     wrong_clock,
 );
 

@@ -113,7 +113,8 @@ fn buffered_bytes_and_pending_handshakes_survive_upgrades_in_an_outage() {
 #[test]
 fn old_process_continues_if_the_new_one_fails() {
     let network = Network::start(PoolRoute::Static(0));
-    let (client, server) = network.open_stream(0, 0);
+    let [(client, server), (idle_client, idle_server)] =
+        [0, 1].map(|family| network.open_stream(0, family));
     let mut setting = "workers = 2";
     for (replacement, cause) in [("workerz = 2", "workerz"), ("workers = 3", "from 2 to 3")] {
         network.replace_text("connector-1/config.toml", setting, replacement);
@@ -130,6 +131,7 @@ fn old_process_continues_if_the_new_one_fails() {
     successor.write_all(b"\0\0\0\0\xa5Ready").unwrap();
     exchange_bytes(&client, &server, 3_000_000);
     wait_until("the handover times out", || network.read_log("shop-1").contains("Imported"));
+    exchange_bytes(&idle_client, &idle_server, 1000);
     network.assert_traffic_passes(0);
 }
 
