@@ -1,7 +1,7 @@
 //! The rate law: pure functions of the state and the model.
 //!
-//! The estimate follows the rate at which the bottleneck serves this sender, and the sender paces
-//! at `gain x estimate`. The state selects the gain.
+//! A window law, as in FAST TCP: the counted delivery rate times the loop delay at the target is
+//! sent in each present loop delay.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -122,9 +122,12 @@ pub(super) fn compute_estimate(state: State, model: &PathModel, estimate: f64) -
                 )
             } else {
                 let rise_backoff =
-                    if sample.rate > estimate { model.get_spike_backoff() } else { 0.0 };
+                    if model.delivery_rate > estimate { model.get_spike_backoff() } else { 0.0 };
                 let confidence = 1.0 - SPIKE_BACKOFF_RISE * rise_backoff;
-                follow(sample.rate, sample_rounds * speedup * confidence / STEADY_FILTER_ROUNDS)
+                follow(
+                    model.delivery_rate,
+                    sample_rounds * speedup * confidence / STEADY_FILTER_ROUNDS,
+                )
             };
             next.max(get_rate_floor(state))
         }
@@ -220,7 +223,7 @@ fn compute_gain(state: State, model: &PathModel, estimate: f64) -> f64 {
 /// The gain that takes the queue to `target_delay` in `CORRECTION_ROUNDS`.
 fn compute_correction(model: &PathModel, target_delay: f64) -> f64 {
     let correction_time = CORRECTION_ROUNDS * model.loop_delay;
-    (1.0 + (target_delay - model.queue_delay) / correction_time).max(MIN_GAIN)
+    (correction_time + target_delay) / (correction_time + model.queue_delay)
 }
 
 fn get_rate_floor(state: State) -> f64 {
