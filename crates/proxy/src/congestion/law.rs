@@ -1,7 +1,7 @@
 //! The rate law: pure functions of the state and the model.
 //!
-//! A sawtooth law, as in GCC: the rate grows until the queue exceeds the target, and then falls to
-//! a fixed fraction of the delivery rate.
+//! The estimate follows the rate at which the bottleneck serves this sender, and the sender paces
+//! at `gain x estimate`. The state selects the gain.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -40,8 +40,8 @@ const STEP_GROWTH: f64 = 1.55;
 /// A queue error is corrected over this many rounds. A delayed first-order loop is stable above
 /// 2/pi, and free of overshoot above e.
 const CORRECTION_ROUNDS: f64 = 1.3;
-const DECREASE_FACTOR: f64 = 0.95;
 const MIN_GAIN: f64 = 0.5;
+const MAX_STEADY_GAIN: f64 = 1.05;
 
 /// The rounds over which the estimate follows samples: while the rate grows, and with a queue.
 const PROBE_FILTER_ROUNDS: f64 = 0.2;
@@ -114,9 +114,7 @@ pub(super) fn compute_estimate(state: State, model: &PathModel, estimate: f64) -
             // A long queue lengthens the loop delay, but leaves no doubt about the rate.
             let speedup =
                 1.0 + excess_delay / (model.loop_delay - excess_delay).max(OVERLOAD_DELAY);
-            let next = if excess_delay == 0.0 {
-                estimate
-            } else if sample.is_app_limited() && (has_queued_burst || model.is_overloaded()) {
+            let next = if sample.is_app_limited() && (has_queued_burst || model.is_overloaded()) {
                 let confidence = excess_delay / (excess_delay + OVERLOAD_DELAY);
                 follow(
                     model.delivery_rate,
@@ -126,10 +124,7 @@ pub(super) fn compute_estimate(state: State, model: &PathModel, estimate: f64) -
                 let rise_backoff =
                     if sample.rate > estimate { model.get_spike_backoff() } else { 0.0 };
                 let confidence = 1.0 - SPIKE_BACKOFF_RISE * rise_backoff;
-                follow(
-                    (DECREASE_FACTOR * model.delivery_rate).min(estimate),
-                    sample_rounds * speedup * confidence / STEADY_FILTER_ROUNDS,
-                )
+                follow(sample.rate, sample_rounds * speedup * confidence / STEADY_FILTER_ROUNDS)
             };
             next.max(get_rate_floor(state))
         }
@@ -217,7 +212,7 @@ fn compute_gain(state: State, model: &PathModel, estimate: f64) -> f64 {
             compute_correction(model, model.target_delay).min(1.0)
         }
         State::Steady | State::Competing { .. } | State::ProbeRtt { .. } => {
-            if model.is_overloaded() { MIN_GAIN } else { 1.0 }
+            compute_correction(model, model.target_delay).min(MAX_STEADY_GAIN)
         }
     }
 }
