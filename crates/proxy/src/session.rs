@@ -40,6 +40,8 @@ const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
 /// The queue delay, in seconds, that the data centre keeps while it limits rates. The paths'
 /// controllers must not yield to it as well.
 const RATE_LIMIT_QUEUE_DELAY: f32 = 0.007;
+/// A path counts as carrying routed flows for this long after a large routed packet.
+const ROUTED_HOLD: Duration = Duration::from_secs(1);
 /// The number of earlier instances of the peer that are refused.
 const MAX_RETIRED_INSTANCES: usize = 32;
 
@@ -56,6 +58,7 @@ pub struct Session {
     adjusted_routes: Routes,
     datagrams: DatagramSender,
     routed: [RoutedQueue; 4],
+    routed_until: [Timestamp; MAX_PATHS],
     copies: Copies,
     hubs: HubState,
     rate_limiter: RateLimiter,
@@ -110,6 +113,7 @@ impl Session {
             adjusted_routes: Routes::default(),
             datagrams: DatagramSender::default(),
             routed: Default::default(),
+            routed_until: Default::default(),
             copies: Copies::default(),
             hubs: HubState::default(),
             rate_limiter: RateLimiter::default(),
@@ -137,9 +141,11 @@ impl Session {
             if has_resumed { Duration::ZERO } else { Duration::from_secs_f32(signal.feedback_age) };
         let sent = pacer.record_reported(now - age);
         if self.rate_limiter.get_rate(now, Class::Bulk).is_some() {
+            controller.record_rate_limit(now);
             signal.queue_budget += RATE_LIMIT_QUEUE_DELAY;
             signal.elastic_budget += RATE_LIMIT_QUEUE_DELAY;
         }
+        controller.set_carries_routed(now < self.routed_until[path]);
         let _span = tracing::trace_span!("path", path).entered();
         controller.handle_signal(now, signal, sent, total_rate);
         pacer.set_limits(now, controller.get_send_limits(now));
@@ -305,7 +311,10 @@ impl Session {
         flow_hash: u64,
         packet: &[u8],
     ) -> Result<(), DatagramRefusal> {
-        self.routes.pinned[class as usize].ok_or(DatagramRefusal::NoPath)?;
+        let path = self.routes.pinned[class as usize].ok_or(DatagramRefusal::NoPath)?;
+        if packet.len() > crate::ROUTED_MTU / 2 {
+            self.routed_until[path] = now + ROUTED_HOLD;
+        }
         self.routed[class as usize].push(now, flow_hash, packet);
         Ok(())
     }

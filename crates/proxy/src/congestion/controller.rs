@@ -118,6 +118,16 @@ impl PathController {
         self.state = State::Steady;
     }
 
+    /// Records that the data centre limits this session's rate.
+    pub(crate) fn record_rate_limit(&mut self, now: Timestamp) {
+        self.overload.record_rate_limit(now);
+    }
+
+    /// Sets whether the path carries routed flows, whose endpoints have a slow start of their own.
+    pub(crate) fn set_carries_routed(&mut self, carries_routed: bool) {
+        self.model.carries_routed = carries_routed;
+    }
+
     /// What may be sent from `now` until the next signal.
     pub(crate) fn get_send_limits(&self, now: Timestamp) -> SendLimits {
         let Self { state, ref model, estimate, .. } = *self;
@@ -141,7 +151,10 @@ impl PathController {
     }
 
     fn set_estimate(&mut self, now: Timestamp, estimate: f64) {
-        let max_rate = self.loss.get_max_rate().min(self.overload.get_max_rate(now));
+        let max_rate = self
+            .loss
+            .get_max_rate()
+            .min(self.overload.get_max_estimate(now, self.model.delivery_rate));
         self.estimate = estimate.min(max_rate).max(law::MIN_RATE);
     }
 }

@@ -31,6 +31,9 @@ const SERIALIZATION_ERROR: f64 = 0.0004;
 /// (RFC 6928), the rate grows by at most itself in this time.
 const MIN_DOUBLING_TIME: f64 = 0.16;
 const INITIAL_WINDOW: f64 = 15_000.0;
+/// Routed TCP leaves its slow start when packets wait (RFC 9406), so up to the line rate it gets
+/// this gain, which stays ahead of a rate that doubles in each RTT.
+const ROUTED_STARTUP_GAIN: f64 = 8.0;
 /// The first round of `ProbeUp` adds this fraction of the target to the queue of a full link.
 const FIRST_STEP_FRACTION: f64 = 0.3;
 /// The step stays the same for this many rounds, until its effect shows. It then grows by
@@ -199,7 +202,12 @@ fn compute_gain(state: State, model: &PathModel, estimate: f64) -> f64 {
                 .max(1.0 + limit_growth(MAX_STARTUP_GROWTH, STARTUP_OVERSHOOT));
             let max_gain = (1.0 + model.loop_delay / MIN_DOUBLING_TIME)
                 .max(INITIAL_WINDOW / model.loop_delay / estimate);
-            gain.min(max_gain).min(MAX_STARTUP_GAIN)
+            let routed_gain = if model.carries_routed {
+                ROUTED_STARTUP_GAIN.min(line_rate / estimate)
+            } else {
+                1.0
+            };
+            gain.min(max_gain).min(MAX_STARTUP_GAIN).max(routed_gain)
         }
         State::ProbeUp => {
             let boost = 1.0 + SPIKE_STEP_BOOST * (model.spike_level - model.get_spike_backoff());

@@ -76,6 +76,7 @@ pub(super) struct PathModel {
     pub(super) serialization_time: f64,
     pub(super) is_queue_empty: bool,
     pub(super) carries_realtime: bool,
+    pub(super) carries_routed: bool,
     /// From 0 to 1 as delay spikes become frequent.
     pub(super) spike_level: f64,
     pub(super) sample: RateSample,

@@ -10,6 +10,11 @@ const CUT_FACTOR: f64 = 0.7;
 const CUT_INTERVAL: Duration = Duration::from_millis(80);
 /// Voice and payments bypass the receiver's backlog, so they keep their rate for this long after a cut.
 const HOLD_DURATION: Duration = Duration::from_secs(2);
+/// For this long after the data centre has limited the session, a path does not resume at its full
+/// rate. The bound is `RESTART_GAIN` times its delivery rate, and at least `RESTART_RATE` (4 Mbit/s).
+const RESTART_DURATION: Duration = Duration::from_secs(30);
+const RESTART_GAIN: f64 = 3.0;
+const RESTART_RATE: f64 = 500_000.0;
 
 #[derive(Default)]
 pub(super) struct OverloadBound {
@@ -18,6 +23,7 @@ pub(super) struct OverloadBound {
     max_rate: f64,
     /// The estimate of voice and payments at that time.
     held_estimate: f64,
+    slow_restart_until: Timestamp,
 }
 
 impl OverloadBound {
@@ -34,6 +40,20 @@ impl OverloadBound {
         if self.has_cut_within(now, CUT_INTERVAL) { self.max_rate } else { f64::INFINITY }
     }
 
+    pub(super) fn record_rate_limit(&mut self, now: Timestamp) {
+        self.slow_restart_until = now + RESTART_DURATION;
+    }
+
+    /// The bound on the estimate of a path that delivers `delivery_rate`.
+    pub(super) fn get_max_estimate(&self, now: Timestamp, delivery_rate: f64) -> f64 {
+        let restart_rate = (RESTART_GAIN * delivery_rate).max(RESTART_RATE);
+        self.get_max_rate(now).min(if now < self.slow_restart_until {
+            restart_rate
+        } else {
+            f64::INFINITY
+        })
+    }
+
     /// The estimate for voice and payments: `estimate` without the recent cuts.
     pub(super) fn get_priority_estimate(&self, now: Timestamp, estimate: f64) -> f64 {
         let is_held = self.has_cut_within(now, HOLD_DURATION);
@@ -48,6 +68,18 @@ impl OverloadBound {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn idle_path_restarts_slowly_only_after_a_rate_limit() {
+        let mut overload = OverloadBound::default();
+        overload.record_rate_limit(Timestamp::ZERO);
+        assert_eq!(overload.get_max_estimate(Timestamp::ZERO, 1e4), RESTART_RATE);
+        assert_eq!(overload.get_max_estimate(Timestamp::ZERO, 1e6), RESTART_GAIN * 1e6);
+        assert_eq!(
+            overload.get_max_estimate(Timestamp::ZERO + RESTART_DURATION, 1e4),
+            f64::INFINITY
+        );
+    }
 
     #[test]
     fn reports_cut_once_per_interval_and_spare_priority_traffic() {
