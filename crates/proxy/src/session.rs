@@ -136,6 +136,7 @@ impl Session {
         }
         let total_rate = self.paths.iter().map(|path| path.controller.get_coupled_rate()).sum();
         let PathSender { controller, pacer, .. } = &mut self.paths[path];
+        controller.set_carries_copies(self.routes.copy_paths[Class::Voice as usize] == Some(path));
         let has_resumed = signal.is_up() && !controller.signal.is_up();
         let age =
             if has_resumed { Duration::ZERO } else { Duration::from_secs_f32(signal.feedback_age) };
@@ -153,6 +154,13 @@ impl Session {
             self.subflows.resume_path(now, path, &mut self.flows);
             self.maintenance_at = now;
         }
+    }
+
+    /// Whether video or bulk that may use `path` has unsent bytes.
+    pub fn has_elastic_backlog(&self, path: usize) -> bool {
+        [Class::Video, Class::Bulk].into_iter().any(|class| {
+            !self.routes.denied[class as usize][path] && self.flows.get_scheduled_count(class) > 0
+        })
     }
 
     /// The latest signal of a path.

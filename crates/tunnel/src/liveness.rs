@@ -15,6 +15,15 @@ const MAX_ENTRIES: usize = 1024;
 const FAILURE_COUNT: usize = 3;
 /// A path fails only after this long without progress: over two feedback intervals.
 const MIN_SILENCE: Duration = Duration::from_millis(60);
+/// A failure that ends within one timeout and `MAX_BURST_DURATION` was a burst of loss or a stall.
+/// Each adds `EXTRA_COUNT_STEP` to the entries of the next failure, and as many ping intervals to
+/// its silence, until feedback has not been overdue for `EXTRA_COUNT_HOLD`.
+const MAX_BURST_DURATION: Duration = Duration::from_millis(500);
+const EXTRA_COUNT_STEP: u32 = 6;
+const MAX_EXTRA_COUNT: u32 = 18;
+const EXTRA_COUNT_HOLD: Duration = Duration::from_secs(15);
+/// The time between pings while feedback is overdue.
+const OVERDUE_PING_INTERVAL: Duration = Duration::from_millis(8);
 /// The longest timeout: a satellite with full buffers in both directions. Feedback that takes
 /// longer comes from a peer that was paused, and says nothing about the path.
 const MAX_TIMEOUT: Duration = Duration::from_millis(2500);
@@ -37,6 +46,9 @@ pub(crate) struct Liveness {
     progress_at: Option<Timestamp>,
     received_at: Option<Timestamp>,
     failed_at: Timestamp,
+    /// See [`EXTRA_COUNT_STEP`].
+    extra_count: u32,
+    overdue_at: Timestamp,
 }
 
 impl Liveness {
@@ -51,6 +63,8 @@ impl Liveness {
             progress_at: None,
             received_at: None,
             failed_at: now,
+            extra_count: 0,
+            overdue_at: now,
         }
     }
 
@@ -131,13 +145,25 @@ impl Liveness {
             }
             _ => timeout,
         };
+        if !self.is_up
+            && self.progress_at.is_some()
+            && now - self.failed_at < self.timeout + MAX_BURST_DURATION
+        {
+            self.extra_count = (self.extra_count + EXTRA_COUNT_STEP).min(MAX_EXTRA_COUNT);
+        } else if now - self.overdue_at > EXTRA_COUNT_HOLD {
+            self.extra_count = 0;
+        }
         self.progress_at = Some(now);
-        (self.is_up, self.is_overdue) = (true, false);
+        self.is_up = true;
+        self.is_overdue = false;
     }
 
     /// Suspects or fails the path if a deadline has passed, and returns whether it did.
     pub(crate) fn check_deadline(&mut self, now: Timestamp) -> bool {
         let has_expired = now >= self.get_deadline();
+        if has_expired {
+            self.overdue_at = now;
+        }
         if has_expired && std::mem::replace(&mut self.is_overdue, true) {
             self.is_up = false;
             self.failed_at = now;
@@ -149,7 +175,10 @@ impl Liveness {
         match (self.is_up, self.is_overdue) {
             (false, _) => Timestamp::MAX,
             (true, false) => self.get_overdue_time(0, MAX_FEEDBACK_DELAY + ENTRY_SPACING),
-            (true, true) => self.get_overdue_time(FAILURE_COUNT - 1, MIN_SILENCE),
+            (true, true) => self.get_overdue_time(
+                self.get_failure_count() - 1,
+                MIN_SILENCE + self.extra_count * OVERDUE_PING_INTERVAL,
+            ),
         }
     }
 
@@ -166,11 +195,15 @@ impl Liveness {
             return sent_at + (outage / 8).clamp(10 * ENTRY_SPACING, limit);
         }
         let keepalive_at = self.keepalive.map_or(Timestamp::MAX, |keepalive| sent_at + keepalive);
-        if self.outstanding.len() >= FAILURE_COUNT {
+        if self.outstanding.len() >= self.get_failure_count() {
             return keepalive_at;
         }
         let overdue_at = self.get_overdue_time(0, Duration::ZERO);
-        keepalive_at.min(overdue_at.max(sent_at + 2 * ENTRY_SPACING))
+        keepalive_at.min(overdue_at.max(sent_at + OVERDUE_PING_INTERVAL))
+    }
+
+    fn get_failure_count(&self) -> usize {
+        FAILURE_COUNT + self.extra_count as usize
     }
 
     fn get_overdue_time(&self, index: usize, silence: Duration) -> Timestamp {
@@ -184,6 +217,29 @@ impl Liveness {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Sends every 5 ms without feedback, and returns the milliseconds until the path fails.
+    fn measure_failure_millis(liveness: &mut Liveness, now: &mut Timestamp) -> u128 {
+        let started_at = *now;
+        liveness.record_progress(*now, u64::MAX, 0.020, 0.0);
+        while liveness.is_up() {
+            liveness.record_sent(*now, 1);
+            *now += Duration::from_millis(5);
+            liveness.check_deadline(*now);
+        }
+        (*now - started_at).as_millis()
+    }
+
+    #[test]
+    fn only_recent_short_failures_delay_the_next_one() {
+        let mut now = Timestamp::ZERO;
+        let mut liveness = Liveness::new(now);
+        let times = [0, 5000, 100, 100, 100, 100, 20_000].map(|outage_millis| {
+            now += Duration::from_millis(outage_millis);
+            measure_failure_millis(&mut liveness, &mut now)
+        });
+        assert_eq!(times, [70, 70, 115, 165, 215, 215, 70]);
+    }
 
     #[test]
     fn feedback_from_a_paused_peer_does_not_delay_the_detection_of_its_next_failure() {

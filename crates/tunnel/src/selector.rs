@@ -165,9 +165,15 @@ impl PathSelector {
         self.next_decision_at
     }
 
-    /// Takes every signal of `path`.
-    pub fn record_signal(&mut self, now: Timestamp, path: usize, signal: &PathSignal) {
-        self.qualities[path].record_signal(now, signal);
+    /// Takes every signal of `path`, and whether video or bulk waits for that path.
+    pub fn record_signal(
+        &mut self,
+        now: Timestamp,
+        path: usize,
+        signal: &PathSignal,
+        has_backlog: bool,
+    ) {
+        self.qualities[path].record_signal(now, signal, has_backlog);
     }
 
     /// Chooses the routes. Call it when a path's state or the rules change, and at the decision time.

@@ -32,7 +32,7 @@ impl<State> Peer<State> {
     pub(crate) fn handle_signal(&mut self, now: Timestamp, path: usize, signal: PathSignal) {
         self.needs_routes |=
             self.session.get_signal(path).get_condition() != signal.get_condition();
-        self.selector.record_signal(now, path, &signal);
+        self.selector.record_signal(now, path, &signal, self.session.has_elastic_backlog(path));
         self.session.handle_signal(now, path, signal);
     }
 

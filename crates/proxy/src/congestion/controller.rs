@@ -109,6 +109,11 @@ impl PathController {
         );
     }
 
+    /// Says whether voice on this path is a copy of another path's.
+    pub(crate) fn set_carries_copies(&mut self, carries_copies: bool) {
+        self.model.carries_copies = carries_copies;
+    }
+
     /// Takes the receiver's report that its backlog exceeds what signals show. The delay then
     /// does not respond to the rate, and would pass for cross traffic.
     pub(crate) fn handle_overload(&mut self, now: Timestamp) {

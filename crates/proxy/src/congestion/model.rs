@@ -41,6 +41,9 @@ const MIN_PACING_LIMITED_FRACTION: f64 = 0.9;
 /// The rounds that `bottleneck_rate` and `long_term_rate` average.
 const BOTTLENECK_RATE_ROUNDS: f64 = 8.0;
 const LONG_TERM_RATE_ROUNDS: f64 = 64.0;
+/// A path that carries copies of voice backs off by this fraction, because its spikes matter only
+/// during those of the first path (`journal/redundancy.md`).
+const COPY_SPIKE_WEIGHT: f64 = 0.65;
 /// At the full spike level, this fraction of a report's delay spread counts as queue.
 const SPIKE_SPREAD_WEIGHT: f64 = 0.45;
 
@@ -79,6 +82,8 @@ pub(super) struct PathModel {
     pub(super) carries_routed: bool,
     /// From 0 to 1 as delay spikes become frequent.
     pub(super) spike_level: f64,
+    /// Whether voice on this path is a copy of another path's.
+    pub(super) carries_copies: bool,
     pub(super) sample: RateSample,
     /// The delivery rate, averaged over one round.
     pub(super) delivery_rate: f64,
@@ -122,7 +127,8 @@ impl PathModel {
 
     /// How far elastic traffic gives way to real-time traffic, from 0 to 1.
     pub(super) fn get_spike_backoff(&self) -> f64 {
-        if self.carries_realtime { self.spike_level } else { 0.0 }
+        let weight = if self.carries_copies { COPY_SPIKE_WEIGHT } else { 1.0 };
+        if self.carries_realtime { weight * self.spike_level } else { 0.0 }
     }
 
     /// Takes any signal. `total_rate` is the sender's delivery rate over all paths.

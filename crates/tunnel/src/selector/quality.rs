@@ -11,7 +11,7 @@ const LOSS_TIME: f32 = 5.0;
 /// call under 0.3%, up to a loss of 14%.
 const REPEAT_THRESHOLDS: [LossThreshold; 2] = [
     LossThreshold { average: 0.003, recent: 0.025 },
-    LossThreshold { average: 0.02, recent: 0.05 },
+    LossThreshold { average: 0.025, recent: 0.05 },
 ];
 /// Repeats continue this long after the loss has fallen under their threshold.
 const REPEAT_HOLD: Duration = Duration::from_secs(5);
@@ -31,15 +31,20 @@ const CONGESTED_FRACTION: f32 = 0.6;
 const CONGESTION_TIME: f32 = 1.0;
 /// Copies pause from this fraction, which a full buffer reaches before its losses show.
 const MAX_COPY_FRACTION: f32 = 0.25;
+/// Where video or bulk waits, copies replace its bytes, and a queue usually shows that a radio link
+/// has slowed. They pause only if the controller has not drained it in about 2 s.
+const MAX_BACKLOGGED_FRACTION: f32 = 0.9;
+const BACKLOGGED_BACKOFF: Duration = Duration::from_secs(3);
 /// A path is unsteady from this many stalls, each of which decays over `STALL_TIME`, until under
 /// `STEADY_STALL_COUNT` remain. The start of a transfer causes one or two.
 const UNSTEADY_STALL_COUNT: f32 = 2.5;
 const STEADY_STALL_COUNT: f32 = 0.5;
 const MAX_STALL_COUNT: f32 = 5.0;
 const STALL_TIME: f32 = 15.0;
-/// Symptoms closer than this belong to one stall.
-const STALL_SPACING: Duration = Duration::from_millis(200);
-/// A failure that lasts this long and loses packets is an outage, which a hold-down handles.
+/// The symptoms of this time count as one stall.
+const STALL_SPACING: Duration = Duration::from_millis(700);
+/// A failure that lasts this long and loses packets is an outage, which a hold-down handles. On a
+/// lossy path it is only a long burst.
 const MIN_OUTAGE: Duration = Duration::from_millis(500);
 
 struct LossThreshold {
@@ -61,6 +66,8 @@ pub(super) struct PathQuality {
     /// The loss that remained in the latest pause.
     unrepeated_loss: f32,
     congested_fraction: f32,
+    /// Whether video or bulk waits for the path.
+    has_backlog: bool,
     stall_count: f32,
     stalled_at: Timestamp,
     is_unsteady: bool,
@@ -68,13 +75,14 @@ pub(super) struct PathQuality {
 }
 
 impl PathQuality {
-    pub(super) fn record_signal(&mut self, now: Timestamp, signal: &PathSignal) {
+    pub(super) fn record_signal(&mut self, now: Timestamp, signal: &PathSignal, has_backlog: bool) {
         if !signal.is_up() {
             self.failed_at.get_or_insert(now);
             return;
         }
         let (sent_count, lost_count) = signal.sample_packets;
-        if self.failed_at.take().is_some_and(|at| now - at > MIN_OUTAGE && lost_count > 0) {
+        let is_outage = |at| now - at > MIN_OUTAGE && lost_count > 0 && at >= self.repeat_until[0];
+        if self.failed_at.take().is_some_and(is_outage) {
             *self = Self { backoff_until: self.backoff_until, ..Self::default() };
             return;
         }
@@ -90,18 +98,21 @@ impl PathQuality {
         self.congested_fraction +=
             (f32::from(has_queue) - self.congested_fraction) * weight / CONGESTION_TIME;
         self.check_heavy_loss(now, signal.loss);
-        if self.is_congested() {
+        if self.is_overflowing(signal) || (self.is_congested() && !has_backlog) {
             self.backoff_until = now + COPY_BACKOFF;
+        } else if self.congested_fraction > MAX_BACKLOGGED_FRACTION {
+            self.backoff_until = self.backoff_until.max(now + BACKLOGGED_BACKOFF);
         }
+        self.has_backlog = has_backlog;
 
         self.stall_count *= (1.0 - signal.sample_interval / STALL_TIME).max(0.0);
         // Independent losses exceed this in about one report of 10,000.
         let is_loss_burst = f32::from(lost_count) > 3.0 + 3.0 * signal.loss * f32::from(sent_count);
         let is_spike = signal.peak_queue_delay > signal.queue_budget + SPIKE_DELAY;
-        if signal.is_suspect || is_spike || (is_loss_burst && now < self.repeat_until[0]) {
-            if now - self.stalled_at > STALL_SPACING {
-                self.stall_count = (self.stall_count + 1.0).min(MAX_STALL_COUNT);
-            }
+        let is_stall =
+            signal.is_suspect || is_spike || (is_loss_burst && now < self.repeat_until[0]);
+        if is_stall && now - self.stalled_at > STALL_SPACING {
+            self.stall_count = (self.stall_count + 1.0).min(MAX_STALL_COUNT);
             self.stalled_at = now;
         }
         self.is_unsteady = self.stall_count
@@ -109,14 +120,18 @@ impl PathQuality {
     }
 
     fn check_heavy_loss(&mut self, now: Timestamp, loss: f32) {
-        if loss > HEAVY_LOSS {
+        // One burst takes `loss` that high on a path with few packets.
+        let is_heavy = loss > HEAVY_LOSS && self.average_loss > HEAVY_LOSS / 3.0;
+        if is_heavy {
             self.heavy_loss_until = now + COPY_BACKOFF;
         } else if now >= self.heavy_loss_until {
             self.unrepeated_loss = 0.0;
             self.repeats_paused_at = None;
         }
         match self.repeats_paused_at {
-            None if loss > HEAVY_LOSS + self.unrepeated_loss => self.repeats_paused_at = Some(now),
+            None if is_heavy && loss > HEAVY_LOSS + self.unrepeated_loss => {
+                self.repeats_paused_at = Some(now)
+            }
             Some(at)
                 if now - at > REPEAT_PAUSE
                     && loss > HEAVY_LOSS / 2.0
@@ -134,7 +149,11 @@ impl PathQuality {
         if !self.has_room(now) || self.repeats_paused_at.is_some() {
             return 0;
         }
-        self.repeat_until.iter().filter(|&&until| now < until).count() as u8
+        match self.repeat_until.map(|until| now < until) {
+            [false, _] => 0,
+            // A burst takes the first repeat too.
+            [true, is_high] => 1 + u8::from(is_high || self.is_unsteady),
+        }
     }
 
     /// Whether the path often stalls, or loses several packets in a row.
@@ -149,7 +168,8 @@ impl PathQuality {
     }
 
     fn has_room(&self, now: Timestamp) -> bool {
-        now >= self.backoff_until && self.congested_fraction < MAX_COPY_FRACTION
+        now >= self.backoff_until
+            && (self.has_backlog || self.congested_fraction < MAX_COPY_FRACTION)
     }
 
     /// Whether a full buffer explains the loss in `signal`.

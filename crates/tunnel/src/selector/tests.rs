@@ -9,6 +9,7 @@ const VOICE: usize = Class::Voice as usize;
 struct Sender {
     selector: PathSelector,
     rules: [PathRules; MAX_PATHS],
+    has_backlog: bool,
     now: Timestamp,
     rng: StdRng,
 }
@@ -18,6 +19,7 @@ impl Sender {
         Self {
             selector: PathSelector::default(),
             rules: [PathRules { preferences: [Some(0); 4], metered: false }; MAX_PATHS],
+            has_backlog: false,
             now: Timestamp::ZERO,
             rng: StdRng::seed_from_u64(1),
         }
@@ -35,7 +37,7 @@ impl Sender {
             }
             impair(millis, &mut signals);
             for (path, signal) in signals.iter().enumerate() {
-                self.selector.record_signal(self.now, path, signal);
+                self.selector.record_signal(self.now, path, signal, self.has_backlog);
             }
             let credit = ClockCredit::default();
             routes =
@@ -88,6 +90,18 @@ fn stalls_cause_copies_except_on_a_metered_or_denied_path() {
     assert_eq!(sender.run_for(1, add_fiber_spikes).copy_paths, [None; 2]);
     sender.rules[1].metered = false;
     assert_eq!(sender.run_for(40, |_, _| ()).copy_paths, [None; 2]);
+}
+
+#[test]
+fn queue_ends_the_copies_on_its_path_later_where_bulk_can_yield() {
+    for (has_backlog, duration_s, expected) in
+        [(false, 1, None), (true, 1, Some(1)), (true, 3, None)]
+    {
+        let mut sender = Sender { has_backlog, ..Sender::new() };
+        sender.run_for(5, add_fiber_spikes);
+        let routes = sender.run_for(duration_s, |_, signals| signals[1].queue_delay = 0.05);
+        assert_eq!(routes.copy_paths[VOICE], expected, "{duration_s} s, backlog {has_backlog}");
+    }
 }
 
 #[test]
