@@ -1,6 +1,7 @@
 //! What `status --fleet` and the logs say about shops, on the deployment that `init` writes.
 
-use std::net::TcpStream;
+use std::io::Write;
+use std::net::{TcpListener, TcpStream};
 use std::thread;
 use std::time::Duration;
 
@@ -64,6 +65,12 @@ fn failing_payments_and_loss_rank_a_shop_as_worst_and_a_dead_shop_stays_listed()
         .iter()
         .for_each(|shop| network.wait_for_row(shop, &["healthy", env!("CARGO_PKG_VERSION")]));
 
+    // This server accepts a connection, and never answers.
+    let hung_address = build_address(SERVERS[1][0], PAYMENT_PORT);
+    let _listener = network.servers[1].enter(|| TcpListener::bind(hung_address)).unwrap();
+    let mut till = network.lans[0].connect_tcp(hung_address);
+    till.write_all(b"request").unwrap();
+
     let address = build_address(SERVERS[0][0], PAYMENT_PORT);
     for _ in 0..3 {
         network.lans[1].enter(|| TcpStream::connect(address)).unwrap_err();
@@ -77,9 +84,15 @@ fn failing_payments_and_loss_rank_a_shop_as_worst_and_a_dead_shop_stays_listed()
     let shops: Vec<Value> = serde_json::from_str(&output).unwrap();
     assert_eq!(shops.iter().map(|shop| &shop["name"]).collect::<Vec<_>>(), ["shop-2", "shop-3"]);
 
-    let listener = network.servers[0].enter(|| std::net::TcpListener::bind(address)).unwrap();
+    let listener = network.servers[0].enter(|| TcpListener::bind(address)).unwrap();
     exchange_bytes(&network.lans[1].connect_tcp(address), &accept_stream(&listener), 100);
     network.wait_for_row("shop-2", &["degraded", "a payment failed"]);
+
+    network.kill_gateway("shop-3");
+    network.replace_text("shop-3/config.toml", "[gateway]", "[gateway]\nflow_log = 'absent/log'");
+    network.start_gateway("shop-3");
+    network.wait_for_row("shop-3", &["its host has a problem (flow_log)"]);
+    network.wait_for_row("shop-1", &["degraded", "a payment failed"]);
 
     network.kill_gateway("shop-1");
     HUB_NAMES.into_iter().for_each(|hub| network.kill_gateway(hub));

@@ -5,13 +5,21 @@ use std::net::{TcpListener, TcpStream};
 use std::thread;
 use std::time::Duration;
 
+use nestgate_wire::Class;
+
 use crate::cluster::*;
 use crate::network::*;
 
 /// Whether a connection from `client` to `ip` and `port` in `server` carries a byte back.
 fn can_connect(client: &Namespace, server: &Namespace, ip: &str, port: u16) -> bool {
     let address = build_address(ip, port);
-    let listener = server.enter(|| TcpListener::bind(address)).unwrap();
+    // A child that another thread has forked holds the previous listener until its `exec`.
+    let mut listener = None;
+    wait_until("the port is free", || {
+        listener = server.enter(|| TcpListener::bind(address)).ok();
+        listener.is_some()
+    });
+    let listener = listener.unwrap();
     let stream = client.enter(|| TcpStream::connect_timeout(&address, TIMEOUT));
     stream.is_ok_and(|mut stream| {
         accept_stream(&listener).write_all(b"1").unwrap();
@@ -91,4 +99,40 @@ fn staged_version_is_rolled_back_if_payments_fail_and_promoted_otherwise() {
         history.lines().skip(1).zip(expected).all(|(line, part)| line.contains(part)),
         "{history}"
     );
+}
+
+#[test]
+fn candidate_changes_only_the_datagrams_of_canaries_and_a_denial_rolls_it_back() {
+    let network = Network::start(PoolRoute::Ecmp);
+    let rule = "[[rule]]\nclass = 'voice'\nprotocol = 'udp'\nports = [7777]\n\n[[service]]";
+    network.replace_text("policy.toml", "[[service]]", rule);
+    network.run_nestgate("policy push policy.toml --shop shop-3 --hold");
+    network.run_nestgate("policy status --wait 30s");
+    for connector in &network.connectors {
+        wait_until("the candidate's rule exists", || {
+            connector.run_script("nft list ruleset").contains("7777")
+        });
+    }
+    let server = network.servers[0].bind_udp(SERVERS[0][0], 5555);
+    for (shop, expected_flow_count) in [(1, 0), (2, 1)] {
+        let device = network.lans[shop].bind_udp(DEVICES[shop][0], 7777);
+        for (sender, receiver) in [(&server, &device), (&device, &server)] {
+            sender.send_to(b"1", receiver.local_addr().unwrap()).unwrap();
+            assert_eq!(receiver.recv_from(&mut [0]).unwrap().1, sender.local_addr().unwrap());
+        }
+        let voice = network.fetch_statuses(SHOP_NAMES[shop])[0].classes[Class::Voice as usize];
+        assert_eq!(voice.flows_opened, expected_flow_count);
+    }
+
+    network.replace_text("policy.toml", "[[service]]", "[[service]]\nports = [8583]");
+    let device = network.lans[1].bind_udp(DEVICES[1][0], 0);
+    thread::scope(|scope| {
+        let expected = "shop-2 (the policy denies its traffic)";
+        let push =
+            scope.spawn(|| assert_rollout(&network, "--shop shop-2 --watch 30s", 1, expected));
+        while !push.is_finished() {
+            device.send_to(b"1", server.local_addr().unwrap()).unwrap();
+            thread::sleep(Duration::from_millis(50));
+        }
+    });
 }

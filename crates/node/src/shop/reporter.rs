@@ -1,8 +1,9 @@
 //! Tells the active hub what the shop's traffic gets, and logs the changes of its paths.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
-use nestgate_wire::{Class, FlowEnd, GatewayId, Impairment, ResetReason, Timestamp};
+use nestgate_wire::{Class, ClassCounters, FlowEnd, GatewayId, Impairment, ResetReason, Timestamp};
 
 use super::Shop;
 use crate::authorization::FlowKey;
@@ -15,6 +16,8 @@ use crate::{FlowRecord, PacketCounts, Refusal, TrafficReport};
 const REPORT_INTERVAL: Duration = Duration::from_secs(5);
 /// A failed payment or a denial counts as recent for this long.
 const RECENT_EVENT_AGE: Duration = Duration::from_secs(60);
+/// A request with no answer for this long has failed. An authorization takes 1 to 3 s.
+const PAYMENT_TIMEOUT: Duration = Duration::from_secs(10);
 /// The most calls that share one query's packet.
 const MAX_CALLS_PER_QUERY: usize = 4;
 /// The classes whose choice of uplink is logged.
@@ -28,8 +31,12 @@ pub(super) struct Reporter {
     /// The tunnel and the time of that report.
     sent_tunnel_id: u64,
     sent_at: Timestamp,
-    /// The bytes that payment connections had received at the last query.
-    payment_bytes: u64,
+    /// The payment counters at the last query.
+    payments: ClassCounters,
+    /// The queries since the last answer at which the tills had sent more.
+    unanswered_times: VecDeque<Timestamp>,
+    /// Whether a payment connection has ended normally since the last query.
+    has_finished_payment: bool,
     denied_count: u64,
     denials: CounterAge,
     payment_failures: CounterAge,
@@ -62,12 +69,34 @@ impl Reporter {
         match record.end.filter(|_| record.class == Class::Payment) {
             None => {}
             Some(FlowEnd::Finished | FlowEnd::Reset(ResetReason::Application))
-                if !is_unanswered => {}
+                if !is_unanswered =>
+            {
+                // Its last bytes, such as the end of a TLS session, need no answer.
+                self.unanswered_times.clear();
+                self.has_finished_payment = true;
+            }
             // One lost connector resets every till at once, which says nothing about the next payment.
             Some(FlowEnd::Reset(
                 ResetReason::PeerLost | ResetReason::PeerTimeout | ResetReason::Shutdown,
             )) => self.report.failed_payment_count += 1,
             Some(_) => self.record_failed_payment(),
+        }
+    }
+
+    /// Tills keep their connections for days, so a server that hangs closes no flow.
+    fn check_payment_answers(&mut self, now: Timestamp, counters: ClassCounters) {
+        let previous = std::mem::replace(&mut self.payments, counters);
+        let has_finished_payment = std::mem::take(&mut self.has_finished_payment);
+        if counters.stream_bytes_delivered != previous.stream_bytes_delivered {
+            self.report.consecutive_payment_failures = 0;
+            self.unanswered_times.clear();
+        } else if counters.stream_bytes_accepted != previous.stream_bytes_accepted
+            && !has_finished_payment
+        {
+            self.unanswered_times.push_back(now);
+        }
+        while self.unanswered_times.pop_front_if(|time| now - *time >= PAYMENT_TIMEOUT).is_some() {
+            self.record_failed_payment();
         }
     }
 
@@ -113,11 +142,7 @@ impl Shop {
         }
         let reporter = &mut self.reporter;
         let [payment, voice, ..] = self.sessions.sum_counters();
-        if std::mem::replace(&mut reporter.payment_bytes, payment.stream_bytes_delivered)
-            != payment.stream_bytes_delivered
-        {
-            reporter.report.consecutive_payment_failures = 0;
-        }
+        reporter.check_payment_answers(now, payment);
         reporter.report.has_recent_denial =
             reporter.denials.has_recent_change(now, reporter.denied_count);
         reporter.report.has_recent_payment_failure =

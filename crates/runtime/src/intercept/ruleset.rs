@@ -282,9 +282,14 @@ fn build_classification(inputs: &RuleInputs) -> Vec<String> {
         format!("{header} saddr . udp sport . {header} daddr . udp dport @replies_{header} {proxy}")
     }));
     let default_rule = Rule::new(policy.document().default_class);
-    for rule in
-        policy.document().rules.iter().chain(policy.iter_reverse_rules()).chain([&default_rule])
-    {
+    // While a version is staged, a connector proxies what either text calls real-time. The worker
+    // routes the datagrams that their shop's text does not.
+    let candidate_rules = policy.get_candidate().into_iter().flat_map(|candidate| {
+        let rules = candidate.document().rules.iter().chain(candidate.iter_reverse_rules());
+        rules.filter(|rule| rule.is_realtime())
+    });
+    let stable_rules = policy.document().rules.iter().chain(policy.iter_reverse_rules());
+    for rule in candidate_rules.chain(stable_rules).chain([&default_rule]) {
         let verdict = if rule.is_realtime() { &proxy } else { "return" };
         let conditions = FAMILIES.iter().filter_map(|family| family.translate_rule(inputs, rule));
         rules.extend(conditions.map(|condition| format!("{condition} {verdict}")));
