@@ -27,6 +27,8 @@ const MAX_TARGET_DELAY: f64 = 0.007;
 /// Bulk is dropped while a leg's queue exceeds this. Limits need a round trip to the shops, in which
 /// a sudden overload would fill any buffer.
 const DROP_DELAY: f64 = 0.01;
+/// The bulk bytes of each interval that are never dropped, so that a stale delay stops no stream.
+const EXEMPT_BYTE_COUNT: usize = 16_384;
 /// Below this delay there is capacity to spare, and a worker does not report its own. It exceeds
 /// the longest sleep of a loaded event loop.
 const IDLE_DELAY: f64 = 0.002;
@@ -158,7 +160,10 @@ impl LegLimiter {
         self.min_path_delay =
             Some(self.min_path_delay.map_or(delay, |min_delay| min_delay.min(delay)));
         let drop_delay = DROP_DELAY + self.foreign_delay + path.get_jitter().as_secs_f64();
-        if class == Class::Bulk && delay.as_secs_f64() > drop_delay {
+        if class == Class::Bulk
+            && self.bulk.byte_count > EXEMPT_BYTE_COUNT
+            && delay.as_secs_f64() > drop_delay
+        {
             self.dropped_byte_count += length;
             return Err(DropCause::QueueFull);
         }

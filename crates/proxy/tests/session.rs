@@ -11,8 +11,8 @@ use nestgate_proxy::{
     Credentials, FlowOpening, FlowProfile, InnerPacket, SegmentJoiner, Session, SessionEvent, Side,
 };
 use nestgate_wire::{
-    Attachment, Class, FlowTuple, GatewayId, MAX_PATHS, PathSignal, PathState, Routes, SecretKey,
-    Timestamp, Transport,
+    Attachment, Class, FlowTuple, GatewayId, MAX_PATHS, PathSignal, PathState, RateLimits, Routes,
+    SecretKey, Timestamp, Transport,
 };
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -294,4 +294,16 @@ fn payment_leaves_before_waiting_video_and_bulk() {
     });
     assert_eq!(classes.borrow()[..4], [Class::Payment; 4]);
     assert_eq!(pair.read_lengths[CONNECTOR], 15_000);
+}
+
+#[test]
+fn rate_limited_stream_completes_on_a_slower_pinned_path() {
+    let mut pair = Pair::new();
+    let routes = Routes { pinned: [Some(1); 4], ..*pair.sessions[CONNECTOR].get_routes() };
+    pair.sessions[CONNECTOR].set_routes(routes);
+    pair.start_transfer(CONNECTOR, Class::Bulk, 5000);
+    let limits = RateLimits { video: None, bulk: std::num::NonZero::new(100_000) };
+    pair.sessions[CONNECTOR].set_rate_limits(pair.now, limits);
+    pair.run_for(500, |_, _| false);
+    assert_eq!(pair.read_lengths[SHOP], 5000);
 }

@@ -151,7 +151,7 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
 
     /// The unsent bytes of each flow that `path` leaves to faster paths.
     pub(super) fn compute_skip(&self, path: usize, class: Class) -> usize {
-        if matches!(class, Class::Payment | Class::Voice) {
+        if matches!(class, Class::Payment | Class::Voice) || self.get_only_path(class).is_some() {
             return 0;
         }
         let FasterPaths { rate, lead_bytes } = self.measure_faster_paths(path, class);
@@ -184,15 +184,22 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
         }
     }
 
+    /// Returns the one path that `class` may use while the data centre is full. That bottleneck is
+    /// behind all paths, so a second one would gain nothing.
+    fn get_only_path(&self, class: Class) -> Option<usize> {
+        self.routes.pinned[class as usize].filter(|&pinned| {
+            self.rate_limiter.is_single_path(self.now, class) && self.can_use(pinned, class)
+        })
+    }
+
     /// Whether the data centre's limit lets `class` start a packet on `path`. If only time is
     /// missing, it sets the timer.
     fn is_within_limit(&mut self, path: usize, class: Class) -> bool {
+        if self.get_only_path(class).is_some_and(|only_path| only_path != path) {
+            return false;
+        }
         if self.rate_limiter.get_rate(self.now, class).is_none() {
             return true;
-        }
-        // The bottleneck is behind all paths, so a second one would gain nothing.
-        if self.routes.pinned[class as usize].is_some_and(|pinned| pinned != path) {
-            return false;
         }
         let send_time = self.rate_limiter.get_send_time(class);
         if send_time > self.now {

@@ -10,6 +10,8 @@ const LIFETIME: Duration = Duration::from_secs(1);
 const MAX_CREDIT: Duration = Duration::from_millis(10);
 /// A hub sends a burst with one system call, so a limited session sends bursts of this length.
 const LIMITED_BATCH_TIME: Duration = Duration::from_millis(4);
+/// Below this bulk limit, in bytes per second, the data centre's queue also slows video.
+const LOW_BULK_RATE: f64 = 64e3;
 
 /// One token bucket per class, shared by all paths.
 #[derive(Default)]
@@ -29,6 +31,12 @@ impl RateLimiter {
     /// Returns the limit of `class` in bytes per second.
     pub(crate) fn get_rate(&self, now: Timestamp, class: Class) -> Option<f64> {
         self.limits.get_rate(class).filter(|_| now < self.expires_at)
+    }
+
+    /// Whether a backlog of `class` is due to the data centre, and must not spill onto other paths.
+    pub(super) fn is_single_path(&self, now: Timestamp, class: Class) -> bool {
+        self.get_rate(now, class).is_some()
+            || self.get_rate(now, Class::Bulk).is_some_and(|rate| rate < LOW_BULK_RATE)
     }
 
     /// Returns the least length of a burst.
