@@ -20,6 +20,8 @@ const BATCH_TIME: Ramp =
 /// A cycle lasts no longer than this many bytes take. More would leave the L2 cache, and fill the
 /// socket buffers of a fast flow.
 const MAX_CYCLE_BYTES: f64 = 262_144.0;
+/// For this long after [`Cycle::record_fast_stream`], the cycle has its least length.
+const FAST_STREAM_HOLD: Duration = Duration::from_millis(10);
 /// A worker is loaded if its next input arrives within this time after a cycle, on average.
 const MAX_LOADED_WAIT: Duration = Duration::from_micros(850);
 /// A shorter sleep costs as much as the wake-ups that it saves.
@@ -47,6 +49,7 @@ pub struct Cycle {
     average_work: Duration,
     /// The same for the bytes of tunnel packets in the busier direction.
     average_bytes: f64,
+    fast_stream_until: Timestamp,
 }
 
 impl Cycle {
@@ -57,6 +60,7 @@ impl Cycle {
             average_length: 2 * MAX_LOADED_WAIT,
             average_work: Duration::ZERO,
             average_bytes: 0.0,
+            fast_stream_until: Timestamp::ZERO,
         }
     }
 
@@ -76,6 +80,12 @@ impl Cycle {
     /// Records the bytes that an iteration has received or sent, whichever are more.
     pub fn record_bytes(&mut self, byte_count: usize) {
         self.average_bytes += (byte_count as f64 - self.average_bytes) / 32.0;
+    }
+
+    /// Records that one stream has filled a whole turn. A long cycle would limit it to one socket
+    /// buffer per cycle.
+    pub(crate) fn record_fast_stream(&mut self) {
+        self.fast_stream_until = self.started_at + FAST_STREAM_HOLD;
     }
 
     /// Whether iterations are so frequent that a sleep is likely to save wake-ups.
@@ -105,6 +115,9 @@ impl Cycle {
     }
 
     fn get_length(&self) -> Duration {
+        if self.started_at < self.fast_stream_until {
+            return CYCLE_LENGTH.time.start;
+        }
         let fill_time = self.average_length.mul_f64(MAX_CYCLE_BYTES / self.average_bytes.max(1.0));
         CYCLE_LENGTH.get_time(self.get_utilization()).min(fill_time)
     }
@@ -145,6 +158,8 @@ mod tests {
             let (length, batch_time) = (cycle.get_length(), cycle.get_batch_time());
             assert!(expected_cycle.contains(&length.as_micros()), "{work_micros}: {length:?}");
             assert!(expected_batch.contains(&batch_time.as_micros()), "{batch_time:?}");
+            cycle.record_fast_stream();
+            assert_eq!(cycle.get_length(), CYCLE_LENGTH.time.start);
         }
     }
 }

@@ -246,11 +246,11 @@ impl<G: Edge> Applications<G> for EdgeSockets {
         }
     }
 
-    fn serve_sockets(&mut self, edge: &mut G, batch: &mut ReceiveBatch, cycle: &Cycle) {
+    fn serve_sockets(&mut self, edge: &mut G, batch: &mut ReceiveBatch, cycle: &mut Cycle) {
         edge.set_batch_time(cycle.get_batch_time());
         self.datagrams.serve(edge, &self.raw, batch);
         self.dispatch_datagrams(edge);
-        self.tcp.serve(edge, cycle.is_loaded());
+        self.tcp.serve(edge, cycle);
         self.read_tun_device(edge);
         if let Some(tun) = &mut self.tun {
             self.tcp.answer_syns(&self.raw, tun);

@@ -78,7 +78,7 @@ pub(crate) trait Applications<G> {
     fn update_host_clock(&mut self, _gateway: &mut G) {}
 
     /// Moves a bounded amount of data between the ready sockets and `gateway`.
-    fn serve_sockets(&mut self, _gateway: &mut G, _batch: &mut ReceiveBatch, _cycle: &Cycle) {}
+    fn serve_sockets(&mut self, _gateway: &mut G, _batch: &mut ReceiveBatch, _cycle: &mut Cycle) {}
 
     /// Acts on `event`, and returns it if it concerns the whole process.
     fn handle_event(&mut self, _gateway: &mut G, event: Event) -> Option<Event> {
@@ -227,7 +227,7 @@ impl EventLoop {
             if self.role != Role::Hub {
                 residence::record_departures(Origin::Tunnel);
             }
-            applications.serve_sockets(gateway, &mut self.batch, &self.cycle);
+            applications.serve_sockets(gateway, &mut self.batch, &mut self.cycle);
             if get_time() >= next_tick {
                 next_tick = get_time() + TICK_INTERVAL;
                 self.tunnels.check_interfaces();

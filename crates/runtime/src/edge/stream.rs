@@ -19,6 +19,7 @@ use tracing::debug;
 
 pub(super) use self::handover::StreamState;
 use crate::clock::get_time;
+use crate::cycle::Cycle;
 use crate::socket::{register_source, set_buffer_sizes, set_option, to_ip_address};
 use crate::worker::Source;
 
@@ -264,7 +265,7 @@ impl Streams {
     }
 
     /// Gives turns to urgent streams and then to the others, each for at most [`ITERATION_BUDGET`].
-    pub(super) fn serve(&mut self, edge: &mut impl Edge, is_loaded: bool) {
+    pub(super) fn serve(&mut self, edge: &mut impl Edge, cycle: &mut Cycle) {
         let start = get_time();
         while let Some(&Reverse((time, index))) = self.timers.peek()
             && time <= start
@@ -279,8 +280,8 @@ impl Streams {
         }
         // One backlogged stream joins each iteration, so that short flows cannot starve it.
         self.ready.extend(self.backlogged.pop_front());
-        self.serve_queue(edge, is_loaded, |streams| streams.urgent.pop_front());
-        self.serve_queue(edge, is_loaded, |streams| {
+        self.serve_queue(edge, cycle, |streams| streams.urgent.pop_front());
+        self.serve_queue(edge, cycle, |streams| {
             streams.ready.pop_front().or_else(|| streams.backlogged.pop_front())
         });
     }
@@ -288,7 +289,7 @@ impl Streams {
     fn serve_queue(
         &mut self,
         edge: &mut impl Edge,
-        is_loaded: bool,
+        cycle: &mut Cycle,
         pop_index: impl Fn(&mut Self) -> Option<usize>,
     ) {
         let mut end = None;
@@ -296,7 +297,7 @@ impl Streams {
             && now < *end.get_or_insert(now + ITERATION_BUDGET)
             && let Some(index) = pop_index(self)
         {
-            self.serve_stream(edge, now, index, is_loaded);
+            self.serve_stream(edge, now, index, cycle);
         }
     }
 
@@ -315,7 +316,7 @@ impl Streams {
         edge: &mut impl Edge,
         now: Timestamp,
         index: usize,
-        is_loaded: bool,
+        cycle: &mut Cycle,
     ) {
         let Some(stream) = self.streams.get_mut(index) else { return };
         if stream.class.is_none() {
@@ -343,7 +344,11 @@ impl Streams {
             }
         }
         if stream.unanswered_length > unanswered_length {
-            stream.plan_next_read(now, stream.unanswered_length - unanswered_length, is_loaded);
+            let length = stream.unanswered_length - unanswered_length;
+            if length >= TURN_SIZE {
+                cycle.record_fast_stream();
+            }
+            stream.plan_next_read(now, length, cycle.is_loaded());
         }
         let confirm_at = (stream.confirmed < stream.written).then(|| now + stream.confirm_interval);
         let read_at =

@@ -19,6 +19,7 @@ use super::tcp_packet::TcpPacket;
 use super::tun::TunDevice;
 use crate::clock::get_time;
 use crate::config::InterceptConfig;
+use crate::cycle::Cycle;
 use crate::socket::{create_socket, set_dscp};
 
 pub(super) struct TcpProxy {
@@ -49,9 +50,9 @@ impl TcpProxy {
         })
     }
 
-    pub(super) fn serve(&mut self, edge: &mut impl Edge, is_loaded: bool) {
+    pub(super) fn serve(&mut self, edge: &mut impl Edge, cycle: &mut Cycle) {
         self.listeners.serve(edge, &self.registry, &mut self.streams, &mut self.syns);
-        self.streams.serve(edge, is_loaded);
+        self.streams.serve(edge, cycle);
     }
 
     pub(super) fn has_routed_ports(&self) -> bool {
