@@ -109,7 +109,8 @@ impl Checker {
     pub fn finish(mut self) -> io::Result<Report> {
         self.history_file.map(HistoryWriter::finish).transpose()?;
         self.run.sort();
-        let report = judge::judge_run(&self.run, &self.partitions, &self.options, self.created_at);
+        let report =
+            judge::evaluate_run(&self.run, &self.partitions, &self.options, self.created_at);
         if let Some(directory) = &self.options.report_directory {
             report.write_files(directory)?;
         }

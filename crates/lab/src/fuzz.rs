@@ -14,7 +14,7 @@ use anyhow::Context;
 pub use self::generate::generate_scenario;
 use crate::report::Report;
 use crate::scenario::{Plan, Scenario};
-use crate::sim::{SimOptions, Stack, StoreModel, judge_simulation};
+use crate::sim::{SimOptions, Stack, StoreModel, evaluate_simulation};
 
 /// What to fuzz.
 #[derive(Clone, Debug)]
@@ -68,7 +68,13 @@ fn run_seed(options: &FuzzOptions, seed: u64) -> anyhow::Result<Option<Failure>>
     let store = if seed.is_multiple_of(2) { StoreModel::File } else { StoreModel::Etcd };
     let sim_options = SimOptions { store, thread_count: Some(1), ..SimOptions::new(options.stack) };
     let judge = |scenario: &Scenario| {
-        judge_simulation(Arc::new(Plan::new(scenario.clone())?), &sim_options, None, None, &|_| ())
+        evaluate_simulation(
+            Arc::new(Plan::new(scenario.clone())?),
+            &sim_options,
+            None,
+            None,
+            &|_| (),
+        )
     };
     let mut scenario = generate_scenario(seed);
     let path = options.output_directory.join(format!("fuzz-{seed}.toml"));
@@ -190,7 +196,7 @@ mod tests {
             assert!(scenario.to_toml().len() < generate_scenario(scenario.seed).to_toml().len());
             let sim_options = SimOptions { store: failure.store, ..SimOptions::new(options.stack) };
             let plan = Arc::new(Plan::new(scenario).unwrap());
-            let report = judge_simulation(plan, &sim_options, None, None, &|_| ()).unwrap();
+            let report = evaluate_simulation(plan, &sim_options, None, None, &|_| ()).unwrap();
             assert_eq!((report.exit_status, report.verdict), (1, failure.verdict));
         }
     }

@@ -1,7 +1,7 @@
 //! The link model of both runners. It does no I/O and holds no packets.
 //!
-//! A link's capacity is a known function of time, so each stage decides a packet's fate when the
-//! packet is offered: the caller passes the size and gets a [`Passage`] with the arrival time.
+//! A link's capacity is a known function of time, so each stage decides a packet's outcome when the
+//! packet is offered: the caller passes the size and gets a [`StageResult`] with the arrival time.
 //! Changes, walks, blackholes and NAT rebindings come from the [`Plan`](crate::scenario::Plan), so
 //! a runner injects only hub cuts. Each queue keeps its own records for the checker.
 //!
@@ -39,9 +39,9 @@ use crate::history::LinkRecorder;
 /// The size of the IPv4 and UDP headers.
 pub const UDP_OVERHEAD_BYTES: usize = 28;
 
-/// The fate of a packet in one stage.
+/// The outcome of a packet in one stage.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Passage {
+pub struct StageResult {
     /// The packet's time in the queue; `None` if it was dropped before entering.
     pub service: Option<QueueService>,
     /// Its arrival at the next stage, or the cause of its loss.
@@ -83,7 +83,7 @@ pub enum DropCause {
     Random,
 }
 
-impl Passage {
+impl StageResult {
     fn reject(cause: DropCause) -> Self {
         Self { service: None, result: Err(cause) }
     }

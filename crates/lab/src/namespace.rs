@@ -3,43 +3,30 @@
 //! A command first starts itself again in a [`Sandbox`]. There, [`run_scenario`] runs a scenario
 //! and passes on its records, and [`serve_lab`] keeps a topology running for [`RunningLab`].
 
-mod channel;
-mod clock;
-mod cluster;
 mod emulator;
 mod fault;
+mod gateways;
 mod generator;
-mod hosting;
-mod machine_record;
-mod monitor;
-mod netns;
+mod machines;
 mod network;
-mod peer;
-mod placement;
-mod process;
+mod os;
 mod progress;
 mod run;
-mod sandbox;
-mod scheduling;
 mod session;
 mod shard_map;
-mod stack;
-mod store;
-mod system;
-mod testbed;
 
 use std::path::PathBuf;
 use std::sync::{Mutex, MutexGuard, PoisonError, mpsc};
 
-pub use self::cluster::Machines;
+pub use self::gateways::peer::Peer;
+pub use self::gateways::stack::Stack;
+pub use self::gateways::store::StoreKind;
 pub use self::generator::run_generator;
-pub use self::machine_record::{MachineRecords, record_machine};
-pub use self::peer::Peer;
+pub use self::machines::cluster::Machines;
+pub use self::machines::machine_record::{MachineRecords, record_machine};
+pub use self::os::sandbox::{Sandbox, run_self_in_sandbox};
 pub use self::run::run_scenario;
-pub use self::sandbox::{Sandbox, run_self_in_sandbox};
 pub use self::session::{LabDescription, NodeAction, NodeDescription, RunningLab, serve_lab};
-pub use self::stack::Stack;
-pub use self::store::StoreKind;
 use crate::history::Record;
 
 /// How a scenario's gateways run.

@@ -16,7 +16,7 @@ use self::generate::{ShopScenario, generate_shop};
 use crate::link::measure_cubic_rate;
 use crate::report::Report;
 use crate::scenario::{Metric, Plan, Scenario};
-use crate::sim::{SimOptions, Stack, judge_simulation};
+use crate::sim::{SimOptions, Stack, evaluate_simulation};
 
 /// The least load of a steady link, in percent.
 const MIN_LOAD_PCT: f64 = 85.0;
@@ -147,7 +147,7 @@ fn simulate_scenario(scenario: &Scenario) -> anyhow::Result<(Arc<Plan>, Report)>
     let stack = Stack::find("coupled").map_err(anyhow::Error::msg)?;
     let options = SimOptions { thread_count: Some(1), ..SimOptions::new(stack) };
     let plan = Arc::new(Plan::new(scenario.clone())?);
-    Ok((plan.clone(), judge_simulation(plan, &options, None, None, &|_| ())?))
+    Ok((plan.clone(), evaluate_simulation(plan, &options, None, None, &|_| ())?))
 }
 
 fn find_min_value(report: &Report, metric: Metric) -> Option<f64> {

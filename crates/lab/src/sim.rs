@@ -109,7 +109,7 @@ pub struct TraceOptions {
 }
 
 /// Runs `plan` and judges its history. `basis` and `report_directory` are as in [`CheckOptions`].
-pub fn judge_simulation(
+pub fn evaluate_simulation(
     plan: Arc<Plan>,
     options: &SimOptions,
     basis: Option<String>,

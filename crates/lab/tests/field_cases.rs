@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nestgate_lab::scenario::{Plan, Scenario};
-use nestgate_lab::sim::{SimOptions, Stack, TraceOptions, judge_simulation};
+use nestgate_lab::sim::{SimOptions, Stack, TraceOptions, evaluate_simulation};
 
 const DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/field");
 
@@ -17,7 +17,7 @@ fn run_scenario(name: &str, trace: Option<TraceOptions>) {
     let path = Path::new(DIRECTORY).join(name.replace('_', "-")).with_extension("toml");
     let plan = Arc::new(Plan::new(Scenario::load(&path).unwrap()).unwrap());
     let options = SimOptions { trace, ..SimOptions::new(Stack::find("coupled").unwrap()) };
-    let report = judge_simulation(plan, &options, None, None, &|_| ()).unwrap();
+    let report = evaluate_simulation(plan, &options, None, None, &|_| ()).unwrap();
     assert_eq!(report.exit_status, 0, "{report}");
 }
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use nestgate_lab::fuzz::{FuzzOptions, run_seeds};
 use nestgate_lab::scenario::{Metric, Plan, Scenario};
-use nestgate_lab::sim::{SimOptions, Stack, StoreModel, judge_simulation};
+use nestgate_lab::sim::{SimOptions, Stack, StoreModel, evaluate_simulation};
 
 /// A larger scenario takes minutes, so it must be listed in `SKIPPED` or `REDUCED`.
 const MAX_SHOP_COUNT: usize = 100;
@@ -82,7 +82,7 @@ fn run_scenarios(directory_name: &str) {
         .map(|path| Scenario::load(&path).unwrap())
         .filter(|scenario| SKIPPED.iter().all(|(name, _)| *name != scenario.name))
         .map(|scenario| Arc::new(create_plan(scenario)));
-    let simulate = |plan| judge_simulation(plan, &options, None, None, &|_| ()).unwrap();
+    let simulate = |plan| evaluate_simulation(plan, &options, None, None, &|_| ()).unwrap();
     let (passed, failed): (Vec<_>, Vec<_>) = std::thread::scope(|scope| {
         let threads: Vec<_> = plans.map(|plan| scope.spawn(|| simulate(plan))).collect();
         let reports = threads.into_iter().map(|thread| thread.join().unwrap());

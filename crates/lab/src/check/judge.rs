@@ -57,7 +57,7 @@ struct TrafficTotals {
     link_bytes: [f64; 3],
 }
 
-pub(super) fn judge_run(
+pub(super) fn evaluate_run(
     run: &RunHistory,
     partitions: &[Vec<u8>],
     options: &CheckOptions,
@@ -74,7 +74,7 @@ pub(super) fn judge_run(
     };
     for batch in Vec::from_iter(0..partitions.len()).chunks(SHOPS_PER_BATCH) {
         let results: Vec<_> =
-            batch.par_iter().map(|&index| judge_shop(&decode(index), has_plots)).collect();
+            batch.par_iter().map(|&index| evaluate_shop(&decode(index), has_plots)).collect();
         results.into_iter().for_each(|result| totals.merge(result, &scenario.checks));
     }
 
@@ -108,7 +108,7 @@ pub(super) fn judge_run(
     report
 }
 
-fn judge_shop(shop: &ShopHistory<'_>, has_plots: bool) -> Totals {
+fn evaluate_shop(shop: &ShopHistory<'_>, has_plots: bool) -> Totals {
     let checks = shop.run.plan.scenario.checks.iter().map(|check| {
         let measurement = metric::measure_shop(shop, check);
         if metric::is_pooled(check) {

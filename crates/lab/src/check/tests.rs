@@ -86,7 +86,7 @@ pub(crate) fn check_records(plan: Arc<Plan>, options: CheckOptions, records: &[R
 
 /// What becomes of a datagram.
 #[derive(Clone, Copy)]
-enum Fate {
+enum Delivery {
     DelayMs(f64),
     Refused,
     Dropped,
@@ -168,9 +168,14 @@ impl History {
     }
 
     /// Sends a datagram each 20 ms from 0 to 10 s. Five datagrams form a frame.
-    fn add_datagrams(&mut self, flow: usize, direction: Direction, get_fate: impl Fn(u32) -> Fate) {
+    fn add_datagrams(
+        &mut self,
+        flow: usize,
+        direction: Direction,
+        get_outcome: impl Fn(u32) -> Delivery,
+    ) {
         for sequence in 0..500 {
-            self.add_datagram(flow, direction, sequence, 100, get_fate(sequence));
+            self.add_datagram(flow, direction, sequence, 100, get_outcome(sequence));
         }
     }
 
@@ -180,18 +185,20 @@ impl History {
         direction: Direction,
         sequence: u32,
         length: u16,
-        fate: Fate,
+        outcome: Delivery,
     ) {
         let origin = to_timestamp(f64::from(sequence) * 0.02);
         let starts_frame = sequence.is_multiple_of(5);
         let entries = vec![SentDatagram { offset_micros: 0, sequence, length, starts_frame }];
         self.add_event(flow, direction, ApplicationEvent::DatagramsSent(Batch { origin, entries }));
-        match fate {
-            Fate::DelayMs(delay_ms) => self.receive_datagram(flow, direction, sequence, delay_ms),
-            Fate::Refused => {
+        match outcome {
+            Delivery::DelayMs(delay_ms) => {
+                self.receive_datagram(flow, direction, sequence, delay_ms)
+            }
+            Delivery::Refused => {
                 self.add_event(flow, direction, ApplicationEvent::DatagramRefused(sequence))
             }
-            Fate::Dropped => {}
+            Delivery::Dropped => {}
         }
     }
 

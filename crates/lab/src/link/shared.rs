@@ -7,7 +7,7 @@ use rand::{RngExt, SeedableRng};
 use super::buffer::{Flow, SharedBuffer};
 use super::cross_traffic::CrossTrafficSources;
 use super::fifo::Fifo;
-use super::{Arrival, Capacity, DropCause, Passage, convert_millis};
+use super::{Arrival, Capacity, DropCause, StageResult, convert_millis};
 use crate::history::{LinkId, LinkRecorder, Record};
 use crate::scenario::{Curve, Direction, Plan, QueueDiscipline, derive_seed};
 
@@ -65,20 +65,20 @@ impl SharedQueue {
         }
     }
 
-    /// Decides the fate of an IP packet of `size` bytes of `uplink`, which matters only with a queue
+    /// Decides the outcome of an IP packet of `size` bytes of `uplink`, which matters only with a queue
     /// per flow. A `now` that is earlier than that of the previous call counts as equal to it.
-    pub fn offer(&mut self, now: Timestamp, uplink: usize, size: usize, ecn: u8) -> Passage {
+    pub fn offer(&mut self, now: Timestamp, uplink: usize, size: usize, ecn: u8) -> StageResult {
         self.advance(now);
-        let passage = self.decide_passage(uplink, size, ecn);
+        let result = self.decide_passage(uplink, size, ecn);
         if let Some(recorder) = &mut self.recorder {
-            passage.record(recorder, self.now, size);
+            result.record(recorder, self.now, size);
         }
-        passage
+        result
     }
 
-    fn decide_passage(&mut self, uplink: usize, size: usize, ecn: u8) -> Passage {
+    fn decide_passage(&mut self, uplink: usize, size: usize, ecn: u8) -> StageResult {
         let Some(service) = self.buffer.enqueue(self.now, Flow::Uplink(uplink), size) else {
-            return Passage::reject(DropCause::BufferFull);
+            return StageResult::reject(DropCause::BufferFull);
         };
         let result = if self.rng.random::<f64>() * 100.0 < self.loss_pct.get_value(self.now) {
             Err(DropCause::Random)
@@ -87,7 +87,7 @@ impl SharedQueue {
             self.last_arrival = self.last_arrival.max(service.departure + delay);
             Ok(Arrival { time: self.last_arrival, ecn, is_duplicated: false })
         };
-        Passage { service: Some(service), result }
+        StageResult { service: Some(service), result }
     }
 
     /// Runs the cross traffic until `now`. [`offer`](Self::offer) does so too; a real-time runner

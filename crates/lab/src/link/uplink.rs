@@ -10,7 +10,7 @@ use rand::{RngExt, SeedableRng};
 use super::fifo::Fifo;
 use super::policer::TokenBucket;
 use super::radio::Radio;
-use super::{Arrival, Capacity, DropCause, Passage, convert_millis};
+use super::{Arrival, Capacity, DropCause, StageResult, convert_millis};
 use crate::history::{LinkId, LinkRecorder, Record};
 use crate::scenario::{Direction, EcnMode, FaultAction, Plan, UplinkPlan, derive_seed};
 
@@ -69,15 +69,15 @@ impl UplinkQueue {
         }
     }
 
-    /// Decides the fate of an IP packet of `size` bytes with the ECN bits `ecn`.
-    pub fn offer(&mut self, now: Timestamp, size: usize, ecn: u8) -> Passage {
-        let passage = self.decide_passage(now, size, ecn);
-        if let Err(cause) = passage.result {
+    /// Decides the outcome of an IP packet of `size` bytes with the ECN bits `ecn`.
+    pub fn offer(&mut self, now: Timestamp, size: usize, ecn: u8) -> StageResult {
+        let result = self.decide_passage(now, size, ecn);
+        if let Err(cause) = result.result {
             let (socket, direction) = (self.plan.socket, self.direction);
             tracing::trace!(socket, ?direction, size, ?cause, "uplink dropped a packet");
         }
-        passage.record(&mut self.recorder, now, size);
-        passage
+        result.record(&mut self.recorder, now, size);
+        result
     }
 
     /// Records that the NAT or the upstream of this uplink dropped one of its packets.
@@ -100,26 +100,26 @@ impl UplinkQueue {
         self.fifo.busy_until - now
     }
 
-    fn decide_passage(&mut self, now: Timestamp, size: usize, ecn: u8) -> Passage {
+    fn decide_passage(&mut self, now: Timestamp, size: usize, ecn: u8) -> StageResult {
         if self.is_blackholed(now) {
-            return Passage::reject(DropCause::Blackhole);
+            return StageResult::reject(DropCause::Blackhole);
         }
         if size as f64 > self.plan.mtu.get_value(now) {
-            return Passage::reject(DropCause::TooBig);
+            return StageResult::reject(DropCause::TooBig);
         }
         if self.policer.as_mut().is_some_and(|policer| !policer.take_tokens(now, size)) {
-            return Passage::reject(DropCause::Policed);
+            return StageResult::reject(DropCause::Policed);
         }
         let start = self.radio.get_start_time(now, self.fifo.busy_until);
         let Some(service) = self.fifo.enqueue_delayed(now, start, size) else {
-            return Passage::reject(DropCause::BufferFull);
+            return StageResult::reject(DropCause::BufferFull);
         };
         let ecn = match self.plan.profile.ecn {
             EcnMode::Bleach => 0,
             EcnMode::Mark if ecn != 0 && service.wait > MARK_THRESHOLD => ECN_CE,
             EcnMode::Mark | EcnMode::Pass => ecn,
         };
-        Passage { service: Some(service), result: self.propagate(service.departure, ecn) }
+        StageResult { service: Some(service), result: self.propagate(service.departure, ecn) }
     }
 
     fn is_blackholed(&self, time: Timestamp) -> bool {

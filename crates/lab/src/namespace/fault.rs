@@ -11,11 +11,11 @@ use nestgate_wire::{Role, Timestamp};
 use tracing::warn;
 
 use super::RecordSender;
-use super::clock::ReferenceClock;
+use super::gateways::stack::ADMIN_SOCKET_NAME;
+use super::gateways::store::{self, StoreKind};
+use super::gateways::testbed::Testbed;
 use super::generator::{Generators, Request};
-use super::stack::ADMIN_SOCKET_NAME;
-use super::store::{self, StoreKind};
-use super::testbed::Testbed;
+use super::os::clock::ReferenceClock;
 use crate::history::{FaultRecord, GatewayIndex, Record};
 use crate::scenario::{Disk, FaultAction, Plan};
 use crate::topology::{ActiveFaults, ByteRates, HubSelector, Recovery};

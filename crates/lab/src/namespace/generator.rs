@@ -17,12 +17,12 @@ use nestgate_wire::{Role, Timestamp};
 use serde::{Deserialize, Serialize};
 
 pub use self::event_loop::run_generator;
-use super::channel::{read_message, write_message};
-use super::clock::ReferenceClock;
-use super::hosting::HostedShops;
+use super::gateways::hosting::HostedShops;
+use super::gateways::testbed::Testbed;
+use super::machines::channel::{read_message, write_message};
 use super::network::Network;
-use super::scheduling::{CoreLayout, ThreadPolicy};
-use super::testbed::Testbed;
+use super::os::clock::ReferenceClock;
+use super::os::scheduling::{CoreLayout, ThreadPolicy};
 use super::{RecordSender, lock};
 use crate::history::{GatewayIndex, Host, Record};
 use crate::scenario::Plan;
@@ -113,7 +113,7 @@ impl Generators {
         let Testbed { plan, cores, network, hosted_shops, .. } = testbed;
         let scenario_text = plan.scenario.to_toml();
         let processes =
-            super::netns::map_in_parallel(&assign_hosts(plan, cores, network), |hosts| {
+            super::os::netns::map_in_parallel(&assign_hosts(plan, cores, network), |hosts| {
                 let shop = if let Host::Shop(shop) = hosts[0].host { Some(shop) } else { None };
                 let job = Job {
                     scenario_text: scenario_text.clone(),

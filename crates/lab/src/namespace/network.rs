@@ -20,7 +20,7 @@ use tracing::debug;
 
 use self::datacenter::Datacenter;
 pub(super) use self::datacenter::ROUTER_ADDRESS;
-use super::netns::{NetworkNamespace, map_in_parallel};
+use super::os::netns::{NetworkNamespace, map_in_parallel};
 use crate::history::GatewayIndex;
 use crate::scenario::{Plan, PoolRoute};
 use crate::topology::{self, APPLICATION_ADDRESS, AddressOwner, SHOP_INDEX_MASK, UPLINK_PREFIX};

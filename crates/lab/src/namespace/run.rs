@@ -7,12 +7,12 @@ use std::time::{Duration, Instant};
 use nestgate_wire::{Role, Timestamp};
 use tracing::debug;
 
-use super::clock::{ReferenceClock, read_monotonic_time_ns};
 use super::fault::FaultInjector;
+use super::gateways::monitor::{Monitor, collect_flow_logs};
+use super::gateways::testbed::Testbed;
 use super::generator::{Generators, Request};
-use super::monitor::{Monitor, collect_flow_logs};
+use super::os::clock::{ReferenceClock, read_monotonic_time_ns};
 use super::progress::Progress;
-use super::testbed::Testbed;
 use super::{Options, RecordSender, Sandbox};
 use crate::history::{HarnessRecord, Record};
 use crate::scenario::{FaultKind, Plan};

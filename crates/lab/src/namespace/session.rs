@@ -20,12 +20,13 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use serde::{Deserialize, Serialize};
 
-use super::channel::{read_message, write_message};
-use super::netns::NetworkNamespace;
+use super::gateways::testbed::Testbed;
+use super::machines::channel::{read_message, write_message};
 use super::network::{ROUTER_ADDRESS, get_gateway_name, get_lan_router};
-use super::sandbox::{self, Lifetime};
-use super::testbed::Testbed;
-use super::{Options, Sandbox, system};
+use super::os::netns::NetworkNamespace;
+use super::os::sandbox::{self, Lifetime};
+use super::os::system;
+use super::{Options, Sandbox};
 use crate::history::GatewayIndex;
 use crate::scenario::{Disk, Plan};
 use crate::topology::{self, APPLICATION_ADDRESS};

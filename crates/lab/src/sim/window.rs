@@ -32,7 +32,7 @@ struct Steps<'a> {
 }
 
 /// What the threads of one window share.
-struct TaskBoard<'a> {
+struct StepState<'a> {
     /// `None` while a thread exchanges the packets of a step.
     steps: Option<Steps<'a>>,
     /// `None` after the last step, or after a panic.
@@ -83,7 +83,7 @@ fn run_in_parallel<'a>(
     run_shop: &(impl Fn((&mut Node, Timestamp)) + Sync),
 ) -> Steps<'a> {
     let (environment, node_count) = (steps.environment, datacenter.len());
-    let board = Mutex::new(TaskBoard {
+    let step_state = Mutex::new(StepState {
         step_end: Some(steps.window_end),
         steps: Some(steps),
         pending_nodes: Vec::new(),
@@ -91,37 +91,37 @@ fn run_in_parallel<'a>(
         shops,
     });
     let step_started = Condvar::new();
-    let lock_board = || -> MutexGuard<'_, TaskBoard<'a>> {
-        board.lock().unwrap_or_else(PoisonError::into_inner)
+    let lock_board = || -> MutexGuard<'_, StepState<'a>> {
+        step_state.lock().unwrap_or_else(PoisonError::into_inner)
     };
     let run_tasks = || {
-        let mut board = lock_board();
+        let mut step_state = lock_board();
         loop {
-            if board.completed_nodes.len() == node_count
-                && let Some(mut steps) = board.steps.take()
+            if step_state.completed_nodes.len() == node_count
+                && let Some(mut steps) = step_state.steps.take()
             {
-                let mut nodes = std::mem::take(&mut board.completed_nodes);
-                drop(board);
+                let mut nodes = std::mem::take(&mut step_state.completed_nodes);
+                drop(step_state);
                 // Connectors come last, so they start first: they take longer than hubs.
                 nodes.sort_by_key(|node| get_datacenter_index(environment, node.gateway));
                 let step_end = steps.start_next(&mut nodes);
-                board = lock_board();
-                board.step_end = board.step_end.and(step_end);
-                (board.steps, board.pending_nodes) = (Some(steps), nodes);
+                step_state = lock_board();
+                step_state.step_end = step_state.step_end.and(step_end);
+                (step_state.steps, step_state.pending_nodes) = (Some(steps), nodes);
                 step_started.notify_all();
-            } else if let Some(step_end) = board.step_end
-                && let Some(node) = board.pending_nodes.pop()
+            } else if let Some(step_end) = step_state.step_end
+                && let Some(node) = step_state.pending_nodes.pop()
             {
-                drop(board);
+                drop(step_state);
                 node.run_until(environment, step_end);
-                board = lock_board();
-                board.completed_nodes.push(node);
-            } else if let Some(shop) = board.shops.pop() {
-                drop(board);
+                step_state = lock_board();
+                step_state.completed_nodes.push(node);
+            } else if let Some(shop) = step_state.shops.pop() {
+                drop(step_state);
                 run_shop(shop);
-                board = lock_board();
-            } else if board.step_end.is_some() {
-                board = step_started.wait(board).unwrap_or_else(PoisonError::into_inner);
+                step_state = lock_board();
+            } else if step_state.step_end.is_some() {
+                step_state = step_started.wait(step_state).unwrap_or_else(PoisonError::into_inner);
             } else {
                 return;
             }
@@ -130,8 +130,8 @@ fn run_in_parallel<'a>(
     let run_or_abort = || {
         // The other threads would wait for ever for the step of a thread that has panicked.
         if let Err(panic) = catch_unwind(AssertUnwindSafe(&run_tasks)) {
-            let mut board = lock_board();
-            (board.steps, board.step_end) = (None, None);
+            let mut step_state = lock_board();
+            (step_state.steps, step_state.step_end) = (None, None);
             step_started.notify_all();
             resume_unwind(panic);
         }

@@ -120,7 +120,7 @@ fn run_simulation(arguments: SimArguments) -> anyhow::Result<ExitCode> {
     };
     let duration_s = plan.scenario.run.duration_s;
     let report_progress = |time_s| show_progress(&format!("{time_s:.0} s of {duration_s} s"));
-    let report = sim::judge_simulation(
+    let report = sim::evaluate_simulation(
         plan,
         &options,
         arguments.basis,

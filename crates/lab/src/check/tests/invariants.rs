@@ -8,7 +8,7 @@ use super::*;
 fn create_history() -> History {
     let mut history = History::new();
     history.adopt_policy(0, 0.0, 1);
-    history.add_datagrams(CALL, UP, |_| Fate::DelayMs(10.0));
+    history.add_datagrams(CALL, UP, |_| Delivery::DelayMs(10.0));
     history.add_event(TILL, DOWN, ApplicationEvent::PaymentSeen(0));
     history.open_connection(UPLOAD, 1.0);
     history.write(UPLOAD, 1.0, 1000);
@@ -179,8 +179,8 @@ fn invariant_3_detects_duplicates_reordering_and_misdelivery() {
     assert_violates(&[3], |history| history.receive_datagram(CALL, UP, 499, 11.0));
     assert_violates(&[3], |history| history.receive_datagram(CALL, UP, 500, 11.0));
     assert_violates(&[3], |history| {
-        history.add_datagram(CALL, DOWN, 1, 100, Fate::DelayMs(10.0));
-        history.add_datagram(CALL, DOWN, 0, 100, Fate::DelayMs(40.0));
+        history.add_datagram(CALL, DOWN, 1, 100, Delivery::DelayMs(10.0));
+        history.add_datagram(CALL, DOWN, 0, 100, Delivery::DelayMs(40.0));
     });
     assert_violates(&[3], |history| {
         let (time, detail) = (to_timestamp(1.0), "corrupted".to_owned());
@@ -199,7 +199,7 @@ fn invariant_4_allows_only_the_measured_harness_error() {
         [(150.0, 0, &[][..]), (150.001, 0, &[4]), (150.9, 1000, &[]), (151.1, 1000, &[4])]
     {
         assert_violates(expected, |history| {
-            history.add_datagram(CALL, DOWN, 0, 100, Fate::DelayMs(delay_ms));
+            history.add_datagram(CALL, DOWN, 0, 100, Delivery::DelayMs(delay_ms));
             history.add_lateness(Duration::from_micros(lateness_micros));
         });
     }
@@ -209,19 +209,21 @@ fn invariant_4_allows_only_the_measured_harness_error() {
 fn invariant_4_does_not_excuse_a_frozen_receiver() {
     assert_violates(&[4], |history| {
         history.add_fault("at_s = 1.05; kind = 'shop_pause'; for_s = 2", &[]);
-        history.add_datagram(CALL, DOWN, 50, 100, Fate::DelayMs(2051.0));
+        history.add_datagram(CALL, DOWN, 50, 100, Delivery::DelayMs(2051.0));
     });
 }
 
 #[test]
 fn invariant_5_requires_a_refusal_after_the_detection_time() {
     // The hub fails at 1 s and the base RTT is 20 ms, so the rule applies after 2.02 s.
-    for (sequence, fate, expected) in
-        [(100, Fate::Dropped, &[][..]), (102, Fate::Dropped, &[5]), (102, Fate::Refused, &[])]
-    {
+    for (sequence, outcome, expected) in [
+        (100, Delivery::Dropped, &[][..]),
+        (102, Delivery::Dropped, &[5]),
+        (102, Delivery::Refused, &[]),
+    ] {
         assert_violates(expected, |history| {
             history.add_fault("at_s = 1; kind = 'hub_kill'; hub = 'busiest'", &[0]);
-            history.add_datagram(CALL, DOWN, sequence, 100, fate);
+            history.add_datagram(CALL, DOWN, sequence, 100, outcome);
         });
     }
 }
@@ -237,7 +239,7 @@ fn invariant_5_lets_one_link_loss_explain_one_datagram() {
                 }
             });
             for sequence in 200..200 + dropped_count {
-                history.add_datagram(CAMERA, UP, sequence, 100, Fate::Dropped);
+                history.add_datagram(CAMERA, UP, sequence, 100, Delivery::Dropped);
             }
         });
     }
@@ -245,8 +247,8 @@ fn invariant_5_lets_one_link_loss_explain_one_datagram() {
 
 #[test]
 fn invariant_5_detects_a_silent_drop_of_a_large_datagram() {
-    assert_violates(&[5], |history| history.add_datagram(CAMERA, UP, 0, 3000, Fate::Dropped));
-    assert_violates(&[], |history| history.add_datagram(CAMERA, UP, 0, 3000, Fate::Refused));
+    assert_violates(&[5], |history| history.add_datagram(CAMERA, UP, 0, 3000, Delivery::Dropped));
+    assert_violates(&[], |history| history.add_datagram(CAMERA, UP, 0, 3000, Delivery::Refused));
 }
 
 #[test]

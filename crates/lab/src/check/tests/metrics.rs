@@ -56,9 +56,10 @@ fn voice_delay_is_the_p99_of_paired_delays_in_the_worst_shop() {
     let mut history = History::new();
     // The 495th of 500 samples is the p99, so five slow ones do not count and six do.
     for (flow, slow_count) in [(CALL, 5), (CALL + SECOND_SHOP, 6)] {
-        history.add_datagrams(flow, UP, |_| Fate::DelayMs(12.0));
-        history
-            .add_datagrams(flow, DOWN, |n| Fate::DelayMs(if n < slow_count { 25.0 } else { 11.0 }));
+        history.add_datagrams(flow, UP, |_| Delivery::DelayMs(12.0));
+        history.add_datagrams(flow, DOWN, |n| {
+            Delivery::DelayMs(if n < slow_count { 25.0 } else { 11.0 })
+        });
     }
     history.assert_metric("voice_added_rtt_p99_ms", "groups = ['first']", 12.0 + 11.0 - 20.0);
     history.assert_metric("voice_added_rtt_p99_ms", "", 12.0 + 25.0 - 20.0);
@@ -75,9 +76,9 @@ fn voice_delay_fails_below_97_percent_delivery() {
     for (lost_count, expected) in [(30, true), (31, false)] {
         let mut history = History::new();
         history.add_datagrams(CALL, UP, |n| {
-            if n < lost_count { Fate::Refused } else { Fate::DelayMs(10.0) }
+            if n < lost_count { Delivery::Refused } else { Delivery::DelayMs(10.0) }
         });
-        history.add_datagrams(CALL, DOWN, |_| Fate::DelayMs(10.0));
+        history.add_datagrams(CALL, DOWN, |_| Delivery::DelayMs(10.0));
         assert_eq!(history.measure("voice_added_rtt_p99_ms", "").holds, expected);
     }
 }
@@ -88,8 +89,9 @@ fn best_base_rtt_ignores_a_blackholed_uplink() {
     history
         .add_fault("at_s = 5; kind = 'uplink_blackhole'; link = 'fiber'; direction = 'down'", &[]);
     for direction in Direction::ALL {
-        history
-            .add_datagrams(CALL, direction, |n| Fate::DelayMs(if n < 250 { 10.5 } else { 32.0 }));
+        history.add_datagrams(CALL, direction, |n| {
+            Delivery::DelayMs(if n < 250 { 10.5 } else { 32.0 })
+        });
     }
     history.assert_metric("voice_added_rtt_p99_ms", "", 64.0 - 60.0);
 }
@@ -97,14 +99,14 @@ fn best_base_rtt_ignores_a_blackholed_uplink() {
 #[test]
 fn datagram_shares_and_stalls() {
     let mut history = History::new();
-    let get_fate = |sequence| match sequence {
-        100..120 => Fate::Refused,
-        120..126 => Fate::Dropped,
-        _ => Fate::DelayMs(10.0),
+    let get_outcome = |sequence| match sequence {
+        100..120 => Delivery::Refused,
+        120..126 => Delivery::Dropped,
+        _ => Delivery::DelayMs(10.0),
     };
-    history.add_datagrams(CALL, UP, get_fate);
-    history.add_datagrams(CALL, DOWN, |_| Fate::DelayMs(10.0));
-    history.add_datagrams(CAMERA, UP, get_fate);
+    history.add_datagrams(CALL, UP, get_outcome);
+    history.add_datagrams(CALL, DOWN, |_| Delivery::DelayMs(10.0));
+    history.add_datagrams(CAMERA, UP, get_outcome);
     history.assert_metric("voice_delivered_pct", "", 97.4);
     history.assert_metric("voice_delivered_pct", "direction = 'up'", 94.8);
     history.assert_metric("voice_unaccounted_pct", "", 0.6);
@@ -124,7 +126,7 @@ fn settled_and_bystanders_depend_on_the_serving_hub() {
     }
     for (flow, refused) in [(CALL, 100..225), (CALL + SECOND_SHOP, 100..105)] {
         history.add_datagrams(flow, UP, |n| {
-            if refused.contains(&n) { Fate::Refused } else { Fate::DelayMs(10.0) }
+            if refused.contains(&n) { Delivery::Refused } else { Delivery::DelayMs(10.0) }
         });
     }
     // Shop 0 omits 2 to 4 s and 5 to 7 s: 300 datagrams remain, and 25 of them are refused.
@@ -150,7 +152,8 @@ fn path_reversals_count_moves_against_the_previous_one() {
     let mut history = History::new();
     // The moves are +20, +16, -36 and +20; the changes of 14 ms are none.
     let delays_ms = [10.0, 30.0, 46.0, 10.0, 24.0, 10.0, 30.0, 30.0, 30.0, 30.0];
-    history.add_datagrams(CALL, UP, |sequence| Fate::DelayMs(delays_ms[sequence as usize / 50]));
+    history
+        .add_datagrams(CALL, UP, |sequence| Delivery::DelayMs(delays_ms[sequence as usize / 50]));
     history.assert_metric("path_reversals", "", 2.0);
     history.assert_metric("path_reversals", "window_s = [0, 5]", 1.0);
 }

@@ -7,13 +7,15 @@ use super::*;
 /// Voice is delivered to 96%, against one limit that holds and one that does not.
 fn create_history() -> History {
     let mut history = History::new();
-    history.add_datagrams(CALL, UP, |n| if n < 20 { Fate::Refused } else { Fate::DelayMs(10.0) });
+    history.add_datagrams(CALL, UP, |n| {
+        if n < 20 { Delivery::Refused } else { Delivery::DelayMs(10.0) }
+    });
     history.add_check("basis = 'brief'; metric = 'voice_delivered_pct'; min = 96");
     history.add_check("basis = 'target'; metric = 'voice_delivered_pct'; min = 99");
     history
 }
 
-fn judge_basis(history: &History, basis: &str) -> Report {
+fn evaluate_basis(history: &History, basis: &str) -> Report {
     history.judge(CheckOptions { basis: Some(basis.to_owned()), ..create_options() })
 }
 
@@ -31,7 +33,7 @@ fn last_line_names_the_first_failed_check() {
 fn basis_selects_the_judged_checks() {
     let history = create_history();
     let statuses =
-        ["brief", "target", "typo"].map(|basis| judge_basis(&history, basis).exit_status);
+        ["brief", "target", "typo"].map(|basis| evaluate_basis(&history, basis).exit_status);
     assert_eq!(statuses, [0, 1, 2]);
 }
 
@@ -93,9 +95,9 @@ fn late_harness_passes_only_with_full_load_and_no_failure() {
 fn only_a_field_that_was_not_run_changes_the_status() {
     let mut history = create_history();
     history.records.push(Record::NotApplied("clock".to_owned()));
-    assert_eq!(judge_basis(&history, "brief").exit_status, 0);
+    assert_eq!(evaluate_basis(&history, "brief").exit_status, 0);
     history.records.push(Record::NotRun("trace".to_owned()));
-    assert_eq!(judge_basis(&history, "brief").exit_status, 2);
+    assert_eq!(evaluate_basis(&history, "brief").exit_status, 2);
 }
 
 #[test]

@@ -7,9 +7,9 @@ use std::time::Duration;
 use nestgate_wire::Timestamp;
 
 use super::packet::{End, Packet, UDP};
-use crate::namespace::clock::ReferenceClock;
-use crate::namespace::hosting::get_visit_interval;
+use crate::namespace::gateways::hosting::get_visit_interval;
 use crate::namespace::lock;
+use crate::namespace::os::clock::ReferenceClock;
 use crate::namespace::shard_map::ShardMap;
 use crate::scenario::{Direction, Plan};
 use crate::sim;

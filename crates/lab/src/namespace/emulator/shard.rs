@@ -19,9 +19,10 @@ use super::packet::Packet;
 use super::socket::{BATCH_SIZE, Delivery, Frame, PacketSocket};
 use super::transport::{RemotePacket, Transport};
 use crate::history::{HarnessRecord, Record};
+use crate::namespace::lock;
 use crate::namespace::network::{find_interface_owner, get_interface_index, get_link_gateway};
-use crate::namespace::scheduling::Tick;
-use crate::namespace::{lock, system};
+use crate::namespace::os::scheduling::Tick;
+use crate::namespace::os::system;
 use crate::topology::AddressOwner;
 
 /// If a packet is due within this time, the shard sleeps without watching its sockets. That spares

@@ -10,7 +10,7 @@ use socket2::{Domain, Protocol, Socket, Type};
 
 use super::packet::Packet;
 use crate::namespace::network::NODE_MAC;
-use crate::namespace::system;
+use crate::namespace::os::system;
 
 /// The most frames in one system call.
 pub(super) const BATCH_SIZE: usize = 32;

@@ -17,9 +17,10 @@ use super::links::Stage;
 use super::packet::Packet;
 use super::socket::{BATCH_SIZE, SOCKET_BUFFER_SIZE};
 use crate::history::Histogram;
-use crate::namespace::clock::read_monotonic_time_ns;
+use crate::namespace::lock;
 use crate::namespace::network::{find_interface_owner, get_interface_index};
-use crate::namespace::{lock, system};
+use crate::namespace::os::clock::read_monotonic_time_ns;
+use crate::namespace::os::system;
 use crate::topology::AddressOwner;
 
 /// A datagram is sent once another packet might not fit the route's MTU, within these bounds. The

@@ -14,9 +14,9 @@ use nestgate_wire::Timestamp;
 use super::sockets::SocketTable;
 use super::{Activity, HostJob, Job, Request, Response};
 use crate::history::{HarnessRecord, Host, Record};
-use crate::namespace::channel::{read_message, write_message};
-use crate::namespace::scheduling::Tick;
-use crate::namespace::system;
+use crate::namespace::machines::channel::{read_message, write_message};
+use crate::namespace::os::scheduling::Tick;
+use crate::namespace::os::system;
 use crate::scenario::{Plan, Scenario};
 use crate::workload::Application;
 

@@ -21,9 +21,9 @@ use socket2::{Domain, Socket, Type};
 
 use super::HostJob;
 use crate::history::{Host, Record};
-use crate::namespace::clock::ReferenceClock;
-use crate::namespace::netns::NetworkNamespace;
-use crate::namespace::system;
+use crate::namespace::os::clock::ReferenceClock;
+use crate::namespace::os::netns::NetworkNamespace;
+use crate::namespace::os::system;
 use crate::scenario::{FlowPlan, Opener, Plan, Service};
 use crate::topology::{APPLICATION_ADDRESS, get_class_ports, get_device_address};
 use crate::workload::{Application, SocketId, Sockets};

@@ -11,7 +11,7 @@ use super::{
     COMMON_SYSCTLS, LAN_INTERFACE, QUEUE_OPTIONS, SHOP_RANGE, build_interface_script,
     format_node_mac, format_veth_peer,
 };
-use crate::namespace::netns::NetworkNamespace;
+use crate::namespace::os::netns::NetworkNamespace;
 use crate::scenario::PoolRoute;
 use crate::topology::{APPLICATION_ADDRESS, APPLICATION_PREFIX};
 

@@ -19,17 +19,17 @@ use nestgate_runtime::config::{ConfigFile, ShopConfig};
 use nestgate_wire::{Role, Timestamp};
 use tracing::Dispatch;
 
-use super::clock::ReferenceClock;
-use super::emulator::{Emulator, Mailboxes};
-use super::generator::Activity;
-use super::netns::map_in_parallel;
-use super::network::get_gateway_name;
-use super::placement::Placement;
-use super::scheduling::CoreLayout;
-use super::shard_map::{BUCKET_COUNT, ShardMap};
-use super::{Options, RecordSender, lock};
 use crate::history::{GatewayIndex, HarnessRecord, Record};
 use crate::link::convert_millis;
+use crate::namespace::emulator::{Emulator, Mailboxes};
+use crate::namespace::generator::Activity;
+use crate::namespace::machines::placement::Placement;
+use crate::namespace::network::get_gateway_name;
+use crate::namespace::os::clock::ReferenceClock;
+use crate::namespace::os::netns::map_in_parallel;
+use crate::namespace::os::scheduling::CoreLayout;
+use crate::namespace::shard_map::{BUCKET_COUNT, ShardMap};
+use crate::namespace::{Options, RecordSender, lock};
 use crate::scenario::Plan;
 use crate::sim::{self, HostedShop, ShopAction};
 
@@ -46,7 +46,7 @@ const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Controls the hosted shops of this machine. The default value has none.
 #[derive(Clone, Default)]
-pub(super) struct HostedShops {
+pub(crate) struct HostedShops {
     threads: Vec<(Sender<Command>, Arc<ThreadState>)>,
 }
 
@@ -86,7 +86,7 @@ struct Slot {
 
 impl HostedShops {
     /// Starts the shops from the files of `deployment`.
-    pub(super) fn start(
+    pub(crate) fn start(
         plan: &Arc<Plan>,
         options: &Options,
         deployment: &Deployment,
@@ -135,29 +135,29 @@ impl HostedShops {
     }
 
     /// Whether every shop has applied a policy.
-    pub(super) fn is_ready(&self) -> bool {
+    pub(crate) fn is_ready(&self) -> bool {
         self.threads.iter().all(|(_, state)| state.is_ready.load(Ordering::Relaxed))
     }
 
     /// Iterates over the activity of each thread's applications.
-    pub(super) fn list_activities(&self) -> impl Iterator<Item = Activity> {
+    pub(crate) fn list_activities(&self) -> impl Iterator<Item = Activity> {
         self.threads.iter().map(|(_, state)| *lock(&state.activity))
     }
 
     /// Starts the applications at the origin of `clock`.
-    pub(super) fn start_run(&self, clock: ReferenceClock, records: &RecordSender) {
+    pub(crate) fn start_run(&self, clock: ReferenceClock, records: &RecordSender) {
         self.send_command(&Command::StartRun(clock, records.clone()));
     }
 
     /// Applies `action` if `gateway` is a shop that this machine hosts.
-    pub(super) fn apply_action(&self, gateway: GatewayIndex, action: ShopAction) {
+    pub(crate) fn apply_action(&self, gateway: GatewayIndex, action: ShopAction) {
         if gateway.role == Role::Shop {
             self.send_command(&Command::Apply { shop: gateway.index, action });
         }
     }
 
     /// Stops the threads, and waits until they have sent their last records.
-    pub(super) fn finish(&self) -> anyhow::Result<()> {
+    pub(crate) fn finish(&self) -> anyhow::Result<()> {
         let (sender, replies) = mpsc::channel();
         self.send_command(&Command::Finish(sender));
         anyhow::ensure!(replies.iter().count() == self.threads.len(), "a host thread panicked");
@@ -298,7 +298,7 @@ fn create_log(options: &Options) -> anyhow::Result<Dispatch> {
 }
 
 /// Returns the time between two visits of a hosted shop.
-pub(super) fn get_visit_interval(plan: &Plan, shop: usize) -> Duration {
+pub(crate) fn get_visit_interval(plan: &Plan, shop: usize) -> Duration {
     (get_uplink_delay(plan, shop) / VISITS_PER_DELAY).clamp(MIN_VISIT_INTERVAL, MAX_VISIT_INTERVAL)
 }
 

@@ -10,16 +10,16 @@ use nestgate_policy::PortRange;
 use nestgate_runtime::config::{GatewayConfig, InterceptConfig, UplinkConfig};
 use nestgate_wire::{Role, hash_with_label};
 
-use super::Options;
-use super::network::{LAN_INTERFACE, get_gateway_name, get_wan_interface};
 use super::peer::Peer;
 use crate::history::GatewayIndex;
+use crate::namespace::Options;
+use crate::namespace::network::{LAN_INTERFACE, get_gateway_name, get_wan_interface};
 use crate::scenario::{Plan, UplinkPlan};
 use crate::topology::{self, APPLICATION_PREFIX, HUB_PORT};
 
 /// The files in a gateway's directory. They are outside its state directory, which faults replace.
-pub(super) const FLOW_LOG_NAME: &str = "flows.jsonl";
-pub(super) const ADMIN_SOCKET_NAME: &str = "admin.sock";
+pub(crate) const FLOW_LOG_NAME: &str = "flows.jsonl";
+pub(crate) const ADMIN_SOCKET_NAME: &str = "admin.sock";
 /// TCP on these ports crosses the tunnel as IP packets, under the endpoints' own congestion control.
 const ROUTED_TCP_PORTS: PortRange = PortRange { first: 9000, last: 9099 };
 /// An operator sizes a connector by its load, and so does the lab.
@@ -56,12 +56,12 @@ impl Stack {
     }
 
     /// Whether the gateways support drains and policy pushes.
-    pub(super) fn is_nestgate(self) -> bool {
+    pub(crate) fn is_nestgate(self) -> bool {
         self == Self::Coupled
     }
 
     /// Returns the program and arguments that run in a gateway's namespace; empty for none.
-    pub(super) fn build_command_line(
+    pub(crate) fn build_command_line(
         self,
         plan: &Plan,
         gateway: GatewayIndex,
@@ -100,7 +100,7 @@ impl FromStr for Stack {
 }
 
 /// Builds the deployment of all machines. Its keys derive from the scenario's seed.
-pub(super) fn build_deployment(plan: &Plan, options: &Options, directory: &Path) -> Deployment {
+pub(crate) fn build_deployment(plan: &Plan, options: &Options, directory: &Path) -> Deployment {
     let mut deployment = Deployment::new(directory, derive_key_seed(plan));
     let get_name = |role, index| get_gateway_name(GatewayIndex { role, index });
     for hub in 0..plan.hub_count {
@@ -142,7 +142,7 @@ pub(super) fn build_deployment(plan: &Plan, options: &Options, directory: &Path)
     deployment
 }
 
-pub(super) fn derive_key_seed(plan: &Plan) -> [u8; 32] {
+pub(crate) fn derive_key_seed(plan: &Plan) -> [u8; 32] {
     hash_with_label(b"nestgate lab keys", &plan.scenario.seed.to_le_bytes())
 }
 

@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 
 use super::channel::{read_message, write_message};
-use super::clock::read_monotonic_time_ns;
+use crate::namespace::os::clock::read_monotonic_time_ns;
 
 /// How long a machine waits for the others, at the start and at every later step.
 const TIMEOUT: Duration = Duration::from_secs(300);
@@ -37,15 +37,15 @@ pub struct Machines {
 
 /// The offset of this machine's monotonic clock from that of machine 0.
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) struct ClockOffset {
-    pub(super) offset_ns: i64,
+pub(crate) struct ClockOffset {
+    pub(crate) offset_ns: i64,
     /// Half of the round-trip time, which bounds the error of `offset_ns`.
-    pub(super) error_ns: i64,
+    pub(crate) error_ns: i64,
 }
 
 /// The default value is a run on one machine.
 #[derive(Debug, Default)]
-pub(super) struct Cluster {
+pub(crate) struct Cluster {
     is_follower: bool,
     /// The connections and the indices of the machines at their far ends.
     peers: Vec<(usize, TcpStream)>,
@@ -53,7 +53,7 @@ pub(super) struct Cluster {
 
 impl Cluster {
     /// Connects the machines, and checks that all have the same `fingerprint`.
-    pub(super) fn connect(machines: &Machines, fingerprint: [u8; 32]) -> anyhow::Result<Self> {
+    pub(crate) fn connect(machines: &Machines, fingerprint: [u8; 32]) -> anyhow::Result<Self> {
         let Machines { index, addresses, datacenter_count } = machines;
         ensure!(
             datacenter_count.is_none_or(|count| (1..addresses.len()).contains(&count)),
@@ -92,7 +92,7 @@ impl Cluster {
     }
 
     /// Returns the element-wise sum of every machine's `values`.
-    pub(super) fn sum(&mut self, mut values: Vec<u64>) -> anyhow::Result<Vec<u64>> {
+    pub(crate) fn sum(&mut self, mut values: Vec<u64>) -> anyhow::Result<Vec<u64>> {
         if self.is_follower {
             self.for_each_peer(|stream| {
                 write_message(stream, &values)?;
@@ -114,12 +114,12 @@ impl Cluster {
     }
 
     /// Returns when every machine has called it.
-    pub(super) fn synchronize(&mut self) -> anyhow::Result<()> {
+    pub(crate) fn synchronize(&mut self) -> anyhow::Result<()> {
         self.sum(Vec::new()).map(drop)
     }
 
     /// Measures the offset from round trips (Cristian, 1989).
-    pub(super) fn measure_clock_offset(&mut self) -> anyhow::Result<ClockOffset> {
+    pub(crate) fn measure_clock_offset(&mut self) -> anyhow::Result<ClockOffset> {
         if !self.is_follower {
             return self
                 .serve_followers(|_, stream| {
@@ -147,7 +147,7 @@ impl Cluster {
 
     /// Sends the file at `path` to machine 0, which passes each other machine's index and file to
     /// `store_file`.
-    pub(super) fn gather_files(
+    pub(crate) fn gather_files(
         mut self,
         path: &Path,
         store_file: impl Fn(usize, &mut Take<&mut TcpStream>) -> anyhow::Result<()> + Sync,

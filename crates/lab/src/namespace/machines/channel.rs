@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 /// The longest encoded message, in bytes.
 const MAX_MESSAGE_LENGTH: usize = 256 << 20;
 
-pub(super) fn write_message(
+pub(crate) fn write_message(
     output: &mut impl Write,
     message: &impl Serialize,
 ) -> anyhow::Result<()> {
@@ -21,7 +21,7 @@ pub(super) fn write_message(
     Ok(output.flush()?)
 }
 
-pub(super) fn read_message<T: DeserializeOwned>(input: &mut impl Read) -> anyhow::Result<T> {
+pub(crate) fn read_message<T: DeserializeOwned>(input: &mut impl Read) -> anyhow::Result<T> {
     let mut prefix = [0; 4];
     input.read_exact(&mut prefix)?;
     let length = u32::from_le_bytes(prefix) as usize;

@@ -10,13 +10,13 @@ use std::path::Path;
 
 use nestgate_wire::{Class, Role, Timestamp};
 
-use super::network::get_wan_interface;
 use crate::history::GatewayIndex;
+use crate::namespace::network::get_wan_interface;
 use crate::scenario::Plan;
 use crate::topology::{self, APPLICATION_PREFIX, HUB_PORT};
 
 /// A peer creates this file in its gateway's directory when it is configured.
-pub(super) const READY_FILE_NAME: &str = "ready";
+pub(crate) const READY_FILE_NAME: &str = "ready";
 
 /// A tunnel from another project.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,7 +35,7 @@ pub enum Peer {
 
 impl Peer {
     /// Returns a shell command that configures the gateway's namespace and becomes the peer.
-    pub(super) fn build_command_line(
+    pub(crate) fn build_command_line(
         self,
         plan: &Plan,
         gateway: GatewayIndex,

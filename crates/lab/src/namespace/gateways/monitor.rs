@@ -14,15 +14,16 @@ use nestgate_runtime::event_log::{LogEvent, LogLine};
 use nestgate_wire::{Role, Timestamp};
 use serde_json::json;
 
-use super::clock::ReferenceClock;
-use super::netns::map_in_parallel;
-use super::network::get_gateway_name;
 use super::stack::{ADMIN_SOCKET_NAME, FLOW_LOG_NAME};
 use super::testbed::{Gateway, Gateways, Testbed};
-use super::{RecordSender, system};
 use crate::history::{
     GatewayEvent, GatewayIndex, HarnessRecord, Histogram, Record, list_session_records,
 };
+use crate::namespace::RecordSender;
+use crate::namespace::network::get_gateway_name;
+use crate::namespace::os::clock::ReferenceClock;
+use crate::namespace::os::netns::map_in_parallel;
+use crate::namespace::os::system;
 use crate::scenario::Plan;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
@@ -31,7 +32,7 @@ const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_SHOPS_FOR_STATUS_SERIES: usize = 100;
 
 /// A thread that samples the gateways of this machine.
-pub(super) struct Monitor {
+pub(crate) struct Monitor {
     stop_sender: Sender<()>,
     thread: JoinHandle<anyhow::Result<()>>,
 }
@@ -47,7 +48,7 @@ struct Sampler {
 }
 
 impl Monitor {
-    pub(super) fn start(
+    pub(crate) fn start(
         testbed: &Testbed,
         clock: ReferenceClock,
         records: RecordSender,
@@ -82,7 +83,7 @@ impl Monitor {
     }
 
     /// Takes the last sample.
-    pub(super) fn finish(self) -> anyhow::Result<()> {
+    pub(crate) fn finish(self) -> anyhow::Result<()> {
         drop(self.stop_sender);
         self.thread.join().expect("the monitor does not panic")
     }
@@ -153,7 +154,7 @@ impl Sampler {
 }
 
 /// Converts the flow logs of stopped gateways to records, and keeps copies in `log_directory`.
-pub(super) fn collect_flow_logs(
+pub(crate) fn collect_flow_logs(
     gateways: &Gateways,
     clock: ReferenceClock,
     log_directory: Option<&Path>,
@@ -171,7 +172,7 @@ pub(super) fn collect_flow_logs(
 }
 
 /// Iterates over a gateway's flow log, without a line that a kill has truncated.
-pub(super) fn read_flow_log(gateway: &Gateway) -> impl Iterator<Item = LogLine> {
+pub(crate) fn read_flow_log(gateway: &Gateway) -> impl Iterator<Item = LogLine> {
     let file = File::open(gateway.directory.join(FLOW_LOG_NAME));
     let lines =
         file.into_iter().flat_map(|file| BufReader::new(file).lines().map_while(Result::ok));

@@ -13,8 +13,8 @@ use nestgate_control::store::{EtcdMember, PushOptions, StaleVersion, Store, crea
 use nestgate_runtime::config::{ConfigFile, OperatorConfig, StoreConfig};
 use nestgate_wire::PolicyVersion;
 
-use super::process::Process;
 use super::stack::derive_key_seed;
+use crate::namespace::os::process::Process;
 use crate::scenario::{Disk, Plan, PolicySpec};
 use crate::topology::{get_hub_inner_address, set_policy_rules};
 
@@ -45,14 +45,14 @@ impl FromStr for StoreKind {
 }
 
 /// The etcd member beside one hub.
-pub(super) struct StoreMember {
-    pub(super) process: Process,
+pub(crate) struct StoreMember {
+    pub(crate) process: Process,
     member: EtcdMember,
 }
 
 /// Writes the members' directories, and points `deployment` to them. Member `i` belongs to hub `i`,
 /// and consecutive hubs are in different sites.
-pub(super) fn provision_etcd(
+pub(crate) fn provision_etcd(
     plan: &Plan,
     deployment: &mut Deployment,
     directory: &Path,
@@ -66,7 +66,7 @@ pub(super) fn provision_etcd(
 }
 
 /// Whether the members beside the hubs with `hub_indices` are a majority.
-pub(super) fn breaks_quorum(hub_count: usize, hub_indices: &[usize]) -> bool {
+pub(crate) fn breaks_quorum(hub_count: usize, hub_indices: &[usize]) -> bool {
     let member_count = count_members(hub_count);
     2 * hub_indices.iter().filter(|&&hub| hub < member_count).count() > member_count
 }
@@ -81,7 +81,7 @@ fn count_members(hub_count: usize) -> usize {
 
 impl StoreMember {
     /// Starts a member of a new cluster.
-    pub(super) fn start(member: EtcdMember, process: Process) -> anyhow::Result<Self> {
+    pub(crate) fn start(member: EtcdMember, process: Process) -> anyhow::Result<Self> {
         let command = process.namespace.run(|| member.prepare_start(true))?;
         process.start(command).context("--store etcd needs etcd")?;
         Ok(Self { process, member })
@@ -89,7 +89,7 @@ impl StoreMember {
 
     /// Starts the member again, as its service does. A stale disk is deleted like a lost one,
     /// because the member treats a copy of its data as no data.
-    pub(super) fn restart(&self, disk: Disk) -> anyhow::Result<()> {
+    pub(crate) fn restart(&self, disk: Disk) -> anyhow::Result<()> {
         if disk != Disk::Kept && self.member.get_data_directory().exists() {
             std::fs::remove_dir_all(self.member.get_data_directory())?;
         }
@@ -101,7 +101,7 @@ impl StoreMember {
 
 /// Commits the roster and the scenario's first policy. With etcd, the calling thread must be in a
 /// namespace that reaches the members.
-pub(super) fn populate_store(plan: &Plan, deployment: &Deployment) -> anyhow::Result<()> {
+pub(crate) fn populate_store(plan: &Plan, deployment: &Deployment) -> anyhow::Result<()> {
     let store = open_store(deployment, None)?;
     if matches!(deployment.store, StoreConfig::Etcd(_)) {
         retry_until_timeout(|| store.read_inventory()).context("etcd did not start")?;
@@ -112,7 +112,7 @@ pub(super) fn populate_store(plan: &Plan, deployment: &Deployment) -> anyhow::Re
 
 /// Pushes a version as an operator would, first through the etcd member of the hub `via`. A refusal
 /// of a stale version is a success.
-pub(super) fn push_policy(
+pub(crate) fn push_policy(
     deployment: &Deployment,
     spec: &PolicySpec,
     via: Option<usize>,

@@ -12,17 +12,18 @@ use std::thread;
 use anyhow::{Context, ensure};
 use nix::sched::{CloneFlags, setns, unshare};
 
-use super::{lock, scheduling, system};
+use super::{scheduling, system};
+use crate::namespace::lock;
 
 /// A network namespace. It exists while this handle, a process or a socket refers to it.
 #[derive(Debug)]
-pub(super) struct NetworkNamespace {
+pub(crate) struct NetworkNamespace {
     file: File,
 }
 
 impl NetworkNamespace {
     /// Creates a namespace, and sets the `sysctls`, whose names are relative to `/proc/sys/net`.
-    pub(super) fn create(sysctls: &[(&str, &str)]) -> anyhow::Result<Self> {
+    pub(crate) fn create(sysctls: &[(&str, &str)]) -> anyhow::Result<Self> {
         run_in_thread(|| {
             unshare(CloneFlags::CLONE_NEWNET)
                 .context("cannot create a network namespace; see user.max_net_namespaces")?;
@@ -32,23 +33,23 @@ impl NetworkNamespace {
     }
 
     /// Opens the namespace at `path`, such as a result of [`get_path`](Self::get_path).
-    pub(super) fn open(path: &Path) -> anyhow::Result<Self> {
+    pub(crate) fn open(path: &Path) -> anyhow::Result<Self> {
         let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
         Ok(Self { file })
     }
 
     /// Returns a path through which other processes can open the namespace.
-    pub(super) fn get_path(&self) -> PathBuf {
+    pub(crate) fn get_path(&self) -> PathBuf {
         format!("/proc/{}/fd/{}", system::get_own_host_pid(), self.file.as_raw_fd()).into()
     }
 
     /// Moves the calling thread into the namespace.
-    pub(super) fn enter(&self) -> anyhow::Result<()> {
+    pub(crate) fn enter(&self) -> anyhow::Result<()> {
         setns(&self.file, CloneFlags::CLONE_NEWNET).context("cannot enter a network namespace")
     }
 
     /// Calls `function` on a temporary thread in the namespace. Sockets that it creates stay there.
-    pub(super) fn run<T: Send>(
+    pub(crate) fn run<T: Send>(
         &self,
         function: impl FnOnce() -> anyhow::Result<T> + Send,
     ) -> anyhow::Result<T> {
@@ -59,14 +60,14 @@ impl NetworkNamespace {
     }
 
     /// Starts `command` in the namespace.
-    pub(super) fn spawn(&self, command: &mut Command) -> anyhow::Result<Child> {
+    pub(crate) fn spawn(&self, command: &mut Command) -> anyhow::Result<Child> {
         self.run(|| {
             command.spawn().with_context(|| format!("cannot run {:?}", command.get_program()))
         })
     }
 
     /// Runs the `ip` commands in `script`, one per line and without the leading `ip`.
-    pub(super) fn run_ip_script(&self, script: &str) -> anyhow::Result<()> {
+    pub(crate) fn run_ip_script(&self, script: &str) -> anyhow::Result<()> {
         let mut command = Command::new("ip");
         command.args(["-batch", "-"]).stdin(Stdio::piped()).stderr(Stdio::piped());
         let mut child = self.spawn(&mut command).context("the lab needs iproute2")?;
@@ -80,7 +81,7 @@ impl NetworkNamespace {
 }
 
 /// Applies `function` to every item on one thread per core, and keeps the order.
-pub(super) fn map_in_parallel<T: Sync, U: Send>(
+pub(crate) fn map_in_parallel<T: Sync, U: Send>(
     items: &[T],
     function: impl Fn(&T) -> anyhow::Result<U> + Sync,
 ) -> anyhow::Result<Vec<U>> {

@@ -10,9 +10,9 @@ use serde::{Deserialize, Serialize};
 
 use super::channel::{read_message, write_message};
 use super::cluster::Cluster;
-use super::testbed::compute_fingerprint;
-use super::{Options, Sandbox, run_scenario};
 use crate::history::{HistoryReader, HistoryWriter, Record};
+use crate::namespace::gateways::testbed::compute_fingerprint;
+use crate::namespace::{Options, Sandbox, run_scenario};
 use crate::scenario::{Plan, Scenario};
 
 /// What precedes the history in the file.

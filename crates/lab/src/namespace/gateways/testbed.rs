@@ -14,19 +14,20 @@ use nestgate_runtime::event_log::LogEvent;
 use nestgate_wire::{Role, hash_with_label};
 use tracing::{debug, warn};
 
-use super::cluster::{ClockOffset, Cluster};
-use super::emulator::{Emulator, Outages, Peers};
 use super::hosting::HostedShops;
 use super::monitor::read_flow_log;
-use super::netns::{NetworkNamespace, map_in_parallel};
-use super::network::{Network, get_gateway_name};
 use super::peer::READY_FILE_NAME;
-use super::placement::Placement;
-use super::process::Process;
-use super::scheduling::CoreLayout;
+use super::stack;
 use super::store::{self, StoreKind, StoreMember};
-use super::{Machines, Options, Sandbox, Stack, stack};
 use crate::history::GatewayIndex;
+use crate::namespace::emulator::{Emulator, Outages, Peers};
+use crate::namespace::machines::cluster::{ClockOffset, Cluster};
+use crate::namespace::machines::placement::Placement;
+use crate::namespace::network::{Network, get_gateway_name};
+use crate::namespace::os::netns::{NetworkNamespace, map_in_parallel};
+use crate::namespace::os::process::Process;
+use crate::namespace::os::scheduling::CoreLayout;
+use crate::namespace::{Machines, Options, Sandbox, Stack};
 use crate::scenario::{Disk, Plan};
 use crate::sim::ShopAction;
 
@@ -36,36 +37,36 @@ const READY_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const STATE_DIRECTORY_NAME: &str = "state";
 const STALE_STATE_DIRECTORY_NAME: &str = "stale-state";
 
-pub(super) struct Testbed {
-    pub(super) plan: Arc<Plan>,
-    pub(super) options: Options,
-    pub(super) placement: Placement,
-    pub(super) cores: CoreLayout,
-    pub(super) cluster: Cluster,
-    pub(super) clock_offset: ClockOffset,
-    pub(super) network: Network,
-    pub(super) emulator: Emulator,
-    pub(super) deployment: Arc<Deployment>,
-    pub(super) gateways: Arc<Gateways>,
-    pub(super) hosted_shops: HostedShops,
+pub(crate) struct Testbed {
+    pub(crate) plan: Arc<Plan>,
+    pub(crate) options: Options,
+    pub(crate) placement: Placement,
+    pub(crate) cores: CoreLayout,
+    pub(crate) cluster: Cluster,
+    pub(crate) clock_offset: ClockOffset,
+    pub(crate) network: Network,
+    pub(crate) emulator: Emulator,
+    pub(crate) deployment: Arc<Deployment>,
+    pub(crate) gateways: Arc<Gateways>,
+    pub(crate) hosted_shops: HostedShops,
     /// The time from the start of the first shop until the shops of all machines were ready.
-    pub(super) shop_start_duration: Duration,
+    pub(crate) shop_start_duration: Duration,
     outages: Outages,
 }
 
-pub(super) type Gateways = BTreeMap<GatewayIndex, Gateway>;
+pub(crate) type Gateways = BTreeMap<GatewayIndex, Gateway>;
 
-pub(super) struct Gateway {
-    pub(super) process: Process,
+pub(crate) struct Gateway {
+    pub(crate) process: Process,
     /// Holds its configuration, state, flow log and admin socket.
-    pub(super) directory: PathBuf,
+    pub(crate) directory: PathBuf,
     command_line: Vec<OsString>,
     store_member: Option<StoreMember>,
 }
 
 impl Testbed {
     /// Builds the topology, and returns when the gateways of every machine are ready.
-    pub(super) fn start(
+    pub(crate) fn start(
         sandbox: &Sandbox,
         plan: Arc<Plan>,
         options: Options,
@@ -129,7 +130,7 @@ impl Testbed {
 
     /// Returns the namespace from which this machine writes to the store, if it does. With etcd the
     /// operator stands beside connector 0.
-    pub(super) fn get_operator_namespace(&self) -> Option<Arc<NetworkNamespace>> {
+    pub(crate) fn get_operator_namespace(&self) -> Option<Arc<NetworkNamespace>> {
         let is_operator = |gateway: &GatewayIndex| match self.options.store {
             StoreKind::File => gateway.role != Role::Shop,
             StoreKind::Etcd => *gateway == GatewayIndex { role: Role::Connector, index: 0 },
@@ -139,13 +140,13 @@ impl Testbed {
     }
 
     /// Changes the outages that the emulator applies.
-    pub(super) fn update_outages(&mut self, update: impl FnOnce(&mut Outages)) {
+    pub(crate) fn update_outages(&mut self, update: impl FnOnce(&mut Outages)) {
         update(&mut self.outages);
         self.emulator.set_outages(&self.outages);
     }
 
     /// Kills a gateway. A hub loses power, so its host falls silent and its etcd member dies too.
-    pub(super) fn kill_gateway(&mut self, index: GatewayIndex) {
+    pub(crate) fn kill_gateway(&mut self, index: GatewayIndex) {
         self.hosted_shops.apply_action(index, ShopAction::Kill);
         if index.role == Role::Hub {
             self.update_outages(|outages| _ = outages.disconnected.insert(index));
@@ -157,7 +158,7 @@ impl Testbed {
     }
 
     /// Starts a gateway that [`kill_gateway`](Self::kill_gateway) or a drain has stopped.
-    pub(super) fn restart_gateway(
+    pub(crate) fn restart_gateway(
         &mut self,
         index: GatewayIndex,
         disk: Disk,
@@ -184,7 +185,7 @@ impl Testbed {
     }
 
     /// Starts a process that takes over a running shop or connector.
-    pub(super) fn upgrade_gateway(&self, index: GatewayIndex) -> anyhow::Result<()> {
+    pub(crate) fn upgrade_gateway(&self, index: GatewayIndex) -> anyhow::Result<()> {
         self.hosted_shops.apply_action(index, ShopAction::Upgrade);
         let gateway = self.gateways.get(&index).filter(|gateway| gateway.process.is_responsive());
         let Some(Gateway { command_line, process, .. }) = gateway else { return Ok(()) };
@@ -196,7 +197,7 @@ impl Testbed {
     }
 
     /// Freezes or resumes a gateway, with its etcd member.
-    pub(super) fn set_paused(&self, index: GatewayIndex, is_paused: bool) {
+    pub(crate) fn set_paused(&self, index: GatewayIndex, is_paused: bool) {
         self.hosted_shops.apply_action(index, ShopAction::SetPaused(is_paused));
         if let Some(gateway) = self.gateways.get(&index) {
             gateway.process.set_paused(is_paused);
@@ -244,7 +245,7 @@ impl Testbed {
 }
 
 impl Gateway {
-    pub(super) fn start(&self) -> anyhow::Result<()> {
+    pub(crate) fn start(&self) -> anyhow::Result<()> {
         let Some((program, arguments)) = self.command_line.split_first() else { return Ok(()) };
         let mut command = Command::new(program);
         command.args(arguments);
@@ -266,7 +267,7 @@ impl Gateway {
 }
 
 /// Identifies everything that the machines of one run must agree on.
-pub(super) fn compute_fingerprint(plan: &Plan, options: &Options) -> [u8; 32] {
+pub(crate) fn compute_fingerprint(plan: &Plan, options: &Options) -> [u8; 32] {
     let Options { stack, store, hub_worker_count, connector_worker_count, machines, .. } = options;
     let counts =
         machines.as_ref().map(|machines| (machines.addresses.len(), machines.datacenter_count));

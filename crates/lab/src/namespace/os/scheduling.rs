@@ -26,10 +26,10 @@ use nix::unistd::Pid;
 use serde::{Deserialize, Serialize};
 
 use super::clock::read_monotonic_time_ns;
-use super::placement::Placement;
-use super::shard_map::{ShardMap, estimate_load};
 use super::system;
 use crate::history::GatewayIndex;
+use crate::namespace::machines::placement::Placement;
+use crate::namespace::shard_map::{ShardMap, estimate_load};
 use crate::scenario::{Direction, Plan};
 
 /// The emulator gets one shard for this many cores if shops are not pinned. With fewer cores,
@@ -71,7 +71,7 @@ static CORES: LazyLock<Vec<usize>> = LazyLock::new(|| {
 
 /// How one machine's cores are divided.
 #[derive(Clone, Debug)]
-pub(super) struct CoreLayout {
+pub(crate) struct CoreLayout {
     is_single_machine: bool,
     /// Whether threads poll at fixed instants, and do not wake for each event.
     has_ticks: bool,
@@ -84,29 +84,29 @@ pub(super) struct CoreLayout {
     datacenter_cores: Vec<usize>,
     /// The cores of everything else.
     shared_cores: Vec<usize>,
-    pub(super) shard_map: ShardMap,
+    pub(crate) shard_map: ShardMap,
 }
 
 /// How one thread is scheduled. The threads and processes that it starts inherit that.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct ThreadPolicy {
+pub(crate) struct ThreadPolicy {
     cores: Vec<usize>,
     priority: i32,
     is_realtime: bool,
     /// `None` if the thread wakes for each event.
-    pub(super) tick: Option<Tick>,
+    pub(crate) tick: Option<Tick>,
 }
 
 /// The instants at which a thread polls. Threads of one core share them, and so share one timer
 /// interrupt. Cores differ in phase, so that a hub's input is not synchronized.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) struct Tick {
-    pub(super) period: Duration,
+pub(crate) struct Tick {
+    pub(crate) period: Duration,
     phase: Duration,
 }
 
 impl CoreLayout {
-    pub(super) fn new(plan: &Plan, placement: &Placement, datacenter_worker_count: usize) -> Self {
+    pub(crate) fn new(plan: &Plan, placement: &Placement, datacenter_worker_count: usize) -> Self {
         let shops = placement.list_local_shops();
         let gateways = placement.list_local_gateways();
         let is_single_machine = placement.machine_count == 1;
@@ -150,23 +150,23 @@ impl CoreLayout {
     }
 
     /// Returns the number of cores to which shops are pinned; 0 if they are not.
-    pub(super) fn get_shop_core_count(&self) -> usize {
+    pub(crate) fn get_shop_core_count(&self) -> usize {
         self.shop_cores.len()
     }
 
-    pub(super) fn get_shared_core_count(&self) -> usize {
+    pub(crate) fn get_shared_core_count(&self) -> usize {
         self.shared_cores.len().max(1)
     }
 
     /// Keeps the threads of this process, and those that they start, off the reserved cores. The
     /// kernel would suspend the real-time threads of a saturated core to run them, 50 ms at a time.
-    pub(super) fn confine_own_threads(&self) {
+    pub(crate) fn confine_own_threads(&self) {
         for thread in system::list_threads(system::get_own_host_pid()) {
             set_cores(thread, &self.shared_cores);
         }
     }
 
-    pub(super) fn get_gateway_policy(&self, gateway: GatewayIndex) -> ThreadPolicy {
+    pub(crate) fn get_gateway_policy(&self, gateway: GatewayIndex) -> ThreadPolicy {
         match gateway.role {
             Role::Shop => {
                 self.create_policy(SHOP_PRIORITY, Some(self.get_shop_shard(gateway.index)))
@@ -181,21 +181,21 @@ impl CoreLayout {
     }
 
     /// Returns the policy of a generator whose first host is the LAN of `shop`, or a connector.
-    pub(super) fn get_generator_policy(&self, shop: Option<usize>) -> ThreadPolicy {
+    pub(crate) fn get_generator_policy(&self, shop: Option<usize>) -> ThreadPolicy {
         self.create_policy(GENERATOR_PRIORITY, shop.map(|shop| self.get_shop_shard(shop)))
     }
 
-    pub(super) fn count_host_threads(&self) -> usize {
+    pub(crate) fn count_host_threads(&self) -> usize {
         get_core_count().div_ceil(CORES_PER_HOST_THREAD)
     }
 
     /// Host threads have the lowest priority, so they may use what is left of the lab's cores.
-    pub(super) fn get_host_policy(&self) -> ThreadPolicy {
+    pub(crate) fn get_host_policy(&self) -> ThreadPolicy {
         let cores = CORES.iter().copied().filter(|core| !self.datacenter_cores.contains(core));
         ThreadPolicy { cores: cores.collect(), ..self.create_policy(HOST_PRIORITY, None) }
     }
 
-    pub(super) fn get_shard_policy(&self, shard: usize) -> ThreadPolicy {
+    pub(crate) fn get_shard_policy(&self, shard: usize) -> ThreadPolicy {
         let mut policy = self.create_policy(EMULATOR_PRIORITY, Some(shard));
         if let Some(&core) = self.emulator_cores.get(shard) {
             policy.cores = vec![core];
@@ -203,7 +203,7 @@ impl CoreLayout {
         policy
     }
 
-    pub(super) fn get_shop_shard(&self, shop: usize) -> usize {
+    pub(crate) fn get_shop_shard(&self, shop: usize) -> usize {
         self.shard_map.get_shard(shop, Direction::Down)
     }
 
@@ -230,16 +230,16 @@ impl CoreLayout {
 }
 
 impl ThreadPolicy {
-    pub(super) fn is_single_core(&self) -> bool {
+    pub(crate) fn is_single_core(&self) -> bool {
         self.cores.len() == 1
     }
 
-    pub(super) fn set_affinity(&self, thread: Pid) {
+    pub(crate) fn set_affinity(&self, thread: Pid) {
         set_cores(thread, &self.cores);
     }
 
     /// Applies the policy to the calling thread, as far as the process is permitted to.
-    pub(super) fn apply(&self) {
+    pub(crate) fn apply(&self) {
         self.set_affinity(CALLING_THREAD);
         if self.priority == SHOP_PRIORITY {
             // Shops with equal code addresses share the entries of a core's branch predictor.
@@ -268,7 +268,7 @@ impl ThreadPolicy {
 
 impl Tick {
     /// Sleeps until the next instant.
-    pub(super) fn wait(self) {
+    pub(crate) fn wait(self) {
         let (period, phase) = (self.period.as_nanos() as u64, self.phase.as_nanos() as u64);
         let now = read_monotonic_time_ns() as u64;
         let deadline = Duration::from_nanos((now - phase + 1).next_multiple_of(period) + phase);
@@ -279,7 +279,7 @@ impl Tick {
 }
 
 /// Lets the calling thread run on every core of the lab.
-pub(super) fn use_all_cores() {
+pub(crate) fn use_all_cores() {
     set_cores(CALLING_THREAD, &CORES);
 }
 
@@ -290,6 +290,6 @@ fn set_cores(thread: Pid, cores: &[usize]) {
 }
 
 /// Returns the number of cores that the lab may use.
-pub(super) fn get_core_count() -> usize {
+pub(crate) fn get_core_count() -> usize {
     CORES.len().max(1)
 }

@@ -6,8 +6,8 @@ use nestgate_control::deployment::Deployment;
 use nestgate_node::compute_rank;
 use nestgate_wire::Role;
 
-use super::Options;
 use crate::history::GatewayIndex;
+use crate::namespace::Options;
 use crate::scenario::Plan;
 
 /// Spreads a hub's traffic, because virtual networks often limit the rate between two machines.
@@ -15,13 +15,13 @@ const MIN_MACHINES_PER_HUB: usize = 5;
 
 /// Assigns hubs, connectors and upstreams to the first machines, and shops to the remaining ones.
 #[derive(Clone, Debug)]
-pub(super) struct Placement {
+pub(crate) struct Placement {
     /// This machine's index.
-    pub(super) machine: usize,
-    pub(super) machine_count: usize,
+    pub(crate) machine: usize,
+    pub(crate) machine_count: usize,
     hub_count: usize,
     connector_count: usize,
-    pub(super) datacenter_machine_count: usize,
+    pub(crate) datacenter_machine_count: usize,
     /// The machine of each shop, counted from the first one that has shops.
     shop_machines: Arc<[usize]>,
     /// Whether each shop runs in a thread of the lab, and not as a process.
@@ -29,7 +29,7 @@ pub(super) struct Placement {
 }
 
 impl Placement {
-    pub(super) fn new(plan: &Plan, deployment: &Deployment, options: &Options) -> Self {
+    pub(crate) fn new(plan: &Plan, deployment: &Deployment, options: &Options) -> Self {
         let machines = options.machines.as_ref();
         let (machine, machine_count) =
             machines.map_or((0, 1), |machines| (machines.index, machines.addresses.len()));
@@ -49,7 +49,7 @@ impl Placement {
     }
 
     /// Returns the machine of a gateway, with its applications and its uplinks.
-    pub(super) fn get_machine(&self, gateway: GatewayIndex) -> usize {
+    pub(crate) fn get_machine(&self, gateway: GatewayIndex) -> usize {
         match gateway.role {
             Role::Shop => self.datacenter_machine_count + self.shop_machines[gateway.index],
             Role::Hub => self.get_datacenter_machine(gateway.index),
@@ -58,16 +58,16 @@ impl Placement {
     }
 
     /// Returns the machine that holds both queues of an upstream.
-    pub(super) fn get_upstream_machine(&self, upstream: usize) -> usize {
+    pub(crate) fn get_upstream_machine(&self, upstream: usize) -> usize {
         self.get_datacenter_machine(self.hub_count + self.connector_count + upstream)
     }
 
-    pub(super) fn is_local(&self, gateway: GatewayIndex) -> bool {
+    pub(crate) fn is_local(&self, gateway: GatewayIndex) -> bool {
         self.get_machine(gateway) == self.machine
     }
 
     /// Lists this machine's hubs, connectors and shop processes, in that order.
-    pub(super) fn list_local_gateways(&self) -> Vec<GatewayIndex> {
+    pub(crate) fn list_local_gateways(&self) -> Vec<GatewayIndex> {
         let counts = [
             (Role::Hub, self.hub_count),
             (Role::Connector, self.connector_count),
@@ -80,13 +80,13 @@ impl Placement {
             .collect()
     }
 
-    pub(super) fn list_local_shops(&self) -> Vec<usize> {
+    pub(crate) fn list_local_shops(&self) -> Vec<usize> {
         let is_local = |&index: &usize| self.is_local(GatewayIndex { role: Role::Shop, index });
         (0..self.shop_machines.len()).filter(is_local).collect()
     }
 
     /// Lists the shops that this machine's threads host.
-    pub(super) fn list_hosted_shops(&self) -> Vec<usize> {
+    pub(crate) fn list_hosted_shops(&self) -> Vec<usize> {
         self.list_local_shops().into_iter().filter(|&shop| self.is_hosted[shop]).collect()
     }
 

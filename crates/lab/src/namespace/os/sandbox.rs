@@ -26,7 +26,7 @@ const SYSTEM_PATH: &str = "/usr/sbin:/sbin";
 
 /// Whether the sandbox outlives the process that starts it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Lifetime {
+pub(crate) enum Lifetime {
     /// It is killed when the parent exits.
     Attached,
     /// It runs in its own process group until it exits.
@@ -70,7 +70,7 @@ pub fn run_self_in_sandbox() -> anyhow::Result<u8> {
 }
 
 /// Returns a command that runs this program again with the same arguments.
-pub(super) fn create_self_command() -> anyhow::Result<Command> {
+pub(crate) fn create_self_command() -> anyhow::Result<Command> {
     let mut command = Command::new(env::current_exe()?);
     command.args(env::args_os().skip(1));
     Ok(command)
@@ -78,7 +78,7 @@ pub(super) fn create_self_command() -> anyhow::Result<Command> {
 
 /// Starts `command` as PID 1 of a new sandbox. The calling process must have one thread, and
 /// cannot start threads or further processes afterwards.
-pub(super) fn spawn_in_sandbox(command: &mut Command, lifetime: Lifetime) -> anyhow::Result<Child> {
+pub(crate) fn spawn_in_sandbox(command: &mut Command, lifetime: Lifetime) -> anyhow::Result<Child> {
     command.env(RUNTIME_DIRECTORY_VARIABLE, get_runtime_directory()?).env("PATH", get_path());
     if unshare(CloneFlags::CLONE_NEWPID).is_err() {
         enter_user_namespace().context(
@@ -95,12 +95,12 @@ pub(super) fn spawn_in_sandbox(command: &mut Command, lifetime: Lifetime) -> any
 }
 
 /// Returns `PATH` with the system directories appended.
-pub(super) fn get_path() -> String {
+pub(crate) fn get_path() -> String {
     format!("{}:{SYSTEM_PATH}", env::var("PATH").unwrap_or_default())
 }
 
 /// Returns the user's private directory for control sockets, and creates it if necessary.
-pub(super) fn get_runtime_directory() -> anyhow::Result<PathBuf> {
+pub(crate) fn get_runtime_directory() -> anyhow::Result<PathBuf> {
     let directory = env::var_os(RUNTIME_DIRECTORY_VARIABLE)
         .map_or_else(|| format!("/tmp/nestgate-lab-{}", geteuid()).into(), PathBuf::from);
     match fs::DirBuilder::new().mode(0o700).create(&directory) {

@@ -12,13 +12,14 @@ use nix::unistd::Pid;
 
 use super::netns::NetworkNamespace;
 use super::scheduling::{self, ThreadPolicy};
-use super::{lock, system};
+use super::system;
+use crate::namespace::lock;
 
 /// How much of a log an error message quotes.
 const QUOTED_LINE_COUNT: usize = 5;
 
-pub(super) struct Process {
-    pub(super) namespace: Arc<NetworkNamespace>,
+pub(crate) struct Process {
+    pub(crate) namespace: Arc<NetworkNamespace>,
     policy: ThreadPolicy,
     is_pinned: AtomicBool,
     /// Receives standard output and standard error.
@@ -34,7 +35,7 @@ struct Instance {
 }
 
 impl Process {
-    pub(super) fn new(
+    pub(crate) fn new(
         namespace: Arc<NetworkNamespace>,
         policy: ThreadPolicy,
         log_path: PathBuf,
@@ -49,13 +50,13 @@ impl Process {
     }
 
     /// Starts `command`, in place of the running program if there is one.
-    pub(super) fn start(&self, command: Command) -> anyhow::Result<()> {
+    pub(crate) fn start(&self, command: Command) -> anyhow::Result<()> {
         self.kill();
         self.start_successor(command)
     }
 
     /// Starts `command`, and leaves it to the running program to exit.
-    pub(super) fn start_successor(&self, mut command: Command) -> anyhow::Result<()> {
+    pub(crate) fn start_successor(&self, mut command: Command) -> anyhow::Result<()> {
         let log = File::options().create(true).append(true).open(&self.log_path);
         let log = log.with_context(|| format!("cannot open {}", self.log_path.display()))?;
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
@@ -76,7 +77,7 @@ impl Process {
 
     /// Moves the program to its one core, if it has one. Before this call it uses all cores, because
     /// many pinned programs that start at once pass the kernel's locks to threads that cannot run.
-    pub(super) fn pin(&self) {
+    pub(crate) fn pin(&self) {
         self.is_pinned.store(true, Ordering::Relaxed);
         for thread in self.get_host_pid().into_iter().flat_map(system::list_threads) {
             self.policy.set_affinity(thread);
@@ -84,7 +85,7 @@ impl Process {
     }
 
     /// Sends `SIGKILL`, and waits until the program has exited.
-    pub(super) fn kill(&self) {
+    pub(crate) fn kill(&self) {
         if let Some(mut instance) = lock(&self.instance).take() {
             _ = instance.child.kill();
             _ = instance.child.wait();
@@ -92,7 +93,7 @@ impl Process {
     }
 
     /// Sends `SIGSTOP` or `SIGCONT`.
-    pub(super) fn set_paused(&self, is_paused: bool) {
+    pub(crate) fn set_paused(&self, is_paused: bool) {
         if let Some(instance) = lock(&self.instance).as_mut() {
             instance.is_paused = is_paused;
             let signal = if is_paused { Signal::SIGSTOP } else { Signal::SIGCONT };
@@ -101,24 +102,24 @@ impl Process {
     }
 
     /// Announces that the program will exit with status 0.
-    pub(super) fn expect_exit(&self) {
+    pub(crate) fn expect_exit(&self) {
         if let Some(instance) = lock(&self.instance).as_mut() {
             instance.is_exit_expected = true;
         }
     }
 
     /// Returns the running program's process ID outside the sandbox.
-    pub(super) fn get_host_pid(&self) -> Option<u32> {
+    pub(crate) fn get_host_pid(&self) -> Option<u32> {
         lock(&self.instance).as_ref().map(|instance| instance.host_pid)
     }
 
     /// Whether the program runs and is not frozen.
-    pub(super) fn is_responsive(&self) -> bool {
+    pub(crate) fn is_responsive(&self) -> bool {
         lock(&self.instance).as_ref().is_some_and(|instance| !instance.is_paused)
     }
 
     /// Reaps the program if it has exited. Returns a description, once, if that was unexpected.
-    pub(super) fn poll_unexpected_exit(&self) -> Option<String> {
+    pub(crate) fn poll_unexpected_exit(&self) -> Option<String> {
         let mut instance = lock(&self.instance);
         let status = instance.as_mut()?.child.try_wait().ok()??;
         let is_expected = instance.take()?.is_exit_expected && status.success();

@@ -13,44 +13,44 @@ const MAX_READING_NS: i64 = 20_000;
 /// Converts this machine's clocks to the reference clock, whose origin is the start of warm-up.
 /// Earlier times convert to the origin.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) struct ReferenceClock {
+pub(crate) struct ReferenceClock {
     /// The origin on `CLOCK_MONOTONIC`, which the gateways' logs use too.
-    pub(super) origin_ns: i64,
+    pub(crate) origin_ns: i64,
 }
 
 impl ReferenceClock {
     /// Creates a clock whose origin is now.
-    pub(super) fn start() -> Self {
+    pub(crate) fn start() -> Self {
         Self { origin_ns: read_monotonic_time_ns() }
     }
 
     /// Returns the reading of `CLOCK_MONOTONIC` at `time`.
-    pub(super) fn to_monotonic_time(self, time: Timestamp) -> i64 {
+    pub(crate) fn to_monotonic_time(self, time: Timestamp) -> i64 {
         self.origin_ns.saturating_add_unsigned(time.as_nanos())
     }
 
-    pub(super) fn get_time(&self) -> Timestamp {
+    pub(crate) fn get_time(&self) -> Timestamp {
         self.convert_monotonic_time(read_monotonic_time_ns())
     }
 
-    pub(super) fn convert_monotonic_time(&self, monotonic_time_ns: i64) -> Timestamp {
+    pub(crate) fn convert_monotonic_time(&self, monotonic_time_ns: i64) -> Timestamp {
         Timestamp::from_nanos((monotonic_time_ns - self.origin_ns).max(0) as u64)
     }
 
     /// Converts a kernel receive timestamp of the last moments. The result is not in the future.
-    pub(super) fn convert_wall_time(&self, wall_time_ns: i64) -> Timestamp {
+    pub(crate) fn convert_wall_time(&self, wall_time_ns: i64) -> Timestamp {
         let (now_ns, offset_ns) = read_wall_clock_offset_ns();
         self.convert_monotonic_time((wall_time_ns - offset_ns).min(now_ns))
     }
 
     /// Returns how long it is until `time`.
-    pub(super) fn get_delay(&self, time: Timestamp) -> Duration {
+    pub(crate) fn get_delay(&self, time: Timestamp) -> Duration {
         let delay_ns = self.to_monotonic_time(time) - read_monotonic_time_ns();
         Duration::from_nanos(delay_ns.max(0) as u64)
     }
 }
 
-pub(super) fn read_monotonic_time_ns() -> i64 {
+pub(crate) fn read_monotonic_time_ns() -> i64 {
     read_clock_ns(ClockId::CLOCK_MONOTONIC)
 }
 

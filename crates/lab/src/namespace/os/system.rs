@@ -15,7 +15,7 @@ use nix::sys::socket::{setsockopt, sockopt};
 use nix::unistd::Pid;
 
 /// Waits until one of `descriptors` is readable, with a timeout of nanosecond resolution.
-pub(super) fn wait_for_input<'a>(
+pub(crate) fn wait_for_input<'a>(
     descriptors: impl IntoIterator<Item = BorrowedFd<'a>>,
     timeout: Duration,
 ) {
@@ -29,7 +29,7 @@ pub(super) fn wait_for_input<'a>(
 
 /// Sets both buffers of a socket. In a user namespace, `net.core.rmem_max` and `wmem_max` limit
 /// them.
-pub(super) fn set_buffer_sizes(socket: &impl AsFd, size: usize) -> io::Result<()> {
+pub(crate) fn set_buffer_sizes(socket: &impl AsFd, size: usize) -> io::Result<()> {
     setsockopt(socket, sockopt::RcvBufForce, &size)
         .or_else(|_| setsockopt(socket, sockopt::RcvBuf, &size))?;
     setsockopt(socket, sockopt::SndBufForce, &size)
@@ -38,7 +38,7 @@ pub(super) fn set_buffer_sizes(socket: &impl AsFd, size: usize) -> io::Result<()
 }
 
 /// Makes the kernel kill the command's process when the calling thread exits.
-pub(super) fn kill_on_parent_exit(command: &mut Command) {
+pub(crate) fn kill_on_parent_exit(command: &mut Command) {
     #[expect(unsafe_code)]
     // SAFETY: `prctl` is async-signal-safe, and the closure does not allocate.
     unsafe {
@@ -47,7 +47,7 @@ pub(super) fn kill_on_parent_exit(command: &mut Command) {
 }
 
 /// Returns this process's ID in `/proc`, which belongs to the PID namespace outside the sandbox.
-pub(super) fn get_own_host_pid() -> u32 {
+pub(crate) fn get_own_host_pid() -> u32 {
     static HOST_PID: OnceLock<u32> = OnceLock::new();
     *HOST_PID.get_or_init(|| {
         let link = fs::read_link("/proc/self").ok();
@@ -56,7 +56,7 @@ pub(super) fn get_own_host_pid() -> u32 {
 }
 
 /// Returns a child's ID in `/proc`.
-pub(super) fn get_host_pid(child: &Child) -> anyhow::Result<u32> {
+pub(crate) fn get_host_pid(child: &Child) -> anyhow::Result<u32> {
     #[expect(unsafe_code)]
     // SAFETY: `pidfd_open` takes no pointer, and a result that is not negative is a new descriptor.
     let descriptor = unsafe {
@@ -70,7 +70,7 @@ pub(super) fn get_host_pid(child: &Child) -> anyhow::Result<u32> {
 }
 
 /// Lists the threads of a process, by their IDs inside the sandbox.
-pub(super) fn list_threads(host_pid: u32) -> impl Iterator<Item = Pid> {
+pub(crate) fn list_threads(host_pid: u32) -> impl Iterator<Item = Pid> {
     let entries = fs::read_dir(format!("/proc/{host_pid}/task")).into_iter().flatten();
     entries.filter_map(|entry| {
         let text = fs::read_to_string(entry.ok()?.path().join("status")).ok()?;
@@ -80,7 +80,7 @@ pub(super) fn list_threads(host_pid: u32) -> impl Iterator<Item = Pid> {
 }
 
 /// Returns the user and system CPU time of a process, in microseconds.
-pub(super) fn read_cpu_micros(host_pid: u32) -> Option<u64> {
+pub(crate) fn read_cpu_micros(host_pid: u32) -> Option<u64> {
     /// `USER_HZ` is 100 on every architecture that Rust supports.
     const MICROS_PER_TICK: u64 = 10_000;
     let text = fs::read_to_string(format!("/proc/{host_pid}/stat")).ok()?;
@@ -90,7 +90,7 @@ pub(super) fn read_cpu_micros(host_pid: u32) -> Option<u64> {
 }
 
 /// Returns the peak resident memory of a process, in bytes.
-pub(super) fn read_peak_memory(host_pid: u32) -> Option<u64> {
+pub(crate) fn read_peak_memory(host_pid: u32) -> Option<u64> {
     let text = fs::read_to_string(format!("/proc/{host_pid}/status")).ok()?;
     Some(parse_proc_field(&text, "VmHWM:")? * 1024)
 }
