@@ -67,7 +67,7 @@ pub(crate) struct SessionTable<State> {
     side: Side,
     name: String,
     credentials: Arc<Credentials>,
-    /// A shop's is already selected for that shop, and has no candidate.
+    /// A shop's is already selected for that shop.
     policy: Option<Arc<Policy>>,
     indexes: FxHashMap<GatewayId, usize>,
     flows: FxHashMap<FlowHandle, (usize, FlowId)>,
@@ -203,10 +203,9 @@ impl<State> SessionTable<State> {
 
     /// Applies the policy to one session, after a change of the policy, its shop or its uplinks.
     pub(crate) fn apply_policy(&mut self, now: Timestamp, index: usize) {
-        let Some(policy) = &self.policy else { return };
+        let Some(policy) = self.select_policy(self.get_shop_id(index)).cloned() else { return };
         let peer = &mut self.peers[index];
-        peer.rules =
-            make_path_rules(policy.select_for_shop(peer.id), &peer.shop.group, &peer.uplinks);
+        peer.rules = make_path_rules(&policy, &peer.shop.group, &peer.uplinks);
         for summary in peer.session.flows.iter_summaries().collect::<Vec<_>>() {
             let profile = self.authorize(
                 index,
@@ -221,6 +220,17 @@ impl<State> SessionTable<State> {
         }
         self.peers[index].update_routes(now, &mut self.rng);
         self.schedule_session(index);
+    }
+
+    /// The peer of the session at `index`, if it is a shop.
+    fn get_shop_id(&self, index: usize) -> Option<GatewayId> {
+        (self.side == Side::Connector).then(|| self.peers[index].id)
+    }
+
+    /// The stable or the candidate policy, whichever applies to `shop`. That is `None` at a shop.
+    fn select_policy(&self, shop: Option<GatewayId>) -> Option<&Arc<Policy>> {
+        let policy = self.policy.as_ref()?;
+        Some(shop.map_or(policy, |shop| policy.select_for_shop(shop)))
     }
 
     pub(crate) fn list_indexes(&self) -> Vec<usize> {

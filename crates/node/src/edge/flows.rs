@@ -98,7 +98,7 @@ impl<State> SessionTable<State> {
         let is_shop = self.side == Side::Shop;
         let connector = if is_shop { &peer.name } else { &self.name };
         key.authorize(
-            self.policy.as_ref()?.select_for_shop(peer.id),
+            self.select_policy(self.get_shop_id(index))?,
             &peer.shop,
             self.roster.as_deref(),
             connector,

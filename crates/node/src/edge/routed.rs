@@ -85,8 +85,7 @@ impl<State> SessionTable<State> {
             return None;
         }
         let decide = |key: FlowKey, peer| {
-            let policy = self.policy.as_ref()?;
-            let policy = shop.map_or(policy, |shop| policy.select_for_shop(shop));
+            let policy = self.select_policy(shop)?;
             let decision = key.decide(policy, profile, self.roster.as_deref(), is_from_shop)?;
             let is_realtime = decision.realtime && !key.is_reply;
             Some((RoutedPacket { key, peer, is_realtime, kind: headers.kind }, decision.rule))
@@ -189,10 +188,6 @@ impl<State> SessionTable<State> {
             tracker.record_flow(TrackingKey::new(key.protocol, key.tuple, is_from_shop), flow);
         }
         Some(class)
-    }
-
-    fn get_shop_id(&self, index: usize) -> Option<GatewayId> {
-        (self.side == Side::Connector).then(|| self.peers[index].id)
     }
 
     fn find_tracked_flow(

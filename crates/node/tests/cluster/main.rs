@@ -6,6 +6,7 @@ mod field;
 mod handshake;
 mod network;
 mod routed;
+mod staged;
 
 use std::time::Duration;
 
