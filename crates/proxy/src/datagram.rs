@@ -187,6 +187,9 @@ impl DatagramSender {
         let FlowProfile { class, realtime, .. } = profile;
         let expires_at =
             received_at + if realtime { REALTIME_AGE_LIMIT } else { ORDINARY_AGE_LIMIT };
+        if realtime {
+            self.drop_from_other_classes(flow, class);
+        }
         let is_queued = self.unacknowledged.len() < MAX_UNACKNOWLEDGED_COUNT
             && payload.len() <= MAX_PAYLOAD
             && self.queues[class as usize].push(QueuedDatagram {
@@ -318,6 +321,16 @@ impl DatagramSender {
             .map(|(sequence, _)| sequence)
             .collect();
         sequences.into_iter().for_each(|sequence| self.resolve(sequence, Outcome::Lost));
+    }
+
+    /// Drops what `flow` queued before a policy moved it to `class`. Sequence numbers are assigned
+    /// on departure, so the receiver could not tell that those datagrams were overtaken.
+    fn drop_from_other_classes(&mut self, flow: FlowId, class: Class) {
+        let is_queued_in =
+            |other: Class| other != class && self.queues[other as usize].has_flow(flow);
+        if Class::ALL.into_iter().any(is_queued_in) {
+            self.drop_queued(|queued| queued.flow == flow, Outcome::Expired);
+        }
     }
 
     fn drop_queued(&mut self, is_dropped: impl Fn(&QueuedDatagram) -> bool, outcome: Outcome) {

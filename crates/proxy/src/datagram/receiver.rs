@@ -10,12 +10,19 @@ use crate::message::{ApplicationHeader, DatagramReceipt};
 /// The receipts in one report, and the reports that repeat each.
 const MAX_RECEIPTS: usize = 24;
 const RECEIPT_REPEATS: u8 = 3;
+/// The sequence numbers that a flow without order remembers: 1.3 s of a call.
+const MAX_RECENT_SEQUENCES: usize = 64;
 
 /// The receiving state of one datagram flow.
 #[derive(Default)]
 pub(crate) struct DatagramReceiver {
     /// The lowest sequence number that keeps the order.
     pub(crate) next_sequence: u64,
+    /// Those delivered while the flow was not real-time here. A sender with another policy version
+    /// can treat it as real-time, and send copies.
+    recent_sequences: VecDeque<u64>,
+    /// Lower sequence numbers are dropped in any case, because they may have been delivered.
+    min_sequence: u64,
     partial: Option<PartialDatagram>,
 }
 
@@ -26,7 +33,7 @@ struct PartialDatagram {
 }
 
 impl DatagramReceiver {
-    /// Returns the payload if it is complete, and in order where `realtime` requires that.
+    /// Returns the payload if it is complete and new, and in order where `realtime` requires that.
     pub(crate) fn receive(
         &mut self,
         header: ApplicationHeader,
@@ -34,7 +41,11 @@ impl DatagramReceiver {
         realtime: bool,
     ) -> Option<Bytes> {
         let ApplicationHeader { sequence, fragment, .. } = header;
-        if realtime && sequence < self.next_sequence {
+        if sequence < self.next_sequence
+            && (realtime
+                || sequence < self.min_sequence
+                || self.recent_sequences.contains(&sequence))
+        {
             return None;
         }
         let payload = match fragment {
@@ -55,6 +66,16 @@ impl DatagramReceiver {
             }
         };
         self.next_sequence = self.next_sequence.max(sequence.saturating_add(1));
+        if realtime {
+            self.min_sequence = self.next_sequence;
+        } else {
+            if self.recent_sequences.len() == MAX_RECENT_SEQUENCES
+                && let Some(oldest) = self.recent_sequences.pop_front()
+            {
+                self.min_sequence = self.min_sequence.max(oldest.saturating_add(1));
+            }
+            self.recent_sequences.push_back(sequence);
+        }
         Some(payload)
     }
 }

@@ -98,3 +98,26 @@ fn new_process_reports_the_undelivered_datagrams_of_its_predecessor() {
     sender.push(FLOW, VOICE, make_time(1000), 0, &[7]).unwrap();
     assert_eq!(pop_decoded(&mut sender, 1000).unwrap().0.sequence, 3);
 }
+
+/// The two ends apply a policy version at different times, so only the sender may see real time.
+#[test]
+fn copy_is_dropped_although_the_receiver_has_no_realtime_rule() {
+    let (mut sender, mut receiver) = (make_sender(&[10, 11, 12]), DatagramReceiver::default());
+    let frames = [(); 3].map(|()| pop_decoded(&mut sender, 0).unwrap());
+    let arrivals = [0, 0, 2, 1, 0, 1, 2].map(|index| frames[index].clone());
+    let lengths = arrivals
+        .into_iter()
+        .filter_map(|(header, payload)| Some(receiver.receive(header, payload, false)?.len()));
+    assert_eq!(lengths.collect::<Vec<_>>(), [10, 12, 11]);
+}
+
+#[test]
+fn realtime_flow_keeps_its_order_when_its_class_changes() {
+    let mut sender = make_sender(&[]);
+    let video = FlowProfile { class: Class::Video, ..VOICE };
+    sender.push(FLOW, video, make_time(0), 0, &[7; 10]).unwrap();
+    sender.push(FLOW, VOICE, make_time(1), 0, &[7; 11]).unwrap();
+    assert_eq!(pop_decoded(&mut sender, 1).unwrap().1.len(), 11);
+    assert!(sender.pop_frame(make_time(2), Class::Video, TRANSIT_TIME).is_none());
+    assert_eq!(sender.outcomes.undelivered[0].length, 10);
+}
