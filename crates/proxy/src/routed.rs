@@ -27,6 +27,7 @@ const BUCKET_COUNT: u64 = 1024;
 const NOT_ECT: u8 = 0;
 const ECT_1: u8 = 1;
 const CE: u8 = 3;
+const IPV6_FRAGMENT_HEADER: u8 = 44;
 
 /// The routed packets of one class.
 #[derive(Default)]
@@ -48,6 +49,14 @@ struct FlowQueue {
     next_signal_at: Option<Timestamp>,
     signal_count: u32,
     signalled_at: Timestamp,
+    /// The identification in the latest first fragment, and whether that fragment was sent.
+    datagram_identification: Option<u32>,
+    is_datagram_sent: bool,
+}
+
+struct Fragment {
+    identification: u32,
+    is_first: bool,
 }
 
 impl RoutedQueue {
@@ -87,7 +96,7 @@ impl RoutedQueue {
                 && let Some((queued_at, mut packet)) = flow.pop_packet()
             {
                 self.byte_count -= packet.len();
-                if flow.apply_signal(now, now - queued_at, rtt, &mut packet) {
+                if flow.admit_packet(now, now - queued_at, rtt, &mut packet) {
                     flow.deficit -= packet.len() as isize;
                     return Some(packet);
                 }
@@ -110,6 +119,34 @@ impl FlowQueue {
         self.packets.pop_front().inspect(|packet| self.byte_count -= packet.1.len())
     }
 
+    /// Like [`apply_signal`](Self::apply_signal), but later fragments share the outcome of the
+    /// first. Their wait behind each other is no congestion, and they are useless unless all arrive.
+    fn admit_packet(
+        &mut self,
+        now: Timestamp,
+        sojourn: Duration,
+        rtt: Duration,
+        packet: &mut [u8],
+    ) -> bool {
+        match parse_fragment(packet) {
+            Some(Fragment { identification, is_first: true }) => {
+                self.datagram_identification = Some(identification);
+                self.is_datagram_sent = self.apply_signal(now, sojourn, rtt, packet);
+            }
+            Some(fragment) if self.datagram_identification == Some(fragment.identification) => {
+                if !self.has_standing_queue() {
+                    self.next_signal_at = None;
+                }
+            }
+            _ => return self.apply_signal(now, sojourn, rtt, packet),
+        }
+        self.is_datagram_sent
+    }
+
+    fn has_standing_queue(&self) -> bool {
+        self.byte_count > ROUTED_MTU
+    }
+
     /// Marks `packet` if its flow is too fast. Returns `false` if it must be dropped instead.
     fn apply_signal(
         &mut self,
@@ -118,7 +155,7 @@ impl FlowQueue {
         rtt: Duration,
         packet: &mut [u8],
     ) -> bool {
-        let has_standing_queue = self.byte_count > ROUTED_MTU;
+        let has_standing_queue = self.has_standing_queue();
         if sojourn > MAX_SOJOURN {
             return false;
         }
@@ -161,6 +198,19 @@ impl FlowQueue {
 
 fn is_ipv4(packet: &[u8]) -> bool {
     packet[0] >> 4 == 4
+}
+
+/// An IPv6 fragment header counts only directly after the fixed header.
+fn parse_fragment(packet: &[u8]) -> Option<Fragment> {
+    let read_word = |index: usize| Some(u32::from_be_bytes(*packet.get(index..)?.first_chunk()?));
+    let (identification, offset, has_more) = if is_ipv4(packet) {
+        let word = read_word(4)?;
+        (word >> 16, word & 0x1fff, word & 0x2000 != 0)
+    } else {
+        let word = read_word(40).filter(|_| packet[6] == IPV6_FRAGMENT_HEADER)?;
+        (read_word(44)?, word & 0xfff8, word & 1 != 0)
+    };
+    (has_more || offset > 0).then_some(Fragment { identification, is_first: offset == 0 })
 }
 
 fn get_ecn(packet: &[u8]) -> u8 {
@@ -240,6 +290,34 @@ mod tests {
         };
         assert_eq!(count_marks(59), 0);
         assert!(count_marks(61) > 0);
+    }
+
+    #[test]
+    fn overload_drops_only_whole_datagrams() {
+        const FRAGMENT_COUNT: u8 = 20;
+        for version in [4, 6] {
+            let (mut queue, mut sent_counts) = (RoutedQueue::default(), [0; 200]);
+            for millis in 0..4000 {
+                let now = Timestamp::from_nanos(millis * 1_000_000);
+                for index in (0..FRAGMENT_COUNT).filter(|_| millis < 2000 && millis % 10 == 0) {
+                    let (number, has_more) =
+                        ((millis / 10) as u8, u8::from(index + 1 < FRAGMENT_COUNT));
+                    let mut packet = [number; 1000];
+                    packet[..8].copy_from_slice(&[0x45, 0, 0, 0, 0, number, has_more << 5, index]);
+                    if version == 6 {
+                        packet[..7].copy_from_slice(&[0x60, 0, 0, 0, 0, 0, IPV6_FRAGMENT_HEADER]);
+                        packet[42..44].copy_from_slice(&[index, has_more]);
+                    }
+                    queue.push(now, 1, &packet);
+                }
+                if let Some(packet) = queue.pop(now, Duration::ZERO) {
+                    sent_counts[usize::from(packet[999])] += 1;
+                }
+            }
+            assert!(sent_counts.iter().all(|count| [0, FRAGMENT_COUNT].contains(count)));
+            let whole_count = sent_counts.iter().filter(|count| **count > 0).count();
+            assert!((100..130).contains(&whole_count), "IPv{version}: {whole_count} datagrams");
+        }
     }
 
     #[test]

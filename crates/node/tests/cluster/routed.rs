@@ -1,6 +1,6 @@
 //! What a connector enforces by itself, and the start of a datagram flow.
 
-use etherparse::{Icmpv4Type, PacketBuilder, icmpv4};
+use etherparse::{Icmpv4Type, IpNumber, Ipv4Header, PacketBuilder, icmpv4};
 use nestgate_node::StoreEvent;
 use nestgate_policy::{SignedPolicy, SigningKey};
 use nestgate_wire::{PolicyVersion, Transport};
@@ -72,4 +72,35 @@ fn build_port_unreachable(quote: &[u8]) -> Vec<u8> {
     let kind = Icmpv4Type::DestinationUnreachable(icmpv4::DestUnreachableHeader::Port);
     PacketBuilder::ipv4(DEVICE, SERVER, 64).icmpv4(kind).write(&mut packet, quote).unwrap();
     packet
+}
+
+/// The datagram takes 0.25 s at 1 Mbit/s, and 0.94 s at 256 kbit/s.
+#[test]
+fn all_fragments_of_a_large_datagram_cross_an_idle_link() {
+    const FRAGMENT_COUNT: u16 = 22;
+    const FRAGMENT_LENGTH: u16 = 1376;
+    for link_bytes_per_s in [125e6, 125e3, 32e3] {
+        let mut network = Network::new();
+        network.link_bytes_per_s = link_bytes_per_s;
+        for identification in 0..5 {
+            for index in 0..FRAGMENT_COUNT {
+                let header = Ipv4Header {
+                    identification,
+                    dont_fragment: false,
+                    more_fragments: index + 1 < FRAGMENT_COUNT,
+                    fragment_offset: (index * FRAGMENT_LENGTH / 8).try_into().unwrap(),
+                    ..Ipv4Header::new(FRAGMENT_LENGTH, 64, IpNumber::UDP, DEVICE, SERVER).unwrap()
+                };
+                let packet = [&header.to_bytes()[..], &[7; FRAGMENT_LENGTH as usize]].concat();
+                let now = network.now;
+                network.get_edge(SHOP).send_ip_packet(now, &packet).unwrap();
+            }
+            network.run_for(3.0);
+            assert_eq!(
+                std::mem::take(&mut network.routed_packet_count),
+                usize::from(FRAGMENT_COUNT),
+                "datagram {identification} at {link_bytes_per_s} bytes/s"
+            );
+        }
+    }
 }
