@@ -48,7 +48,7 @@ impl EdgeSockets {
         state.edge.roster.clone_from(&self.roster);
         edge.import_state(get_time(), state.edge)?;
         self.tcp.syns = state.syns;
-        self.tcp.streams.import_state(&self.registry, state.streams, &mut sockets)?;
+        self.tcp.streams.import_state(state.streams, &mut sockets)?;
         Ok(self.datagrams.import_state(&self.registry, state.datagram_flows, sockets)?)
     }
 }

@@ -94,7 +94,6 @@ impl Listeners {
     pub(super) fn serve(
         &mut self,
         edge: &mut impl Edge,
-        registry: &Registry,
         streams: &mut Streams,
         syns: &mut SynTable,
     ) {
@@ -112,7 +111,7 @@ impl Listeners {
                 };
                 match result {
                     Ok(flow) => {
-                        if let Err(error) = streams.insert(registry, flow, socket, true) {
+                        if let Err(error) = streams.insert(flow, socket, true) {
                             warn!(%error, "cannot add a connection to epoll");
                             edge.reset_flow(get_time(), flow, ResetReason::LimitReached);
                         }

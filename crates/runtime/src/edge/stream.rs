@@ -6,8 +6,10 @@ mod transfer;
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 use std::io;
+use std::os::fd::AsRawFd;
 use std::time::Duration;
 
+use mio::unix::SourceFd;
 use mio::{Interest, Registry};
 use nestgate_node::{Edge, FlowHandle};
 use nestgate_wire::{Class, FlowEnd, FlowTuple, ResetReason, Timestamp};
@@ -76,6 +78,7 @@ pub(super) fn classify_connect_error(error: &io::Error) -> ResetReason {
 
 /// All streams of a worker. The queues can hold stale indexes; a spurious turn is harmless.
 pub(super) struct Streams {
+    registry: Registry,
     streams: Slab<Stream>,
     indexes: FxHashMap<FlowHandle, usize>,
     /// Payments and new streams that have become ready. They have a budget of their own.
@@ -140,8 +143,9 @@ struct Stream {
 }
 
 impl Streams {
-    pub(super) fn new() -> Self {
+    pub(super) fn new(registry: Registry) -> Self {
         Self {
+            registry,
             streams: Slab::new(),
             indexes: FxHashMap::default(),
             urgent: VecDeque::new(),
@@ -156,7 +160,6 @@ impl Streams {
     /// Adds an accepted connection, or one whose `connect` is in progress.
     pub(super) fn insert(
         &mut self,
-        registry: &Registry,
         flow: FlowHandle,
         socket: Socket,
         is_connected: bool,
@@ -164,7 +167,7 @@ impl Streams {
         let entry = self.streams.vacant_entry();
         let token = Source::Stream(entry.key()).into();
         register_source(
-            registry,
+            &self.registry,
             &socket,
             token,
             Interest::READABLE | Interest::WRITABLE | Interest::PRIORITY,
@@ -204,6 +207,9 @@ impl Streams {
     pub(super) fn close(&mut self, flow: FlowHandle, end: Option<FlowEnd>) {
         let Some(index) = self.indexes.remove(&flow) else { return };
         let stream = self.streams.remove(index);
+        // After a failed upgrade, the new process can still hold the socket. epoll would then report
+        // its errors for the next stream with this index.
+        _ = self.registry.deregister(&mut SourceFd(&stream.socket.as_raw_fd()));
         if end == Some(FlowEnd::Finished)
             && let Err(error) = stream.socket.set_linger(None)
         {

@@ -27,7 +27,6 @@ pub(super) struct TcpProxy {
     pub(super) streams: Streams,
     pub(super) syns: SynTable,
     pub(super) source_ports: SourcePorts,
-    registry: Registry,
     options: SocketOptions,
     routed_ports: Vec<PortRange>,
 }
@@ -41,17 +40,16 @@ impl TcpProxy {
         let routed_ports = intercept.map(|it| it.routed_tcp_ports.clone()).unwrap_or_default();
         Ok(Self {
             listeners: Listeners::default(),
-            streams: Streams::new(),
+            streams: Streams::new(registry.try_clone()?),
             syns: SynTable::default(),
             source_ports: SourcePorts::new(routed_ports.clone()),
-            registry: registry.try_clone()?,
             options,
             routed_ports,
         })
     }
 
     pub(super) fn serve(&mut self, edge: &mut impl Edge, cycle: &mut Cycle) {
-        self.listeners.serve(edge, &self.registry, &mut self.streams, &mut self.syns);
+        self.listeners.serve(edge, &mut self.streams, &mut self.syns);
         self.streams.serve(edge, cycle);
     }
 
@@ -125,8 +123,7 @@ impl TcpProxy {
         } else {
             self.source_ports.connect_from_host(tuple.destination, create_stream_socket)
         };
-        let result =
-            socket.and_then(|socket| self.streams.insert(&self.registry, flow, socket, false));
+        let result = socket.and_then(|socket| self.streams.insert(flow, socket, false));
         if let Err(error) = result {
             debug!(destination = %tuple.destination, %error, "cannot connect");
             let reason = match classify_connect_error(&error) {

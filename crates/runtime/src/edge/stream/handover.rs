@@ -3,7 +3,6 @@
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 
-use mio::Registry;
 use nestgate_node::FlowHandle;
 use nestgate_wire::Class;
 use serde::{Deserialize, Serialize};
@@ -51,12 +50,11 @@ impl Streams {
     /// Takes one of `sockets` for each state. epoll reports their readiness and errors again.
     pub(in crate::edge) fn import_state(
         &mut self,
-        registry: &Registry,
         states: Vec<StreamState>,
         sockets: impl Iterator<Item = OwnedFd>,
     ) -> io::Result<()> {
         for (state, socket) in states.into_iter().zip(sockets) {
-            self.insert(registry, state.flow, socket.into(), state.state != State::Connecting)?;
+            self.insert(state.flow, socket.into(), state.state != State::Connecting)?;
             let stream = &mut self.streams[self.indexes[&state.flow]];
             stream.class = state.class;
             stream.is_readable = false;
@@ -69,5 +67,28 @@ impl Streams {
             stream.confirmed = state.confirmed;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use socket2::{Domain, Socket, Type};
+
+    use super::*;
+
+    #[test]
+    fn closed_stream_has_no_events_while_a_successor_holds_its_socket() {
+        let mut poll = mio::Poll::new().unwrap();
+        let mut streams = Streams::new(poll.registry().try_clone().unwrap());
+        let (socket, application) = Socket::pair(Domain::UNIX, Type::STREAM, None).unwrap();
+        let _exported_socket = socket.try_clone().unwrap();
+        streams.insert(FlowHandle(1), socket, true).unwrap();
+        streams.close(FlowHandle(1), None);
+        drop(application);
+        let mut events = mio::Events::with_capacity(1);
+        poll.poll(&mut events, Some(Duration::ZERO)).unwrap();
+        assert!(events.is_empty(), "{events:?}");
     }
 }
