@@ -225,8 +225,15 @@ impl PathSelector {
                 rules.map(|rules| rules.preferences.get(slot).copied().unwrap_or(Some(0)));
             let is_working = |path: usize| signals[path].is_up() && preferences[path].is_some();
             let has_unmetered = (0..MAX_PATHS).any(|path| is_working(path) && !rules[path].metered);
+            let delays_streams =
+                self.qualities.each_ref().map(|quality| quality.delays_streams(now));
+            let avoids_heavy_loss = (slot == Class::Video as usize || slot == Class::Bulk as usize)
+                && (0..MAX_PATHS)
+                    .any(|path| is_working(path) && !rules[path].metered && !delays_streams[path]);
             let costs: [Option<f32>; MAX_PATHS] = std::array::from_fn(|path| {
-                let is_usable = is_working(path) && !(has_unmetered && rules[path].metered);
+                let is_avoided = (has_unmetered && rules[path].metered)
+                    || (avoids_heavy_loss && delays_streams[path]);
+                let is_usable = is_working(path) && !is_avoided;
                 let is_too_slow = slot == Class::Voice as usize && !routes.realtime_capable[path];
                 let preference = preferences[path].filter(|_| is_usable)?;
                 Some(

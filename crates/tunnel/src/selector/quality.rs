@@ -164,7 +164,17 @@ impl PathQuality {
     /// Whether copies here help another path. Where repeats leave gaps, a datagram on this path can
     /// overtake its predecessor on the other, which the receiver must then drop.
     pub(super) fn can_take_copies(&self, now: Timestamp) -> bool {
-        self.has_room(now) && now >= self.heavy_loss_until
+        self.has_room(now) && !self.has_heavy_loss(now)
+    }
+
+    /// Whether the path has lost over [`HEAVY_LOSS`] within [`COPY_BACKOFF`].
+    fn has_heavy_loss(&self, now: Timestamp) -> bool {
+        now < self.heavy_loss_until
+    }
+
+    /// Whether it has, and no queue explains that. Each stream would wait for its retransmissions.
+    pub(super) fn delays_streams(&self, now: Timestamp) -> bool {
+        self.has_heavy_loss(now) && now >= self.backoff_until
     }
 
     fn has_room(&self, now: Timestamp) -> bool {

@@ -137,3 +137,18 @@ fn heavy_loss_is_repaired_only_if_the_repeats_do_not_cause_it() {
         assert!(expected_seconds.contains(&repeat_seconds), "{repeat_seconds} s at {losses:?}");
     }
 }
+
+#[test]
+fn bulk_avoids_heavy_loss_only_while_a_better_path_is_free() {
+    for (lte_loss, metered, expected) in
+        [(0.0, false, [false, true]), (0.5, false, [true, true]), (0.0, true, [true, false])]
+    {
+        let mut sender = Sender::new();
+        sender.rules[1].metered = metered;
+        let routes = sender.run_for(1, |_, signals| {
+            signals[0].loss = 0.5;
+            signals[1].loss = lte_loss;
+        });
+        assert_eq!(routes.usable[Class::Bulk as usize][..2], expected);
+    }
+}
