@@ -5,6 +5,7 @@ mod legs;
 mod ownership;
 mod pool;
 mod pool_control;
+mod role;
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -16,18 +17,16 @@ use nestgate_wire::{DropCause, DropCounters, MAX_PATHS, ResetReason, Role, Times
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
-use self::downlink::{Downlink, LegReceiver, insert_session, replay_signals};
+use self::downlink::{Downlink, LegReceiver, replay_signals};
 use self::legs::{Leg, LegTable};
 use self::ownership::Ownership;
-use crate::authorization::FlowKey;
 use crate::dialer::LocalIdentity;
-use crate::edge::{Drain, Peer, SESSION_TIMEOUT, SessionTable, implement_edge, relay_packet};
+use crate::edge::{Drain, Peer, SESSION_TIMEOUT, SessionTable, relay_packet};
 use crate::message::{Message, ShopProfile};
 use crate::overload::WorkerDelay;
 use crate::policy_agent::PolicyAgent;
 use crate::{
-    ConnectorSettings, Event, Gateway, Refusal, Status, StoreEvent, Transmit, TunnelStatus,
-    select_worker,
+    ConnectorSettings, Event, Gateway, Status, StoreEvent, Transmit, TunnelStatus, select_worker,
 };
 
 /// The time between invitations, drain announcements and checks of session timeouts.
@@ -76,20 +75,6 @@ impl Connector {
             drops: DropCounters::default(),
             rng,
         }
-    }
-
-    fn find_session(&mut self, now: Timestamp, key: &FlowKey) -> Result<usize, Refusal> {
-        let roster =
-            self.policy.get_policy().and(self.policy.roster.as_ref()).ok_or(Refusal::NotReady)?;
-        let record = roster.find_by_address(key.tuple.destination.ip()).ok_or(Refusal::Denied)?;
-        let id = record.key.derive_id();
-        if select_worker(id, self.identity.worker_count) != self.identity.worker_index {
-            return Err(Refusal::Denied);
-        }
-        Ok(self.sessions.find_index(id).unwrap_or_else(|| {
-            self.maintenance_at = now;
-            insert_session(now, &mut self.sessions, record)
-        }))
     }
 
     fn receive_packet(
@@ -198,17 +183,6 @@ impl Connector {
         }
     }
 
-    fn export_role_state(&mut self) -> crate::EdgeState {
-        self.sessions.export_state(&self.policy)
-    }
-
-    fn import_role_state(&mut self, now: Timestamp, mut state: crate::EdgeState) {
-        if let Some(roster) = state.roster.take() {
-            self.handle_store_event(now, StoreEvent::RosterChanged(roster));
-        }
-        self.sessions.import_state(now, state, Downlink::default);
-    }
-
     fn run_maintenance(&mut self, now: Timestamp) {
         for (_, leg) in &mut self.hubs.legs {
             leg.dialer.request_lookups(now, &mut self.sessions.events);
@@ -238,8 +212,6 @@ impl Connector {
         }
     }
 }
-
-implement_edge!(Connector);
 
 impl Gateway for Connector {
     fn handle_packet(

@@ -34,7 +34,7 @@ pub(crate) use self::calls::CallRecord;
 use self::calls::CallTable;
 pub(crate) use self::drain::Drain;
 pub use self::handover::{EdgeState, HandoverError};
-pub(crate) use self::interface::implement_edge;
+pub(crate) use self::interface::EdgeRole;
 pub(crate) use self::peer::Peer;
 pub(crate) use self::refusal_log::{RefusalCause, RefusalLog};
 pub(crate) use self::routed::RoutedPacket;

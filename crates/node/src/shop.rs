@@ -2,13 +2,13 @@
 
 mod control;
 mod failover;
-mod handover;
 mod hub_health;
 mod hub_pool;
 mod hub_test;
 mod rebalance;
 mod rebinding;
 mod reporter;
+mod role;
 mod services;
 
 use std::net::SocketAddr;
@@ -31,13 +31,12 @@ use self::hub_pool::{HubLink, HubPool};
 use self::rebinding::Rebinding;
 use self::reporter::Reporter;
 use self::services::Services;
-use crate::authorization::FlowKey;
 use crate::dialer::LocalIdentity;
-use crate::edge::{Drain, SessionTable, implement_edge, relay_packet};
+use crate::edge::{Drain, SessionTable, relay_packet};
 use crate::message::{Message, ShopProfile, Uplink};
 use crate::policy_agent::{PolicyAgent, PolicyDownload};
 use crate::shares::PathShares;
-use crate::{Event, Gateway, Refusal, ShopSettings, Status, StoreEvent, Transmit, TunnelStatus};
+use crate::{Event, Gateway, ShopSettings, Status, StoreEvent, Transmit, TunnelStatus};
 
 /// The longest time that a drain gives open streams: no other gateway takes the new ones meanwhile.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
@@ -79,7 +78,7 @@ pub struct Shop {
 }
 
 /// What the active hub has said about the connector of a session.
-struct ConnectorView {
+pub(crate) struct ConnectorView {
     run_id: Option<u32>,
     /// The base RTT between hub and connector, in seconds.
     leg_rtt: f32,
@@ -192,20 +191,6 @@ impl Shop {
             }
         }
         status
-    }
-
-    fn find_session(&mut self, now: Timestamp, key: &FlowKey) -> Result<usize, Refusal> {
-        let (policy, profile) =
-            self.policy.get_policy().zip(self.profile.as_ref()).ok_or(Refusal::NotReady)?;
-        let decision =
-            key.decide(policy, profile, None, true).ok_or_else(|| self.record_denial(key))?;
-        if !self.sessions.has_flows() {
-            // The keepalive interval depends on it.
-            self.control_at = now;
-        }
-        self.select_connector(now, &decision)
-            .and_then(|connector| self.open_session(now, connector))
-            .ok_or(Refusal::Denied)
     }
 
     /// The session with `connector`, which is created if the policy allows it.
@@ -321,8 +306,6 @@ impl Shop {
         Ok(())
     }
 }
-
-implement_edge!(Shop);
 
 impl Gateway for Shop {
     fn handle_packet(

@@ -14,7 +14,7 @@ use crate::policy_agent::PolicyAgent;
 
 /// How a shop is reached.
 #[derive(Default)]
-pub(super) struct Downlink {
+pub(crate) struct Downlink {
     pub(super) leg: Option<usize>,
     /// When a hub last said that the shop has this session.
     pub(super) signalled_at: Option<Timestamp>,

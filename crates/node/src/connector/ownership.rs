@@ -14,8 +14,7 @@ use super::downlink::Downlink;
 use super::pool::{OutgoingPacket, Pool};
 use super::pool_control::PoolControl;
 use crate::authorization::FlowKey;
-use crate::edge::RoutedPacket;
-use crate::{PacketHeaders, PacketKind, PoolHop, PoolPacket, Refusal, compute_rank, select_worker};
+use crate::{PacketHeaders, PacketKind, PoolHop, PoolPacket, compute_rank, select_worker};
 
 /// A shop that gets routed packets and is silent for this long may have lost the session. It is
 /// above the RTT of a satellite link.
@@ -100,18 +99,6 @@ impl Downlink {
 }
 
 impl Connector {
-    pub(super) fn resolve_packet(
-        &mut self,
-        now: Timestamp,
-        headers: &PacketHeaders,
-    ) -> Result<(usize, RoutedPacket), Refusal> {
-        let index = self.find_session(now, &FlowKey::from_packet(headers))?;
-        self.sessions.peers[index].state.routed_at = Some(now);
-        let peer = &self.sessions.peers[index];
-        let packet = self.sessions.resolve_packet(now, Some(peer.id), &peer.shop, headers, false);
-        Ok((index, packet.ok_or(Refusal::Denied)?))
-    }
-
     /// Returns whether another worker has got the packet.
     pub(super) fn pass_to_owner(
         &mut self,

@@ -1,8 +1,45 @@
-//! The [`Edge`](crate::Edge) interface, which is the same for shops and connectors.
+//! The [`Edge`] interface, which is the same for shops and connectors.
+
+use std::sync::Arc;
+use std::time::Duration;
 
 use nestgate_proxy::{DatagramRefusal, FlowOpening};
+use nestgate_wire::{Class, HostClock, ResetReason, Timestamp};
 
-use crate::{FlowRequest, Refusal};
+use super::{RefusalCause, RoutedPacket, SessionTable};
+use crate::authorization::FlowKey;
+use crate::policy_agent::PolicyAgent;
+use crate::{
+    DatagramId, DatagramOutcome, Edge, EdgeState, FlowHandle, FlowRecord, FlowRequest, Gateway,
+    HandoverError, PacketHeaders, Refusal, ResourceBudget, StreamView,
+};
+
+/// What differs between a shop and a connector in the implementation of [`Edge`].
+pub(crate) trait EdgeRole: Gateway {
+    /// What the role keeps about the peer of each session.
+    type PeerState: 'static;
+
+    fn get_sessions(&self) -> &SessionTable<Self::PeerState>;
+
+    fn get_sessions_mut(&mut self) -> &mut SessionTable<Self::PeerState>;
+
+    fn get_policy_agent(&mut self) -> &mut PolicyAgent;
+
+    /// Returns the index of the session for a local application's new flow.
+    fn find_session(&mut self, now: Timestamp, key: &FlowKey) -> Result<usize, Refusal>;
+
+    /// Returns the index of the session for a local application's routed packet, and its flow.
+    fn resolve_packet(
+        &mut self,
+        now: Timestamp,
+        headers: &PacketHeaders,
+    ) -> Result<(usize, RoutedPacket), Refusal>;
+
+    fn export_role_state(&mut self) -> EdgeState;
+
+    /// Takes all of `state` except the policy.
+    fn import_role_state(&mut self, now: Timestamp, state: EdgeState);
+}
 
 impl From<DatagramRefusal> for Refusal {
     fn from(refusal: DatagramRefusal) -> Self {
@@ -19,179 +56,145 @@ impl From<FlowRequest> for FlowOpening {
     }
 }
 
-/// Implements [`Edge`](crate::Edge) for a role that has a `sessions` field, and the methods
-/// `find_session` and `resolve_packet`, which select the session of a flow and of a routed packet.
-macro_rules! implement_edge {
-    ($role:ty) => {
-        const _: () = {
-            use nestgate_wire::{ResetReason, Timestamp};
-            use $crate::authorization::FlowKey;
-            use $crate::{
-                DatagramId, DatagramOutcome, FlowHandle, FlowRecord, FlowRequest, Refusal,
-                StreamView,
-            };
+impl<Role: EdgeRole> Edge for Role {
+    fn open_flow(&mut self, now: Timestamp, request: FlowRequest) -> Result<FlowHandle, Refusal> {
+        let opening = request.into();
+        let index = self.find_session(now, &FlowKey::from_opening(&opening));
+        let flow = index.and_then(|index| self.get_sessions_mut().open_flow(now, index, opening));
+        if flow == Err(Refusal::Denied) {
+            let cause = RefusalCause::Denied;
+            self.get_sessions_mut().refusals.record_refusal(cause, None, &opening);
+        }
+        flow
+    }
 
-            impl $crate::Edge for $role {
-                fn open_flow(
-                    &mut self,
-                    now: Timestamp,
-                    request: FlowRequest,
-                ) -> Result<FlowHandle, Refusal> {
-                    let opening = request.into();
-                    let index = self.find_session(now, &FlowKey::from_opening(&opening));
-                    let flow = index.and_then(|index| self.sessions.open_flow(now, index, opening));
-                    if flow == Err(Refusal::Denied) {
-                        let cause = $crate::edge::RefusalCause::Denied;
-                        self.sessions.refusals.record_refusal(cause, None, &opening);
-                    }
-                    flow
-                }
+    fn set_budget(&mut self, budget: Arc<ResourceBudget>) {
+        self.get_sessions_mut().budget = budget;
+    }
 
-                fn set_budget(&mut self, budget: std::sync::Arc<$crate::ResourceBudget>) {
-                    self.sessions.budget = budget;
-                }
+    fn get_socket_buffer_size(&mut self, flow: FlowHandle) -> Option<usize> {
+        let (flows, id) = self.get_sessions_mut().find_flow_mut(flow)?;
+        flows.get_socket_buffer_size(id)
+    }
 
-                fn get_socket_buffer_size(&mut self, flow: FlowHandle) -> Option<usize> {
-                    let (flows, id) = self.sessions.find_flow_mut(flow)?;
-                    flows.get_socket_buffer_size(id)
-                }
+    fn check_pending_stream(&mut self, now: Timestamp, flow: FlowHandle) {
+        if let Some((index, opening)) = self.get_sessions_mut().find_unreachable_opening(flow)
+            && self.find_session(now, &FlowKey::from_opening(&opening)) != Ok(index)
+        {
+            self.reset_flow(now, flow, ResetReason::PeerLost);
+        }
+    }
 
-                fn check_pending_stream(&mut self, now: Timestamp, flow: FlowHandle) {
-                    if let Some((index, opening)) = self.sessions.find_unreachable_opening(flow)
-                        && self.find_session(now, &FlowKey::from_opening(&opening)) != Ok(index)
-                    {
-                        self.reset_flow(now, flow, ResetReason::PeerLost);
-                    }
-                }
+    fn confirm_connection(&mut self, _now: Timestamp, flow: FlowHandle, dscp: u8) {
+        self.get_sessions_mut()
+            .update_flow(flow, |session, id| session.flows.confirm_connection(id, dscp));
+    }
 
-                fn confirm_connection(&mut self, _now: Timestamp, flow: FlowHandle, dscp: u8) {
-                    self.sessions.update_flow(flow, |session, id| {
-                        session.flows.confirm_connection(id, dscp)
-                    });
-                }
+    fn abort_stream(&mut self, _now: Timestamp, flow: FlowHandle, is_drained: bool) {
+        self.get_sessions_mut()
+            .update_flow(flow, |session, id| session.flows.abort_stream(id, is_drained));
+    }
 
-                fn abort_stream(&mut self, _now: Timestamp, flow: FlowHandle, is_drained: bool) {
-                    self.sessions.update_flow(flow, |session, id| {
-                        session.flows.abort_stream(id, is_drained)
-                    });
-                }
+    fn reset_flow(&mut self, _now: Timestamp, flow: FlowHandle, reason: ResetReason) {
+        self.get_sessions_mut()
+            .update_flow(flow, |session, id| session.flows.reset_flow(id, reason));
+    }
 
-                fn reset_flow(&mut self, _now: Timestamp, flow: FlowHandle, reason: ResetReason) {
-                    self.sessions
-                        .update_flow(flow, |session, id| session.flows.reset_flow(id, reason));
-                }
+    fn get_flow_class(&mut self, flow: FlowHandle) -> Option<Class> {
+        self.get_sessions_mut().find_flow_mut(flow).and_then(|(flows, id)| flows.get_class(id))
+    }
 
-                fn get_flow_class(&mut self, flow: FlowHandle) -> Option<nestgate_wire::Class> {
-                    self.sessions.find_flow_mut(flow).and_then(|(flows, id)| flows.get_class(id))
-                }
+    fn poll_write_capacity(&mut self, flow: FlowHandle) -> usize {
+        self.get_sessions_mut()
+            .find_flow_mut(flow)
+            .map_or(0, |(flows, id)| flows.poll_write_capacity(id))
+    }
 
-                fn poll_write_capacity(&mut self, flow: FlowHandle) -> usize {
-                    self.sessions
-                        .find_flow_mut(flow)
-                        .map_or(0, |(flows, id)| flows.poll_write_capacity(id))
-                }
+    fn write_stream(&mut self, _now: Timestamp, flow: FlowHandle, data: &[u8]) {
+        self.get_sessions_mut()
+            .update_flow(flow, |session, id| session.flows.write_stream(id, data));
+    }
 
-                fn write_stream(&mut self, _now: Timestamp, flow: FlowHandle, data: &[u8]) {
-                    self.sessions
-                        .update_flow(flow, |session, id| session.flows.write_stream(id, data));
-                }
+    fn mark_urgent(&mut self, flow: FlowHandle) {
+        self.get_sessions_mut().update_flow(flow, |session, id| session.flows.mark_urgent(id));
+    }
 
-                fn mark_urgent(&mut self, flow: FlowHandle) {
-                    self.sessions.update_flow(flow, |session, id| session.flows.mark_urgent(id));
-                }
+    fn finish_stream(&mut self, _now: Timestamp, flow: FlowHandle) {
+        self.get_sessions_mut().update_flow(flow, |session, id| session.flows.finish_stream(id));
+    }
 
-                fn finish_stream(&mut self, _now: Timestamp, flow: FlowHandle) {
-                    self.sessions.update_flow(flow, |session, id| session.flows.finish_stream(id));
-                }
+    fn peek_stream(&self, flow: FlowHandle) -> StreamView<'_> {
+        let (slices, finished) = self.get_sessions().peek_stream(flow).unwrap_or_default();
+        StreamView { slices, finished }
+    }
 
-                fn peek_stream(&self, flow: FlowHandle) -> StreamView<'_> {
-                    let (slices, finished) = self.sessions.peek_stream(flow).unwrap_or_default();
-                    StreamView { slices, finished }
-                }
+    fn consume_stream(&mut self, flow: FlowHandle, length: usize) {
+        if let Some((flows, id)) = self.get_sessions_mut().find_flow_mut(flow) {
+            flows.consume_stream(id, length);
+        }
+    }
 
-                fn consume_stream(&mut self, flow: FlowHandle, length: usize) {
-                    if let Some((flows, id)) = self.sessions.find_flow_mut(flow) {
-                        flows.consume_stream(id, length);
-                    }
-                }
+    fn confirm_delivery(&mut self, _now: Timestamp, flow: FlowHandle, offset: u64, finished: bool) {
+        self.get_sessions_mut()
+            .update_flow(flow, |session, id| session.flows.confirm_delivery(id, offset, finished));
+    }
 
-                fn confirm_delivery(
-                    &mut self,
-                    _now: Timestamp,
-                    flow: FlowHandle,
-                    offset: u64,
-                    finished: bool,
-                ) {
-                    self.sessions.update_flow(flow, |session, id| {
-                        session.flows.confirm_delivery(id, offset, finished)
-                    });
-                }
+    fn send_datagram(
+        &mut self,
+        now: Timestamp,
+        flow: FlowHandle,
+        received_at: Timestamp,
+        traffic_class: u8,
+        payload: &[u8],
+    ) -> Result<(), Refusal> {
+        self.get_sessions_mut().send_datagram(now, flow, received_at, traffic_class, payload)
+    }
 
-                fn send_datagram(
-                    &mut self,
-                    now: Timestamp,
-                    flow: FlowHandle,
-                    received_at: Timestamp,
-                    traffic_class: u8,
-                    payload: &[u8],
-                ) -> Result<(), Refusal> {
-                    self.sessions.send_datagram(now, flow, received_at, traffic_class, payload)
-                }
+    fn confirm_datagram(
+        &mut self,
+        _now: Timestamp,
+        datagram_id: DatagramId,
+        outcome: DatagramOutcome,
+    ) {
+        if outcome != DatagramOutcome::Lost {
+            let expired = outcome == DatagramOutcome::Expired;
+            self.get_sessions_mut().update_flow(datagram_id.flow, |session, _| {
+                session.confirm_datagram(datagram_id.sequence, expired)
+            });
+        }
+    }
 
-                fn confirm_datagram(
-                    &mut self,
-                    _now: Timestamp,
-                    datagram_id: DatagramId,
-                    outcome: DatagramOutcome,
-                ) {
-                    if outcome != DatagramOutcome::Lost {
-                        let expired = outcome == DatagramOutcome::Expired;
-                        self.sessions.update_flow(datagram_id.flow, |session, _| {
-                            session.confirm_datagram(datagram_id.sequence, expired)
-                        });
-                    }
-                }
+    fn send_ip_packet(&mut self, now: Timestamp, packet: &[u8]) -> Result<(), Refusal> {
+        let headers = self.get_sessions_mut().parse_local_packet(packet);
+        let (index, routed) = self.resolve_packet(now, &headers.ok_or(Refusal::Denied)?)?;
+        self.get_sessions_mut().send_ip_packet(now, index, &routed, packet)
+    }
 
-                fn send_ip_packet(&mut self, now: Timestamp, packet: &[u8]) -> Result<(), Refusal> {
-                    let headers = self.sessions.parse_local_packet(packet);
-                    let (index, routed) =
-                        self.resolve_packet(now, &headers.ok_or(Refusal::Denied)?)?;
-                    self.sessions.send_ip_packet(now, index, &routed, packet)
-                }
+    fn is_routed(&mut self, now: Timestamp, request: FlowRequest) -> bool {
+        self.resolve_packet(now, &request.into()).is_ok_and(|(_, it)| !it.is_realtime)
+    }
 
-                fn is_routed(&mut self, now: Timestamp, request: FlowRequest) -> bool {
-                    self.resolve_packet(now, &request.into()).is_ok_and(|(_, it)| !it.is_realtime)
-                }
+    fn set_batch_time(&mut self, batch_time: Duration) {
+        self.get_sessions_mut().batch_time = batch_time;
+    }
 
-                fn set_batch_time(&mut self, batch_time: std::time::Duration) {
-                    self.sessions.batch_time = batch_time;
-                }
+    fn set_host_clock(&mut self, clock: HostClock) {
+        self.get_sessions_mut().host_clock = clock;
+    }
 
-                fn set_host_clock(&mut self, clock: nestgate_wire::HostClock) {
-                    self.sessions.host_clock = clock;
-                }
+    fn export_state(&mut self) -> Result<EdgeState, HandoverError> {
+        Ok(self.export_role_state())
+    }
 
-                fn export_state(&mut self) -> Result<$crate::EdgeState, $crate::HandoverError> {
-                    Ok(self.export_role_state())
-                }
+    fn import_state(&mut self, now: Timestamp, state: EdgeState) -> Result<(), HandoverError> {
+        if let Some(policy) = &state.policy {
+            self.get_policy_agent().import_policy(policy)?;
+        }
+        self.import_role_state(now, state);
+        Ok(())
+    }
 
-                fn import_state(
-                    &mut self,
-                    now: Timestamp,
-                    state: $crate::EdgeState,
-                ) -> Result<(), $crate::HandoverError> {
-                    if let Some(policy) = &state.policy {
-                        self.policy.import_policy(policy)?;
-                    }
-                    self.import_role_state(now, state);
-                    Ok(())
-                }
-
-                fn get_flow_records(&self) -> Vec<FlowRecord> {
-                    self.sessions.get_flow_records()
-                }
-            }
-        };
-    };
+    fn get_flow_records(&self) -> Vec<FlowRecord> {
+        self.get_sessions().get_flow_records()
+    }
 }
-pub(crate) use implement_edge;

@@ -8,12 +8,9 @@ use nestgate_wire::{GatewayId, Timestamp};
 use super::Shop;
 use super::hub_pool::HubLink;
 use super::rebalance::{LoadHistory, MOVE_DELAY};
-use crate::authorization::FlowKey;
-use crate::edge::RoutedPacket;
 use crate::message::ConnectorState;
 use crate::overload::Bottleneck;
 use crate::rendezvous::compute_rank;
-use crate::{PacketHeaders, Refusal};
 
 /// The number of working connectors per service whose state the shop follows.
 const WATCHED_PER_SERVICE: usize = 2;
@@ -88,24 +85,6 @@ impl Shop {
         let pool = &self.services.pools[decision.service];
         let overflow = pool.overflow.map(|index| pool.connectors[index].0);
         overflow.filter(|&overflow| is_full(current) && !is_full(overflow)).or(Some(current))
-    }
-
-    pub(super) fn resolve_packet(
-        &mut self,
-        now: Timestamp,
-        headers: &PacketHeaders,
-    ) -> Result<(usize, RoutedPacket), Refusal> {
-        let profile = self.policy.get_policy().and(self.profile.as_ref());
-        let profile = profile.ok_or(Refusal::NotReady)?;
-        let packet = self.sessions.resolve_packet(now, None, profile, headers, true);
-        let packet = packet.ok_or_else(|| self.record_denial(&FlowKey::from_packet(headers)))?;
-        // Only the connector that carried the opener's packets knows that a reply is one.
-        let has_path =
-            |index: &usize| self.sessions.peers[*index].session.get_routes().control.is_some();
-        match packet.peer.and_then(|id| self.sessions.find_index(id)).filter(has_path) {
-            Some(index) => Ok((index, packet)),
-            None => Ok((self.find_session(now, &packet.key)?, packet)),
-        }
     }
 }
 

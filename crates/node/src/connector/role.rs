@@ -1,0 +1,63 @@
+//! The connector's part of the [`Edge`](crate::Edge) interface.
+
+use nestgate_wire::Timestamp;
+
+use super::Connector;
+use super::downlink::{Downlink, insert_session};
+use crate::authorization::FlowKey;
+use crate::edge::{EdgeRole, RoutedPacket, SessionTable};
+use crate::policy_agent::PolicyAgent;
+use crate::{EdgeState, Gateway, PacketHeaders, Refusal, StoreEvent, select_worker};
+
+impl EdgeRole for Connector {
+    type PeerState = Downlink;
+
+    fn get_sessions(&self) -> &SessionTable<Downlink> {
+        &self.sessions
+    }
+
+    fn get_sessions_mut(&mut self) -> &mut SessionTable<Downlink> {
+        &mut self.sessions
+    }
+
+    fn get_policy_agent(&mut self) -> &mut PolicyAgent {
+        &mut self.policy
+    }
+
+    fn find_session(&mut self, now: Timestamp, key: &FlowKey) -> Result<usize, Refusal> {
+        let roster =
+            self.policy.get_policy().and(self.policy.roster.as_ref()).ok_or(Refusal::NotReady)?;
+        let record = roster.find_by_address(key.tuple.destination.ip()).ok_or(Refusal::Denied)?;
+        let id = record.key.derive_id();
+        if select_worker(id, self.identity.worker_count) != self.identity.worker_index {
+            return Err(Refusal::Denied);
+        }
+        Ok(self.sessions.find_index(id).unwrap_or_else(|| {
+            self.maintenance_at = now;
+            insert_session(now, &mut self.sessions, record)
+        }))
+    }
+
+    fn resolve_packet(
+        &mut self,
+        now: Timestamp,
+        headers: &PacketHeaders,
+    ) -> Result<(usize, RoutedPacket), Refusal> {
+        let index = self.find_session(now, &FlowKey::from_packet(headers))?;
+        self.sessions.peers[index].state.routed_at = Some(now);
+        let peer = &self.sessions.peers[index];
+        let packet = self.sessions.resolve_packet(now, Some(peer.id), &peer.shop, headers, false);
+        Ok((index, packet.ok_or(Refusal::Denied)?))
+    }
+
+    fn export_role_state(&mut self) -> EdgeState {
+        self.sessions.export_state(&self.policy)
+    }
+
+    fn import_role_state(&mut self, now: Timestamp, mut state: EdgeState) {
+        if let Some(roster) = state.roster.take() {
+            self.handle_store_event(now, StoreEvent::RosterChanged(roster));
+        }
+        self.sessions.import_state(now, state, Downlink::default);
+    }
+}

@@ -1,0 +1,92 @@
+//! The shop's part of the [`Edge`](crate::Edge) interface.
+
+use nestgate_wire::{Attachment, Timestamp};
+
+use super::{ConnectorView, Shop};
+use crate::authorization::FlowKey;
+use crate::edge::{EdgeRole, RoutedPacket, SessionTable};
+use crate::policy_agent::PolicyAgent;
+use crate::{EdgeState, Event, PacketHeaders, Refusal, ShopAddresses};
+
+impl EdgeRole for Shop {
+    type PeerState = ConnectorView;
+
+    fn get_sessions(&self) -> &SessionTable<ConnectorView> {
+        &self.sessions
+    }
+
+    fn get_sessions_mut(&mut self) -> &mut SessionTable<ConnectorView> {
+        &mut self.sessions
+    }
+
+    fn get_policy_agent(&mut self) -> &mut PolicyAgent {
+        &mut self.policy
+    }
+
+    fn find_session(&mut self, now: Timestamp, key: &FlowKey) -> Result<usize, Refusal> {
+        let (policy, profile) =
+            self.policy.get_policy().zip(self.profile.as_ref()).ok_or(Refusal::NotReady)?;
+        let decision =
+            key.decide(policy, profile, None, true).ok_or_else(|| self.record_denial(key))?;
+        if !self.sessions.has_flows() {
+            // The keepalive interval depends on it.
+            self.control_at = now;
+        }
+        self.select_connector(now, &decision)
+            .and_then(|connector| self.open_session(now, connector))
+            .ok_or(Refusal::Denied)
+    }
+
+    fn resolve_packet(
+        &mut self,
+        now: Timestamp,
+        headers: &PacketHeaders,
+    ) -> Result<(usize, RoutedPacket), Refusal> {
+        let profile = self.policy.get_policy().and(self.profile.as_ref());
+        let profile = profile.ok_or(Refusal::NotReady)?;
+        let packet = self.sessions.resolve_packet(now, None, profile, headers, true);
+        let packet = packet.ok_or_else(|| self.record_denial(&FlowKey::from_packet(headers)))?;
+        // Only the connector that carried the opener's packets knows that a reply is one.
+        let has_path =
+            |index: &usize| self.sessions.peers[*index].session.get_routes().control.is_some();
+        match packet.peer.and_then(|id| self.sessions.find_index(id)).filter(has_path) {
+            Some(index) => Ok((index, packet)),
+            None => Ok((self.find_session(now, &packet.key)?, packet)),
+        }
+    }
+
+    fn export_role_state(&mut self) -> EdgeState {
+        let mut state = self.sessions.export_state(&self.policy);
+        state.shop_profile.clone_from(&self.profile);
+        state.attachment = self.attachment;
+        state
+    }
+
+    /// The first run of the control loop then applies the policy to the sessions.
+    fn import_role_state(&mut self, now: Timestamp, mut state: EdgeState) {
+        self.profile = state.shop_profile.take();
+        if let Some(profile) = &self.profile {
+            self.profile_hash = profile.compute_hash();
+            self.sessions.events.push_back(Event::ShopAddresses(ShopAddresses {
+                own_prefixes: profile.prefixes.clone(),
+                shop_ranges: profile.shop_ranges.clone(),
+            }));
+        }
+        self.attachment = state.attachment.map(|attachment| Attachment {
+            counter: attachment.counter + 1,
+            graceful: false,
+            ..attachment
+        });
+        self.sessions.import_state(now, state, || ConnectorView::new(now));
+        for (_, peer) in &mut self.sessions.peers {
+            peer.uplinks = self.uplinks;
+            if let Some(attachment) = self.attachment {
+                peer.session.set_attachment(now, attachment);
+            }
+            // Without a confirmed policy, a session exists only under the fallback policy.
+            if let Some((_, applies_at)) = &mut self.fallback {
+                *applies_at = now;
+            }
+        }
+    }
+}
