@@ -16,7 +16,7 @@ whose paths were up was "healthy", also with 7% loss or with every payment refus
 
 The first version sent only totals, and the hub derived the recent loss. In the first test a call lost 25% across a change of
 hub, and the shop showed only "an uplink is down": the new hub took the totals as its baseline. The shop now keeps the recent
-voice loss, failed payments and denials. The same run had the old hub log "reaches no hub" for a shop that had moved.
+voice loss, and failed payments. The same run had the old hub log "reaches no hub" for a shop that had moved.
 
 The controller's loss estimate ages out too fast to rank an idle shop. Health uses sequence numbers at each receiver, with a 30 s decay.
 An idle shop with 7% loss on one uplink was logged as degraded after 5 s, and showed 7.1% after 55 s (namespaces, one run).
@@ -38,6 +38,9 @@ that includes the return delay, so delay comes from the path's signal. The cost 
 Rolling back when any canary gets worse fails at scale: among 210 shops some LTE link drops in any five minutes. The
 other shops give the expected count, and the limit is three standard deviations above it. This was tested with
 constructed counts, not with a real fleet's faults.
+
+The first test for harmful denials was "any denial, where there was none before". It promoted a harmful candidate in 2 of 6 runs,
+and is blind in any shop whose access rules deny packets all day. A canary now evaluates each denied flow against the stable text too.
 
 ## Hubs by name
 

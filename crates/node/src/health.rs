@@ -64,8 +64,8 @@ pub struct TrafficReport {
     pub consecutive_payment_failures: u32,
     /// Whether a payment has failed in the last minute.
     pub has_recent_payment_failure: bool,
-    /// Whether the policy has denied a flow or a packet from its LAN in the last minute.
-    pub has_recent_denial: bool,
+    /// The last staged version whose candidate denied traffic that its stable text allows.
+    pub denying_version: Option<PolicyVersion>,
     /// The voice datagrams from its LAN.
     pub voice_datagram_count: u64,
     /// The recent ones. The shop keeps this count, so that it survives a change of hub.

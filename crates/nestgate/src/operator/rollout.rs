@@ -112,8 +112,13 @@ pub(super) fn stage_policy(
     eprintln!(
         "watching for {duration}; after an interruption, run `policy promote` or `policy rollback`"
     );
-    let watch = Watch { baseline, canary_names, allow_denials: arguments.allow_denials };
-    match watch.wait_for_regression(&sampler, staged.version(), arguments.watch) {
+    let watch = Watch {
+        version: staged.version(),
+        baseline,
+        canary_names,
+        allow_denials: arguments.allow_denials,
+    };
+    match watch.wait_for_regression(&sampler, arguments.watch) {
         None => promote_version(operator, &staged),
         Some(reason) => {
             abort_version(operator, &staged, &format!(": {reason}")).map(|_| ExitCode::FAILURE)
@@ -171,6 +176,7 @@ pub(super) fn get_next_version(current: &SignedPolicy) -> PolicyVersion {
 }
 
 struct Watch<'a> {
+    version: PolicyVersion,
     /// The shops that were online before the push.
     baseline: HashMap<&'a str, ShopStatus<'a>>,
     canary_names: HashSet<&'a str>,
@@ -179,68 +185,51 @@ struct Watch<'a> {
 
 impl Watch<'_> {
     /// Returns why the version must be rolled back, or `None` after `duration`.
-    fn wait_for_regression(
-        &self,
-        sampler: &Sampler,
-        version: PolicyVersion,
-        duration: Duration,
-    ) -> Option<String> {
+    fn wait_for_regression(&self, sampler: &Sampler, duration: Duration) -> Option<String> {
         let start = Instant::now();
         let mut failed_sample_count = 0;
         loop {
             std::thread::sleep(SAMPLE_INTERVAL);
-            let required_version = (start.elapsed() >= duration).then_some(version);
-            let reason =
-                self.evaluate_sample(&list_shops(&sampler.take_sample()), required_version);
+            let is_final = start.elapsed() >= duration;
+            let reason = self.evaluate_sample(&list_shops(&sampler.take_sample()), is_final);
             failed_sample_count = if reason.is_some() { failed_sample_count + 1 } else { 0 };
-            if failed_sample_count == REGRESSION_SAMPLE_COUNT
-                || (required_version.is_some() && reason.is_none())
-            {
+            if failed_sample_count == REGRESSION_SAMPLE_COUNT || (is_final && reason.is_none()) {
                 return reason;
             }
         }
     }
 
-    fn evaluate_sample(
-        &self,
-        shops: &[ShopStatus<'_>],
-        required_version: Option<PolicyVersion>,
-    ) -> Option<String> {
+    fn evaluate_sample(&self, shops: &[ShopStatus<'_>], is_final: bool) -> Option<String> {
         let shops = shops.iter().filter(|shop| self.baseline.contains_key(shop.name));
         let (canaries, others): (Vec<_>, Vec<_>) =
             shops.partition(|shop| self.canary_names.contains(shop.name));
         let [regressions, other_regressions] = [&canaries, &others].map(|group| -> Vec<_> {
             let describe_shop = |shop: &&ShopStatus<'_>| {
-                Some(format!("{} ({})", shop.name, self.find_regression(shop, required_version)?))
+                Some(format!("{} ({})", shop.name, self.find_regression(shop, is_final)?))
             };
             group.iter().filter_map(describe_shop).collect()
         });
         let expected_count =
             (canaries.len() * other_regressions.len()) as f64 / others.len().max(1) as f64;
         // An outage of the whole fleet is no regression, but it proves nothing either.
-        let lacks_evidence = required_version.is_some() && 2 * regressions.len() > canaries.len();
+        let lacks_evidence = is_final && 2 * regressions.len() > canaries.len();
         (lacks_evidence || is_significant(regressions.len(), expected_count)).then(|| {
             let names = join_items(regressions.iter().take(MAX_NAMED_SHOPS), ", ");
             format!("{} of {} shops got worse: {names}", regressions.len(), canaries.len())
         })
     }
 
-    fn find_regression(
-        &self,
-        shop: &ShopStatus<'_>,
-        required_version: Option<PolicyVersion>,
-    ) -> Option<String> {
+    fn find_regression(&self, shop: &ShopStatus<'_>, is_final: bool) -> Option<String> {
         let before = self.baseline[shop.name].health?;
         let Some(after) = shop.health else { return Some(shop.describe_faults()) };
-        let [had_denial, has_denial] = [before, after]
-            .map(|health| health.report.as_ref().is_some_and(|it| it.has_recent_denial));
+        let denying_version = after.report.as_ref().and_then(|report| report.denying_version);
         let has_new_fault = after.faults.iter().any(|fault| !before.faults.contains(fault));
         if has_new_fault && after.get_level() >= before.get_level() {
             Some(shop.describe_faults())
-        } else if has_denial && !had_denial && !self.allow_denials {
+        } else if denying_version == Some(self.version) && !self.allow_denials {
             Some("the policy denies its traffic".to_owned())
         } else {
-            (after.policy_version < required_version)
+            (is_final && after.policy_version < Some(self.version))
                 .then(|| "has not acknowledged the version".to_owned())
         }
     }
@@ -277,7 +266,8 @@ mod tests {
             });
             shops.collect()
         };
-        let watch = Watch {
+        let mut watch = Watch {
+            version: PolicyVersion(2),
             baseline: build_shops(0, 0).into_iter().map(|shop| (shop.name, shop)).collect(),
             canary_names: names[..100].iter().map(String::as_str).collect(),
             allow_denials: false,
@@ -292,7 +282,8 @@ mod tests {
             (100, 1900, Some(2), true),
         ] {
             let shops = build_shops(canary_fault_count, other_fault_count);
-            let reason = watch.evaluate_sample(&shops, required_version.map(PolicyVersion));
+            watch.version = PolicyVersion(required_version.unwrap_or(3));
+            let reason = watch.evaluate_sample(&shops, required_version.is_some());
             assert_eq!(reason.is_some(), expected, "{canary_fault_count}, {other_fault_count}");
         }
     }

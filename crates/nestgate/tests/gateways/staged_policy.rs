@@ -1,6 +1,6 @@
 //! Staged pushes on the deployment that `init` writes.
 
-use std::io::{Read, Write};
+use std::io::{ErrorKind, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::thread;
 use std::time::Duration;
@@ -21,6 +21,7 @@ fn can_connect(client: &Namespace, server: &Namespace, ip: &str, port: u16) -> b
     });
     let listener = listener.unwrap();
     let stream = client.enter(|| TcpStream::connect_timeout(&address, TIMEOUT));
+    assert!(!stream.as_ref().is_err_and(|error| error.kind() == ErrorKind::TimedOut));
     stream.is_ok_and(|mut stream| {
         accept_stream(&listener).write_all(b"1").unwrap();
         stream.read_exact(&mut [0]).is_ok()

@@ -1,8 +1,10 @@
 //! Tells the active hub what the shop's traffic gets, and logs the changes of its paths.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
+use nestgate_policy::Policy;
 use nestgate_wire::{Class, ClassCounters, FlowEnd, GatewayId, Impairment, ResetReason, Timestamp};
 
 use super::Shop;
@@ -14,8 +16,8 @@ use crate::{FlowRecord, PacketCounts, Refusal, TrafficReport};
 
 /// The time between reports. Each shares the packet of a query.
 const REPORT_INTERVAL: Duration = Duration::from_secs(5);
-/// A failed payment or a denial counts as recent for this long.
-const RECENT_EVENT_AGE: Duration = Duration::from_secs(60);
+/// A failed payment counts as recent for this long.
+const RECENT_FAILURE_AGE: Duration = Duration::from_secs(60);
 /// A request with no answer for this long has failed. An authorization takes 1 to 3 s.
 const PAYMENT_TIMEOUT: Duration = Duration::from_secs(10);
 /// The most calls that share one query's packet.
@@ -37,29 +39,11 @@ pub(super) struct Reporter {
     unanswered_times: VecDeque<Timestamp>,
     /// Whether a payment connection has ended normally since the last query.
     has_finished_payment: bool,
-    denied_count: u64,
-    denials: CounterAge,
-    payment_failures: CounterAge,
+    payment_failed_at: Option<Timestamp>,
     voice: RecentCounts,
     uplink_log: UplinkLog,
     /// The uplink of each of `PINNED_CLASSES`, by connector.
     pinned_paths: Vec<(GatewayId, [Option<usize>; 2])>,
-}
-
-/// Remembers when a counter last changed.
-#[derive(Default)]
-struct CounterAge {
-    count: u64,
-    changed_at: Timestamp,
-}
-
-impl CounterAge {
-    fn has_recent_change(&mut self, now: Timestamp, count: u64) -> bool {
-        if std::mem::replace(&mut self.count, count) != count {
-            self.changed_at = now;
-        }
-        count > 0 && now - self.changed_at < RECENT_EVENT_AGE
-    }
 }
 
 impl Reporter {
@@ -111,7 +95,14 @@ impl Shop {
     /// Counts a denied flow or packet. A payment that no service accepts has failed; one that an
     /// access rule denies is that rule's purpose.
     pub(super) fn record_denial(&mut self, key: &FlowKey) -> Refusal {
-        self.reporter.denied_count += 1;
+        let is_allowed = |policy: Option<&Arc<Policy>>| {
+            policy
+                .zip(self.profile.as_ref())
+                .is_some_and(|(policy, profile)| key.decide(policy, profile, None, true).is_some())
+        };
+        if is_allowed(self.policy.stable_policy.as_ref()) && !is_allowed(self.policy.get_policy()) {
+            self.reporter.report.denying_version = self.policy.get_version();
+        }
         let flow = key.build_descriptor(true);
         if let Some((policy, profile)) = self.policy.get_policy().zip(self.profile.as_ref())
             && policy.classify(&profile.group, &flow).is_err()
@@ -143,10 +134,11 @@ impl Shop {
         let reporter = &mut self.reporter;
         let [payment, voice, ..] = self.sessions.sum_counters();
         reporter.check_payment_answers(now, payment);
-        reporter.report.has_recent_denial =
-            reporter.denials.has_recent_change(now, reporter.denied_count);
+        if reporter.report.failed_payment_count != reporter.sent_report.failed_payment_count {
+            reporter.payment_failed_at = Some(now);
+        }
         reporter.report.has_recent_payment_failure =
-            reporter.payment_failures.has_recent_change(now, reporter.report.failed_payment_count);
+            reporter.payment_failed_at.is_some_and(|time| now - time < RECENT_FAILURE_AGE);
         let is_due = now >= reporter.sent_at + REPORT_INTERVAL
             || reporter.sent_tunnel_id != link.remote_tunnel_id;
         if !is_due && reporter.report == reporter.sent_report {
