@@ -307,3 +307,22 @@ fn rate_limited_stream_completes_on_a_slower_pinned_path() {
     pair.run_for(500, |_, _| false);
     assert_eq!(pair.read_lengths[SHOP], 5000);
 }
+
+#[test]
+fn lost_last_packet_of_bulk_is_sent_again_while_routed_packets_fill_the_path() {
+    let mut pair = Pair::new();
+    let usable = [std::array::from_fn(|path| path == 0); 4];
+    let routes = Routes { usable, ..*pair.sessions[SHOP].get_routes() };
+    pair.sessions[SHOP].set_routes(routes);
+    pair.start_transfer(SHOP, Class::Bulk, 1000);
+    pair.run_for(1, |_, packet| packet.payload.len() > 1000);
+    let lost_at = pair.now;
+    while pair.read_lengths[CONNECTOR] == 0 && pair.now - lost_at < Duration::from_secs(10) {
+        for _ in 0..5 {
+            pair.sessions[SHOP].send_routed(pair.now, Class::Bulk, 1, &[0x45; 1400]).unwrap();
+        }
+        pair.run_for(1, |_, _| false);
+    }
+    let repair_millis = (pair.now - lost_at).as_millis();
+    assert!((100..400).contains(&repair_millis), "the repair took {repair_millis} ms");
+}

@@ -142,7 +142,14 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
         let has_backlog = self.send_bursts(path);
         if has_backlog {
             self.timeout = self.timeout.min(self.paths[path].pacer.get_send_time());
-        } else {
+        }
+        // A backlog of datagrams or routed packets shows the receiver no gap: they have no numbers.
+        let has_chunks = |class| self.flows.get_scheduled_count(class) > 0;
+        let expects_chunks = has_backlog
+            && (has_chunks(Class::Video)
+                || has_chunks(Class::Bulk)
+                || self.get_unsent_class(path).is_some());
+        if !expects_chunks {
             self.send_probe(path);
         }
         self.flush(path, Class::Video, Content::Control);
