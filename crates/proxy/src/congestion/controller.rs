@@ -41,6 +41,16 @@ impl Default for PathController {
 }
 
 impl PathController {
+    /// Continues from the result of [`get_measured_estimate`](Self::get_measured_estimate).
+    pub(crate) fn from_estimate(estimate: f64) -> Self {
+        Self { estimate, model: PathModel::new(estimate), state: State::Steady, ..Self::default() }
+    }
+
+    /// The estimate, once startup has found the path's capacity.
+    pub(crate) fn get_measured_estimate(&self) -> Option<f64> {
+        (!matches!(self.state, State::Startup)).then_some(self.estimate)
+    }
+
     pub(crate) fn get_estimate(&self) -> f64 {
         self.estimate
     }

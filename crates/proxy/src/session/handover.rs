@@ -1,4 +1,4 @@
-//! Continues a session in a new process. Flows are kept; subflows and rate estimates start again.
+//! Continues a session in a new process. Flows are kept; subflows start again.
 
 use std::collections::VecDeque;
 
@@ -6,6 +6,7 @@ use nestgate_wire::{PublicKey, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::Session;
+use crate::congestion::controller::PathController;
 use crate::datagram::DatagramState;
 use crate::flow::table::FlowTableState;
 use crate::quic::subflow_set::SubflowIndex;
@@ -22,6 +23,8 @@ pub struct SessionState {
     retired_instances: VecDeque<u64>,
     /// The peer takes a handshake that repeats a generation for a packet of the old subflow.
     subflow_generations: Vec<u8>,
+    /// Bytes per second for each path. A second startup would build a queue that delays voice.
+    rate_estimates: Vec<Option<f64>>,
     datagrams: DatagramState,
 }
 
@@ -36,6 +39,11 @@ impl Session {
             local_instance: self.subflows.local_instance,
             peer_instance: self.peer.instance,
             retired_instances: self.retired_instances.clone(),
+            rate_estimates: self
+                .paths
+                .iter()
+                .map(|it| it.controller.get_measured_estimate())
+                .collect(),
             subflow_generations: self.subflows.iter_generations_mut().map(|it| *it).collect(),
             datagrams: self.datagrams.export_state(),
         }
@@ -51,6 +59,9 @@ impl Session {
         self.flows.import_state(now, state.flows);
         let process_count = state.local_instance.wrapping_add(1) & PROCESS_MASK;
         self.subflows.local_instance = state.local_instance & !PROCESS_MASK | process_count;
+        for (path, estimate) in self.paths.iter_mut().zip(state.rate_estimates) {
+            path.controller = estimate.map(PathController::from_estimate).unwrap_or_default();
+        }
         self.peer.instance = state.peer_instance;
         self.retired_instances = state.retired_instances;
         for (slot, generation) in
