@@ -202,18 +202,19 @@ fn firewall_that_drops_application_traffic_is_reported() {
 #[test]
 fn hub_notifies_the_service_manager_when_it_serves() {
     let mut network = Network::start(PoolRoute::Static(0));
-    let [socket_path, store, moved_store] =
-        ["notify", "store", "moved"].map(|name| network.get_directory().join(name));
+    let [socket_path, store_link] =
+        ["notify", "link"].map(|name| network.get_directory().join(name));
     let manager = UnixDatagram::bind(&socket_path).unwrap();
     let mut message = [0; 7];
     network.kill_gateway("hub-1");
-    fs::rename(&store, &moved_store).unwrap();
-    fs::create_dir(&store).unwrap();
+    fs::create_dir(network.get_directory().join("empty")).unwrap();
+    symlink("empty", &store_link).unwrap();
+    network.replace_text("hub-1/config.toml", "../store", "../link");
     network.start_gateway_with("hub-1", |command| _ = command.env("NOTIFY_SOCKET", socket_path));
     manager.set_read_timeout(Some(Duration::from_secs(1))).unwrap();
     assert!(manager.recv(&mut message).is_err(), "the hub is ready without a policy");
 
-    fs::rename(&moved_store, &store).unwrap();
+    network.router.run_script(&format!("ln -sfn store {}", store_link.display()));
     manager.set_read_timeout(Some(TIMEOUT)).unwrap();
     manager.recv(&mut message).unwrap();
     assert_eq!(&message, b"READY=1");
