@@ -27,6 +27,7 @@ Namespaces on three cores of a busy machine.
 | the gateways before any repair | 59 of 66 |
 | with the held SYN, preserved addresses and connector pools | 39 of 400 |
 | with datagrams kept until their flow's opening arrives, and ICMPv6 codes mapped | 6 of 5,000 |
+| with the errors of the test below corrected, and reconnections and bursts added | 0 of 10,000 |
 
 It found two faults that no list had: the first real-time datagram of a flow could overtake the flow's opening and was refused, and an
 IPv6 `unreachable` route gave `EHOSTUNREACH` for `ENETUNREACH`. A separate probe found that a byte sent with `MSG_OOB` vanished.
@@ -37,6 +38,8 @@ IPv6 `unreachable` route gave `EHOSTUNREACH` for `ENETUNREACH`. A separate probe
 - Under ECMP, a write followed by an abort lost its last segment in 4 of 2,500 sequences, which looked like reordering in the pool.
   Linux's hash policy 1 uses the sending socket's hash, which a packet keeps across veth, and a closed socket's reset has none.
   The test's router so sent one connection over two paths. With policy 3, which hashes the header, the difference was gone.
+- Seeds 11518 and 13821 write exactly ten segments, shut down and abort, and gave `ECONNRESET` for `EPIPE`. The sender's initial
+  congestion window probably held the FIN until an ACK came. The hosts now have a window of 40 segments and no pacing.
 - ECMP hashes fragments without ports, and nftables' `reject` answers no fragment. The generator avoids both cases.
 - On a session that had carried nothing, 5 of 2,000 sequences lost real-time datagrams while 20 threads sent bursts.
   The test now transfers 5 MB first, and `docs/transparency.md` lists the limit.

@@ -36,6 +36,8 @@ const ABSENT_HOST_NUMBER: u64 = 250;
 const UNROUTED_HOST_NUMBER: u64 = 251;
 /// Every host's firewall rejects this port as administratively prohibited.
 const PROHIBITED_PORT: u16 = 9;
+/// Neither the congestion window nor pacing may hold back a FIN, which an abort would discard.
+const TCP_OPTIONS: &str = "initcwnd 40 congctl reno";
 /// The test stops after this many differences, because each costs [`EFFECT_TIMEOUT`].
 const MAX_DIFFERENCE_COUNT: usize = 40;
 /// How long nestgate may take to show the state that the routers showed.
@@ -158,8 +160,9 @@ fn configure_hosts(network: &Network) {
             }
             // The host knows the path's MTU, which it would learn from its first large packet.
             let next_hop = replace_host_number(address, 1);
-            commands +=
-                &format!("route replace default via {next_hop} metric 1 mtu {TUNNEL_MTU}\n");
+            commands += &format!(
+                "route replace default via {next_hop} metric 1 mtu {TUNNEL_MTU} {TCP_OPTIONS}\n"
+            );
             let unrouted = replace_host_number(address, UNROUTED_HOST_NUMBER);
             router.run_script(&format!("ip route add unreachable {unrouted}"));
         }
