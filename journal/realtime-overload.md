@@ -34,3 +34,11 @@ With skipping, the share of whole frames equals the share of bytes: nothing is s
 
 A frame first kept its turn for at most 32 kB. A unit test showed that a 72 kB keyframe beside a second camera then lost its
 tail, although a FIFO delivers it. A frame now keeps the turn to its end, and its flow repays the deficit afterwards.
+
+## The flood's own queue
+
+The scenario passed, but its namespace run showed 115 ms for the flooded shop, which no check covers. Voice over the link's rate
+holds 18 ms of queue by design. The controller saw a queue that did not respond to bulk, took it for cross traffic, and ignored it,
+so voice added 18 ms more until the buffer was full. It now makes no such test while voice or payments wait for their rate and can
+explain the queue. In `traps/voice-flood`, the link's queue at p99 fell from 94 to 19 ms, and the delay added to payments from 300
+to 350 ms to 56 to 69 ms.

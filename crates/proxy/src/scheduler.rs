@@ -144,6 +144,7 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
         self.paths[path].pacer.batch_time = self.batch_time;
         self.paths[path].pacer.refill(self.now);
         let has_priority_backlog = self.send_priority_traffic(path);
+        self.paths[path].controller.has_priority_backlog |= has_priority_backlog;
         let has_backlog = self.send_elastic_traffic(path) || has_priority_backlog;
         self.paths[path].pacer.has_backlog = has_backlog;
         self.subflows.idle_until[path] = if has_backlog { Timestamp::ZERO } else { self.timeout };

@@ -24,6 +24,8 @@ pub(crate) struct PathController {
     overload: OverloadBound,
     /// The present or next pause of `State::ProbeRtt`; empty if none is planned.
     pause: Range<Timestamp>,
+    /// Whether voice or payments have waited for their rate since the previous sample.
+    pub(crate) has_priority_backlog: bool,
 }
 
 impl Default for PathController {
@@ -36,6 +38,7 @@ impl Default for PathController {
             loss: LossBound::default(),
             overload: OverloadBound::default(),
             pause: Range::default(),
+            has_priority_backlog: false,
         }
     }
 }
@@ -88,13 +91,17 @@ impl PathController {
         self.loss.record_sample(now, &signal, &self.model);
         let has_congestion_loss = self.loss.is_congested(now);
         let has_rate_floor = matches!(self.state, State::Competing { .. });
-        self.model.test_cross_traffic(
-            now,
-            self.estimate,
-            has_congestion_loss,
-            has_rate_floor,
-            &self.pause,
-        );
+        if std::mem::take(&mut self.has_priority_backlog) && law::is_priority_queue(&self.model) {
+            self.model.cross_traffic.cancel_probe();
+        } else {
+            self.model.test_cross_traffic(
+                now,
+                self.estimate,
+                has_congestion_loss,
+                has_rate_floor,
+                &self.pause,
+            );
+        }
         self.state = self.state.compute_next(now, &self.model, &self.pause, has_congestion_loss);
         self.set_estimate(now, law::compute_estimate(self.state, &self.model, self.estimate));
         if !self.pause.contains(&now) {

@@ -141,6 +141,13 @@ impl CrossTrafficDetector {
         self.ignored_delay = self.ignored_delay.min(standing_delay);
     }
 
+    /// Takes a sample whose queue is known to be the sender's own.
+    pub(super) fn cancel_probe(&mut self) {
+        self.probe = None;
+        self.detection = None;
+        self.pause.is_pending = false;
+    }
+
     /// Records that all gateways pause until `pause_end`.
     pub(super) fn record_pause(&mut self, pause_end: Timestamp) {
         let delay = self.standing_delay;

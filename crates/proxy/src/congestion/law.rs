@@ -146,6 +146,11 @@ pub(super) fn compute_priority_rate(state: State, model: &PathModel, estimate: f
     (gain.min(MAX_PRIORITY_GAIN) * estimate).max(compute_rate(state, model, estimate))
 }
 
+/// Whether voice or payments at [`compute_priority_rate`] can explain the whole queue.
+pub(super) fn is_priority_queue(model: &PathModel) -> bool {
+    model.queue_delay < model.elastic_target_delay + 2.0 * PRIORITY_HEADROOM
+}
+
 /// The most unreported bytes at `rate`. The window stops the sender within one round when the
 /// capacity falls or signals stop.
 pub(super) fn compute_window(model: &PathModel, signal: &PathSignal, rate: f64) -> f64 {
