@@ -32,6 +32,8 @@ const EXEMPT_BYTE_COUNT: usize = 16_384;
 /// Below this delay there is capacity to spare, and a worker does not report its own. It exceeds
 /// the longest sleep of a loaded event loop.
 const IDLE_DELAY: f64 = 0.002;
+/// A delay this far below the target also counts as idle, so that jitter does not hold a low limit.
+const IDLE_MARGIN: f64 = 0.0025;
 /// The gains of a PI controller on the logarithm of the limit, in 1/s and 1/s^2. For a feedback delay
 /// T of 60 ms they are 1/(2 T) and a quarter of that per T.
 const PROPORTIONAL_GAIN: f64 = 8.0;
@@ -234,7 +236,8 @@ impl LegLimiter {
             (TARGET_DELAY - TARGET_SLOPE * (limit / REFERENCE_RATE).ln())
                 .clamp(MIN_TARGET_DELAY, MAX_TARGET_DELAY)
         });
-        self.idle_count = if delay < IDLE_DELAY { self.idle_count.saturating_add(1) } else { 0 };
+        let idle_delay = (target - IDLE_MARGIN).max(IDLE_DELAY);
+        self.idle_count = if delay < idle_delay { self.idle_count.saturating_add(1) } else { 0 };
 
         let total_rate = self.video.rate + self.bulk.rate;
         let is_video_limited = self.video.limit.is_some();
@@ -359,6 +362,14 @@ mod tests {
         assert!(model.queue_delay < 0.015, "{} s", model.queue_delay);
         model.run_intervals(100, [0.5, 0.1]);
         assert_eq!(model.limiter.get_limits(), None);
+    }
+
+    #[test]
+    fn low_limit_recovers_despite_a_delay_above_idle_delay() {
+        let mut model = Model { extra_delay: 0.003, ..Model::default() };
+        model.run_intervals(200, [1.0, 1.0]);
+        assert!(model.limiter.bulk.limit.unwrap() < 2.0 * MIN_BULK_RATE);
+        assert_eq!(model.run_intervals(200, [0.0, 0.4]), [0.0, 0.4]);
     }
 
     #[test]
