@@ -92,7 +92,7 @@ def make_link_sweeps(seed: int) -> Sweeps:
         "Mbit/s at 60 ms": {f"{rate}": make_rate_case(rate, 60) for rate in rates},
         "RTT (ms)": {f"{rtt}": make_rtt_case(rtt) for rtt in (5, 10, 40, 120, 200, 400, 600)},
         "buffer (ms)": {f"{size}": Case(buffer_ms=size) for size in (1, 2, 5, 10, 50, 2000)},
-        "jitter (ms)": {f"{jitter}": Case(jitter_ms=jitter) for jitter in (1, 2, 5, 10, 20)},
+        "jitter (ms)": {f"{jitter}": Case(jitter_ms=jitter) for jitter in (1, 2, 5, 10, 20, 40)},
         "loss (%)": {f"{loss}": Case(loss_pct=loss) for loss in (0.1, 0.5, 1, 2, 5, 10)},
         "Mbit/s, RTT, buffer, jitter, loss, direction": make_combinations(seed),
     }

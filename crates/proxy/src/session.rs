@@ -37,9 +37,6 @@ use crate::side::Side;
 
 /// The time between checks of subflows and idle flows.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
-/// The queue delay, in seconds, that the data centre keeps while it limits rates. The paths'
-/// controllers must not yield to it as well.
-const RATE_LIMIT_QUEUE_DELAY: f32 = 0.007;
 /// A path counts as carrying routed flows for this long after a large routed packet.
 const ROUTED_HOLD: Duration = Duration::from_secs(1);
 /// The number of earlier instances of the peer that are refused.
@@ -143,8 +140,6 @@ impl Session {
         let sent = pacer.record_reported(now - age);
         if self.rate_limiter.get_rate(now, Class::Bulk).is_some() {
             controller.record_rate_limit(now);
-            signal.queue_budget += RATE_LIMIT_QUEUE_DELAY;
-            signal.elastic_budget += RATE_LIMIT_QUEUE_DELAY;
         }
         controller.set_carries_routed(now < self.routed_until[path]);
         let _span = tracing::trace_span!("path", path).entered();

@@ -80,6 +80,7 @@ impl PathController {
     ) {
         let has_sample = signal.sample_interval > 0.0 && self.signal.is_up() && signal.is_up();
         self.signal = signal;
+        self.model.is_rate_limited = self.overload.is_rate_limited(now);
         self.model.update_delays(&signal, self.estimate, total_rate);
         if !has_sample {
             return;
@@ -140,7 +141,7 @@ impl PathController {
         self.state = State::Steady;
     }
 
-    /// Records that the data centre limits this session's rate.
+    /// Records that the data centre limits this session's rate. Call it before each signal.
     pub(crate) fn record_rate_limit(&mut self, now: Timestamp) {
         self.overload.record_rate_limit(now);
     }

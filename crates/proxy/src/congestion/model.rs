@@ -6,6 +6,7 @@ use nestgate_wire::{PathSignal, Timestamp};
 
 use super::cross_traffic::{CrossTrafficDetector, QueueSample};
 use super::pacer::SendSample;
+use super::sharing::MAX_LINE_LOAD;
 use super::spike_filter::DelaySpikeFilter;
 
 pub(super) const PACKET_SIZE: f64 = 1500.0;
@@ -21,6 +22,9 @@ const MIN_LOOP_PACKETS: f64 = 2.0;
 const MIN_LOOP_DELAY: f64 = 0.004;
 /// The target includes this fraction of the jitter, for the error that remains after its removal.
 const JITTER_MARGIN: f64 = 0.05;
+/// A data centre that limits rates keeps a queue of about 5 ms. This addition to the target makes
+/// that queue count as empty, so that the controller does not yield to it as well.
+const RATE_LIMIT_QUEUE_DELAY: f64 = 0.015;
 /// Under these fractions of the target and of the jitter together, the queue counts as empty.
 const EMPTY_FRACTION: f64 = 0.33;
 const EMPTY_JITTER_FRACTION: f64 = 0.03;
@@ -80,6 +84,8 @@ pub(super) struct PathModel {
     pub(super) is_queue_empty: bool,
     pub(super) carries_realtime: bool,
     pub(super) carries_routed: bool,
+    /// Whether the data centre limits the session's rate.
+    pub(super) is_rate_limited: bool,
     /// From 0 to 1 as delay spikes become frequent.
     pub(super) spike_level: f64,
     /// Whether voice on this path is a copy of another path's.
@@ -97,6 +103,7 @@ pub(super) struct PathModel {
     pub(super) cross_traffic: CrossTrafficDetector,
     pub(super) first_sample_at: Option<Timestamp>,
     min_elastic_target_delay: f64,
+    line_load: f64,
     base_rtt: f64,
     spike_filter: DelaySpikeFilter,
     /// The packets reported since the queue was last under `EMPTY_FRACTION` of the target.
@@ -149,7 +156,10 @@ impl PathModel {
             + SPIKE_SPREAD_WEIGHT * self.get_spike_backoff() * compute_spread(signal);
 
         let shop_rate = total_rate.max(estimate) / f64::from(signal.weight).max(0.01);
-        let margin = JITTER_MARGIN * self.jitter;
+        self.line_load = estimate * self.serialization_time / PACKET_SIZE;
+        let is_queue_remote = self.is_rate_limited && self.line_load < MAX_LINE_LOAD;
+        let margin = JITTER_MARGIN * self.jitter
+            + if is_queue_remote { RATE_LIMIT_QUEUE_DELAY } else { 0.0 };
         let fairness_delay = compute_fairness_delay(shop_rate);
         self.min_elastic_target_delay = f64::from(signal.elastic_budget) + margin;
         self.elastic_target_delay = self.min_elastic_target_delay + fairness_delay;
@@ -266,7 +276,7 @@ impl PathModel {
             base_rtt: self.base_rtt,
             rate: estimate,
             min_elastic_target_delay: self.min_elastic_target_delay,
-            line_load: estimate * self.serialization_time / PACKET_SIZE,
+            line_load: self.line_load,
             has_congestion_loss,
             has_rate_floor,
         };

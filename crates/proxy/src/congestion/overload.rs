@@ -1,5 +1,5 @@
-//! The upper bound on the rate while the receiver reports that its backlog exceeds what signals
-//! show. `journal/overload.md` has the measurements.
+//! The upper bounds that an overloaded receiver or data centre sets on the rate.
+//! `journal/overload.md` has the measurements.
 
 use std::time::Duration;
 
@@ -23,7 +23,8 @@ pub(super) struct OverloadBound {
     max_rate: f64,
     /// The estimate of voice and payments at that time.
     held_estimate: f64,
-    slow_restart_until: Timestamp,
+    /// The time of the latest signal under a rate limit.
+    limited_at: Option<Timestamp>,
 }
 
 impl OverloadBound {
@@ -41,17 +42,20 @@ impl OverloadBound {
     }
 
     pub(super) fn record_rate_limit(&mut self, now: Timestamp) {
-        self.slow_restart_until = now + RESTART_DURATION;
+        self.limited_at = Some(now);
+    }
+
+    /// Whether a rate limit is in force for the signal at `now`.
+    pub(super) fn is_rate_limited(&self, now: Timestamp) -> bool {
+        self.limited_at == Some(now)
     }
 
     /// The bound on the estimate of a path that delivers `delivery_rate`.
     pub(super) fn get_max_estimate(&self, now: Timestamp, delivery_rate: f64) -> f64 {
+        let is_restarting =
+            self.limited_at.is_some_and(|at| at < now && now - at < RESTART_DURATION);
         let restart_rate = (RESTART_GAIN * delivery_rate).max(RESTART_RATE);
-        self.get_max_rate(now).min(if now < self.slow_restart_until {
-            restart_rate
-        } else {
-            f64::INFINITY
-        })
+        self.get_max_rate(now).min(if is_restarting { restart_rate } else { f64::INFINITY })
     }
 
     /// The estimate for voice and payments: `estimate` without the recent cuts.
@@ -73,8 +77,9 @@ mod tests {
     fn idle_path_restarts_slowly_only_after_a_rate_limit() {
         let mut overload = OverloadBound::default();
         overload.record_rate_limit(Timestamp::ZERO);
-        assert_eq!(overload.get_max_estimate(Timestamp::ZERO, 1e4), RESTART_RATE);
-        assert_eq!(overload.get_max_estimate(Timestamp::ZERO, 1e6), RESTART_GAIN * 1e6);
+        let now = Timestamp::ZERO + RESTART_DURATION / 2;
+        assert_eq!(overload.get_max_estimate(now, 1e4), RESTART_RATE);
+        assert_eq!(overload.get_max_estimate(now, 1e6), RESTART_GAIN * 1e6);
         assert_eq!(
             overload.get_max_estimate(Timestamp::ZERO + RESTART_DURATION, 1e4),
             f64::INFINITY

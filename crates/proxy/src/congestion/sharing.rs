@@ -13,7 +13,7 @@ const CONTRARY_ROUND_WEIGHT: f64 = 1.5;
 /// That level is at least this many times the sender's own target.
 const MIN_SHARED_TARGETS: f64 = 1.3;
 /// Above this fraction of the line rate, the queue is that of the shop's own link.
-const MAX_LINE_LOAD: f64 = 0.5;
+pub(super) const MAX_LINE_LOAD: f64 = 0.5;
 /// Other shops rebuild their queue within this time and `REFILL_ROUNDS` after a pause.
 const REFILL_TIME: f64 = 0.6;
 const REFILL_ROUNDS: f64 = 6.0;
