@@ -33,6 +33,10 @@ const MAX_RAMP_SLOPE: f64 = 0.2;
 const AVERAGE_QUEUE_TIME: f64 = 0.5;
 /// The length of each of the two windows for the serialization time.
 const SERIALIZATION_WINDOW: f64 = 30.0;
+/// The first packets of a path may be large ones, which define the base delay and so seem to have no
+/// serialization time. It is measured again if the base falls by `MIN_BASE_FALL` within this time.
+const NEW_PATH_TIME: Duration = Duration::from_secs(2);
+const MIN_BASE_FALL: f64 = 0.0002;
 /// A link that delivers under this fraction of its earlier rate behind this queue delay has been
 /// throttled, and has a new serialization time.
 const THROTTLED_RATE_FRACTION: f64 = 0.25;
@@ -59,6 +63,7 @@ pub(crate) struct Estimator {
     return_queue_delay: f64,
     jitter: JitterFilter,
     large_packets_until: Timestamp,
+    new_path_until: Option<Timestamp>,
     sample_interval: f64,
     sample_rate: f64,
     sample_packets: (u16, u16),
@@ -214,6 +219,10 @@ impl Estimator {
             .flatten()
             .fold(forward, |min_delay, range| min_delay.min(range.0));
 
+        let is_new_path = now < *self.new_path_until.get_or_insert(now + NEW_PATH_TIME);
+        if is_new_path && min_delay < self.base_forward - MIN_BASE_FALL {
+            self.serialization = SerializationTime::default();
+        }
         // Clock drift moves the two directions oppositely and leaves their sum unchanged. So the
         // base RTT is a minimum, and its split is the nearest one that makes no queue negative.
         self.base_rtt = self.base_rtt.min(min_delay + backward).max(1e-6);

@@ -335,8 +335,10 @@ impl PathSelector {
             } else {
                 1.0
             };
+            let is_queue_draining = is_overloaded && cost < pin.previous_cost - MIN_GAIN;
             pin.previous_cost = cost;
-            should_move = (pin.gain_decisions >= MIN_GAIN_DECISIONS || is_eviction_over)
+            should_move = !is_queue_draining
+                && (pin.gain_decisions >= MIN_GAIN_DECISIONS || is_eviction_over)
                 && rng.random::<f32>() < max_probability.min(1.0 - best_cost / cost);
         }
         if should_move {

@@ -5,12 +5,16 @@ use std::ops::Range;
 
 use nestgate_wire::{PathSignal, Timestamp};
 
+use super::hidden_queue::HiddenQueue;
 use super::law;
 use super::loss::LossBound;
 use super::model::PathModel;
 use super::overload::OverloadBound;
 use super::pacer::{SendLimits, SendSample};
 use super::state::State;
+
+/// A smaller rise of the base RTT, in seconds, hides no queue that matters.
+const MIN_BASE_RTT_RISE: f32 = 0.001;
 
 /// The controller of one path.
 pub(crate) struct PathController {
@@ -19,6 +23,7 @@ pub(crate) struct PathController {
     /// This sender's share of the path's capacity. Only `set_estimate` writes it.
     estimate: f64,
     model: PathModel,
+    hidden_queue: HiddenQueue,
     state: State,
     loss: LossBound,
     overload: OverloadBound,
@@ -34,6 +39,7 @@ impl Default for PathController {
             signal: PathSignal::default(),
             estimate: law::INITIAL_RATE,
             model: PathModel::new(law::INITIAL_RATE),
+            hidden_queue: HiddenQueue::default(),
             state: State::Startup,
             loss: LossBound::default(),
             overload: OverloadBound::default(),
@@ -79,7 +85,12 @@ impl PathController {
         total_rate: f64,
     ) {
         let has_sample = signal.sample_interval > 0.0 && self.signal.is_up() && signal.is_up();
+        // On one path, the base RTT rises only with a sample.
+        if !has_sample && signal.base_rtt > self.signal.base_rtt + MIN_BASE_RTT_RISE {
+            self.hidden_queue.record_hub_change(now, &self.signal, &signal);
+        }
         self.signal = signal;
+        let signal = self.hidden_queue.correct_signal(now, signal);
         self.model.is_rate_limited = self.overload.is_rate_limited(now);
         self.model.update_delays(&signal, self.estimate, total_rate);
         if !has_sample {

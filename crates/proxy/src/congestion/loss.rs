@@ -18,7 +18,7 @@ const LOSS_MARGIN: f64 = 0.006;
 const MIN_EXCESS_LOSSES: f64 = 4.5;
 const THRESHOLD_PACKETS: f64 = 100.0;
 /// One report adds at most this fraction of that sum, so that a single burst of losses is ignored.
-const MAX_REPORT_FRACTION: f64 = 0.4;
+const MAX_REPORT_FRACTION: f64 = 0.3;
 /// The bound falls to this fraction of the delivered rate, and by at most `MAX_CUT`.
 const SAFE_FRACTION: f64 = 0.95;
 const MAX_CUT: f64 = 0.5;

@@ -39,7 +39,9 @@ const MAX_EMPTY_ROUNDS: f64 = 13.0;
 /// The part of the evidence that remains when the estimate returns to `bottleneck_rate`.
 const KNOWN_CAPACITY_FACTOR: f64 = 0.2;
 /// Delay spikes of an idle path stay under this, and say nothing about its capacity.
-const MAX_NOISE_DELAY: f64 = 0.04;
+const MAX_NOISE_DELAY: f64 = 0.03;
+/// A burst that queues for longer than this was too fast, whatever the target is.
+const MAX_BURST_DELAY: f64 = 0.008;
 /// A sample is app-limited if traffic waited for the pacer for less than this fraction of it.
 const MIN_PACING_LIMITED_FRACTION: f64 = 0.9;
 /// The rounds that `bottleneck_rate` and `long_term_rate` average.
@@ -199,7 +201,7 @@ impl PathModel {
             pacing_limited_fraction: sent.pacing_limited_fraction,
         };
         // A burst starts at an empty queue, so only its last packets show that it was too fast.
-        let burst_delay = compute_spread(signal) - self.target_delay;
+        let burst_delay = compute_spread(signal) - self.target_delay.min(MAX_BURST_DELAY);
         let is_burst_queued = self.sample.is_app_limited() && sent.rate > 0.0 && burst_delay > 0.0;
         if is_burst_queued {
             let burst_time = sent.pacing_limited_fraction * interval;
