@@ -335,7 +335,8 @@ impl PathSelector {
             } else {
                 1.0
             };
-            let is_queue_draining = is_overloaded && cost < pin.previous_cost - MIN_GAIN;
+            let is_queue_draining =
+                !is_flapping && is_overloaded && cost < pin.previous_cost - MIN_GAIN;
             pin.previous_cost = cost;
             should_move = !is_queue_draining
                 && (pin.gain_decisions >= MIN_GAIN_DECISIONS || is_eviction_over)

@@ -28,9 +28,11 @@ const PROBE_OVERSHOOT: f64 = 0.016;
 const MAX_STARTUP_GAIN: f64 = 2.5;
 const SERIALIZATION_ERROR: f64 = 0.0004;
 /// Many shops can start together behind a hub or an upstream. So above `INITIAL_WINDOW` per round
-/// (RFC 6928), the rate grows by at most itself in this time.
+/// (twice that of RFC 6928), the rate grows by at most itself in this time.
 const MIN_DOUBLING_TIME: f64 = 0.16;
-const INITIAL_WINDOW: f64 = 15_000.0;
+const INITIAL_WINDOW: f64 = 30_000.0;
+/// That time falls above this rate (12 Mbit/s), which a crowded bottleneck gives to no shop.
+const MAX_SHARE_RATE: f64 = 1_500_000.0;
 /// Routed TCP leaves its slow start when packets wait (RFC 9406), so up to the line rate it gets
 /// this gain, which stays ahead of a rate that doubles in each RTT.
 const ROUTED_STARTUP_GAIN: f64 = 8.0;
@@ -205,7 +207,8 @@ fn compute_gain(state: State, model: &PathModel, estimate: f64) -> f64 {
             let line_rate = PACKET_SIZE / (model.serialization_time + SERIALIZATION_ERROR);
             let gain = (line_rate / estimate)
                 .max(1.0 + limit_growth(MAX_STARTUP_GROWTH, STARTUP_OVERSHOOT));
-            let max_gain = (1.0 + model.loop_delay / MIN_DOUBLING_TIME)
+            let doubling_time = MIN_DOUBLING_TIME * (MAX_SHARE_RATE / estimate).min(1.0).powi(2);
+            let max_gain = (1.0 + model.loop_delay / doubling_time)
                 .max(INITIAL_WINDOW / model.loop_delay / estimate);
             let routed_gain = if model.carries_routed {
                 ROUTED_STARTUP_GAIN.min(line_rate / estimate)

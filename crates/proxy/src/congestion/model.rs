@@ -24,7 +24,7 @@ const MIN_LOOP_DELAY: f64 = 0.004;
 const JITTER_MARGIN: f64 = 0.05;
 /// A data centre that limits rates keeps a queue of about 5 ms. This addition to the target makes
 /// that queue count as empty, so that the controller does not yield to it as well.
-const RATE_LIMIT_QUEUE_DELAY: f64 = 0.015;
+const RATE_LIMIT_QUEUE_DELAY: f64 = 0.022;
 /// Under these fractions of the target and of the jitter together, the queue counts as empty.
 const EMPTY_FRACTION: f64 = 0.33;
 const EMPTY_JITTER_FRACTION: f64 = 0.03;

@@ -11,10 +11,10 @@ const CUT_INTERVAL: Duration = Duration::from_millis(80);
 /// Voice and payments bypass the receiver's backlog, so they keep their rate for this long after a cut.
 const HOLD_DURATION: Duration = Duration::from_secs(2);
 /// For this long after the data centre has limited the session, a path does not resume at its full
-/// rate. The bound is `RESTART_GAIN` times its delivery rate, and at least `RESTART_RATE` (4 Mbit/s).
+/// rate. The bound is `RESTART_GAIN` times its delivery rate, and at least `RESTART_RATE` (2 Mbit/s).
 const RESTART_DURATION: Duration = Duration::from_secs(30);
 const RESTART_GAIN: f64 = 3.0;
-const RESTART_RATE: f64 = 500_000.0;
+const RESTART_RATE: f64 = 250_000.0;
 
 #[derive(Default)]
 pub(super) struct OverloadBound {
