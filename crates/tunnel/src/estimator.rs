@@ -20,8 +20,9 @@ const BUDGET_PER_RTT: f64 = 0.02;
 /// base RTT.
 const MAX_JITTER_MARGIN: f64 = 0.009;
 const MAX_JITTER_MARGIN_PER_RTT: f64 = 0.08;
-/// Small packets that beat every large one by more than this and the jitter have bypassed the
-/// queue, as some modems let them.
+/// Small packets that beat every large one by more than the jitter, within these bounds, may have
+/// bypassed the queue, as some modems let them.
+const MIN_SMALL_PACKET_LEAD: f64 = 0.002;
 const MAX_SMALL_PACKET_LEAD: f64 = 0.008;
 /// Small packets may wait behind large ones for this long after a report with a large one.
 const LARGE_PACKET_HOLD: Duration = Duration::from_millis(100);
@@ -240,7 +241,7 @@ impl Estimator {
             .flatten()
             .reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)))
             .unwrap_or((forward, forward));
-        let max_lead = MAX_SMALL_PACKET_LEAD + 2.0 * self.get_jitter();
+        let max_lead = self.get_jitter().clamp(MIN_SMALL_PACKET_LEAD, MAX_SMALL_PACKET_LEAD);
         let queued = large.map_or(min_delay, |range| min_delay.max(range.0 - max_lead));
         let previous_delay = self.get_standing_delay();
         self.queue_delay = (queued - self.base_forward).clamp(0.0, 1e3);

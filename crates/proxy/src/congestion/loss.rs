@@ -93,6 +93,16 @@ impl LossBound {
         if self.is_congested(now) || model.get_excess_delay() > MAX_SHALLOW_QUEUE {
             return;
         }
+        // Packets that others have overtaken count as lost until they arrive. A report of them has
+        // both a queue and a wide spread of delays.
+        let spread = f64::from(signal.peak_queue_delay - signal.queue_delay - signal.jitter);
+        if model.queue_delay > model.target_delay
+            && spread > model.target_delay
+            && model.cross_traffic.get_ignored_delay() < model.target_delay
+        {
+            self.excess = ExcessLoss::default();
+            return;
+        }
         let sent_count = f64::from(signal.sample_packets.0);
         let lost_count = f64::from(signal.sample_packets.1);
         // The outer layer's average subtracts packets that were only reordered, and falls when the

@@ -42,6 +42,8 @@ const KNOWN_CAPACITY_FACTOR: f64 = 0.2;
 const MAX_NOISE_DELAY: f64 = 0.03;
 /// A burst that queues for longer than this was too fast, whatever the target is.
 const MAX_BURST_DELAY: f64 = 0.008;
+/// With a long queue, a sample is at least this fraction of the counted delivery rate.
+const MIN_COUNTED_FRACTION: f64 = 0.85;
 /// A sample is app-limited if traffic waited for the pacer for less than this fraction of it.
 const MIN_PACING_LIMITED_FRACTION: f64 = 0.9;
 /// The rounds that `bottleneck_rate` and `long_term_rate` average.
@@ -211,6 +213,12 @@ impl PathModel {
             // this is exact for one packet per report, and under jitter.
             let queue_gain = f64::from(signal.get_standing_delay()) - self.previous_standing_delay;
             self.sample.rate *= (1.0 - queue_gain / interval).max(0.0);
+            // Where small packets bypass the queue, `sent` is newer than the delays and already
+            // includes the response to them.
+            if self.get_excess_delay() > self.target_delay {
+                let counted_rate = f64::from(signal.delivery_rate).min(estimate);
+                self.sample.rate = self.sample.rate.max(MIN_COUNTED_FRACTION * counted_rate);
+            }
         }
         self.previous_standing_delay = f64::from(signal.get_standing_delay());
 
