@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is commit `94d74b4f01727d2ad034d31208da4c1ad25af93c`. It passes `nestgate demo`,
+The baseline is commit `94d74b4f01727d2ad034d31208da4c1ad25af93c`. It passes `nestgate demo`,
 the applications test, and `reference-shop` with `--basis brief` under both runners. Later work is
 measured against its release build.
 

@@ -1,0 +1,96 @@
+# Journal
+
+One entry per design decision: the problem, each option with its numbers, and what failed. An entry describes the code of its time,
+so its constants and figures may have changed. The pages under [docs/](../README.md#documentation) describe the present product.
+The last column marks entries whose design or results were replaced.
+
+## Architecture and protocol
+
+| entry | subject | superseded |
+| --- | --- | --- |
+| [architecture](architecture.md) | where inner tunnels end, and who sets each rate | partly: [large-packets](large-packets.md) has two subflows per path |
+| [wire-format](wire-format.md) | messages that later releases can extend | |
+| [handshake-hardening](handshake-hardening.md) | floods, copied disks, dropped ports and firewall rejects | |
+| [design-review](design-review.md) | a review of the first release's code | partly: [handshake-hardening](handshake-hardening.md) and [af-xdp](af-xdp.md) change what it left |
+
+## Congestion control
+
+| entry | subject | superseded |
+| --- | --- | --- |
+| [congestion-signals](congestion-signals.md) | marks against explicit feedback | |
+| [controller-alternatives](controller-alternatives.md) | rate rules, estimators and coupling | partly: the rate rule is rebuilt |
+| [rate-controller](rate-controller.md) | the first controller and its constants | yes: the controller is rebuilt |
+| [cruise](cruise.md) | an empty queue beside a call | yes: the controller is rebuilt |
+| [noisy-hosts](noisy-hosts.md) | scheduling noise and unsteady links | yes: the controller is rebuilt |
+| [jitter-and-loss](jitter-and-loss.md) | load under jitter and random loss | yes: the controller is rebuilt |
+| [thin-senders](thin-senders.md) | fairness at low rates | yes: the controller is rebuilt |
+| [routed-queues](routed-queues.md) | marks and drops for routed IP | |
+| [uncoupled-control](uncoupled-control.md) | reproducing the failures of nested tunnels | |
+
+## Paths, calls and failover
+
+| entry | subject | superseded |
+| --- | --- | --- |
+| [path-moves](path-moves.md) | moving calls without herding | |
+| [voice-duplication](voice-duplication.md) | copies on a second path | partly: [redundancy](redundancy.md) |
+| [redundancy](redundancy.md) | repeats and copies by need | |
+| [failover](failover.md) | who detects a hub's failure, and what is resent | partly: its last section replaces the stall of 191 ms |
+| [degraded-hubs](degraded-hubs.md) | hubs that lose packets or freeze | |
+| [payment-recovery](payment-recovery.md) | payments and handshakes with short buffers | |
+| [age-bound](age-bound.md) | a datagram's age without synchronized clocks | |
+| [realtime-overload](realtime-overload.md) | real-time flows above the link's rate | |
+| [write-deadline](write-deadline.md) | a pause between the age check and the write | |
+
+## Applications and hosts
+
+| entry | subject | superseded |
+| --- | --- | --- |
+| [interception](interception.md) | how traffic enters and leaves a gateway | |
+| [tcp-semantics](tcp-semantics.md) | handshakes, errors and resets as through a router | |
+| [connector-pools](connector-pools.md) | finding the connector of a flow | |
+| [segmentation](segmentation.md) | replies, segments and flows between shops | |
+| [isolation](isolation.md) | shares of flows and memory | |
+| [upgrades](upgrades.md) | replacing a process without a reset | |
+| [host-faults](host-faults.md) | logs, disks and firewalls | |
+
+## Control plane
+
+| entry | subject | superseded |
+| --- | --- | --- |
+| [store](store.md) | the directory, etcd and restores | partly: [trust](trust.md) signs the inventory and limits writes |
+| [enrollment](enrollment.md) | tokens and the inventory file | partly: [trust](trust.md) changes the tokens |
+| [trust](trust.md) | what a hub's files permit; key rotation | |
+| [fleet-health](fleet-health.md) | shop health, call records and staged policies | |
+
+## CPU time
+
+| entry | subject | superseded |
+| --- | --- | --- |
+| [batching](batching.md) | the cost of a packet | partly: [datapath-cost](datapath-cost.md) |
+| [datapath-cost](datapath-cost.md) | each redesign of the data path, and the roofline | |
+| [large-packets](large-packets.md) | large QUIC packets for video and bulk | |
+| [af-xdp](af-xdp.md) | AF_XDP at the hub, and why it was removed | |
+| [overload](overload.md) | a full worker or leg | partly: its second half, on rate limits, replaces the first's conclusion |
+
+## Lab and checks
+
+| entry | subject | superseded |
+| --- | --- | --- |
+| [simulator](simulator.md) | the simulator, its fuzzer and the bugs found | partly: [simulated-cpu](simulated-cpu.md) |
+| [simulated-cpu](simulated-cpu.md) | CPU time in virtual time | |
+| [link-emulator](link-emulator.md) | the emulator of the namespace lab | partly: [hosted-shops](hosted-shops.md) |
+| [lab-cost](lab-cost.md) | the lab's own CPU time | partly: [hosted-shops](hosted-shops.md) |
+| [hosted-shops](hosted-shops.md) | shops in the lab's threads; late and lost bytes | |
+| [field-cases](field-cases.md) | failures reported for similar products, and their tests | |
+| [differential-test](differential-test.md) | random socket calls against a router | |
+| [promise-check](promise-check.md) | the independent check, mutants and a soak | partly: [promises-behind-a-router](promises-behind-a-router.md) |
+| [promises-behind-a-router](promises-behind-a-router.md) | the same check with a router and degraded nodes | |
+
+## Runs
+
+| entry | subject | superseded |
+| --- | --- | --- |
+| [fleet](fleet.md) | every run on several machines, void ones included | |
+| [baseline](baseline.md) | early builds against the first working one, `94d74b4` | yes: earlier code |
+| [acceptance](acceptance.md) | every acceptance run of the first release | yes: earlier code |
+| [first-release-results](first-release-results.md) | the first release's figures and its comparison with other tunnels | yes: earlier code |
