@@ -56,6 +56,11 @@ impl Shop {
         let Some(active) = self.get_active_hub().and_then(|hub| self.hubs.find_link(hub)) else {
             return;
         };
+        let test = self.hub_health.running.as_ref().map(|running| &running.test);
+        let is_lossy = active.finding.is_some()
+            || test.is_some_and(|test| {
+                test.get_tested_hub() == active.dialer.hub && test.is_loss_one_sided()
+            });
         for index in self.sessions.list_indexes() {
             let peer = &self.sessions.peers[index];
             let standby = self.hubs.find_standby(active.dialer.hub, peer.id);
@@ -63,7 +68,7 @@ impl Shop {
                 && !peer.session.get_routes().is_overloaded;
             let is_suspect = standby.is_some()
                 && peer.session.is_connected()
-                && (is_silent || !active.can_reach(peer.id));
+                && (is_silent || is_lossy || !active.can_reach(peer.id));
             if standby != peer.session.get_standby() || is_suspect != peer.state.is_hub_suspect {
                 tracing::debug!(connector = peer.name, ?standby, is_suspect, "standby changed");
                 self.sessions.update(index, |peer| {

@@ -86,6 +86,11 @@ impl HubTest {
         self.hubs[TESTED]
     }
 
+    /// Whether only the tested hub has lost probes so far, and more than one.
+    pub(super) fn is_loss_one_sided(&self) -> bool {
+        matches!(self.small.lost_counts, [(2..), 0])
+    }
+
     /// When the next pair is due.
     pub(super) fn poll_timeout(&self) -> Timestamp {
         self.next_pair_at
@@ -97,8 +102,8 @@ impl HubTest {
         if now < self.next_pair_at {
             return None;
         }
-        let is_one_sided = matches!(self.small.lost_counts, [(2..), 0]);
-        self.next_pair_at = now + (PAIR_INTERVAL + rtt / 32) / if is_one_sided { 2 } else { 1 };
+        self.next_pair_at =
+            now + (PAIR_INTERVAL + rtt / 32) / if self.is_loss_one_sided() { 2 } else { 1 };
         let is_large = now >= self.next_large_at && self.large.pair_count < LARGE_PAIR_COUNT;
         if is_large {
             self.next_large_at = now + LARGE_INTERVAL + rtt;
