@@ -247,8 +247,9 @@ impl LegLimiter {
             (&mut self.bulk, MIN_BULK_RATE)
         };
         let can_shed = class.limit.is_some_and(|limit| limit > min_rate);
-        self.congested_count =
-            if delay > target && !can_shed { self.congested_count + 1 } else { 0 };
+        // Dropping empties the queue every few intervals, which must not postpone the limit.
+        let is_congested = delay > target || (dropped_time > 0.0 && class.limit.is_none());
+        self.congested_count = if is_congested && !can_shed { self.congested_count + 1 } else { 0 };
         let Some(limit) = &mut class.limit else {
             if self.congested_count >= BULK_ONSET_COUNT {
                 self.congested_count = 0;
@@ -370,6 +371,16 @@ mod tests {
         model.run_intervals(200, [1.0, 1.0]);
         assert!(model.limiter.bulk.limit.unwrap() < 2.0 * MIN_BULK_RATE);
         assert_eq!(model.run_intervals(200, [0.0, 0.4]), [0.0, 0.4]);
+    }
+
+    #[test]
+    fn drops_start_a_limit_without_a_standing_delay() {
+        let mut model = Model::default();
+        for _ in 0..BULK_ONSET_COUNT {
+            model.limiter.dropped_byte_count = 1400;
+            model.run_intervals(1, [0.0, 1.0]);
+        }
+        assert!(model.limiter.get_limits().is_some());
     }
 
     #[test]
