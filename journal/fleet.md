@@ -157,8 +157,96 @@ That gives the same picture: upstream voice expires, and streams go on. In no co
 so no hold-down prolongs it. After the site failure, one pair of hub and connector carried 11 shops on average, which fits 13. A queue of over 130 ms
 between two machines is therefore the probable cause. The run's own packets were not kept, so that is not proven.
 
-## Open
+## Open after the second attempt
 
 - A connector's workers waited for a core half as long as they ran, on machines with over two idle cores. Pinning them gave no
   repeatable gain. One fast, lightly loaded connector machine received as late as the others, which points at the hubs' side.
-- `fleet-wide` and the scaling table were not repeated.
+
+## The tables of the second attempt
+
+| all void | limit | `fleet-thin` | `fleet-thin`, 24 hubs | 10,000 shops | `failover-storm` | `fleet-wide` |
+| --- | --- | --- | --- | --- | --- | --- |
+| commit | | 4c9273a | 67a676c | 67a676c | 67a676c | before 7267bc7 |
+| shops; hubs, and as many connectors | | 4,200; 12 | 4,200; 24 | 10,000; 24 | 1,050; 3 | 4,200; 60 |
+| machines | | 74 | 98 | 104 | 20 | 236, half with 6 cores |
+| H, C, D | | 3, 5, 24 | 2, 4, 48 | 2, 4, 48 | 2, 4, 6 | 2, 3, 120 |
+| cold start: all shops have a policy | 30 s | 2.2 s | 2.3 s | 4.8 s | 1.6 s | 2.4 s |
+| payload offered, Gbit/s | | 8.6 | 8.6 | 2.4 | 0.58 | 40.2 |
+| delivered before the first fault | | 8.60 | 8.63 | 2.39 | | 31.6 |
+| delivered over the run | 8.4; `fleet-wide` 40 | **8.19** | 8.57 | 2.37 | 0.58 | **29.2** |
+| flow resets, failed payments | 0 | 0 | 0 | 0 | 0 resets | 0 |
+| invariants other than 2 and 4 | hold | hold | hold | hold | hold | hold |
+| invariant 2: streams incomplete after the 10 s drain | 0 | **5,862** | **661** | 0 | 0 | **14,858** |
+| invariant 4: datagrams over 150 ms | 0 | 0 | **1**, 174 ms | **1**, 157 ms | 0 | 0 |
+| longest stall; shops over the limit | 3 s | **22 s**; 445 | **8.1 s**; 13 | 2.4 s; 0 | 1.0 s; 0 | **120 s**; 2,528 |
+| the same for payments and voice on fiber | 0.3 s | **21 s** | **8.1 s** | **0.56 s** | **0.30 s**, just over | **6.2 s** |
+| added voice round trip at p99, worst shop | 30 ms | **209 ms** | **198 ms** | **225 ms** | **124 ms** | **196 ms** |
+| the same, all shops pooled; before the first fault | | 100; 65 ms | 65; 37 ms | 54; 42 ms | | 130 ms |
+| voice delivered, worst shop | 99% | **85%** | **95.6%** | **94.4%** | 99.05% | **92%** |
+| policy acknowledged by every shop | 2 s | 1.5 s | 1.2 s | 1.5 s | | **3.2 s** |
+| cores before the first fault: busiest hub; mean connector | | 1.7; 2.9 | 1.1; 2.1 | 1.1; 1.9 | | 1.0 |
+| peak MB of a shop, a hub, a connector | | 24, 59, 300 | 22, 39, 170 | 17, 61, 662 | 14, 40, 244 | 244, 85, 618 |
+| harness lateness at p99 | 2 ms | **33 ms** | **11 ms** | **13 ms** | **7.8 ms** | **28 ms** |
+| one way between machines at p99 | | 39 ms | 16 ms | 16 ms | 9.5 ms | 43 ms |
+| packets lost between machines | | 0.07% | 0.0002% | 0.01% | 0.01% | 0.001% |
+| clock error | | 1.8 ms | 1.8 ms | 1.9 ms | 1.0 ms | 6.0 ms |
+
+- In `fleet-thin`, the connectors' machines received packets 78 to 262 ms late at p99. The long stalls that were traced, in two
+  other runs, were upstream voice after the site failure, while streams and downstream voice went on. In one, most fell on the
+  machines with such delays. The other's 8.1 s fit a queue between one hub's machine and one connector's, which was not observed directly.
+- Invariant 2 also counts bytes that were accepted and are still queued. The violations that were read are of that kind.
+- The late datagrams arrived at shops that shared a virtual core with 14 to 30 others. These commits had no [timer](write-deadline.md)
+  that cancels a late write, in the gateway or in the lab's sender.
+- Other runs of the same scenarios were worse, also with a stall of 94 s and 51 failed payments, when connectors were short of
+  CPU time before 4c9273a. They are listed above.
+- The run with 10,000 shops is `fleet-thin` with its groups scaled up, a tenth of the video and bulk rates,
+  2 frames per second, calls that are silent 80% of the time, 15 s of warm-up and 30 s of traffic.
+- `fleet-wide` was not repeated, because it loads each hub's machine as `fleet-thin` does. Its figures, and those of the next two
+  sections, are from an older gateway and lab.
+
+### Throughput against hub count
+
+`fleet-wide` with shops in proportion to hubs, over 30 s without faults. Hubs and connectors had 6 cores
+and shop machines 8. All three runs are void.
+
+| hubs | shops | machines | offered, Gbit/s | delivered | per hub | per hub core | one way between machines at p99 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 15 | 1,050 | 60 | 10.1 | 9.8 | 0.65 | 0.84 | 17 ms |
+| 30 | 2,100 | 120 | 20.1 | 19.1 | 0.64 | 0.77 | 23 ms |
+| 60 | 4,200 | 236 | 40.2 | 31.6 | 0.53 | 0.61, with faults | 43 ms, with faults |
+
+No hub was short of CPU. Every hub talks to every connector, so the delay between machines grows with
+their number, and the controllers take that delay for a queue.
+
+### CPU as seen from outside
+
+These are the four or five busiest machines of each run, all with connectors. The outside figure includes the
+host's work for the machine. It confirms the machine's total, not the split between processes.
+
+| run | busy by the host's account | busy by the machine's own | of which the connector |
+| --- | --- | --- | --- |
+| `fleet-thin`, 8 cores | 97 to 98% | 86 to 89% | 3.4 cores |
+| `fleet-wide`, 6 cores | 96 to 97% | 77 to 78% | 1.5 cores |
+
+## A third attempt, with rate limits and a control stream
+
+docs/fleet.md has the tables. `fleet-thin`, `failover-storm` and the runs on 15 and 30 hubs used ea17f9a with the fix of the limited stream's tail;
+those on 60 hubs used bff7d64. All are void. They cost 560 core-hours with the smaller runs.
+
+| | second attempt | third |
+| --- | --- | --- |
+| `fleet-thin` on 24 hubs: longest stall; of payments and voice on fiber | 8.1 s; 8.1 s | 3.8 s; 0.42 s |
+| `fleet-wide`: payload; shops with a stall over 3 s | 29.2 Gbit/s; 2,528 | 37.0 Gbit/s; 25 |
+| `fleet-wide`: streams incomplete after 10 s | 14,858 | 10, and all completed |
+
+The machines differ between the attempts, so this does not isolate the gateway's changes.
+
+- The control stream answers the old question. Pooled, it has 38 of voice's 63 ms in `fleet-thin` and 84 of 100 ms in `fleet-wide`. A single shop's voice
+  was up to 131 ms above its own control stream, so the harness does not explain everything.
+- Half of `fleet-thin` (2,100 shops, 12 hubs, 60 machines, 50 s) kept all invariants at 100% of the load, with stalls of 2.0 s and 299 ms, and the harness 5.1 ms late.
+- `failover-storm` depends on the machines. Before the new congestion controller it had 44 ms of voice delay and a stall of 1.6 s on the best 24 of 36 (2.8 ms late), and
+  108 ms and 3.0 s on all 36 (5.9 ms late).
+- On 60 hubs the drain went on for 30 s at a trickle. One cause fits: a limit grew fast only below 2 ms of delay, which a leg with jitter seldom shows.
+  The fluid model reproduced it (1.3% of the capacity after 4 s, instead of 40%), and it is fixed. The cluster runs were not repeated.
+- The 38 s stall of one flagship is not traced. Its log shows no uplink down for more than 80 ms, and three changes of hub, two of them for loss. The report's timeline
+  was lost: its copy failed, and the cluster was given back before that was noticed. A simulated leg of 28 Mbit/s with 15 ms of jitter gave a flagship a stall of 4.6 s.

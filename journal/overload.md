@@ -128,3 +128,16 @@ a fleet that is full everywhere stays still. A connector owns its flows' sockets
 
 Hubs' workers do not follow the cores. Each worker has a port in the signed policy, and a count that changed with the hardware would send
 shops to ports that no firewall admits. One port for all workers needs steering by key index, which was not built.
+
+## Three faults of the limits
+
+- **A limited stream's tail could stall.** A limited class used only its pinned path, but that path still left the last bytes of each flow to faster paths.
+  A session test reproduces it. It is the probable cause of 34 `lost_bytes` in `hub-share` on one hub worker.
+- **A low limit rose by only 13% a second** while the delay was between 2 ms and the target. A delay 2.5 ms under the target now counts as idle.
+- **Dropping hid a full leg.** It emptied the queue every few intervals, so that no two in a row were over the target, and the limit began 0.8 s late.
+  Bulk meanwhile spilled: 121 kbit/s on LTE over the run, and 38 once intervals with drops count as congested.
+
+Rejected: starting a limit after one interval instead of two, and a target of 5.5 ms. Each added 2 to 3% of payload at a hub; the first would react to every stall, and the second added delay.
+
+With real sockets and hosted shops on an idle machine, before these fixes and the new congestion controller, one run each: a hub carried 2.51 and 2.53 Gbit/s with voice at
+36 ms, a connector 1.95 and 2.17 Gbit/s at 44 ms, and the leg 157 and 154 Mbit/s at 26 ms. No payment failed.
