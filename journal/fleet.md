@@ -249,4 +249,12 @@ The machines differ between the attempts, so this does not isolate the gateway's
 - On 60 hubs the drain went on for 30 s at a trickle. One cause fits: a limit grew fast only below 2 ms of delay, which a leg with jitter seldom shows.
   The fluid model reproduced it (1.3% of the capacity after 4 s, instead of 40%), and it is fixed. The cluster runs were not repeated.
 - The 38 s stall of one flagship is not traced. Its log shows no uplink down for more than 80 ms, and three changes of hub, two of them for loss. The report's timeline
-  was lost: its copy failed, and the cluster was given back before that was noticed. A simulated leg of 28 Mbit/s with 15 ms of jitter gave a flagship a stall of 4.6 s.
+  was lost: its copy failed, and the cluster was given back before that was noticed.
+- Jitter alone reproduces the rest. Three simulated `fleet-wide` shops, one of each group, offer 51.9 Mbit/s. At 15 ms the fiber's rate decays to nearly zero while LTE and satellite
+  stay full. This is not fixed.
+
+  | `app_jitter_ms` | 0 to 8 | 12 | 15 | 20 | 30 |
+  | --- | --- | --- | --- | --- | --- |
+  | payload, Mbit/s | 51.9 | 44.6 | 31.8 | 30.2 | 34.0 |
+  | longest stall, s | 0.4 | 1.4 | 2.4 | 4.4 | 0.7 |
+  | MB on LTE | 31 | 60 | 176 | 178 | 26 |
