@@ -28,7 +28,11 @@ tells a hub that the connector has exited, and shops would reset its flows.
 
 The figures are from release builds in namespaces, with the whole lab on two cores of a busy machine. With six shops, those cores were
 saturated before any upgrade (voice 56 to 73 ms above its base), and stalls reached 400 to 1,000 ms. `docs/upgrades.md` has the runs with two.
-Two shops with 2,500 flows each, upgraded at once on one core, missed the 300 ms target in two of three runs.
+In an earlier set of three runs, before the controller was rebuilt, the connector with 5,000 flows stalled for 226 to 236 ms, and its two shops for
+261 to 321 ms. So each of the two has missed the 300 ms target in some runs.
+
+Handing over the rate estimates, by itself and simulated, lowered voice's p99 after a shop's upgrade from 20 to 7 ms, and raised goodput
+in the second after a connector's from 72 to 85%. After the first of two connector upgrades, voice stayed at 16 to 20 ms; the cause is unknown.
 
 The package was installed in a `systemd-nspawn` container with Debian 12, and installed again over the running gateways. Shop and connector were
 each reloaded twice, and the shop once more with a program that crashes. One connection made 2,968 checked exchanges
@@ -36,5 +40,7 @@ throughout, the longest in 71 ms with no link delay. The failed reload left the 
 
 ## Left open
 
-- Rate estimates start again. In the 3 s after a connector's upgrade, voice was up to 56 ms above its base at p99 in namespaces, and 17 ms simulated.
-- A connector with hundreds of shops repeats all their handshakes at once. That was not measured on real processes.
+- In namespaces, voice was 36 to 61 ms above its base at p99 in the seconds after an upgrade.
+- A connector repeats the handshakes of all its shops at once. With 5,000 flows in all, 350 simulated shops stalled for 61 ms, without CPU cost.
+  Two cores could not measure it: 25 shop processes stalled for 540 and 704 ms, and 100 stalled for seconds even before the upgrade. With 350, the longest
+  stall was 16 s and payments timed out. No flow was reset in these runs. Starting the payment subflows first would be the next step.
