@@ -17,7 +17,7 @@ shops stayed. Leaving on loss alone is wrong too: most loss is the uplink's, and
 
 The test is sequential. The tested hub must lose ten probes more than five times those of the reference. A unit test runs 2,000
 tests of equal hubs at each of six loss rates, and allows 0.3% false verdicts at each. In 168 shop-minutes on uplinks with 1 to 30%
-loss, no hub was found impaired. The tested hub's probe leaves first, so a full uplink buffer errs toward staying.
+loss, one build found no hub impaired, and the last one found one. The tested hub's probe leaves first, so a full uplink buffer errs toward staying.
 
 ## What failed
 
@@ -28,6 +28,9 @@ loss, no hub was found impaired. The tested hub's probe leaves first, so a full 
   is now just under the size that every path must carry. For a greater limit the adaptation is enough, and the shop stays.
 - **A constant probe rate.** With 20% loss in one direction of one leg, shops with only a call took 1.1 s. The rate now doubles
   while only the tested hub loses.
+- **Waiting for the verdict.** On other seeds those shops still took up to 1.3 s, and lost 20% of a call until then. Copies through the
+  standby now begin at the second one-sided loss. The target of 1 s is missed for loss in one direction of one leg, and at shops with
+  so little traffic that the loss shows late.
 - **Each verdict started a test of the new hub,** because the lost probes counted as loss. Tests now pause for 2 s.
 
 ## Results

@@ -194,3 +194,6 @@ On LTE, `hub-faults` has 266 ms.
 False switches were counted with 28 shops that have one bad uplink each (1 to 30% loss, bursts, 40 ms of jitter) and healthy hubs,
 in three runs of 120 s: 271 before, 271 with the copies, and 149 once repeats also ran at heavy loss. All but about five are on
 links with 20% loss or more. Seven pairs of recorded LTE links had none, before or after.
+
+Once a path with recent short failures needed more evidence for the next (`redundancy.md`), the same runs had 8 false switches.
+`failover/short-stall` has 79 to 85 ms on five seeds, against 190 to 199 ms with the first release.

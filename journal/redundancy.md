@@ -80,3 +80,12 @@ and on the second path:
 
 Unequal weights gain 1 to 4 ms over equal ones at about the same load. The chosen pair is the highest load that keeps the promised
 30 ms at the median of both sets. No pair reaches the target of 25 ms at 50% on set B.
+
+After later changes to the controller, the chosen weights give 11 ms at 63% on set A, and 34 ms at 51% on set B. A median of seven
+runs moves by 5 ms between builds, so small differences in these tables prove little. One link alone went from 54 ms at 52% to 57 ms
+at 53% on set A, and from 52 ms at 46% to 48 ms at 53% on set B.
+
+## Bulk on a path with heavy loss
+
+With 50% loss on fiber beside clean LTE (`field/one-direction-fails`), a stream stalled for 0.6 to 2.1 s on six seeds, because its
+retransmissions took the fiber again. Video and bulk now avoid a path with over 25% loss that no queue explains: 0.30 to 0.32 s.
