@@ -25,8 +25,9 @@ Credit that the receiver grants per flow was rejected on paper: 5,000 idle flows
 first credit costs round trips on a satellite. Instead the sender sizes each window by recent deliveries, and a receiver that is
 short of memory sends one limit per owner. The excess is then at most one round trip of data.
 
-The receive buffer of the application's socket follows the window. It keeps its full size through the handshake, because
-the window scale is fixed there, and `TCP_WINDOW_CLAMP` is set with it.
+The receive buffer of the application's socket starts at the kernel's default, and grows with the window. A first version had 1 MiB in the
+handshake and shrank it afterwards. The kernel then dropped segments within the advertised window, and in a soak test one sender stayed
+in backoff for 4.8 s after the gateway had room again. The buffer now never shrinks. The figures below are from that first version.
 
 400 downloads that nobody reads, and one that is read, from one device on 50 Mbit/s and 20 ms. Namespaces on two cores, one run of each,
 measured 45 to 72 s after the downloads began:

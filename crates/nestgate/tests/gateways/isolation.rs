@@ -88,6 +88,9 @@ fn stalled_readers_hold_little_memory() {
         let memory = measure_memory(&network, name);
         assert!(memory < 300_000_000, "{name} holds {memory} bytes");
     }
+    // A sender whose segments are dropped instead of refused by the window backs off for seconds.
+    let drops = network.connectors[0].run_script("nstat -as TcpExtTCPRcvQDrop TcpExtRcvPruned");
+    assert!(!drops.contains("TcpExt"), "{drops}");
     let (client, server) = network.open_stream(0, 0);
     exchange_bytes(&client, &server, 10_000_000);
 }

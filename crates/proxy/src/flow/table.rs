@@ -206,7 +206,6 @@ impl FlowTable {
             return;
         };
         flow.stream.send.append(data);
-        flow.window.record_read(data.len());
         self.counters[flow.profile.class as usize].stream_bytes_accepted += data.len() as u64;
         schedule_flow(&mut self.schedules, id, flow);
         self.add_buffered_bytes(data.len());

@@ -22,12 +22,11 @@ use tracing::debug;
 pub(super) use self::handover::StreamState;
 use crate::clock::get_time;
 use crate::cycle::Cycle;
-use crate::socket::{register_source, set_buffer_sizes, set_option, to_ip_address};
+use crate::socket::{register_source, set_option, to_ip_address};
 use crate::worker::Source;
 
-/// Bytes per kernel buffer, which the kernel doubles: 2 Gbit/s at 2 ms of LAN round-trip time. The
-/// receive buffer has this size only in the handshake, where it determines the window scale.
-const KERNEL_BUFFER_SIZE: i32 = 512 << 10;
+/// Bytes per send buffer, which the kernel doubles: 2 Gbit/s at 2 ms of LAN round-trip time.
+const SEND_BUFFER_SIZE: i32 = 512 << 10;
 /// The most bytes that one turn of a stream moves in each direction.
 const TURN_SIZE: usize = 256 << 10;
 /// The time after which an iteration of the event loop gives no more turns to streams.
@@ -55,7 +54,9 @@ pub(super) fn configure_stream_socket(socket: &Socket) -> io::Result<()> {
     socket.set_out_of_band_inline(true)?;
     // The host's `tcp_keepalive_*` settings apply, so an idle device may sleep for two hours.
     socket.set_keepalive(true)?;
-    set_buffer_sizes(socket, KERNEL_BUFFER_SIZE)
+    // Without `SO_RCVBUF` in the handshake, the window scale suits the host's largest buffer.
+    set_option(socket, libc::SOL_SOCKET, libc::SO_SNDBUFFORCE, SEND_BUFFER_SIZE)
+        .or_else(|_| socket.set_send_buffer_size(SEND_BUFFER_SIZE as usize))
 }
 
 /// The reason from which the opener's gateway reproduces an error of `connect`.
@@ -370,8 +371,10 @@ impl Streams {
     }
 }
 
-/// Limits the memory of a connection's receive queue to `size` bytes.
+/// Fixes the receive buffer at `size` bytes, or at its present size if that is larger. A buffer that
+/// shrinks drops segments within the advertised window, and their sender then backs off for seconds.
 fn set_tcp_receive_buffer(socket: &Socket, size: usize) {
+    let size = size.max(socket.recv_buffer_size().unwrap_or(0));
     let half_size = (size / 2) as i32;
     let result = set_option(socket, libc::SOL_SOCKET, libc::SO_RCVBUFFORCE, half_size)
         .or_else(|_| set_option(socket, libc::SOL_SOCKET, libc::SO_RCVBUF, half_size))

@@ -44,8 +44,6 @@ pub(super) struct Window {
     /// When the application was told that there is no write capacity.
     blocked_at: Option<Timestamp>,
     socket_buffer_size: usize,
-    /// The most bytes in the socket buffer. A smaller size takes effect only as bytes are read.
-    socket_buffer_bound: usize,
 }
 
 impl Default for Window {
@@ -57,7 +55,6 @@ impl Default for Window {
             delivered_at: Timestamp::ZERO,
             blocked_at: None,
             socket_buffer_size: INITIAL_SOCKET_BUFFER,
-            socket_buffer_bound: INITIAL_SOCKET_BUFFER,
         }
     }
 }
@@ -69,19 +66,17 @@ impl Window {
         self.recent_bytes = self.recent_bytes * decay + length as f32;
     }
 
-    pub(super) fn record_read(&mut self, length: usize) {
-        self.socket_buffer_bound =
-            self.socket_buffer_bound.saturating_sub(length).max(self.socket_buffer_size);
-    }
-
     /// The bytes in the socket's receive buffer, which fills only while the stream is blocked.
     pub(super) fn get_socket_memory(&self) -> usize {
-        if self.blocked_at.is_some() { self.socket_buffer_bound } else { 0 }
+        if self.blocked_at.is_some() { self.socket_buffer_size } else { 0 }
     }
 
     /// Whether it acts like the window of a new stream.
     pub(super) fn is_initial(&self) -> bool {
-        self.get_size() == INITIAL_WINDOW && !self.is_held && self.blocked_at.is_none()
+        self.get_size() == INITIAL_WINDOW
+            && self.socket_buffer_size == INITIAL_SOCKET_BUFFER
+            && !self.is_held
+            && self.blocked_at.is_none()
     }
 
     fn get_size(&self) -> usize {
@@ -89,12 +84,10 @@ impl Window {
         needed.min(self.limit).max(MIN_WINDOW)
     }
 
-    /// Returns the socket buffer's size if it changes. It is an eighth of a large window.
+    /// Returns the socket buffer's size if it grows. It is an eighth of the largest window so far.
     fn update_socket_buffer(&mut self) -> Option<usize> {
-        let window = self.get_size();
-        let size = (window / 8).clamp(INITIAL_SOCKET_BUFFER, MAX_SOCKET_BUFFER).min(window);
-        let size = 1 << size.ilog2();
-        self.socket_buffer_bound = self.socket_buffer_bound.max(size);
+        let size =
+            1 << (self.get_size() / 8).clamp(self.socket_buffer_size, MAX_SOCKET_BUFFER).ilog2();
         (std::mem::replace(&mut self.socket_buffer_size, size) != size).then_some(size)
     }
 }
