@@ -105,6 +105,8 @@ impl Dialer {
         if std::mem::replace(&mut self.worker_index, worker_index) != worker_index {
             // Only the previous worker has the keys, so a path that failed could not recover.
             self.key_usage.request_rekey();
+            // The change loses the packets in flight. A shop that has just started has none yet.
+            self.retry_at = Timestamp::ZERO;
         }
     }
 
