@@ -136,6 +136,7 @@ fn read_streams(session: &mut Session) -> usize {
                 session.flows.consume_stream(flow, length);
                 total_length += length;
             }
+            SessionEvent::Datagram(datagram) => session.confirm_datagram(datagram.sequence, false),
             _ => {}
         }
     }
@@ -325,4 +326,25 @@ fn lost_last_packet_of_bulk_is_sent_again_while_routed_packets_fill_the_path() {
     }
     let repair_millis = (pair.now - lost_at).as_millis();
     assert!((100..400).contains(&repair_millis), "the repair took {repair_millis} ms");
+}
+
+#[test]
+fn new_process_confirms_the_datagrams_that_its_predecessor_delivered() {
+    let mut pair = Pair::new();
+    let address = "192.0.2.1:1".parse().unwrap();
+    let tuple = FlowTuple { source: address, destination: address };
+    let opening = FlowOpening { transport: Transport::Udp, tuple, dscp: 0 };
+    let connector = &mut pair.sessions[CONNECTOR];
+    let flow = connector.flows.open_flow(pair.now, opening, PROFILE).unwrap();
+    pair.run_for(20, |_, _| false);
+    pair.sessions[CONNECTOR].send_datagram(pair.now, flow, pair.now, 0, b"1").unwrap();
+    pair.run_for(20, |_, _| false);
+    let state = pair.sessions[SHOP].export_state();
+    [pair.sessions[SHOP], _] = Pair::new_unconnected().sessions;
+    pair.sessions[SHOP].import_state(pair.now, state);
+    pair.run_for(3000, |_, _| false);
+    let mut counters = Default::default();
+    pair.sessions[CONNECTOR].add_counters(&mut counters);
+    let bulk = counters[Class::Bulk as usize];
+    assert_eq!((bulk.datagrams_delivered, bulk.datagrams_lost), (1, 0));
 }

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
 use super::MAX_PAYLOAD;
 use crate::message::{ApplicationHeader, DatagramReceipt};
@@ -81,11 +82,12 @@ impl DatagramReceiver {
 }
 
 /// The receipts that reports carry to the sender.
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct ReceiptLog {
     entries: VecDeque<PendingReceipt>,
 }
 
+#[derive(Clone, Serialize, Deserialize)]
 struct PendingReceipt {
     receipt: DatagramReceipt,
     /// The number of reports that will still carry it.

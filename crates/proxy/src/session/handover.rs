@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Session;
 use crate::congestion::controller::PathController;
-use crate::datagram::DatagramState;
+use crate::datagram::{DatagramState, ReceiptLog};
 use crate::flow::table::FlowTableState;
 use crate::quic::subflow_set::SubflowIndex;
 
@@ -26,6 +26,8 @@ pub struct SessionState {
     /// Bytes per second for each path. A second startup would build a queue that delays voice.
     rate_estimates: Vec<Option<f64>>,
     datagrams: DatagramState,
+    /// Without them, the peer would report the latest delivered datagrams as lost.
+    receipts: ReceiptLog,
 }
 
 impl Session {
@@ -46,6 +48,7 @@ impl Session {
                 .collect(),
             subflow_generations: self.subflows.iter_generations_mut().map(|it| *it).collect(),
             datagrams: self.datagrams.export_state(),
+            receipts: self.peer.receipts.clone(),
         }
     }
 
@@ -63,6 +66,7 @@ impl Session {
             path.controller = estimate.map(PathController::from_estimate).unwrap_or_default();
         }
         self.peer.instance = state.peer_instance;
+        self.peer.receipts = state.receipts;
         self.retired_instances = state.retired_instances;
         for (slot, generation) in
             self.subflows.iter_generations_mut().zip(state.subflow_generations)
