@@ -4,6 +4,7 @@ mod calls;
 mod drain;
 mod flows;
 mod handover;
+mod held_packets;
 mod interface;
 mod peer;
 mod refusal_log;
@@ -134,6 +135,7 @@ impl<State> SessionTable<State> {
             selector: PathSelector::default(),
             rules: Default::default(),
             needs_routes: true,
+            held_packets: Default::default(),
             handles: FxHashMap::default(),
         });
         self.peers[index].session.flows.set_budget(self.budget.clone());

@@ -3,11 +3,12 @@
 use nestgate_proxy::{FlowId, FlowSummary, SegmentJoiner, Session};
 use nestgate_tunnel::{PathRules, PathSelector};
 use nestgate_wire::{
-    Attachment, ClassCounters, FlowEnd, GatewayId, MAX_PATHS, PathSignal, Timestamp,
+    Attachment, Class, ClassCounters, FlowEnd, GatewayId, MAX_PATHS, PathSignal, Timestamp,
 };
 use rand::rngs::StdRng;
 use rustc_hash::FxHashMap;
 
+use super::held_packets::{HeldPacket, HeldPackets};
 use crate::message::{ShopProfile, Uplink};
 use crate::{FlowHandle, FlowRecord, SessionStatus};
 
@@ -25,6 +26,8 @@ pub(crate) struct Peer<State> {
     pub(super) selector: PathSelector,
     pub(super) rules: [PathRules; MAX_PATHS],
     pub(super) needs_routes: bool,
+    /// Indexed by `Class as usize`.
+    pub(super) held_packets: [HeldPackets; 4],
     pub(super) handles: FxHashMap<FlowId, FlowHandle>,
 }
 
@@ -71,6 +74,21 @@ impl<State> Peer<State> {
             rng,
         ));
         self.needs_routes = false;
+        self.update_held_packets(now);
+    }
+
+    fn update_held_packets(&mut self, now: Timestamp) {
+        for (class, queue) in Class::ALL.into_iter().zip(&mut self.held_packets) {
+            let routes = self.session.get_routes();
+            if routes.pinned[class as usize].is_none() {
+                queue.record_outage(now, !routes.denied[class as usize].contains(&false));
+                continue;
+            }
+            for HeldPacket { flow_hash, bytes } in queue.release_packets(now) {
+                // The only error is the lack of a path.
+                _ = self.session.send_routed(now, class, flow_hash, &bytes);
+            }
+        }
     }
 
     pub(super) fn make_record(

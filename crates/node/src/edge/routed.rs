@@ -3,8 +3,8 @@
 use std::collections::HashMap;
 
 use nestgate_policy::{FIRST_USER_PORT, Protocol};
-use nestgate_proxy::{ROUTED_MTU, Side};
-use nestgate_wire::{Class, FlowTuple, GatewayId, ResetReason, Timestamp, Transport};
+use nestgate_proxy::{FlowProfile, ROUTED_MTU, Side};
+use nestgate_wire::{FlowTuple, GatewayId, ResetReason, Timestamp, Transport};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -122,12 +122,19 @@ impl<State> SessionTable<State> {
         routed: &RoutedPacket,
         packet: &[u8],
     ) -> Result<(), Refusal> {
-        let class = self.admit_packet(now, index, routed, true).ok_or(Refusal::Denied)?;
+        let FlowProfile { class, realtime, .. } =
+            self.admit_packet(now, index, routed, true).ok_or(Refusal::Denied)?;
         if packet.len() > ROUTED_MTU {
             return Err(Refusal::TooBig { mtu: ROUTED_MTU as u16 });
         }
         let flow_hash = routed.key.compute_hash();
-        Ok(self.update(index, |peer| peer.session.send_routed(now, class, flow_hash, packet))?)
+        let result =
+            self.update(index, |peer| peer.session.send_routed(now, class, flow_hash, packet));
+        let queue = &mut self.peers[index].held_packets[class as usize];
+        if result.is_err() && !realtime && queue.hold_packet(now, flow_hash, packet) {
+            return Ok(());
+        }
+        Ok(result?)
     }
 
     /// Whether the policy allows a packet that the session at `index` has received.
@@ -167,15 +174,15 @@ impl<State> SessionTable<State> {
         }
     }
 
-    /// Checks that the session may carry the packet, records its flow, and returns its class.
+    /// Checks that the session may carry the packet, records its flow, and returns its profile.
     fn admit_packet(
         &mut self,
         now: Timestamp,
         index: usize,
         &RoutedPacket { key, kind, .. }: &RoutedPacket,
         is_local: bool,
-    ) -> Option<Class> {
-        let class = self.authorize(index, &key, is_local)?.class;
+    ) -> Option<FlowProfile> {
+        let profile = self.authorize(index, &key, is_local)?;
         if kind != PacketKind::Error {
             let is_from_shop = is_local == (self.side == Side::Shop);
             let flow = TrackedFlow {
@@ -187,7 +194,7 @@ impl<State> SessionTable<State> {
             let tracker = self.routed.trackers.entry(self.get_shop_id(index)).or_default();
             tracker.record_flow(TrackingKey::new(key.protocol, key.tuple, is_from_shop), flow);
         }
-        Some(class)
+        Some(profile)
     }
 
     fn find_tracked_flow(

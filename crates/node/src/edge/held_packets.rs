@@ -1,0 +1,73 @@
+//! Routed packets that wait while their class has briefly no path, as in a change of hub. A router
+//! holds packets in the same way while it resolves its next hop.
+
+use std::time::Duration;
+
+use nestgate_wire::Timestamp;
+
+/// Packets are held for this long after the loss of the last path: the age limit of other datagrams
+/// that are not real-time.
+const HOLD_TIME: Duration = Duration::from_secs(2);
+/// The most packets of a class and session: the fragments of one largest datagram, and a few more.
+const MAX_PACKET_COUNT: usize = 64;
+
+pub(super) struct HeldPacket {
+    pub(super) flow_hash: u64,
+    pub(super) bytes: Vec<u8>,
+}
+
+/// The held packets of one class of a session.
+#[derive(Default)]
+pub(super) struct HeldPackets {
+    packets: Vec<HeldPacket>,
+    /// `Timestamp::MAX` while the class has a path, and zero before its first.
+    expires_at: Timestamp,
+}
+
+impl HeldPackets {
+    /// Returns whether the packet is held.
+    pub(super) fn hold_packet(&mut self, now: Timestamp, flow_hash: u64, bytes: &[u8]) -> bool {
+        let is_held = now < self.expires_at && self.packets.len() < MAX_PACKET_COUNT;
+        self.packets.extend(is_held.then(|| HeldPacket { flow_hash, bytes: bytes.to_vec() }));
+        is_held
+    }
+
+    /// Records that the class has a path, and returns the packets to send.
+    pub(super) fn release_packets(&mut self, now: Timestamp) -> Vec<HeldPacket> {
+        let packets = std::mem::take(&mut self.packets);
+        let is_expired = now >= std::mem::replace(&mut self.expires_at, Timestamp::MAX);
+        if is_expired { Vec::new() } else { packets }
+    }
+
+    /// Records that the class has no path. `is_denied` says that the policy permits none.
+    pub(super) fn record_outage(&mut self, now: Timestamp, is_denied: bool) {
+        self.expires_at = self.expires_at.min(if is_denied { now } else { now + HOLD_TIME });
+        if now >= self.expires_at {
+            self.packets = Vec::new();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Offers 100 packets 10 ms into an outage. Returns how many are held, and how many are sent.
+    fn run_outage(length_ms: u64, is_denied: bool) -> [usize; 2] {
+        let make_time = |millis| Timestamp::ZERO + Duration::from_millis(millis);
+        let mut queue = HeldPackets::default();
+        assert!(!queue.hold_packet(make_time(0), 0, &[]), "held before the first path");
+        queue.release_packets(make_time(0));
+        queue.record_outage(make_time(0), is_denied);
+        let held_count = (0..100).filter(|_| queue.hold_packet(make_time(10), 0, &[])).count();
+        queue.record_outage(make_time(length_ms - 1), is_denied);
+        [held_count, queue.release_packets(make_time(length_ms)).len()]
+    }
+
+    #[test]
+    fn packets_survive_only_a_short_outage_of_a_permitted_class() {
+        assert_eq!(run_outage(1999, false), [64, 64]);
+        assert_eq!(run_outage(2000, false), [64, 0]);
+        assert_eq!(run_outage(100, true), [0, 0]);
+    }
+}
