@@ -219,3 +219,17 @@ impl Message {
         }
     }
 }
+
+#[cfg(test)]
+#[path = "../../wire/tests/released/check.rs"]
+mod released;
+
+#[test]
+fn messages_have_their_released_encoding() {
+    released::assert_released_records::<Message>(include_str!(
+        "../../wire/tests/released/message.txt"
+    ));
+    released::assert_released_records::<nestgate_wire::frame::Feedback>(include_str!(
+        "../../wire/tests/released/feedback.txt"
+    ));
+}

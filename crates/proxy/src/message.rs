@@ -177,3 +177,17 @@ pub(crate) struct DatagramReceipt {
     pub(crate) count: u64,
     pub(crate) expired: bool,
 }
+
+#[cfg(test)]
+#[path = "../../wire/tests/released/check.rs"]
+mod released;
+
+#[test]
+fn messages_have_their_released_encoding() {
+    released::assert_released_records::<ControlMessage>(include_str!(
+        "../../wire/tests/released/control-message.txt"
+    ));
+    released::assert_released_records::<DatagramHeader>(include_str!(
+        "../../wire/tests/released/datagram-header.txt"
+    ));
+}
