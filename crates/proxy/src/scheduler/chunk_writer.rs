@@ -1,5 +1,6 @@
 //! Fills one QUIC packet with chunks of flows.
 
+use bytes::{Buf, Bytes};
 use nestgate_wire::{Timestamp, encode_record};
 
 use crate::flow::descriptor::FlowId;
@@ -11,6 +12,9 @@ use crate::quic::subflow_set::reinject;
 
 /// A chunk shorter than this is not worth its header.
 const MIN_CHUNK: usize = 32;
+/// Unused bytes before a DATAGRAM frame. quinn copies the frame to a few bytes past the start of
+/// another page-aligned buffer, and at that distance `rep movsb` is several times slower on AMD Zen 3.
+const FRAME_OFFSET: usize = 128;
 
 /// Collects the chunks of one packet, and records them as in flight.
 pub(super) struct ChunkWriter<'a> {
@@ -31,10 +35,10 @@ impl<'a> ChunkWriter<'a> {
 
     /// Starts a DATAGRAM frame of at most `capacity` bytes on an elastic subflow.
     pub(super) fn for_datagram(now: Timestamp, subflow: &'a mut Subflow, capacity: usize) -> Self {
-        let mut bytes = Vec::new();
+        let mut bytes = vec![0; FRAME_OFFSET];
         encode_record(&DatagramHeader::Chunks { number: subflow.elastic.next_number }, &mut bytes);
         subflow.elastic.next_number += 1;
-        Self { now, subflow, bytes, capacity, is_datagram: true }
+        Self { now, subflow, bytes, capacity: FRAME_OFFSET + capacity, is_datagram: true }
     }
 
     pub(super) fn has_room(&self) -> bool {
@@ -74,8 +78,12 @@ impl<'a> ChunkWriter<'a> {
     pub(super) fn finish(self, flows: &mut FlowTable) -> usize {
         let length = self.bytes.len();
         if self.is_datagram {
-            self.subflow.send_datagram(self.now, self.bytes.into(), false);
-        } else if length > 0 && !self.subflow.write_stream(self.now, self.bytes) {
+            let mut frame = Bytes::from(self.bytes);
+            frame.advance(FRAME_OFFSET);
+            self.subflow.send_datagram(self.now, frame, false);
+            return length - FRAME_OFFSET;
+        }
+        if length > 0 && !self.subflow.write_stream(self.now, self.bytes) {
             reinject(self.subflow.withdraw_chunks(), flows);
         }
         length
