@@ -82,3 +82,31 @@ Two thirds of the bytes reach the hub one packet per system-call message, becaus
 Of a flagship shop's 19 MB in steady state, 10.8 MB are clean pages of the binary, 2.2 MB those of the C library and 5.3 MB its heap
 (busy machine, without cross-crate LTO). Three fewer connections and no second send buffer changed the peak by under 1 MB. Reaching 16 MB needs
 a smaller binary for shops. Dropping the clean pages after start-up would lower the figure and free nothing that the kernel cannot reclaim already.
+
+## One flow
+
+The longer cycle first cost the single flow a third of its rate: 3.0 to 3.3 Gbit/s, against 4.1 to 4.7 with the shop's cycle capped. Capping
+the hub's and the connector's changed nothing. The shop emptied its application's socket and then slept, so it read one socket buffer per cycle.
+Limiting a cycle to the time of 256 KB did not help, because the lower rate lengthens that time. The cycle is now at its least while a stream fills whole turns.
+
+The shop then spent 30% of its time in `memmove`, twice what its five copies explain. One of them moves a frame to a few bytes past the same
+offset of another page, which is known to be slow with `rep movsb` on Zen 3. With 128 unused bytes before the frame, alternating runs gave 3.66, 4.62 and 4.96 Gbit/s,
+against 3.07, 4.40 and 4.30. The profile was not repeated.
+
+## Against the released build
+
+Three alternating runs, with every shop a process, 9 s of warm-up and 6 s of traffic, and 16 codegen units. At 40% the released build
+has four connector workers, as in its own documentation, and the new one two.
+
+| figure | `5796d34` | now |
+| --- | --- | --- |
+| 20% of `hub-share`: Gbit/s per hub or connector core | 0.30, 0.33, 0.33 | 0.46, 0.45, 0.46 |
+| the same for wireguard-go with two threads (the first two runs void) | 0.35, 0.35, 0.35 | |
+| 40%: Gbit/s per hub or connector core | 0.35, 0.38, 0.39 | 0.67, 0.70, 0.68 |
+| 40%: Gbit/s per hub core | 1.41, 1.57, 1.62 | 2.00, 2.13, 2.07 |
+| 40%: voice p99, ms | 56, 33, 24 | 19, 18, 18 |
+| one flow, Gbit/s | 3.43, 2.95, 3.75 | 4.58, 4.43, 4.62 |
+| one flow: the shop's peak memory, MB | 62, 48, 49 | 30, 31, 31 |
+
+Not repeated since the release: four hub workers carried 3.2 times as much as one, four connector workers 4.6 times, and four connector
+workers accepted 10,000 connections a second.
