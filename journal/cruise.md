@@ -1,5 +1,7 @@
 # Cruise: no standing queue beside a call
 
+Superseded by `controller-state-machine.md`.
+
 ## Problem
 
 `real-lte` failed on an idle machine: the shop with fiber had 5.4 to 6.0 ms of voice delay, against a limit of 5 and 1.9

@@ -1,5 +1,7 @@
 # Load on links with heavy jitter or random loss
 
+Superseded by `controller-state-machine.md`.
+
 Figures are simulated, on the link of `docs/sweeps.md`: 20 Mbit/s and 60 ms, unless a row says otherwise. "Voice" is the p99 added round trip.
 
 ## Jitter of 20 ms: not recovered

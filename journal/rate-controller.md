@@ -1,5 +1,7 @@
 # The rate controller
 
+Superseded by `controller-state-machine.md`.
+
 ## Problem
 
 Voice shares a FIFO in the modem with bulk, so the only way to keep it fast is to keep that queue nearly empty while the

@@ -1,5 +1,7 @@
 # Fairness among thin senders
 
+Superseded by `controller-state-machine.md`.
+
 ## Problem
 
 200 shops at 200 kbit/s each of one upstream reached a Jain index of only 0.15 to 0.75 in 12 s. The first explanation was that
