@@ -17,6 +17,9 @@ const FAIRNESS_RATE: f64 = 450_000.0;
 /// With real-time traffic, the target has this fraction of that term, up to this delay.
 const REALTIME_FAIRNESS_FRACTION: f64 = 0.5;
 const MAX_REALTIME_FAIRNESS_DELAY: f64 = 0.004;
+/// Small packets wait behind a large one. The target includes half of its serialization time above
+/// this, which is that of 1 Mbit/s.
+const SLOW_PACKET_TIME: f64 = 0.012;
 /// The loop delay is at least the time of this many packets, and at least `MIN_LOOP_DELAY`.
 const MIN_LOOP_PACKETS: f64 = 2.0;
 const MIN_LOOP_DELAY: f64 = 0.004;
@@ -173,6 +176,7 @@ impl PathModel {
             f64::from(signal.queue_budget)
                 + margin
                 + (REALTIME_FAIRNESS_FRACTION * fairness_delay).min(MAX_REALTIME_FAIRNESS_DELAY)
+                + (self.serialization_time - SLOW_PACKET_TIME).clamp(0.0, fairness_delay) / 2.0
         };
     }
 
