@@ -19,9 +19,13 @@ const MIN_EXCESS_LOSSES: f64 = 4.5;
 const THRESHOLD_PACKETS: f64 = 100.0;
 /// One report adds at most this fraction of that sum, so that a single burst of losses is ignored.
 const MAX_REPORT_FRACTION: f64 = 0.3;
-/// The bound falls to this fraction of the delivered rate, and by at most `MAX_CUT`.
+/// It adds `OVERFLOW_REPORT_FRACTION` if it has lost more packets than such a burst.
+const MAX_BURST_PACKETS: f64 = 20.0;
+const OVERFLOW_REPORT_FRACTION: f64 = 0.75;
+/// The bound falls to this fraction of the delivered rate, and to no less than `MIN_CUT_FACTOR` of
+/// the sending rate.
 const SAFE_FRACTION: f64 = 0.95;
-const MAX_CUT: f64 = 0.5;
+const MIN_CUT_FACTOR: f64 = 0.2;
 /// It returns to the delivered rate after this many rounds, along a cubic curve that starts flat,
 /// and ends at `MAX_BOUND_FACTOR` times that rate.
 const RECOVERY_ROUNDS: f64 = 11.0;
@@ -61,6 +65,9 @@ struct Bound {
     /// The rate that the path delivered during the loss.
     delivered_rate: f64,
     elapsed_rounds: f64,
+    /// Whether the loss was low enough to be random. After more, `delivered_rate` may include a
+    /// policer's burst, and still be too high.
+    can_test_loss: bool,
 }
 
 impl Bound {
@@ -110,11 +117,14 @@ impl LossBound {
         let average_loss = f64::from(signal.loss);
         let threshold = MIN_EXCESS_LOSSES + THRESHOLD_PACKETS * self.random_loss;
         let expected_count = (RANDOM_LOSS_FACTOR * self.random_loss + LOSS_MARGIN) * sent_count;
-        let excess_count = (lost_count - expected_count).min(MAX_REPORT_FRACTION * threshold);
+        let is_overflow =
+            lost_count > MAX_BURST_PACKETS && lost_count > MAX_RANDOM_LOSS * sent_count;
+        let max_fraction = if is_overflow { OVERFLOW_REPORT_FRACTION } else { MAX_REPORT_FRACTION };
+        let excess_count = (lost_count - expected_count).min(max_fraction * threshold);
 
         let send_rate = model.sample.send_rate.max(model.delivery_rate);
         let is_rate_safe = model.sample.send_rate == 0.0
-            || self.bound.is_some_and(|bound| bound.compute_factor() < 1.0);
+            || self.bound.is_some_and(|bound| bound.can_test_loss && bound.compute_factor() < 1.0);
         if is_rate_safe || average_loss < self.random_loss / 2.0 {
             let error = expected_count + excess_count - self.random_loss * sent_count;
             self.random_loss =
@@ -132,8 +142,9 @@ impl LossBound {
                 return;
             }
             let delivered_rate = (excess.delivered_rate_sum / excess.sent_count)
-                .clamp(MAX_CUT * send_rate, send_rate);
-            self.bound = Some(Bound { delivered_rate, elapsed_rounds: 0.0 });
+                .clamp(MIN_CUT_FACTOR * send_rate, send_rate);
+            let can_test_loss = delivered_rate > (1.0 - MAX_RANDOM_LOSS) * send_rate;
+            self.bound = Some(Bound { delivered_rate, elapsed_rounds: 0.0, can_test_loss });
             self.ignore_samples_until = now + Duration::from_secs_f64(model.loop_delay);
             self.shallow_until = now + SHALLOW_BUFFER_DURATION;
         }
