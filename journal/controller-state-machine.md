@@ -13,7 +13,7 @@ The simulator costs about 10 us per packet, which is too slow for a search. A sc
 packet-level link without QUIC, and ran about 100 cases in under 1 CPU-s: steady, jittery, lossy, policed, wandering, recorded and shared links. Its *cost* is
 a sum of soft penalties for delay, load, loss and unfairness; differences under 1 are noise. Constants were searched by random antithetic perturbations, with new seeds in every
 step, and then rounded. Those without another origin in their comment come from that search. It included the traces `home3`, `starlink` and T-Mobile up, and links
-modelled on the acceptance scenarios, so those are no independent evidence. The population's seeds from 100,000 and the other three traces are.
+modelled on the acceptance scenarios, so those are no independent evidence. The population's seeds from 200,000 and the other three traces are.
 
 "Harness" figures are one-way p99 delay in ms / load in percent, as means of six seeds. All others are from `lab sim`, one seed each.
 
@@ -79,6 +79,7 @@ A cruise under the estimate, sized by the link's variation, gained at most 0.4 m
 | slow download after idle time | noise lowered the idle estimate | only a queue of over 30 ms does | 3.2, 1.9 s |
 | policer loses voice | the cut used the last rate, stayed above the policer, and the loss passed for random | use the mean rate of the lossy reports | 99.0, 99.9% |
 | calls left a queue that was draining (`herding`) | the selector decided at 0.4 s, and the queue was gone at 0.6 s | no move while it falls | 22.7, 4.6 ms |
+| policed links abandoned (seeds from 100,000; the report uses 200,000) | after start-up, a cut by half was too little, and 30% loss passed for random | cut further; learn no random loss after a large cut | 17 of 1,000 shops, none |
 | oscillation where small packets bypass the queue | 8 ms of queue were invisible, and reordering counted as loss | 2 ms; ignore such loss | 47 ms, under 30 |
 
 ## Start-up is a trade-off
@@ -93,6 +94,14 @@ A cruise under the estimate, sized by the link's variation, gained at most 0.4 m
 Many shops that start together overshoot a hub in both directions, and the promise ranks above completion time. For the same reason an idle path restarts slowly
 for 30 s after an overload: `overload-hub` had 44 to 55 ms without that, and 31 with it. Routed TCP without a call reached 20 Mbit/s after 2 s with both controllers, and
 after 0.5 to 1 s with a gain of 8 (namespaces, busy machine, three runs each).
+
+## Misses
+
+- `crash-in-brownout`, seed 3: the least shares are 488 and 1,255 kbit/s, against 600 and 1,500. Seeds 1, 2, 4 and 5 pass. Voice copies give all LTE paths the tight target,
+  whose fairness term is half as strong, and the shares need 30 s to converge.
+- 0.5 Mbit/s beside a call: 47 ms at 91% load, against 34 ms at 76% before. With a lower target it had 34 to 44 ms at 42%.
+- One recorded link, median of seven parts of traces: 56.8 ms at 53.0% load, against 53.8 ms at 52.3% for `5796d34`. Two links: 11.9 ms at 64%.
+- The population's calls: a capacity that falls at a handover queues what is in flight. Only spare capacity or a prediction of the handover would help; neither was built.
 
 ## Departures from the design review
 
