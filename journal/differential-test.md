@@ -32,6 +32,12 @@ Namespaces on three cores of a busy machine.
 It found two faults that no list had: the first real-time datagram of a flow could overtake the flow's opening and was refused, and an
 IPv6 `unreachable` route gave `EHOSTUNREACH` for `ENETUNREACH`. A separate probe found that a byte sent with `MSG_OOB` vanished.
 
+## Open
+
+A later run of 10,000, after the rate controller was replaced, had six differences: seeds 1784, 2196, 2238, 2251, 2315 and 2374 under the
+static route. All were from `connector-1` to `shop-1`. Datagrams were lost or refused, and one reset did not arrive within 5 s, which
+fits one stall of that direction. The same 5,000 seeds then passed on the same binary. The cause is unknown.
+
 ## Wrong guesses
 
 - The refused first datagram was put down to ARP at the far gateway. It also happened with a known neighbour.

@@ -10,7 +10,7 @@ faults that leave every gateway running. All runs were in namespaces on three co
 | 110 datagrams of a call were up to 1.5 s old, and later ones were lost without a refusal | The routes returned to a connector that had forgotten the call, so its replies became a routed bulk flow. | A real-time rule with ports matches both directions. |
 | 170 datagrams per call were dropped in silence while all hubs were cut off | Both connectors withdrew their routes, and the router's ICMP errors are rate-limited. | They publish a high metric instead. |
 | No reply reached any shop for about 60 s | Probably one BFD timeout of a starved BIRD, followed by its default `error wait time`. | The example waits 1 to 5 s. |
-| A download stalled for 5.1 s, with no fault on its path | The gateway reduced `SO_RCVBUF` after the handshake. The kernel dropped segments, and the server backed off. | See below. |
+| A download stalled for 5.1 s, with no fault on its path | The gateway reduced `SO_RCVBUF` after the handshake. The kernel dropped segments, and the server backed off. | The buffer never shrinks. |
 
 The last one reproduces with two plain sockets. After the reader pauses for 2 s, the sender resumes this much later, in four variants each:
 
@@ -35,4 +35,5 @@ Three stalls are now excused beyond the end of a fault or during it, and one kin
 ## Promise 5
 
 The shop with one LTE link of 3 Mbit/s gained 40 to 45 ms at p99 in four runs. The first release gained 29 ms in one run on the same cores,
-and 15 ms on an idle machine. The lab needs about 2.5 of the three cores, so these runs do not settle the cause.
+and 15 ms on an idle machine. In the last run, most late datagrams were late at all three shops at once, by about 24 ms, when a
+policy push arrived. The lab needs about 2.5 of the three cores, so a wait for a core is the likely cause.

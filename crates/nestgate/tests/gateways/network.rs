@@ -385,10 +385,10 @@ impl Drop for Network {
         kill_processes(&mut self.processes);
         for name in self.processes.keys().filter(|_| thread::panicking()) {
             let log = self.read_log(name);
-            let lines: Vec<_> = log.lines().collect();
+            let lines: Vec<_> = log.lines().filter(|line| !line.contains("call ended")).collect();
             eprintln!(
                 "--- the end of the log of {name}\n{}",
-                lines[lines.len().saturating_sub(20)..].join("\n")
+                lines[lines.len().saturating_sub(40)..].join("\n")
             );
         }
     }
