@@ -37,3 +37,17 @@ Three stalls are now excused beyond the end of a fault or during it, and one kin
 The shop with one LTE link of 3 Mbit/s gained 40 to 45 ms at p99 in four runs. The first release gained 29 ms in one run on the same cores,
 and 15 ms on an idle machine. In the last run, most late datagrams were late at all three shops at once, by about 24 ms, when a
 policy push arrived. The lab needs about 2.5 of the three cores, so a wait for a core is the likely cause.
+A later build, with a corrected serialization time on new paths, gave 17.0, 19.1 and 20.4 ms in one run.
+
+## Soak
+
+Twelve minutes with seed 2, before the receive buffer was repaired and the rate controller replaced: 122 faults, 5,006 connections,
+2.1 GB and 149,962 datagrams, with the stall of 5.1 s as the only violation.
+
+| never killed | median anonymous memory by third | descriptors before and after |
+| --- | --- | --- |
+| shop | 7.2, 8.1, 8.1 MB | 30, 30 |
+| hub | 7.2, 8.3, 8.6 MB | 12, 12 |
+| connector | 11.1, 12.9, 12.8 MB | 31, 31 |
+
+The first release had no violation in 30 minutes and 449 faults, on the earlier topology and eight cores.
