@@ -52,3 +52,8 @@ Both changes had an independent model review. It found one gap: an acknowledged 
 error, had failed before and now passed. It counts as late again, with a test.
 
 The verdict keeps the word `VOID`: the scenario format defines it, scripts match it, and "invalid" already names a bad file with the same exit status.
+
+## On a contended host
+
+In one benchmark the virtual cores waited for their host for 57 to 67% of the time that they ran. `hub-share` then carried 0.92 Gbit/s with the harness
+336 ms late. `failover-storm` had the harness 4.6 s late, stalls of 20 s in the hosted shops, and 3 resets in one shop. Hosted runs need the whole of their 32 cores.
