@@ -99,6 +99,9 @@ after 0.5 to 1 s with a gain of 8 (namespaces, busy machine, three runs each).
 
 - `crash-in-brownout`, seed 3: the least shares are 488 and 1,255 kbit/s, against 600 and 1,500. Seeds 1, 2, 4 and 5 pass. Voice copies give all LTE paths the tight target,
   whose fairness term is half as strong, and the shares need 30 s to converge.
+- `radio-jitter` in namespaces, on eight cores of a busy machine (one run): the least loads are 80 and 74%, against 90 and 85. Without its ten rural shops they are 98 and 95%,
+  which suggests contention for the cores. The cause is not confirmed.
+- Shop 4 of the population has 30.2 ms, so the unit test of the first eight shops fails.
 - 0.5 Mbit/s beside a call: 47 ms at 91% load, against 34 ms at 76% before. With a lower target it had 34 to 44 ms at 42%.
 - One recorded link, median of seven parts of traces: 56.8 ms at 53.0% load, against 53.8 ms at 52.3% for `5796d34`. Two links: 11.9 ms at 64%.
 - The population's calls: a capacity that falls at a handover queues what is in flight. Only spare capacity or a prediction of the handover would help; neither was built.
