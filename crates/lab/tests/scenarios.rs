@@ -24,7 +24,6 @@ const REDUCED: [(&str, f64); 6] = [
     ("fleet-thin", 0.005),
     ("herding", 0.25),
     ("hub-share", 0.1),
-    // A known failure at its full size of 2,000 shops.
     ("thin-senders", 0.1),
 ];
 

@@ -193,11 +193,13 @@ fn payment_arrives_although_every_full_packet_is_dropped() {
 #[test]
 fn handshakes_of_a_path_start_one_by_one() {
     let mut pair = Pair::new_unconnected();
+    // The second handshake starts in the second eighth of the RTT.
+    let earliest_second_arrival = pair.now + 2 * DELAYS[1] / 8 + DELAYS[1];
     pair.run_for(30, |_, _| false);
     let packets = pair.in_flight.iter().filter(|(_, packet)| packet.1 == 1);
     let (times, classes): (Vec<_>, Vec<_>) = packets.map(|(key, packet)| (key.0, packet.2)).unzip();
     assert_eq!(classes, [Class::Payment, Class::Video]);
-    assert!(times[1] > times[0], "{times:?}");
+    assert!(times[1] > times[0].max(earliest_second_arrival), "{times:?}");
 }
 
 #[test]
