@@ -57,3 +57,5 @@ The verdict keeps the word `VOID`: the scenario format defines it, scripts match
 
 In one benchmark the virtual cores waited for their host for 57 to 67% of the time that they ran. `hub-share` then carried 0.92 Gbit/s with the harness
 336 ms late. `failover-storm` had the harness 4.6 s late, stalls of 20 s in the hosted shops, and 3 resets in one shop. Hosted runs need the whole of their 32 cores.
+A repetition met the same contention (39 to 57%), with 0.44 Gbit/s and stalls of 17 s. These were the only hosted runs at full size with the new congestion controller,
+so they do not exclude a regression since the valid runs.
