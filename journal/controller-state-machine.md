@@ -101,6 +101,8 @@ after 0.5 to 1 s with a gain of 8 (namespaces, busy machine, three runs each).
   whose fairness term is half as strong, and the shares need 30 s to converge.
 - `radio-jitter` in namespaces, on eight cores of a busy machine (one run): the least loads are 80 and 74%, against 90 and 85. Without its ten rural shops they are 98 and 95%,
   which suggests contention for the cores. The cause is not confirmed.
+- `crash-in-brownout` on the same cores (one run): stalls are 167 ms, but the least shares are 108 and 1,105 kbit/s, and one shop's call has 93% delivered. The cause is not known.
+  One suspect is the 22 ms that a data-centre limit adds to the targets of only some sessions.
 - Shop 4 of the population has 30.2 ms, so the unit test of the first eight shops fails.
 - 0.5 Mbit/s beside a call: 47 ms at 91% load, against 34 ms at 76% before. With a lower target it had 34 to 44 ms at 42%.
 - One recorded link, median of seven parts of traces: 56.8 ms at 53.0% load, against 53.8 ms at 52.3% for `5796d34`. Two links: 11.9 ms at 64%.
