@@ -11,19 +11,21 @@ The last column marks entries whose design or results were replaced.
 | [architecture](architecture.md) | where inner tunnels end, and who sets each rate | partly: [large-packets](large-packets.md) has two subflows per path |
 | [wire-format](wire-format.md) | messages that later releases can extend | |
 | [handshake-hardening](handshake-hardening.md) | floods, copied disks, dropped ports and firewall rejects | |
+| [correctness-review](correctness-review.md) | a review for wrong answers: what it fixed and left | |
 | [design-review](design-review.md) | a review of the first release's code | partly: [handshake-hardening](handshake-hardening.md) and [af-xdp](af-xdp.md) change what it left |
 
 ## Congestion control
 
 | entry | subject | superseded |
 | --- | --- | --- |
+| [controller-state-machine](controller-state-machine.md) | the present controller: three rate laws, and its constants | |
 | [congestion-signals](congestion-signals.md) | marks against explicit feedback | |
-| [controller-alternatives](controller-alternatives.md) | rate rules, estimators and coupling | partly: the rate rule is rebuilt |
-| [rate-controller](rate-controller.md) | the first controller and its constants | yes: the controller is rebuilt |
-| [cruise](cruise.md) | an empty queue beside a call | yes: the controller is rebuilt |
-| [noisy-hosts](noisy-hosts.md) | scheduling noise and unsteady links | yes: the controller is rebuilt |
-| [jitter-and-loss](jitter-and-loss.md) | load under jitter and random loss | yes: the controller is rebuilt |
-| [thin-senders](thin-senders.md) | fairness at low rates | yes: the controller is rebuilt |
+| [controller-alternatives](controller-alternatives.md) | rate rules, estimators and coupling | partly: [controller-state-machine](controller-state-machine.md) |
+| [rate-controller](rate-controller.md) | the first controller and its constants | yes: [controller-state-machine](controller-state-machine.md) |
+| [cruise](cruise.md) | an empty queue beside a call | yes: [controller-state-machine](controller-state-machine.md) |
+| [noisy-hosts](noisy-hosts.md) | scheduling noise and unsteady links | partly: [controller-state-machine](controller-state-machine.md) |
+| [jitter-and-loss](jitter-and-loss.md) | load under jitter and random loss | yes: [controller-state-machine](controller-state-machine.md) |
+| [thin-senders](thin-senders.md) | fairness at low rates | yes: [controller-state-machine](controller-state-machine.md) |
 | [routed-queues](routed-queues.md) | marks and drops for routed IP | |
 | [uncoupled-control](uncoupled-control.md) | reproducing the failures of nested tunnels | |
 

@@ -1,7 +1,7 @@
 # Acceptance on real processes
 
 Every `lab run` of the acceptance scenarios, on one 32-vCPU virtual machine. No seed was repeated on
-the same commit and cores. `docs/benchmarks.md` has the method and the main figures, and
+the same commit and cores. `first-release-results.md` has the method and the main figures, and
 `baseline.md` three more runs.
 
 ## Earlier runs
@@ -41,7 +41,7 @@ What they taught:
 
 ## Three seeds on `037f10a`
 
-The simulated figures in `docs/benchmarks.md` are from `bbb0389`, which lacks one later fix, to the order
+The simulated figures in `first-release-results.md` are from `bbb0389`, which lacks one later fix, to the order
 of short stream packets. Failures are bold.
 
 ### reference-shop
@@ -221,7 +221,7 @@ cause. `reference-shop` had 3.0 to 3.7 ms, `stacked-queues` 2.7 to 2.9 and 6.6 t
 
 ## The delay scenarios after the cruise
 
-Release builds; `docs/benchmarks.md` has the commits. The first eight runs shared the guest with a soak test and with each other. The
+Release builds; `first-release-results.md` has the commits. The first eight runs shared the guest with a soak test and with each other. The
 other ten waited for the soak to end. Seven of those were void all the same: the harness became 3 to 12 ms late for five minutes, with no known
 load in the guest besides the runs. None of the eighteen is omitted. The values are those of the file's checks, in order.
 
@@ -255,7 +255,7 @@ is that the source's backlog let the estimate grow past the capacity. It is not 
 
 ## Runs on a noisy host
 
-These runs came before those in `docs/benchmarks.md`. The void ones were then repeated once, and `reference-shop` and
+These runs came before those in `first-release-results.md`. The void ones were then repeated once, and `reference-shop` and
 `stacked-queues` were run on all three seeds without the soak test beside them. Seed 3 of `stacked-queues` passed here with
 2.7 ms and failed there with 6.8. Its harness was later, 0.46 against 0.18 ms; the failure was not traced further.
 

@@ -147,7 +147,7 @@ void. It withheld more during the runs of `dbc5960`, which also ran more scenari
 
 ## Against `3d2e169`
 
-`docs/benchmarks.md` and `docs/performance.md` have this comparison. Earlier sections used shortened copies of `hub-share`;
+`first-release-results.md` has this comparison. Earlier sections used shortened copies of `hub-share`;
 `benchmarks/compare_builds.py` now derives its cases from the scenario files and runs them at full length. That changes the result
 at 55%: an overloaded run accumulates 35 s of backlog instead of 11 s, and a 10 s drain may not clear it. 40% is the highest load
 tried that passed three times.

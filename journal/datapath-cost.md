@@ -110,3 +110,15 @@ has four connector workers, as in its own documentation, and the new one two.
 
 Not repeated since the release: four hub workers carried 3.2 times as much as one, four connector workers 4.6 times, and four connector
 workers accepted 10,000 connections a second.
+
+## Medians that include void runs
+
+The method is that of `docs/performance.md`.
+
+| shops | Gbit/s | hub and connector workers | hub cores | connector cores | Gbit/s per core | voice, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| 192 | 1.85 | 1, 4 | 0.88 (0.87 to 0.94) | 1.99 (1.98 to 2.02) | 0.63 (0.62 to 0.65) | 18 (16 to 100) |
+| 350 | 3.35 | 2, 6 | 1.85 (1.74 to 1.86) | 3.88 (3.72 to 4.17) | 0.59 (0.54 to 0.62) | 58 (39 to 79) |
+
+The target for 350 shops, one hub core and three connector cores, is **missed**. Two hub workers carry their traffic, but are too busy to keep voice
+under 30 ms. One run with 192 shops and two with 350 on two hub workers were invalid, because the host withheld CPU time and the lab was over 2 ms late. They have the higher delays.

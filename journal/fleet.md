@@ -4,7 +4,7 @@
 
 The fleet needs about 400 cores of shops, so it spans machines. Only their own addresses are routed, and their
 network is slow and uneven: 0.13 to 1 Gbit/s between two machines and 1 to 6 ms one way, where the scenarios
-allow 2 ms between hub and connector. Figures and hardware are in docs/fleet.md.
+allow 2 ms between hub and connector. The last section has the hardware and the latest figures.
 
 ## Design
 
@@ -230,7 +230,7 @@ host's work for the machine. It confirms the machine's total, not the split betw
 
 ## A third attempt, with rate limits and a control stream
 
-docs/fleet.md has the tables. `fleet-thin`, `failover-storm` and the runs on 15 and 30 hubs used ea17f9a with the fix of the limited stream's tail;
+The tables are [below](#the-tables-of-the-third-attempt). `fleet-thin`, `failover-storm` and the runs on 15 and 30 hubs used ea17f9a with the fix of the limited stream's tail;
 those on 60 hubs used bff7d64. All are void. They cost 560 core-hours with the smaller runs.
 
 | | second attempt | third |
@@ -258,3 +258,56 @@ The machines differ between the attempts, so this does not isolate the gateway's
   | payload, Mbit/s | 51.9 | 44.6 | 31.8 | 30.2 | 34.0 |
   | longest stall, s | 0.4 | 1.4 | 2.4 | 4.4 | 0.7 |
   | MB on LTE | 31 | 60 | 176 | 178 | 26 |
+
+## The tables of the third attempt
+
+One run each, and all are void.
+
+**Hardware.** KVM virtual machines with 8 cores on shared AMD EPYC hosts, with Linux 7.3. Hubs and connectors got the machines
+with the least scheduling delay, and the worst sixth or so was left out. The network is a user-space tunnel. Between idle machines,
+its one-way delay at p99 is about 2 ms without load, 4 ms at 450 Mbit/s and 10 ms or more at 900.
+
+### The fleet
+
+Both scenarios kill the busiest hub, restart it, push a policy, and then kill a third of the hubs. `fleet-thin` ran with
+`hubs.count = 24` instead of 12, to halve the load on each machine's network. Misses are bold.
+
+| | limit | `fleet-thin`, 24 hubs | `fleet-wide`, 60 hubs |
+| --- | --- | --- | --- |
+| shops; machines | | 4,200; 120 | 4,200; 220 |
+| cold start of all shops | 30 s | 2.7 s | 2.5 s |
+| payload delivered, of offered, Gbit/s | 8.4; 40 | 8.53 of 8.6 | **37.0** of 40.2 |
+| flow resets, failed payments, streams with lost bytes | 0 | 0 | 0 |
+| streams that completed after the 10 s drain (invariant 2) | 0 | **405** | **10** |
+| the other invariants | hold | hold | hold |
+| longest stall; shops over the limit | 3 s | **3.8 s**; 12 | **38 s**; 25 |
+| the same for payments and voice on fiber | 0.3 s | **0.42 s**; 37 | **2.5 s**; 410 |
+| added voice round trip at p99, worst shop | 30 ms | **149 ms** | **174 ms** |
+| the same, all shops pooled | | 63 ms | 100 ms |
+| the control stream: worst shop; pooled | | 238; 38 ms | 573; 84 ms |
+| voice's time in a shop, a hub, a connector at p99 | | 7, 6, 10 ms | 8, 7, 12 ms |
+| voice delivered, worst shop | 99% | **97.7%** | **96.0%** |
+| policy acknowledged by every shop | 2 s | 1.6 s | **2.5 s** |
+| cores of all hubs; all connectors | | 20; 48 | 54; 99 |
+| peak MB of a shop, a hub, a connector | | 24, 46, 137 | 37, 60, 155 |
+| harness lateness at p99 | 2 ms | **11 ms** | **27 ms** |
+| one way between machines at p99 | | 16 ms | 30 ms |
+
+The delay between machines exceeds the [jitter that the gateways tolerate](../docs/overload.md#limits) between hub and connector. That is the probable cause of the
+late streams, the missing payload and the stalls of a few seconds. The cause of the 38 s stall is unknown.
+
+`failover-storm`, with 1,050 shops on 26 machines, kept all invariants and reset no flow. Its longest stall was 2.5 s, and 139 ms for payments
+and voice. It missed the voice delay (106 ms; control stream 125), the goodput (53% in the worst shop) and the hubs' balance (1.25, limit 1.15),
+with the harness 12 ms late. It also runs on one machine with [hosted shops](../docs/lab.md#hosted-shops).
+
+### Throughput against hub count
+
+`fleet-wide` with shops in proportion to hubs, over 20 s without faults.
+
+| hubs | shops | machines | offered, Gbit/s | delivered | per hub | per hub core | one way between machines at p99 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 15 | 1,050 | 60 | 10.1 | 10.0 | 0.67 | 0.82 | 17 ms |
+| 30 | 2,100 | 120 | 20.1 | 19.8 | 0.66 | 0.75 | 19 ms |
+| 60 | 4,200 | 220 | 40.2 | 37.3 | 0.62 | 0.65 | 26 ms |
+
+Hubs used half of their two workers, so these are not capacities. [performance.md](../docs/performance.md) has those.

@@ -65,7 +65,7 @@ measured by itself on a sixth of `herding-fleet` (700 shops, 2 hubs, 8 s; develo
 
 ## The fleet
 
-The full runs are in `docs/simulator.md`. The first one of `herding-fleet`, at 5091071 and before the changes above,
+The full runs are in `first-release-results.md`. The first one of `herding-fleet`, at 5091071 and before the changes above,
 passed with 7.4 ms in the worst shop. It took 7,722 CPU-s, and 4,650 after them.
 At 1aa0d26 the worst shop had 28.7, 30.4 and 28.8 ms on three seeds, and at 3d2e169 it has 8.3, 8.9 and 8.2 ms. That fits the
 damped move after a route change that 8dc0e34 fixed (`path-moves.md`), but no run isolates that commit. The later runs cost

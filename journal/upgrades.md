@@ -44,3 +44,12 @@ throughout, the longest in 71 ms with no link delay. The failed reload left the 
 - A connector repeats the handshakes of all its shops at once. With 5,000 flows in all, 350 simulated shops stalled for 61 ms, without CPU cost.
   Two cores could not measure it: 25 shop processes stalled for 540 and 704 ms, and 100 stalled for seconds even before the upgrade. With 350, the longest
   stall was 16 s and payments timed out. No flow was reset in these runs. Starting the payment subflows first would be the next step.
+
+## Void runs with 5,000 flows
+
+`upgrade-many-flows.toml`, as the median and range of the longest stall in three runs. The link emulator was 10 to 13 ms late at p99.
+
+| Upgraded gateway | Namespaces |
+| --- | --- |
+| a connector with 5,000 flows of two shops | 267 ms (267 to 313) |
+| two shops at once, with 2,500 flows each | 242 ms (229 to 279) |
