@@ -6,12 +6,14 @@ from sweep_links import Case, make_table, make_trace_sweep
 
 def test_table_shows_the_loss_of_a_link(tmp_path):
     cases = {
-        f"{loss}": Case(rate_mbit=2, loss_pct=loss, warmup_s=4, duration_s=10) for loss in (0, 10)
+        f"{loss}": Case(rate_mbit=2, loss_pct=loss, warmup_s=4, duration_s=10)
+        for loss in (0, 10, 40)
     }
     table = make_table(NESTGATE, "loss", cases, tmp_path, jobs=2)
-    clean, lossy = (float(row.split("|")[3]) for row in table.splitlines()[2:])
+    clean, repaired, lossy = (float(row.split("|")[3]) for row in table.splitlines()[2:])
     assert clean > 99
-    assert 80 < lossy < 95
+    assert repaired > 99
+    assert 50 < lossy < 95
 
 
 def test_trace_sweep_offers_percentages_of_the_mean_rate(tmp_path):
