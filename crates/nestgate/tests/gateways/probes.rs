@@ -120,13 +120,21 @@ impl Host<'_> {
 /// Whether one datagram arrives. If so, it must be intact and have the sender's address and port.
 #[track_caller]
 pub(crate) fn can_send(sender: &UdpSocket, receiver: &UdpSocket, length: usize) -> bool {
-    sender.send_to(&build_payload(length), receiver.local_addr().unwrap()).unwrap();
+    let sender_address = sender.local_addr().unwrap();
+    // The tag tells this datagram from that of an earlier probe which has timed out.
+    let tag = &sender_address.port().to_be_bytes()[..length.min(2)];
+    let payload = [tag, &build_payload(length - tag.len())].concat();
+    sender.send_to(&payload, receiver.local_addr().unwrap()).unwrap();
     receiver.set_read_timeout(Some(PROBE_TIMEOUT)).unwrap();
     let mut buffer = vec![0; length + 1];
-    let Ok((received_length, source)) = receiver.recv_from(&mut buffer) else { return false };
-    assert_eq!(source, sender.local_addr().unwrap());
-    assert!(buffer[..received_length] == build_payload(length));
-    true
+    while let Ok((received_length, source)) = receiver.recv_from(&mut buffer) {
+        if buffer.starts_with(tag) {
+            assert!(buffer[..received_length] == payload, "the datagram has changed");
+            assert_eq!(source, sender_address);
+            return true;
+        }
+    }
+    false
 }
 
 fn allocate_rtp_port() -> u16 {
