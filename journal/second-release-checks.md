@@ -37,3 +37,5 @@ its CPU and memory targets. All four had failed on contended cores. So had the u
 - **Soak.** No promise was violated, but one connector's memory grew from 10.7 to 18.0 MB in ten minutes, which fails the test. A soak
   of an earlier build was flat. A longer run must tell a leak from buffers that still grow.
 - **Population.** Shop 4 of the unit test has 30.24 ms against 30. The test names this miss; its seeds and limit are unchanged.
+- **Stalled readers.** In one of six runs on an idle machine, `stalled_readers_hold_little_memory` found 322 MB in the shop, against
+  the test's 300 MB and the gateway's limit of 768 MB. The cause is not traced, and the test is unchanged.
