@@ -80,8 +80,13 @@ impl Store {
             inventory.validate(policy.as_ref()).map_err(|_| TokenRefusal::UnusableKey)?;
             Ok(self.write_claim(&token, claim)?.then_some(shop))
         })?;
-        self.backend.write(ENROLLMENT_KEY, &[])?;
+        self.announce_claims()?;
         Ok(shop)
+    }
+
+    /// Makes every running hub and connector read the claims again. They watch no claim's own key.
+    pub(super) fn announce_claims(&self) -> anyhow::Result<()> {
+        self.backend.write(ENROLLMENT_KEY, &[])
     }
 
     /// Writes `claim` unless the store has an authentic claim of `token`, and returns whether it did.

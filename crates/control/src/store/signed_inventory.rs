@@ -193,13 +193,14 @@ impl Store {
 
     /// Writes the claims that this client has verified, and that the store has lost since.
     pub(super) fn restore_claims(&self, state: &InventoryState) -> anyhow::Result<()> {
+        let mut has_written = false;
         for token in state.verified.inventory.iter_unused_tokens() {
             let claim = state.verified.claims.get(&token.public_key);
             if let Some(claim) = claim.filter(|claim| !state.stored_claims.contains(claim)) {
-                self.write_claim(&token, claim)?;
+                has_written |= self.write_claim(&token, claim)?;
             }
         }
-        Ok(())
+        if has_written { self.announce_claims() } else { Ok(()) }
     }
 
     /// A failure is only logged: the copy matters only if the store is tampered with later.

@@ -109,7 +109,13 @@ fn altered_or_deleted_enrollment_changes_no_key() {
         drop(connector);
         fs::remove_file(&path).unwrap();
     }
-    let _gateways = ["hub-1", "connector-1", "shop-1"].map(|name| fixture.start_gateway(name));
+    // The hub has no copy, and reads the store before the connector restores the enrollment.
+    fs::remove_dir_all(fixture.get_path("hub-1/state")).unwrap();
+    let _hub = fixture.start_gateway("hub-1");
+    wait_until("the hub has read the inventory", || {
+        fixture.get_path("hub-1/state/inventory.signed").exists()
+    });
+    let _gateways = ["connector-1", "shop-1"].map(|name| fixture.start_gateway(name));
     cluster.wait_for_connection();
 }
 
