@@ -15,6 +15,7 @@ hub selection or the etcd backend. Most faults lay between two features.
 | The probe after the last chunk waited for an idle path, but routed packets and datagrams have no numbers. | A lost last packet was repaired after 3,031 ms; now under 400 ms (simulated). | Only waiting chunks suppress the probe. |
 | An upgrade discarded unreported receipts. | A delivered datagram counted as lost, which draws an ICMP error. | They are handed over. |
 | After a failed upgrade, the new process can hold a closed stream's socket. epoll then gives its errors to the next stream with that index. | By reading. The test was not run on the old code. | `close` deregisters the socket. |
+| Two real-time datagrams that another connector passes could swap, for example when that tunnel became direct. | By reading. | The receiver compares the sender's packet numbers per address pair, and an overtaken datagram expires. |
 | CoDel judged each fragment of a routed datagram. | See below. | Later fragments follow the first. |
 | A routed packet was lost after a 200 ms pause of its connector. | See below. | Packets wait for a path. |
 
@@ -52,8 +53,6 @@ None of these has a test.
 
 - The memory limit covers streams only. Queues of datagrams and routed packets (4 MiB per class each) and incomplete segmented
   packets (about 3 MB) are bounded per session, not per gateway.
-- A real-time datagram gets its sequence number at the connector that owns its flow. Two that another connector passes
-  during a change from the relayed to the direct tunnel can swap unnoticed.
 - Eviction for memory can reset a flow whose opening has not arrived. The opening then creates a flow that the peer has closed.
 - An ICMP error is authorized by the packet that it quotes. Its own source address is not checked.
 - A frozen new process delays the resets of closed streams until it is killed, after at most 30 s.

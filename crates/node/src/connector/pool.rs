@@ -5,6 +5,7 @@
 //! tunnel to a worker is down, a second one runs through a hub.
 
 mod inbound;
+mod order;
 pub(super) mod relay;
 
 use std::collections::VecDeque;
@@ -23,6 +24,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use self::inbound::{InboundTunnels, NewSender};
+use self::order::ReorderDetector;
 use crate::dialer::{Dialer, LocalIdentity};
 use crate::message::{Message, PoolMember};
 use crate::{Event, PoolHop, Transmit, select_worker};
@@ -45,7 +47,7 @@ struct PartHeader {
     offset: u32,
     is_last: bool,
     /// Equal in all parts of a packet. After a burst of losses, offsets alone could join two packets.
-    packet_number: u32,
+    packet_number: u64,
 }
 
 pub(super) struct Pool {
@@ -58,9 +60,10 @@ pub(super) struct Pool {
     /// Whether any of `links` may have something to send, or a new timeout.
     has_work: bool,
     timeout: Timestamp,
-    packet_count: u32,
+    packet_count: u64,
     /// The direct and the relayed ones.
     inbound: [InboundTunnels; 2],
+    reorder_detector: ReorderDetector,
     rng: StdRng,
 }
 
@@ -102,6 +105,7 @@ impl Pool {
             timeout: Timestamp::MAX,
             packet_count: 0,
             inbound: [(); 2].map(|()| InboundTunnels::new(&identity.key, rng.random())),
+            reorder_detector: ReorderDetector::default(),
             rng: StdRng::from_rng(rng),
         }
     }
@@ -220,7 +224,7 @@ impl Pool {
             .and_then(|link| link.clock.zip(link.dialer.get_path_mut(0)))
             .ok_or(DropCause::NoRoute)?;
         self.has_work = true;
-        self.packet_count = self.packet_count.wrapping_add(1);
+        self.packet_count += 1;
         let packet_number = self.packet_count;
         let received_micros = clock.translate(received_at).as_nanos() / 1000;
         let relay = RelayHeader { peer: shop, path: 0, class, realtime: false, deferrable: false };
@@ -255,7 +259,9 @@ impl Pool {
             _ => links.find(|link| link.dialer.is_recipient(&packet)),
         };
         let Some(Link { dialer, clock, warning_at, .. }) = link else {
-            let sender = inbound.handle_packet(now, &self.connectors, source, bytes, events)?;
+            let detector = &mut self.reorder_detector;
+            let sender =
+                inbound.handle_packet(now, &self.connectors, source, bytes, detector, events)?;
             if let Some(NewSender { member, is_new_process }) = sender {
                 if is_new_process {
                     self.links.retain(|link| {

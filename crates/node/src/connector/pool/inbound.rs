@@ -10,6 +10,7 @@ use nestgate_wire::{DropCause, GatewayId, SecretKey, Timestamp, split_record};
 use rustc_hash::FxHashMap;
 
 use super::PartHeader;
+use super::order::{ReorderDetector, SenderRun};
 use crate::hub::acceptor::{Acceptor, Admission};
 use crate::hub::peers::PeerTable;
 use crate::message::{Message, PoolMember};
@@ -32,7 +33,7 @@ struct WorkerKey {
 struct SenderState {
     /// The parts of an incomplete packet, and its number.
     partial: Vec<u8>,
-    packet_number: u32,
+    packet_number: u64,
     clock_at: Timestamp,
 }
 
@@ -73,6 +74,7 @@ impl InboundTunnels {
         connectors: &Connectors,
         source: PathAddress,
         bytes: &mut [u8],
+        detector: &mut ReorderDetector,
         events: &mut VecDeque<Event>,
     ) -> Result<Option<NewSender>, DropCause> {
         let header = match Packet::parse(bytes)? {
@@ -89,9 +91,12 @@ impl InboundTunnels {
         }
         let index = self.senders.find_by_key_index(header.key_index);
         let sender = self.senders.schedule_peer(index.ok_or(DropCause::UnknownPeer)?);
+        let &HandshakeParameters { run_id, worker_index, .. } =
+            sender.tunnel.get_handshake_parameters().1;
+        let run = SenderRun { run_id, worker_index };
         sender.tunnel.handle_packet(now, header, Some(source), bytes, |item| {
             if let Received::Relay(_, payload) = item {
-                events.extend(sender.state.receive_part(now, payload));
+                events.extend(sender.state.receive_part(now, run, detector, payload));
             }
         })?;
         if now >= sender.state.clock_at {
@@ -162,7 +167,13 @@ impl InboundTunnels {
 
 impl SenderState {
     /// Returns the packet that the part completes. A packet with a lost part is dropped.
-    fn receive_part(&mut self, now: Timestamp, payload: &[u8]) -> Option<Event> {
+    fn receive_part(
+        &mut self,
+        now: Timestamp,
+        run: SenderRun,
+        detector: &mut ReorderDetector,
+        payload: &[u8],
+    ) -> Option<Event> {
         let (header, part) = split_record(payload).ok()?;
         let PartHeader { received_micros, hop, offset, is_last, packet_number } = header?;
         if offset == 0 {
@@ -174,9 +185,11 @@ impl SenderState {
             return None;
         }
         self.partial.extend_from_slice(part);
+        let received_at = Timestamp::from_nanos(received_micros.saturating_mul(1000)).min(now);
         is_last.then(|| Event::PassedPacket {
+            received_at: received_at
+                - detector.record_packet(now, run, packet_number, &self.partial),
             packet: std::mem::take(&mut self.partial),
-            received_at: Timestamp::from_nanos(received_micros.saturating_mul(1000)).min(now),
             hop,
         })
     }
@@ -186,21 +199,64 @@ impl SenderState {
 mod tests {
     use super::*;
 
-    #[test]
-    fn parts_of_two_packets_are_never_joined() {
-        let mut state = SenderState::default();
-        let mut receive_part = |packet_number: u32, offset| {
-            let header =
-                PartHeader { packet_number, offset, is_last: offset > 0, ..Default::default() };
+    const NOW: Timestamp = Timestamp::from_nanos(1_000_000_000);
+
+    /// The direct and the relayed tunnel from one worker.
+    #[derive(Default)]
+    struct Receiver {
+        tunnels: [SenderState; 2],
+        detector: ReorderDetector,
+        run_id: u64,
+    }
+
+    impl Receiver {
+        /// Returns the completed packet, and its age in milliseconds.
+        fn receive_part(
+            &mut self,
+            tunnel: usize,
+            header: PartHeader,
+            part: &[u8],
+        ) -> Option<(Vec<u8>, u128)> {
             let mut payload = Vec::new();
+            let header = PartHeader { received_micros: NOW.as_nanos() / 1000, ..header };
             nestgate_wire::encode_record(&header, &mut payload);
-            payload.push(packet_number as u8);
-            match state.receive_part(Timestamp::ZERO, &payload)? {
-                Event::PassedPacket { packet, .. } => Some(packet),
+            payload.extend_from_slice(part);
+            let run = SenderRun { run_id: self.run_id, worker_index: 0 };
+            match self.tunnels[tunnel].receive_part(NOW, run, &mut self.detector, &payload)? {
+                Event::PassedPacket { packet, received_at, .. } => {
+                    Some((packet, (NOW - received_at).as_millis()))
+                }
                 _ => None,
             }
+        }
+    }
+
+    #[test]
+    fn parts_of_two_packets_are_never_joined() {
+        let mut receiver = Receiver::default();
+        let mut receive_part = |packet_number: u64, offset| {
+            let header =
+                PartHeader { packet_number, offset, is_last: offset > 0, ..Default::default() };
+            Some(receiver.receive_part(0, header, &[packet_number as u8])?.0)
         };
         assert_eq!([receive_part(1, 0), receive_part(2, 1)], [None, None]);
         assert_eq!([receive_part(3, 0), receive_part(3, 1)], [None, Some(vec![3, 3])]);
+    }
+
+    #[test]
+    fn datagram_that_the_direct_tunnel_overtakes_expires() {
+        let mut receiver = Receiver::default();
+        let mut receive_datagram = |run_id, tunnel, packet_number, host| {
+            let mut packet = Vec::new();
+            let builder = etherparse::PacketBuilder::ipv4([10, 0, 0, 1], [10, 1, 0, host], 64);
+            builder.udp(10_000, 10_000).write(&mut packet, &[]).unwrap();
+            let header = PartHeader { packet_number, is_last: true, ..Default::default() };
+            receiver.run_id = run_id;
+            receiver.receive_part(tunnel, header, &packet).unwrap().1
+        };
+        assert_eq!(receive_datagram(0, 0, 9, 1), 0);
+        assert_eq!(receive_datagram(0, 1, 7, 1), 150);
+        assert_eq!(receive_datagram(0, 1, 8, 2), 0, "another destination");
+        assert_eq!(receive_datagram(1, 0, 1, 1), 0, "another run");
     }
 }
