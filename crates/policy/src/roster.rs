@@ -58,6 +58,12 @@ impl Roster {
         Ok(Self { shops, indexes_by_id, prefixes, ranges })
     }
 
+    /// Replaces the ranges by ones that cover `prefixes`, which can include shops that have no key.
+    #[must_use]
+    pub fn with_ranges(self, prefixes: &[IpNet]) -> Self {
+        Self { ranges: summarize_prefixes(prefixes), ..self }
+    }
+
     /// Validates the name, group and prefixes of shops that may have no key yet, and returns every
     /// prefix with its shop's index, sorted by address.
     pub fn index_prefixes<'a>(

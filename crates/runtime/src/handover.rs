@@ -43,6 +43,7 @@ struct Offer {
 pub(crate) struct ProcessState {
     pub(crate) key: PublicKey,
     pub(crate) roster: Option<Vec<ShopRecord>>,
+    pub(crate) shop_ranges: Vec<ipnet::IpNet>,
     /// The text of the installed nftables table. Installing it again could reorder datagrams.
     pub(crate) installed_table: String,
 }

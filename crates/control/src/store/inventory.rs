@@ -76,11 +76,13 @@ impl Inventory {
             indexes.push(index);
             records.push(ShopRecord { name, key, group, prefixes });
         }
-        Roster::new(records).map_err(|error| RosterError {
+        let roster = Roster::new(records).map_err(|error| RosterError {
             index: indexes[error.index],
             other_index: error.other_index.map(|index| indexes[index]),
             ..error
-        })
+        })?;
+        let prefixes = self.shops.iter().flat_map(|shop| shop.prefixes.iter().map(IpNet::trunc));
+        Ok(roster.with_ranges(&Vec::from_iter(prefixes)))
     }
 
     /// The index of the shop with this name, ignoring letter case.

@@ -1,5 +1,6 @@
 //! UDP and routed IP behave as through a router, with the files that `nestgate init` writes.
 
+use std::io::ErrorKind;
 use std::io::IoSliceMut;
 use std::net::UdpSocket;
 use std::os::fd::AsRawFd;
@@ -168,6 +169,24 @@ fn packet_for_another_shop_never_leaves_in_clear() {
     network.shops[0].run_script("nft flush ruleset");
     network.start_gateway("shop-1");
     assert_no_leak(&network);
+}
+
+#[test]
+fn packet_for_a_pending_or_revoked_shop_is_refused() {
+    let network = Network::start(PoolRoute::Static(0));
+    let inventory = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&inventory, "name,prefixes\nrevoked,172.20.1.0/24\npending,172.21.1.0/24\n")
+        .unwrap();
+    network.run_nestgate(&format!("shops import {}", inventory.path().display()));
+    network.run_nestgate("shops revoke revoked");
+    network.internet.run_script("ip route add blackhole 172.20.0.0/15");
+    for address in ["172.20.1.2", "172.21.1.2"] {
+        let socket = network.get_device(0, 0).bind_udp(0);
+        socket.connect((address, DNS_PORT)).unwrap();
+        wait_until("the shop answers with an ICMP error", || {
+            socket.send(b"secret").is_err_and(|error| error.kind() == ErrorKind::HostUnreachable)
+        });
+    }
 }
 
 fn start_with_policy(text: &str) -> Network {

@@ -57,7 +57,12 @@ impl Successor {
         );
         Ok(Self {
             installed_table: offer.process.installed_table,
-            roster: offer.process.roster.map(Roster::new).transpose()?.map(Arc::new),
+            roster: offer
+                .process
+                .roster
+                .map(Roster::new)
+                .transpose()?
+                .map(|roster| Arc::new(roster.with_ranges(&offer.process.shop_ranges))),
             predecessor,
             worker_channels: descriptors.map(|descriptor| Channel(descriptor.into())).collect(),
             imports: Vec::new(),

@@ -37,6 +37,7 @@ impl Supervisor<'_> {
         let process = ProcessState {
             key: self.settings.key.derive_public_key(),
             roster: self.roster.as_ref().map(|roster| roster.iter().cloned().collect()),
+            shop_ranges: self.roster.iter().flat_map(|it| it.get_ranges()).copied().collect(),
             installed_table: self
                 .interception
                 .as_ref()
