@@ -19,6 +19,10 @@ const REPEAT_DELAYS: [Duration; 2] = [Duration::from_millis(5), Duration::from_m
 /// that a hub can have lost before it became suspect behind an RTT of 150 ms.
 const DATAGRAM_RETENTION: Duration = Duration::from_millis(25);
 const CHUNK_RETENTION: Duration = Duration::from_millis(300);
+/// After a datagram without a copy, those of its flow in this time get none on another route. Such a
+/// copy could overtake it, and the receiver would drop it. This covers a burst, and ends before a
+/// call's next datagram.
+const BURST_DURATION: Duration = Duration::from_millis(15);
 /// The most retained originals of a class.
 const MAX_ORIGINAL_COUNT: usize = 128;
 /// A stream with more unacknowledged bytes is a transfer, for which one round trip does not matter.
@@ -48,6 +52,7 @@ pub(crate) enum CopyRoute {
 struct Original {
     flow: FlowId,
     payload: Payload,
+    path: usize,
     sent_at: Timestamp,
     /// Whether a later datagram of the flow has left.
     has_successor: bool,
@@ -85,18 +90,47 @@ impl Original {
 #[derive(Default)]
 pub(crate) struct CopyQueue {
     originals: VecDeque<Original>,
+    uncopied: UncopiedDatagrams,
+}
+
+/// When each flow last sent a datagram that got no copy.
+#[derive(Default)]
+struct UncopiedDatagrams(Vec<(FlowId, Timestamp)>);
+
+impl UncopiedDatagrams {
+    fn record_datagram(&mut self, flow: FlowId, sent_at: Timestamp) {
+        let retention = BURST_DURATION + DATAGRAM_RETENTION;
+        self.0.retain(|&(other, time)| other != flow && sent_at - time < retention);
+        self.0.push((flow, sent_at));
+    }
+
+    fn can_be_overtaken_by(&self, original: &Original) -> bool {
+        let mut entries = self.0.iter();
+        entries
+            .any(|&(flow, time)| flow == original.flow && original.sent_at - time < BURST_DURATION)
+    }
 }
 
 impl CopyQueue {
     /// Records an original that leaves on `path`.
     pub(crate) fn push(&mut self, now: Timestamp, path: usize, flow: FlowId, payload: Payload) {
         while self.originals.pop_front_if(|original| original.is_expired(now)).is_some() {}
-        if self.originals.len() == MAX_ORIGINAL_COUNT {
-            self.originals.pop_front();
+        if self.originals.len() == MAX_ORIGINAL_COUNT
+            && let Some(Original { flow, sent_at, payload: Payload::Datagram(_), .. }) =
+                self.originals.pop_front()
+            && sent_at == now
+        {
+            self.uncopied.record_datagram(flow, sent_at);
         }
         let send_counts = std::array::from_fn(|index| u8::from(index == path));
-        let original = Original { flow, payload, sent_at: now, has_successor: false, send_counts };
+        let original =
+            Original { flow, payload, path, sent_at: now, has_successor: false, send_counts };
         self.originals.push_back(original);
+    }
+
+    /// Records a fragment of a datagram. Fragments are not copied.
+    pub(crate) fn record_fragment(&mut self, now: Timestamp, flow: FlowId) {
+        self.uncopied.record_datagram(flow, now);
     }
 
     /// Makes the repeats of the latest datagram of `flow` due, because the next one leaves. Returns
@@ -116,14 +150,15 @@ impl CopyQueue {
     }
 
     /// Passes the DATAGRAM frames that are due on `route` to `send_frame`, and returns when the next
-    /// one is due. A flow that the policy has taken out of `class` gets none.
+    /// one is due. A flow that the policy has taken out of `class` gets none. `send_frame` returns
+    /// whether it has sent the frame.
     pub(crate) fn poll_copies(
         &mut self,
         now: Timestamp,
         class: Class,
         route: CopyRoute,
         flows: &mut FlowTable,
-        mut send_frame: impl FnMut(Bytes),
+        mut send_frame: impl FnMut(Bytes) -> bool,
     ) -> Timestamp {
         let mut timeout = Timestamp::MAX;
         for original in &mut self.originals {
@@ -133,9 +168,18 @@ impl CopyQueue {
             if !is_due || (flow != FlowId::CONTROL && flows.get_class(flow) != Some(class)) {
                 continue;
             }
+            let is_repeat = matches!(route, CopyRoute::Path { path, .. } if path == original.path);
             match &original.payload {
-                Payload::Datagram(frame) => send_frame(frame.clone()),
-                Payload::Chunk(range) => encode_chunk(flows, flow, range, &mut send_frame),
+                Payload::Datagram(_)
+                    if !is_repeat && self.uncopied.can_be_overtaken_by(original) => {}
+                Payload::Datagram(frame) => {
+                    if !send_frame(frame.clone()) && !is_repeat {
+                        self.uncopied.record_datagram(flow, original.sent_at);
+                    }
+                }
+                Payload::Chunk(range) => {
+                    encode_chunk(flows, flow, range, |frame| _ = send_frame(frame))
+                }
             }
         }
         timeout
@@ -176,7 +220,10 @@ mod tests {
             if millis == successor_ms {
                 times.extend(queue.take_last_repeat(now, FlowId::CONTROL, route).map(|_| millis));
             }
-            queue.poll_copies(now, Class::Voice, route, &mut flows, |_| times.push(millis));
+            queue.poll_copies(now, Class::Voice, route, &mut flows, |_| {
+                times.push(millis);
+                true
+            });
         }
         times
     }
@@ -189,6 +236,28 @@ mod tests {
         assert_eq!(list_copy_times(make_route(0, 2), 0, 20), [5, 20]);
         assert_eq!(list_copy_times(make_route(0, 2), 0, 2), [2]);
         assert_eq!(list_copy_times(make_route(1, 2), 0, 400), [0, 5, 22]);
+    }
+
+    #[test]
+    fn copy_never_overtakes_an_uncopied_datagram_of_its_burst() {
+        for is_fragmented in [true, false] {
+            let (mut queue, mut flows) = (CopyQueue::default(), FlowTable::new(Side::Shop));
+            let mut copy_times = Vec::new();
+            for millis in [0, 1, 20] {
+                let now = Timestamp::ZERO + Duration::from_millis(millis);
+                if millis == 0 && is_fragmented {
+                    queue.record_fragment(now, FlowId::CONTROL);
+                } else {
+                    queue.push(now, 0, FlowId::CONTROL, Payload::Datagram(Bytes::new()));
+                }
+                let has_credit = millis > 0;
+                queue.poll_copies(now, Class::Voice, CopyRoute::Standby, &mut flows, |_| {
+                    copy_times.extend(has_credit.then_some(millis));
+                    has_credit
+                });
+            }
+            assert_eq!(copy_times, [20]);
+        }
     }
 
     #[test]

@@ -38,10 +38,14 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
         class: Class,
         frame: &DatagramFrame,
     ) -> Option<Bytes> {
-        if class != Class::Voice || !frame.realtime || frame.is_fragment {
+        if class != Class::Voice || !frame.realtime {
             return None;
         }
         let queue = &mut self.copies.queues[class as usize];
+        if frame.is_fragment {
+            queue.record_fragment(self.now, frame.flow);
+            return None;
+        }
         let route = CopyRoute::Path { path, repeat_count: self.routes.repeat_counts[path] };
         let has_repeats = self.routes.repeat_counts.iter().any(|&count| count > 0);
         let repeat = has_repeats.then(|| queue.take_last_repeat(self.now, frame.flow, route));
@@ -117,6 +121,7 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
                 subflow.send_datagram(self.now, frame, false);
                 has_frames = true;
             }
+            has_credit
         });
         self.timeout = self.timeout.min(next_at);
         if has_frames {

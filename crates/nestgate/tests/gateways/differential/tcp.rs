@@ -81,6 +81,8 @@ pub(super) struct SocketState {
     has_peer_ended: bool,
     /// Both directions have ended, or the connection was reset.
     is_hung_up: bool,
+    /// `getpeername` fails once the last FIN is acknowledged, and so does `shutdown`.
+    has_peer_address: bool,
     has_error: bool,
     /// The DSCP values of the received segments that had a payload.
     received_dscp: BTreeSet<u8>,
@@ -291,6 +293,7 @@ impl End {
             unread_bytes,
             has_peer_ended,
             is_hung_up: events.contains(PollFlags::POLLHUP),
+            has_peer_address: self.socket.peer_addr().is_ok(),
             has_error: events.contains(PollFlags::POLLERR),
             received_dscp: self.received_dscp.clone(),
         }
