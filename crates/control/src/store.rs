@@ -25,6 +25,8 @@ mod inventory_patch;
 mod member;
 mod policies;
 mod signed_inventory;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -47,6 +49,7 @@ use self::inventory_patch::InventoryCache;
 pub(crate) use self::member::find_gateway_credentials;
 pub use self::member::{EtcdMember, create_etcd_cluster, renew_etcd_credentials};
 pub use self::policies::{PushOptions, RestoredStore, StaleVersion};
+pub use self::signed_inventory::load_stored_inventory;
 use crate::config::{GatewayConfig, OperatorConfig, StoreConfig};
 
 const POLICY_KEY: &str = "state/policy";
@@ -120,15 +123,18 @@ impl Store {
     fn record_acknowledgements(
         &self,
         reporter: &str,
-        batch: Acknowledgements,
+        batch: &Acknowledgements,
     ) -> anyhow::Result<()> {
         // Names can contain any character; keys are also file names.
         let key = format!("{ACKNOWLEDGEMENT_PREFIX}{}", hash_to_hex(reporter.as_bytes()));
-        let entry = self.backend.read_untrusted(&key)?;
-        let mut table =
-            entry.and_then(|entry| decode_record(&entry.value).ok()).unwrap_or_default();
-        merge_acknowledgements(&mut table, batch);
-        self.backend.write(&key, &encode_record(&table)?)
+        retry_swap(&key, || {
+            let entry = self.backend.read_untrusted(&key)?;
+            let revision = entry.as_ref().map(|entry| entry.revision);
+            let mut table =
+                entry.and_then(|entry| decode_record(&entry.value).ok()).unwrap_or_default();
+            merge_acknowledgements(&mut table, batch.clone());
+            Ok(self.backend.replace_value(&key, revision, &encode_record(&table)?)?.then_some(()))
+        })
     }
 }
 

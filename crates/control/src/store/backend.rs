@@ -54,6 +54,17 @@ pub(super) trait Backend: Send + Sync {
     /// Writes a key that [`compare_and_swap`](Self::compare_and_swap) is never used on.
     fn write(&self, key: &str, value: &[u8]) -> anyhow::Result<()>;
 
+    /// Replaces the value at `revision` of a key that has one writer, and returns whether it did.
+    /// Unlike a [`write`](Self::write) that has timed out, it cannot replace a later value.
+    fn replace_value(
+        &self,
+        key: &str,
+        revision: Option<u64>,
+        value: &[u8],
+    ) -> anyhow::Result<bool> {
+        self.compare_and_swap(key, revision, value)
+    }
+
     /// Writes only if the key's revision is `expected`, where `None` means absent.
     fn compare_and_swap(
         &self,

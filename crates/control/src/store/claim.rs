@@ -58,30 +58,37 @@ impl Store {
     /// Stores `claim` if its token is valid, and returns its shop. Repeating a claim succeeds.
     pub(crate) fn record_claim(&self, claim: &Claim) -> anyhow::Result<InventoryShop> {
         let shop = retry_swap(CLAIM_PREFIX, || {
-            let mut inventory = self.read_inventory()?;
-            let mut shops = inventory.shops.iter().enumerate();
-            let (index, token) = shops
-                .find_map(|(index, shop)| {
-                    Some((index, shop.token.filter(|it| it.public_key == claim.token_key)?))
-                })
-                .filter(|_| claim.is_authentic())
-                .ok_or(TokenRefusal::Unknown)?;
-            let shop = inventory.shops[index].clone();
+            let (shop, token) = self.check_claim(claim)?;
             if token.is_used {
-                anyhow::ensure!(
-                    shop.identity == Identity::Enrolled(claim.device_key),
-                    TokenRefusal::Used
-                );
                 return Ok(Some(shop));
             }
-            anyhow::ensure!(get_unix_time().as_secs() < token.expires_at, TokenRefusal::Expired);
-            inventory.set_identity(index, Identity::Enrolled(claim.device_key));
-            let policy = self.find_policy()?;
-            inventory.validate(policy.as_ref()).map_err(|_| TokenRefusal::UnusableKey)?;
-            Ok(self.write_claim(&token, claim)?.then_some(shop))
+            // Another hub or the operator may intervene, so only the next read shows the outcome.
+            self.write_claim(&token, claim).map(|_| None)
         })?;
         self.announce_claims()?;
         Ok(shop)
+    }
+
+    /// Returns the shop and the token of `claim` if it has enrolled its device, or could do so.
+    fn check_claim(&self, claim: &Claim) -> anyhow::Result<(InventoryShop, EnrollmentToken)> {
+        let mut inventory = self.read_inventory()?;
+        let mut shops = inventory.shops.iter().enumerate();
+        let (index, token) = shops
+            .find_map(|(index, shop)| {
+                Some((index, shop.token.filter(|it| it.public_key == claim.token_key)?))
+            })
+            .filter(|_| claim.is_authentic())
+            .ok_or(TokenRefusal::Unknown)?;
+        let identity = Identity::Enrolled(claim.device_key);
+        if token.is_used {
+            anyhow::ensure!(inventory.shops[index].identity == identity, TokenRefusal::Used);
+        } else {
+            anyhow::ensure!(get_unix_time().as_secs() < token.expires_at, TokenRefusal::Expired);
+            inventory.set_identity(index, identity);
+            let policy = self.find_policy()?;
+            inventory.validate(policy.as_ref()).map_err(|_| TokenRefusal::UnusableKey)?;
+        }
+        Ok((inventory.shops.swap_remove(index), token))
     }
 
     /// Makes every running hub and connector read the claims again. They watch no claim's own key.

@@ -192,7 +192,7 @@ impl Client {
                         (version.0 > 0).then_some((gateway, version)),
                     );
                 }
-                store.record_acknowledgements(own_name, batch.clone())
+                store.record_acknowledgements(own_name, &batch)
             });
             batch.clear();
         }

@@ -138,6 +138,11 @@ impl Backend for DirectoryBackend {
         })
     }
 
+    /// No write outlasts its call, and a gateway that is paused must not hold the lock.
+    fn replace_value(&self, key: &str, _: Option<u64>, value: &[u8]) -> anyhow::Result<bool> {
+        self.write(key, value).map(|()| true)
+    }
+
     fn compare_and_swap(
         &self,
         key: &str,

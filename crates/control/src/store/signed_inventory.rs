@@ -4,6 +4,7 @@
 //! the store has a forged or an older one.
 
 use std::io::Write;
+use std::path::Path;
 use std::sync::{Arc, MutexGuard, PoisonError};
 
 use anyhow::{Context, ensure};
@@ -15,9 +16,10 @@ use tracing::{debug, warn};
 use super::claim::{Claim, Claims, apply_claims, merge_claims};
 use super::inventory_patch::{InventoryCache, StoredInventory};
 use super::{
-    INVENTORY_KEY, Inventory, Store, decode_record, encode_record, get_unix_time, replace_file,
-    retry_swap,
+    INVENTORY_COPY_NAME, INVENTORY_KEY, Inventory, Store, decode_record, encode_record,
+    get_unix_time, replace_file, retry_swap,
 };
+use crate::config::GatewayConfig;
 
 const INVENTORY_LABEL: &[u8] = b"nestgate inventory v1";
 
@@ -171,7 +173,8 @@ impl Store {
 
     pub(super) fn read_inventory_state(&self) -> anyhow::Result<InventoryState> {
         let mut cache = self.lock_cache();
-        let known = cache.verified.clone().or_else(|| self.load_inventory_copy());
+        let load_copy = || load_inventory_copy(&self.inventory_copy_path, self.policy_key);
+        let known = cache.verified.clone().or_else(load_copy);
         let stored = self.read_stored_inventory(&mut cache)?;
         let (mut verified, is_rejected) =
             match (self.verify_stored(&stored, known.as_deref()), &known) {
@@ -217,14 +220,6 @@ impl Store {
         self.inventory_cache.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    /// An unreadable or forged copy counts as absent.
-    fn load_inventory_copy(&self) -> Option<Arc<VerifiedInventory>> {
-        let copy: VerifiedInventory =
-            decode_record(&std::fs::read(&self.inventory_copy_path).ok()?).ok()?;
-        copy.signature.as_ref()?.verify_inventory(self.policy_key, &copy.inventory).ok()?;
-        Some(Arc::new(copy))
-    }
-
     fn verify_stored(
         &self,
         stored: &StoredInventory,
@@ -258,6 +253,19 @@ impl Store {
         policy.verify(&self.policy_key).context("the store's current policy")?;
         Ok(policy.get_metadata().is_none())
     }
+}
+
+/// Reads the inventory in the state directory of a hub or a connector, without the store.
+pub fn load_stored_inventory(gateway: &GatewayConfig) -> Option<Inventory> {
+    let path = gateway.state_directory.join(INVENTORY_COPY_NAME);
+    Some(load_inventory_copy(&path, gateway.policy_key)?.build_inventory())
+}
+
+/// An unreadable or forged copy counts as absent.
+fn load_inventory_copy(path: &Path, policy_key: VerifyingKey) -> Option<Arc<VerifiedInventory>> {
+    let copy: VerifiedInventory = decode_record(&std::fs::read(path).ok()?).ok()?;
+    copy.signature.as_ref()?.verify_inventory(policy_key, &copy.inventory).ok()?;
+    Some(Arc::new(copy))
 }
 
 fn build_message(
