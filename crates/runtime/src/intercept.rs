@@ -30,7 +30,7 @@ use self::ruleset::{DELETE_TABLE, build_guard_table, build_table, build_update};
 use crate::config::{ConfigFile, ConnectorConfig, GatewayConfig, InterceptConfig, ShopConfig};
 use crate::netlink::{Monitor, build_attribute, exchange_message};
 use crate::socket::create_netlink_socket;
-use nestgate_control::store::load_stored_policy;
+use nestgate_control::store::{load_stored_inventory, load_stored_policy};
 
 /// Marks the gateway's own packets, which use the host's ordinary routes.
 pub(crate) const BYPASS_MARK: u32 = 0x6e67_0000;
@@ -348,6 +348,9 @@ pub fn install_guard(config_path: &Path) -> anyhow::Result<()> {
             addresses: &load_shop_addresses(&gateway.state_directory),
         };
         prefixes = inputs.compute(&RoutingTables::open()?.list_routes()?);
+    } else if let Some(inventory) = load_stored_inventory(&gateway) {
+        prefixes.extend(inventory.build_roster()?.iter().flat_map(|shop| &shop.prefixes));
+        prefixes = IpNet::aggregate(&prefixes);
     }
     run_tool("nft", &["-f", "-"], &build_guard_table(gateway.role, &config, &[prefixes])).map(drop)
 }

@@ -78,6 +78,26 @@ fn tunnel_traffic_never_leaves_in_clear_and_rules_are_repaired() {
     assert!(has_leaked(&cluster), "the observer must be able to see a leak");
 }
 
+#[test]
+fn connector_rejects_packets_for_shops_after_a_reboot() {
+    let mut cluster = Cluster::start(|_| {});
+    let config = cluster.deployment.get_config_path("connector");
+    let inventory_path = config.with_file_name("state/inventory.signed");
+    wait_until("the connector saves the inventory", || inventory_path.exists());
+    cluster.send_signal("connector", Signal::SIGINT);
+    cluster.wait_for_exit("connector");
+    let list_send_results = || {
+        [("0.0.0.0", DEVICE[0]), ("::", DEVICE[1])].map(|(source, device)| {
+            let socket = cluster.connector.bind_udp(source, 0);
+            socket.send_to(b"secret", build_address(device, 53)).is_ok()
+        })
+    };
+    cluster.connector.run_script(&format!("{NESTGATE} cleanup"));
+    assert_eq!(list_send_results(), [true; 2], "the packets must have a route without the guard");
+    cluster.connector.run_script(&format!("{NESTGATE} guard --config {}", config.display()));
+    assert_eq!(list_send_results(), [false; 2]);
+}
+
 /// Field case 6.
 #[test]
 fn uplink_rejoins_after_every_kind_of_interface_change() {

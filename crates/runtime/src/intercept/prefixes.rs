@@ -1,9 +1,13 @@
 //! Which destinations a shop intercepts.
 
 use std::collections::BTreeSet;
+use std::io::Write;
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use ipnet::IpNet;
+use nestgate_control::store::replace_file;
 use nestgate_node::ShopAddresses;
 use nestgate_policy::Policy;
 use nix::net::if_::if_nametoindex;
@@ -79,11 +83,16 @@ pub(crate) fn load_shop_addresses(state_directory: &Path) -> ShopAddresses {
 
 /// Writes on a thread of its own, because the disk can block.
 pub(super) fn save_shop_addresses(state_directory: &Path, addresses: &ShopAddresses) {
+    static CALL_COUNT: AtomicU64 = AtomicU64::new(0);
+    static WRITE_LOCK: Mutex<()> = Mutex::new(());
+    let call_count = CALL_COUNT.fetch_add(1, Ordering::SeqCst) + 1;
     let path: PathBuf = state_directory.join(ADDRESS_FILE_NAME);
     let bytes = serde_json::to_vec(addresses).expect("prefixes have a JSON form");
     let _ = std::thread::Builder::new().name("shop-addresses".to_owned()).spawn(move || {
-        if let Err(error) = std::fs::write(&path, bytes) {
-            warn!(path = %path.display(), %error, "cannot save the shop's addresses");
+        let _lock = WRITE_LOCK.lock();
+        let is_latest = CALL_COUNT.load(Ordering::SeqCst) == call_count;
+        if is_latest && let Err(error) = replace_file(&path, |file| file.write_all(&bytes)) {
+            warn!("cannot save the shop's addresses: {error:#}");
         }
     });
 }
