@@ -261,21 +261,23 @@ fn print_status(
     wait: Option<Duration>,
     json: bool,
 ) -> anyhow::Result<ExitCode> {
-    let signed = operator.store.read_policy()?;
+    let start = Instant::now();
+    let has_timed_out = || start.elapsed() >= wait.unwrap_or_default();
+    let signed = retry_read(has_timed_out, || operator.store.read_policy())?;
     let policy = operator.verify_policy(&signed)?;
     let version = policy.version();
-    let shops = operator.store.read_inventory()?.shops;
+    let shops = retry_read(has_timed_out, || operator.store.read_inventory())?.shops;
     let shops = shops.iter().filter(|shop| matches!(shop.identity, Identity::Enrolled(_)));
     let gateways: Vec<(Role, &String)> = (policy.hubs().iter().map(|hub| (Role::Hub, &hub.name)))
         .chain(policy.connectors().iter().map(|connector| (Role::Connector, &connector.name)))
         .chain(shops.map(|shop| (Role::Shop, &shop.name)))
         .collect();
-    let start = Instant::now();
     let (acknowledgements, lagging) = loop {
-        let acknowledgements = operator.store.read_acknowledgements()?;
+        let acknowledgements =
+            retry_read(has_timed_out, || operator.store.read_acknowledgements())?;
         let mut lagging = gateways.clone();
         lagging.retain(|(_, name)| acknowledgements.get(*name) < Some(&version));
-        if lagging.is_empty() || start.elapsed() >= wait.unwrap_or_default() {
+        if lagging.is_empty() || has_timed_out() {
             break (acknowledgements, lagging);
         }
         std::thread::sleep(STATUS_POLL_INTERVAL);
@@ -305,6 +307,19 @@ fn print_status(
         }
     }
     Ok(if wait.is_some() && !lagging.is_empty() { ExitCode::FAILURE } else { ExitCode::SUCCESS })
+}
+
+/// Repeats a failed `read` of the store until `has_timed_out`.
+fn retry_read<T>(
+    has_timed_out: impl Fn() -> bool,
+    read: impl Fn() -> anyhow::Result<T>,
+) -> anyhow::Result<T> {
+    loop {
+        match read() {
+            Err(_) if !has_timed_out() => std::thread::sleep(STATUS_POLL_INTERVAL),
+            result => return result,
+        }
+    }
 }
 
 /// Reads and verifies a version, by default the current one.

@@ -109,3 +109,12 @@ fn unsafe_staged_pushes_change_nothing() {
     fixture.assert_output("policy push policy.toml --percent 5 --hold", 0, "pushed version 2");
     fixture.assert_output("policy rollback", 0, "version 3: rolled back version 2");
 }
+
+#[test]
+fn status_waits_for_an_unreachable_store_until_its_timeout() {
+    let fixture = Fixture::new("");
+    std::fs::remove_dir_all(fixture.get_path("store")).unwrap();
+    let start = std::time::Instant::now();
+    fixture.assert_output("policy status --wait 2s", 2, "does not exist");
+    assert!(start.elapsed().as_secs() >= 2);
+}
