@@ -144,6 +144,16 @@ impl Deployment {
         })
     }
 
+    /// Lets connectors and the operator reach the hub at `index` by `ip`.
+    pub fn set_private_ip(&mut self, index: usize, ip: IpAddr) {
+        let (config, entry) = (&mut self.hubs[index], &mut self.policy.hubs[index]);
+        entry.connector_addresses = vec![SocketAddr::new(ip, config.listen.port()).into()];
+        if ip != config.listen.ip() {
+            config.listen =
+                get_wildcard_address(&[&entry.addresses[..], &entry.connector_addresses].concat());
+        }
+    }
+
     /// Turns on the TCP services of every hub: enrollment, and metrics and status.
     pub fn enable_hub_services(&mut self) {
         for (config, entry) in self.hubs.iter_mut().zip(&mut self.policy.hubs) {
@@ -151,7 +161,8 @@ impl Deployment {
             if self.metrics_token.is_some() {
                 let (port, offset) = (config.listen.port(), DEFAULT_METRICS_PORT - USUAL_HUB_PORT);
                 let port = port.checked_add(offset).unwrap_or_else(|| port - offset);
-                config.gateway.metrics_address = Some((config.listen.ip(), port).into());
+                let ip = select_status_ip(entry).unwrap_or(config.listen.ip());
+                config.gateway.metrics_address = Some((ip, port).into());
                 config.gateway.metrics_token_file = Some(METRICS_TOKEN_FILE_NAME.into());
                 entry.metrics_port = (port != DEFAULT_METRICS_PORT).then_some(port);
             }
@@ -339,4 +350,16 @@ fn get_wildcard_address(addresses: &[HubAddress]) -> SocketAddr {
         IpAddr::from(Ipv4Addr::UNSPECIFIED)
     };
     SocketAddr::new(ip, addresses.first().map_or(0, HubAddress::get_port))
+}
+
+/// Returns the hub's address for connectors, or `None` if that is a DNS name. The status is not
+/// encrypted, so the loopback address replaces a public one that the operator gave only for shops.
+fn select_status_ip(hub: &HubEntry) -> Option<IpAddr> {
+    let ip = hub.get_connector_addresses().first()?.get_socket_address()?.ip();
+    let is_private = match ip {
+        IpAddr::V4(ip) => ip.is_private(),
+        IpAddr::V6(ip) => ip.is_unique_local(),
+    };
+    let is_permitted = is_private || ip.is_loopback() || !hub.connector_addresses.is_empty();
+    Some(if is_permitted { ip } else { Ipv4Addr::LOCALHOST.into() })
 }

@@ -1,6 +1,6 @@
 //! `nestgate init` and `nestgate provision`.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
@@ -29,6 +29,10 @@ pub(crate) struct InitArguments {
     /// A hub's UDP address, with an IP address or a DNS name. Repeatable; hubs alternate between two sites.
     #[arg(long, value_name = "HOST:PORT", default_values = ["127.0.0.1:7000", "127.0.0.1:7100"])]
     hub: Vec<HubAddress>,
+    /// A hub's address in the data centre, for connectors and for its unencrypted status. Give one
+    /// for each --hub, in the same order.
+    #[arg(long, value_name = "IP")]
+    private_ip: Vec<IpAddr>,
     /// The number of connectors.
     #[arg(long, value_name = "COUNT", default_value_t = 1)]
     #[arg(value_parser = clap::value_parser!(u16).range(1..=256))]
@@ -68,6 +72,9 @@ enum NewGateway {
         /// Its UDP address. Repeatable.
         #[arg(long, required = true, value_name = "HOST:PORT")]
         address: Vec<HubAddress>,
+        /// Its address in the data centre, for connectors and for its unencrypted status.
+        #[arg(long, value_name = "IP")]
+        private_ip: Option<IpAddr>,
         /// Its failure domain.
         #[arg(long)]
         site: String,
@@ -126,9 +133,9 @@ pub(super) fn provision_gateway(arguments: &ProvisionArguments) -> anyhow::Resul
     let directory = config_path.parent().context("--config is not a file")?;
     let mut deployment = Deployment::extend(directory, &OperatorConfig::load(&config_path)?)?;
     let name = match &arguments.gateway {
-        NewGateway::Hub { name, address, site, workers } => {
+        NewGateway::Hub { name, address, private_ip, site, workers } => {
             deployment.add_hub_with_names(name, site, address.clone(), *workers);
-            deployment.enable_hub_services();
+            configure_hub_services(&mut deployment, private_ip.as_slice())?;
             nestgate_policy::validate_hub(&deployment.policy.hubs[0], "hub")?;
             name
         }
@@ -154,7 +161,7 @@ fn plan_deployment(arguments: &InitArguments) -> anyhow::Result<Deployment> {
         let (name, site) = (format!("hub-{}", index + 1), format!("site-{}", index % 2 + 1));
         deployment.add_hub_with_names(&name, &site, vec![address.clone()], 1);
     }
-    deployment.enable_hub_services();
+    configure_hub_services(&mut deployment, &arguments.private_ip)?;
     let connectors: Vec<_> = (1..=arguments.connectors).map(|n| format!("connector-{n}")).collect();
     for name in &connectors {
         // Routed packets, such as ping and DNS, leave the tunnel through its TUN device.
@@ -191,6 +198,34 @@ fn plan_deployment(arguments: &InitArguments) -> anyhow::Result<Deployment> {
     deployment.policy.services.push(Service { name, connectors, prefixes, ..Service::default() });
     deployment.policy.rules = build_example_rules();
     Ok(deployment)
+}
+
+/// `private_ips` is empty, or has one address per hub.
+fn configure_hub_services(
+    deployment: &mut Deployment,
+    private_ips: &[IpAddr],
+) -> anyhow::Result<()> {
+    let (ip_count, hub_count) = (private_ips.len(), deployment.hubs.len());
+    ensure!(
+        ip_count == 0 || ip_count == hub_count,
+        "expected {hub_count} values of --private-ip, one for each --hub, but got {ip_count}"
+    );
+    for (index, ip) in private_ips.iter().enumerate() {
+        deployment.set_private_ip(index, *ip);
+    }
+    deployment.enable_hub_services();
+    for hub in deployment.hubs.iter().filter(|_| private_ips.is_empty()) {
+        let consequence = match hub.gateway.metrics_address.map(|address| address.ip()) {
+            Some(ip) if ip.is_unspecified() => "unencrypted on all of its addresses",
+            Some(ip) if ip.is_loopback() && ip != hub.listen.ip() => {
+                "only on its own host, so `status --fleet` and staged pushes cannot read it"
+            }
+            _ => continue,
+        };
+        let name = &hub.gateway.name;
+        eprintln!("warning: without --private-ip, {name} serves its status {consequence}");
+    }
+    Ok(())
 }
 
 /// The DSCP values are those of RFC 4594: EF for telephony, AF41 and CS5 for live video.

@@ -44,3 +44,24 @@ fn key_files_are_private_and_stay_out_of_messages() {
     fs::set_permissions(&gateway.key_file, Permissions::from_mode(0o644)).unwrap();
     assert!(gateway.read_key().unwrap_err().to_string().contains("mode 644 exposes the secret"));
 }
+
+#[test]
+fn hub_serves_its_status_only_on_a_private_address() {
+    for (options, expected_listen, expected_status) in [
+        ("--hub 10.0.0.1:7000", "10.0.0.1:7000", "10.0.0.1:9464"),
+        ("--hub 192.0.2.1:7000", "192.0.2.1:7000", "127.0.0.1:9464"),
+        ("--hub hub.test:7000 --private-ip 10.0.0.1", "[::]:7000", "10.0.0.1:9464"),
+        ("--hub 192.0.2.1:7000 --private-ip 10.0.0.1", "0.0.0.0:7000", "10.0.0.1:9464"),
+        ("--hub 192.0.2.1:7000 --private-ip 192.0.2.1", "192.0.2.1:7000", "192.0.2.1:9464"),
+    ] {
+        let config = Fixture::new(options).load_hub_config("hub-1");
+        let addresses = [config.listen, config.gateway.metrics_address.unwrap()];
+        assert_eq!(addresses.map(|it| it.to_string()), [expected_listen, expected_status]);
+    }
+    let fixture = Fixture::new("");
+    let command = "provision hub --site a --address 192.0.2.3:7000";
+    fixture.assert_output(&format!("{command} hub-3"), 0, "without --private-ip, hub-3");
+    let expected = r#"connector_addresses = ["10.0.0.4:7000"]"#;
+    fixture.assert_output(&format!("{command} hub-4 --private-ip 10.0.0.4"), 0, expected);
+    fixture.assert_output("init other --private-ip 10.0.0.1", 2, "expected 2 values");
+}
