@@ -7,7 +7,7 @@ use std::net::{Shutdown, SocketAddr};
 use std::os::fd::AsFd;
 use std::sync::LazyLock;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use nix::sys::socket::MsgFlags;
@@ -142,7 +142,14 @@ impl<'a> Connection<'a> {
                 Host { number: UNROUTED_HOST_NUMBER, ..server }.get_address(port)
             }
         };
-        client.connect_timeout(&destination.into(), EFFECT_TIMEOUT)?;
+        // The closed socket of the previous connection holds the ports until its peer's FIN arrives.
+        let deadline = Instant::now() + EFFECT_TIMEOUT;
+        while let Err(error) = client.connect_timeout(&destination.into(), EFFECT_TIMEOUT) {
+            if error.kind() != io::ErrorKind::AddrNotAvailable || Instant::now() > deadline {
+                return Err(error);
+            }
+            thread::sleep(Duration::from_millis(2));
+        }
         self.ends[0] = Some(End::new(0, client, client_capture, destination));
         let mut results = self.apply_calls(0, calls);
         wait_for_event(&listener, PollFlags::POLLIN, EFFECT_TIMEOUT);
