@@ -316,6 +316,11 @@ pub enum Event {
         /// The argument for [`Gateway::pass_packet`].
         hop: PoolHop,
     },
+    /// Another connector has not confirmed a UDP packet. The driver reports it like a refusal.
+    PassedPacketUnconfirmed {
+        /// The start of the IP packet.
+        quote: Vec<u8>,
+    },
     /// What a connector reaches has changed, and with it the metrics of the routes that it publishes.
     Reachability(Reachability),
     /// A shop has learned its addresses, or they have changed.

@@ -280,7 +280,7 @@ impl Gateway for Connector {
             self.update_leg(now, index);
         }
         if let Some(ownership) = &mut self.ownership {
-            ownership.pool.advance(now, &self.identity);
+            ownership.pool.advance(now, &self.identity, &mut self.sessions.events);
         }
         if now >= self.maintenance_at {
             self.maintenance_at = now + MAINTENANCE_INTERVAL;

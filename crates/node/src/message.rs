@@ -34,8 +34,8 @@ pub(crate) enum Message {
     PoolQuery,
     /// Hub to connector: some of the connector workers that it reaches.
     PoolMembers(Vec<PoolMember>),
-    /// Connector to the connector that sends it packets: a reading of its clock.
-    PoolClock { micros: u64 },
+    /// Connector to the connector that sends it packets: a reading of its clock, and what has arrived.
+    PoolClock { micros: u64, receipt: PoolReceipt },
     /// Shop to its active hub: what its traffic gets.
     Report(Box<crate::TrafficReport>),
     /// Shop to its active hub, once: a call that has ended.
@@ -51,6 +51,13 @@ pub(crate) enum Message {
 
 /// The most members in one message, so that it fits a packet with IPv6 addresses.
 pub(crate) const MAX_POOL_MEMBERS: usize = 40;
+
+/// The UDP packets that a tunnel between two connectors has delivered since its start.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct PoolReceipt {
+    pub(crate) max_packet_number: u64,
+    pub(crate) packet_count: u64,
+}
 
 /// A connector's worker, and the address from which a hub gets its packets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

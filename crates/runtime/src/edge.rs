@@ -310,6 +310,10 @@ impl<G: Edge> Applications<G> for EdgeSockets {
             Event::PassedPacket { packet, received_at, hop } => {
                 self.dispatch_packet(edge, &packet, received_at, Origin::Pool(hop));
             }
+            Event::PassedPacketUnconfirmed { quote } => {
+                let sender = nestgate_node::PacketHeaders::parse(&quote)?.tuple.source.ip();
+                self.raw.report_packet(sender, &quote, raw::IcmpError::HostUnreachable);
+            }
             Event::PolicyApplied { ref policy, .. } => {
                 if let Some(name) = self.connector_name.as_ref().filter(|_| self.tun.is_some()) {
                     self.tcp.source_ports.device_ports = policy.get_source_ports(name);

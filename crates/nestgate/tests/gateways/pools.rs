@@ -1,11 +1,13 @@
 //! Any route to the pool of connectors works for every shop.
 
+use std::io::ErrorKind;
 use std::process::{Child, Command};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use nestgate_wire::Class;
 use nix::sys::signal::Signal;
+use nix::sys::socket::{setsockopt, sockopt};
 
 use crate::cluster::*;
 use crate::network::*;
@@ -107,6 +109,25 @@ fn reply_expires_in_a_paused_connector_that_does_not_own_its_flow() {
     thread::sleep(Duration::from_millis(200));
     network.send_signal("connector-2", Signal::SIGCONT);
     wait_until("a new datagram is the first to arrive", || can_send(&server, &phone, 172));
+}
+
+/// Promise 3. The second connector passes the datagram to the first, which owns its flow.
+#[test]
+fn datagram_that_is_lost_between_connectors_is_refused() {
+    let network = Network::start(PoolRoute::Static(1));
+    let (phone, server) =
+        (network.get_device(0, 0).bind_udp(0), network.get_server(0).bind_udp(RTP_PORT));
+    setsockopt(&server, sockopt::Ipv4RecvErr, &true).unwrap();
+    assert!(can_send(&phone, &server, 172) && can_send(&server, &phone, 172));
+    server.set_read_timeout(Some(Duration::from_secs(2))).unwrap();
+    assert_eq!(server.recv(&mut [0]).unwrap_err().kind(), ErrorKind::WouldBlock);
+    network.connectors[0].run_script(
+        "nft 'table inet loss { chain input { type filter hook input priority 0;
+        udp length 1000-1150 drop; }; }'",
+    );
+    server.send_to(&[0; 1000], phone.local_addr().unwrap()).unwrap();
+    server.set_read_timeout(Some(TIMEOUT)).unwrap();
+    assert_eq!(server.recv(&mut [0]).unwrap_err().kind(), ErrorKind::HostUnreachable);
 }
 
 #[test]

@@ -163,6 +163,7 @@ impl Connector {
             class: if headers.protocol == Protocol::TCP { Class::Bulk } else { Class::Voice },
             hop: PoolHop { count: packet.hop.count + 1, is_in_order },
             received_at: packet.received_at,
+            needs_receipt: headers.protocol == Protocol::UDP && headers.permits_icmp_error(),
             bytes: packet.bytes,
         };
         pool.send_packet(now, connector, outgoing).map(|()| true)

@@ -6,6 +6,7 @@
 
 mod inbound;
 mod order;
+mod receipts;
 pub(super) mod relay;
 
 use std::collections::VecDeque;
@@ -25,6 +26,7 @@ use serde::{Deserialize, Serialize};
 
 use self::inbound::{InboundTunnels, NewSender};
 use self::order::ReorderDetector;
+use self::receipts::{LinkReceipts, UnconfirmedPackets};
 use crate::dialer::{Dialer, LocalIdentity};
 use crate::message::{Message, PoolMember};
 use crate::{Event, PoolHop, Transmit, select_worker};
@@ -48,6 +50,7 @@ struct PartHeader {
     is_last: bool,
     /// Equal in all parts of a packet. After a burst of losses, offsets alone could join two packets.
     packet_number: u64,
+    needs_receipt: bool,
 }
 
 pub(super) struct Pool {
@@ -64,6 +67,7 @@ pub(super) struct Pool {
     /// The direct and the relayed ones.
     inbound: [InboundTunnels; 2],
     reorder_detector: ReorderDetector,
+    unconfirmed: UnconfirmedPackets,
     rng: StdRng,
 }
 
@@ -75,6 +79,7 @@ struct Link {
     is_relayed: bool,
     addresses: Vec<SocketAddr>,
     clock: Option<ClockSample>,
+    receipts: LinkReceipts,
     /// When to log that the tunnel is down.
     warning_at: Timestamp,
 }
@@ -106,6 +111,7 @@ impl Pool {
             packet_count: 0,
             inbound: [(); 2].map(|()| InboundTunnels::new(&identity.key, rng.random())),
             reorder_detector: ReorderDetector::default(),
+            unconfirmed: UnconfirmedPackets::default(),
             rng: StdRng::from_rng(rng),
         }
     }
@@ -192,6 +198,7 @@ impl Pool {
                 is_relayed,
                 addresses,
                 clock: None,
+                receipts: self.unconfirmed.add_link(),
                 warning_at: now + WARNING_DELAY,
             },
         };
@@ -218,14 +225,17 @@ impl Pool {
         connector: GatewayId,
         packet: OutgoingPacket<'_>,
     ) -> Result<(), DropCause> {
-        let OutgoingPacket { shop, class, hop, received_at, bytes } = packet;
+        let OutgoingPacket { shop, class, hop, received_at, needs_receipt, bytes } = packet;
         let link = self.links.iter_mut().find(|link| link.can_carry(connector, shop));
-        let (clock, path) = link
-            .and_then(|link| link.clock.zip(link.dialer.get_path_mut(0)))
-            .ok_or(DropCause::NoRoute)?;
+        let link = link.ok_or(DropCause::NoRoute)?;
+        let (clock, path) =
+            link.clock.zip(link.dialer.get_path_mut(0)).ok_or(DropCause::NoRoute)?;
         self.has_work = true;
         self.packet_count += 1;
         let packet_number = self.packet_count;
+        if needs_receipt {
+            self.unconfirmed.record_packet(now, &link.receipts, packet_number, bytes)?;
+        }
         let received_micros = clock.translate(received_at).as_nanos() / 1000;
         let relay = RelayHeader { peer: shop, path: 0, class, realtime: false, deferrable: false };
         let mut payload = Vec::with_capacity(nestgate_wire::frame::MAX_INNER_PACKET);
@@ -233,7 +243,7 @@ impl Pool {
             let is_last = offset as usize + part.len() == bytes.len();
             payload.clear();
             encode_record(
-                &PartHeader { received_micros, hop, offset, is_last, packet_number },
+                &PartHeader { received_micros, hop, offset, is_last, packet_number, needs_receipt },
                 &mut payload,
             );
             payload.extend_from_slice(part);
@@ -258,7 +268,7 @@ impl Pool {
             Packet::Data(header) if inbound.has_key_index(header.key_index) => None,
             _ => links.find(|link| link.dialer.is_recipient(&packet)),
         };
-        let Some(Link { dialer, clock, warning_at, .. }) = link else {
+        let Some(Link { dialer, clock, receipts, warning_at, .. }) = link else {
             let detector = &mut self.reorder_detector;
             let sender =
                 inbound.handle_packet(now, &self.connectors, source, bytes, detector, events)?;
@@ -275,8 +285,9 @@ impl Pool {
         self.has_work = true;
         dialer.handle_packet(now, identity, source, bytes, |_, item| {
             if let Received::Message(bytes) = item
-                && let Ok(Message::PoolClock { micros }) = Message::parse(bytes)
+                && let Ok(Message::PoolClock { micros, receipt }) = Message::parse(bytes)
             {
+                self.unconfirmed.handle_receipt(receipts, receipt);
                 let peer_time = Timestamp::from_nanos(micros.saturating_mul(1000));
                 if clock.is_none_or(|known| known.translate(now) < peer_time) {
                     *clock = Some(ClockSample { local_time: now, peer_time });
@@ -288,7 +299,15 @@ impl Pool {
         Ok(())
     }
 
-    pub(super) fn advance(&mut self, now: Timestamp, identity: &LocalIdentity) {
+    pub(super) fn advance(
+        &mut self,
+        now: Timestamp,
+        identity: &LocalIdentity,
+        events: &mut VecDeque<Event>,
+    ) {
+        while let Some(quote) = self.unconfirmed.poll_lost_quote(now) {
+            events.push_back(Event::PassedPacketUnconfirmed { quote });
+        }
         self.inbound.iter_mut().for_each(|inbound| inbound.advance(now, &self.connectors));
         self.has_work |= now >= self.timeout;
         for link in self.links.iter_mut().take_while(|_| self.has_work) {
@@ -318,7 +337,8 @@ impl Pool {
     }
 
     pub(super) fn poll_timeout(&self) -> Timestamp {
-        self.inbound.iter().map(InboundTunnels::poll_timeout).fold(self.timeout, Timestamp::min)
+        let timeout = self.timeout.min(self.unconfirmed.poll_timeout());
+        self.inbound.iter().map(InboundTunnels::poll_timeout).fold(timeout, Timestamp::min)
     }
 }
 
@@ -329,6 +349,8 @@ pub(super) struct OutgoingPacket<'a> {
     pub(super) class: Class,
     pub(super) hop: PoolHop,
     pub(super) received_at: Timestamp,
+    /// Whether its sender gets an ICMP error if it is lost.
+    pub(super) needs_receipt: bool,
     pub(super) bytes: &'a [u8],
 }
 

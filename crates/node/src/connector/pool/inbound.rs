@@ -13,7 +13,7 @@ use super::PartHeader;
 use super::order::{ReorderDetector, SenderRun};
 use crate::hub::acceptor::{Acceptor, Admission};
 use crate::hub::peers::PeerTable;
-use crate::message::{Message, PoolMember};
+use crate::message::{Message, PoolMember, PoolReceipt};
 use crate::{Event, Transmit};
 
 /// The largest IPv6 packet.
@@ -35,6 +35,7 @@ struct SenderState {
     partial: Vec<u8>,
     packet_number: u64,
     clock_at: Timestamp,
+    receipt: PoolReceipt,
 }
 
 /// A worker that has completed its handshake.
@@ -101,7 +102,8 @@ impl InboundTunnels {
         })?;
         if now >= sender.state.clock_at {
             sender.state.clock_at = now + CLOCK_INTERVAL;
-            Message::PoolClock { micros: now.as_nanos() / 1000 }.send(&mut sender.tunnel);
+            Message::PoolClock { micros: now.as_nanos() / 1000, receipt: sender.state.receipt }
+                .send(&mut sender.tunnel);
         }
         Ok(new_sender)
     }
@@ -175,7 +177,8 @@ impl SenderState {
         payload: &[u8],
     ) -> Option<Event> {
         let (header, part) = split_record(payload).ok()?;
-        let PartHeader { received_micros, hop, offset, is_last, packet_number } = header?;
+        let PartHeader { received_micros, hop, offset, is_last, packet_number, needs_receipt } =
+            header?;
         if offset == 0 {
             self.partial.clear();
             self.packet_number = packet_number;
@@ -185,6 +188,9 @@ impl SenderState {
             return None;
         }
         self.partial.extend_from_slice(part);
+        if is_last && needs_receipt {
+            self.receipt.record_packet(packet_number);
+        }
         let received_at = Timestamp::from_nanos(received_micros.saturating_mul(1000)).min(now);
         is_last.then(|| Event::PassedPacket {
             received_at: received_at
