@@ -1,5 +1,6 @@
 //! The model of a leg: the network between one hub and one connector. Both runners use it.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use nestgate_wire::Timestamp;
@@ -10,12 +11,15 @@ use crate::history::GatewayIndex;
 use crate::link::convert_millis;
 use crate::scenario::{Hubs, Plan, derive_seed};
 
-/// One direction of a leg: a tail-drop queue, a delay, and jitter that keeps the order.
+/// One direction of a leg: a tail-drop queue, a delay, and jitter and stalls that keep the order.
 pub(crate) struct LegQueue {
     hubs: Hubs,
     rng: Xoshiro256PlusPlus,
     busy_until: Timestamp,
     last_arrival: Timestamp,
+    /// A generator of its own makes the stalls independent of the traffic.
+    stall_rng: Xoshiro256PlusPlus,
+    next_stall: Range<Timestamp>,
 }
 
 impl LegQueue {
@@ -26,6 +30,8 @@ impl LegQueue {
             rng: Xoshiro256PlusPlus::seed_from_u64(seed),
             busy_until: Timestamp::ZERO,
             last_arrival: Timestamp::ZERO,
+            stall_rng: Xoshiro256PlusPlus::seed_from_u64(derive_seed(seed, "stalls", 0)),
+            next_stall: Timestamp::ZERO..Timestamp::ZERO,
         }
     }
 
@@ -43,7 +49,17 @@ impl LegQueue {
         }
         let delay = convert_millis(app_rtt_ms / 2.0 + app_jitter_ms * self.rng.random::<f64>());
         self.last_arrival = self.last_arrival.max(departure + delay);
+        while self.hubs.app_stalls_per_s > 0.0 && self.next_stall.start <= departure + delay {
+            self.last_arrival = self.last_arrival.max(self.next_stall.end);
+            let start = self.next_stall.start + self.draw_time(1e3 / self.hubs.app_stalls_per_s);
+            self.next_stall = start..start + self.draw_time(self.hubs.app_stall_ms);
+        }
         Some(self.last_arrival)
+    }
+
+    /// Draws from the exponential distribution with the mean `mean_ms`.
+    fn draw_time(&mut self, mean_ms: f64) -> Duration {
+        convert_millis(-mean_ms * (1.0 - self.stall_rng.random::<f64>()).ln())
     }
 }
 
@@ -71,6 +87,14 @@ mod tests {
         let arrivals = [(); 4].map(|()| queue.offer_packet(Timestamp::ZERO, 1000));
         let millis = arrivals.map(|arrival| Some((arrival? - Timestamp::ZERO).as_millis()));
         assert_eq!(millis, [Some(2), Some(3), Some(4), None]);
+    }
+
+    #[test]
+    fn stalls_hold_packets_for_their_fraction_of_the_time() {
+        let mut queue = create_queue("app_stalls_per_s = 5\napp_stall_ms = 20");
+        let times = (0..100_000).map(|millis| Timestamp::ZERO + Duration::from_millis(millis));
+        let held_count = times.filter(|&time| queue.offer_packet(time, 100) > Some(time)).count();
+        assert!((8000..11_000).contains(&held_count), "{held_count}");
     }
 
     #[test]

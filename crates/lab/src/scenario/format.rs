@@ -122,6 +122,12 @@ pub struct Hubs {
     /// A uniform extra delay between a hub and a connector, in each direction. It keeps the order.
     #[serde(default)]
     pub app_jitter_ms: f64,
+    /// How often each direction between a hub and a connector stops delivering, on average.
+    #[serde(default)]
+    pub app_stalls_per_s: f64,
+    /// The mean length of such a stall. Lengths and intervals are exponentially distributed.
+    #[serde(default)]
+    pub app_stall_ms: f64,
     /// The speed of a simulated hub's one worker, relative to a real core; by default infinite.
     pub cpu_speed: Option<f64>,
     /// The round-trip time between sites, or between hubs if there is one site.
