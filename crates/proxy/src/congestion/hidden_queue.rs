@@ -14,6 +14,8 @@ const PAUSE_RESPONSE_TIME: Duration = Duration::from_millis(300);
 pub(super) struct HiddenQueue {
     /// The base RTT of the new path if the queue has stayed as it was.
     assumed_base_rtt: f32,
+    /// The queue before the change. A greater rise of the base RTT is a longer route.
+    hidden_delay: f32,
     expires_at: Timestamp,
 }
 
@@ -25,14 +27,14 @@ impl HiddenQueue {
         previous: &PathSignal,
         signal: &PathSignal,
     ) {
-        let hidden_delay = previous.get_standing_delay().min(MAX_HIDDEN_DELAY);
-        self.assumed_base_rtt = previous.base_rtt.max(signal.base_rtt - hidden_delay);
+        self.hidden_delay = previous.get_standing_delay().min(MAX_HIDDEN_DELAY);
+        self.assumed_base_rtt = previous.base_rtt.max(signal.base_rtt - self.hidden_delay);
         self.expires_at = now + Duration::from_secs_f32(signal.time_to_drain) + PAUSE_RESPONSE_TIME;
     }
 
     /// Returns `signal` with the hidden queue moved from its base RTT to its queue delays.
     pub(super) fn correct_signal(&self, now: Timestamp, signal: PathSignal) -> PathSignal {
-        let hidden_delay = (signal.base_rtt - self.assumed_base_rtt).min(MAX_HIDDEN_DELAY);
+        let hidden_delay = (signal.base_rtt - self.assumed_base_rtt).min(self.hidden_delay);
         if now >= self.expires_at || hidden_delay <= 0.0 {
             return signal;
         }
@@ -56,6 +58,9 @@ mod tests {
         let mut hidden = HiddenQueue::default();
         hidden.record_hub_change(Timestamp::ZERO, &previous, &signal);
         assert!((hidden.correct_signal(Timestamp::ZERO, signal).queue_delay - 0.015).abs() < 1e-6);
+        let longer =
+            hidden.correct_signal(Timestamp::ZERO, PathSignal { base_rtt: 0.05, ..signal });
+        assert_eq!(longer.queue_delay, 0.015);
         assert_eq!(hidden.correct_signal(Timestamp::ZERO + Duration::from_secs(2), signal), signal);
     }
 }
