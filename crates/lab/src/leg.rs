@@ -11,6 +11,9 @@ use crate::history::GatewayIndex;
 use crate::link::convert_millis;
 use crate::scenario::{Hubs, Plan, derive_seed};
 
+/// This exceeds any run, and keeps the times of very rare stalls within a `Timestamp`.
+const MAX_MEAN_MS: f64 = 1e10;
+
 /// One direction of a leg: a tail-drop queue, a delay, and jitter and stalls that keep the order.
 pub(crate) struct LegQueue {
     hubs: Hubs,
@@ -59,7 +62,7 @@ impl LegQueue {
 
     /// Draws from the exponential distribution with the mean `mean_ms`.
     fn draw_time(&mut self, mean_ms: f64) -> Duration {
-        convert_millis(-mean_ms * (1.0 - self.stall_rng.random::<f64>()).ln())
+        convert_millis(-mean_ms.min(MAX_MEAN_MS) * (1.0 - self.stall_rng.random::<f64>()).ln())
     }
 }
 

@@ -94,6 +94,7 @@ impl Connector {
                 &mut self.sessions.events,
             );
         };
+        self.worker_delay.record_bytes(bytes.len());
         let mut receiver = LegReceiver {
             now,
             leg: index,
@@ -294,10 +295,8 @@ impl Gateway for Connector {
                     packet.class,
                     packet.payload.len(),
                 );
-                if let Some(path) = leg.dialer.get_path(0)
-                    && let Err(cause) =
-                        leg.limiter.admit_packet(path, packet.class, packet.payload.len())
-                {
+                self.worker_delay.record_bytes(packet.payload.len());
+                if let Err(cause) = leg.limiter.admit_packet(packet.class, packet.payload.len()) {
                     return self.drops.record(cause);
                 }
             }

@@ -5,13 +5,16 @@
 //! whose packets it sends into that leg. `journal/overload.md` has the measurements behind the
 //! constants. Rates are bytes per second, and delays are seconds.
 
+mod queue_filter;
+
 use std::num::NonZero;
 use std::time::Duration;
 
 use nestgate_tunnel::Path;
-use nestgate_wire::{Class, DropCause, RateLimits, Timestamp};
+use nestgate_wire::{Class, DropCause, PathSignal, RateLimits, Timestamp};
 use serde::{Deserialize, Serialize};
 
+use self::queue_filter::QueueFilter;
 use crate::message::Message;
 
 /// The time between two updates. A delay counts only if it lasts this long, so a stall does not.
@@ -24,8 +27,13 @@ const TARGET_SLOPE: f64 = 0.001;
 const REFERENCE_RATE: f64 = 1e6;
 const MIN_TARGET_DELAY: f64 = 0.003;
 const MAX_TARGET_DELAY: f64 = 0.007;
-/// Bulk is dropped while a leg's queue exceeds this. Limits need a round trip to the shops, in which
-/// a sudden overload would fill any buffer.
+/// A worker's delay is that of its oldest packet, but a leg's is the least of an interval. Under a
+/// limit, the leg's mean queue is about this multiple of that.
+const LIMITED_LEG_WEIGHT: f64 = 2.0;
+/// A new limit leaves room to drain the queue in this time, which is about the feedback delay.
+const DRAIN_TIME: f64 = 0.05;
+/// Bulk is dropped while a leg's or a hub's queue exceeds this. Limits need a round trip to the shops,
+/// in which a sudden overload would fill any buffer.
 const DROP_DELAY: f64 = 0.01;
 /// The bulk bytes of each interval that are never dropped, so that a stale delay stops no stream.
 const EXEMPT_BYTE_COUNT: usize = 16_384;
@@ -52,6 +60,8 @@ const MIN_BULK_RATE: f64 = 8e3;
 const MIN_VIDEO_RATE: f64 = 32e3;
 /// A limit stays below this multiple of its class's whole rate, so that it binds again soon.
 const MAX_HEADROOM: f64 = 2.0;
+/// Above this multiple, a limit slows no sender.
+const MAX_BINDING_HEADROOM: f64 = 1.5;
 /// The consecutive updates above the target after which bulk is limited; after which video is too,
 /// with bulk at its minimum; and after which the delay counts as foreign, with both at theirs.
 const BULK_ONSET_COUNT: u32 = 2;
@@ -59,6 +69,10 @@ const VIDEO_ONSET_COUNT: u32 = 10;
 const FOREIGN_DELAY_COUNT: u32 = 50;
 /// A limit ends after this many consecutive idle updates.
 const RELEASE_COUNT: u32 = 50;
+/// A worker whose whole traffic is below these rates cannot be the cause of its own delay, or of a
+/// leg's. They are 32 Mbit/s, a tenth of what a core forwards in voice packets, and 4 Mbit/s.
+const MIN_WORKER_CAPACITY: f64 = 4e6;
+const MIN_LEG_CAPACITY: f64 = 5e5;
 
 /// What limits the traffic of a leg.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,7 +86,13 @@ pub(crate) enum Bottleneck {
 #[derive(Default)]
 pub(crate) struct WorkerDelay {
     min_delay: Option<Duration>,
+    latest_delay: f64,
+    /// Whether the wait exceeds `DROP_DELAY` and grows.
+    is_behind: bool,
     updated_at: Timestamp,
+    /// The worker's traffic in both directions: the bytes of this interval, and the moving average.
+    byte_count: usize,
+    rate: f64,
 }
 
 /// The measurements of one update interval that all legs of a worker share.
@@ -80,11 +100,28 @@ pub(crate) struct WorkerDelay {
 pub(crate) struct WorkerSample {
     interval: f64,
     delay: Duration,
+    is_behind: bool,
+    rate: f64,
 }
 
 impl WorkerDelay {
     pub(crate) fn record_sample(&mut self, delay: Duration) {
         self.min_delay = Some(self.min_delay.map_or(delay, |min_delay| min_delay.min(delay)));
+        let delay = delay.as_secs_f64();
+        let previous_delay = std::mem::replace(&mut self.latest_delay, delay);
+        self.is_behind = self.rate > MIN_WORKER_CAPACITY
+            && previous_delay > TARGET_DELAY
+            && delay > previous_delay.max(DROP_DELAY);
+    }
+
+    /// Refuses a bulk packet while the input's wait would delay voice, and is not the falling one
+    /// that follows a stall. That saves a hub the sending, which is half of its work.
+    pub(crate) fn admit_packet(&self, class: Class) -> Result<(), DropCause> {
+        if self.is_behind && class == Class::Bulk { Err(DropCause::QueueFull) } else { Ok(()) }
+    }
+
+    pub(crate) fn record_bytes(&mut self, byte_count: usize) {
+        self.byte_count += byte_count;
     }
 
     /// Ends the interval if it is over.
@@ -92,9 +129,14 @@ impl WorkerDelay {
         let interval = now - self.updated_at;
         (interval >= UPDATE_INTERVAL).then(|| {
             self.updated_at = now;
+            let interval = interval.as_secs_f64();
+            update_rate(&mut self.rate, &mut self.byte_count, interval);
+            let delay = self.min_delay.take().filter(|_| self.rate > MIN_WORKER_CAPACITY);
             WorkerSample {
-                interval: interval.as_secs_f64(),
-                delay: self.min_delay.take().unwrap_or_default(),
+                interval,
+                delay: delay.unwrap_or_default(),
+                rate: self.rate,
+                is_behind: self.is_behind,
             }
         })
     }
@@ -114,7 +156,8 @@ pub(crate) struct LegLimiter {
     /// The bulk bytes that were dropped in this interval.
     dropped_byte_count: usize,
     /// The least queue delay that a packet of this interval found on the leg.
-    min_path_delay: Option<Duration>,
+    min_path_delay: Option<f64>,
+    queue_filter: QueueFilter,
     congested_count: u32,
     idle_count: u32,
     /// The moving averages of the own, the leg's and the far worker's delay.
@@ -151,22 +194,22 @@ impl LegLimiter {
         std::mem::replace(word, *word | bit) & bit == 0
     }
 
-    /// Refuses a bulk packet of `length` bytes while the queue of the leg's `path` would delay voice.
-    pub(crate) fn admit_packet(
-        &mut self,
-        path: &Path,
-        class: Class,
-        length: usize,
-    ) -> Result<(), DropCause> {
-        let delay = path.get_queue_delay();
+    /// Takes a report on the leg.
+    pub(crate) fn record_signal(&mut self, signal: &PathSignal) {
+        self.queue_filter.record_signal(signal);
+    }
+
+    /// Refuses a bulk packet of `length` bytes while the leg's queue would delay voice.
+    pub(crate) fn admit_packet(&mut self, class: Class, length: usize) -> Result<(), DropCause> {
+        let delay = self.queue_filter.get_queue_delay();
         self.min_path_delay =
             Some(self.min_path_delay.map_or(delay, |min_delay| min_delay.min(delay)));
-        let drop_delay = DROP_DELAY + self.foreign_delay + path.get_jitter().as_secs_f64();
         if class == Class::Bulk
             && self.bulk.byte_count > EXEMPT_BYTE_COUNT
-            && delay.as_secs_f64() > drop_delay
+            && delay > DROP_DELAY + self.foreign_delay
         {
             self.dropped_byte_count += length;
+            self.queue_filter.record_shedding();
             return Err(DropCause::QueueFull);
         }
         Ok(())
@@ -200,20 +243,35 @@ impl LegLimiter {
         if sample.delay.as_secs_f64() > IDLE_DELAY && path.is_up() {
             Message::InputDelay { micros: sample.delay.as_micros() as u32 }.send_on(path);
         }
-        let peer_delay =
-            if now < self.peer_delay_expires_at { self.peer_delay } else { Duration::ZERO };
-        let min_path_delay =
-            self.min_path_delay.take().unwrap_or_default().saturating_sub(path.get_jitter());
-        let path_delay = if path.is_suspect() { Duration::ZERO } else { min_path_delay };
-        // A leg's measured delay includes the wait in the far worker's socket.
-        let delays = [sample.delay, path_delay.saturating_sub(peer_delay), peer_delay];
-        for (mean, delay) in self.mean_delays.iter_mut().zip(delays) {
-            *mean += (delay.as_secs_f64() - *mean) / 32.0;
+        if path.is_suspect() {
+            self.min_path_delay = None;
         }
-        self.update_limits(
-            sample.interval,
-            sample.delay.max(path_delay).max(peer_delay).as_secs_f64(),
-        );
+        self.end_interval(now, sample);
+    }
+
+    fn end_interval(&mut self, now: Timestamp, sample: WorkerSample) {
+        let own_delay = sample.delay.as_secs_f64();
+        let peer_delay =
+            if now < self.peer_delay_expires_at { self.peer_delay.as_secs_f64() } else { 0.0 };
+        // A leg's measured delay includes the wait in the far worker's socket.
+        let leg_delay = (self.min_path_delay.take().unwrap_or_default() - peer_delay).max(0.0);
+        if sample.rate < MIN_LEG_CAPACITY {
+            self.foreign_delay = leg_delay;
+        }
+        if self.bulk.limit.is_some_and(|limit| limit < MAX_BINDING_HEADROOM * self.bulk.rate) {
+            self.queue_filter.record_shedding();
+        }
+        // A wait that grows is no stall, so the limit needs no second interval.
+        if sample.is_behind && self.bulk.limit.is_none() {
+            self.congested_count += 1;
+        }
+        let leg_weight = if self.bulk.limit.is_some() { LIMITED_LEG_WEIGHT } else { 1.0 };
+        let leg_delay = leg_delay + (leg_weight - 1.0) * (leg_delay - self.foreign_delay).max(0.0);
+        let delays = [own_delay, leg_delay, peer_delay];
+        for (mean, delay) in self.mean_delays.iter_mut().zip(delays) {
+            *mean += (delay - *mean) / 32.0;
+        }
+        self.update_limits(sample.interval, own_delay.max(leg_delay + peer_delay));
         tracing::trace!(
             ?delays,
             self.bulk.rate,
@@ -253,7 +311,8 @@ impl LegLimiter {
         let Some(limit) = &mut class.limit else {
             if self.congested_count >= BULK_ONSET_COUNT {
                 self.congested_count = 0;
-                self.bulk.start_limit(rise / interval, MIN_BULK_RATE);
+                self.bulk
+                    .start_limit(rise / interval + (delay - target) / DRAIN_TIME, MIN_BULK_RATE);
             }
             return;
         };
@@ -290,7 +349,7 @@ impl ClassLimit {
     fn end_interval(&mut self, interval: f64) {
         let sender_count: u32 = self.senders.drain(..).map(u64::count_ones).sum();
         self.sender_count += (f64::from(sender_count) - self.sender_count) / 4.0;
-        self.rate += (std::mem::take(&mut self.byte_count) as f64 / interval - self.rate) / 4.0;
+        update_rate(&mut self.rate, &mut self.byte_count, interval);
     }
 
     /// Starts at the mean sender's share of the capacity. A delay that rises by `slope` seconds per
@@ -300,6 +359,11 @@ impl ClassLimit {
         let mean_rate = self.rate / self.sender_count.max(1.0);
         self.limit = Some((mean_rate / (1.0 + slope.clamp(0.0, 1.0))).max(min_rate));
     }
+}
+
+/// Moves the `byte_count` of one interval into the moving average `rate`.
+fn update_rate(rate: &mut f64, byte_count: &mut usize, interval: f64) {
+    *rate += (std::mem::take(byte_count) as f64 / interval - *rate) / 4.0;
 }
 
 #[cfg(test)]
@@ -381,6 +445,41 @@ mod tests {
             model.run_intervals(1, [0.0, 1.0]);
         }
         assert!(model.limiter.get_limits().is_some());
+    }
+
+    /// Whether 10 intervals with these delays start a limit on a worker that carries `rate`.
+    fn is_limited(rate: f64, input_delay: Duration, leg_delay: f32) -> bool {
+        let (mut worker, mut limiter) = (WorkerDelay::default(), LegLimiter::default());
+        let length = (rate * UPDATE_INTERVAL.as_secs_f64()) as usize;
+        (1..=10).any(|index| {
+            let now = Timestamp::ZERO + UPDATE_INTERVAL * index;
+            worker.record_sample(input_delay);
+            worker.record_bytes(length);
+            limiter.record_signal(&PathSignal { queue_delay: leg_delay, ..PathSignal::default() });
+            limiter.record_packet(0, Class::Bulk, length);
+            let is_dropped = limiter.admit_packet(Class::Bulk, length).is_err();
+            limiter.end_interval(now, worker.poll_sample(now).unwrap());
+            is_dropped || limiter.get_limits().is_some()
+        })
+    }
+
+    #[test]
+    fn delay_limits_only_traffic_that_can_have_caused_it() {
+        for (input_delay, leg_delay) in [(Duration::from_millis(50), 0.0), (Duration::ZERO, 0.05)] {
+            assert!(!is_limited(1e5, input_delay, leg_delay));
+            assert!(is_limited(CAPACITY, input_delay, leg_delay));
+        }
+    }
+
+    #[test]
+    fn worker_drops_bulk_behind_a_growing_wait_and_not_after_a_stall() {
+        let mut worker = WorkerDelay { rate: CAPACITY, ..WorkerDelay::default() };
+        let admitted = [1, 80, 30, 12, 1, 6, 12, 20, 15].map(|millis| {
+            worker.record_sample(Duration::from_millis(millis));
+            assert!(worker.admit_packet(Class::Video).is_ok());
+            worker.admit_packet(Class::Bulk).is_ok()
+        });
+        assert_eq!(admitted, [true, true, true, true, true, true, false, false, true]);
     }
 
     #[test]

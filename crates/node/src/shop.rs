@@ -92,8 +92,8 @@ impl ConnectorView {
         Self { run_id: None, leg_rtt: 0.0, reachable_at: now, is_hub_suspect: false }
     }
 
-    /// Extends a signal of an uplink to the whole way to the connector. The hub has already added
-    /// the leg's queue delay.
+    /// Extends a signal of an uplink to the whole way to the connector. The leg's queue is
+    /// omitted, because the hub's rate limits control it.
     fn add_leg(&self, signal: PathSignal) -> PathSignal {
         PathSignal { base_rtt: signal.base_rtt + self.leg_rtt, ..signal }
     }

@@ -147,10 +147,6 @@ impl Estimator {
         (-(now.as_secs_f64() + offset)).rem_euclid(DRAIN_PERIOD.as_secs_f64()) as f32
     }
 
-    pub(crate) fn get_queue_delay(&self) -> f64 {
-        self.queue_delay
-    }
-
     pub(crate) fn get_base_rtt(&self) -> f64 {
         self.base_rtt
     }

@@ -175,19 +175,12 @@ impl Path {
         self.collector.onward_delay = delay.as_micros() as u32;
     }
 
-    /// The queue delay in the latest report.
-    pub fn get_queue_delay(&self) -> Duration {
-        Duration::from_nanos((self.estimator.get_queue_delay() * 1e9) as u64)
-    }
-
-    /// The queue delay that the path shows without congestion.
-    pub fn get_jitter(&self) -> Duration {
-        Duration::from_nanos((self.estimator.get_jitter_margin() * 1e9) as u64)
-    }
-
-    /// The queue delay that is not explained by the scheduling of the two processes.
+    /// The round trip's queue delay that is not explained by the scheduling of the two processes.
     pub fn get_congestion_delay(&self) -> Duration {
-        Duration::from_nanos(((self.estimator.get_queue_delay() - SCHEDULING_DELAY) * 1e9) as u64)
+        let rtt = self.estimator.get_rtt_bound().unwrap_or_default();
+        Duration::from_nanos(
+            ((rtt - self.estimator.get_base_rtt() - SCHEDULING_DELAY) * 1e9) as u64,
+        )
     }
 
     /// Queues a ping.

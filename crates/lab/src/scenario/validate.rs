@@ -109,6 +109,7 @@ impl Scenario {
             | "silence_s" | "keyframe_every_s" => 0.001..=MAX_TIME_S,
             "every_ms" | "interval_ms" | "bin_ms" => 0.1..=MAX_TIME_S * 1e3,
             "up_share" => 0.0..=1.0,
+            "app_stalls_per_s" => 0.0..=1000.0,
             "cpu_speed" => 0.01..=1000.0,
             "mtu" => 68.0..=65_535.0,
             "burst_kb" => 1.5..=1e9,

@@ -57,7 +57,10 @@ impl LegReceiver<'_> {
                 }
                 _ => Err(DropCause::Malformed),
             },
-            Received::Signal(_) => Ok(()),
+            Received::Signal(signal) => {
+                self.limiter.record_signal(&signal);
+                Ok(())
+            }
         }
     }
 
@@ -183,13 +186,14 @@ fn pass_signal(
     peer.handle_signal(now, path, extended);
 }
 
-/// Extends a signal of the hub's downlink to the whole way from the connector.
+/// Extends a signal of the hub's downlink to the whole way from the connector. The leg's queues
+/// count as a delay of the feedback, which widens windows and timeouts but lowers no rate: they are
+/// common to all paths, so the [`LegLimiter`] controls them.
 fn add_leg(signal: PathSignal, leg: LegCondition) -> PathSignal {
     PathSignal {
         state: if leg.is_up { signal.state } else { PathState::Silent },
         base_rtt: signal.base_rtt + leg.base_rtt,
-        queue_delay: signal.queue_delay + leg.queue_delay,
-        peak_queue_delay: signal.peak_queue_delay + leg.queue_delay,
+        return_queue_delay: signal.return_queue_delay + leg.queue_delay,
         feedback_age: signal.feedback_age + leg.base_rtt + leg.queue_delay,
         ..signal
     }

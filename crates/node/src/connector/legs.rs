@@ -31,6 +31,7 @@ pub(super) struct LegCondition {
     /// Whether the leg is up and its feedback is not overdue.
     pub(super) is_responsive: bool,
     pub(super) base_rtt: f32,
+    /// The sum of both directions.
     pub(super) queue_delay: f32,
 }
 

@@ -1,7 +1,5 @@
 //! The hub's forwarding path: inner packets in both directions, and downlink signals.
 
-use std::time::Duration;
-
 use nestgate_tunnel::{PathAddress, Received};
 use nestgate_wire::frame::RelayHeader;
 use nestgate_wire::packet::DataHeader;
@@ -22,8 +20,9 @@ impl Hub {
     ) -> Result<(), DropCause> {
         let shop = &mut self.shops.peers[index];
         let (shop_id, state) = (shop.key, &mut shop.state);
-        let (mut messages, mut onward_delay) = (Vec::new(), Duration::ZERO);
+        let mut messages = Vec::new();
         let mut limit_message = None;
+        self.worker_delay.record_bytes(packet.len());
         shop.tunnel.handle_packet(now, header, Some(source), packet, |item| {
             let result = match item {
                 Received::Relay(relay, payload) => {
@@ -39,8 +38,8 @@ impl Hub {
                         Some((leg.tunnel.get_path_mut(0)?, &mut leg.state.limiter))
                     });
                     leg.ok_or(DropCause::NoRoute).and_then(|(leg, limiter)| {
-                        limiter.admit_packet(leg, relay.class, payload.len())?;
-                        onward_delay = leg.get_congestion_delay();
+                        self.worker_delay.admit_packet(relay.class)?;
+                        limiter.admit_packet(relay.class, payload.len())?;
                         leg.send_relay(now, RelayHeader { peer: shop_id, ..relay }, payload)
                     })
                 }
@@ -57,9 +56,6 @@ impl Hub {
         state.received_at = now;
         if let Some(path) = shop.tunnel.get_path_mut(header.path) {
             limit_message.iter().for_each(|message| message.piggyback_on(path));
-            if !onward_delay.is_zero() {
-                path.set_onward_delay(onward_delay);
-            }
             self.shops.work_queue.set_timer(index, path.poll_timeout());
         }
         for message in messages {
@@ -82,11 +78,13 @@ impl Hub {
         }
         let leg = self.connectors.table.schedule_peer(index);
         let (connector, mut messages) = (leg.key.id, Vec::new());
+        self.worker_delay.record_bytes(packet.len());
         leg.tunnel.handle_packet(now, header, Some(source), packet, |item| {
             let result = match item {
                 Received::Relay(relay, payload) => {
                     self.realtime_packet_count += u64::from(relay.realtime);
                     self.shops.find_index(relay.peer).ok_or(DropCause::NoRoute).and_then(|shop| {
+                        self.worker_delay.admit_packet(relay.class)?;
                         let shop = self.shops.schedule_peer(shop);
 
                         shop.state.shares.record_packet(
@@ -104,7 +102,10 @@ impl Hub {
                 Received::Message(bytes) => {
                     Message::parse(bytes).map(|message| messages.push(message))
                 }
-                Received::Signal(_) => Ok(()),
+                Received::Signal(signal) => {
+                    leg.state.limiter.record_signal(&signal);
+                    Ok(())
+                }
             };
             result.unwrap_or_else(|cause| self.drops.record(cause));
         })?;

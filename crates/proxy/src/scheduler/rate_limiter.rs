@@ -51,10 +51,17 @@ impl RateLimiter {
     pub(super) fn record_sent(&mut self, now: Timestamp, class: Class, byte_count: usize) {
         if let Some(rate) = self.get_rate(now, class) {
             let send_time = &mut self.send_times[class as usize];
-            *send_time = (*send_time).max(now - MAX_CREDIT)
-                + Duration::from_secs_f64(byte_count as f64 / rate).min(LIFETIME);
+            let time = byte_count as f64 / rate * compute_dither(*send_time);
+            *send_time =
+                (*send_time).max(now - MAX_CREDIT) + Duration::from_secs_f64(time).min(LIFETIME);
         }
     }
+}
+
+/// A pseudo-random factor from 0.75 to 1.25, by Fibonacci hashing. All sessions of a leg have one
+/// limit and one packet interval, so without it those that start together would stay in phase.
+fn compute_dither(time: Timestamp) -> f64 {
+    1.0 + time.as_nanos().wrapping_mul(0x9e37_79b9_7f4a_7c15) as i64 as f64 / i64::MAX as f64 / 4.0
 }
 
 #[cfg(test)]
@@ -72,7 +79,9 @@ mod tests {
             limiter.record_sent(now, class, 1000);
         }
         assert_eq!(limiter.get_send_time(Class::Video), now);
-        assert_eq!(limiter.get_send_time(Class::Bulk), now + Duration::from_millis(200));
+        (2..10_000).for_each(|_| limiter.record_sent(now, Class::Bulk, 1000));
+        let send_time = limiter.get_send_time(Class::Bulk).as_secs_f64();
+        assert!((995.0..1005.0).contains(&send_time), "{send_time} s for 10 MB");
         assert_eq!(limiter.get_rate(now + LIFETIME, Class::Bulk), None);
     }
 }
