@@ -23,7 +23,8 @@ pub(super) struct LoadHistory {
 impl LoadHistory {
     pub(super) fn record_state(&mut self, now: Timestamp, is_full: bool) {
         self.full_since = is_full.then(|| self.full_since.unwrap_or(now));
-        if is_full {
+        // A shorter overload, such as that of arriving shops that catch up, must not stop the others.
+        if self.get_full_time(now) >= Some(MOVE_DELAY.start) {
             self.room_at = now + RECOVERY_TIME;
         }
     }
@@ -35,5 +36,20 @@ impl LoadHistory {
 
     pub(super) fn has_room(&self, now: Timestamp) -> bool {
         self.full_since.is_none() && now >= self.room_at
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_lasting_overload_starts_the_recovery_time() {
+        for (full_seconds, expected_room) in [(1, true), (2, false)] {
+            let get_time = |seconds| Timestamp::ZERO + Duration::from_secs(seconds);
+            let mut load = LoadHistory::default();
+            (0..=3).for_each(|second| load.record_state(get_time(second), second <= full_seconds));
+            assert_eq!(load.has_room(get_time(3)), expected_room);
+        }
     }
 }
