@@ -16,6 +16,8 @@ hub selection or the etcd backend. Most faults lay between two features.
 | An upgrade discarded unreported receipts. | A delivered datagram counted as lost, which draws an ICMP error. | They are handed over. |
 | After a failed upgrade, the new process can hold a closed stream's socket. epoll then gives its errors to the next stream with that index. | By reading. The test was not run on the old code. | `close` deregisters the socket. |
 | Two real-time datagrams that another connector passes could swap, for example when that tunnel became direct. | By reading. | The receiver compares the sender's packet numbers per address pair, and an overtaken datagram expires. |
+| A connector restored a deleted enrollment without writing the key that gateways watch. A hub that had just read the store refused the shop from then on. | One failure of the test; every run once the hub starts first. | The restore announces it. |
+| A datagram that was lost between two connectors drew no ICMP error. | By reading. | The clock message carries a cumulative receipt, which needs no packet or timer of its own. |
 | CoDel judged each fragment of a routed datagram. | See below. | Later fragments follow the first. |
 | A routed packet was lost after a 200 ms pause of its connector. | See below. | Packets wait for a path. |
 

@@ -32,11 +32,22 @@ Namespaces on three cores of a busy machine.
 It found two faults that no list had: the first real-time datagram of a flow could overtake the flow's opening and was refused, and an
 IPv6 `unreachable` route gave `EHOSTUNREACH` for `ENETUNREACH`. A separate probe found that a byte sent with `MSG_OOB` vanished.
 
-## Open
+## Loss after a stall
 
 A later run of 10,000, after the rate controller was replaced, had six differences: seeds 1784, 2196, 2238, 2251, 2315 and 2374 under the
 static route. All were from `connector-1` to `shop-1`. Datagrams were lost or refused, and one reset did not arrive within 5 s, which
-fits one stall of that direction. The same 5,000 seeds then passed on the same binary. The cause is unknown.
+fits one stall of that direction. The same 5,000 seeds then passed on the same binary.
+
+Another run lost datagrams in 38 of 5,000 sequences. The first guess was a leg's rate limit, and busy loops did not reproduce it. Stopping
+half of the gateways for 25 ms, six times in a row every 2 s, did: 43 sequences differed before the test gave up. In 36 of them a real-time
+datagram that needs fragments was missing, and a smaller one after it had arrived.
+
+A stall switches on copies for many seconds. Fragments got no copies, so the copy of the next datagram overtook them on the other route, and the
+receiver dropped the large datagram to keep the order. A copy that was skipped for lack of rate had the same effect. A flow now gets no copies on
+another route for 15 ms after a datagram without one. Copying fragments too was not built: it leaves the second case.
+
+The same stalls showed two races in the test itself. A second `shutdown` fails only once the FIN is acknowledged, so the state now includes
+`getpeername`. A reconnection from the same port needs the previous connection's last FIN, so it now waits for that.
 
 ## Wrong guesses
 
