@@ -213,6 +213,10 @@ impl Pool {
         usable.map(|link| link.dialer.hub).filter(|id| *id != self.id)
     }
 
+    pub(super) fn iter_unconfirmed_quotes(&self) -> impl Iterator<Item = &Vec<u8>> {
+        self.unconfirmed.iter_quotes()
+    }
+
     /// Whether the worker of `connector` that serves `shop` is reachable.
     pub(super) fn can_reach(&self, connector: GatewayId, shop: GatewayId) -> bool {
         self.links.iter().any(|link| link.can_carry(connector, shop))

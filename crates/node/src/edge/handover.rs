@@ -26,6 +26,8 @@ pub struct EdgeState {
     pub(crate) policy: Option<Bytes>,
     pub(crate) shop_profile: Option<ShopProfile>,
     pub(crate) attachment: Option<Attachment>,
+    /// The starts of the packets that a connector has passed on, and that have no receipt yet.
+    pub(crate) unconfirmed_quotes: Vec<Vec<u8>>,
     next_handle: u64,
     peers: Vec<PeerState>,
     routed: RoutedState,
@@ -68,6 +70,7 @@ impl<State> SessionTable<State> {
             policy: policy.export_policy(),
             shop_profile: None,
             attachment: None,
+            unconfirmed_quotes: Vec::new(),
             next_handle: self.next_handle,
             peers: peers.collect(),
             routed: self.routed.clone(),

@@ -93,6 +93,10 @@ impl UnconfirmedPackets {
         self.lost_quotes.pop_front().or_else(pop_overdue)
     }
 
+    pub(super) fn iter_quotes(&self) -> impl Iterator<Item = &Vec<u8>> {
+        self.lost_quotes.iter().chain(self.packets.iter().map(|packet| &packet.quote))
+    }
+
     pub(super) fn poll_timeout(&self) -> Timestamp {
         self.packets.front().map_or(Timestamp::MAX, |packet| packet.lost_at)
     }
