@@ -39,12 +39,15 @@ static route. All were from `connector-1` to `shop-1`. Datagrams were lost or re
 fits one stall of that direction. The same 5,000 seeds then passed on the same binary.
 
 Another run lost datagrams in 38 of 5,000 sequences. The first guess was a leg's rate limit, and busy loops did not reproduce it. Stopping
-half of the gateways for 25 ms, six times in a row every 2 s, did: 43 sequences differed before the test gave up. In 36 of them a real-time
+half of the gateways for 25 ms, six times in a row every 2 s, did: 43 sequences differed before the test gave up. In most of them a real-time
 datagram that needs fragments was missing, and a smaller one after it had arrived.
 
 A stall switches on copies for many seconds. Fragments got no copies, so the copy of the next datagram overtook them on the other route, and the
 receiver dropped the large datagram to keep the order. A copy that was skipped for lack of rate had the same effect. A flow now gets no copies on
 another route for 15 ms after a datagram without one. Copying fragments too was not built: it leaves the second case.
+
+That left 36 of 2,500 under the same stalls, mostly whole bursts of routed datagrams. So the first guess was a second cause: once a nearly
+idle worker started no rate limit ([overload](overload.md)), 1 of 2,500 differed. That single lost datagram was not traced.
 
 The same stalls showed two races in the test itself. A second `shutdown` fails only once the FIN is acknowledged, so the state now includes
 `getpeername`. A reconnection from the same port needs the previous connection's last FIN, so it now waits for that.
