@@ -54,7 +54,6 @@ pub struct Hub {
     acceptor: Acceptor,
     shops: PeerTable<GatewayId, ShopState>,
     connectors: ConnectorTable,
-    key_indexes: FxHashMap<u32, (Role, u32)>,
     events: VecDeque<Event>,
     /// Whether a shop waits for a read of the store.
     has_waiting_shops: bool,
@@ -75,7 +74,6 @@ struct ShopState {
     /// The latest query.
     query: Query,
     answer_count: u32,
-    cached_leg: Option<(GatewayId, usize)>,
     /// The unsolicited answers that are still to be sent.
     announcement_count: u8,
     confirmation: Option<Confirmation>,
@@ -125,7 +123,6 @@ impl Hub {
                 table: PeerTable::new(TunnelKind::Backbone),
                 worker_counts: FxHashMap::default(),
             },
-            key_indexes: FxHashMap::default(),
             events: VecDeque::new(),
             has_waiting_shops: false,
             read_at: now,
@@ -157,24 +154,13 @@ impl Hub {
             Packet::Response { .. } | Packet::Cookie { .. } => return Err(DropCause::Malformed),
             Packet::Data(header) => header,
         };
-        match self.key_indexes.get(&header.key_index) {
-            Some(&(Role::Shop, index)) if self.shops.peers.contains(index as usize) => {
-                self.receive_from_shop(now, index as usize, header, source, packet)
-            }
-            Some(&(Role::Connector, index))
-                if self.connectors.table.peers.contains(index as usize) =>
-            {
-                self.receive_from_connector(now, index as usize, header, source, packet)
-            }
-            _ => {
-                self.confirm_keys(now, header, packet)?;
-                let shop = self.shops.find_by_key_index(header.key_index);
-                let leg = self.connectors.table.find_by_key_index(header.key_index);
-                let role = if shop.is_some() { Role::Shop } else { Role::Connector };
-                self.key_indexes
-                    .extend(shop.or(leg).map(|index| (header.key_index, (role, index as u32))));
-                self.receive_packet(now, source, packet)
-            }
+        if let Some(index) = self.connectors.table.find_by_key_index(header.key_index) {
+            self.receive_from_connector(now, index, header, source, packet)
+        } else if let Some(index) = self.shops.find_by_key_index(header.key_index) {
+            self.receive_from_shop(now, index, header, source, packet)
+        } else {
+            self.confirm_keys(now, header, packet)?;
+            self.receive_packet(now, source, packet)
         }
     }
 

@@ -27,21 +27,7 @@ impl Hub {
             let result = match item {
                 Received::Relay(relay, payload) => {
                     self.realtime_packet_count += u64::from(relay.realtime);
-                    if state.cached_leg.is_none_or(|(id, leg)| {
-                        id != relay.peer
-                            || self
-                                .connectors
-                                .table
-                                .peers
-                                .get(leg)
-                                .is_none_or(|leg| leg.key.id != id)
-                    }) {
-                        state.cached_leg = self
-                            .connectors
-                            .find_leg(relay.peer, shop_id)
-                            .map(|leg| (relay.peer, leg));
-                    }
-                    let leg = state.cached_leg.and_then(|(_, leg)| {
+                    let leg = self.connectors.find_leg(relay.peer, shop_id).and_then(|leg| {
                         let leg = self.connectors.table.schedule_peer(leg);
                         if leg.state.limiter.record_packet(index, relay.class, payload.len())
                             && let Some(limits) = leg.state.limiter.get_limits()
