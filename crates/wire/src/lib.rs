@@ -15,6 +15,7 @@ mod record;
 mod route;
 mod signal;
 mod time;
+pub mod variant;
 mod version;
 
 pub use counter::{ClassCounters, DropCause, DropCounters};
