@@ -67,11 +67,6 @@ pub trait Gateway {
     /// Appends the next batch of packets to `buffer`, and describes it.
     fn poll_transmit(&mut self, now: Timestamp, buffer: &mut Vec<u8>) -> Option<Transmit>;
 
-    /// Like [`poll_transmit`](Self::poll_transmit), for the batches that more input would not enlarge.
-    fn poll_early_transmit(&mut self, _now: Timestamp, _buffer: &mut Vec<u8>) -> Option<Transmit> {
-        None
-    }
-
     /// Returns the next tunnel socket that needs a new source port. The driver drains it before
     /// [`poll_transmit`](Self::poll_transmit).
     fn poll_rebind(&mut self) -> Option<usize> {

@@ -74,7 +74,6 @@ struct ShopState {
     /// The latest query.
     query: Query,
     answer_count: u32,
-    previous_leg: Option<usize>,
     /// The unsolicited answers that are still to be sent.
     announcement_count: u8,
     confirmation: Option<Confirmation>,
@@ -366,17 +365,6 @@ impl Gateway for Hub {
         transmit
             .or_else(|| self.shops.poll_transmit(now, buffer))
             .or_else(|| self.acceptor.poll_transmit(buffer))
-    }
-
-    fn poll_early_transmit(&mut self, now: Timestamp, buffer: &mut Vec<u8>) -> Option<Transmit> {
-        self.shops.poll_transmit(now, buffer).or_else(|| {
-            let mut legs = self.connectors.table.peers.iter_mut().map(|(_, leg)| &mut leg.tunnel);
-            let leg = legs.find(|leg| {
-                nestgate_wire::variant::has_variant('f')
-                    && leg.get_path(0).is_some_and(Path::has_full_batch)
-            })?;
-            leg.poll_transmit(now, buffer).map(Into::into)
-        })
     }
 
     fn poll_timeout(&self) -> Timestamp {

@@ -43,14 +43,13 @@ impl Ramp {
 
 /// The batching rules of one worker. The simulator uses them too.
 pub struct Cycle {
-    pub(crate) started_at: Timestamp,
+    started_at: Timestamp,
     /// The moving averages of the time between the starts of iterations, and of the work in one.
     average_length: Duration,
     average_work: Duration,
     /// The same for the bytes of tunnel packets in the busier direction.
     average_bytes: f64,
     fast_stream_until: Timestamp,
-    pub(crate) is_shop: bool,
 }
 
 impl Cycle {
@@ -61,7 +60,6 @@ impl Cycle {
             average_length: 2 * MAX_LOADED_WAIT,
             average_work: Duration::ZERO,
             average_bytes: 0.0,
-            is_shop: false,
             fast_stream_until: Timestamp::ZERO,
         }
     }
@@ -97,9 +95,6 @@ impl Cycle {
 
     /// See [`Edge::set_batch_time`](nestgate_node::Edge::set_batch_time).
     pub fn get_batch_time(&self) -> Duration {
-        if nestgate_wire::variant::has_variant('s') {
-            return Duration::ZERO;
-        }
         BATCH_TIME.get_time(self.get_utilization())
     }
 
@@ -116,11 +111,7 @@ impl Cycle {
     /// How long a worker that has no work at `now` sleeps before it looks for more.
     pub fn get_sleep_time(&self, now: Timestamp) -> Duration {
         let remaining = self.started_at + self.get_length() - now;
-        if !nestgate_wire::variant::has_variant('q') && self.is_loaded() && remaining >= MIN_SLEEP {
-            remaining
-        } else {
-            Duration::ZERO
-        }
+        if self.is_loaded() && remaining >= MIN_SLEEP { remaining } else { Duration::ZERO }
     }
 
     fn get_length(&self) -> Duration {
@@ -128,21 +119,11 @@ impl Cycle {
             return CYCLE_LENGTH.time.start;
         }
         let fill_time = self.average_length.mul_f64(MAX_CYCLE_BYTES / self.average_bytes.max(1.0));
-        self.get_ramp_length().min(fill_time)
+        CYCLE_LENGTH.get_time(self.get_utilization()).min(fill_time)
     }
 
     fn get_loaded_length(&self) -> Duration {
-        self.get_ramp_length() + MAX_LOADED_WAIT
-    }
-
-    fn get_ramp_length(&self) -> Duration {
-        if !self.is_shop && nestgate_wire::variant::has_variant('r') {
-            return CYCLE_LENGTH.time.end;
-        }
-        if !self.is_shop && nestgate_wire::variant::has_variant('v') {
-            return 2 * CYCLE_LENGTH.time.end;
-        }
-        CYCLE_LENGTH.get_time(self.get_utilization())
+        CYCLE_LENGTH.get_time(self.get_utilization()) + MAX_LOADED_WAIT
     }
 
     fn get_utilization(&self) -> f64 {

@@ -19,7 +19,6 @@ pub mod standard_error;
 mod supervisor;
 mod tunnel_socket;
 pub mod usage;
-mod variant_meter;
 mod worker;
 
 pub use nestgate_control::config;

@@ -56,8 +56,6 @@ pub(crate) struct TunnelSockets {
     endpoints: Vec<Endpoint>,
     local_addresses: LocalAddresses,
     buffer: Vec<u8>,
-    /// Variant k: one buffer for each entry of `queue`.
-    buffers: Vec<Vec<u8>>,
     /// Batches in `buffer`, with their offsets.
     queue: Vec<(usize, Transmit)>,
 }
@@ -98,7 +96,6 @@ impl TunnelSockets {
             endpoints: endpoints.collect(),
             local_addresses: LocalAddresses::default(),
             buffer: Vec::new(),
-            buffers: vec![Vec::new(); SEND_BATCH_SIZE],
             queue: Vec::new(),
         }
     }
@@ -123,32 +120,11 @@ impl TunnelSockets {
         &mut self,
         gateway: &mut impl Gateway,
         batch: &mut ReceiveBatch,
-        registry: &Registry,
-    ) {
-        for index in 0..self.endpoints.len() {
-            let mut cost = 0;
-            self.endpoints[index].is_readable |= batch.is_hub;
-            loop {
-                cost =
-                    self.endpoints[index].receive(gateway, batch, &mut self.local_addresses, cost);
-                if nestgate_wire::variant::has_variant('k')
-                    && nestgate_wire::variant::has_variant('d')
-                {
-                    self.transmit_buffers(gateway, registry, true);
-                } else if nestgate_wire::variant::has_variant('d') {
-                    let now = get_time();
-                    while let Some(transmit) = gateway.poll_early_transmit(now, &mut self.buffer) {
-                        self.queue.push((self.buffer.len() - transmit.length, transmit));
-                        if self.queue.len() == SEND_BATCH_SIZE || self.buffer.len() >= 32 << 10 {
-                            self.flush(registry);
-                        }
-                    }
-                }
-                if !self.endpoints[index].is_readable || cost >= RECEIVE_BUDGET {
-                    break;
-                }
-            }
-        }
+    ) -> usize {
+        self.endpoints
+            .iter_mut()
+            .map(|endpoint| endpoint.receive(gateway, batch, &mut self.local_addresses))
+            .sum()
     }
 
     /// Sends everything that `gateway` has scheduled. A packet that the kernel refuses is lost.
@@ -164,23 +140,13 @@ impl TunnelSockets {
                 }
             }
         }
-        if nestgate_wire::variant::has_variant('k') {
-            self.transmit_buffers(gateway, registry, false);
-        }
         let mut now = get_time();
         let mut byte_count = 0;
         while let Some(transmit) = gateway.poll_transmit(now, &mut self.buffer) {
             byte_count += transmit.length;
             let offset = self.buffer.len() - transmit.length;
             self.queue.push((offset, transmit));
-            if self.queue.len() == SEND_BATCH_SIZE
-                || self.buffer.len()
-                    >= if nestgate_wire::variant::has_variant('h') {
-                        32 << 10
-                    } else {
-                        FLUSH_THRESHOLD
-                    }
-            {
+            if self.queue.len() == SEND_BATCH_SIZE || self.buffer.len() >= FLUSH_THRESHOLD {
                 self.flush(registry);
                 now = get_time();
             }
@@ -200,30 +166,6 @@ impl TunnelSockets {
         }
     }
 
-    fn transmit_buffers(
-        &mut self,
-        gateway: &mut impl Gateway,
-        registry: &Registry,
-        is_early: bool,
-    ) {
-        let now = get_time();
-        loop {
-            let buffer = &mut self.buffers[self.queue.len()];
-            buffer.clear();
-            let transmit = if is_early {
-                gateway.poll_early_transmit(now, buffer)
-            } else {
-                gateway.poll_transmit(now, buffer)
-            };
-            let Some(transmit) = transmit else { break };
-            self.queue.push((self.queue.len(), transmit));
-            if self.queue.len() == SEND_BATCH_SIZE {
-                self.flush(registry);
-            }
-        }
-        self.flush(registry);
-    }
-
     fn flush(&mut self, registry: &Registry) {
         let get_source = |transmit: &Transmit| self.local_addresses.get_source(transmit.socket);
         let select_endpoint = |transmit: &Transmit| {
@@ -233,11 +175,7 @@ impl TunnelSockets {
         for run in self.queue.chunk_by(|a, b| select_endpoint(&a.1) == select_endpoint(&b.1)) {
             let messages = run.iter().map(|(offset, transmit)| Message {
                 source: get_source(transmit),
-                ..if self.buffer.is_empty() {
-                    make_message(&self.buffers[*offset], 0, transmit)
-                } else {
-                    make_message(&self.buffer, *offset, transmit)
-                }
+                ..make_message(&self.buffer, *offset, transmit)
             });
             self.endpoints[select_endpoint(&run[0].1)].send(registry, messages);
         }
@@ -335,7 +273,6 @@ impl Endpoint {
         gateway: &mut impl Gateway,
         batch: &mut ReceiveBatch,
         local_addresses: &mut LocalAddresses,
-        mut cost: usize,
     ) -> usize {
         let Some(socket) = &self.socket else {
             self.is_readable = false;
@@ -345,14 +282,13 @@ impl Endpoint {
         if self.has_errors {
             self.has_errors = receive_errors(socket, gateway);
         }
-        if self.is_readable {
+        let mut cost = 0;
+        while self.is_readable && cost < RECEIVE_BUDGET {
             self.is_readable =
                 batch.receive(socket, (RECEIVE_BUDGET - cost).div_ceil(self.message_cost));
-            if nestgate_wire::variant::has_variant('a') {
-                batch.iter_mut().for_each(|(_, payload)| gateway.prefetch_state(payload));
-            }
+            batch.iter_mut().for_each(|(_, payload)| gateway.prefetch_state(payload));
             let now = get_time();
-            let handle_message = |(received, payload): (&crate::socket::Received, &mut [u8])| {
+            for (received, payload) in batch.iter_mut() {
                 if cost == 0 {
                     gateway.record_input_delay(residence::measure_age(received.wall_nanos));
                 }
@@ -370,18 +306,6 @@ impl Endpoint {
                 if gateway.get_realtime_packet_count() != realtime_count {
                     residence::record_arrival(Origin::Tunnel, received.wall_nanos);
                 }
-            };
-            if nestgate_wire::variant::has_variant('i') {
-                let mut messages: Vec<_> = batch.iter_mut().collect();
-                messages.sort_by_key(|(_, payload)| {
-                    payload
-                        .get(1..)
-                        .and_then(|rest| rest.first_chunk())
-                        .map(|bytes| u32::from_ne_bytes(*bytes))
-                });
-                messages.into_iter().for_each(handle_message);
-            } else {
-                batch.iter_mut().for_each(handle_message);
             }
             // A call that only cleared an ICMP error counts too.
             cost += usize::from(self.is_readable) * MIN_MESSAGE_COST;

@@ -207,11 +207,7 @@ impl EventLoop {
         create_deadline_timer()?;
         let mut events = Events::with_capacity(EVENT_CAPACITY);
         let mut next_tick = Timestamp::ZERO;
-        self.batch.is_hub = self.role == Role::Hub;
-        self.cycle.is_shop = self.role == Role::Shop;
-        let mut meter = crate::variant_meter::VariantMeter::new();
         loop {
-            meter.iter_mut().for_each(|meter| meter.record_iteration(self.role));
             let exit = self.handle_commands(gateway, applications);
             if exit == Some(Exit::HandedOver) {
                 return Ok(());
@@ -225,7 +221,7 @@ impl EventLoop {
                 gateway.handle_store_event(get_time(), event);
             }
             applications.update_host_clock(gateway);
-            self.tunnels.receive(gateway, &mut self.batch, self.poll.registry());
+            self.tunnels.receive(gateway, &mut self.batch);
             // Datagrams reach their applications before any stream is served.
             handle_events(gateway, applications, store, &mut notify);
             if self.role != Role::Hub {
@@ -291,16 +287,10 @@ impl EventLoop {
     fn wait_for_events(&mut self, events: &mut Events, deadline: Timestamp) -> io::Result<()> {
         let mut now = get_time();
         self.cycle.end_work(now);
-        let is_polling = nestgate_wire::variant::has_variant('j')
-            && self.role == Role::Hub
-            && self.cycle.is_loaded();
-        let is_idle = deadline
-            > if nestgate_wire::variant::has_variant('g') { self.cycle.started_at } else { now };
-        if !is_polling && is_idle && !self.tunnels.has_input() {
+        if deadline > now && !self.tunnels.has_input() {
             now = self.cycle.wait_for_end(now);
         }
-        let has_ring = self.role == Role::Hub && nestgate_wire::variant::has_variant('n');
-        let is_busy = has_ring || is_polling || deadline <= now || self.tunnels.has_input();
+        let is_busy = deadline <= now || self.tunnels.has_input();
         if !is_busy {
             self.timer.arm(now, deadline, self.cycle.is_loaded())?;
         }

@@ -1,22 +1,21 @@
 //! Packet protection.
 
+use ring::aead::{AES_256_GCM, Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
 use nestgate_wire::DropCause;
 use nestgate_wire::frame::{Frame, RELAY_HEADER_LENGTH};
 use nestgate_wire::packet::{DATA_HEADER_LENGTH, DataHeader, TAG_LENGTH};
-use ring::aead::{AES_256_GCM, Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
 
 /// The encrypted bytes of a partly encrypted packet: the timestamp and the relay frame's header.
 const ENCRYPTED_PREFIX_LENGTH: usize = 4 + RELAY_HEADER_LENGTH;
 
 /// The key of one direction. A nonce is the path index and the path's sequence number.
-pub(crate) struct PacketKey(LessSafeKey, pub(crate) crate::aws_cipher::PacketKey);
+pub(crate) struct PacketKey(LessSafeKey);
 
 impl PacketKey {
     pub(crate) fn new(key: &[u8; 32], use_aes: bool) -> Self {
-        let other = crate::aws_cipher::PacketKey::new(key, use_aes);
         let algorithm = if use_aes { &AES_256_GCM } else { &CHACHA20_POLY1305 };
         let key = UnboundKey::new(algorithm, key).expect("both algorithms take 32-byte keys");
-        Self(LessSafeKey::new(key), other)
+        Self(LessSafeKey::new(key))
     }
 
     /// Encrypts the packet that starts at `start` and ends with `buffer`, and appends its tag.
@@ -27,9 +26,6 @@ impl PacketKey {
         buffer: &mut Vec<u8>,
         start: usize,
     ) {
-        if !nestgate_wire::variant::has_variant('b') {
-            return self.1.seal(header, sequence, buffer, start);
-        }
         #[cfg(fuzzing)]
         nestgate_wire::fuzzing::corrupt_plaintext("Packet", buffer, start + DATA_HEADER_LENGTH);
         let (header_bytes, mut body) = buffer[start..].split_at_mut(DATA_HEADER_LENGTH);
@@ -54,9 +50,6 @@ impl PacketKey {
         sequence: u64,
         packet: &'a mut [u8],
     ) -> Result<&'a [u8], DropCause> {
-        if !nestgate_wire::variant::has_variant('b') {
-            return self.1.open(header, sequence, packet);
-        }
         let (header_bytes, body) =
             packet.split_at_mut_checked(DATA_HEADER_LENGTH).ok_or(DropCause::Malformed)?;
         let (nonce, aad) = (make_nonce(header.path, sequence), Aad::from(header_bytes));

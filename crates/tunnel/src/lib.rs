@@ -3,7 +3,6 @@
 //! It never retransmits, never resequences and has no rate or window. It reports what it measures
 //! as a [`PathSignal`](nestgate_wire::PathSignal), and chooses paths from those signals.
 
-mod aws_cipher;
 mod cipher;
 mod estimator;
 mod fragment;

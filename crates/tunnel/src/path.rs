@@ -62,8 +62,6 @@ pub struct Path {
     liveness: Liveness,
     mtu: MtuSearch,
     queues: ClassQueues,
-    /// Full-size packets that lack only their header and tag.
-    pub packets: Vec<u8>,
     /// When the queued frames must leave.
     send_at: Timestamp,
     /// The first timer of `liveness` and `mtu`, so that a packet need not read their state.
@@ -99,14 +97,9 @@ impl Path {
             estimator: Estimator::default(),
             liveness: Liveness::new(now),
             mtu: MtuSearch::new(MAX_UDP_PAYLOAD + 28 - address.get_header_length()),
-            queues: {
-                let mut queues = ClassQueues::default();
-                queues.is_backbone = kind == TunnelKind::Backbone;
-                queues
-            },
+            queues: ClassQueues::default(),
             send_at: Timestamp::MAX,
             check_at: Timestamp::ZERO,
-            packets: Vec::new(),
             sent_sequence: 0,
             reported_sequence: 0,
             is_eliciting: false,
@@ -190,70 +183,6 @@ impl Path {
         )
     }
 
-    /// Whether waiting for more frames would save no system call.
-    pub fn has_full_batch(&self) -> bool {
-        self.queues.count_bytes() + self.packets.len() >= 36 * 1024
-    }
-
-    /// Makes room for one more packet in `packets`, if that may hold one.
-    pub fn reserve_packet(&mut self) -> bool {
-        let has_room = self.mtu.get_size() == MAX_UDP_PAYLOAD
-            && self.packets.len() < 44 * MAX_UDP_PAYLOAD
-            && !self.queues.has_frames(Priority::Video)
-            && !self.queues.has_frames(Priority::Bulk);
-        if has_room {
-            if self.packets.capacity() == 0 {
-                self.packets = crate::queue::PACKET_BUFFERS
-                    .with_borrow_mut(|pools| pools[self.kind as usize].pop())
-                    .unwrap_or_default();
-            }
-            self.packets.reserve(MAX_UDP_PAYLOAD);
-            (self.is_eliciting, self.send_at) = (true, Timestamp::ZERO);
-        }
-        has_room
-    }
-
-    /// Seals `packets` in place, and adds as many queued frames as the batch takes.
-    fn write_prepared_packets(
-        &mut self,
-        now: Timestamp,
-        keys: &SessionKeys,
-        buffer: &mut Vec<u8>,
-    ) -> Batch {
-        let start = buffer.len();
-        if buffer.is_empty() {
-            std::mem::swap(buffer, &mut self.packets);
-        } else {
-            buffer.append(&mut self.packets);
-        }
-        crate::queue::PACKET_BUFFERS.with_borrow_mut(|pools| {
-            pools[self.kind as usize].push(std::mem::take(&mut self.packets))
-        });
-        self.liveness.record_sent(now, self.sent_sequence + 1);
-        self.mtu.record_sent(now, MAX_UDP_PAYLOAD);
-        self.update_check_time();
-        let is_backbone = self.kind == TunnelKind::Backbone;
-        for packet in buffer[start..].chunks_mut(MAX_UDP_PAYLOAD) {
-            self.sent_sequence += 1;
-            packet[0] = 0x20 | u8::from(is_backbone) << 2 | self.index as u8;
-            let fields = [keys.remote.key_index, self.sent_sequence as u32, now.as_micros() as u32];
-            packet[1..13].copy_from_slice(fields.map(u32::to_be_bytes).as_flattened());
-            keys.send.1.seal_slice(self.index, self.sent_sequence, is_backbone, packet);
-        }
-        let room = 44 - (buffer.len() - start) / MAX_UDP_PAYLOAD;
-        let plan = self.queues.plan_batch(self.get_frame_capacity(), usize::MAX);
-        let count = plan.get_lengths().len().min(if is_backbone { room } else { room.min(1) });
-        for (index, &length) in plan.get_lengths()[..count].iter().enumerate() {
-            let size = if index + 1 < count { MAX_UDP_PAYLOAD } else { length + DATA_OVERHEAD };
-            let is_partly_encrypted = is_backbone && self.queues.is_elastic_relay_next(length);
-            self.write_packet(now, keys, size, is_partly_encrypted, buffer, |queues, buffer| {
-                queues.pop_packet(length, buffer)
-            });
-        }
-        self.is_eliciting &= !self.queues.is_empty();
-        Batch { address: self.address, length: buffer.len() - start, segment_size: MAX_UDP_PAYLOAD }
-    }
-
     /// Queues a ping.
     pub fn send_ping(&mut self) {
         self.push_signalling(&Frame::Ping);
@@ -285,21 +214,10 @@ impl Path {
         }
         let priority = Priority::for_relay(header);
         self.send_at = self.send_at.min(match (priority, self.kind) {
-            _ if nestgate_wire::variant::has_variant('u') => Timestamp::ZERO,
             (Priority::Short, TunnelKind::Uplinks) => now + MAX_ACK_WAIT,
             (Priority::Short, TunnelKind::Backbone) => now + MAX_BACKBONE_ACK_WAIT,
             _ => Timestamp::ZERO,
         });
-        if nestgate_wire::variant::has_variant('k')
-            && matches!(priority, Priority::Video | Priority::Bulk)
-            && packet.len() == nestgate_wire::frame::MAX_INNER_PACKET
-            && self.reserve_packet()
-        {
-            self.packets.extend([0; 13]);
-            Frame::Relay(header, packet).encode(&mut self.packets);
-            self.packets.extend([0; 16]);
-            return Ok(());
-        }
         self.queues.push(priority, &Frame::Relay(header, packet), self.get_frame_capacity())
     }
 
@@ -374,9 +292,7 @@ impl Path {
             return false;
         }
         self.reported_sequence = sequence;
-        if nestgate_wire::variant::has_variant('a') {
-            prefetch_value(&self.estimator);
-        }
+        prefetch_value(&self.estimator);
         self.estimator.handle_feedback(now, feedback, delay);
         self.collector.set_base_rtt(self.get_base_rtt());
         if !self.is_up() {
@@ -430,9 +346,6 @@ impl Path {
             let feedback = self.collector.take_feedback(now);
             self.push_signalling(&Frame::Feedback(feedback));
         }
-        if !self.packets.is_empty() {
-            return Some(self.write_prepared_packets(now, keys, buffer));
-        }
         let start = buffer.len();
         if self.queues.is_empty() {
             self.send_at = Timestamp::MAX;
@@ -472,9 +385,8 @@ impl Path {
                 if index + 1 < lengths.len() { segment_size } else { length + DATA_OVERHEAD };
             // QUIC has encrypted and authenticated it. On an uplink, a second layer also hides
             // that it is QUIC.
-            let is_partly_encrypted = !nestgate_wire::variant::has_variant('o')
-                && self.kind == TunnelKind::Backbone
-                && self.queues.is_elastic_relay_next(length);
+            let is_partly_encrypted =
+                self.kind == TunnelKind::Backbone && self.queues.is_elastic_relay_next(length);
             self.write_packet(now, keys, size, is_partly_encrypted, buffer, |queues, buffer| {
                 queues.pop_packet(length, buffer)
             });

@@ -34,12 +34,6 @@ impl Priority {
 pub(crate) struct ClassQueues {
     queues: [FrameQueue; 4],
     next_fragment_id: u16,
-    pub(crate) is_backbone: bool,
-}
-
-thread_local! {
-    pub(crate) static PACKET_BUFFERS: std::cell::RefCell<[Vec<Vec<u8>>; 2]> = Default::default();
-    static POOLS: std::cell::RefCell<[[Vec<Vec<u8>>; 4]; 2]> = Default::default();
 }
 
 #[derive(Default)]
@@ -69,10 +63,6 @@ impl ClassQueues {
         self.queues.iter().all(|queue| queue.lengths.is_empty())
     }
 
-    pub(crate) fn count_bytes(&self) -> usize {
-        self.queues.iter().map(|queue| queue.bytes.len() - queue.sent_bytes).sum()
-    }
-
     pub(crate) fn has_frames(&self, priority: Priority) -> bool {
         !self.queues[priority as usize].lengths.is_empty()
     }
@@ -89,19 +79,7 @@ impl ClassQueues {
         if start > MAX_QUEUE_BYTES {
             return Err(DropCause::QueueFull);
         }
-        if queue.bytes.capacity() == 0 {
-            queue.bytes = POOLS
-                .with_borrow_mut(|pools| {
-                    pools[usize::from(self.is_backbone)][priority as usize].pop()
-                })
-                .unwrap_or_default();
-        }
         frame.encode(&mut queue.bytes);
-        if nestgate_wire::variant::has_variant('c') {
-            let length = queue.bytes.len() - start;
-            let spare = queue.bytes.spare_capacity_mut();
-            nestgate_wire::prefetch_value(&spare[..length.min(spare.len())]);
-        }
         let length = queue.bytes.len() - start;
         if length <= capacity {
             queue.lengths.push(length as u16);
@@ -160,10 +138,7 @@ impl ClassQueues {
 
     /// Moves the frames of the next planned packet, `length` bytes, to `buffer`.
     pub(crate) fn pop_packet(&mut self, mut length: usize, buffer: &mut Vec<u8>) {
-        for (index, queue) in self.queues.iter_mut().enumerate() {
-            if queue.lengths.is_empty() {
-                continue;
-            }
+        for queue in &mut self.queues {
             let start = queue.sent_bytes;
             while length > 0
                 && let Some(&frame_length) = queue.lengths.get(queue.sent_frames)
@@ -176,12 +151,6 @@ impl ClassQueues {
             if queue.sent_frames == queue.lengths.len() {
                 queue.bytes.clear();
                 queue.lengths.clear();
-                if nestgate_wire::variant::has_variant('e') {
-                    POOLS.with_borrow_mut(|pools| {
-                        pools[usize::from(self.is_backbone)][index]
-                            .push(std::mem::take(&mut queue.bytes))
-                    });
-                }
                 (queue.sent_bytes, queue.sent_frames) = (0, 0);
             }
         }

@@ -106,9 +106,7 @@ impl FeedbackCollector {
     }
 
     fn get_wait(&self) -> Duration {
-        if nestgate_wire::variant::has_variant('x')
-            || self.unreported_large_count >= BUSY_PACKET_COUNT
-        {
+        if self.unreported_large_count >= BUSY_PACKET_COUNT {
             self.busy_wait.max(MIN_FEEDBACK_DELAY)
         } else {
             MAX_FEEDBACK_DELAY

@@ -169,19 +169,6 @@ impl Tunnel {
         header: DataHeader,
         source: Option<PathAddress>,
         packet: &mut [u8],
-        deliver: impl FnMut(Received<'_>),
-    ) -> Result<(), DropCause> {
-        self.handle_packet_into(now, header, source, packet, None, deliver)
-    }
-
-    /// The same, but decrypts into `output` if that is given.
-    pub fn handle_packet_into(
-        &mut self,
-        now: Timestamp,
-        header: DataHeader,
-        source: Option<PathAddress>,
-        packet: &mut [u8],
-        output: Option<&mut [u8]>,
         mut deliver: impl FnMut(Received<'_>),
     ) -> Result<(), DropCause> {
         let keys = std::iter::once(&self.keys)
@@ -195,10 +182,7 @@ impl Tunnel {
             return Err(DropCause::Replayed);
         }
         let size = packet.len();
-        let plaintext = match output {
-            Some(output) => keys.receive.1.open_into(header.path, sequence, packet, output)?,
-            None => keys.receive.open(header, sequence, packet)?,
-        };
+        let plaintext = keys.receive.open(header, sequence, packet)?;
         let (timestamp, frames) = plaintext.split_first_chunk().ok_or(DropCause::Malformed)?;
         let path = match source {
             Some(address) if sequence > highest => self.set_path_address(now, header.path, address),

@@ -15,7 +15,6 @@ mod record;
 mod route;
 mod signal;
 mod time;
-pub mod variant;
 mod version;
 
 pub use counter::{ClassCounters, DropCause, DropCounters};

@@ -10,7 +10,6 @@ use crate::message::{DownlinkSignal, Message};
 use crate::select_worker;
 
 impl Hub {
-    #[expect(unsafe_code)]
     pub(super) fn receive_from_shop(
         &mut self,
         now: Timestamp,
@@ -24,24 +23,11 @@ impl Hub {
         let mut messages = Vec::new();
         let mut limit_message = None;
         self.worker_delay.record_bytes(packet.len());
-        let guessed_leg = state
-            .previous_leg
-            .filter(|_| nestgate_wire::variant::has_variant('l') && packet.len() == 1472);
-        let output = guessed_leg.and_then(|leg| {
-            let path = self.connectors.table.peers.get_mut(leg)?.tunnel.get_path_mut(0)?;
-            // SAFETY: the capacity is reserved. Only a packet of one full frame appends to `packets`.
-            path.reserve_packet()
-                .then(|| unsafe { path.packets.as_mut_ptr().add(path.packets.len() + 9) })
-        });
-        // SAFETY: as above.
-        let plaintext =
-            output.map(|output| unsafe { std::slice::from_raw_parts_mut(output, 1447) });
-        shop.tunnel.handle_packet_into(now, header, Some(source), packet, plaintext, |item| {
+        shop.tunnel.handle_packet(now, header, Some(source), packet, |item| {
             let result = match item {
                 Received::Relay(relay, payload) => {
                     self.realtime_packet_count += u64::from(relay.realtime);
                     let leg = self.connectors.find_leg(relay.peer, shop_id).and_then(|leg| {
-                        state.previous_leg = Some(leg);
                         let leg = self.connectors.table.schedule_peer(leg);
                         if leg.state.limiter.record_packet(index, relay.class, payload.len())
                             && let Some(limits) = leg.state.limiter.get_limits()
@@ -54,21 +40,6 @@ impl Hub {
                     leg.ok_or(DropCause::NoRoute).and_then(|(leg, limiter)| {
                         self.worker_delay.admit_packet(relay.class)?;
                         limiter.admit_packet(relay.class, payload.len())?;
-                        if let Some(output) = output
-                            && state.previous_leg == guessed_leg
-                            && payload.len() == 1436
-                            && matches!(
-                                relay.class,
-                                nestgate_wire::Class::Video | nestgate_wire::Class::Bulk
-                            )
-                        {
-                            // SAFETY: the frame is in the leg's buffer, and sealing writes the remaining bytes.
-                            unsafe {
-                                output.add(5).cast::<[u8; 4]>().write(shop_id.0.to_be_bytes());
-                                leg.packets.set_len(leg.packets.len() + 1472);
-                            }
-                            return Ok(());
-                        }
                         leg.send_relay(now, RelayHeader { peer: shop_id, ..relay }, payload)
                     })
                 }
@@ -115,9 +86,7 @@ impl Hub {
                     self.shops.find_index(relay.peer).ok_or(DropCause::NoRoute).and_then(|shop| {
                         self.worker_delay.admit_packet(relay.class)?;
                         let shop = self.shops.schedule_peer(shop);
-                        if nestgate_wire::variant::has_variant('a') {
-                            shop.tunnel.prefetch_send_state(relay.path);
-                        }
+                        shop.tunnel.prefetch_send_state(relay.path);
                         shop.state.shares.record_packet(
                             now,
                             connector,

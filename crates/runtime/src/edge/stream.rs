@@ -402,7 +402,6 @@ impl Stream {
             self.recent_length * (-pause.div_duration_f32(RATE_AVERAGE_TIME)).exp() + length as f32;
         let is_slow = self.recent_length < MAX_SLOW_RATE * RATE_AVERAGE_TIME.as_secs_f32();
         if is_loaded
-            && !nestgate_wire::variant::has_variant('t')
             && is_slow
             && !self.is_readable
             && length >= MIN_SLOW_READ

@@ -1,13 +1,6 @@
 //! `recvmmsg` and `sendmmsg` with the control messages that the gateways use. Nothing allocates.
 #![expect(unsafe_code)]
 
-mod packet_ring;
-mod uring;
-
-thread_local! {
-    static RING: std::cell::RefCell<Option<packet_ring::PacketRing>> = const { std::cell::RefCell::new(None) };
-}
-
 use std::mem::{MaybeUninit, zeroed};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV6};
 use std::os::fd::AsRawFd;
@@ -34,8 +27,6 @@ pub(super) type ControlBuffer = [u64; 16];
 pub(crate) struct ReceiveBatch {
     buffers: Vec<u8>,
     received: Vec<Received>,
-    uring: Option<uring::Uring>,
-    pub(crate) is_hub: bool,
 }
 
 /// The metadata of one datagram or GRO batch.
@@ -53,44 +44,19 @@ pub(crate) struct Received {
     /// The errno of an entry of the error queue.
     error_number: Option<u32>,
     length: usize,
-    /// Where the payload is.
-    address: usize,
 }
 
 impl ReceiveBatch {
     pub(crate) fn new(capacity: usize) -> Self {
         let capacity = capacity.min(MAX_RECEIVE_BATCH_SIZE);
         let buffers = vec![0; capacity * BUFFER_SIZE];
-        Self { buffers, received: Vec::with_capacity(capacity), uring: None, is_hub: false }
+        Self { buffers, received: Vec::with_capacity(capacity) }
     }
 
     /// Replaces the content with at most `max_count` queued messages. Returns whether the socket
     /// may hold more.
     pub(crate) fn receive(&mut self, socket: &Socket, max_count: usize) -> bool {
         self.received.clear();
-        if self.is_hub {
-            let has_frames = RING.with_borrow_mut(|ring| {
-                if ring.is_none() && nestgate_wire::variant::has_variant('n') {
-                    *ring = Some(
-                        packet_ring::PacketRing::new(socket).expect("packet rings are available"),
-                    );
-                }
-                ring.as_mut().is_some_and(|ring| {
-                    ring.set_receiving(socket, nestgate_wire::variant::has_variant('n')).is_ok()
-                        && ring.receive(&mut self.received)
-                })
-            });
-            if has_frames {
-                return true;
-            }
-            if nestgate_wire::variant::has_variant('m') {
-                return self.uring.get_or_insert_with(uring::Uring::new).receive(
-                    socket,
-                    &mut self.buffers,
-                    &mut self.received,
-                );
-            }
-        }
         let buffers = self.buffers.chunks_exact_mut(BUFFER_SIZE).take(max_count);
         let capacity = buffers.len();
         match receive_messages(socket, buffers, 0, |received| self.received.push(received)) {
@@ -101,12 +67,9 @@ impl ReceiveBatch {
     }
 
     pub(crate) fn iter_mut(&mut self) -> impl Iterator<Item = (&Received, &mut [u8])> {
-        // SAFETY: the payloads are distinct, and valid until the next call of `receive`.
-        self.received.iter().map(|received| {
-            (received, unsafe {
-                std::slice::from_raw_parts_mut(received.address as *mut u8, received.length)
-            })
-        })
+        let buffers = self.buffers.chunks_exact_mut(BUFFER_SIZE);
+        let pairs = self.received.iter().zip(buffers);
+        pairs.map(|(received, buffer)| (received, &mut buffer[..received.length]))
     }
 }
 
@@ -184,7 +147,6 @@ unsafe fn parse_header(header: &libc::mmsghdr) -> Received {
             traffic_class: 0,
             error_number: None,
             length,
-            address: (*header.msg_hdr.msg_iov).iov_base as usize,
         };
         let mut next = libc::CMSG_FIRSTHDR(&header.msg_hdr);
         while let Some(control) = next.as_ref() {
@@ -247,10 +209,6 @@ pub(crate) fn send_messages<'a>(
     socket: &Socket,
     messages: impl Iterator<Item = Message<'a>>,
 ) -> io::Result<usize> {
-    if nestgate_wire::variant::has_variant('p') && RING.with_borrow(Option::is_some) {
-        return Ok(RING
-            .with_borrow_mut(|ring| ring.as_mut().map_or(0, |ring| ring.send_messages(messages))));
-    }
     let mut slots = [const { MaybeUninit::<Slot<SockaddrStorage>>::uninit() }; SEND_BATCH_SIZE];
     let mut headers = [MaybeUninit::<libc::mmsghdr>::uninit(); SEND_BATCH_SIZE];
     let mut count = 0;

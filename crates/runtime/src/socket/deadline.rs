@@ -92,9 +92,7 @@ fn send_with_hook(
             return Err(io::ErrorKind::TimedOut.into());
         }
         // A timer that is pending for an earlier deadline serves too, so most calls arm none.
-        if !nestgate_wire::variant::has_variant('w')
-            && (EXPIRES_AT.get() <= now || EXPIRES_AT.get() > deadline)
-        {
+        if EXPIRES_AT.get() <= now || EXPIRES_AT.get() > deadline {
             arm_timer(deadline)?;
             continue;
         }
