@@ -37,10 +37,6 @@ pub trait Gateway {
         packet: &mut [u8],
     );
 
-    /// Announces a packet that [`handle_packet`](Self::handle_packet) will get soon, so that the
-    /// cache misses of a batch overlap. It has no other effect, and a driver may omit it.
-    fn prefetch_state(&self, _packet: &[u8]) {}
-
     /// Reports an ICMP port-unreachable error for a packet sent to `remote`. A hub uses it to
     /// distinguish an exited connector from a paused one.
     fn handle_port_unreachable(&mut self, _now: Timestamp, _remote: SocketAddr) {}

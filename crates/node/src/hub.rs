@@ -292,14 +292,6 @@ impl Gateway for Hub {
         }
     }
 
-    fn prefetch_state(&self, packet: &[u8]) {
-        if let Ok(Packet::Data(header)) = Packet::parse(packet)
-            && let Some(index) = self.shops.find_by_key_index(header.key_index)
-        {
-            self.shops.peers[index].tunnel.prefetch_receive_state(header);
-        }
-    }
-
     fn handle_port_unreachable(&mut self, now: Timestamp, remote: SocketAddr) {
         for index in self.connectors.table.list_indexes() {
             let leg = &mut self.connectors.table.peers[index];

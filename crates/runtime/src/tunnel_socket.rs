@@ -286,7 +286,6 @@ impl Endpoint {
         while self.is_readable && cost < RECEIVE_BUDGET {
             self.is_readable =
                 batch.receive(socket, (RECEIVE_BUDGET - cost).div_ceil(self.message_cost));
-            batch.iter_mut().for_each(|(_, payload)| gateway.prefetch_state(payload));
             let now = get_time();
             for (received, payload) in batch.iter_mut() {
                 if cost == 0 {
