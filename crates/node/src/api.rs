@@ -37,6 +37,10 @@ pub trait Gateway {
         packet: &mut [u8],
     );
 
+    /// Announces a packet that [`handle_packet`](Self::handle_packet) will get soon, so that the
+    /// cache misses of a batch overlap. It has no other effect, and a driver may omit it.
+    fn prefetch_state(&self, _packet: &[u8]) {}
+
     /// Reports an ICMP port-unreachable error for a packet sent to `remote`. A hub uses it to
     /// distinguish an exited connector from a paused one.
     fn handle_port_unreachable(&mut self, _now: Timestamp, _remote: SocketAddr) {}
@@ -62,6 +66,12 @@ pub trait Gateway {
 
     /// Appends the next batch of packets to `buffer`, and describes it.
     fn poll_transmit(&mut self, now: Timestamp, buffer: &mut Vec<u8>) -> Option<Transmit>;
+
+    /// Like [`poll_transmit`](Self::poll_transmit), for the batches that gain nothing from more input.
+    /// A driver may drain it between packets, while their bytes are in the cache.
+    fn poll_early_transmit(&mut self, _now: Timestamp, _buffer: &mut Vec<u8>) -> Option<Transmit> {
+        None
+    }
 
     /// Returns the next tunnel socket that needs a new source port. The driver drains it before
     /// [`poll_transmit`](Self::poll_transmit).

@@ -47,6 +47,8 @@ const METERED_IDLE_PATH_TIMEOUT: Duration = Duration::from_secs(150);
 /// flight on a satellite, or after `DRAIN_TIMEOUT`.
 const DRAIN_QUIET_TIME: Duration = Duration::from_millis(1500);
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
+/// A leg with this many queued bytes sends them at once. With padding, they nearly fill a GSO batch.
+const FULL_BATCH_BYTES: usize = 40 << 10;
 
 /// One worker of a hub.
 pub struct Hub {
@@ -292,6 +294,14 @@ impl Gateway for Hub {
         }
     }
 
+    fn prefetch_state(&self, packet: &[u8]) {
+        if let Ok(Packet::Data(header)) = Packet::parse(packet)
+            && let Some(index) = self.shops.find_by_key_index(header.key_index)
+        {
+            self.shops.peers[index].tunnel.prefetch_receive_state(header);
+        }
+    }
+
     fn handle_port_unreachable(&mut self, now: Timestamp, remote: SocketAddr) {
         for index in self.connectors.table.list_indexes() {
             let leg = &mut self.connectors.table.peers[index];
@@ -357,6 +367,15 @@ impl Gateway for Hub {
         transmit
             .or_else(|| self.shops.poll_transmit(now, buffer))
             .or_else(|| self.acceptor.poll_transmit(buffer))
+    }
+
+    fn poll_early_transmit(&mut self, now: Timestamp, buffer: &mut Vec<u8>) -> Option<Transmit> {
+        let has_full_batch = |path: &Path| path.count_queued_bytes() >= FULL_BATCH_BYTES;
+        self.shops.poll_transmit(now, buffer).or_else(|| {
+            let legs = self.connectors.table.peers.iter_mut().map(|(_, leg)| &mut leg.tunnel);
+            legs.filter(|leg| leg.get_path(0).is_some_and(has_full_batch))
+                .find_map(|leg| leg.poll_transmit(now, buffer).map(Into::into))
+        })
     }
 
     fn poll_timeout(&self) -> Timestamp {

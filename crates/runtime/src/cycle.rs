@@ -17,9 +17,6 @@ const CYCLE_LENGTH: Ramp =
 /// is three packets at 8 Mbit/s.
 const BATCH_TIME: Ramp =
     Ramp { utilization: 0.4..0.7, time: Duration::ZERO..Duration::from_millis(4) };
-/// A cycle lasts no longer than this many bytes take. More would leave the L2 cache, and fill the
-/// socket buffers of a fast flow.
-const MAX_CYCLE_BYTES: f64 = 262_144.0;
 /// For this long after [`Cycle::record_fast_stream`], the cycle has its least length.
 const FAST_STREAM_HOLD: Duration = Duration::from_millis(10);
 /// A worker is loaded if its next input arrives within this time after a cycle, on average.
@@ -47,8 +44,6 @@ pub struct Cycle {
     /// The moving averages of the time between the starts of iterations, and of the work in one.
     average_length: Duration,
     average_work: Duration,
-    /// The same for the bytes of tunnel packets in the busier direction.
-    average_bytes: f64,
     fast_stream_until: Timestamp,
 }
 
@@ -59,7 +54,6 @@ impl Cycle {
             started_at: now,
             average_length: 2 * MAX_LOADED_WAIT,
             average_work: Duration::ZERO,
-            average_bytes: 0.0,
             fast_stream_until: Timestamp::ZERO,
         }
     }
@@ -75,11 +69,6 @@ impl Cycle {
     pub fn end_work(&mut self, now: Timestamp) {
         let work = (now - self.started_at).min(4 * self.get_loaded_length());
         update_average(&mut self.average_work, work);
-    }
-
-    /// Records the bytes that an iteration has received or sent, whichever are more.
-    pub fn record_bytes(&mut self, byte_count: usize) {
-        self.average_bytes += (byte_count as f64 - self.average_bytes) / 32.0;
     }
 
     /// Records that one stream has filled a whole turn. A long cycle would limit it to one socket
@@ -118,8 +107,7 @@ impl Cycle {
         if self.started_at < self.fast_stream_until {
             return CYCLE_LENGTH.time.start;
         }
-        let fill_time = self.average_length.mul_f64(MAX_CYCLE_BYTES / self.average_bytes.max(1.0));
-        CYCLE_LENGTH.get_time(self.get_utilization()).min(fill_time)
+        CYCLE_LENGTH.get_time(self.get_utilization())
     }
 
     fn get_loaded_length(&self) -> Duration {
@@ -141,16 +129,12 @@ mod tests {
 
     #[test]
     fn cycle_and_batch_time_grow_with_utilization() {
-        for (work_micros, byte_count, expected_cycle, expected_batch) in [
-            (20, 0, 150..151, 0..1),
-            (55, 0, 1030..1070, 1900..2100),
-            (90, 0, 1500..1501, 4000..4001),
-            (90, 65_536, 390..410, 4000..4001),
-        ] {
+        for (work_micros, expected_cycle, expected_batch) in
+            [(20, 150..151, 0..1), (55, 1030..1070, 1900..2100), (90, 1500..1501, 4000..4001)]
+        {
             let mut now = Timestamp::ZERO + Duration::from_secs(1);
             let mut cycle = Cycle::new(now);
             for _ in 0..1000 {
-                cycle.record_bytes(byte_count);
                 cycle.end_work(now + Duration::from_micros(work_micros));
                 now += Duration::from_micros(100);
                 cycle.start(now);

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use mio::{Interest, Registry};
 use nestgate_node::{Gateway, Transmit};
+use nestgate_wire::Timestamp;
 use nix::net::if_::if_nametoindex;
 use socket2::{Socket, Type};
 use tracing::{info, warn};
@@ -26,7 +27,7 @@ use crate::worker::Source;
 /// Bytes per kernel buffer: 20 ms at 3.35 Gbit/s. The kernel allocates only what is queued.
 const KERNEL_BUFFER_SIZE: i32 = 8 << 20;
 /// Queued bytes that trigger a `sendmmsg` call, so that they are still in the L2 cache.
-const FLUSH_THRESHOLD: usize = 128 << 10;
+const FLUSH_THRESHOLD: usize = 32 << 10;
 /// The most bytes that one iteration of the event loop reads from a socket: about 2 ms of work. An
 /// overloaded worker must empty its socket to find the voice in it, and then sends larger batches.
 const RECEIVE_BUDGET: usize = 1536 << 10;
@@ -115,21 +116,32 @@ impl TunnelSockets {
         self.endpoints.iter().any(|endpoint| endpoint.is_readable || endpoint.has_errors)
     }
 
-    /// Passes a bounded amount from each readable socket to `gateway`, and returns its bytes.
+    /// Passes a bounded amount from each readable socket to `gateway`.
     pub(crate) fn receive(
         &mut self,
         gateway: &mut impl Gateway,
         batch: &mut ReceiveBatch,
-    ) -> usize {
-        self.endpoints
-            .iter_mut()
-            .map(|endpoint| endpoint.receive(gateway, batch, &mut self.local_addresses))
-            .sum()
+        registry: &Registry,
+    ) {
+        for index in 0..self.endpoints.len() {
+            self.endpoints[index].receive_errors(gateway);
+            let mut cost = 0;
+            while self.endpoints[index].is_readable && cost < RECEIVE_BUDGET {
+                cost = self.endpoints[index].receive_batch(
+                    gateway,
+                    batch,
+                    &mut self.local_addresses,
+                    cost,
+                );
+                self.queue_batches(registry, |now, buffer| {
+                    gateway.poll_early_transmit(now, buffer)
+                });
+            }
+        }
     }
 
     /// Sends everything that `gateway` has scheduled. A packet that the kernel refuses is lost.
-    /// Returns the bytes.
-    pub(crate) fn transmit(&mut self, gateway: &mut impl Gateway, registry: &Registry) -> usize {
+    pub(crate) fn transmit(&mut self, gateway: &mut impl Gateway, registry: &Registry) {
         while let Some(index) = gateway.poll_rebind() {
             for endpoint in &mut self.endpoints[index * 2..][..2] {
                 if endpoint.socket.take().is_some() {
@@ -140,19 +152,8 @@ impl TunnelSockets {
                 }
             }
         }
-        let mut now = get_time();
-        let mut byte_count = 0;
-        while let Some(transmit) = gateway.poll_transmit(now, &mut self.buffer) {
-            byte_count += transmit.length;
-            let offset = self.buffer.len() - transmit.length;
-            self.queue.push((offset, transmit));
-            if self.queue.len() == SEND_BATCH_SIZE || self.buffer.len() >= FLUSH_THRESHOLD {
-                self.flush(registry);
-                now = get_time();
-            }
-        }
+        self.queue_batches(registry, |now, buffer| gateway.poll_transmit(now, buffer));
         self.flush(registry);
-        byte_count
     }
 
     /// Allows failed endpoints to open again, and closes those whose interface was replaced.
@@ -162,6 +163,22 @@ impl TunnelSockets {
                 && endpoint.binding.get_interface_index() != endpoint.interface_index
             {
                 endpoint.socket = None;
+            }
+        }
+    }
+
+    fn queue_batches(
+        &mut self,
+        registry: &Registry,
+        mut poll_batch: impl FnMut(Timestamp, &mut Vec<u8>) -> Option<Transmit>,
+    ) {
+        let mut now = get_time();
+        while let Some(transmit) = poll_batch(now, &mut self.buffer) {
+            let offset = self.buffer.len() - transmit.length;
+            self.queue.push((offset, transmit));
+            if self.queue.len() == SEND_BATCH_SIZE || self.buffer.len() >= FLUSH_THRESHOLD {
+                self.flush(registry);
+                now = get_time();
             }
         }
     }
@@ -268,48 +285,48 @@ impl Endpoint {
         Ok(socket)
     }
 
-    fn receive(
+    fn receive_errors(&mut self, gateway: &mut impl Gateway) {
+        let socket = self.socket.as_ref().filter(|_| self.has_errors);
+        self.has_errors = socket.is_some_and(|socket| receive_errors(socket, gateway));
+    }
+
+    /// Adds the cost of one batch to `cost`, the part of [`RECEIVE_BUDGET`] that this iteration has used.
+    fn receive_batch(
         &mut self,
         gateway: &mut impl Gateway,
         batch: &mut ReceiveBatch,
         local_addresses: &mut LocalAddresses,
+        mut cost: usize,
     ) -> usize {
         let Some(socket) = &self.socket else {
             self.is_readable = false;
-            self.has_errors = false;
             return 0;
         };
-        if self.has_errors {
-            self.has_errors = receive_errors(socket, gateway);
-        }
-        let mut cost = 0;
-        while self.is_readable && cost < RECEIVE_BUDGET {
-            self.is_readable =
-                batch.receive(socket, (RECEIVE_BUDGET - cost).div_ceil(self.message_cost));
-            let now = get_time();
-            for (received, payload) in batch.iter_mut() {
-                if cost == 0 {
-                    gateway.record_input_delay(residence::measure_age(received.wall_nanos));
-                }
-                self.binding.count_packets(received.remote, payload, received.segment_size);
-                cost += payload.len().max(MIN_MESSAGE_COST);
-                self.message_cost =
-                    (self.message_cost * 7 + payload.len().max(MIN_MESSAGE_COST)) / 8;
-                let socket_index = received
-                    .local
-                    .map_or(self.index / 2, |local| local_addresses.assign_socket_index(local));
-                let realtime_count = gateway.get_realtime_packet_count();
-                for packet in payload.chunks_mut(received.segment_size) {
-                    gateway.handle_packet(now, socket_index, received.remote, packet);
-                }
-                if gateway.get_realtime_packet_count() != realtime_count {
-                    residence::record_arrival(Origin::Tunnel, received.wall_nanos);
-                }
+        self.is_readable =
+            batch.receive(socket, (RECEIVE_BUDGET - cost).div_ceil(self.message_cost));
+        batch.iter_mut().for_each(|(_, payload)| gateway.prefetch_state(payload));
+        batch.iter_mut().for_each(|(_, payload)| gateway.prefetch_state(payload));
+        let now = get_time();
+        for (received, payload) in batch.iter_mut() {
+            if cost == 0 {
+                gateway.record_input_delay(residence::measure_age(received.wall_nanos));
             }
-            // A call that only cleared an ICMP error counts too.
-            cost += usize::from(self.is_readable) * MIN_MESSAGE_COST;
+            self.binding.count_packets(received.remote, payload, received.segment_size);
+            cost += payload.len().max(MIN_MESSAGE_COST);
+            self.message_cost = (self.message_cost * 7 + payload.len().max(MIN_MESSAGE_COST)) / 8;
+            let socket_index = received
+                .local
+                .map_or(self.index / 2, |local| local_addresses.assign_socket_index(local));
+            let realtime_count = gateway.get_realtime_packet_count();
+            for packet in payload.chunks_mut(received.segment_size) {
+                gateway.handle_packet(now, socket_index, received.remote, packet);
+            }
+            if gateway.get_realtime_packet_count() != realtime_count {
+                residence::record_arrival(Origin::Tunnel, received.wall_nanos);
+            }
         }
-        cost
+        // A call that only cleared an ICMP error counts too.
+        cost + usize::from(self.is_readable) * MIN_MESSAGE_COST
     }
 
     fn send<'a>(

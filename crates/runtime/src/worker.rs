@@ -221,7 +221,7 @@ impl EventLoop {
                 gateway.handle_store_event(get_time(), event);
             }
             applications.update_host_clock(gateway);
-            self.tunnels.receive(gateway, &mut self.batch);
+            self.tunnels.receive(gateway, &mut self.batch, self.poll.registry());
             // Datagrams reach their applications before any stream is served.
             handle_events(gateway, applications, store, &mut notify);
             if self.role != Role::Hub {

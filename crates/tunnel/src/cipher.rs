@@ -1,9 +1,9 @@
 //! Packet protection.
 
-use aws_lc_rs::aead::{AES_256_GCM, Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
 use nestgate_wire::DropCause;
 use nestgate_wire::frame::{Frame, RELAY_HEADER_LENGTH};
 use nestgate_wire::packet::{DATA_HEADER_LENGTH, DataHeader, TAG_LENGTH};
+use ring::aead::{AES_256_GCM, Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
 
 /// The encrypted bytes of a partly encrypted packet: the timestamp and the relay frame's header.
 const ENCRYPTED_PREFIX_LENGTH: usize = 4 + RELAY_HEADER_LENGTH;
@@ -58,10 +58,9 @@ impl PacketKey {
         }
         let (plaintext, tag) =
             body.split_last_chunk_mut::<TAG_LENGTH>().ok_or(DropCause::Malformed)?;
-        let prefix = plaintext.first_chunk_mut().ok_or(DropCause::Malformed)?;
-        let ciphertext: [u8; ENCRYPTED_PREFIX_LENGTH] = *prefix;
+        let prefix = plaintext.get_mut(..ENCRYPTED_PREFIX_LENGTH).ok_or(DropCause::Malformed)?;
         self.0
-            .open_separate_gather(nonce, aad, &ciphertext, tag, prefix)
+            .open_in_place_separate_tag(nonce, aad, (*tag).into(), prefix, 0..)
             .map_err(|_| DropCause::Forged)?;
         // Anyone can append bytes after the relay frame, so they must not be parsed as frames.
         let mut rest = &plaintext[4..];

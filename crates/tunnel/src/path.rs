@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use nestgate_wire::frame::{Feedback, Frame, RELAY_HEADER_LENGTH, RelayHeader};
 use nestgate_wire::packet::{DATA_OVERHEAD, DataHeader, MAX_UDP_PAYLOAD, Packet};
-use nestgate_wire::{DropCause, PathSignal, Timestamp};
+use nestgate_wire::{DropCause, PathSignal, Timestamp, prefetch_value};
 
 use crate::estimator::Estimator;
 use crate::fragment::FragmentBuffer;
@@ -97,7 +97,7 @@ impl Path {
             estimator: Estimator::default(),
             liveness: Liveness::new(now),
             mtu: MtuSearch::new(MAX_UDP_PAYLOAD + 28 - address.get_header_length()),
-            queues: ClassQueues::default(),
+            queues: ClassQueues::new(kind),
             send_at: Timestamp::MAX,
             check_at: Timestamp::ZERO,
             sent_sequence: 0,
@@ -183,6 +183,11 @@ impl Path {
         )
     }
 
+    /// The bytes of the frames that wait for a packet.
+    pub fn count_queued_bytes(&self) -> usize {
+        self.queues.count_bytes()
+    }
+
     /// Queues a ping.
     pub fn send_ping(&mut self) {
         self.push_signalling(&Frame::Ping);
@@ -232,6 +237,23 @@ impl Path {
         }
     }
 
+    /// Prefetches what every received packet reads or writes.
+    pub(crate) fn prefetch_receive_state(&self) {
+        prefetch_value(&self.address);
+        prefetch_value(&self.collector);
+        prefetch_value(&self.liveness);
+        prefetch_value(&self.send_at);
+        prefetch_value(&self.received_packet_count);
+    }
+
+    /// Prefetches what queueing and sending a frame reads or writes.
+    pub(crate) fn prefetch_send_state(&self) {
+        self.prefetch_receive_state();
+        prefetch_value(&self.queues);
+        prefetch_value(&self.mtu);
+        prefetch_value(&self.is_eliciting);
+    }
+
     pub(crate) fn set_address(&mut self, address: PathAddress) {
         if address.get_header_length() != self.address.get_header_length() {
             self.mtu = MtuSearch::new(MAX_UDP_PAYLOAD + 28 - address.get_header_length());
@@ -275,6 +297,7 @@ impl Path {
             return false;
         }
         self.reported_sequence = sequence;
+        prefetch_value(&self.estimator);
         self.estimator.handle_feedback(now, feedback, delay);
         self.collector.set_base_rtt(self.get_base_rtt());
         if !self.is_up() {

@@ -1,11 +1,24 @@
 //! The class queues of one path, and the packing of frames into packets.
 
+use std::cell::RefCell;
+
 use nestgate_wire::frame::{FRAGMENT_HEADER_LENGTH, Frame, RelayHeader};
 use nestgate_wire::packet::MAX_BATCH_PACKETS;
-use nestgate_wire::{Class, DropCause};
+use nestgate_wire::{Class, DropCause, prefetch_value};
+
+use crate::tunnel::TunnelKind;
 
 /// The most bytes in one queue. Senders pace, so a queue holds the input of one event-loop turn.
 const MAX_QUEUE_BYTES: usize = 4 << 20;
+/// The most empty queues that a thread keeps for each kind of tunnel and priority.
+const MAX_SPARE_QUEUES: usize = 64;
+
+type SpareQueues = [[Vec<Box<FrameQueue>>; 4]; 2];
+
+thread_local! {
+    /// A path takes the most recently emptied queue, whose memory is still in the cache.
+    static SPARE_QUEUES: RefCell<SpareQueues> = RefCell::default();
+}
 
 /// The order in which frames leave.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -30,9 +43,10 @@ impl Priority {
 }
 
 /// Encoded frames that wait for a packet.
-#[derive(Default)]
 pub(crate) struct ClassQueues {
-    queues: [FrameQueue; 4],
+    kind: TunnelKind,
+    /// `None` while a priority has no frames.
+    queues: [Option<Box<FrameQueue>>; 4],
     next_fragment_id: u16,
 }
 
@@ -59,12 +73,20 @@ impl BatchPlan {
 }
 
 impl ClassQueues {
+    pub(crate) fn new(kind: TunnelKind) -> Self {
+        Self { kind, queues: Default::default(), next_fragment_id: 0 }
+    }
+
+    pub(crate) fn count_bytes(&self) -> usize {
+        self.queues.iter().flatten().map(|queue| queue.bytes.len() - queue.sent_bytes).sum()
+    }
+
     pub(crate) fn is_empty(&self) -> bool {
-        self.queues.iter().all(|queue| queue.lengths.is_empty())
+        self.queues.iter().all(Option::is_none)
     }
 
     pub(crate) fn has_frames(&self, priority: Priority) -> bool {
-        !self.queues[priority as usize].lengths.is_empty()
+        self.queues[priority as usize].is_some()
     }
 
     /// Queues a frame, in two fragments if it exceeds `capacity`, the frame bytes of one packet.
@@ -74,13 +96,20 @@ impl ClassQueues {
         frame: &Frame<'_>,
         capacity: usize,
     ) -> Result<(), DropCause> {
-        let queue = &mut self.queues[priority as usize];
+        let queue = self.queues[priority as usize].get_or_insert_with(|| {
+            SPARE_QUEUES
+                .with_borrow_mut(|spares| spares[self.kind as usize][priority as usize].pop())
+                .unwrap_or_default()
+        });
         let start = queue.bytes.len();
         if start > MAX_QUEUE_BYTES {
             return Err(DropCause::QueueFull);
         }
         frame.encode(&mut queue.bytes);
         let length = queue.bytes.len() - start;
+        let spare_bytes = queue.bytes.spare_capacity_mut();
+        // The next frame probably has the same length.
+        prefetch_value(&spare_bytes[..length.min(spare_bytes.len())]);
         if length <= capacity {
             queue.lengths.push(length as u16);
             return Ok(());
@@ -102,6 +131,7 @@ impl ClassQueues {
         let mut frames = self
             .queues
             .iter()
+            .flatten()
             .flat_map(|queue| &queue.lengths[queue.sent_frames..])
             .map(|&length| usize::from(length))
             .peekable();
@@ -127,8 +157,8 @@ impl ClassQueues {
     /// Whether the next `length` bytes are one relay frame of video or bulk.
     pub(crate) fn is_elastic_relay_next(&self, length: usize) -> bool {
         let [urgent, elastic @ .., _] = &self.queues;
-        let next = elastic.iter().find(|queue| !queue.lengths.is_empty());
-        urgent.lengths.is_empty()
+        let next = elastic.iter().flatten().next();
+        urgent.is_none()
             && next.is_some_and(|queue| {
                 let frame = Frame::parse(&mut &queue.bytes[queue.sent_bytes..]);
                 usize::from(queue.lengths[queue.sent_frames]) == length
@@ -138,7 +168,8 @@ impl ClassQueues {
 
     /// Moves the frames of the next planned packet, `length` bytes, to `buffer`.
     pub(crate) fn pop_packet(&mut self, mut length: usize, buffer: &mut Vec<u8>) {
-        for queue in &mut self.queues {
+        for (priority, entry) in self.queues.iter_mut().enumerate() {
+            let Some(queue) = entry else { continue };
             let start = queue.sent_bytes;
             while length > 0
                 && let Some(&frame_length) = queue.lengths.get(queue.sent_frames)
@@ -148,10 +179,16 @@ impl ClassQueues {
                 length -= usize::from(frame_length);
             }
             buffer.extend_from_slice(&queue.bytes[start..queue.sent_bytes]);
-            if queue.sent_frames == queue.lengths.len() {
+            if let Some(mut queue) = entry.take_if(|queue| queue.sent_frames == queue.lengths.len())
+            {
                 queue.bytes.clear();
                 queue.lengths.clear();
                 (queue.sent_bytes, queue.sent_frames) = (0, 0);
+                SPARE_QUEUES.with_borrow_mut(|spares| {
+                    let spares = &mut spares[self.kind as usize][priority];
+                    spares.truncate(MAX_SPARE_QUEUES - 1);
+                    spares.push(queue);
+                });
             }
         }
     }
@@ -163,7 +200,7 @@ mod tests {
 
     #[test]
     fn short_stream_packet_keeps_its_position_and_an_ack_goes_last() {
-        let mut queues = ClassQueues::default();
+        let mut queues = ClassQueues::new(TunnelKind::Uplinks);
         for (length, deferrable) in [(30, true), (1400, false), (40, false), (1400, false)] {
             let (peer, class) = (nestgate_wire::GatewayId(1), Class::Bulk);
             let header = RelayHeader { peer, path: 0, class, realtime: false, deferrable };

@@ -1,5 +1,7 @@
 //! The replay window of one path (the bitmap ring of RFC 6479).
 
+use nestgate_wire::prefetch_value;
+
 const WORD_COUNT: u64 = 64;
 /// How far behind the highest sequence number a packet is still accepted.
 const WINDOW_LENGTH: u64 = (WORD_COUNT - 1) * 64;
@@ -17,6 +19,11 @@ impl ReplayWindow {
 
     pub(crate) fn get_highest(&self) -> u64 {
         self.highest
+    }
+
+    pub(crate) fn prefetch_word(&self, sequence: u32) {
+        prefetch_value(&self.highest);
+        prefetch_value(&self.words[(u64::from(sequence) / 64 % WORD_COUNT) as usize]);
     }
 
     /// Whether `sequence` is inside the window and has not been inserted.

@@ -2,7 +2,7 @@
 
 use nestgate_wire::frame::{Frame, RELAY_OVERHEAD, RelayHeader};
 use nestgate_wire::packet::DataHeader;
-use nestgate_wire::{DropCause, MAX_PATHS, PathSignal, Timestamp};
+use nestgate_wire::{DropCause, MAX_PATHS, PathSignal, Timestamp, prefetch_value};
 
 use crate::handshake::{HandshakeParameters, SessionKeys};
 use crate::path::{Path, PathAddress};
@@ -141,6 +141,23 @@ impl Tunnel {
         let sequence =
             expand_counter(path.map_or(0, |path| path.replay.get_highest()), header.sequence);
         keys.receive.open(header, sequence, &mut packet.to_vec()).is_ok()
+    }
+
+    /// Prefetches what [`handle_packet`](Self::handle_packet) needs for `header`.
+    pub fn prefetch_receive_state(&self, header: DataHeader) {
+        prefetch_value(&self.keys.local.key_index);
+        prefetch_value(&self.keys.receive);
+        if let Some(path) = self.get_path(header.path) {
+            path.replay.prefetch_word(header.sequence);
+            path.prefetch_receive_state();
+        }
+    }
+
+    /// Prefetches what sending on the path with `index` needs.
+    pub fn prefetch_send_state(&self, index: usize) {
+        self.get_path(index).into_iter().for_each(Path::prefetch_send_state);
+        prefetch_value(&self.keys.remote.key_index);
+        prefetch_value(&self.keys.send);
     }
 
     /// Decrypts a data packet in place, and passes its contents to `deliver`.

@@ -9,6 +9,7 @@ mod histogram;
 mod identifier;
 mod key;
 pub mod packet;
+mod prefetch;
 mod rate_limit;
 mod record;
 mod route;
@@ -21,6 +22,7 @@ pub use flow::{FlowEnd, FlowTuple, ResetReason, Transport};
 pub use histogram::Histogram;
 pub use identifier::{Attachment, Class, GatewayId, LinkKind, MAX_PATHS, PolicyVersion, Role};
 pub use key::{KeyError, PublicKey, SecretKey, hash_with_label};
+pub use prefetch::prefetch_value;
 pub use rate_limit::RateLimits;
 pub use record::{MAX_RECORD_BODY, RecordError, decode_record_body, encode_record, split_record};
 pub use route::{

@@ -86,7 +86,7 @@ impl Hub {
                     self.shops.find_index(relay.peer).ok_or(DropCause::NoRoute).and_then(|shop| {
                         self.worker_delay.admit_packet(relay.class)?;
                         let shop = self.shops.schedule_peer(shop);
-
+                        shop.tunnel.prefetch_send_state(relay.path);
                         shop.state.shares.record_packet(
                             now,
                             connector,

@@ -9,12 +9,12 @@ use std::ops::Range;
 use std::os::fd::AsRawFd;
 
 use anyhow::Result;
-use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use nestgate_wire::packet::{MAX_BATCH_PACKETS, MAX_UDP_PAYLOAD, TAG_LENGTH};
 use nix::sys::socket::{
     ControlMessage, MsgFlags, MultiHeaders, SockaddrStorage, recvmmsg, sendmmsg, setsockopt,
     sockopt,
 };
+use ring::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 
 const FRAME_HEADER_LENGTH: usize = 6;
 /// The payload of a frame that fills its packet.
