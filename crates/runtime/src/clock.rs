@@ -42,6 +42,13 @@ pub(crate) fn read_clock(clock: ClockId) -> i64 {
     to_nanos(clock_gettime(clock).expect("Linux supports this clock"))
 }
 
+/// `CLOCK_TAI` minus `CLOCK_REALTIME`, in nanoseconds. It is a whole number of seconds.
+pub(crate) fn measure_tai_offset() -> i64 {
+    const SECOND: i64 = 1_000_000_000;
+    let offset = read_clock(ClockId::CLOCK_TAI) - read_clock(ClockId::CLOCK_REALTIME);
+    (offset + SECOND / 2).div_euclid(SECOND) * SECOND
+}
+
 pub(crate) fn to_nanos(time: TimeSpec) -> i64 {
     time.tv_sec().saturating_mul(1_000_000_000).saturating_add(time.tv_nsec())
 }

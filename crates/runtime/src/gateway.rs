@@ -5,18 +5,20 @@
 
 mod budget;
 
-use std::net::Ipv4Addr;
+use std::net::{IpAddr, Ipv4Addr};
 use std::sync::Arc;
 
 use anyhow::Context;
 use nestgate_node::{ConnectorSettings, Edge, Gateway, HubSettings, ShopSettings, UplinkSettings};
 use nestgate_wire::{Role, Timestamp};
+use rustix::thread::{CapabilitySet, capabilities, set_capabilities};
 
 use self::budget::create_budget;
 use crate::clock::get_time;
 use crate::config::{ConnectorConfig, ForwardConfig, HubConfig, InterceptConfig, ShopConfig};
 use crate::edge::{EdgeSettings, EdgeSockets};
 use crate::intercept::{BYPASS_MARK, Interception, RuleInputs, load_shop_addresses};
+use crate::socket::ReceiveRing;
 use crate::supervisor::Supervisor;
 use crate::tunnel_socket::Binding;
 use crate::usage::UsageFile;
@@ -75,9 +77,18 @@ pub fn run_hub<G: Gateway>(
     config: &HubConfig,
     create_hub: impl Fn(Timestamp, HubSettings) -> G + Sync,
 ) -> anyhow::Result<()> {
-    let supervisor = Supervisor::new(&config.gateway, Some(&config.store), Start::Fresh)?;
-    start_enrollment_service(config)?;
     let address = config.listen.ip();
+    let mut families = vec![address];
+    if address.is_ipv6() && address.is_unspecified() {
+        families.push(Ipv4Addr::UNSPECIFIED.into());
+    }
+    let rings = create_rings(&families.repeat(config.workers.into()));
+    let supervisor = Supervisor::new(&config.gateway, Some(&config.store), Start::Fresh)?;
+    if let Err(error) = &rings {
+        tracing::info!(%error, "receiving without rings, which need CAP_BPF and Linux 6.1");
+    }
+    let mut rings = rings.into_iter().flatten();
+    start_enrollment_service(config)?;
     let open_worker = |index| {
         let binding = Binding {
             name: format!("worker {index}"),
@@ -87,9 +98,8 @@ pub fn run_hub<G: Gateway>(
         };
         let context = || format!("cannot listen on {address}, UDP port {}", binding.port);
         let mut event_loop = EventLoop::new(std::slice::from_ref(&binding), Role::Hub)?;
-        event_loop.listen(address).with_context(context)?;
-        if address.is_ipv6() && address.is_unspecified() {
-            event_loop.listen(Ipv4Addr::UNSPECIFIED.into()).with_context(context)?;
+        for &family in &families {
+            event_loop.listen(family, rings.next()).with_context(context)?;
         }
         Ok((event_loop, ()))
     };
@@ -98,6 +108,20 @@ pub fn run_hub<G: Gateway>(
         tracing::warn!("xdp_interface has no effect; all packets use the UDP socket");
     }
     supervisor.run(workers, |gateway, _| create_hub(get_time(), HubSettings { gateway }))
+}
+
+/// Creates a ring for each of `families`, and gives up `CAP_BPF`. Call this before any thread starts,
+/// because each thread has its own capabilities.
+fn create_rings(families: &[IpAddr]) -> std::io::Result<Vec<ReceiveRing>> {
+    let rings = families.iter().copied().map(ReceiveRing::new).collect();
+    let mut sets = capabilities(None)?;
+    if sets.permitted.contains(CapabilitySet::BPF) {
+        for set in [&mut sets.effective, &mut sets.permitted, &mut sets.inheritable] {
+            set.remove(CapabilitySet::BPF);
+        }
+        set_capabilities(None, sets)?;
+    }
+    rings
 }
 
 /// Runs a connector.

@@ -3,6 +3,7 @@
 mod batch;
 mod deadline;
 mod rights;
+mod ring;
 
 use std::fs::{File, OpenOptions};
 use std::io;
@@ -21,6 +22,7 @@ pub(crate) use self::batch::{
 pub(crate) use self::deadline::create_deadline_timer;
 pub use self::deadline::{Datagram, send_before};
 pub(crate) use self::rights::{MAX_DESCRIPTORS_PER_MESSAGE, receive_descriptors};
+pub(crate) use self::ring::ReceiveRing;
 
 /// Creates a non-blocking socket of the family of `address`, with an optional firewall mark.
 pub(crate) fn create_socket(

@@ -18,8 +18,8 @@ use crate::clock::get_time;
 use crate::handover::inherit_or_open;
 use crate::residence::{self, Origin};
 use crate::socket::{
-    Message, ReceiveBatch, SEND_BATCH_SIZE, create_socket, get_unspecified, receive_error,
-    register_source, send_messages, set_buffer_sizes, set_option,
+    Message, ReceiveBatch, ReceiveRing, SEND_BATCH_SIZE, create_socket, get_unspecified,
+    receive_error, register_source, send_messages, set_buffer_sizes, set_option,
 };
 use crate::usage::Meter;
 use crate::worker::Source;
@@ -66,6 +66,7 @@ struct Endpoint {
     binding: Binding,
     /// Opened by the first send, so that an absent interface or family blocks nothing.
     socket: Option<Arc<Socket>>,
+    ring: Option<ReceiveRing>,
     /// The index of `binding.interface` when the socket was opened.
     interface_index: Option<u32>,
     /// The average size of recent messages, which GRO makes vary from one packet to 64 KiB.
@@ -85,6 +86,7 @@ impl TunnelSockets {
             index,
             binding: binding.clone(),
             socket: None,
+            ring: None,
             interface_index: None,
             message_cost: MIN_MESSAGE_COST,
             is_readable: false,
@@ -102,8 +104,15 @@ impl TunnelSockets {
     }
 
     /// Opens socket 0 in the family of `family` now, as a hub must.
-    pub(crate) fn listen(&mut self, registry: &Registry, family: IpAddr) -> io::Result<()> {
-        self.endpoints[usize::from(family.is_ipv6())].open(registry, family)
+    pub(crate) fn listen(
+        &mut self,
+        registry: &Registry,
+        family: IpAddr,
+        ring: Option<ReceiveRing>,
+    ) -> io::Result<()> {
+        let endpoint = &mut self.endpoints[usize::from(family.is_ipv6())];
+        endpoint.ring = ring;
+        endpoint.open(registry, family)
     }
 
     pub(crate) fn set_ready(&mut self, endpoint_index: usize, has_errors: bool) {
@@ -246,6 +255,10 @@ impl Endpoint {
         let socket =
             inherit_or_open(format!("tunnel {name} {settings:?}"), || self.create_socket(family))?;
         register_source(registry, &socket, Source::Tunnel(self.index).into(), Interest::READABLE)?;
+        if let Some(ring) = &self.ring {
+            register_source(registry, ring, Source::Tunnel(self.index).into(), Interest::READABLE)?;
+            ring.attach_socket(&socket)?;
+        }
         self.socket = Some(socket);
         self.is_segmenting = true;
         Ok(())
@@ -302,8 +315,11 @@ impl Endpoint {
             self.is_readable = false;
             return 0;
         };
-        self.is_readable =
-            batch.receive(socket, (RECEIVE_BUDGET - cost).div_ceil(self.message_cost));
+        let max_count = (RECEIVE_BUDGET - cost).div_ceil(self.message_cost);
+        self.is_readable = match &mut self.ring {
+            Some(ring) => batch.receive_from_ring(ring, socket, max_count),
+            None => batch.receive(socket, max_count),
+        };
         batch.iter_mut().for_each(|(_, payload)| gateway.prefetch_state(payload));
         batch.iter_mut().for_each(|(_, payload)| gateway.prefetch_state(payload));
         let now = get_time();
@@ -467,7 +483,7 @@ mod tests {
         let (live_address, exited_address) =
             (receiver.local_addr().unwrap(), exited.local_addr().unwrap());
         let mut sockets = TunnelSockets::new(&[Binding::default()]);
-        sockets.listen(poll.registry(), live_address.ip()).unwrap();
+        sockets.listen(poll.registry(), live_address.ip(), None).unwrap();
         let socket = sockets.endpoints[0].socket.as_ref().unwrap().try_clone().unwrap();
         set_option(&socket, libc::SOL_IP, libc::IP_RECVERR, 1).unwrap();
         drop(exited);

@@ -14,7 +14,7 @@ use crate::clock::{Timer, get_time};
 use crate::cycle::Cycle;
 use crate::handover::{Channel, ExportRequest};
 use crate::residence::{self, Origin};
-use crate::socket::{ReceiveBatch, create_deadline_timer};
+use crate::socket::{ReceiveBatch, ReceiveRing, create_deadline_timer};
 use crate::tunnel_socket::{Binding, TunnelSockets};
 use nestgate_control::store::StoreHandle;
 
@@ -184,8 +184,12 @@ impl EventLoop {
     }
 
     /// See [`TunnelSockets::listen`].
-    pub(crate) fn listen(&mut self, family: std::net::IpAddr) -> io::Result<()> {
-        self.tunnels.listen(self.poll.registry(), family)
+    pub(crate) fn listen(
+        &mut self,
+        family: std::net::IpAddr,
+        ring: Option<ReceiveRing>,
+    ) -> io::Result<()> {
+        self.tunnels.listen(self.poll.registry(), family, ring)
     }
 
     pub(crate) fn get_registry(&self) -> &Registry {

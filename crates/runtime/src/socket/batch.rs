@@ -10,7 +10,8 @@ use libc::{c_int, sockaddr_in, sockaddr_in6};
 use nix::sys::socket::{SockaddrLike, SockaddrStorage};
 use socket2::Socket;
 
-use super::{canonicalize_address, check_result};
+use super::{ReceiveRing, canonicalize_address, check_result};
+use crate::clock::measure_tai_offset;
 
 /// The most messages in one `sendmmsg` call.
 pub(crate) const SEND_BATCH_SIZE: usize = 64;
@@ -64,6 +65,59 @@ impl ReceiveBatch {
             // Any other error is the pending error of an ICMP message, which the call has cleared.
             Err(error) => error.kind() != io::ErrorKind::WouldBlock,
         }
+    }
+
+    /// Like [`receive`](Self::receive), for a `socket` that is attached to `ring`.
+    pub(crate) fn receive_from_ring(
+        &mut self,
+        ring: &mut ReceiveRing,
+        socket: &Socket,
+        max_count: usize,
+    ) -> bool {
+        self.received.clear();
+        let tai_offset = measure_tai_offset();
+        let is_ipv6 = ring.is_ipv6;
+        let mut is_empty = true;
+        for buffer in self.buffers.chunks_exact_mut(BUFFER_SIZE).take(max_count) {
+            let Some(record) = ring.peek_record() else { break };
+            is_empty = false;
+            let Some(payload) = record.get_payload() else {
+                let result = receive_messages(socket, [buffer].into_iter(), 0, |received| {
+                    self.received.push(received)
+                });
+                let error = result.err().map(|error| error.kind());
+                // After the pending error of an ICMP message, the message is still in the socket.
+                if matches!(error, None | Some(io::ErrorKind::WouldBlock)) {
+                    ring.skip_record();
+                }
+                if error.is_some() {
+                    break;
+                }
+                continue;
+            };
+            let (length, [remote, local]) = (payload.len(), record.get_addresses(is_ipv6));
+            buffer[..length].copy_from_slice(payload);
+            self.received.push(Received {
+                remote,
+                local: Some(local),
+                segment_size: if record.segment_size == 0 {
+                    length.max(1)
+                } else {
+                    record.segment_size.into()
+                },
+                wall_nanos: Some(record.tai_nanos - tai_offset),
+                traffic_class: 0,
+                error_number: None,
+                length,
+            });
+            ring.skip_record();
+        }
+        if is_empty {
+            // A message reaches the socket just after its record, which may have been skipped by then.
+            return self.receive(socket, 1);
+        }
+        ring.release_records();
+        true
     }
 
     pub(crate) fn iter_mut(&mut self) -> impl Iterator<Item = (&Received, &mut [u8])> {

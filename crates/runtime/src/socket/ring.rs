@@ -1,0 +1,193 @@
+//! A ring in shared memory through which a UDP socket's datagrams arrive without a system call.
+//!
+//! The socket's BPF filter copies each datagram into the ring and discards the original. It runs
+//! after routing and the firewall, so the ring gets exactly what the socket would. A GRO batch that
+//! exceeds a record stays in the socket, and an empty record marks its position.
+#![expect(unsafe_code)]
+
+mod program;
+
+use std::io;
+use std::net::{IpAddr, SocketAddr, SocketAddrV6};
+use std::num::NonZero;
+use std::os::fd::{AsRawFd, OwnedFd, RawFd};
+use std::ptr::NonNull;
+use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
+
+use nestgate_wire::packet::MAX_UDP_PAYLOAD;
+use nestgate_wire::prefetch_value;
+use nix::sys::mman::{MapFlags, ProtFlags, mmap, munmap};
+use socket2::Socket;
+
+use super::set_option;
+
+/// 5,461 records, which last 20 ms at 3.35 Gbit/s. The kernel requires a power of two.
+const RING_SIZE: usize = 8 << 20;
+/// `BPF_RINGBUF_HDR_SZ`, and `BPF_RINGBUF_BUSY_BIT` in the first word of that header.
+const HEADER_SIZE: usize = 8;
+const BUSY_BIT: u32 = 1 << 31;
+const RECORD_STRIDE: usize = HEADER_SIZE + size_of::<Record>();
+
+/// What the filter writes for one message.
+#[repr(C)]
+pub(super) struct Record {
+    /// The arrival on `CLOCK_TAI`, which no time namespace shifts.
+    pub(super) tai_nanos: i64,
+    /// The bytes of the UDP header and the payload; 0 if the message is in the socket.
+    length: u16,
+    /// The size of each datagram of a GRO batch, or 0.
+    pub(super) segment_size: u16,
+    interface_index: u32,
+    /// The source and destination addresses, as in the IP header.
+    addresses: [u8; 32],
+    udp_header: [[u8; 2]; 4],
+    payload: [u8; MAX_UDP_PAYLOAD],
+}
+
+impl Record {
+    /// `None` if the message is in the socket. The other fields are then invalid.
+    pub(super) fn get_payload(&self) -> Option<&[u8]> {
+        self.payload.get(..usize::from(self.length).checked_sub(size_of_val(&self.udp_header))?)
+    }
+
+    /// The source and the destination, as `recvmsg` reports them.
+    pub(super) fn get_addresses(&self, is_ipv6: bool) -> [SocketAddr; 2] {
+        [0, 1].map(|index| {
+            let port = u16::from_be_bytes(self.udp_header[index]);
+            if !is_ipv6 {
+                return (self.addresses.as_chunks::<4>().0[index], port).into();
+            }
+            let ip = std::net::Ipv6Addr::from(self.addresses.as_chunks::<16>().0[index]);
+            let scope_id = if ip.is_unicast_link_local() { self.interface_index } else { 0 };
+            SocketAddrV6::new(ip, port, 0, scope_id).into()
+        })
+    }
+}
+
+/// A `BPF_MAP_TYPE_RINGBUF` and the filter that fills it. Its descriptor signals new records.
+pub(crate) struct ReceiveRing {
+    pub(super) is_ipv6: bool,
+    map: OwnedFd,
+    filter: OwnedFd,
+    /// One page, which starts with the consumer's position.
+    consumer: Mapping,
+    /// One page, which starts with the producer's position, and then the ring. The kernel repeats
+    /// the ring's first page after its last, so every record is contiguous.
+    producer: Mapping,
+    position: usize,
+    /// The producer's position when it was last read.
+    end_position: usize,
+}
+
+impl ReceiveRing {
+    /// Creates a ring for a socket of `family`. It needs `CAP_BPF` and Linux 6.1.
+    pub(crate) fn new(family: IpAddr) -> io::Result<Self> {
+        let (is_ipv6, page_size) = (family.is_ipv6(), rustix::param::page_size());
+        let map = program::create_map(RING_SIZE)?;
+        Ok(Self {
+            is_ipv6,
+            filter: program::load_filter(&map, is_ipv6)?,
+            consumer: Mapping::new(&map, 0, page_size, ProtFlags::PROT_WRITE)?,
+            producer: Mapping::new(&map, page_size, RING_SIZE + 2 * page_size, ProtFlags::empty())?,
+            map,
+            position: 0,
+            end_position: 0,
+        })
+    }
+
+    /// Diverts the datagrams of `socket` to this ring. It needs no capability.
+    pub(crate) fn attach_socket(&self, socket: &Socket) -> io::Result<()> {
+        set_option(socket, libc::SOL_SOCKET, libc::SO_ATTACH_BPF, self.filter.as_raw_fd())
+    }
+
+    /// The first record that has not been skipped, if the filter has completed it.
+    pub(super) fn peek_record(&mut self) -> Option<&Record> {
+        if self.position == self.end_position {
+            self.end_position = self.producer.get_position().load(Ordering::Relaxed);
+            std::sync::atomic::fence(Ordering::Acquire);
+        }
+        let mut records = (0..self.end_position.wrapping_sub(self.position)).step_by(RECORD_STRIDE);
+        let record = self.get_record(self.position.wrapping_add(records.next()?))?;
+        // Other cores have written the records, so each cache line is a miss.
+        let next =
+            records.next().and_then(|offset| self.get_record(self.position.wrapping_add(offset)));
+        next.and_then(Record::get_payload).into_iter().for_each(prefetch_value);
+        if let Some(offset) = records.nth(1) {
+            prefetch_value(self.get_header(self.position.wrapping_add(offset)));
+        }
+        Some(record)
+    }
+
+    /// Moves past the record that [`peek_record`](Self::peek_record) has returned.
+    pub(super) fn skip_record(&mut self) {
+        assert_ne!(self.position, self.end_position, "skip_record follows peek_record");
+        self.position = self.position.wrapping_add(RECORD_STRIDE);
+    }
+
+    /// Returns the skipped records to the kernel. It signals only the record at the released
+    /// position, so the caller must find the ring empty afterwards before it waits.
+    pub(super) fn release_records(&mut self) {
+        self.consumer.get_position().store(self.position, Ordering::Release);
+        std::sync::atomic::fence(Ordering::SeqCst);
+    }
+
+    fn get_address(&self, position: usize) -> NonNull<u8> {
+        // SAFETY: the offset is inside the mapping.
+        unsafe { self.producer.start.add(self.consumer.length + position % RING_SIZE) }
+    }
+
+    fn get_header(&self, position: usize) -> &AtomicU32 {
+        // SAFETY: positions are multiples of 8, and the kernel writes the word atomically.
+        unsafe { self.get_address(position).cast().as_ref() }
+    }
+
+    /// `position` is that of a record between `self.position` and `self.end_position`.
+    fn get_record(&self, position: usize) -> Option<&Record> {
+        // Only relaxed loads are defined on read-only memory.
+        let is_complete = self.get_header(position).load(Ordering::Relaxed) & BUSY_BIT == 0;
+        std::sync::atomic::fence(Ordering::Acquire);
+        // SAFETY: any bytes are a valid `Record`. The kernel leaves a complete one unchanged until
+        // `release_records`, which ends the borrow.
+        is_complete.then(|| unsafe { self.get_address(position).add(HEADER_SIZE).cast().as_ref() })
+    }
+}
+
+impl AsRawFd for ReceiveRing {
+    fn as_raw_fd(&self) -> RawFd {
+        self.map.as_raw_fd()
+    }
+}
+
+struct Mapping {
+    start: NonNull<u8>,
+    length: usize,
+}
+
+// SAFETY: a mapping belongs to no thread.
+unsafe impl Send for Mapping {}
+
+impl Mapping {
+    /// The mapping is readable, whatever `flags` add.
+    fn new(map: &OwnedFd, offset: usize, length: usize, flags: ProtFlags) -> io::Result<Self> {
+        let size = NonZero::new(length).ok_or(io::ErrorKind::InvalidInput)?;
+        let flags = flags | ProtFlags::PROT_READ;
+        // SAFETY: the kernel chooses unused addresses.
+        let start = unsafe { mmap(None, size, flags, MapFlags::MAP_SHARED, map, offset as _) }?;
+        Ok(Self { start: start.cast(), length })
+    }
+
+    fn get_position(&self) -> &AtomicUsize {
+        // SAFETY: the mapping starts with an `unsigned long` that the kernel accesses atomically.
+        unsafe { self.start.cast().as_ref() }
+    }
+}
+
+impl Drop for Mapping {
+    fn drop(&mut self) {
+        // SAFETY: every reference into the mapping borrows `self`.
+        _ = unsafe { munmap(self.start.cast(), self.length) };
+    }
+}
+
+#[cfg(test)]
+mod tests;

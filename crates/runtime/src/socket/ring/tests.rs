@@ -1,0 +1,118 @@
+//! These tests need `CAP_BPF`.
+
+use std::net::{Ipv4Addr, Ipv6Addr};
+use std::time::Duration;
+
+use mio::{Events, Interest, Poll, Token};
+use socket2::Type;
+
+use super::*;
+use crate::socket::{
+    Message, ReceiveBatch, create_socket, register_source, send_messages, to_ip_address,
+};
+
+struct Fixture {
+    sender: Socket,
+    receiver: Socket,
+    ring: ReceiveRing,
+    poll: Poll,
+}
+
+impl Fixture {
+    fn new(address: IpAddr) -> Self {
+        let [sender, receiver] = [(); 2].map(|()| {
+            let socket = create_socket(address, Type::DGRAM, None, None).unwrap();
+            socket.bind(&SocketAddr::new(address, 0).into()).unwrap();
+            socket
+        });
+        set_option(&receiver, libc::SOL_UDP, libc::UDP_GRO, 1).unwrap();
+        let (ring, poll) = (ReceiveRing::new(address).unwrap(), Poll::new().unwrap());
+        ring.attach_socket(&receiver).unwrap();
+        for descriptor in [ring.as_raw_fd(), receiver.as_raw_fd()] {
+            register_source(poll.registry(), &descriptor, Token(0), Interest::READABLE).unwrap();
+        }
+        Self { sender, receiver, ring, poll }
+    }
+
+    fn send_message(&self, payload: &[u8], segment_size: usize) {
+        let destination = get_address(&self.receiver);
+        let message = Message { source: None, destination, payload, segment_size };
+        assert_eq!(send_messages(&self.sender, [message].into_iter()).unwrap(), 1);
+    }
+
+    /// Waits for at least `count` datagrams, and returns all that have arrived.
+    fn receive_datagrams(&mut self, count: usize) -> Vec<Vec<u8>> {
+        let (mut batch, mut datagrams) = (ReceiveBatch::new(32), Vec::new());
+        let mut events = Events::with_capacity(2);
+        while datagrams.len() < count {
+            self.poll.poll(&mut events, Some(Duration::from_secs(10))).unwrap();
+            assert!(!events.is_empty(), "{} of {count} datagrams arrived", datagrams.len());
+            while batch.receive_from_ring(&mut self.ring, &self.receiver, 32) {
+                for (received, payload) in batch.iter_mut() {
+                    assert_eq!(received.remote, get_address(&self.sender));
+                    let chunks = payload.chunks(received.segment_size);
+                    datagrams.extend(chunks.map(<[u8]>::to_vec));
+                }
+            }
+        }
+        datagrams
+    }
+}
+
+fn get_address(socket: &Socket) -> SocketAddr {
+    to_ip_address(&socket.local_addr().unwrap()).unwrap()
+}
+
+#[test]
+fn datagrams_and_batches_keep_their_order_across_the_end_of_the_ring() {
+    let mut fixture = Fixture::new(Ipv4Addr::LOCALHOST.into());
+    let shapes = [(1, 1), (1472, 1472), (3000, 1400), (1473, 1473), (250, 100), (9000, 1472)];
+    for _ in 0..RING_SIZE / RECORD_STRIDE / 4 {
+        let mut expected = Vec::new();
+        for (length, segment_size) in shapes {
+            let payload: Vec<u8> = rand::random_iter().take(length).collect();
+            fixture.send_message(&payload, segment_size);
+            expected.extend(payload.chunks(segment_size).map(<[u8]>::to_vec));
+        }
+        assert_eq!(fixture.receive_datagrams(expected.len()), expected);
+    }
+}
+
+#[test]
+fn record_has_both_addresses_and_the_arrival_time() {
+    for address in [Ipv4Addr::LOCALHOST.into(), Ipv6Addr::LOCALHOST.into()] {
+        let (mut fixture, mut batch) = (Fixture::new(address), ReceiveBatch::new(1));
+        let sent_at = crate::clock::read_clock(nix::time::ClockId::CLOCK_REALTIME);
+        fixture.send_message(b"datagram", 8);
+        fixture.poll.poll(&mut Events::with_capacity(2), Some(Duration::from_secs(10))).unwrap();
+        assert!(!batch.receive(&fixture.receiver, 1), "the socket has kept the datagram");
+        batch.receive_from_ring(&mut fixture.ring, &fixture.receiver, 1);
+        let (received, payload) = batch.iter_mut().next().unwrap();
+        assert_eq!(payload, b"datagram");
+        assert_eq!(received.remote, get_address(&fixture.sender));
+        assert_eq!(received.local, Some(get_address(&fixture.receiver)));
+        assert!(received.wall_nanos.unwrap().abs_diff(sent_at) < 10_000_000_000);
+    }
+}
+
+#[test]
+fn full_ring_drops_the_newest_datagrams_and_recovers() {
+    let (mut fixture, capacity) =
+        (Fixture::new(Ipv4Addr::LOCALHOST.into()), RING_SIZE / RECORD_STRIDE);
+    let datagrams: Vec<_> = (0..capacity + 100).map(usize::to_be_bytes).collect();
+    datagrams.iter().for_each(|datagram| fixture.send_message(datagram, datagram.len()));
+    assert_eq!(fixture.receive_datagrams(capacity), datagrams[..capacity]);
+    fixture.send_message(b"next", 4);
+    assert_eq!(fixture.receive_datagrams(1), [b"next"]);
+}
+
+#[test]
+fn record_of_a_batch_that_the_socket_has_lost_is_skipped() {
+    let mut fixture = Fixture::new(Ipv4Addr::LOCALHOST.into());
+    fixture.receiver.set_recv_buffer_size(1).unwrap();
+    (0..3).for_each(|_| fixture.send_message(&[7; 30_000], 1000));
+    fixture.send_message(b"last", 4);
+    let datagrams = fixture.receive_datagrams(31);
+    assert!(datagrams.len() < 91, "the socket has kept every batch");
+    assert_eq!(datagrams.last().unwrap(), b"last");
+}
