@@ -1,21 +1,25 @@
-//! Packet protection.
+//! Packet protection. `ring` costs less per packet than `aws-lc-rs` (`journal/hub-datapath.md`).
 
-use nestgate_wire::DropCause;
 use nestgate_wire::frame::{Frame, RELAY_HEADER_LENGTH};
 use nestgate_wire::packet::{DATA_HEADER_LENGTH, DataHeader, TAG_LENGTH};
+use nestgate_wire::{DropCause, prefetch_value};
 use ring::aead::{AES_256_GCM, Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
 
 /// The encrypted bytes of a partly encrypted packet: the timestamp and the relay frame's header.
 const ENCRYPTED_PREFIX_LENGTH: usize = 4 + RELAY_HEADER_LENGTH;
 
 /// The key of one direction. A nonce is the path index and the path's sequence number.
-pub(crate) struct PacketKey(LessSafeKey);
+pub(crate) struct PacketKey(Box<LessSafeKey>);
 
 impl PacketKey {
     pub(crate) fn new(key: &[u8; 32], use_aes: bool) -> Self {
         let algorithm = if use_aes { &AES_256_GCM } else { &CHACHA20_POLY1305 };
         let key = UnboundKey::new(algorithm, key).expect("both algorithms take 32-byte keys");
-        Self(LessSafeKey::new(key))
+        Self(Box::new(LessSafeKey::new(key)))
+    }
+
+    pub(crate) fn prefetch_state(&self) {
+        prefetch_value(&*self.0);
     }
 
     /// Encrypts the packet that starts at `start` and ends with `buffer`, and appends its tag.

@@ -146,7 +146,7 @@ impl Tunnel {
     /// Prefetches what [`handle_packet`](Self::handle_packet) needs for `header`.
     pub fn prefetch_receive_state(&self, header: DataHeader) {
         prefetch_value(&self.keys.local.key_index);
-        prefetch_value(&self.keys.receive);
+        self.keys.receive.prefetch_state();
         if let Some(path) = self.get_path(header.path) {
             path.replay.prefetch_word(header.sequence);
             path.prefetch_receive_state();
@@ -157,7 +157,7 @@ impl Tunnel {
     pub fn prefetch_send_state(&self, index: usize) {
         self.get_path(index).into_iter().for_each(Path::prefetch_send_state);
         prefetch_value(&self.keys.remote.key_index);
-        prefetch_value(&self.keys.send);
+        self.keys.send.prefetch_state();
     }
 
     /// Decrypts a data packet in place, and passes its contents to `deliver`.
