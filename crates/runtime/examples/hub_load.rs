@@ -120,40 +120,6 @@ fn main() {
         let builder = thread::Builder::new().name("load".into());
         builder.spawn(move || run_peers(&peers, addresses[group / 2], &hub_key)).unwrap();
     }
-    set_core(cores[4]);
-    for task in std::fs::read_dir("/proc/self/task").unwrap().flatten() {
-        if std::fs::read_to_string(task.path().join("comm")).unwrap().starts_with("handshake") {
-            let id = Pid::from_raw(task.file_name().to_str().unwrap().parse().unwrap());
-            sched_setaffinity(id, &sched_getaffinity(Pid::from_raw(0)).unwrap()).unwrap();
-        }
-    }
-    thread::spawn(move || {
-        let Ok(rate) = std::env::var("HANDSHAKES_PER_S") else { return };
-        thread::sleep(Duration::from_secs(1));
-        let (socket, start) = (UdpSocket::bind("127.0.0.1:0").unwrap(), get_time());
-        for count in 0u32.. {
-            let parameters = HandshakeParameters {
-                versions: VersionRange::SUPPORTED,
-                role: Role::Shop,
-                run_id: 1,
-                tunnel_id: 1,
-                key_index: count,
-                worker_index: 0,
-                worker_count: 1,
-                has_aes: true,
-            };
-            let mut packet = Vec::new();
-            Initiator::new(&create_key(2), &hub_key, parameters)
-                .unwrap()
-                .get_packet(&[0; 16])
-                .encode(&mut packet);
-            socket.send_to(&packet, addresses[0]).unwrap();
-            thread::sleep(
-                start + Duration::from_secs(count.into()) / rate.parse::<u32>().unwrap()
-                    - get_time(),
-            );
-        }
-    });
     thread::sleep(Duration::from_millis(1200));
     let sample = || {
         [

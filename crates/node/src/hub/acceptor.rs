@@ -49,14 +49,6 @@ pub(crate) struct Acceptor {
     expiries: VecDeque<(Timestamp, Checksum, u32)>,
     outbox: VecDeque<(PathAddress, Vec<u8>)>,
     rng: StdRng,
-    thread: Option<(std::sync::mpsc::Sender<Job>, std::sync::mpsc::Receiver<Outcome>)>,
-}
-
-type Job = Box<dyn FnOnce(&Responder) -> Option<Outcome> + Send>;
-
-enum Outcome {
-    Read(PathAddress, Checksum, u32, Box<nestgate_tunnel::PendingResponse>),
-    Accepted(PathAddress, Checksum, u32, Box<PendingKeys>, Vec<u8>),
 }
 
 impl Acceptor {
@@ -72,18 +64,6 @@ impl Acceptor {
             expiries: VecDeque::new(),
             outbox: VecDeque::new(),
             rng,
-            thread: std::env::var_os("NESTGATE_HANDSHAKE_THREAD").map(|_| {
-                let ((jobs, job_queue), (outcomes, outcome_queue)) =
-                    (std::sync::mpsc::channel::<Job>(), std::sync::mpsc::channel());
-                let responder = Responder::new(key);
-                _ = std::thread::Builder::new().name("handshake".into()).spawn(move || {
-                    job_queue
-                        .iter()
-                        .filter_map(|job| job(&responder))
-                        .for_each(|outcome| _ = outcomes.send(outcome))
-                });
-                (jobs, outcome_queue)
-            }),
         }
     }
 
@@ -146,7 +126,7 @@ impl Acceptor {
     pub(crate) fn process_initiation(
         &mut self,
         now: Timestamp,
-        admit: impl Fn(&[u8; 32], &HandshakeParameters) -> Option<Admission>,
+        admit: impl FnOnce(&[u8; 32], &HandshakeParameters) -> Option<Admission>,
         is_in_use: impl Fn(u32) -> bool,
     ) -> Result<(), DropCause> {
         while let Some((_, checksum, key_index)) =
@@ -154,44 +134,6 @@ impl Acceptor {
         {
             self.responses.remove(&checksum);
             self.pending.remove(&key_index);
-        }
-        while let Some((jobs, outcomes)) = &self.thread
-            && let Ok(outcome) = outcomes.try_recv()
-        {
-            match outcome {
-                Outcome::Read(source, checksum, key_index, initiation) => {
-                    let continued = admit(&initiation.key, &initiation.parameters)
-                        .ok_or(DropCause::UnknownPeer)?
-                        .continued_tunnel_id;
-                    let peer = GatewayId::from_exchange_key(&initiation.key);
-                    let tunnel_id = continued.unwrap_or_else(|| self.rng.random());
-                    let parameters = HandshakeParameters {
-                        role: Role::Hub,
-                        run_id: self.run_id,
-                        tunnel_id,
-                        key_index,
-                        worker_index: 0,
-                        worker_count: 1,
-                        ..initiation.parameters
-                    };
-                    _ = jobs.send(Box::new(move |_| {
-                        let (keys, response) = initiation.accept(parameters).ok()?;
-                        Some(Outcome::Accepted(
-                            source,
-                            checksum,
-                            key_index,
-                            Box::new(PendingKeys { peer, keys, is_rekey: continued.is_some() }),
-                            response,
-                        ))
-                    }));
-                }
-                Outcome::Accepted(source, checksum, key_index, keys, response) => {
-                    self.pending.insert(key_index, *keys);
-                    self.responses.insert(checksum, Ok(response.clone()));
-                    self.expiries.push_back((now + PENDING_LIFETIME, checksum, key_index));
-                    self.outbox.push_back((source, response));
-                }
-            }
         }
         if now < self.next_handshake_at {
             return Ok(());
@@ -206,17 +148,6 @@ impl Acceptor {
         let mut key_index = self.rng.random();
         while is_in_use(key_index) || self.pending.contains_key(&key_index) {
             key_index = self.rng.random();
-        }
-        if let Some((jobs, _)) = &self.thread {
-            _ = jobs.send(Box::new(move |responder| {
-                Some(Outcome::Read(
-                    source,
-                    checksum,
-                    key_index,
-                    Box::new(responder.read_initiation(&message).ok()?),
-                ))
-            }));
-            return Ok(());
         }
         let response = self.responder.read_initiation(&message).and_then(|initiation| {
             let continued = admit(&initiation.key, &initiation.parameters)
