@@ -14,10 +14,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::{EdgeState, HandoverError, Status};
 
-/// The most flows that a driver opens for one SYN, while each ends with a reason that is a
-/// [gateway's fault](ResetReason::is_gateway_fault) before [`Event::StreamConnected`].
-pub const MAX_OPEN_ATTEMPTS: u8 = 3;
-
 /// What every role implements.
 ///
 /// Call order, with `now` never decreasing:

@@ -64,10 +64,3 @@ named_enum! {
         ConnectTimeout = "connect_timeout",
     }
 }
-
-impl ResetReason {
-    /// Whether the cause lies in the far gateway, so that another one may connect the stream.
-    pub fn is_gateway_fault(self) -> bool {
-        matches!(self, Self::LimitReached | Self::PeerLost | Self::Shutdown)
-    }
-}

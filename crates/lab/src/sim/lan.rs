@@ -5,9 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use nestgate_node::{
-    DatagramOutcome, Edge, Event, FlowHandle, FlowRequest, MAX_OPEN_ATTEMPTS, Refusal,
-};
+use nestgate_node::{DatagramOutcome, Edge, Event, FlowHandle, FlowRequest, Refusal};
 use nestgate_wire::{FlowEnd, ResetReason, Timestamp, Transport};
 use rustc_hash::FxHashMap;
 
@@ -94,7 +92,6 @@ impl Lan {
                 {
                     Ok(flow) => {
                         stream.flow = Some(flow);
-                        stream.attempt_count += 1;
                         self.stream_sockets.insert(flow, socket);
                     }
                     Err(Refusal::NotReady) => continue,
@@ -236,8 +233,7 @@ impl Lan {
         let Some(socket) = self.stream_sockets.remove(&flow) else { return };
         let Some(stream) = self.sockets.streams.get_mut(&socket) else { return };
         if stream.pending_tuple.is_some()
-            && stream.attempt_count < MAX_OPEN_ATTEMPTS
-            && matches!(end, Some(FlowEnd::Reset(reason)) if reason.is_gateway_fault())
+            && matches!(end, Some(FlowEnd::Reset(reason)) if stream.retry.record_reset(reason))
         {
             stream.flow = None;
         } else if end == Some(FlowEnd::Finished) {

@@ -7,7 +7,7 @@ use std::io::{self, ErrorKind, Read};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 
-use nestgate_node::FlowHandle;
+use nestgate_node::{FlowHandle, OpenRetry};
 use nestgate_wire::{FlowTuple, Timestamp};
 use rustc_hash::FxHashMap;
 
@@ -47,8 +47,7 @@ pub(super) struct HostSockets {
 pub(super) struct Stream {
     /// The addresses of a connection whose SYN the gateway holds.
     pub(super) pending_tuple: Option<FlowTuple>,
-    /// The number of flows that the gateway has opened for that SYN.
-    pub(super) attempt_count: u8,
+    pub(super) retry: OpenRetry,
     pub(super) flow: Option<FlowHandle>,
     pub(super) is_dirty: bool,
     pub(super) is_reset: bool,

@@ -174,6 +174,9 @@ impl<State> SessionTable<State> {
                 if summary.opening.transport == Transport::Udp {
                     self.routed.datagram_flows.remove(&summary.opening.tuple);
                 }
+                if let FlowEnd::Reset(reason) = end {
+                    tracing::debug!(peer = peer.name, flow = handle.0, %reason, "flow reset");
+                }
                 if end == FlowEnd::Reset(ResetReason::LimitReached) {
                     self.refusals.record_refusal(
                         RefusalCause::Reset,

@@ -6,7 +6,7 @@
 use std::net::IpAddr;
 use std::time::Duration;
 
-use nestgate_node::{Edge, FlowHandle, FlowRequest, MAX_OPEN_ATTEMPTS, Refusal};
+use nestgate_node::{Edge, FlowHandle, FlowRequest, OpenRetry, Refusal};
 use nestgate_wire::{FlowTuple, ResetReason, Timestamp, Transport};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -63,7 +63,7 @@ struct Entry {
     syn: Syn,
     packet: Vec<u8>,
     state: State,
-    attempt_count: u8,
+    retry: OpenRetry,
     created_at: Timestamp,
     expires_at: Timestamp,
 }
@@ -107,7 +107,7 @@ impl SynTable {
             syn,
             packet: packet.to_vec(),
             state: State::AwaitingPolicy,
-            attempt_count: 0,
+            retry: OpenRetry::default(),
             created_at: now,
             expires_at: now + EXPIRY_MARGIN,
         };
@@ -145,7 +145,7 @@ impl SynTable {
             return;
         }
         let error = match reason {
-            _ if reason.is_gateway_fault() && entry.attempt_count < MAX_OPEN_ATTEMPTS => {
+            _ if entry.retry.record_reset(reason) => {
                 return self.open_flow(edge, tuple, entry);
             }
             // The sender's own timeout applies, and its next retransmission opens a new flow.
@@ -178,7 +178,6 @@ impl SynTable {
         let request = FlowRequest { transport: Transport::Tcp, tuple, dscp: entry.syn.dscp };
         entry.state = match edge.open_flow(get_time(), request) {
             Ok(flow) => {
-                entry.attempt_count += 1;
                 self.tuples.insert(flow, tuple);
                 State::Connecting(flow)
             }
