@@ -3,6 +3,7 @@
 
 pub(crate) mod acceptor;
 mod control;
+mod exit;
 mod monitor;
 pub(crate) mod peers;
 mod relay;
@@ -110,7 +111,7 @@ struct LegState {
     /// What shops have been told.
     state: ConnectorState,
     is_draining: bool,
-    unreachable_at: Option<Timestamp>,
+    exit: exit::ExitDetector,
 }
 
 impl Hub {
@@ -252,6 +253,9 @@ impl Hub {
     }
 
     fn run_maintenance(&mut self, now: Timestamp) {
+        for index in self.connectors.table.list_indexes() {
+            self.update_connector_state(now, index);
+        }
         let mut has_active_shops = false;
         for index in self.shops.list_indexes() {
             self.shops.peers[index].key_conflict_at.take_if(|at| now - *at > KEY_CONFLICT_DURATION);
@@ -305,8 +309,10 @@ impl Gateway for Hub {
     fn handle_port_unreachable(&mut self, now: Timestamp, remote: SocketAddr) {
         for index in self.connectors.table.list_indexes() {
             let leg = &mut self.connectors.table.peers[index];
-            if leg.tunnel.get_path(0).is_some_and(|path| path.get_address().remote == remote) {
-                leg.state.unreachable_at = Some(now);
+            if let Some(path) =
+                leg.tunnel.get_path(0).filter(|it| it.get_address().remote == remote)
+            {
+                leg.state.exit.record_error(now, path);
                 self.update_connector_state(now, index);
             }
         }

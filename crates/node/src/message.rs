@@ -167,8 +167,10 @@ pub(crate) enum ConnectorState {
     Silent,
     Up,
     Draining,
-    /// It does not answer, and its host says that its port is closed.
+    /// Its host says that its port is closed, and it has stopped sending.
     Exited,
+    /// Its host says that its port is closed, but that may be a firewall's `reject`.
+    Rejecting,
 }
 
 impl ConnectorState {

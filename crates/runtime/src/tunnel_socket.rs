@@ -223,9 +223,7 @@ fn make_message<'a>(buffer: &'a [u8], offset: usize, transmit: &Transmit) -> Mes
 fn receive_errors(socket: &Socket, gateway: &mut impl Gateway) -> bool {
     for _ in 0..ERROR_BUDGET {
         match receive_error(socket) {
-            Some((remote, libc::ECONNREFUSED)) => {
-                gateway.handle_port_unreachable(get_time(), remote)
-            }
+            Some((remote, true)) => gateway.handle_port_unreachable(get_time(), remote),
             Some(_) => {}
             None => return false,
         }
@@ -492,6 +490,6 @@ mod tests {
         }
         assert_batch_received(&receiver);
         assert_batch_received(&receiver);
-        assert_eq!(receive_error(&socket), Some((exited_address, libc::ECONNREFUSED)));
+        assert_eq!(receive_error(&socket), Some((exited_address, true)));
     }
 }

@@ -99,6 +99,10 @@ impl Liveness {
         self.progress_at
     }
 
+    pub(crate) fn get_receive_time(&self) -> Option<Timestamp> {
+        self.received_at
+    }
+
     pub(crate) fn get_timeout(&self) -> Duration {
         self.timeout
     }

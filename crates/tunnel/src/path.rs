@@ -132,6 +132,11 @@ impl Path {
         self.liveness.get_progress_time()
     }
 
+    /// When an authenticated packet last arrived.
+    pub fn get_receive_time(&self) -> Option<Timestamp> {
+        self.liveness.get_receive_time()
+    }
+
     /// The round-trip time with empty queues; zero before the first feedback.
     pub fn get_base_rtt(&self) -> Duration {
         Duration::from_secs_f64(self.estimator.get_base_rtt())

@@ -1,5 +1,6 @@
 //! Faults of the network that carries the outer tunnel, and a second gateway with a shop's key.
 
+use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -70,6 +71,27 @@ fn firewall_reject_between_one_hub_and_a_connector_resets_no_flow() {
             meta nfproto {family} udp sport 7000-7001 reject; }}; }}'"
     ));
     thread::sleep(Duration::from_secs(2));
+    exchange_bytes(&client, &server, 100_000);
+}
+
+#[test]
+fn firewall_reject_between_all_hubs_and_a_connector_resets_no_flow() {
+    let network = Network::start(PoolRoute::Static(0));
+    let (client, server) = network.open_stream(0, 0);
+    for (namespace, hook, rules) in [
+        (&network.connectors[0], "input", "udp sport 7000-7001 reject"),
+        (&network.internet, "forward", "oifname connector-1 reject; iifname connector-1 reject"),
+    ] {
+        namespace.run_script(&format!(
+            "nft 'table inet firewall {{ chain {hook} {{ type filter hook {hook} priority 0;
+                {rules}; }}; }}'"
+        ));
+        (&client).write_all(b"x").unwrap();
+        thread::sleep(Duration::from_secs(3));
+        assert_eq!(rustix::io::ioctl_fionread(&server), Ok(0), "the {hook} rule blocks nothing");
+        namespace.run_script("nft delete table inet firewall");
+        (&server).read_exact(&mut [0]).unwrap();
+    }
     exchange_bytes(&client, &server, 100_000);
 }
 

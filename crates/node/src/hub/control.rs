@@ -86,10 +86,7 @@ impl Hub {
         let state = match (path.is_some_and(Path::is_up), leg.state.is_draining) {
             (true, false) => ConnectorState::Up,
             (true, true) => ConnectorState::Draining,
-            _ if leg.state.unreachable_at > path.and_then(Path::get_progress_time) => {
-                ConnectorState::Exited
-            }
-            _ => ConnectorState::Silent,
+            _ => path.map_or(ConnectorState::Silent, |path| leg.state.exit.get_state(now, path)),
         };
         if std::mem::replace(&mut leg.state.state, state) != state {
             tracing::info!(connector = leg.name, ?state, "connector state changed");

@@ -107,7 +107,9 @@ impl Shop {
             .filter(|profile| is_active && self.profile.as_ref() != Some(profile));
         // An answer to an earlier query may lack connectors, but an exit cannot wait for the next.
         let is_decisive = answer.query_number == link.query_count
-            || answer.connectors.iter().any(|report| report.state == ConnectorState::Exited);
+            || answer.connectors.iter().any(|report| {
+                matches!(report.state, ConnectorState::Rejecting | ConnectorState::Exited)
+            });
         if answer.has_key_conflict && !link.has_key_conflict() {
             tracing::warn!(
                 hub = link.dialer.name,
@@ -225,12 +227,15 @@ impl Shop {
                 report.state == ConnectorState::Exited
                     && peer.state.run_id.map_or(is_replaced, |run_id| run_id == report.run_id)
             });
-            // A firewall's `reject` looks like an exit to one hub, so the others must agree.
+            // A firewall that blocks both directions looks like an exit to one hub, so the others must agree.
             let is_exit_confirmed = self.hubs.iter_reports(peer.id).all(|other| {
                 other.state == ConnectorState::Exited
                     || report.is_some_and(|report| report.run_id != other.run_id)
                     || (!other.state.is_reachable() && silence > EXIT_CONFIRMATION_TIMEOUT)
             });
+            let is_leaving = state == ConnectorState::Draining
+                || (state == ConnectorState::Rejecting
+                    && !self.hubs.iter_reports(peer.id).any(|other| other.state.is_reachable()));
             if has_exited && is_exit_confirmed {
                 self.sessions.remove(index, ResetReason::PeerLost);
             } else if self.services.find_connector(peer.id).is_none() {
@@ -239,9 +244,7 @@ impl Shop {
                 || now - peer.session.get_receive_time() > SESSION_TIMEOUT
             {
                 self.sessions.remove(index, ResetReason::PeerTimeout);
-            } else if is_replaced
-                && (state == ConnectorState::Draining || silence > DATAGRAM_MOVE_DELAY)
-            {
+            } else if is_replaced && (is_leaving || silence > DATAGRAM_MOVE_DELAY) {
                 self.sessions.reset_flows(index, Some(Transport::Udp), ResetReason::PeerTimeout);
             } else if let Some(report) = report.filter(|_| state.is_reachable()) {
                 peer.state.leg_rtt = report.rtt_micros as f32 / 1e6;

@@ -42,8 +42,8 @@ pub(crate) struct Received {
     pub(crate) wall_nanos: Option<i64>,
     /// The DSCP and ECN fields.
     pub(crate) traffic_class: u8,
-    /// The errno of an entry of the error queue.
-    error_number: Option<u32>,
+    /// Whether this entry of the error queue is a port-unreachable error that `remote` itself sent.
+    is_port_closed: bool,
     length: usize,
 }
 
@@ -107,7 +107,7 @@ impl ReceiveBatch {
                 },
                 wall_nanos: Some(record.tai_nanos - tai_offset),
                 traffic_class: 0,
-                error_number: None,
+                is_port_closed: false,
                 length,
             });
             ring.skip_record();
@@ -127,13 +127,14 @@ impl ReceiveBatch {
     }
 }
 
-/// Takes the next entry of the error queue: the failed packet's destination, and the errno.
-pub(crate) fn receive_error(socket: &Socket) -> Option<(SocketAddr, c_int)> {
+/// Takes the next entry of the error queue: the failed packet's destination, and whether that
+/// host has reported its port as closed. A firewall on the way reports from its own address.
+pub(crate) fn receive_error(socket: &Socket) -> Option<(SocketAddr, bool)> {
     let mut entry = None;
     let buffers = [&mut [][..]].into_iter();
     receive_messages(socket, buffers, libc::MSG_ERRQUEUE, |received| entry = Some(received))
         .ok()?;
-    entry.map(|entry| (entry.remote, entry.error_number.unwrap_or(0) as c_int))
+    entry.map(|entry| (entry.remote, entry.is_port_closed))
 }
 
 /// Storage that one `mmsghdr` points to.
@@ -199,7 +200,7 @@ unsafe fn parse_header(header: &libc::mmsghdr) -> Received {
             segment_size: length.max(1),
             wall_nanos: None,
             traffic_class: 0,
-            error_number: None,
+            is_port_closed: false,
             length,
         };
         let mut next = libc::CMSG_FIRSTHDR(&header.msg_hdr);
@@ -223,7 +224,10 @@ unsafe fn parse_header(header: &libc::mmsghdr) -> Received {
                 }
                 (libc::SOL_IP, libc::IP_RECVERR) | (libc::SOL_IPV6, libc::IPV6_RECVERR) => {
                     let error = data.cast::<libc::sock_extended_err>().read_unaligned();
-                    received.error_number = Some(error.ee_errno);
+                    // The ICMP message's sender follows the structure (`SO_EE_OFFENDER`).
+                    let sender = read_address(data.add(size_of_val(&error)));
+                    received.is_port_closed = error.ee_errno == libc::ECONNREFUSED as u32
+                        && sender.ip() == received.remote.ip();
                 }
                 _ => {}
             }
