@@ -41,8 +41,10 @@ pub fn run_shop<G: Edge>(
     create_shop: impl Fn(Timestamp, ShopSettings) -> G + Sync,
 ) -> anyhow::Result<()> {
     let mut supervisor = Supervisor::new(&config.gateway, None, start)?;
-    let meters = &supervisor.usage.insert(UsageFile::load(config)).meters;
-    let bindings = config.uplinks.iter().zip(meters).map(|(uplink, meter)| Binding {
+    let usage = UsageFile::load(config);
+    supervisor.meters.clone_from(&usage.meters);
+    supervisor.usage_writer = Some(usage.start_writer()?);
+    let bindings = config.uplinks.iter().zip(&supervisor.meters).map(|(uplink, meter)| Binding {
         meter: Some(meter.clone()),
         name: uplink.name.clone(),
         interface: uplink.interface.clone(),

@@ -30,8 +30,9 @@ use crate::gateway::Start;
 use crate::handover::Successor;
 use crate::health::Health;
 use crate::intercept::Interception;
+use crate::log_queue::LogQueue;
 use crate::standard_error;
-use crate::usage::UsageFile;
+use crate::usage::Meter;
 use crate::worker::{Applications, Command, EventLoop, WorkerHandle};
 use nestgate_control::store::{Waker, load_stored_policy, start_store_client};
 
@@ -77,7 +78,8 @@ pub(crate) struct Supervisor<'a> {
     pub(crate) settings: GatewaySettings,
     pub(crate) log: EventLog,
     pub(crate) interception: Option<Interception>,
-    pub(crate) usage: Option<UsageFile>,
+    pub(crate) meters: Vec<Arc<Meter>>,
+    pub(crate) usage_writer: Option<LogQueue<OffsetDateTime>>,
     admin_socket: AdminSocket,
     sender: Sender<Notification>,
     notifications: Receiver<Notification>,
@@ -127,7 +129,8 @@ impl<'a> Supervisor<'a> {
             settings,
             log,
             interception: None,
-            usage: None,
+            meters: Vec::new(),
+            usage_writer: None,
             admin_socket,
             sender,
             notifications,
@@ -151,7 +154,7 @@ impl<'a> Supervisor<'a> {
             self.log.flush();
             return result;
         }
-        self.save_usage();
+        self.flush_usage();
         let removal = self.interception.map_or(Ok(()), Interception::remove_rules);
         self.log.flush();
         info!("stopped");
@@ -178,10 +181,9 @@ impl<'a> Supervisor<'a> {
         let create_waker = |handle: WorkerHandle| Box::new(move || handle.wake()) as Waker;
         let wakers = handles.iter().cloned().map(create_waker).collect();
         let stores = start_store_client(self.config, self.store, wakers)?;
-        let meters = self.usage.iter().flat_map(|file| file.meters.clone()).collect();
         let source = SnapshotSource {
             workers: handles.clone(),
-            meters,
+            meters: self.meters.clone(),
             health: Health::default(),
             log: self.log.clone(),
         };
@@ -314,12 +316,16 @@ impl<'a> Supervisor<'a> {
         Ok(())
     }
 
-    fn save_usage(&mut self) {
-        if let Some(Err(error)) =
-            self.usage.as_mut().map(|file| file.save(OffsetDateTime::now_utc()))
-        {
-            warn!("{error:#}");
+    fn save_usage(&self) {
+        if let Some(writer) = &self.usage_writer {
+            writer.try_push(OffsetDateTime::now_utc());
         }
+    }
+
+    /// Saves the counts, and waits for the disk for a limited time.
+    fn flush_usage(&self) {
+        self.save_usage();
+        self.usage_writer.iter().for_each(LogQueue::flush);
     }
 
     /// Returns the time at which the gateway exits even if work remains.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::io::{ErrorKind, Write};
+use std::io::{self, ErrorKind, Write};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -14,6 +14,7 @@ use time::OffsetDateTime;
 use tracing::warn;
 
 use crate::config::ShopConfig;
+use crate::log_queue::LogQueue;
 use nestgate_control::store::replace_file;
 
 /// The percentage of the budget from which bulk is shed. Video is shed from 100%.
@@ -22,6 +23,8 @@ const BULK_LIMIT_PERCENT: u64 = 80;
 const FIRST_VALID_YEAR: i32 = 2026;
 /// The value of `schema` in the usage file.
 const USAGE_SCHEMA: u32 = 1;
+/// One save in progress, and one with later counts.
+const MAX_PENDING_SAVES: usize = 2;
 
 /// The traffic of one uplink in the current month.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -99,8 +102,17 @@ impl UsageFile {
         Self { meters: meters.map(Arc::new).collect(), path, saved }
     }
 
+    /// Starts a thread that saves the counts for each queued time, because the disk can block.
+    pub(crate) fn start_writer(mut self) -> io::Result<LogQueue<OffsetDateTime>> {
+        LogQueue::start("usage", MAX_PENDING_SAVES, move |times| {
+            if let Some(Err(error)) = times.last().map(|&time| self.save(time)) {
+                warn!("{error:#}");
+            }
+        })
+    }
+
     /// Restarts the counts if a later month has begun, and saves those that have a budget.
-    pub(crate) fn save(&mut self, now: OffsetDateTime) -> anyhow::Result<()> {
+    fn save(&mut self, now: OffsetDateTime) -> anyhow::Result<()> {
         let current =
             (now.year() >= FIRST_VALID_YEAR).then(|| now.year() * 12 + now.month() as i32);
         let month = match (self.saved.month, current) {

@@ -33,7 +33,7 @@ impl Supervisor<'_> {
         workers: &[WorkerHandle],
         is_draining: bool,
     ) -> bool {
-        self.save_usage();
+        self.flush_usage();
         let process = ProcessState {
             key: self.settings.key.derive_public_key(),
             roster: self.roster.as_ref().map(|roster| roster.iter().cloned().collect()),
