@@ -35,6 +35,8 @@ struct Pool {
     settled_at: Timestamp,
     /// The number of connectors that the queries name.
     watched_count: usize,
+    /// Whether the latest answer named a working connector.
+    has_working: bool,
     /// In the order of `connectors`.
     loads: Vec<LoadHistory>,
     /// How long the shop stays with a full connector.
@@ -117,6 +119,7 @@ impl Services {
                 overflow: None,
                 settled_at: Timestamp::ZERO,
                 watched_count,
+                has_working: false,
             }
         });
         self.pools = pools.collect();
@@ -144,6 +147,8 @@ impl Services {
                 working.get(WATCHED_PER_SERVICE - 1).map_or(pool.connectors.len(), |last| last + 1);
             has_grown |= watched_count > pool.watched_count;
             pool.watched_count = watched_count;
+            has_grown |= pool.has_working && working.is_empty();
+            pool.has_working = !working.is_empty();
         }
         has_grown
     }
@@ -164,8 +169,11 @@ impl Services {
         settled.filter_map(|service| self.get_current(service))
     }
 
+    /// A query may lack room for all, so the services that need a connector come first.
     pub(super) fn iter_watched(&self) -> impl Iterator<Item = GatewayId> {
-        self.pools.iter().flat_map(|pool| {
+        let select_pools =
+            |has_working| self.pools.iter().filter(move |pool| pool.has_working == has_working);
+        select_pools(false).chain(select_pools(true)).flat_map(|pool| {
             pool.connectors.iter().take(pool.watched_count).map(|connector| connector.0)
         })
     }
@@ -194,6 +202,7 @@ mod tests {
                 current: 0,
                 settled_at: Timestamp::ZERO,
                 watched_count: 2,
+                has_working: true,
                 overflow: None,
                 loads: vec![LoadHistory::default(); 2],
                 move_delay: Duration::from_secs(5),
@@ -211,22 +220,39 @@ mod tests {
         }
     }
 
-    #[test]
-    fn new_policy_keeps_the_connector_that_replaced_a_failed_one() {
+    fn create_policy(services: &str) -> Policy {
         let [hub, a, b] =
             [1, 2, 3].map(|seed| SecretKey::from_seed([seed; 32]).derive_public_key());
         let text = format!(
             "schema = 1
             hub = [{{ name = 'hub', addresses = ['192.0.2.1:1'], key = '{hub}' }}]
             connector = [{{ name = 'a', key = '{a}' }}, {{ name = 'b', key = '{b}' }}]
-            service = [{{ name = 'cards', connectors = ['a', 'b'], prefixes = ['10.0.0.0/8'] }}]"
+            service = [{services}]"
         );
-        let policy = Policy::parse(PolicyVersion(1), &text).unwrap();
+        Policy::parse(PolicyVersion(1), &text).unwrap()
+    }
+
+    #[test]
+    fn new_policy_keeps_the_connector_that_replaced_a_failed_one() {
+        let policy =
+            create_policy("{ name = 'cards', connectors = ['a', 'b'], prefixes = ['10.0.0.0/8'] }");
         let mut services = Services::default();
         services.set_policy(GatewayId(7), &policy, "default");
         services.pools[0].current = 1;
         let expected = services.get_current(0);
         services.set_policy(GatewayId(7), &policy, "default");
         assert_eq!(services.get_current(0), expected);
+    }
+
+    #[test]
+    fn service_without_a_working_connector_is_watched_first() {
+        let policy = create_policy(
+            "{ name = 'cards', connectors = ['a'], prefixes = ['10.0.0.0/16'] },
+            { name = 'stock', connectors = ['b'], prefixes = ['10.1.0.0/16'] }",
+        );
+        let mut services = Services::default();
+        services.set_policy(GatewayId(7), &policy, "default");
+        services.pools[0].has_working = true;
+        assert!(services.iter_watched().map(Some).eq([1, 0].map(|it| services.get_current(it))));
     }
 }
