@@ -203,6 +203,14 @@ impl DatagramSender {
         is_queued.then_some(()).ok_or(DatagramRefusal::QueueFull)
     }
 
+    pub(crate) fn get_queued_bytes(&self, class: Class) -> usize {
+        self.queues[class as usize].get_queued_bytes()
+    }
+
+    pub(crate) fn is_flow_queued(&self, class: Class, flow: FlowId) -> bool {
+        self.queues[class as usize].has_flow(flow)
+    }
+
     /// Whether `class` has a datagram that can be sent.
     pub(crate) fn has_queued(&self, class: Class) -> bool {
         !(self.queues[class as usize].is_empty() && self.fragments[class as usize].is_empty())

@@ -75,9 +75,17 @@ impl RoutedQueue {
             flow.deficit = ROUTED_MTU as isize;
             self.new_flows.push_back(bucket);
         }
-        if self.byte_count > MAX_BYTES
-            && let Some(longest) = self.flows.values_mut().max_by_key(|flow| flow.byte_count)
-        {
+        if self.byte_count > MAX_BYTES {
+            self.shorten_longest_flow();
+        }
+    }
+
+    pub(crate) fn get_queued_bytes(&self) -> usize {
+        self.byte_count
+    }
+
+    pub(crate) fn shorten_longest_flow(&mut self) {
+        if let Some(longest) = self.flows.values_mut().max_by_key(|flow| flow.byte_count) {
             // Dropping many at once keeps the search rare, as in RFC 8290, section 4.1.
             for _ in 0..longest.packets.len().div_ceil(2).min(64) {
                 self.byte_count -= longest.pop_packet().map_or(0, |packet| packet.1.len());

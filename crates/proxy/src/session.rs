@@ -4,6 +4,7 @@ mod age_bound;
 mod early_datagram;
 mod handover;
 mod hubs;
+mod queue_budget;
 mod report;
 
 use std::collections::VecDeque;
@@ -291,8 +292,12 @@ impl Session {
     ) -> Result<(), DatagramRefusal> {
         let profile = self.flows.refresh_datagram_flow(now, flow).ok_or(DatagramRefusal::NoPath)?;
         let path = self.routes.pinned[profile.class as usize];
+        let queued_bytes = self.datagrams.get_queued_bytes(profile.class);
+        let is_full = !self.check_queue_headroom(profile.class, queued_bytes)
+            && self.datagrams.is_flow_queued(profile.class, flow);
         let result =
             match path.filter(|&path| !profile.realtime || self.routes.realtime_capable[path]) {
+                Some(_) if is_full => Err(DatagramRefusal::QueueFull),
                 Some(_) => self.datagrams.push(flow, profile, received_at, traffic_class, payload),
                 None => Err(DatagramRefusal::NoPath),
             };
@@ -318,7 +323,12 @@ impl Session {
         if packet.len() > crate::ROUTED_MTU / 2 {
             self.routed_until[path] = now + ROUTED_HOLD;
         }
-        self.routed[class as usize].push(now, flow_hash, packet);
+        let queue = &mut self.routed[class as usize];
+        queue.push(now, flow_hash, packet);
+        let queued_bytes = queue.get_queued_bytes();
+        if !self.check_queue_headroom(class, queued_bytes) {
+            self.routed[class as usize].shorten_longest_flow();
+        }
         Ok(())
     }
 
@@ -349,8 +359,9 @@ impl Session {
             let connect_at = self.subflows.run_maintenance(now, signals, &mut self.flows);
             self.maintenance_at = connect_at.min(now + MAINTENANCE_INTERVAL);
             self.adjusted_routes = self.subflows.adjust_routes(now, &self.routes, signals);
-            self.flows.run_maintenance(now);
             self.datagrams.expire_queued(now);
+            self.measure_packet_queues();
+            self.flows.run_maintenance(now);
             self.update_age_bounds();
             self.measure_loss(now);
             self.paths.iter_mut().for_each(|path| path.update_class_shares(now));

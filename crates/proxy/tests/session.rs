@@ -8,7 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nestgate_proxy::{
-    Credentials, FlowOpening, FlowProfile, InnerPacket, SegmentJoiner, Session, SessionEvent, Side,
+    Credentials, FlowOpening, FlowProfile, InnerPacket, ResourceBudget, Resources, SegmentJoiner,
+    Session, SessionEvent, Side,
 };
 use nestgate_wire::{
     Attachment, Class, FlowTuple, GatewayId, MAX_PATHS, PathSignal, PathState, RateLimits, Routes,
@@ -75,9 +76,7 @@ impl Pair {
     }
 
     fn start_transfer(&mut self, sender: usize, class: Class, length: usize) {
-        let address = "192.0.2.1:1".parse().unwrap();
-        let tuple = FlowTuple { source: address, destination: address };
-        let opening = FlowOpening { transport: Transport::Tcp, tuple, dscp: 0 };
+        let opening = make_opening(Transport::Tcp);
         let flows = &mut self.sessions[sender].flows;
         let flow = flows.open_flow(self.now, opening, FlowProfile { class, ..PROFILE }).unwrap();
         flows.write_stream(flow, &vec![7; length]);
@@ -111,6 +110,11 @@ impl Pair {
             }
         }
     }
+}
+
+fn make_opening(transport: Transport) -> FlowOpening {
+    let address = "192.0.2.1:1".parse().unwrap();
+    FlowOpening { transport, tuple: FlowTuple { source: address, destination: address }, dscp: 0 }
 }
 
 fn make_signal(rtt: Duration) -> PathSignal {
@@ -188,6 +192,27 @@ fn payment_arrives_although_every_full_packet_is_dropped() {
         pair.run_for(5000, |_, _| false);
         assert_eq!(pair.read_lengths[receiver], 3000);
     }
+}
+
+#[test]
+fn queued_datagrams_and_routed_packets_count_against_the_memory_limit() {
+    const MEMORY_LIMIT: usize = 1_000_000;
+    let mut pair = Pair::new();
+    let (now, session) = (pair.now, &mut pair.sessions[SHOP]);
+    let budget = Arc::new(ResourceBudget::new(Resources { flow_count: 100, memory: MEMORY_LIMIT }));
+    session.flows.set_budget(budget.clone());
+    let [flood, sparse] = [0; 2]
+        .map(|_| session.flows.open_flow(now, make_opening(Transport::Udp), PROFILE).unwrap());
+    for _ in 0..5000 {
+        _ = session.send_datagram(now, flood, now, 0, &[0; 1000]);
+        session.send_routed(now, Class::Bulk, 0, &[0x45; 1000]).unwrap();
+    }
+    assert_eq!(session.send_datagram(now, sparse, now, 0, &[0; 1000]), Ok(()));
+    // Without a route the queues stay full until they are measured.
+    session.set_routes(Routes::default());
+    pair.run_for(1, |_, _| false);
+    let memory = budget.get_usage().memory;
+    assert!((MEMORY_LIMIT * 2 / 3..MEMORY_LIMIT).contains(&memory), "{memory} bytes");
 }
 
 #[test]

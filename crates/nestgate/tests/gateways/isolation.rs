@@ -86,6 +86,7 @@ fn stalled_readers_hold_little_memory() {
     fill_streams(&streams);
     for name in ["connector-1", "shop-1"] {
         let memory = measure_memory(&network, name);
+        println!("{name} holds {memory} bytes");
         assert!(memory < 300_000_000, "{name} holds {memory} bytes");
     }
     // A sender whose segments are dropped instead of refused by the window backs off for seconds.

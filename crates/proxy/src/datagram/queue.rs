@@ -87,6 +87,10 @@ impl FairQueue {
         self.queued_bytes == 0
     }
 
+    pub(super) fn get_queued_bytes(&self) -> usize {
+        self.queued_bytes
+    }
+
     pub(super) fn has_flow(&self, flow: FlowId) -> bool {
         !self.is_empty() && self.flows.get(&flow).is_some_and(|queue| !queue.entries.is_empty())
     }

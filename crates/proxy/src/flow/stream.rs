@@ -16,8 +16,6 @@ use crate::flow::send_buffer::SendBuffer;
 /// The most unacknowledged bytes of a flow. A sender keeps bytes until they are delivered, so this
 /// also bounds the receiver. It covers 70 Mbit/s while a loss on a 600 ms path is repaired.
 pub(crate) const FLOW_WINDOW: usize = 10 << 20;
-/// An empty receive buffer keeps this many bytes of memory.
-const RETAINED_CAPACITY: usize = 64 << 10;
 /// The most out-of-order pieces of a flow: its window in pieces of 100 bytes.
 const MAX_PIECES: usize = FLOW_WINDOW / 100;
 
@@ -39,8 +37,10 @@ pub(crate) struct Stream {
     pub(crate) is_scheduled: bool,
 
     reassembler: Reassembler,
-    /// Bytes in order that the driver has not consumed.
+    /// Bytes in order that the driver has not consumed. It holds no memory while it is empty.
     pub(crate) readable: VecDeque<u8>,
+    /// The capacity of the next `readable`: the next input is probably as large as the last one.
+    expected_length: usize,
     /// All bytes held for the application, in order or not.
     held_length: usize,
     final_length: Option<u64>,
@@ -67,12 +67,6 @@ impl Stream {
         let spare_capacity = self.readable.capacity() - self.readable.len();
         let socket_length = (self.get_consumed_offset() - self.delivered.offset) as usize;
         self.send.get_length() + self.held_length + spare_capacity + socket_length
-    }
-
-    pub(crate) fn release_spare_memory(&mut self) {
-        if self.readable.is_empty() {
-            self.readable.shrink_to_fit();
-        }
     }
 
     /// Whether every byte up to the end of stream has arrived.
@@ -103,8 +97,10 @@ impl Stream {
         if self.reassembler.get_piece_count() > MAX_PIECES {
             return Err(ProtocolError::TooManyPieces { limit: MAX_PIECES });
         }
-        let new_count =
-            self.reassembler.insert(offset, data, |piece| self.readable.extend(&piece[..]));
+        let new_count = self.reassembler.insert(offset, data, |piece| {
+            self.readable.reserve(std::mem::take(&mut self.expected_length).max(piece.len()));
+            self.readable.extend(&piece[..]);
+        });
         self.held_length += new_count;
         Ok(new_count)
     }
@@ -125,13 +121,9 @@ impl Stream {
     pub(crate) fn consume(&mut self, length: usize) -> usize {
         let length = length.min(self.readable.len());
         self.readable.drain(..length);
-        if self.readable.is_empty() {
-            // Restarts at the front, so that a flow with little backlog touches few pages.
-            self.readable.clear();
-            // The next input is probably as large as this one, and regrowth costs page faults.
-            if self.readable.capacity() > (8 * length).max(RETAINED_CAPACITY) {
-                self.readable.shrink_to(self.readable.capacity() / 4);
-            }
+        if self.readable.is_empty() && length > 0 {
+            // The allocator gives this memory to the next flow with input, while it is still cached.
+            (self.readable, self.expected_length) = (VecDeque::new(), length);
         }
         self.held_length -= length;
         length

@@ -95,6 +95,8 @@ pub struct FlowTable {
     /// The bytes in all send and receive buffers: now, and at the last measurement of usage.
     buffered_bytes: usize,
     measured_bytes: usize,
+    /// The part of `reservation` that queued datagrams and routed packets hold.
+    queued_packet_bytes: usize,
     reservation: Reservation,
     owners: BTreeMap<Owner, OwnerState>,
     /// When the peer last refused a flow of each class because of a limit.
@@ -120,6 +122,7 @@ impl FlowTable {
             unannounced_bytes: 0,
             buffered_bytes: 0,
             measured_bytes: 0,
+            queued_packet_bytes: 0,
             reservation: Reservation::default(),
             owners: BTreeMap::new(),
             refused_at: [None; 4],

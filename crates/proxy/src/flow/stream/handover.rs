@@ -63,6 +63,7 @@ impl From<StreamState> for Stream {
             held_length += reassembler.insert(offset, bytes, drop);
         }
         Self {
+            expected_length: 0,
             send: SendBuffer::from_parts(
                 unacknowledged.offset,
                 &unacknowledged.bytes,

@@ -82,6 +82,20 @@ impl FlowTable {
         self.refused_at[class as usize].is_some_and(|time| now - time < REFUSAL_HOLD_TIME)
     }
 
+    /// Counts the `length` bytes of all queued datagrams and routed packets against the budget.
+    pub(crate) fn set_queued_packet_bytes(&mut self, length: usize) {
+        let mut usage = self.reservation.get_usage();
+        usage.memory =
+            usage.memory + length - std::mem::replace(&mut self.queued_packet_bytes, length);
+        self.reservation.set_usage(usage);
+    }
+
+    /// Whether a packet queue of `class` that holds `length` bytes may grow. It counts as an owner.
+    pub(crate) fn has_queue_headroom(&self, class: Class, length: usize) -> bool {
+        let usage = Resources { flow_count: 0, memory: length };
+        compute_headroom(&self.reservation, self.side, class, usage).memory > 0
+    }
+
     /// Counts a new flow of `owner` if it has headroom, and returns the flow's window limit.
     pub(super) fn admit_flow(&mut self, owner: Owner) -> Result<usize, Limit> {
         let usage = self.owners.get(&owner).map(|state| state.usage).unwrap_or_default();
@@ -155,15 +169,12 @@ impl FlowTable {
             if std::mem::replace(&mut flow.window.limit, limit) != limit {
                 changed.push(id);
             }
-            if limit < FLOW_WINDOW {
-                flow.stream.release_spare_memory();
-            }
         }
         changed.into_iter().for_each(|id| self.apply_window(now, id));
     }
 
     fn measure_usage(&mut self) {
-        let mut session_usage = Resources::default();
+        let mut session_usage = Resources { flow_count: 0, memory: self.queued_packet_bytes };
         self.owners.values_mut().for_each(|state| state.usage = Resources::default());
         for flow in self.flows.values() {
             let state = self.owners.entry(flow.get_owner()).or_default();

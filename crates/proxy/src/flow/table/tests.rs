@@ -188,3 +188,13 @@ fn abort_waits_for_a_reader_that_has_written_nothing() {
         assert_eq!(pair.ends, [expected.clone(), expected]);
     }
 }
+
+#[test]
+fn delivered_stream_holds_no_receive_buffer() {
+    let mut pair = Pair::new();
+    let id = open_stream(&mut pair.tables[SHOP], 1, Class::Bulk).unwrap();
+    fill_stream(&mut pair.tables[SHOP], id);
+    pair.exchange();
+    assert!(pair.deliver(id) > 100_000);
+    assert_eq!(pair.tables[CONNECTOR].flows[&id].stream.get_memory(), 0);
+}

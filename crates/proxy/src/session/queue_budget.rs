@@ -1,0 +1,26 @@
+//! Counts the queues of datagrams and routed packets against the gateway's memory limit.
+
+use nestgate_wire::Class;
+
+use super::Session;
+
+/// A queue may always hold this many bytes: the largest UDP datagram, also in IP fragments.
+const MIN_QUEUE_BYTES: usize = 70_000;
+
+impl Session {
+    /// Returns whether a queue of `class` that holds `length` bytes may grow.
+    pub(super) fn check_queue_headroom(&mut self, class: Class, length: usize) -> bool {
+        if length < MIN_QUEUE_BYTES {
+            return true;
+        }
+        self.measure_packet_queues();
+        self.flows.has_queue_headroom(class, length)
+    }
+
+    pub(super) fn measure_packet_queues(&mut self) {
+        let lengths = Class::ALL.map(|class| {
+            self.datagrams.get_queued_bytes(class) + self.routed[class as usize].get_queued_bytes()
+        });
+        self.flows.set_queued_packet_bytes(lengths.iter().sum());
+    }
+}
