@@ -214,7 +214,7 @@ pub trait Edge: Gateway {
     }
 
     /// The state of every open flow, for the flow log.
-    fn get_flow_records(&self) -> Vec<FlowRecord>;
+    fn iter_flow_records(&self) -> Box<dyn Iterator<Item = FlowRecord> + '_>;
 }
 
 /// Packets for one destination, appended to the driver's buffer.

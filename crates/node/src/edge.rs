@@ -23,7 +23,7 @@ use nestgate_tunnel::{Path, PathSelector};
 use nestgate_wire::frame::RelayHeader;
 use nestgate_wire::{
     Class, ClassCounters, DropCause, DropCounters, GatewayId, HostClock, PublicKey, ResetReason,
-    SecretKey, Timestamp, Transport,
+    SecretKey, SpareCapacity, Timestamp, Transport,
 };
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -49,6 +49,9 @@ use crate::{Event, FlowHandle};
 /// A session that receives nothing for this long ends, with its flows. Flows survive any shorter
 /// outage of every hub and uplink.
 pub(crate) const SESSION_TIMEOUT: Duration = Duration::from_secs(15 * 60);
+
+/// The time between checks for tables that a burst has left too large.
+const RELEASE_INTERVAL: Duration = Duration::from_secs(5);
 
 /// The sessions of a shop or a connector.
 pub(crate) struct SessionTable<State> {
@@ -77,6 +80,7 @@ pub(crate) struct SessionTable<State> {
     /// The counters of sessions that have ended.
     counters: [ClassCounters; 4],
     buffer: Vec<u8>,
+    release_at: Timestamp,
     rng: StdRng,
 }
 
@@ -105,6 +109,7 @@ impl<State> SessionTable<State> {
             work_queue: WorkQueue::default(),
             counters: Default::default(),
             buffer: Vec::new(),
+            release_at: Timestamp::ZERO,
             rng: StdRng::from_rng(rng),
         }
     }
@@ -279,6 +284,9 @@ impl<State> SessionTable<State> {
         }
         self.calls.handle_timeout(now);
         self.refusals.advance(now);
+        if now >= self.release_at {
+            self.release_spare_capacity(now);
+        }
         self.work_queue.expire_timers(now);
         while let Some(index) = self.work_queue.get_ready(0) {
             let Some(peer) = self.peers.get_mut(index) else {
@@ -294,6 +302,17 @@ impl<State> SessionTable<State> {
             });
             self.work_queue.complete_first(timeout);
             self.handle_events(index);
+        }
+    }
+
+    fn release_spare_capacity(&mut self, now: Timestamp) {
+        self.release_at = now + RELEASE_INTERVAL;
+        self.events.release_spare_capacity();
+        self.flows.release_spare_capacity();
+        self.routed.remove_expired(now);
+        for (_, peer) in &mut self.peers {
+            peer.handles.release_spare_capacity();
+            peer.session.release_spare_capacity();
         }
     }
 

@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
-use nestgate_wire::{Class, ClassCounters, Timestamp, encode_record};
+use nestgate_wire::{Class, ClassCounters, SpareCapacity, Timestamp, encode_record};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::clock::Arrival;
@@ -205,6 +205,12 @@ impl DatagramSender {
 
     pub(crate) fn get_queued_bytes(&self, class: Class) -> usize {
         self.queues[class as usize].get_queued_bytes()
+    }
+
+    pub(crate) fn release_spare_capacity(&mut self) {
+        self.unacknowledged.release_spare_capacity();
+        self.outcomes.undelivered.release_spare_capacity();
+        self.queues.iter_mut().for_each(FairQueue::release_spare_capacity);
     }
 
     pub(crate) fn is_flow_queued(&self, class: Class, flow: FlowId) -> bool {

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use nestgate_wire::Timestamp;
+use nestgate_wire::{SpareCapacity, Timestamp};
 use rustc_hash::FxHashMap;
 
 /// The largest routed IP packet. It fits one QUIC DATAGRAM frame on a 1,500-byte path.
@@ -82,6 +82,10 @@ impl RoutedQueue {
 
     pub(crate) fn get_queued_bytes(&self) -> usize {
         self.byte_count
+    }
+
+    pub(crate) fn release_spare_capacity(&mut self) {
+        self.flows.values_mut().for_each(|flow| flow.packets.release_spare_capacity());
     }
 
     pub(crate) fn shorten_longest_flow(&mut self) {

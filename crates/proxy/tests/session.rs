@@ -212,7 +212,7 @@ fn queued_datagrams_and_routed_packets_count_against_the_memory_limit() {
     session.set_routes(Routes::default());
     pair.run_for(1, |_, _| false);
     let memory = budget.get_usage().memory;
-    assert!((MEMORY_LIMIT * 2 / 3..MEMORY_LIMIT).contains(&memory), "{memory} bytes");
+    assert!((MEMORY_LIMIT / 2..MEMORY_LIMIT).contains(&memory), "{memory} bytes");
 }
 
 #[test]

@@ -366,7 +366,7 @@ impl<G: Edge> Applications<G> for EdgeSockets {
     }
 
     fn reset_flows(&mut self, edge: &mut G) {
-        for record in edge.get_flow_records() {
+        for record in edge.iter_flow_records().collect::<Vec<_>>() {
             edge.reset_flow(get_time(), record.flow, ResetReason::Shutdown);
         }
     }

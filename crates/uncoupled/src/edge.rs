@@ -342,8 +342,8 @@ impl Edge for EdgeGateway {
         Err(Refusal::Denied)
     }
 
-    fn get_flow_records(&self) -> Vec<FlowRecord> {
+    fn iter_flow_records(&self) -> Box<dyn Iterator<Item = FlowRecord> + '_> {
         let flows = self.channels.iter().flat_map(|(_, channel)| channel.flows.values());
-        flows.map(|flow| flow.record.clone()).collect()
+        Box::new(flows.map(|flow| flow.record.clone()))
     }
 }

@@ -1,5 +1,6 @@
 //! Packet formats, identifiers and the path signal.
 
+mod capacity;
 mod counter;
 mod flow;
 pub mod frame;
@@ -17,6 +18,7 @@ mod signal;
 mod time;
 mod version;
 
+pub use capacity::SpareCapacity;
 pub use counter::{ClassCounters, DropCause, DropCounters};
 pub use flow::{FlowEnd, FlowTuple, ResetReason, Transport};
 pub use histogram::Histogram;

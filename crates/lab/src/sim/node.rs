@@ -428,7 +428,8 @@ impl Node {
 
     fn record_open_flows(&mut self) {
         let edge = self.process.as_mut().and_then(|process| process.machine.get_edge());
-        for record in edge.map(|edge| edge.get_flow_records()).unwrap_or_default() {
+        let records = edge.map(|edge| edge.iter_flow_records().collect::<Vec<_>>());
+        for record in records.unwrap_or_default() {
             self.record_flow(Box::new(record));
         }
     }

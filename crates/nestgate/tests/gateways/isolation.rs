@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io::{ErrorKind, Write};
-use std::net::{TcpListener, TcpStream};
+use std::net::{TcpListener, TcpStream, UdpSocket};
 use std::process::Command;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -21,24 +21,8 @@ const BULK_PORT: u16 = 8080;
 fn udp_flood_leaves_flows_for_payments_and_other_phones() {
     let network = Network::start(PoolRoute::Static(0));
     network.lans[0].run_script("ip address add 10.128.0.3/24 dev eth0");
-    network.servers[0].run_script(
-        "nft 'table inet host { chain input { type filter hook input priority 0;
-            udp dport 21000-41000 drop; }; }'",
-    );
-    let [scanner, phone] = [DEVICES[0][0], "10.128.0.3"].map(|ip| {
-        let socket = network.lans[0].bind_udp(ip, 0);
-        SockRef::from(&socket).set_tos_v4(46 << 2).unwrap();
-        socket
-    });
-    wait_until("the scanner is refused", || {
-        for port in 21_000..41_000 {
-            scanner.send_to(b"x", build_address(SERVERS[0][0], port)).unwrap();
-            if port % 100 == 0 {
-                thread::sleep(Duration::from_millis(3));
-            }
-        }
-        network.read_log("shop-1").contains("share of the flows")
-    });
+    let phone = bind_voice_socket(&network, "10.128.0.3");
+    exhaust_datagram_flows(&network);
     assert_payments_pass(&network, 0);
     let callee = network.servers[0].bind_udp(SERVERS[0][0], 12_000);
     callee.set_nonblocking(true).unwrap();
@@ -48,6 +32,26 @@ fn udp_flood_leaves_flows_for_payments_and_other_phones() {
     });
     let line_count = network.read_log("shop-1").matches("share of the flows").count();
     assert!(line_count < 10, "{line_count} log lines");
+}
+
+#[test]
+fn connector_returns_the_memory_of_a_flood() {
+    let mut network = Network::start(PoolRoute::Static(0));
+    let idle_memory = measure_memory(&network, "connector-1");
+    exhaust_datagram_flows(&network);
+    wait_until("the connector has the flows", || {
+        let statuses = network.fetch_statuses("connector-1").into_iter();
+        statuses.flat_map(|status| status.sessions).any(|session| session.flow_count > 5000)
+    });
+    let peak_memory = measure_memory(&network, "connector-1");
+    network.kill_gateway("shop-1");
+    network.start_gateway("shop-1");
+    wait_until("half of the flood's memory is returned", || {
+        let memory = measure_memory(&network, "connector-1");
+        println!("{idle_memory} bytes before the flood, {peak_memory} in it, {memory} now");
+        thread::sleep(Duration::from_millis(200));
+        memory < idle_memory.midpoint(peak_memory)
+    });
 }
 
 /// Shops 2 and 3 both prefer `connector-2`.
@@ -127,6 +131,30 @@ fn memory_limit_refuses_bulk_and_keeps_a_reserve_for_payments() {
 pub(crate) fn raise_descriptor_limit() {
     let (_, limit) = getrlimit(Resource::RLIMIT_NOFILE).unwrap();
     setrlimit(Resource::RLIMIT_NOFILE, limit, limit).unwrap();
+}
+
+fn bind_voice_socket(network: &Network, ip: &str) -> UdpSocket {
+    let socket = network.lans[0].bind_udp(ip, 0);
+    SockRef::from(&socket).set_tos_v4(46 << 2).unwrap();
+    socket
+}
+
+/// Scans ports from the first shop's device until it has its share of the flows.
+fn exhaust_datagram_flows(network: &Network) {
+    network.servers[0].run_script(
+        "nft 'table inet host { chain input { type filter hook input priority 0;
+            udp dport 21000-41000 drop; }; }'",
+    );
+    let scanner = bind_voice_socket(network, DEVICES[0][0]);
+    wait_until("the scanner is refused", || {
+        for port in 21_000..41_000 {
+            scanner.send_to(b"x", build_address(SERVERS[0][0], port)).unwrap();
+            if port % 100 == 0 {
+                thread::sleep(Duration::from_millis(3));
+            }
+        }
+        network.read_log("shop-1").contains("share of the flows")
+    });
 }
 
 fn listen_on_port(network: &Network, port: u16) -> TcpListener {

@@ -77,15 +77,14 @@ impl<State> SessionTable<State> {
         self.peers[index].session.flows.peek_stream(id)
     }
 
-    pub(crate) fn get_flow_records(&self) -> Vec<FlowRecord> {
-        let records = self.peers.iter().flat_map(|(_, peer)| {
+    pub(crate) fn iter_flow_records(&self) -> impl Iterator<Item = FlowRecord> {
+        self.peers.iter().flat_map(|(_, peer)| {
             let summaries = peer.session.flows.iter_summaries();
             summaries.filter_map(|summary| {
                 let handle = *peer.handles.get(&summary.flow)?;
                 Some(peer.make_record(&summary, handle, None, self.calls.get_quality(handle)))
             })
-        });
-        records.collect()
+        })
     }
 
     pub(crate) fn authorize(

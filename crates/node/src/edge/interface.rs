@@ -194,7 +194,7 @@ impl<Role: EdgeRole> Edge for Role {
         Ok(())
     }
 
-    fn get_flow_records(&self) -> Vec<FlowRecord> {
-        self.get_sessions().get_flow_records()
+    fn iter_flow_records(&self) -> Box<dyn Iterator<Item = FlowRecord> + '_> {
+        Box::new(self.get_sessions().iter_flow_records())
     }
 }

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use nestgate_policy::{FIRST_USER_PORT, Protocol};
 use nestgate_proxy::{FlowProfile, ROUTED_MTU, Side};
-use nestgate_wire::{FlowTuple, GatewayId, ResetReason, Timestamp, Transport};
+use nestgate_wire::{FlowTuple, GatewayId, ResetReason, SpareCapacity, Timestamp, Transport};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +28,11 @@ pub(super) struct RoutedState {
 impl RoutedState {
     pub(super) fn remove_shop(&mut self, shop: GatewayId) {
         self.trackers.remove(&Some(shop));
+    }
+
+    pub(super) fn remove_expired(&mut self, now: Timestamp) {
+        self.trackers.values_mut().for_each(|tracker| tracker.remove_expired(now));
+        self.datagram_flows.release_spare_capacity();
     }
 }
 

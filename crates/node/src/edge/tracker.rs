@@ -7,7 +7,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use nestgate_policy::Protocol;
-use nestgate_wire::{FlowTuple, GatewayId, Timestamp};
+use nestgate_wire::{FlowTuple, GatewayId, SpareCapacity, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::packet::PacketHeaders;
@@ -66,13 +66,16 @@ impl FlowTracker {
         self.entries.get(key).copied().filter(|flow| key.is_alive(now, flow))
     }
 
-    pub(super) fn record_flow(&mut self, key: TrackingKey, flow: TrackedFlow) {
-        let now = flow.used_at;
+    pub(super) fn remove_expired(&mut self, now: Timestamp) {
         if now >= self.sweep_at {
             self.sweep_at = now + IDLE_TIMEOUT / 4;
             self.entries.retain(|key, flow| key.is_alive(now, flow));
-            self.entries.shrink_to(2 * self.entries.len());
+            self.entries.release_spare_capacity();
         }
+    }
+
+    pub(super) fn record_flow(&mut self, key: TrackingKey, flow: TrackedFlow) {
+        self.remove_expired(flow.used_at);
         self.entries.insert(key, flow);
         if self.entries.len() > MAX_ENTRIES {
             self.evict_flows();

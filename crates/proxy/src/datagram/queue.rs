@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use nestgate_wire::Timestamp;
+use nestgate_wire::{SpareCapacity, Timestamp};
 use rustc_hash::FxHashMap;
 
 use crate::flow::descriptor::FlowId;
@@ -89,6 +89,12 @@ impl FairQueue {
 
     pub(super) fn get_queued_bytes(&self) -> usize {
         self.queued_bytes
+    }
+
+    pub(super) fn release_spare_capacity(&mut self) {
+        self.flows.release_spare_capacity();
+        self.turns.release_spare_capacity();
+        self.spare_entries.release_spare_capacity();
     }
 
     pub(super) fn has_flow(&self, flow: FlowId) -> bool {

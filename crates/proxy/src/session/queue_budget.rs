@@ -1,13 +1,21 @@
 //! Counts the queues of datagrams and routed packets against the gateway's memory limit.
 
-use nestgate_wire::Class;
+use nestgate_wire::{Class, SpareCapacity};
 
 use super::Session;
+use crate::routed::RoutedQueue;
 
 /// A queue may always hold this many bytes: the largest UDP datagram, also in IP fragments.
 const MIN_QUEUE_BYTES: usize = 70_000;
 
 impl Session {
+    /// Shrinks the queues that a burst has enlarged. Call it every few seconds.
+    pub fn release_spare_capacity(&mut self) {
+        self.flows.events.release_spare_capacity();
+        self.datagrams.release_spare_capacity();
+        self.routed.iter_mut().for_each(RoutedQueue::release_spare_capacity);
+    }
+
     /// Returns whether a queue of `class` that holds `length` bytes may grow.
     pub(super) fn check_queue_headroom(&mut self, class: Class, length: usize) -> bool {
         if length < MIN_QUEUE_BYTES {

@@ -14,7 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use mio::{Interest, Registry};
 use nestgate_node::{DatagramId, DatagramOutcome, Edge, FlowHandle, FlowRequest, Refusal};
-use nestgate_wire::{FlowTuple, Timestamp};
+use nestgate_wire::{FlowTuple, SpareCapacity, Timestamp};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 use socket2::{Socket, Type};
@@ -271,6 +271,8 @@ impl Datagrams {
 
     pub(super) fn handle_tick(&mut self) {
         self.neighbors.remove_expired(get_time());
+        self.flows.release_spare_capacity();
+        self.handles.release_spare_capacity();
         while self.close_lingering_socket(get_time()) {}
     }
 

@@ -1,6 +1,7 @@
 //! Selects the flow records that the flow log gets.
 
 use nestgate_node::{Edge, FlowHandle, FlowRecord};
+use nestgate_wire::SpareCapacity;
 use rustc_hash::FxHashMap;
 
 use crate::event_log::{EventLog, LogEvent};
@@ -26,7 +27,8 @@ impl FlowLog {
         if !self.log.is_enabled() {
             return;
         }
-        let changed = edge.get_flow_records().into_iter().filter(|record| {
+        self.logged_offsets.release_spare_capacity();
+        let changed = edge.iter_flow_records().filter(|record| {
             let offsets =
                 [record.accepted_bytes, record.acknowledged_bytes, record.delivered_bytes];
             self.logged_offsets.insert(record.flow, offsets) != Some(offsets)

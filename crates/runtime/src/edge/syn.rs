@@ -7,7 +7,7 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use nestgate_node::{Edge, FlowHandle, FlowRequest, OpenRetry, Refusal};
-use nestgate_wire::{FlowTuple, ResetReason, Timestamp, Transport};
+use nestgate_wire::{FlowTuple, ResetReason, SpareCapacity, Timestamp, Transport};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -172,6 +172,8 @@ impl SynTable {
         for tuple in expired.map(|(tuple, _)| *tuple).collect::<Vec<_>>() {
             self.remove_entry(edge, tuple);
         }
+        self.entries.release_spare_capacity();
+        self.tuples.release_spare_capacity();
     }
 
     fn open_flow(&mut self, edge: &mut impl Edge, tuple: FlowTuple, mut entry: Entry) {
