@@ -16,9 +16,9 @@ use crate::message::DatagramHeader;
 /// a repeat, so it takes the pending one into its own packet.
 const REPEAT_DELAYS: [Duration; 2] = [Duration::from_millis(5), Duration::from_millis(22)];
 /// A route that begins to take copies gets the datagrams of the last voice interval, and the chunks
-/// that a hub can have lost before it became suspect behind an RTT of 150 ms.
+/// that a hub can have lost before it became suspect: those of two RTTs, or of this minimum.
 const DATAGRAM_RETENTION: Duration = Duration::from_millis(25);
-const CHUNK_RETENTION: Duration = Duration::from_millis(300);
+const MIN_CHUNK_RETENTION: Duration = Duration::from_millis(300);
 /// After a datagram without a copy, those of its flow in this time get none on another route. Such a
 /// copy could overtake it, and the receiver would drop it. This covers a burst, and ends before a
 /// call's next datagram.
@@ -54,6 +54,7 @@ struct Original {
     payload: Payload,
     path: usize,
     sent_at: Timestamp,
+    expires_at: Timestamp,
     /// Whether a later datagram of the flow has left.
     has_successor: bool,
     /// The transmissions on each path, and last those through the standby hub.
@@ -62,11 +63,7 @@ struct Original {
 
 impl Original {
     fn is_expired(&self, now: Timestamp) -> bool {
-        now - self.sent_at
-            > match self.payload {
-                Payload::Datagram(_) => DATAGRAM_RETENTION,
-                Payload::Chunk(_) => CHUNK_RETENTION,
-            }
+        now > self.expires_at
     }
 
     /// Counts the transmissions that are due on `route`. Returns whether there were any, and when
@@ -112,8 +109,15 @@ impl UncopiedDatagrams {
 }
 
 impl CopyQueue {
-    /// Records an original that leaves on `path`.
-    pub(crate) fn push(&mut self, now: Timestamp, path: usize, flow: FlowId, payload: Payload) {
+    /// Records an original that leaves on `path`, whose base RTT is `rtt` seconds.
+    pub(crate) fn push(
+        &mut self,
+        now: Timestamp,
+        path: usize,
+        rtt: f32,
+        flow: FlowId,
+        payload: Payload,
+    ) {
         while self.originals.pop_front_if(|original| original.is_expired(now)).is_some() {}
         if self.originals.len() == MAX_ORIGINAL_COUNT
             && let Some(Original { flow, sent_at, payload: Payload::Datagram(_), .. }) =
@@ -123,8 +127,20 @@ impl CopyQueue {
             self.uncopied.record_datagram(flow, sent_at);
         }
         let send_counts = std::array::from_fn(|index| u8::from(index == path));
-        let original =
-            Original { flow, payload, path, sent_at: now, has_successor: false, send_counts };
+        let expires_at = now
+            + match payload {
+                Payload::Datagram(_) => DATAGRAM_RETENTION,
+                Payload::Chunk(_) => MIN_CHUNK_RETENTION.max(Duration::from_secs_f32(2.0 * rtt)),
+            };
+        let original = Original {
+            flow,
+            payload,
+            path,
+            sent_at: now,
+            expires_at,
+            has_successor: false,
+            send_counts,
+        };
         self.originals.push_back(original);
     }
 
@@ -213,7 +229,7 @@ mod tests {
     /// The milliseconds in which `route` gets a copy of a datagram that left on path 0 at time 0.
     fn list_copy_times(route: CopyRoute, first_ms: u64, successor_ms: u64) -> Vec<u64> {
         let (mut queue, mut flows) = (CopyQueue::default(), FlowTable::new(Side::Shop));
-        queue.push(Timestamp::ZERO, 0, FlowId::CONTROL, Payload::Datagram(Bytes::new()));
+        queue.push(Timestamp::ZERO, 0, 0.02, FlowId::CONTROL, Payload::Datagram(Bytes::new()));
         let mut times = Vec::new();
         for millis in first_ms..50 {
             let now = Timestamp::ZERO + Duration::from_millis(millis);
@@ -248,7 +264,7 @@ mod tests {
                 if millis == 0 && is_fragmented {
                     queue.record_fragment(now, FlowId::CONTROL);
                 } else {
-                    queue.push(now, 0, FlowId::CONTROL, Payload::Datagram(Bytes::new()));
+                    queue.push(now, 0, 0.02, FlowId::CONTROL, Payload::Datagram(Bytes::new()));
                 }
                 let has_credit = millis > 0;
                 queue.poll_copies(now, Class::Voice, CopyRoute::Standby, &mut flows, |_| {
@@ -257,6 +273,22 @@ mod tests {
                 });
             }
             assert_eq!(copy_times, [20]);
+        }
+    }
+
+    #[test]
+    fn standby_gets_the_chunks_of_a_long_round_trip() {
+        for (rtt, expected_count) in [(0.02, 0), (0.6, 1)] {
+            let (mut queue, mut flows) = (CopyQueue::default(), FlowTable::new(Side::Shop));
+            flows.control.send.append(b"open");
+            queue.push(Timestamp::ZERO, 0, rtt, FlowId::CONTROL, Payload::Chunk(0..4));
+            let now = Timestamp::ZERO + Duration::from_millis(750);
+            let mut count = 0;
+            queue.poll_copies(now, Class::Payment, CopyRoute::Standby, &mut flows, |_| {
+                count += 1;
+                true
+            });
+            assert_eq!(count, expected_count, "RTT {rtt}");
         }
     }
 

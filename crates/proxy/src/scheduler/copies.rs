@@ -49,7 +49,8 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
         let route = CopyRoute::Path { path, repeat_count: self.routes.repeat_counts[path] };
         let has_repeats = self.routes.repeat_counts.iter().any(|&count| count > 0);
         let repeat = has_repeats.then(|| queue.take_last_repeat(self.now, frame.flow, route));
-        queue.push(self.now, path, frame.flow, Payload::Datagram(frame.bytes.clone()));
+        let rtt = self.paths[path].controller.signal.base_rtt;
+        queue.push(self.now, path, rtt, frame.flow, Payload::Datagram(frame.bytes.clone()));
         repeat.flatten()
     }
 
@@ -68,7 +69,8 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
                 && self.flows.get_class(chunk.flow) == Some(Class::Voice);
             let class = if is_voice { Class::Voice } else { Class::Payment };
             let payload = Payload::Chunk(chunk.range.clone());
-            self.copies.queues[class as usize].push(self.now, path, chunk.flow, payload);
+            let rtt = self.paths[path].controller.signal.base_rtt;
+            self.copies.queues[class as usize].push(self.now, path, rtt, chunk.flow, payload);
         }
     }
 
