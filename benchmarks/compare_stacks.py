@@ -1,6 +1,7 @@
 """Runs one scenario under each stack, and writes one Markdown table and one plot."""
 
 import argparse
+import math
 import statistics
 from dataclasses import dataclass
 from pathlib import Path
@@ -23,6 +24,8 @@ DELAY_METRIC = "voice_added_rtt_p99_ms"
 GOODPUT_METRIC = "goodput_pct"
 DELAY_PROMISE_MS = 30
 MAX_ATTEMPTS = 3
+PLOT_COLUMN_COUNT = 4
+TRACE_ROWS_PATH = Path(__file__).parent / "comparison-traces.toml"
 CONGESTION_CONTROL_PATH = Path("/proc/sys/net/ipv4/tcp_congestion_control")
 
 
@@ -34,6 +37,16 @@ class Row:
     metric: str
     groups: list[str]
     values: dict[str, list[float]]
+
+
+def add_recorded_links(scenario: Path, trace_directory: Path, output_directory: Path) -> Path:
+    """Writes a copy of `scenario` with the shops on recorded links, and returns its path."""
+    output_directory.mkdir(parents=True, exist_ok=True)
+    (output_directory / "traces").unlink(missing_ok=True)
+    (output_directory / "traces").symlink_to(trace_directory.resolve())
+    path = output_directory / "scenario.toml"
+    path.write_text(f"{scenario.read_text()}\n{TRACE_ROWS_PATH.read_text()}")
+    return path
 
 
 def run_stack(arguments: argparse.Namespace, stack: str, directory: Path) -> list[Report]:
@@ -64,7 +77,11 @@ def format_cell(values: list[float]) -> str:
     """The median, and the range if the runs differ."""
     if not values:
         return "void"
-    low, median, high = map(format_value, (min(values), statistics.median(values), max(values)))
+    # A delivery of 99.96% must not be rounded to 100.
+    low, median, high = (
+        f"{value:.2f}" if 99.5 < value < 100 else format_value(value)
+        for value in (min(values), statistics.median(values), max(values))
+    )
     return median if low == high else f"{median} ({low} to {high})"
 
 
@@ -86,8 +103,11 @@ def save_plot(rows: list[Row], path: Path) -> None:
         if (delay.metric, goodput.metric) == (DELAY_METRIC, GOODPUT_METRIC)
         and delay.groups == goodput.groups
     ]
-    figure = Figure(figsize=(3.6 * len(pairs), 3.8), layout="constrained")
-    panels = figure.subplots(1, len(pairs), sharey=True, squeeze=False)[0]
+    row_count = math.ceil(len(pairs) / PLOT_COLUMN_COUNT)
+    figure = Figure(figsize=(3.2 * PLOT_COLUMN_COUNT, 3.4 * row_count), layout="constrained")
+    panels = list(figure.subplots(row_count, PLOT_COLUMN_COUNT, sharey=True, squeeze=False).flat)
+    while len(panels) > len(pairs):
+        panels.pop().remove()
     for panel, (delay, goodput) in zip(panels, pairs, strict=True):
         for stack, marker in zip(delay.values, MARKERS, strict=False):
             panel.plot(goodput.values[stack], delay.values[stack], marker, label=stack, alpha=0.8)
@@ -96,7 +116,7 @@ def save_plot(rows: list[Row], path: Path) -> None:
         panel.set(xlim=(-3, 100), yscale="log")
         panel.yaxis.set_major_formatter("{x:g}")
         panel.grid(alpha=0.3)
-    panels[0].set_ylabel("voice delay added, p99 (ms)")
+    figure.supylabel("voice delay added, p99 (ms)")
     figure.legend(*panels[0].get_legend_handles_labels(), loc="outside lower center", ncols=7)
     figure.savefig(path, dpi=100)
 
@@ -106,7 +126,14 @@ def main() -> None:
     parser.add_argument("--scenario", type=Path, default=Path(__file__).parent / "comparison.toml")
     parser.add_argument("--stacks", nargs="+", choices=STACKS, default=STACKS)
     parser.add_argument("--rounds", type=int, default=3, help="runs per stack, taken in turn")
+    parser.add_argument(
+        "--trace-directory", type=Path, help="mahimahi's traces/, for the rows on recorded links"
+    )
     arguments = parser.parse_args()
+    if arguments.trace_directory:
+        arguments.scenario = add_recorded_links(
+            arguments.scenario, arguments.trace_directory, arguments.output_directory
+        )
     rows: dict[str, Row] = {}
     reports: dict[str, list[Report]] = {stack: [] for stack in arguments.stacks}
     for round_index in range(arguments.rounds):
