@@ -41,6 +41,9 @@ impl Shop {
         let active = self.get_active_hub();
         let test_at = self.test_hubs(now);
         self.hubs.update_links(now, active, &mut self.rng);
+        let peers = self.sessions.peers.iter().map(|(_, peer)| peer);
+        let used = peers.filter(|peer| peer.session.flows.get_flow_count() > 0);
+        self.hubs.search_connectors(now, used.map(|peer| peer.id), &mut self.rng);
         let connectors: Vec<_> = self.sessions.peers.iter().map(|(_, peer)| peer.id).collect();
         if let Some(switch) =
             self.failover.select_hub(now, &mut self.hubs, active, &connectors, &mut self.rng)

@@ -8,7 +8,7 @@ use rand::rngs::StdRng;
 
 use super::rebalance::LoadHistory;
 use crate::dialer::Dialer;
-use crate::message::{Answer, ConnectorReport};
+use crate::message::{Answer, ConnectorReport, ConnectorState};
 use crate::rendezvous::compute_rank;
 use crate::select_worker;
 
@@ -22,6 +22,9 @@ const URGENT_DIAL_GRACE: Duration = Duration::from_millis(250);
 const REPLACEMENT_DIAL_GRACE: Duration = Duration::from_millis(500);
 /// A tunnel that is no longer needed stays this long, for the packets in flight.
 const LINGER: Duration = Duration::from_secs(3);
+/// While no hub with a tunnel reaches a connector, the other hubs are dialled in turn: at the first
+/// interval in the first pass, and then at the second. A paused connector makes all its shops do so.
+const SEARCH_INTERVALS: [Duration; 2] = [Duration::from_millis(200), Duration::from_secs(10)];
 
 /// The tunnel to one hub, and what that hub has said.
 pub(super) struct HubLink {
@@ -51,6 +54,24 @@ pub(super) struct Finding {
 }
 
 impl HubLink {
+    fn new(now: Timestamp, shop: GatewayId, hub: &HubEntry, rng: &mut StdRng) -> Self {
+        Self {
+            dialer: Dialer::new(now, Role::Shop, hub, select_worker(shop, hub.workers), rng),
+            answer: None,
+            remote_tunnel_id: 0,
+            remote_run_id: None,
+            answered_at: now,
+            query_count: 0,
+            queried_at: now,
+            needs_query: true,
+            changed_at: now,
+            finding: None,
+            load: LoadHistory::default(),
+            was_healthy: false,
+            needed_at: now,
+        }
+    }
+
     /// Why the hub is used only while no other one works.
     pub(super) fn get_impairment(&self) -> Option<Impairment> {
         let is_stalling = self.answer.as_ref().is_some_and(|answer| answer.is_stalling);
@@ -89,11 +110,20 @@ pub(super) struct HubPool {
     entries: Vec<(GatewayId, HubEntry)>,
     /// In the order of `entries`.
     pub(super) links: Vec<HubLink>,
+    search: Option<Search>,
+}
+
+/// The search for a hub that reaches a connector.
+struct Search {
+    next_dial_at: Timestamp,
+    /// The index in `entries` of the next hub, plus their number for each completed pass.
+    next_index: usize,
 }
 
 impl HubPool {
     pub(super) fn new(shop: GatewayId, configured: Vec<HubEntry>) -> Self {
-        let mut pool = Self { shop, configured, entries: Vec::new(), links: Vec::new() };
+        let mut pool =
+            Self { shop, configured, entries: Vec::new(), links: Vec::new(), search: None };
         pool.set_policy_hubs(&[]);
         pool
     }
@@ -155,6 +185,41 @@ impl HubPool {
             .map(|link| link.dialer.hub)
     }
 
+    /// Dials one further hub at a time while all hubs find one of `connectors` silent. Its tunnel
+    /// stays for `LINGER`, in which the failover can choose it.
+    pub(super) fn search_connectors(
+        &mut self,
+        now: Timestamp,
+        mut connectors: impl Iterator<Item = GatewayId>,
+        rng: &mut StdRng,
+    ) {
+        let is_unreached = |connector| {
+            let mut states = self.iter_reports(connector).map(|report| report.state).peekable();
+            states.peek().is_some() && states.all(|state| state == ConnectorState::Silent)
+        };
+        if !connectors.any(is_unreached) {
+            self.search = None;
+            return;
+        }
+        let search = self
+            .search
+            .get_or_insert(Search { next_dial_at: now + SEARCH_INTERVALS[0], next_index: 0 });
+        if now < search.next_dial_at {
+            return;
+        }
+        let hub_count = self.entries.len();
+        let mut hubs =
+            self.entries.iter().cycle().enumerate().skip(search.next_index).take(hub_count);
+        if let Some((index, (_, hub))) =
+            hubs.find(|(_, (id, _))| self.links.iter().all(|link| link.dialer.hub != *id))
+        {
+            search.next_index = index + 1;
+            search.next_dial_at = now + SEARCH_INTERVALS[usize::from(index >= hub_count)];
+            self.links.push(HubLink::new(now, self.shop, hub, rng));
+            self.sort_links();
+        }
+    }
+
     /// Dials hubs in order until two are healthy, and drops the tunnels after those. Only the first
     /// impaired hub is replaced, so that a fault of all hubs causes no storm of handshakes.
     pub(super) fn update_links(
@@ -182,27 +247,7 @@ impl HubPool {
             }
             let position =
                 self.links.iter().position(|link| link.dialer.hub == *id).unwrap_or_else(|| {
-                    self.links.push(HubLink {
-                        dialer: Dialer::new(
-                            now,
-                            Role::Shop,
-                            hub,
-                            select_worker(self.shop, hub.workers),
-                            rng,
-                        ),
-                        answer: None,
-                        remote_tunnel_id: 0,
-                        remote_run_id: None,
-                        answered_at: now,
-                        query_count: 0,
-                        queried_at: now,
-                        needs_query: true,
-                        changed_at: now,
-                        finding: None,
-                        load: LoadHistory::default(),
-                        was_healthy: false,
-                        needed_at: now,
-                    });
+                    self.links.push(HubLink::new(now, self.shop, hub, rng));
                     self.links.len() - 1
                 });
             let link = &mut self.links[position];

@@ -1,6 +1,6 @@
 //! The decisions of one shop with real tunnels to two hubs, each over fiber and LTE.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use nestgate_policy::HubEntry;
 use nestgate_tunnel::{HandshakeParameters, Initiator, PathAddress, Responder, TunnelKind};
@@ -212,4 +212,29 @@ fn impaired_hub_is_left_only_for_a_better_one_and_regained_slowly() {
     fixture.get_answer(0).is_stalling = false;
     let switch = fixture.run_until_switch(61_000, |_, _| false);
     assert!(matches!(switch, Some((10_000.., true))), "{switch:?}");
+}
+
+#[test]
+fn further_hubs_are_dialled_only_while_all_find_a_connector_silent() {
+    use ConnectorState::{Exited, Silent, Up};
+    for (states, expected_times) in [
+        ([Silent, Silent], &[200, 400, 600, 800, 10_800][..]),
+        ([Silent, Up], &[]),
+        ([Exited, Silent], &[]),
+    ] {
+        let mut fixture = Fixture::new();
+        (0..2).for_each(|hub| fixture.get_answer(hub).connectors[0].state = states[hub]);
+        let Fixture { now, mut pool, mut rng, .. } = fixture;
+        pool.set_policy_hubs(&[1, 2, 3, 4, 5].map(make_hub_entry));
+        let (mut times, mut hubs) = (Vec::new(), BTreeSet::new());
+        for millis in (0..20_000).step_by(100) {
+            let now = now + Duration::from_millis(millis);
+            pool.search_connectors(now, [CONNECTOR].into_iter(), &mut rng);
+            for link in pool.links.extract_if(.., |link| link.answer.is_none()) {
+                times.push(millis);
+                hubs.insert(link.dialer.hub);
+            }
+        }
+        assert_eq!((&times[..], hubs.len()), (expected_times, expected_times.len().min(3)));
+    }
 }
