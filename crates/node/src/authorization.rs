@@ -121,6 +121,7 @@ pub(crate) fn make_path_rules(
                 policy.get_link_preference(group, class, kind).filter(|_| class <= lowest_class)
             }),
             metered,
+            is_satellite: kind == nestgate_wire::LinkKind::Satellite,
         })
     })
 }

@@ -1,8 +1,8 @@
 //! Chooses the paths of one sender. Times are seconds.
 //!
 //! Pinned traffic leaves a failed path at once, leaves a degraded one with a probability
-//! proportional to the gain (Fischer and Vöcking, 2005), and returns after a hold-down. Once it
-//! flaps between overloaded paths, its moves are damped (`journal/path-moves.md`).
+//! proportional to the gain (Fischer and Vöcking, 2005), and returns after a hold-down. Where
+//! other senders probably move too, its moves are damped (`journal/path-moves.md`).
 
 mod quality;
 #[cfg(test)]
@@ -34,11 +34,14 @@ const TOLERATED_LOSS: f32 = 0.06;
 /// The hold-down of a path that was left. It doubles with each flap, up to the maximum.
 const MIN_HOLD_DOWN: Duration = Duration::from_secs(1);
 const MAX_HOLD_DOWN: Duration = Duration::from_secs(32);
-/// While moves are damped: the first probability of a move, and the decisions in which it doubles.
-/// The shops of an upstream then move a few at a time, and stop when the effect shows.
-const DAMPED_DEPARTURE: (f32, f32) = (0.02, 4.0);
-const DAMPED_RETURN: (f32, f32) = (0.005, 40.0);
-/// They also wait while the present path's cost falls by this much per decision, and a path whose
+/// While moves are damped, the shops of an upstream move a few at a time, and stop when the effect shows.
+const DAMPED_DEPARTURE: Damping = Damping { first_probability: 0.02, doubling_decisions: 4.0 };
+const DAMPED_RETURN: Damping = Damping { first_probability: 0.005, doubling_decisions: 40.0 };
+/// A queue grows by the excess fraction of its load. That fraction of the shops should leave within
+/// this time, after which the effect shows. So few move that `MIN_DAMPED_DECISIONS` suffice.
+const EXCESS_REMOVAL_TIME: f32 = 0.25;
+const MIN_DAMPED_DECISIONS: u32 = 2;
+/// Damped moves wait while the present path's cost falls by this much per decision, and a path whose
 /// load costs more than `MAX_SPARE_LOAD_COST` takes no return and no copies.
 const DRAINING_COST: f32 = 0.003;
 const MAX_SPARE_LOAD_COST: f32 = 0.005;
@@ -47,6 +50,19 @@ const MAX_SPARE_LOAD_COST: f32 = 0.005;
 const REPEATED_OVERLOAD_COST: f32 = 0.025;
 const MAX_REPEATED_OVERLOAD_COUNT: u8 = 3;
 
+struct Damping {
+    first_probability: f32,
+    /// The number of decisions in which the probability of a move doubles.
+    doubling_decisions: f32,
+}
+
+impl Damping {
+    fn compute_probability(&self, gain_decisions: u32) -> f32 {
+        let age = gain_decisions.saturating_sub(MIN_GAIN_DECISIONS) as f32;
+        self.first_probability * (age / self.doubling_decisions).exp2()
+    }
+}
+
 /// What the policy and the configuration say about one path.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct PathRules {
@@ -54,6 +70,9 @@ pub struct PathRules {
     pub preferences: [Option<u8>; 4],
     /// Whether the path is used only while no unmetered path works.
     pub metered: bool,
+    /// Whether it is a satellite link. One that is fast enough for calls stalls at each handover,
+    /// but too rarely to count as unsteady.
+    pub is_satellite: bool,
 }
 
 /// The path choices of one sender.
@@ -63,8 +82,10 @@ pub struct PathSelector {
     pins: [Pin; 5],
     histories: [PathHistory; MAX_PATHS],
     qualities: [PathQuality; MAX_PATHS],
-    /// See [`Routes::is_overloaded`].
-    overloaded_until: Timestamp,
+    /// The end of the backoff after the path of voice has overflowed its buffer.
+    overflow_until: Timestamp,
+    /// The end of the backoff after other senders have built a queue on that path.
+    contended_until: Timestamp,
     next_decision_at: Timestamp,
 }
 
@@ -86,21 +107,28 @@ impl Pin {
         is_overloaded: bool,
         target: &PathHistory,
     ) -> f32 {
-        let (first_probability, doubling_decisions) = match (is_overloaded, target.was_overloaded) {
-            (false, false) => return 1.0,
-            (true, _) if cost < self.previous_cost - DRAINING_COST => return 0.0,
-            (true, _) => DAMPED_DEPARTURE,
+        match (is_overloaded, target.was_overloaded) {
+            (false, false) => 1.0,
+            (true, _) if cost < self.previous_cost - DRAINING_COST => 0.0,
+            (true, _) => {
+                DAMPED_DEPARTURE.compute_probability(self.gain_decisions)
+                    + (cost - self.previous_cost).max(0.0) / EXCESS_REMOVAL_TIME
+            }
             (false, true) if target.load_cost > MAX_SPARE_LOAD_COST => {
                 self.gain_decisions = 0;
-                return 0.0;
+                0.0
             }
-            (false, true) => (
-                DAMPED_RETURN.0 / f32::from(1u8 << target.repeated_overload_count),
-                DAMPED_RETURN.1,
-            ),
-        };
-        let age = self.gain_decisions.saturating_sub(MIN_GAIN_DECISIONS) as f32;
-        first_probability * (age / doubling_decisions).exp2()
+            // After a single overload, the bulk of other senders has probably yielded.
+            (false, true)
+                if target.hold_down == MIN_HOLD_DOWN && target.repeated_overload_count == 0 =>
+            {
+                DAMPED_DEPARTURE.compute_probability(self.gain_decisions)
+            }
+            (false, true) => {
+                DAMPED_RETURN.compute_probability(self.gain_decisions)
+                    / f32::from(1u8 << target.repeated_overload_count)
+            }
+        }
     }
 }
 
@@ -124,7 +152,8 @@ impl PathHistory {
     fn record_load_cost(&mut self, now: Timestamp, load_cost: f32) {
         self.load_cost = load_cost;
         if !self.is_recently_overloaded(now) {
-            (self.repeated_overload_count, self.has_spare_capacity) = (0, false);
+            self.repeated_overload_count = 0;
+            self.has_spare_capacity = false;
         } else if load_cost < MAX_SPARE_LOAD_COST {
             self.has_spare_capacity = true;
         } else if load_cost > REPEATED_OVERLOAD_COST && std::mem::take(&mut self.has_spare_capacity)
@@ -204,19 +233,20 @@ impl PathSelector {
             history.record_load_cost(now, compute_load_cost(signal));
         }
 
-        let voice_path = self.pins[Class::Voice as usize].path;
-        if voice_path.is_some_and(|path| self.qualities[path].is_overflowing(&signals[path])) {
-            self.overloaded_until = now + COPY_BACKOFF;
+        if has_route_change {
+            self.contended_until = Timestamp::ZERO;
         }
-        let is_overloaded = now < self.overloaded_until;
+        self.detect_overload(now, signals);
+
+        let has_overflowed = now < self.overflow_until;
         let realtime_capable = signals.map(|signal| is_realtime_capable(&signal, signals, credit));
         let mut routes = Routes {
             realtime_capable,
             repeat_counts: self
                 .qualities
                 .each_ref()
-                .map(|quality| if is_overloaded { 0 } else { quality.get_repeat_count(now) }),
-            is_overloaded,
+                .map(|quality| if has_overflowed { 0 } else { quality.get_repeat_count(now) }),
+            is_overloaded: self.is_overloaded(now),
             impairments: self.qualities.each_ref().map(|quality| quality.get_impairment(now)),
             ..Routes::default()
         };
@@ -243,10 +273,11 @@ impl PathSelector {
             });
             let path = self.move_pin(now, slot, &costs, is_decision, rng);
             if let (Some(copy_path), Some(path)) = (routes.copy_paths.get_mut(slot), path) {
+                let has_handovers = rules[path].is_satellite && realtime_capable[path];
                 let others = (0..MAX_PATHS).filter(|&other| {
                     other != path
                         && realtime_capable[other]
-                        && self.is_copy_useful(now, signals, path, other)
+                        && self.is_copy_useful(now, signals, path, other, has_handovers)
                 });
                 let others = others.filter_map(|other| Some((other, costs[other]?)));
                 *copy_path = others.min_by(|a, b| a.1.total_cmp(&b.1)).map(|(other, _)| other);
@@ -262,6 +293,25 @@ impl PathSelector {
         routes
     }
 
+    fn detect_overload(&mut self, now: Timestamp, signals: &[PathSignal; MAX_PATHS]) {
+        let Some(path) = self.pins[Class::Voice as usize].path else { return };
+        let (quality, signal) = (&self.qualities[path], &signals[path]);
+        if quality.is_overflowing(signal) {
+            self.overflow_until = now + COPY_BACKOFF;
+        }
+        // The queue of a radio link grows without other senders too, but that link has stalled before.
+        if quality.has_growing_queue(now, signal)
+            && (!quality.is_unsteady() || now < self.contended_until)
+        {
+            self.contended_until = now + COPY_BACKOFF;
+        }
+    }
+
+    /// See [`Routes::is_overloaded`].
+    fn is_overloaded(&self, now: Timestamp) -> bool {
+        now < self.overflow_until.max(self.contended_until)
+    }
+
     /// Whether traffic that is pinned to `path` should be copied to `other`.
     fn is_copy_useful(
         &self,
@@ -269,25 +319,29 @@ impl PathSelector {
         signals: &[PathSignal; MAX_PATHS],
         path: usize,
         other: usize,
+        has_handovers: bool,
     ) -> bool {
         let (quality, other_quality) = (&self.qualities[path], &self.qualities[other]);
-        let needs_spare_capacity = self.is_flapping(now) && !signals[path].is_suspect;
+        let needs_spare_capacity = self.is_damped(now) && !signals[path].is_suspect;
         let covers_failure = signals[path].is_unfit_for_voice()
             && !signals[other].is_unfit_for_voice()
             && (!needs_spare_capacity || self.histories[other].load_cost < MAX_SPARE_LOAD_COST);
         // A faster path that was left for its stalls still delivers most packets first.
         let is_faster = signals[other].base_rtt + MIN_GAIN < signals[path].base_rtt;
-        let covers_stalls = (quality.is_unsteady() || (is_faster && other_quality.is_unsteady()))
-            && other_quality.can_take_copies(now)
-            && now >= self.overloaded_until;
+        let covers_stalls =
+            (has_handovers || quality.is_unsteady() || (is_faster && other_quality.is_unsteady()))
+                && other_quality.can_take_copies(now)
+                && !self.is_overloaded(now);
         covers_failure || covers_stalls
     }
 
-    /// Whether traffic has recently left two overloaded paths, or one of them twice.
-    fn is_flapping(&self, now: Timestamp) -> bool {
+    /// Whether other senders have recently overloaded the path of voice, or traffic has left two
+    /// overloaded paths, or one of them twice.
+    fn is_damped(&self, now: Timestamp) -> bool {
         let overloaded =
             self.histories.iter().filter(|history| history.is_recently_overloaded(now));
         overloaded.map(|history| history.hold_down).sum::<Duration>() > MIN_HOLD_DOWN
+            || now < self.contended_until
     }
 
     fn move_pin(
@@ -298,7 +352,7 @@ impl PathSelector {
         is_decision: bool,
         rng: &mut StdRng,
     ) -> Option<usize> {
-        let is_flapping = self.is_flapping(now);
+        let is_damped = self.is_damped(now);
         let pin = &mut self.pins[slot];
         let candidates =
             || costs.iter().enumerate().filter_map(|(path, cost)| Some((path, (*cost)?)));
@@ -326,20 +380,24 @@ impl PathSelector {
         let target = &self.histories[best];
         let is_overloaded =
             self.histories[path].load_cost - target.load_cost > 0.5 * (cost - best_cost);
-        let mut should_move = exceeds_immediate_switch_threshold(cost, best_cost);
+        // A shared queue reaches any threshold for all of its senders at once.
+        let shared_cost = if is_damped { self.histories[path].load_cost } else { 0.0 };
+        let mut should_move = exceeds_immediate_switch_threshold(cost - shared_cost, best_cost);
         if is_decision && !should_move {
             pin.gain_decisions += 1;
             let is_eviction_over = pin.evicted_from == Some(best);
-            let max_probability = if is_flapping && !is_eviction_over {
+            let max_probability = if is_damped && !is_eviction_over {
                 pin.compute_damped_probability(cost, is_overloaded, target)
             } else {
                 1.0
             };
             let is_queue_draining =
-                !is_flapping && is_overloaded && cost < pin.previous_cost - MIN_GAIN;
+                !is_damped && is_overloaded && cost < pin.previous_cost - MIN_GAIN;
             pin.previous_cost = cost;
+            let min_decisions =
+                if is_damped && is_overloaded { MIN_DAMPED_DECISIONS } else { MIN_GAIN_DECISIONS };
             should_move = !is_queue_draining
-                && (pin.gain_decisions >= MIN_GAIN_DECISIONS || is_eviction_over)
+                && (pin.gain_decisions >= min_decisions || is_eviction_over)
                 && rng.random::<f32>() < max_probability.min(1.0 - best_cost / cost);
         }
         if should_move {

@@ -19,8 +19,8 @@ pub struct Routes {
     pub copy_paths: [Option<usize>; 2],
     /// How often each path carries voice and payments again, to repair its random loss.
     pub repeat_counts: [u8; MAX_PATHS],
-    /// Whether the path of voice has recently overflowed its buffer. Other senders are probably
-    /// moving too, so no path takes repeats, lasting copies or probes.
+    /// Whether the path of voice has recently overflowed its buffer, or had a growing queue of other
+    /// senders. Those are probably moving too, so no path takes lasting copies or probes.
     pub is_overloaded: bool,
     /// What is wrong with each working path.
     pub impairments: [Option<Impairment>; MAX_PATHS],

@@ -35,6 +35,10 @@ const MAX_COPY_FRACTION: f32 = 0.25;
 /// has slowed. They pause only if the controller has not drained it in about 2 s.
 const MAX_BACKLOGGED_FRACTION: f32 = 0.9;
 const BACKLOGGED_BACKOFF: Duration = Duration::from_secs(3);
+/// A queue grows if this many consecutive reports show a longer one. That of a stall appears at once.
+const MIN_RISE_COUNT: u8 = 4;
+/// Video and bulk that have waited within this time can still yield: two intervals of key frames.
+const BACKLOG_HOLD: Duration = Duration::from_secs(4);
 /// A path is unsteady from this many stalls, each of which decays over `STALL_TIME`, until under
 /// `STEADY_STALL_COUNT` remain. The start of a transfer causes one or two.
 const UNSTEADY_STALL_COUNT: f32 = 2.5;
@@ -66,8 +70,12 @@ pub(super) struct PathQuality {
     /// The loss that remained in the latest pause.
     unrepeated_loss: f32,
     congested_fraction: f32,
+    standing_delay: f32,
+    /// The consecutive reports in which `standing_delay` has risen.
+    rise_count: u8,
     /// Whether video or bulk waits for the path.
     has_backlog: bool,
+    can_yield_until: Timestamp,
     stall_count: f32,
     stalled_at: Timestamp,
     is_unsteady: bool,
@@ -94,9 +102,14 @@ impl PathQuality {
                 *until = now + REPEAT_HOLD;
             }
         }
-        let has_queue = signal.get_standing_delay() > signal.queue_budget + SPIKE_DELAY;
-        self.congested_fraction +=
-            (f32::from(has_queue) - self.congested_fraction) * weight / CONGESTION_TIME;
+        self.congested_fraction += (f32::from(has_long_queue(signal)) - self.congested_fraction)
+            * weight
+            / CONGESTION_TIME;
+        if signal.sample_interval > 0.0 {
+            let previous = std::mem::replace(&mut self.standing_delay, signal.get_standing_delay());
+            self.rise_count =
+                if self.standing_delay > previous { self.rise_count.saturating_add(1) } else { 0 };
+        }
         self.check_heavy_loss(now, signal.loss);
         if self.is_overflowing(signal) || (self.is_congested() && !has_backlog) {
             self.backoff_until = now + COPY_BACKOFF;
@@ -104,6 +117,9 @@ impl PathQuality {
             self.backoff_until = self.backoff_until.max(now + BACKLOGGED_BACKOFF);
         }
         self.has_backlog = has_backlog;
+        if has_backlog {
+            self.can_yield_until = now + BACKLOG_HOLD;
+        }
 
         self.stall_count *= (1.0 - signal.sample_interval / STALL_TIME).max(0.0);
         // Independent losses exceed this in about one report of 10,000.
@@ -182,6 +198,14 @@ impl PathQuality {
             && (self.has_backlog || self.congested_fraction < MAX_COPY_FRACTION)
     }
 
+    /// Whether a queue grows beside a call, and this sender has no video or bulk that could yield.
+    pub(super) fn has_growing_queue(&self, now: Timestamp, signal: &PathSignal) -> bool {
+        signal.carries_realtime
+            && now >= self.can_yield_until
+            && has_long_queue(signal)
+            && self.rise_count >= MIN_RISE_COUNT
+    }
+
     /// Whether a full buffer explains the loss in `signal`.
     pub(super) fn is_overflowing(&self, signal: &PathSignal) -> bool {
         self.congested_fraction >= MAX_COPY_FRACTION && signal.loss > REPEAT_THRESHOLDS[1].recent
@@ -201,4 +225,8 @@ impl PathQuality {
             self.is_unsteady.then_some(Impairment::Unsteady)
         }
     }
+}
+
+fn has_long_queue(signal: &PathSignal) -> bool {
+    signal.get_standing_delay() > signal.queue_budget + SPIKE_DELAY
 }

@@ -18,7 +18,7 @@ impl Sender {
     fn new() -> Self {
         Self {
             selector: PathSelector::default(),
-            rules: [PathRules { preferences: [Some(0); 4], metered: false }; MAX_PATHS],
+            rules: [PathRules { preferences: [Some(0); 4], ..PathRules::default() }; MAX_PATHS],
             has_backlog: false,
             now: Timestamp::ZERO,
             rng: StdRng::seed_from_u64(1),
@@ -61,7 +61,7 @@ fn route_change_ends_the_damping() {
                 (signal.base_rtt, signal.queue_delay) = delays;
             }
         });
-        (routes.pinned[VOICE], sender.selector.is_flapping(sender.now))
+        (routes.pinned[VOICE], sender.selector.is_damped(sender.now))
     };
     assert_eq!(run_phase([(0.02, 0.0), (0.06, 0.0)]), (Some(0), false));
     assert_eq!(run_phase([(0.02, 0.15), (0.06, 0.0)]).0, Some(1));
@@ -151,4 +151,31 @@ fn bulk_avoids_heavy_loss_only_while_a_better_path_is_free() {
         });
         assert_eq!(routes.usable[Class::Bulk as usize][..2], expected);
     }
+}
+
+#[test]
+fn call_on_a_low_orbit_satellite_is_copied_before_its_first_handover() {
+    let mut sender = Sender::new();
+    sender.rules[1].is_satellite = true;
+    assert_eq!(sender.run_for(1, |_, _| ()).copy_paths, [None; 2]);
+    sender.rules[0].is_satellite = true;
+    assert_eq!(sender.run_for(1, |_, _| ()).copy_paths, [Some(1); 2]);
+}
+
+#[test]
+fn growing_shared_queue_moves_only_a_part_of_the_calls() {
+    let [slow_count, fast_count] = [0.3, 1.0].map(|growth| {
+        let has_moved = |&seed: &u64| {
+            let mut sender = Sender { rng: StdRng::seed_from_u64(seed), ..Sender::new() };
+            let routes = sender.run_for(1, |millis, signals| {
+                signals[0].carries_realtime = true;
+                signals[0].queue_delay = growth * millis.saturating_sub(600) as f32 / 1e3;
+            });
+            assert!(routes.is_overloaded);
+            routes.pinned[VOICE] == Some(1)
+        };
+        (0..100).filter(has_moved).count()
+    });
+    assert!((5..35).contains(&slow_count), "{slow_count} of 100 calls have moved");
+    assert!((50..90).contains(&fast_count), "{fast_count} of 100 calls have moved");
 }
