@@ -2,6 +2,7 @@
 //! loses nothing.
 
 pub(crate) mod acceptor;
+mod complaints;
 mod control;
 mod exit;
 mod monitor;
@@ -67,6 +68,8 @@ pub struct Hub {
     /// During a drain: when a shop last had this hub as its active one.
     active_at: Option<Timestamp>,
     stalls: StallDetector,
+    /// When the latest forwarded complaint arrived.
+    complaint_at: Option<Timestamp>,
     drops: DropCounters,
     realtime_packet_count: u64,
     worker_delay: WorkerDelay,
@@ -134,6 +137,7 @@ impl Hub {
             drain_started_at: None,
             active_at: None,
             stalls: StallDetector::default(),
+            complaint_at: None,
             drops: DropCounters::default(),
             realtime_packet_count: 0,
             worker_delay: WorkerDelay::default(),

@@ -47,6 +47,8 @@ pub(crate) enum Message {
     InputDelay { micros: u32 },
     /// Hub to shop: what it may send to `connector`.
     RateLimits { connector: GatewayId, limits: nestgate_wire::RateLimits },
+    /// Shop to hub: a test has found this hub impaired. Hub to shop: another shop has said so.
+    Complaint,
 }
 
 /// The most members in one message, so that it fits a packet with IPv6 addresses.

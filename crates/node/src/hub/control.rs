@@ -26,6 +26,7 @@ impl Hub {
             Message::Query(query) if query.number > shop.state.query.number => {
                 self.handle_query(now, index, path, query)
             }
+            Message::Complaint => self.handle_complaint(now, index),
             Message::Report(report) => shop.state.monitor.handle_report(now, *report),
             Message::Call(call) => shop.state.monitor.handle_call(&shop.name, &call),
             message => self.policy.handle_transfer(
@@ -121,6 +122,7 @@ impl Hub {
                 has_more |= *count > 0;
                 self.make_answer(index).send(&mut self.shops.schedule_peer(index).tunnel);
                 self.send_all_signals(now, index);
+                self.forward_complaint(now, index);
             }
         }
         has_more
@@ -179,6 +181,7 @@ impl Hub {
             .into_iter()
             .for_each(|path| answer.send_on(path));
         self.send_all_signals(now, index);
+        self.forward_complaint(now, index);
     }
 
     fn make_answer(&mut self, index: usize) -> Message {

@@ -80,6 +80,11 @@ impl Shop {
         self.control_at = now;
         match message {
             Message::Answer(answer) => self.handle_answer(now, position, answer),
+            Message::Complaint => {
+                if self.get_active_hub() == Some(self.hubs.links[position].dialer.hub) {
+                    self.hub_health.record_complaint(now);
+                }
+            }
             Message::Invite(connector) => drop(self.open_session(now, connector)),
             message => {
                 if let Some(tunnel) = &mut self.hubs.links[position].dialer.tunnel {
@@ -308,6 +313,9 @@ impl Shop {
                     profile_hash: self.profile_hash,
                 };
                 Message::Query(query).send(tunnel);
+                if now < link.complains_until {
+                    Message::Complaint.send(tunnel);
+                }
             }
         }
         is_waiting

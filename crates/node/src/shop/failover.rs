@@ -32,8 +32,8 @@ const START_WAIT: Duration = Duration::from_millis(300);
 const DRAIN_SPREAD: Duration = Duration::from_secs(2);
 const RETURN_DELAY: std::ops::Range<Duration> = Duration::from_secs(10)..Duration::from_secs(60);
 
-/// Shops leave an impaired hub within this time.
-const IMPAIRMENT_SPREAD: Duration = Duration::from_millis(100);
+/// Shops leave an impaired hub within this time: one voice interval, as they leave a crashed one.
+const IMPAIRMENT_SPREAD: Duration = Duration::from_millis(20);
 
 /// A decision to change the active hub.
 pub(super) struct Switch {

@@ -9,7 +9,7 @@ use rand::RngExt;
 
 use super::Shop;
 use super::hub_pool::Finding;
-use super::hub_test::{HubTest, Verdict};
+use super::hub_test::{Evidence, HubTest, Verdict};
 
 /// The loss of a session from which the active hub is tested.
 const MIN_TESTED_LOSS: f32 = 0.03;
@@ -21,6 +21,8 @@ const LOSS_RISE: f32 = 0.05;
 const MAX_QUEUE_DELAY: f32 = 0.040;
 /// An impaired hub is tested again after a random time in this range.
 const RETEST_DELAY: Range<Duration> = Duration::from_secs(10)..Duration::from_secs(20);
+/// A shop repeats its complaint about a hub for this long, and that of another shop counts as long.
+const COMPLAINT_LIFETIME: Duration = Duration::from_millis(1500);
 
 #[derive(Default)]
 pub(super) struct HubHealth {
@@ -29,12 +31,32 @@ pub(super) struct HubHealth {
     next_test_at: Timestamp,
     /// The greatest loss of a session during the latest test of the active hub.
     tested_loss: f32,
+    /// Whether the latest test of the active hub has found loss that is not the hub's.
+    has_lossy_uplink: bool,
+    complaint_expires_at: Timestamp,
 }
 
 impl HubHealth {
+    /// Records that another shop has found the active hub impaired.
+    pub(super) fn record_complaint(&mut self, now: Timestamp) {
+        self.complaint_expires_at = now + COMPLAINT_LIFETIME;
+    }
+
+    fn get_required_evidence(&self, now: Timestamp) -> Evidence {
+        if now < self.complaint_expires_at && !self.has_lossy_uplink {
+            Evidence::CONFIRMING
+        } else {
+            Evidence::INDEPENDENT
+        }
+    }
+
     /// Ends the test and the backoff of the previous active hub.
     pub(super) fn handle_hub_change(&mut self, now: Timestamp) {
-        *self = Self { tested_loss: self.tested_loss, ..Self::default() };
+        *self = Self {
+            tested_loss: self.tested_loss,
+            has_lossy_uplink: self.has_lossy_uplink,
+            ..Self::default()
+        };
         self.postpone_test(now);
     }
 
@@ -110,7 +132,7 @@ impl Shop {
             peer.session.get_end_to_end_loss()
         });
         self.hub_health.tested_loss = self.hub_health.tested_loss.max(loss);
-        if let Some(verdict) = test.poll_verdict(now) {
+        if let Some(verdict) = test.poll_verdict(now, self.hub_health.get_required_evidence(now)) {
             self.record_verdict(now, test.get_tested_hub(), verdict);
             return Timestamp::MAX;
         }
@@ -121,6 +143,8 @@ impl Shop {
         let health = &self.hub_health;
         let min_loss = if now < health.next_test_at {
             2.0 * health.tested_loss + LOSS_RISE
+        } else if now < health.complaint_expires_at {
+            0.0
         } else {
             MIN_TESTED_LOSS
         };
@@ -170,6 +194,8 @@ impl Shop {
             let backoff = if is_repeated { 2 * health.backoff } else { Duration::ZERO };
             health.backoff = backoff.clamp(TEST_BACKOFF.start, TEST_BACKOFF.end);
             health.next_test_at = now + health.backoff;
+            health.has_lossy_uplink =
+                verdict == Verdict::Equal && health.tested_loss >= MIN_TESTED_LOSS;
         }
         self.hub_health.postpone_test(now);
         let Some(link) = self.hubs.find_link_mut(hub) else { return };
@@ -179,6 +205,8 @@ impl Shop {
             Verdict::Impaired(impairment) => {
                 if link.finding.is_none() {
                     tracing::warn!(hub = link.dialer.name, %impairment, "the hub is impaired");
+                    link.needs_query = true;
+                    link.complains_until = now + COMPLAINT_LIFETIME;
                 }
                 Some(Finding { impairment, retest_at: now + self.rng.random_range(RETEST_DELAY) })
             }

@@ -41,6 +41,8 @@ pub(super) struct HubLink {
     /// When the link became healthy or unhealthy.
     pub(super) changed_at: Timestamp,
     pub(super) finding: Option<Finding>,
+    /// Until then, each query comes with a complaint.
+    pub(super) complains_until: Timestamp,
     pub(super) load: LoadHistory,
     was_healthy: bool,
     needed_at: Timestamp,
@@ -66,6 +68,7 @@ impl HubLink {
             needs_query: true,
             changed_at: now,
             finding: None,
+            complains_until: Timestamp::ZERO,
             load: LoadHistory::default(),
             was_healthy: false,
             needed_at: now,

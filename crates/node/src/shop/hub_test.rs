@@ -13,9 +13,7 @@ use nestgate_wire::{GatewayId, Impairment, Timestamp};
 const PAIR_INTERVAL: Duration = Duration::from_millis(9);
 /// A probe is lost if its echo takes this much longer than 5/4 of the RTT.
 const ECHO_MARGIN: Duration = Duration::from_millis(60);
-/// The tested hub is lossy if it loses `MIN_LOST_COUNT` probes more than `LOSS_RATIO` times those
-/// of the reference. With equal hubs, chance gives that in about one test of 1,000.
-const MIN_LOST_COUNT: u32 = 10;
+/// Each lost probe of the reference excuses this many of the tested hub.
 const LOSS_RATIO: u32 = 5;
 /// Further consecutive losses do not count, so that one pause of the hub is no finding.
 const MAX_COUNTED_RUN_LENGTH: u32 = 4;
@@ -25,13 +23,27 @@ const MAX_REFERENCE_LOST_COUNT: u32 = 4;
 /// It thus continues to a verdict where the round trip loses over 3%.
 const MIN_PAIR_COUNT: u32 = 50;
 const PAIRS_PER_LOSS: u32 = 30;
-/// One large pair leaves per RTT and `LARGE_INTERVAL`, until one crosses the tested hub. The
-/// `LARGE_PAIR_COUNT` pairs outlast the outer layer's adaptation to a smaller MTU.
+/// One large pair leaves per RTT and `LARGE_INTERVAL`, until one crosses the tested hub.
 const LARGE_INTERVAL: Duration = Duration::from_millis(30);
-const LARGE_PAIR_COUNT: u32 = 8;
 
 const TESTED: usize = 0;
 const REFERENCE: usize = 1;
+
+/// The losses from which the tested hub counts as impaired.
+#[derive(Clone, Copy)]
+pub(super) struct Evidence {
+    /// Small probes, beyond those that `LOSS_RATIO` excuses.
+    small_count: u32,
+    large_count: u32,
+}
+
+impl Evidence {
+    /// With equal hubs on a lossy uplink, chance gives `small_count` in about one test of 1,000.
+    /// `large_count` pairs outlast the outer layer's adaptation to a smaller MTU.
+    pub(super) const INDEPENDENT: Self = Self { small_count: 10, large_count: 8 };
+    /// Half of that, after another shop has found the same hub impaired.
+    pub(super) const CONFIRMING: Self = Self { small_count: 5, large_count: 4 };
+}
 
 /// What a test has shown.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -102,9 +114,10 @@ impl HubTest {
         if now < self.next_pair_at {
             return None;
         }
-        self.next_pair_at =
-            now + (PAIR_INTERVAL + rtt / 32) / if self.is_loss_one_sided() { 2 } else { 1 };
-        let is_large = now >= self.next_large_at && self.large.pair_count < LARGE_PAIR_COUNT;
+        let speedup = if matches!(self.small.lost_counts, [(1..), 0]) { 2 } else { 1 };
+        self.next_pair_at = now + (PAIR_INTERVAL + rtt / 32) / speedup;
+        let is_large =
+            now >= self.next_large_at && self.large.pair_count < Evidence::INDEPENDENT.large_count;
         if is_large {
             self.next_large_at = now + LARGE_INTERVAL + rtt;
         }
@@ -128,7 +141,7 @@ impl HubTest {
     }
 
     /// Returns the verdict, once there is one.
-    pub(super) fn poll_verdict(&mut self, now: Timestamp) -> Option<Verdict> {
+    pub(super) fn poll_verdict(&mut self, now: Timestamp, evidence: Evidence) -> Option<Verdict> {
         while let Some(pair) = self.pending.pop_front_if(|pair| now >= pair.expires_at) {
             let counts = if pair.is_large { &mut self.large } else { &mut self.small };
             counts.pair_count += 1;
@@ -142,9 +155,9 @@ impl HubTest {
         let drops_large = self.large.lost_counts[TESTED] == self.large.pair_count
             && self.large.lost_counts[REFERENCE] <= 1;
         let is_complete = self.small.pair_count >= MIN_PAIR_COUNT + PAIRS_PER_LOSS * tested_count;
-        if tested_count >= MIN_LOST_COUNT + LOSS_RATIO * reference_count {
+        if tested_count >= evidence.small_count + LOSS_RATIO * reference_count {
             Some(Verdict::Impaired(Impairment::HubLossy))
-        } else if drops_large && self.large.pair_count >= LARGE_PAIR_COUNT {
+        } else if drops_large && self.large.pair_count >= evidence.large_count {
             Some(Verdict::Impaired(Impairment::HubDropsLargePackets))
         } else {
             (reference_count >= MAX_REFERENCE_LOST_COUNT || (is_complete && !drops_large))
@@ -171,7 +184,7 @@ mod tests {
             pair.into_iter()
                 .filter(|&probe| !is_lost(probe))
                 .for_each(|echo| test.handle_echo(echo));
-            if let Some(verdict) = test.poll_verdict(now) {
+            if let Some(verdict) = test.poll_verdict(now, Evidence::INDEPENDENT) {
                 return (verdict, now.as_micros() / 1000);
             }
         }
