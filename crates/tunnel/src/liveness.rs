@@ -136,7 +136,7 @@ impl Liveness {
 
     /// Records feedback for every packet up to `sequence`. `rtt` and `jitter` are in seconds.
     pub(crate) fn record_progress(&mut self, now: Timestamp, sequence: u64, rtt: f64, jitter: f64) {
-        while self.outstanding.pop_front_if(|entry| entry.0 <= sequence).is_some() {}
+        while self.outstanding.pop_front_if(|&mut (sent, _)| sent <= sequence).is_some() {}
         // The margin is RFC 9002's time threshold of 9/8, plus scheduling delay at both ends.
         let timeout =
             Duration::from_secs_f64(rtt * 1.125 + 2.0 * jitter + 0.003) + MAX_FEEDBACK_DELAY;

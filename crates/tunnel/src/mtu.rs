@@ -17,11 +17,22 @@ pub(crate) struct MtuSearch {
     confirmed: usize,
     /// The smallest size that is known to be too large.
     too_large: usize,
-    /// The size under test, and the number of probes sent for it.
-    probe: Option<(usize, u8)>,
+    probe: Option<Probe>,
     next_probe_at: Timestamp,
-    /// The largest size sent since a packet that large was reported, and when it was first sent.
-    unconfirmed: Option<(usize, Timestamp)>,
+    unconfirmed: Option<UnconfirmedPackets>,
+}
+
+/// A size under test.
+#[derive(Clone, Copy)]
+struct Probe {
+    size: usize,
+    sent_count: u8,
+}
+
+/// The large packets sent since one of `max_size` was reported.
+struct UnconfirmedPackets {
+    max_size: usize,
+    first_sent_at: Timestamp,
 }
 
 impl MtuSearch {
@@ -49,14 +60,15 @@ impl MtuSearch {
         if now < self.next_probe_at {
             return None;
         }
-        if let Some((size, _)) = self.probe.take_if(|probe| probe.1 == MAX_PROBES) {
+        if let Some(Probe { size, .. }) = self.probe.take_if(|probe| probe.sent_count == MAX_PROBES)
+        {
             if size <= self.confirmed {
                 self.confirmed = MIN_UDP_PAYLOAD;
             }
             self.too_large = size;
         }
         let size = match self.probe {
-            Some((size, _)) => size,
+            Some(probe) => probe.size,
             None if self.confirmed == self.ceiling => {
                 self.next_probe_at = Timestamp::MAX;
                 return None;
@@ -71,7 +83,7 @@ impl MtuSearch {
                 return None;
             }
         };
-        self.probe.get_or_insert((size, 0)).1 += 1;
+        self.probe.get_or_insert(Probe { size, sent_count: 0 }).sent_count += 1;
         self.next_probe_at = now + timeout;
         Some(size)
     }
@@ -79,24 +91,29 @@ impl MtuSearch {
     /// Records a sent packet that is no probe.
     pub(crate) fn record_sent(&mut self, now: Timestamp, size: usize) {
         if size > MIN_UDP_PAYLOAD {
-            let unconfirmed = self.unconfirmed.get_or_insert((size, now));
-            unconfirmed.0 = unconfirmed.0.max(size);
+            let unconfirmed = self
+                .unconfirmed
+                .get_or_insert(UnconfirmedPackets { max_size: size, first_sent_at: now });
+            unconfirmed.max_size = unconfirmed.max_size.max(size);
         }
     }
 
     /// Takes the largest size in a report. If large packets stay unreported for `timeout` while
     /// small ones pass, the confirmed size is tested again.
     pub(crate) fn handle_feedback(&mut self, now: Timestamp, max_size: usize, timeout: Duration) {
-        if let Some((size, _)) = self.probe.take_if(|probe| max_size >= probe.0) {
+        if let Some(Probe { size, .. }) = self.probe.take_if(|probe| max_size >= probe.size) {
             self.confirmed = self.confirmed.max(size);
             self.next_probe_at = now;
         }
-        self.unconfirmed.take_if(|unconfirmed| max_size >= unconfirmed.0);
-        if self.unconfirmed.take_if(|unconfirmed| now - unconfirmed.1 > 2 * timeout).is_some()
-            && self.probe.is_none_or(|probe| probe.0 > self.confirmed)
+        self.unconfirmed.take_if(|unconfirmed| max_size >= unconfirmed.max_size);
+        if self
+            .unconfirmed
+            .take_if(|unconfirmed| now - unconfirmed.first_sent_at > 2 * timeout)
+            .is_some()
+            && self.probe.is_none_or(|probe| probe.size > self.confirmed)
             && self.confirmed > MIN_UDP_PAYLOAD
         {
-            self.probe = Some((self.confirmed, 0));
+            self.probe = Some(Probe { size: self.confirmed, sent_count: 0 });
             self.next_probe_at = now;
         }
     }

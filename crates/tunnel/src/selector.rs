@@ -280,7 +280,7 @@ impl PathSelector {
                         && self.is_copy_useful(now, signals, path, other, has_handovers)
                 });
                 let others = others.filter_map(|other| Some((other, costs[other]?)));
-                *copy_path = others.min_by(|a, b| a.1.total_cmp(&b.1)).map(|(other, _)| other);
+                *copy_path = find_cheapest(others).map(|(other, _)| other);
             }
             if slot < Class::ALL.len() {
                 routes.pinned[slot] = path;
@@ -356,10 +356,9 @@ impl PathSelector {
         let pin = &mut self.pins[slot];
         let candidates =
             || costs.iter().enumerate().filter_map(|(path, cost)| Some((path, (*cost)?)));
-        let by_cost = |a: &(usize, f32), b: &(usize, f32)| a.1.total_cmp(&b.1);
         let Some((path, cost)) = pin.path.and_then(|path| Some((path, costs[path]?))) else {
             *pin = Pin {
-                path: candidates().min_by(by_cost).map(|best| best.0),
+                path: find_cheapest(candidates()).map(|(best, _)| best),
                 evicted_from: pin.evicted_from.or(pin.path),
                 ..Pin::default()
             };
@@ -367,12 +366,11 @@ impl PathSelector {
         };
         // A hold-down never keeps traffic on a path that is too slow for a call.
         let is_urgent = |other_cost: f32| cost > other_cost + MAX_REALTIME_DELAY;
-        let better = candidates()
-            .filter(|&(other, other_cost)| {
-                now >= self.histories[other].held_until || is_urgent(other_cost)
-            })
-            .min_by(by_cost)
-            .filter(|best| cost - best.1 > MIN_GAIN + MIN_RELATIVE_GAIN * cost);
+        let allowed = candidates().filter(|&(other, other_cost)| {
+            now >= self.histories[other].held_until || is_urgent(other_cost)
+        });
+        let better = find_cheapest(allowed)
+            .filter(|(_, best_cost)| cost - best_cost > MIN_GAIN + MIN_RELATIVE_GAIN * cost);
         let Some((best, best_cost)) = better else {
             pin.gain_decisions = 0;
             return pin.path;
@@ -410,6 +408,11 @@ impl PathSelector {
         }
         pin.path
     }
+}
+
+/// The pair of path and cost with the lowest cost.
+fn find_cheapest(candidates: impl Iterator<Item = (usize, f32)>) -> Option<(usize, f32)> {
+    candidates.min_by(|(_, first), (_, second)| first.total_cmp(second))
 }
 
 /// Whether the present path is so much slower that it is a different kind of link: a satellite,

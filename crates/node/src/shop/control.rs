@@ -130,7 +130,8 @@ impl Shop {
         }
         let mut bottlenecks = answer.connectors.iter().filter_map(|report| report.bottleneck);
         link.load.record_state(now, bottlenecks.any(|cause| cause != Bottleneck::Connector));
-        (link.answer, link.answered_at) = (Some(answer), now);
+        link.answer = Some(answer);
+        link.answered_at = now;
         if is_active && is_decisive && self.attachment.is_some() {
             link.needs_query |= self.services.update(now, link);
         }
@@ -301,7 +302,8 @@ impl Shop {
             };
             is_waiting |= is_unanswered;
             if std::mem::take(&mut link.needs_query) || now >= link.queried_at + interval {
-                (link.query_count, link.queried_at) = (link.query_count + 1, now);
+                link.query_count += 1;
+                link.queried_at = now;
                 let query = Query {
                     number: link.query_count,
                     attach_counter,
