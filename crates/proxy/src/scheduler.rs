@@ -39,8 +39,6 @@ const MIN_TURN: usize = 96;
 pub(crate) struct PathSender {
     pub(crate) controller: PathController,
     pub(crate) pacer: Pacer,
-    pub(crate) spike_at: Timestamp,
-    pub(crate) avg: f64,
     /// See [`compute_age_bound`](nestgate_wire::compute_age_bound).
     pub(crate) age_bound: Option<f32>,
     retransmitter: ChunkRetransmitter,

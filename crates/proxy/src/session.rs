@@ -133,33 +133,6 @@ impl Session {
             signal.sample_interval = 0.0;
         }
         let total_rate = self.paths.iter().map(|path| path.controller.get_coupled_rate()).sum();
-        if signal.is_suspect || signal.peak_queue_delay > k("S", 0.025) as f32 {
-            self.paths[path].spike_at = now;
-        }
-        let avg = &mut self.paths[path].avg;
-        *avg += (f64::from(signal.delivery_rate) - *avg)
-            * (f64::from(signal.sample_interval) / k("AT", 3.0)).min(1.0);
-        let w = match (self.routes.pinned[1], self.routes.copy_paths[1]) {
-            (Some(p), Some(c)) if path == p || path == c => {
-                let other = p + c - path;
-                let loaded = if k("HI", 0.0) > 1.0 {
-                    true
-                } else if k("HI", 0.0) > 0.0 {
-                    self.paths[path].avg > self.paths[other].avg
-                } else {
-                    path == c
-                };
-                if !loaded {
-                    k("W1", 1.0)
-                } else if (now - self.paths[other].spike_at).as_secs_f64() < k("H", 0.0) {
-                    k("W3", 1.0)
-                } else {
-                    k("W2", 0.65)
-                }
-            }
-            _ => 1.0,
-        };
-        self.paths[path].controller.set_relief(1.0 - w);
         let PathSender { controller, pacer, .. } = &mut self.paths[path];
         controller.set_carries_copies(self.routes.copy_paths[Class::Voice as usize] == Some(path));
         let has_resumed = signal.is_up() && !controller.signal.is_up();
@@ -558,14 +531,4 @@ impl Session {
         self.release_early_datagrams(now);
         Ok(())
     }
-}
-
-fn k(n: &str, d: f64) -> f64 {
-    static M: std::sync::LazyLock<Vec<(String, f64)>> = std::sync::LazyLock::new(|| {
-        std::env::vars()
-            .filter(|v| v.0.len() < 4)
-            .filter_map(|(k, v)| Some((k, v.parse().ok()?)))
-            .collect()
-    });
-    M.iter().find(|x| x.0 == n).map_or(d, |x| x.1)
 }

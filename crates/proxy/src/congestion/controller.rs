@@ -69,9 +69,6 @@ impl PathController {
         if self.signal.is_up() { self.model.delivery_rate } else { 0.0 }
     }
 
-    pub(crate) fn set_relief(&mut self, r: f64) {
-        self.model.relief = r
-    }
     /// The one-way delay that a packet sent now will have.
     pub(crate) fn get_forward_delay(&self) -> f64 {
         f64::from(self.signal.base_rtt / 2.0 + self.signal.queue_delay)

@@ -97,7 +97,6 @@ pub(super) struct PathModel {
     pub(super) spike_level: f64,
     /// Whether voice on this path is a copy of another path's.
     pub(super) carries_copies: bool,
-    pub(super) relief: f64,
     pub(super) sample: RateSample,
     /// The delivery rate, averaged over one round.
     pub(super) delivery_rate: f64,
@@ -142,7 +141,7 @@ impl PathModel {
 
     /// How far elastic traffic gives way to real-time traffic, from 0 to 1.
     pub(super) fn get_spike_backoff(&self) -> f64 {
-        let weight = 1.0 - self.relief;
+        let weight = if self.carries_copies { COPY_SPIKE_WEIGHT } else { 1.0 };
         if self.carries_realtime { weight * self.spike_level } else { 0.0 }
     }
 
