@@ -197,3 +197,15 @@ links with 20% loss or more. Seven pairs of recorded LTE links had none, before 
 
 Once a path with recent short failures needed more evidence for the next (`redundancy.md`), the same runs had 8 false switches.
 `failover/short-stall` has 79 to 85 ms on five seeds, against 190 to 199 ms with the first release.
+
+## Copies behind a satellite
+
+Fuzz seed 17818 stalled a payment for 3.3 s. A full buffer dropped its open, which cost 0.9 s, and the connection took another 0.6 s. The crashed hub then lost its first bytes.
+The connector's notice started the shop's copies through the standby, but the chunk was older than the 300 ms for which originals were kept, so it waited for the switch.
+Chunks are now kept for at least two RTTs, and the stall is 2.3 s. Enough consecutive losses on a satellite still exceed any limit.
+
+## A connector that neither hub reaches
+
+A hub counted as healthy if it reached any connector. If the active hub and the standby both lost the same one, no third hub was dialled. This was found by reading;
+scenario files cannot cut a single leg, so only a unit test covers it. Dialling all hubs at once was rejected, because a paused connector looks the same to all of its shops.
+A shop now tries one further hub every 200 ms, and after one pass every 10 s.

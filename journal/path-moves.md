@@ -91,3 +91,31 @@ was not tried, because it would also delay the return after a single overload.
 **Correction.** The comparison script gave every check a lower limit of 0, so a check that is not pooled reported the shop with the *lowest*
 value. The reversals and stalls of the first tables, and of `voice-duplication.md`, are therefore those of the best shop, not the worst. The same holds for any other
 delay of several shops in `congestion-signals.md` and `controller-alternatives.md` that is not pooled.
+
+## Moves in proportion to the overload
+
+With redundancy, `split-calls` fell from 98.4 to 96%. A time series of all 40 shops showed three causes:
+
+- The damping began only after the first stampede.
+- The queue passed the 450 ms from which traffic leaves a "satellite" at once, so all remaining calls moved within 0.2 s.
+- The growing queue made hubs suspect and paths unsteady, and the copies added load. Their backoff waited for loss, which a buffer of 1.25 s shows late.
+
+A queue grows by the fraction by which the load exceeds the capacity. Each shop can thus compute what share of the calls must leave, without knowing their number.
+Simulated, voice delivered in percent, median of five seeds:
+
+| rule | |
+| --- | --- |
+| before (ten seeds) | 96.4 |
+| no immediate move for a queue while moves are damped | 97.4 |
+| instead, damping as soon as both paths have a queue | 94.2 |
+| both, with a probability that grows with the queue's slope, and the backoff of copies | 97.8 |
+| the same as soon as the pinned path has a queue, after two decisions instead of four | 98.7 |
+| a backoff of only 2 s and only for the standby: with the slope; without it | 98.1; 96.5 |
+
+Three side effects needed conditions:
+
+- Any spike started the backoff, and a call alone on two recorded LTE links went from 12 to 24 ms. The queue must now grow in four consecutive reports, on a path that is not unsteady: 12 ms.
+- In the reduced `herding`, three calls moved just before bulk yielded, and returned after 5 to 12 s: 35 ms. A shop whose video or bulk has waited in the last 4 s now keeps the old rule.
+- A shop without bulk would still return that late, so the first return has the probability of a departure. That cost `split-calls` 0.04 points.
+
+On 20 other seeds, before the last two conditions, delivery rose from 96.1% (94.8 to 98.1) to 98.3% (97.5 to 98.8). Most of the remaining loss is in the first three seconds.

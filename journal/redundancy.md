@@ -89,3 +89,29 @@ at 53% on set A, and from 52 ms at 46% to 48 ms at 53% on set B.
 
 With 50% loss on fiber beside clean LTE (`field/one-direction-fails`), a stream stalled for 0.6 to 2.1 s on six seeds, because its
 retransmissions took the fiber again. Video and bulk now avoid a path with over 25% loss that no queue explains: 0.30 to 0.32 s.
+
+## Two recorded links, on every excerpt
+
+A median of seven pairs was too noisy. Each trace was cut into consecutive excerpts of 70 s, those under 1 Mbit/s were left out, and each excerpt was paired
+with its two neighbours in a random order. The short traces and `home3` give 11 pairs, and mahimahi's LTE driving uplinks 26. Its driving downlinks give 36, which no tuning has used.
+
+The guess was that the second link can be full while the first one is calm, since only coinciding spikes harm the call. The variants are in the commit
+"Try backoff weights that follow the other link's spikes". Geometric mean of the voice p99 in ms, and mean load in percent:
+
+| weight of the backoff | short | driving uplinks |
+| --- | --- | --- |
+| 1 on the pinned path, 0.65 on the other (kept) | 16.4, 51 | 23.4, 62 |
+| 1, 0 | 22.3, 61 | 29.9, 67 |
+| 1 on the slower link, 0.3 on the faster | 21.0, 59 | 28.9, 67 |
+| 1 on the pinned path; on the other 1 for 0.5 s after a spike of the first, else 0 | 19.1, 56 | 24.4, 62 |
+| the same with the slower link first | 17.8, 54 | 24.2, 63 |
+| on both, 1 for 1 s after a spike of the other, else 0 | 20.6, 56 | 25.4, 63 |
+
+None beats the fixed weights' trade of 3 to 5% of delay per point of load. On the driving uplinks, three changes of the selector each moved the mean by under 0.5 ms:
+no backoff of copies beside bulk, copies on a path whose age bound is too high, and no moves between unsteady paths. The call alone has 13 ms there.
+
+## Low-orbit satellites
+
+A handover every 15 s never made a path unsteady, because the stall count decays in the same time and settles at 1.6. A call that is pinned to a satellite link is now always
+copied. In the four of the first 400 shops of `lab population` that missed their limit with a second link, the p99 went from 36 to 24, 68 to 58, 32 to 33 and 37 to 42 ms.
+Copying every call gave 24, 39, 33 and 33 ms, but would double the small packets of clean links.
