@@ -51,10 +51,16 @@ def limit_hub_rate(cluster, hub, rate_mbit):
     return change_host(cluster, hub, script, undo_script, kind="slow hub", nodes=[hub])
 
 
+@contextmanager
 def fill_state_disk(cluster, node):
     state = cluster.directory / node / "state"
     script = f"mount -t tmpfs -o size=4k tmpfs {state}; head -c 4096 /dev/zero > {state}/filler"
-    return change_host(cluster, node, script, f"umount -l {state}", kind="full disk", nodes=[node])
+    with (
+        change_host(cluster, node, script, f"umount -l {state}", kind="full disk", nodes=[node]),
+        # Unlike the fault's interval, this one excludes the scripts.
+        cluster.log_interval("disk_full", node=node),
+    ):
+        yield
 
 
 def route_through_all_connectors(cluster):

@@ -167,11 +167,16 @@ def inject_each_fault(cluster):
         lambda hub, standby: cluster.suspend_nodes("cut", hub, standby),
         lambda *_: cluster.suspend_nodes("cut", *cluster.hubs),
         lambda *_: drop_fiber_downlink(cluster, shop),
+        lambda *_: drop_fiber_downlink(cluster, shop, 10),
         lambda hub, _: drop_hub_packets(cluster, hub, 30),
         lambda *_: overload_shop(cluster, shop),
     ]:
         hold_fault(cluster, create_fault(*cluster.list_hubs(shop)[:2]), HUB_FAULT_S)
-    with fill_state_disk(cluster, shop), route_through_all_connectors(cluster):
+    with (
+        fill_state_disk(cluster, shop),
+        fill_state_disk(cluster, cluster.find_connector(shop)),
+        route_through_all_connectors(cluster),
+    ):
         hold_fault(cluster, limit_hub_rate(cluster, cluster.list_hubs(shop)[0], 1), HUB_FAULT_S)
         hold_fault(cluster, cluster.drain_hub(cluster.list_hubs(shop)[0]), 0)
     hold_fault(cluster, cluster.deny_fiber_to_voice(), EDGE_FAULT_S)
@@ -202,8 +207,9 @@ def inject_random_faults(cluster, duration_s, seed):
     """Applies one fault, or two that overlap, at a time."""
     generator = random.Random(seed)
     deadline = time.monotonic() + duration_s
-    # A short run may never draw this one.
-    hold_fault(cluster, cluster.deny_fiber_to_voice(), EDGE_FAULT_S)
+    # A short run may never draw these.
+    with fill_state_disk(cluster, cluster.shops[0]):
+        hold_fault(cluster, cluster.deny_fiber_to_voice(), EDGE_FAULT_S)
     while time.monotonic() < deadline:
         first_node, second_node = generator.sample(cluster.gateways, 2)
         if generator.random() < 0.05:

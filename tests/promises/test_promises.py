@@ -31,8 +31,6 @@ HUBS = [f"hub-{index}" for index in range(TOPOLOGY["hubs"]["count"])]
 CONNECTORS = [f"connector-{index}" for index in range(TOPOLOGY["connectors"]["count"])]
 SERVER_ADDRESS = "172.16.0.10"
 SIDES = [("client", "server"), ("server", "client")]
-# Under overload, video takes precedence over these.
-BULK_APPLICATIONS = {port.name for port in Port if port >= Port.UPLOAD}
 
 SOAK_MINUTES = float(os.environ.get("NESTGATE_SOAK_MINUTES", 0))
 SOAK_SEED = int(os.environ.get("NESTGATE_SOAK_SEED", 1))
@@ -186,8 +184,6 @@ def test_flows_resume_within_3_s(record):
         outages += backoffs[key[:2]]
         if key[1] != "CALL":
             outages += list_retransmission_backoffs(record)
-        if key[1] in BULK_APPLICATIONS:
-            outages += record.list_faults([key[0]], kinds=["overload"])
         # An outage restarts the time limit.
         times = [time for time in times if record.start < time < record.end]
         times += [time for outage in outages for time in (outage["start"], outage["time"])]
@@ -279,7 +275,7 @@ def test_every_datagram_is_delivered_or_refused(record):
         )
         kinds = {fault["kind"] for fault in faults}
         if key not in refusals:
-            if not kinds & {"kill", "upgrade"}:
+            if "kill" not in kinds:
                 violations[key[:2], "silently dropped", int(start)].append(start)
         elif not kinds & STOP_KINDS:
             end = refusals[key]["time"]
@@ -322,6 +318,22 @@ def test_policy_versions_never_go_down(record):
         versions = [line["version"] for line in log]
         assert versions == sorted(versions), node
         assert versions[-1] == record.events["policy_status"][-1]["version"], node
+
+
+def test_gateway_with_a_full_disk_applies_versions_without_acknowledging_them(record):
+    pushes = [push for push in record.events["push"] if push["version"]]
+    violations, applied_count = [], 0
+    for interval in record.events["disk_full"]:
+        versions = {push["version"] for push in pushes if push["start"] > interval["start"]}
+        for line in record.events["policy_applied"] + record.events["policy_acknowledged"]:
+            is_affected = line["node"] == interval["node"] and line["time"] < interval["time"]
+            if is_affected and line["version"] in versions:
+                if line["event"] == "policy_applied":
+                    applied_count += 1
+                else:
+                    violations.append((line["time"], str(line)))
+    assert_no_violation(record, violations)
+    assert applied_count
 
 
 def test_no_flow_is_permitted_by_a_version_below_an_acknowledged_one(record):
