@@ -32,6 +32,9 @@ pub const CONFIG_FILE_NAME: &str = "config.toml";
 const METRICS_TOKEN_FILE_NAME: &str = "metrics.token";
 /// The UDP port of a hub whose metrics port is the default. Other hubs keep the same difference.
 const USUAL_HUB_PORT: u16 = 7000;
+/// Blocks that the Internet does not route: private, shared, benchmarking and documentation.
+const PRIVATE_BLOCKS: &str = "10.0.0.0/8 172.16.0.0/12 192.168.0.0/16 fc00::/7 100.64.0.0/10 \
+    198.18.0.0/15 2001:2::/48 192.0.2.0/24 198.51.100.0/24 203.0.113.0/24 2001:db8::/32";
 
 /// A deployment in memory. Add gateways, edit the public fields, then call
 /// [`write_files`](Self::write_files) and [`populate_store`](Self::populate_store).
@@ -356,10 +359,8 @@ fn get_wildcard_address(addresses: &[HubAddress]) -> SocketAddr {
 /// encrypted, so the loopback address replaces a public one that the operator gave only for shops.
 fn select_status_ip(hub: &HubEntry) -> Option<IpAddr> {
     let ip = hub.get_connector_addresses().first()?.get_socket_address()?.ip();
-    let is_private = match ip {
-        IpAddr::V4(ip) => ip.is_private(),
-        IpAddr::V6(ip) => ip.is_unique_local(),
-    };
+    let mut blocks = PRIVATE_BLOCKS.split_whitespace().flat_map(str::parse::<IpNet>);
+    let is_private = blocks.any(|block| block.contains(&ip));
     let is_permitted = is_private || ip.is_loopback() || !hub.connector_addresses.is_empty();
     Some(if is_permitted { ip } else { Ipv4Addr::LOCALHOST.into() })
 }

@@ -49,17 +49,17 @@ fn key_files_are_private_and_stay_out_of_messages() {
 fn hub_serves_its_status_only_on_a_private_address() {
     for (options, expected_listen, expected_status) in [
         ("--hub 10.0.0.1:7000", "10.0.0.1:7000", "10.0.0.1:9464"),
-        ("--hub 192.0.2.1:7000", "192.0.2.1:7000", "127.0.0.1:9464"),
+        ("--hub 11.0.0.1:7000", "11.0.0.1:7000", "127.0.0.1:9464"),
         ("--hub hub.test:7000 --private-ip 10.0.0.1", "[::]:7000", "10.0.0.1:9464"),
-        ("--hub 192.0.2.1:7000 --private-ip 10.0.0.1", "0.0.0.0:7000", "10.0.0.1:9464"),
-        ("--hub 192.0.2.1:7000 --private-ip 192.0.2.1", "192.0.2.1:7000", "192.0.2.1:9464"),
+        ("--hub 11.0.0.1:7000 --private-ip 10.0.0.1", "0.0.0.0:7000", "10.0.0.1:9464"),
+        ("--hub 11.0.0.1:7000 --private-ip 11.0.0.1", "11.0.0.1:7000", "11.0.0.1:9464"),
     ] {
         let config = Fixture::new(options).load_hub_config("hub-1");
         let addresses = [config.listen, config.gateway.metrics_address.unwrap()];
         assert_eq!(addresses.map(|it| it.to_string()), [expected_listen, expected_status]);
     }
     let fixture = Fixture::new("");
-    let command = "provision hub --site a --address 192.0.2.3:7000";
+    let command = "provision hub --site a --address 11.0.0.3:7000";
     fixture.assert_output(&format!("{command} hub-3"), 0, "without --private-ip, hub-3");
     let expected = r#"connector_addresses = ["10.0.0.4:7000"]"#;
     fixture.assert_output(&format!("{command} hub-4 --private-ip 10.0.0.4"), 0, expected);
