@@ -54,7 +54,13 @@ def limit_hub_rate(cluster, hub, rate_mbit):
 @contextmanager
 def fill_state_disk(cluster, node):
     state = cluster.directory / node / "state"
-    script = f"mount -t tmpfs -o size=4k tmpfs {state}; head -c 4096 /dev/zero > {state}/filler"
+    # The disk is full before the gateway sees it.
+    script = f"""
+        mount --mkdir -t tmpfs -o size=4k tmpfs {state}.full
+        head -c 4096 /dev/zero > {state}.full/filler
+        mount --bind {state}.full {state}
+        umount {state}.full
+    """
     with (
         change_host(cluster, node, script, f"umount -l {state}", kind="full disk", nodes=[node]),
         # Unlike the fault's interval, this one excludes the scripts.
