@@ -219,11 +219,8 @@ mod tests {
     }
 
     #[test]
-    fn small_population_has_one_known_miss_and_fails_if_a_shop_falls_behind_cubic() {
+    fn small_population_passes_and_fails_if_a_shop_falls_behind_cubic() {
         let mut summary = evaluate_shops(0..8, None, &|_| ()).unwrap();
-        // A known miss: this shop's call has 30.2 ms, against a limit of 30.
-        assert!(summary.to_string().starts_with("seed 4: voice p99 (ms) is 30."), "{summary}");
-        summary.0.remove(4);
         assert!(summary.has_passed(), "{summary}");
         summary.0[3].cubic_ratio = 0.49;
         assert!(!summary.has_passed());

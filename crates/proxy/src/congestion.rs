@@ -10,6 +10,7 @@
 
 pub(crate) mod controller;
 mod cross_traffic;
+mod feedback_delay;
 mod hidden_queue;
 mod law;
 mod loss;

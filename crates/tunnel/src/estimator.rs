@@ -9,9 +9,9 @@ use nestgate_wire::{DRAIN_PERIOD, PathSignal, Timestamp};
 
 use self::jitter::{DelaySample, JitterFilter};
 
-/// The queue budget of a path with real-time traffic: a sixth of the 5 ms that a call may lose
+/// The queue budget of a path with real-time traffic: a tenth of the 5 ms that a call may lose
 /// in a round trip, as both directions, bursts and the scheduling of three gateways share that.
-const REALTIME_BUDGET: f64 = 0.0008;
+const REALTIME_BUDGET: f64 = 0.0005;
 /// The queue budget of other paths, plus `BUDGET_PER_RTT` of the base RTT. A longer control loop
 /// needs a longer queue to keep the link busy.
 const ELASTIC_BUDGET: f64 = 0.004;
@@ -35,9 +35,9 @@ const AVERAGE_QUEUE_TIME: f64 = 0.5;
 /// The length of each of the two windows for the serialization time.
 const SERIALIZATION_WINDOW: f64 = 30.0;
 /// The first packets of a path may be large ones, which define the base delay and so seem to have no
-/// serialization time. It is measured again if the base falls by `MIN_BASE_FALL` within this time.
-const NEW_PATH_TIME: Duration = Duration::from_secs(2);
-const MIN_BASE_FALL: f64 = 0.0002;
+/// serialization time. For this long, a fall of the base corrects their delays. Later falls are
+/// mostly clock drift.
+const NEW_PATH_TIME: Duration = Duration::from_secs(8);
 /// A link that delivers under this fraction of its earlier rate behind this queue delay has been
 /// throttled, and has a new serialization time.
 const THROTTLED_RATE_FRACTION: f64 = 0.25;
@@ -217,8 +217,8 @@ impl Estimator {
             .fold(forward, |min_delay, range| min_delay.min(range.0));
 
         let is_new_path = now < *self.new_path_until.get_or_insert(now + NEW_PATH_TIME);
-        if is_new_path && min_delay < self.base_forward - MIN_BASE_FALL {
-            self.serialization = SerializationTime::default();
+        if is_new_path && min_delay < self.base_forward {
+            self.serialization.lower_base_delay(self.base_forward - min_delay);
         }
         // Clock drift moves the two directions oppositely and leaves their sum unchanged. So the
         // base RTT is a minimum, and its split is the nearest one that makes no queue negative.
@@ -361,6 +361,13 @@ impl SerializationTime {
             self.windows[0].merge(Window { min_small_delay, min_large_delay, max_rate });
     }
 
+    fn lower_base_delay(&mut self, fall: f64) {
+        for window in &mut self.windows {
+            window.min_small_delay += fall;
+            window.min_large_delay += fall;
+        }
+    }
+
     fn get(&self) -> f64 {
         let Window { min_small_delay, min_large_delay, max_rate } =
             self.windows[0].merge(self.windows[1]);
@@ -387,6 +394,24 @@ mod tests {
             estimator.handle_feedback(now, feedback, 10_000);
         }
         (estimator.get_base_rtt() * 1e3).round()
+    }
+
+    #[test]
+    fn base_delay_that_falls_in_small_steps_hides_no_serialization_time() {
+        let mut estimator = Estimator::default();
+        for index in 0..=12 {
+            let received_at = 1_000_000 + index * 20_000;
+            let feedback = Feedback {
+                received_at,
+                delay: 11_200 - 100 * index,
+                large_delays: (index == 0).then_some((0, 0)),
+                small_delays: (index > 0).then_some((0, 0)),
+                ..Feedback::default()
+            };
+            let now = Timestamp::from_nanos(u64::from(received_at + 10_000) * 1000);
+            estimator.handle_feedback(now, feedback, 10_000);
+        }
+        assert!((estimator.serialization.get() - 0.0012).abs() < 1e-6);
     }
 
     #[test]

@@ -50,7 +50,7 @@ const MAX_STEADY_GAIN: f64 = 1.05;
 
 /// The rounds over which the estimate follows samples: while the rate grows, and with a queue.
 const PROBE_FILTER_ROUNDS: f64 = 0.2;
-const STEADY_FILTER_ROUNDS: f64 = 0.5;
+const STEADY_FILTER_ROUNDS: f64 = 0.6;
 /// With this queue delay above the target, the delivery rate of an app-limited sender counts half
 /// as much as a sample.
 const OVERLOAD_DELAY: f64 = 0.018;
@@ -59,18 +59,15 @@ const OVERLOAD_DELAY: f64 = 0.018;
 const PRIORITY_HEADROOM: f64 = 0.012;
 const MAX_PRIORITY_GAIN: f64 = 1.25;
 
-/// The window covers the feedback delay, this much scheduling delay, these multiples of the target
-/// and of the jitter, and this many packets.
-const WINDOW_SLACK: f64 = 0.01;
-const WINDOW_TARGETS: f64 = 3.5;
-const WINDOW_JITTERS: f64 = 1.3;
-const WINDOW_EXTRA_PACKETS: f64 = 2.0;
+/// Beside real-time traffic, a late report removes this multiple of its lateness from the window.
+/// The packets in flight are then in a queue, and the call needs it to drain before more leave.
+const LATE_REPORT_WEIGHT: f64 = 2.0;
 
-/// The full spike level removes this time from the window, which stops the sender when the
-/// capacity falls.
-const SPIKE_BACKOFF_WINDOW: f64 = 0.025;
-/// It also ignores this fraction of a sample's excess over the estimate. A radio link delivers its
-/// backlog after a gap at a rate that it does not sustain.
+/// At the full spike level, the window covers only the base RTT and this fraction of the interval
+/// between reports, which stops the sender when the capacity falls.
+const SPIKE_WINDOW_INTERVALS: f64 = 0.6;
+/// That level also ignores this fraction of a sample's excess over the estimate. A radio link delivers
+/// its backlog after a gap at a rate that it does not sustain.
 const SPIKE_BACKOFF_RISE: f64 = 0.8;
 
 /// Without real-time traffic, it instead adds this multiple to the first step of `ProbeUp`, so that
@@ -88,6 +85,8 @@ const INITIAL_PAUSE_BYTES: f64 = 12_000.0;
 const INITIAL_PAUSE_PERIOD: Duration = Duration::from_secs(9);
 /// The burst on a path without real-time traffic. Longer ones save little CPU time.
 const MAX_BURST_TIME: f64 = 0.004;
+/// The burst beside real-time traffic, which waits behind it in both directions.
+const REALTIME_BURST_TIME: f64 = 0.0004;
 
 /// The estimate after the model's latest sample.
 pub(super) fn compute_estimate(state: State, model: &PathModel, estimate: f64) -> f64 {
@@ -126,9 +125,14 @@ pub(super) fn compute_estimate(state: State, model: &PathModel, estimate: f64) -
                     sample.rounds * speedup * confidence / STEADY_FILTER_ROUNDS,
                 )
             } else {
-                let rise_backoff =
-                    if sample.rate > estimate { model.get_spike_backoff() } else { 0.0 };
-                let confidence = 1.0 - SPIKE_BACKOFF_RISE * rise_backoff;
+                let confidence = if sample.rate > estimate {
+                    1.0 - SPIKE_BACKOFF_RISE * model.get_spike_backoff()
+                } else if excess_delay < OVERLOAD_DELAY {
+                    // While the window stopped the sender, the link may have been idle.
+                    (sample.send_rate / estimate).min(1.0)
+                } else {
+                    1.0
+                };
                 follow(sample.rate, sample_rounds * speedup * confidence / STEADY_FILTER_ROUNDS)
             };
             next.max(get_rate_floor(state))
@@ -156,20 +160,17 @@ pub(super) fn is_priority_queue(model: &PathModel) -> bool {
 /// The most unreported bytes at `rate`. The window stops the sender within one round when the
 /// capacity falls or signals stop.
 pub(super) fn compute_window(model: &PathModel, signal: &PathSignal, rate: f64) -> f64 {
-    let window_time =
-        f64::from(signal.base_rtt + signal.return_queue_delay + signal.feedback_interval)
-            + model.cross_traffic.get_ignored_delay()
-            + WINDOW_TARGETS * model.target_delay
-            + WINDOW_JITTERS * f64::from(signal.jitter)
-            + WINDOW_SLACK;
-    let backoff_time = (SPIKE_BACKOFF_WINDOW * model.get_spike_backoff())
-        .min(window_time - f64::from(signal.base_rtt + signal.feedback_interval / 2.0));
-    rate * (window_time - backoff_time) + WINDOW_EXTRA_PACKETS * PACKET_SIZE
+    let base_rtt = f64::from(signal.base_rtt);
+    let extra_time = model.cross_traffic.get_ignored_delay() + model.feedback_delay.get_bound();
+    let min_extra_time = SPIKE_WINDOW_INTERVALS * f64::from(signal.feedback_interval);
+    let spike_time = (extra_time - min_extra_time) * model.get_spike_backoff();
+    let lateness = if model.carries_realtime { model.feedback_delay.get_lateness() } else { 0.0 };
+    rate * (base_rtt + extra_time - spike_time - LATE_REPORT_WEIGHT * lateness).max(base_rtt / 2.0)
 }
 
 /// The time's worth of elastic traffic that may leave back to back.
 pub(super) fn compute_burst_time(signal: &PathSignal) -> f64 {
-    if signal.carries_realtime { f64::from(signal.queue_budget / 2.0) } else { MAX_BURST_TIME }
+    if signal.carries_realtime { REALTIME_BURST_TIME } else { MAX_BURST_TIME }
 }
 
 /// The pause at the next instant at which all senders drain their queues; empty if none is needed.

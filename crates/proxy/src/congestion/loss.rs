@@ -19,9 +19,6 @@ const MIN_EXCESS_LOSSES: f64 = 4.5;
 const THRESHOLD_PACKETS: f64 = 100.0;
 /// One report adds at most this fraction of that sum, so that a single burst of losses is ignored.
 const MAX_REPORT_FRACTION: f64 = 0.3;
-/// It adds `OVERFLOW_REPORT_FRACTION` if it has lost more packets than such a burst.
-const MAX_BURST_PACKETS: f64 = 20.0;
-const OVERFLOW_REPORT_FRACTION: f64 = 0.75;
 /// The bound falls to this fraction of the delivered rate, and to no less than `MIN_CUT_FACTOR` of
 /// the sending rate.
 const SAFE_FRACTION: f64 = 0.95;
@@ -117,10 +114,7 @@ impl LossBound {
         let average_loss = f64::from(signal.loss);
         let threshold = MIN_EXCESS_LOSSES + THRESHOLD_PACKETS * self.random_loss;
         let expected_count = (RANDOM_LOSS_FACTOR * self.random_loss + LOSS_MARGIN) * sent_count;
-        let is_overflow =
-            lost_count > MAX_BURST_PACKETS && lost_count > MAX_RANDOM_LOSS * sent_count;
-        let max_fraction = if is_overflow { OVERFLOW_REPORT_FRACTION } else { MAX_REPORT_FRACTION };
-        let excess_count = (lost_count - expected_count).min(max_fraction * threshold);
+        let excess_count = (lost_count - expected_count).min(MAX_REPORT_FRACTION * threshold);
 
         let send_rate = model.sample.send_rate.max(model.delivery_rate);
         let is_rate_safe = model.sample.send_rate == 0.0

@@ -5,6 +5,7 @@ use std::ops::Range;
 use nestgate_wire::{PathSignal, Timestamp};
 
 use super::cross_traffic::{CrossTrafficDetector, QueueSample};
+use super::feedback_delay::FeedbackDelay;
 use super::pacer::SendSample;
 use super::sharing::MAX_LINE_LOAD;
 use super::spike_filter::DelaySpikeFilter;
@@ -14,17 +15,18 @@ pub(super) const PACKET_SIZE: f64 = 1500.0;
 /// time of 1.5 packets for a fast shop, and 15 ms at 200 kbit/s, where a call still keeps 30 ms.
 const FAIRNESS_DELAY: f64 = 0.005;
 const FAIRNESS_RATE: f64 = 450_000.0;
-/// With real-time traffic, the target has this fraction of that term, up to this delay.
-const REALTIME_FAIRNESS_FRACTION: f64 = 0.5;
+/// With real-time traffic, the target has this fraction of that term, up to this delay, which it
+/// reaches at 1.5 Mbit/s. A shop that gets less of a shared upstream has the rest of the term in
+/// full, because its measurement of jitter errs by more than that fraction would correct.
+const REALTIME_FAIRNESS_FRACTION: f64 = 0.65;
 const MAX_REALTIME_FAIRNESS_DELAY: f64 = 0.004;
-/// Small packets wait behind a large one. The target includes half of its serialization time above
-/// this, which is that of 1 Mbit/s.
-const SLOW_PACKET_TIME: f64 = 0.012;
 /// The loop delay is at least the time of this many packets, and at least `MIN_LOOP_DELAY`.
 const MIN_LOOP_PACKETS: f64 = 2.0;
 const MIN_LOOP_DELAY: f64 = 0.004;
-/// The target includes this fraction of the jitter, for the error that remains after its removal.
-const JITTER_MARGIN: f64 = 0.05;
+/// The removal of jitter leaves an error of this fraction of it. The queue budget covers the error
+/// of `COVERED_JITTER`, and the target includes the rest.
+const JITTER_MARGIN: f64 = 0.1;
+const COVERED_JITTER: f64 = 0.006;
 /// A data centre that limits rates keeps a queue of about 5 ms. This addition to the target makes
 /// that queue count as empty, so that the controller does not yield to it as well.
 const RATE_LIMIT_QUEUE_DELAY: f64 = 0.022;
@@ -55,8 +57,6 @@ const LONG_TERM_RATE_ROUNDS: f64 = 64.0;
 /// A path that carries copies of voice backs off by this fraction, because its spikes matter only
 /// during those of the first path (`journal/redundancy.md`).
 const COPY_SPIKE_WEIGHT: f64 = 0.65;
-/// At the full spike level, this fraction of a report's delay spread counts as queue.
-const SPIKE_SPREAD_WEIGHT: f64 = 0.45;
 
 /// What the latest report says about the rate.
 #[derive(Clone, Copy, Debug, Default)]
@@ -86,6 +86,7 @@ pub(super) struct PathModel {
     pub(super) target_delay: f64,
     /// The target that this sender would have without real-time traffic.
     pub(super) elastic_target_delay: f64,
+    pub(super) feedback_delay: FeedbackDelay,
     pub(super) jitter: f64,
     pub(super) serialization_time: f64,
     pub(super) is_queue_empty: bool,
@@ -159,13 +160,13 @@ impl PathModel {
 
         let standing_delay = f64::from(signal.get_standing_delay());
         self.cross_traffic.limit_ignored_delay(standing_delay + self.jitter / 2.0);
-        self.queue_delay = (standing_delay - self.cross_traffic.get_ignored_delay()).max(0.0)
-            + SPIKE_SPREAD_WEIGHT * self.get_spike_backoff() * compute_spread(signal);
+        self.queue_delay = (standing_delay - self.cross_traffic.get_ignored_delay()).max(0.0);
 
         let shop_rate = total_rate.max(estimate) / f64::from(signal.weight).max(0.01);
         self.line_load = estimate * self.serialization_time / PACKET_SIZE;
-        let is_queue_remote = self.is_rate_limited && self.line_load < MAX_LINE_LOAD;
-        let margin = JITTER_MARGIN * self.jitter
+        let is_line_full = self.line_load >= MAX_LINE_LOAD;
+        let is_queue_remote = self.is_rate_limited && !is_line_full;
+        let margin = JITTER_MARGIN * (self.jitter - COVERED_JITTER).max(0.0)
             + if is_queue_remote { RATE_LIMIT_QUEUE_DELAY } else { 0.0 };
         let fairness_delay = compute_fairness_delay(shop_rate);
         self.min_elastic_target_delay = f64::from(signal.elastic_budget) + margin;
@@ -173,10 +174,12 @@ impl PathModel {
         self.target_delay = if self.cross_traffic.is_queue_shared() || !signal.carries_realtime {
             self.elastic_target_delay
         } else {
+            let max_reduced_delay = MAX_REALTIME_FAIRNESS_DELAY / REALTIME_FAIRNESS_FRACTION;
+            let reduced_delay = fairness_delay.min(max_reduced_delay);
             f64::from(signal.queue_budget)
                 + margin
-                + (REALTIME_FAIRNESS_FRACTION * fairness_delay).min(MAX_REALTIME_FAIRNESS_DELAY)
-                + (self.serialization_time - SLOW_PACKET_TIME).clamp(0.0, fairness_delay) / 2.0
+                + REALTIME_FAIRNESS_FRACTION * reduced_delay
+                + if is_line_full { 0.0 } else { fairness_delay - reduced_delay }
         };
     }
 
@@ -206,6 +209,12 @@ impl PathModel {
             rounds,
             pacing_limited_fraction: sent.pacing_limited_fraction,
         };
+        self.feedback_delay.record_sample(
+            now,
+            signal,
+            self.sample.is_app_limited(),
+            self.cross_traffic.get_ignored_delay(),
+        );
         // A burst starts at an empty queue, so only its last packets show that it was too fast.
         let burst_delay = compute_spread(signal) - self.target_delay.min(MAX_BURST_DELAY);
         let is_burst_queued = self.sample.is_app_limited() && sent.rate > 0.0 && burst_delay > 0.0;
@@ -238,9 +247,8 @@ impl PathModel {
 
     /// Returns whether the link shows spare capacity.
     fn filter_empty_queue(&mut self, signal: &PathSignal) -> bool {
-        let own_delay =
-            f64::from(signal.get_standing_delay()) - self.cross_traffic.get_ignored_delay();
-        if own_delay < EMPTY_FRACTION * self.target_delay + EMPTY_JITTER_FRACTION * self.jitter
+        if self.queue_delay
+            < EMPTY_FRACTION * self.target_delay + EMPTY_JITTER_FRACTION * self.jitter
             && self.queue_delay < self.target_delay
         {
             self.queued_packet_count = 0.0;

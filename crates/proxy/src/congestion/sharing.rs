@@ -7,10 +7,11 @@ use super::cross_traffic::QueueSample;
 
 /// The rate law takes a sender's own queue to the target within a few rounds. Each round at the
 /// other shops' level adds 1 to the evidence, any other subtracts `CONTRARY_ROUND_WEIGHT`, and the
-/// queue is shared from `MIN_EVIDENCE_ROUNDS`.
+/// queue is shared from `MIN_EVIDENCE_ROUNDS` until no evidence is left.
 const MIN_EVIDENCE_ROUNDS: f64 = 6.0;
 const CONTRARY_ROUND_WEIGHT: f64 = 1.5;
-/// That level is at least this many times the sender's own target.
+/// That level is this many times the sender's own target, from 1 to this many times the lowest target
+/// of such shops. Without the upper limit, the high target of a starved sender would hide them.
 const MIN_SHARED_TARGETS: f64 = 1.3;
 /// Above this fraction of the line rate, the queue is that of the shop's own link.
 pub(super) const MAX_LINE_LOAD: f64 = 0.5;
@@ -24,7 +25,9 @@ pub(super) enum SharedQueueDetector {
     Exclusive {
         evidence_rounds: f64,
     },
-    Shared,
+    Shared {
+        evidence_rounds: f64,
+    },
     /// The queue was shared before a pause. The sender leaves it to the others to rebuild it.
     Unconfirmed {
         pause_end: Timestamp,
@@ -39,7 +42,7 @@ impl Default for SharedQueueDetector {
 
 impl SharedQueueDetector {
     pub(super) fn is_shared(&self) -> bool {
-        matches!(self, Self::Shared)
+        matches!(self, Self::Shared { .. })
     }
 
     pub(super) fn record_pause(&mut self, pause_end: Timestamp) {
@@ -57,16 +60,25 @@ impl SharedQueueDetector {
         is_plausible: bool,
         sample: &QueueSample,
     ) -> bool {
+        let min_level = sample.min_elastic_target_delay;
+        let own_level = MIN_SHARED_TARGETS * sample.target_delay;
         let is_evidence = is_plausible
             && sample.target_delay < sample.elastic_target_delay
             && sample.line_load < MAX_LINE_LOAD
-            && delay
-                > sample.min_elastic_target_delay.max(MIN_SHARED_TARGETS * sample.target_delay);
+            && delay > own_level.clamp(min_level, MIN_SHARED_TARGETS * min_level);
+        let compute_change = |is_evidence| if is_evidence { 1.0 } else { -CONTRARY_ROUND_WEIGHT };
         let is_proved = match self {
-            Self::Shared => false,
+            Self::Shared { evidence_rounds } => {
+                // A sender that alone has the higher target would take the others' shares.
+                let change = compute_change(delay > sample.min_elastic_target_delay);
+                *evidence_rounds = (*evidence_rounds + change).min(MIN_EVIDENCE_ROUNDS);
+                if *evidence_rounds <= 0.0 {
+                    *self = Self::default();
+                }
+                false
+            }
             Self::Exclusive { evidence_rounds } => {
-                let change = if is_evidence { 1.0 } else { -CONTRARY_ROUND_WEIGHT };
-                *evidence_rounds = (*evidence_rounds + change).max(0.0);
+                *evidence_rounds = (*evidence_rounds + compute_change(is_evidence)).max(0.0);
                 *evidence_rounds >= MIN_EVIDENCE_ROUNDS
             }
             Self::Unconfirmed { pause_end } => {
@@ -78,7 +90,7 @@ impl SharedQueueDetector {
             }
         };
         if is_proved {
-            *self = Self::Shared;
+            *self = Self::Shared { evidence_rounds: MIN_EVIDENCE_ROUNDS };
         }
         is_proved
     }

@@ -2,7 +2,7 @@
 //! round. Elastic traffic must then leave room for real-time traffic.
 
 /// A queue that exceeds the target by this much is a spike.
-const SPIKE_DELAY: f64 = 0.014;
+const SPIKE_DELAY: f64 = 0.01;
 /// The level settles where spikes take this fraction of the time: the promise is a 99th percentile.
 const SPIKE_FRACTION: f64 = 0.01;
 /// Without spikes the level falls from 1 to 0 in this time.

@@ -51,6 +51,16 @@ fn rate_follows_the_capacity_within_3_s() {
 }
 
 #[test]
+fn queue_of_a_60_ms_gap_is_gone_after_120_ms() {
+    let mut link = create_full_link();
+    link.interrupt_service(0.06);
+    link.run(0.12);
+    let statistics = link.run(1.0);
+    assert!(statistics.max_queue_delay < 0.015, "{statistics:?}");
+    assert_full(&link.run(3.0), 0.012);
+}
+
+#[test]
 fn random_loss_does_not_lower_the_rate() {
     for random_loss in [0.01, 0.05] {
         let mut link = create_full_link();

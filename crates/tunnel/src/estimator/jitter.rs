@@ -19,13 +19,18 @@ const MAX_WINDOW_GROWTH: f64 = 1.3;
 const MIN_GROUP_PACKETS: f64 = 36.0;
 const MAX_GROUP_TIME: f64 = 0.06;
 const PEAK_GROUPS: f64 = 2.0;
+/// The number of reports in the average of the minimum delay: those of the 200 ms after a pause.
+const FLOOR_REPORTS: f64 = 6.0;
+/// With one packet per report, uniform jitter reaches this many times the lowest such average.
+const MAX_FLOOR_FACTOR: f64 = 4.0;
 /// The number of reports in the average of the bound.
 const BOUND_REPORTS: f64 = 12.0;
+/// The maxima of this many first reports do not count. The base delay is then still too high, so
+/// their bias is too low, and the lowest would make jitter pass for a queue in three windows.
+const INITIAL_REPORTS: f64 = 24.0;
 /// The maximum of n delays, and more so its lowest average, is under the amplitude. The factor
-/// `1 + PEAK_BIAS_PACKETS / n` makes up for that.
-const PEAK_BIAS_PACKETS: f64 = 2.5;
-/// The same for the greatest rise between two packets.
-const RISE_BIAS_PACKETS: f64 = 3.0;
+/// `1 + PEAK_BIAS_PACKETS / n` makes up for that, and does the same for the greatest rise.
+const PEAK_BIAS_PACKETS: f64 = 2.3;
 /// A rise of up to this many serialization times can come from the sender's own burst.
 const BURST_RISE_PACKETS: f64 = 1.5;
 /// The rises of a growing queue are no jitter. Jitter raises the delay in this many consecutive
@@ -70,6 +75,9 @@ pub(super) struct JitterFilter {
     amplitude_bound: f64,
     /// The minimum of `average_peak` in the present window and in the two before it.
     min_peaks: [Option<f64>; 3],
+    /// The average minimum delay, which includes the base delay, and its minimum in each window.
+    average_floor: Option<f64>,
+    min_floors: [Option<f64>; 3],
     window_started_at: Timestamp,
     /// The delivery rate for which the present window holds.
     window_rate: f64,
@@ -91,6 +99,7 @@ impl JitterFilter {
     /// Records that the route has become longer by `rise`.
     pub(super) fn raise_base_delay(&mut self, rise: f64) {
         self.min_peaks = self.min_peaks.map(|peak| peak.map(|peak| peak + rise));
+        self.min_floors = self.min_floors.map(|floor| floor.map(|floor| floor + rise));
         self.jitter_delay = 0.0;
     }
 
@@ -109,8 +118,24 @@ impl JitterFilter {
         let empty_peak = self.min_peaks.into_iter().flatten().fold(f64::MAX, f64::min);
         self.amplitude = (empty_peak - base_delay).min(self.amplitude_bound).max(0.0);
 
-        // Where late packets are rare, the minimum shows the shorter queue, and so it counts.
-        self.jitter_delay = (self.amplitude - (max_delay - min_delay)).clamp(0.0, min_delay);
+        // Where late packets are rare, a report without one has a narrow spread that would hide a
+        // queue, and a report with one has a spread above the amplitude. The floor bounds both errors.
+        let floor = self.update_floor(sample).min(self.amplitude);
+        // A slow sender's floor is mostly a shared queue that the pause has not drained.
+        let certain_floor = floor * (sample.packet_count / MIN_GROUP_PACKETS).min(1.0);
+        self.jitter_delay = (self.amplitude - (max_delay - min_delay))
+            .clamp(certain_floor, MAX_FLOOR_FACTOR * floor)
+            .min(min_delay);
+    }
+
+    /// Returns the minimum delay that reports have with an empty queue.
+    fn update_floor(&mut self, sample: &DelaySample) -> f64 {
+        let floor = sample.base_delay + sample.min_delay;
+        let average_floor = self.average_floor.get_or_insert(floor);
+        *average_floor += (floor - *average_floor) / FLOOR_REPORTS;
+        self.min_floors[0] = Some(self.min_floors[0].unwrap_or(f64::MAX).min(*average_floor));
+        let empty_floor = self.min_floors.into_iter().flatten().fold(f64::MAX, f64::min);
+        (empty_floor - sample.base_delay).max(0.0)
     }
 
     fn update_peak(&mut self, now: Timestamp, sample: &DelaySample) {
@@ -137,9 +162,12 @@ impl JitterFilter {
         for _ in 0..window_count.clamp(usize::from(has_rate_grown), self.min_peaks.len()) {
             self.window_rate = sample.average_rate.max(self.window_rate / MAX_WINDOW_GROWTH);
             self.min_peaks = [None, self.min_peaks[0], self.min_peaks[1]];
+            self.min_floors = [None, self.min_floors[0], self.min_floors[1]];
             self.window_started_at = now;
         }
-        self.min_peaks[0] = Some(self.min_peaks[0].unwrap_or(f64::MAX).min(average_peak));
+        if self.report_count > INITIAL_REPORTS {
+            self.min_peaks[0] = Some(self.min_peaks[0].unwrap_or(f64::MAX).min(average_peak));
+        }
     }
 }
 
@@ -153,7 +181,7 @@ fn compute_amplitude_bound(sample: &DelaySample) -> f64 {
     {
         return 0.0;
     }
-    let bias = 1.0 + RISE_BIAS_PACKETS / packet_count;
+    let bias = 1.0 + PEAK_BIAS_PACKETS / packet_count;
     (max_rise * bias + max_rise * max_rise / (2.0 * spacing)).min(2.0 * bias * sample.max_delay)
 }
 

@@ -74,6 +74,11 @@ impl Bottleneck {
         self.senders.push(Sender { has_call, ..Sender::default() });
     }
 
+    /// Stops the link for `duration`, as a handover does.
+    pub(super) fn interrupt_service(&mut self, duration: f64) {
+        self.busy_until = self.busy_until.max(self.now) + Duration::from_secs_f64(duration);
+    }
+
     pub(super) fn run(&mut self, duration: f64) -> Statistics {
         let end = self.now + Duration::from_secs_f64(duration);
         let packet_time = PACKET_SIZE / (self.rate_mbit * 125e3);
@@ -141,6 +146,7 @@ impl Sender {
             delivery_rate: delivered_count as f32 * PACKET_SIZE as f32 / interval,
             loss: packets.iter().fold(previous.loss, add_loss),
             sample_packets: (packets.len() as u16, (packets.len() - delivered_count) as u16),
+            feedback_age: (now - newest.sent_at).as_secs_f32(),
             feedback_interval: FEEDBACK_INTERVAL.as_secs_f32(),
             time_to_drain: (-now.as_secs_f64()).rem_euclid(DRAIN_PERIOD.as_secs_f64()) as f32,
             weight: 1.0,
