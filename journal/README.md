@@ -38,6 +38,7 @@ The last column marks entries whose design or results were replaced.
 | [redundancy](redundancy.md) | repeats and copies by need | |
 | [failover](failover.md) | who detects a hub's failure, and what is resent | partly: its last section replaces the stall of 191 ms |
 | [degraded-hubs](degraded-hubs.md) | hubs that lose packets or freeze | |
+| [false-resets](false-resets.md) | held SYNs and firewall rejects under hub faults | |
 | [payment-recovery](payment-recovery.md) | payments and handshakes with short buffers | |
 | [age-bound](age-bound.md) | a datagram's age without synchronized clocks | |
 | [realtime-overload](realtime-overload.md) | real-time flows above the link's rate | |
@@ -52,6 +53,7 @@ The last column marks entries whose design or results were replaced.
 | [connector-pools](connector-pools.md) | finding the connector of a flow | |
 | [segmentation](segmentation.md) | replies, segments and flows between shops | |
 | [isolation](isolation.md) | shares of flows and memory | |
+| [memory](memory.md) | returning the memory of a burst | |
 | [upgrades](upgrades.md) | replacing a process without a reset | |
 | [host-faults](host-faults.md) | logs, disks and firewalls | |
 

@@ -1,5 +1,6 @@
 //! The main thread of a gateway: it starts the workers, and does the work that can block.
 
+mod memory;
 mod monitor;
 mod upgrade;
 mod versions;
@@ -123,6 +124,7 @@ impl<'a> Supervisor<'a> {
         let admin_socket = AdminSocket::bind(config.get_admin_socket(), successor.is_some())?;
         let log = config.flow_log.clone().map(EventLog::start).transpose()?.unwrap_or_default();
         start_signal_thread(signals, sender.clone(), log.clone())?;
+        memory::start_release_thread()?;
         Ok(Self {
             config,
             store,

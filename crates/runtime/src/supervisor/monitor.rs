@@ -50,9 +50,6 @@ impl Monitor {
             monitor.check_workers();
             monitor.check_host();
             monitor.report_host_problem();
-            // mimalloc returns freed pages to the kernel only during later allocations, so a
-            // gateway that idles after a burst would keep them.
-            mimalloc::collect(true);
             thread::sleep(if monitor.is_ready { CHECK_INTERVAL } else { START_CHECK_INTERVAL });
         };
         thread::Builder::new().name("health".to_owned()).spawn(run_checks).map(drop)
