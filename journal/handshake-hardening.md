@@ -42,4 +42,4 @@ whenever another worker or run of its active hub answers.
 ## `reject` between a hub and a connector
 
 A shop now believes an exit only if its other hubs report it too, or have not reached the connector for 1 s. A real exit
-costs one more round trip to the standby. A firewall that rejects every hub still looks like an exit.
+costs one more round trip to the standby. A firewall that rejects every hub still looks like an exit; [false-resets](false-resets.md) narrows that.

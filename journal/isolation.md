@@ -45,5 +45,5 @@ The changes were not measured one by one. Simulated goodput in `reference-shop` 
 ## Left open
 
 - The limit is soft when hundreds of shops each hold a little during an outage. Resetting their flows would break a promise.
-- The buffers of UDP sockets, which exist only without `preserve_source`, are not counted.
+- The buffers of UDP sockets, which exist only without `preserve_source`, are not counted. [Memory](memory.md) says why.
 - A device with many source addresses counts as many owners. Only the reserve and its shop's share bound it.

@@ -22,6 +22,8 @@ its CPU and memory targets. All four had failed on contended cores. So had the u
 
 ## Open faults
 
+[False-resets](false-resets.md) has since traced seeds 11539 and 17764, and [memory](memory.md) the soak and the stalled readers.
+
 - **Differential test.** 38 of 5,000 sequences differed in a run that started together with a soak and the fuzzer on other cores. All
   were UDP, and all in the run's first half, across every shop and both directions. Then 14,100 sequences had no difference, 800 of
   them beside busy loops on the same cores. In those 800, no leg's rate limit was logged. A rate limit set off by a stall of the host

@@ -38,9 +38,13 @@ The package was installed in a `systemd-nspawn` container with Debian 12, and in
 each reloaded twice, and the shop once more with a program that crashes. One connection made 2,968 checked exchanges
 throughout, the longest in 71 ms with no link delay. The failed reload left the old process running, and a stop drained.
 
+## Voice after an upgrade
+
+Voice seemed to stay 36 to 61 ms above its base for seconds. In simulated windows of 100 ms, only the first was raised (17 to 49 ms, and then
+4 to 8). So the few datagrams sent during the reconnection made the p99 of a window of seconds. Delivering them late is better than refusing them, so nothing changed.
+
 ## Left open
 
-- In namespaces, voice was 36 to 61 ms above its base at p99 in the seconds after an upgrade.
 - A connector repeats the handshakes of all its shops at once. With 5,000 flows in all, 350 simulated shops stalled for 61 ms, without CPU cost.
   Two cores could not measure it: 25 shop processes stalled for 540 and 704 ms, and 100 stalled for seconds even before the upgrade. With 350, the longest
   stall was 16 s and payments timed out. No flow was reset in these runs. Starting the payment subflows first would be the next step.
