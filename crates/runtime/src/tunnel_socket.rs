@@ -315,7 +315,7 @@ impl Endpoint {
         };
         let max_count = (RECEIVE_BUDGET - cost).div_ceil(self.message_cost);
         self.is_readable = match &mut self.ring {
-            Some(ring) => batch.receive_from_ring(ring, socket, max_count),
+            Some(ring) => batch.receive_from_ring(ring, max_count),
             None => batch.receive(socket, max_count),
         };
         batch.iter_mut().for_each(|(_, payload)| gateway.prefetch_state(payload));

@@ -67,34 +67,12 @@ impl ReceiveBatch {
         }
     }
 
-    /// Like [`receive`](Self::receive), for a `socket` that is attached to `ring`.
-    pub(crate) fn receive_from_ring(
-        &mut self,
-        ring: &mut ReceiveRing,
-        socket: &Socket,
-        max_count: usize,
-    ) -> bool {
+    /// Like [`receive`](Self::receive), for the socket that is attached to `ring`.
+    pub(crate) fn receive_from_ring(&mut self, ring: &mut ReceiveRing, max_count: usize) -> bool {
         self.received.clear();
-        let tai_offset = measure_tai_offset();
-        let is_ipv6 = ring.is_ipv6;
-        let mut is_empty = true;
+        let (tai_offset, is_ipv6) = (measure_tai_offset(), ring.is_ipv6);
         for buffer in self.buffers.chunks_exact_mut(BUFFER_SIZE).take(max_count) {
-            let Some(record) = ring.peek_record() else { break };
-            is_empty = false;
-            let Some(payload) = record.get_payload() else {
-                let result = receive_messages(socket, [buffer].into_iter(), 0, |received| {
-                    self.received.push(received)
-                });
-                let error = result.err().map(|error| error.kind());
-                // After the pending error of an ICMP message, the message is still in the socket.
-                if matches!(error, None | Some(io::ErrorKind::WouldBlock)) {
-                    ring.skip_record();
-                }
-                if error.is_some() {
-                    break;
-                }
-                continue;
-            };
+            let Some((record, payload)) = ring.take_record() else { break };
             let (length, [remote, local]) = (payload.len(), record.get_addresses(is_ipv6));
             buffer[..length].copy_from_slice(payload);
             self.received.push(Received {
@@ -110,14 +88,9 @@ impl ReceiveBatch {
                 is_port_closed: false,
                 length,
             });
-            ring.skip_record();
-        }
-        if is_empty {
-            // A message reaches the socket just after its record, which may have been skipped by then.
-            return self.receive(socket, 1);
         }
         ring.release_records();
-        true
+        !self.received.is_empty()
     }
 
     pub(crate) fn iter_mut(&mut self) -> impl Iterator<Item = (&Received, &mut [u8])> {

@@ -1,8 +1,7 @@
 //! A ring in shared memory through which a UDP socket's datagrams arrive without a system call.
 //!
 //! The socket's BPF filter copies each datagram into the ring and discards the original. It runs
-//! after routing and the firewall, so the ring gets exactly what the socket would. A GRO batch that
-//! exceeds a record stays in the socket, and an empty record marks its position.
+//! after routing and the firewall, so the ring gets exactly what the socket would.
 #![expect(unsafe_code)]
 
 mod program;
@@ -14,26 +13,28 @@ use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 use std::ptr::NonNull;
 use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
 
-use nestgate_wire::packet::MAX_UDP_PAYLOAD;
 use nestgate_wire::prefetch_value;
 use nix::sys::mman::{MapFlags, ProtFlags, mmap, munmap};
 use socket2::Socket;
 
 use super::set_option;
 
-/// 5,461 records, which last 20 ms at 3.35 Gbit/s. The kernel requires a power of two.
-const RING_SIZE: usize = 8 << 20;
+/// About 25 ms at 3.35 Gbit/s. The kernel requires a power of two.
+const RING_SIZE: usize = 16 << 20;
 /// `BPF_RINGBUF_HDR_SZ`, and `BPF_RINGBUF_BUSY_BIT` in the first word of that header.
 const HEADER_SIZE: usize = 8;
 const BUSY_BIT: u32 = 1 << 31;
-const RECORD_STRIDE: usize = HEADER_SIZE + size_of::<Record>();
+/// The sizes of records, with their headers. The verifier admits only constant sizes. The first
+/// holds one full datagram, and the last the largest GRO batch.
+const RECORD_SIZES: [usize; 7] = [1536, 3072, 6144, 12_288, 24_576, 49_152, MAX_RECORD_SIZE];
+const MAX_RECORD_SIZE: usize = 65_600;
 
-/// What the filter writes for one message.
+/// What the filter writes for one message. The payload follows it.
 #[repr(C)]
 pub(super) struct Record {
     /// The arrival on `CLOCK_TAI`, which no time namespace shifts.
     pub(super) tai_nanos: i64,
-    /// The bytes of the UDP header and the payload; 0 if the message is in the socket.
+    /// The bytes of the UDP header and the payload; 0 if the filter could not copy them.
     length: u16,
     /// The size of each datagram of a GRO batch, or 0.
     pub(super) segment_size: u16,
@@ -41,15 +42,9 @@ pub(super) struct Record {
     /// The source and destination addresses, as in the IP header.
     addresses: [u8; 32],
     udp_header: [[u8; 2]; 4],
-    payload: [u8; MAX_UDP_PAYLOAD],
 }
 
 impl Record {
-    /// `None` if the message is in the socket. The other fields are then invalid.
-    pub(super) fn get_payload(&self) -> Option<&[u8]> {
-        self.payload.get(..usize::from(self.length).checked_sub(size_of_val(&self.udp_header))?)
-    }
-
     /// The source and the destination, as `recvmsg` reports them.
     pub(super) fn get_addresses(&self, is_ipv6: bool) -> [SocketAddr; 2] {
         [0, 1].map(|index| {
@@ -72,7 +67,7 @@ pub(crate) struct ReceiveRing {
     /// One page, which starts with the consumer's position.
     consumer: Mapping,
     /// One page, which starts with the producer's position, and then the ring. The kernel repeats
-    /// the ring's first page after its last, so every record is contiguous.
+    /// the ring's start after its end, so every record is contiguous.
     producer: Mapping,
     position: usize,
     /// The producer's position when it was last read.
@@ -88,7 +83,12 @@ impl ReceiveRing {
             is_ipv6,
             filter: program::load_filter(&map, is_ipv6)?,
             consumer: Mapping::new(&map, 0, page_size, ProtFlags::PROT_WRITE)?,
-            producer: Mapping::new(&map, page_size, RING_SIZE + 2 * page_size, ProtFlags::empty())?,
+            producer: Mapping::new(
+                &map,
+                page_size,
+                page_size + RING_SIZE + MAX_RECORD_SIZE,
+                ProtFlags::empty(),
+            )?,
             map,
             position: 0,
             end_position: 0,
@@ -100,31 +100,24 @@ impl ReceiveRing {
         set_option(socket, libc::SOL_SOCKET, libc::SO_ATTACH_BPF, self.filter.as_raw_fd())
     }
 
-    /// The first record that has not been skipped, if the filter has completed it.
-    pub(super) fn peek_record(&mut self) -> Option<&Record> {
+    /// Moves past the next record, if the filter has completed it, and returns it with its payload.
+    pub(super) fn take_record(&mut self) -> Option<(&Record, &[u8])> {
         if self.position == self.end_position {
             self.end_position = self.producer.get_position().load(Ordering::Relaxed);
             std::sync::atomic::fence(Ordering::Acquire);
         }
-        let mut records = (0..self.end_position.wrapping_sub(self.position)).step_by(RECORD_STRIDE);
-        let record = self.get_record(self.position.wrapping_add(records.next()?))?;
+        let position = self.position;
+        self.position = self.find_record_end(position)?;
         // Other cores have written the records, so each cache line is a miss.
-        let next =
-            records.next().and_then(|offset| self.get_record(self.position.wrapping_add(offset)));
-        next.and_then(Record::get_payload).into_iter().for_each(prefetch_value);
-        if let Some(offset) = records.nth(1) {
-            prefetch_value(self.get_header(self.position.wrapping_add(offset)));
+        if let Some(end) = self.find_record_end(self.position) {
+            let (_, payload) = self.get_record(self.position);
+            payload.chunks(RECORD_SIZES[0]).take(1).for_each(prefetch_value);
+            prefetch_value(self.get_header(end));
         }
-        Some(record)
+        Some(self.get_record(position))
     }
 
-    /// Moves past the record that [`peek_record`](Self::peek_record) has returned.
-    pub(super) fn skip_record(&mut self) {
-        assert_ne!(self.position, self.end_position, "skip_record follows peek_record");
-        self.position = self.position.wrapping_add(RECORD_STRIDE);
-    }
-
-    /// Returns the skipped records to the kernel. It signals only the record at the released
+    /// Returns the taken records to the kernel. It signals only the record at the released
     /// position, so the caller must find the ring empty afterwards before it waits.
     pub(super) fn release_records(&mut self) {
         self.consumer.get_position().store(self.position, Ordering::Release);
@@ -141,14 +134,25 @@ impl ReceiveRing {
         unsafe { self.get_address(position).cast().as_ref() }
     }
 
-    /// `position` is that of a record between `self.position` and `self.end_position`.
-    fn get_record(&self, position: usize) -> Option<&Record> {
+    /// `None` unless a complete record starts at `position`.
+    fn find_record_end(&self, position: usize) -> Option<usize> {
         // Only relaxed loads are defined on read-only memory.
-        let is_complete = self.get_header(position).load(Ordering::Relaxed) & BUSY_BIT == 0;
+        let length = self.get_header(position).load(Ordering::Relaxed);
         std::sync::atomic::fence(Ordering::Acquire);
-        // SAFETY: any bytes are a valid `Record`. The kernel leaves a complete one unchanged until
-        // `release_records`, which ends the borrow.
-        is_complete.then(|| unsafe { self.get_address(position).add(HEADER_SIZE).cast().as_ref() })
+        (position != self.end_position && length & BUSY_BIT == 0)
+            .then(|| position.wrapping_add(HEADER_SIZE + length as usize))
+    }
+
+    /// `position` is that of a complete record.
+    fn get_record(&self, position: usize) -> (&Record, &[u8]) {
+        // SAFETY: any bytes are a valid `Record`, and its length is less than `MAX_RECORD_SIZE`. The
+        // kernel leaves it unchanged until `release_records`, which ends the borrow.
+        unsafe {
+            let address = self.get_address(position).add(HEADER_SIZE).cast::<Record>();
+            let record = address.as_ref();
+            let length = usize::from(record.length).saturating_sub(size_of_val(&record.udp_header));
+            (record, std::slice::from_raw_parts(address.add(1).cast().as_ptr(), length))
+        }
     }
 }
 

@@ -5,7 +5,7 @@ use std::io;
 use std::mem::offset_of;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 
-use super::Record;
+use super::{HEADER_SIZE, RECORD_SIZES, Record};
 use crate::socket::check_result;
 
 const BPF_MAP_CREATE: i32 = 0;
@@ -49,8 +49,6 @@ const RESULT: u8 = 0;
 const PACKET: u8 = 6;
 const RECORD: u8 = 7;
 const LENGTH: u8 = 8;
-/// The bytes of the packet that the socket keeps.
-const VERDICT: u8 = 9;
 
 /// `struct bpf_insn`.
 #[derive(Clone, Copy)]
@@ -98,30 +96,40 @@ unsafe fn create_object<T>(command: i32, attributes: &T) -> io::Result<OwnedFd> 
     }
 }
 
-/// A full ring drops the packet, like a full socket buffer.
+/// The socket never keeps a packet, so a full ring drops it like a full socket buffer.
 fn build_filter(map: &OwnedFd, is_ipv6: bool) -> Vec<Instruction> {
-    let reserve_record = [
+    let exit = [move_value(RESULT, 0), encode_instruction(EXIT, 0, 0, 0, 0)];
+    let write_record = [
+        &[move_register(RECORD, RESULT)][..],
+        &[encode_instruction(STORE_VALUE_16, RECORD, 0, offset_of!(Record, length), 0)],
+        &build_copy(is_ipv6),
+        &[move_register(1, RECORD), move_value(2, 0), call_helper(RINGBUF_SUBMIT)],
+    ];
+    let mut filter = vec![
         move_register(PACKET, 1),
-        move_value(VERDICT, 0),
-        encode_instruction(LOAD_WIDE_VALUE, 1, BPF_PSEUDO_MAP_FD, 0, map.as_raw_fd()),
-        encode_instruction(0, 0, 0, 0, 0),
-        move_value(2, size_of::<Record>() as i32),
-        move_value(3, 0),
-        call_helper(RINGBUF_RESERVE),
-    ];
-    let keep_packet = [
-        move_register(RECORD, RESULT),
-        encode_instruction(STORE_VALUE_16, RECORD, 0, offset_of!(Record, length), 0),
         encode_instruction(LOAD_32, LENGTH, PACKET, PACKET_LENGTH, 0),
-        move_value(VERDICT, i32::MAX),
     ];
-    let submit_record = [move_register(1, RECORD), move_value(2, 0), call_helper(RINGBUF_SUBMIT)];
-    let write_record = [&keep_packet[..], &build_copy(is_ipv6), &submit_record].concat();
-    let exit = [move_register(RESULT, VERDICT), encode_instruction(EXIT, 0, 0, 0, 0)];
-    [&reserve_record[..], &skip_block(JUMP_IF_EQUAL, RESULT, 0, &write_record), &exit].concat()
+    for size in RECORD_SIZES.map(|size| size - HEADER_SIZE) {
+        let reserve_record = [
+            encode_instruction(LOAD_WIDE_VALUE, 1, BPF_PSEUDO_MAP_FD, 0, map.as_raw_fd()),
+            encode_instruction(0, 0, 0, 0, 0),
+            move_value(2, size as i32),
+            move_value(3, 0),
+            call_helper(RINGBUF_RESERVE),
+        ];
+        let block = [
+            &reserve_record[..],
+            &skip_block(JUMP_IF_EQUAL, RESULT, 0, &write_record.concat()),
+            &exit,
+        ];
+        let max_length = (size - offset_of!(Record, udp_header)) as i32;
+        filter.extend(skip_block(JUMP_IF_GREATER, LENGTH, max_length, &block.concat()));
+    }
+    filter.extend(exit);
+    filter
 }
 
-/// Moves the packet, which starts at its UDP header, to the record if it fits.
+/// Copies the packet, which starts at its UDP header, to the record.
 fn build_copy(is_ipv6: bool) -> Vec<Instruction> {
     let prepare_load = |packet_offset, record_offset: usize| {
         [
@@ -139,7 +147,6 @@ fn build_copy(is_ipv6: bool) -> Vec<Instruction> {
         encode_instruction(STORE_16, RECORD, RESULT, offset_of!(Record, segment_size), 0),
         encode_instruction(LOAD_32, RESULT, PACKET, PACKET_INTERFACE_INDEX, 0),
         encode_instruction(STORE_32, RECORD, RESULT, offset_of!(Record, interface_index), 0),
-        move_value(VERDICT, 0),
     ];
     let (address_offset, address_length) = if is_ipv6 { (8, 16) } else { (12, 4) };
     let copy_addresses = [
@@ -154,10 +161,8 @@ fn build_copy(is_ipv6: bool) -> Vec<Instruction> {
         &[move_register(4, LENGTH), call_helper(SKB_LOAD_BYTES)],
         &skip_block(JUMP_IF_NOT_EQUAL, RESULT, 0, &copy_addresses.concat()),
     ];
-    let [min_length, max_length] =
-        [offset_of!(Record, payload), size_of::<Record>()].map(|end| (end - start) as i32);
-    let block = skip_block(JUMP_IF_LESS, LENGTH, min_length, &copy_packet.concat());
-    skip_block(JUMP_IF_GREATER, LENGTH, max_length, &block)
+    // The verifier requires a length above zero.
+    skip_block(JUMP_IF_LESS, LENGTH, 1, &copy_packet.concat())
 }
 
 /// Prefixes `block` with a conditional jump to its end.

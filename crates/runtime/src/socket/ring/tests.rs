@@ -28,9 +28,7 @@ impl Fixture {
         set_option(&receiver, libc::SOL_UDP, libc::UDP_GRO, 1).unwrap();
         let (ring, poll) = (ReceiveRing::new(address).unwrap(), Poll::new().unwrap());
         ring.attach_socket(&receiver).unwrap();
-        for descriptor in [ring.as_raw_fd(), receiver.as_raw_fd()] {
-            register_source(poll.registry(), &descriptor, Token(0), Interest::READABLE).unwrap();
-        }
+        register_source(poll.registry(), &ring, Token(0), Interest::READABLE).unwrap();
         Self { sender, receiver, ring, poll }
     }
 
@@ -47,7 +45,7 @@ impl Fixture {
         while datagrams.len() < count {
             self.poll.poll(&mut events, Some(Duration::from_secs(10))).unwrap();
             assert!(!events.is_empty(), "{} of {count} datagrams arrived", datagrams.len());
-            while batch.receive_from_ring(&mut self.ring, &self.receiver, 32) {
+            while batch.receive_from_ring(&mut self.ring, 32) {
                 for (received, payload) in batch.iter_mut() {
                     assert_eq!(received.remote, get_address(&self.sender));
                     let chunks = payload.chunks(received.segment_size);
@@ -66,8 +64,8 @@ fn get_address(socket: &Socket) -> SocketAddr {
 #[test]
 fn datagrams_and_batches_keep_their_order_across_the_end_of_the_ring() {
     let mut fixture = Fixture::new(Ipv4Addr::LOCALHOST.into());
-    let shapes = [(1, 1), (1472, 1472), (3000, 1400), (1473, 1473), (250, 100), (9000, 1472)];
-    for _ in 0..RING_SIZE / RECORD_STRIDE / 4 {
+    let shapes = [(1, 1), (1472, 1472), (3000, 1400), (1473, 1473), (250, 100), (64_768, 1472)];
+    for _ in 0..2 * RING_SIZE / MAX_RECORD_SIZE {
         let mut expected = Vec::new();
         for (length, segment_size) in shapes {
             let payload: Vec<u8> = rand::random_iter().take(length).collect();
@@ -86,7 +84,7 @@ fn record_has_both_addresses_and_the_arrival_time() {
         fixture.send_message(b"datagram", 8);
         fixture.poll.poll(&mut Events::with_capacity(2), Some(Duration::from_secs(10))).unwrap();
         assert!(!batch.receive(&fixture.receiver, 1), "the socket has kept the datagram");
-        batch.receive_from_ring(&mut fixture.ring, &fixture.receiver, 1);
+        batch.receive_from_ring(&mut fixture.ring, 1);
         let (received, payload) = batch.iter_mut().next().unwrap();
         assert_eq!(payload, b"datagram");
         assert_eq!(received.remote, get_address(&fixture.sender));
@@ -98,7 +96,7 @@ fn record_has_both_addresses_and_the_arrival_time() {
 #[test]
 fn full_ring_drops_the_newest_datagrams_and_recovers() {
     let (mut fixture, capacity) =
-        (Fixture::new(Ipv4Addr::LOCALHOST.into()), RING_SIZE / RECORD_STRIDE);
+        (Fixture::new(Ipv4Addr::LOCALHOST.into()), RING_SIZE / RECORD_SIZES[0]);
     let datagrams: Vec<_> = (0..capacity + 100).map(usize::to_be_bytes).collect();
     datagrams.iter().for_each(|datagram| fixture.send_message(datagram, datagram.len()));
     assert_eq!(fixture.receive_datagrams(capacity), datagrams[..capacity]);
@@ -107,12 +105,19 @@ fn full_ring_drops_the_newest_datagrams_and_recovers() {
 }
 
 #[test]
-fn record_of_a_batch_that_the_socket_has_lost_is_skipped() {
+fn concurrent_sender_is_not_reordered_and_always_wakes_the_reader() {
     let mut fixture = Fixture::new(Ipv4Addr::LOCALHOST.into());
-    fixture.receiver.set_recv_buffer_size(1).unwrap();
-    (0..3).for_each(|_| fixture.send_message(&[7; 30_000], 1000));
-    fixture.send_message(b"last", 4);
-    let datagrams = fixture.receive_datagrams(31);
-    assert!(datagrams.len() < 91, "the socket has kept every batch");
-    assert_eq!(datagrams.last().unwrap(), b"last");
+    let (sender, destination) =
+        (fixture.sender.try_clone().unwrap(), get_address(&fixture.receiver));
+    let expected: Vec<_> = (0..6000u32).map(|index| index.to_be_bytes().repeat(250)).collect();
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            for payload in expected.chunks(3).flat_map(|it| [it[..2].concat(), it[2].clone()]) {
+                let message =
+                    Message { source: None, destination, payload: &payload, segment_size: 1000 };
+                send_messages(&sender, [message].into_iter()).unwrap();
+            }
+        });
+        assert!(fixture.receive_datagrams(expected.len()) == expected);
+    });
 }
