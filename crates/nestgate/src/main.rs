@@ -17,7 +17,7 @@ use clap::{CommandFactory, Parser, Subcommand};
 use nestgate_runtime::standard_error::StandardError;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: nestgate_runtime::Allocator = nestgate_runtime::Allocator;
 
 /// The exit status for invalid input and for failures that prevent a result. Clap uses it too.
 const ERROR_STATUS: u8 = 2;

@@ -40,6 +40,7 @@ pub fn run_shop<G: Edge>(
     start: Start,
     create_shop: impl Fn(Timestamp, ShopSettings) -> G + Sync,
 ) -> anyhow::Result<()> {
+    crate::allocator::select_system_allocator();
     let mut supervisor = Supervisor::new(&config.gateway, None, start)?;
     let usage = UsageFile::load(config);
     supervisor.meters.clone_from(&usage.meters);

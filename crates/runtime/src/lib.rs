@@ -1,6 +1,7 @@
 //! Sockets, event loops and the admin interface.
 
 pub mod admin;
+mod allocator;
 mod clock;
 mod cycle;
 pub mod doctor;
@@ -23,6 +24,7 @@ mod worker;
 
 pub use nestgate_control::config;
 
+pub use self::allocator::Allocator;
 pub use self::clock::get_time;
 pub use self::cycle::Cycle;
 pub use self::socket::{Datagram, send_before};

@@ -26,7 +26,7 @@ pub(super) fn start_release_thread() -> io::Result<()> {
             burst_at = Instant::now();
         }
         if burst_at.elapsed() < BURST_DURATION || released_at.elapsed() >= RELEASE_INTERVAL {
-            mimalloc::collect(true);
+            crate::allocator::release_free_pages();
             released_at = Instant::now();
         }
     };
