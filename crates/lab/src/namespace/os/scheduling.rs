@@ -128,14 +128,14 @@ impl CoreLayout {
             datacenter_shard_count = shared_cores.len().div_ceil(CORES_PER_DATACENTER_SHARD);
         } else if is_single_machine && core_count >= CORES_PER_SHARD {
             emulator_cores = shared_cores.split_off(core_count - shard_count);
-            if process_count < shops.len() && datacenter_worker_count <= shared_cores.len() / 2 {
-                datacenter_cores =
-                    shared_cores.split_off(shared_cores.len() - datacenter_worker_count);
-            }
         } else if shops.is_empty() && gateways.iter().any(|gateway| gateway.role == Role::Hub) {
             // One shard fills the datagrams to the shops' machines better than several.
             (shard_count, datacenter_shard_count) =
                 (1, core_count.div_ceil(CORES_PER_DATACENTER_SHARD));
+        }
+        let is_heavy = !shop_cores.is_empty() || process_count < shops.len();
+        if is_single_machine && is_heavy && datacenter_worker_count <= shared_cores.len() / 2 {
+            datacenter_cores = shared_cores.split_off(shared_cores.len() - datacenter_worker_count);
         }
         Self {
             is_single_machine,
