@@ -94,6 +94,10 @@ pub trait Gateway {
     /// while that delay persists.
     fn record_input_delay(&mut self, _delay: Duration) {}
 
+    /// Reports how long the next packets have waited in their socket. A hub does not count that as a
+    /// delay of the shop's uplink.
+    fn set_packet_age(&mut self, _age: Duration) {}
+
     /// The number of real-time packets that the tunnels have received. By its changes the driver
     /// knows which packets' residence time to measure.
     fn get_realtime_packet_count(&self) -> u64 {

@@ -414,6 +414,10 @@ impl Gateway for Hub {
         self.worker_delay.record_sample(delay);
     }
 
+    fn set_packet_age(&mut self, age: Duration) {
+        self.worker_delay.set_packet_age(age);
+    }
+
     fn get_realtime_packet_count(&self) -> u64 {
         self.realtime_packet_count
     }

@@ -35,6 +35,8 @@ const DRAIN_TIME: f64 = 0.05;
 /// Bulk is dropped while a leg's or a hub's queue exceeds this. Limits need a round trip to the shops,
 /// in which a sudden overload would fill any buffer.
 const DROP_DELAY: f64 = 0.01;
+/// A packet's age is measured on the wall clock. NTP clients slew smaller errors than this.
+const MIN_CLOCK_STEP: Duration = Duration::from_millis(100);
 /// The bulk bytes of each interval that are never dropped, so that a stale delay stops no stream.
 const EXEMPT_BYTE_COUNT: usize = 16_384;
 /// Below this delay there is capacity to spare, and a worker does not report its own. It exceeds
@@ -87,6 +89,8 @@ pub(crate) enum Bottleneck {
 pub(crate) struct WorkerDelay {
     min_delay: Option<Duration>,
     latest_delay: f64,
+    /// The part of the present packet's wait that the limits control.
+    pub(crate) controlled_wait: Duration,
     /// Whether the wait exceeds `DROP_DELAY` and grows.
     is_behind: bool,
     updated_at: Timestamp,
@@ -118,6 +122,13 @@ impl WorkerDelay {
     /// that follows a stall. That saves a hub the sending, which is half of its work.
     pub(crate) fn admit_packet(&self, class: Class) -> Result<(), DropCause> {
         if self.is_behind && class == Class::Bulk { Err(DropCause::QueueFull) } else { Ok(()) }
+    }
+
+    /// A wait beyond `DROP_DELAY` is out of the limits' control, and must slow the senders too.
+    pub(crate) fn set_packet_age(&mut self, age: Duration) {
+        let max_wait = const { Duration::from_micros((DROP_DELAY * 1e6) as u64) };
+        self.controlled_wait =
+            if age < MIN_CLOCK_STEP { age.min(max_wait) } else { Duration::ZERO };
     }
 
     pub(crate) fn record_bytes(&mut self, byte_count: usize) {
@@ -217,7 +228,9 @@ impl LegLimiter {
 
     pub(crate) fn set_peer_delay(&mut self, now: Timestamp, delay_micros: u32) {
         self.peer_delay = Duration::from_micros(delay_micros.into());
-        self.peer_delay_expires_at = now + UPDATE_INTERVAL * 3 / 2;
+        // The next message can be late by a turn of the far worker, which is at most its delay.
+        self.peer_delay_expires_at =
+            now + UPDATE_INTERVAL * 3 / 2 + self.peer_delay.min(UPDATE_INTERVAL / 2);
     }
 
     /// Returns `None` while nothing is limited.

@@ -48,10 +48,10 @@ pub(crate) fn record_departures(origin: Origin) {
     });
 }
 
-/// Returns the time since a receive timestamp.
-pub(crate) fn measure_age(wall_nanos: Option<i64>) -> Duration {
-    let age_nanos = wall_nanos.map_or(0, |stamp| read_clock(ClockId::CLOCK_REALTIME) - stamp);
-    Duration::from_nanos(age_nanos.max(0) as u64)
+/// Returns a function from a receive timestamp to its age at the time of this call.
+pub(crate) fn create_age_meter() -> impl Fn(Option<i64>) -> Duration {
+    let now_nanos = read_clock(ClockId::CLOCK_REALTIME);
+    move |stamp| Duration::from_nanos(stamp.map_or(0, |stamp| now_nanos - stamp).max(0) as u64)
 }
 
 /// Returns the calling worker's residence times since its start.

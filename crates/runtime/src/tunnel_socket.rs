@@ -320,10 +320,14 @@ impl Endpoint {
         };
         batch.iter_mut().for_each(|(_, payload)| gateway.prefetch_state(payload));
         batch.iter_mut().for_each(|(_, payload)| gateway.prefetch_state(payload));
+        // The wall clock is read first, so that a preemption cannot overstate an age.
+        let get_age = residence::create_age_meter();
         let now = get_time();
         for (received, payload) in batch.iter_mut() {
+            let age = get_age(received.wall_nanos);
+            gateway.set_packet_age(age);
             if cost == 0 {
-                gateway.record_input_delay(residence::measure_age(received.wall_nanos));
+                gateway.record_input_delay(age);
             }
             self.binding.count_packets(received.remote, payload, received.segment_size);
             cost += payload.len().max(MIN_MESSAGE_COST);

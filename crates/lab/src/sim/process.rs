@@ -127,11 +127,12 @@ impl Process {
         if let Some(&(arrival_time, _)) = self.inputs.front() {
             gateway.record_input_delay(now - arrival_time);
         }
-        for (_, input) in self.inputs.drain(..self.inputs.len().min(MAX_TURN_PACKETS)) {
+        for (arrival_time, input) in self.inputs.drain(..self.inputs.len().min(MAX_TURN_PACKETS)) {
             match input {
                 ProcessInput::Packet { socket, mut packet } => {
                     self.buffered_bytes -= packet.payload.len() + PACKET_OVERHEAD_BYTES;
                     self.cpu.add_work(Work::ReceivedPacket, 1);
+                    gateway.set_packet_age(now - arrival_time);
                     gateway.handle_packet(now, socket, packet.source, &mut packet.payload);
                 }
                 ProcessInput::PortUnreachable(remote) => {

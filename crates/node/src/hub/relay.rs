@@ -23,7 +23,8 @@ impl Hub {
         let mut messages = Vec::new();
         let mut limit_message = None;
         self.worker_delay.record_bytes(packet.len());
-        shop.tunnel.handle_packet(now, header, Some(source), packet, |item| {
+        let wait = self.worker_delay.controlled_wait;
+        shop.tunnel.handle_packet(now - wait, header, Some(source), packet, |item| {
             let result = match item {
                 Received::Relay(relay, payload) => {
                     self.realtime_packet_count += u64::from(relay.realtime);
@@ -46,7 +47,9 @@ impl Hub {
                 Received::Message(bytes) => {
                     Message::parse(bytes).map(|message| messages.push(message))
                 }
-                Received::Signal(signal) => {
+                Received::Signal(mut signal) => {
+                    signal.feedback_age += wait.as_secs_f32();
+                    signal.time_to_drain = (signal.time_to_drain - wait.as_secs_f32()).max(0.0);
                     send_signal(now, shop_id, state, header.path, signal, &mut self.connectors);
                     Ok(())
                 }

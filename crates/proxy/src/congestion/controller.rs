@@ -91,7 +91,6 @@ impl PathController {
         }
         self.signal = signal;
         let signal = self.hidden_queue.correct_signal(now, signal);
-        self.model.is_rate_limited = self.overload.is_rate_limited(now);
         self.model.update_delays(&signal, self.estimate, total_rate);
         if !has_sample {
             return;

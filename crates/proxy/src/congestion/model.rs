@@ -27,9 +27,6 @@ const MIN_LOOP_DELAY: f64 = 0.004;
 /// of `COVERED_JITTER`, and the target includes the rest.
 const JITTER_MARGIN: f64 = 0.1;
 const COVERED_JITTER: f64 = 0.006;
-/// A data centre that limits rates keeps a queue of about 5 ms. This addition to the target makes
-/// that queue count as empty, so that the controller does not yield to it as well.
-const RATE_LIMIT_QUEUE_DELAY: f64 = 0.022;
 /// Under these fractions of the target and of the jitter together, the queue counts as empty.
 const EMPTY_FRACTION: f64 = 0.33;
 const EMPTY_JITTER_FRACTION: f64 = 0.03;
@@ -92,8 +89,6 @@ pub(super) struct PathModel {
     pub(super) is_queue_empty: bool,
     pub(super) carries_realtime: bool,
     pub(super) carries_routed: bool,
-    /// Whether the data centre limits the session's rate.
-    pub(super) is_rate_limited: bool,
     /// From 0 to 1 as delay spikes become frequent.
     pub(super) spike_level: f64,
     /// Whether voice on this path is a copy of another path's.
@@ -165,9 +160,7 @@ impl PathModel {
         let shop_rate = total_rate.max(estimate) / f64::from(signal.weight).max(0.01);
         self.line_load = estimate * self.serialization_time / PACKET_SIZE;
         let is_line_full = self.line_load >= MAX_LINE_LOAD;
-        let is_queue_remote = self.is_rate_limited && !is_line_full;
-        let margin = JITTER_MARGIN * (self.jitter - COVERED_JITTER).max(0.0)
-            + if is_queue_remote { RATE_LIMIT_QUEUE_DELAY } else { 0.0 };
+        let margin = JITTER_MARGIN * (self.jitter - COVERED_JITTER).max(0.0);
         let fairness_delay = compute_fairness_delay(shop_rate);
         self.min_elastic_target_delay = f64::from(signal.elastic_budget) + margin;
         self.elastic_target_delay = self.min_elastic_target_delay + fairness_delay;

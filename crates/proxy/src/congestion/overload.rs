@@ -45,11 +45,6 @@ impl OverloadBound {
         self.limited_at = Some(now);
     }
 
-    /// Whether a rate limit is in force for the signal at `now`.
-    pub(super) fn is_rate_limited(&self, now: Timestamp) -> bool {
-        self.limited_at == Some(now)
-    }
-
     /// The bound on the estimate of a path that delivers `delivery_rate`.
     pub(super) fn get_max_estimate(&self, now: Timestamp, delivery_rate: f64) -> f64 {
         let is_restarting =
