@@ -184,10 +184,12 @@ impl PathController {
     }
 
     fn set_estimate(&mut self, now: Timestamp, estimate: f64) {
-        let max_rate = self
-            .loss
-            .get_max_rate()
-            .min(self.overload.get_max_estimate(now, self.model.delivery_rate));
+        let has_queue = self.model.get_excess_delay() > 0.0 && !self.model.is_queue_empty;
+        let max_rate = self.loss.get_max_rate().min(self.overload.get_max_estimate(
+            now,
+            self.model.delivery_rate,
+            has_queue,
+        ));
         self.estimate = estimate.min(max_rate).max(law::MIN_RATE);
     }
 }

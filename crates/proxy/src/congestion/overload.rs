@@ -15,6 +15,8 @@ const HOLD_DURATION: Duration = Duration::from_secs(2);
 const RESTART_DURATION: Duration = Duration::from_secs(30);
 const RESTART_GAIN: f64 = 3.0;
 const RESTART_RATE: f64 = 250_000.0;
+/// The delivery rate is an average, and lags a rising limit by about this factor.
+const QUEUED_GAIN: f64 = 1.25;
 
 #[derive(Default)]
 pub(super) struct OverloadBound {
@@ -45,8 +47,17 @@ impl OverloadBound {
         self.limited_at = Some(now);
     }
 
-    /// The bound on the estimate of a path that delivers `delivery_rate`.
-    pub(super) fn get_max_estimate(&self, now: Timestamp, delivery_rate: f64) -> f64 {
+    /// The bound on the estimate of a path that delivers `delivery_rate`. Under a rate limit, the
+    /// estimate is untested, so a queue shows at once that the limit has risen above the capacity.
+    pub(super) fn get_max_estimate(
+        &self,
+        now: Timestamp,
+        delivery_rate: f64,
+        has_queue: bool,
+    ) -> f64 {
+        if has_queue && self.limited_at == Some(now) {
+            return self.get_max_rate(now).min((QUEUED_GAIN * delivery_rate).max(RESTART_RATE));
+        }
         let is_restarting =
             self.limited_at.is_some_and(|at| at < now && now - at < RESTART_DURATION);
         let restart_rate = (RESTART_GAIN * delivery_rate).max(RESTART_RATE);
@@ -72,11 +83,14 @@ mod tests {
     fn idle_path_restarts_slowly_only_after_a_rate_limit() {
         let mut overload = OverloadBound::default();
         overload.record_rate_limit(Timestamp::ZERO);
+        let bounds = [false, true]
+            .map(|has_queue| overload.get_max_estimate(Timestamp::ZERO, 1e6, has_queue));
+        assert_eq!(bounds, [f64::INFINITY, QUEUED_GAIN * 1e6]);
         let now = Timestamp::ZERO + RESTART_DURATION / 2;
-        assert_eq!(overload.get_max_estimate(now, 1e4), RESTART_RATE);
-        assert_eq!(overload.get_max_estimate(now, 1e6), RESTART_GAIN * 1e6);
+        assert_eq!(overload.get_max_estimate(now, 1e4, false), RESTART_RATE);
+        assert_eq!(overload.get_max_estimate(now, 1e6, false), RESTART_GAIN * 1e6);
         assert_eq!(
-            overload.get_max_estimate(Timestamp::ZERO + RESTART_DURATION, 1e4),
+            overload.get_max_estimate(Timestamp::ZERO + RESTART_DURATION, 1e4, false),
             f64::INFINITY
         );
     }
