@@ -151,6 +151,11 @@ impl PathController {
         self.state = State::Steady;
     }
 
+    /// Whether the path is slow only because it resumes after a rate limit.
+    pub(crate) fn is_ramping_up(&self) -> bool {
+        self.overload.is_ramping_up
+    }
+
     /// Records that the data centre limits this session's rate. Call it before each signal.
     pub(crate) fn record_rate_limit(&mut self, now: Timestamp) {
         self.overload.record_rate_limit(now);
@@ -185,11 +190,11 @@ impl PathController {
 
     fn set_estimate(&mut self, now: Timestamp, estimate: f64) {
         let has_queue = self.model.get_excess_delay() > 0.0 && !self.model.is_queue_empty;
-        let max_rate = self.loss.get_max_rate().min(self.overload.get_max_estimate(
-            now,
-            self.model.delivery_rate,
-            has_queue,
-        ));
+        let overload_rate =
+            self.overload.get_max_estimate(now, self.model.delivery_rate, has_queue);
+        let is_congested = has_queue || estimate >= self.loss.get_max_rate();
+        self.overload.update_ramp(now, estimate >= overload_rate, is_congested);
+        let max_rate = self.loss.get_max_rate().min(overload_rate);
         self.estimate = estimate.min(max_rate).max(law::MIN_RATE);
     }
 }

@@ -27,6 +27,8 @@ pub(super) struct OverloadBound {
     held_estimate: f64,
     /// The time of the latest signal under a rate limit.
     limited_at: Option<Timestamp>,
+    /// Whether the estimate was lowered for a restart, and has met no congestion since.
+    pub(super) is_ramping_up: bool,
 }
 
 impl OverloadBound {
@@ -58,10 +60,22 @@ impl OverloadBound {
         if has_queue && self.limited_at == Some(now) {
             return self.get_max_rate(now).min((QUEUED_GAIN * delivery_rate).max(RESTART_RATE));
         }
-        let is_restarting =
-            self.limited_at.is_some_and(|at| at < now && now - at < RESTART_DURATION);
         let restart_rate = (RESTART_GAIN * delivery_rate).max(RESTART_RATE);
-        self.get_max_rate(now).min(if is_restarting { restart_rate } else { f64::INFINITY })
+        self.get_max_rate(now).min(if self.is_restarting(now) {
+            restart_rate
+        } else {
+            f64::INFINITY
+        })
+    }
+
+    /// Takes whether [`get_max_estimate`](Self::get_max_estimate) has just bounded the estimate.
+    pub(super) fn update_ramp(&mut self, now: Timestamp, is_bounded: bool, is_congested: bool) {
+        self.is_ramping_up =
+            (self.is_ramping_up || is_bounded) && !is_congested && self.is_restarting(now);
+    }
+
+    fn is_restarting(&self, now: Timestamp) -> bool {
+        self.limited_at.is_some_and(|at| at < now && now - at < RESTART_DURATION)
     }
 
     /// The estimate for voice and payments: `estimate` without the recent cuts.

@@ -195,7 +195,9 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
     /// behind all paths, so a second one would gain nothing.
     fn get_only_path(&self, class: Class) -> Option<usize> {
         self.routes.pinned[class as usize].filter(|&pinned| {
-            self.rate_limiter.is_single_path(self.now, class) && self.can_use(pinned, class)
+            (self.rate_limiter.is_single_path(self.now, class)
+                || self.paths[pinned].controller.is_ramping_up())
+                && self.can_use(pinned, class)
         })
     }
 
