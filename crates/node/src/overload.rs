@@ -32,9 +32,11 @@ const MAX_TARGET_DELAY: f64 = 0.007;
 const LIMITED_LEG_WEIGHT: f64 = 2.0;
 /// A new limit leaves room to drain the queue in this time, which is about the feedback delay.
 const DRAIN_TIME: f64 = 0.05;
-/// Bulk is dropped while a leg's or a hub's queue exceeds this. Limits need a round trip to the shops,
+/// Bulk is dropped while a leg's queue exceeds this. Limits need a round trip to the shops,
 /// in which a sudden overload would fill any buffer.
 const DROP_DELAY: f64 = 0.01;
+/// The same for a hub's input. At 10 ms, a real hub's drops replaced the limits and stalled bulk.
+const HUB_DROP_DELAY: f64 = 0.016;
 /// A packet's age is measured on the wall clock. NTP clients slew smaller errors than this.
 const MIN_CLOCK_STEP: Duration = Duration::from_millis(100);
 /// The bulk bytes of each interval that are never dropped, so that a stale delay stops no stream.
@@ -45,15 +47,15 @@ const IDLE_DELAY: f64 = 0.002;
 /// A delay this far below the target also counts as idle, so that jitter does not hold a low limit.
 const IDLE_MARGIN: f64 = 0.0025;
 /// The gains of a PI controller on the logarithm of the limit, in 1/s and 1/s^2. For a feedback delay
-/// T of 60 ms they are 1/(2 T) and a quarter of that per T.
-const PROPORTIONAL_GAIN: f64 = 8.0;
-const INTEGRAL_GAIN: f64 = 33.0;
+/// T of 40 ms they are 1/(2 T) and a quarter of that per T.
+const PROPORTIONAL_GAIN: f64 = 12.5;
+const INTEGRAL_GAIN: f64 = 78.0;
 /// A class with 1/n of the load must change n times as much for the same effect, up to this n.
 const MAX_GAIN_FACTOR: f64 = 6.0;
 /// After `GROWTH_ONSET_COUNT` consecutive idle updates, each raises the limit by this much more than
 /// the last, up to `MAX_GROWTH`.
 const GROWTH_STEP: f64 = 0.002;
-const GROWTH_ONSET_COUNT: u32 = 8;
+const GROWTH_ONSET_COUNT: u32 = 25;
 const MAX_GROWTH: f64 = 0.1;
 /// A class that is further than this fraction below its rate at saturation grows in proportion.
 const RATE_NOISE: f64 = 0.1;
@@ -91,7 +93,7 @@ pub(crate) struct WorkerDelay {
     latest_delay: f64,
     /// The part of the present packet's wait that the limits control.
     pub(crate) controlled_wait: Duration,
-    /// Whether the wait exceeds `DROP_DELAY` and grows.
+    /// Whether the wait exceeds `HUB_DROP_DELAY` and grows.
     is_behind: bool,
     updated_at: Timestamp,
     /// The worker's traffic in both directions: the bytes of this interval, and the moving average.
@@ -115,7 +117,7 @@ impl WorkerDelay {
         let previous_delay = std::mem::replace(&mut self.latest_delay, delay);
         self.is_behind = self.rate > MIN_WORKER_CAPACITY
             && previous_delay > TARGET_DELAY
-            && delay > previous_delay.max(DROP_DELAY);
+            && delay > previous_delay.max(HUB_DROP_DELAY);
     }
 
     /// Refuses a bulk packet while the input's wait would delay voice, and is not the falling one
@@ -368,7 +370,7 @@ impl ClassLimit {
     /// Starts at the mean sender's share of the capacity. A delay that rises by `slope` seconds per
     /// second means that the load is 1 + `slope` times the capacity.
     fn start_limit(&mut self, slope: f64, min_rate: f64) {
-        self.full_rate = 0.0;
+        self.full_rate = self.rate;
         let mean_rate = self.rate / self.sender_count.max(1.0);
         self.limit = Some((mean_rate / (1.0 + slope.clamp(0.0, 1.0))).max(min_rate));
     }
@@ -487,7 +489,7 @@ mod tests {
     #[test]
     fn worker_drops_bulk_behind_a_growing_wait_and_not_after_a_stall() {
         let mut worker = WorkerDelay { rate: CAPACITY, ..WorkerDelay::default() };
-        let admitted = [1, 80, 30, 12, 1, 6, 12, 20, 15].map(|millis| {
+        let admitted = [1, 80, 40, 20, 1, 9, 18, 30, 25].map(|millis| {
             worker.record_sample(Duration::from_millis(millis));
             assert!(worker.admit_packet(Class::Video).is_ok());
             worker.admit_packet(Class::Bulk).is_ok()
