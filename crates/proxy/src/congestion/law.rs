@@ -40,7 +40,7 @@ const ROUTED_STARTUP_GAIN: f64 = 8.0;
 const FIRST_STEP_FRACTION: f64 = 0.3;
 /// The step stays the same for this many rounds, until its effect shows. It then grows by
 /// `STEP_GROWTH` per round.
-const FIRST_STEP_ROUNDS: f64 = 2.0;
+const FIRST_STEP_ROUNDS: f64 = 3.0;
 const STEP_GROWTH: f64 = 1.55;
 /// A queue error is corrected over this many rounds. A delayed first-order loop is stable above
 /// 2/pi, and free of overshoot above e.
@@ -59,6 +59,8 @@ const OVERLOAD_DELAY: f64 = 0.018;
 const PRIORITY_HEADROOM: f64 = 0.012;
 const MAX_PRIORITY_GAIN: f64 = 1.25;
 
+/// With a smaller window, one unreported packet would stop the sender (RFC 9002).
+const MIN_WINDOW: f64 = 2.0 * PACKET_SIZE;
 /// Beside real-time traffic, a late report removes this multiple of its lateness from the window.
 /// The packets in flight are then in a queue, and the call needs it to drain before more leave.
 const LATE_REPORT_WEIGHT: f64 = 2.0;
@@ -165,7 +167,8 @@ pub(super) fn compute_window(model: &PathModel, signal: &PathSignal, rate: f64) 
     let min_extra_time = SPIKE_WINDOW_INTERVALS * f64::from(signal.feedback_interval);
     let spike_time = (extra_time - min_extra_time) * model.get_spike_backoff();
     let lateness = if model.carries_realtime { model.feedback_delay.get_lateness() } else { 0.0 };
-    rate * (base_rtt + extra_time - spike_time - LATE_REPORT_WEIGHT * lateness).max(base_rtt / 2.0)
+    let window_time = base_rtt + extra_time - spike_time - LATE_REPORT_WEIGHT * lateness;
+    (rate * window_time.max(base_rtt / 2.0)).max(MIN_WINDOW)
 }
 
 /// The time's worth of elastic traffic that may leave back to back.

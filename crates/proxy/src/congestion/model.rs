@@ -15,9 +15,9 @@ pub(super) const PACKET_SIZE: f64 = 1500.0;
 /// time of 1.5 packets for a fast shop, and 15 ms at 200 kbit/s, where a call still keeps 30 ms.
 const FAIRNESS_DELAY: f64 = 0.005;
 const FAIRNESS_RATE: f64 = 450_000.0;
-/// With real-time traffic, the target has this fraction of that term, up to this delay, which it
-/// reaches at 1.5 Mbit/s. A shop that gets less of a shared upstream has the rest of the term in
-/// full, because its measurement of jitter errs by more than that fraction would correct.
+/// With real-time traffic, the target has a fraction of that term: the first on the shop's own link,
+/// and the second where the bottleneck may be shared. Each gives at most this delay.
+const OWN_LINK_FAIRNESS_FRACTION: f64 = 0.4;
 const REALTIME_FAIRNESS_FRACTION: f64 = 0.65;
 const MAX_REALTIME_FAIRNESS_DELAY: f64 = 0.004;
 /// The loop delay is at least the time of this many packets, and at least `MIN_LOOP_DELAY`.
@@ -25,8 +25,8 @@ const MIN_LOOP_PACKETS: f64 = 2.0;
 const MIN_LOOP_DELAY: f64 = 0.004;
 /// The removal of jitter leaves an error of this fraction of it. The queue budget covers the error
 /// of `COVERED_JITTER`, and the target includes the rest.
-const JITTER_MARGIN: f64 = 0.1;
-const COVERED_JITTER: f64 = 0.006;
+const JITTER_MARGIN: f64 = 0.15;
+const COVERED_JITTER: f64 = 0.007;
 /// Under these fractions of the target and of the jitter together, the queue counts as empty.
 const EMPTY_FRACTION: f64 = 0.33;
 const EMPTY_JITTER_FRACTION: f64 = 0.03;
@@ -167,12 +167,9 @@ impl PathModel {
         self.target_delay = if self.cross_traffic.is_queue_shared() || !signal.carries_realtime {
             self.elastic_target_delay
         } else {
-            let max_reduced_delay = MAX_REALTIME_FAIRNESS_DELAY / REALTIME_FAIRNESS_FRACTION;
-            let reduced_delay = fairness_delay.min(max_reduced_delay);
             f64::from(signal.queue_budget)
                 + margin
-                + REALTIME_FAIRNESS_FRACTION * reduced_delay
-                + if is_line_full { 0.0 } else { fairness_delay - reduced_delay }
+                + compute_realtime_delay(fairness_delay, self.serialization_time, is_line_full)
         };
     }
 
@@ -308,4 +305,18 @@ fn compute_spread(signal: &PathSignal) -> f64 {
 /// shops that see the same queue converge on the same rate, however many of their paths cross it.
 fn compute_fairness_delay(total_rate: f64) -> f64 {
     FAIRNESS_DELAY * (FAIRNESS_RATE / total_rate).ln_1p()
+}
+
+/// What replaces `fairness_delay` in the target of a path with real-time traffic.
+fn compute_realtime_delay(fairness_delay: f64, serialization_time: f64, is_line_full: bool) -> f64 {
+    // On a slow link beside a fast one, the shop's rate alone gives a target under the noise.
+    let full_delay = fairness_delay.max(serialization_time);
+    if is_line_full {
+        return (OWN_LINK_FAIRNESS_FRACTION * full_delay).min(MAX_REALTIME_FAIRNESS_DELAY);
+    }
+    // A shop with under 1.5 Mbit/s of an upstream gets the rest of the term in full, because its
+    // measurement of jitter errs by more than a fraction would correct.
+    let remaining_delay = fairness_delay - MAX_REALTIME_FAIRNESS_DELAY / REALTIME_FAIRNESS_FRACTION;
+    (REALTIME_FAIRNESS_FRACTION * full_delay).min(MAX_REALTIME_FAIRNESS_DELAY)
+        + remaining_delay.max(0.0)
 }

@@ -23,6 +23,9 @@ const PEAK_GROUPS: f64 = 2.0;
 const FLOOR_REPORTS: f64 = 6.0;
 /// With one packet per report, uniform jitter reaches this many times the lowest such average.
 const MAX_FLOOR_FACTOR: f64 = 4.0;
+/// One retransmission of an LTE radio (8 ms) and its grant explain this amplitude. With more, the
+/// minimum delays of consecutive reports are correlated, and their lowest average is too low a bound.
+const MAX_RETRANSMISSION_JITTER: f64 = 0.012;
 /// The number of reports in the average of the bound.
 const BOUND_REPORTS: f64 = 12.0;
 /// The maxima of this many first reports do not count. The base delay is then still too high, so
@@ -124,7 +127,10 @@ impl JitterFilter {
         // A slow sender's floor is mostly a shared queue that the pause has not drained.
         let certain_floor = floor * (sample.packet_count / MIN_GROUP_PACKETS).min(1.0);
         self.jitter_delay = (self.amplitude - (max_delay - min_delay))
-            .clamp(certain_floor, MAX_FLOOR_FACTOR * floor)
+            .clamp(
+                certain_floor,
+                MAX_FLOOR_FACTOR * floor.max(self.amplitude - MAX_RETRANSMISSION_JITTER),
+            )
             .min(min_delay);
     }
 
