@@ -72,6 +72,8 @@ The last column marks entries whose design or results were replaced.
 | --- | --- | --- |
 | [batching](batching.md) | the cost of a packet | partly: [datapath-cost](datapath-cost.md) |
 | [datapath-cost](datapath-cost.md) | each redesign of the data path, and the roofline | |
+| [hub-datapath](hub-datapath.md) | the hub's redesigns, its receive ring, and each batching rule | |
+| [shop-memory](shop-memory.md) | a shop's resident memory | |
 | [large-packets](large-packets.md) | large QUIC packets for video and bulk | |
 | [af-xdp](af-xdp.md) | AF_XDP at the hub, and why it was removed | |
 | [overload](overload.md) | a full worker or leg | partly: its second half, on rate limits, replaces the first's conclusion |

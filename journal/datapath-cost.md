@@ -45,12 +45,9 @@ Each row changes one thing against the row that it names.
 
 - **One acknowledgement stream** was built only as far as E. The outer feedback ends at the hub and the reports at the connector, so they
   cannot be one message. Both already share the outer packets of voice.
-- **Decrypting into the send buffer** was not built, because the destination is inside the ciphertext. L tests what it would save, the
-  copy through a cold queue. All copies in user space are 4.7% of the hub.
-- **Packet rings** were not built. They keep the kernel's receive stack, which AF_XDP skips.
-- **One key-index table in the hub** was not built: its lookups are 0.9% of the hub. The connector's scan of its legs is now one lookup.
-- **Handshakes on a thread of their own** were not built. Cookies and the per-source limit bound their share.
-- The event loop is built at `opt-level = 3`, and idle paths get no turn of the scheduler. Neither was measured alone.
+- The hub's other redesigns, and each batching rule, are in [hub-datapath.md](hub-datapath.md). Two guesses here were wrong: that copies
+  cost only their 4.7% of the profile, and that packet rings gain nothing because they keep the kernel's receive stack.
+- The connector's scan of its legs is now one lookup, and idle paths get no turn of the scheduler. Neither was measured alone.
 
 ## The cycle, and what it costs voice
 
@@ -82,6 +79,7 @@ Two thirds of the bytes reach the hub one packet per system-call message, becaus
 Of a flagship shop's 19 MB in steady state, 10.8 MB are clean pages of the binary, 2.2 MB those of the C library and 5.3 MB its heap
 (busy machine, without cross-crate LTO). Three fewer connections and no second send buffer changed the peak by under 1 MB. Reaching 16 MB needs
 a smaller binary for shops. Dropping the clean pages after start-up would lower the figure and free nothing that the kernel cannot reclaim already.
+[shop-memory.md](shop-memory.md) reaches it with one binary.
 
 ## One flow
 

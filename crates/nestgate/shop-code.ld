@@ -445,6 +445,10 @@ SECTIONS { .text.shop : {
   .text.aws_lc_0_48_0_CRYPTO_get_vm_ube_supported
   .text.do_sysgenid_init
 )
+*-x86_64*.o(
+  .text
+  .text.*
+)
 *.addr2line.*(
   .text.unlikely._RINvNvMs2_NtCslNYArtu3iFV_5alloc7raw_vecINtB8_11RawVecInnerpE7reserve21do_reserve_and_handleNtNtBa_5alloc6GlobalECs4X4t9plMPHF_9addr2line
 )
@@ -560,6 +564,7 @@ SECTIONS { .text.shop : {
   .text._ZN12clap_builder6parser6parser6Parser5react17h*
   .text._ZN12clap_builder6parser7matches11arg_matches10ArgMatches11contains_id17h*
   .text._ZN12clap_builder6parser7matches11arg_matches10ArgMatches15try_contains_id17h*
+  .text._ZN12clap_builder6parser7matches11arg_matches10ArgMatches17remove_subcommand17h*
   .text._ZN12clap_builder6parser7matches11matched_arg10MatchedArg13infer_type_id17h*
   .text._ZN12clap_builder6parser7matches11matched_arg10MatchedArg13new_val_group17h*
   .text._ZN12clap_builder6parser7matches11matched_arg10MatchedArg14check_explicit17h*
@@ -714,6 +719,7 @@ SECTIONS { .text.shop : {
 )
 *.itoa.*(
   .text._ZN38_$LT$u16$u20$as$u20$itoa..Unsigned$GT$3fmt17h*
+  .text._ZN38_$LT$u32$u20$as$u20$itoa..Unsigned$GT$3fmt17h*
   .text._ZN38_$LT$u64$u20$as$u20$itoa..Unsigned$GT$3fmt17h*
 )
 *.log.*(
@@ -736,19 +742,18 @@ SECTIONS { .text.shop : {
   .text._ZN81_$LT$mio..sys..unix..sourcefd..SourceFd$u20$as$u20$mio..event..source..Source$GT$8register17h*
 )
 *.nestgate.*(
-  .text._RNvCsfLfy6EI15iL_7___rustc12___rust_alloc
-  .text._RNvCsfLfy6EI15iL_7___rustc14___rust_dealloc
-  .text._RNvCsfLfy6EI15iL_7___rustc14___rust_realloc
-  .text._RNvCsfLfy6EI15iL_7___rustc19___rust_alloc_zeroed
   .text._RNvMNtNtNtCsjrHSEGnQ3l9_3std4sync4mpmc5wakerNtB2_5Waker10disconnect
   .text._RNvMs0_NtNtNtCsjrHSEGnQ3l9_3std4sync4mpmc5wakerNtB5_9SyncWaker6notify
   .text._RNvMs5_NtNtCsjrHSEGnQ3l9_3std2io5errorNtB5_5Error4kind
   .text._ZN102_$LT$core..iter..adapters..map..Map$LT$I$C$F$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
   .text._ZN108_$LT$alloc..collections..btree..map..Iter$LT$K$C$V$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
+  .text._ZN112_$LT$std..collections..hash..map..HashMap$LT$K$C$V$C$S$GT$$u20$as$u20$nestgate_wire..capacity..SpareCapacity$GT$22release_spare_capacity17h*
   .text._ZN113_$LT$tracing_subscriber..fmt..Subscriber$LT$N$C$E$C$F$C$W$GT$$u20$as$u20$tracing_core..subscriber..Subscriber$GT$13event_enabled17h*
   .text._ZN113_$LT$tracing_subscriber..fmt..Subscriber$LT$N$C$E$C$F$C$W$GT$$u20$as$u20$tracing_core..subscriber..Subscriber$GT$14max_level_hint17h*
   .text._ZN113_$LT$tracing_subscriber..fmt..Subscriber$LT$N$C$E$C$F$C$W$GT$$u20$as$u20$tracing_core..subscriber..Subscriber$GT$17register_callsite17h*
   .text._ZN113_$LT$tracing_subscriber..fmt..Subscriber$LT$N$C$E$C$F$C$W$GT$$u20$as$u20$tracing_core..subscriber..Subscriber$GT$5event17h*
+  .text._ZN114_$LT$core..iter..adapters..flatten..FlatMap$LT$I$C$U$C$F$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
+  .text._ZN114_$LT$core..iter..adapters..flatten..FlatMap$LT$I$C$U$C$F$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$9size_hint17h*
   .text._ZN115_$LT$core..iter..adapters..filter_map..FilterMap$LT$I$C$F$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
   .text._ZN115_$LT$core..iter..adapters..filter_map..FilterMap$LT$I$C$F$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$9size_hint17h*
   .text._ZN124_$LT$tracing_subscriber..fmt..fmt_layer..Layer$LT$S$C$N$C$E$C$W$GT$$u20$as$u20$tracing_subscriber..layer..Layer$LT$S$GT$$GT$8on_event17h*
@@ -769,7 +774,7 @@ SECTIONS { .text.shop : {
   .text._ZN13nestgate_node4edge9interface59_$LT$impl$u20$nestgate_node..api..Edge$u20$for$u20$Role$GT$13send_datagram17h*
   .text._ZN13nestgate_node4edge9interface59_$LT$impl$u20$nestgate_node..api..Edge$u20$for$u20$Role$GT$16confirm_datagram17h*
   .text._ZN13nestgate_node4edge9interface59_$LT$impl$u20$nestgate_node..api..Edge$u20$for$u20$Role$GT$16confirm_delivery17h*
-  .text._ZN13nestgate_node4edge9interface59_$LT$impl$u20$nestgate_node..api..Edge$u20$for$u20$Role$GT$16get_flow_records17h*
+  .text._ZN13nestgate_node4edge9interface59_$LT$impl$u20$nestgate_node..api..Edge$u20$for$u20$Role$GT$17iter_flow_records17h*
   .text._ZN13nestgate_node4edge9interface59_$LT$impl$u20$nestgate_node..api..Edge$u20$for$u20$Role$GT$9open_flow17h*
   .text._ZN140_$LT$alloc..collections..vec_deque..VecDeque$LT$T$C$A$GT$$u20$as$u20$alloc..collections..vec_deque..spec_extend..SpecExtend$LT$T$C$I$GT$$GT$11spec_extend17h*
   .text._ZN158_$LT$clap_builder..builder..value_parser.._infer_ValueParser_for$LT$Parse$GT$$u20$as$u20$clap_builder..builder..value_parser..impl_prelude.._impls_FromStr$GT$12value_parser17h*
@@ -802,8 +807,9 @@ SECTIONS { .text.shop : {
   .text._ZN4core3ptr110drop_in_place$LT$core..option..Option$LT$alloc..vec..Vec$LT$nestgate_control..config..UplinkConfig$GT$$GT$$GT$17h*
   .text._ZN4core3ptr121drop_in_place$LT$std..sync..poison..mutex..MutexGuard$LT$nestgate_control..store..inventory_patch..InventoryCache$GT$$GT$17h*
   .text._ZN4core3ptr127drop_in_place$LT$core..option..Option$LT$alloc..vec..into_iter..IntoIter$LT$clap_builder..util..any_value..AnyValue$GT$$GT$$GT$17h*
+  .text._ZN4core3ptr132drop_in_place$LT$core..option..Option$LT$nestgate_runtime..log_queue..LogQueue$LT$time..offset_date_time..OffsetDateTime$GT$$GT$$GT$17h*
   .text._ZN4core3ptr135drop_in_place$LT$alloc..vec..into_iter..IntoIter$LT$$LP$nestgate_wire..flow..FlowTuple$C$nestgate_runtime..edge..syn..Entry$RP$$GT$$GT$17h*
-  .text._ZN4core3ptr142drop_in_place$LT$core..option..Option$LT$alloc..vec..into_iter..IntoIter$LT$alloc..sync..Arc$LT$nestgate_runtime..usage..Meter$GT$$GT$$GT$$GT$17h*
+  .text._ZN4core3ptr146drop_in_place$LT$alloc..boxed..Box$LT$dyn$u20$core..iter..traits..iterator..Iterator$u2b$Item$u20$$u3d$$u20$nestgate_node..api..FlowRecord$GT$$GT$17h*
   .text._ZN4core3ptr168drop_in_place$LT$core..iter..adapters..flatten..Flatten$LT$alloc..vec..into_iter..IntoIter$LT$alloc..vec..Vec$LT$clap_builder..util..any_value..AnyValue$GT$$GT$$GT$$GT$17h*
   .text._ZN4core3ptr196drop_in_place$LT$hashbrown..scopeguard..ScopeGuard$LT$hashbrown..raw..RawTableInner$C$hashbrown..raw..RawTableInner..prepare_resize$LT$alloc..alloc..Global$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$$GT$17h*
   .text._ZN4core3ptr201drop_in_place$LT$core..option..Option$LT$$LP$serde_spanned..spanned..Spanned$LT$alloc..borrow..Cow$LT$str$GT$$GT$$C$serde_spanned..spanned..Spanned$LT$toml..de..parser..devalue..DeValue$GT$$RP$$GT$$GT$17h*
@@ -817,8 +823,6 @@ SECTIONS { .text.shop : {
   .text._ZN4core3ptr79drop_in_place$LT$core..option..Option$LT$nestgate_node..api..FlowRecord$GT$$GT$17h*
   .text._ZN4core3ptr80drop_in_place$LT$alloc..vec..Vec$LT$nestgate_runtime..event_log..LogLine$GT$$GT$17h*
   .text._ZN4core3ptr81drop_in_place$LT$std..sync..mpsc..Sender$LT$nestgate_node..status..Status$GT$$GT$17h*
-  .text._ZN4core3ptr83drop_in_place$LT$core..option..Option$LT$nestgate_runtime..usage..UsageFile$GT$$GT$17h*
-  .text._ZN4core3ptr90drop_in_place$LT$alloc..vec..into_iter..IntoIter$LT$nestgate_node..api..FlowRecord$GT$$GT$17h*
   .text._ZN4core3ptr93drop_in_place$LT$core..option..Option$LT$alloc..vec..Vec$LT$alloc..string..String$GT$$GT$$GT$17h*
   .text._ZN4core3ptr97drop_in_place$LT$core..option..Option$LT$clap_builder..builder..value_parser..ValueParser$GT$$GT$17h*
   .text._ZN4core4hash11BuildHasher8hash_one17h*
@@ -839,6 +843,7 @@ SECTIONS { .text.shop : {
   .text._ZN73_$LT$P$u20$as$u20$clap_builder..builder..value_parser..AnyValueParser$GT$7type_id17h*
   .text._ZN73_$LT$P$u20$as$u20$clap_builder..builder..value_parser..AnyValueParser$GT$9clone_any17h*
   .text._ZN74_$LT$nestgate..Command$u20$as$u20$clap_builder..derive..FromArgMatches$GT$20from_arg_matches_mut17h*
+  .text._ZN75_$LT$$u5b$T$u5d$$u20$as$u20$alloc..slice..SpecCloneIntoVec$LT$T$C$A$GT$$GT$10clone_into17h*
   .text._ZN78_$LT$nestgate..lab..GatewayArguments$u20$as$u20$clap_builder..derive..Args$GT$12augment_args17h*
   .text._ZN78_$LT$nestgate_runtime..admin..SnapshotSource$u20$as$u20$core..clone..Clone$GT$5clone17h*
   .text._ZN79_$LT$tracing_core..field..DisplayValue$LT$T$GT$$u20$as$u20$core..fmt..Debug$GT$3fmt17h*
@@ -1115,6 +1120,7 @@ SECTIONS { .text.shop : {
   .text._ZN16nestgate_runtime10supervisor10Supervisor10save_usage17h*
   .text._ZN16nestgate_runtime10supervisor10Supervisor17supervise_workers17h*
   .text._ZN16nestgate_runtime10supervisor10Supervisor3new17h*
+  .text._ZN16nestgate_runtime10supervisor6memory20start_release_thread28_$u7b$$u7b$closure$u7d$$u7d$17h*
   .text._ZN16nestgate_runtime10supervisor7monitor22notify_service_manager17h*
   .text._ZN16nestgate_runtime10supervisor7monitor7Monitor5start17h*
   .text._ZN16nestgate_runtime10supervisor7monitor7Monitor5start28_$u7b$$u7b$closure$u7d$$u7d$17h*
@@ -1186,6 +1192,7 @@ SECTIONS { .text.shop : {
   .text._ZN16nestgate_runtime5cycle5Cycle5start17h*
   .text._ZN16nestgate_runtime5cycle5Cycle8end_work17h*
   .text._ZN16nestgate_runtime5cycle5Cycle9is_loaded17h*
+  .text._ZN16nestgate_runtime5usage9UsageFile12start_writer17h*
   .text._ZN16nestgate_runtime5usage9UsageFile4load17h*
   .text._ZN16nestgate_runtime6health6Health12record_check17h*
   .text._ZN16nestgate_runtime6health6Health13list_problems17h*
@@ -1291,6 +1298,10 @@ SECTIONS { .text.shop : {
   .text._ZN88_$LT$serde_json..ser..Compound$LT$W$C$F$GT$$u20$as$u20$serde_core..ser..SerializeMap$GT$13serialize_key17h*
   .text._ZN89_$LT$tracing_core..field..DisplayValue$LT$T$GT$$u20$as$u20$tracing_core..field..Value$GT$6record17h*
   .text._ZN8tempfile7Builder11tempfile_in17h*
+  .text._ZN91_$LT$nestgate_runtime..allocator..Allocator$u20$as$u20$core..alloc..global..GlobalAlloc$GT$12alloc_zeroed17h*
+  .text._ZN91_$LT$nestgate_runtime..allocator..Allocator$u20$as$u20$core..alloc..global..GlobalAlloc$GT$5alloc17h*
+  .text._ZN91_$LT$nestgate_runtime..allocator..Allocator$u20$as$u20$core..alloc..global..GlobalAlloc$GT$7dealloc17h*
+  .text._ZN91_$LT$nestgate_runtime..allocator..Allocator$u20$as$u20$core..alloc..global..GlobalAlloc$GT$7realloc17h*
   .text._ZN91_$LT$serde_json..ser..Compound$LT$W$C$F$GT$$u20$as$u20$serde_core..ser..SerializeStruct$GT$15serialize_field17h*
   .text._ZN9hashbrown11rustc_entry62_$LT$impl$u20$hashbrown..map..HashMap$LT$K$C$V$C$S$C$A$GT$$GT$11rustc_entry17h*
   .text._ZN9hashbrown3map28HashMap$LT$K$C$V$C$S$C$A$GT$7get_mut17h*
@@ -1950,6 +1961,7 @@ SECTIONS { .text.shop : {
   .text._ZN9untrusted5input5Input8read_all17h*
 )
 *.zmij.*(
+  .text._ZN45_$LT$f32$u20$as$u20$zmij..private..Sealed$GT$20write_to_zmij_buffer17h*
   .text._ZN45_$LT$f64$u20$as$u20$zmij..private..Sealed$GT$20write_to_zmij_buffer17h*
 )
 *Scrt1.o(
@@ -1960,10 +1972,6 @@ SECTIONS { .text.shop : {
 )
 *pthread_atfork.oS(
   .text
-)
-*-x86_64*.o(
-  .text
-  .text.*
 )
 } } INSERT AFTER .text;
 SECTIONS { .rodata.other : {

@@ -1,4 +1,4 @@
-//! Linux socket calls that `socket2` and `nix` do not cover. All `unsafe` code is in this module.
+//! Linux socket calls that `socket2` and `nix` do not cover.
 
 mod batch;
 mod deadline;
