@@ -21,6 +21,13 @@ from lab_runner import (
 )
 
 DELAY_SCENARIOS = ["reference-shop", "stacked-queues", "reordering", "herding", "cross-traffic"]
+LINK_SCENARIOS = [
+    "crash-in-brownout",
+    "realtime-overload",
+    "radio-jitter",
+    "carrier-throttle",
+    "lossy-links",
+]
 # These run with `--store etcd`.
 FAULT_SCENARIOS = ["hub-faults", "connector-faults", "rough-network", "failover-storm"]
 FILTER_KEYS = "groups", "classes", "link_kind", "direction", "upstream", "version"
@@ -67,7 +74,8 @@ def format_scenario(name: str, reports: dict[int, Report]) -> str:
 
 def main() -> None:
     parser = create_parser(__doc__, Path("reports/acceptance"))
-    scenarios = [Path(f"scenarios/{name}.toml") for name in DELAY_SCENARIOS + FAULT_SCENARIOS]
+    names = DELAY_SCENARIOS + LINK_SCENARIOS + FAULT_SCENARIOS
+    scenarios = [Path(f"scenarios/{name}.toml") for name in names]
     parser.add_argument("scenarios", nargs="*", type=Path, default=scenarios)
     parser.add_argument("--seeds", nargs="+", default=["file", "2", "3"])
     arguments = parser.parse_args()
