@@ -21,7 +21,7 @@ use crate::flow::descriptor::{FlowId, FlowProfile};
 use crate::message::{ApplicationHeader, DatagramHeader, DatagramReceipt};
 
 /// The promised limit of 150 ms, less 2 ms for the LAN at both ends.
-const REALTIME_AGE_LIMIT: Duration = Duration::from_millis(148);
+pub(crate) const REALTIME_AGE_LIMIT: Duration = Duration::from_millis(148);
 /// The age limit of other datagrams, such as DNS queries over a satellite.
 const ORDINARY_AGE_LIMIT: Duration = Duration::from_secs(2);
 /// A datagram leaves only with this much time to spare, for jitter and the receiver's scheduling.
@@ -92,6 +92,7 @@ pub(crate) struct DatagramFrame {
     pub(crate) flow: FlowId,
     pub(crate) realtime: bool,
     pub(crate) is_fragment: bool,
+    pub(crate) received_at: Timestamp,
     pub(crate) bytes: Bytes,
 }
 
@@ -259,6 +260,7 @@ impl DatagramSender {
             DatagramFrame {
                 flow,
                 realtime,
+                received_at: queued.received_at,
                 is_fragment: header.fragment.is_some(),
                 bytes: bytes.into(),
             }

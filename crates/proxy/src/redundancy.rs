@@ -8,6 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use nestgate_wire::{Class, MAX_PATHS, Timestamp, encode_record};
 
+use crate::datagram::REALTIME_AGE_LIMIT;
 use crate::flow::descriptor::FlowId;
 use crate::flow::table::FlowTable;
 use crate::message::DatagramHeader;
@@ -19,9 +20,9 @@ const REPEAT_DELAYS: [Duration; 2] = [Duration::from_millis(5), Duration::from_m
 /// that a hub can have lost before it became suspect: those of two RTTs, or of this minimum.
 const DATAGRAM_RETENTION: Duration = Duration::from_millis(25);
 const MIN_CHUNK_RETENTION: Duration = Duration::from_millis(300);
-/// After a datagram without a copy, those of its flow in this time get none on another route. Such a
-/// copy could overtake it, and the receiver would drop it. This covers a burst, and ends before a
-/// call's next datagram.
+/// After a datagram without a copy, those that its application writes in this time get none on
+/// another route. Such a copy could overtake it, and the receiver would drop it. This covers a burst,
+/// and ends before a call's next datagram.
 const BURST_DURATION: Duration = Duration::from_millis(15);
 /// The most retained originals of a class.
 const MAX_ORIGINAL_COUNT: usize = 128;
@@ -32,8 +33,8 @@ const MAX_COPY_LENGTH: u64 = 1150;
 
 /// What a copy repeats.
 pub(crate) enum Payload {
-    /// The frame of a whole real-time datagram.
-    Datagram(Bytes),
+    /// The frame of a whole real-time datagram, and when it came from its application.
+    Datagram { frame: Bytes, received_at: Timestamp },
     /// Offsets in a stream.
     Chunk(Range<u64>),
 }
@@ -90,21 +91,18 @@ pub(crate) struct CopyQueue {
     uncopied: UncopiedDatagrams,
 }
 
-/// When each flow last sent a datagram that got no copy.
+/// When the latest datagram without a copy came from each flow's application.
 #[derive(Default)]
 struct UncopiedDatagrams(Vec<(FlowId, Timestamp)>);
 
 impl UncopiedDatagrams {
-    fn record_datagram(&mut self, flow: FlowId, sent_at: Timestamp) {
-        let retention = BURST_DURATION + DATAGRAM_RETENTION;
-        self.0.retain(|&(other, time)| other != flow && sent_at - time < retention);
-        self.0.push((flow, sent_at));
+    fn record_datagram(&mut self, flow: FlowId, received_at: Timestamp) {
+        self.0.retain(|&(other, time)| other != flow && received_at - time < REALTIME_AGE_LIMIT);
+        self.0.push((flow, received_at));
     }
 
-    fn can_be_overtaken_by(&self, original: &Original) -> bool {
-        let mut entries = self.0.iter();
-        entries
-            .any(|&(flow, time)| flow == original.flow && original.sent_at - time < BURST_DURATION)
+    fn is_in_burst(&self, flow: FlowId, received_at: Timestamp) -> bool {
+        self.0.iter().any(|&(other, time)| other == flow && received_at - time < BURST_DURATION)
     }
 }
 
@@ -120,16 +118,20 @@ impl CopyQueue {
     ) {
         while self.originals.pop_front_if(|original| original.is_expired(now)).is_some() {}
         if self.originals.len() == MAX_ORIGINAL_COUNT
-            && let Some(Original { flow, sent_at, payload: Payload::Datagram(_), .. }) =
-                self.originals.pop_front()
+            && let Some(Original {
+                flow,
+                sent_at,
+                payload: Payload::Datagram { received_at, .. },
+                ..
+            }) = self.originals.pop_front()
             && sent_at == now
         {
-            self.uncopied.record_datagram(flow, sent_at);
+            self.uncopied.record_datagram(flow, received_at);
         }
         let send_counts = std::array::from_fn(|index| u8::from(index == path));
         let expires_at = now
             + match payload {
-                Payload::Datagram(_) => DATAGRAM_RETENTION,
+                Payload::Datagram { .. } => DATAGRAM_RETENTION,
                 Payload::Chunk(_) => MIN_CHUNK_RETENTION.max(Duration::from_secs_f32(2.0 * rtt)),
             };
         let original = Original {
@@ -145,8 +147,8 @@ impl CopyQueue {
     }
 
     /// Records a fragment of a datagram. Fragments are not copied.
-    pub(crate) fn record_fragment(&mut self, now: Timestamp, flow: FlowId) {
-        self.uncopied.record_datagram(flow, now);
+    pub(crate) fn record_fragment(&mut self, received_at: Timestamp, flow: FlowId) {
+        self.uncopied.record_datagram(flow, received_at);
     }
 
     /// Makes the repeats of the latest datagram of `flow` due, because the next one leaves. Returns
@@ -160,7 +162,7 @@ impl CopyQueue {
         let original = self.originals.iter_mut().rev().find(|original| original.flow == flow)?;
         original.has_successor = true;
         match (original.take_due(now, route), &original.payload) {
-            ((true, _), Payload::Datagram(frame)) => Some(frame.clone()),
+            ((true, _), Payload::Datagram { frame, .. }) => Some(frame.clone()),
             _ => None,
         }
     }
@@ -186,11 +188,11 @@ impl CopyQueue {
             }
             let is_repeat = matches!(route, CopyRoute::Path { path, .. } if path == original.path);
             match &original.payload {
-                Payload::Datagram(_)
-                    if !is_repeat && self.uncopied.can_be_overtaken_by(original) => {}
-                Payload::Datagram(frame) => {
+                Payload::Datagram { received_at, .. }
+                    if !is_repeat && self.uncopied.is_in_burst(flow, *received_at) => {}
+                Payload::Datagram { frame, received_at } => {
                     if !send_frame(frame.clone()) && !is_repeat {
-                        self.uncopied.record_datagram(flow, original.sent_at);
+                        self.uncopied.record_datagram(flow, *received_at);
                     }
                 }
                 Payload::Chunk(range) => {
@@ -226,10 +228,14 @@ mod tests {
     use super::*;
     use crate::side::Side;
 
+    fn build_datagram(received_at: Timestamp) -> Payload {
+        Payload::Datagram { frame: Bytes::new(), received_at }
+    }
+
     /// The milliseconds in which `route` gets a copy of a datagram that left on path 0 at time 0.
     fn list_copy_times(route: CopyRoute, first_ms: u64, successor_ms: u64) -> Vec<u64> {
         let (mut queue, mut flows) = (CopyQueue::default(), FlowTable::new(Side::Shop));
-        queue.push(Timestamp::ZERO, 0, 0.02, FlowId::CONTROL, Payload::Datagram(Bytes::new()));
+        queue.push(Timestamp::ZERO, 0, 0.02, FlowId::CONTROL, build_datagram(Timestamp::ZERO));
         let mut times = Vec::new();
         for millis in first_ms..50 {
             let now = Timestamp::ZERO + Duration::from_millis(millis);
@@ -259,12 +265,13 @@ mod tests {
         for is_fragmented in [true, false] {
             let (mut queue, mut flows) = (CopyQueue::default(), FlowTable::new(Side::Shop));
             let mut copy_times = Vec::new();
-            for millis in [0, 1, 20] {
+            for (received_ms, millis) in [(0, 0), (1, 1), (2, 18), (20, 20)] {
+                let received_at = Timestamp::ZERO + Duration::from_millis(received_ms);
                 let now = Timestamp::ZERO + Duration::from_millis(millis);
                 if millis == 0 && is_fragmented {
                     queue.record_fragment(now, FlowId::CONTROL);
                 } else {
-                    queue.push(now, 0, 0.02, FlowId::CONTROL, Payload::Datagram(Bytes::new()));
+                    queue.push(now, 0, 0.02, FlowId::CONTROL, build_datagram(received_at));
                 }
                 let has_credit = millis > 0;
                 queue.poll_copies(now, Class::Voice, CopyRoute::Standby, &mut flows, |_| {

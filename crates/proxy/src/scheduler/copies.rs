@@ -43,14 +43,16 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
         }
         let queue = &mut self.copies.queues[class as usize];
         if frame.is_fragment {
-            queue.record_fragment(self.now, frame.flow);
+            queue.record_fragment(frame.received_at, frame.flow);
             return None;
         }
         let route = CopyRoute::Path { path, repeat_count: self.routes.repeat_counts[path] };
         let has_repeats = self.routes.repeat_counts.iter().any(|&count| count > 0);
         let repeat = has_repeats.then(|| queue.take_last_repeat(self.now, frame.flow, route));
         let rtt = self.paths[path].controller.signal.base_rtt;
-        queue.push(self.now, path, rtt, frame.flow, Payload::Datagram(frame.bytes.clone()));
+        let payload =
+            Payload::Datagram { frame: frame.bytes.clone(), received_at: frame.received_at };
+        queue.push(self.now, path, rtt, frame.flow, payload);
         repeat.flatten()
     }
 
