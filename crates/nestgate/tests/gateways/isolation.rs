@@ -40,8 +40,9 @@ fn connector_returns_the_memory_of_a_flood() {
     let idle_memory = measure_memory(&network, "connector-1");
     exhaust_datagram_flows(&network);
     wait_until("the connector has the flows", || {
-        let statuses = network.fetch_statuses("connector-1").into_iter();
-        statuses.flat_map(|status| status.sessions).any(|session| session.flow_count > 8000)
+        let flow_count = count_flows(&network, "connector-1");
+        let sessions = &network.fetch_statuses("shop-1")[0].sessions;
+        sessions.iter().any(|it| it.peer == "connector-1" && it.flow_count == flow_count)
     });
     let peak_memory = measure_memory(&network, "connector-1");
     network.kill_gateway("shop-1");
@@ -72,10 +73,7 @@ fn shop_gets_a_share_of_the_descriptors_and_spills_to_another_connector() {
         network.wait_until_ready(name);
     }
     let streams = open_streams(&network, 1, BULK_PORT, DESCRIPTOR_LIMIT + 20);
-    let [spilled_count, local_count] = CONNECTOR_NAMES.map(|name| {
-        let sessions = network.fetch_statuses(name).into_iter().flat_map(|status| status.sessions);
-        sessions.map(|session| session.flow_count).sum::<usize>()
-    });
+    let [spilled_count, local_count] = CONNECTOR_NAMES.map(|name| count_flows(&network, name));
     assert_eq!(spilled_count + local_count, streams.len());
     assert!((1..DESCRIPTOR_LIMIT / 2).contains(&local_count), "{local_count} flows");
     network.kill_gateway("connector-1");
@@ -131,6 +129,11 @@ fn memory_limit_refuses_bulk_and_keeps_a_reserve_for_payments() {
 pub(crate) fn raise_descriptor_limit() {
     let (_, limit) = getrlimit(Resource::RLIMIT_NOFILE).unwrap();
     setrlimit(Resource::RLIMIT_NOFILE, limit, limit).unwrap();
+}
+
+fn count_flows(network: &Network, name: &str) -> usize {
+    let sessions = network.fetch_statuses(name).into_iter().flat_map(|status| status.sessions);
+    sessions.map(|session| session.flow_count).sum()
 }
 
 fn bind_voice_socket(network: &Network, ip: &str) -> UdpSocket {
