@@ -17,6 +17,14 @@ pub(crate) fn select_system_allocator() {
     USES_SYSTEM.store(true, Ordering::Relaxed);
 }
 
+/// Stops mimalloc from returning free pages to the kernel. It does that on whichever thread allocates
+/// next, which stalled the lab's hosted shops for 0.1 s after each overload. Call it before any
+/// thread starts.
+pub fn disable_page_purging() {
+    // SAFETY: the function stores one integer. The value -1 turns purging off.
+    unsafe { mimalloc::sys::mi_option_set(mimalloc::sys::mi_option_purge_delay, -1) };
+}
+
 /// Returns the free pages of both allocators to the kernel.
 pub(crate) fn release_free_pages() {
     mimalloc::collect(true);

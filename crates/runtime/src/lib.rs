@@ -24,7 +24,7 @@ mod worker;
 
 pub use nestgate_control::config;
 
-pub use self::allocator::Allocator;
+pub use self::allocator::{Allocator, disable_page_purging};
 pub use self::clock::get_time;
 pub use self::cycle::Cycle;
 pub use self::socket::{Datagram, send_before};
