@@ -220,12 +220,19 @@ impl LegLimiter {
         if class == Class::Bulk
             && self.bulk.byte_count > EXEMPT_BYTE_COUNT
             && delay > DROP_DELAY + self.foreign_delay
+            && !self.is_peer_full()
         {
             self.dropped_byte_count += length;
             self.queue_filter.record_shedding();
             return Err(DropCause::QueueFull);
         }
         Ok(())
+    }
+
+    /// Whether the leg's delay is mostly the far worker's, which sheds its input by itself.
+    fn is_peer_full(&self) -> bool {
+        let [_, leg_delay, peer_delay] = self.mean_delays;
+        self.bulk.limit.is_some() && peer_delay > leg_delay
     }
 
     pub(crate) fn set_peer_delay(&mut self, now: Timestamp, delay_micros: u32) {
@@ -280,7 +287,11 @@ impl LegLimiter {
         if sample.is_behind && self.bulk.limit.is_none() {
             self.congested_count += 1;
         }
-        let leg_weight = if self.bulk.limit.is_some() { LIMITED_LEG_WEIGHT } else { 1.0 };
+        let leg_weight = if self.bulk.limit.is_some() && !self.is_peer_full() {
+            LIMITED_LEG_WEIGHT
+        } else {
+            1.0
+        };
         let leg_delay = leg_delay + (leg_weight - 1.0) * (leg_delay - self.foreign_delay).max(0.0);
         let delays = [own_delay, leg_delay, peer_delay];
         for (mean, delay) in self.mean_delays.iter_mut().zip(delays) {
@@ -495,6 +506,19 @@ mod tests {
             worker.admit_packet(Class::Bulk).is_ok()
         });
         assert_eq!(admitted, [true, true, true, true, true, true, false, false, true]);
+    }
+
+    #[test]
+    fn far_workers_wait_causes_no_drops_on_the_leg() {
+        for (mean_delays, expected_drop) in [([0.0, 0.004, 0.0], true), ([0.0, 0.0, 0.004], false)]
+        {
+            let mut limiter = LegLimiter { mean_delays, ..LegLimiter::default() };
+            limiter.bulk.start_limit(0.0, MIN_BULK_RATE);
+            let signal = PathSignal { queue_delay: 0.012, ..PathSignal::default() };
+            (0..2).for_each(|_| limiter.record_signal(&signal));
+            limiter.record_packet(0, Class::Bulk, 2 * EXEMPT_BYTE_COUNT);
+            assert_eq!(limiter.admit_packet(Class::Bulk, 1400).is_err(), expected_drop);
+        }
     }
 
     #[test]
