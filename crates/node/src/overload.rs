@@ -30,9 +30,6 @@ const MAX_TARGET_DELAY: f64 = 0.007;
 /// A worker's delay is that of its oldest packet, but a leg's is the least of an interval. Under a
 /// limit, the leg's mean queue is about this multiple of that.
 const LIMITED_LEG_WEIGHT: f64 = 2.0;
-/// A worker that falls behind loses up to a fifth of its capacity. Its delay above `MAX_TARGET_DELAY`
-/// therefore counts this many more times.
-const WORKER_EXCESS_WEIGHT: f64 = 2.0;
 /// A new limit leaves room to drain the queue in this time, which is about the feedback delay.
 const DRAIN_TIME: f64 = 0.05;
 /// Bulk is dropped while a leg's queue exceeds this. Limits need a round trip to the shops,
@@ -300,11 +297,7 @@ impl LegLimiter {
         for (mean, delay) in self.mean_delays.iter_mut().zip(delays) {
             *mean += (delay - *mean) / 32.0;
         }
-        let excess = (own_delay.max(peer_delay) - MAX_TARGET_DELAY).clamp(0.0, DROP_DELAY);
-        self.update_limits(
-            sample.interval,
-            own_delay.max(leg_delay + peer_delay) + WORKER_EXCESS_WEIGHT * excess,
-        );
+        self.update_limits(sample.interval, own_delay.max(leg_delay + peer_delay));
         tracing::trace!(
             ?delays,
             self.bulk.rate,
