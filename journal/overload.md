@@ -141,3 +141,59 @@ Rejected: starting a limit after one interval instead of two, and a target of 5.
 
 With real sockets and hosted shops on an idle machine, before these fixes and the new congestion controller, one run each: a hub carried 2.51 and 2.53 Gbit/s with voice at
 36 ms, a connector 1.95 and 2.17 Gbit/s at 44 ms, and the leg 157 and 154 Mbit/s at 26 ms. No payment failed.
+
+# Delay that the traffic did not cause
+
+## Problem
+
+With 12 ms or more of jitter on a leg, fiber starved while LTE and satellite stayed full. Three simulated `fleet-wide` shops offer 51.9 Mbit/s for 20 s.
+Cells are the payload in Mbit/s, then the worst fiber shop's kbit/s on LTE. A payload above the offer is a backlog from the warm-up.
+
+| step | 12 ms | 15 | 20 | 30 | 10 stalls of 8 ms per second |
+| --- | --- | --- | --- | --- | --- |
+| before | 46.2; 4,017 | 32.0; 14,083 | 28.2; 14,589 | 36.5; 41 | 55.3; 1,403 |
+| causes 1 and 2 | 51.9; 74 | 51.9; 71 | 57.3; 2,339 | 57.5; 2,369 | 55.5; 1,447 |
+| cause 3 | 51.9; 74 | 51.9; 71 | 51.9; 68 | 51.9; 49 | 51.9; 72 |
+
+1. **The leg's delay was added to each uplink's queue signal.** That predates the rate limits, and made two controllers answer one queue. Fiber has the smallest
+   budget, so it yielded first. The delay now only widens a connector's windows and timeouts.
+2. **The limiter subtracted at most 9 ms of jitter**, a cap meant for timeouts. A sparse leg also reports every 25 ms, so one late report filled two intervals of 20 ms and
+   started a limit. `queue_filter.rs` takes the lesser of two reports, less the jitter or the greatest recent fall.
+3. **`hidden_queue.rs` took any later rise of the base RTT for a queue.** A shop that learned its leg's round trip ran at 1% of its fiber until the next drain, up to 4.5 s.
+
+A worker under 32 Mbit/s now ignores its own delay, and one under 4 Mbit/s its legs' too. Before, two late wake-ups of an idle gateway limited every shop to 64 kbit/s.
+A lasting step of a busy leg's delay still sheds load until it counts as foreign, because nothing else tells it from a queue.
+
+## What that cost under real overload, and the repairs
+
+Simulated; voice of the worst shop in ms, over two to four seeds.
+
+| change | own effect |
+| --- | --- |
+| The noise estimate as first written | `overload-leg` from 29 to 60. Drops make a queue fall as fast as a stall, so the estimate fed itself |
+| It does not rise within 0.2 s of a drop; nor under a binding limit | 39 to 50; 28 to 34 |
+| The senders' packet interval is dithered by 25% | With a queue predictor on: 29 to 34 becomes 27 to 28, and a mode with 80% of the goodput disappears. Equal limits gave all sessions one period, so they stayed in phase |
+| A leg's least delay counts twice under a limit | 28 to 34 becomes 26 to 31 |
+| A hub whose wait grows drops bulk, and starts the limit after one interval | The onset's peak in `overload-hub` falls from about 90 to 45 |
+| A hub leaves up to 10 ms of its socket wait out of the uplink's delay, and shops no longer add 22 ms to their target | Rural shops of `overload-hub` from 24 to 39 to 20 to 25. That margin had also applied to a full LTE link |
+| A path that resumes after a limit does not spill until it meets a queue | With the new gains: LTE from about 37 to 16 kbit/s, satellite from 24 to 7 |
+| An overload under 2 s does not close a hub to moving shops | `overload-move` had stopped at 8 of 32 shops, because those caught up on the new hub |
+
+Rejected, and not kept in history because they were run-time switches of one experiment:
+
+- **Predicting the leg's queue from its slope**, to drop earlier. Always on, it cost a fifth of the goodput, as did a threshold of 6 ms. At the onset only, it gained 1 to 2 ms.
+- **Counting an overload for 2 s longer**, so that more shops move. It changed nothing: the guess that the first hub had recovered was wrong.
+
+## Real sockets
+
+`benchmarks/measure_overload.py`, on virtual machines with 32 shared AMD EPYC cores, whose control stream varied between 2 and over 1,000 ms from run to run.
+
+- **Dropping at 10 ms of a hub's wait latched.** Turns with and without drops alternated at 9 ms, the limit hardly fell, and bulk stopped for 0.4 s at a time. The simulator had shown only the gain.
+  The threshold is now 16 ms, and the gains assume 40 ms of feedback delay instead of 60.
+- **Voice jumped by 120 to 190 ms a second after each overload.** The shops of one host thread lost their uplinks together. With mimalloc's purging off the jump is gone, so the lab
+  turns it off in its own process.
+- **A rising limit overshot LTE links** by about 85 ms, because a limited path's estimate is never tested. A queue now bounds it by the delivery rate. That was not measured alone.
+- **Downloads got a thirtieth of the uploads' limit** at a full hub. Connectors took the hub's wait for a leg's queue, and shed twice.
+- **A real hub has two states.** Its least wait is 0.1 ms, or 8 to 15 ms for about 0.3 s, during which it forwards up to a fifth less. Voice passes it twice, so these episodes set the p99.
+  Whether the host or the hub's cache misses cause the loss is not known. "Try a triple weight for a worker's delay above 7 ms" gave 47 ms in one void run, cost the simulated hub 1% of its
+  goodput, and is reverted. A target of 3.4 ms with higher gains took the simulated hub below 90% of its capacity. A signal from the hub's utilization was not tried.
