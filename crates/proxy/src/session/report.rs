@@ -10,6 +10,7 @@ use crate::error::ProtocolError;
 use crate::event::SessionEvent;
 use crate::flow::descriptor::FlowId;
 use crate::message::{DatagramHeader, Report};
+use crate::quic::subflow::VOICE_TIMER_SLACK;
 use crate::quic::subflow_set::SubflowIndex;
 use crate::side::Side;
 
@@ -27,6 +28,9 @@ const REPORT_BYTES: u64 = 256 << 10;
 const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(2);
 /// A lost packet of video or bulk causes a report, at most this often.
 const MIN_LOSS_REPORT_INTERVAL: Duration = Duration::from_millis(5);
+/// A periodic report leaves up to this much early in a voice packet. Otherwise it waits for the next
+/// one, which is then at most 12 ms late. That is within the peer's timeout for a receipt.
+const MAX_REPORT_ADVANCE: Duration = Duration::from_millis(10);
 
 impl Session {
     /// Tells the peer to slow its video and bulk, because this end has no CPU time for them.
@@ -98,6 +102,10 @@ impl Session {
 
     /// Sends a report if one is due, and returns when the next one is.
     pub(super) fn send_report(&mut self, now: Timestamp) -> Timestamp {
+        let report_at = self.get_report_time(self.datagrams.has_queued(Class::Voice));
+        if now < report_at {
+            return self.get_report_time(false);
+        }
         let preferred = self.peer.clock_sample_path.take().into_iter().chain(self.routes.control);
         let working = (0..MAX_PATHS).filter(|&path| self.paths[path].controller.signal.is_up());
         let index = preferred
@@ -105,34 +113,31 @@ impl Session {
             .map(|path| SubflowIndex::new(path, Class::Payment))
             .find(|&index| self.subflows.is_usable(index));
         let Some(index) = index else { return Timestamp::MAX };
-        if now >= self.get_report_time() {
-            self.flows.announce_deliveries();
-            let report = Report {
-                clock: self.datagrams.peer_clock.read_micros(now),
-                clock_details: self.datagrams.peer_clock.take_details(now),
-                attachment: self.attachment,
-                standby: self.get_standby(),
-                loss_percent: self.take_loss_percent(),
-                needs_answer: self.is_attachment_unconfirmed,
-                is_overloaded: std::mem::take(&mut self.peer.is_overloaded),
-                control_offset: self.flows.control.get_received_offset(),
-                subflows: self.subflows.make_receipts(now),
-                datagrams: self.peer.receipts.take_receipts(),
-            };
-            let mut frame = Vec::new();
-            encode_record(&DatagramHeader::Report(report), &mut frame);
-            if let Some(subflow) = self.subflows.get_usable(index) {
-                subflow.send_datagram(now, frame.into(), false);
-            }
-            self.peer.reported_at = Some(now);
-            self.peer.unreported_bytes = 0;
-            self.peer.loss_at =
-                self.peer.loss_at.and_then(|_| self.subflows.get_next_loss_time(now));
+        self.flows.announce_deliveries();
+        let report = Report {
+            clock: self.datagrams.peer_clock.read_micros(now),
+            clock_details: self.datagrams.peer_clock.take_details(now),
+            attachment: self.attachment,
+            standby: self.get_standby(),
+            loss_percent: self.take_loss_percent(),
+            needs_answer: self.is_attachment_unconfirmed,
+            is_overloaded: std::mem::take(&mut self.peer.is_overloaded),
+            control_offset: self.flows.control.get_received_offset(),
+            subflows: self.subflows.make_receipts(now),
+            datagrams: self.peer.receipts.take_receipts(),
+        };
+        let mut frame = Vec::new();
+        encode_record(&DatagramHeader::Report(report), &mut frame);
+        if let Some(subflow) = self.subflows.get_usable(index) {
+            subflow.send_datagram(now, frame.into(), false);
         }
-        self.get_report_time()
+        self.peer.reported_at = Some(now);
+        self.peer.unreported_bytes = 0;
+        self.peer.loss_at = self.peer.loss_at.and_then(|_| self.subflows.get_next_loss_time(now));
+        self.get_report_time(false)
     }
 
-    fn get_report_time(&self) -> Timestamp {
+    fn get_report_time(&self, is_voice_leaving: bool) -> Timestamp {
         let Some(reported_at) = self.peer.reported_at else { return Timestamp::ZERO };
         let interval = if self.peer.receipts.is_full() {
             Duration::ZERO
@@ -152,7 +157,16 @@ impl Session {
         } else {
             IDLE_REPORT_INTERVAL
         };
+        let due_at = reported_at + interval;
+        let periodic_at = if interval < STREAM_REPORT_INTERVAL {
+            due_at
+        } else if is_voice_leaving {
+            due_at - MAX_REPORT_ADVANCE
+        } else {
+            (self.voice_queued_at + VOICE_TIMER_SLACK)
+                .clamp(due_at, due_at + VOICE_TIMER_SLACK - MAX_REPORT_ADVANCE)
+        };
         let loss_at = self.peer.loss_at.unwrap_or(Timestamp::MAX);
-        (reported_at + interval).min(loss_at.max(reported_at + MIN_LOSS_REPORT_INTERVAL))
+        periodic_at.min(loss_at.max(reported_at + MIN_LOSS_REPORT_INTERVAL))
     }
 }
