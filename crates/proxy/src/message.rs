@@ -126,6 +126,9 @@ pub(crate) struct Report {
     pub(crate) standby: Option<GatewayId>,
     /// The percentage of the sender's recent packets that was lost.
     pub(crate) loss_percent: u8,
+    /// What the application's host has received of video and bulk flows. When a flow pauses, its
+    /// last offset follows in a reliable [`ControlMessage::Delivered`].
+    pub(crate) deliveries: Vec<(FlowId, u64)>,
 }
 
 /// What tightens the receiver's bound of the clock offset. Times are microseconds.

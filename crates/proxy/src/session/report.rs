@@ -53,6 +53,9 @@ impl Session {
             });
         }
         self.flows.control.send.acknowledge(report.control_offset);
+        for &(flow, offset) in &report.deliveries {
+            self.flows.handle_delivery(now, flow, offset, false)?;
+        }
         let arrival =
             Arrival { at: now, path, queue_delay: self.get_signal(path).return_queue_delay };
         self.datagrams.peer_clock.record_sample(arrival, report.clock, report.clock_details);
@@ -113,7 +116,6 @@ impl Session {
             .map(|path| SubflowIndex::new(path, Class::Payment))
             .find(|&index| self.subflows.is_usable(index));
         let Some(index) = index else { return Timestamp::MAX };
-        self.flows.announce_deliveries();
         let report = Report {
             clock: self.datagrams.peer_clock.read_micros(now),
             clock_details: self.datagrams.peer_clock.take_details(now),
@@ -125,6 +127,7 @@ impl Session {
             control_offset: self.flows.control.get_received_offset(),
             subflows: self.subflows.make_receipts(now),
             datagrams: self.peer.receipts.take_receipts(),
+            deliveries: self.flows.announce_deliveries(),
         };
         let mut frame = Vec::new();
         encode_record(&DatagramHeader::Report(report), &mut frame);

@@ -30,7 +30,9 @@ impl Pair {
         for (from, to) in [(SHOP, CONNECTOR), (CONNECTOR, SHOP)] {
             let [sender, receiver] = self.tables.get_disjoint_mut([from, to]).unwrap();
             sender.run_maintenance(self.now);
-            sender.announce_deliveries();
+            for (id, offset) in sender.announce_deliveries() {
+                receiver.handle_delivery(self.now, id, offset, false).unwrap();
+            }
             let ids: Vec<_> =
                 [FlowId::CONTROL].into_iter().chain(sender.flows.keys().copied()).collect();
             for id in ids {
