@@ -132,11 +132,16 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
 
     /// Whether `path` needs no turn. That spares the cache misses for its pacer and subflows.
     fn is_idle(&self, path: usize) -> bool {
+        let has_chunks = |class: Class| {
+            self.flows.get_scheduled_count(class) > 0
+                && (matches!(class, Class::Video | Class::Bulk)
+                    || self.routes.pinned[class as usize] == Some(path))
+        };
+        let has_control =
+            self.routes.control == Some(path) && self.flows.control.send.get_unsent_length() > 0;
         self.now < self.subflows.idle_until[path]
-            && self.routes.control != Some(path)
-            && !self.routes.pinned.contains(&Some(path))
-            && [Class::Video, Class::Bulk].map(|class| self.flows.get_scheduled_count(class))
-                == [0; 2]
+            && !has_control
+            && !Class::ALL.into_iter().any(has_chunks)
     }
 
     fn run_path(&mut self, path: usize) {

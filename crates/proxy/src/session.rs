@@ -249,6 +249,8 @@ impl Session {
         let mut incoming = std::mem::take(&mut self.incoming);
         let result = subflow.handle_packet(now, packet, &mut incoming);
         let mut instance = subflow.get_peer_instance();
+        let transmit_at = subflow.get_transmit_time();
+        self.subflows.idle_until[path] = self.subflows.idle_until[path].min(transmit_at);
         let result = result.and_then(|()| {
             incoming.drain(..).try_for_each(|item| match item {
                 Incoming::Stream(StreamItem::Instance(announced)) => {
@@ -266,6 +268,7 @@ impl Session {
                         let mut frame = Vec::new();
                         encode_record(&DatagramHeader::Retired { instance: announced }, &mut frame);
                         subflow.send_datagram(now, frame.into(), false);
+                        self.subflows.idle_until[path] = Timestamp::ZERO;
                     }
                     Ok(())
                 }
@@ -307,6 +310,7 @@ impl Session {
                 Some(_) => self.datagrams.push(flow, profile, received_at, traffic_class, payload),
                 None => Err(DatagramRefusal::NoPath),
             };
+        self.wake_pinned_path(profile.class);
         self.datagrams.outcomes.counters[profile.class as usize].datagrams_refused +=
             u64::from(result.is_err());
         result
@@ -335,6 +339,7 @@ impl Session {
         if !self.check_queue_headroom(class, queued_bytes) {
             self.routed[class as usize].shorten_longest_flow();
         }
+        self.wake_pinned_path(class);
         Ok(())
     }
 
@@ -436,6 +441,13 @@ impl Session {
         for (index, total) in totals.iter_mut().enumerate() {
             *total += self.flows.counters[index];
             *total += self.datagrams.outcomes.counters[index];
+        }
+    }
+
+    /// Gives the path of the datagrams and routed packets of `class` a turn of the scheduler.
+    fn wake_pinned_path(&mut self, class: Class) {
+        if let Some(path) = self.adjusted_routes.pinned[class as usize] {
+            self.subflows.idle_until[path] = Timestamp::ZERO;
         }
     }
 

@@ -50,6 +50,8 @@ pub(crate) struct QuicConnection {
     /// The bytes written to `send_stream`.
     written_length: u64,
     receive_stream: Option<StreamId>,
+    /// Whether a stream has had an event since [`take_stream_event`](Self::take_stream_event).
+    has_stream_event: bool,
 }
 
 impl QuicConnection {
@@ -90,6 +92,7 @@ impl QuicConnection {
             send_stream: None,
             written_length: 0,
             receive_stream: None,
+            has_stream_event: false,
         }
     }
 
@@ -122,11 +125,18 @@ impl QuicConnection {
         // With connection IDs of length 0, the endpoint has nothing to do for the connection.
         while self.connection.poll_endpoint_events().is_some() {}
         while let Some(event) = self.connection.poll() {
-            if let Event::ConnectionLost { reason } = event {
-                tracing::debug!(%reason, "subflow closed");
+            match event {
+                Event::ConnectionLost { reason } => tracing::debug!(%reason, "subflow closed"),
+                Event::Stream(_) => self.has_stream_event = true,
+                _ => {}
             }
         }
         true
+    }
+
+    /// Returns whether the peer may have opened or written a stream since the previous call.
+    pub(crate) fn take_stream_event(&mut self) -> bool {
+        std::mem::take(&mut self.has_stream_event)
     }
 
     /// Replaces the content of `buffer` with the next packet, and returns whether there is one.

@@ -25,8 +25,8 @@ const MAX_PIECES: usize = 100_000;
 pub(crate) const VOICE_TIMER_SLACK: Duration = Duration::from_millis(22);
 /// No data depends on the timers of a confirmed elastic connection, so they run this much later.
 const ELASTIC_TIMER_SLACK: Duration = Duration::from_millis(400);
-/// Between those timers, such a connection is asked for an ACK once in this many received packets.
-const ELASTIC_POLL_PACKETS: u8 = 32;
+/// Between its timers, a connection is asked for an ACK once in this many received packets.
+const POLL_PACKET_COUNT: u8 = 32;
 /// A 1-RTT packet longer than this holds more than ACKs and other control frames.
 const MAX_CONTROL_PACKET: usize = 100;
 
@@ -204,9 +204,12 @@ impl Subflow {
             return Ok(());
         }
         self.received_count = self.received_count.wrapping_add(1);
-        if self.has_deferrable_control()
+        // With chunks in flight, an ACK can show a loss that QUIC must repair at once.
+        let can_wait = self.kind == ConnectionKind::Elastic || self.sent_chunks.is_empty();
+        if can_wait
+            && self.is_confirmed
             && is_short_header
-            && !self.received_count.is_multiple_of(ELASTIC_POLL_PACKETS)
+            && !self.received_count.is_multiple_of(POLL_PACKET_COUNT)
         {
             self.timeout = self.timeout.min(now);
         } else {
@@ -224,9 +227,7 @@ impl Subflow {
             return Ok(());
         }
         self.open_stream();
-        // An elastic subflow's stream holds only the instance.
-        let is_stream_open = self.kind == ConnectionKind::Priority || self.peer_instance.is_none();
-        let mut has_new_data = is_stream_open && self.read_stream(incoming)?;
+        let mut has_new_data = self.connection.take_stream_event() && self.read_stream(incoming)?;
         while let Some(datagram) = self.connection.poll_datagram() {
             incoming.push(Incoming::Datagram(datagram));
             has_new_data = true;
@@ -336,6 +337,11 @@ impl Subflow {
         }
         let next_voice_at = self.datagram_sent_at + VOICE_TIMER_SLACK;
         next_voice_at.clamp(self.timeout, self.timeout + VOICE_TIMER_SLACK)
+    }
+
+    /// When to call [`transmit`](Self::transmit).
+    pub(crate) fn get_transmit_time(&self) -> Timestamp {
+        if self.needs_poll { Timestamp::ZERO } else { self.poll_timeout() }
     }
 
     /// Runs the timers that are due, and passes every packet to `emit`, each followed by the

@@ -91,8 +91,8 @@ pub(crate) struct SubflowSet {
     pub(crate) local_instance: u64,
     pub(crate) peer_key: PublicKey,
     slots: [Slot; SUBFLOW_COUNT],
-    /// Per path, until when its subflows have nothing to send by themselves. Any mutable access to
-    /// one resets the time.
+    /// Per path, until when its subflows have nothing to send by themselves. Access to one for
+    /// sending resets the time.
     pub(crate) idle_until: [Timestamp; MAX_PATHS],
     rng: StdRng,
 }
@@ -165,9 +165,11 @@ impl SubflowSet {
         slots.iter().any(|slot| slot.current.is_some() || slot.candidate.is_some())
     }
 
-    /// The subflow with `generation`.
+    /// The subflow with `generation`. The caller updates `idle_until` if it gives that one work.
     pub(crate) fn find(&mut self, index: SubflowIndex, generation: u8) -> Option<&mut Subflow> {
-        self.iter_slot(index).find(|subflow| subflow.generation == generation)
+        let slot = &mut self.slots[index.0];
+        let mut subflows = slot.current.iter_mut().chain(&mut slot.candidate).map(Box::as_mut);
+        subflows.find(|subflow| subflow.generation == generation)
     }
 
     /// At the connector, answers the first packet of a handshake.
@@ -184,6 +186,7 @@ impl SubflowSet {
                 Subflow::accept(now, &self.make_settings(index, generation, signal), packet)
         {
             self.slots[index.0].candidate = Some(subflow);
+            self.idle_until[index.get_path()] = Timestamp::ZERO;
         }
     }
 

@@ -56,6 +56,10 @@ impl Session {
         for &(flow, offset) in &report.deliveries {
             self.flows.handle_delivery(now, flow, offset, false)?;
         }
+        if !self.datagrams.peer_clock.is_known() {
+            // Queued datagrams have waited for this clock sample.
+            Class::ALL.into_iter().for_each(|class| self.wake_pinned_path(class));
+        }
         let arrival =
             Arrival { at: now, path, queue_delay: self.get_signal(path).return_queue_delay };
         self.datagrams.peer_clock.record_sample(arrival, report.clock, report.clock_details);
