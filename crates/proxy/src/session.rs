@@ -383,8 +383,9 @@ impl Session {
         self.flows.advanced_at = now;
         let timeout = self
             .update_hub_state(now)
-            .min(self.send_report(now))
+            .min(self.send_report(now, batch_time))
             .min(self.maintenance_at)
+            .min(self.flows.release_deferred(now))
             .min(self.datagrams.poll_timeout());
         let scheduler = Scheduler {
             now,

@@ -1,6 +1,7 @@
 //! The flows of one session, from their opening to their end.
 
 mod abort;
+mod coalescing;
 mod control;
 mod datagram;
 mod handover;
@@ -16,6 +17,7 @@ use bytes::Bytes;
 use nestgate_wire::{Class, ClassCounters, FlowEnd, ResetReason, Timestamp, Transport};
 
 use self::abort::PeerAbort;
+use self::coalescing::{Coalescer, UnansweredWrites};
 pub(crate) use self::handover::FlowTableState;
 pub(crate) use self::isolation::Owner;
 use self::isolation::OwnerState;
@@ -50,6 +52,7 @@ struct Flow {
     peer_abort: Option<PeerAbort>,
     stream: Stream,
     window: Window,
+    unanswered: UnansweredWrites,
     datagrams: DatagramReceiver,
     datagram_at: Timestamp,
 }
@@ -66,6 +69,7 @@ impl Flow {
             peer_abort: None,
             stream: Stream::default(),
             window: Window::default(),
+            unanswered: UnansweredWrites::default(),
             datagrams: DatagramReceiver::default(),
             datagram_at: now,
         })
@@ -85,6 +89,7 @@ pub struct FlowTable {
     highest_remote_id: u64,
     /// The flows with unsent bytes, per class, in round-robin order.
     schedules: [VecDeque<FlowId>; 4],
+    pub(crate) coalescer: Coalescer,
     /// The bytes that video has sent since its schedule last rotated.
     video_turn_bytes: usize,
     /// The unsent bytes that each class needs to keep its slow paths busy.
@@ -116,6 +121,7 @@ impl FlowTable {
             next_local_id: if side == Side::Shop { 2 } else { 1 },
             highest_remote_id: 0,
             schedules: Default::default(),
+            coalescer: Coalescer::default(),
             video_turn_bytes: 0,
             read_ahead: [0; 4],
             unannounced: Vec::new(),
@@ -210,7 +216,9 @@ impl FlowTable {
         };
         flow.stream.send.append(data);
         self.counters[flow.profile.class as usize].stream_bytes_accepted += data.len() as u64;
-        schedule_flow(&mut self.schedules, id, flow);
+        if !self.coalescer.defer_write(id, flow, data.len()) {
+            schedule_flow(&mut self.schedules, id, flow);
+        }
         self.add_buffered_bytes(data.len());
     }
 
@@ -314,6 +322,7 @@ impl FlowTable {
         }
         let length = data.len();
         let Some(flow) = self.flows.get_mut(&id) else { return Ok(()) };
+        flow.unanswered = UnansweredWrites::default();
         let received_offset = flow.stream.get_received_offset();
         let new_count = flow.stream.receive(id, offset, data)?;
         self.counters[flow.profile.class as usize].stream_bytes_duplicated +=

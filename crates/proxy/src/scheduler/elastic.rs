@@ -256,6 +256,7 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
             // Those packets leave between the segments.
             rate = sender.shares.get_class_rate(class, rate);
         }
+        // PACKET
         if let Some(limit) = self.rate_limiter.get_rate(self.now, class) {
             rate = rate.min(LIMITED_PACKET_FACTOR * limit);
         }

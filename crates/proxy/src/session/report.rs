@@ -31,6 +31,10 @@ const MIN_LOSS_REPORT_INTERVAL: Duration = Duration::from_millis(5);
 /// A periodic report leaves up to this much early in a voice packet. Otherwise it waits for the next
 /// one, which is then at most 12 ms late. That is within the peer's timeout for a receipt.
 const MAX_REPORT_ADVANCE: Duration = Duration::from_millis(10);
+/// A receiver asks for batches of this many times its batch time, up to the maximum, which exceeds
+/// the interval between a camera's frames.
+const COALESCING_FACTOR: u32 = 20;
+const MAX_COALESCING_TIME: Duration = Duration::from_millis(80);
 
 impl Session {
     /// Tells the peer to slow its video and bulk, because this end has no CPU time for them.
@@ -64,6 +68,8 @@ impl Session {
             Arrival { at: now, path, queue_delay: self.get_signal(path).return_queue_delay };
         self.datagrams.peer_clock.record_sample(arrival, report.clock, report.clock_details);
         self.read_hub_fields(&report);
+        self.flows.coalescer.interval =
+            Duration::from_millis(report.coalescing_millis.into()).min(MAX_COALESCING_TIME);
         if report.is_overloaded {
             self.paths.iter_mut().for_each(|path| path.controller.handle_overload(now));
         }
@@ -108,7 +114,7 @@ impl Session {
     }
 
     /// Sends a report if one is due, and returns when the next one is.
-    pub(super) fn send_report(&mut self, now: Timestamp) -> Timestamp {
+    pub(super) fn send_report(&mut self, now: Timestamp, batch_time: Duration) -> Timestamp {
         let report_at = self.get_report_time(self.datagrams.has_queued(Class::Voice));
         if now < report_at {
             return self.get_report_time(false);
@@ -132,6 +138,8 @@ impl Session {
             subflows: self.subflows.make_receipts(now),
             datagrams: self.peer.receipts.take_receipts(),
             deliveries: self.flows.announce_deliveries(),
+            coalescing_millis: (COALESCING_FACTOR * batch_time).min(MAX_COALESCING_TIME).as_millis()
+                as u8,
         };
         let mut frame = Vec::new();
         encode_record(&DatagramHeader::Report(report), &mut frame);

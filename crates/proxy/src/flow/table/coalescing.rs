@@ -1,0 +1,73 @@
+//! Collects the small writes of one-way streams, so that a busy receiver gets few, large packets
+//! and makes few writes to its applications (`journal/connector-cost.md`).
+
+use std::time::Duration;
+
+use nestgate_wire::{Class, Timestamp};
+
+use super::round_robin::schedule_flow;
+use super::{Flow, FlowTable};
+use crate::flow::descriptor::FlowId;
+
+/// A stream is one-way after this many bytes in this many writes without a byte from the far
+/// application. A request or a response that one write completes is thus never deferred.
+const ONE_WAY_LENGTH: usize = 64 << 10;
+const ONE_WAY_WRITE_COUNT: u8 = 32;
+/// This many unsent bytes fill the largest packet, so they leave at once.
+const MAX_DEFERRED_LENGTH: usize = 60 << 10;
+
+/// What the local application has written since the far one last sent a byte.
+#[derive(Default)]
+pub(super) struct UnansweredWrites {
+    length: usize,
+    count: u8,
+}
+
+/// The streams of a session that wait for a common release.
+#[derive(Default)]
+pub(crate) struct Coalescer {
+    /// The longest wait. Zero turns it off.
+    pub(crate) interval: Duration,
+    deferred: Vec<FlowId>,
+    released_at: Timestamp,
+}
+
+impl Coalescer {
+    /// Records a write of `length` bytes, and returns whether `flow` waits for the next release.
+    pub(super) fn defer_write(&mut self, id: FlowId, flow: &mut Flow, length: usize) -> bool {
+        let unanswered = &mut flow.unanswered;
+        unanswered.length = unanswered.length.saturating_add(length);
+        unanswered.count = unanswered.count.saturating_add(1);
+        let unsent_length = flow.stream.send.get_unsent_length();
+        let is_deferred = !self.interval.is_zero()
+            && matches!(flow.profile.class, Class::Video | Class::Bulk)
+            && unanswered.length > ONE_WAY_LENGTH
+            && unanswered.count > ONE_WAY_WRITE_COUNT
+            && unsent_length < MAX_DEFERRED_LENGTH;
+        // A flow with earlier unsent bytes is already scheduled or deferred.
+        if is_deferred && unsent_length == length {
+            self.deferred.push(id);
+        }
+        is_deferred
+    }
+}
+
+impl FlowTable {
+    /// Schedules the deferred streams if they are due, and returns when to call again.
+    pub(crate) fn release_deferred(&mut self, now: Timestamp) -> Timestamp {
+        let Coalescer { interval, deferred, released_at } = &mut self.coalescer;
+        if deferred.is_empty() {
+            return Timestamp::MAX;
+        }
+        if now < *released_at + *interval {
+            return *released_at + *interval;
+        }
+        *released_at = now;
+        for id in deferred.drain(..) {
+            if let Some(flow) = self.flows.get_mut(&id) {
+                schedule_flow(&mut self.schedules, id, flow);
+            }
+        }
+        Timestamp::MAX
+    }
+}
