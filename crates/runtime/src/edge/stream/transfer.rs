@@ -150,7 +150,17 @@ impl Stream {
             if capacity == 0 {
                 break;
             }
-            match (&self.socket).read(&mut buffer[..capacity]) {
+            let mut block = Vec::new();
+            #[expect(unsafe_code)]
+            let result = if self.recent_length > 1e6 {
+                block.reserve_exact(capacity);
+                let result = self.socket.recv(&mut block.spare_capacity_mut()[..capacity]);
+                // SAFETY: `recv` has initialized `length` bytes.
+                result.inspect(|&length| unsafe { block.set_len(length) })
+            } else {
+                (&self.socket).read(&mut buffer[..capacity])
+            };
+            match result {
                 Ok(0) => {
                     self.has_read_end = true;
                     self.has_read_fin = self.state != State::Failed { is_end_reliable: false };
@@ -159,7 +169,11 @@ impl Stream {
                     }
                 }
                 Ok(length) => {
-                    edge.write_stream(now, self.flow, &buffer[..length]);
+                    if block.is_empty() {
+                        edge.write_stream(now, self.flow, &buffer[..length]);
+                    } else {
+                        edge.write_block(now, self.flow, block);
+                    }
                     budget -= length;
                     self.is_mark_reported = false;
                     self.unanswered_length = self.unanswered_length.saturating_add(length);
