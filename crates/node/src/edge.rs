@@ -44,7 +44,7 @@ use crate::authorization::{FlowKey, make_path_rules};
 use crate::backlog::{Backlog, QueuedPacket};
 use crate::message::ShopProfile;
 use crate::work_queue::WorkQueue;
-use crate::{Event, FlowMap};
+use crate::{Event, FlowHandle};
 
 /// A session that receives nothing for this long ends, with its flows. Flows survive any shorter
 /// outage of every hub and uplink.
@@ -74,7 +74,7 @@ pub(crate) struct SessionTable<State> {
     /// A shop's is already selected for that shop.
     policy: Option<Arc<Policy>>,
     indexes: FxHashMap<GatewayId, usize>,
-    flows: FlowMap<(usize, FlowId)>,
+    flows: FxHashMap<FlowHandle, (usize, FlowId)>,
     next_handle: u64,
     work_queue: WorkQueue,
     /// The counters of sessions that have ended.
@@ -104,7 +104,7 @@ impl<State> SessionTable<State> {
             credentials: Arc::new(Credentials::new(side, key)),
             policy: None,
             indexes: FxHashMap::default(),
-            flows: FlowMap::default(),
+            flows: FxHashMap::default(),
             next_handle: 1,
             work_queue: WorkQueue::default(),
             counters: Default::default(),

@@ -112,7 +112,7 @@ impl<State> SessionTable<State> {
         opening: &FlowOpening,
         class: Class,
     ) -> FlowHandle {
-        let handle = self.flows.make_handle(self.next_handle);
+        let handle = FlowHandle(self.next_handle);
         self.next_handle += 1;
         self.bind_handle(handle, index, id, opening, class);
         handle

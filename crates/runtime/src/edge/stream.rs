@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use mio::unix::SourceFd;
 use mio::{Interest, Registry};
-use nestgate_node::{Edge, FlowHandle, FlowMap};
+use nestgate_node::{Edge, FlowHandle};
 use nestgate_wire::{Class, FlowEnd, FlowTuple, ResetReason, Timestamp};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -81,7 +81,7 @@ pub(super) fn classify_connect_error(error: &io::Error) -> ResetReason {
 pub(super) struct Streams {
     registry: Registry,
     streams: Slab<Stream>,
-    indexes: FlowMap<usize>,
+    indexes: FxHashMap<FlowHandle, usize>,
     /// Payments and new streams that have become ready. They have a budget of their own.
     urgent: VecDeque<usize>,
     /// Other streams that have become ready. They go before the backlogged ones.
@@ -148,7 +148,7 @@ impl Streams {
         Self {
             registry,
             streams: Slab::new(),
-            indexes: FlowMap::default(),
+            indexes: FxHashMap::default(),
             urgent: VecDeque::new(),
             ready: VecDeque::new(),
             backlogged: VecDeque::new(),

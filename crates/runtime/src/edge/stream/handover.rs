@@ -55,7 +55,7 @@ impl Streams {
     ) -> io::Result<()> {
         for (state, socket) in states.into_iter().zip(sockets) {
             self.insert(state.flow, socket.into(), state.state != State::Connecting)?;
-            let stream = &mut self.streams[*self.indexes.get(&state.flow).expect("inserted above")];
+            let stream = &mut self.streams[self.indexes[&state.flow]];
             stream.class = state.class;
             stream.is_readable = false;
             stream.state = state.state;
