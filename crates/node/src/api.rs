@@ -162,11 +162,6 @@ pub trait Edge: Gateway {
     /// Appends application bytes, at most the write capacity.
     fn write_stream(&mut self, now: Timestamp, flow: FlowHandle, data: &[u8]);
 
-    /// Like [`write_stream`](Self::write_stream), and saves a copy.
-    fn write_block(&mut self, now: Timestamp, flow: FlowHandle, block: Vec<u8>) {
-        self.write_stream(now, flow, &block);
-    }
-
     /// Reports that the next byte to be written is TCP urgent data. The write capacity can become 0.
     fn mark_urgent(&mut self, _flow: FlowHandle) {}
 

@@ -115,11 +115,6 @@ impl<Role: EdgeRole> Edge for Role {
             .update_flow(flow, |session, id| session.flows.write_stream(id, data));
     }
 
-    fn write_block(&mut self, _now: Timestamp, flow: FlowHandle, block: Vec<u8>) {
-        self.get_sessions_mut()
-            .update_flow(flow, |session, id| session.flows.write_block(id, block));
-    }
-
     fn mark_urgent(&mut self, flow: FlowHandle) {
         self.get_sessions_mut().update_flow(flow, |session, id| session.flows.mark_urgent(id));
     }

@@ -14,8 +14,10 @@ pub(crate) struct SendBuffer {
     /// Every byte before this offset is acknowledged.
     start: u64,
     end: u64,
-    /// Each with the offset of its first byte.
-    blocks: VecDeque<(u64, Vec<u8>)>,
+    /// All but the last are full.
+    blocks: VecDeque<Vec<u8>>,
+    /// The offset of the first byte of the first block.
+    blocks_start: u64,
     /// Sorted, disjoint ranges that no subflow holds.
     unsent: VecDeque<Range<u64>>,
     unsent_length: usize,
@@ -24,7 +26,7 @@ pub(crate) struct SendBuffer {
 impl SendBuffer {
     /// A buffer that holds `data` from the offset `start`, and has the ranges `unsent` left to send.
     pub(crate) fn from_parts(start: u64, data: &[u8], unsent: Vec<Range<u64>>) -> Self {
-        let mut buffer = Self { start, end: start, ..Self::default() };
+        let mut buffer = Self { start, end: start, blocks_start: start, ..Self::default() };
         buffer.append(data);
         buffer.unsent_length = unsent.iter().map(|range| (range.end - range.start) as usize).sum();
         buffer.unsent = unsent.into();
@@ -55,23 +57,13 @@ impl SendBuffer {
         let start = self.end;
         self.end += data.len() as u64;
         self.mark_unsent(start..self.end);
-        if let Some((_, last)) = self.blocks.back_mut().filter(|(_, last)| last.len() < BLOCK_SIZE)
-        {
+        if let Some(last) = self.blocks.back_mut() {
             let (head, tail) = data.split_at(data.len().min(BLOCK_SIZE - last.len()));
             last.reserve_exact(BLOCK_SIZE - last.len());
             last.extend_from_slice(head);
             data = tail;
         }
-        let offsets = (self.end - data.len() as u64..).step_by(BLOCK_SIZE);
-        self.blocks.extend(offsets.zip(data.chunks(BLOCK_SIZE).map(<[u8]>::to_vec)));
-    }
-
-    /// Appends `block` without a copy.
-    pub(crate) fn append_block(&mut self, block: Vec<u8>) {
-        let start = self.end;
-        self.end += block.len() as u64;
-        self.mark_unsent(start..self.end);
-        self.blocks.push_back((start, block));
+        self.blocks.extend(data.chunks(BLOCK_SIZE).map(<[u8]>::to_vec));
     }
 
     /// Takes at most `max_length` consecutive unsent bytes, after the first `skip` unsent bytes.
@@ -119,12 +111,13 @@ impl SendBuffer {
 
     /// Appends the bytes of a range that is not acknowledged.
     pub(crate) fn copy_range(&self, range: Range<u64>, output: &mut Vec<u8>) {
-        let first =
-            self.blocks.partition_point(|(start, block)| start + block.len() as u64 <= range.start);
-        for (start, block) in self.blocks.range(first..).take_while(|(start, _)| *start < range.end)
-        {
-            let end = block.len().min((range.end - start) as usize);
-            output.extend_from_slice(&block[range.start.saturating_sub(*start) as usize..end]);
+        let mut position = (range.start - self.blocks_start) as usize;
+        let end = (range.end - self.blocks_start) as usize;
+        while position < end {
+            let tail = &self.blocks[position / BLOCK_SIZE][position % BLOCK_SIZE..];
+            let length = tail.len().min(end - position);
+            output.extend_from_slice(&tail[..length]);
+            position += length;
         }
     }
 
@@ -139,11 +132,11 @@ impl SendBuffer {
                 self.unsent.pop_front();
             }
         }
-        while self
-            .blocks
-            .pop_front_if(|(start, block)| *start + block.len() as u64 <= self.start)
-            .is_some()
-        {}
+        while let Some(block) =
+            self.blocks.pop_front_if(|block| self.blocks_start + block.len() as u64 <= self.start)
+        {
+            self.blocks_start += block.len() as u64;
+        }
         length
     }
 }

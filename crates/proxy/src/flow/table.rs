@@ -210,25 +210,16 @@ impl FlowTable {
 
     /// Appends bytes, at most the write capacity, to a stream.
     pub fn write_stream(&mut self, id: FlowId, data: &[u8]) {
-        self.append_to_stream(id, data.len(), |stream| stream.send.append(data));
-    }
-
-    /// The same without a copy.
-    pub fn write_block(&mut self, id: FlowId, block: Vec<u8>) {
-        self.append_to_stream(id, block.len(), |stream| stream.send.append_block(block));
-    }
-
-    fn append_to_stream(&mut self, id: FlowId, length: usize, append: impl FnOnce(&mut Stream)) {
         let Some(flow) = self.flows.get_mut(&id).filter(|flow| !flow.stream.is_send_finished)
         else {
             return;
         };
-        append(&mut flow.stream);
-        self.counters[flow.profile.class as usize].stream_bytes_accepted += length as u64;
-        if !self.coalescer.defer_write(id, flow, length) {
+        flow.stream.send.append(data);
+        self.counters[flow.profile.class as usize].stream_bytes_accepted += data.len() as u64;
+        if !self.coalescer.defer_write(id, flow, data.len()) {
             schedule_flow(&mut self.schedules, id, flow);
         }
-        self.add_buffered_bytes(length);
+        self.add_buffered_bytes(data.len());
     }
 
     /// Makes the next byte urgent. The stream has no write capacity until the peer knows that.

@@ -150,17 +150,7 @@ impl Stream {
             if capacity == 0 {
                 break;
             }
-            let mut block = Vec::new();
-            #[expect(unsafe_code)]
-            let result = if self.recent_length > 1e6 {
-                block.reserve_exact(capacity);
-                let result = self.socket.recv(&mut block.spare_capacity_mut()[..capacity]);
-                // SAFETY: `recv` has initialized `length` bytes.
-                result.inspect(|&length| unsafe { block.set_len(length) })
-            } else {
-                (&self.socket).read(&mut buffer[..capacity])
-            };
-            match result {
+            match (&self.socket).read(&mut buffer[..capacity]) {
                 Ok(0) => {
                     self.has_read_end = true;
                     self.has_read_fin = self.state != State::Failed { is_end_reliable: false };
@@ -169,11 +159,7 @@ impl Stream {
                     }
                 }
                 Ok(length) => {
-                    if block.is_empty() {
-                        edge.write_stream(now, self.flow, &buffer[..length]);
-                    } else {
-                        edge.write_block(now, self.flow, block);
-                    }
+                    edge.write_stream(now, self.flow, &buffer[..length]);
                     budget -= length;
                     self.is_mark_reported = false;
                     self.unanswered_length = self.unanswered_length.saturating_add(length);
