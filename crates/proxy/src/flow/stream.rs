@@ -41,8 +41,6 @@ pub(crate) struct Stream {
     pub(crate) readable: VecDeque<u8>,
     /// The capacity of the next `readable`: the next input is probably as large as the last one.
     expected_length: usize,
-    /// The same as slices of their packets, while there are at most two and `readable` is empty.
-    slices: [Bytes; 2],
     /// All bytes held for the application, in order or not.
     held_length: usize,
     final_length: Option<u64>,
@@ -59,21 +57,7 @@ impl Stream {
     }
 
     pub(crate) fn get_consumed_offset(&self) -> u64 {
-        self.get_received_offset()
-            - self.get_readable().iter().map(|slice| slice.len() as u64).sum::<u64>()
-    }
-
-    pub(crate) fn get_readable(&self) -> [&[u8]; 2] {
-        if self.readable.is_empty() {
-            [&self.slices[0], &self.slices[1]]
-        } else {
-            self.readable.as_slices().into()
-        }
-    }
-
-    /// Copies the unread slices, so that they do not keep the memory of their packets.
-    pub(crate) fn copy_slices(&mut self) {
-        std::mem::take(&mut self.slices).iter().for_each(|slice| self.readable.extend(&slice[..]));
+        self.get_received_offset() - self.readable.len() as u64
     }
 
     pub(crate) fn get_held_length(&self) -> usize {
@@ -116,16 +100,8 @@ impl Stream {
             return Err(ProtocolError::TooManyPieces { limit: MAX_PIECES });
         }
         let new_count = self.reassembler.insert(offset, data, |piece| {
-            let slot = self.slices.iter_mut().find(|slice| slice.is_empty());
-            match slot.filter(|_| flow != FlowId::CONTROL && self.readable.is_empty()) {
-                Some(slot) => *slot = piece,
-                None => {
-                    self.readable.reserve(std::mem::take(&mut self.expected_length));
-                    for slice in std::mem::take(&mut self.slices).iter().chain([&piece]) {
-                        self.readable.extend(&slice[..]);
-                    }
-                }
-            }
+            self.readable.reserve(std::mem::take(&mut self.expected_length).max(piece.len()));
+            self.readable.extend(&piece[..]);
         });
         self.held_length += new_count;
         Ok(new_count)
@@ -145,13 +121,6 @@ impl Stream {
 
     /// Removes at most `length` readable bytes, and returns their number.
     pub(crate) fn consume(&mut self, length: usize) -> usize {
-        let sliced_length = self.slices[0].len() + self.slices[1].len();
-        if (1..=length).contains(&sliced_length) {
-            self.slices = Default::default();
-            self.held_length -= sliced_length;
-            return sliced_length;
-        }
-        self.copy_slices();
         let length = length.min(self.readable.len());
         self.readable.drain(..length);
         if self.readable.is_empty() && length > 0 {

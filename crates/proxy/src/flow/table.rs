@@ -243,7 +243,7 @@ impl FlowTable {
     /// The bytes that are next in order, and whether the end of stream follows them.
     pub fn peek_stream(&self, id: FlowId) -> Option<([&[u8]; 2], bool)> {
         let stream = &self.flows.get(&id)?.stream;
-        Some((stream.get_readable(), stream.is_receive_finished()))
+        Some((stream.readable.as_slices().into(), stream.is_receive_finished()))
     }
 
     /// Removes bytes that the driver has written to the application.
@@ -301,9 +301,6 @@ impl FlowTable {
     pub(crate) fn run_maintenance(&mut self, now: Timestamp) {
         self.close_idle_flows(now);
         self.reset_stalled_aborts(now);
-        if self.buffered_bytes > 1 << 20 {
-            self.flows.values_mut().for_each(|flow| flow.stream.copy_slices());
-        }
         self.enforce_limits(now);
     }
 

@@ -38,7 +38,7 @@ impl Stream {
     pub(crate) fn export_state(&self) -> StreamState {
         let mut unacknowledged = Vec::with_capacity(self.send.get_length());
         self.send.copy_range(self.send.get_start()..self.send.get_end(), &mut unacknowledged);
-        let readable = self.get_readable().concat();
+        let readable = <[_; 2]>::from(self.readable.as_slices()).concat();
         let pieces = self.reassembler.iter_pieces();
         StreamState {
             unacknowledged: Piece { offset: self.send.get_start(), bytes: unacknowledged.into() },
@@ -74,7 +74,6 @@ impl From<StreamState> for Stream {
             is_scheduled: false,
             reassembler,
             readable: Vec::from(readable.bytes).into(),
-            slices: Default::default(),
             held_length,
             final_length: state.final_length,
             delivered: state.delivered,

@@ -49,7 +49,7 @@ impl FlowTable {
                 let flow = self.flows.entry(id).or_insert_with(|| Flow::new(now));
                 flow.opening = Some(opening);
                 self.events.push_back(SessionEvent::Opened(id, opening));
-                if !flow.stream.get_readable()[0].is_empty() {
+                if !flow.stream.readable.is_empty() {
                     self.events.push_back(SessionEvent::Readable(id));
                 }
             }
