@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::clock::Arrival;
 use self::clock::{ClockHistory, PeerClock};
-use self::queue::{FairQueue, HEADROOM, QueuedDatagram};
+use self::queue::{FairQueue, QueuedDatagram};
 pub(crate) use self::receiver::{DatagramReceiver, ReceiptLog};
 use crate::flow::descriptor::{FlowId, FlowProfile};
 use crate::message::{ApplicationHeader, DatagramHeader, DatagramReceipt};
@@ -81,8 +81,8 @@ pub struct UndeliveredDatagram {
 
 impl UndeliveredDatagram {
     fn new(datagram: &QueuedDatagram) -> Self {
-        let length = datagram.get_payload().len();
-        let payload_prefix = datagram.get_payload()[..length.min(PREFIX_LENGTH)].to_vec();
+        let length = datagram.payload.len();
+        let payload_prefix = datagram.payload[..length.min(PREFIX_LENGTH)].to_vec();
         Self { flow: datagram.flow, length, payload_prefix }
     }
 }
@@ -199,7 +199,7 @@ impl DatagramSender {
                 traffic_class,
                 received_at,
                 expires_at,
-                buffer: [&[0; HEADROOM], payload].concat(),
+                payload: payload.to_vec(),
             });
         is_queued.then_some(()).ok_or(DatagramRefusal::QueueFull)
     }
@@ -231,7 +231,6 @@ impl DatagramSender {
         now: Timestamp,
         class: Class,
         transit_time: Duration,
-        scratch: &mut Vec<u8>,
     ) -> Option<DatagramFrame> {
         let fragments = &mut self.fragments[class as usize];
         if !fragments.is_empty() {
@@ -245,7 +244,7 @@ impl DatagramSender {
                 self.outcomes.record(class, UndeliveredDatagram::new(&dropped), Outcome::Expired)
             },
         )?;
-        let QueuedDatagram { flow, realtime, traffic_class, expires_at, .. } = queued;
+        let QueuedDatagram { flow, realtime, traffic_class, expires_at, ref payload, .. } = queued;
         let sequence = self.first_sequence + self.unacknowledged.len() as u64;
         self.unacknowledged.push_back(Some(SentDatagram {
             datagram: UndeliveredDatagram::new(&queued),
@@ -266,17 +265,8 @@ impl DatagramSender {
                 bytes: bytes.into(),
             }
         };
-        let payload = queued.get_payload();
         if payload.len() <= MAX_WHOLE_LENGTH {
-            let header =
-                ApplicationHeader { flow, sequence, deadline, fragment: None, traffic_class };
-            scratch.clear();
-            encode_record(&DatagramHeader::Application(header), scratch);
-            let (mut buffer, start) = (queued.buffer, HEADROOM.checked_sub(scratch.len())?);
-            buffer[start..HEADROOM].copy_from_slice(scratch);
-            let mut bytes = Bytes::from(buffer);
-            bytes::Buf::advance(&mut bytes, start);
-            return Some(DatagramFrame { flow, realtime, is_fragment: false, bytes });
+            return Some(encode_frame(None, payload));
         }
         let pieces = payload.chunks(FRAGMENT_LENGTH);
         let count = pieces.len() as u8;

@@ -248,7 +248,7 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
         let transit_time = Duration::from_secs_f32(
             sender.age_bound.unwrap_or(0.0) + sender.controller.signal.peak_queue_delay,
         );
-        let frame = self.datagrams.pop_frame(now, class, transit_time, self.buffer)?;
+        let frame = self.datagrams.pop_frame(now, class, transit_time)?;
         let repeat = self.record_datagram(path, class, &frame);
         let subflow = self.subflows.get_usable(SubflowIndex::new(path, class))?;
         for bytes in repeat.into_iter().chain([frame.bytes]) {

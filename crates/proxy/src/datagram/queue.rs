@@ -28,8 +28,6 @@ const MAX_FRAME_DURATION: Duration = Duration::from_millis(10);
 const MAX_STANDING_DELAY: Duration = Duration::from_millis(20);
 /// An overload ends this long after the latest dropped real-time datagram.
 const OVERLOAD_HOLD: Duration = Duration::from_millis(500);
-/// The longest encoded `ApplicationHeader`, in bytes.
-pub(super) const HEADROOM: usize = 36;
 
 pub(super) struct QueuedDatagram {
     pub(super) flow: FlowId,
@@ -37,17 +35,12 @@ pub(super) struct QueuedDatagram {
     pub(super) traffic_class: u8,
     pub(super) received_at: Timestamp,
     pub(super) expires_at: Timestamp,
-    /// [`HEADROOM`] bytes for the header of its frame, and the payload.
-    pub(super) buffer: Vec<u8>,
+    pub(super) payload: Vec<u8>,
 }
 
 impl QueuedDatagram {
-    pub(super) fn get_payload(&self) -> &[u8] {
-        &self.buffer[HEADROOM..]
-    }
-
     fn get_size(&self) -> usize {
-        self.get_payload().len() + DATAGRAM_OVERHEAD
+        self.payload.len() + DATAGRAM_OVERHEAD
     }
 }
 
@@ -229,7 +222,7 @@ mod tests {
             traffic_class: 0,
             received_at,
             expires_at: received_at + Duration::from_millis(148),
-            buffer: vec![0; HEADROOM + length],
+            payload: vec![0; length],
         }
     }
 

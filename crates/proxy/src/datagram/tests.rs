@@ -21,8 +21,7 @@ fn make_sender(lengths: &[usize]) -> DatagramSender {
 }
 
 fn pop_decoded(sender: &mut DatagramSender, millis: u64) -> Option<(ApplicationHeader, Bytes)> {
-    let frame =
-        sender.pop_frame(make_time(millis), Class::Voice, TRANSIT_TIME, &mut Vec::new())?.bytes;
+    let frame = sender.pop_frame(make_time(millis), Class::Voice, TRANSIT_TIME)?.bytes;
     let Ok((Some(DatagramHeader::Application(header)), payload)) = split_record(&frame) else {
         panic!("expected an application header");
     };
@@ -119,6 +118,6 @@ fn realtime_flow_keeps_its_order_when_its_class_changes() {
     sender.push(FLOW, video, make_time(0), 0, &[7; 10]).unwrap();
     sender.push(FLOW, VOICE, make_time(1), 0, &[7; 11]).unwrap();
     assert_eq!(pop_decoded(&mut sender, 1).unwrap().1.len(), 11);
-    assert!(sender.pop_frame(make_time(2), Class::Video, TRANSIT_TIME, &mut Vec::new()).is_none());
+    assert!(sender.pop_frame(make_time(2), Class::Video, TRANSIT_TIME).is_none());
     assert_eq!(sender.outcomes.undelivered[0].length, 10);
 }
