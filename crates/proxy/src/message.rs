@@ -129,8 +129,8 @@ pub(crate) struct Report {
     /// What the application's host has received of video and bulk flows. When a flow pauses, its
     /// last offset follows in a reliable [`ControlMessage::Delivered`].
     pub(crate) deliveries: Vec<(FlowId, u64)>,
-    /// The sender is busy, and asks for one-way video and bulk in batches of this many milliseconds.
-    pub(crate) coalescing_millis: u8,
+    /// The sender's batch time in microseconds. Above zero, it asks for fewer and larger packets.
+    pub(crate) batch_micros: u16,
 }
 
 /// What tightens the receiver's bound of the clock offset. Times are microseconds.

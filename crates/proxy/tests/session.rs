@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nestgate_proxy::{
-    Credentials, FlowOpening, FlowProfile, InnerPacket, ResourceBudget, Resources, SegmentJoiner,
-    Session, SessionEvent, Side,
+    Credentials, FlowId, FlowOpening, FlowProfile, InnerPacket, ResourceBudget, Resources,
+    SegmentJoiner, Session, SessionEvent, Side,
 };
 use nestgate_wire::{
     Attachment, Class, FlowTuple, GatewayId, MAX_PATHS, PathSignal, PathState, RateLimits, Routes,
@@ -37,6 +37,7 @@ struct Pair {
     packet_count: usize,
     /// The stream bytes that each end has read.
     read_lengths: [usize; 2],
+    batch_times: [Duration; 2],
 }
 
 impl Pair {
@@ -63,6 +64,7 @@ impl Pair {
             in_flight,
             packet_count: 0,
             read_lengths: [0; 2],
+            batch_times: [Duration::ZERO; 2],
         };
         let usable: [bool; MAX_PATHS] = std::array::from_fn(|path| path < DELAYS.len());
         let routes = Routes {
@@ -75,11 +77,15 @@ impl Pair {
         pair
     }
 
-    fn start_transfer(&mut self, sender: usize, class: Class, length: usize) {
-        let opening = make_opening(Transport::Tcp);
+    fn open_flow(&mut self, sender: usize, transport: Transport, class: Class) -> FlowId {
+        let opening = make_opening(transport);
         let flows = &mut self.sessions[sender].flows;
-        let flow = flows.open_flow(self.now, opening, FlowProfile { class, ..PROFILE }).unwrap();
-        flows.write_stream(flow, &vec![7; length]);
+        flows.open_flow(self.now, opening, FlowProfile { class, ..PROFILE }).unwrap()
+    }
+
+    fn start_transfer(&mut self, sender: usize, class: Class, length: usize) {
+        let flow = self.open_flow(sender, Transport::Tcp, class);
+        self.sessions[sender].flows.write_stream(flow, &vec![7; length]);
     }
 
     /// `is_dropped` gets the sender of each packet.
@@ -98,7 +104,7 @@ impl Pair {
                     session.handle_signal(now, path, make_signal(2 * delay));
                 }
                 self.read_lengths[end] += read_streams(session);
-                session.advance(now, Duration::ZERO, &mut Vec::new(), |packet| {
+                session.advance(now, self.batch_times[end], &mut Vec::new(), |packet| {
                     self.packet_count += 1;
                     if !is_dropped(end, &packet) {
                         self.in_flight.insert(
@@ -307,6 +313,74 @@ fn lost_reports_cause_no_retransmission_of_bulk() {
         false
     });
     assert_eq!(pair.read_lengths[CONNECTOR], 10_000);
+}
+
+#[test]
+fn call_carries_the_reports_and_acks_of_a_stream() {
+    let mut pair = Pair::new();
+    let call = pair.open_flow(CONNECTOR, Transport::Udp, Class::Voice);
+    let camera = pair.open_flow(SHOP, Transport::Tcp, Class::Video);
+    let packet_count = Cell::new(0);
+    for index in 0..150 {
+        pair.sessions[SHOP].flows.write_stream(camera, &[7; 500]);
+        pair.sessions[CONNECTOR].flows.confirm_delivery(camera, u64::MAX, false);
+        pair.sessions[CONNECTOR].send_datagram(pair.now, call, pair.now, 0, &[1; 172]).unwrap();
+        pair.run_for(19 + index % 3, |end, packet| {
+            let is_counted =
+                index >= 50 && (end, packet.path, packet.class) == (CONNECTOR, 0, Class::Payment);
+            packet_count.update(|count| count + usize::from(is_counted));
+            false
+        });
+    }
+    assert_eq!(packet_count.get(), 100);
+    assert!(get_acknowledged_bytes(&pair.sessions[SHOP]) >= 140 * 500);
+}
+
+fn get_acknowledged_bytes(session: &Session) -> u64 {
+    session.flows.iter_summaries().map(|summary| summary.acknowledged_bytes).sum()
+}
+
+#[test]
+fn delivery_in_a_lost_report_is_acknowledged_later() {
+    let mut pair = Pair::new();
+    let flow = pair.open_flow(SHOP, Transport::Tcp, Class::Bulk);
+    pair.sessions[SHOP].flows.write_stream(flow, &[7; 1000]);
+    pair.run_for(500, |_, _| false);
+    pair.sessions[CONNECTOR].flows.confirm_delivery(flow, 600, false);
+    pair.run_for(500, |end, _| end == CONNECTOR);
+    assert_eq!(get_acknowledged_bytes(&pair.sessions[SHOP]), 0);
+    pair.run_for(500, |_, _| false);
+    assert_eq!(get_acknowledged_bytes(&pair.sessions[SHOP]), 600);
+}
+
+#[test]
+fn only_a_one_way_elastic_stream_to_a_busy_receiver_is_coalesced() {
+    for (class, batch_millis, is_answered, expected_count) in [
+        (Class::Video, 4, false, 10),
+        (Class::Video, 2, false, 20),
+        (Class::Video, 0, false, 40),
+        (Class::Video, 4, true, 40),
+        (Class::Payment, 4, false, 40),
+    ] {
+        let mut pair = Pair::new();
+        pair.batch_times[CONNECTOR] = Duration::from_millis(batch_millis);
+        let flow = pair.open_flow(SHOP, Transport::Tcp, class);
+        let packet_count = Cell::new(0);
+        for index in 0..400 {
+            pair.sessions[SHOP].flows.write_stream(flow, &[7; 200]);
+            if is_answered && index == 200 {
+                pair.sessions[CONNECTOR].flows.write_stream(flow, &[7]);
+            }
+            pair.run_for(20, |end, packet| {
+                let is_counted = index >= 360 && end == SHOP && packet.payload.len() > 200;
+                packet_count.update(|count| count + usize::from(is_counted));
+                false
+            });
+        }
+        assert_eq!(packet_count.get(), expected_count, "{class}, {batch_millis} ms, {is_answered}");
+        pair.run_for(80, |_, _| false);
+        assert_eq!(pair.read_lengths[CONNECTOR], 400 * 200);
+    }
 }
 
 #[test]

@@ -25,8 +25,8 @@ const AVERAGE_TIME: f64 = 0.5;
 /// The segments of a packet take at most this many seconds at the path's rate. A receiver can read
 /// none of the packet before the last one, and other streams wait behind them.
 const MAX_PACKET_TIME: f64 = 0.016;
-/// Under a rate limit, a packet holds this many times as much, because CPU time is then scarce.
-const LIMITED_PACKET_FACTOR: f64 = 2.0;
+/// While either end is short of CPU time, a packet holds this many bursts if that is more.
+const BURSTS_PER_PACKET: f64 = 8.0;
 /// The greatest probability that a packet of several segments loses one. It is under the 2% of
 /// headers that such a packet saves.
 const MAX_PACKET_LOSS: f64 = 0.01;
@@ -113,10 +113,9 @@ impl OverheadFilter {
     }
 }
 
-/// The segments of a packet on a path with `rate` bytes per second, which loses the fraction `loss`.
-fn compute_segment_count(rate: f64, loss: f32, segment_size: usize) -> usize {
-    let count =
-        (rate * MAX_PACKET_TIME / segment_size as f64).min(MAX_PACKET_LOSS / f64::from(loss));
+/// The segments of a packet of at most `byte_count` bytes, on a path that loses the fraction `loss`.
+fn compute_segment_count(byte_count: f64, loss: f32, segment_size: usize) -> usize {
+    let count = (byte_count / segment_size as f64).min(MAX_PACKET_LOSS / f64::from(loss));
     (count as usize).clamp(1, MAX_BATCH_PACKETS)
 }
 
@@ -256,12 +255,13 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
             // Those packets leave between the segments.
             rate = sender.shares.get_class_rate(class, rate);
         }
-        // PACKET
         if let Some(limit) = self.rate_limiter.get_rate(self.now, class) {
-            rate = rate.min(LIMITED_PACKET_FACTOR * limit);
+            rate = rate.min(limit);
         }
+        let batch_time = self.batch_time.max(self.flows.coalescer.peer_batch_time.as_secs_f64());
+        let byte_count = rate * MAX_PACKET_TIME.max(BURSTS_PER_PACKET * batch_time);
         let packet_length =
-            match compute_segment_count(rate, sender.controller.signal.loss, segment_size) {
+            match compute_segment_count(byte_count, sender.controller.signal.loss, segment_size) {
                 1 => segment_size,
                 segment_count => segment_count * (segment_size - TRAILER_LENGTH),
             };
@@ -350,7 +350,10 @@ mod tests {
             (1000.0, 0.003, 3),
             (1000.0, 0.02, 1),
         ] {
-            assert_eq!(compute_segment_count(megabits * 125e3, loss, 1436), expected_count);
+            assert_eq!(
+                compute_segment_count(megabits * 125e3 * MAX_PACKET_TIME, loss, 1436),
+                expected_count
+            );
         }
     }
 

@@ -31,10 +31,8 @@ const MIN_LOSS_REPORT_INTERVAL: Duration = Duration::from_millis(5);
 /// A periodic report leaves up to this much early in a voice packet. Otherwise it waits for the next
 /// one, which is then at most 12 ms late. That is within the peer's timeout for a receipt.
 const MAX_REPORT_ADVANCE: Duration = Duration::from_millis(10);
-/// A receiver asks for batches of this many times its batch time, up to the maximum, which exceeds
-/// the interval between a camera's frames.
-const COALESCING_FACTOR: u32 = 20;
-const MAX_COALESCING_TIME: Duration = Duration::from_millis(80);
+/// The longest batch time that a report can ask for. It bounds the delay that a peer adds to streams.
+const MAX_PEER_BATCH_TIME: Duration = Duration::from_millis(4);
 
 impl Session {
     /// Tells the peer to slow its video and bulk, because this end has no CPU time for them.
@@ -68,8 +66,8 @@ impl Session {
             Arrival { at: now, path, queue_delay: self.get_signal(path).return_queue_delay };
         self.datagrams.peer_clock.record_sample(arrival, report.clock, report.clock_details);
         self.read_hub_fields(&report);
-        self.flows.coalescer.interval =
-            Duration::from_millis(report.coalescing_millis.into()).min(MAX_COALESCING_TIME);
+        self.flows.coalescer.peer_batch_time =
+            Duration::from_micros(report.batch_micros.into()).min(MAX_PEER_BATCH_TIME);
         if report.is_overloaded {
             self.paths.iter_mut().for_each(|path| path.controller.handle_overload(now));
         }
@@ -138,8 +136,7 @@ impl Session {
             subflows: self.subflows.make_receipts(now),
             datagrams: self.peer.receipts.take_receipts(),
             deliveries: self.flows.announce_deliveries(),
-            coalescing_millis: (COALESCING_FACTOR * batch_time).min(MAX_COALESCING_TIME).as_millis()
-                as u8,
+            batch_micros: batch_time.min(MAX_PEER_BATCH_TIME).as_micros() as u16,
         };
         let mut frame = Vec::new();
         encode_record(&DatagramHeader::Report(report), &mut frame);

@@ -10,9 +10,12 @@ use super::{Flow, FlowTable};
 use crate::flow::descriptor::FlowId;
 
 /// A stream is one-way after this many bytes in this many writes without a byte from the far
-/// application. A request or a response that one write completes is thus never deferred.
+/// application. A request or a response of a few writes is thus never deferred.
 const ONE_WAY_LENGTH: usize = 64 << 10;
 const ONE_WAY_WRITE_COUNT: u8 = 32;
+/// The time between releases, in the receiver's batch times. At their maximum of 4 ms, it exceeds
+/// the interval between a camera's frames.
+const BATCHES_PER_RELEASE: u32 = 20;
 /// This many unsent bytes fill the largest packet, so they leave at once.
 const MAX_DEFERRED_LENGTH: usize = 60 << 10;
 
@@ -26,8 +29,8 @@ pub(super) struct UnansweredWrites {
 /// The streams of a session that wait for a common release.
 #[derive(Default)]
 pub(crate) struct Coalescer {
-    /// The longest wait. Zero turns it off.
-    pub(crate) interval: Duration,
+    /// The receiver's batch time, which is zero unless it is short of CPU time.
+    pub(crate) peer_batch_time: Duration,
     deferred: Vec<FlowId>,
     released_at: Timestamp,
 }
@@ -39,7 +42,7 @@ impl Coalescer {
         unanswered.length = unanswered.length.saturating_add(length);
         unanswered.count = unanswered.count.saturating_add(1);
         let unsent_length = flow.stream.send.get_unsent_length();
-        let is_deferred = !self.interval.is_zero()
+        let is_deferred = !self.peer_batch_time.is_zero()
             && matches!(flow.profile.class, Class::Video | Class::Bulk)
             && unanswered.length > ONE_WAY_LENGTH
             && unanswered.count > ONE_WAY_WRITE_COUNT
@@ -55,12 +58,13 @@ impl Coalescer {
 impl FlowTable {
     /// Schedules the deferred streams if they are due, and returns when to call again.
     pub(crate) fn release_deferred(&mut self, now: Timestamp) -> Timestamp {
-        let Coalescer { interval, deferred, released_at } = &mut self.coalescer;
+        let Coalescer { peer_batch_time, deferred, released_at } = &mut self.coalescer;
         if deferred.is_empty() {
             return Timestamp::MAX;
         }
-        if now < *released_at + *interval {
-            return *released_at + *interval;
+        let release_at = *released_at + BATCHES_PER_RELEASE * *peer_batch_time;
+        if now < release_at {
+            return release_at;
         }
         *released_at = now;
         for id in deferred.drain(..) {
