@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use nestgate_wire::Timestamp;
+use nestgate_wire::{Timestamp, prefetch_value};
 
 use crate::error::ProtocolError;
 use crate::flow::descriptor::FlowId;
@@ -198,6 +198,8 @@ impl Subflow {
         packet: BytesMut,
         incoming: &mut Vec<Incoming>,
     ) -> Result<(), ProtocolError> {
+        // quinn reads much of its 7 KB, which a connector's other sessions have evicted from the cache.
+        prefetch_value(self);
         let is_short_header = packet.first().is_some_and(|first| first & LONG_HEADER_BIT == 0);
         let length = packet.len();
         if !self.connection.handle_packet(now, packet) {
@@ -257,6 +259,7 @@ impl Subflow {
 
     pub(crate) fn send_datagram(&mut self, now: Timestamp, frame: Bytes, is_realtime: bool) {
         if is_realtime {
+            prefetch_value(self);
             self.datagram_sent_at = now;
         }
         self.needs_poll = true;
