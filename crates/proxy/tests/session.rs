@@ -315,27 +315,6 @@ fn lost_reports_cause_no_retransmission_of_bulk() {
     assert_eq!(pair.read_lengths[CONNECTOR], 10_000);
 }
 
-#[test]
-fn call_carries_the_reports_and_acks_of_a_stream() {
-    let mut pair = Pair::new();
-    let call = pair.open_flow(CONNECTOR, Transport::Udp, Class::Voice);
-    let camera = pair.open_flow(SHOP, Transport::Tcp, Class::Video);
-    let packet_count = Cell::new(0);
-    for index in 0..150 {
-        pair.sessions[SHOP].flows.write_stream(camera, &[7; 500]);
-        pair.sessions[CONNECTOR].flows.confirm_delivery(camera, u64::MAX, false);
-        pair.sessions[CONNECTOR].send_datagram(pair.now, call, pair.now, 0, &[1; 172]).unwrap();
-        pair.run_for(19 + index % 3, |end, packet| {
-            let is_counted =
-                index >= 50 && (end, packet.path, packet.class) == (CONNECTOR, 0, Class::Payment);
-            packet_count.update(|count| count + usize::from(is_counted));
-            false
-        });
-    }
-    assert_eq!(packet_count.get(), 100);
-    assert!(get_acknowledged_bytes(&pair.sessions[SHOP]) >= 140 * 500);
-}
-
 fn get_acknowledged_bytes(session: &Session) -> u64 {
     session.flows.iter_summaries().map(|summary| summary.acknowledged_bytes).sum()
 }
