@@ -126,9 +126,6 @@ pub(crate) struct Report {
     pub(crate) standby: Option<GatewayId>,
     /// The percentage of the sender's recent packets that was lost.
     pub(crate) loss_percent: u8,
-    /// What the application's host has received of video and bulk flows. When a flow pauses, its
-    /// last offset follows in a reliable [`ControlMessage::Delivered`].
-    pub(crate) deliveries: Vec<(FlowId, u64)>,
     /// The sender's batch time in microseconds. Above zero, it asks for fewer and larger packets.
     pub(crate) batch_micros: u16,
 }

@@ -45,10 +45,8 @@ pub(crate) struct Stream {
     held_length: usize,
     final_length: Option<u64>,
     pub(crate) delivered: Delivery,
-    /// The value of `delivered` in the latest reliable message to the sender.
+    /// The value of `delivered` that the sender was last told.
     pub(crate) announced: Delivery,
-    /// The offset of `delivered` at the time of the latest report.
-    pub(crate) reported_offset: u64,
 }
 
 impl Stream {

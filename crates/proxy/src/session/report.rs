@@ -124,6 +124,7 @@ impl Session {
             .map(|path| SubflowIndex::new(path, Class::Payment))
             .find(|&index| self.subflows.is_usable(index));
         let Some(index) = index else { return Timestamp::MAX };
+        self.flows.announce_deliveries();
         let report = Report {
             clock: self.datagrams.peer_clock.read_micros(now),
             clock_details: self.datagrams.peer_clock.take_details(now),
@@ -135,7 +136,6 @@ impl Session {
             control_offset: self.flows.control.get_received_offset(),
             subflows: self.subflows.make_receipts(now),
             datagrams: self.peer.receipts.take_receipts(),
-            deliveries: self.flows.announce_deliveries(),
             batch_micros: batch_time.min(MAX_PEER_BATCH_TIME).as_micros() as u16,
         };
         let mut frame = Vec::new();

@@ -78,7 +78,6 @@ impl From<StreamState> for Stream {
             final_length: state.final_length,
             delivered: state.delivered,
             announced: state.announced,
-            reported_offset: state.delivered.offset,
         }
     }
 }

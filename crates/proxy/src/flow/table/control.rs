@@ -1,8 +1,6 @@
 //! The control flow, whose messages open, acknowledge and close the others.
 
-use nestgate_wire::{
-    Class, FlowEnd, RecordError, ResetReason, Timestamp, encode_record, split_record,
-};
+use nestgate_wire::{FlowEnd, RecordError, ResetReason, Timestamp, encode_record, split_record};
 
 use super::{Flow, FlowTable};
 use crate::error::ProtocolError;
@@ -10,9 +8,6 @@ use crate::event::SessionEvent;
 use crate::flow::descriptor::FlowId;
 use crate::flow::stream::Delivery;
 use crate::message::ControlMessage;
-
-/// The most delivery offsets in one report: about 200 bytes.
-const MAX_REPORTED_DELIVERIES: usize = 32;
 
 impl FlowTable {
     pub(super) fn read_control_messages(&mut self, now: Timestamp) -> Result<(), ProtocolError> {
@@ -60,7 +55,21 @@ impl FlowTable {
                 }
             }
             ControlMessage::Delivered { flow: id, offset, finished } => {
-                self.handle_delivery(now, id, offset, finished)?
+                let Some(flow) = self.flows.get_mut(&id) else { return Ok(()) };
+                let end = flow.stream.send.get_end();
+                if offset > end || (finished && !(flow.stream.is_send_finished && offset == end)) {
+                    return Err(ProtocolError::AcknowledgedUnsentData {
+                        flow: id,
+                        offset,
+                        length: end,
+                    });
+                }
+                let length = flow.stream.send.acknowledge(offset);
+                self.buffered_bytes -= length;
+                flow.window.record_delivery(now, length);
+                flow.stream.is_finish_acknowledged |= finished;
+                self.apply_window(now, id);
+                self.remove_if_complete(id);
             }
             ControlMessage::Close(id, reason) => {
                 if reason == Some(ResetReason::LimitReached)
@@ -94,48 +103,12 @@ impl FlowTable {
         !self.unannounced.is_empty()
     }
 
-    /// Takes the peer's acknowledgement of `offset` bytes, and of the end of stream if `finished`.
-    pub(crate) fn handle_delivery(
-        &mut self,
-        now: Timestamp,
-        id: FlowId,
-        offset: u64,
-        finished: bool,
-    ) -> Result<(), ProtocolError> {
-        let Some(flow) = self.flows.get_mut(&id) else { return Ok(()) };
-        let end = flow.stream.send.get_end();
-        if offset > end || (finished && !(flow.stream.is_send_finished && offset == end)) {
-            return Err(ProtocolError::AcknowledgedUnsentData { flow: id, offset, length: end });
-        }
-        let length = flow.stream.send.acknowledge(offset);
-        self.buffered_bytes -= length;
-        flow.window.record_delivery(now, length);
-        flow.stream.is_finish_acknowledged |= finished;
-        self.apply_window(now, id);
-        self.remove_if_complete(id);
-        Ok(())
-    }
-
-    /// Acknowledges all new deliveries. Returns the offsets for the next report, which are those of
-    /// the video and bulk flows that have advanced since the previous one, and queues the others.
-    pub(crate) fn announce_deliveries(&mut self) -> Vec<(FlowId, u64)> {
+    /// Queues an acknowledgement for every flow with new deliveries.
+    pub(crate) fn announce_deliveries(&mut self) {
         self.unannounced_bytes = 0;
-        let mut offsets = Vec::new();
         while let Some(id) = self.unannounced.pop() {
-            let Some(flow) = self.flows.get_mut(&id) else { continue };
-            let Delivery { offset, is_finished } = flow.stream.delivered;
-            if std::mem::replace(&mut flow.stream.reported_offset, offset) < offset
-                && !is_finished
-                && matches!(flow.profile.class, Class::Video | Class::Bulk)
-                && offsets.len() < MAX_REPORTED_DELIVERIES
-            {
-                offsets.push((id, offset));
-            } else {
-                self.announce_delivery(id);
-            }
+            self.announce_delivery(id);
         }
-        self.unannounced.extend(offsets.iter().map(|(id, _)| id));
-        offsets
     }
 
     pub(super) fn announce_delivery(&mut self, id: FlowId) {

@@ -30,9 +30,7 @@ impl Pair {
         for (from, to) in [(SHOP, CONNECTOR), (CONNECTOR, SHOP)] {
             let [sender, receiver] = self.tables.get_disjoint_mut([from, to]).unwrap();
             sender.run_maintenance(self.now);
-            for (id, offset) in sender.announce_deliveries() {
-                receiver.handle_delivery(self.now, id, offset, false).unwrap();
-            }
+            sender.announce_deliveries();
             let ids: Vec<_> =
                 [FlowId::CONTROL].into_iter().chain(sender.flows.keys().copied()).collect();
             for id in ids {
