@@ -22,8 +22,6 @@ use crate::tunnel::{Batch, TunnelKind};
 const REALTIME_HOLD: Duration = Duration::from_secs(2);
 /// The padding, in bytes, that a packet on an uplink may get to join a GSO batch.
 const MAX_UPLINK_PADDING: usize = 24;
-/// The bytes that a packet must have left to carry a feedback frame.
-const FEEDBACK_ROOM: usize = 48;
 
 /// The longest time that a QUIC ACK waits on an uplink for another packet to share: the interval
 /// between voice packets.
@@ -353,9 +351,7 @@ impl Path {
         buffer: &mut Vec<u8>,
     ) -> Option<Batch> {
         if now >= self.collector.get_deadline()
-            || (now >= self.send_at
-                && self.collector.can_piggyback(now)
-                && self.has_feedback_room())
+            || (now >= self.send_at && self.collector.can_piggyback(now))
         {
             let feedback = self.collector.take_feedback(now);
             self.push_signalling(&Frame::Feedback(feedback));
@@ -429,17 +425,6 @@ impl Path {
         buffer.resize(start + size - nestgate_wire::packet::TAG_LENGTH, 0);
         keys.send.seal(header, self.sent_sequence, buffer, start);
         self.sent_bytes += (size + self.address.get_header_length()) as u64;
-    }
-
-    /// Whether feedback fits into a packet that leaves anyway. Behind a full one it would need a
-    /// packet of its own.
-    fn has_feedback_room(&self) -> bool {
-        let capacity = self.get_frame_capacity();
-        let plan = self.queues.plan_batch(capacity, usize::MAX);
-        let lengths = plan.get_lengths();
-        let is_urgent = self.queues.has_frames(Priority::Urgent);
-        let shared_length = if is_urgent { lengths.first() } else { lengths.last() };
-        shared_length.is_some_and(|length| length + FEEDBACK_ROOM <= capacity)
     }
 
     /// Queues a ping or feedback where it shares a packet with other small frames.
