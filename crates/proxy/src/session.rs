@@ -68,8 +68,6 @@ pub struct Session {
     /// When this end last began to send through another hub.
     attached_at: Timestamp,
     received_at: Timestamp,
-    /// When a call last gave this end a datagram.
-    voice_queued_at: Timestamp,
     maintenance_at: Timestamp,
     incoming: Vec<Incoming>,
 }
@@ -123,7 +121,6 @@ impl Session {
             is_attachment_unconfirmed: false,
             attached_at: Timestamp::ZERO,
             received_at: now,
-            voice_queued_at: Timestamp::ZERO,
             maintenance_at: now,
             incoming: Vec::new(),
         }
@@ -297,9 +294,6 @@ impl Session {
         payload: &[u8],
     ) -> Result<(), DatagramRefusal> {
         let profile = self.flows.refresh_datagram_flow(now, flow).ok_or(DatagramRefusal::NoPath)?;
-        if profile.class == Class::Voice {
-            self.voice_queued_at = now;
-        }
         let path = self.routes.pinned[profile.class as usize];
         let queued_bytes = self.datagrams.get_queued_bytes(profile.class);
         let is_full = !self.check_queue_headroom(profile.class, queued_bytes)

@@ -22,7 +22,7 @@ use crate::quic::segment::{SEGMENT_MARKER, SegmentedPacket};
 /// The most out-of-order pieces of a subflow's stream: 128 MB in full packets.
 const MAX_PIECES: usize = 100_000;
 /// During a call, timers wait up to this long for the next voice packet, which then carries the ACK.
-pub(crate) const VOICE_TIMER_SLACK: Duration = Duration::from_millis(22);
+const VOICE_TIMER_SLACK: Duration = Duration::from_millis(22);
 /// No data depends on the timers of a confirmed elastic connection, so they run this much later.
 const ELASTIC_TIMER_SLACK: Duration = Duration::from_millis(400);
 /// Between its timers, a connection is asked for an ACK once in this many received packets.

@@ -10,7 +10,6 @@ use crate::error::ProtocolError;
 use crate::event::SessionEvent;
 use crate::flow::descriptor::FlowId;
 use crate::message::{DatagramHeader, Report};
-use crate::quic::subflow::VOICE_TIMER_SLACK;
 use crate::quic::subflow_set::SubflowIndex;
 use crate::side::Side;
 
@@ -28,9 +27,6 @@ const REPORT_BYTES: u64 = 256 << 10;
 const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(2);
 /// A lost packet of video or bulk causes a report, at most this often.
 const MIN_LOSS_REPORT_INTERVAL: Duration = Duration::from_millis(5);
-/// A periodic report leaves up to this much early in a voice packet. Otherwise it waits for the next
-/// one, which is then at most 12 ms late. That is within the peer's timeout for a receipt.
-const MAX_REPORT_ADVANCE: Duration = Duration::from_millis(10);
 /// The longest batch time that a report can ask for. It bounds the delay that a peer adds to streams.
 const MAX_PEER_BATCH_TIME: Duration = Duration::from_millis(4);
 
@@ -55,9 +51,6 @@ impl Session {
             });
         }
         self.flows.control.send.acknowledge(report.control_offset);
-        for &(flow, offset) in &report.deliveries {
-            self.flows.handle_delivery(now, flow, offset, false)?;
-        }
         if !self.datagrams.peer_clock.is_known() {
             // Queued datagrams have waited for this clock sample.
             Class::ALL.into_iter().for_each(|class| self.wake_pinned_path(class));
@@ -113,9 +106,9 @@ impl Session {
 
     /// Sends a report if one is due, and returns when the next one is.
     pub(super) fn send_report(&mut self, now: Timestamp, batch_time: Duration) -> Timestamp {
-        let report_at = self.get_report_time(self.datagrams.has_queued(Class::Voice));
+        let report_at = self.get_report_time();
         if now < report_at {
-            return self.get_report_time(false);
+            return report_at;
         }
         let preferred = self.peer.clock_sample_path.take().into_iter().chain(self.routes.control);
         let working = (0..MAX_PATHS).filter(|&path| self.paths[path].controller.signal.is_up());
@@ -146,10 +139,10 @@ impl Session {
         self.peer.reported_at = Some(now);
         self.peer.unreported_bytes = 0;
         self.peer.loss_at = self.peer.loss_at.and_then(|_| self.subflows.get_next_loss_time(now));
-        self.get_report_time(false)
+        self.get_report_time()
     }
 
-    fn get_report_time(&self, is_voice_leaving: bool) -> Timestamp {
+    fn get_report_time(&self) -> Timestamp {
         let Some(reported_at) = self.peer.reported_at else { return Timestamp::ZERO };
         let interval = if self.peer.receipts.is_full() {
             Duration::ZERO
@@ -169,16 +162,7 @@ impl Session {
         } else {
             IDLE_REPORT_INTERVAL
         };
-        let due_at = reported_at + interval;
-        let periodic_at = if interval < STREAM_REPORT_INTERVAL {
-            due_at
-        } else if is_voice_leaving {
-            due_at - MAX_REPORT_ADVANCE
-        } else {
-            (self.voice_queued_at + VOICE_TIMER_SLACK)
-                .clamp(due_at, due_at + VOICE_TIMER_SLACK - MAX_REPORT_ADVANCE)
-        };
         let loss_at = self.peer.loss_at.unwrap_or(Timestamp::MAX);
-        periodic_at.min(loss_at.max(reported_at + MIN_LOSS_REPORT_INTERVAL))
+        (reported_at + interval).min(loss_at.max(reported_at + MIN_LOSS_REPORT_INTERVAL))
     }
 }
