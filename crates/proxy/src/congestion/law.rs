@@ -61,6 +61,9 @@ const MAX_PRIORITY_GAIN: f64 = 1.25;
 
 /// With a smaller window, one unreported packet would stop the sender (RFC 9002).
 const MIN_WINDOW: f64 = 2.0 * PACKET_SIZE;
+/// A path that loses more than this fraction of its packets also loses reports, too rarely for the
+/// feedback delay's bound. Each would stop the sender, so the window covers one more report.
+const REPORT_LOSS: f32 = 0.01;
 /// Beside real-time traffic, a late report removes this multiple of its lateness from the window.
 /// The packets in flight are then in a queue, and the call needs it to drain before more leave.
 const LATE_REPORT_WEIGHT: f64 = 2.0;
@@ -163,7 +166,10 @@ pub(super) fn is_priority_queue(model: &PathModel) -> bool {
 /// capacity falls or signals stop.
 pub(super) fn compute_window(model: &PathModel, signal: &PathSignal, rate: f64) -> f64 {
     let base_rtt = f64::from(signal.base_rtt);
-    let extra_time = model.cross_traffic.get_ignored_delay() + model.feedback_delay.get_bound();
+    let lost_report_time = if signal.loss > REPORT_LOSS { signal.feedback_interval } else { 0.0 };
+    let extra_time = model.cross_traffic.get_ignored_delay()
+        + model.feedback_delay.get_bound()
+        + f64::from(lost_report_time);
     let min_extra_time = SPIKE_WINDOW_INTERVALS * f64::from(signal.feedback_interval);
     let spike_time = (extra_time - min_extra_time) * model.get_spike_backoff();
     let lateness = if model.carries_realtime { model.feedback_delay.get_lateness() } else { 0.0 };

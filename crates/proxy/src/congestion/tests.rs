@@ -71,6 +71,16 @@ fn random_loss_does_not_lower_the_rate() {
 }
 
 #[test]
+fn lost_reports_do_not_stop_the_sender() {
+    let mut link = create_full_link();
+    link.random_loss = 0.05;
+    link.loses_reports = true;
+    link.run(10.0);
+    let statistics = link.run(30.0);
+    assert!(statistics.loads[0] > 0.985, "{statistics:?}");
+}
+
+#[test]
 fn buffer_under_the_target_overflows_rarely() {
     let mut link = Bottleneck::new(20.0, 0.04, false);
     link.buffer_time = 0.002;

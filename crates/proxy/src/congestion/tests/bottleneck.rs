@@ -19,6 +19,8 @@ pub(super) struct Bottleneck {
     pub(super) base_rtt: f64,
     pub(super) buffer_time: f64,
     pub(super) random_loss: f64,
+    /// Whether `random_loss` applies to reports too.
+    pub(super) loses_reports: bool,
     /// Delay that the senders do not cause.
     pub(super) foreign_delay: f64,
     senders: Vec<Sender>,
@@ -62,6 +64,7 @@ impl Bottleneck {
             base_rtt,
             buffer_time: 5.0,
             random_loss: 0.0,
+            loses_reports: false,
             foreign_delay: 0.0,
             senders: vec![Sender { has_call, ..Sender::default() }],
             now: Timestamp::ZERO,
@@ -88,7 +91,9 @@ impl Bottleneck {
             self.now += TICK;
             let now = self.now;
             for (sender, load) in self.senders.iter_mut().zip(&mut statistics.loads) {
-                if now.as_nanos().is_multiple_of(FEEDBACK_INTERVAL.as_nanos() as u64) {
+                if now.as_nanos().is_multiple_of(FEEDBACK_INTERVAL.as_nanos() as u64)
+                    && !(self.loses_reports && self.rng.random_bool(self.random_loss))
+                {
                     sender.receive_report(now, self.base_rtt);
                     sender.pacer.set_limits(now, sender.controller.get_send_limits(now));
                     sender.pacer.has_backlog = true;
