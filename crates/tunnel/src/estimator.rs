@@ -5,7 +5,7 @@ mod jitter;
 use std::time::Duration;
 
 use nestgate_wire::frame::Feedback;
-use nestgate_wire::{DRAIN_PERIOD, PathSignal, Timestamp};
+use nestgate_wire::{DRAIN_PERIOD, PacketCounts, PathSignal, Timestamp};
 
 use self::jitter::{DelaySample, JitterFilter};
 
@@ -67,7 +67,7 @@ pub(crate) struct Estimator {
     new_path_until: Option<Timestamp>,
     sample_interval: f64,
     sample_rate: f64,
-    sample_packets: (u16, u16),
+    sample_packets: PacketCounts,
     average_rate: f64,
     capacity: Option<f64>,
     sent_count: f64,
@@ -198,7 +198,8 @@ impl Estimator {
 
         let sent_count = f64::from(feedback.sequence.wrapping_sub(previous.sequence));
         let received_count = f64::from(feedback.packet_count.wrapping_sub(previous.packet_count));
-        self.sample_packets = (sent_count as u16, (sent_count - received_count) as u16);
+        self.sample_packets =
+            PacketCounts { sent: sent_count as u16, lost: (sent_count - received_count) as u16 };
         let decay = (-(sent_count / LOSS_PACKETS).max(interval.min(1.0) / LOSS_TIME)).exp();
         self.sent_count = self.sent_count * decay + sent_count;
         // A reordered packet counts as lost in one report, and as a negative loss in the next.
@@ -251,7 +252,7 @@ impl Estimator {
             max_delay: self.peak_queue_delay,
             max_rise: f64::from(feedback.max_delay_rise) / 1e6,
             serialization_time: if now < self.large_packets_until { serialization } else { 0.0 },
-            packet_count: f64::from(self.sample_packets.0.max(1)),
+            packet_count: f64::from(self.sample_packets.sent.max(1)),
             interval: self.sample_interval,
             average_rate: self.average_rate,
         };

@@ -227,7 +227,7 @@ impl PathSelector {
             if history.was_up && !signal.is_up() {
                 history.record_departure(now);
             } else if !history.was_up && signal.is_up() && !history.hold_down.is_zero() {
-                history.record_recovery(now, signal.sample_packets.1 > 0);
+                history.record_recovery(now, signal.sample_packets.lost > 0);
             }
             history.was_up = signal.is_up();
             history.record_load_cost(now, compute_load_cost(signal));

@@ -46,7 +46,7 @@ pub struct PathSignal {
     /// The fraction of recent packets that was lost.
     pub loss: f32,
     /// The packets that the latest report covers, and how many of them were lost.
-    pub sample_packets: (u16, u16),
+    pub sample_packets: PacketCounts,
     /// The time since the newest reported packet was sent.
     pub feedback_age: f32,
     /// The longest time that the receiver waits before it reports.
@@ -64,6 +64,26 @@ pub struct PathSignal {
     pub jitter_delay: f32,
 }
 
+/// The packets of one report.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PacketCounts {
+    /// All that it covers.
+    pub sent: u16,
+    /// Those that did not arrive.
+    pub lost: u16,
+}
+
+/// What a path can carry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PathCondition {
+    /// Nothing.
+    Down,
+    /// See [`PathSignal::is_unfit_for_voice`].
+    UnfitForVoice,
+    /// Every class.
+    Healthy,
+}
+
 impl PathSignal {
     /// Whether the path carries packets.
     pub fn is_up(&self) -> bool {
@@ -75,9 +95,13 @@ impl PathSignal {
         self.is_suspect || self.queue_delay > 0.075
     }
 
-    /// Whether the path is up, and whether it is up but unfit for voice. Routes depend on both.
-    pub fn get_condition(&self) -> (bool, bool) {
-        (self.is_up(), self.is_up() && self.is_unfit_for_voice())
+    /// The part of the signal whose change requires new routes at once.
+    pub fn get_condition(&self) -> PathCondition {
+        match (self.is_up(), self.is_unfit_for_voice()) {
+            (false, _) => PathCondition::Down,
+            (true, true) => PathCondition::UnfitForVoice,
+            (true, false) => PathCondition::Healthy,
+        }
     }
 
     /// The queue delay without jitter.

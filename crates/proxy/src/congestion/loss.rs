@@ -107,8 +107,8 @@ impl LossBound {
             self.excess = ExcessLoss::default();
             return;
         }
-        let sent_count = f64::from(signal.sample_packets.0);
-        let lost_count = f64::from(signal.sample_packets.1);
+        let sent_count = f64::from(signal.sample_packets.sent);
+        let lost_count = f64::from(signal.sample_packets.lost);
         // The outer layer's average subtracts packets that were only reordered, and falls when the
         // random loss ends.
         let average_loss = f64::from(signal.loss);

@@ -243,7 +243,7 @@ impl PathModel {
         {
             self.queued_packet_count = 0.0;
         } else {
-            self.queued_packet_count += f64::from(signal.sample_packets.0);
+            self.queued_packet_count += f64::from(signal.sample_packets.sent);
         }
         self.queued_packet_count < FILTER_PACKETS
             && self.queue_delay < CERTAIN_QUEUE_TARGETS * self.target_delay

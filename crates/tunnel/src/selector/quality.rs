@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use nestgate_wire::{Impairment, PathSignal, Timestamp};
+use nestgate_wire::{Impairment, PacketCounts, PathSignal, Timestamp};
 
 /// The time constant of the average loss.
 const LOSS_TIME: f32 = 5.0;
@@ -88,7 +88,7 @@ impl PathQuality {
             self.failed_at.get_or_insert(now);
             return;
         }
-        let (sent_count, lost_count) = signal.sample_packets;
+        let PacketCounts { sent: sent_count, lost: lost_count } = signal.sample_packets;
         let is_outage = |at| now - at > MIN_OUTAGE && lost_count > 0 && at >= self.repeat_until[0];
         if self.failed_at.take().is_some_and(is_outage) {
             *self = Self { backoff_until: self.backoff_until, ..Self::default() };

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use nestgate_wire::{DRAIN_PERIOD, PathSignal, PathState, Timestamp};
+use nestgate_wire::{DRAIN_PERIOD, PacketCounts, PathSignal, PathState, Timestamp};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -150,7 +150,10 @@ impl Sender {
             sample_interval: interval,
             delivery_rate: delivered_count as f32 * PACKET_SIZE as f32 / interval,
             loss: packets.iter().fold(previous.loss, add_loss),
-            sample_packets: (packets.len() as u16, (packets.len() - delivered_count) as u16),
+            sample_packets: PacketCounts {
+                sent: packets.len() as u16,
+                lost: (packets.len() - delivered_count) as u16,
+            },
             feedback_age: (now - newest.sent_at).as_secs_f32(),
             feedback_interval: FEEDBACK_INTERVAL.as_secs_f32(),
             time_to_drain: (-now.as_secs_f64()).rem_euclid(DRAIN_PERIOD.as_secs_f64()) as f32,
