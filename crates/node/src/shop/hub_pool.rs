@@ -25,6 +25,8 @@ const LINGER: Duration = Duration::from_secs(3);
 /// While no hub with a tunnel reaches a connector, the other hubs are dialled in turn: at the first
 /// interval in the first pass, and then at the second. A paused connector makes all its shops do so.
 const SEARCH_INTERVALS: [Duration; 2] = [Duration::from_millis(200), Duration::from_secs(10)];
+/// A connector that rejects packets has usually exited, which a hub confirms within this time.
+const REJECTION_WAIT: Duration = Duration::from_secs(1);
 
 /// The tunnel to one hub, and what that hub has said.
 pub(super) struct HubLink {
@@ -118,6 +120,7 @@ pub(super) struct HubPool {
 
 /// The search for a hub that reaches a connector.
 struct Search {
+    started_at: Timestamp,
     next_dial_at: Timestamp,
     /// The index in `entries` of the next hub, plus their number for each completed pass.
     next_index: usize,
@@ -188,26 +191,33 @@ impl HubPool {
             .map(|link| link.dialer.hub)
     }
 
-    /// Dials one further hub at a time while all hubs find one of `connectors` silent. Its tunnel
-    /// stays for `LINGER`, in which the failover can choose it.
+    /// Dials one further hub at a time while none reaches one of `connectors` or knows of its exit.
+    /// Its tunnel stays for `LINGER`, in which the failover can choose it.
     pub(super) fn search_connectors(
         &mut self,
         now: Timestamp,
         mut connectors: impl Iterator<Item = GatewayId>,
         rng: &mut StdRng,
     ) {
-        let is_unreached = |connector| {
+        let is_unreached = |&connector: &GatewayId| {
             let mut states = self.iter_reports(connector).map(|report| report.state).peekable();
-            states.peek().is_some() && states.all(|state| state == ConnectorState::Silent)
+            states.peek().is_some()
+                && states.all(|state| {
+                    matches!(state, ConnectorState::Silent | ConnectorState::Rejecting)
+                })
         };
-        if !connectors.any(is_unreached) {
+        let Some(connector) = connectors.find(is_unreached) else {
             self.search = None;
             return;
-        }
-        let search = self
-            .search
-            .get_or_insert(Search { next_dial_at: now + SEARCH_INTERVALS[0], next_index: 0 });
-        if now < search.next_dial_at {
+        };
+        let is_rejecting =
+            self.iter_reports(connector).any(|report| report.state == ConnectorState::Rejecting);
+        let search = self.search.get_or_insert(Search {
+            started_at: now,
+            next_dial_at: now + SEARCH_INTERVALS[0],
+            next_index: 0,
+        });
+        if now < search.next_dial_at || (is_rejecting && now - search.started_at < REJECTION_WAIT) {
             return;
         }
         let hub_count = self.entries.len();

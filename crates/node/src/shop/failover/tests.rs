@@ -216,9 +216,10 @@ fn impaired_hub_is_left_only_for_a_better_one_and_regained_slowly() {
 
 #[test]
 fn further_hubs_are_dialled_only_while_all_find_a_connector_silent() {
-    use ConnectorState::{Exited, Silent, Up};
+    use ConnectorState::{Exited, Rejecting, Silent, Up};
     for (states, expected_times) in [
         ([Silent, Silent], &[200, 400, 600, 800, 10_800][..]),
+        ([Rejecting, Silent], &[1000, 1200, 1400, 1600, 11_600]),
         ([Silent, Up], &[]),
         ([Exited, Silent], &[]),
     ] {
