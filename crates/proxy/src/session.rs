@@ -368,6 +368,7 @@ impl Session {
             self.measure_packet_queues();
             self.flows.run_maintenance(now);
             self.update_age_bounds();
+            self.measure_loss(now);
             self.paths.iter_mut().for_each(|path| path.update_class_shares(now));
         }
         if now >= self.datagrams.poll_timeout() {

@@ -26,8 +26,6 @@ const LARGE_PROBE_PADDING: usize = 1110;
 /// The loss averages this time, and counts at least `MIN_LOSS_PACKETS` as sent.
 const LOSS_TIME: Duration = Duration::from_secs(1);
 const MIN_LOSS_PACKETS: f32 = 50.0;
-/// The least time between two measurements of the loss. It delays the test of a lossy hub.
-const LOSS_INTERVAL: Duration = Duration::from_millis(50);
 /// The stream bytes that count as one packet.
 const PACKET_BYTES: u64 = 1400;
 /// A loss that has doubled and risen by this many percent is reported at once.
@@ -158,7 +156,7 @@ impl Session {
     }
 
     /// Counts what the inner layer has lost. Unlike the outer layer's loss, that covers both legs.
-    fn measure_loss(&mut self, now: Timestamp) {
+    pub(super) fn measure_loss(&mut self, now: Timestamp) {
         let index = self.routes.control.map(|path| SubflowIndex::new(path, Class::Payment));
         let Some(subflow) = index.and_then(|index| self.subflows.get_usable(index)) else { return };
         let mut stream_totals = [0; 2];
@@ -179,9 +177,6 @@ impl Session {
     /// Decides whether the standby takes copies, and queues the notice for the peer. Returns when
     /// the next one is due.
     pub(super) fn update_hub_state(&mut self, now: Timestamp) -> Timestamp {
-        if now - self.hubs.meters[0].updated_at >= LOSS_INTERVAL {
-            self.measure_loss(now);
-        }
         if self.get_loss_percent() >= 2 * self.hubs.reported_loss_percent + LOSS_STEP_PERCENT {
             self.peer.reported_at = None;
         }
