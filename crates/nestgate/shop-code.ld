@@ -1187,11 +1187,11 @@ SECTIONS { .text.shop : {
   .text._ZN16nestgate_runtime5clock8get_time17h*
   .text._ZN16nestgate_runtime5clock9WallClock11detect_step17h*
   .text._ZN16nestgate_runtime5cycle4Ramp8get_time17h*
-  .text._ZN16nestgate_runtime5cycle5Cycle14get_batch_time17h*
-  .text._ZN16nestgate_runtime5cycle5Cycle14get_sleep_time17h*
-  .text._ZN16nestgate_runtime5cycle5Cycle5start17h*
-  .text._ZN16nestgate_runtime5cycle5Cycle8end_work17h*
-  .text._ZN16nestgate_runtime5cycle5Cycle9is_loaded17h*
+  .text._ZN16nestgate_runtime5cycle15WakeupModerator14get_batch_time17h*
+  .text._ZN16nestgate_runtime5cycle15WakeupModerator14get_sleep_time17h*
+  .text._ZN16nestgate_runtime5cycle15WakeupModerator5start17h*
+  .text._ZN16nestgate_runtime5cycle15WakeupModerator8end_work17h*
+  .text._ZN16nestgate_runtime5cycle15WakeupModerator9is_loaded17h*
   .text._ZN16nestgate_runtime5usage9UsageFile12start_writer17h*
   .text._ZN16nestgate_runtime5usage9UsageFile4load17h*
   .text._ZN16nestgate_runtime6health6Health12record_check17h*

@@ -90,7 +90,8 @@ fn run_seed(options: &FuzzOptions, seed: u64) -> anyhow::Result<Option<Failure>>
     {
         let candidate_report = judge(&candidate)?;
         if get_failure_key(&candidate_report) == get_failure_key(&report) {
-            (scenario, report) = (candidate, candidate_report);
+            scenario = candidate;
+            report = candidate_report;
         } else {
             index += 1;
         }
@@ -136,7 +137,9 @@ fn list_reductions(scenario: &Scenario) -> Vec<Scenario> {
     add_candidate(&|candidate| candidate.links.values_mut().for_each(|link| link.changes.clear()));
     add_candidate(&|candidate| {
         for side in candidate.links.values_mut().flat_map(|link| [&mut link.up, &mut link.down]) {
-            (side.loss_pct, side.duplicate_pct, side.reorder_pct) = (0.0, 0.0, 0.0);
+            side.loss_pct = 0.0;
+            side.duplicate_pct = 0.0;
+            side.reorder_pct = 0.0;
         }
     });
     candidates

@@ -405,7 +405,8 @@ impl Gateway for Hub {
 
     fn start_drain(&mut self, now: Timestamp, _timeout: Duration) {
         if self.drain_started_at.is_none() {
-            (self.drain_started_at, self.active_at) = (Some(now), Some(now));
+            self.drain_started_at = Some(now);
+            self.active_at = Some(now);
             self.schedule_announcements(now, |_| true);
         }
     }

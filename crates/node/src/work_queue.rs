@@ -46,7 +46,8 @@ impl WorkQueue {
         while let Some((_, index)) = self.find_first_timer().filter(|first| first.0 <= now) {
             self.timers.pop();
             let entry = &mut self.entries[index];
-            (entry.timer, entry.queued_at) = (Timestamp::MAX, Timestamp::MAX);
+            entry.timer = Timestamp::MAX;
+            entry.queued_at = Timestamp::MAX;
             self.mark_ready(index);
         }
     }
@@ -70,7 +71,8 @@ impl WorkQueue {
     pub(crate) fn complete_first(&mut self, timer: Timestamp) {
         let Some(index) = self.ready.pop_front() else { return };
         let entry = &mut self.entries[index];
-        (entry.is_ready, entry.timer) = (false, Timestamp::MAX);
+        entry.is_ready = false;
+        entry.timer = Timestamp::MAX;
         self.set_timer(index, timer);
         if self.ready.is_empty() {
             self.find_first_timer();

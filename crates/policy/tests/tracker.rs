@@ -89,7 +89,8 @@ impl Model {
             Step::Restart(index) => {
                 self.disk = index.index(self.disk + 1);
                 self.tracker = create_tracker(POLICIES[..self.disk].last().cloned());
-                (self.committed_at_start, self.applied_in_this_run) = (self.committed, 0);
+                self.committed_at_start = self.committed;
+                self.applied_in_this_run = 0;
                 self.writes.clear();
             }
         }

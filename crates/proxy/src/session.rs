@@ -201,7 +201,8 @@ impl Session {
     /// At the shop: sends through another hub from now on, and tells the connector.
     pub fn set_attachment(&mut self, now: Timestamp, attachment: Attachment) {
         let previous = self.attachment.replace(attachment);
-        (self.is_attachment_unconfirmed, self.peer.reported_at) = (true, None);
+        self.is_attachment_unconfirmed = true;
+        self.peer.reported_at = None;
         if previous.is_some() {
             self.attached_at = now;
             self.forget_previous_hub();
@@ -258,7 +259,8 @@ impl Session {
                             announced,
                             &mut self.flows,
                         );
-                        (instance, self.maintenance_at) = (Some(announced), now);
+                        instance = Some(announced);
+                        self.maintenance_at = now;
                     } else if let (None, Some(subflow)) =
                         (instance, self.subflows.find(index, generation))
                     {
@@ -460,7 +462,8 @@ impl Session {
                 self.discard_peer_state(ResetReason::PeerLost);
             }
         }
-        (self.peer.instance, self.peer.reported_at) = (Some(instance), None);
+        self.peer.instance = Some(instance);
+        self.peer.reported_at = None;
         true
     }
 

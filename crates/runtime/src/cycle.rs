@@ -17,7 +17,7 @@ const CYCLE_LENGTH: Ramp =
 /// is three packets at 8 Mbit/s.
 const BATCH_TIME: Ramp =
     Ramp { utilization: 0.4..0.7, time: Duration::ZERO..Duration::from_millis(4) };
-/// For this long after [`Cycle::record_fast_stream`], the cycle has its least length.
+/// For this long after [`WakeupModerator::record_fast_stream`], the cycle has its least length.
 const FAST_STREAM_HOLD: Duration = Duration::from_millis(10);
 /// A worker is loaded if its next input arrives within this time after a cycle, on average.
 const MAX_LOADED_WAIT: Duration = Duration::from_micros(850);
@@ -39,7 +39,7 @@ impl Ramp {
 }
 
 /// The batching rules of one worker. The simulator uses them too.
-pub struct Cycle {
+pub struct WakeupModerator {
     started_at: Timestamp,
     /// The moving averages of the time between the starts of iterations, and of the work in one.
     average_length: Duration,
@@ -47,7 +47,7 @@ pub struct Cycle {
     fast_stream_until: Timestamp,
 }
 
-impl Cycle {
+impl WakeupModerator {
     /// Creates the state of an idle worker.
     pub fn new(now: Timestamp) -> Self {
         Self {
@@ -133,7 +133,7 @@ mod tests {
             [(20, 150..151, 0..1), (55, 1030..1070, 1900..2100), (90, 1500..1501, 4000..4001)]
         {
             let mut now = Timestamp::ZERO + Duration::from_secs(1);
-            let mut cycle = Cycle::new(now);
+            let mut cycle = WakeupModerator::new(now);
             for _ in 0..1000 {
                 cycle.end_work(now + Duration::from_micros(work_micros));
                 now += Duration::from_micros(100);

@@ -39,7 +39,7 @@ use self::tun::TunDevice;
 use self::udp_packet::Reassembler;
 use crate::clock::{HostClockReader, get_time};
 use crate::config::{ForwardConfig, InterceptConfig};
-use crate::cycle::Cycle;
+use crate::cycle::WakeupModerator;
 use crate::event_log::EventLog;
 use crate::handover::Channel;
 use crate::intercept::{BYPASS_MARK, ProxyPorts, TUN_NAME_PREFIX, WorkerTarget};
@@ -246,7 +246,12 @@ impl<G: Edge> Applications<G> for EdgeSockets {
         }
     }
 
-    fn serve_sockets(&mut self, edge: &mut G, batch: &mut ReceiveBatch, cycle: &mut Cycle) {
+    fn serve_sockets(
+        &mut self,
+        edge: &mut G,
+        batch: &mut ReceiveBatch,
+        cycle: &mut WakeupModerator,
+    ) {
         edge.set_batch_time(cycle.get_batch_time());
         self.datagrams.serve(edge, &self.raw, batch);
         self.dispatch_datagrams(edge);

@@ -280,11 +280,13 @@ impl<'a> Supervisor<'a> {
             let inputs = self.interception.as_mut().map(|interception| &mut interception.inputs);
             match (notification, inputs) {
                 (Notification::PolicyApplied(policy, group), Some(inputs)) => {
-                    (inputs.policy, inputs.group, update_rules_at) =
-                        (Some(policy), group, Some(now));
+                    inputs.policy = Some(policy);
+                    inputs.group = group;
+                    update_rules_at = Some(now);
                 }
                 (Notification::RosterChanged(roster), Some(inputs)) => {
-                    (inputs.roster, update_rules_at) = (Some(roster), Some(now));
+                    inputs.roster = Some(roster);
+                    update_rules_at = Some(now);
                 }
                 (Notification::RuleEvent(event), Some(inputs)) => {
                     inputs.handle_event(event);

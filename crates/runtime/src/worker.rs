@@ -11,7 +11,7 @@ use nestgate_policy::Roster;
 use nestgate_wire::{Role, Timestamp};
 
 use crate::clock::{Timer, get_time};
-use crate::cycle::Cycle;
+use crate::cycle::WakeupModerator;
 use crate::handover::{Channel, ExportRequest};
 use crate::residence::{self, Origin};
 use crate::socket::{ReceiveBatch, ReceiveRing, create_deadline_timer};
@@ -78,7 +78,13 @@ pub(crate) trait Applications<G> {
     fn update_host_clock(&mut self, _gateway: &mut G) {}
 
     /// Moves a bounded amount of data between the ready sockets and `gateway`.
-    fn serve_sockets(&mut self, _gateway: &mut G, _batch: &mut ReceiveBatch, _cycle: &mut Cycle) {}
+    fn serve_sockets(
+        &mut self,
+        _gateway: &mut G,
+        _batch: &mut ReceiveBatch,
+        _cycle: &mut WakeupModerator,
+    ) {
+    }
 
     /// Acts on `event`, and returns it if it concerns the whole process.
     fn handle_event(&mut self, _gateway: &mut G, event: Event) -> Option<Event> {
@@ -128,7 +134,7 @@ pub(crate) enum Command {
 }
 
 /// What a worker reports because it concerns the whole process.
-pub(crate) enum Notice {
+pub(crate) enum WorkerEvent {
     Event(Event),
     Roster(Arc<Roster>),
 }
@@ -158,7 +164,7 @@ pub(crate) struct EventLoop {
     role: Role,
     poll: Poll,
     timer: Timer,
-    cycle: Cycle,
+    cycle: WakeupModerator,
     tunnels: TunnelSockets,
     batch: ReceiveBatch,
     commands: Receiver<Command>,
@@ -175,7 +181,7 @@ impl EventLoop {
             timer: Timer::new(poll.registry(), Source::Wakeup.into())?,
             role,
             poll,
-            cycle: Cycle::new(get_time()),
+            cycle: WakeupModerator::new(get_time()),
             tunnels: TunnelSockets::new(bindings),
             batch: ReceiveBatch::new(batch_size),
             commands,
@@ -206,7 +212,7 @@ impl EventLoop {
         gateway: &mut G,
         applications: &mut impl Applications<G>,
         store: &StoreHandle,
-        mut notify: impl FnMut(Notice),
+        mut notify: impl FnMut(WorkerEvent),
     ) -> io::Result<()> {
         create_deadline_timer()?;
         let mut events = Events::with_capacity(EVENT_CAPACITY);
@@ -220,7 +226,7 @@ impl EventLoop {
             while let Some(event) = store.poll_event() {
                 if let StoreEvent::RosterChanged(roster) = &event {
                     applications.set_roster(roster.clone());
-                    notify(Notice::Roster(roster.clone()));
+                    notify(WorkerEvent::Roster(roster.clone()));
                 }
                 gateway.handle_store_event(get_time(), event);
             }
@@ -316,7 +322,7 @@ fn handle_events<G: Gateway>(
     gateway: &mut G,
     applications: &mut impl Applications<G>,
     store: &StoreHandle,
-    notify: &mut impl FnMut(Notice),
+    notify: &mut impl FnMut(WorkerEvent),
 ) -> bool {
     let mut has_input = false;
     while let Some(event) = gateway.poll_event() {
@@ -326,7 +332,7 @@ fn handle_events<G: Gateway>(
         );
         match applications.handle_event(gateway, event) {
             Some(Event::Store(request)) => store.submit_request(request),
-            Some(event) => notify(Notice::Event(event)),
+            Some(event) => notify(WorkerEvent::Event(event)),
             None => {}
         }
     }

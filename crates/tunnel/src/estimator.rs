@@ -185,7 +185,8 @@ impl Estimator {
 
     /// Excludes the packets lost in an outage from the loss estimate.
     pub(crate) fn clear_loss(&mut self) {
-        (self.sent_count, self.lost_count) = (0.0, 0.0);
+        self.sent_count = 0.0;
+        self.lost_count = 0.0;
     }
 
     fn update_rate_and_loss(&mut self, previous: &Feedback, feedback: &Feedback) {

@@ -201,7 +201,8 @@ impl Path {
 
     /// Queues an unreliable message of at most `MAX_INNER_PACKET` bytes.
     pub fn send_message(&mut self, message: &[u8]) -> Result<(), DropCause> {
-        (self.is_eliciting, self.send_at) = (true, Timestamp::ZERO);
+        self.is_eliciting = true;
+        self.send_at = Timestamp::ZERO;
         self.queues.push(Priority::Urgent, &Frame::Message(message), self.get_frame_capacity())
     }
 

@@ -183,7 +183,8 @@ impl ClassQueues {
             {
                 queue.bytes.clear();
                 queue.lengths.clear();
-                (queue.sent_bytes, queue.sent_frames) = (0, 0);
+                queue.sent_bytes = 0;
+                queue.sent_frames = 0;
                 SPARE_QUEUES.with_borrow_mut(|spares| {
                     let spares = &mut spares[self.kind as usize][priority];
                     spares.truncate(MAX_SPARE_QUEUES - 1);

@@ -142,12 +142,14 @@ impl Trace {
     /// Uses `opportunities` (a fraction for a small packet) that are not before `start`.
     fn transmit(&mut self, start: Timestamp, opportunities: f64) -> (Timestamp, Timestamp) {
         if self.get_time(self.index) < start {
-            (self.index, self.used_fraction) = (self.count_before(start), 0.0);
+            self.index = self.count_before(start);
+            self.used_fraction = 0.0;
         }
         let first = self.get_time(self.index);
         let total = self.used_fraction + opportunities;
         let last = self.get_time(self.index + (total.ceil() as u64).saturating_sub(1));
-        (self.index, self.used_fraction) = (self.index + total as u64, total.fract());
+        self.index += total as u64;
+        self.used_fraction = total.fract();
         (first, last)
     }
 

@@ -104,7 +104,8 @@ pub(super) fn find_stalls(
             if let Some(start) = stall_start.take().or(get_start(offset, previous_end)) {
                 add_stall(start..calls.start);
             }
-            (previous_end, offset) = (calls.end, *total);
+            previous_end = calls.end;
+            offset = *total;
         }
         stall_start = stall_start.or(get_start(offset, previous_end));
         match stream.get_failure_time() {

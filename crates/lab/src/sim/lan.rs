@@ -238,7 +238,8 @@ impl Lan {
             stream.flow = None;
         } else if end == Some(FlowEnd::Finished) {
             // The driver closes the socket normally, so the application reads an end of stream.
-            (stream.flow, stream.is_inbound_finished) = (None, true);
+            stream.flow = None;
+            stream.is_inbound_finished = true;
         } else {
             stream.reset();
         }

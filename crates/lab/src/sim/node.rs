@@ -175,7 +175,8 @@ impl Node {
 
     /// Makes the node run at `now`, after the engine has changed its state.
     pub(super) fn wake(&mut self, now: Timestamp) {
-        (self.now, self.wake_time) = (now, now);
+        self.now = now;
+        self.wake_time = now;
         if let Some(lan) = &mut self.lan {
             lan.sockets.now = now;
         }
@@ -308,7 +309,8 @@ impl Node {
             if !must_advance && !self.lan.as_ref().is_some_and(Lan::has_input) {
                 break;
             }
-            (has_run, must_advance) = (true, false);
+            has_run = true;
+            must_advance = false;
             process.handle_inputs(local_now, &mut self.disk);
             if self.first_stored_policy.is_none() {
                 self.first_stored_policy.clone_from(&self.disk);

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use nestgate_node::{Edge, Gateway, StoreEvent};
 use nestgate_policy::SignedPolicy;
-use nestgate_runtime::Cycle;
+use nestgate_runtime::WakeupModerator;
 use nestgate_wire::Timestamp;
 
 use super::cpu::{CpuMeter, Work};
@@ -60,7 +60,7 @@ pub(super) struct Process {
     pub(super) timeout: Timestamp,
     pub(super) cpu: CpuMeter,
     /// The runtime's own batching rules.
-    cycle: Cycle,
+    cycle: WakeupModerator,
     cycle_end: Timestamp,
     /// Each with its arrival time on the gateway's clock.
     inputs: VecDeque<(Timestamp, ProcessInput)>,
@@ -151,6 +151,6 @@ impl Process {
 }
 
 /// A shop's own cycle would also read the scheduler statistics of the simulator's thread.
-fn create_cycle(now: Timestamp) -> Cycle {
-    Cycle::new(now)
+fn create_cycle(now: Timestamp) -> WakeupModerator {
+    WakeupModerator::new(now)
 }

@@ -130,7 +130,9 @@ impl Stream {
         self.is_inbound_finished &= self.inbound.len() <= RECEIVE_QUEUE_BYTES;
         self.inbound.truncate(RECEIVE_QUEUE_BYTES);
         self.outbound.clear();
-        (self.is_reset, self.flow, self.pending_tuple) = (true, None, None);
+        self.is_reset = true;
+        self.flow = None;
+        self.pending_tuple = None;
     }
 }
 
@@ -203,7 +205,8 @@ impl Sockets for HostSockets {
 
     fn close(&mut self, socket: SocketId) {
         let Some(stream) = self.streams.get_mut(&socket) else { return };
-        (stream.is_closed_by_application, stream.is_outbound_finished) = (true, true);
+        stream.is_closed_by_application = true;
+        stream.is_outbound_finished = true;
         self.mark_dirty(socket);
     }
 

@@ -8,7 +8,9 @@ fn record_history(seed: u64, thread_count: usize, log_path: Option<PathBuf>) -> 
     let text = include_str!("../../../../scenarios/hub-faults.toml");
     let mut scenario = Scenario::parse(text, Path::new("test.toml")).unwrap();
     scenario.shops.iter_mut().for_each(|group| group.count = 1);
-    (scenario.seed, scenario.run.warmup_s, scenario.run.duration_s) = (seed, 2.0, 14.0);
+    scenario.seed = seed;
+    scenario.run.warmup_s = 2.0;
+    scenario.run.duration_s = 14.0;
     simulate_history(scenario, thread_count, log_path)
 }
 
@@ -55,8 +57,10 @@ fn busy_datacenter_gives_one_history_for_any_thread_count() {
     let text = include_str!("../../../../scenarios/fleet.toml");
     let mut scenario = Scenario::parse(text, Path::new("test.toml")).unwrap();
     scenario.shops.iter_mut().for_each(|group| group.count = 3);
-    (scenario.hubs.count, scenario.faults) = (3, Vec::new());
-    (scenario.run.warmup_s, scenario.run.duration_s) = (0.0, 2.0);
+    scenario.hubs.count = 3;
+    scenario.faults = Vec::new();
+    scenario.run.warmup_s = 0.0;
+    scenario.run.duration_s = 2.0;
     let [serial, parallel] = [1, 4].map(|count| simulate_history(scenario.clone(), count, None));
     assert!(serial.len() > 1000 && serial == parallel);
 }

@@ -107,7 +107,8 @@ fn run_in_parallel<'a>(
                 let step_end = steps.start_next(&mut nodes);
                 step_state = lock_board();
                 step_state.step_end = step_state.step_end.and(step_end);
-                (step_state.steps, step_state.pending_nodes) = (Some(steps), nodes);
+                step_state.steps = Some(steps);
+                step_state.pending_nodes = nodes;
                 step_started.notify_all();
             } else if let Some(step_end) = step_state.step_end
                 && let Some(node) = step_state.pending_nodes.pop()
@@ -131,7 +132,8 @@ fn run_in_parallel<'a>(
         // The other threads would wait for ever for the step of a thread that has panicked.
         if let Err(panic) = catch_unwind(AssertUnwindSafe(&run_tasks)) {
             let mut step_state = lock_board();
-            (step_state.steps, step_state.step_end) = (None, None);
+            step_state.steps = None;
+            step_state.step_end = None;
             step_started.notify_all();
             resume_unwind(panic);
         }

@@ -59,7 +59,8 @@ impl BatchBuilder<Progress> {
             && span_micros <= MAX_SPAN_MICROS.min(last.span_micros + max_gap.as_micros() as u32)
             && let Some(total) = last.bytes.checked_add(bytes as u32)
         {
-            (last.span_micros, last.bytes) = (span_micros, total);
+            last.span_micros = span_micros;
+            last.bytes = total;
             return None;
         }
         self.push(time, |offset_micros| Progress {

@@ -204,7 +204,8 @@ impl Cluster {
         deployment.add_hub("hub-0", "east", vec![build_address("10.5.0.1", 4500)], 1);
         deployment.add_hub("hub-1", "west", vec![build_address("fd05::1", 4500)], 2);
         let config = deployment.add_connector("connector");
-        (config.intercept, config.workers) = (Some(InterceptConfig::default()), Some(2));
+        config.intercept = Some(InterceptConfig::default());
+        config.workers = Some(2);
         config.gateway.flow_log = Some("flows.jsonl".into());
         let uplinks = [LinkKind::Fiber, LinkKind::Lte].map(|kind| UplinkConfig {
             interface: Some(kind.to_string()),

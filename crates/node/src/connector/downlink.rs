@@ -77,7 +77,8 @@ impl LegReceiver<'_> {
             && peer.state.leg != Some(leg)
             && nestgate_proxy::is_handshake_start(packet)
         {
-            (peer.state.leg, peer.state.attach_counter) = (Some(leg), None);
+            peer.state.leg = Some(leg);
+            peer.state.attach_counter = None;
             replay_signals(now, peer, condition);
         }
         self.sessions.receive_packet(now, index, header, packet);
@@ -85,7 +86,8 @@ impl LegReceiver<'_> {
         if let Some(attachment) = peer.new_attachment.take() {
             // A shop sends a new attachment only through the hub that it names.
             tracing::debug!(shop = peer.name, ?attachment, "shop attached");
-            (peer.state.leg, peer.state.attach_counter) = (Some(leg), Some(attachment.counter));
+            peer.state.leg = Some(leg);
+            peer.state.attach_counter = Some(attachment.counter);
             if !attachment.graceful {
                 peer.reset_routes();
             }

@@ -41,7 +41,8 @@ impl<State> Peer<State> {
 
     /// Discards the hold-downs and loss history of all paths, which the previous hub has caused.
     pub(crate) fn reset_routes(&mut self) {
-        (self.selector, self.needs_routes) = (PathSelector::default(), true);
+        self.selector = PathSelector::default();
+        self.needs_routes = true;
     }
 
     pub(crate) fn get_status(&self, hub: Option<String>) -> SessionStatus {

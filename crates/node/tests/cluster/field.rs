@@ -29,7 +29,8 @@ fn run_call(network: &mut Network, seconds: u32, add_load: impl Fn(&mut Network)
 #[test]
 fn rate_follows_a_link_on_which_small_packets_bypass_the_queue() {
     let mut network = Network::new();
-    (network.link_bytes_per_s, network.max_priority_length) = (30e6 / 8.0, 400);
+    network.link_bytes_per_s = 30e6 / 8.0;
+    network.max_priority_length = 400;
     network.open_flow(SHOP, Transport::Tcp, "10.0.3.9:4000", "172.16.1.9:80").unwrap();
     run_call(&mut network, 5, |_| ());
     network.link_bytes_per_s = 5e6 / 8.0;
@@ -69,7 +70,8 @@ fn measure_heap_growth(operation: impl FnOnce()) -> i64 {
 fn send_short_stream(network: &mut Network) {
     let flow = network.open_flow(SHOP, Transport::Tcp, "10.0.3.9:4000", "172.16.1.9:80").unwrap();
     let (now, state) = (network.now, network.flows.get_mut(&(SHOP, flow)).unwrap());
-    (state.is_greedy, state.is_finished) = (false, true);
+    state.is_greedy = false;
+    state.is_finished = true;
     network.get_edge(SHOP).write_stream(now, flow, &[0, 1, 2]);
     network.get_edge(SHOP).finish_stream(now, flow);
 }

@@ -162,8 +162,8 @@ fn two_connectors_share_one_downlink_without_a_standing_queue() {
     let mut start_bytes = Vec::new();
     for tick in 0..750 {
         if tick == 250 {
-            (start_bytes, network.max_queue_delay) =
-                (list_read_bytes(&network), Default::default());
+            start_bytes = list_read_bytes(&network);
+            network.max_queue_delay = Default::default();
         }
         let now = network.now;
         network

@@ -123,7 +123,8 @@ impl Stream {
         self.readable.drain(..length);
         if self.readable.is_empty() && length > 0 {
             // The allocator gives this memory to the next flow with input, while it is still cached.
-            (self.readable, self.expected_length) = (VecDeque::new(), length);
+            self.readable = VecDeque::new();
+            self.expected_length = length;
         }
         self.held_length -= length;
         length

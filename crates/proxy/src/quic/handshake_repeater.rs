@@ -43,7 +43,8 @@ impl HandshakeRepeater {
             && let Some(packet) = find_handshake_packet(datagram)
         {
             self.packet = [packet, &[*generation]].concat();
-            (self.has_finished, self.copy_count) = (true, 0);
+            self.has_finished = true;
+            self.copy_count = 0;
             self.next_copy_at = now + self.interval;
         }
     }
@@ -61,7 +62,8 @@ impl HandshakeRepeater {
     /// Returns the packet if a copy is due.
     pub(crate) fn poll_packet(&mut self, now: Timestamp) -> Option<&[u8]> {
         (now >= self.poll_timeout()).then(|| {
-            (self.next_copy_at, self.copy_count) = (now + self.interval, self.copy_count + 1);
+            self.next_copy_at = now + self.interval;
+            self.copy_count += 1;
             &self.packet[..]
         })
     }

@@ -58,7 +58,8 @@ impl Session {
                 get_forward_micros(path).wrapping_sub(get_forward_micros(control)) as i32
             });
         if fastest.is_some_and(|path| path != control) {
-            (self.peer.clock_sample_path, self.peer.reported_at) = (fastest, None);
+            self.peer.clock_sample_path = fastest;
+            self.peer.reported_at = None;
         }
     }
 }

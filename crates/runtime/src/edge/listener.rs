@@ -117,7 +117,8 @@ impl Listeners {
                         }
                     }
                     Err(Refusal::NotReady) => {
-                        (listener.held, listener.is_readable) = (Some((socket, request)), false);
+                        listener.held = Some((socket, request));
+                        listener.is_readable = false;
                     }
                     Err(refusal) => debug!(?request.tuple, %refusal, "refused a connection"),
                 }

@@ -21,7 +21,7 @@ use tracing::debug;
 
 pub(super) use self::handover::StreamState;
 use crate::clock::get_time;
-use crate::cycle::Cycle;
+use crate::cycle::WakeupModerator;
 use crate::socket::{register_source, set_option, to_ip_address};
 use crate::worker::Source;
 
@@ -272,7 +272,7 @@ impl Streams {
     }
 
     /// Gives turns to urgent streams and then to the others, each for at most [`ITERATION_BUDGET`].
-    pub(super) fn serve(&mut self, edge: &mut impl Edge, cycle: &mut Cycle) {
+    pub(super) fn serve(&mut self, edge: &mut impl Edge, cycle: &mut WakeupModerator) {
         let start = get_time();
         while let Some(&Reverse((time, index))) = self.timers.peek()
             && time <= start
@@ -296,7 +296,7 @@ impl Streams {
     fn serve_queue(
         &mut self,
         edge: &mut impl Edge,
-        cycle: &mut Cycle,
+        cycle: &mut WakeupModerator,
         pop_index: impl Fn(&mut Self) -> Option<usize>,
     ) {
         let mut end = None;
@@ -323,7 +323,7 @@ impl Streams {
         edge: &mut impl Edge,
         now: Timestamp,
         index: usize,
-        cycle: &mut Cycle,
+        cycle: &mut WakeupModerator,
     ) {
         let Some(stream) = self.streams.get_mut(index) else { return };
         if stream.class.is_none() {

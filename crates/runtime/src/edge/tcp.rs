@@ -19,7 +19,7 @@ use super::tcp_packet::TcpPacket;
 use super::tun::TunDevice;
 use crate::clock::get_time;
 use crate::config::InterceptConfig;
-use crate::cycle::Cycle;
+use crate::cycle::WakeupModerator;
 use crate::socket::{create_socket, set_dscp};
 
 pub(super) struct TcpProxy {
@@ -48,7 +48,7 @@ impl TcpProxy {
         })
     }
 
-    pub(super) fn serve(&mut self, edge: &mut impl Edge, cycle: &mut Cycle) {
+    pub(super) fn serve(&mut self, edge: &mut impl Edge, cycle: &mut WakeupModerator) {
         self.listeners.serve(edge, &mut self.streams, &mut self.syns);
         self.streams.serve(edge, cycle);
     }

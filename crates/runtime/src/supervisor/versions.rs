@@ -9,7 +9,7 @@ use tracing::info;
 
 use super::Notification;
 use crate::event_log::{EventLog, LogEvent};
-use crate::worker::Notice;
+use crate::worker::WorkerEvent;
 
 /// Logs a policy version when the last worker reaches it. Workers call it, so times are exact.
 pub(super) struct VersionLog {
@@ -35,30 +35,34 @@ impl VersionLog {
     pub(super) fn forward_notice(
         &self,
         index: usize,
-        notice: Notice,
+        notice: WorkerEvent,
         supervisor: &Sender<Notification>,
     ) {
         let notification = match notice {
             // A fallback policy must not narrow the intercepted prefixes.
-            Notice::Event(Event::PolicyApplied { policy, group }) if policy.version().0 > 0 => {
+            WorkerEvent::Event(Event::PolicyApplied { policy, group })
+                if policy.version().0 > 0 =>
+            {
                 update_version(&self.applied, index, policy.version(), |version| {
                     info!(%version, "applied a policy");
                     self.log.record_events([LogEvent::PolicyApplied { version }]);
                 });
                 (index == 0).then_some(Notification::PolicyApplied(policy, group))
             }
-            Notice::Event(Event::PolicyAcknowledged(version)) => {
+            WorkerEvent::Event(Event::PolicyAcknowledged(version)) => {
                 update_version(&self.acknowledged, index, version, |version| {
                     self.log.record_events([LogEvent::PolicyAcknowledged { version }]);
                 });
                 None
             }
-            Notice::Event(event @ (Event::ShopAddresses(_) | Event::Reachability(_))) => {
+            WorkerEvent::Event(event @ (Event::ShopAddresses(_) | Event::Reachability(_))) => {
                 (index == 0).then_some(Notification::RuleEvent(event))
             }
-            Notice::Event(Event::Drained) => Some(Notification::WorkerDrained(index)),
-            Notice::Event(_) => None,
-            Notice::Roster(roster) => (index == 0).then_some(Notification::RosterChanged(roster)),
+            WorkerEvent::Event(Event::Drained) => Some(Notification::WorkerDrained(index)),
+            WorkerEvent::Event(_) => None,
+            WorkerEvent::Roster(roster) => {
+                (index == 0).then_some(Notification::RosterChanged(roster))
+            }
         };
         // The supervisor outlives its workers.
         let _ = notification.map(|notification| supervisor.send(notification));

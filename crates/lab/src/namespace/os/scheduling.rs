@@ -130,8 +130,8 @@ impl CoreLayout {
             emulator_cores = shared_cores.split_off(core_count - shard_count);
         } else if shops.is_empty() && gateways.iter().any(|gateway| gateway.role == Role::Hub) {
             // One shard fills the datagrams to the shops' machines better than several.
-            (shard_count, datacenter_shard_count) =
-                (1, core_count.div_ceil(CORES_PER_DATACENTER_SHARD));
+            shard_count = 1;
+            datacenter_shard_count = core_count.div_ceil(CORES_PER_DATACENTER_SHARD);
         }
         let is_heavy = !shop_cores.is_empty() || process_count < shops.len();
         if is_single_machine && is_heavy && datacenter_worker_count <= shared_cores.len() / 2 {

@@ -107,7 +107,8 @@ impl Stream {
 
     fn add_written(&mut self, length: usize) {
         self.written += length as u64;
-        (self.unanswered_length, self.next_read_at) = (0, Timestamp::ZERO);
+        self.unanswered_length = 0;
+        self.next_read_at = Timestamp::ZERO;
         self.confirm_interval = CONFIRM_INTERVALS[0];
     }
 
