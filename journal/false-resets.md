@@ -28,3 +28,8 @@ This is still no proof. A firewall that answers from the connector's address and
 One soak had a slowly read upload stall for 6.4 s after both connectors were cut, 3 s apart. Another upload of that session ran, so the bytes waited
 between the connector and the server. The times fit the backoff of the kernel's zero-window probes, whose answers each cut loses; no packets were captured.
 `TCP_RTO_MAX_MS` would bound it, but also shortens the time after which the kernel gives up on a connection. It was not tried.
+
+## Fuzz seed 6635
+
+A connector that was upgraded while the store was down kept a policy that denied bulk, so a download never ended. The fault was the simulator's:
+its new watch did not start with the present version, as the real store client's does.

@@ -101,17 +101,18 @@ impl Store {
             {
                 continue;
             }
-            let update = match std::mem::replace(&mut self.watches[index], watch) {
-                Some((start_count, seen)) if start_count == node.start_count => {
-                    (seen != version).then(|| StoreEvent::PolicyChanged(self.committed.clone()))
-                }
-                _ => Some(StoreEvent::RosterChanged(environment.deployment.roster.clone())),
-            };
+            let previous = std::mem::replace(&mut self.watches[index], watch);
+            let is_new = previous.is_none_or(|(start_count, _)| start_count != node.start_count);
+            let roster =
+                is_new.then(|| StoreEvent::RosterChanged(environment.deployment.roster.clone()));
+            // A new watch starts with the present version. An upgraded gateway reads none itself.
+            let has_update = if is_new { reads.is_empty() } else { previous != watch };
+            let update = has_update.then(|| StoreEvent::PolicyChanged(self.committed.clone()));
             let answers = reads.into_iter().map(|request_id| StoreEvent::PolicyRead {
                 request_id,
                 policy: self.committed.clone(),
             });
-            for event in update.into_iter().chain(answers) {
+            for event in roster.into_iter().chain(update).chain(answers) {
                 let input = Input::Reply(node.start_count, ProcessInput::Store(event));
                 node.inbox.push(now + self.latency, input);
             }
