@@ -33,3 +33,8 @@ between the connector and the server. The times fit the backoff of the kernel's 
 
 A connector that was upgraded while the store was down kept a policy that denied bulk, so a download never ended. The fault was the simulator's:
 its new watch did not start with the present version, as the real store client's does.
+
+## Fuzz seed 9188
+
+A connector was upgraded every 0.5 s. The shop saw a process's instance only after its successor's, took it for the newer one and retired the successor,
+which then reset its flows. An instance that precedes the present one is now ignored.

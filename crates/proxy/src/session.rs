@@ -451,7 +451,10 @@ impl Session {
     /// Returns whether `instance` is the peer's present one. A new one means that the peer has
     /// lost its flows, so they end here too, and nothing is replayed.
     fn accept_instance(&mut self, instance: u64) -> bool {
-        if self.retired_instances.contains(&instance) {
+        // A slow path can complete a handshake of a process that has been replaced since.
+        let is_replaced =
+            self.peer.instance.is_some_and(|it| handover::is_predecessor(instance, it));
+        if is_replaced || self.retired_instances.contains(&instance) {
             return false;
         }
         if let Some(previous) = self.peer.instance.filter(|&previous| previous != instance) {

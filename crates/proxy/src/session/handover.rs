@@ -81,3 +81,31 @@ impl Session {
 pub(super) fn is_continuation(previous: u64, instance: u64) -> bool {
     (previous ^ instance) & !PROCESS_MASK == 0
 }
+
+/// Whether the process with `instance` held the flows before the one with `current`.
+pub(super) fn is_predecessor(instance: u64, current: u64) -> bool {
+    let upgrade_count = current.wrapping_sub(instance) & PROCESS_MASK;
+    is_continuation(instance, current) && (1..=PROCESS_MASK / 2).contains(&upgrade_count)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use nestgate_wire::SecretKey;
+    use rand::SeedableRng;
+
+    use super::*;
+    use crate::quic::tls::Credentials;
+    use crate::side::Side;
+
+    #[test]
+    fn late_handshake_of_a_predecessor_does_not_retire_its_successor() {
+        let key = SecretKey::from_seed([1; 32]);
+        let credentials = Arc::new(Credentials::new(Side::Shop, &key));
+        let rng = &mut SeedableRng::seed_from_u64(1);
+        let mut session = Session::new(Timestamp::ZERO, credentials, key.derive_public_key(), rng);
+        let results = [0x7fe, 0x700, 0x7ff, 0x700, 0x8ff].map(|it| session.accept_instance(it));
+        assert_eq!(results, [true, true, false, true, true]);
+    }
+}
