@@ -72,6 +72,7 @@ The last column marks entries whose design or results were replaced.
 | --- | --- | --- |
 | [batching](batching.md) | the cost of a packet | partly: [datapath-cost](datapath-cost.md) |
 | [datapath-cost](datapath-cost.md) | each redesign of the data path, and the roofline | |
+| [connector-cost](connector-cost.md) | the connector's redesigns: merged acknowledgements, coalescing and buffers | |
 | [hub-datapath](hub-datapath.md) | the hub's redesigns, its receive ring, and each batching rule | |
 | [shop-memory](shop-memory.md) | a shop's resident memory | |
 | [large-packets](large-packets.md) | large QUIC packets for video and bulk | |

@@ -44,7 +44,7 @@ Each row changes one thing against the row that it names.
 | P | prefetching the 7 KB of a subflow (busy, 35 shops) | 0.53, 0.54 | | 0.50, 0.50 | | nothing on a pinned worker; not worth `unsafe` |
 
 - **One acknowledgement stream** was built only as far as E. The outer feedback ends at the hub and the reports at the connector, so they
-  cannot be one message. Both already share the outer packets of voice.
+  cannot be one message. [connector-cost.md](connector-cost.md) builds and measures the rest.
 - The hub's other redesigns, and each batching rule, are in [hub-datapath.md](hub-datapath.md). Two guesses here were wrong: that copies
   cost only their 4.7% of the profile, and that packet rings gain nothing because they keep the kernel's receive stack.
 - The connector's scan of its legs is now one lookup, and idle paths get no turn of the scheduler. Neither was measured alone.
