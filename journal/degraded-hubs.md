@@ -46,3 +46,20 @@ Simulated, with four of nine shops on the faulty hub, one seed, before the probe
 
 A hub that freezes four times a second is left after the third freeze. From 1 s after each of the faults in
 `scenarios/failover/*-hub.toml`, calls have 99.9% delivery and meet 30 ms, on five seeds.
+
+## Complaints
+
+Over ten seeds and seven faults, 56 of 280 departures took over 1 s, and the longest 4.3 s. The test was fast enough, but a shop with little traffic started it late.
+
+| option | verdict |
+| --- | --- |
+| The loss of the hub's leg starts the tests | Not built. A burst of a few packets on a busy leg would start hundreds of tests, and it misses the shops' side. |
+| Pad keepalives to find a size limit | Not built. It costs about 30 kbit/s per shop. |
+| A shop's finding starts the tests of the hub's other shops | Chosen. No shop moves on another's word, so a false complaint costs only tests, and their backoff still applies. |
+| Measure a session's loss every 50 ms instead of 250 | It gained 0.1 s on loss from the connectors, and left 15 of 952 over 1 s. The commit "Measure a session's loss every 50 ms" is reverted: `overload-leg` then had 33 ms against its 30. That scenario varies as much with unrelated changes, so it is worth another try. |
+
+With the complaints, the probe rate doubles from the first one-sided loss, and shops leave within 20 ms instead of 100; these were not measured separately.
+On 30 other seeds, 25 of 952 departures take over 1 s. One took 2.7 s, because its first test ended without a finding. With 60 shops instead of nine, 3 of 1,148 take
+over 1 s, and the longest 1.15 s. No shop moved twice, and none left the healthy hub.
+
+False switches were counted with 30 shops on one uplink each (up to 30% loss, bursts or jitter), in 50 runs of 120 s: 259 before, and 268 after.
