@@ -19,6 +19,7 @@ The last column marks entries whose design or results were replaced.
 | entry | subject | superseded |
 | --- | --- | --- |
 | [controller-state-machine](controller-state-machine.md) | the present controller: three rate laws, and its constants | |
+| [feedback-window](feedback-window.md) | a measured window, shares beside a call, and each mechanism removed alone | |
 | [congestion-signals](congestion-signals.md) | marks against explicit feedback | |
 | [controller-alternatives](controller-alternatives.md) | rate rules, estimators and coupling | partly: [controller-state-machine](controller-state-machine.md) |
 | [rate-controller](rate-controller.md) | the first controller and its constants | yes: [controller-state-machine](controller-state-machine.md) |

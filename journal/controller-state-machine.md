@@ -1,6 +1,7 @@
 # The controller as a state machine
 
 This entry supersedes `rate-controller.md`, `cruise.md`, `jitter-and-loss.md` and `thin-senders.md`, and the parts of `noisy-hosts.md` on caution.
+`feedback-window.md` continues it, and supersedes its window and its misses.
 
 ## Problem
 
