@@ -293,7 +293,7 @@ Both scenarios kill the busiest hub, restart it, push a policy, and then kill a 
 | harness lateness at p99 | 2 ms | **11 ms** | **27 ms** |
 | one way between machines at p99 | | 16 ms | 30 ms |
 
-The delay between machines exceeds the [jitter that the gateways tolerate](../docs/overload.md#limits) between hub and connector. That is the probable cause of the
+The delay between machines exceeded the 8 ms of jitter that the gateways then tolerated between hub and connector. That is the probable cause of the
 late streams, the missing payload and the stalls of a few seconds. The cause of the 38 s stall is unknown.
 
 `failover-storm`, with 1,050 shops on 26 machines, kept all invariants and reset no flow. Its longest stall was 2.5 s, and 139 ms for payments
@@ -311,3 +311,31 @@ with the harness 12 ms late. It also runs on one machine with [hosted shops](../
 | 60 | 4,200 | 220 | 40.2 | 37.3 | 0.62 | 0.65 | 26 ms |
 
 Hubs used half of their two workers, so these are not capacities. [performance.md](../docs/performance.md) has those.
+
+## A fourth attempt, without the starvation by jitter
+
+The starvation at 12 ms of jitter had three causes, which are [fixed](overload.md#delay-that-the-traffic-did-not-cause). The runs at full size that should have shown the effect gave no result.
+
+**Small runs, on a build from before the last changes.** 3 hubs on unselected machines with 8 cores, 40 s, with the hub crash and the site failure. Both are void, and kept all invariants.
+
+| | an eighth of `fleet-thin` | a twentieth of `fleet-wide` |
+| --- | --- | --- |
+| payload, Gbit/s; its limit | 1.070; 1.05 | 2.006; 2.0 |
+| longest stall; of payments and voice on fiber | 3.8 s in 2 shops over 3 s; 0.22 s | 2.3 s; 0.28 s |
+| voice pooled; control stream pooled; worst shop above its own | 41; 22; 49 ms | 38; 20; 68 ms |
+| harness lateness at p99 | 7.8 ms | 7.3 ms |
+
+- Three of the 15 machines lost 1.5 to 2.3 cores to their hosts. A probe of 4 s, which alternates work and sleep on every core, ranked two of them worst.
+- The shop with the 3.8 s stall was on one of those. Its fiber yielded to the delay spikes and fell from 6 to about 3 Mbit/s, so video took fiber and LTE, and bulk arrived in bursts over the satellite.
+- Hubs had a bulk limit in 0 to 8% of their legs' intervals, and never one for video.
+
+**The full `fleet-thin` was lost.** 230 machines were held for 16 minutes, 6 of them idle by accident, and that used nearly all the machine time there was. The run on 138 of them did not end within 270 s.
+Two machines had exited with a TCP reset from machine 0, and the others were still waiting. Those two had gateway logs, so the run itself had started. The probable place is the second `Cluster::connect`, for the records:
+137 machines connect at once to a listener that is polled every 20 ms, and machine 0 then waits 300 s for the missing ones. An overflow of the listen backlog would fit, and was not checked. The machines were released
+without their logs. A follower should repeat a connection that is reset; that is not built.
+
+**The smaller runs after it** are in [the manual](../docs/fleet.md#measurements). In the quarter of `fleet-thin`, the four shops that the report names as worst, for voice, stalls and late bytes, were all on one machine.
+The datagram at 154 ms reached a shop whose machine lost 1.4 cores to its host; a pause [inside the write](write-deadline.md) would explain it, but that was not traced.
+`failover-storm` ran to its end, but its records were not collected, and `fleet-wide` on 6 and 10 hubs never started: the script gave all runs one port, and idle machines joined the wrong one.
+
+So the final code has no `fleet-thin`, `fleet-wide` or `failover-storm` at full size on several machines, and no series of hub counts. The 38 s stall remains untraced.

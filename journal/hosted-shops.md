@@ -59,3 +59,19 @@ In one benchmark the virtual cores waited for their host for 57 to 67% of the ti
 336 ms late. `failover-storm` had the harness 4.6 s late, stalls of 20 s in the hosted shops, and 3 resets in one shop. Hosted runs need the whole of their 32 cores.
 A repetition met the same contention (39 to 57%), with 0.44 Gbit/s and stalls of 17 s. These were the only hosted runs at full size with the new congestion controller,
 so they do not exclude a regression since the valid runs.
+
+## Equal cores for both kinds
+
+The batches differed because the two kinds of run scheduled the data centre differently. Hosted runs reserved its cores. Beside pinned shop processes, hubs and connectors
+shared theirs with emulator threads of higher priority. A preempted worker measures a higher utilization, lengthens its cycle, and sends larger batches. Both now reserve cores.
+
+Cells are the difference of hosted from all-process runs, from `benchmarks/compare_hosted_shops.py` on shared hosts.
+
+| | hub cores | connector cores | hub's sent batch | connector's received batch | connector's sent batch |
+| --- | --- | --- | --- | --- | --- |
+| before, one pair | -23% | -13% | +19% | -51% | -24% |
+| reserved cores, one pair on the same host | -4% | -1% | -3% | -22% | -10% |
+| a later build on a quieter host, one pair | -4% | -3% | -2% | -9.5% | -0.5% |
+| medians of three pairs there, before the last changes to a connector's batching | -1.4% | +0.6% | -0.8% | -12.3% | -0.2% |
+
+The remaining difference follows the host's noise: the control stream had about 2.9 ms beside 140 processes and 1.3 ms with hosted shops. That is a correlation, not a proof.

@@ -197,3 +197,10 @@ Rejected, and not kept in history because they were run-time switches of one exp
 - **A real hub has two states.** Its least wait is 0.1 ms, or 8 to 15 ms for about 0.3 s, during which it forwards up to a fifth less. Voice passes it twice, so these episodes set the p99.
   Whether the host or the hub's cache misses cause the loss is not known. "Try a triple weight for a worker's delay above 7 ms" gave 47 ms in one void run, cost the simulated hub 1% of its
   goodput, and is reverted. A target of 3.4 ms with higher gains took the simulated hub below 90% of its capacity. A signal from the hub's utilization was not tried.
+
+The final nine runs are in [the manual](../docs/overload.md#real-sockets), and each misses a limit. Their build lacked the last changes to a connector's batching and to handshakes.
+The three misses after the load are single spikes of 30 to 86 ms, 1.4 to 1.8 s after bulk had ended. They are not traced; the gateways still purge free pages, which is the first suspect.
+`hub-share` on one hub worker carried its whole load on 0.83 and 0.93 cores, with voice at 33 and 52 ms.
+
+A review by reading found a fault that is not fixed. After a hub's stall of over 100 ms, old packets count as having waited 0 ms and the next ones 10 ms, so a report's arrival time
+can fall. The shop then computes one sample interval of 4,295 s, which resets its rate filters.
