@@ -13,6 +13,7 @@ The last column marks entries whose design or results were replaced.
 | [handshake-hardening](handshake-hardening.md) | floods, copied disks, dropped ports and firewall rejects | |
 | [correctness-review](correctness-review.md) | a review for wrong answers: what it fixed and left | |
 | [design-review](design-review.md) | a review of the first release's code | partly: [handshake-hardening](handshake-hardening.md) and [af-xdp](af-xdp.md) change what it left |
+| [design-work-list](design-work-list.md) | the items of the second design review that were not followed | |
 
 ## Congestion control
 
