@@ -203,4 +203,4 @@ The three misses after the load are single spikes of 30 to 86 ms, 1.4 to 1.8 s a
 `hub-share` on one hub worker carried its whole load on 0.83 and 0.93 cores, with voice at 33 and 52 ms.
 
 A review by reading found a fault that is not fixed. After a hub's stall of over 100 ms, old packets count as having waited 0 ms and the next ones 10 ms, so a report's arrival time
-can fall. The shop then computes one sample interval of 4,295 s, which resets its rate filters.
+can fall. The shop then computed one sample interval of 4,295 s, which reset its rate filters. A step back now counts as one interval of 25 ms.

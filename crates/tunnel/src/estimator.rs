@@ -8,7 +8,11 @@ use nestgate_wire::frame::Feedback;
 use nestgate_wire::{DRAIN_PERIOD, PacketCounts, PathSignal, Timestamp};
 
 use self::jitter::{DelaySample, JitterFilter};
+use crate::receiver::MAX_FEEDBACK_DELAY;
 
+/// A hub subtracts its socket wait from arrival times, so they can step back after a stall. This is
+/// far above that wait, and far below the 72 minutes after which the times wrap.
+const MAX_STEP_BACK_MICROS: u32 = 1_000_000;
 /// The queue budget of a path with real-time traffic: a tenth of the 5 ms that a call may lose
 /// in a round trip, as both directions, bursts and the scheduling of three gateways share that.
 const REALTIME_BUDGET: f64 = 0.0005;
@@ -190,8 +194,13 @@ impl Estimator {
     }
 
     fn update_rate_and_loss(&mut self, previous: &Feedback, feedback: &Feedback) {
-        let interval =
-            f64::from(feedback.received_at.wrapping_sub(previous.received_at).max(1)) / 1e6;
+        let is_earlier = (1..MAX_STEP_BACK_MICROS)
+            .contains(&previous.received_at.wrapping_sub(feedback.received_at));
+        let interval = if is_earlier {
+            MAX_FEEDBACK_DELAY.as_secs_f64()
+        } else {
+            f64::from(feedback.received_at.wrapping_sub(previous.received_at).max(1)) / 1e6
+        };
         let byte_count = f64::from(feedback.byte_count.wrapping_sub(previous.byte_count));
         self.sample_interval = interval;
         self.sample_rate = (byte_count / interval).min(1e11);
@@ -414,6 +423,15 @@ mod tests {
             estimator.handle_feedback(now, feedback, 10_000);
         }
         assert!((estimator.serialization.get() - 0.0012).abs() < 1e-6);
+    }
+
+    #[test]
+    fn arrival_time_that_steps_back_gives_a_usual_interval() {
+        let mut estimator = Estimator::default();
+        let [previous, feedback] = [2_000_000, 1_990_000]
+            .map(|received_at| Feedback { received_at, ..Feedback::default() });
+        estimator.update_rate_and_loss(&previous, &feedback);
+        assert_eq!(estimator.sample_interval, 0.025);
     }
 
     #[test]
