@@ -110,3 +110,10 @@ Simulated.
 
 In namespaces, on an overloaded machine and an intermediate build, `carrier-throttle` passed three seeds. `lossy-links` failed two and `realtime-overload` one, with 3 to 15 ms
 inside a gateway at p99. In one simultaneous pair under such noise, `lossy-links` had 39% goodput before and 46% after. These runs judge the host, and do not replace runs on an idle one.
+
+## After the merge with the data path's changes
+
+Seeds 1 to 20 of `lossy-links` all pass. Of `crash-in-brownout`, seed 5 now fails and seed 15 passes: all four LTE-only shops miss, the worst with 268 kbit/s,
+where other seeds give about 1,000. In its trace, such a shop's queue delay is 4 to 6 ms against a target of 8, and yet its estimate stays under 600 kbit/s.
+Its `spike_level` rises from 0.1 to 0.9 in 30 s, as it does in the other traced shops on that carrier. So the spike filter probably takes the shared queue's
+variation for an unsteady link, and stops the growth. No change was tried.
