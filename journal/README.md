@@ -93,7 +93,8 @@ The last column marks entries whose design or results were replaced.
 | [field-cases](field-cases.md) | failures reported for similar products, and their tests | |
 | [differential-test](differential-test.md) | random socket calls against a router | |
 | [promise-check](promise-check.md) | the independent check, mutants and a soak | partly: [promises-behind-a-router](promises-behind-a-router.md) |
-| [promises-behind-a-router](promises-behind-a-router.md) | the same check with a router and degraded nodes | |
+| [promises-behind-a-router](promises-behind-a-router.md) | the same check with a router and degraded nodes | partly: [independent-review](independent-review.md) |
+| [independent-review](independent-review.md) | a review of changed tests and of the store; the repeated check and soak | |
 
 ## Runs
 
