@@ -30,7 +30,7 @@ race: a gateway could write its policy before the filler, which aborted one run.
 | With over 40 watched connectors, the last services could not fail over. | fixed |
 | The hub's receive ring could reorder a GRO batch and a datagram. | fixed |
 | A late report could shrink the window below one packet. | fixed |
-| After a hub's stall of over 100 ms, its corrected arrival time can step back, and `update_rate_and_loss` wraps that into an interval of 4,295 s. | open; one wrong rate sample |
+| After a hub's stall of over 100 ms, its corrected arrival time can step back, and `update_rate_and_loss` wraps that into an interval of 4,295 s. | fixed after the build that the check below ran on |
 
 ## The check on `3604743`
 
