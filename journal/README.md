@@ -100,6 +100,7 @@ The last column marks entries whose design or results were replaced.
 
 | entry | subject | superseded |
 | --- | --- | --- |
+| [final-measurements](final-measurements.md) | the second release against the first, with every failed and void run | |
 | [second-release-checks](second-release-checks.md) | the comparison with the first release, and the open faults of the last checks | yes: earlier code; its faults are traced in [false-resets](false-resets.md) and [differential-test](differential-test.md) |
 | [fleet](fleet.md) | every run on several machines, void ones included | |
 | [baseline](baseline.md) | early builds against the first working one, `94d74b4` | yes: earlier code |
