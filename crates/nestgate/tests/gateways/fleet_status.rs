@@ -65,12 +65,6 @@ fn failing_payments_and_loss_rank_a_shop_as_worst_and_a_dead_shop_stays_listed()
         .iter()
         .for_each(|shop| network.wait_for_row(shop, &["healthy", env!("CARGO_PKG_VERSION")]));
 
-    // This server accepts a connection, and never answers.
-    let hung_address = build_address(SERVERS[1][0], PAYMENT_PORT);
-    let _listener = network.servers[1].enter(|| TcpListener::bind(hung_address)).unwrap();
-    let mut till = network.lans[0].connect_tcp(hung_address);
-    till.write_all(b"request").unwrap();
-
     let address = build_address(SERVERS[0][0], PAYMENT_PORT);
     for _ in 0..3 {
         network.lans[1].enter(|| TcpStream::connect(address)).unwrap_err();
@@ -83,6 +77,13 @@ fn failing_payments_and_loss_rank_a_shop_as_worst_and_a_dead_shop_stays_listed()
     let (_, output) = network.run_fleet_command(&format!("{STATUS_COMMAND} --worst 2 --json"));
     let shops: Vec<Value> = serde_json::from_str(&output).unwrap();
     assert_eq!(shops.iter().map(|shop| &shop["name"]).collect::<Vec<_>>(), ["shop-2", "shop-3"]);
+
+    // This server accepts a connection, and never answers. That degrades shop-1 after 10 s, so it
+    // must follow the ranking.
+    let hung_address = build_address(SERVERS[1][0], PAYMENT_PORT);
+    let _listener = network.servers[1].enter(|| TcpListener::bind(hung_address)).unwrap();
+    let mut till = network.lans[0].connect_tcp(hung_address);
+    till.write_all(b"request").unwrap();
 
     let listener = network.servers[0].enter(|| TcpListener::bind(address)).unwrap();
     exchange_bytes(&network.lans[1].connect_tcp(address), &accept_stream(&listener), 100);
