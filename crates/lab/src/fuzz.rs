@@ -1,6 +1,8 @@
 //! Runs random scenarios in the simulator, and reduces the failing ones.
 
 mod generate;
+mod overlap;
+mod random;
 
 use std::fs;
 use std::ops::Range;
@@ -11,28 +13,67 @@ use std::thread;
 
 use anyhow::Context;
 
-pub use self::generate::generate_scenario;
 use crate::report::Report;
 use crate::scenario::{Plan, Scenario};
 use crate::sim::{SimOptions, Stack, StoreModel, evaluate_simulation};
+
+pub use self::overlap::FAULT_PAIR_COUNT;
+
+/// A family of random scenarios. A seed selects one scenario of each.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Family {
+    /// Up to ten independent faults, on impaired links.
+    Mixed,
+    /// A fault during the recovery from another, on steady links.
+    Overlap,
+}
+
+impl Family {
+    /// Every family.
+    pub const ALL: [Self; 2] = [Self::Mixed, Self::Overlap];
+
+    /// Returns the family with `name`.
+    pub fn find(name: &str) -> anyhow::Result<Self> {
+        match name {
+            "mixed" => Ok(Self::Mixed),
+            "overlap" => Ok(Self::Overlap),
+            _ => anyhow::bail!("expected mixed or overlap, found `{name}`"),
+        }
+    }
+
+    /// Draws the scenario of `seed`.
+    pub fn generate_scenario(self, seed: u64) -> Scenario {
+        match self {
+            Self::Mixed => generate::generate_scenario(seed),
+            Self::Overlap => overlap::generate_scenario(seed),
+        }
+    }
+
+    /// Without a quorum no gateway starts, which the time limit of `Overlap` does not allow for.
+    fn select_store(self, seed: u64) -> StoreModel {
+        if self == Self::Mixed && seed % 2 == 1 { StoreModel::Etcd } else { StoreModel::File }
+    }
+}
 
 /// What to fuzz.
 #[derive(Clone, Debug)]
 pub struct FuzzOptions {
     /// The gateways under test.
     pub stack: Stack,
+    /// The families to run for each seed.
+    pub families: Vec<Family>,
     /// The seeds to run.
     pub seeds: Range<u64>,
     /// The number of simulations that run at the same time.
     pub job_count: usize,
     /// Whether a failing scenario is reduced before it is written.
     pub minimize: bool,
-    /// Where failing scenarios are written, as `fuzz-SEED.toml`. The file of a seed also exists
+    /// Where failing scenarios are written, each under its name. The file also exists
     /// while it runs, so a crash or a hang leaves it behind.
     pub output_directory: PathBuf,
 }
 
-/// A seed whose scenario failed.
+/// A scenario that failed.
 #[derive(Clone, Debug)]
 pub struct Failure {
     /// The scenario file.
@@ -43,10 +84,10 @@ pub struct Failure {
     pub verdict: String,
 }
 
-/// Runs every seed, and passes each result to `handle_result` as soon as it is known.
+/// Runs every seed, and passes its failures to `handle_result` as soon as they are known.
 pub fn run_seeds(
     options: &FuzzOptions,
-    mut handle_result: impl FnMut(Option<Failure>),
+    mut handle_result: impl FnMut(Vec<Failure>),
 ) -> anyhow::Result<()> {
     fs::create_dir_all(&options.output_directory)
         .with_context(|| format!("cannot create {}", options.output_directory.display()))?;
@@ -64,8 +105,17 @@ pub fn run_seeds(
     })
 }
 
-fn run_seed(options: &FuzzOptions, seed: u64) -> anyhow::Result<Option<Failure>> {
-    let store = if seed.is_multiple_of(2) { StoreModel::File } else { StoreModel::Etcd };
+fn run_seed(options: &FuzzOptions, seed: u64) -> anyhow::Result<Vec<Failure>> {
+    let families = options.families.iter();
+    families.filter_map(|&family| run_scenario(options, family, seed).transpose()).collect()
+}
+
+fn run_scenario(
+    options: &FuzzOptions,
+    family: Family,
+    seed: u64,
+) -> anyhow::Result<Option<Failure>> {
+    let store = family.select_store(seed);
     let sim_options = SimOptions { store, thread_count: Some(1), ..SimOptions::new(options.stack) };
     let judge = |scenario: &Scenario| {
         evaluate_simulation(
@@ -76,8 +126,8 @@ fn run_seed(options: &FuzzOptions, seed: u64) -> anyhow::Result<Option<Failure>>
             &|_| (),
         )
     };
-    let mut scenario = generate_scenario(seed);
-    let path = options.output_directory.join(format!("fuzz-{seed}.toml"));
+    let mut scenario = family.generate_scenario(seed);
+    let path = options.output_directory.join(format!("{}.toml", scenario.name));
     write_scenario(&path, &scenario, store, "did not finish")?;
     let mut report = judge(&scenario)?;
     if report.exit_status == 0 {
@@ -86,7 +136,7 @@ fn run_seed(options: &FuzzOptions, seed: u64) -> anyhow::Result<Option<Failure>>
     }
     let mut index = 0;
     while options.minimize
-        && let Some(candidate) = list_reductions(&scenario).into_iter().nth(index)
+        && let Some(candidate) = list_reductions(&scenario, family).into_iter().nth(index)
     {
         let candidate_report = judge(&candidate)?;
         if get_failure_key(&candidate_report) == get_failure_key(&report) {
@@ -108,7 +158,7 @@ fn get_failure_key(report: &Report) -> Option<usize> {
 }
 
 /// Lists the valid scenarios that have one group, flow, fault, uplink or impairment less.
-fn list_reductions(scenario: &Scenario) -> Vec<Scenario> {
+fn list_reductions(scenario: &Scenario, family: Family) -> Vec<Scenario> {
     let mut candidates = Vec::new();
     let mut add_candidate = |reduce: &dyn Fn(&mut Scenario)| {
         let mut candidate = scenario.clone();
@@ -118,8 +168,8 @@ fn list_reductions(scenario: &Scenario) -> Vec<Scenario> {
             candidates.push(candidate);
         }
     };
-    // The first fault is the push that lifts every denial.
-    for index in 1..scenario.faults.len() {
+    // The first fault of `Mixed` is the push that lifts every denial.
+    for index in usize::from(family == Family::Mixed)..scenario.faults.len() {
         add_candidate(&|candidate| drop(candidate.faults.remove(index)));
     }
     for (index, group) in scenario.shops.iter().enumerate() {
@@ -129,7 +179,8 @@ fn list_reductions(scenario: &Scenario) -> Vec<Scenario> {
         for name in group.flows.keys() {
             add_candidate(&|candidate| candidate.shops[index].flows.retain(|key, _| key != name));
         }
-        for uplink in 0..group.uplinks.len() {
+        // The time limit of `Overlap` depends on the uplinks that remain.
+        for uplink in (0..group.uplinks.len()).filter(|_| family == Family::Mixed) {
             add_candidate(&|candidate| drop(candidate.shops[index].uplinks.remove(uplink)));
         }
     }
@@ -174,8 +225,8 @@ mod tests {
 
     #[test]
     fn generated_scenarios_are_valid_and_survive_a_round_trip() {
-        for seed in 0..300 {
-            let scenario = generate_scenario(seed);
+        let seeds = 0..FAULT_PAIR_COUNT;
+        for scenario in seeds.flat_map(|seed| Family::ALL.map(|it| it.generate_scenario(seed))) {
             assert_eq!(Scenario::parse(&scenario.to_toml(), &scenario.path).unwrap(), scenario);
         }
     }
@@ -186,6 +237,7 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let options = FuzzOptions {
             stack: Stack::find("uncoupled").unwrap(),
+            families: vec![Family::Mixed],
             seeds: 0..2,
             job_count: 2,
             minimize: true,
@@ -196,7 +248,10 @@ mod tests {
         assert!(!failures.is_empty());
         for failure in failures {
             let scenario = Scenario::load(&failure.path).unwrap();
-            assert!(scenario.to_toml().len() < generate_scenario(scenario.seed).to_toml().len());
+            assert!(
+                scenario.to_toml().len()
+                    < generate::generate_scenario(scenario.seed).to_toml().len()
+            );
             let sim_options = SimOptions { store: failure.store, ..SimOptions::new(options.stack) };
             let plan = Arc::new(Plan::new(scenario).unwrap());
             let report = evaluate_simulation(plan, &sim_options, None, None, &|_| ()).unwrap();

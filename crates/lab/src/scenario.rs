@@ -15,7 +15,7 @@ use std::path::{Path, PathBuf};
 pub use check::{Aggregation, Check, Metric, SettleOn, ShopFilter};
 pub use curve::Curve;
 pub use fault::{
-    CutPeer, Degradation, Disk, Fault, FaultAction, FaultDirection, FaultKind, HubTarget,
+    CutPeer, CutScope, Degradation, Disk, Fault, FaultAction, FaultDirection, FaultKind, HubTarget,
     NatChange, ScheduledFault,
 };
 pub use format::*;

@@ -5,7 +5,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use nestgate_lab::fuzz::{FuzzOptions, run_seeds};
+use nestgate_lab::fuzz::{Family, FuzzOptions, run_seeds};
 use nestgate_lab::scenario::{Metric, Plan, Scenario};
 use nestgate_lab::sim::{SimOptions, Stack, StoreModel, evaluate_simulation};
 
@@ -52,20 +52,25 @@ fn every_overload_scenario_passes() {
     run_scenarios("overload");
 }
 
-/// `nestgate lab fuzz --seed N --count 1` reduces a seed that fails here.
 #[test]
 fn fixed_fuzz_seeds_pass() {
+    run_fuzzer(Family::Mixed, 300);
+}
+
+/// `nestgate lab fuzz --seed N --count 1` reduces a seed that fails here.
+fn run_fuzzer(family: Family, seed_count: u64) {
     let directory = tempfile::tempdir().unwrap();
     let options = FuzzOptions {
         stack: Stack::find("coupled").unwrap(),
-        seeds: 0..300,
+        families: vec![family],
+        seeds: 0..seed_count,
         job_count: std::thread::available_parallelism().unwrap().get(),
         minimize: false,
         output_directory: directory.path().to_owned(),
     };
     let mut results = Vec::new();
     run_seeds(&options, |failure| results.push(failure)).unwrap();
-    assert_eq!(results.len(), 300);
+    assert_eq!(results.len() as u64, seed_count);
     let verdicts: Vec<_> = results.into_iter().flatten().map(|failure| failure.verdict).collect();
     assert_eq!(verdicts, [""; 0]);
 }

@@ -1,15 +1,15 @@
-//! Draws a small scenario from a seed.
+//! Draws a small scenario with independent faults and impaired links.
 //!
 //! Every fault is undone and every denial lifted before the end of traffic, so a correct gateway
 //! can deliver every accepted byte during the drain.
 
-use std::fmt::Write;
 use std::path::Path;
 
 use nestgate_wire::{Class, LinkKind};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
+use super::random::{Draw, add_line};
 use crate::scenario::{Check, Fault, FaultKind, LinkProfile, Metric, Scenario, ShopGroup};
 
 /// Faults and link changes start before this time.
@@ -25,19 +25,11 @@ const RECOVERED_STALL_LIMIT_MS: f64 = 6000.0;
 /// A shop resets the streams of a connector that is silent for this long while others work.
 const CONNECTOR_TIMEOUT_S: f64 = 30.0;
 /// The promised limit on a stall when one hub fails.
-const FAILOVER_LIMIT_MS: f64 = 3000.0;
+pub(super) const FAILOVER_LIMIT_MS: f64 = 3000.0;
 const TRAFFIC_NAMES: [&str; 7] = ["till", "kiosk", "call", "camera", "preview", "sync", "files"];
 
-/// Appends a formatted line to the generator's text.
-macro_rules! add_line {
-    ($generator:expr, $($arguments:tt)*) => {{
-        let line = format!($($arguments)*);
-        writeln!($generator.text, "{line}").expect("writing to a string cannot fail");
-    }};
-}
-
 /// Draws the scenario of `seed`.
-pub fn generate_scenario(seed: u64) -> Scenario {
+pub(super) fn generate_scenario(seed: u64) -> Scenario {
     let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
     let is_failover_test = rng.random_bool(0.25);
     let hub_count = rng.random_range(1 + usize::from(is_failover_test)..=5);
@@ -380,14 +372,11 @@ impl Generator {
     fn is_rough(&mut self, probability: f64) -> bool {
         self.rng.random_bool(probability) && !self.is_failover_test
     }
+}
 
-    fn choose<T: Copy>(&mut self, options: &[T]) -> T {
-        options[self.rng.random_range(0..options.len())]
-    }
-
-    /// Draws from the log-uniform distribution, rounded to three decimals.
-    fn draw(&mut self, min: f64, max: f64) -> f64 {
-        (min * (max / min).powf(self.rng.random()) * 1e3).round() / 1e3
+impl Draw for Generator {
+    fn get_rng(&mut self) -> &mut Xoshiro256PlusPlus {
+        &mut self.rng
     }
 }
 

@@ -2,14 +2,21 @@
 
 use rand::{Rng, RngExt};
 
-use crate::scenario::{CutPeer, Degradation, FaultAction};
+use crate::scenario::{CutPeer, CutScope, Degradation, FaultAction};
 
 /// One end of a packet's route, as far as cuts distinguish it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Endpoint {
-    /// Any shop.
-    Shop,
-    /// Any connector or application.
+    /// One uplink of a shop.
+    Uplink {
+        /// The index of the shop.
+        shop: usize,
+        /// The index of the uplink within the shop.
+        socket: usize,
+    },
+    /// The host of the connector with this index.
+    Connector(usize),
+    /// Another host of the data centre, such as the operator's.
     Application,
     /// The hub with this index, or a process in its failure domain.
     Hub(usize),
@@ -26,6 +33,7 @@ struct Cut {
     fault_index: usize,
     hubs: Vec<usize>,
     peers: Vec<CutPeer>,
+    scope: CutScope,
     inbound: bool,
     outbound: bool,
     degradation: Option<Degradation>,
@@ -35,13 +43,15 @@ struct Cut {
 impl HubCuts {
     /// Starts the fault with `fault_index` on the resolved `hubs`, if `action` is a cut.
     pub fn start(&mut self, fault_index: usize, action: &FaultAction, hubs: &[usize]) {
-        if let FaultAction::HubCut { peers, inbound, outbound, degradation, rejects, .. } =
-            action.clone()
+        if let FaultAction::HubCut {
+            peers, scope, inbound, outbound, degradation, rejects, ..
+        } = action.clone()
         {
             self.cuts.push(Cut {
                 fault_index,
                 hubs: hubs.to_vec(),
                 peers,
+                scope,
                 inbound,
                 outbound,
                 degradation,
@@ -62,7 +72,7 @@ impl HubCuts {
 
     /// Whether an ICMP error answers the packets from `source` to `destination`.
     pub fn is_rejected(&self, source: Endpoint, destination: Endpoint) -> bool {
-        destination == Endpoint::Application
+        matches!(destination, Endpoint::Connector(_))
             && self.cuts.iter().any(|cut| cut.rejects && cut.affects(source, destination))
     }
 
@@ -90,11 +100,15 @@ impl Cut {
     fn separates(&self, inside: Endpoint, outside: Endpoint) -> bool {
         let is_inside =
             |endpoint| matches!(endpoint, Endpoint::Hub(hub) if self.hubs.contains(&hub));
-        let peer = match outside {
-            Endpoint::Shop => CutPeer::Shops,
-            Endpoint::Application => CutPeer::Apps,
-            Endpoint::Hub(_) => CutPeer::Peers,
+        let CutScope { uplinks, connector } = &self.scope;
+        let (peer, is_in_scope) = match outside {
+            Endpoint::Uplink { shop, socket } => {
+                (CutPeer::Shops, uplinks.as_ref().is_none_or(|it| it.contains(&(shop, socket))))
+            }
+            Endpoint::Connector(index) => (CutPeer::Apps, connector.is_none_or(|it| it == index)),
+            Endpoint::Application => (CutPeer::Apps, connector.is_none()),
+            Endpoint::Hub(_) => (CutPeer::Peers, true),
         };
-        is_inside(inside) && !is_inside(outside) && self.peers.contains(&peer)
+        is_inside(inside) && !is_inside(outside) && self.peers.contains(&peer) && is_in_scope
     }
 }

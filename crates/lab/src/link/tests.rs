@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::*;
 use crate::scenario::{
-    CutPeer, Direction, FaultAction, HubTarget, Plan, QueueDiscipline, Scenario,
+    CutPeer, CutScope, Direction, FaultAction, HubTarget, Plan, QueueDiscipline, Scenario,
 };
 
 /// A 12 Mbit/s link, on which a 1,500-byte packet takes 1 ms.
@@ -154,6 +154,7 @@ fn hubs_that_are_cut_together_reach_each_other() {
     let action = FaultAction::HubCut {
         hub: HubTarget::All,
         peers,
+        scope: CutScope::default(),
         inbound: true,
         outbound: false,
         degradation: None,
@@ -165,9 +166,29 @@ fn hubs_that_are_cut_together_reach_each_other() {
     assert!(cuts.is_blocked(Endpoint::Application, Endpoint::Hub(1)));
     assert!(!cuts.is_blocked(Endpoint::Hub(0), Endpoint::Hub(2)));
     assert!(!cuts.is_blocked(Endpoint::Hub(1), Endpoint::Hub(0)));
-    assert!(!cuts.is_blocked(Endpoint::Shop, Endpoint::Hub(0)));
+    assert!(!cuts.is_blocked(Endpoint::Uplink { shop: 0, socket: 0 }, Endpoint::Hub(0)));
     cuts.stop(7);
     assert!(!cuts.is_blocked(Endpoint::Hub(2), Endpoint::Hub(0)));
+}
+
+#[test]
+fn scoped_cut_affects_only_its_uplink_and_connector() {
+    let action = FaultAction::HubCut {
+        hub: HubTarget::All,
+        peers: vec![CutPeer::Shops, CutPeer::Apps],
+        scope: CutScope { uplinks: Some([(0, 1)].into()), connector: Some(1) },
+        inbound: true,
+        outbound: true,
+        degradation: None,
+        rejects: false,
+    };
+    let mut cuts = HubCuts::default();
+    cuts.start(0, &action, &[0]);
+    let uplinks = [0, 1].map(|socket| Endpoint::Uplink { shop: 0, socket });
+    for peers in [uplinks, [0, 1].map(Endpoint::Connector)] {
+        assert_eq!(peers.map(|peer| cuts.is_blocked(peer, Endpoint::Hub(0))), [false, true]);
+        assert_eq!(peers.map(|peer| cuts.is_blocked(peer, Endpoint::Hub(1))), [false, false]);
+    }
 }
 
 #[test]

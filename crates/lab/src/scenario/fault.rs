@@ -1,5 +1,6 @@
 //! The `[[fault]]` section of a scenario file, and its expanded form.
 
+use std::collections::BTreeSet;
 use std::fmt;
 
 use nestgate_wire::Timestamp;
@@ -31,6 +32,8 @@ pub struct Fault {
     pub first: Option<usize>,
     /// The affected link profile; by default all uplinks.
     pub link: Option<String>,
+    /// The index of the only connector that a cut affects; by default all.
+    pub connector: Option<usize>,
     /// The state of the disk after a restart; by default kept.
     pub disk: Option<Disk>,
     /// The time until a stopped process starts again.
@@ -72,6 +75,7 @@ impl Fault {
             groups: None,
             first: None,
             link: None,
+            connector: None,
             disk: None,
             restart_after_s: None,
             drop: None,
@@ -124,6 +128,8 @@ impl fmt::Display for FaultKind {
 pub enum HubTarget {
     /// `busiest`: the healthy hub with the most shop-side bytes in the last second.
     Busiest,
+    /// `standby`: the healthy hub with the second most. That is the standby of a single shop.
+    Standby,
     /// `all`
     All,
     /// `site:N`
@@ -147,6 +153,7 @@ impl TryFrom<String> for HubTarget {
             Some(("index", number)) => Self::Index(parse_number(number)?),
             Some(("successor", label)) => Self::Successor(label.to_owned()),
             _ if text == "busiest" => Self::Busiest,
+            _ if text == "standby" => Self::Standby,
             _ if text == "all" => Self::All,
             _ => Self::Label(text),
         })
@@ -157,6 +164,7 @@ impl From<HubTarget> for String {
     fn from(target: HubTarget) -> Self {
         match target {
             HubTarget::Busiest => "busiest".to_owned(),
+            HubTarget::Standby => "standby".to_owned(),
             HubTarget::All => "all".to_owned(),
             HubTarget::Site(site) => format!("site:{site}"),
             HubTarget::Index(index) => format!("index:{index}"),
@@ -189,6 +197,15 @@ pub enum CutPeer {
     Apps,
     /// Other hubs.
     Peers,
+}
+
+/// Limits a cut to some of the [`CutPeer`]s. The default includes all.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CutScope {
+    /// The affected uplinks, each as the index of its shop and of its socket.
+    pub uplinks: Option<BTreeSet<(usize, usize)>>,
+    /// The index of the affected connector.
+    pub connector: Option<usize>,
 }
 
 /// The packets that `hub_degrade` drops.
@@ -258,6 +275,7 @@ pub enum FaultAction {
     HubCut {
         hub: HubTarget,
         peers: Vec<CutPeer>,
+        scope: CutScope,
         inbound: bool,
         outbound: bool,
         degradation: Option<Degradation>,

@@ -11,7 +11,7 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
 use super::{
-    Clock, Curve, CutPeer, Declarations, Degradation, Direction, Fault, FaultAction,
+    Clock, Curve, CutPeer, CutScope, Declarations, Degradation, Direction, Fault, FaultAction,
     FaultDirection, FaultKind, HubTarget, LinkChange, LinkProfile, Run, Scenario, ScenarioError,
     ScheduledFault, Service, ShopGroup, Traffic, Upstream, UpstreamChange, read_text,
 };
@@ -345,6 +345,13 @@ impl Plan {
             FaultKind::HubCut | FaultKind::HubDegrade => vec![FaultAction::HubCut {
                 hub,
                 peers: fault.drop.clone().unwrap_or(vec![CutPeer::Shops, CutPeer::Apps]),
+                scope: CutScope {
+                    uplinks: fault.link.as_ref().map(|name| {
+                        let uplinks = self.uplinks.iter().filter(|it| it.profile_name == *name);
+                        uplinks.map(|uplink| (uplink.shop, uplink.socket)).collect()
+                    }),
+                    connector: fault.connector,
+                },
                 inbound: affects(FaultDirection::In),
                 outbound: affects(FaultDirection::Out),
                 rejects: fault.reject == Some(true),

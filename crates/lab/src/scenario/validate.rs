@@ -7,7 +7,7 @@ use nestgate_wire::{Class, MAX_PATHS};
 use serde::Serialize;
 
 use super::{
-    Check, CrossTraffic, CrossTrafficKind, Fault, FaultDirection, FaultKind, HubTarget,
+    Check, CrossTraffic, CrossTrafficKind, CutPeer, Fault, FaultDirection, FaultKind, HubTarget,
     LinkProfile, Metric, SCHEMA_VERSION, Scenario, Service, ShopGroup, Traffic, Upstream,
 };
 
@@ -156,8 +156,10 @@ impl Scenario {
         let (required, optional, selector) = match fault.kind {
             FaultKind::HubKill => ("hub", "disk restart_after_s for_s", ""),
             FaultKind::HubPause => ("hub", "for_s", ""),
-            FaultKind::HubCut => ("hub drop", "direction reject for_s", ""),
-            FaultKind::HubDegrade => ("hub", "loss_pct mtu drop direction for_s", ""),
+            FaultKind::HubCut => ("hub drop", "link connector direction reject for_s", ""),
+            FaultKind::HubDegrade => {
+                ("hub", "loss_pct mtu drop link connector direction for_s", "")
+            }
             FaultKind::HubDrain => ("hub", "restart_after_s for_s", ""),
             FaultKind::ConnectorKill => ("", "disk restart_after_s for_s", ""),
             FaultKind::ConnectorPause => ("", "for_s", ""),
@@ -200,6 +202,14 @@ impl Scenario {
             }
         }?;
         require(fault.drop.as_ref().is_none_or(|peers| !peers.is_empty()), "drop", "is empty")?;
+        let drops = |peer| fault.drop.as_ref().is_none_or(|peers| peers.contains(&peer));
+        require(fault.link.is_none() || drops(CutPeer::Shops), "link", "requires shops in drop")?;
+        if let Some(index) = fault.connector {
+            require(drops(CutPeer::Apps), "connector", "requires apps in drop")?;
+            let count = self.connectors.map_or(self.hubs.count, |connectors| connectors.count);
+            let cause = format!("expected 0 to {}, found {index}", count - 1);
+            require(index < count, "connector", cause)?;
+        }
         self.require_groups(&fault.groups)?;
         self.require_version(fault.version)?;
         fault.link.iter().try_for_each(|name| require_name("link", name, self.links.keys()))?;
@@ -214,7 +224,7 @@ impl Scenario {
             require(index < limit, key, format!("expected 0 to {}, found {index}", limit - 1))
         };
         match target {
-            None | Some(HubTarget::Busiest | HubTarget::All) => Ok(()),
+            None | Some(HubTarget::Busiest | HubTarget::Standby | HubTarget::All) => Ok(()),
             Some(HubTarget::Site(site)) => require_below(*site, self.hubs.sites),
             Some(HubTarget::Index(index)) => require_below(*index, self.hubs.count),
             Some(HubTarget::Label(label) | HubTarget::Successor(label)) => {
@@ -224,8 +234,8 @@ impl Scenario {
                         && other.hub.as_ref().is_some_and(|hub| Some(hub) != target)
                 });
                 let cause = format!(
-                    "`{label}` is not the label of an earlier hub fault; expected busiest, all, \
-                     site:N, index:N, LABEL or successor:LABEL"
+                    "`{label}` is not the label of an earlier hub fault; expected busiest, \
+                     standby, all, site:N, index:N, LABEL or successor:LABEL"
                 );
                 require(is_defined, key, cause)
             }

@@ -269,7 +269,7 @@ impl World {
         let interfaces = &mut self.shops[shop].interfaces;
         match (time, direction) {
             (Ok(time), Direction::Up) => {
-                self.datacenter[hub].inbox.push(time, Input::Uplink { shop, packet })
+                self.datacenter[hub].inbox.push(time, Input::Uplink { shop, socket, packet })
             }
             (Ok(time), Direction::Down) => interfaces.downlink_offers.push(time, (socket, packet)),
             (Err(time), _) => {

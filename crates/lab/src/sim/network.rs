@@ -168,7 +168,7 @@ impl Interfaces {
             }
             (Role::Hub, Some(AddressOwner::Uplink { shop, socket })) => {
                 if let Some(time) =
-                    self.pass_rate_cap(environment, now, Direction::Down, shop, size)
+                    self.pass_rate_cap(environment, now, Direction::Down, (shop, socket), size)
                 {
                     let uplink = plan.shops[shop].uplinks.start + socket;
                     let packet = create_packet(topology::get_hub_address(index));
@@ -213,10 +213,10 @@ impl Interfaces {
         environment: &Environment,
         now: Timestamp,
         direction: Direction,
-        shop: usize,
+        (shop, socket): (usize, usize),
         size: usize,
     ) -> Option<Timestamp> {
-        let mut route = [Endpoint::Shop, Endpoint::Hub(self.gateway.index)];
+        let mut route = [Endpoint::Uplink { shop, socket }, Endpoint::Hub(self.gateway.index)];
         route.rotate_left(direction as usize);
         if environment.cuts.drops_packet(route[0], route[1], size, &mut self.rng) {
             return None;
@@ -300,9 +300,9 @@ impl Interfaces {
 
 pub(super) fn get_endpoint(gateway: GatewayIndex) -> Endpoint {
     match gateway.role {
-        Role::Shop => Endpoint::Shop,
+        Role::Shop => Endpoint::Uplink { shop: gateway.index, socket: 0 },
         Role::Hub => Endpoint::Hub(gateway.index),
-        Role::Connector => Endpoint::Application,
+        Role::Connector => Endpoint::Connector(gateway.index),
     }
 }
 

@@ -54,7 +54,7 @@ pub(super) enum Input {
     /// A packet at the shop's end of a downlink, before the NAT.
     Downlink { socket: usize, packet: Packet },
     /// A packet from a shop at a hub, before its cuts and rate cap.
-    Uplink { shop: usize, packet: Packet },
+    Uplink { shop: usize, socket: usize, packet: Packet },
     /// A packet between a hub and a connector.
     Datacenter(Packet),
     /// Input for whichever process is running.
@@ -252,11 +252,15 @@ impl Node {
                 let packet = packet.filter(|packet| self.is_port_open(socket, packet));
                 packet.map(|packet| ProcessInput::Packet { socket, packet })
             }
-            Input::Uplink { shop, packet } if self.has_power => {
+            Input::Uplink { shop, socket, packet } if self.has_power => {
                 let size = packet.payload.len() + UDP_OVERHEAD_BYTES;
-                if let Some(time) =
-                    self.interfaces.pass_rate_cap(environment, self.now, Direction::Up, shop, size)
-                {
+                if let Some(time) = self.interfaces.pass_rate_cap(
+                    environment,
+                    self.now,
+                    Direction::Up,
+                    (shop, socket),
+                    size,
+                ) {
                     self.inbox
                         .push(time, Input::Process(ProcessInput::Packet { socket: 0, packet }));
                 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use nestgate_wire::Role;
 
 use crate::history::GatewayIndex;
-use crate::scenario::{Disk, FaultAction};
+use crate::scenario::{CutScope, Disk, FaultAction};
 
 /// The gateways of each fault that has started and not ended.
 #[derive(Default)]
@@ -40,6 +40,8 @@ impl ActiveFaults {
                 }
                 Effect::Stop
             }
+            // Such a hub still serves shops, so a later fault can select it.
+            HubCut { scope, .. } if *scope != CutScope::default() => return,
             HubDrain { .. } => Effect::Stop,
             HubPause { .. } | ConnectorPause | ShopPause { .. } => Effect::Pause,
             _ => Effect::Other,

@@ -59,6 +59,11 @@ impl HubSelector {
         let all_hubs = 0..plan.hub_count;
         let hubs = match target {
             HubTarget::Busiest => Vec::from_iter(self.rates.find_busiest(is_healthy)),
+            HubTarget::Standby => {
+                let mut is_candidate = is_healthy.to_vec();
+                self.rates.find_busiest(is_healthy).inspect(|&hub| is_candidate[hub] = false);
+                Vec::from_iter(self.rates.find_busiest(&is_candidate))
+            }
             HubTarget::All => all_hubs.collect(),
             HubTarget::Site(site) => {
                 all_hubs.filter(|&hub| plan.get_hub_site(hub) == *site).collect()
@@ -110,6 +115,7 @@ mod tests {
         selector.rates.record(at(3), vec![920, 50, 90, 30, 0, 0]);
         let mut resolve = |target| selector.resolve(&plan, &target, None, &is_healthy);
         assert_eq!(resolve(HubTarget::Busiest), [2]);
+        assert_eq!(resolve(HubTarget::Standby), [3]);
         assert_eq!(resolve(HubTarget::Successor("a".into())), [3]);
         assert_eq!(resolve(HubTarget::Label("a".into())), [1]);
         assert_eq!(resolve(HubTarget::Site(2)), [2, 5]);

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::Context;
-use nestgate_lab::fuzz::{self, FuzzOptions};
+use nestgate_lab::fuzz::{self, Family, FuzzOptions};
 use nestgate_lab::population;
 use nestgate_lab::sim::{self, SimOptions, Stack, StoreModel, TraceOptions};
 
@@ -66,6 +66,9 @@ pub(crate) struct FuzzArguments {
     /// The number of consecutive seeds.
     #[arg(long, value_name = "N", default_value_t = 100)]
     count: u64,
+    /// Run only this family of scenarios; by default both, for each seed.
+    #[arg(long, value_name = "mixed|overlap", value_parser = Family::find)]
+    family: Option<Family>,
     /// The number of simulations at the same time; by default one per core.
     #[arg(long, value_name = "N")]
     jobs: Option<usize>,
@@ -136,16 +139,17 @@ fn run_fuzzer(arguments: FuzzArguments) -> anyhow::Result<ExitCode> {
     let end_seed = arguments.seed.checked_add(arguments.count).filter(|&end| end <= 1 << 63);
     let options = FuzzOptions {
         stack: arguments.stack,
+        families: arguments.family.map_or(Family::ALL.to_vec(), |family| vec![family]),
         seeds: arguments.seed..end_seed.context("--seed plus --count must not exceed 2^63")?,
         job_count: arguments.jobs.unwrap_or(std::thread::available_parallelism()?.get()),
         minimize: !arguments.no_minimize,
         output_directory: arguments.output_dir,
     };
     let (mut run_count, mut failure_count) = (0, 0);
-    fuzz::run_seeds(&options, |failure| {
+    fuzz::run_seeds(&options, |failures| {
         run_count += 1;
-        if let Some(failure) = failure {
-            failure_count += 1;
+        failure_count += u64::from(!failures.is_empty());
+        for failure in failures {
             show_progress("");
             let path = failure.path.display();
             // The last line repeats a write error.

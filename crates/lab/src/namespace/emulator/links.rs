@@ -417,9 +417,9 @@ impl Links {
 
     fn drops_packet(&mut self, route: Route, length: usize) -> bool {
         let to_endpoint = |owner| match owner {
-            AddressOwner::Uplink { .. } => Endpoint::Shop,
+            AddressOwner::Uplink { shop, socket } => Endpoint::Uplink { shop, socket },
             AddressOwner::Hub(hub) => Endpoint::Hub(hub),
-            AddressOwner::Connector(_) => Endpoint::Application,
+            AddressOwner::Connector(index) => Endpoint::Connector(index),
         };
         self.is_disconnected(route.destination)
             || self.outages.cuts.drops_packet(
