@@ -1,7 +1,9 @@
 //! The commands that create a deployment and change its policy, shops and store.
 
+mod acknowledgements;
 mod enroll;
 mod explain;
+mod gateway_changes;
 mod init;
 mod policy;
 mod rollout;

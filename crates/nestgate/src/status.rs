@@ -10,6 +10,7 @@ use std::process::ExitCode;
 use std::thread;
 use std::time::Duration;
 
+use anyhow::ensure;
 use nestgate_control::config::{ConfigFile, GatewayConfig, OperatorConfig};
 use nestgate_policy::HubAddress;
 use nestgate_runtime::admin::{Snapshot, read_token, request_drain};
@@ -17,7 +18,7 @@ use nestgate_runtime::doctor::{Severity, check_host};
 use nestgate_wire::Role;
 
 pub(crate) use self::fleet::{ShopStatus, list_shops};
-use self::sampler::{Sample, Sampler, Target};
+use self::sampler::{GroupFilter, Sample, Sampler, Target};
 use crate::output::print_line;
 
 /// The time between the samples of `--watch`.
@@ -74,10 +75,12 @@ pub(crate) struct StatusArguments {
     /// List only the COUNT shops whose traffic fares worst.
     #[arg(long, value_name = "COUNT", conflicts_with_all = ["all", "peer"])]
     worst: Option<usize>,
+    #[command(flatten)]
+    groups: GroupFilter,
     /// Refresh every second.
     #[arg(long)]
     watch: bool,
-    /// Print one JSON array per sample, with an element per gateway, or with --worst per shop.
+    /// Print one JSON array per sample, with an element per gateway, or with --worst or --group per shop.
     #[arg(long)]
     json: bool,
 }
@@ -122,8 +125,10 @@ fn show_status(arguments: &StatusArguments) -> anyhow::Result<ExitCode> {
         previous = Some(std::mem::replace(&mut sample, sampler.take_sample()));
     }
     loop {
-        let text = if let (true, Some(count)) = (arguments.json, arguments.worst) {
-            let shops = list_shops(&sample);
+        let has_selection = arguments.worst.is_some() || !arguments.groups.names.is_empty();
+        let text = if arguments.json && has_selection {
+            let shops = fleet::select_shops(&sample, &arguments.groups);
+            let count = arguments.worst.unwrap_or(usize::MAX);
             serde_json::to_string(&shops[..count.min(shops.len())])? + "\n"
         } else if arguments.json {
             serde_json::to_string(&sample.snapshots)? + "\n"
@@ -154,6 +159,9 @@ fn create_sampler(arguments: &StatusArguments) -> anyhow::Result<Sampler> {
         Some(path) => Sampler::for_fleet(&OperatorConfig::load(path)?, arguments.port)?,
         None => Sampler::default(),
     };
+    let has_inventory = arguments.fleet.is_some();
+    ensure!(has_inventory || arguments.groups.names.is_empty(), "--group needs --fleet");
+    arguments.groups.select_shops(&sampler.fleet.roster)?;
     sampler.targets.extend(arguments.remote.iter().cloned().map(Target::Remote));
     for path in &arguments.config {
         sampler.targets.push(Target::Local(GatewayConfig::load(path)?.get_admin_socket()));

@@ -5,14 +5,14 @@
 //! | 7 | `NGPOLCY` |
 //! | 1 | format, 1 or 2 |
 //! | 8 | version, big-endian |
-//! | any | format 2 only: a length and [`PolicyMetadata`], in postcard. Appended fields are skipped |
+//! | any | format 2 only: a length and [`PolicyMetadata`], in postcard. Fields are appended as in a record |
 //! | any | the TOML text |
 //! | 64 | Ed25519 signature of all preceding bytes |
 
 use std::fmt;
 use std::sync::Arc;
 
-use nestgate_wire::PolicyVersion;
+use nestgate_wire::{PolicyVersion, decode_record_body};
 use serde::{Deserialize, Serialize};
 
 use crate::{KeyChain, Policy, PolicyError, SigningKey, Stage, VerifyingKey};
@@ -36,6 +36,8 @@ pub struct PolicyMetadata {
     pub description: String,
     /// Another text that some shops use instead.
     pub stage: Option<Stage>,
+    /// Who pushed the version, by their own account. It is empty in versions of earlier releases.
+    pub pushed_by: String,
 }
 
 /// A policy text with its version and signature. Clones share the bytes.
@@ -80,11 +82,11 @@ impl SignedPolicy {
         let (version, rest) = rest.split_first_chunk().ok_or(PolicyError::Malformed)?;
         let (metadata, rest) = match format {
             PLAIN_FORMAT => (None, rest),
-            METADATA_FORMAT => postcard::take_from_bytes::<&[u8]>(rest)
-                .and_then(|(body, rest)| {
-                    Ok((Some(Arc::new(postcard::take_from_bytes(body)?.0)), rest))
-                })
-                .map_err(|_| PolicyError::Malformed)?,
+            METADATA_FORMAT => {
+                let (body, rest) =
+                    postcard::take_from_bytes(rest).or(Err(PolicyError::Malformed))?;
+                (Some(Arc::new(decode_record_body(body).ok_or(PolicyError::Malformed)?)), rest)
+            }
             _ => return Err(PolicyError::UnsupportedFormat(format)),
         };
         if rest.len() < SIGNATURE_BYTES {

@@ -28,19 +28,39 @@ impl CanarySet {
     pub fn contains(&self, shop: GatewayId) -> bool {
         self.0.iter().any(|range| range.contains(&shop.0))
     }
+
+    /// The same set as sorted, disjoint ranges. A group has one range per shop, and a connector
+    /// searches them for each routed packet.
+    fn merge_ranges(&self) -> Vec<RangeInclusive<u32>> {
+        let mut ranges = self.0.clone();
+        ranges.retain(|range| !range.is_empty());
+        ranges.sort_unstable_by_key(|range| *range.start());
+        ranges.dedup_by(|next, kept| {
+            let is_overlapping = next.start() <= kept.end();
+            if is_overlapping {
+                *kept = *kept.start()..=*kept.end().max(next.end());
+            }
+            is_overlapping
+        });
+        ranges
+    }
 }
 
 /// A validated [`Stage`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Candidate {
-    canaries: CanarySet,
+    /// Sorted and disjoint.
+    canaries: Vec<RangeInclusive<u32>>,
     policy: Arc<Policy>,
 }
 
 impl Policy {
     /// The policy that `shop`, and each connector for that shop's traffic, must use.
     pub fn select_for_shop(self: &Arc<Self>, shop: GatewayId) -> &Arc<Self> {
-        let candidate = self.candidate.as_ref().filter(|it| it.canaries.contains(shop));
+        let candidate = self.candidate.as_ref().filter(|Candidate { canaries, .. }| {
+            let index = canaries.partition_point(|range| *range.end() < shop.0);
+            canaries.get(index).is_some_and(|range| range.contains(&shop.0))
+        });
         candidate.map_or(self, |candidate| &candidate.policy)
     }
 
@@ -55,7 +75,13 @@ impl Policy {
             return Err(PolicyError::StagedGateways);
         }
         self.candidate =
-            Some(Candidate { canaries: stage.canaries.clone(), policy: Arc::new(policy) });
+            Some(Candidate { canaries: stage.canaries.merge_ranges(), policy: Arc::new(policy) });
         Ok(self)
     }
+}
+
+#[test]
+fn overlapping_and_unsorted_ranges_are_merged() {
+    let canaries = CanarySet(vec![0..=50, 90..=90, 7..=7, 50..=60, 70..=70, 70..=70]);
+    assert_eq!(canaries.merge_ranges(), [0..=60, 70..=70, 90..=90]);
 }

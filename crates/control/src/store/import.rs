@@ -25,6 +25,8 @@ const HEADERS: [(Column, &[&str]); 4] = [
 #[derive(Clone, Debug)]
 pub struct ShopImport {
     rows: Vec<Row>,
+    /// The headers of the unknown columns that were skipped, besides those that the caller named.
+    pub skipped_headers: Vec<String>,
 }
 
 /// How many rows had each effect.
@@ -43,8 +45,8 @@ pub struct ImportSummary {
 }
 
 impl ShopImport {
-    /// Parses `text`. Rows above the header and empty rows are skipped. A column that is neither
-    /// known nor in `ignored_columns` is an error. Every error names its line.
+    /// Parses `text`. Rows above the header and empty rows are skipped. An unknown column is skipped too,
+    /// unless it resembles a missing one and is not in `ignored_columns`. Every error names its line.
     pub fn parse(text: &str, ignored_columns: &[String]) -> anyhow::Result<Self> {
         let text = text.replace("\r\n", "\n").replace('\r', "\n");
         let table = DELIMITERS.into_iter().find_map(|delimiter| {
@@ -72,7 +74,8 @@ impl ShopImport {
             rows.push(row);
         }
         ensure!(!rows.is_empty(), "no shop follows the header on line {header_line}");
-        Ok(Self { rows })
+        let unknown = header.into_iter().zip(columns).filter(|(_, it)| *it == Column::Unknown);
+        Ok(Self { rows, skipped_headers: unknown.map(|(header, _)| header).collect() })
     }
 
     /// Adds or updates each listed shop, and leaves the others as they are. After an error,
@@ -131,7 +134,9 @@ enum Column {
     Group,
     Prefixes,
     Key,
+    /// The caller has named it.
     Ignored,
+    Unknown,
     /// It has no header, so its cells must be empty.
     Unnamed,
 }
@@ -193,10 +198,13 @@ fn parse_header(cells: &[String], ignored_columns: &[String]) -> anyhow::Result<
             }
             Some(column) => column,
             None if cell.is_empty() => Column::Unnamed,
-            None => bail!(
-                "unknown column {cell:?}: expected name, group, prefixes or key; to skip it, pass \
-                 --ignore-column {cell:?}"
-            ),
+            None => match find_similar_header(cell, cells) {
+                Some(expected) => bail!(
+                    "unknown column {cell:?}: rename it to {expected:?}, or to skip it, pass \
+                     --ignore-column {cell:?}"
+                ),
+                None => Column::Unknown,
+            },
         };
         columns.push(column);
     }
@@ -258,6 +266,22 @@ fn merge_row(
 fn find_column(header: &str) -> Option<Column> {
     let header = normalize_header(header);
     HEADERS.iter().find(|(_, names)| names.contains(&header.as_str())).map(|(column, _)| *column)
+}
+
+/// The column that `header` may be a misspelling or a longer name of, if `headers` lacks it.
+fn find_similar_header(header: &str, headers: &[String]) -> Option<&'static str> {
+    let words = header.split(|character: char| !character.is_alphanumeric());
+    let texts: Vec<_> = words.chain([header]).map(normalize_header).collect();
+    // One edit in a short name, and two from five letters on, as in "Grupo".
+    let is_similar = |name: &&str| {
+        let max_distance = if name.len() < 5 { 1 } else { 2 };
+        texts.iter().any(|text| {
+            text.ends_with(name) || strsim::damerau_levenshtein(text, name) <= max_distance
+        })
+    };
+    let is_missing = |column| headers.iter().all(|other| find_column(other) != Some(column));
+    let mut missing = HEADERS.iter().filter(|(column, _)| is_missing(*column));
+    missing.find(|(_, names)| names.iter().any(is_similar)).map(|(_, names)| names[0])
 }
 
 fn normalize_header(header: &str) -> String {

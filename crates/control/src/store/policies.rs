@@ -11,6 +11,8 @@ const HISTORY_PREFIX: &str = "history/";
 /// The most superseded versions that are kept. Of the largest size, they take an eighth of etcd's
 /// default quota.
 const MAX_HISTORY_LENGTH: usize = 1000;
+/// The most characters of an operator's name that a version records.
+const MAX_OPERATOR_NAME_LENGTH: usize = 128;
 
 /// What a push commits besides the text.
 #[derive(Clone, Debug, Default)]
@@ -93,6 +95,7 @@ impl Store {
                 pushed_at: get_unix_time().as_secs(),
                 description: options.description.clone(),
                 stage: options.stage.clone(),
+                pushed_by: get_operator_name(),
             };
             SignedPolicy::sign_with_metadata(key, version, text, Some(metadata))
         };
@@ -146,4 +149,17 @@ impl Store {
 
 fn decode_policy(entry: &Entry) -> anyhow::Result<SignedPolicy> {
     SignedPolicy::from_bytes(entry.value.clone()).context("cannot decode a policy in the store")
+}
+
+/// `NESTGATE_OPERATOR`, or else `USER@HOST` with the user who invoked `sudo`, if there is one.
+fn get_operator_name() -> String {
+    let read_variable = |name| std::env::var(name).ok().filter(|value| !value.is_empty());
+    let name = read_variable("NESTGATE_OPERATOR").unwrap_or_else(|| {
+        let user_id = nix::unistd::getuid();
+        let user = read_variable("SUDO_USER")
+            .or_else(|| Some(nix::unistd::User::from_uid(user_id).ok()??.name))
+            .unwrap_or_else(|| user_id.to_string());
+        format!("{user}@{}", nix::unistd::gethostname().unwrap_or_default().display())
+    });
+    name.chars().filter(|it| !it.is_control()).take(MAX_OPERATOR_NAME_LENGTH).collect()
 }

@@ -3,21 +3,21 @@
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::ensure;
-use nestgate_control::store::{Identity, PushOptions, StaleVersion};
+use nestgate_control::store::{PushOptions, StaleVersion};
 use nestgate_policy::{Policy, SignedPolicy, is_same_name};
-use nestgate_wire::{Class, LinkKind, PolicyVersion, Role};
+use nestgate_wire::{Class, LinkKind, PolicyVersion};
 use serde_json::json;
 
-use super::rollout::{RolloutArguments, abort_version, get_stage, promote_version, stage_policy};
+use super::acknowledgements::{StatusArguments, print_status};
+use super::gateway_changes::{describe_gateway_changes, keep_current_gateways};
+use super::rollout::{
+    RolloutArguments, abort_version, get_next_version, get_stage, promote_version, stage_policy,
+};
 use super::{Operator, OperatorArguments, read_policy_file};
 use crate::output::{format_table, join_items, print_line};
-
-const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// The most lagging gateways that the table names. The JSON form has all of them.
-const MAX_LISTED_GATEWAYS: usize = 20;
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
@@ -66,10 +66,13 @@ enum Command {
     },
     /// Give the candidate of the staged version to every shop.
     Promote,
-    /// Push the text of an earlier version under the next number.
+    /// Push the rules of an earlier version under the next number, with the current hubs and connectors.
     Rollback {
         /// The earlier version. Without it, the staged version is withdrawn.
         version: Option<u64>,
+        /// Also return to that version's hubs and connectors, and trust their keys again.
+        #[arg(long, requires = "version")]
+        restore_gateways: bool,
         /// Push even if no current hub remains.
         #[arg(long)]
         force: bool,
@@ -77,14 +80,7 @@ enum Command {
     /// Replace the signing key. Gateways learn the new one with the next version, and then refuse the old.
     RotateKey,
     /// Show which gateways have acknowledged the current version.
-    Status {
-        /// Wait this long (such as 10s) for all of them. The exit status is 1 on timeout.
-        #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
-        wait: Option<Duration>,
-        /// Print JSON.
-        #[arg(long)]
-        json: bool,
-    },
+    Status(StatusArguments),
 }
 
 pub(super) fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
@@ -130,23 +126,14 @@ pub(super) fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
             };
             push_policy(&open_operator()?, &text, &policy, options, force)
         }
-        Command::Rollback { version: Some(version), force } => {
-            let operator = open_operator()?;
-            let (policy, text) = read_version_text(&operator, Some(version))?;
-            let description = format!("the text of version {version}");
-            push_policy(
-                &operator,
-                &text,
-                &policy,
-                PushOptions { description, ..PushOptions::default() },
-                force,
-            )
+        Command::Rollback { version: Some(version), restore_gateways, force } => {
+            roll_back_policy(&open_operator()?, version, restore_gateways, force)
         }
         Command::RotateKey => {
             super::rotation::rotate_key(&open_operator()?, &arguments.operator.config)?;
             Ok(ExitCode::SUCCESS)
         }
-        Command::Status { wait, json } => print_status(&open_operator()?, wait, json),
+        Command::Status(status) => print_status(&open_operator()?, &status),
     }
 }
 
@@ -166,7 +153,7 @@ fn validate_file(file: &Path) -> anyhow::Result<ExitCode> {
 }
 
 fn print_difference(operator: &Operator, file: &Path) -> anyhow::Result<ExitCode> {
-    let (text, _) = read_policy_file(file)?;
+    let (text, policy) = read_policy_file(file)?;
     let (current, current_text) = read_version_text(operator, None)?;
     let current_label = format!("version {}", current.version());
     if text == current_text {
@@ -176,7 +163,36 @@ fn print_difference(operator: &Operator, file: &Path) -> anyhow::Result<ExitCode
     let difference = similar::TextDiff::from_lines(&current_text, &text);
     let label = file.display().to_string();
     print_line(difference.unified_diff().header(&current_label, &label).to_string().trim_end())?;
+    for change in describe_gateway_changes(operator, &current, &policy)? {
+        eprintln!("the file {change}");
+    }
     Ok(ExitCode::FAILURE)
+}
+
+fn roll_back_policy(
+    operator: &Operator,
+    version: u64,
+    restore_gateways: bool,
+    force: bool,
+) -> anyhow::Result<ExitCode> {
+    let (earlier, earlier_text) = read_version_text(operator, Some(version))?;
+    let signed = operator.store.read_policy()?;
+    let current = operator.verify_policy(&signed)?;
+    let text = match restore_gateways {
+        true => earlier_text.clone(),
+        false => keep_current_gateways((&earlier, &earlier_text), (&current, signed.get_text()?))?,
+    };
+    let mut description = format!("the text of version {version}");
+    if text != earlier_text {
+        description += &format!(", with the gateways of version {}", current.version());
+        let changes = describe_gateway_changes(operator, &current, &earlier)?;
+        eprintln!("keeping the current hubs and connectors, unlike --restore-gateways, which:");
+        changes.iter().for_each(|change| eprintln!("  {change}"));
+    }
+    // The number makes the push fail if another one has changed the gateways since the read.
+    let version = Some(get_next_version(&signed));
+    let options = PushOptions { version, description, ..PushOptions::default() };
+    push_policy(operator, &text, &Policy::parse(current.version(), &text)?, options, force)
 }
 
 fn push_policy(
@@ -188,9 +204,11 @@ fn push_policy(
 ) -> anyhow::Result<ExitCode> {
     let key = operator.read_signing_key()?;
     // An empty or restored store has no current policy. The push itself reports other failures.
-    if let (false, Ok(current)) = (force, operator.read_policy()) {
+    let mut changes = Vec::new();
+    if let Ok(current) = operator.read_policy() {
+        changes = describe_gateway_changes(operator, &current, policy)?;
         ensure!(
-            has_common_hub(&current, policy),
+            force || has_common_hub(&current, policy),
             "no hub of version {} keeps its key and an address, so shops could not fetch this \
              policy; replace the hubs in two pushes, or pass --force",
             current.version()
@@ -204,6 +222,7 @@ fn push_policy(
         }
         Err(error) => return Err(error),
     }
+    changes.iter().try_for_each(|change| print_line(format_args!("  {change}")))?;
     warn_about_denied_classes(policy);
     // The push is committed, so a failure to read the shops must not change the exit status.
     let shops = operator.store.read_inventory().unwrap_or_default().shops;
@@ -237,89 +256,26 @@ fn print_history(operator: &Operator, limit: usize, json: bool) -> anyhow::Resul
             humantime::format_rfc3339(UNIX_EPOCH + Duration::from_secs(it.pushed_at)).to_string()
         });
         let description = metadata.map_or("", |metadata| &metadata.description);
+        let pushed_by = metadata.map(|it| it.pushed_by.as_str()).filter(|name| !name.is_empty());
         entries.push(json!({
-            "version": signed.version(), "pushed_at": pushed_at, "staged": stage.is_some(),
+            "version": signed.version(), "pushed_at": pushed_at, "pushed_by": pushed_by,
+            "staged": stage.is_some(),
             "added_lines": added, "removed_lines": removed, "description": description,
         }));
         let pushed_at = pushed_at.unwrap_or("-".to_owned());
         rows.push([
             signed.version().to_string(),
             pushed_at,
+            pushed_by.unwrap_or("-").to_owned(),
             format!("+{added} -{removed}"),
             description.to_owned(),
         ]);
     }
     match json {
         true => print_line(json!(entries))?,
-        false => print_line(format_table("VERSION|PUSHED|LINES|DESCRIPTION", rows))?,
+        false => print_line(format_table("VERSION|PUSHED|BY|LINES|DESCRIPTION", rows))?,
     }
     Ok(ExitCode::SUCCESS)
-}
-
-fn print_status(
-    operator: &Operator,
-    wait: Option<Duration>,
-    json: bool,
-) -> anyhow::Result<ExitCode> {
-    let start = Instant::now();
-    let has_timed_out = || start.elapsed() >= wait.unwrap_or_default();
-    let signed = retry_read(has_timed_out, || operator.store.read_policy())?;
-    let policy = operator.verify_policy(&signed)?;
-    let version = policy.version();
-    let shops = retry_read(has_timed_out, || operator.store.read_inventory())?.shops;
-    let shops = shops.iter().filter(|shop| matches!(shop.identity, Identity::Enrolled(_)));
-    let gateways: Vec<(Role, &String)> = (policy.hubs().iter().map(|hub| (Role::Hub, &hub.name)))
-        .chain(policy.connectors().iter().map(|connector| (Role::Connector, &connector.name)))
-        .chain(shops.map(|shop| (Role::Shop, &shop.name)))
-        .collect();
-    let (acknowledgements, lagging) = loop {
-        let acknowledgements =
-            retry_read(has_timed_out, || operator.store.read_acknowledgements())?;
-        let mut lagging = gateways.clone();
-        lagging.retain(|(_, name)| acknowledgements.get(*name) < Some(&version));
-        if lagging.is_empty() || has_timed_out() {
-            break (acknowledgements, lagging);
-        }
-        std::thread::sleep(STATUS_POLL_INTERVAL);
-    };
-    if json {
-        let entries = gateways.iter().map(|(role, name)| {
-            json!({ "name": name, "role": role, "acknowledged": acknowledgements.get(*name) })
-        });
-        let gateways: Vec<_> = entries.collect();
-        print_line(json!({ "version": version, "lagging": lagging.len(), "gateways": gateways }))?;
-    } else {
-        let staged = signed.get_metadata().filter(|metadata| metadata.stage.is_some());
-        let note = staged.map(|metadata| format!(" ({})", metadata.description));
-        print_line(format_args!("current version: {version}{}", note.unwrap_or_default()))?;
-        let rows = Role::ALL.map(|role| {
-            let [total, behind] = [&gateways, &lagging]
-                .map(|list| list.iter().filter(|(listed, _)| *listed == role).count());
-            [role.to_string(), (total - behind).to_string(), behind.to_string()]
-        });
-        print_line(format_table("ROLE|ACKNOWLEDGED|LAGGING", rows))?;
-        for (role, name) in lagging.iter().take(MAX_LISTED_GATEWAYS) {
-            let version = acknowledgements.get(*name).map_or("none".to_owned(), |v| v.to_string());
-            print_line(format_args!("lagging: {role} {name} (acknowledged: {version})"))?;
-        }
-        if lagging.len() > MAX_LISTED_GATEWAYS {
-            print_line(format_args!("and {} more", lagging.len() - MAX_LISTED_GATEWAYS))?;
-        }
-    }
-    Ok(if wait.is_some() && !lagging.is_empty() { ExitCode::FAILURE } else { ExitCode::SUCCESS })
-}
-
-/// Repeats a failed `read` of the store until `has_timed_out`.
-fn retry_read<T>(
-    has_timed_out: impl Fn() -> bool,
-    read: impl Fn() -> anyhow::Result<T>,
-) -> anyhow::Result<T> {
-    loop {
-        match read() {
-            Err(_) if !has_timed_out() => std::thread::sleep(STATUS_POLL_INTERVAL),
-            result => return result,
-        }
-    }
 }
 
 /// Reads and verifies a version, by default the current one.

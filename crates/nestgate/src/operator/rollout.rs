@@ -13,7 +13,7 @@ use nestgate_wire::PolicyVersion;
 
 use super::Operator;
 use crate::output::{join_items, print_line};
-use crate::status::sampler::Sampler;
+use crate::status::sampler::{GroupFilter, Sampler};
 use crate::status::{ShopStatus, list_shops};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
@@ -25,13 +25,16 @@ const MAX_NAMED_SHOPS: usize = 3;
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("canaries").multiple(true))]
 pub(super) struct RolloutArguments {
-    /// Stage the push: first to this percentage of the enrolled shops, rounded up.
+    /// Stage the push: first to this percentage of the enrolled shops, or of --group, rounded up.
     #[arg(long, value_name = "PERCENT", group = "canaries", value_parser = parse_percentage)]
     #[arg(conflicts_with = "after_restore")]
     percent: Option<f64>,
     /// Stage the push: first to this shop. Repeatable.
     #[arg(long, value_name = "NAME", group = "canaries", conflicts_with = "after_restore")]
     shop: Vec<String>,
+    /// Stage the push: first to the shops in this group. Repeatable.
+    #[arg(long, value_name = "NAME", group = "canaries", conflicts_with = "after_restore")]
+    group: Vec<String>,
     /// How long those shops must stay as healthy as before. The exit status is 1 after a rollback.
     #[arg(long, value_name = "DURATION", default_value = "5m", requires = "canaries")]
     #[arg(value_parser = humantime::parse_duration)]
@@ -46,17 +49,28 @@ pub(super) struct RolloutArguments {
 
 impl RolloutArguments {
     pub(super) fn is_staged(&self) -> bool {
-        self.percent.is_some() || !self.shop.is_empty()
+        self.percent.is_some() || !self.shop.is_empty() || !self.group.is_empty()
     }
 
     /// A percentage takes the lowest identifiers, so a larger one includes every smaller one.
     fn select_canaries(&self, roster: &Roster) -> anyhow::Result<CanarySet> {
-        let mut ids: Vec<_> = roster.iter().map(|shop| shop.key.derive_id().0).collect();
+        let shops = GroupFilter { names: self.group.clone() }.select_shops(roster)?;
+        let mut ids: Vec<_> = shops.iter().map(|shop| shop.key.derive_id().0).collect();
         ensure!(!ids.is_empty(), "no shop is enrolled");
         ids.sort_unstable();
-        let count = self.percent.map(|percent| (ids.len() as f64 * percent / 100.0).ceil());
-        let mut ranges =
-            Vec::from_iter(count.map(|count| 0..=ids[(count as usize).clamp(1, ids.len()) - 1]));
+        if let Some(percent) = self.percent {
+            ids.truncate(((ids.len() as f64 * percent / 100.0).ceil() as usize).max(1));
+        }
+        // The identifiers of a group are not adjacent, so each is a range of its own.
+        let mut ranges: Vec<_> = match self.group.is_empty() {
+            true => ids
+                .last()
+                .filter(|_| self.percent.is_some())
+                .map(|id| 0..=*id)
+                .into_iter()
+                .collect(),
+            false => ids.iter().map(|id| *id..=*id).collect(),
+        };
         for name in &self.shop {
             let shop = roster.iter().find(|shop| is_same_name(&shop.name, name));
             let id = shop
@@ -77,11 +91,12 @@ pub(super) fn stage_policy(
     arguments: &RolloutArguments,
 ) -> anyhow::Result<ExitCode> {
     let sampler = Sampler::for_fleet(&operator.config, None)?;
-    let canaries = arguments.select_canaries(&sampler.roster)?;
-    let selected = sampler.roster.iter().filter(|shop| canaries.contains(shop.key.derive_id()));
+    let canaries = arguments.select_canaries(&sampler.fleet.roster)?;
+    let selected =
+        sampler.fleet.roster.iter().filter(|shop| canaries.contains(shop.key.derive_id()));
     let canary_names: HashSet<_> = selected.map(|shop| shop.name.as_str()).collect();
     let description =
-        format!("staged for {} of {} shops", canary_names.len(), sampler.roster.iter().len());
+        format!("staged for {} of {} shops", canary_names.len(), sampler.fleet.roster.iter().len());
     let push_stage = || {
         let current = operator.store.read_policy()?;
         ensure!(
@@ -262,7 +277,8 @@ mod tests {
             let faulty = 100 - canary_fault_count..100 + other_fault_count;
             let shops = names.iter().enumerate().map(|(index, name)| {
                 let health = Some(if faulty.contains(&index) { &degraded } else { &healthy });
-                ShopStatus { name, health, level: health.map(ShopHealth::get_level), hub: None }
+                let level = health.map(ShopHealth::get_level);
+                ShopStatus { name, health, level, ..ShopStatus::default() }
             });
             shops.collect()
         };

@@ -26,7 +26,7 @@ enum Command {
     Import {
         /// A table with the columns name and prefixes, and optionally group and key.
         file: PathBuf,
-        /// Skip the column with this header. Repeatable.
+        /// Skip the column with this header, even if it resembles a known one. Repeatable.
         #[arg(long, value_name = "HEADER")]
         ignore_column: Vec<String>,
         /// Report the effect without changing the store.
@@ -88,6 +88,9 @@ fn import_shops(
     let describe_failure = || format!("nothing was imported: {}", file.display());
     let text = read_text_file(file)?;
     let import = ShopImport::parse(&text, ignored_columns).with_context(describe_failure)?;
+    for header in &import.skipped_headers {
+        eprintln!("notice: ignoring the column {header:?}");
+    }
     let ImportSummary { added, updated, unchanged, revoked, new_groups } = if dry_run {
         import.merge_into(&mut operator.store.read_inventory()?).with_context(describe_failure)?
     } else {

@@ -9,6 +9,7 @@ use nestgate_wire::{PathState, Role};
 use serde::Serialize;
 
 use super::render::{MAX_FAULT_ROWS, format_counts, format_option, render_table};
+use super::sampler::GroupFilter;
 use super::{Sample, StatusArguments};
 use crate::output::join_items;
 
@@ -16,6 +17,10 @@ use crate::output::join_items;
 #[derive(Default, Serialize)]
 pub(crate) struct ShopStatus<'a> {
     pub(crate) name: &'a str,
+    /// `None` without the inventory.
+    pub(crate) group: Option<&'a str>,
+    /// Whether a hub knows it now, or it has ever acknowledged a policy.
+    pub(crate) has_connected: bool,
     /// `None` if the shop may be active on a hub that was not asked, or did not answer.
     pub(crate) level: Option<HealthLevel>,
     /// The active hub, and what it says.
@@ -28,6 +33,7 @@ impl ShopStatus<'_> {
         let Some(health) = self.health.filter(|_| self.level != Some(HealthLevel::Offline)) else {
             return match self.level {
                 None => "not active on a hub that answered".to_owned(),
+                Some(_) if !self.has_connected => "has never reached a hub".to_owned(),
                 Some(HealthLevel::Offline) => "reaches no hub".to_owned(),
                 Some(_) => "reaches a hub, but is active on none".to_owned(),
             };
@@ -42,8 +48,16 @@ impl ShopStatus<'_> {
         join_items(health.faults.iter().map(describe_fault), "; ")
     }
 
+    pub(super) fn is_in_group(&self, name: &str) -> bool {
+        self.group.is_some_and(|group| is_same_name(group, name))
+    }
+
     fn get_level_name(&self) -> &'static str {
-        self.level.map_or("unknown", HealthLevel::as_str)
+        match self.level {
+            None => "unknown",
+            Some(_) if !self.has_connected => "never connected",
+            Some(level) => level.as_str(),
+        }
     }
 
     fn get_software_version(&self) -> Option<&str> {
@@ -51,15 +65,18 @@ impl ShopStatus<'_> {
     }
 
     /// Orders by level, then by the worst fault, the highest loss and the lowest RTT. An unknown
-    /// shop ranks just above a degraded one.
+    /// shop ranks just above a degraded one, and one that has never connected just above a healthy one.
     fn compute_rank(&self) -> impl Ord + use<> {
         let working = self.health.into_iter().flat_map(|it| &it.uplinks).filter(|it| it.is_up);
         let voice_loss_pct = self.health.map_or(0.0, |health| health.voice_loss_pct);
         let loss_pct = working.clone().map(|it| it.loss_pct).fold(voice_loss_pct, f64::max);
         let rtt_micros = working.map(|uplink| (uplink.rtt_ms * 1e3) as u64).min();
         let fault = self.health.and_then(|health| health.faults.first().copied());
+        let level = self.level.or(Some(HealthLevel::Degraded));
         (
-            self.level.unwrap_or(HealthLevel::Degraded),
+            level.filter(|_| self.has_connected).unwrap_or(HealthLevel::Healthy),
+            !self.has_connected,
+            fault.is_none(),
             Reverse(fault),
             (loss_pct * 10.0) as u32,
             rtt_micros,
@@ -70,8 +87,10 @@ impl ShopStatus<'_> {
 /// Every shop that is enrolled or that a hub knows, worst first.
 pub(crate) fn list_shops(sample: &Sample) -> Vec<ShopStatus<'_>> {
     let level = sample.errors.is_empty().then_some(HealthLevel::Offline);
-    let enrolled = sample.roster.iter().map(|shop| ShopStatus {
+    let enrolled = sample.fleet.roster.iter().map(|shop| ShopStatus {
         name: &shop.name,
+        group: Some(&shop.group),
+        has_connected: sample.fleet.acknowledgements.contains_key(&shop.name),
         level,
         ..ShopStatus::default()
     });
@@ -81,6 +100,7 @@ pub(crate) fn list_shops(sample: &Sample) -> Vec<ShopStatus<'_>> {
             let name = tunnel.peer.as_str();
             let unknown = || ShopStatus { name, ..ShopStatus::default() };
             let shop = shops.entry(name).or_insert_with(unknown);
+            shop.has_connected = true;
             let level = tunnel.health.as_ref().map(ShopHealth::get_level);
             let is_reachable = tunnel.paths.iter().any(|path| path.state == PathState::Up);
             if shop.health.is_none() && is_reachable {
@@ -88,12 +108,8 @@ pub(crate) fn list_shops(sample: &Sample) -> Vec<ShopStatus<'_>> {
             }
             // The hub that a shop has left without notice still lists it, as offline.
             if level.is_some() && (shop.health.is_none() || level < shop.level) {
-                *shop = ShopStatus {
-                    name,
-                    level,
-                    hub: Some(&worker.name),
-                    health: tunnel.health.as_ref(),
-                };
+                (shop.level, shop.hub) = (level, Some(worker.name.as_str()));
+                shop.health = tunnel.health.as_ref();
             }
         }
     }
@@ -102,9 +118,18 @@ pub(crate) fn list_shops(sample: &Sample) -> Vec<ShopStatus<'_>> {
     shops
 }
 
+/// Like [`list_shops`], for the shops in `groups`.
+pub(super) fn select_shops<'a>(sample: &'a Sample, groups: &GroupFilter) -> Vec<ShopStatus<'a>> {
+    let mut shops = list_shops(sample);
+    shops.retain(|shop| {
+        groups.names.is_empty() || groups.names.iter().any(|it| shop.is_in_group(it))
+    });
+    shops
+}
+
 /// The summary, the table of shops, and a note about omitted rows.
 pub(super) fn render_shops(sample: &Sample, arguments: &StatusArguments) -> [String; 3] {
-    let mut shops = list_shops(sample);
+    let mut shops = select_shops(sample, &arguments.groups);
     if shops.is_empty() {
         return Default::default();
     }

@@ -1,14 +1,15 @@
 //! Asks several gateways for their state at once.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread;
 use std::time::Instant;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use nestgate_control::config::OperatorConfig;
-use nestgate_control::store::Store;
-use nestgate_policy::{DEFAULT_METRICS_PORT, HubAddress, Roster};
+use nestgate_control::store::{Acknowledgements, Store};
+use nestgate_policy::{DEFAULT_METRICS_PORT, HubAddress, Roster, ShopRecord, normalize_name};
 use nestgate_runtime::admin::{Snapshot, fetch_remote_snapshot, fetch_snapshot, read_token};
 
 pub(crate) enum Target {
@@ -20,8 +21,16 @@ pub(crate) enum Target {
 pub(crate) struct Sampler {
     pub(crate) targets: Vec<Target>,
     pub(crate) token: Option<String>,
-    /// The enrolled shops; empty unless the targets are the whole fleet.
-    pub(crate) roster: Arc<Roster>,
+    pub(crate) fleet: Arc<Fleet>,
+}
+
+/// What the store says. It is empty unless the targets are the whole fleet.
+#[derive(Default)]
+pub(crate) struct Fleet {
+    /// The enrolled shops.
+    pub(crate) roster: Roster,
+    /// A shop without an entry has never received a policy.
+    pub(crate) acknowledgements: Acknowledgements,
 }
 
 /// The answers of all targets at one time.
@@ -29,7 +38,35 @@ pub(crate) struct Sample {
     pub(crate) time: Instant,
     pub(crate) snapshots: Vec<Snapshot>,
     pub(crate) errors: Vec<anyhow::Error>,
-    pub(crate) roster: Arc<Roster>,
+    pub(crate) fleet: Arc<Fleet>,
+}
+
+#[derive(Default, clap::Args)]
+pub(crate) struct GroupFilter {
+    /// Select only the shops in this group. Repeatable.
+    #[arg(id = "group", long = "group", value_name = "NAME")]
+    pub(crate) names: Vec<String>,
+}
+
+impl GroupFilter {
+    /// The shops in the named groups, or all if none is named. A group without shops is an error.
+    pub(crate) fn select_shops<'a>(
+        &self,
+        roster: &'a Roster,
+    ) -> anyhow::Result<Vec<&'a ShopRecord>> {
+        let groups: Vec<_> = roster.iter().map(|shop| normalize_name(&shop.group)).collect();
+        let selected: Vec<_> = self.names.iter().map(|name| normalize_name(name)).collect();
+        for (name, normalized) in self.names.iter().zip(&selected) {
+            ensure!(
+                groups.contains(normalized),
+                "no enrolled shop is in the group {name:?}; the groups are {:?}",
+                BTreeSet::from_iter(&groups)
+            );
+        }
+        let shops = roster.iter().zip(&groups);
+        let shops = shops.filter(|(_, group)| selected.is_empty() || selected.contains(group));
+        Ok(shops.map(|(shop, _)| shop).collect())
+    }
 }
 
 impl Sampler {
@@ -46,7 +83,10 @@ impl Sampler {
         Ok(Self {
             targets: targets.collect(),
             token: operator.metrics_token_file.as_deref().map(read_token).transpose()?,
-            roster: Arc::new(store.read_inventory()?.build_roster()?),
+            fleet: Arc::new(Fleet {
+                roster: store.read_inventory()?.build_roster()?,
+                acknowledgements: store.read_acknowledgements()?,
+            }),
         })
     }
 
@@ -55,7 +95,7 @@ impl Sampler {
             time: Instant::now(),
             snapshots: Vec::new(),
             errors: Vec::new(),
-            roster: Arc::clone(&self.roster),
+            fleet: Arc::clone(&self.fleet),
         };
         let token = self.token.as_deref();
         thread::scope(|scope| {

@@ -8,6 +8,7 @@ mod enrollment;
 mod etcd;
 mod fixture;
 mod fleet;
+mod fleet_view;
 mod policy;
 mod shops;
 mod store;

@@ -118,3 +118,89 @@ fn status_waits_for_an_unreachable_store_until_its_timeout() {
     fixture.assert_output("policy status --wait 2s", 2, "does not exist");
     assert!(start.elapsed().as_secs() >= 2);
 }
+
+/// Version 2 replaces `hub-2` and `connector-1`, and adds a link rule.
+fn replace_gateways(fixture: &Fixture) -> String {
+    let mut document: toml_edit::DocumentMut = fixture.read_file("policy.toml").parse().unwrap();
+    document["hub"].as_array_of_tables_mut().unwrap().remove(1);
+    document.remove("connector");
+    fixture.write_file("policy.toml", document.to_string().replace("connector-1", "connector-2"));
+    for gateway in ["hub hub-3 --address 127.0.0.1:7200 --site north", "connector connector-2"] {
+        fixture
+            .append_to_file("policy.toml", &fixture.run_command(&format!("provision {gateway}")));
+    }
+    fixture.append_to_file("policy.toml", LINK_RULE);
+    fixture.run_command("policy push policy.toml")
+}
+
+#[test]
+fn rollback_restores_the_rules_and_keeps_the_gateways_and_their_keys() {
+    let fixture = Fixture::new("");
+    let output = replace_gateways(&fixture);
+    let read_document = |version: u64| {
+        let text = fixture.run_command(&format!("policy show {version}"));
+        nestgate_policy::parse_toml::<nestgate_policy::PolicyDocument>(&text).unwrap()
+    };
+    fixture.assert_output("policy rollback 1", 0, "keeping the current hubs and connectors");
+    let mut expected = read_document(2);
+    expected.link_rules.clear();
+    assert_eq!(read_document(3), expected);
+    assert_eq!(
+        output,
+        "pushed version 2\n  removes hub hub-2\n  removes connector connector-1\n  \
+         adds hub hub-3\n  adds connector connector-2\n"
+    );
+    let expected = "adds hub hub-2, and trusts a key again that was removed after version 1";
+    fixture.assert_output("policy rollback 1 --restore-gateways", 0, expected);
+    assert_eq!(fixture.run_command("policy show"), fixture.run_command("policy show 1"));
+}
+
+#[test]
+fn rollback_keeps_a_replaced_key_and_refuses_a_service_without_connectors() {
+    let (fixture, other) = (Fixture::new(""), Fixture::new(""));
+    let [old_key, new_key] = [&fixture, &other]
+        .map(|it| it.load_hub_config("hub-2").gateway.read_key().unwrap().derive_public_key());
+    let original = fixture.read_file("policy.toml");
+    fixture.write_file("next.toml", original.replace(&old_key.to_string(), &new_key.to_string()));
+    fixture.assert_output("policy diff next.toml", 1, "the file replaces the key of hub hub-2");
+    fixture.assert_output("policy push next.toml", 0, "replaces the key of hub hub-2\n");
+    fixture.run_command("policy rollback 1");
+    assert_eq!(fixture.run_command("policy show"), fixture.read_file("next.toml"));
+    fixture.assert_output("policy push policy.toml", 0, "was removed after version 1");
+
+    fixture.write_file("policy.toml", original.replace("datacentre", "renamed"));
+    replace_gateways(&fixture);
+    fixture.assert_output("policy rollback 1", 2, "every connector of the service \"datacentre\"");
+}
+
+#[test]
+fn history_names_who_pushed() {
+    let fixture = Fixture::new("");
+    for (variable, value) in [("SUDO_USER", "kim"), ("NESTGATE_OPERATOR", "Åsa Berg\n")] {
+        let mut command = fixture.build_command("policy push policy.toml");
+        command.env_remove("NESTGATE_OPERATOR").env(variable, value);
+        assert!(command.status().unwrap().success());
+    }
+    fixture.assert_output("policy history", 0, " kim@");
+    fixture.assert_output("policy history --json", 0, "\"pushed_by\":\"Åsa Berg\"");
+}
+
+#[test]
+fn group_selects_the_canaries_and_the_counted_shops() {
+    let fixture = Fixture::new("--shops 9");
+    let mut sheet = fixture.read_file("shops.csv");
+    for number in [2, 4, 6, 8] {
+        sheet = sheet.replace(&format!("-{number},default"), &format!("-{number},Kiosk"));
+    }
+    fixture.write_file("shops.csv", sheet);
+    fixture.run_command("shops import shops.csv");
+    fixture.assert_output("policy status --group kiosk --json", 0, "\"lagging\":7");
+    fixture.assert_output("policy status --group kiosks", 2, "no enrolled shop is in the group");
+    fixture.assert_output("policy push policy.toml --group kiosk --percent 50 --hold", 0, "2 of 9");
+    fixture.assert_output("policy push policy.toml --group kiosk --hold", 0, "4 of 9");
+    for number in 1..=9 {
+        let explanation =
+            fixture.run_command(&format!("explain --shop shop-{number} --to 127.0.0.1:80"));
+        assert_eq!(explanation.contains("candidate"), number % 2 == 0, "{explanation}");
+    }
+}

@@ -69,7 +69,17 @@ fn invalid_row_is_named_and_nothing_is_imported() {
     fixture.write_file("bad.csv", b"name,prefixes\nK\xf6ln,10.2.0.0/24\n");
     fixture.assert_output("shops import bad.csv", 2, "bad.csv: line 2: invalid UTF-8");
     fixture.write_file("bad.csv", "name,Manager,prefixes\nx,Kim,10.2.0.0/24\n");
-    fixture.assert_output("shops import bad.csv", 2, "line 1: unknown column \"Manager\"");
+    fixture.assert_output("shops import bad.csv --dry-run", 0, "ignoring the column \"Manager\"");
+    for (header, expected) in
+        [("Gruop", "group"), ("Groups", "group"), ("ShopGroup", "group"), ("Pub. kye", "key")]
+    {
+        fixture.write_file("similar.csv", format!("name,{header},prefixes\nx,Kim,10.2.0.0/24\n"));
+        let message = format!("line 1: unknown column {header:?}: rename it to {expected:?}");
+        fixture.assert_output("shops import similar.csv", 2, &message);
+    }
+    let text = "name,group,Group manager,Remarks,prefixes\nx,a,Kim,new,10.2.0.0/24\n";
+    fixture.write_file("remarks.csv", text);
+    fixture.assert_output("shops import remarks.csv --dry-run", 0, "the column \"Remarks\"");
     assert_eq!(fixture.run_command("shops list --json"), before);
     fixture.assert_output("shops import bad.csv --ignore-column manager", 0, "1 added");
 }

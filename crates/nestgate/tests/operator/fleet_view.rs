@@ -1,0 +1,59 @@
+//! The fleet's view from the centre, with gateways on loopback addresses.
+
+use serde_json::Value;
+
+use crate::fixture::{Fixture, Process, allocate_address, wait_until};
+
+/// Two hubs, a connector and three shops, of which `shop-1` and `shop-2` run. `shop-2` and `shop-3`
+/// are in the group `kiosk`. The processes are in that order.
+pub(crate) fn start_fleet() -> (Fixture, [Process; 5]) {
+    let [first, second] = [(); 2].map(|()| allocate_address());
+    let fixture =
+        Fixture::new(&format!("--hub {first} --hub {second} --shops 3 --service 127.0.0.1"));
+    let sheet = fixture.read_file("shops.csv").replace("default", "kiosk");
+    fixture.write_file("shops.csv", sheet.replace("shop-1,kiosk", "shop-1,default"));
+    fixture.run_command("shops import shops.csv");
+    let names = ["hub-1", "hub-2", "connector-1", "shop-1", "shop-2"];
+    let processes = names.map(|name| fixture.start_gateway(name));
+    wait_for_output(
+        &fixture,
+        "status --fleet operator.toml",
+        "Shops: 2 healthy, 1 never connected",
+    );
+    wait_for_output(&fixture, "policy status --json", "\"lagging\":1,");
+    (fixture, processes)
+}
+
+#[track_caller]
+pub(crate) fn wait_for_output(fixture: &Fixture, arguments: &str, expected: &str) {
+    wait_until(&format!("`{arguments}` prints {expected:?}"), || {
+        let output = fixture.build_command(arguments).output().unwrap();
+        String::from_utf8(output.stdout).unwrap().contains(expected)
+    });
+}
+
+#[test]
+fn offline_shops_rank_above_unused_boxes_and_need_not_delay_a_push() {
+    let (fixture, [_hub, _other_hub, mut connector, _shop, mut other_shop]) = start_fleet();
+    let list_names = |options: &str| -> Vec<String> {
+        let output = fixture.run_command(&format!("status --fleet operator.toml --json {options}"));
+        let shops: Vec<Value> = serde_json::from_str(&output).unwrap();
+        shops.iter().map(|shop| shop["name"].as_str().unwrap().to_owned()).collect()
+    };
+    assert_eq!(list_names("--group KIOSK"), ["shop-3", "shop-2"]);
+    other_shop.kill();
+    let command = "status --fleet operator.toml --group kiosk";
+    wait_for_output(&fixture, command, "Shops: 1 never connected, 1 offline\n");
+
+    fixture.run_command("policy push policy.toml");
+    let expected = "offline shops left out: 2";
+    fixture.assert_output("policy status --wait 60s --skip-offline", 0, expected);
+    fixture.assert_output("policy status --wait 100ms", 1, "lagging: shop shop-2");
+    fixture.assert_output("policy status --wait 100ms --group default", 0, "current version: 2");
+
+    connector.kill();
+    wait_for_output(&fixture, "status --fleet operator.toml", "1 failing");
+    assert_eq!(list_names("--worst 3"), ["shop-2", "shop-1", "shop-3"]);
+    fixture.run_command("policy push policy.toml");
+    fixture.assert_output("policy status --wait 1s --skip-offline", 1, "lagging: connector");
+}
