@@ -71,7 +71,7 @@ groups:
         annotations:
           summary: "The payments or calls of {{ $labels.shop }} fail. `nestgate status --fleet` has the cause."
       - alert: NestgateShopOffline
-        expr: count by (shop) (last_over_time(nestgate_shop_health[1d])) unless on (shop) nestgate_shop_health < 3
+        expr: max by (shop, group) (nestgate_shop_enrolled) unless on (shop) nestgate_shop_health < 3
         for: 2m
         labels: { severity: critical }
         annotations:

@@ -62,6 +62,7 @@ fn main() -> ExitCode {
         _ = StandardError.write_all(format!("error: {error:#}\n").as_bytes());
         ExitCode::from(ERROR_STATUS)
     });
+    _ = nestgate_runtime::shop_history::HistoryWriter.flush();
     _ = StandardError.flush();
     status
 }

@@ -1,6 +1,7 @@
-//! `nestgate status`, `drain` and `doctor`.
+//! `nestgate status`, `history`, `drain` and `doctor`.
 
 mod fleet;
+mod history;
 mod render;
 pub(crate) mod sampler;
 
@@ -34,6 +35,10 @@ pub(crate) enum Command {
     ///
     /// The exit status is 1 if some gateways did not answer, and 2 if none did.
     Status(StatusArguments),
+    /// Show what happened to one shop: outages, calls and changes of health, from all hubs.
+    ///
+    /// The exit status is 1 if some hubs did not answer, and 2 if none did.
+    History(history::HistoryArguments),
     /// Move the work of a local gateway elsewhere, and wait until it has exited.
     Drain {
         /// The gateway's configuration file.
@@ -88,6 +93,7 @@ pub(crate) struct StatusArguments {
 pub(crate) fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Status(arguments) => show_status(&arguments),
+        Command::History(arguments) => history::print_history(&arguments),
         Command::Drain { config } => {
             let gateway = GatewayConfig::load(&config)?;
             let drain = request_drain(&gateway.get_admin_socket())?;

@@ -104,6 +104,11 @@ pub trait Gateway {
         0
     }
 
+    /// The state machine, if it is a hub.
+    fn as_hub(&mut self) -> Option<&mut crate::Hub> {
+        None
+    }
+
     /// Takes a snapshot for operators. Its cost grows with the number of peers.
     fn get_status(&self, now: Timestamp) -> Status;
 }

@@ -5,6 +5,7 @@ mod legs;
 mod ownership;
 mod pool;
 mod pool_control;
+mod reporter;
 mod role;
 
 use std::net::SocketAddr;
@@ -45,6 +46,7 @@ pub struct Connector {
     read_at: Timestamp,
     maintenance_at: Timestamp,
     drain: Drain,
+    reporter: reporter::VoiceReporter,
     worker_delay: WorkerDelay,
     drops: DropCounters,
     rng: StdRng,
@@ -71,6 +73,7 @@ impl Connector {
             read_at: now,
             maintenance_at: now,
             drain: Drain::default(),
+            reporter: Default::default(),
             worker_delay: WorkerDelay::default(),
             drops: DropCounters::default(),
             rng,
@@ -189,6 +192,7 @@ impl Connector {
             leg.dialer.request_lookups(now, &mut self.sessions.events);
         }
         self.maintain_pool(now);
+        self.report_voice(now);
         for index in self.sessions.list_indexes() {
             if std::mem::take(&mut self.sessions.peers[index].state.depends_on_standby) {
                 self.apply_leg_condition(now, index);

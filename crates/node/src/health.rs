@@ -3,12 +3,14 @@
 use std::fmt;
 use std::time::Duration;
 
-use nestgate_wire::{LinkKind, MAX_PATHS, PolicyVersion, Timestamp};
+use nestgate_wire::{Class, ClassCounters, LinkKind, MAX_PATHS, PolicyVersion, Timestamp};
 use serde::{Deserialize, Serialize};
 
 /// The time constant of recent counts: long enough for a scrape to see a burst of loss, and for an
 /// idle uplink's two packets a second to show 7% of loss.
 const DECAY_TIME: Duration = Duration::from_secs(30);
+/// The time between a shop's reports. Each shares the packet of a query.
+pub(crate) const REPORT_INTERVAL: Duration = Duration::from_secs(5);
 
 /// What a hub knows about the traffic of one of its active shops.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -19,8 +21,11 @@ pub struct ShopHealth {
     pub report: Option<TrafficReport>,
     /// The policy version that the shop has acknowledged.
     pub policy_version: Option<PolicyVersion>,
-    /// The share of the shop's recent voice datagrams that was not delivered.
+    /// The share of the recent voice datagrams that was not delivered, in the worse direction.
     pub voice_loss_pct: f64,
+    /// The same in each direction.
+    #[serde(default)]
+    pub voice_loss: DirectedLoss,
     /// The shop's uplinks, in the order of its configuration.
     pub uplinks: Vec<UplinkHealth>,
 }
@@ -29,6 +34,35 @@ impl ShopHealth {
     /// The level of the worst fault.
     pub fn get_level(&self) -> HealthLevel {
         self.faults.first().map_or(HealthLevel::Healthy, |fault| fault.get_level())
+    }
+}
+
+/// A recent loss in each direction.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct DirectedLoss {
+    /// From the shop.
+    pub up_pct: f64,
+    /// Toward the shop.
+    pub down_pct: f64,
+}
+
+impl DirectedLoss {
+    /// The loss of the worse direction.
+    pub fn get_max_pct(self) -> f64 {
+        self.up_pct.max(self.down_pct)
+    }
+}
+
+impl From<[PacketCounts; 2]> for DirectedLoss {
+    fn from(counts: [PacketCounts; 2]) -> Self {
+        let [up_pct, down_pct] = counts.map(|counts| counts.get_loss_ratio() * 100.0);
+        Self { up_pct, down_pct }
+    }
+}
+
+impl fmt::Display for DirectedLoss {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:.1}/{:.1}", self.up_pct, self.down_pct)
     }
 }
 
@@ -45,6 +79,12 @@ pub struct UplinkHealth {
     pub rtt_ms: f64,
     /// The recent packet loss of the worse direction.
     pub loss_pct: f64,
+    /// The same in each direction.
+    #[serde(default)]
+    pub loss: DirectedLoss,
+    /// The classes that its monthly budget keeps off it.
+    #[serde(default)]
+    pub shed_classes: Vec<Class>,
     /// IP bytes in both directions since the tunnel was set up.
     pub byte_count: u64,
 }
@@ -72,6 +112,9 @@ pub struct TrafficReport {
     pub recent_voice: PacketCounts,
     /// The packets from the active hub on each uplink.
     pub downlinks: [PacketCounts; MAX_PATHS],
+    /// Whether it sends its events to a hub that accepts them, which then derives none itself.
+    #[serde(default)]
+    pub sends_events: bool,
 }
 
 /// How many packets were sent, and how many of them did not arrive.
@@ -86,6 +129,13 @@ pub struct PacketCounts {
 impl PacketCounts {
     pub(crate) fn get_loss_ratio(self) -> f64 {
         (self.lost as f64 / self.sent.max(1) as f64).min(1.0)
+    }
+
+    /// The local datagrams that have an outcome.
+    pub(crate) fn from_datagrams(counters: &ClassCounters) -> Self {
+        let lost =
+            counters.datagrams_refused + counters.datagrams_expired + counters.datagrams_lost;
+        Self { sent: counters.datagrams_delivered + lost, lost }
     }
 
     /// The packets that the peer has sent on `path`.
@@ -187,8 +237,13 @@ pub enum Fault {
     PacketLoss,
     #[error("an uplink is down")]
     UplinkDown,
+    #[error("an uplink sheds traffic for its budget")]
+    Shedding,
     #[error("its host has a problem")]
     HostWarning,
+    #[error("has a fault that this release does not know")]
+    #[serde(other)]
+    Unknown,
 }
 
 impl Fault {

@@ -6,6 +6,7 @@
 mod api;
 mod authorization;
 mod backlog;
+mod budget_exemption;
 mod connector;
 mod dialer;
 mod edge;
@@ -20,6 +21,7 @@ mod rendezvous;
 mod settings;
 mod shares;
 mod shop;
+mod shop_event;
 mod status;
 mod uplink_log;
 mod work_queue;

@@ -49,6 +49,14 @@ pub(crate) enum Message {
     RateLimits { connector: GatewayId, limits: nestgate_wire::RateLimits },
     /// Shop to hub: a test has found this hub impaired. Hub to shop: another shop has said so.
     Complaint,
+    /// Shop to its active hub, until it has a receipt.
+    Events(crate::shop_event::EventBatch),
+    /// Hub to shop: it has logged the events before `next_number`.
+    EventReceipt { next_number: u64 },
+    /// Connector to a shop's active hub: the recent voice datagrams toward that shop.
+    DownstreamVoice { shop: GatewayId, recent: crate::PacketCounts },
+    /// Connector to a shop's active hub, once: a call toward that shop that has ended.
+    DownstreamCall { shop: GatewayId, call: crate::edge::CallRecord },
 }
 
 /// The most members in one message, so that it fits a packet with IPv6 addresses.
@@ -106,6 +114,8 @@ pub(crate) struct Answer {
     pub(crate) has_key_conflict: bool,
     /// Whether the hub's process has recently been frozen several times.
     pub(crate) is_stalling: bool,
+    /// Whether the hub takes [`Message::Events`]. One that does not takes [`Message::Call`].
+    pub(crate) accepts_events: bool,
 }
 
 /// What the roster says about a shop.

@@ -36,6 +36,7 @@ use crate::edge::{Drain, SessionTable, relay_packet};
 use crate::message::{Message, ShopProfile, Uplink};
 use crate::policy_agent::{PolicyAgent, PolicyDownload};
 use crate::shares::PathShares;
+use crate::shop_event::ShopEvent;
 use crate::{Event, Gateway, ShopSettings, Status, StoreEvent, Transmit, TunnelStatus};
 
 /// The longest time that a drain gives open streams: no other gateway takes the new ones meanwhile.
@@ -387,8 +388,10 @@ impl Gateway for Shop {
     }
 
     fn set_uplink_limit(&mut self, now: Timestamp, uplink: usize, lowest_class: Class) {
-        let Some(Some(uplink)) = self.uplinks.get_mut(uplink) else { return };
-        if std::mem::replace(&mut uplink.lowest_class, lowest_class) != lowest_class {
+        let Some(Some(entry)) = self.uplinks.get_mut(uplink) else { return };
+        if std::mem::replace(&mut entry.lowest_class, lowest_class) != lowest_class {
+            let event = ShopEvent::BudgetChanged { uplink, kind: entry.kind, lowest_class };
+            self.record_event(now, event);
             for index in self.sessions.list_indexes() {
                 self.sessions.peers[index].uplinks = self.uplinks;
                 self.sessions.apply_policy(now, index);

@@ -1,4 +1,4 @@
-//! Logs the failures and recoveries of a shop's uplinks. Both the shop and its active hub do.
+//! Finds the failures and recoveries of a shop's uplinks.
 
 use std::time::Duration;
 
@@ -6,6 +6,7 @@ use nestgate_tunnel::Tunnel;
 use nestgate_wire::{MAX_PATHS, PathState, Timestamp};
 
 use crate::message::Uplink;
+use crate::shop_event::ShopEvent;
 
 /// A new tunnel has this long, several satellite round trips, before its faults are logged.
 pub(crate) const START_DELAY: Duration = Duration::from_secs(5);
@@ -17,27 +18,22 @@ pub(crate) struct UplinkLog {
 }
 
 impl UplinkLog {
-    /// Logs each uplink whose state in `tunnel` has changed since the last call.
-    pub(crate) fn log_changes(
+    /// Returns an event for each uplink whose state in `tunnel` has changed since the last call.
+    pub(crate) fn list_changes(
         &mut self,
         now: Timestamp,
-        shop: &str,
         tunnel: &Tunnel,
         uplinks: &[Option<Uplink>; MAX_PATHS],
-    ) {
+    ) -> Vec<ShopEvent> {
+        let mut events = Vec::new();
         let is_starting = now - *self.started_at.get_or_insert(now) < START_DELAY;
         for (uplink, failed_at) in self.failed_at.iter_mut().enumerate() {
-            let Some(kind) = uplinks[uplink].map(|uplink| uplink.kind.as_str()) else { continue };
+            let Some(kind) = uplinks[uplink].map(|uplink| uplink.kind) else { continue };
             let path = tunnel.get_path(uplink);
             let is_up = path.is_some_and(|path| path.is_up());
             if let Some(time) = failed_at.take_if(|_| is_up) {
-                tracing::info!(
-                    shop,
-                    uplink,
-                    kind,
-                    down_ms = (now - time).as_millis() as u64,
-                    "uplink recovered"
-                );
+                let down_ms = (now - time).as_millis() as u64;
+                events.push(ShopEvent::UplinkRecovered { uplink, kind, down_ms });
             } else if !is_up && failed_at.is_none() {
                 let cause = match path.map_or(PathState::Connecting, |it| it.get_signal(now).state)
                 {
@@ -52,8 +48,9 @@ impl UplinkLog {
                     PathState::Silent => "nothing arrives from the peer on any uplink",
                 };
                 *failed_at = Some(now);
-                tracing::info!(shop, uplink, kind, cause, "uplink failed");
+                events.push(ShopEvent::UplinkFailed { uplink, kind, cause: cause.to_owned() });
             }
         }
+        events
     }
 }

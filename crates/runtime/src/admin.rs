@@ -4,8 +4,9 @@
 //! sends `handover` to [replace](crate::handover) this one.
 
 mod address;
-mod http;
+pub mod http;
 mod metrics;
+mod remote;
 
 use std::fs;
 use std::io::{self, BufRead, BufReader, Read, Write};
@@ -18,13 +19,14 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use nestgate_node::{ClassCounters, DropCounters, Status};
+use nestgate_node::{ClassCounters, DropCounters, Gateway, Status};
 use serde::{Deserialize, Serialize};
 use tracing::debug;
 
 use self::address::{bind_listener, check_peer, connect_stream};
-pub(crate) use self::http::start_http_server;
-pub use self::http::{fetch_remote_snapshot, read_token};
+pub use self::http::read_token;
+pub(crate) use self::remote::start_http_server;
+pub use self::remote::{fetch_remote_snapshot, fetch_shop_history};
 use crate::event_log::EventLog;
 use crate::handover::inherit_or_open;
 use crate::health::{Health, Problem};
@@ -210,6 +212,18 @@ pub(crate) struct SnapshotSource {
     pub(crate) meters: Vec<Arc<Meter>>,
     pub(crate) health: Health,
     pub(crate) log: EventLog,
+}
+
+impl WorkerHandle {
+    /// Calls `function` on the worker's thread, and returns its result.
+    pub(crate) fn call_gateway<T: Send + 'static>(
+        &self,
+        function: impl FnOnce(&mut dyn Gateway) -> T + Send + 'static,
+    ) -> io::Result<T> {
+        let (reply, answer) = mpsc::channel();
+        self.send_command(Command::Call(Box::new(move |it| _ = reply.send(function(it)))));
+        answer.recv_timeout(TIMEOUT).map_err(io::Error::other)
+    }
 }
 
 impl SnapshotSource {

@@ -27,7 +27,7 @@ use nestgate_node::{Edge, Event, select_worker};
 use nestgate_policy::Roster;
 use nestgate_wire::{Class, FlowTuple, ResetReason, Timestamp, Transport};
 use socket2::{Socket, Type};
-use tracing::{debug, info, warn};
+use tracing::{debug, warn};
 
 use self::datagram::{Datagrams, Delivery};
 use self::dispatch::Origin;
@@ -227,7 +227,6 @@ impl EdgeSockets {
             let usage = meter.get_usage();
             let lowest_class = usage.get_lowest_class();
             if std::mem::replace(applied_class, lowest_class) != lowest_class {
-                info!(uplink = usage.name, usage.used_bytes, %lowest_class, "the monthly budget changed the permitted classes");
                 edge.set_uplink_limit(get_time(), index, lowest_class);
             }
         }

@@ -92,6 +92,7 @@ pub fn run_hub<G: Gateway>(
     }
     let mut rings = rings.into_iter().flatten();
     start_enrollment_service(config)?;
+    crate::shop_history::start_history(&config.gateway.state_directory)?;
     let open_worker = |index| {
         let binding = Binding {
             name: format!("worker {index}"),

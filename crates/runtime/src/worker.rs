@@ -124,9 +124,13 @@ enum Exit {
     HandedOver,
 }
 
+/// A function that a worker calls with its state machine.
+pub(crate) type GatewayCall = Box<dyn FnOnce(&mut dyn Gateway) + Send>;
+
 /// A request to a worker from another thread.
 pub(crate) enum Command {
     GetStatus(Sender<Status>),
+    Call(GatewayCall),
     SetHostProblem(Option<nestgate_node::HostProblem>),
     Drain(Duration),
     Export(ExportRequest),
@@ -282,6 +286,7 @@ impl EventLoop {
                     // The requester may have timed out.
                     _ = reply.send(Status { realtime_residence, ..gateway.get_status(get_time()) });
                 }
+                Command::Call(function) => function(gateway),
                 Command::Drain(timeout) => gateway.start_drain(get_time(), timeout),
                 Command::Export(request) => {
                     if request.export_state(|channel| applications.send_state(gateway, channel)) {

@@ -4,7 +4,7 @@ use std::fs::File;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use nestgate_node::{PathStatus, SessionStatus, Status};
+use nestgate_node::{DirectedLoss, PathStatus, SessionStatus, Status};
 use nestgate_wire::{Class, PathState, Role, Timestamp};
 use serde::Serialize;
 
@@ -19,7 +19,8 @@ pub(super) struct StatusTrace {
 }
 
 /// One direction of one uplink. Path columns come from the shop (up) or its active hub (down),
-/// session columns from the shop or its connectors, and `link_` columns from the link model.
+/// session columns from the shop or its connectors, `health_` columns from the active hub's view of
+/// the shop, and `link_` columns from the link model.
 #[derive(Serialize)]
 struct Row<'a> {
     time_s: f64,
@@ -40,6 +41,11 @@ struct Row<'a> {
     mtu: Option<u16>,
     realtime_capable: Option<bool>,
     pinned_classes: String,
+    health_rtt_ms: Option<f64>,
+    health_loss_pct: Option<f64>,
+    health_voice_loss_pct: Option<f64>,
+    health_bytes: Option<u64>,
+    health_failed_payments: Option<u64>,
 }
 
 impl StatusTrace {
@@ -66,6 +72,9 @@ impl StatusTrace {
                 .find(|tunnel| tunnel.peer == status.name);
             for (direction, tunnel) in Direction::ALL.into_iter().zip([up_tunnel, down_tunnel]) {
                 let sessions = list_sessions(&status, &datacenter, direction);
+                let health = down_tunnel.and_then(|tunnel| tunnel.health.as_ref());
+                let get_loss_pct =
+                    |loss: DirectedLoss| round([loss.up_pct, loss.down_pct][direction as usize]);
                 for (index, uplink) in node.interfaces.uplinks.iter().enumerate() {
                     let path = tunnel.and_then(|t| t.paths.iter().find(|path| path.index == index));
                     let get = |field: fn(&PathStatus) -> f64| path.map(|path| round(field(path)));
@@ -75,6 +84,7 @@ impl StatusTrace {
                         sessions.iter().any(|s| s.pinned_paths[*class as usize] == Some(index))
                     };
                     let pinned = Class::ALL.into_iter().filter(is_pinned).map(Class::as_str);
+                    let uplink_health = health.and_then(|health| health.uplinks.get(index));
                     self.writer.serialize(Row {
                         time_s: round(world.plan.scenario.run.to_seconds(now)),
                         shop,
@@ -96,6 +106,12 @@ impl StatusTrace {
                         mtu: path.map(|path| path.mtu),
                         realtime_capable: path.map(|path| path.realtime_capable),
                         pinned_classes: pinned.collect::<Vec<_>>().join("+"),
+                        health_rtt_ms: uplink_health.map(|uplink| round(uplink.rtt_ms)),
+                        health_loss_pct: uplink_health.map(|uplink| get_loss_pct(uplink.loss)),
+                        health_voice_loss_pct: health.map(|health| get_loss_pct(health.voice_loss)),
+                        health_bytes: uplink_health.map(|uplink| uplink.byte_count),
+                        health_failed_payments: health
+                            .and_then(|it| Some(it.report.as_ref()?.failed_payment_count)),
                     })?;
                 }
             }

@@ -8,12 +8,12 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use nestgate_control::store::PushOptions;
 use nestgate_node::HealthLevel;
-use nestgate_policy::{CanarySet, Roster, SignedPolicy, Stage, is_same_name};
+use nestgate_policy::{CanarySet, SignedPolicy, Stage};
 use nestgate_wire::PolicyVersion;
 
 use super::Operator;
 use crate::output::{join_items, print_line};
-use crate::status::sampler::{GroupFilter, Sampler};
+use crate::status::sampler::{Fleet, GroupFilter, Sampler};
 use crate::status::{ShopStatus, list_shops};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
@@ -53,8 +53,8 @@ impl RolloutArguments {
     }
 
     /// A percentage takes the lowest identifiers, so a larger one includes every smaller one.
-    fn select_canaries(&self, roster: &Roster) -> anyhow::Result<CanarySet> {
-        let shops = GroupFilter { names: self.group.clone() }.select_shops(roster)?;
+    fn select_canaries(&self, fleet: &Fleet) -> anyhow::Result<CanarySet> {
+        let shops = GroupFilter { names: self.group.clone() }.select_shops(&fleet.roster)?;
         let mut ids: Vec<_> = shops.iter().map(|shop| shop.key.derive_id().0).collect();
         ensure!(!ids.is_empty(), "no shop is enrolled");
         ids.sort_unstable();
@@ -72,12 +72,7 @@ impl RolloutArguments {
             false => ids.iter().map(|id| *id..=*id).collect(),
         };
         for name in &self.shop {
-            let shop = roster.iter().find(|shop| is_same_name(&shop.name, name));
-            let id = shop
-                .with_context(|| format!("no enrolled shop is named {name:?}"))?
-                .key
-                .derive_id()
-                .0;
+            let id = fleet.find_shop(name)?.key.derive_id().0;
             ranges.push(id..=id);
         }
         Ok(CanarySet(ranges))
@@ -91,7 +86,7 @@ pub(super) fn stage_policy(
     arguments: &RolloutArguments,
 ) -> anyhow::Result<ExitCode> {
     let sampler = Sampler::for_fleet(&operator.config, None)?;
-    let canaries = arguments.select_canaries(&sampler.fleet.roster)?;
+    let canaries = arguments.select_canaries(&sampler.fleet)?;
     let selected =
         sampler.fleet.roster.iter().filter(|shop| canaries.contains(shop.key.derive_id()));
     let canary_names: HashSet<_> = selected.map(|shop| shop.name.as_str()).collect();

@@ -157,7 +157,7 @@ pub(super) fn render_shops(sample: &Sample, arguments: &StatusArguments) -> [Str
     let limit = arguments.worst.unwrap_or(if arguments.all { usize::MAX } else { MAX_FAULT_ROWS });
     let note = (arguments.worst.is_none() && shops.len() > limit)
         .then(|| format!("{} more shops; use --all or --worst COUNT", shops.len() - limit));
-    let header = "SHOP|HEALTH|HUB|VERSION|POLICY|VOICE LOSS %|UPLINKS (RTT, LOSS)|CAUSE";
+    let header = "SHOP|HEALTH|HUB|VERSION|POLICY|VOICE LOSS % UP/DOWN|UPLINKS (RTT, LOSS)|CAUSE";
     [
         summary,
         render_table(header, shops.iter().take(limit).map(build_row).collect()),
@@ -177,7 +177,7 @@ fn build_row(shop: &ShopStatus<'_>) -> Vec<String> {
         format_option(shop.hub),
         format_option(shop.get_software_version()),
         format_option(shop.health.and_then(|health| health.policy_version)),
-        format_option(shop.health.map(|health| format!("{:.1}", health.voice_loss_pct))),
+        format_option(shop.health.map(|health| health.voice_loss)),
         format_option(
             shop.health.map(|it| join_items(it.uplinks.iter().map(describe_uplink), ", ")),
         ),

@@ -9,7 +9,9 @@ use std::time::Instant;
 use anyhow::{Context, ensure};
 use nestgate_control::config::OperatorConfig;
 use nestgate_control::store::{Acknowledgements, Store};
-use nestgate_policy::{DEFAULT_METRICS_PORT, HubAddress, Roster, ShopRecord, normalize_name};
+use nestgate_policy::{
+    DEFAULT_METRICS_PORT, HubAddress, Roster, ShopRecord, is_same_name, normalize_name,
+};
 use nestgate_runtime::admin::{Snapshot, fetch_remote_snapshot, fetch_snapshot, read_token};
 
 pub(crate) enum Target {
@@ -31,6 +33,13 @@ pub(crate) struct Fleet {
     pub(crate) roster: Roster,
     /// A shop without an entry has never received a policy.
     pub(crate) acknowledgements: Acknowledgements,
+}
+
+impl Fleet {
+    pub(crate) fn find_shop(&self, name: &str) -> anyhow::Result<&ShopRecord> {
+        let shop = self.roster.iter().find(|shop| is_same_name(&shop.name, name));
+        shop.with_context(|| format!("no enrolled shop is named {name:?}"))
+    }
 }
 
 /// The answers of all targets at one time.
@@ -97,24 +106,35 @@ impl Sampler {
             errors: Vec::new(),
             fleet: Arc::clone(&self.fleet),
         };
-        let token = self.token.as_deref();
-        thread::scope(|scope| {
-            let fetch_target = |target: &Target| match target {
-                Target::Local(socket_path) => fetch_snapshot(socket_path),
-                Target::Remote(address) => fetch_remote_snapshot(address, token),
-            };
-            let threads: Vec<_> = self
-                .targets
-                .iter()
-                .map(|target| scope.spawn(move || fetch_target(target)))
-                .collect();
-            for thread in threads {
-                match thread.join().expect("fetching does not panic") {
-                    Ok(snapshot) => sample.snapshots.push(snapshot),
-                    Err(error) => sample.errors.push(error),
-                }
-            }
+        let results = query_concurrently(&self.targets, |target| match target {
+            Target::Local(socket_path) => fetch_snapshot(socket_path),
+            Target::Remote(address) => fetch_remote_snapshot(address, self.token.as_deref()),
         });
+        for result in results {
+            match result {
+                Ok(snapshot) => sample.snapshots.push(snapshot),
+                Err(error) => sample.errors.push(error),
+            }
+        }
         sample
     }
+
+    /// Calls `query` with the address and the token of each remote target.
+    pub(crate) fn query_hubs<T: Send>(
+        &self,
+        query: impl Fn(&HubAddress, Option<&str>) -> T + Sync,
+    ) -> Vec<T> {
+        let results = query_concurrently(&self.targets, |target| match target {
+            Target::Local(_) => None,
+            Target::Remote(address) => Some(query(address, self.token.as_deref())),
+        });
+        results.into_iter().flatten().collect()
+    }
+}
+
+fn query_concurrently<T: Send>(targets: &[Target], query: impl Fn(&Target) -> T + Sync) -> Vec<T> {
+    thread::scope(|scope| {
+        let threads: Vec<_> = targets.iter().map(|target| scope.spawn(|| query(target))).collect();
+        threads.into_iter().map(|thread| thread.join().expect("a query does not panic")).collect()
+    })
 }

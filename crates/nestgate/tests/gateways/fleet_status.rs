@@ -24,7 +24,7 @@ impl Network {
 
     /// Waits until the row of `shop` contains every text in `expected`.
     #[track_caller]
-    fn wait_for_row(&self, shop: &str, expected: &[&str]) {
+    pub(crate) fn wait_for_row(&self, shop: &str, expected: &[&str]) {
         wait_until(&format!("{shop} shows {expected:?}"), || {
             let (_, output) = self.run_fleet_command(&format!("{STATUS_COMMAND} --worst 3"));
             has_line(&output, &[&[shop], expected].concat())

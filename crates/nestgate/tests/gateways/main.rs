@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod applications;
+mod budget;
 mod carrier;
 mod cluster;
 mod datagrams;

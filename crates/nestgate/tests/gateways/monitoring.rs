@@ -87,30 +87,43 @@ fn prometheus_scrapes_every_metric_of_the_dashboard_and_evaluates_the_alerts() {
     command.args(["--config.file=prometheus.yml", "--storage.tsdb.path=data"]);
     command.current_dir(cluster.directory.path()).stderr(Stdio::null());
     cluster.processes.insert("prometheus", cluster.hub.enter(|| command.spawn()).unwrap());
-    let has_result = |query: &str| {
+    let has_result = |cluster: &Cluster, query: &str| {
         let arguments = ["query", "instant", "http://127.0.0.1:9090", query];
         let output = cluster.hub.run_program("promtool", &arguments);
         output.status.success() && String::from_utf8_lossy(&output.stdout).contains("=>")
     };
 
     wait_until("all gateways are scraped", || {
-        has_result("count(nestgate_policy_version == 1) == 3")
+        has_result(&cluster, "count(nestgate_policy_version == 1) == 3")
     });
-    wait_until("the shop is healthy", || has_result("nestgate_shop_health == 0"));
-    assert!(!has_result("ALERTS"));
+    wait_until("the shop is healthy", || has_result(&cluster, "nestgate_shop_health == 0"));
+    assert!(!has_result(&cluster, "ALERTS"));
     cluster.shop.run_script("ip link set lte down");
     wait_until("an alert is pending", || {
-        has_result(r#"ALERTS{alertname="NestgatePathsDown",kind="lte"}"#)
+        has_result(&cluster, r#"ALERTS{alertname="NestgatePathsDown",kind="lte"}"#)
     });
     let queries = ["dashboard", "fleet", "shop"].into_iter().flat_map(list_queries);
     let (absence_queries, other_queries): (Vec<_>, Vec<_>) =
         queries.partition(|query| query.contains("unless"));
-    other_queries.iter().for_each(|query| wait_until(query, || has_result(query)));
-    assert!(absence_queries.len() == 1 && !has_result(&absence_queries[0]));
+    other_queries.iter().for_each(|query| wait_until(query, || has_result(&cluster, query)));
+    assert!(absence_queries.len() == 1 && !has_result(&cluster, &absence_queries[0]));
+
+    // A new Prometheus and new hubs have never seen the shop, as after an outage of any length.
+    for name in ["prometheus", "shop", "hub-0", "hub-1"] {
+        cluster.send_signal(name, nix::sys::signal::Signal::SIGKILL);
+        cluster.wait_for_exit(name);
+    }
+    fs::remove_dir_all(cluster.directory.path().join("data")).unwrap();
+    ["hub-0", "hub-1"].into_iter().for_each(|name| cluster.start_gateway(name));
+    cluster.processes.insert("prometheus", cluster.hub.enter(|| command.spawn()).unwrap());
+    let alert = r#"ALERTS{alertname="NestgateShopOffline",shop="shop"}"#;
+    wait_until("the shop is reported as absent", || {
+        has_result(&cluster, &absence_queries[0]) && has_result(&cluster, alert)
+    });
     let directory = cluster.directory.path().display();
     cluster.hub.run_script(&format!("cd {directory}; {NESTGATE} shops revoke shop"));
-    wait_until("the shop is reported as absent", || {
-        has_result(&absence_queries[0]) && has_result(r#"ALERTS{alertname="NestgateShopOffline"}"#)
+    wait_until("the alert ends for a revoked shop", || {
+        has_result(&cluster, &format!("absent({alert})"))
     });
 }
 

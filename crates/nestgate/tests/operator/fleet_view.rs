@@ -57,3 +57,38 @@ fn offline_shops_rank_above_unused_boxes_and_need_not_delay_a_push() {
     fixture.run_command("policy push policy.toml");
     fixture.assert_output("policy status --wait 1s --skip-offline", 1, "lagging: connector");
 }
+
+#[test]
+fn history_merges_the_hubs_survives_their_restart_and_takes_a_period() {
+    let (fixture, [first_hub, second_hub, _others @ ..]) = start_fleet();
+    wait_for_output(&fixture, "history SHOP-1", "cause=\"the shop has started\"");
+    let read_events = |options: &str| -> Vec<Value> {
+        serde_json::from_str(&fixture.run_command(&format!("history shop-1 --json {options}")))
+            .unwrap()
+    };
+    let shops = fixture.run_command("status --fleet operator.toml --group default --json");
+    let active_name = serde_json::from_str::<Value>(&shops).unwrap()[0]["hub"].clone();
+    let (mut active, _standby) =
+        if active_name == "hub-1" { (first_hub, second_hub) } else { (second_hub, first_hub) };
+    wait_for_output(&fixture, "history shop-1", "health=healthy");
+    let kill_time = humantime::format_rfc3339_millis(std::time::SystemTime::now());
+    active.kill();
+    wait_for_output(&fixture, &format!("history shop-1 --since {kill_time}"), "active hub changed");
+    fixture.assert_output("history shop-1", 1, "error: cannot read the history");
+
+    let _active = fixture.start_gateway(active_name.as_str().unwrap());
+    wait_until("the hub answers", || fixture.is_successful("history shop-1"));
+    let [earlier, later] = ["until", "since"].map(|it| read_events(&format!("--{it} {kill_time}")));
+    assert!(
+        earlier.iter().any(|it| it["hub"] == active_name && it["fields"]["health"] == "healthy")
+    );
+    assert!(
+        later.iter().any(|it| it["hub"] != active_name && it["message"] == "active hub changed")
+    );
+    assert!(
+        later
+            .iter()
+            .all(|it| it["unix_ms"].as_u64() >= earlier.last().unwrap()["unix_ms"].as_u64())
+    );
+    fixture.assert_output("history shop-9", 2, "no enrolled shop is named");
+}

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use nestgate_wire::{Class, FlowTuple, LinkKind, Timestamp};
+use nestgate_wire::{Class, FlowTuple, GatewayId, LinkKind, Timestamp};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -19,8 +19,8 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
 const SCORE_INTERVAL: Duration = Duration::from_secs(5);
 /// Fewer datagrams, one second of the usual 20 ms packets, are signalling or a keepalive.
 const MIN_DATAGRAM_COUNT: u32 = 50;
-/// The most ended calls that a shop keeps until it can report them to a hub.
-const MAX_UNREPORTED_CALLS: usize = 64;
+/// The most ended calls that wait for their report to a hub. All calls of a worker can end at once.
+const MAX_UNREPORTED_CALLS: usize = 4096;
 /// What phones add to the one-way delay: 20 ms of packetization and a 40 ms jitter buffer.
 const TERMINAL_DELAY_MS: f32 = 60.0;
 
@@ -56,7 +56,8 @@ pub(crate) struct CallRecord {
 
 impl CallRecord {
     /// `direction` is `up` for datagrams from the shop, and `down` for those to it.
-    pub(crate) fn write_log_line(&self, shop: &str, direction: &str) {
+    /// `ago_ms` is the time that the record has waited for a hub.
+    pub(crate) fn write_log_line(&self, shop: &str, direction: &str, ago_ms: Option<u64>) {
         let quality = &self.quality;
         let uplinks: Vec<_> = quality.uplinks.iter().map(|kind| kind.as_str()).collect();
         tracing::info!(
@@ -72,8 +73,13 @@ impl CallRecord {
             uplinks = uplinks.join(","),
             mos = round_to_hundredths(quality.mos),
             min_mos = round_to_hundredths(quality.min_mos),
+            ago_ms,
             "call ended"
         );
+    }
+
+    pub(crate) fn add_age(self, age: Duration) -> Self {
+        Self { age_s: self.age_s.saturating_add(age.as_secs() as u32), ..self }
     }
 }
 
@@ -82,11 +88,14 @@ impl CallRecord {
 pub(crate) struct CallTable {
     flows: FxHashMap<FlowHandle, VoiceFlow>,
     scored_at: Timestamp,
-    /// A shop's ended calls, each with the time of its last datagram.
-    unreported: Vec<(CallRecord, Timestamp)>,
+    unreported: Vec<EndedCall>,
 }
 
+/// The far gateway, the call, and the time of its last datagram.
+type EndedCall = (GatewayId, CallRecord, Timestamp);
+
 struct VoiceFlow {
+    peer: GatewayId,
     shop: String,
     is_upstream: bool,
     tuple: FlowTuple,
@@ -98,12 +107,14 @@ impl CallTable {
     pub(super) fn add_flow(
         &mut self,
         flow: FlowHandle,
+        peer: GatewayId,
         shop: &str,
         is_upstream: bool,
         tuple: FlowTuple,
     ) {
         let shop = shop.to_owned();
-        self.flows.insert(flow, VoiceFlow { shop, is_upstream, tuple, call: None, previous: None });
+        self.flows
+            .insert(flow, VoiceFlow { peer, shop, is_upstream, tuple, call: None, previous: None });
     }
 
     /// Counts a datagram from the local application. It ignores flows that are not voice.
@@ -162,22 +173,23 @@ impl CallTable {
         }
     }
 
-    pub(crate) fn poll_unreported(&mut self, now: Timestamp) -> Option<CallRecord> {
-        let (record, ended_at) = self.unreported.pop()?;
-        Some(CallRecord { age_s: (now - ended_at).as_secs() as u32, ..record })
+    /// Returns an ended call, and the gateway that it went to.
+    pub(crate) fn poll_unreported(&mut self, now: Timestamp) -> Option<(GatewayId, CallRecord)> {
+        let (peer, record, ended_at) = self.unreported.pop()?;
+        Some((peer, CallRecord { age_s: (now - ended_at).as_secs() as u32, ..record }))
     }
 }
 
 impl VoiceFlow {
-    fn end_call(&mut self, now: Timestamp, unreported: &mut Vec<(CallRecord, Timestamp)>) {
+    fn end_call(&mut self, now: Timestamp, unreported: &mut Vec<EndedCall>) {
         let Some(call) = self.call.take() else { return };
         let Some(quality) = call.compute_quality() else { return };
         self.previous = Some(quality.clone());
         let record =
             CallRecord { tuple: self.tuple, age_s: (now - call.sent_at).as_secs() as u32, quality };
-        record.write_log_line(&self.shop, if self.is_upstream { "up" } else { "down" });
-        if self.is_upstream && unreported.len() < MAX_UNREPORTED_CALLS {
-            unreported.push((record, call.sent_at));
+        record.write_log_line(&self.shop, if self.is_upstream { "up" } else { "down" }, None);
+        if unreported.len() < MAX_UNREPORTED_CALLS {
+            unreported.push((self.peer, record, call.sent_at));
         }
     }
 }

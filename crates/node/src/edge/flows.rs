@@ -5,6 +5,7 @@ use nestgate_wire::{Class, FlowEnd, MAX_PATHS, ResetReason, Timestamp, Transport
 
 use super::{RefusalCause, SessionTable};
 use crate::authorization::FlowKey;
+use crate::budget_exemption::apply_budget_exemption;
 use crate::{DatagramId, Event, FlowHandle, FlowRecord, Refusal};
 
 impl<State> SessionTable<State> {
@@ -96,13 +97,12 @@ impl<State> SessionTable<State> {
         let peer = &self.peers[index];
         let is_shop = self.side == Side::Shop;
         let connector = if is_shop { &peer.name } else { &self.name };
-        key.authorize(
-            self.select_policy(self.get_shop_id(index))?,
-            &peer.shop,
-            self.roster.as_deref(),
-            connector,
-            is_local == is_shop,
-        )
+        let policy = self.select_policy(self.get_shop_id(index))?;
+        let roster = self.roster.as_deref();
+        let profile = key.authorize(policy, &peer.shop, roster, connector, is_local == is_shop)?;
+        let class =
+            apply_budget_exemption(key, profile.class, policy, &peer.shop.group, &peer.uplinks);
+        Some(FlowProfile { class, ..profile })
     }
 
     fn register_flow(
@@ -134,7 +134,7 @@ impl<State> SessionTable<State> {
         if class == Class::Voice && opening.transport == Transport::Udp {
             let is_shop = self.side == Side::Shop;
             let shop = if is_shop { &self.name } else { &self.peers[index].name };
-            self.calls.add_flow(handle, shop, is_shop, opening.tuple);
+            self.calls.add_flow(handle, self.peers[index].id, shop, is_shop, opening.tuple);
         }
     }
 

@@ -27,7 +27,8 @@ impl Hub {
                 self.handle_query(now, index, path, query)
             }
             Message::Complaint => self.handle_complaint(now, index),
-            Message::Report(report) => shop.state.monitor.handle_report(now, *report),
+            Message::Report(report) => shop.handle_report(now, *report),
+            Message::Events(batch) => shop.handle_events(&batch),
             Message::Call(call) => shop.state.monitor.handle_call(&shop.name, &call),
             message => self.policy.handle_transfer(
                 now,
@@ -42,6 +43,10 @@ impl Hub {
         let leg = &mut self.connectors.table.peers[index];
         match *message {
             Message::Draining => leg.state.is_draining = true,
+            Message::DownstreamVoice { .. } | Message::DownstreamCall { .. } => {
+                let connector = leg.key.id;
+                self.handle_downstream_report(connector, message);
+            }
             Message::PoolQuery => self.send_pool_members(index),
             Message::PoolRelay { connector: id, worker_index, ref packet } => {
                 let relayed = Message::PoolRelay {
@@ -221,6 +226,7 @@ impl Hub {
             is_draining: self.drain_started_at.is_some(),
             has_key_conflict: shop.key_conflict_at.is_some(),
             is_stalling: self.stalls.is_stalling(),
+            accepts_events: true,
         })
     }
 }

@@ -1,15 +1,21 @@
 //! Derives one active shop's health, and logs its changes.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use nestgate_wire::{GatewayId, MAX_PATHS, Timestamp};
+use nestgate_policy::Roster;
+use nestgate_wire::{Class, GatewayId, MAX_PATHS, Timestamp};
 
-use super::ShopState;
 use super::peers::HubPeer;
+use super::{Hub, ShopState};
 use crate::edge::CallRecord;
-use crate::health::RecentCounts;
+use crate::health::{REPORT_INTERVAL, RecentCounts};
+use crate::message::Message;
+use crate::shop_event::EventBatch;
 use crate::uplink_log::{START_DELAY, UplinkLog};
-use crate::{Fault, HealthLevel, PacketCounts, ShopHealth, TrafficReport, UplinkHealth};
+use crate::{
+    DirectedLoss, Fault, HealthLevel, PacketCounts, ShopHealth, TrafficReport, UplinkHealth,
+};
 
 /// A shorter outage is logged, but does not change the health.
 const MIN_OUTAGE: Duration = Duration::from_secs(2);
@@ -22,23 +28,89 @@ const VOICE_FAILURE_LIMIT: f64 = 0.2;
 const MIN_LOST_COUNT: f64 = 3.0;
 /// Payments fail when this many in a row have.
 const PAYMENT_FAILURE_LIMIT: u32 = 3;
-/// The most calls of one shop that are logged between two updates, so that none floods the log.
-const MAX_CALLS_PER_UPDATE: u8 = 4;
+/// The most events from one shop that are logged between two updates, so that none floods the log.
+const MAX_EVENTS_PER_UPDATE: usize = 8;
 /// The longest text that is taken from a report, in characters.
 const MAX_TEXT_LENGTH: usize = 32;
 
 #[derive(Default)]
 pub(super) struct ShopMonitor {
     report: Option<TrafficReport>,
+    /// Used only for a shop of an earlier release, which sends no events.
     uplink_log: UplinkLog,
     /// For each uplink, the packets from the shop and those to it.
     uplinks: [[RecentCounts; 2]; MAX_PATHS],
-    logged_call_count: u8,
+    /// Each connector's recent voice toward the shop, and the update before that report.
+    downstream_voice: Vec<(GatewayId, PacketCounts, Timestamp)>,
+    next_event_number: u64,
+    logged_event_count: usize,
     started_at: Option<Timestamp>,
-    logged_faults: Vec<Fault>,
+    updated_at: Timestamp,
+    /// `None` until the first line.
+    logged_faults: Option<Vec<Fault>>,
 }
 
 impl ShopMonitor {
+    pub(super) fn handle_call(&mut self, shop: &str, call: &CallRecord) {
+        if self.logged_event_count < MAX_EVENTS_PER_UPDATE {
+            self.logged_event_count += 1;
+            call.write_log_line(shop, "up", None);
+        }
+    }
+
+    /// Forgets a shop that has moved to another hub, so that its return starts from new baselines.
+    pub(super) fn clear_state(&mut self) {
+        if self.started_at.is_some() {
+            *self = Self { next_event_number: self.next_event_number, ..Self::default() };
+        }
+    }
+
+    /// The voice from the shop, and that to it.
+    fn get_voice_counts(&self) -> [PacketCounts; 2] {
+        let mut down = PacketCounts::default();
+        for (_, counts, _) in &self.downstream_voice {
+            down.sent = down.sent.saturating_add(counts.sent);
+            down.lost = down.lost.saturating_add(counts.lost);
+        }
+        [self.report.as_ref().map(|report| report.recent_voice).unwrap_or_default(), down]
+    }
+
+    fn get_uplink_counts(&self, index: usize) -> [PacketCounts; 2] {
+        self.uplinks[index].each_ref().map(RecentCounts::get_counts)
+    }
+}
+
+impl Hub {
+    /// The enrolled shops, once the store has delivered them.
+    pub fn get_roster(&self) -> Option<Arc<Roster>> {
+        self.policy.roster.clone()
+    }
+
+    /// The hub's name.
+    pub fn get_name(&self) -> &str {
+        self.policy.get_name()
+    }
+
+    /// Takes a `DownstreamVoice` or a `DownstreamCall`, and ignores other messages.
+    pub(super) fn handle_downstream_report(&mut self, connector: GatewayId, message: &Message) {
+        let (Message::DownstreamVoice { shop, .. } | Message::DownstreamCall { shop, .. }) =
+            message
+        else {
+            return;
+        };
+        let Some(index) = self.shops.find_index(*shop) else { return };
+        let shop = &mut self.shops.peers[index];
+        let monitor = &mut shop.state.monitor;
+        if let Message::DownstreamCall { call, .. } = message {
+            call.write_log_line(&shop.name, "down", None);
+        } else if let Message::DownstreamVoice { recent, .. } = message {
+            monitor.downstream_voice.retain(|(sender, ..)| *sender != connector);
+            monitor.downstream_voice.push((connector, *recent, monitor.updated_at));
+        }
+    }
+}
+
+impl HubPeer<GatewayId, ShopState> {
     pub(super) fn handle_report(&mut self, now: Timestamp, mut report: TrafficReport) {
         let subject = report.host_problem.as_mut().map(|problem| &mut problem.subject);
         for text in subject.into_iter().chain([&mut report.software_version]) {
@@ -47,40 +119,27 @@ impl ShopMonitor {
             });
             text.truncate(MAX_TEXT_LENGTH);
         }
-        for ([_, downlink], counts) in self.uplinks.iter_mut().zip(report.downlinks) {
-            downlink.record_totals(now, counts);
+        // A count from within an outage lacks its packets, which the next count would show as lost.
+        for (index, _) in self.tunnel.iter_paths().filter(|(_, path)| path.is_up()) {
+            self.state.monitor.uplinks[index][1].record_totals(now, report.downlinks[index]);
         }
-        self.report = Some(report);
+        self.state.monitor.report = Some(report);
     }
 
-    pub(super) fn handle_call(&mut self, shop: &str, call: &CallRecord) {
-        if self.logged_call_count < MAX_CALLS_PER_UPDATE {
-            self.logged_call_count += 1;
-            call.write_log_line(shop, "up");
-        }
+    pub(super) fn handle_events(&mut self, batch: &EventBatch) {
+        let monitor = &mut *self.state.monitor;
+        let max_count = MAX_EVENTS_PER_UPDATE - monitor.logged_event_count;
+        monitor.logged_event_count +=
+            batch.log_events(&self.name, &mut monitor.next_event_number, max_count);
+        Message::EventReceipt { next_number: monitor.next_event_number }.send(&mut self.tunnel);
     }
 
-    /// Forgets a shop that has moved to another hub, so that its return starts from new baselines.
-    pub(super) fn clear_state(&mut self) {
-        if self.started_at.is_some() {
-            *self = Self::default();
-        }
-    }
-
-    fn get_voice_counts(&self) -> PacketCounts {
-        self.report.as_ref().map(|report| report.recent_voice).unwrap_or_default()
-    }
-
-    fn get_uplink_counts(&self, index: usize) -> [PacketCounts; 2] {
-        self.uplinks[index].each_ref().map(RecentCounts::get_counts)
-    }
-}
-
-impl HubPeer<GatewayId, ShopState> {
     /// Call this about twice a second while the shop is active.
     pub(super) fn update_health(&mut self, now: Timestamp) {
         let monitor = &mut *self.state.monitor;
-        monitor.logged_call_count = 0;
+        monitor.logged_event_count = 0;
+        monitor.updated_at = now;
+        monitor.downstream_voice.retain(|(.., time)| now - *time < 2 * REPORT_INTERVAL);
         for (index, path) in self.tunnel.iter_paths() {
             match path.is_up() {
                 true => monitor.uplinks[index][0].record_totals(now, PacketCounts::from_path(path)),
@@ -88,16 +147,21 @@ impl HubPeer<GatewayId, ShopState> {
                 false => monitor.uplinks[index].iter_mut().for_each(RecentCounts::skip_interval),
             }
         }
-        monitor.uplink_log.log_changes(now, &self.name, &self.tunnel, &self.state.query.uplinks);
+        if monitor.report.as_ref().is_some_and(|report| !report.sends_events) {
+            let uplinks = &self.state.query.uplinks;
+            for event in monitor.uplink_log.list_changes(now, &self.tunnel, uplinks) {
+                event.write_log_line(&self.name, None);
+            }
+        }
         let faults = self.list_faults(now);
         let monitor = &mut self.state.monitor;
         if now - *monitor.started_at.get_or_insert(now) >= START_DELAY
-            && faults != monitor.logged_faults
+            && monitor.logged_faults.as_ref() != Some(&faults)
         {
             let level = faults.first().map_or(HealthLevel::Healthy, |fault| fault.get_level());
             let causes: Vec<_> = faults.iter().map(Fault::to_string).collect();
             tracing::info!(shop = self.name, health = %level, cause = causes.join("; "), "shop health changed");
-            monitor.logged_faults = faults;
+            monitor.logged_faults = Some(faults);
         }
     }
 
@@ -106,24 +170,29 @@ impl HubPeer<GatewayId, ShopState> {
         let uplinks = self.state.query.uplinks.iter().enumerate().filter_map(|(index, uplink)| {
             let path = self.tunnel.get_path(index);
             let signal = path.map(|path| path.get_signal(now)).unwrap_or_default();
-            let [up, down] = monitor.get_uplink_counts(index);
+            let loss = DirectedLoss::from(monitor.get_uplink_counts(index));
+            let uplink = uplink.as_ref()?;
             Some(UplinkHealth {
                 index,
-                kind: uplink.as_ref()?.kind,
+                kind: uplink.kind,
                 is_up: signal.is_up(),
                 rtt_ms: f64::from(signal.base_rtt + signal.queue_delay + signal.return_queue_delay)
                     * 1e3,
-                loss_pct: up.get_loss_ratio().max(down.get_loss_ratio()) * 100.0,
+                loss_pct: loss.get_max_pct(),
+                loss,
+                shed_classes: Class::ALL[uplink.lowest_class as usize + 1..].to_vec(),
                 byte_count: path
                     .map(|path| path.get_byte_counts())
                     .map_or(0, |(sent, received)| sent + received),
             })
         });
+        let voice_loss = DirectedLoss::from(monitor.get_voice_counts());
         ShopHealth {
             faults: self.list_faults(now),
             report: monitor.report.clone(),
             policy_version: self.state.query.acknowledged_version,
-            voice_loss_pct: monitor.get_voice_counts().get_loss_ratio() * 100.0,
+            voice_loss_pct: voice_loss.get_max_pct(),
+            voice_loss,
             uplinks: uplinks.collect(),
         }
     }
@@ -142,13 +211,14 @@ impl HubPeer<GatewayId, ShopState> {
         let host_problem = report.and_then(|report| report.host_problem.as_ref());
         // A logged fault ends at half its limit, so that a ratio near the limit does not flap.
         let check_loss = |fault, counts: &[PacketCounts], limit: f64| {
-            let scale = if monitor.logged_faults.contains(&fault) { 0.5 } else { 1.0 };
+            let is_logged = monitor.logged_faults.iter().flatten().any(|logged| *logged == fault);
+            let scale = if is_logged { 0.5 } else { 1.0 };
             let exceeds_limit = |it: &PacketCounts| {
                 it.lost as f64 >= MIN_LOST_COUNT * scale && it.get_loss_ratio() >= limit * scale
             };
             (fault, counts.iter().any(exceeds_limit))
         };
-        let voice = &[monitor.get_voice_counts()][..];
+        let voice = &monitor.get_voice_counts()[..];
         let uplinks: [_; MAX_PATHS] = std::array::from_fn(|index| monitor.get_uplink_counts(index));
         let (_, do_calls_fail) = check_loss(Fault::CallsFail, voice, VOICE_FAILURE_LIMIT);
         let do_payments_fail =
@@ -169,6 +239,10 @@ impl HubPeer<GatewayId, ShopState> {
             (
                 Fault::UplinkDown,
                 (0..MAX_PATHS).any(|index| query.uplinks[index].is_some() && !is_up(index)),
+            ),
+            (
+                Fault::Shedding,
+                query.uplinks.iter().flatten().any(|it| it.lowest_class < Class::Bulk),
             ),
             (Fault::HostWarning, host_problem.is_some_and(|problem| !problem.is_error)),
         ];

@@ -10,6 +10,7 @@ use super::failover::Switch;
 use crate::edge::SESSION_TIMEOUT;
 use crate::message::{Answer, ConnectorState, MAX_WATCHED_CONNECTORS, Message, Query};
 use crate::overload::Bottleneck;
+use crate::shop_event::ShopEvent;
 
 /// The time between runs of the control loop: during a comparison of hubs, while something is
 /// pending, and otherwise.
@@ -84,6 +85,9 @@ impl Shop {
                 if self.get_active_hub() == Some(self.hubs.links[position].dialer.hub) {
                     self.hub_health.record_complaint(now);
                 }
+            }
+            Message::EventReceipt { next_number } => {
+                self.reporter.events.handle_receipt(now, next_number)
             }
             Message::Invite(connector) => drop(self.open_session(now, connector)),
             message => {
@@ -189,7 +193,9 @@ impl Shop {
         let attachment = *self.attachment.insert(Attachment { counter, hub, graceful });
         self.hubs.links.iter_mut().for_each(|link| link.needs_query = true);
         if let Some(link) = self.hubs.find_link_mut(hub) {
-            tracing::info!(hub = link.dialer.name, graceful, cause, "active hub changed");
+            let (hub, cause) = (link.dialer.name.clone(), cause.to_owned());
+            let event = ShopEvent::HubChanged { hub, graceful, cause };
+            self.reporter.events.record_event(now, self.policy.get_name(), event);
             // A standby's paths are pinged rarely, so one may have failed unnoticed.
             link.dialer
                 .tunnel

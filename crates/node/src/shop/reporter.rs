@@ -5,23 +5,21 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nestgate_policy::Policy;
+use nestgate_tunnel::Tunnel;
 use nestgate_wire::{Class, ClassCounters, FlowEnd, GatewayId, Impairment, ResetReason, Timestamp};
 
 use super::Shop;
 use crate::authorization::FlowKey;
-use crate::health::RecentCounts;
+use crate::health::{REPORT_INTERVAL, RecentCounts};
 use crate::message::Message;
+use crate::shop_event::{EventQueue, ShopEvent};
 use crate::uplink_log::UplinkLog;
 use crate::{FlowRecord, PacketCounts, Refusal, TrafficReport};
 
-/// The time between reports. Each shares the packet of a query.
-const REPORT_INTERVAL: Duration = Duration::from_secs(5);
 /// A failed payment counts as recent for this long.
 const RECENT_FAILURE_AGE: Duration = Duration::from_secs(60);
 /// A request with no answer for this long has failed. An authorization takes 1 to 3 s.
 const PAYMENT_TIMEOUT: Duration = Duration::from_secs(10);
-/// The most calls that share one query's packet.
-const MAX_CALLS_PER_QUERY: usize = 4;
 /// The classes whose choice of uplink is logged.
 const PINNED_CLASSES: [Class; 2] = [Class::Payment, Class::Voice];
 
@@ -41,6 +39,7 @@ pub(super) struct Reporter {
     has_finished_payment: bool,
     payment_failed_at: Option<Timestamp>,
     voice: RecentCounts,
+    pub(super) events: EventQueue,
     uplink_log: UplinkLog,
     /// The uplink of each of `PINNED_CLASSES`, by connector.
     pinned_paths: Vec<(GatewayId, [Option<usize>; 2])>,
@@ -84,6 +83,22 @@ impl Reporter {
         }
     }
 
+    /// A hub of an earlier release takes only calls, and confirms nothing.
+    fn send_events(&mut self, now: Timestamp, accepts_events: bool, tunnel: &mut Tunnel) {
+        if accepts_events {
+            self.events
+                .build_batch(now)
+                .into_iter()
+                .for_each(|it| Message::Events(it).send(tunnel));
+            return;
+        }
+        while let Some((age, event)) = self.events.pop_event(now) {
+            if let ShopEvent::CallEnded(call) = event {
+                Message::Call(call.add_age(age)).send(tunnel);
+            }
+        }
+    }
+
     fn record_failed_payment(&mut self) {
         self.report.failed_payment_count += 1;
         self.report.consecutive_payment_failures =
@@ -113,6 +128,11 @@ impl Shop {
         Refusal::Denied
     }
 
+    /// Logs `event`, and queues it for the active hub.
+    pub(super) fn record_event(&mut self, now: Timestamp, event: ShopEvent) {
+        self.reporter.events.record_event(now, self.policy.get_name(), event);
+    }
+
     /// Call this after the queries of a run of the control loop.
     pub(super) fn report_health(&mut self, now: Timestamp) {
         self.log_path_changes(now);
@@ -127,11 +147,14 @@ impl Shop {
             index.is_some_and(|index| self.sessions.peers[index].session.is_connected())
         });
         let Some(tunnel) = &mut link.dialer.tunnel else { return };
-        let calls = std::iter::from_fn(|| self.sessions.calls.poll_unreported(now));
-        if tunnel.find_control_path().is_some() {
-            calls.take(MAX_CALLS_PER_QUERY).for_each(|call| Message::Call(call).send(tunnel));
-        }
         let reporter = &mut self.reporter;
+        while let Some((_, call)) = self.sessions.calls.poll_unreported(now) {
+            reporter.events.push_event(now, ShopEvent::CallEnded(call));
+        }
+        if let Some(answer) = link.answer.as_ref().filter(|_| tunnel.find_control_path().is_some())
+        {
+            reporter.send_events(now, answer.accepts_events, tunnel);
+        }
         let [payment, voice, ..] = self.sessions.sum_counters();
         reporter.check_payment_answers(now, payment);
         if reporter.report.failed_payment_count != reporter.sent_report.failed_payment_count {
@@ -147,12 +170,12 @@ impl Shop {
         reporter.sent_at = now;
         reporter.sent_tunnel_id = link.remote_tunnel_id;
         reporter.sent_report.clone_from(&reporter.report);
-        let lost = voice.datagrams_refused + voice.datagrams_expired + voice.datagrams_lost;
-        let sent = voice.datagrams_delivered + lost;
-        reporter.voice.record_totals(now, PacketCounts { sent, lost });
+        let voice = PacketCounts::from_datagrams(&voice);
+        reporter.voice.record_totals(now, voice);
         let report = TrafficReport {
             software_version: env!("CARGO_PKG_VERSION").to_owned(),
-            voice_datagram_count: sent,
+            voice_datagram_count: voice.sent,
+            sends_events: true,
             recent_voice: reporter.voice.get_counts(),
             downlinks: std::array::from_fn(|index| {
                 tunnel.get_path(index).map(PacketCounts::from_path).unwrap_or_default()
@@ -185,7 +208,9 @@ impl Shop {
         let shop = self.policy.get_name();
         let link = self.get_active_hub().and_then(|hub| self.hubs.find_link(hub));
         if let Some(tunnel) = link.and_then(|link| link.dialer.tunnel.as_ref()) {
-            self.reporter.uplink_log.log_changes(now, shop, tunnel, &self.uplinks);
+            for event in self.reporter.uplink_log.list_changes(now, tunnel, &self.uplinks) {
+                self.reporter.events.record_event(now, shop, event);
+            }
         }
         let known = &mut self.reporter.pinned_paths;
         known.retain(|(connector, _)| self.sessions.find_index(*connector).is_some());
@@ -211,13 +236,17 @@ impl Shop {
                         .map_or("this uplink is preferred or faster", describe_impairment)
                 };
                 let [from, to] =
-                    [previous, path].map(|index| self.uplinks[index].map(|it| it.kind.as_str()));
-                tracing::info!(
-                    shop, %class, connector = peer.name, from, to, cause,
-                    previous_queue_ms = (signal.queue_delay * 1e3) as u32,
-                    previous_loss_pct = (signal.loss * 100.0).round() as u32,
-                    "traffic moved"
-                );
+                    [previous, path].map(|index| self.uplinks[index].map(|it| it.kind));
+                let event = ShopEvent::TrafficMoved {
+                    class,
+                    connector: peer.name.clone(),
+                    from,
+                    to,
+                    cause: cause.to_owned(),
+                    previous_queue_ms: (signal.queue_delay * 1e3) as u32,
+                    previous_loss_pct: (signal.loss * 100.0).round() as u32,
+                };
+                self.reporter.events.record_event(now, shop, event);
             }
         }
     }

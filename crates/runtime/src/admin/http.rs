@@ -1,34 +1,84 @@
-//! The read-only HTTP interface: `/metrics` for Prometheus and `/status` for `nestgate status`.
+//! A minimal HTTP server for requests without a body, which checks a token.
 
 use std::io::{self, Read, Write};
-use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::net::{TcpListener, TcpStream};
 use std::path::Path;
 use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::ensure;
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD as BASE64;
 use subtle::ConstantTimeEq;
 
-use super::metrics::encode_metrics;
-use super::{Snapshot, SnapshotSource, TIMEOUT, serve_connections};
+use super::{TIMEOUT, serve_connections};
 use crate::config::read_key_file;
-use crate::handover::inherit_or_open;
 
 /// The longest request head in bytes.
 const MAX_REQUEST_LENGTH: usize = 8192;
 /// The most header fields in a request.
 const MAX_HEADER_COUNT: usize = 64;
-/// The longest response that the client reads, in bytes: 20,000 shops with four paths each.
-const MAX_RESPONSE_LENGTH: u64 = 64 << 20;
 /// The time in which a client must send its request.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
-/// The time in which a gateway must begin its response, so that a frozen one delays no fleet status.
-const RESPONSE_TIMEOUT: Duration = Duration::from_millis(1500);
-/// Clients that are served at once. Others wait in the listen backlog.
-const THREAD_COUNT: usize = 2;
+pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 /// The shortest token in characters.
 const MIN_TOKEN_LENGTH: usize = 16;
+/// A browser runs no script and loads no resource, whatever a body contains.
+const COMMON_HEADERS: &str = "Connection: close\r\nCache-Control: no-store\r\n\
+    X-Content-Type-Options: nosniff\r\nWWW-Authenticate: Basic realm=\"nestgate\", Bearer\r\n\
+    Content-Security-Policy: default-src 'none'; style-src 'unsafe-inline'; form-action 'self'; \
+    frame-ancestors 'none'\r\n";
+
+/// A request that has the token, if the server has one.
+pub struct Request {
+    /// The method and the path, such as `GET /status`.
+    pub route: String,
+    /// The `Host` field.
+    pub host: String,
+    query: String,
+    authorization: Vec<u8>,
+}
+
+impl Request {
+    /// The decoded value of a query parameter.
+    pub fn get_parameter(&self, name: &str) -> Option<String> {
+        let mut parameters = form_urlencoded::parse(self.query.as_bytes());
+        parameters.find(|(key, _)| key == name).map(|(_, value)| value.into_owned())
+    }
+
+    /// A program sends the token as a bearer token, and a browser as the password of any user.
+    fn has_token(&self, token: &str) -> bool {
+        let decode_password = |encoded| {
+            let credentials = BASE64.decode(encoded).ok()?;
+            credentials.splitn(2, |byte| *byte == b':').nth(1).map(<[u8]>::to_vec)
+        };
+        let password = self.authorization.strip_prefix(b"Basic ").and_then(decode_password);
+        let offered = self.authorization.strip_prefix(b"Bearer ").or(password.as_deref());
+        offered.is_some_and(|offered| offered.ct_eq(token.as_bytes()).into())
+    }
+}
+
+/// A response.
+pub struct Response {
+    /// The code and the reason, such as `200 OK`.
+    pub status: &'static str,
+    /// The media type of `body`.
+    pub content_type: &'static str,
+    /// The body.
+    pub body: Vec<u8>,
+}
+
+impl Response {
+    /// A successful response.
+    pub fn new(content_type: &'static str, body: impl Into<Vec<u8>>) -> Self {
+        Self { status: "200 OK", content_type, body: body.into() }
+    }
+
+    /// A failure, with its cause as plain text.
+    pub fn from_error(status: &'static str, cause: impl std::fmt::Display) -> Self {
+        Self { status, ..Self::new("text/plain; charset=utf-8", format!("{cause:#}\n")) }
+    }
+}
 
 /// Reads a bearer token from a file that other users cannot access.
 pub fn read_token(path: &Path) -> anyhow::Result<String> {
@@ -41,84 +91,45 @@ pub fn read_token(path: &Path) -> anyhow::Result<String> {
     Ok(token)
 }
 
-/// Returns the snapshot of the gateway whose `metrics_address` is `address`, as `HOST:PORT`.
-pub fn fetch_remote_snapshot(
-    address: impl std::fmt::Display,
-    token: Option<&str>,
-) -> anyhow::Result<Snapshot> {
-    let fetch = || {
-        let config = ureq::Agent::config_builder().proxy(None).max_redirects(0);
-        let config = config
-            .timeout_connect(Some(REQUEST_TIMEOUT))
-            .timeout_recv_response(Some(RESPONSE_TIMEOUT));
-        let agent = config.timeout_global(Some(TIMEOUT)).build().new_agent();
-        let mut request = agent.get(format!("http://{address}/status"));
-        if let Some(token) = token {
-            request = request.header("Authorization", format!("Bearer {token}"));
-        }
-        let mut response = request.call().map_err(|error| match error {
-            ureq::Error::StatusCode(401) => {
-                anyhow!("401 Unauthorized; pass its token with --token-file")
-            }
-            error => error.into(),
-        })?;
-        let bytes = response.body_mut().with_config().limit(MAX_RESPONSE_LENGTH).read_to_vec()?;
-        anyhow::Ok(serde_json::from_slice(&bytes)?)
-    };
-    fetch().with_context(|| format!("cannot read the status at the metrics_address {address}"))
-}
-
-pub(crate) fn start_http_server(
-    address: SocketAddr,
-    token_file: Option<&Path>,
-    source: &SnapshotSource,
-) -> anyhow::Result<()> {
-    let authorization =
-        token_file.map(read_token).transpose()?.map(|token| format!("Bearer {token}"));
-    let listener = inherit_or_open(format!("HTTP {address}"), || TcpListener::bind(address))
-        .with_context(|| format!("cannot listen on metrics_address {address}"))?;
-    let shared = Arc::new((listener, authorization, source.clone()));
-    for _ in 0..THREAD_COUNT {
+/// Serves `thread_count` clients at once. Others wait in the listen backlog.
+pub fn start_server(
+    listener: Arc<TcpListener>,
+    token: Option<String>,
+    thread_count: usize,
+    handle_request: impl Fn(&Request) -> io::Result<Response> + Send + Sync + 'static,
+) -> io::Result<()> {
+    let shared = Arc::new((listener, token, handle_request));
+    for _ in 0..thread_count {
         let shared = shared.clone();
         thread::Builder::new().name("http".to_owned()).spawn(move || {
-            let (listener, authorization, source) = &*shared;
-            serve_connections(listener.incoming(), |stream| {
-                serve_request(stream, authorization.as_deref(), source)
+            let (listener, token, handle_request) = &*shared;
+            serve_connections(listener.incoming(), |mut stream| {
+                let request = read_request(&mut stream)?;
+                let response = match token.as_ref().is_none_or(|token| request.has_token(token)) {
+                    true => handle_request(&request)?,
+                    false => Response::from_error(
+                        "401 Unauthorized",
+                        "expected the token of metrics_token_file",
+                    ),
+                };
+                write_response(&mut stream, &response)
             });
         })?;
     }
     Ok(())
 }
 
-fn serve_request(
-    mut stream: TcpStream,
-    authorization: Option<&str>,
-    source: &SnapshotSource,
-) -> io::Result<()> {
-    const TEXT: &str = "text/plain";
-    let (status, content_type, body) = match read_request(&mut stream, authorization)?.as_deref() {
-        None => ("401 Unauthorized", TEXT, b"expected the token of metrics_token_file\n".to_vec()),
-        Some("GET /metrics") => (
-            "200 OK",
-            "application/openmetrics-text; version=1.0.0; charset=utf-8",
-            encode_metrics(&source.collect_snapshot()?).into_bytes(),
-        ),
-        Some("GET /status") => {
-            ("200 OK", "application/json", serde_json::to_vec(&source.collect_snapshot()?)?)
-        }
-        Some(_) => ("404 Not Found", TEXT, b"expected GET /metrics or GET /status\n".to_vec()),
-    };
+fn write_response(stream: &mut TcpStream, response: &Response) -> io::Result<()> {
+    let Response { status, content_type, body } = response;
     let head = format!(
-        "HTTP/1.1 {status}\r\nContent-Type: {content_type}\r\nContent-Length: {}\r\n\
-         WWW-Authenticate: Bearer\r\nConnection: close\r\n\r\n",
+        "HTTP/1.1 {status}\r\nContent-Type: {content_type}\r\nContent-Length: {}\r\n{COMMON_HEADERS}\r\n",
         body.len()
     );
     stream.set_write_timeout(Some(TIMEOUT))?;
-    stream.write_all(&[head.as_bytes(), &body].concat())
+    stream.write_all(&[head.as_bytes(), body].concat())
 }
 
-/// Returns the method and the path, or `None` if the request lacks the expected `authorization`.
-fn read_request(stream: &mut TcpStream, authorization: Option<&str>) -> io::Result<Option<String>> {
+fn read_request(stream: &mut TcpStream) -> io::Result<Request> {
     let deadline = Instant::now() + REQUEST_TIMEOUT;
     let (mut buffer, mut length) = ([0; MAX_REQUEST_LENGTH], 0);
     loop {
@@ -131,15 +142,18 @@ fn read_request(stream: &mut TcpStream, authorization: Option<&str>) -> io::Resu
         let mut headers = [httparse::EMPTY_HEADER; MAX_HEADER_COUNT];
         let mut request = httparse::Request::new(&mut headers);
         if request.parse(&buffer[..length]).map_err(io::Error::other)?.is_complete() {
-            let is_authorized = authorization.is_none_or(|expected| {
-                request.headers.iter().any(|header| {
-                    header.name.eq_ignore_ascii_case("authorization")
-                        && header.value.ct_eq(expected.as_bytes()).into()
-                })
+            let get_header = |name| {
+                let header = request.headers.iter().find(|it| it.name.eq_ignore_ascii_case(name));
+                header.map_or(&[][..], |header| header.value)
+            };
+            let target = request.path.unwrap_or_default();
+            let (path, query) = target.split_once('?').unwrap_or((target, ""));
+            return Ok(Request {
+                route: format!("{} {path}", request.method.unwrap_or_default()),
+                host: String::from_utf8_lossy(get_header("host")).into_owned(),
+                query: query.to_owned(),
+                authorization: get_header("authorization").to_vec(),
             });
-            let (method, path) =
-                (request.method.unwrap_or_default(), request.path.unwrap_or_default());
-            return Ok(is_authorized.then(|| format!("{method} {path}")));
         }
     }
 }

@@ -5,6 +5,7 @@ mod shops;
 use std::sync::atomic::AtomicU64;
 
 use nestgate_node::{ClassCounters, PathStatus, Status};
+use nestgate_policy::Roster;
 use nestgate_wire::{Class, Role};
 use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::counter::Counter;
@@ -42,14 +43,15 @@ const PATH_SUMS: [Definition<PathStatus, f64>; 3] = [
     ("realtime_paths", "Paths fast enough for voice", |path| f64::from(path.realtime_capable)),
 ];
 
-/// Renders `snapshot` in the OpenMetrics text format.
-pub(super) fn encode_metrics(snapshot: &Snapshot) -> String {
+/// Renders `snapshot`, and a hub's `roster`, in the OpenMetrics text format.
+pub(super) fn encode_metrics(snapshot: &Snapshot, roster: Option<&Roster>) -> String {
     let mut metrics = Metrics(Registry::with_prefix("nestgate"));
     metrics.add_gateway_metrics(snapshot);
     metrics.add_health_metrics(snapshot);
     metrics.add_tunnel_metrics(&snapshot.workers);
     metrics.add_traffic_metrics(&snapshot.workers);
     metrics.add_shop_metrics(&snapshot.workers);
+    roster.into_iter().for_each(|roster| metrics.add_enrollment_metrics(roster));
     let mut text = String::new();
     encode(&mut text, &metrics.0).expect("a String accepts every write");
     text

@@ -1,7 +1,8 @@
 //! The series that a hub exports for each of its active shops, which Prometheus cannot reach
-//! behind NAT: five per shop, and four per uplink.
+//! behind NAT: six per shop, and four per uplink. It exports one more for each enrolled shop.
 
 use nestgate_node::{HealthLevel, ShopHealth, Status, TrafficReport, UplinkHealth};
+use nestgate_policy::Roster;
 
 use super::{Definition, Labels, Metrics, build_label};
 
@@ -18,6 +19,14 @@ const UPLINK_GAUGES: [Definition<UplinkHealth, Option<f64>>; 3] = [
 ];
 
 impl Metrics {
+    /// Every hub lists every shop, so an offline shop has a series for as long as any hub runs.
+    pub(super) fn add_enrollment_metrics(&mut self, roster: &Roster) {
+        let shops = roster.iter().map(|shop| {
+            (vec![build_label("shop", &shop.name), build_label("group", &shop.group)], 1.0)
+        });
+        self.add_gauge("shop_enrolled", "A shop that has a key in the inventory", f64::max, shops);
+    }
+
     pub(super) fn add_shop_metrics(&mut self, workers: &[Status]) {
         let tunnels = workers.iter().flat_map(|worker| &worker.tunnels);
         let shops: Vec<(Labels, &ShopHealth)> = tunnels
@@ -39,7 +48,16 @@ impl Metrics {
         );
         // A shop that has left for another hub without notice looks offline here.
         let online = shops.iter().filter(|(_, health)| health.get_level() != HealthLevel::Offline);
-        let losses = online.clone().map(|(labels, it)| (labels.clone(), it.voice_loss_pct / 100.0));
+        let losses = online.clone().flat_map(|(labels, ShopHealth { voice_loss, .. })| {
+            [("up", voice_loss.up_pct), ("down", voice_loss.down_pct)].map(
+                |(direction, loss_pct)| {
+                    (
+                        [&labels[..], &[build_label("direction", direction)]].concat(),
+                        loss_pct / 100.0,
+                    )
+                },
+            )
+        });
         self.add_gauge(
             "shop_voice_loss_ratio",
             "Recent voice that was not delivered",

@@ -1,0 +1,175 @@
+//! `nestgate history`: the events of one shop, merged from all hubs.
+
+use std::ops::RangeInclusive;
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, ensure};
+use nestgate_control::config::{ConfigFile, OperatorConfig};
+use nestgate_runtime::admin::fetch_shop_history;
+use nestgate_runtime::shop_history::HistoryEvent;
+use serde::Serialize;
+use serde_json::Value;
+
+use super::sampler::Sampler;
+use crate::output::{format_table, join_items, print_line};
+
+/// A shop repeats an event to its next hub if the receipt was lost. The two hubs' times of that
+/// event differ by the transit times and by their clocks' offset.
+const MAX_REPEAT_OFFSET_MS: u64 = 2000;
+
+#[derive(clap::Args)]
+pub(crate) struct HistoryArguments {
+    /// The shop's name.
+    shop: String,
+    /// The operator's configuration file.
+    #[arg(long, value_name = "FILE", default_value = "operator.toml")]
+    config: PathBuf,
+    /// The start: a time in UTC such as "2027-01-08 18:00", or an age such as 2h.
+    #[arg(long, value_name = "TIME", default_value = "24h", value_parser = parse_time)]
+    since: u64,
+    /// The end, in the same forms. Default: now.
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    until: Option<u64>,
+    /// Print JSON.
+    #[arg(long)]
+    json: bool,
+}
+
+/// An event, and the hub that logged it.
+#[derive(Serialize)]
+pub(super) struct MergedEvent {
+    pub(super) hub: String,
+    #[serde(flatten)]
+    pub(super) event: HistoryEvent,
+}
+
+#[derive(Default)]
+pub(super) struct MergedHistory {
+    /// Oldest first.
+    pub(super) events: Vec<MergedEvent>,
+    /// The hubs that no longer have the whole period.
+    pub(super) warnings: Vec<String>,
+    /// The hubs that did not answer.
+    pub(super) errors: Vec<anyhow::Error>,
+}
+
+pub(super) fn print_history(arguments: &HistoryArguments) -> anyhow::Result<ExitCode> {
+    let period = arguments.since..=arguments.until.unwrap_or(u64::MAX);
+    ensure!(!period.is_empty(), "--until is before --since");
+    let sampler = Sampler::for_fleet(&OperatorConfig::load(&arguments.config)?, None)?;
+    let shop = sampler.fleet.find_shop(&arguments.shop)?;
+    let MergedHistory { events, warnings, errors } = fetch_history(&sampler, &shop.name, &period);
+    let build_row = |MergedEvent { hub, event }: &MergedEvent| {
+        [format_time(event.unix_ms), hub.clone(), event.message.clone(), format_fields(event)]
+    };
+    match arguments.json {
+        true => print_line(serde_json::to_string(&events)?)?,
+        false => {
+            print_line(format_table("TIME (UTC)|HUB|EVENT|DETAILS", events.iter().map(build_row)))?
+        }
+    }
+    warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
+    errors.iter().for_each(|error| eprintln!("error: {error:#}"));
+    Ok(ExitCode::from(
+        u8::from(!errors.is_empty()) + u8::from(errors.len() == sampler.targets.len()),
+    ))
+}
+
+/// `period` is in Unix milliseconds.
+pub(super) fn fetch_history(
+    sampler: &Sampler,
+    shop: &str,
+    period: &RangeInclusive<u64>,
+) -> MergedHistory {
+    let mut merged = MergedHistory::default();
+    let mut events = Vec::new();
+    for result in
+        sampler.query_hubs(|address, token| fetch_shop_history(address, token, shop, period))
+    {
+        match result {
+            Ok(history) => {
+                let hub = history.hub;
+                merged.warnings.extend(
+                    history
+                        .complete_from_ms
+                        .map(|time| format!("the events of {hub} start at {}", format_time(time))),
+                );
+                let attach_hub = |event| MergedEvent { hub: hub.clone(), event };
+                events.extend(history.events.into_iter().map(attach_hub));
+            }
+            Err(error) => merged.errors.push(error),
+        }
+    }
+    MergedHistory { events: merge_events(events), ..merged }
+}
+
+/// Sorts `events` by time, and drops those that two hubs have logged.
+fn merge_events(mut events: Vec<MergedEvent>) -> Vec<MergedEvent> {
+    events.sort_by_key(|it| it.event.unix_ms);
+    let mut merged: Vec<MergedEvent> = Vec::new();
+    for next in events {
+        let MergedEvent { hub, event } = &next;
+        let is_recent =
+            |it: &&MergedEvent| event.unix_ms - it.event.unix_ms <= MAX_REPEAT_OFFSET_MS;
+        let is_repeated = merged.iter().rev().take_while(is_recent).any(|it| {
+            it.hub != *hub
+                && (&it.event.message, &it.event.fields) == (&event.message, &event.fields)
+        });
+        merged.extend((!is_repeated).then_some(next));
+    }
+    merged
+}
+
+/// Strings with spaces or control characters are quoted and escaped, since shops write some of them.
+pub(super) fn format_fields(event: &HistoryEvent) -> String {
+    let fields = event.fields.iter().filter(|(_, value)| value.as_str() != Some(""));
+    let fields = fields.map(|(name, value)| match value {
+        Value::String(text) if text.chars().all(|it| it.is_ascii_graphic()) => {
+            format!("{name}={text}")
+        }
+        Value::String(text) => format!("{name}={text:?}"),
+        value => format!("{name}={value}"),
+    });
+    join_items(fields, " ")
+}
+
+pub(super) fn format_time(unix_ms: u64) -> String {
+    let time = humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(unix_ms));
+    time.to_string().replace('T', " ").replace('Z', "")
+}
+
+/// Returns Unix milliseconds.
+pub(super) fn parse_time(text: &str) -> anyhow::Result<u64> {
+    let mut times = ["", ":00", " 00:00:00"].into_iter().map(|rest| format!("{text}{rest}"));
+    let time = times.find_map(|text| humantime::parse_rfc3339_weak(&text).ok());
+    let time =
+        time.or_else(|| SystemTime::now().checked_sub(humantime::parse_duration(text).ok()?));
+    let time =
+        time.context("expected a time in UTC such as \"2027-01-08 18:00\", or an age such as 2h")?;
+    Ok(time.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn times_have_optional_parts_and_no_other_zone() {
+        for text in ["1970-01-02", "1970-01-02 00:00", "1970-01-02T00:00:00Z"] {
+            assert_eq!(parse_time(text).unwrap(), 86_400_000, "{text}");
+        }
+        assert!(parse_time("1970-01-02T00:00:00+01:00").is_err() && parse_time("18:00").is_err());
+    }
+
+    #[test]
+    fn only_repeats_at_another_hub_are_dropped() {
+        let events = [("b", 9000), ("a", 1000), ("b", 1200), ("a", 1500)].map(|(hub, unix_ms)| {
+            let event = HistoryEvent { unix_ms, message: "m".into(), fields: Default::default() };
+            MergedEvent { hub: hub.into(), event }
+        });
+        let times: Vec<_> = merge_events(events.into()).iter().map(|it| it.event.unix_ms).collect();
+        assert_eq!(times, [1000, 1500, 9000]);
+    }
+}

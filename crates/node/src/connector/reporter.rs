@@ -1,0 +1,62 @@
+//! Tells each shop's active hub what the voice toward that shop gets. Only its sender knows that.
+
+use std::time::Duration;
+
+use nestgate_wire::{Class, ClassCounters, GatewayId, Timestamp};
+use rustc_hash::FxHashMap;
+
+use super::Connector;
+use crate::PacketCounts;
+use crate::health::{REPORT_INTERVAL, RecentCounts};
+use crate::message::Message;
+
+/// A hub keeps a report for two of the shops' intervals, so a lost one leaves no gap.
+const VOICE_REPORT_INTERVAL: Duration = REPORT_INTERVAL.checked_div(2).expect("2 is not zero");
+
+#[derive(Default)]
+pub(super) struct VoiceReporter {
+    /// The shops that this worker has sent voice to.
+    shops: FxHashMap<GatewayId, RecentCounts>,
+    reported_at: Timestamp,
+}
+
+impl Connector {
+    pub(super) fn report_voice(&mut self, now: Timestamp) {
+        while let Some((shop, call)) = self.sessions.calls.poll_unreported(now) {
+            self.send_to_active_hub(shop, &Message::DownstreamCall { shop, call });
+        }
+        let previous_time = self.reporter.reported_at;
+        if now - previous_time < VOICE_REPORT_INTERVAL {
+            return;
+        }
+        self.reporter.reported_at = now;
+        self.reporter.shops.retain(|shop, _| self.sessions.find_index(*shop).is_some());
+        for index in self.sessions.list_indexes() {
+            let peer = &self.sessions.peers[index];
+            let mut counters = [ClassCounters::default(); 4];
+            peer.session.add_counters(&mut counters);
+            let totals = PacketCounts::from_datagrams(&counters[Class::Voice as usize]);
+            if totals.sent == 0 {
+                continue;
+            }
+            let shop = peer.id;
+            let counts = self.reporter.shops.entry(shop).or_insert_with(|| {
+                let mut counts = RecentCounts::default();
+                counts.record_totals(previous_time, PacketCounts::default());
+                counts
+            });
+            counts.record_totals(now, totals);
+            let recent = counts.get_counts();
+            if recent.sent > 0 {
+                self.send_to_active_hub(shop, &Message::DownstreamVoice { shop, recent });
+            }
+        }
+    }
+
+    fn send_to_active_hub(&mut self, shop: GatewayId, message: &Message) {
+        let leg = self.sessions.find_index(shop).and_then(|it| self.sessions.peers[it].state.leg);
+        if let Some(path) = leg.and_then(|leg| self.hubs.schedule_path(leg)) {
+            message.send_on(path);
+        }
+    }
+}

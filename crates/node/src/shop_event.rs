@@ -1,0 +1,180 @@
+//! The events of a shop. It logs them, and repeats them to its active hub until that has logged
+//! them too. The hubs' logs therefore have the shop's own view, whatever hub it used meanwhile.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use nestgate_wire::{Class, LinkKind, Timestamp, decode_record_body, encode_message};
+use serde::{Deserialize, Serialize};
+
+use crate::edge::CallRecord;
+
+/// The most events that wait for a hub. Beyond it, the oldest is dropped.
+const MAX_PENDING_EVENTS: usize = 256;
+/// The most bytes of events in one message, so that it shares a query's packet on any path.
+const MAX_BATCH_BYTES: usize = 600;
+
+/// The body of a [record](nestgate_wire::encode_record): new variants and fields go last.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum ShopEvent {
+    UplinkFailed {
+        uplink: usize,
+        kind: LinkKind,
+        cause: String,
+    },
+    UplinkRecovered {
+        uplink: usize,
+        kind: LinkKind,
+        down_ms: u64,
+    },
+    TrafficMoved {
+        class: Class,
+        connector: String,
+        from: Option<LinkKind>,
+        to: Option<LinkKind>,
+        cause: String,
+        previous_queue_ms: u32,
+        previous_loss_pct: u32,
+    },
+    HubChanged {
+        hub: String,
+        graceful: bool,
+        cause: String,
+    },
+    BudgetChanged {
+        uplink: usize,
+        kind: LinkKind,
+        lowest_class: Class,
+    },
+    CallEnded(CallRecord),
+}
+
+impl ShopEvent {
+    /// `ago_ms` is the time since the event, if another gateway has logged it first.
+    pub(crate) fn write_log_line(&self, shop: &str, ago_ms: Option<u64>) {
+        match self {
+            Self::UplinkFailed { uplink, kind, cause } => {
+                tracing::info!(shop, uplink, kind = kind.as_str(), cause, ago_ms, "uplink failed")
+            }
+            Self::UplinkRecovered { uplink, kind, down_ms } => {
+                let kind = kind.as_str();
+                tracing::info!(shop, uplink, kind, down_ms, ago_ms, "uplink recovered")
+            }
+            Self::TrafficMoved {
+                class,
+                connector,
+                from,
+                to,
+                cause,
+                previous_queue_ms,
+                previous_loss_pct,
+            } => {
+                let [from, to] = [from, to].map(|kind| kind.map(LinkKind::as_str));
+                tracing::info!(
+                    shop, %class, connector, from, to, cause, previous_queue_ms, previous_loss_pct,
+                    ago_ms, "traffic moved"
+                )
+            }
+            Self::HubChanged { hub, graceful, cause } => {
+                tracing::info!(shop, hub, graceful, cause, ago_ms, "active hub changed")
+            }
+            Self::BudgetChanged { uplink, kind, lowest_class } => tracing::info!(
+                shop, uplink, kind = kind.as_str(), %lowest_class, ago_ms,
+                "the monthly budget changed the permitted classes"
+            ),
+            Self::CallEnded(call) => call.write_log_line(shop, "up", ago_ms),
+        }
+    }
+}
+
+/// Consecutive events of one run of a shop.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct EventBatch {
+    first_number: u64,
+    /// The age of each event in milliseconds, and its body. A hub skips a body that it cannot read.
+    events: Vec<(u64, Vec<u8>)>,
+}
+
+impl EventBatch {
+    /// Logs at most `max_count` events from `next_number`, which it advances. Returns their count.
+    pub(crate) fn log_events(&self, shop: &str, next_number: &mut u64, max_count: usize) -> usize {
+        *next_number = self.first_number.max(*next_number);
+        let logged_count = usize::try_from(*next_number - self.first_number).unwrap_or(usize::MAX);
+        let events = self.events.iter().skip(logged_count).take(max_count);
+        let count = events.len();
+        for (age_ms, body) in events {
+            if let Some(event) = decode_record_body::<ShopEvent>(body) {
+                event.write_log_line(shop, Some(*age_ms));
+            }
+        }
+        *next_number = next_number.saturating_add(count as u64);
+        count
+    }
+}
+
+/// The events that no hub has confirmed.
+#[derive(Default)]
+pub(crate) struct EventQueue {
+    first_number: u64,
+    events: VecDeque<(Timestamp, ShopEvent)>,
+}
+
+impl EventQueue {
+    /// Logs `event`, and queues it.
+    pub(crate) fn record_event(&mut self, now: Timestamp, shop: &str, event: ShopEvent) {
+        event.write_log_line(shop, None);
+        self.push_event(now, event);
+    }
+
+    pub(crate) fn push_event(&mut self, now: Timestamp, event: ShopEvent) {
+        if self.events.len() == MAX_PENDING_EVENTS {
+            self.pop_event(now);
+        }
+        self.events.push_back((now, event));
+    }
+
+    /// Removes the oldest event, and returns it with its age.
+    pub(crate) fn pop_event(&mut self, now: Timestamp) -> Option<(Duration, ShopEvent)> {
+        let (time, event) = self.events.pop_front()?;
+        self.first_number += 1;
+        Some((now - time, event))
+    }
+
+    /// Removes the events before `next_number`.
+    pub(crate) fn handle_receipt(&mut self, now: Timestamp, next_number: u64) {
+        while self.first_number < next_number && self.pop_event(now).is_some() {}
+    }
+
+    pub(crate) fn build_batch(&self, now: Timestamp) -> Option<EventBatch> {
+        let (mut events, mut byte_count) = (Vec::new(), 0);
+        for (time, event) in &self.events {
+            let mut body = Vec::new();
+            encode_message(event, &mut body);
+            byte_count += body.len() + size_of::<u32>();
+            if byte_count > MAX_BATCH_BYTES && !events.is_empty() {
+                break;
+            }
+            events.push(((now - *time).as_millis() as u64, body));
+        }
+        (!events.is_empty()).then_some(EventBatch { first_number: self.first_number, events })
+    }
+}
+
+#[test]
+fn each_event_is_logged_once_despite_repeats_limits_and_overflow() {
+    let (now, mut queue) = (Timestamp::ZERO, EventQueue::default());
+    for down_ms in 0..MAX_PENDING_EVENTS as u64 + 10 {
+        queue.push_event(
+            now,
+            ShopEvent::UplinkRecovered { uplink: 0, kind: LinkKind::Lte, down_ms },
+        );
+    }
+    let (mut next_number, mut logged_count) = (0, 0);
+    while let Some(batch) = queue.build_batch(now) {
+        // The receipt of the first copy is lost.
+        logged_count += batch.log_events("shop", &mut next_number, 50);
+        logged_count += batch.log_events("shop", &mut next_number, 50);
+        queue.handle_receipt(now, next_number);
+    }
+    assert_eq!(logged_count, MAX_PENDING_EVENTS);
+}

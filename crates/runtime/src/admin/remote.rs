@@ -1,0 +1,117 @@
+//! A gateway's HTTP interface, for Prometheus and the operator's commands, and its client.
+
+use std::fmt::Display;
+use std::io;
+use std::net::{SocketAddr, TcpListener};
+use std::ops::RangeInclusive;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, anyhow};
+use serde::de::DeserializeOwned;
+use ureq::http::Method;
+
+use super::http::{REQUEST_TIMEOUT, Request, Response, read_token, start_server};
+use super::metrics::encode_metrics;
+use super::{Snapshot, SnapshotSource, TIMEOUT};
+use crate::handover::inherit_or_open;
+use crate::shop_history::{ShopHistory, read_history};
+
+/// The longest response that the client reads, in bytes: 20,000 shops with four paths each.
+const MAX_RESPONSE_LENGTH: u64 = 64 << 20;
+/// The time in which a gateway must begin its response, so that a frozen one delays no fleet status.
+const RESPONSE_TIMEOUT: Duration = Duration::from_millis(1500);
+/// Clients that are served at once.
+const THREAD_COUNT: usize = 2;
+const METRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+/// Returns the snapshot of the gateway whose `metrics_address` is `address`, as `HOST:PORT`.
+pub fn fetch_remote_snapshot(
+    address: impl Display,
+    token: Option<&str>,
+) -> anyhow::Result<Snapshot> {
+    send_request(Method::GET, &format!("{address}/status"), &[], token)
+        .with_context(|| format!("cannot read the status at the metrics_address {address}"))
+}
+
+/// Returns what the hub at `address` has logged about `shop` in `period`, in Unix milliseconds.
+pub fn fetch_shop_history(
+    address: impl Display,
+    token: Option<&str>,
+    shop: &str,
+    period: &RangeInclusive<u64>,
+) -> anyhow::Result<ShopHistory> {
+    let [since, until] = [period.start(), period.end()].map(u64::to_string);
+    let parameters = [("shop", shop), ("since", &since), ("until", &until)];
+    send_request(Method::GET, &format!("{address}/history"), &parameters, token)
+        .with_context(|| format!("cannot read the history at the metrics_address {address}"))
+}
+
+fn send_request<T: DeserializeOwned>(
+    method: Method,
+    target: &str,
+    parameters: &[(&str, &str)],
+    token: Option<&str>,
+) -> anyhow::Result<T> {
+    let config = ureq::Agent::config_builder().proxy(None).max_redirects(0);
+    let config =
+        config.timeout_connect(Some(REQUEST_TIMEOUT)).timeout_recv_response(Some(RESPONSE_TIMEOUT));
+    let agent = config.timeout_global(Some(TIMEOUT)).build().new_agent();
+    // A gateway of an earlier release does not expect a question mark after `/status`.
+    let mut url = format!("http://{target}{}", if parameters.is_empty() { "" } else { "?" });
+    url += &form_urlencoded::Serializer::new(String::new()).extend_pairs(parameters).finish();
+    let mut request = ureq::http::Request::builder().method(method).uri(url);
+    if let Some(token) = token {
+        request = request.header("Authorization", format!("Bearer {token}"));
+    }
+    let mut response = agent.run(request.body(())?).map_err(|error| match error {
+        ureq::Error::StatusCode(401) => {
+            anyhow!("401 Unauthorized; pass its token with --token-file")
+        }
+        ureq::Error::StatusCode(404) => anyhow!("404 Not Found; upgrade that gateway"),
+        error => error.into(),
+    })?;
+    let bytes = response.body_mut().with_config().limit(MAX_RESPONSE_LENGTH).read_to_vec()?;
+    Ok(serde_json::from_slice(&bytes)?)
+}
+
+pub(crate) fn start_http_server(
+    address: SocketAddr,
+    token_file: Option<&Path>,
+    source: &SnapshotSource,
+) -> anyhow::Result<()> {
+    let token = token_file.map(read_token).transpose()?;
+    let listener = inherit_or_open(format!("HTTP {address}"), || TcpListener::bind(address))
+        .with_context(|| format!("cannot listen on metrics_address {address}"))?;
+    let source = source.clone();
+    Ok(start_server(listener, token, THREAD_COUNT, move |request| {
+        handle_request(request, &source)
+    })?)
+}
+
+fn handle_request(request: &Request, source: &SnapshotSource) -> io::Result<Response> {
+    let first_worker = &source.workers[0];
+    match request.route.as_str() {
+        "GET /metrics" => {
+            let roster = first_worker.call_gateway(|gateway| gateway.as_hub()?.get_roster())?;
+            Ok(Response::new(
+                METRICS_TYPE,
+                encode_metrics(&source.collect_snapshot()?, roster.as_deref()),
+            ))
+        }
+        "GET /status" => encode_json(&source.collect_snapshot()?),
+        "GET /history" => {
+            let get_time = |name| request.get_parameter(name)?.parse().ok();
+            let period = get_time("since").unwrap_or(0)..=get_time("until").unwrap_or(u64::MAX);
+            let history =
+                read_history(&request.get_parameter("shop").unwrap_or_default(), &period)?;
+            let hub = first_worker.call_gateway(|it| Some(it.as_hub()?.get_name().to_owned()))?;
+            encode_json(&ShopHistory { hub: hub.unwrap_or_default(), ..history })
+        }
+        _ => Ok(Response::from_error("404 Not Found", "expected GET /metrics or GET /status")),
+    }
+}
+
+fn encode_json(value: &impl serde::Serialize) -> io::Result<Response> {
+    Ok(Response::new("application/json", serde_json::to_vec(value)?))
+}
