@@ -10,6 +10,7 @@
 //! | `inventory/GENERATION-NONCE` | a base inventory | operator |
 //! | `history/VERSION` | a superseded signed policy | operator |
 //! | `enrollments/EXPIRY-HASH` | a device's key, signed with its token | hubs |
+//! | `enrollments/~REVISION-NONCE` | in etcd, a copy of a recent enrollment | hubs |
 //! | `state/enrollment` | nothing; a write tells watchers about an enrollment | hubs |
 //! | `acknowledgements/HASH` | the versions that one hub or connector reports | that gateway |
 
@@ -18,9 +19,11 @@ mod claim;
 mod client;
 mod directory;
 mod disk;
+mod enrolled_inventory;
 mod etcd;
 mod import;
 mod inventory;
+mod inventory_follower;
 mod inventory_patch;
 mod member;
 mod policies;
@@ -45,6 +48,7 @@ pub use self::client::{StoreHandle, Waker, start_store_client};
 pub use self::disk::{load_stored_policy, replace_file, sync_file};
 pub use self::import::{ImportSummary, ShopImport};
 pub use self::inventory::{EnrollmentToken, Identity, Inventory, InventoryShop};
+pub(crate) use self::inventory_follower::InventoryView;
 use self::inventory_patch::InventoryCache;
 pub(crate) use self::member::find_gateway_credentials;
 pub use self::member::{EtcdMember, create_etcd_cluster, renew_etcd_credentials};

@@ -12,7 +12,7 @@ use nestgate_wire::SecretKey;
 use super::channel::Channel;
 use super::{Enrollment, Response};
 use crate::config::HubConfig;
-use crate::store::{Claim, Store, TokenRefusal};
+use crate::store::{Claim, InventoryView, Store, TokenRefusal};
 
 /// The most open connections, each with a thread. Further ones are closed at once.
 const MAX_CONNECTIONS: usize = 64;
@@ -31,7 +31,8 @@ pub fn start_enrollment_service(config: &HubConfig) -> anyhow::Result<()> {
     let service = Arc::new(Service {
         key: config.gateway.read_key()?,
         policy_key: config.gateway.policy_key,
-        store: Mutex::new(Store::open_as_gateway(&config.store, &config.gateway)?),
+        store: Store::open_as_gateway(&config.store, &config.gateway)?,
+        view: Mutex::default(),
     });
     let builder = thread::Builder::new().name("enrollment".to_owned());
     builder.spawn(move || accept_connections(&listener, &service))?;
@@ -41,8 +42,9 @@ pub fn start_enrollment_service(config: &HubConfig) -> anyhow::Result<()> {
 struct Service {
     key: SecretKey,
     policy_key: VerifyingKey,
+    store: Store,
     /// The lock limits the service to one core, and keeps its writes from conflicting.
-    store: Mutex<Store>,
+    view: Mutex<Option<InventoryView>>,
 }
 
 fn accept_connections(listener: &TcpListener, service: &Arc<Service>) {
@@ -89,10 +91,13 @@ impl Service {
     }
 
     fn enroll_shop(&self, claim: &Claim) -> anyhow::Result<Enrollment> {
-        let store = self.store.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut view = self.view.lock().unwrap_or_else(PoisonError::into_inner);
         // A restored store fails here: it may have tokens that were used or revoked since.
-        let policy = store.read_policy()?.verify(&self.policy_key)?;
-        let shop = store.record_claim(claim)?;
+        let policy = self.store.read_policy()?.verify(&self.policy_key)?;
+        let hub_keys = policy.hubs().iter().map(|hub| hub.key);
+        let keys = hub_keys.chain(policy.connectors().iter().map(|connector| connector.key));
+        let reserved_ids: Vec<_> = keys.map(|key| key.derive_id()).collect();
+        let shop = self.store.record_claim(&mut view, claim, &reserved_ids)?;
         let services = policy.services().iter().enumerate();
         Ok(Enrollment {
             hubs: policy.hubs().iter().take(MAX_BOOTSTRAP_HUBS).cloned().collect(),

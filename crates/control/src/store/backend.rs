@@ -1,5 +1,7 @@
 //! What the store needs from a key-value service.
 
+use super::{ENROLLMENT_KEY, INVENTORY_KEY};
+
 /// A stored value.
 pub(super) struct Entry {
     pub(super) value: Vec<u8>,
@@ -16,6 +18,33 @@ pub(super) struct MalformedValue;
 
 /// Blocks until a key under `state/` may have changed since the watch started. It may return early.
 pub(super) type Watch = Box<dyn FnOnce()>;
+
+/// The keys that end a [`Watch`].
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum WatchScope {
+    All,
+    /// The policy and the inventory. The watch also ends after a second.
+    OperatorKeys,
+}
+
+/// Identifies the latest write of [`ENROLLMENT_KEY`] that a reader has seen.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) struct AnnouncementCursor {
+    /// Changes when `revision` and `count` restart.
+    pub(super) epoch: u64,
+    pub(super) revision: u64,
+    /// The number of writes so far.
+    pub(super) count: u64,
+}
+
+/// The announcements after a cursor.
+pub(super) struct Announcements {
+    pub(super) cursor: AnnouncementCursor,
+    /// The record of each; `None` if one of them has no record, or the backend no longer has it.
+    pub(super) records: Option<Vec<Vec<u8>>>,
+    /// The revision of [`INVENTORY_KEY`], which every reader needs too.
+    pub(super) inventory_revision: Option<u64>,
+}
 
 /// A linearizable key-value service whose writes are durable when they return.
 /// A key is `directory/name`.
@@ -76,5 +105,23 @@ pub(super) trait Backend: Send + Sync {
     /// Deletes the keys that start with `prefix`, and whose name sorts before `end`.
     fn delete_range(&self, prefix: &str, end: &str) -> anyhow::Result<()>;
 
-    fn start_watch(&self) -> anyhow::Result<Watch>;
+    /// Writes [`ENROLLMENT_KEY`]. The backend may keep `record` for readers.
+    fn write_announcement(&self, _record: &[u8]) -> anyhow::Result<()> {
+        self.write(ENROLLMENT_KEY, &[])
+    }
+
+    fn read_announcements(
+        &self,
+        since: Option<AnnouncementCursor>,
+    ) -> anyhow::Result<Announcements> {
+        let revision = self.read_revision(ENROLLMENT_KEY)?.unwrap_or_default();
+        let cursor = AnnouncementCursor { revision, ..AnnouncementCursor::default() };
+        Ok(Announcements {
+            cursor,
+            records: (since == Some(cursor)).then(Vec::new),
+            inventory_revision: self.read_revision(INVENTORY_KEY)?,
+        })
+    }
+
+    fn start_watch(&self, scope: WatchScope) -> anyhow::Result<Watch>;
 }

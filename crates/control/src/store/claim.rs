@@ -6,17 +6,19 @@
 use std::collections::{BTreeMap, HashSet};
 
 use nestgate_policy::{Signature, SigningKey, VerifyingKey};
-use nestgate_wire::PublicKey;
+use nestgate_wire::{GatewayId, PublicKey};
 use serde::{Deserialize, Serialize};
 
+use super::enrolled_inventory::EnrolledInventory;
 use super::{
-    CLAIM_PREFIX, ENROLLMENT_KEY, EnrollmentToken, Identity, Inventory, InventoryShop, Store,
-    decode_record, encode_record, get_unix_time, hash_to_hex, retry_swap,
+    CLAIM_PREFIX, ENROLLMENT_KEY, EnrollmentToken, Identity, Inventory, InventoryShop,
+    InventoryView, Store, decode_record, encode_record, get_unix_time, hash_to_hex, retry_swap,
 };
 
 const CLAIM_LABEL: &[u8] = b"nestgate enrollment claim v1";
 /// A claim stays in the store this long after its token's expiry, which allows for wrong clocks.
 const CLAIM_RETENTION_SECONDS: u64 = 24 * 3600;
+const ANNOUNCEMENT_FORMAT: u8 = 0x80;
 
 /// Verified claims, by their token's public key.
 pub(super) type Claims = BTreeMap<[u8; 32], Claim>;
@@ -24,7 +26,7 @@ pub(super) type Claims = BTreeMap<[u8; 32], Claim>;
 /// A device's key, signed with the key of its token.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Claim {
-    token_key: [u8; 32],
+    pub(super) token_key: [u8; 32],
     pub(crate) device_key: PublicKey,
     signature: Signature,
 }
@@ -48,7 +50,16 @@ impl Claim {
         Self { token_key: token_key.derive_verifying_key().to_bytes(), device_key, signature }
     }
 
-    fn is_authentic(&self) -> bool {
+    /// The first byte differs from a stored record's, so no reader takes the copy for the claim.
+    fn encode_announcement(&self) -> anyhow::Result<Vec<u8>> {
+        Ok(postcard::to_vec(&(ANNOUNCEMENT_FORMAT, self))?)
+    }
+
+    pub(super) fn decode_announcement(record: &[u8]) -> Option<Self> {
+        postcard::from_bytes(record.strip_prefix(&[ANNOUNCEMENT_FORMAT])?).ok()
+    }
+
+    pub(super) fn is_authentic(&self) -> bool {
         let key = VerifyingKey::from_bytes(self.token_key);
         key.verify_message(&build_message(&self.device_key), self.signature).is_ok()
     }
@@ -56,63 +67,52 @@ impl Claim {
 
 impl Store {
     /// Stores `claim` if its token is valid, and returns its shop. Repeating a claim succeeds.
-    pub(crate) fn record_claim(&self, claim: &Claim) -> anyhow::Result<InventoryShop> {
-        let shop = retry_swap(CLAIM_PREFIX, || {
-            let (shop, token) = self.check_claim(claim)?;
-            if token.is_used {
+    /// `reserved_ids` are the identifiers of the hubs and connectors.
+    pub(crate) fn record_claim(
+        &self,
+        view: &mut Option<InventoryView>,
+        claim: &Claim,
+        reserved_ids: &[GatewayId],
+    ) -> anyhow::Result<InventoryShop> {
+        anyhow::ensure!(claim.is_authentic(), TokenRefusal::Unknown);
+        let mut is_announced = false;
+        retry_swap(CLAIM_PREFIX, || {
+            let (shop, token) = check_claim(self.update_view(view)?.0, claim, reserved_ids)?;
+            if token.is_used && is_announced {
                 return Ok(Some(shop));
             }
+            // The hub that stored the claim may have failed before its announcement.
+            let stored =
+                if token.is_used { Some(*claim) } else { self.write_claim(&token, claim)? };
+            if let Some(stored) = stored {
+                self.backend.write_announcement(&stored.encode_announcement()?)?;
+                is_announced = true;
+            }
             // Another hub or the operator may intervene, so only the next read shows the outcome.
-            self.write_claim(&token, claim).map(|_| None)
-        })?;
-        self.announce_claims()?;
-        Ok(shop)
+            Ok(token.is_used.then_some(shop))
+        })
     }
 
-    /// Returns the shop and the token of `claim` if it has enrolled its device, or could do so.
-    fn check_claim(&self, claim: &Claim) -> anyhow::Result<(InventoryShop, EnrollmentToken)> {
-        let mut inventory = self.read_inventory()?;
-        let mut shops = inventory.shops.iter().enumerate();
-        let (index, token) = shops
-            .find_map(|(index, shop)| {
-                Some((index, shop.token.filter(|it| it.public_key == claim.token_key)?))
-            })
-            .filter(|_| claim.is_authentic())
-            .ok_or(TokenRefusal::Unknown)?;
-        let identity = Identity::Enrolled(claim.device_key);
-        if token.is_used {
-            anyhow::ensure!(inventory.shops[index].identity == identity, TokenRefusal::Used);
-        } else {
-            anyhow::ensure!(get_unix_time().as_secs() < token.expires_at, TokenRefusal::Expired);
-            inventory.set_identity(index, identity);
-            let policy = self.find_policy()?;
-            inventory.validate(policy.as_ref()).map_err(|_| TokenRefusal::UnusableKey)?;
-        }
-        Ok((inventory.shops.swap_remove(index), token))
-    }
-
-    /// Makes every running hub and connector read the claims again. They watch no claim's own key.
+    /// Makes every running hub and connector read all claims again. They watch no claim's own key.
     pub(super) fn announce_claims(&self) -> anyhow::Result<()> {
         self.backend.write(ENROLLMENT_KEY, &[])
     }
 
-    /// Writes `claim` unless the store has an authentic claim of `token`, and returns whether it did.
+    /// Writes `claim` unless the store has an authentic claim of `token`. Returns the one that the
+    /// store has now, or `None` if another writer has intervened.
     pub(super) fn write_claim(
         &self,
         token: &EnrollmentToken,
         claim: &Claim,
-    ) -> anyhow::Result<bool> {
+    ) -> anyhow::Result<Option<Claim>> {
         let key = build_key(token);
         let entry = self.backend.read_untrusted(&key)?;
         let existing = entry.as_ref().and_then(|entry| decode_record::<Claim>(&entry.value).ok());
         if existing.is_some_and(|it| it.token_key == token.public_key && it.is_authentic()) {
-            return Ok(false);
+            return Ok(existing);
         }
-        self.backend.compare_and_swap(
-            &key,
-            entry.map(|entry| entry.revision),
-            &encode_record(claim)?,
-        )
+        let revision = entry.map(|entry| entry.revision);
+        Ok(self.backend.compare_and_swap(&key, revision, &encode_record(claim)?)?.then_some(*claim))
     }
 
     /// The claims in the store, unverified. They include those of the unused tokens in `inventory`.
@@ -150,24 +150,24 @@ pub(super) fn merge_claims(inventory: &Inventory, known: &Claims, stored: &[Clai
     claims
 }
 
-/// Enrolls the device of each claim, unless its key is revoked or another shop has it.
-pub(super) fn apply_claims(mut inventory: Inventory, claims: &Claims) -> Inventory {
-    if claims.is_empty() {
-        return inventory;
-    }
-    let keys = inventory.shops.iter().filter_map(InventoryShop::get_key);
-    let mut ids: HashSet<_> = keys.map(|key| key.derive_id()).collect();
-    for index in 0..inventory.shops.len() {
-        let shop = &inventory.shops[index];
-        let Some(token) = shop.token else { continue };
-        let Some(&Claim { device_key, .. }) = claims.get(&token.public_key) else { continue };
-        let is_free = shop.get_key() == Some(device_key) || ids.insert(device_key.derive_id());
-        if is_free && !inventory.revoked_keys.contains(&device_key) {
-            inventory.set_identity(index, Identity::Enrolled(device_key));
+/// Returns the shop and the token of `claim` if it has enrolled its device, or could do so.
+fn check_claim(
+    enrolled: &EnrolledInventory,
+    claim: &Claim,
+    reserved_ids: &[GatewayId],
+) -> Result<(InventoryShop, EnrollmentToken), TokenRefusal> {
+    let (index, token) = enrolled.find_token(&claim.token_key).ok_or(TokenRefusal::Unknown)?;
+    let (shop, key) = (&enrolled.inventory.shops[index], claim.device_key);
+    if token.is_used {
+        if shop.identity != Identity::Enrolled(key) {
+            return Err(TokenRefusal::Used);
         }
-        inventory.shops[index].token = Some(EnrollmentToken { is_used: true, ..token });
+    } else if get_unix_time().as_secs() >= token.expires_at {
+        return Err(TokenRefusal::Expired);
+    } else if !enrolled.is_key_usable(index, key) || reserved_ids.contains(&key.derive_id()) {
+        return Err(TokenRefusal::UnusableKey);
     }
-    inventory
+    Ok((shop.clone(), token))
 }
 
 /// The expiry comes first, so that one range covers the old claims.

@@ -14,10 +14,10 @@ use nestgate_node::{StoreEvent, StoreRequest};
 use nestgate_policy::{MAX_SHOPS, SignedPolicy};
 use nestgate_wire::PolicyVersion;
 
+use super::backend::WatchScope;
 use super::disk::PolicyFile;
-use super::{
-    Acknowledgements, ENROLLMENT_KEY, INVENTORY_KEY, RestoredStore, Store, merge_acknowledgements,
-};
+use super::inventory_follower::ViewChange;
+use super::{Acknowledgements, RestoredStore, Store, merge_acknowledgements};
 use crate::config::{GatewayConfig, StoreConfig};
 use crate::resolver::Resolver;
 
@@ -201,33 +201,30 @@ impl Client {
     /// `copies` wakes the thread that saves the inventory, so that a slow disk delays no update.
     fn watch_store(&self, store: &Store, copies: &SyncSender<()>) {
         let mut published_policy = None;
-        let mut published_inventory = None;
-        let mut published_revisions = None;
+        let mut view = None;
+        let mut scope = WatchScope::All;
         let mut publish_changes = || {
             // The watch starts before the reads, so no change falls between them.
-            let watch = store.backend.start_watch()?;
-            let revisions = [
-                store.backend.read_revision(INVENTORY_KEY)?,
-                store.backend.read_revision(ENROLLMENT_KEY)?,
-            ];
-            let has_changed = Some(revisions) != published_revisions;
-            let state = has_changed.then(|| store.read_inventory_state()).transpose()?;
+            let watch = store.backend.start_watch(scope)?;
+            let (enrolled, change) = store.update_view(&mut view)?;
+            let has_changed = !matches!(change, ViewChange::None);
+            let roster = has_changed.then(|| enrolled.inventory.build_roster()).transpose();
+            // A roster costs a pass over all shops here and in each worker, so a series of
+            // enrollments is published once a second.
+            scope = if has_changed { WatchScope::OperatorKeys } else { WatchScope::All };
             // This read is last because it also proves that the inventory is not from a backup.
-            let policy = self.read_policy(store)?;
-            if let Some(state) = state {
-                if published_inventory.as_ref() != Some(&state.verified) {
-                    let roster = state.verified.build_inventory().build_roster()?;
-                    self.broadcast_event(&StoreEvent::RosterChanged(Arc::new(roster)));
-                    published_inventory = Some(Arc::clone(&state.verified));
-                    // A full queue has a request that will save this inventory too.
-                    let _ = copies.try_send(());
-                }
-                published_revisions = Some(revisions);
-                if let Err(error) = store.restore_claims(&state) {
-                    tracing::warn!(
-                        "cannot restore the enrollments that the store has lost: {error:#}"
-                    );
-                }
+            let (policy, roster) = (self.read_policy(store))
+                .and_then(|policy| Ok((policy, roster?)))
+                .inspect_err(|_| drop(view.take_if(|_| has_changed)))?;
+            if let Some(roster) = roster {
+                self.broadcast_event(&StoreEvent::RosterChanged(Arc::new(roster)));
+                // A full queue has a request that will save this inventory too.
+                let _ = copies.try_send(());
+            }
+            if let ViewChange::Reloaded(state) = change
+                && let Err(error) = store.restore_claims(&state)
+            {
+                tracing::warn!("cannot restore the enrollments that the store has lost: {error:#}");
             }
             if published_policy.as_ref() != Some(&policy) {
                 published_policy = Some(policy.clone());

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 
-use super::backend::{Backend, Entry, Watch};
+use super::backend::{Backend, Entry, Watch, WatchScope};
 use super::disk::{get_file_identity, replace_file, sync_parent_directory};
 
 /// The start of every file, with the format version. The revision, the file's identity when it was
@@ -18,7 +18,7 @@ const MAGIC: &[u8; 8] = b"NGSTORE\x01";
 /// A poll costs a few microseconds, and needs none of the 128 inotify instances that a user has.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// A watch ends after this long, so that its thread can exit with the gateway's workers.
-const WATCH_DURATION: Duration = Duration::from_secs(5);
+const WATCH_DURATION: Duration = Duration::from_secs(1);
 /// Far above the duration of two fsync calls: only a paused writer holds the lock this long.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(20);
 const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(2);
@@ -165,11 +165,12 @@ impl Backend for DirectoryBackend {
             .try_for_each(fs::remove_file)?)
     }
 
-    fn start_watch(&self) -> anyhow::Result<Watch> {
+    fn start_watch(&self, scope: WatchScope) -> anyhow::Result<Watch> {
         let backend = Self::new(&self.root);
         let read_revisions = move || {
-            [super::POLICY_KEY, super::INVENTORY_KEY, super::ENROLLMENT_KEY]
-                .map(|key| backend.read_revision(key).ok())
+            let enrollment_key = (scope == WatchScope::All).then_some(super::ENROLLMENT_KEY);
+            [Some(super::POLICY_KEY), Some(super::INVENTORY_KEY), enrollment_key]
+                .map(|key| backend.read_revision(key?).ok())
         };
         let initial = read_revisions();
         let deadline = Instant::now() + WATCH_DURATION;

@@ -3,6 +3,7 @@
 //! In that form bytes are base64, 64-bit integers are strings, and zero values are omitted. A range
 //! request is linearizable unless it asks to be serializable.
 
+mod announcements;
 mod login;
 
 use std::io::{BufRead, BufReader};
@@ -18,7 +19,10 @@ use ureq::tls::{Certificate, ClientCert, PemItem, PrivateKey, RootCerts, TlsConf
 use ureq::{Agent, Body};
 
 pub(super) use self::login::{Login, OPERATOR_USER};
-use super::backend::{Backend, Entry, MalformedValue, Watch};
+use super::INVENTORY_KEY;
+use super::backend::{
+    AnnouncementCursor, Announcements, Backend, Entry, MalformedValue, Watch, WatchScope,
+};
 use crate::config::{EtcdConfig, read_key_file, read_text_file};
 
 const KEY_PREFIX: &str = "/nestgate/";
@@ -52,6 +56,8 @@ pub(super) struct EtcdBackend {
     preferred_index: AtomicUsize,
     /// From the last response.
     cluster_id: AtomicU64,
+    /// The cluster's revision, from the last response.
+    revision: AtomicU64,
     login: Option<Login>,
     /// The result of the last authentication; empty while the cluster requires none.
     token: Mutex<Option<String>>,
@@ -84,6 +90,7 @@ impl EtcdBackend {
             endpoints: config.endpoints.clone(),
             preferred_index: AtomicUsize::new(0),
             cluster_id: AtomicU64::new(0),
+            revision: AtomicU64::new(0),
             login: Login::load(config)?,
             token: Mutex::default(),
         })
@@ -92,6 +99,16 @@ impl EtcdBackend {
     /// Sends `request` to the method `/v3/{method}` of the first member that answers.
     pub(super) fn call_method(&self, method: &str, request: &Value) -> anyhow::Result<Value> {
         let timeout = if method == "kv/range" { RESPONSE_TIMEOUT } else { WRITE_TIMEOUT };
+        self.call_method_within(method, request, timeout)
+    }
+
+    /// `timeout` limits the wait for each member's response.
+    fn call_method_within(
+        &self,
+        method: &str,
+        request: &Value,
+        timeout: Duration,
+    ) -> anyhow::Result<Value> {
         self.try_members(|endpoint| {
             let mut body = self.send_with_token(endpoint, |token| {
                 self.post_request(endpoint, method, request, token, timeout, TRANSFER_TIMEOUT)
@@ -100,6 +117,7 @@ impl EtcdBackend {
             let response: Value = serde_json::from_slice(&bytes)?;
             self.cluster_id
                 .store(get_integer(&response["header"]["cluster_id"]), Ordering::Relaxed);
+            self.revision.store(get_integer(&response["header"]["revision"]), Ordering::Relaxed);
             Ok(response)
         })
     }
@@ -235,8 +253,24 @@ impl Backend for EtcdBackend {
         self.call_method("kv/deleterange", &request).map(drop)
     }
 
-    fn start_watch(&self) -> anyhow::Result<Watch> {
-        let request = json!({ "create_request": encode_range("state/") });
+    fn write_announcement(&self, record: &[u8]) -> anyhow::Result<()> {
+        self.append_announcement(record)
+    }
+
+    fn read_announcements(
+        &self,
+        since: Option<AnnouncementCursor>,
+    ) -> anyhow::Result<Announcements> {
+        self.read_announcement_log(since)
+    }
+
+    fn start_watch(&self, scope: WatchScope) -> anyhow::Result<Watch> {
+        let mut range = encode_range("state/");
+        if scope == WatchScope::OperatorKeys {
+            // The announcements' key sorts before this one, and the policy's after it.
+            range["key"] = encode_key(INVENTORY_KEY).into();
+        }
+        let request = json!({ "create_request": range });
         self.try_members(|endpoint| {
             let body = self.send_with_token(endpoint, |token| {
                 self.post_request(

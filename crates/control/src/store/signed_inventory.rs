@@ -13,7 +13,8 @@ use nestgate_wire::hash_with_label;
 use serde::{Deserialize, Serialize};
 use tracing::{debug, warn};
 
-use super::claim::{Claim, Claims, apply_claims, merge_claims};
+use super::claim::{Claim, Claims, merge_claims};
+use super::enrolled_inventory::EnrolledInventory;
 use super::inventory_patch::{InventoryCache, StoredInventory};
 use super::{
     INVENTORY_COPY_NAME, INVENTORY_KEY, Inventory, Store, decode_record, encode_record,
@@ -59,13 +60,17 @@ pub(super) struct VerifiedInventory {
     pub(super) inventory: Inventory,
     /// `None` in an empty store, and in one that only the first release has written.
     signature: Option<InventorySignature>,
-    claims: Claims,
+    pub(super) claims: Claims,
 }
 
 impl VerifiedInventory {
     /// The inventory with its enrollments.
     pub(super) fn build_inventory(&self) -> Inventory {
-        apply_claims(self.inventory.clone(), &self.claims)
+        self.apply_claims().inventory
+    }
+
+    pub(super) fn apply_claims(&self) -> EnrolledInventory {
+        EnrolledInventory::new(self.inventory.clone(), &self.claims)
     }
 
     pub(super) fn get_key_chain(&self) -> KeyChain {
@@ -196,11 +201,13 @@ impl Store {
 
     /// Writes the claims that this client has verified, and that the store has lost since.
     pub(super) fn restore_claims(&self, state: &InventoryState) -> anyhow::Result<()> {
+        let stored_claims: Claims =
+            state.stored_claims.iter().map(|claim| (claim.token_key, *claim)).collect();
         let mut has_written = false;
         for token in state.verified.inventory.iter_unused_tokens() {
             let claim = state.verified.claims.get(&token.public_key);
-            if let Some(claim) = claim.filter(|claim| !state.stored_claims.contains(claim)) {
-                has_written |= self.write_claim(&token, claim)?;
+            if let Some(claim) = claim.filter(|it| stored_claims.get(&it.token_key) != Some(it)) {
+                has_written |= self.write_claim(&token, claim)? == Some(*claim);
             }
         }
         if has_written { self.announce_claims() } else { Ok(()) }
@@ -216,7 +223,7 @@ impl Store {
         }
     }
 
-    fn lock_cache(&self) -> MutexGuard<'_, InventoryCache> {
+    pub(super) fn lock_cache(&self) -> MutexGuard<'_, InventoryCache> {
         self.inventory_cache.lock().unwrap_or_else(PoisonError::into_inner)
     }
 

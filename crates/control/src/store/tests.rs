@@ -6,7 +6,7 @@ use nestgate_policy::SigningKey;
 use nestgate_wire::SecretKey;
 use tempfile::TempDir;
 
-use super::backend::{Entry, Watch};
+use super::backend::{Entry, Watch, WatchScope};
 use super::directory::DirectoryBackend;
 use super::*;
 
@@ -63,8 +63,8 @@ where
         self.inner.delete_range(prefix, end)
     }
 
-    fn start_watch(&self) -> anyhow::Result<Watch> {
-        self.inner.start_watch()
+    fn start_watch(&self, scope: WatchScope) -> anyhow::Result<Watch> {
+        self.inner.start_watch(scope)
     }
 }
 
@@ -125,6 +125,6 @@ fn claim_is_refused_if_its_token_is_revoked_before_the_write() {
         write(inner)
     });
     let claim = Claim::new(&token_key, SecretKey::from_seed([3; 32]).derive_public_key());
-    let error = hub.record_claim(&claim).unwrap_err();
+    let error = hub.record_claim(&mut None, &claim, &[]).unwrap_err();
     assert_eq!(error.downcast_ref(), Some(&TokenRefusal::Unknown));
 }

@@ -4,7 +4,8 @@ use std::fs;
 use std::net::SocketAddr;
 use std::process::Command;
 
-use nestgate_control::store::EtcdMember;
+use nestgate_control::config::{ConfigFile, ConnectorConfig};
+use nestgate_control::store::{EtcdMember, load_stored_inventory};
 
 use crate::fixture::{
     Fixture, Process, allocate_address, assert_nothing_is_served, wait_for_event, wait_for_version,
@@ -292,4 +293,37 @@ fn oversized_enrollment_prefix_hides_no_shop() {
         run_etcdctl(&fixture, "hub-1", &format!("put /nestgate/enrollments/{index}")).unwrap();
     }
     wait_for_event(&fixture.start_client("hub-2", 1)[0], |event| has_shop_count(event, 2));
+}
+
+#[test]
+fn enrollments_reach_running_hubs_with_or_without_their_log_records() {
+    let (fixture, _members) = start_cluster(1);
+    let _hub = fixture.start_gateway("hub-1");
+    fixture.write_file("new.csv", "name,prefixes\na,10.1.0.0/24\nb,10.1.1.0/24\nc,10.1.2.0/24\n");
+    fixture.run_command("shops import new.csv");
+    for name in ["a", "b", "c"] {
+        fixture.write_file(name, fixture.run_command(&format!("shops token {name}")));
+    }
+    let running = fixture.start_client("hub-2", 1);
+    wait_for_event(&running[0], |event| has_shop_count(event, 1));
+    wait_until("the device enrolls", || fixture.is_successful("enroll first --token-file a"));
+    wait_for_event(&running[0], |event| has_shop_count(event, 2));
+    // Only the claim of `a`, which the operator has not signed yet, has this key.
+    fs::remove_file(fixture.get_path("first/config.toml")).unwrap();
+    fixture.assert_output("enroll first --token-file b", 2, "key is revoked or in use");
+
+    // A hub of the previous release writes no record.
+    let paused = fixture.start_gateway("connector-1");
+    let count_keys = || {
+        let config = fixture.get_path("connector-1/config.toml");
+        let inventory = load_stored_inventory(&ConnectorConfig::load(&config).unwrap().gateway);
+        inventory.map_or(0, |it| it.build_roster().unwrap().iter().len())
+    };
+    wait_until("the connector has the first enrollment", || count_keys() == 2);
+    send_signal(&paused, "STOP");
+    fixture.run_command("enroll second --token-file b");
+    run_etcdctl(&fixture, "hub-1", "del --prefix /nestgate/enrollments/~").unwrap();
+    fixture.run_command("enroll third --token-file c");
+    send_signal(&paused, "CONT");
+    wait_until("the connector has every enrollment", || count_keys() == 4);
 }

@@ -100,7 +100,9 @@ impl Fixture {
     }
 
     pub(crate) fn build_command(&self, arguments: &str) -> Command {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_nestgate"));
+        let program = std::env::var("NESTGATE_BINARY");
+        let program = program.as_deref().unwrap_or(env!("CARGO_BIN_EXE_nestgate"));
+        let mut command = Command::new(program);
         command.args(arguments.split_whitespace()).current_dir(self.directory.path());
         command
     }

@@ -1,44 +1,118 @@
-//! Times the operator's commands while 4,200 shops are connected to 12 hub processes.
+//! Benchmarks of enrollment and of the operator's commands, with 12 hub processes and three etcd
+//! members. They check every result, and no time.
 //!
-//! The shops are state machines in this process, each with a UDP socket. Run it with
-//! `cargo test --test operator fleet -- --ignored --nocapture`.
+//! Run them with `cargo test --test operator fleet -- --ignored --nocapture --test-threads 1`.
+//!
+//! | variable | default | meaning |
+//! | --- | --- | --- |
+//! | `FLEET_SHOP_COUNT` | 10000 | the shops in the inventory |
+//! | `FLEET_ENROLLMENT_SECONDS` | 300 | when no further enrollment starts |
+//! | `NESTGATE_BINARY` | this build | the gateways and commands to measure |
 
 use std::fmt::Write;
 use std::net::UdpSocket;
 use std::os::fd::AsRawFd;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, LazyLock};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::{Arc, LazyLock, Mutex};
 use std::time::{Duration, Instant};
 
 use mio::unix::SourceFd;
 use nestgate_control::config::{ConfigFile, ShopConfig};
+use nestgate_control::enrollment::enroll_device;
 use nestgate_node::{
     Event, Gateway, GatewaySettings, Shop, ShopSettings, StoreEvent, StoreRequest, UplinkSettings,
 };
 use nestgate_wire::{LinkKind, SecretKey, Timestamp};
 
-use crate::fixture::{Fixture, allocate_address, wait_until};
+use crate::fixture::{Fixture, Process, allocate_address, wait_until};
 
-const SHOP_COUNT: usize = 4200;
+static SHOP_COUNT: LazyLock<usize> = LazyLock::new(|| read_variable("FLEET_SHOP_COUNT", 10_000));
 const HUB_COUNT: usize = 12;
 const THREAD_COUNT: usize = 4;
-/// The shops start evenly over this time, because a few threads make all their handshakes.
-const START_DURATION: Duration = Duration::from_secs(8);
+/// The devices that enroll at the same time.
+const DEVICE_COUNT: usize = 8;
+/// The enrollments of one line of output.
+const BATCH_SIZE: usize = 500;
+/// The shops start at this interval, because a few threads make all their handshakes.
+const START_INTERVAL: Duration = Duration::from_millis(2);
 const STATUS_COMMAND: &str = "status --fleet operator.toml";
 
-#[test]
-#[ignore = "a measurement, which needs several cores"]
-fn fleet_commands_are_timed() {
+fn read_variable(name: &str, default: usize) -> usize {
+    std::env::var(name).map_or(default, |text| text.parse().expect(name))
+}
+
+fn start_cluster() -> (Fixture, Vec<Process>) {
     let hubs: Vec<_> = (0..HUB_COUNT).map(|_| allocate_address()).collect();
     let mut options: String = hubs.iter().map(|address| format!(" --hub {address}")).collect();
     (0..3).for_each(|_| write!(options, " --etcd {}", allocate_address()).unwrap());
-    let fixture = &Fixture::new(&options);
+    let fixture = Fixture::new(&options);
     let start_member =
         |n| fixture.start_process(&format!("store run etcd/member-{n} --new-cluster"));
     let mut processes = Vec::from([1, 2, 3].map(start_member));
     wait_until("etcd has a leader", || fixture.is_successful("policy push policy.toml"));
     processes.extend((1..=HUB_COUNT).map(|number| fixture.start_gateway(&format!("hub-{number}"))));
     processes.push(fixture.start_process("connector --config connector-1/config.toml"));
+    (fixture, processes)
+}
+
+#[test]
+#[ignore = "a benchmark"]
+fn fleet_enrollment_is_timed() {
+    let (fixture, processes) = &start_cluster();
+    let rows = (0..*SHOP_COUNT).map(|index| format!("store-{index},{}\n", format_prefix(index)));
+    fixture.write_file("shops.csv", format!("name,prefixes\n{}", rows.collect::<String>()));
+    fixture.run_command("shops import shops.csv");
+    let text = fixture.run_command("shops token --all-pending");
+    let tokens: Vec<_> = text.lines().skip(1).map(|row| row.split_once(',').unwrap()).collect();
+    wait_until("the hubs run", || fixture.is_successful("policy status --wait 1s"));
+
+    let timeout = Duration::from_secs(read_variable("FLEET_ENROLLMENT_SECONDS", 300) as u64);
+    let (start, next_index, end_times) = (Instant::now(), AtomicUsize::new(0), Mutex::new(vec![]));
+    let cpu_times = Mutex::new(read_cpu_times(processes));
+    let print_batch = |end_times: &[Duration]| {
+        let previous_end = end_times.len().checked_sub(BATCH_SIZE + 1).map(|it| end_times[it]);
+        let duration = end_times[end_times.len() - 1] - previous_end.unwrap_or_default();
+        let current = read_cpu_times(processes);
+        let previous = std::mem::replace(&mut *cpu_times.lock().unwrap(), current);
+        let [etcd, gateways] = [0, 1].map(|it| (current[it] - previous[it]) / BATCH_SIZE as u32);
+        println!(
+            "up to {} shops: {:.0} enrollments a second; CPU time of each: etcd {etcd:.1?}, gateways {gateways:.1?}",
+            end_times.len(),
+            BATCH_SIZE as f64 / duration.as_secs_f64()
+        );
+    };
+    let enroll_devices = || {
+        while start.elapsed() < timeout {
+            let index = next_index.fetch_add(1, Ordering::Relaxed);
+            let Some((name, token)) = tokens.get(index) else { return };
+            let enrollment = enroll_device(&token.parse().unwrap(), &create_key(index)).unwrap();
+            assert_eq!(enrollment.name, *name);
+            let mut end_times = end_times.lock().unwrap();
+            end_times.push(start.elapsed());
+            if end_times.len() % BATCH_SIZE == 0 {
+                print_batch(&end_times);
+            }
+        }
+    };
+    std::thread::scope(|scope| (0..DEVICE_COUNT).for_each(|_| drop(scope.spawn(enroll_devices))));
+    let end_times = end_times.into_inner().unwrap();
+    for command in [STATUS_COMMAND, "policy push policy.toml"].repeat(2) {
+        print_duration(command, || _ = fixture.build_command(command).output().unwrap());
+        std::thread::sleep(Duration::from_secs(3));
+    }
+    assert_eq!(fixture.open_store().read_policy().unwrap().version().0, 3);
+    let shops = fixture.open_store().read_inventory().unwrap().shops;
+    for (index, shop) in shops.iter().enumerate() {
+        let expected = (index < end_times.len()).then(|| create_key(index).derive_public_key());
+        assert_eq!(shop.get_key(), expected, "{}", shop.name);
+    }
+}
+
+/// The shops are state machines in this process, each with a UDP socket.
+#[test]
+#[ignore = "a benchmark, which needs several cores"]
+fn fleet_commands_are_timed() {
+    let (fixture, _processes) = &start_cluster();
     write_inventory(fixture, "default");
     fixture.run_command("shops import shops.csv");
 
@@ -58,7 +132,7 @@ fn fleet_commands_are_timed() {
             text.contains(&expected)
         });
     };
-    wait_for_shops(SHOP_COUNT);
+    wait_for_shops(*SHOP_COUNT);
     for round in 0..3 {
         print_duration("status --fleet", || _ = fixture.run_command(STATUS_COMMAND));
         print_duration("scrape of all hubs, one after another", || {
@@ -71,7 +145,7 @@ fn fleet_commands_are_timed() {
             let mut command = std::process::Command::new("curl");
             let output = command.args(["--noproxy", "*", "--header", &header]).args(urls).output();
             let text = String::from_utf8(output.unwrap().stdout).unwrap();
-            assert!(text.matches("nestgate_shop_health{").count() >= SHOP_COUNT);
+            assert!(text.matches("nestgate_shop_health{").count() >= *SHOP_COUNT);
         });
         for command in [
             "policy push policy.toml --percent 5 --hold",
@@ -96,6 +170,17 @@ fn fleet_commands_are_timed() {
     is_stopped.store(true, Ordering::Relaxed);
 }
 
+/// The CPU times of the etcd members and of the gateways so far.
+fn read_cpu_times(processes: &[Process]) -> [Duration; 2] {
+    let read_cpu_time = |process: &Process| {
+        let text = std::fs::read_to_string(format!("/proc/{}/stat", process.0.id())).unwrap();
+        // `utime` and `stime`, in ticks of 10 ms; see proc(5).
+        let fields = text.rsplit_once(')').unwrap().1.split_whitespace().skip(11).take(2);
+        Duration::from_millis(10 * fields.map(|it| it.parse::<u64>().unwrap()).sum::<u64>())
+    };
+    <[_; 2]>::from(processes.split_at(3)).map(|group| group.iter().map(read_cpu_time).sum())
+}
+
 fn print_duration(description: &str, operation: impl FnOnce()) {
     let start = Instant::now();
     operation();
@@ -111,11 +196,15 @@ fn create_key(index: usize) -> SecretKey {
     SecretKey::from_seed(nestgate_wire::hash_with_label(b"fleet", &index.to_be_bytes()))
 }
 
+fn format_prefix(index: usize) -> String {
+    format!("10.{}.{}.0/24", index / 256, index % 256)
+}
+
 fn write_inventory(fixture: &Fixture, group: &str) {
     let mut text = "name,group,prefixes,key\n".to_owned();
-    for index in 0..SHOP_COUNT {
-        let (high, low, key) = (index / 256, index % 256, create_key(index).derive_public_key());
-        writeln!(text, "store-{index},{group},10.{high}.{low}.0/24,{key}").unwrap();
+    for index in 0..*SHOP_COUNT {
+        let (prefix, key) = (format_prefix(index), create_key(index).derive_public_key());
+        writeln!(text, "store-{index},{group},{prefix},{key}").unwrap();
     }
     fixture.write_file("shops.csv", text);
 }
@@ -139,7 +228,7 @@ fn create_shop(config: &ShopConfig, index: usize) -> Shop {
 fn run_shops(config: &ShopConfig, first_index: usize, is_stopped: &AtomicBool) {
     let (mut poll, mut events) = (mio::Poll::new().unwrap(), mio::Events::with_capacity(2048));
     let mut shops = Vec::new();
-    for index in (first_index..SHOP_COUNT).step_by(THREAD_COUNT) {
+    for index in (first_index..*SHOP_COUNT).step_by(THREAD_COUNT) {
         let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
         socket.set_nonblocking(true).unwrap();
         let (descriptor, token) = (socket.as_raw_fd(), mio::Token(shops.len()));
@@ -149,7 +238,7 @@ fn run_shops(config: &ShopConfig, first_index: usize, is_stopped: &AtomicBool) {
         shops.push((create_shop(config, index), socket));
     }
     let mut timeouts: Vec<_> = (0..shops.len() as u32)
-        .map(|index| get_time() + START_DURATION * index / shops.len() as u32)
+        .map(|index| get_time() + START_INTERVAL * index * THREAD_COUNT as u32)
         .collect();
     while !is_stopped.load(Ordering::Relaxed) {
         poll.poll(&mut events, Some(Duration::from_millis(2))).unwrap();
