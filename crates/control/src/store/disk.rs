@@ -39,9 +39,17 @@ pub fn replace_file(
     path: &Path,
     write_content: impl FnOnce(&mut File) -> io::Result<()>,
 ) -> anyhow::Result<()> {
+    replace_file_with_mode(path, 0o644, write_content)
+}
+
+pub(super) fn replace_file_with_mode(
+    path: &Path,
+    mode: u32,
+    write_content: impl FnOnce(&mut File) -> io::Result<()>,
+) -> anyhow::Result<()> {
     let write_and_rename = || {
         let mut temporary = tempfile::Builder::new()
-            .permissions(Permissions::from_mode(0o644))
+            .permissions(Permissions::from_mode(mode))
             .tempfile_in(get_parent_directory(path))
             // Without the random file name, the messages of repeated failures are equal.
             .map_err(|error| error.kind())?;

@@ -4,26 +4,27 @@
 //! request is linearizable unless it asks to be serializable.
 
 mod announcements;
+mod credentials;
 mod login;
 
 use std::io::{BufRead, BufReader};
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::Mutex;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use serde_json::{Value, json};
-use ureq::tls::{Certificate, ClientCert, PemItem, PrivateKey, RootCerts, TlsConfig, parse_pem};
-use ureq::{Agent, Body};
+use ureq::Body;
 
+use self::credentials::CredentialFiles;
 pub(super) use self::login::{Login, OPERATOR_USER};
 use super::INVENTORY_KEY;
 use super::backend::{
     AnnouncementCursor, Announcements, Backend, Entry, MalformedValue, Watch, WatchScope,
 };
-use crate::config::{EtcdConfig, read_key_file, read_text_file};
+use crate::config::EtcdConfig;
 
 const KEY_PREFIX: &str = "/nestgate/";
 /// The start of every value, with the format version. The cluster's identifier at the time of the
@@ -50,7 +51,7 @@ const ATTEMPTS_PER_MEMBER: usize = 2;
 struct ErrorResponse(String);
 
 pub(super) struct EtcdBackend {
-    agent: Agent,
+    credentials: CredentialFiles,
     endpoints: Vec<String>,
     /// The index of the member to try first.
     preferred_index: AtomicUsize,
@@ -58,40 +59,18 @@ pub(super) struct EtcdBackend {
     cluster_id: AtomicU64,
     /// The cluster's revision, from the last response.
     revision: AtomicU64,
-    login: Option<Login>,
     /// The result of the last authentication; empty while the cluster requires none.
     token: Mutex<Option<String>>,
 }
 
 impl EtcdBackend {
     pub(super) fn new(config: &EtcdConfig) -> anyhow::Result<Self> {
-        let key: String = read_key_file(&config.key_file)?;
-        let key = PrivateKey::from_pem(key.as_bytes())
-            .with_context(|| format!("{} has no PEM private key", config.key_file.display()))?;
-        let chain = read_certificates(&config.certificate_file)?;
-        let tls = TlsConfig::builder()
-            .root_certs(RootCerts::new_with_certs(&read_certificates(&config.ca_file)?))
-            .client_cert(Some(ClientCert::new_with_certs(&chain, key)))
-            .unversioned_rustls_crypto_provider(Arc::new(
-                rustls::crypto::aws_lc_rs::default_provider(),
-            ));
-        let agent = Agent::config_builder()
-            .tls_config(tls.build())
-            .proxy(None)
-            // etcd 3.4 logs a warning for each JSON request that has an `Accept` header.
-            .accept("")
-            .max_redirects(0)
-            .http_status_as_error(false)
-            .timeout_resolve(Some(RESPONSE_TIMEOUT))
-            .timeout_connect(Some(RESPONSE_TIMEOUT))
-            .timeout_global(Some(TRANSFER_TIMEOUT));
         Ok(Self {
-            agent: agent.build().into(),
+            credentials: CredentialFiles::load(config)?,
             endpoints: config.endpoints.clone(),
             preferred_index: AtomicUsize::new(0),
             cluster_id: AtomicU64::new(0),
             revision: AtomicU64::new(0),
-            login: Login::load(config)?,
             token: Mutex::default(),
         })
     }
@@ -153,7 +132,7 @@ impl EtcdBackend {
         response_timeout: Duration,
         body_timeout: Duration,
     ) -> anyhow::Result<Body> {
-        let mut builder = self.agent.post(format!("{endpoint}/v3/{method}"));
+        let mut builder = self.credentials.get_current().agent.post(format!("{endpoint}/v3/{method}"));
         if !token.is_empty() {
             builder = builder.header("Authorization", token);
         }
@@ -319,16 +298,4 @@ fn get_revision(pair: &Value, cluster_id: u64) -> u64 {
 
 fn get_integer(value: &Value) -> u64 {
     value.as_str().and_then(|text| text.parse().ok()).unwrap_or(0)
-}
-
-fn read_certificates(path: &std::path::Path) -> anyhow::Result<Vec<Certificate<'static>>> {
-    let text = read_text_file(path)?;
-    let certificates: Vec<_> = parse_pem(text.as_bytes())
-        .filter_map(|item| match item {
-            Ok(PemItem::Certificate(certificate)) => Some(certificate),
-            _ => None,
-        })
-        .collect();
-    ensure!(!certificates.is_empty(), "{} has no PEM certificate", path.display());
-    Ok(certificates)
 }

@@ -6,6 +6,7 @@
 mod certificate;
 mod program;
 mod recovery;
+mod renewal;
 
 use std::fs;
 use std::net::SocketAddr;
@@ -18,6 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use self::certificate::Authority;
 use self::program::{EtcdVersion, run_program};
+pub use self::renewal::{RenewalStep, install_etcd_credentials};
 use super::etcd::{Login, OPERATOR_USER};
 use crate::config::{CONFIG_SCHEMA, EtcdConfig, create_directory, generate_seed, read_text_file};
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use nestgate_control::config::{ConfigFile, OperatorConfig, StoreConfig};
-use nestgate_control::store::{EtcdMember, renew_etcd_credentials};
+use nestgate_control::store::{EtcdMember, RenewalStep, install_etcd_credentials, renew_etcd_credentials};
 
 use super::OperatorArguments;
 use crate::output::print_line;
@@ -44,6 +44,24 @@ pub(crate) enum Command {
         #[command(flatten)]
         operator: OperatorArguments,
     },
+    /// Perform one step of a renewal on this host. Complete it on every host before the next step.
+    InstallCredentials {
+        step: Step,
+        /// The directory from `renew-credentials`: member-N, gateway or client.
+        source: PathBuf,
+        /// The directory of the member, of the gateway's configuration, or of the operator's files.
+        destination: PathBuf,
+    },
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub(crate) enum Step {
+    /// Accept the new certificates beside the old ones.
+    Trust,
+    /// Present the new certificates.
+    Switch,
+    /// Refuse the old certificates.
+    Finish,
 }
 
 pub(super) fn run_command(command: Command) -> anyhow::Result<()> {
@@ -80,11 +98,25 @@ pub(super) fn run_command(command: Command) -> anyhow::Result<()> {
             };
             renew_etcd_credentials(&directory, &etcd)?;
             print_line(format_args!(
-                "Wrote {}. Stop all members, and copy over the old files:\n  \
-                 member-N/* to each member\n  client/ and gateway/ to the operator's etcd/\n  \
-                 gateway/* to each hub and connector\nThen start the members, and restart the hubs and connectors.",
+                "Wrote {}. For each STEP of trust, switch and finish, run\n  \
+                 nestgate store install-credentials STEP SOURCE DESTINATION\nwith\n  \
+                 member-N on each member, which you then restart\n  \
+                 gateway on each hub and connector\n  \
+                 client and gateway on the operator's etcd/client and etcd/gateway",
                 directory.display()
             ))
+        }
+        Command::InstallCredentials { step, source, destination } => {
+            let step = match step {
+                Step::Trust => RenewalStep::Trust,
+                Step::Switch => RenewalStep::Switch,
+                Step::Finish => RenewalStep::Finish,
+            };
+            install_etcd_credentials(&source, &destination, step)?;
+            print_line(match EtcdMember::load(&destination) {
+                Ok(_) => "installed; restart this member, and wait for `the member votes`",
+                Err(_) => "installed",
+            })
         }
         Command::Restore { member, snapshot } => {
             EtcdMember::load(&member)?.restore_backup(&snapshot)?;

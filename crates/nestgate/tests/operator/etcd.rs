@@ -327,3 +327,44 @@ fn enrollments_reach_running_hubs_with_or_without_their_log_records() {
     send_signal(&paused, "CONT");
     wait_until("the connector has every enrollment", || count_keys() == 4);
 }
+
+#[test]
+fn credentials_are_renewed_while_the_store_and_a_hub_run() {
+    let (fixture, mut members) = start_cluster(3);
+    let running = fixture.start_client("hub-1", 1);
+    copy_files(&fixture, "hub-1", "old-hub");
+    fixture.run_command("store renew-credentials renewed");
+    for (arguments, expected) in [
+        ("switch renewed/gateway hub-1", "`trust` must come first"),
+        ("finish renewed/gateway hub-1", "`switch` must come first"),
+        ("trust renewed/member-2 etcd/member-1", "is not for the member"),
+    ] {
+        fixture.assert_output(&format!("store install-credentials {arguments}"), 2, expected);
+    }
+    let mut version = 1;
+    for step in ["trust", "switch", "finish"] {
+        let install_credentials = |source: &str, destination: &str| {
+            let command = format!("store install-credentials {step} renewed/{source} {destination}");
+            fixture.run_command(&command);
+        };
+        for (index, member) in members.iter_mut().enumerate() {
+            let name = format!("member-{}", index + 1);
+            install_credentials(&name, &format!("etcd/{name}"));
+            let expected = count_promotions(&fixture) + 1;
+            member.kill();
+            *member = start_member(&fixture, index + 1);
+            wait_until("the learner is promoted", || count_promotions(&fixture) == expected);
+            // The clients are behind two members, and ahead of the third.
+            if index == 1 {
+                install_credentials("gateway", "hub-1");
+                install_credentials("client", "etcd/client");
+            }
+            version += 1;
+            fixture.run_command(&format!("policy push policy.toml --version {version}"));
+            wait_for_version(&running[0], version);
+        }
+    }
+    run_etcdctl(&fixture, "hub-1", "get /nestgate/state/policy").unwrap();
+    copy_files(&fixture, "hub-1/etcd-ca.pem", "old-hub/etcd-ca.pem");
+    run_etcdctl(&fixture, "old-hub", "get /nestgate/state/policy").unwrap_err();
+}

@@ -55,7 +55,8 @@ impl EtcdBackend {
         endpoint: &str,
         send: impl Fn(&str) -> anyhow::Result<T>,
     ) -> anyhow::Result<T> {
-        let Some(login) = &self.login else { return send("") };
+        let credentials = self.credentials.get_current();
+        let Some(login) = &credentials.login else { return send("") };
         match self.get_token().map(|token| send(&token)) {
             Some(Err(error)) if error.is::<ErrorResponse>() => {}
             Some(result) => return result.inspect_err(|_| self.set_token(None)),
@@ -86,7 +87,8 @@ impl EtcdBackend {
     /// Creates the users and the gateways' role, unless that is done. Concurrent and interrupted
     /// calls are harmless.
     pub(super) fn enable_authentication(&self) -> anyhow::Result<()> {
-        let Some(login) = self.login.as_ref().filter(|login| login.user == OPERATOR_USER) else {
+        let credentials = self.credentials.get_current();
+        let Some(login) = credentials.login.as_ref().filter(|login| login.user == OPERATOR_USER) else {
             return Ok(());
         };
         self.call_method("kv/range", &json!({ "key": encode_key(POLICY_KEY), "keys_only": true }))?;
