@@ -90,6 +90,14 @@ The cost is a transfer of the database at each restart, and two voters instead o
 
 It cannot know that the policy on its disk is the last one that it acknowledged, so it must not use it. A local
 policy file was rejected: operators would copy the real policy there, and the shop would act on old content.
+The hubs together can [bound the version](start-without-the-store.md). For the case that one is missing,
 `[fallback]` can express only payment destinations and their connectors. It is off by default, because it
 bypasses link rules. It waits 5 s, so that an ordinary start holds other connections instead of refusing them.
 Hubs and connectors have no fallback: their peers in the pool cover them.
+
+## Renewing credentials without a stop
+
+The authorities' keys are never written, so the old one cannot sign the new one, and a renewal needs the usual three steps: trust both, switch,
+distrust the old. Each is a command on the host, because the old peer authority is only on the members. The steps refuse a wrong order on one
+host; they cannot see the other hosts. Gateways compare the files' modification times at each request, which spares three restarts of every hub.
+`ureq` panics on a key that does not match its certificate, as between two copies, so that is checked first.

@@ -51,7 +51,9 @@ pub use self::inventory::{EnrollmentToken, Identity, Inventory, InventoryShop};
 pub(crate) use self::inventory_follower::InventoryView;
 use self::inventory_patch::InventoryCache;
 pub(crate) use self::member::find_gateway_credentials;
-pub use self::member::{EtcdMember, RenewalStep, create_etcd_cluster, install_etcd_credentials, renew_etcd_credentials};
+pub use self::member::{
+    EtcdMember, RenewalStep, create_etcd_cluster, install_etcd_credentials, renew_etcd_credentials,
+};
 pub use self::policies::{PushOptions, RestoredStore, StaleVersion};
 pub use self::signed_inventory::load_stored_inventory;
 use crate::config::{GatewayConfig, OperatorConfig, StoreConfig};

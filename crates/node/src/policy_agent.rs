@@ -83,6 +83,11 @@ impl PolicyAgent {
         self.tracker.get_newest().map_or(PolicyVersion(0), SignedPolicy::version)
     }
 
+    /// The newest verified policy, in force or not.
+    pub(crate) fn get_newest_policy(&self) -> Option<&Arc<Policy>> {
+        self.tracker.get_newest_policy()
+    }
+
     /// The newest signed policy, once a version is in force.
     pub(crate) fn export_policy(&self) -> Option<bytes::Bytes> {
         let signed = self.get_version().and(self.tracker.get_newest())?;

@@ -3,6 +3,7 @@
 mod control;
 mod failover;
 mod hub_health;
+mod hub_poll;
 mod hub_pool;
 mod hub_test;
 mod rebalance;
@@ -27,6 +28,7 @@ use rand::{RngExt, SeedableRng};
 
 use self::failover::{Failover, Switch};
 use self::hub_health::HubHealth;
+use self::hub_poll::HubPoll;
 use self::hub_pool::{HubLink, HubPool};
 use self::rebinding::Rebinding;
 use self::reporter::Reporter;
@@ -56,6 +58,7 @@ pub struct Shop {
     fallback: Option<(Policy, Timestamp)>,
     /// Identifies the read of the store that confirms the policy for this run.
     nonce: u64,
+    hub_poll: HubPoll,
     /// What the hubs' roster says about this shop, and its hash.
     profile: Option<ShopProfile>,
     profile_hash: u32,
@@ -129,6 +132,7 @@ impl Shop {
             download: PolicyDownload::default(),
             fallback: None,
             nonce: rng.random(),
+            hub_poll: HubPoll::default(),
             profile: None,
             profile_hash: 0,
             hubs,

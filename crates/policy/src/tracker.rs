@@ -66,7 +66,8 @@ impl VersionTracker {
         Ok(())
     }
 
-    /// Takes the version returned by a linearizable read that began after this process started.
+    /// Takes a version that is at least every one that an earlier run has acknowledged, such as
+    /// that of a linearizable read that began after this process started.
     pub fn handle_confirmation(&mut self, version: PolicyVersion) {
         self.confirmed = self.confirmed.max(Some(version));
     }
@@ -84,6 +85,11 @@ impl VersionTracker {
     /// The newest verified policy, for peers that lag. It may not be in force yet.
     pub fn get_newest(&self) -> Option<&SignedPolicy> {
         self.newest.as_ref().map(|(signed, _)| signed)
+    }
+
+    /// The content of [`get_newest`](Self::get_newest).
+    pub fn get_newest_policy(&self) -> Option<&Arc<Policy>> {
+        self.newest.as_ref().map(|(_, policy)| policy)
     }
 
     /// The highest version that this run has acknowledged.

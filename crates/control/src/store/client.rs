@@ -51,6 +51,12 @@ impl StoreHandle {
                 let _ = self.queues.reads.try_send((self.worker_index, request_id));
             }
             StoreRequest::PersistPolicy(policy) => {
+                // A worker can get a version from a shop or from a read of its own. A shop that
+                // starts without the store takes any worker's answer for the whole hub's.
+                let others = (0..self.client.workers.len()).filter(|it| *it != self.worker_index);
+                for index in others {
+                    self.client.send_event(index, StoreEvent::PolicyChanged(policy.clone()));
+                }
                 let _ = self.queues.writes.send((self.worker_index, policy));
             }
             StoreRequest::ResolveHost(host) => {

@@ -8,8 +8,8 @@ mod credentials;
 mod login;
 
 use std::io::{BufRead, BufReader};
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
@@ -132,7 +132,8 @@ impl EtcdBackend {
         response_timeout: Duration,
         body_timeout: Duration,
     ) -> anyhow::Result<Body> {
-        let mut builder = self.credentials.get_current().agent.post(format!("{endpoint}/v3/{method}"));
+        let mut builder =
+            self.credentials.get_current().agent.post(format!("{endpoint}/v3/{method}"));
         if !token.is_empty() {
             builder = builder.header("Authorization", token);
         }

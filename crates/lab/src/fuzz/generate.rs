@@ -3,6 +3,8 @@
 //! Every fault is undone and every denial lifted before the end of traffic, so a correct gateway
 //! can deliver every accepted byte during the drain.
 
+mod store_outage;
+
 use std::path::Path;
 
 use nestgate_wire::{Class, LinkKind};
@@ -90,6 +92,7 @@ pub(super) fn generate_scenario(seed: u64) -> Scenario {
         generator
             .add_degradation(0.35, |generator| generator.add_fault(kind, link_count, group_count));
     }
+    generator.add_degradation(0.25, Generator::add_store_outage);
     let mut scenario = Scenario::parse(&generator.text, Path::new("generated.toml"))
         .expect("the generator writes valid scenarios");
     let end_s = scenario.faults.iter().map(get_end_s).fold(LAST_FAULT_S, f64::max).ceil();

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use anyhow::Context;
 use nestgate_control::config::{ConfigFile, OperatorConfig, StoreConfig};
-use nestgate_control::store::{EtcdMember, RenewalStep, install_etcd_credentials, renew_etcd_credentials};
+use nestgate_control::store::{
+    EtcdMember, RenewalStep, install_etcd_credentials, renew_etcd_credentials,
+};
 
 use super::OperatorArguments;
 use crate::output::print_line;

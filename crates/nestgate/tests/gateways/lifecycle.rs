@@ -236,8 +236,11 @@ fn fallback_route_carries_only_payments_until_the_store_returns() {
     });
     let [store, moved_store] = ["store", "moved"].map(|name| cluster.directory.path().join(name));
     fs::rename(&store, &moved_store).unwrap();
-    cluster.send_signal("shop", Signal::SIGKILL);
-    cluster.wait_for_exit("shop");
+    // With every hub up, the hubs would confirm the policy.
+    for name in ["hub-1", "shop"] {
+        cluster.send_signal(name, Signal::SIGKILL);
+        cluster.wait_for_exit(name);
+    }
     cluster.start_gateway("shop");
 
     let payment_address = build_address(SERVER[0], PAYMENT_PORT);

@@ -1,5 +1,6 @@
 //! The operator's changes, applied to gateway processes that carry traffic.
 
+use std::fs;
 use std::io::{self, Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::time::Duration;
@@ -171,4 +172,31 @@ fn denial_holds_after_a_restart_with_an_old_disk() {
     assert!(cluster.open_connection().is_err());
     fixture.run_command("policy rollback 1");
     cluster.wait_for_connection();
+}
+
+#[test]
+fn shop_starts_without_the_store_once_every_hub_has_answered() {
+    let hubs: String = (0..3).map(|_| format!(" --hub {}", allocate_address())).collect();
+    let cluster = Cluster::new(&hubs);
+    let fixture = &cluster.fixture;
+    let names = ["hub-1", "hub-2", "hub-3", "hub-4", "connector-1", "shop-1"];
+    let [_hub_1, _hub_2, _hub_3, last_hub, _connector, shop] =
+        names.map(|name| fixture.start_gateway(name));
+    fixture.run_command("policy push policy.toml");
+    fixture.run_command("policy status --wait 60s");
+    fs::rename(fixture.get_path("store"), fixture.get_path("moved")).unwrap();
+    drop(shop);
+    fs::remove_dir_all(fixture.get_path("shop-1/state")).unwrap();
+
+    // A hub that does not answer may be the only one with a newer version.
+    last_hub.send_signal("STOP");
+    let _shop = fixture.start_gateway("shop-1");
+    wait_until("the shop names the missing hub", || {
+        fixture.read_file("processes.log").contains("these hubs answer")
+    });
+    let status_command = "status --config shop-1/config.toml --json";
+    assert!(fixture.run_command(status_command).contains("\"policy_version\":null"));
+    last_hub.send_signal("CONT");
+    cluster.wait_for_connection();
+    assert!(fixture.run_command(status_command).contains("\"policy_version\":2"));
 }

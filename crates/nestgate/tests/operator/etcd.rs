@@ -45,11 +45,6 @@ fn wait_for_quorum(fixture: &Fixture) {
     wait_until("etcd has a leader", || fixture.is_successful("shops list"));
 }
 
-fn send_signal(process: &Process, signal: &str) {
-    let script = format!("kill -{signal} {}", process.0.id());
-    assert!(Command::new("sh").args(["-c", &script]).status().unwrap().success());
-}
-
 #[test]
 fn etcd_numbers_concurrent_pushes_and_serves_workers() {
     let (fixture, _members) = start_cluster(3);
@@ -89,18 +84,18 @@ fn paused_member_is_skipped_and_a_minority_serves_nothing() {
     let (fixture, members) = start_cluster(3);
     let running = fixture.start_client("hub-1", 1);
     wait_for_version(&running[0], 1);
-    send_signal(&members[0], "STOP");
+    members[0].send_signal("STOP");
     wait_for_quorum(&fixture);
     fixture.assert_output("policy push policy.toml", 0, "pushed version 2");
     wait_for_version(&running[0], 2);
 
     // Member 1 has version 1, and may believe that it is the leader.
-    send_signal(&members[1], "STOP");
-    send_signal(&members[2], "STOP");
-    send_signal(&members[0], "CONT");
+    members[1].send_signal("STOP");
+    members[2].send_signal("STOP");
+    members[0].send_signal("CONT");
     let starting = fixture.start_client("hub-2", 1);
     assert_nothing_is_served(&starting[0]);
-    send_signal(&members[1], "CONT");
+    members[1].send_signal("CONT");
     wait_for_version(&starting[0], 2);
 }
 
@@ -320,11 +315,11 @@ fn enrollments_reach_running_hubs_with_or_without_their_log_records() {
         inventory.map_or(0, |it| it.build_roster().unwrap().iter().len())
     };
     wait_until("the connector has the first enrollment", || count_keys() == 2);
-    send_signal(&paused, "STOP");
+    paused.send_signal("STOP");
     fixture.run_command("enroll second --token-file b");
     run_etcdctl(&fixture, "hub-1", "del --prefix /nestgate/enrollments/~").unwrap();
     fixture.run_command("enroll third --token-file c");
-    send_signal(&paused, "CONT");
+    paused.send_signal("CONT");
     wait_until("the connector has every enrollment", || count_keys() == 4);
 }
 
@@ -344,7 +339,8 @@ fn credentials_are_renewed_while_the_store_and_a_hub_run() {
     let mut version = 1;
     for step in ["trust", "switch", "finish"] {
         let install_credentials = |source: &str, destination: &str| {
-            let command = format!("store install-credentials {step} renewed/{source} {destination}");
+            let command =
+                format!("store install-credentials {step} renewed/{source} {destination}");
             fixture.run_command(&command);
         };
         for (index, member) in members.iter_mut().enumerate() {

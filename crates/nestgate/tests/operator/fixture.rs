@@ -120,6 +120,11 @@ impl Drop for Fixture {
 pub(crate) struct Process(pub(crate) Child);
 
 impl Process {
+    pub(crate) fn send_signal(&self, signal: &str) {
+        let script = format!("kill -{signal} {}", self.0.id());
+        assert!(Command::new("sh").args(["-c", &script]).status().unwrap().success());
+    }
+
     pub(crate) fn kill(&mut self) {
         let _ = self.0.kill().and_then(|()| self.0.wait());
     }

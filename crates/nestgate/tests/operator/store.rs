@@ -99,6 +99,16 @@ fn read_version(fixture: &Fixture, version: u64) -> SignedPolicy {
     store.read_policy_version(PolicyVersion(version)).unwrap()
 }
 
+#[test]
+fn version_of_one_worker_reaches_the_others_without_the_store() {
+    let fixture = Fixture::new("");
+    let policy = read_version(&fixture, 1);
+    fs::rename(fixture.get_path("store"), fixture.get_path("moved")).unwrap();
+    let handles = fixture.start_client("hub-1", 2);
+    handles[0].submit_request(StoreRequest::PersistPolicy(policy));
+    wait_for_version(&handles[1], 1);
+}
+
 fn persist_version(fixture: &Fixture, version: u64) {
     let handles = fixture.start_client("hub-1", 1);
     handles[0].submit_request(StoreRequest::PersistPolicy(read_version(fixture, version)));

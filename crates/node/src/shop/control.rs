@@ -38,6 +38,7 @@ const MAX_CONTROL_GAP: Duration = Duration::from_secs(1);
 
 impl Shop {
     pub(super) fn run_control_loop(&mut self, now: Timestamp) {
+        self.poll_hubs(now);
         self.apply_new_policies(now);
         let active = self.get_active_hub();
         let test_at = self.test_hubs(now);
@@ -105,6 +106,7 @@ impl Shop {
         if link.answer.as_ref().is_some_and(|known| known.number >= answer.number) {
             return;
         }
+        self.hub_poll.record_answer(now, link.dialer.hub, answer.newest_version);
         if let Some((_, version)) =
             answer.confirmation.filter(|confirmation| confirmation.0 == self.nonce)
         {

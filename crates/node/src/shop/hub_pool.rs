@@ -157,6 +157,19 @@ impl HubPool {
         self.sort_links();
     }
 
+    /// Every known hub: those of the policy, and those that only the configuration lists.
+    pub(super) fn iter_entries(&self) -> impl Iterator<Item = &(GatewayId, HubEntry)> {
+        self.entries.iter()
+    }
+
+    /// Dials `hub` unless it has a link, which then stays for `LINGER`.
+    pub(super) fn keep_link(&mut self, now: Timestamp, hub: &HubEntry, rng: &mut StdRng) {
+        match self.find_link_mut(hub.key.derive_id()) {
+            Some(link) => link.needed_at = now,
+            None => self.links.push(HubLink::new(now, self.shop, hub, rng)),
+        }
+    }
+
     /// What the hubs that answer say about `connector`.
     pub(super) fn iter_reports(
         &self,

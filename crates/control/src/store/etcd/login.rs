@@ -88,7 +88,8 @@ impl EtcdBackend {
     /// calls are harmless.
     pub(super) fn enable_authentication(&self) -> anyhow::Result<()> {
         let credentials = self.credentials.get_current();
-        let Some(login) = credentials.login.as_ref().filter(|login| login.user == OPERATOR_USER) else {
+        let Some(login) = credentials.login.as_ref().filter(|login| login.user == OPERATOR_USER)
+        else {
             return Ok(());
         };
         self.call_method("kv/range", &json!({ "key": encode_key(POLICY_KEY), "keys_only": true }))?;

@@ -79,7 +79,8 @@ fn perform_step(
             write_file(&installed.get_login_file(), &login, key_metadata)
         }
         RenewalStep::Finish => {
-            let is_switched = read_text_file(&new.key_file)? == read_text_file(&installed.key_file)?;
+            let is_switched =
+                read_text_file(&new.key_file)? == read_text_file(&installed.key_file)?;
             ensure!(is_switched, "the step `switch` must come first, on every host");
             write_file(&installed.ca_file, &new_authority, key_metadata)
         }
@@ -87,7 +88,11 @@ fn perform_step(
 }
 
 /// The key is last, because the step `finish` takes it as proof that both were copied.
-fn copy_identity(from: &EtcdConfig, to: &EtcdConfig, key_metadata: &Metadata) -> anyhow::Result<()> {
+fn copy_identity(
+    from: &EtcdConfig,
+    to: &EtcdConfig,
+    key_metadata: &Metadata,
+) -> anyhow::Result<()> {
     write_file(&to.certificate_file, &read_text_file(&from.certificate_file)?, key_metadata)?;
     write_file(&to.key_file, &read_text_file(&from.key_file)?, key_metadata)
 }
