@@ -24,6 +24,7 @@ use crate::tunnel_socket::Binding;
 use crate::usage::UsageFile;
 use crate::worker::EventLoop;
 use nestgate_control::enrollment::start_enrollment_service;
+use nestgate_control::store::load_stored_inventory;
 
 /// How a shop or a connector starts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -196,6 +197,11 @@ impl EdgeConfig<'_> {
             let settings = &supervisor.settings;
             let stored_policy = settings.stored_policy.as_ref();
             let policy = stored_policy.and_then(|policy| policy.verify(&settings.policy_key).ok());
+            // Until the store answers, the worker must refuse each datagram: the kernel refuses few.
+            let load_stored_roster = || {
+                let inventory = load_stored_inventory(supervisor.config)?;
+                inventory.build_roster().ok().map(Arc::new)
+            };
             supervisor.interception = Some(Interception::new(RuleInputs {
                 role,
                 name: settings.name.clone(),
@@ -205,7 +211,7 @@ impl EdgeConfig<'_> {
                 workers: targets.collect::<anyhow::Result<_>>()?,
                 policy: policy.map(Arc::new),
                 group: None,
-                roster: supervisor.roster.clone(),
+                roster: supervisor.roster.clone().or_else(load_stored_roster),
                 shop_addresses: load_shop_addresses(&supervisor.config.state_directory),
                 reachability: None,
             })?);

@@ -111,16 +111,20 @@ fn routed_packets_keep_their_ecn_field_under_a_not_ect_outer_header() {
 fn every_refused_datagram_gets_an_icmp_error() {
     let mut cluster = Cluster::create(|_| {});
     cluster.start_gateway("shop");
-    for (device, server) in DEVICE.into_iter().zip(SERVER) {
-        let client = cluster.lan.bind_udp(device, 0);
-        setsockopt(&client, sockopt::Ipv4RecvErr, &true).unwrap();
-        if device.contains(':') {
-            setsockopt(&client, sockopt::Ipv6RecvErr, &true).unwrap();
-        }
-        for _ in 0..100 {
-            client.send_to(b"voice", build_address(server, VOICE_PORT)).unwrap();
-            assert_eq!(client.recv(&mut [0]).unwrap_err().kind(), ErrorKind::HostUnreachable);
-        }
+    assert_every_datagram_is_refused(&cluster.lan, DEVICE, SERVER);
+}
+
+/// Promise 3. Only the inventory on its disk tells the connector the prefixes of the shops.
+#[test]
+fn connector_that_starts_without_the_store_refuses_every_datagram() {
+    let mut cluster = Cluster::start(|_| {});
+    let [store, moved_store] = ["store", "moved"].map(|name| cluster.directory.path().join(name));
+    std::fs::rename(store, moved_store).unwrap();
+    for signal in [Signal::SIGINT, Signal::SIGKILL] {
+        cluster.send_signal("connector", signal);
+        cluster.wait_for_exit("connector");
+        cluster.start_gateway("connector");
+        assert_every_datagram_is_refused(&cluster.server, SERVER, DEVICE);
     }
 }
 
@@ -186,6 +190,20 @@ fn datagram_does_not_wait_for_arp() {
     thread::sleep(PAUSE);
     cluster.server.run_script("ip link set servers arp on");
     exchange_datagram(&client, &server, 172);
+}
+
+fn assert_every_datagram_is_refused(host: &Namespace, sources: [&str; 2], destinations: [&str; 2]) {
+    for (source, destination) in sources.into_iter().zip(destinations) {
+        let client = host.bind_udp(source, 0);
+        setsockopt(&client, sockopt::Ipv4RecvErr, &true).unwrap();
+        if source.contains(':') {
+            setsockopt(&client, sockopt::Ipv6RecvErr, &true).unwrap();
+        }
+        for _ in 0..100 {
+            client.send_to(b"voice", build_address(destination, VOICE_PORT)).unwrap();
+            assert_eq!(client.recv(&mut [0]).unwrap_err().kind(), ErrorKind::HostUnreachable);
+        }
+    }
 }
 
 /// Returns the application's socket of a call whose flow has just ended. It has `IP_RECVERR`.
