@@ -38,6 +38,11 @@ fn every_failover_scenario_passes() {
 }
 
 #[test]
+fn every_overlap_scenario_passes() {
+    run_scenarios("overlap");
+}
+
+#[test]
 fn every_promise_scenario_passes() {
     run_scenarios("promises");
 }

@@ -101,6 +101,7 @@ impl Connector {
         let mut receiver = LegReceiver {
             now,
             leg: index,
+            hub: leg.dialer.hub,
             condition: leg.condition,
             limiter: &mut leg.limiter,
             sessions: &mut self.sessions,

@@ -319,8 +319,8 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
         let mut bytes = 0;
         for subflow in self.subflows.iter_slot(SubflowIndex::new(path, class)) {
             let deferrable = content == Content::Control && subflow.has_deferrable_control();
-            let template =
-                InnerPacket { deferrable, hub: self.hub, ..content.make_packet(path, class) };
+            let hub = self.hub.or(self.copies.handshake_hub.filter(|_| !subflow.is_confirmed()));
+            let template = InnerPacket { deferrable, hub, ..content.make_packet(path, class) };
             let mut emit = |payload: &[u8]| {
                 // The path need not have had a turn.
                 sender.pacer.refill(self.now);

@@ -472,7 +472,7 @@ impl Session {
 
     fn discard_peer_state(&mut self, reason: ResetReason) {
         self.datagrams.reset();
-        self.copies = Copies::default();
+        self.copies.clear();
         self.flows.clear(reason);
         self.peer = PeerState::default();
         self.maintenance_at = Timestamp::ZERO;

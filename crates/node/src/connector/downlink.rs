@@ -5,7 +5,6 @@ use nestgate_tunnel::Received;
 use nestgate_wire::frame::RelayHeader;
 use nestgate_wire::{DropCause, GatewayId, MAX_PATHS, PathSignal, PathState, Timestamp};
 
-use super::SILENCE_BEFORE_INVITATION;
 use super::legs::LegCondition;
 use crate::edge::{Peer, SessionTable};
 use crate::message::{DownlinkSignal, Message, ShopProfile};
@@ -24,6 +23,8 @@ pub(crate) struct Downlink {
     pub(super) depends_on_standby: bool,
     /// The attach counter that the shop has authenticated.
     attach_counter: Option<u32>,
+    /// The leg that has relayed a handshake since the latest attachment.
+    handshake_leg: Option<usize>,
     /// The latest signal of each path with the leg that it came from. A signal can arrive before
     /// the attachment that it belongs to.
     signals: [Option<(usize, DownlinkSignal)>; MAX_PATHS],
@@ -33,6 +34,7 @@ pub(crate) struct Downlink {
 pub(super) struct LegReceiver<'a> {
     pub(super) now: Timestamp,
     pub(super) leg: usize,
+    pub(super) hub: GatewayId,
     pub(super) condition: LegCondition,
     pub(super) limiter: &'a mut LegLimiter,
     pub(super) sessions: &'a mut SessionTable<Downlink>,
@@ -68,18 +70,16 @@ impl LegReceiver<'_> {
         let index = self.find_session(header.peer)?;
         let Self { now, leg, condition, .. } = *self;
         let peer = &mut self.sessions.peers[index];
-        // Handshakes are answered through the hub that relayed them. After a shop's restart, only
-        // its old session would speak against that, and that session is silent or has no path.
-        let is_unattached = peer.state.attach_counter.is_none()
-            || peer.session.get_routes().control.is_none()
-            || now - peer.session.get_receive_time() > SILENCE_BEFORE_INVITATION;
-        if is_unattached
-            && peer.state.leg != Some(leg)
-            && nestgate_proxy::is_handshake_start(packet)
-        {
-            peer.state.leg = Some(leg);
-            peer.state.attach_counter = None;
-            replay_signals(now, peer, condition);
+        if nestgate_proxy::is_handshake_start(packet) {
+            if peer.session.is_handshake_superseded(header.path, header.class, packet) {
+                return Err(DropCause::Replayed);
+            }
+            // The shop may have changed its hub, which it can prove only after a handshake.
+            peer.state.handshake_leg = Some(leg);
+            if peer.state.attach_counter.is_none() && peer.state.leg.replace(leg) != Some(leg) {
+                replay_signals(now, peer, condition);
+            }
+            peer.session.set_handshake_hub((peer.state.leg != Some(leg)).then_some(self.hub));
         }
         self.sessions.receive_packet(now, index, header, packet);
         let peer = &mut self.sessions.peers[index];
@@ -88,6 +88,8 @@ impl LegReceiver<'_> {
             tracing::debug!(shop = peer.name, ?attachment, "shop attached");
             peer.state.leg = Some(leg);
             peer.state.attach_counter = Some(attachment.counter);
+            peer.state.handshake_leg = None;
+            peer.session.set_handshake_hub(None);
             if !attachment.graceful {
                 peer.reset_routes();
             }
@@ -113,7 +115,9 @@ impl LegReceiver<'_> {
             && peer.state.attach_counter.is_none_or(|counter| signal.attach_counter >= counter);
         let is_newest = peer.state.signals[path]
             .is_none_or(|(_, known)| signal.attach_counter >= known.attach_counter);
-        if is_newest || is_current || peer.state.leg.is_none() {
+        // The counter of a shop that has restarted begins at 0 again.
+        let is_next = peer.state.leg.is_none() || peer.state.handshake_leg == Some(leg);
+        if is_newest || is_current || is_next {
             peer.state.signals[path] = Some((leg, signal));
         }
         if peer.uplinks[path].replace(signal.uplink) != Some(signal.uplink) {

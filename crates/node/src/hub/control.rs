@@ -60,9 +60,8 @@ impl Hub {
                 }
             }
             Message::Invite(shop) => {
-                let is_active =
-                    |&shop: &usize| self.shops.peers[shop].state.query.attach_counter.is_some();
-                if let Some(shop) = self.shops.find_index(shop).filter(is_active) {
+                // A standby forwards it too, because the active hub may not reach this connector.
+                if let Some(shop) = self.shops.find_index(shop) {
                     Message::Invite(leg.key.id).send(&mut self.shops.schedule_peer(shop).tunnel);
                 }
             }

@@ -3,7 +3,7 @@
 use nestgate_tunnel::{PathAddress, Received};
 use nestgate_wire::frame::RelayHeader;
 use nestgate_wire::packet::DataHeader;
-use nestgate_wire::{DropCause, GatewayId, PathSignal, Timestamp};
+use nestgate_wire::{DropCause, GatewayId, MAX_PATHS, PathSignal, Timestamp};
 
 use super::{ConnectorKey, ConnectorTable, Hub, LEG_KEEPALIVE, ShopState};
 use crate::message::{DownlinkSignal, Message};
@@ -138,18 +138,14 @@ impl Hub {
         }
     }
 
-    /// Sends the state of every path of a shop to its connectors.
+    /// Sends the state of every uplink of a shop to its connectors. That includes an uplink which
+    /// has never reached this hub, because the previous hub may have reported it as up.
     pub(super) fn send_all_signals(&mut self, now: Timestamp, index: usize) {
         let shop = &mut self.shops.peers[index];
-        for (path_index, path) in shop.tunnel.iter_paths() {
-            send_signal(
-                now,
-                shop.key,
-                &mut shop.state,
-                path_index,
-                path.get_signal(now),
-                &mut self.connectors,
-            );
+        for path in 0..MAX_PATHS {
+            let signal = shop.tunnel.get_path(path).map(|path| path.get_signal(now));
+            let signal = signal.unwrap_or_default();
+            send_signal(now, shop.key, &mut shop.state, path, signal, &mut self.connectors);
         }
     }
 }

@@ -177,6 +177,11 @@ impl Subflow {
         self.is_usable
     }
 
+    /// Whether a receipt has shown that the peer can use this connection too.
+    pub(crate) fn is_confirmed(&self) -> bool {
+        self.is_confirmed
+    }
+
     /// Whether no data depends on the packets that QUIC sends by itself, such as ACKs.
     pub(crate) fn has_deferrable_control(&self) -> bool {
         self.kind == ConnectionKind::Elastic && self.is_confirmed

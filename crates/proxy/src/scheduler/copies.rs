@@ -18,9 +18,18 @@ use crate::redundancy::{CopyQueue, CopyRoute, Payload};
 pub(crate) struct Copies {
     /// The standby hub, while it takes copies.
     pub(crate) standby: Option<GatewayId>,
+    /// See [`Session::set_handshake_hub`](crate::Session::set_handshake_hub).
+    pub(crate) handshake_hub: Option<GatewayId>,
     pub(crate) hub_messages: VecDeque<HubMessage>,
     /// Those of payments and of voice, indexed by `Class as usize`.
     queues: [CopyQueue; 2],
+}
+
+impl Copies {
+    /// Discards all that belongs to the peer's previous instance.
+    pub(crate) fn clear(&mut self) {
+        *self = Self { handshake_hub: self.handshake_hub, ..Self::default() };
+    }
 }
 
 /// A DATAGRAM frame for one path of one hub.

@@ -2,17 +2,21 @@
 
 use std::collections::VecDeque;
 
-use nestgate_wire::{PublicKey, Timestamp};
+use nestgate_wire::{Class, GatewayId, PublicKey, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::Session;
 use crate::congestion::controller::PathController;
 use crate::datagram::{DatagramState, ReceiptLog};
 use crate::flow::table::FlowTableState;
+use crate::quic::segment::SEGMENT_MARKER;
 use crate::quic::subflow_set::SubflowIndex;
 
 /// The bits of an instance that count the processes that have held its flows.
 const PROCESS_MASK: u64 = 0xff;
+/// This many generations before a handshake's own count as older. A shop that restarts draws a new
+/// one at random, so the range must be small.
+const MAX_SUPERSEDED_COUNT: i16 = 2;
 
 /// What a new process needs to continue a session.
 #[derive(Serialize, Deserialize)]
@@ -50,6 +54,24 @@ impl Session {
             datagrams: self.datagrams.export_state(),
             receipts: self.peer.receipts.clone(),
         }
+    }
+
+    /// At the connector: sends the packets of new subflows through `hub` instead of the active one,
+    /// until the shop has confirmed them. A new process of the shop can name its hub only then.
+    pub fn set_handshake_hub(&mut self, hub: Option<GatewayId>) {
+        self.copies.handshake_hub = hub;
+    }
+
+    /// At the connector: whether the Initial in `packet` is older than a handshake in progress. A hub
+    /// that wakes from a pause relays such packets.
+    pub fn is_handshake_superseded(&mut self, path: usize, class: Class, packet: &[u8]) -> bool {
+        let Some(&generation) = packet.last() else { return false };
+        let subflows = self.subflows.iter_slot(SubflowIndex::new(path, class));
+        subflows.filter(|subflow| !subflow.is_confirmed()).any(|subflow| {
+            let [newer, older, count] =
+                [subflow.generation, generation, SEGMENT_MARKER].map(i16::from);
+            (1..=MAX_SUPERSEDED_COUNT).contains(&(newer - older).rem_euclid(count))
+        })
     }
 
     /// The identity of the other end.
