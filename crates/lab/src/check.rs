@@ -8,6 +8,7 @@ mod flow;
 mod invariant;
 mod judge;
 mod load;
+mod noise;
 mod run;
 mod shop;
 mod voice_delay;
@@ -22,7 +23,7 @@ use std::time::Instant;
 use serde::Serialize;
 
 pub(crate) use self::conditions::to_timestamp;
-pub(crate) use self::flow::{Datagram, FlowHistory, StreamHistory};
+pub(crate) use self::flow::{Datagram, FlowHistory, StreamHistory, find_datagrams};
 pub(crate) use self::run::{LinkHistory, RunHistory};
 pub(crate) use self::shop::ShopHistory;
 pub(crate) use self::window::Window;
@@ -32,6 +33,8 @@ use crate::scenario::Plan;
 
 /// The name of the history in the report directory.
 pub const HISTORY_FILE_NAME: &str = "history.bin";
+/// The name of the measured noise trace there.
+const NOISE_FILE_NAME: &str = "noise.csv";
 
 /// How a history was produced, and what to do with it.
 #[derive(Clone, Debug)]
@@ -113,6 +116,12 @@ impl Checker {
             judge::evaluate_run(&self.run, &self.partitions, &self.options, self.created_at);
         if let Some(directory) = &self.options.report_directory {
             report.write_files(directory)?;
+            let plan = &self.run.plan;
+            let trace =
+                self.run.noise.export_trace(&(plan.to_timestamp(0.0)..plan.get_stop_time()));
+            if !trace.channels.is_empty() {
+                trace.write_file(&directory.join(NOISE_FILE_NAME))?;
+            }
         }
         Ok(report)
     }

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::file::{HistoryReader, HistoryWriter};
 pub use self::recorder::{HubRecorder, LinkRecorder, list_session_records};
+use crate::noise::NoiseRecord;
 use crate::scenario::Direction;
 
 /// One entry of a history.
@@ -80,6 +81,15 @@ pub enum Record {
         shop: usize,
         /// Its time above the links' base delays.
         added_delay: std::time::Duration,
+    },
+    /// Measured pauses of a machine, or delays of its packets.
+    Noise(NoiseRecord),
+    /// What runs on a machine.
+    Placement {
+        /// The machine's index.
+        machine: usize,
+        /// Its gateways, with the hosted shops.
+        gateways: Vec<GatewayIndex>,
     },
 }
 

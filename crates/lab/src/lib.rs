@@ -7,6 +7,7 @@ mod leg;
 pub mod link;
 mod metric;
 pub mod namespace;
+pub mod noise;
 pub mod population;
 pub mod report;
 pub mod scenario;

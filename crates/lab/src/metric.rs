@@ -6,12 +6,14 @@ mod link;
 mod measurement;
 mod realtime;
 mod reliable;
+mod worst_interval;
 
 use nestgate_wire::{Class, Role};
 
 pub(crate) use self::gateway::{get_cores, get_peak_rss_mb};
 pub(crate) use self::measurement::{Measurement, Value};
 pub(crate) use self::realtime::list_added_rtts;
+pub(crate) use self::worst_interval::{WorstInterval, find_worst_interval};
 use crate::check::{FlowHistory, LinkHistory, RunHistory, ShopHistory, Window};
 use crate::scenario::{Aggregation, Check, Direction, FlowPlan, Metric, ShopFilter, UplinkPlan};
 
@@ -58,17 +60,7 @@ pub(crate) fn measure_run(run: &RunHistory, check: &Check) -> Option<f64> {
 
 /// Measures one shop. Returns `None` if the check leaves the shop out.
 pub(crate) fn measure_shop(shop: &ShopHistory<'_>, check: &Check) -> Option<Measurement> {
-    let is_in_groups = check.groups.as_ref().is_none_or(|groups| groups.contains(&shop.plan.group));
-    if !is_in_groups
-        || (check.shops == ShopFilter::Bystanders
-            && !shop.is_bystander(&shop.run.get_interval(check)))
-    {
-        return None;
-    }
-    let selection = &Selection { shop, check, window: shop.get_window(check) };
-    if selection.window.get_intervals().is_empty() {
-        return None;
-    }
+    let selection = &Selection::new(shop, check)?;
     match check.metric {
         Metric::VoiceAddedRttP99Ms => realtime::measure_added_rtt(selection),
         Metric::VoiceDeliveredPct => realtime::measure_share(selection, |d| d.delay.is_some()),
@@ -127,6 +119,20 @@ fn list_directions(check: &Check) -> impl Iterator<Item = usize> + Clone + use<>
 }
 
 impl<'a> Selection<'a> {
+    /// Returns `None` if `check` leaves `shop` out.
+    fn new(shop: &'a ShopHistory<'a>, check: &'a Check) -> Option<Self> {
+        let is_in_groups =
+            check.groups.as_ref().is_none_or(|groups| groups.contains(&shop.plan.group));
+        if !is_in_groups
+            || (check.shops == ShopFilter::Bystanders
+                && !shop.is_bystander(&shop.run.get_interval(check)))
+        {
+            return None;
+        }
+        let window = shop.get_window(check);
+        (!window.get_intervals().is_empty()).then_some(Self { shop, check, window })
+    }
+
     fn list_directions(&self) -> impl Iterator<Item = usize> + Clone + use<> {
         list_directions(self.check)
     }

@@ -9,6 +9,7 @@ mod gateways;
 mod generator;
 mod machines;
 mod network;
+mod noise;
 mod os;
 mod progress;
 mod run;

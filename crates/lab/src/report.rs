@@ -1,5 +1,6 @@
 //! The result of a run, and its files.
 
+mod flow_timeline;
 mod html;
 mod table;
 mod timeline;
@@ -12,6 +13,7 @@ use std::path::Path;
 use nestgate_wire::Role;
 use serde::Serialize;
 
+pub use self::flow_timeline::FlowTimeline;
 pub(crate) use self::timeline::Timeline;
 use crate::check::{RunHistory, Runner};
 use crate::history::{HarnessRecord, InterfaceFrames};
@@ -111,6 +113,9 @@ pub struct CheckResult {
     pub shop_count: usize,
     /// Of those, the number that are outside the limits, unless shops are pooled.
     pub failed_shop_count: usize,
+    /// If it fails, its worst flow over time.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub worst_flow: Option<FlowTimeline>,
 }
 
 /// The effect of a check on the verdict.
@@ -185,8 +190,25 @@ pub struct VoiceDelay {
     pub control: Option<DelayQuantiles>,
     /// The largest difference between one shop's voice and its control stream, both at p99.
     pub worst_above_control_ms: Option<f64>,
+    /// How that difference is distributed over the shops.
+    pub above_control: Option<ControlExcess>,
     /// The time from the kernel's receive timestamp to the send, in each role's processes.
     pub residence_p99_ms: BTreeMap<Role, f64>,
+}
+
+/// The shops' voice delays above their own control streams, both at p99.
+#[derive(Debug, Serialize)]
+pub struct ControlExcess {
+    /// The median of the shops.
+    pub median_shop_ms: f64,
+    /// The value that 99% of the shops do not exceed.
+    pub p99_shop_ms: f64,
+    /// The shop with the largest value.
+    pub worst_shop: String,
+    /// The longest pause on that shop's machine.
+    pub longest_pause_ms: f64,
+    /// The share of the time for which the most paused thread of that machine was paused.
+    pub paused_pct: f64,
 }
 
 /// A delay at p99.

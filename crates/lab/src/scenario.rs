@@ -67,7 +67,7 @@ impl Scenario {
     }
 }
 
-fn read_text(path: &Path) -> Result<String, ScenarioError> {
+pub(crate) fn read_text(path: &Path) -> Result<String, ScenarioError> {
     fs::read_to_string(path).map_err(|error| ScenarioError {
         path: path.to_owned(),
         line: None,

@@ -9,8 +9,9 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
 
+use anyhow::Context;
 use nestgate_lab::namespace::{self, Stack, StoreKind};
-use nestgate_lab::scenario::{Plan, Scenario};
+use nestgate_lab::scenario::{Noise, Plan, Scenario};
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
@@ -24,9 +25,9 @@ pub(crate) enum Command {
 #[derive(clap::Subcommand)]
 pub(crate) enum LabCommand {
     #[command(flatten)]
-    Run(run::Command),
+    Run(Box<run::Command>),
     #[command(flatten)]
-    Simulation(sim::Command),
+    Simulation(Box<sim::Command>),
     #[command(flatten)]
     Topology(topology::Command),
     /// Run one traffic generator of `lab run`.
@@ -44,6 +45,12 @@ struct ScenarioArguments {
     /// Replace the file's seed.
     #[arg(long, value_name = "N")]
     seed: Option<u64>,
+    /// Replace the file's number of hubs, which is also the default number of connectors.
+    #[arg(long, value_name = "N")]
+    hubs: Option<usize>,
+    /// Replay the machines' pauses and delays from this noise.csv, or else from the built-in one.
+    #[arg(long, value_name = "FILE", require_equals = true)]
+    noise: Option<Option<PathBuf>>,
 }
 
 /// How the gateways run in namespaces.
@@ -66,8 +73,8 @@ struct GatewayArguments {
 pub(crate) fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Demo(arguments) => run::run_demo(arguments),
-        Command::Lab(LabCommand::Run(command)) => run::run_command(command),
-        Command::Lab(LabCommand::Simulation(command)) => sim::run_command(command),
+        Command::Lab(LabCommand::Run(command)) => run::run_command(*command),
+        Command::Lab(LabCommand::Simulation(command)) => sim::run_command(*command),
         Command::Lab(LabCommand::Topology(command)) => topology::run_command(command),
         Command::Lab(LabCommand::Uncoupled(arguments)) => {
             uncoupled::run_gateway(arguments).map(|()| ExitCode::SUCCESS)
@@ -82,6 +89,15 @@ impl ScenarioArguments {
     fn load_plan(&self) -> anyhow::Result<Arc<Plan>> {
         let mut scenario = Scenario::load(&self.file)?;
         scenario.seed = self.seed.unwrap_or(scenario.seed);
+        if let Some(count) = self.hubs {
+            scenario.hubs.count = count;
+            scenario.validate().with_context(|| format!("--hubs {count}"))?;
+        }
+        if let Some(trace) = &self.noise {
+            let trace = trace.as_ref().map(std::path::absolute).transpose()?;
+            let length_factor = scenario.noise.map_or(1.0, |noise| noise.length_factor);
+            scenario.noise = Some(Noise { trace, length_factor });
+        }
         Ok(Arc::new(Plan::new(scenario)?))
     }
 }

@@ -123,9 +123,7 @@ impl ShopHistory<'_> {
             FaultAction::ConnectorKill { .. }
             | FaultAction::ConnectorPause
             | FaultAction::ConnectorUpgrade => {
-                let earlier =
-                    self.connector_activity.iter().take_while(|a| a.0.as_secs_f64() <= start);
-                earlier.last().is_some_and(|(_, connector)| fault.connectors.contains(connector))
+                self.find_connector(start).is_some_and(|index| fault.connectors.contains(&index))
             }
             action => is_disturbance(action),
         }
@@ -139,11 +137,25 @@ impl ShopHistory<'_> {
         // A shop that was silent stays with the hub that it used last.
         let first_bin =
             (earlier.last()?.bin + 1).saturating_sub((SERVICE_LOOKBACK_S / bin_width) as u32);
+        self.find_busiest_hub(&(f64::from(first_bin) * bin_width..time))
+    }
+
+    /// The hub that exchanged the most bytes with the shop in the bins that end in `interval`.
+    pub(crate) fn find_busiest_hub(&self, interval: &Range<f64>) -> Option<usize> {
+        let [start, end] = [interval.start, interval.end].map(|time| {
+            self.hub_traffic.partition_point(|traffic| traffic.get_interval().end <= time + 1e-9)
+        });
         let mut totals = vec![0; self.run.plan.hub_count];
-        for traffic in earlier.iter().rev().take_while(|traffic| traffic.bin >= first_bin) {
+        for traffic in &self.hub_traffic[start..end] {
             totals[traffic.hub] += traffic.bytes;
         }
-        (0..totals.len()).max_by_key(|&hub| totals[hub])
+        (0..totals.len()).filter(|&hub| totals[hub] > 0).max_by_key(|&hub| totals[hub])
+    }
+
+    /// The connector whose applications last received data of the shop, up to `time`.
+    pub(crate) fn find_connector(&self, time: f64) -> Option<usize> {
+        let count = self.connector_activity.partition_point(|(at, _)| at.as_secs_f64() <= time);
+        Some(self.connector_activity[..count].last()?.1)
     }
 }
 

@@ -236,6 +236,16 @@ impl ByteSeries {
     }
 }
 
+/// Returns those of a flow's `datagrams` that were sent in `interval`.
+pub(crate) fn find_datagrams<'a>(
+    datagrams: &'a [Datagram],
+    interval: &Range<f64>,
+) -> &'a [Datagram] {
+    let [start, end] =
+        [interval.start, interval.end].map(|time| datagrams.partition_point(|d| d.sent_at < time));
+    &datagrams[start..end.max(start)]
+}
+
 fn get_entry_time<T>(batch: &Batch<T>, offset_micros: u32) -> f64 {
     (batch.origin.as_nanos() + u64::from(offset_micros) * 1000) as f64 / 1e9
 }

@@ -13,8 +13,8 @@ use super::{CheckOptions, RunHistory, Runner, ShopHistory, Window};
 use crate::history::GatewayEvent;
 use crate::metric::{self, Measurement, Value};
 use crate::report::{
-    ChangeMark, CheckResult, FaultMark, Figures, HarnessSummary, InvariantResult, Outcome, Report,
-    Timeline, Violation,
+    ChangeMark, CheckResult, FaultMark, Figures, FlowTimeline, HarnessSummary, InvariantResult,
+    Outcome, Report, Timeline, Violation,
 };
 use crate::scenario::{Check, Service};
 use crate::workload::DATAGRAM_HEADER_BYTES;
@@ -83,7 +83,21 @@ pub(super) fn evaluate_run(
         let shops = select_plotted_shops(run, &totals.checks);
         timelines.par_extend(shops.par_iter().map(|&index| Timeline::from_shop(&decode(index))));
     }
-    let checks = scenario.checks.iter().zip(totals.checks);
+    let checks = scenario.checks.iter().zip(totals.checks).map(|(check, total)| {
+        let worst_shop = total.worst.as_ref().map(|&(_, index)| index);
+        let mut result = total.into_result(run, check, options);
+        if result.outcome == Outcome::Failed {
+            // A pooled check has no worst shop, so all are searched.
+            let shops = worst_shop.map_or(0..partitions.len(), |index| index..index + 1);
+            let candidates = shops.into_par_iter().filter_map(|index| {
+                Some((index, metric::find_worst_interval(&decode(index), check)?))
+            });
+            let worst = candidates.max_by(|a, b| a.1.severity.total_cmp(&b.1.severity));
+            result.worst_flow =
+                worst.map(|(index, worst)| FlowTimeline::new(&decode(index), &worst));
+        }
+        result
+    });
     let mut report = Report {
         scenario: scenario.name.clone(),
         theme: scenario.theme.clone(),
@@ -92,7 +106,7 @@ pub(super) fn evaluate_run(
         stack: options.stack.clone(),
         exit_status: 0,
         verdict: String::new(),
-        checks: checks.map(|(check, total)| total.into_result(run, check, options)).collect(),
+        checks: checks.collect(),
         not_run: list_not_run(run, options, &totals.findings),
         not_applied: run.not_applied.iter().cloned().collect(),
         invariants: list_invariants(run, totals.findings),
@@ -210,6 +224,7 @@ impl CheckTotal {
             worst_shop: worst_shop.map(|shop| format!("{} ({})", shop.name, shop.group)),
             shop_count: self.shop_count,
             failed_shop_count: self.failed_shop_count,
+            worst_flow: None,
         }
     }
 }

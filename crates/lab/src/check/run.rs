@@ -7,6 +7,7 @@ use std::sync::Arc;
 use nestgate_wire::Role;
 
 use super::Window;
+use super::noise::MeasuredNoise;
 use crate::history::{
     GatewayEvent, GatewayIndex, HarnessRecord, Histogram, Host, LinkBin, LinkId, LinkSeries, Record,
 };
@@ -27,6 +28,7 @@ pub(crate) struct RunHistory {
     /// The control stream's round trips above the base RTT, by shop.
     pub(crate) control_delays: Vec<Histogram>,
     pub(crate) harness: HarnessRecord,
+    pub(crate) noise: MeasuredNoise,
     /// Violations that need no analysis: the invariant's number, the time and a description.
     pub(crate) incidents: Vec<(usize, f64, String)>,
     /// The bytes of accepted connections that failed within their headers, and where they were read.
@@ -61,6 +63,7 @@ impl RunHistory {
             gateways: BTreeMap::new(),
             control_delays: vec![Histogram::default(); plan.shops.len()],
             harness: HarnessRecord::default(),
+            noise: MeasuredNoise::default(),
             incidents: Vec::new(),
             incomplete_headers: Vec::new(),
             not_run: BTreeSet::new(),
@@ -132,6 +135,10 @@ impl RunHistory {
                 let Some(delays) = self.control_delays.get_mut(*shop) else { return false };
                 delays.record(*added_delay);
             }
+            Record::Noise(noise) => self.noise.add_record(noise),
+            Record::Placement { machine, gateways } => {
+                self.noise.machines.extend(gateways.iter().map(|&gateway| (gateway, *machine)))
+            }
             Record::NotRun(field) => drop(self.not_run.insert(field.clone())),
             Record::NotApplied(field) => drop(self.not_applied.insert(field.clone())),
             Record::Application { .. } | Record::Link(_) | Record::HubTraffic(_) => return false,
@@ -140,6 +147,7 @@ impl RunHistory {
     }
 
     pub(super) fn sort(&mut self) {
+        self.noise.sort();
         self.faults.sort_by(|a, b| {
             a.interval.start.total_cmp(&b.interval.start).then(a.index.cmp(&b.index))
         });
@@ -218,6 +226,13 @@ impl LinkHistory {
             get_value(&self.bins[index]) as f64 * overlap / self.bin_width
         };
         self.find_bins(interval).map(get_share).sum()
+    }
+
+    /// Returns the 99th percentile of the time that the packets of `interval` waited in the buffer.
+    pub(crate) fn get_queue_p99_ms(&self, interval: &Range<f64>) -> Option<f64> {
+        let mut delays = Histogram::default();
+        self.bins[self.find_bins(interval)].iter().for_each(|bin| delays.merge(&bin.queue_delays));
+        delays.get_quantile_ms(0.99)
     }
 
     pub(crate) fn sum_window(&self, window: &Window, get_value: fn(&LinkBin) -> u64) -> f64 {

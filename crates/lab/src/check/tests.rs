@@ -3,6 +3,7 @@
 
 mod invariants;
 mod metrics;
+mod noise;
 mod verdict;
 
 use std::net::SocketAddr;

@@ -3,17 +3,18 @@
 use nestgate_wire::{Class, Role};
 
 use super::{RunHistory, ShopHistory};
-use crate::history::Histogram;
+use crate::history::{GatewayIndex, Histogram};
 use crate::link::convert_millis;
 use crate::metric::list_added_rtts;
-use crate::report::{DelayQuantiles, VoiceDelay};
+use crate::report::{ControlExcess, DelayQuantiles, VoiceDelay};
 
 /// Round trips above the base RTT, from the end of warm-up to the end of traffic.
 #[derive(Default)]
 pub(super) struct VoiceDelayTotals {
     voice: DelayTotal,
     control: DelayTotal,
-    max_excess_ms: Option<f64>,
+    /// Each shop's voice above its control stream, with the shop's index.
+    excesses_ms: Vec<(f64, usize)>,
 }
 
 #[derive(Default)]
@@ -39,7 +40,8 @@ impl VoiceDelayTotals {
             worst_p99_ms: pooled.get_quantile_ms(0.99).unwrap_or(0.0),
             pooled,
         });
-        Self { voice, control, max_excess_ms: quantiles.map(|(voice, control)| voice - control) }
+        let excess_ms = quantiles.map(|(voice, control)| (voice - control, shop.index));
+        Self { voice, control, excesses_ms: Vec::from_iter(excess_ms) }
     }
 
     pub(super) fn merge(&mut self, other: &Self) {
@@ -47,8 +49,7 @@ impl VoiceDelayTotals {
             own.pooled.merge(&other.pooled);
             own.worst_p99_ms = own.worst_p99_ms.max(other.worst_p99_ms);
         }
-        self.max_excess_ms =
-            self.max_excess_ms.into_iter().chain(other.max_excess_ms).reduce(f64::max);
+        self.excesses_ms.extend(&other.excesses_ms);
     }
 
     pub(super) fn to_figures(&self, run: &RunHistory) -> VoiceDelay {
@@ -59,10 +60,25 @@ impl VoiceDelayTotals {
         let get_residence = |role: Role| {
             Some((role, run.harness.voice_residence[role as usize].get_quantile_ms(0.99)?))
         };
+        let mut excesses_ms = self.excesses_ms.clone();
+        excesses_ms.sort_by(|first, second| first.0.total_cmp(&second.0));
+        let get_percentile =
+            |percent: usize| excesses_ms[(excesses_ms.len() * percent).div_ceil(100) - 1].0;
+        let above_control = excesses_ms.last().map(|&(_, index)| {
+            let shop = GatewayIndex { role: Role::Shop, index };
+            ControlExcess {
+                median_shop_ms: get_percentile(50),
+                p99_shop_ms: get_percentile(99),
+                worst_shop: run.plan.shops[index].name.clone(),
+                longest_pause_ms: run.get_longest_pause_ms(shop, &run.get_default_interval()),
+                paused_pct: run.get_paused_pct(shop),
+            }
+        });
         VoiceDelay {
             voice,
             control,
-            worst_above_control_ms: self.max_excess_ms,
+            worst_above_control_ms: excesses_ms.last().map(|&(ms, _)| ms),
+            above_control,
             residence_p99_ms: Role::ALL.into_iter().filter_map(get_residence).collect(),
         }
     }

@@ -35,7 +35,7 @@ impl Window {
 
     /// The longest connected part of `other` inside the window.
     pub(crate) fn get_longest_overlap(&self, other: Range<f64>) -> f64 {
-        self.list_overlaps(other).fold(0.0, f64::max)
+        self.list_overlaps(other).map(|part| part.end - part.start).fold(0.0, f64::max)
     }
 
     /// The fraction of `other` inside the window. An instant is inside or outside as a whole.
@@ -43,7 +43,8 @@ impl Window {
         if other.is_empty() {
             return f64::from(self.contains(other.start));
         }
-        let coverage = self.list_overlaps(other.clone()).sum::<f64>() / (other.end - other.start);
+        let lengths = self.list_overlaps(other.clone()).map(|part| part.end - part.start);
+        let coverage = lengths.sum::<f64>() / (other.end - other.start);
         // Rounding must not make a bin that only touches the window count.
         (coverage * 1e9).round() / 1e9
     }
@@ -57,7 +58,10 @@ impl Window {
         })
     }
 
-    fn list_overlaps(&self, other: Range<f64>) -> impl Iterator<Item = f64> + '_ {
-        self.0.iter().map(move |own| (own.end.min(other.end) - own.start.max(other.start)).max(0.0))
+    /// Iterates over the connected parts of `other` inside the window.
+    pub(crate) fn list_overlaps(&self, other: Range<f64>) -> impl Iterator<Item = Range<f64>> + '_ {
+        let parts =
+            self.0.iter().map(move |own| own.start.max(other.start)..own.end.min(other.end));
+        parts.filter(|part| !part.is_empty())
     }
 }

@@ -6,7 +6,7 @@ use nestgate_wire::Class;
 
 use super::measurement::get_quantile;
 use super::{Measurement, Selection};
-use crate::check::{Datagram, FlowHistory, ShopHistory};
+use crate::check::{Datagram, FlowHistory, ShopHistory, find_datagrams};
 use crate::scenario::Direction;
 
 /// A change of a call's median delay above this, in milliseconds, counts as a move.
@@ -67,10 +67,7 @@ pub(super) fn measure_frames(selection: &Selection<'_>) -> Option<Measurement> {
 pub(super) fn measure_reversals(selection: &Selection<'_>) -> Option<Measurement> {
     let counts = list_streams(selection, Class::Voice).filter_map(|datagrams| {
         let get_median = |bin: Range<f64>| {
-            let [start, end] =
-                [bin.start, bin.end].map(|time| datagrams.partition_point(|d| d.sent_at < time));
-            let delays =
-                datagrams[start..end.max(start)].iter().filter_map(|datagram| datagram.delay);
+            let delays = find_datagrams(datagrams, &bin).iter().filter_map(|d| d.delay);
             get_quantile(&mut delays.map(|delay| (delay * 1e3) as f32).collect::<Vec<_>>(), 0.5)
         };
         let medians: Vec<_> = selection.window.list_bins(1.0).filter_map(get_median).collect();

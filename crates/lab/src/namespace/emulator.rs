@@ -68,7 +68,7 @@ impl Emulator {
             namespace.run(|| PacketSocket::open_group(shard_map.count_shards(), &program))?;
         let mailboxes =
             Arc::new(Mailboxes::new(plan, &placement.list_hosted_shops(), shard_map.clone()));
-        let plan = Arc::new(Plan { faults: Vec::new(), ..plan.clone() });
+        let plan = Arc::new(Plan { faults: Vec::new(), noise: Arc::default(), ..plan.clone() });
         let shared = Arc::new(SharedLinks::new(plan, placement.clone(), ReferenceClock::start()));
         let peers = peers.map(Arc::new);
         let inboxes: Arc<[_]> = sockets.iter().map(|_| Inbox::default()).collect();

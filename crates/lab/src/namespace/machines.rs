@@ -2,5 +2,6 @@
 
 pub(super) mod channel;
 pub(super) mod cluster;
+mod coordinator;
 pub(super) mod machine_record;
 pub(super) mod placement;

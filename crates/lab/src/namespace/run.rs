@@ -8,9 +8,11 @@ use nestgate_wire::{Role, Timestamp};
 use tracing::debug;
 
 use super::fault::FaultInjector;
-use super::gateways::monitor::{Monitor, collect_flow_logs};
+use super::gateways::monitor::{Monitor, collect_flow_logs, copy_flow_logs};
 use super::gateways::testbed::Testbed;
 use super::generator::{Generators, Request};
+use super::machines::cluster::Cluster;
+use super::noise::NoiseThreads;
 use super::os::clock::{ReferenceClock, read_monotonic_time_ns};
 use super::progress::Progress;
 use super::{Options, RecordSender, Sandbox};
@@ -25,16 +27,27 @@ const STEP_INTERVAL: Duration = Duration::from_millis(100);
 /// which gateways log open flows, and the delay of a connection that is still being forwarded.
 const IDLE_TIME: Duration = Duration::from_millis(1200);
 
-/// Runs this machine's part of a scenario, and passes every record to `handle_record`.
+/// Runs a scenario on this machine alone, and passes every record to `handle_record`.
 pub fn run_scenario(
     sandbox: &Sandbox,
     plan: Arc<Plan>,
     options: Options,
+    handle_record: impl FnMut(&Record) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    run_on_cluster(sandbox, plan, options, Cluster::default(), handle_record)
+}
+
+/// Runs this machine's part of a scenario, and passes every record to `handle_record`.
+pub(super) fn run_on_cluster(
+    sandbox: &Sandbox,
+    plan: Arc<Plan>,
+    options: Options,
+    cluster: Cluster,
     mut handle_record: impl FnMut(&Record) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
     let (sender, receiver) = mpsc::channel::<Vec<Record>>();
     thread::scope(|scope| {
-        let runner = scope.spawn(move || run_testbed(sandbox, plan, options, &sender));
+        let runner = scope.spawn(move || run_testbed(sandbox, plan, options, cluster, &sender));
         // After an error, other threads can still hold senders, so the channel stays open.
         loop {
             let is_last_pass = runner.is_finished();
@@ -51,6 +64,7 @@ fn run_testbed(
     sandbox: &Sandbox,
     plan: Arc<Plan>,
     options: Options,
+    cluster: Cluster,
     records: &RecordSender,
 ) -> anyhow::Result<()> {
     let setup_start = Instant::now();
@@ -62,21 +76,36 @@ fn run_testbed(
         plan.connector_count,
         plan.flows.len()
     );
-    let mut testbed = Testbed::start(sandbox, plan.clone(), options)?;
-    let mut generators = Generators::start(&testbed, records)?;
-    let clock = agree_on_start(&mut testbed)?;
+    let mut testbed = Testbed::start(sandbox, plan, options, cluster)?;
+    let result = run_traffic(&mut testbed, setup_start, records);
+    // The sandbox's files end with the process, and the logs matter most after a failure.
+    let log_directory = testbed.options.log_directory.as_deref();
+    let copy_result = log_directory.map_or(Ok(()), |path| copy_flow_logs(&testbed.gateways, path));
+    result.and(copy_result)
+}
+
+fn run_traffic(
+    testbed: &mut Testbed,
+    setup_start: Instant,
+    records: &RecordSender,
+) -> anyhow::Result<()> {
+    let plan = testbed.plan.clone();
+    let mut generators = Generators::start(testbed, records)?;
+    let clock = agree_on_start(testbed)?;
     generators.send_request(&Request::Start(clock))?;
     testbed.emulator.start_run(plan.clone(), clock, records);
     testbed.hosted_shops.start_run(clock, records);
-    let monitor = Monitor::start(&testbed, clock, records.clone())?;
+    let monitor = Monitor::start(testbed, clock, records.clone())?;
+    let noise_threads = NoiseThreads::start(testbed, clock, records);
     eprintln!(
         "the gateways are ready after {:.1} s; the shops started in {:.1} s",
         setup_start.elapsed().as_secs_f64(),
         testbed.shop_start_duration.as_secs_f64()
     );
 
-    run_schedule(&mut testbed, &mut generators, clock, records)?;
+    run_schedule(testbed, &mut generators, clock, records)?;
 
+    drop(noise_threads);
     monitor.finish()?;
     // A frozen gateway acknowledges nothing that the applications no longer read, and resets no
     // connection.
@@ -85,9 +114,8 @@ fn run_testbed(
     testbed.cluster.synchronize()?;
     testbed.emulator.stop();
     generators.finish()?;
-    let log_directory = testbed.options.log_directory.as_deref();
-    collect_flow_logs(&testbed.gateways, clock, log_directory, records)?;
-    _ = records.send(vec![measure_clock_error(&mut testbed)?]);
+    collect_flow_logs(&testbed.gateways, clock, records)?;
+    _ = records.send(vec![measure_clock_error(testbed)?]);
     if testbed.placement.machine == 0 {
         _ = records.send(list_unapplied_fields(&plan));
     }
@@ -95,7 +123,7 @@ fn run_testbed(
 }
 
 /// Returns this machine's view of the reference clock, whose origin machine 0 chooses.
-fn agree_on_start(testbed: &mut Testbed) -> anyhow::Result<ReferenceClock> {
+fn agree_on_start(testbed: &Testbed) -> anyhow::Result<ReferenceClock> {
     testbed.cluster.synchronize()?;
     let origin_ns = read_monotonic_time_ns() as u64 + START_DELAY.as_nanos() as u64;
     let proposal = if testbed.placement.machine == 0 { origin_ns } else { 0 };
@@ -149,7 +177,7 @@ fn run_schedule(
 
 /// Bounds the error of the clock offset over the run: that of the first measurement, or that of a
 /// second one plus the drift between the two.
-fn measure_clock_error(testbed: &mut Testbed) -> anyhow::Result<Record> {
+fn measure_clock_error(testbed: &Testbed) -> anyhow::Result<Record> {
     testbed.cluster.synchronize()?;
     let (first, last) = (testbed.clock_offset, testbed.cluster.measure_clock_offset()?);
     let error_ns = first.error_ns.max((last.offset_ns - first.offset_ns).abs() + last.error_ns);

@@ -22,6 +22,7 @@ use serde::{Deserialize, Serialize};
 
 use super::gateways::testbed::Testbed;
 use super::machines::channel::{read_message, write_message};
+use super::machines::cluster::Cluster;
 use super::network::{ROUTER_ADDRESS, get_gateway_name, get_lan_router};
 use super::os::netns::NetworkNamespace;
 use super::os::sandbox::{self, Lifetime};
@@ -118,7 +119,7 @@ pub fn serve_lab(
     plan: Arc<Plan>,
     options: Options,
 ) -> anyhow::Result<()> {
-    let mut testbed = Testbed::start(sandbox, plan, options)?;
+    let mut testbed = Testbed::start(sandbox, plan, options, Cluster::default())?;
     let listener = UnixListener::bind(RunningLab::new(name)?.socket_path)?;
     for stream in listener.incoming() {
         let mut stream = stream?;

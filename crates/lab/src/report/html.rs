@@ -22,6 +22,7 @@ pub(super) fn render_page(report: &Report) -> serde_json::Result<String> {
         "exit_status": report.exit_status,
         "invariants": Vec::from_iter(invariants),
         "rows": report.list_rows(),
+        "flow_timelines": report.list_flow_timelines(),
         "notes": report.list_notes(),
         "faults": report.faults,
         "link_changes": report.link_changes,

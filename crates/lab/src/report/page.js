@@ -18,6 +18,15 @@ function renderSummary() {
     for (const cell of cells) appendElement(row, index === 0 ? "th" : "td", cell);
     row.firstChild.className = { pass: "pass", FAIL: "fail" }[cells[0]] ?? "";
   });
+  for (const [title, rows] of report.flow_timelines) {
+    const details = appendElement(getElement("flow-timelines"), "details");
+    appendElement(details, "summary", title);
+    const table = appendElement(details, "table");
+    rows.forEach((cells, index) => {
+      const row = appendElement(table, "tr");
+      for (const cell of cells) appendElement(row, index === 0 ? "th" : "td", cell);
+    });
+  }
   for (const invariant of report.invariants) {
     const row = appendElement(getElement("invariants"), "tr");
     const count = invariant.violation_count;

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use super::{CheckResult, InvariantResult, Outcome, Report, Violation, VoiceDelay};
+use super::{CheckResult, ControlExcess, InvariantResult, Outcome, Report, Violation, VoiceDelay};
 use crate::check::Runner;
 use crate::scenario::{Aggregation, SettleOn, ShopFilter};
 
@@ -27,14 +27,13 @@ impl fmt::Display for Report {
             }
         }
         writeln!(formatter)?;
-        let rows = self.list_rows().into_iter().map(|row| row.map(|cell| escape_controls(&cell)));
-        let rows = Vec::from_iter(rows);
-        let widths: [usize; 7] = std::array::from_fn(|column| {
-            rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0)
-        });
-        for row in rows.iter().filter(|_| !self.checks.is_empty()) {
-            let cells = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}"));
-            writeln!(formatter, "{}", Vec::from_iter(cells).join("  ").trim_end())?;
+        for (title, rows) in self.list_flow_timelines() {
+            writeln!(formatter, "{}", escape_controls(&title))?;
+            write_table(formatter, &rows)?;
+            writeln!(formatter)?;
+        }
+        if !self.checks.is_empty() {
+            write_table(formatter, &self.list_rows())?;
         }
         writeln!(formatter)?;
         for line in self.list_notes() {
@@ -82,6 +81,16 @@ impl Report {
             ]
         });
         [header.map(str::to_owned)].into_iter().chain(rows).collect()
+    }
+
+    /// The title and the table of each failed check's worst flow.
+    pub(super) fn list_flow_timelines(&self) -> Vec<(String, Vec<Vec<String>>)> {
+        let tables = self.checks.iter().filter_map(|result| {
+            let timeline = result.worst_flow.as_ref()?;
+            let title = format!("worst flow of {}: {}", result.check.metric, timeline.title);
+            Some((title, timeline.format_cells()))
+        });
+        tables.collect()
     }
 
     /// The figures without a threshold, and remarks on the run.
@@ -159,11 +168,17 @@ impl VoiceDelay {
                 )
             }));
         }
-        lines.extend(
-            self.worst_above_control_ms.map(|ms| {
-                format!("voice above the same shop's control stream: at most {ms:.2} ms")
-            }),
-        );
+        if let Some((ms, excess)) = self.worst_above_control_ms.zip(self.above_control.as_ref()) {
+            let ControlExcess { median_shop_ms, p99_shop_ms, worst_shop, .. } = excess;
+            lines.push(format!(
+                "voice above the same shop's control stream: {median_shop_ms:.2} ms in the median \
+                 shop, at most {p99_shop_ms:.2} ms in 99% of the shops, {ms:.2} ms in {worst_shop}"
+            ));
+            lines.push(format!(
+                "the machine of {worst_shop} paused for {:.1}% of the time, at most {:.0} ms at once",
+                excess.paused_pct, excess.longest_pause_ms
+            ));
+        }
         if !self.residence_p99_ms.is_empty() {
             let times = self.residence_p99_ms.iter().map(|(role, ms)| format!("{role} {ms:.2} ms"));
             lines.push(format!(
@@ -217,6 +232,19 @@ impl CheckResult {
     }
 }
 
+/// Writes `rows`, which have equal lengths, in aligned columns.
+fn write_table(formatter: &mut fmt::Formatter<'_>, rows: &[impl AsRef<[String]>]) -> fmt::Result {
+    let escape_row = |row: &[String]| Vec::from_iter(row.iter().map(|cell| escape_controls(cell)));
+    let rows = Vec::from_iter(rows.iter().map(|row| escape_row(row.as_ref())));
+    let get_width = |column: usize| rows.iter().map(|row| row[column].chars().count()).max();
+    let widths = Vec::from_iter((0..rows.first().map_or(0, Vec::len)).filter_map(get_width));
+    for row in &rows {
+        let cells = row.iter().zip(&widths).map(|(cell, &width)| format!("{cell:width$}"));
+        writeln!(formatter, "{}", Vec::from_iter(cells).join("  ").trim_end())?;
+    }
+    Ok(())
+}
+
 /// Keeps text from a scenario file on one line, and out of the terminal's control.
 pub(super) fn escape_controls(text: &str) -> String {
     let escape =
@@ -225,7 +253,7 @@ pub(super) fn escape_controls(text: &str) -> String {
 }
 
 /// Formats with four significant digits and at most three decimals.
-fn format_number(number: f64) -> String {
+pub(super) fn format_number(number: f64) -> String {
     let decimal_count = match number.abs() {
         _ if number.fract() == 0.0 => 0,
         1000.0.. => 0,

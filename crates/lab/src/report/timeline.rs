@@ -6,7 +6,7 @@ use nestgate_wire::Class;
 use serde::Serialize;
 
 use crate::check::{LinkHistory, ShopHistory};
-use crate::history::{Histogram, LinkBin};
+use crate::history::LinkBin;
 use crate::metric::list_added_rtts;
 use crate::scenario::Direction;
 
@@ -197,11 +197,7 @@ fn plot_link_rates(shop: &ShopHistory<'_>, axis: Axis, direction: Direction) -> 
 fn plot_link_queues(shop: &ShopHistory<'_>, axis: Axis, direction: Direction) -> Chart {
     let series = list_links(shop, direction).map(|(index, name, link)| {
         axis.create_series(name, index, |_, point| {
-            let mut delays = Histogram::default();
-            link.bins[link.find_bins(&point)]
-                .iter()
-                .for_each(|bin| delays.merge(&bin.queue_delays));
-            delays.get_quantile_ms(0.99).unwrap_or(f64::NAN)
+            link.get_queue_p99_ms(&point).unwrap_or(f64::NAN)
         })
     });
     let title = format!("Link queue {}, p99", direction.as_str());

@@ -37,6 +37,8 @@ pub struct Scenario {
     pub hubs: Hubs,
     /// The connector pool; by default one connector per hub.
     pub connectors: Option<Connectors>,
+    /// Recorded pauses of the gateways' machines, and delays between them.
+    pub noise: Option<Noise>,
     /// Link profiles by name.
     #[serde(rename = "link")]
     pub links: BTreeMap<String, LinkProfile>,
@@ -147,6 +149,17 @@ pub struct Connectors {
     /// default each connector has its own applications on its host.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub route: Option<PoolRoute>,
+}
+
+/// `[noise]`
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Noise {
+    /// The `noise.csv` of a run on several machines; by default the built-in recording.
+    pub trace: Option<PathBuf>,
+    /// Multiplies the length of every pause and delay.
+    #[serde(default = "get_constant::<1>")]
+    pub length_factor: f64,
 }
 
 /// How a data-centre router reaches the shops.

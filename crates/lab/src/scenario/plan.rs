@@ -15,6 +15,7 @@ use super::{
     FaultDirection, FaultKind, HubTarget, LinkChange, LinkProfile, Run, Scenario, ScenarioError,
     ScheduledFault, Service, ShopGroup, Traffic, Upstream, UpstreamChange, read_text,
 };
+use crate::noise::NoiseReplay;
 
 /// A scenario with every count expanded and every seed-dependent constant drawn.
 ///
@@ -37,6 +38,8 @@ pub struct Plan {
     pub hub_count: usize,
     /// The number of connectors.
     pub connector_count: usize,
+    /// The replayed pauses and delays.
+    pub noise: Arc<NoiseReplay>,
 }
 
 /// One shop.
@@ -167,6 +170,7 @@ impl Plan {
             upstreams: expand_upstreams(&scenario),
             flows: Vec::new(),
             faults: Vec::new(),
+            noise: Arc::default(),
             hub_count: scenario.hubs.count,
             connector_count: scenario.connectors.map_or(scenario.hubs.count, |pool| pool.count),
             scenario,
@@ -177,6 +181,7 @@ impl Plan {
         let faults = plan.scenario.faults.iter().enumerate();
         plan.faults = faults.flat_map(|(index, fault)| plan.expand_fault(index, fault)).collect();
         plan.faults.sort_by_key(|fault| fault.start);
+        plan.noise = Arc::new(NoiseReplay::load(&plan)?);
         Ok(plan)
     }
 

@@ -103,6 +103,7 @@ impl Scenario {
     fn get_allowed_range(&self, name: &str) -> RangeInclusive<f64> {
         match name {
             "min" | "max" | "by_ms" | "offset_ms" => -1e20..=1e20,
+            "length_factor" => 0.01..=100.0,
             "drift_ppm" => -10_000.0..=10_000.0,
             "at_s" | "start_s" | "stop_s" | "window_s" => 0.0 - self.run.warmup_s..=MAX_TIME_S,
             "duration_s" | "every_s" | "timeout_s" | "nat_idle_s" | "wall_budget_s" | "talk_s"

@@ -271,7 +271,9 @@ impl World {
             (Ok(time), Direction::Up) => {
                 self.datacenter[hub].inbox.push(time, Input::Uplink { shop, socket, packet })
             }
-            (Ok(time), Direction::Down) => interfaces.downlink_offers.push(time, (socket, packet)),
+            (Ok(time), Direction::Down) => {
+                interfaces.downlink_offers.push(time, (socket, hub, packet))
+            }
             (Err(time), _) => {
                 interfaces.uplinks[socket].queues[direction as usize].record_loss(time)
             }

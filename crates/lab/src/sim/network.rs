@@ -71,8 +71,8 @@ pub(super) struct Interfaces {
     /// The bytes that fault targets are chosen by: a hub's with shops, a connector's with hubs.
     pub(super) total_bytes: u64,
     pub(super) uplinks: Vec<Uplink>,
-    /// Packets that have not entered a shop's downlinks yet, with their socket indices.
-    pub(super) downlink_offers: TimeQueue<(usize, Packet)>,
+    /// Packets that have not entered a shop's downlinks yet, with their socket and hub indices.
+    pub(super) downlink_offers: TimeQueue<(usize, usize, Packet)>,
     rate_caps: Vec<SharedQueue>,
     /// The legs from this node, by destination.
     legs: FxHashMap<GatewayIndex, LegQueue>,
@@ -160,10 +160,10 @@ impl Interfaces {
                     return;
                 };
                 let uplink = plan.shops[index].uplinks.start + socket;
+                let ends = [self.gateway, GatewayIndex { role: Role::Hub, index: hub }];
+                let time = arrival.time.max(plan.noise.get_arrival_time(ends, now));
                 for packet in std::iter::repeat_n(packet, 1 + usize::from(arrival.is_duplicated)) {
-                    outbox
-                        .access_packets
-                        .push((arrival.time, AccessPacket { uplink, hub, packet }));
+                    outbox.access_packets.push((time, AccessPacket { uplink, hub, packet }));
                 }
             }
             (Role::Hub, Some(AddressOwner::Uplink { shop, socket })) => {
@@ -228,12 +228,19 @@ impl Interfaces {
     }
 
     /// Passes the packets that were offered before `end` through a shop's downlinks.
-    pub(super) fn run_downlinks(&mut self, end: Timestamp, inbox: &mut TimeQueue<Input>) {
-        while let Some((time, (socket, packet))) = self.downlink_offers.pop_before(end) {
+    pub(super) fn run_downlinks(
+        &mut self,
+        plan: &Plan,
+        end: Timestamp,
+        inbox: &mut TimeQueue<Input>,
+    ) {
+        while let Some((time, (socket, hub, packet))) = self.downlink_offers.pop_before(end) {
             let queue = &mut self.uplinks[socket].queues[Direction::Down as usize];
             let Ok(arrival) = queue.offer(time, packet.get_ip_size(), 0).result else { continue };
+            let ends = [GatewayIndex { role: Role::Hub, index: hub }, self.gateway];
+            let time = arrival.time.max(plan.noise.get_arrival_time(ends, time));
             for packet in std::iter::repeat_n(packet, 1 + usize::from(arrival.is_duplicated)) {
-                inbox.push(arrival.time, Input::Downlink { socket, packet });
+                inbox.push(time, Input::Downlink { socket, packet });
             }
         }
     }
@@ -289,6 +296,8 @@ impl Interfaces {
             && let Some(time) =
                 self.legs.entry(target).or_insert_with(create_leg).offer_packet(now, size)
         {
+            let noise = &environment.deployment.plan.noise;
+            let time = time.max(noise.get_arrival_time([self.gateway, target], now));
             outbox.datacenter_inputs.push((
                 time.max(now + environment.datacenter_delay),
                 target,

@@ -298,6 +298,8 @@ impl Node {
     /// Runs the applications and the process until neither has work at this instant.
     fn run_instant(&mut self, environment: &Environment) {
         let local_now = self.clock.to_local(self.now);
+        let noise = &environment.deployment.plan.noise;
+        let is_paused = self.is_paused || noise.get_resume_time(self.gateway, self.now) > self.now;
         let mut has_run = false;
         let mut must_advance = false;
         let mut is_drained = false;
@@ -307,7 +309,7 @@ impl Node {
                 lan.run_applications(self.now);
             }
             let can_run =
-                |process: &&mut Process| !self.is_paused && self.now >= process.get_cycle_end();
+                |process: &&mut Process| !is_paused && self.now >= process.get_cycle_end();
             let Some(process) = self.process.as_mut().filter(can_run) else { break };
             must_advance |= !has_run && (process.has_input() || process.timeout <= self.now);
             if !must_advance && !self.lan.as_ref().is_some_and(Lan::has_input) {
@@ -335,7 +337,8 @@ impl Node {
             self.transmit_packets(environment, local_now);
         }
         let application_timeout = self.lan.as_ref().map(|lan| lan.application.poll_timeout());
-        self.wake_time = self.get_turn_time().min(application_timeout.unwrap_or(Timestamp::MAX));
+        let turn_time = noise.get_resume_time(self.gateway, self.get_turn_time().max(self.now));
+        self.wake_time = turn_time.min(application_timeout.unwrap_or(Timestamp::MAX));
         if is_drained {
             self.stop(self.now);
         }

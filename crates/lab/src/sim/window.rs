@@ -58,7 +58,11 @@ impl WindowRunner {
         let run_shop = |(shop, end): (&mut Node, Timestamp)| {
             let run = &environment.deployment.plan.scenario.run;
             set_log_context(run.to_seconds(window.start), shop.gateway);
-            shop.interfaces.run_downlinks(window.start, &mut shop.inbox);
+            shop.interfaces.run_downlinks(
+                &environment.deployment.plan,
+                window.start,
+                &mut shop.inbox,
+            );
             shop.run_until(environment, end);
         };
         if rayon::current_num_threads() == 1 {

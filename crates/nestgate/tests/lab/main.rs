@@ -4,5 +4,6 @@ mod calibration;
 mod fixture;
 mod hosted;
 mod machines;
+mod noise;
 mod peers;
 mod pinned;

@@ -278,7 +278,7 @@ impl Links {
         transit.stage = route.get_next_stage(stage);
         let packet = &mut transit.packet;
         let (length, ecn) = (packet.get_wire_length(), packet.get_ecn());
-        let arrival = match (stage, route.access) {
+        let mut arrival = match (stage, route.access) {
             (Stage::Uplink, Some(access)) => self.pass_uplink(time, access, route, packet)?,
             (Stage::Upstream, Some(access)) => {
                 let upstream = &self.shared.upstreams[access.upstream?][access.direction as usize];
@@ -304,6 +304,10 @@ impl Links {
                 Arrival { time, ecn, is_duplicated: false }
             }
         };
+        if matches!(stage, Stage::Uplink | Stage::Datacenter) {
+            let ends = [route.source, route.destination].map(get_link_gateway);
+            arrival.time = arrival.time.max(self.shared.plan.noise.get_arrival_time(ends, time));
+        }
         packet.set_ecn(arrival.ecn);
         Some(arrival)
     }
@@ -340,8 +344,8 @@ impl Links {
         self.outages.disconnected.contains(&get_link_gateway(owner))
     }
 
-    /// Sends the records of the time before `until`, and `extra_record`.
-    pub(super) fn flush_records(&mut self, until: Timestamp, extra_record: Option<Record>) {
+    /// Sends the records of the time before `until`, and those in `records`.
+    pub(super) fn flush_records(&mut self, until: Timestamp) {
         let mut records = std::mem::take(&mut self.records);
         self.clear_text_shops.clear();
         let uplinks = self.uplinks.iter_mut().flat_map(FxHashMap::values_mut);
@@ -352,7 +356,7 @@ impl Links {
                 records.extend(upstream.iter().filter_map(|queue| lock(queue).flush_record(until)));
             }
         }
-        records.extend(self.hub_recorder.flush().chain(extra_record));
+        records.extend(self.hub_recorder.flush());
         if let Some(sender) = &self.record_sender {
             _ = sender.send(records);
         }

@@ -1,7 +1,7 @@
 //! The event loop of one emulator thread.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BTreeMap, BinaryHeap};
 use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, TryRecvError};
@@ -23,6 +23,7 @@ use crate::namespace::lock;
 use crate::namespace::network::{find_interface_owner, get_interface_index, get_link_gateway};
 use crate::namespace::os::scheduling::Tick;
 use crate::namespace::os::system;
+use crate::noise::{Channel, HoldRecorder};
 use crate::topology::AddressOwner;
 
 /// If a packet is due within this time, the shard sleeps without watching its sockets. That spares
@@ -66,6 +67,8 @@ struct Pipeline {
     schedule: BinaryHeap<Reverse<(Timestamp, u64, usize)>>,
     next_sequence: u64,
     accuracy: HarnessRecord,
+    /// The delays of the datagrams from each machine.
+    transit_holds: BTreeMap<usize, HoldRecorder>,
 }
 
 impl Shard {
@@ -84,6 +87,7 @@ impl Shard {
             schedule: BinaryHeap::new(),
             next_sequence: 0,
             accuracy: HarnessRecord::default(),
+            transit_holds: BTreeMap::new(),
         };
         Self {
             socket,
@@ -109,7 +113,7 @@ impl Shard {
             }
             if now >= self.next_flush {
                 self.next_flush = now + FLUSH_INTERVAL;
-                self.pipeline.links.flush_records(now - FLUSH_LAG, None);
+                self.pipeline.links.flush_records(now - FLUSH_LAG);
             }
             let has_backlog = frame_count == BATCH_SIZE
                 || has_remote_backlog
@@ -127,15 +131,17 @@ impl Shard {
                 None => self.wait_for_work(),
             }
         }
-        let Pipeline { mut links, transport, mut accuracy, .. } = self.pipeline;
+        let Pipeline { mut links, transport, mut accuracy, transit_holds, .. } = self.pipeline;
         accuracy.dropped_packet_count += self.socket.take_drop_count();
-        accuracy.transit_lost_packet_count =
-            transport.map_or(0, |transport| transport.count_lost());
+        if let Some(transport) = transport {
+            accuracy.transit_lost_packet_count = transport.count_lost();
+            let channel = Channel::Packets(transport.get_machine());
+            let holds = transit_holds.into_iter();
+            links.records.extend(holds.map(|(source, holds)| holds.into_record(source, channel)));
+        }
         accuracy.log_summary();
-        links.flush_records(
-            links.clock.get_time() + FLUSH_LAG,
-            Some(Record::Harness(Box::new(accuracy))),
-        );
+        links.records.push(Record::Harness(Box::new(accuracy)));
+        links.flush_records(links.clock.get_time() + FLUSH_LAG);
     }
 
     /// Returns `false` when the emulator stops.
@@ -294,7 +300,11 @@ impl Pipeline {
     /// Returns whether more packets may be waiting.
     fn receive_remote_packets(&mut self) -> bool {
         let Some(transport) = &mut self.transport else { return false };
-        let (packets, has_backlog) = transport.receive_packets(&mut self.accuracy.transit_delay);
+        let (packets, has_backlog) = transport.receive_packets(|machine, times_ns| {
+            let [start, end] = times_ns.map(|time| self.links.clock.convert_monotonic_time(time));
+            self.accuracy.transit_delay.record(end - start);
+            self.transit_holds.entry(machine).or_default().record_hold(start..end);
+        });
         for remote in packets {
             let Some(route) = self.links.find_route(remote.source, remote.packet.as_bytes()) else {
                 continue;
@@ -360,5 +370,6 @@ impl Pipeline {
         self.packets.iter_mut().for_each(|(_, (time, _))| *time = convert(*time));
         self.links.outages = old_links.outages;
         self.accuracy = HarnessRecord::default();
+        self.transit_holds.clear();
     }
 }

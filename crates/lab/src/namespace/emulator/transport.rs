@@ -16,7 +16,6 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::links::Stage;
 use super::packet::Packet;
 use super::socket::{BATCH_SIZE, SOCKET_BUFFER_SIZE};
-use crate::history::Histogram;
 use crate::namespace::lock;
 use crate::namespace::network::{find_interface_owner, get_interface_index};
 use crate::namespace::os::clock::read_monotonic_time_ns;
@@ -74,7 +73,8 @@ pub(super) struct Transport {
     socket: UdpSocket,
     /// The number of packets so far, for each destination.
     packet_counts: FxHashMap<SocketAddrV4, u64>,
-    /// The open datagrams: the number of the last packet, the time of the first, and the packets.
+    /// The open datagrams: the number of the last packet, the time of the first, this machine's
+    /// index, and the packets.
     datagrams: FxHashMap<DatagramKey, Vec<u8>>,
     deadlines: BinaryHeap<Reverse<(i64, DatagramKey)>>,
     /// The highest packet number and the number of received packets, for each source.
@@ -122,6 +122,7 @@ impl Transport {
             self.deadlines.push(Reverse(((now_ns / interval_ns + 1) * interval_ns, key)));
             datagram.put_u64(0);
             datagram.put_i64(now_ns - self.peers.clock_offset_ns);
+            datagram.put_u16(self.peers.machine as u16);
         }
         let packet_count = self.packet_counts.entry(destination).or_default();
         *packet_count += 1;
@@ -151,9 +152,13 @@ impl Transport {
         }
     }
 
-    /// Returns the packets of the inbox and of some waiting datagrams, and whether more may be waiting. Records
-    /// the time since the first packet of each datagram was queued in `delays`.
-    pub(super) fn receive_packets(&mut self, delays: &mut Histogram) -> (Vec<RemotePacket>, bool) {
+    /// Returns the packets of the inbox and of some waiting datagrams, and whether more may be
+    /// waiting. `record_transit` gets the source machine of each datagram, and the monotonic times at
+    /// which its first packet was queued and received.
+    pub(super) fn receive_packets(
+        &mut self,
+        mut record_transit: impl FnMut(usize, [i64; 2]),
+    ) -> (Vec<RemotePacket>, bool) {
         let mut packets = std::mem::take(&mut *lock(&self.inboxes[self.shard]));
         for _ in 0..BATCH_SIZE {
             let Ok((length, SocketAddr::V4(source))) = self.socket.recv_from(&mut self.buffer)
@@ -162,15 +167,15 @@ impl Transport {
             };
             let mut datagram = &self.buffer[..length];
             let header = datagram.try_get_u64().ok().zip(datagram.try_get_i64().ok());
-            let Some((last_number, send_time_ns)) =
-                header.filter(|_| self.peer_addresses.contains(source.ip()))
-            else {
+            let Some(((last_number, send_time_ns), machine)) = (header
+                .zip(datagram.try_get_u16().ok()))
+            .filter(|_| self.peer_addresses.contains(source.ip())) else {
                 continue;
             };
             let previous_count = packets.len();
             let offset_ns = self.peers.clock_offset_ns;
-            let delay_ns = (read_monotonic_time_ns() - offset_ns).saturating_sub(send_time_ns);
-            delays.record(Duration::from_nanos(delay_ns.max(0) as u64));
+            let send_time_ns = send_time_ns.saturating_add(offset_ns).max(0);
+            record_transit(machine.into(), [send_time_ns, read_monotonic_time_ns()]);
             packets.extend(std::iter::from_fn(|| parse_packet(&mut datagram, offset_ns)));
             let packet_count = (packets.len() - previous_count) as u64;
             let (highest_number, received_count) = self.inputs.entry(source).or_default();
@@ -178,6 +183,11 @@ impl Transport {
             *received_count += packet_count;
         }
         (packets, true)
+    }
+
+    /// Returns this machine's index.
+    pub(super) fn get_machine(&self) -> usize {
+        self.peers.machine
     }
 
     /// Returns how many packets from other machines did not arrive.

@@ -27,9 +27,10 @@ use crate::namespace::machines::placement::Placement;
 use crate::namespace::network::get_gateway_name;
 use crate::namespace::os::clock::ReferenceClock;
 use crate::namespace::os::netns::map_in_parallel;
-use crate::namespace::os::scheduling::CoreLayout;
+use crate::namespace::os::scheduling::{CoreLayout, get_core_count};
 use crate::namespace::shard_map::{BUCKET_COUNT, ShardMap};
 use crate::namespace::{Options, RecordSender, lock};
+use crate::noise::{Channel, HoldRecorder};
 use crate::scenario::Plan;
 use crate::sim::{self, HostedShop, ShopAction};
 
@@ -72,6 +73,9 @@ struct HostThread {
     /// `None` until the run starts.
     records: Option<RecordSender>,
     accuracy: HarnessRecord,
+    /// How late the visits were. The machine's index and this thread's identify them.
+    pauses: HoldRecorder,
+    noise_channel: (usize, Channel),
 }
 
 struct Slot {
@@ -121,6 +125,9 @@ impl HostedShops {
                 clock: ReferenceClock::start(),
                 records: None,
                 accuracy: HarnessRecord::default(),
+                pauses: HoldRecorder::default(),
+                // The probes of the cores have the lower indices.
+                noise_channel: (placement.machine, Channel::Thread(get_core_count() + index)),
             };
             let (sender, commands) = mpsc::channel();
             threads.push((sender, host.state.clone()));
@@ -220,7 +227,7 @@ impl HostThread {
             }
             if now >= next_report {
                 next_report = now + REPORT_INTERVAL;
-                self.report(None);
+                self.report(Vec::new());
             }
             let next_visit = self.slots.iter().map(|slot| slot.next_visit).min();
             thread::sleep(
@@ -241,11 +248,13 @@ impl HostThread {
         self.clock = clock;
         self.records = Some(records);
         self.accuracy = HarnessRecord::default();
+        self.pauses = HoldRecorder::default();
     }
 
     fn visit_shop(&mut self, index: usize) {
         let now = self.clock.get_time();
         let slot = &mut self.slots[index];
+        self.pauses.record_hold(slot.next_visit..now);
         slot.next_visit = (slot.next_visit + slot.visit_interval).max(now);
         let end = now - slot.visit_interval.min(MAX_INPUT_MARGIN);
         self.run_shop(index, end);
@@ -268,7 +277,7 @@ impl HostThread {
         }
     }
 
-    fn report(&mut self, extra_record: Option<Record>) {
+    fn report(&mut self, extra_records: Vec<Record>) {
         let Some(sender) = &self.records else {
             let is_ready = self.slots.iter().all(|slot| slot.shop.is_ready());
             return self.state.is_ready.store(is_ready, Ordering::Relaxed);
@@ -276,14 +285,16 @@ impl HostThread {
         let applications = self.slots.iter().filter_map(|slot| slot.shop.get_application());
         *lock(&self.state.activity) = Activity::measure(applications);
         let records = self.slots.iter_mut().flat_map(|slot| slot.shop.drain_records());
-        _ = sender.send(records.chain(extra_record).collect());
+        _ = sender.send(records.chain(extra_records).collect());
     }
 
     fn finish(&mut self) {
         self.slots.iter_mut().for_each(|slot| slot.shop.finish(slot.time));
         let accuracy = std::mem::take(&mut self.accuracy);
         accuracy.log_summary();
-        self.report(Some(Record::Harness(Box::new(accuracy))));
+        let (machine, channel) = self.noise_channel;
+        let pauses = std::mem::take(&mut self.pauses).into_record(machine, channel);
+        self.report(vec![Record::Harness(Box::new(accuracy)), pauses]);
     }
 }
 

@@ -153,22 +153,28 @@ impl Sampler {
     }
 }
 
-/// Converts the flow logs of stopped gateways to records, and keeps copies in `log_directory`.
+/// Converts the flow logs of stopped gateways to records.
 pub(crate) fn collect_flow_logs(
     gateways: &Gateways,
     clock: ReferenceClock,
-    log_directory: Option<&Path>,
     records: &RecordSender,
 ) -> anyhow::Result<()> {
     map_in_parallel(&Vec::from_iter(gateways), |&(&index, gateway)| {
         _ = records.send(convert_flow_log(index, gateway, clock));
-        let path = gateway.directory.join(FLOW_LOG_NAME);
-        if let Some(directory) = log_directory.filter(|_| path.exists()) {
-            fs::copy(path, directory.join(format!("{}-{FLOW_LOG_NAME}", get_gateway_name(index))))?;
-        }
         Ok(())
     })
     .map(drop)
+}
+
+/// Copies the flow logs to `directory`.
+pub(crate) fn copy_flow_logs(gateways: &Gateways, directory: &Path) -> anyhow::Result<()> {
+    for (&index, gateway) in gateways {
+        let path = gateway.directory.join(FLOW_LOG_NAME);
+        if path.exists() {
+            fs::copy(path, directory.join(format!("{}-{FLOW_LOG_NAME}", get_gateway_name(index))))?;
+        }
+    }
+    Ok(())
 }
 
 /// Iterates over a gateway's flow log, without a line that a kill has truncated.

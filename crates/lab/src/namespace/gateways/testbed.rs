@@ -70,11 +70,8 @@ impl Testbed {
         sandbox: &Sandbox,
         plan: Arc<Plan>,
         options: Options,
+        cluster: Cluster,
     ) -> anyhow::Result<Self> {
-        let mut cluster = match &options.machines {
-            Some(machines) => Cluster::connect(machines, compute_fingerprint(&plan, &options))?,
-            None => Cluster::default(),
-        };
         let mut deployment = stack::build_deployment(&plan, &options, &sandbox.work_directory);
         let placement = Placement::new(&plan, &deployment, &options);
         let worker_counts = (deployment.hubs.iter().map(|hub| hub.workers))
@@ -84,9 +81,7 @@ impl Testbed {
         debug!("configured the network");
         let clock_offset = cluster.measure_clock_offset()?;
         let peers = (options.machines.as_ref())
-            .map(|machines| {
-                exchange_peers(&mut cluster, machines, &placement, &cores, clock_offset)
-            })
+            .map(|machines| exchange_peers(&cluster, machines, &placement, &cores, clock_offset))
             .transpose()?;
         cores.confine_own_threads();
         let emulator =
@@ -284,7 +279,7 @@ pub(crate) fn compute_fingerprint(plan: &Plan, options: &Options) -> [u8; 32] {
 
 /// Tells every machine the shards of the others.
 fn exchange_peers(
-    cluster: &mut Cluster,
+    cluster: &Cluster,
     machines: &Machines,
     placement: &Placement,
     cores: &CoreLayout,

@@ -1,7 +1,7 @@
 //! The file that each machine of a run writes, and `lab merge` reads.
 
 use std::fs::{self, File};
-use std::io::{self, BufReader, BufWriter, Write};
+use std::io::{BufReader, BufWriter, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -12,7 +12,8 @@ use super::channel::{read_message, write_message};
 use super::cluster::Cluster;
 use crate::history::{HistoryReader, HistoryWriter, Record};
 use crate::namespace::gateways::testbed::compute_fingerprint;
-use crate::namespace::{Options, Sandbox, run_scenario};
+use crate::namespace::run::run_on_cluster;
+use crate::namespace::{Options, Sandbox};
 use crate::scenario::{Plan, Scenario};
 
 /// What precedes the history in the file.
@@ -43,24 +44,20 @@ pub fn record_machine(
         scenario_path: plan.scenario.path.clone(),
         scenario_text: plan.scenario.to_toml(),
     };
+    let cluster = Cluster::connect(&machines, header.fingerprint, directory)?;
     let path = write_record(directory, header.machine, |mut output| {
         write_message(&mut output, &header)?;
         let mut writer = HistoryWriter::new(output)?;
-        run_scenario(sandbox, plan, options, |record| Ok(writer.write_record(record)?))
+        run_on_cluster(sandbox, plan, options, cluster.clone(), |record| {
+            Ok(writer.write_record(record)?)
+        })
     })?;
-    Cluster::connect(&machines, header.fingerprint)?.gather_files(&path, |machine, input| {
-        let copy_record = |output: &mut BufWriter<File>| {
-            io::copy(input, output)?;
-            ensure!(input.limit() == 0, "the last {} bytes did not arrive", input.limit());
-            Ok(())
-        };
-        write_record(directory, machine, copy_record).map(drop)
-    })?;
+    cluster.gather_records(&path)?;
     Ok(path)
 }
 
 /// Writes the record of `machine`, which gets its name only when it is complete. Returns its path.
-fn write_record(
+pub(super) fn write_record(
     directory: &Path,
     machine: usize,
     write_content: impl FnOnce(&mut BufWriter<File>) -> anyhow::Result<()>,

@@ -68,6 +68,13 @@ impl Placement {
 
     /// Lists this machine's hubs, connectors and shop processes, in that order.
     pub(crate) fn list_local_gateways(&self) -> Vec<GatewayIndex> {
+        let mut gateways = self.list_all_local_gateways();
+        gateways.retain(|gateway| gateway.role != Role::Shop || !self.is_hosted[gateway.index]);
+        gateways
+    }
+
+    /// Lists this machine's hubs, connectors and shops, with the hosted ones.
+    pub(crate) fn list_all_local_gateways(&self) -> Vec<GatewayIndex> {
         let counts = [
             (Role::Hub, self.hub_count),
             (Role::Connector, self.connector_count),
@@ -76,7 +83,6 @@ impl Placement {
         (counts.into_iter())
             .flat_map(|(role, count)| (0..count).map(move |index| GatewayIndex { role, index }))
             .filter(|&gateway| self.is_local(gateway))
-            .filter(|gateway| gateway.role != Role::Shop || !self.is_hosted[gateway.index])
             .collect()
     }
 

@@ -30,7 +30,10 @@ pub(crate) struct Process {
 struct Instance {
     child: Child,
     host_pid: u32,
+    /// Whether a fault has stopped it.
     is_paused: bool,
+    /// Whether replayed noise has.
+    is_held: bool,
     is_exit_expected: bool,
 }
 
@@ -68,8 +71,12 @@ impl Process {
             self.namespace.spawn(&mut command)
         })?;
         let host_pid = system::get_host_pid(&child)?;
-        let instance = Instance { child, host_pid, is_paused: false, is_exit_expected: false };
+        let instance =
+            Instance { child, host_pid, is_paused: false, is_held: false, is_exit_expected: false };
         if let Some(mut predecessor) = lock(&self.instance).replace(instance) {
+            if predecessor.is_held {
+                _ = kill(Pid::from_raw(predecessor.child.id() as i32), Signal::SIGCONT);
+            }
             std::thread::spawn(move || predecessor.child.wait());
         }
         Ok(())
@@ -92,11 +99,22 @@ impl Process {
         }
     }
 
-    /// Sends `SIGSTOP` or `SIGCONT`.
+    /// Starts or ends the pause of a fault.
     pub(crate) fn set_paused(&self, is_paused: bool) {
+        self.update_run_state(|instance| instance.is_paused = is_paused);
+    }
+
+    /// Starts or ends a pause of replayed noise.
+    pub(crate) fn set_held(&self, is_held: bool) {
+        self.update_run_state(|instance| instance.is_held = is_held);
+    }
+
+    /// Sends `SIGSTOP` if either kind of pause applies after `update`, and otherwise `SIGCONT`.
+    fn update_run_state(&self, update: impl FnOnce(&mut Instance)) {
         if let Some(instance) = lock(&self.instance).as_mut() {
-            instance.is_paused = is_paused;
-            let signal = if is_paused { Signal::SIGSTOP } else { Signal::SIGCONT };
+            update(instance);
+            let is_stopped = instance.is_paused || instance.is_held;
+            let signal = if is_stopped { Signal::SIGSTOP } else { Signal::SIGCONT };
             _ = kill(Pid::from_raw(instance.child.id() as i32), signal);
         }
     }

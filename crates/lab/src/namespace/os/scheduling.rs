@@ -195,6 +195,16 @@ impl CoreLayout {
         ThreadPolicy { cores: cores.collect(), ..self.create_policy(HOST_PRIORITY, None) }
     }
 
+    /// Returns the policy of each thread that measures pauses: a hub's priority, on each core. On one
+    /// machine a single thread does, so that no core of a measured gateway gets more wake-ups.
+    pub(crate) fn list_probe_policies(&self) -> Vec<ThreadPolicy> {
+        let policy = self.create_policy(DATACENTER_PRIORITY, None);
+        if self.is_single_machine {
+            return vec![policy];
+        }
+        CORES.iter().map(|&core| ThreadPolicy { cores: vec![core], ..policy.clone() }).collect()
+    }
+
     pub(crate) fn get_shard_policy(&self, shard: usize) -> ThreadPolicy {
         let mut policy = self.create_policy(EMULATOR_PRIORITY, Some(shard));
         if let Some(&core) = self.emulator_cores.get(shard) {

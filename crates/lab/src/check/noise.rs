@@ -1,0 +1,127 @@
+//! The pauses and delays of a run's machines: measured, replayed, or injected as faults.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use nestgate_wire::{Role, Timestamp};
+
+use super::{RunHistory, to_timestamp};
+use crate::history::GatewayIndex;
+use crate::noise::{Channel, Hold, NoiseRecord, NoiseTrace, find_holds, normalize_holds};
+use crate::scenario::FaultAction;
+
+/// The exported trace has at most this many machines of each role. Its size grows with their square.
+const MAX_EXPORTED_MACHINE_COUNT: usize = 8;
+
+/// What the machines of a run have measured.
+#[derive(Default)]
+pub(crate) struct MeasuredNoise {
+    /// The machine of each gateway.
+    pub(crate) machines: BTreeMap<GatewayIndex, usize>,
+    channels: BTreeMap<(usize, Channel), Vec<Hold>>,
+}
+
+impl MeasuredNoise {
+    pub(super) fn add_record(&mut self, NoiseRecord { machine, channel, holds }: &NoiseRecord) {
+        self.channels.entry((*machine, *channel)).or_default().extend_from_slice(holds);
+    }
+
+    pub(super) fn sort(&mut self) {
+        self.channels.values_mut().for_each(normalize_holds);
+    }
+
+    /// Returns the holds that start in `interval`, with times from its start.
+    pub(super) fn export_trace(&self, interval: &Hold) -> NoiseTrace {
+        let mut hosts = BTreeMap::<usize, Vec<GatewayIndex>>::new();
+        for role in Role::ALL {
+            let machines = self.machines.iter().filter(|(gateway, _)| gateway.role == role);
+            let machines = BTreeSet::from_iter(machines.map(|(_, &machine)| machine));
+            for (index, machine) in
+                machines.into_iter().take(MAX_EXPORTED_MACHINE_COUNT).enumerate()
+            {
+                hosts.entry(machine).or_default().push(GatewayIndex { role, index });
+            }
+        }
+        let list_hosts = |machine| hosts.get(&machine).into_iter().flatten().copied();
+        let shift = interval.start - Timestamp::ZERO;
+        let mut trace = NoiseTrace::default();
+        for (&(machine, channel), holds) in &self.channels {
+            let channels = match channel {
+                Channel::Thread(thread) => vec![Channel::Thread(thread)],
+                Channel::Packets(peer) => list_hosts(peer).map(Channel::Packets).collect(),
+            };
+            let holds = holds.iter().filter(|hold| interval.contains(&hold.start));
+            let holds = Vec::from_iter(holds.map(|hold| hold.start - shift..hold.end - shift));
+            for host in list_hosts(machine).filter(|_| !holds.is_empty()) {
+                trace.channels.extend(channels.iter().map(|&c| ((host, c), holds.clone())));
+            }
+        }
+        trace
+    }
+
+    /// Iterates over the holds of each thread on the machine of `gateway`.
+    fn list_threads(&self, gateway: GatewayIndex) -> impl Iterator<Item = &[Hold]> {
+        self.machines.get(&gateway).into_iter().flat_map(|&machine| {
+            let [first, last] = [0, usize::MAX].map(|thread| (machine, Channel::Thread(thread)));
+            self.channels.range(first..=last).map(|(_, holds)| holds.as_slice())
+        })
+    }
+
+    fn find_delays(&self, [source, destination]: [GatewayIndex; 2]) -> Option<&[Hold]> {
+        let channel = Channel::Packets(*self.machines.get(&destination)?);
+        Some(self.channels.get(&(*self.machines.get(&source)?, channel))?)
+    }
+}
+
+impl RunHistory {
+    /// Returns the longest pause of `gateway`, or of a thread on its machine, that overlaps
+    /// `interval`.
+    pub(crate) fn get_longest_pause_ms(&self, gateway: GatewayIndex, interval: &Range<f64>) -> f64 {
+        let range = to_timestamp(interval.start)..to_timestamp(interval.end);
+        let measured = self.noise.list_threads(gateway).flat_map(|holds| find_holds(holds, &range));
+        let replayed = self.plan.noise.list_pauses(gateway, &range);
+        let injected = self.faults.iter().filter(|fault| {
+            let is_target = match (&fault.action, gateway.role) {
+                (FaultAction::ShopPause { shop }, Role::Shop) => *shop == gateway.index,
+                (FaultAction::HubPause { .. }, Role::Hub) => fault.hubs.contains(&gateway.index),
+                (FaultAction::ConnectorPause, Role::Connector) => {
+                    fault.connectors.contains(&gateway.index)
+                }
+                _ => false,
+            };
+            is_target && fault.interval.start < interval.end && interval.start < fault.interval.end
+        });
+        let injected_ms = injected.map(|fault| (fault.interval.end - fault.interval.start) * 1e3);
+        injected_ms.fold(get_longest_ms(measured.chain(&replayed)), f64::max)
+    }
+
+    /// Returns the longest delay between the machines of `ends`, in either direction, that overlaps
+    /// `interval`.
+    pub(crate) fn get_longest_delay_ms(
+        &self,
+        ends: [GatewayIndex; 2],
+        interval: &Range<f64>,
+    ) -> f64 {
+        let range = to_timestamp(interval.start)..to_timestamp(interval.end);
+        let delays_ms = [ends, [ends[1], ends[0]]].map(|ends| {
+            let measured = find_holds(self.noise.find_delays(ends).unwrap_or_default(), &range);
+            get_longest_ms(measured.iter().chain(&self.plan.noise.list_delays(ends, &range)))
+        });
+        delays_ms[0].max(delays_ms[1])
+    }
+
+    /// Returns the percentage of the traffic's duration for which `gateway`, or the most paused
+    /// thread on its machine, was paused. Faults do not count.
+    pub(crate) fn get_paused_pct(&self, gateway: GatewayIndex) -> f64 {
+        let range = self.plan.to_timestamp(0.0)..self.plan.get_stop_time();
+        let replayed = self.plan.noise.list_pauses(gateway, &range);
+        let totals = self.noise.list_threads(gateway).chain([replayed.as_slice()]).map(|holds| {
+            find_holds(holds, &range).iter().map(|hold| (hold.end - hold.start).as_secs_f64()).sum()
+        });
+        100.0 * totals.fold(0.0, f64::max) / (range.end - range.start).as_secs_f64()
+    }
+}
+
+fn get_longest_ms<'a>(holds: impl Iterator<Item = &'a Hold>) -> f64 {
+    holds.map(|hold| (hold.end - hold.start).as_secs_f64() * 1e3).fold(0.0, f64::max)
+}
