@@ -4,10 +4,9 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use nestgate_node::{Connector, Hub, Shop};
-use nestgate_runtime::admin::request_upgrade;
 use nestgate_runtime::config::{ConfigFile, ConnectorConfig, GatewayConfig, HubConfig, ShopConfig};
 use nestgate_runtime::gateway::{Start, run_connector, run_hub, run_shop};
-use nestgate_runtime::handover::TAKE_OVER_ARGUMENT;
+use nestgate_runtime::handover::{TAKE_OVER_ARGUMENT, load_config_or_roll_back, upgrade_gateway};
 use nestgate_runtime::intercept::{install_guard, remove_leftover_rules};
 
 use crate::output::print_line;
@@ -22,8 +21,9 @@ pub(crate) enum Command {
     Connector(EdgeArguments),
     /// Replace the process of a running shop or connector, and keep all its flows.
     ///
-    /// The gateway starts its program file again, which reads the configuration again. If that
-    /// fails, the old process continues.
+    /// The gateway starts its program file again, which reads the configuration again. The command
+    /// succeeds when the new process carries traffic. If it loses a connection that the old one
+    /// had, the previous program and configuration run again.
     Upgrade(GatewayArguments),
     /// Reject the tunnel traffic of a shop or a connector until it starts. Run it at boot.
     Guard {
@@ -54,17 +54,21 @@ pub(crate) struct EdgeArguments {
 }
 
 impl EdgeArguments {
-    fn get_start(&self) -> Start {
-        if self.take_over { Start::TakeOver } else { Start::Fresh }
+    /// Returns `None` if this process was the gateway, and its upgrade has succeeded.
+    fn load_config<Config: ConfigFile>(&self) -> anyhow::Result<Option<(Config, Start)>> {
+        let start = if self.take_over { Start::TakeOver } else { Start::Fresh };
+        load_config_or_roll_back(&self.gateway.config, start)
     }
 }
 
 pub(crate) fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Shop(arguments) => {
-            let config = ShopConfig::load(&arguments.gateway.config)?;
+            let Some((config, start)) = arguments.load_config::<ShopConfig>()? else {
+                return Ok(ExitCode::SUCCESS);
+            };
             let fallback = config.build_fallback_policy()?;
-            run_shop(&config, arguments.get_start(), |now, settings| {
+            run_shop(&config, start, |now, settings| {
                 let mut shop = Shop::new(now, settings);
                 fallback.iter().for_each(|policy| shop.set_fallback_policy(now, policy.clone()));
                 shop
@@ -72,12 +76,14 @@ pub(crate) fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         }
         Command::Hub(arguments) => run_hub(&HubConfig::load(&arguments.config)?, Hub::new),
         Command::Connector(arguments) => {
-            let config = ConnectorConfig::load(&arguments.gateway.config)?;
-            run_connector(&config, arguments.get_start(), Connector::new)
+            let Some((config, start)) = arguments.load_config::<ConnectorConfig>()? else {
+                return Ok(ExitCode::SUCCESS);
+            };
+            run_connector(&config, start, Connector::new)
         }
         Command::Upgrade(arguments) => {
             let answer =
-                request_upgrade(&GatewayConfig::load(&arguments.config)?.get_admin_socket())?;
+                upgrade_gateway(&GatewayConfig::load(&arguments.config)?.get_admin_socket())?;
             Ok(print_line(answer)?)
         }
         Command::Guard { config } => install_guard(&config),

@@ -425,6 +425,9 @@ pub enum StoreEvent {
     RosterChanged(Arc<Roster>),
     /// The answer to [`StoreRequest::PersistPolicy`].
     PolicyPersisted(PolicyVersion),
+    /// The kernel's rules have this version, and no higher one is acknowledged. A driver that
+    /// installs rules sends version 0 before any other input.
+    RulesInstalled(PolicyVersion),
     /// An answer to any worker's [`StoreRequest::ResolveHost`].
     HostResolved {
         /// The DNS name.

@@ -149,6 +149,7 @@ impl PolicyAgent {
             StoreEvent::HostResolved { .. } => {}
             StoreEvent::RosterChanged(roster) => self.roster = Some(roster),
             StoreEvent::PolicyPersisted(version) => self.tracker.handle_persisted(version),
+            StoreEvent::RulesInstalled(version) => self.tracker.handle_installed(version),
         }
         None
     }

@@ -69,6 +69,9 @@ pub struct AccessRule {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[serde(deserialize_with = "deserialize_selector")]
     pub groups: Vec<String>,
+    /// Matches whether both ends of the flow are in one shop.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub same_shop: Option<bool>,
 }
 
 /// The effect of an [`AccessRule`].
@@ -106,7 +109,7 @@ impl<'a> From<&'a ShopRecord> for ShopLan<'a> {
 }
 
 impl Segment {
-    fn contains(&self, shop: ShopLan<'_>, address: IpAddr) -> bool {
+    pub(crate) fn contains(&self, shop: ShopLan<'_>, address: IpAddr) -> bool {
         let address = address.to_canonical();
         let is_same_family = |prefix: &&IpNet| prefix.addr().is_ipv4() == address.is_ipv4();
         let mut prefixes = shop.prefixes.iter().filter(is_same_family).zip(1..);
@@ -185,6 +188,7 @@ impl Policy {
             rule.protocol.is_none_or(|protocol| protocol.0 == flow.protocol)
                 && matches_port(&rule.ports, destination)
                 && matches_group(&rule.groups, shop.group)
+                && rule.same_shop != Some(true)
                 && (rule.prefixes.is_empty() || !is_between_shops)
                 && matches_prefix(&rule.prefixes, flow.service_address)
                 && (is_wildcard(shop_names)
@@ -221,11 +225,11 @@ impl Policy {
     }
 }
 
-fn contains_name(names: &[String], name: &str) -> bool {
+pub(crate) fn contains_name(names: &[String], name: &str) -> bool {
     names.iter().any(|listed| is_same_name(listed, name))
 }
 
-fn convert_to_bits(address: IpAddr) -> u128 {
+pub(crate) fn convert_to_bits(address: IpAddr) -> u128 {
     match address {
         IpAddr::V4(address) => address.to_bits().into(),
         IpAddr::V6(address) => address.to_bits(),

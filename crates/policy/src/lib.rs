@@ -9,6 +9,7 @@ mod address;
 mod classify;
 mod document;
 mod keys;
+mod local_access;
 mod roster;
 mod shop_ranges;
 mod signed;
@@ -25,6 +26,7 @@ pub use document::{
     POLICY_SCHEMA, PolicyDocument, Rule, Service,
 };
 pub use keys::{KeyChain, MAX_KEY_ROTATIONS, Signature, SigningKey, VerifyingKey};
+pub use local_access::LocalRule;
 pub use roster::{MAX_PREFIXES_PER_SHOP, MAX_SHOPS, Roster, RosterError, ShopRecord};
 pub use signed::{MAX_SIGNED_POLICY_BYTES, PolicyMetadata, SignedPolicy};
 pub use stage::{CanarySet, Stage};

@@ -37,6 +37,7 @@ pub struct Roster {
     /// Every prefix with its shop's index, sorted by address.
     prefixes: Vec<(IpNet, usize)>,
     ranges: Vec<IpNet>,
+    inventory_prefixes: Vec<IpNet>,
 }
 
 impl Roster {
@@ -55,13 +56,24 @@ impl Roster {
         }
         let ranges =
             summarize_prefixes(&Vec::from_iter(prefixes.iter().map(|(prefix, _)| *prefix)));
-        Ok(Self { shops, indexes_by_id, prefixes, ranges })
+        Ok(Self { shops, indexes_by_id, prefixes, ranges, inventory_prefixes: Vec::new() })
     }
 
     /// Replaces the ranges by ones that cover `prefixes`, which can include shops that have no key.
     #[must_use]
     pub fn with_ranges(self, prefixes: &[IpNet]) -> Self {
         Self { ranges: summarize_prefixes(prefixes), ..self }
+    }
+
+    /// Adds the prefixes of the whole inventory, which includes pending and revoked shops.
+    #[must_use]
+    pub fn with_inventory_prefixes(self, prefixes: &Vec<IpNet>) -> Self {
+        Self { inventory_prefixes: IpNet::aggregate(prefixes), ..self }
+    }
+
+    /// The argument of [`with_inventory_prefixes`](Self::with_inventory_prefixes), aggregated.
+    pub fn get_inventory_prefixes(&self) -> &[IpNet] {
+        &self.inventory_prefixes
     }
 
     /// Validates the name, group and prefixes of shops that may have no key yet, and returns every

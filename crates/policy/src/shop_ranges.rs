@@ -5,7 +5,7 @@ use ipnet::IpNet;
 
 /// The most IPv4 and IPv6 ranges. Together they take about 150 bytes of a hub's answer.
 const MAX_RANGE_COUNTS: [usize; 2] = [12, 4];
-/// The blocks of RFC 1918, RFC 6598 and RFC 4193. No range grows beyond its block.
+/// The blocks of RFC 1918, RFC 6598 and RFC 4193. A range grows beyond its block only as a last resort.
 const PRIVATE_BLOCKS: [&str; 5] =
     ["10.0.0.0/8", "172.16.0.0/12", "192.168.0.0/16", "100.64.0.0/10", "fc00::/7"];
 /// The shortest public IPv4 and IPv6 ranges: the usual size of a large company's allocation.
@@ -31,10 +31,20 @@ pub(crate) fn summarize_prefixes(prefixes: &[IpNet]) -> Vec<IpNet> {
             }
             ranges = IpNet::aggregate(&ranges);
         }
-        ranges.sort_by_key(|range| !blocks.iter().any(|block| block.contains(range)));
-        summary.extend(ranges.into_iter().take(max_count));
+        // A range that is too wide costs access to other addresses; a missing one would leak.
+        while ranges.len() > max_count {
+            let merged =
+                ranges.windows(2).filter_map(|pair| find_common_supernet(pair[0], pair[1]));
+            ranges.extend(merged.max_by_key(IpNet::prefix_len));
+            ranges = IpNet::aggregate(&ranges);
+        }
+        summary.extend(ranges);
     }
     summary
+}
+
+fn find_common_supernet(first: IpNet, second: IpNet) -> Option<IpNet> {
+    std::iter::successors(Some(first), IpNet::supernet).find(|range| range.contains(&second))
 }
 
 #[cfg(test)]
@@ -45,6 +55,16 @@ mod tests {
     fn few_prefixes_are_covered_exactly() {
         let prefixes = ["10.1.0.0/24", "10.3.0.0/24", "fd01::/64"].map(|it| it.parse().unwrap());
         assert_eq!(summarize_prefixes(&prefixes), prefixes);
+    }
+
+    #[test]
+    fn many_public_prefixes_are_all_covered() {
+        let texts =
+            (0..40).flat_map(|it| [format!("11.{}.0.0/24", it * 3), format!("2a00:{it}::/64")]);
+        let prefixes: Vec<IpNet> = texts.map(|text| text.parse().unwrap()).collect();
+        let ranges = summarize_prefixes(&prefixes);
+        assert!(ranges.len() <= 16 && ranges.iter().all(|it| it.prefix_len() > 8), "{ranges:?}");
+        assert!(prefixes.iter().all(|prefix| ranges.iter().any(|range| range.contains(prefix))));
     }
 
     #[test]

@@ -20,6 +20,8 @@ pub struct VersionTracker {
     requested: PolicyVersion,
     /// The disk holds this version or a higher one.
     persisted: PolicyVersion,
+    /// The version of the kernel's rules; `None` if the gateway installs none.
+    installed: Option<PolicyVersion>,
     applied: PolicyVersion,
     acknowledged: PolicyVersion,
 }
@@ -31,7 +33,7 @@ pub enum VersionAction {
     Persist(SignedPolicy),
     /// Put this policy in force.
     Apply(Arc<Policy>),
-    /// Acknowledge this version, which is in force and on the disk.
+    /// Acknowledge this version, which is in force, on the disk and in the kernel's rules.
     Acknowledge(PolicyVersion),
 }
 
@@ -50,6 +52,7 @@ impl VersionTracker {
             confirmed: None,
             requested: persisted,
             persisted,
+            installed: None,
             applied,
             acknowledged: applied,
         }
@@ -75,6 +78,12 @@ impl VersionTracker {
     /// Reports that `version`, or a higher one, is synced to the local disk.
     pub fn handle_persisted(&mut self, version: PolicyVersion) {
         self.persisted = self.persisted.max(version);
+    }
+
+    /// Reports the version of the kernel's rules. From the first call on, no higher version is
+    /// acknowledged.
+    pub fn handle_installed(&mut self, version: PolicyVersion) {
+        self.installed = self.installed.max(Some(version));
     }
 
     /// Whether the start-up read has been answered.
@@ -110,7 +119,8 @@ impl VersionTracker {
             self.applied = version;
             return Some(VersionAction::Apply(Arc::clone(policy)));
         }
-        if self.applied > self.acknowledged && self.applied <= self.persisted {
+        let limit = self.installed.map_or(self.persisted, |it| it.min(self.persisted));
+        if self.applied > self.acknowledged && self.applied <= limit {
             self.acknowledged = self.applied;
             return Some(VersionAction::Acknowledge(self.applied));
         }

@@ -23,7 +23,8 @@ use crate::config::{
 use crate::firewall::check_chain_policies;
 use crate::health::Problem;
 pub use crate::health::Severity;
-use crate::intercept::run_tool;
+use crate::intercept::{check_guard, check_uplink_overlaps, run_tool};
+use crate::reverse_path::is_filter_strict;
 use crate::socket::{create_socket, create_tun_device, get_unspecified};
 use nestgate_control::store::Store;
 
@@ -69,6 +70,8 @@ pub fn check_host(config_path: &Path) -> anyhow::Result<Vec<Finding>> {
                 }
             }
             config.uplinks.iter().for_each(|uplink| doctor.check_uplink(uplink, &hubs));
+            let result = check_uplink_overlaps(config_path);
+            doctor.add_finding(Severity::Warning, "uplink routes", result);
             doctor.check_edge(config.intercept.as_ref(), &config.forwards);
         }
         Role::Hub => {
@@ -101,6 +104,9 @@ pub fn check_host(config_path: &Path) -> anyhow::Result<Vec<Finding>> {
             doctor.add_finding(Severity::Warning, "net.ipv4.tcp_tw_reuse", result);
             doctor.check_edge(config.intercept.as_ref(), &config.forwards);
         }
+    }
+    if gateway.role != Role::Hub {
+        doctor.add_finding(Severity::Warning, "guard", check_guard(config_path));
     }
     snapshot.into_iter().for_each(|snapshot| doctor.add_problems(snapshot.problems));
     Ok(doctor.findings)
@@ -186,11 +192,6 @@ impl Doctor {
             if let Some(interface) = &uplink.interface {
                 if_nametoindex(interface.as_str())
                     .with_context(|| format!("no interface {interface}"))?;
-                let read_filter = |name| read_setting(&format!("net/ipv4/conf/{name}/rp_filter"));
-                ensure!(
-                    read_filter("all")?.max(read_filter(interface)?) != 1,
-                    "strict reverse-path filtering drops answers; set net.ipv4.conf.{interface}.rp_filter=2"
-                );
                 options.extend(["oif".to_owned(), interface.clone()]);
             }
             options.extend(
@@ -210,7 +211,15 @@ impl Doctor {
             );
             Ok(())
         };
-        self.add_finding(Severity::Warning, &format!("uplink {}", uplink.name), check_routes());
+        let subject = format!("uplink {}", uplink.name);
+        self.add_finding(Severity::Warning, &subject, check_routes());
+        if let Some(interface) = uplink.interface.as_ref().filter(|name| is_filter_strict(name)) {
+            let error = anyhow!(
+                "strict reverse-path filtering drops answers; the gateway sets \
+                net.ipv4.conf.{interface}.rp_filter=2 if it runs with CAP_NET_ADMIN"
+            );
+            self.add_finding(Severity::Warning, &subject, Err(error));
+        }
     }
 
     fn check_edge(&mut self, intercept: Option<&InterceptConfig>, forwards: &[ForwardConfig]) {

@@ -6,7 +6,6 @@
 mod budget;
 
 use std::net::{IpAddr, Ipv4Addr};
-use std::sync::Arc;
 
 use anyhow::Context;
 use nestgate_node::{ConnectorSettings, Edge, Gateway, HubSettings, ShopSettings, UplinkSettings};
@@ -17,14 +16,13 @@ use self::budget::create_budget;
 use crate::clock::get_time;
 use crate::config::{ConnectorConfig, ForwardConfig, HubConfig, InterceptConfig, ShopConfig};
 use crate::edge::{EdgeSettings, EdgeSockets};
-use crate::intercept::{BYPASS_MARK, Interception, RuleInputs, load_shop_addresses};
+use crate::intercept::{BYPASS_MARK, Interception, RuleInputs};
 use crate::socket::ReceiveRing;
 use crate::supervisor::Supervisor;
 use crate::tunnel_socket::Binding;
 use crate::usage::UsageFile;
 use crate::worker::EventLoop;
 use nestgate_control::enrollment::start_enrollment_service;
-use nestgate_control::store::load_stored_inventory;
 
 /// How a shop or a connector starts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,6 +41,7 @@ pub fn run_shop<G: Edge>(
 ) -> anyhow::Result<()> {
     crate::allocator::select_system_allocator();
     let mut supervisor = Supervisor::new(&config.gateway, None, start)?;
+    supervisor.role_config = serde_json::to_value(config)?;
     let usage = UsageFile::load(config);
     supervisor.meters.clone_from(&usage.meters);
     supervisor.usage_writer = Some(usage.start_writer()?);
@@ -136,7 +135,11 @@ pub fn run_connector<G: Edge>(
     create_connector: impl Fn(Timestamp, ConnectorSettings) -> G + Sync,
 ) -> anyhow::Result<()> {
     let mut supervisor = Supervisor::new(&config.gateway, Some(&config.store), start)?;
-    let worker_count = config.get_worker_count();
+    supervisor.role_config = serde_json::to_value(config)?;
+    // The default depends on the available cores, and a successor needs its predecessor's count.
+    let inherited_count =
+        supervisor.get_inherited_worker_count().filter(|_| config.workers.is_none());
+    let worker_count = inherited_count.unwrap_or_else(|| config.get_worker_count());
     let binding =
         Binding { name: "hubs".to_owned(), address: config.bind_address, ..Binding::default() };
     let edge = EdgeConfig {
@@ -192,28 +195,17 @@ impl EdgeConfig<'_> {
             let sockets = EdgeSockets::open(event_loop.get_registry(), settings)?;
             workers.push((event_loop, sockets));
         }
+        let uplinks = self.bindings.into_iter().filter(|_| role == Role::Shop);
+        supervisor.uplink_interfaces = uplinks.map(|binding| binding.interface).collect();
         if let Some(config) = intercept {
             let targets = workers.iter_mut().map(|(_, sockets)| sockets.open_interception());
-            let settings = &supervisor.settings;
-            let stored_policy = settings.stored_policy.as_ref();
-            let policy = stored_policy.and_then(|policy| policy.verify(&settings.policy_key).ok());
+            let uplinks = supervisor.uplink_interfaces.clone();
             // Until the store answers, the worker must refuse each datagram: the kernel refuses few.
-            let load_stored_roster = || {
-                let inventory = load_stored_inventory(supervisor.config)?;
-                inventory.build_roster().ok().map(Arc::new)
-            };
+            let stored = RuleInputs::load(supervisor.config, config.clone(), uplinks);
             supervisor.interception = Some(Interception::new(RuleInputs {
-                role,
-                name: settings.name.clone(),
-                state_directory: supervisor.config.state_directory.clone(),
-                config: config.clone(),
-                uplink_interfaces: self.bindings.into_iter().filter_map(|b| b.interface).collect(),
                 workers: targets.collect::<anyhow::Result<_>>()?,
-                policy: policy.map(Arc::new),
-                group: None,
-                roster: supervisor.roster.clone().or_else(load_stored_roster),
-                shop_addresses: load_shop_addresses(&supervisor.config.state_directory),
-                reachability: None,
+                roster: supervisor.roster.clone().or(stored.roster),
+                ..stored
             })?);
         }
         Ok(workers)

@@ -5,13 +5,17 @@
 //! 1. The predecessor sends an [`Offer`] with its listeners and devices, and keeps forwarding.
 //! 2. The successor sets up its workers, and sends [`Step::Ready`].
 //! 3. Each old worker stops, and sends its flows and their sockets to its new counterpart.
-//! 4. The successor sends [`Step::Imported`], and the predecessor answers [`Step::Commit`] and exits.
+//! 4. The successor sends [`Step::Imported`], and the predecessor answers [`Step::Commit`].
+//! 5. The successor closes the connection and starts its workers, and the predecessor stops.
 //!
-//! The successor uses no socket before the commit, so the predecessor can resume after any failure.
+//! The successor uses no socket before it has read the commit, so until then the predecessor can kill
+//! it and resume. After an `upgrade` command, the module `rollback` covers later failures.
 
 mod channel;
 mod descriptors;
 mod predecessor;
+mod process;
+mod rollback;
 mod successor;
 
 use nestgate_policy::ShopRecord;
@@ -20,7 +24,9 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::channel::Channel;
 pub(crate) use self::descriptors::inherit_or_open;
-pub(crate) use self::predecessor::{ExportRequest, hand_over, spawn_successor};
+pub(crate) use self::predecessor::{ExportRequest, Handover, SuccessorEnd, spawn_successor};
+pub(crate) use self::rollback::{Connectivity, RollbackState, find_program_path};
+pub use self::rollback::{load_config_or_roll_back, upgrade_gateway};
 pub(crate) use self::successor::Successor;
 
 /// The argument that makes a gateway command the successor of a running process.
@@ -44,8 +50,13 @@ pub(crate) struct ProcessState {
     pub(crate) key: PublicKey,
     pub(crate) roster: Option<Vec<ShopRecord>>,
     pub(crate) shop_ranges: Vec<ipnet::IpNet>,
+    #[serde(default)]
+    pub(crate) inventory_prefixes: Vec<ipnet::IpNet>,
     /// The text of the installed nftables table. Installing it again could reorder datagrams.
     pub(crate) installed_table: String,
+    /// The policy version of that table. The predecessor can install later ones until it stops.
+    #[serde(default)]
+    pub(crate) rule_version: Option<nestgate_wire::PolicyVersion>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -3,32 +3,42 @@
 //! A network namespace can have one intercepting gateway. Every installation replaces what an
 //! earlier process left, and the table rejects tunnel traffic whenever no gateway takes it.
 
+mod access;
+mod guard;
+mod interfaces;
 mod prefixes;
 mod routing;
 mod ruleset;
+mod stored_profile;
 
 use std::collections::BTreeSet;
 use std::io::{self, Write};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::{Command, Stdio};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use ipnet::IpNet;
-use nestgate_node::{Event, Reachability, ShopAddresses, compute_rank, select_worker};
+use nestgate_node::{Event, Reachability, ShopAddresses, compute_rank};
 use nestgate_policy::{Policy, Roster};
-use nestgate_wire::{GatewayId, Role};
+use nestgate_wire::{GatewayId, PolicyVersion, Role};
 use nix::net::if_::if_nametoindex;
 use tracing::{info, warn};
 
-pub(crate) use self::prefixes::load_shop_addresses;
-use self::prefixes::{ShopPrefixes, save_shop_addresses};
+use self::access::{ACCESS_TABLE, LocalAccess};
+pub(crate) use self::guard::{check_guard, check_uplink_overlaps};
+pub use self::guard::{install_guard, remove_leftover_rules};
+use self::prefixes::RulePlan;
 use self::routing::{
     DEFAULT_METRIC, LOOPBACK_INDEX, PROXY_TABLE, PUBLISHED_TABLE, Route, RoutingTables, TUN_TABLE,
 };
-use self::ruleset::{DELETE_TABLE, build_guard_table, build_table, build_update};
-use crate::config::{ConfigFile, ConnectorConfig, GatewayConfig, InterceptConfig, ShopConfig};
+use self::ruleset::{build_table, build_update};
+use self::stored_profile::StoredProfile;
+use crate::config::{GatewayConfig, InterceptConfig};
+use crate::handover::Successor;
 use crate::netlink::{Monitor, build_attribute, exchange_message};
+use crate::reverse_path::ReversePathFilter;
 use crate::socket::create_netlink_socket;
 use nestgate_control::store::{load_stored_inventory, load_stored_policy};
 
@@ -44,12 +54,16 @@ pub(crate) const PROXY_MARK: u32 = 0x6e67_0002;
 const SYN_MARK: u32 = 0x6e67_0003;
 /// Marks the packets that a connector's own sockets send from one shop to another.
 const TRANSIT_MARK: u32 = 0x6e67_0004;
+/// Marks the packets between a shop's LANs that its access rules will decide on.
+const ACCESS_MARK: u32 = 0x6e67_0005;
 /// A TUN device's name is this prefix followed by its worker's index.
 pub(crate) const TUN_NAME_PREFIX: &str = "nestgate";
 /// The MTU of the TUN devices. The kernel fragments or refuses larger packets.
 pub(crate) const TUN_MTU: u16 = 1400;
-/// The name of the nftables table, as netlink messages hold it.
-const TABLE_NAME: &[u8] = b"nestgate\0";
+/// The name of the main nftables table, and the start of the others' names.
+const MAIN_NFTABLES_TABLE: &str = "nestgate";
+/// A successor keeps its predecessor's published routes for this long, in which it confirms its hubs.
+const INHERITANCE_TIME: Duration = Duration::from_secs(3);
 
 /// Where rules send the traffic of one worker.
 pub(crate) struct WorkerTarget {
@@ -72,12 +86,13 @@ pub(crate) struct RuleInputs {
     pub(crate) name: String,
     pub(crate) state_directory: PathBuf,
     pub(crate) config: InterceptConfig,
-    /// Traffic from these interfaces is never intercepted.
-    pub(crate) uplink_interfaces: Vec<String>,
+    /// The `interface` of each of a shop's uplinks. Traffic from those is never intercepted.
+    pub(crate) uplink_interfaces: Vec<Option<String>>,
     pub(crate) workers: Vec<WorkerTarget>,
     /// The policy in force or, before that, the one on the disk.
     pub(crate) policy: Option<Arc<Policy>>,
-    /// A shop's group, once a policy is in force.
+    pub(crate) is_policy_in_force: bool,
+    /// A shop's group.
     pub(crate) group: Option<String>,
     pub(crate) roster: Option<Arc<Roster>>,
     pub(crate) shop_addresses: ShopAddresses,
@@ -89,8 +104,14 @@ pub(crate) struct RuleInputs {
 pub(crate) struct Interception {
     pub(crate) inputs: RuleInputs,
     pub(crate) installed_table: String,
-    /// The intercepted prefixes of each worker; `None` before the rules are installed.
-    installed_prefixes: Option<Vec<Vec<IpNet>>>,
+    /// `None` before the rules are installed.
+    installed_plan: Option<RulePlan>,
+    /// `None` while the kernel's access rules are unknown.
+    installed_access: Option<LocalAccess>,
+    /// The version of an inherited `installed_table`, until the first update.
+    inherited_version: Option<PolicyVersion>,
+    /// The end of [`INHERITANCE_TIME`], or the start of a process that has no predecessor.
+    inherited_until: Instant,
     routing_monitor: Monitor,
     table_monitor: Monitor,
 }
@@ -103,31 +124,57 @@ impl Interception {
             libc::RTNLGRP_IPV6_ROUTE,
             libc::RTNLGRP_IPV4_RULE,
             libc::RTNLGRP_IPV6_RULE,
+            libc::RTNLGRP_IPV4_NETCONF,
         ];
         let routing_mask = routing_groups.iter().map(|group| 1 << (group - 1)).sum();
         Ok(Self {
             inputs,
             installed_table: String::new(),
-            installed_prefixes: None,
+            installed_plan: None,
+            installed_access: None,
+            inherited_version: None,
+            inherited_until: Instant::now(),
             routing_monitor: Monitor::open(libc::NETLINK_ROUTE, routing_mask)?,
-            table_monitor: Monitor::open(
-                libc::NETLINK_NETFILTER,
-                1 << (libc::NFNLGRP_NFTABLES - 1),
-            )
-            .context("cannot subscribe to changes of nftables")?,
+            table_monitor: open_table_monitor()?,
         })
     }
 
-    /// Installs what differs from the kernel's state. It blocks for tens of milliseconds.
-    pub(crate) fn update_rules(&mut self) -> anyhow::Result<()> {
+    /// Checks that the kernel accepts this process's rules, and takes those of its predecessor as
+    /// installed. Installing the same table again could reorder datagrams.
+    pub(crate) fn inherit_rules(&mut self, successor: &Successor) -> anyhow::Result<()> {
+        let plan = self.inputs.build_plan(&RoutingTables::open()?.list_routes()?);
+        let access = LocalAccess::new(&self.inputs, &plan.lan_names);
+        let transaction = build_table(&self.inputs, &plan) + &access.transaction;
+        run_tool("nft", &["--check", "-f", "-"], &transaction)?;
+        self.installed_table.clone_from(&successor.installed_table);
+        self.inherited_version = successor.rule_version;
+        self.inherited_until = Instant::now() + INHERITANCE_TIME;
+        Ok(())
+    }
+
+    /// The time at which [`update_rules`](Self::update_rules) is due, although nothing has changed.
+    pub(crate) fn get_inheritance_end(&self) -> Option<Instant> {
+        Some(self.inherited_until).filter(|time| *time > Instant::now())
+    }
+
+    /// Installs what differs from the kernel's state, and returns the version in force that the
+    /// kernel then has, or 0. It blocks for tens of milliseconds.
+    pub(crate) fn update_rules(&mut self) -> anyhow::Result<PolicyVersion> {
+        let version = self.inputs.get_version();
+        let is_inheriting = self.get_inheritance_end().is_some();
+        if is_inheriting && version.is_none() && !self.installed_table.is_empty() {
+            // The workers are about to announce the predecessor's policy.
+            return Ok(PolicyVersion(0));
+        }
         let routing = RoutingTables::open()?;
         let routes = routing.list_routes()?;
-        let prefixes = self.inputs.get_worker_prefixes(&routes);
-        if self.installed_prefixes.is_none() && prefixes.iter().all(Vec::is_empty) {
+        let plan = self.inputs.build_plan(&routes);
+        let is_first = self.installed_plan.is_none();
+        if is_first && version.is_none() && plan.prefixes.iter().all(Vec::is_empty) {
             // Keep the guard that an earlier process left until the prefixes are known.
-            return Ok(());
+            return Ok(PolicyVersion(0));
         }
-        let prefixes = self.installed_prefixes.insert(prefixes);
+        let plan = self.installed_plan.insert(plan);
         // Routes go first: a table without them would send marked packets to the default route.
         let mut devices = Vec::new();
         for worker in &self.inputs.workers {
@@ -135,9 +182,10 @@ impl Interception {
             device.map_or(Ok(()), |index| routing.enable_tun_device(index))?;
             devices.push(device);
         }
-        let mut expected = self.inputs.build_routes(prefixes, &devices);
+        let mut expected = self.inputs.build_routes(&plan.prefixes, &devices);
         let inherited = routes.iter().filter(|route| route.table == PUBLISHED_TABLE);
-        if self.inputs.reachability.is_none() && inherited.clone().next().is_some() {
+        let is_unsettled = is_inheriting || self.inputs.reachability.is_none();
+        if is_unsettled && inherited.clone().next().is_some() {
             // This process replaces another, whose routes must not flap.
             expected.retain(|route| route.table != PUBLISHED_TABLE);
             expected.extend(inherited);
@@ -146,16 +194,50 @@ impl Interception {
         for is_ipv6 in [false, true].into_iter().filter(|it| self.inputs.has_family(*it)) {
             routing.add_rules(is_ipv6)?;
         }
-        let table = build_table(&self.inputs, prefixes);
-        if table != self.installed_table {
+        let table = build_table(&self.inputs, plan);
+        let is_outdated = self.inherited_version.take().is_some_and(|it| Some(it) != version);
+        if table != self.installed_table || is_outdated {
             // After a failure the kernel's table is unknown, so the next attempt replaces it.
             let previous = std::mem::take(&mut self.installed_table);
-            run_tool("nft", &["-f", "-"], &build_update(&previous, &table))?;
+            run_transaction(&build_update(&previous, &table))?;
             self.table_monitor.take_changes(|_, _| false);
-            info!(prefix_count = prefixes.concat().len(), "installed the interception rules");
+            info!(prefix_count = plan.prefixes.concat().len(), "installed the interception rules");
             self.installed_table = table;
         }
-        Ok(())
+        // An earlier process's access rules can be newer than the policy on the disk.
+        if self.inputs.role == Role::Shop && (version.is_some() || is_table_absent(ACCESS_TABLE)?) {
+            let access = LocalAccess::new(&self.inputs, &plan.lan_names);
+            if version.is_some() || access != LocalAccess::allow_all() {
+                self.update_access_rules(&routing, access)?;
+            }
+        }
+        Ok(version.unwrap_or_default())
+    }
+
+    fn update_access_rules(
+        &mut self,
+        routing: &RoutingTables,
+        access: LocalAccess,
+    ) -> anyhow::Result<()> {
+        // A barrier without its marking rule would refuse allowed packets.
+        let has_rules = access != LocalAccess::allow_all();
+        if !has_rules {
+            routing.set_barriers(&access.barriers)?;
+        }
+        let is_installed = self.installed_access.take().is_some_and(|it| it == access);
+        if !is_installed && (has_rules || !is_table_absent(ACCESS_TABLE)?) {
+            run_transaction(&access.transaction)?;
+            self.table_monitor.take_changes(|_, _| false);
+        }
+        let access = self.installed_access.insert(access);
+        let mut filter = ReversePathFilter::default();
+        access.barriers.iter().for_each(|barrier| filter.validate_by_mark(&barrier.interface_name));
+        routing.set_barriers(&access.barriers)
+    }
+
+    /// The interfaces that lead to a shop's uplinks, also if no `[[uplink]]` names them.
+    pub(crate) fn iter_uplink_names(&self) -> impl Iterator<Item = &String> {
+        self.installed_plan.iter().flat_map(|plan| &plan.uplink_names)
     }
 
     /// Whether [`update_rules`](Self::update_rules) is due, because the host's links, routes or
@@ -164,10 +246,11 @@ impl Interception {
         // The second check finds a removal whose notification was discarded with the installation's.
         let is_damaged = !self.installed_table.is_empty()
             && (self.table_monitor.take_changes(is_table_deletion)
-                || is_table_absent().unwrap_or(false));
+                || is_table_absent(MAIN_NFTABLES_TABLE).unwrap_or(false));
         if is_damaged {
             warn!("another program changed the nftables table; installing it again");
             self.installed_table.clear();
+            self.installed_access = None;
         }
         // A shop follows the main table. On a connector, a routing daemon can change that constantly.
         let is_relevant = |kind, message: &[u8]| {
@@ -178,26 +261,59 @@ impl Interception {
 
     /// Removes the rules, except for the guard if `block_when_stopped` is set.
     pub(crate) fn remove_rules(self) -> anyhow::Result<()> {
-        let Some(prefixes) = self.installed_prefixes else { return Ok(()) };
-        if !self.inputs.config.block_when_stopped {
-            return remove_all_rules();
+        match &self.installed_plan {
+            None => Ok(()),
+            Some(_) if !self.inputs.config.block_when_stopped => guard::remove_all_rules(),
+            Some(plan) => guard::replace_rules_with_guard(&self.inputs, plan),
         }
-        run_tool(
-            "nft",
-            &["-f", "-"],
-            &build_guard_table(self.inputs.role, &self.inputs.config, &prefixes),
-        )?;
-        RoutingTables::open()?.remove_all()
     }
 }
 
 impl RuleInputs {
-    /// Takes [`Event::ShopAddresses`] or [`Event::Reachability`].
+    /// The inputs that the state directory of `gateway` has, with no workers.
+    pub(crate) fn load(
+        gateway: &GatewayConfig,
+        config: InterceptConfig,
+        uplink_interfaces: Vec<Option<String>>,
+    ) -> Self {
+        let policy = load_stored_policy(gateway).and_then(|it| it.verify(&gateway.policy_key).ok());
+        let mut policy = policy.map(Arc::new);
+        if let (Role::Shop, Ok(key)) = (gateway.role, gateway.read_key()) {
+            let shop = key.derive_public_key().derive_id();
+            policy = policy.map(|policy| policy.select_for_shop(shop).clone());
+        }
+        let roster = load_stored_inventory(gateway).and_then(|it| it.build_roster().ok());
+        let StoredProfile { addresses, group } = StoredProfile::load(&gateway.state_directory);
+        Self {
+            role: gateway.role,
+            name: gateway.name.clone(),
+            state_directory: gateway.state_directory.clone(),
+            config,
+            uplink_interfaces,
+            workers: Vec::new(),
+            policy,
+            is_policy_in_force: false,
+            group,
+            roster: roster.map(Arc::new),
+            shop_addresses: addresses,
+            reachability: None,
+        }
+    }
+
+    /// Takes the events on which the rules depend, and ignores others.
     pub(crate) fn handle_event(&mut self, event: Event) {
         match event {
+            Event::PolicyApplied { policy, group } => {
+                self.policy = Some(policy);
+                self.is_policy_in_force = true;
+                if group != self.group {
+                    self.group = group;
+                    self.save_profile();
+                }
+            }
             Event::ShopAddresses(addresses) if addresses != self.shop_addresses => {
-                save_shop_addresses(&self.state_directory, &addresses);
                 self.shop_addresses = addresses;
+                self.save_profile();
             }
             Event::Reachability(reachability) => {
                 let connector_count = reachability.connectors.len();
@@ -208,29 +324,18 @@ impl RuleInputs {
         }
     }
 
+    /// The version of the policy in force.
+    pub(crate) fn get_version(&self) -> Option<PolicyVersion> {
+        self.policy.as_ref().filter(|_| self.is_policy_in_force).map(|policy| policy.version())
+    }
+
     fn has_family(&self, is_ipv6: bool) -> bool {
         self.workers[0].ports[usize::from(is_ipv6)].is_some()
     }
 
-    /// The intercepted prefixes of each worker. Worker 0 has the configured ones, which can
-    /// contain those of other workers.
-    fn get_worker_prefixes(&self, routes: &BTreeSet<Route>) -> Vec<Vec<IpNet>> {
-        if self.role == Role::Shop {
-            let prefixes = ShopPrefixes {
-                config: &self.config,
-                uplink_interfaces: &self.uplink_interfaces,
-                policy: self.policy.as_deref(),
-                addresses: &self.shop_addresses,
-            };
-            return vec![prefixes.compute(routes)];
-        }
-        let mut prefixes = vec![Vec::new(); self.workers.len()];
-        prefixes[0].extend(&self.config.prefixes);
-        for shop in self.roster.iter().flat_map(|roster| roster.iter()) {
-            let index = select_worker(shop.key.derive_id(), self.workers.len() as u16);
-            prefixes[usize::from(index)].extend(&shop.prefixes);
-        }
-        prefixes.iter().map(IpNet::aggregate).collect()
+    fn save_profile(&self) {
+        let (addresses, group) = (self.shop_addresses.clone(), self.group.clone());
+        StoredProfile { addresses, group }.save(&self.state_directory);
     }
 
     /// `prefixes` and `devices`, the indexes of the TUN devices, have one element per worker.
@@ -241,7 +346,8 @@ impl RuleInputs {
                 routes.insert(Route { table, prefix, metric, interface_index, has_gateway: false });
             }
         };
-        for prefix in IpNet::aggregate(&prefixes.concat()) {
+        let all_prefixes = IpNet::aggregate(&prefixes.concat());
+        for &prefix in &all_prefixes {
             add_route(PROXY_TABLE, prefix, DEFAULT_METRIC, LOOPBACK_INDEX);
         }
         for (prefixes, device) in prefixes.iter().zip(devices) {
@@ -257,6 +363,7 @@ impl RuleInputs {
                 add_route(PUBLISHED_TABLE, prefix, metric, device);
             }
         }
+        routes.extend(all_prefixes.into_iter().map(Route::for_guard));
         routes
     }
 
@@ -303,20 +410,41 @@ fn compute_metric(preferred: &[&GatewayId], reachability: Option<&Reachability>)
     STEP * (1 + live_count as u32) - u32::from(live_count < preferred.len())
 }
 
+fn open_table_monitor() -> anyhow::Result<Monitor> {
+    Monitor::open(libc::NETLINK_NETFILTER, 1 << (libc::NFNLGRP_NFTABLES - 1))
+        .context("cannot subscribe to changes of nftables")
+}
+
+/// Starts a thread that calls `handle_deletion` as soon as a part of the gateway's tables is deleted.
+pub(crate) fn watch_table_deletions(
+    handle_deletion: impl Fn() + Send + 'static,
+) -> anyhow::Result<()> {
+    let monitor = open_table_monitor()?;
+    std::thread::Builder::new().name("nftables".to_owned()).spawn(move || {
+        loop {
+            monitor.wait_for_notification();
+            if monitor.take_changes(is_table_deletion) {
+                handle_deletion();
+            }
+        }
+    })?;
+    Ok(())
+}
+
 /// Whether a notification of type `kind` says that a part of the gateway's tables was deleted.
 fn is_table_deletion(kind: u16, message: &[u8]) -> bool {
     const DELETIONS: [i32; 3] =
         [libc::NFT_MSG_DELTABLE, libc::NFT_MSG_DELRULE, libc::NFT_MSG_DELSETELEM];
     DELETIONS.contains(&(kind & 0xff).into())
-        && message.windows(TABLE_NAME.len() - 1).any(|window| TABLE_NAME.starts_with(window))
+        && message.windows(MAIN_NFTABLES_TABLE.len()).any(|it| it == MAIN_NFTABLES_TABLE.as_bytes())
 }
 
 /// Asks the kernel directly, because running `nft` this often would cost milliseconds of CPU time.
-fn is_table_absent() -> io::Result<bool> {
+fn is_table_absent(name: &str) -> io::Result<bool> {
     const NFTA_TABLE_NAME: u16 = 1;
     let kind = (libc::NFNL_SUBSYS_NFTABLES << 8 | libc::NFT_MSG_GETTABLE) as u16;
-    let request =
-        [vec![libc::NFPROTO_INET as u8, 0, 0, 0], build_attribute(NFTA_TABLE_NAME, TABLE_NAME)];
+    let name = build_attribute(NFTA_TABLE_NAME, format!("{name}\0").as_bytes());
+    let request = [vec![libc::NFPROTO_INET as u8, 0, 0, 0], name];
     let socket = create_netlink_socket(libc::NETLINK_NETFILTER)?;
     match exchange_message(&socket, kind, 0, &request.concat(), &mut [0; 64]) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(true),
@@ -324,48 +452,8 @@ fn is_table_absent() -> io::Result<bool> {
     }
 }
 
-/// Rejects the tunnel traffic of the gateway at `config_path` until that gateway starts. It does
-/// nothing if the table exists, or if the gateway does not block traffic when it is stopped.
-pub fn install_guard(config_path: &Path) -> anyhow::Result<()> {
-    let gateway = GatewayConfig::load(config_path)?;
-    let (config, uplinks) = match gateway.role {
-        Role::Shop => ShopConfig::load(config_path).map(|it| (it.intercept, it.uplinks))?,
-        Role::Connector => (ConnectorConfig::load(config_path)?.intercept, Vec::new()),
-        Role::Hub => return Ok(()),
-    };
-    let Some(config) = config.filter(|config| config.block_when_stopped) else { return Ok(()) };
-    if !is_table_absent().context("cannot list the nftables tables")? {
-        return Ok(());
-    }
-    let mut prefixes = config.prefixes.clone();
-    if gateway.role == Role::Shop {
-        let policy = load_stored_policy(&gateway);
-        let policy = policy.map(|policy| policy.verify(&gateway.policy_key)).transpose()?;
-        let inputs = ShopPrefixes {
-            config: &config,
-            uplink_interfaces: &Vec::from_iter(uplinks.into_iter().filter_map(|it| it.interface)),
-            policy: policy.as_ref(),
-            addresses: &load_shop_addresses(&gateway.state_directory),
-        };
-        prefixes = inputs.compute(&RoutingTables::open()?.list_routes()?);
-    } else if let Some(inventory) = load_stored_inventory(&gateway) {
-        prefixes.extend(inventory.build_roster()?.iter().flat_map(|shop| &shop.prefixes));
-        prefixes = IpNet::aggregate(&prefixes);
-    }
-    run_tool("nft", &["-f", "-"], &build_guard_table(gateway.role, &config, &[prefixes])).map(drop)
-}
-
-/// Removes what a stopped shop or connector has left in this network namespace. It fails while a
-/// gateway's TUN device exists, because a running gateway would install the rules again.
-pub fn remove_leftover_rules() -> anyhow::Result<()> {
-    let device = format!("{TUN_NAME_PREFIX}0");
-    ensure!(if_nametoindex(&*device).is_err(), "a gateway is running on {device}; stop it first");
-    remove_all_rules()
-}
-
-fn remove_all_rules() -> anyhow::Result<()> {
-    run_tool("nft", &["-f", "-"], DELETE_TABLE)?;
-    RoutingTables::open()?.remove_all()
+fn run_transaction(transaction: &str) -> anyhow::Result<()> {
+    run_tool("nft", &["-f", "-"], transaction).map(drop)
 }
 
 /// Runs `program` with `input` on its standard input, and returns its standard output.

@@ -15,6 +15,7 @@ pub mod intercept;
 mod log_queue;
 mod netlink;
 mod residence;
+mod reverse_path;
 pub mod shop_history;
 mod socket;
 pub mod standard_error;

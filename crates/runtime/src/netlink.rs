@@ -6,6 +6,7 @@ use std::os::fd::AsRawFd;
 use netlink_packet_core::{Emitable, NLM_F_DUMP, NLM_F_REQUEST, NetlinkMessage, NetlinkPayload};
 use netlink_packet_route::RouteNetlinkMessage;
 use nix::sys::socket::{NetlinkAddr, bind};
+use rustix::event::{PollFd, PollFlags, poll};
 use socket2::Socket;
 
 use crate::socket::create_netlink_socket;
@@ -63,6 +64,10 @@ impl Monitor {
         let socket = create_netlink_socket(protocol)?;
         bind(socket.as_raw_fd(), &NetlinkAddr::new(0, groups))?;
         Ok(Self(socket))
+    }
+
+    pub(crate) fn wait_for_notification(&self) {
+        _ = poll(&mut [PollFd::new(&self.0, PollFlags::IN)], None);
     }
 
     /// Empties the queue. Returns whether it had overflowed, or `is_relevant` holds for the type and

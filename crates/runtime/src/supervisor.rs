@@ -2,10 +2,11 @@
 
 mod memory;
 mod monitor;
+mod rules;
 mod upgrade;
 mod versions;
 
-use std::io;
+use std::io::{self, Write};
 use std::os::unix::net::UnixStream;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;
@@ -16,29 +17,29 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use nestgate_node::{Event, Gateway, GatewaySettings};
-use nestgate_policy::{Policy, Roster};
+use nestgate_policy::Roster;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::sys::signal::{SigSet, Signal};
 use time::OffsetDateTime;
-use tracing::{error, info, warn};
+use tracing::{info, warn};
 
-use self::monitor::{Monitor, notify_service_manager};
+use self::monitor::Monitor;
+pub(crate) use self::monitor::notify_service_manager;
+use self::upgrade::Upgrade;
 use self::versions::VersionLog;
 use crate::admin::{AdminSocket, SnapshotSource, send_request, start_http_server};
 use crate::config::{GatewayConfig, StoreConfig, generate_seed};
 use crate::event_log::{EventLog, LogEvent};
 use crate::gateway::Start;
-use crate::handover::Successor;
+use crate::handover::{Handover, Successor, SuccessorEnd, find_program_path};
 use crate::health::Health;
-use crate::intercept::Interception;
+use crate::intercept::{Interception, watch_table_deletions};
 use crate::log_queue::LogQueue;
+use crate::reverse_path::ReversePathFilter;
 use crate::standard_error;
 use crate::usage::Meter;
 use crate::worker::{Applications, Command, EventLoop, WorkerHandle};
 use nestgate_control::store::{Waker, load_stored_policy, start_store_client};
-
-/// The pause after the interception rules could not be updated.
-const RULE_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// How often the uplinks' byte counts are saved. A power loss forgets at most this much.
 const USAGE_SAVE_INTERVAL: Duration = Duration::from_secs(60);
@@ -49,24 +50,23 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// The time after `drain_timeout_s` in which workers tell their peers about the flows that they reset.
 const RESET_DELIVERY_TIME: Duration = Duration::from_secs(1);
 
-/// A successor leaves its predecessor's rules for this long. A connector confirms its hubs meanwhile,
-/// so it does not withdraw its published routes.
-const INHERITED_RULE_TIME: Duration = Duration::from_secs(3);
-
 /// The default action of each would end the process. A log that exceeds `RLIMIT_FSIZE` raises the last.
 const HANDLED_SIGNALS: [Signal; 4] =
     [Signal::SIGTERM, Signal::SIGINT, Signal::SIGHUP, Signal::SIGXFSZ];
 
 /// A message to the main thread.
 pub(crate) enum Notification {
-    PolicyApplied(Arc<Policy>, Option<String>),
     RosterChanged(Arc<Roster>),
-    /// Another event on which the interception rules depend.
+    /// An event on which the interception rules depend.
     RuleEvent(Event),
     /// An admin client's stream stays open until the process exits.
     DrainRequested(Option<UnixStream>),
     UpgradeRequested(UnixStream),
     HandoverRequested(UnixStream),
+    SuccessorReady(Handover),
+    SuccessorEnded(SuccessorEnd),
+    /// Another program may have removed nftables rules.
+    TableDamaged,
     Interrupted,
     WorkerDrained(usize),
     WorkerFailed(io::Error),
@@ -79,6 +79,11 @@ pub(crate) struct Supervisor<'a> {
     pub(crate) settings: GatewaySettings,
     pub(crate) log: EventLog,
     pub(crate) interception: Option<Interception>,
+    /// The `interface` of each of a shop's uplinks.
+    pub(crate) uplink_interfaces: Vec<Option<String>>,
+    reverse_path_filter: ReversePathFilter,
+    /// The whole configuration of a shop or a connector, for the rollback of an upgrade.
+    pub(crate) role_config: serde_json::Value,
     pub(crate) meters: Vec<Arc<Meter>>,
     pub(crate) usage_writer: Option<LogQueue<OffsetDateTime>>,
     admin_socket: AdminSocket,
@@ -90,7 +95,7 @@ pub(crate) struct Supervisor<'a> {
     successor: Option<Successor>,
     /// The executable's path at the start, where a package installs the next release.
     program: Option<PathBuf>,
-    upgrade_client: Option<UnixStream>,
+    upgrade: Option<Upgrade>,
 }
 
 impl<'a> Supervisor<'a> {
@@ -131,6 +136,9 @@ impl<'a> Supervisor<'a> {
             settings,
             log,
             interception: None,
+            uplink_interfaces: Vec::new(),
+            reverse_path_filter: ReversePathFilter::default(),
+            role_config: serde_json::Value::Null,
             meters: Vec::new(),
             usage_writer: None,
             admin_socket,
@@ -139,9 +147,14 @@ impl<'a> Supervisor<'a> {
             drain_clients: Vec::new(),
             roster: successor.as_ref().and_then(|successor| successor.roster.clone()),
             successor,
-            program: std::env::current_exe().ok(),
-            upgrade_client: None,
+            program: find_program_path(),
+            upgrade: None,
         })
+    }
+
+    /// The number of workers of the process that this one replaces.
+    pub(crate) fn get_inherited_worker_count(&self) -> Option<u16> {
+        self.successor.as_ref()?.get_worker_count().try_into().ok()
     }
 
     /// Runs one state machine per worker until the gateway has drained or failed.
@@ -154,7 +167,11 @@ impl<'a> Supervisor<'a> {
         if self.admin_socket.is_shared {
             // The rules and the state directory belong to the other process.
             self.log.flush();
-            return result;
+            let Some(Upgrade { client, rollback: Some(rollback), .. }) = self.upgrade else {
+                return result;
+            };
+            _ = standard_error::StandardError.flush();
+            return Err(rollback.execute_watcher(client));
         }
         self.flush_usage();
         let removal = self.interception.map_or(Ok(()), Interception::remove_rules);
@@ -171,11 +188,10 @@ impl<'a> Supervisor<'a> {
         let mut successor = self.successor.take();
         let imports = successor.as_mut().map(|successor| successor.create_imports(workers.len()));
         let mut imports = imports.transpose()?.into_iter().flatten();
+        successor.as_ref().map_or(Ok(()), |_| self.check_interfaces())?;
         match (&mut self.interception, &successor) {
-            (Some(rules), Some(successor)) => {
-                rules.installed_table.clone_from(&successor.installed_table)
-            }
-            (Some(rules), None) => rules.update_rules()?,
+            (Some(rules), Some(successor)) => rules.inherit_rules(successor)?,
+            (Some(rules), None) => drop(rules.update_rules()?),
             (None, _) => {}
         }
         let handles: Vec<_> =
@@ -193,6 +209,7 @@ impl<'a> Supervisor<'a> {
             start_http_server(address, self.config.metrics_token_file.as_deref(), &source)?;
         }
         let versions = &Arc::new(VersionLog::new(self.log.clone(), handles.len()));
+        self.gate_acknowledgements(&handles, versions);
         if successor.is_none() {
             self.log.record_events([LogEvent::Started]);
         }
@@ -225,13 +242,13 @@ impl<'a> Supervisor<'a> {
                     builder.spawn_scoped(scope, run_worker).map(drop)
                 });
             let result = started.map_err(Into::into).and_then(|()| {
-                let rule_delay = successor.as_ref().map(|_| INHERITED_RULE_TIME);
                 successor.map_or(Ok(()), Successor::take_over)?;
                 self.admin_socket.is_shared = false;
                 self.admin_socket.start_serving(source.clone(), self.sender.clone())?;
-        info!(role = %self.config.role, name = self.config.name, workers = handles.len(), "started");
-        Monitor::start(self.config.role, source, versions.clone())?;
-                self.supervise_workers(&handles, Instant::now() + rule_delay.unwrap_or_default())
+                let GatewayConfig { role, name, .. } = self.config;
+                info!(%role, name, workers = handles.len(), "started");
+                Monitor::start(*role, source.clone(), versions.clone())?;
+                self.supervise_workers(&source, versions)
             });
             handles.iter().for_each(|handle| handle.send_command(Command::Stop));
             result
@@ -240,12 +257,17 @@ impl<'a> Supervisor<'a> {
 
     fn supervise_workers(
         &mut self,
-        workers: &[WorkerHandle],
-        first_update_at: Instant,
+        source: &SnapshotSource,
+        versions: &VersionLog,
     ) -> anyhow::Result<()> {
+        let workers = &source.workers[..];
+        if self.interception.is_some() {
+            let sender = self.sender.clone();
+            watch_table_deletions(move || _ = sender.send(Notification::TableDamaged))?;
+        }
         let mut drain_deadline = None;
         let mut is_drained = vec![false; workers.len()];
-        let mut update_rules_at = Some(first_update_at);
+        let mut update_rules_at = Some(Instant::now());
         let mut save_usage_at = Instant::now();
         while is_drained.contains(&false) {
             let now = Instant::now();
@@ -253,16 +275,7 @@ impl<'a> Supervisor<'a> {
                 warn!(drain_timeout_s = self.config.drain_timeout_s, "the drain timed out");
                 break;
             }
-            if self.interception.as_mut().is_some_and(Interception::detect_host_changes) {
-                update_rules_at = Some(now);
-            }
-            update_rules_at = update_rules_at.map(|time| time.max(first_update_at));
-            if update_rules_at.take_if(|time| *time <= now).is_some()
-                && let Some(Err(error)) = self.interception.as_mut().map(Interception::update_rules)
-            {
-                error!("{error:#}; retrying");
-                update_rules_at = Some(now + RULE_RETRY_DELAY);
-            }
+            update_rules_at = self.maintain_rules(update_rules_at, workers, versions);
             if save_usage_at <= now {
                 self.save_usage();
                 save_usage_at = now + USAGE_SAVE_INTERVAL;
@@ -271,50 +284,40 @@ impl<'a> Supervisor<'a> {
                 .into_iter()
                 .flatten()
                 .fold(now + CHECK_INTERVAL, Instant::min);
-            let Ok(notification) = self.notifications.recv_timeout(deadline - now) else {
-                continue;
-            };
-            if let Notification::RosterChanged(roster) = &notification {
-                self.roster = Some(roster.clone());
-            }
+            let timeout = deadline.saturating_duration_since(Instant::now());
+            let Ok(notification) = self.notifications.recv_timeout(timeout) else { continue };
+            let is_draining = drain_deadline.is_some();
             let inputs = self.interception.as_mut().map(|interception| &mut interception.inputs);
-            match (notification, inputs) {
-                (Notification::PolicyApplied(policy, group), Some(inputs)) => {
-                    inputs.policy = Some(policy);
-                    inputs.group = group;
+            match notification {
+                Notification::RosterChanged(roster) => {
+                    inputs.into_iter().for_each(|inputs| inputs.roster = Some(roster.clone()));
+                    self.roster = Some(roster);
                     update_rules_at = Some(now);
                 }
-                (Notification::RosterChanged(roster), Some(inputs)) => {
-                    inputs.roster = Some(roster);
-                    update_rules_at = Some(now);
+                Notification::RuleEvent(event) => {
+                    if let Some(inputs) = inputs {
+                        inputs.handle_event(event);
+                        update_rules_at = Some(now);
+                    }
                 }
-                (Notification::RuleEvent(event), Some(inputs)) => {
-                    inputs.handle_event(event);
-                    update_rules_at = Some(now);
-                }
-                (
-                    Notification::PolicyApplied(..)
-                    | Notification::RosterChanged(_)
-                    | Notification::RuleEvent(_),
-                    None,
-                ) => {}
-                (Notification::DrainRequested(client), _) => {
+                Notification::TableDamaged => {}
+                Notification::DrainRequested(client) => {
                     self.drain_clients.extend(client);
                     drain_deadline.get_or_insert_with(|| self.start_drain(workers));
                 }
-                (Notification::UpgradeRequested(client), _) => {
-                    self.start_upgrade(client, drain_deadline.is_some())
+                Notification::UpgradeRequested(client) => self.start_upgrade(client, is_draining),
+                Notification::HandoverRequested(successor) => {
+                    self.offer_handover(successor, workers.len(), is_draining)
                 }
-                (Notification::HandoverRequested(successor), _) => {
-                    if self.serve_handover(successor, workers, drain_deadline.is_some()) {
+                Notification::SuccessorReady(handover) => {
+                    if self.complete_handover(handover, source, is_draining) {
                         break;
                     }
                 }
-                (Notification::Interrupted, _) => break,
-                (Notification::WorkerDrained(index), _) => is_drained[index] = true,
-                (Notification::WorkerFailed(error), _) => {
-                    return Err(error).context("a worker failed");
-                }
+                Notification::SuccessorEnded(end) => self.fail_upgrade(end),
+                Notification::Interrupted => break,
+                Notification::WorkerDrained(index) => is_drained[index] = true,
+                Notification::WorkerFailed(error) => return Err(error).context("a worker failed"),
             }
         }
         Ok(())

@@ -45,7 +45,9 @@ impl GatewayState {
                 return self.accept_policy(policy);
             }
             StoreEvent::RosterChanged(roster) => self.roster = roster,
-            StoreEvent::PolicyPersisted(_) | StoreEvent::HostResolved { .. } => {}
+            StoreEvent::PolicyPersisted(_)
+            | StoreEvent::RulesInstalled(_)
+            | StoreEvent::HostResolved { .. } => {}
         }
         false
     }

@@ -82,7 +82,8 @@ impl Inventory {
             ..error
         })?;
         let prefixes = self.shops.iter().flat_map(|shop| shop.prefixes.iter().map(IpNet::trunc));
-        Ok(roster.with_ranges(&Vec::from_iter(prefixes)))
+        let prefixes = Vec::from_iter(prefixes);
+        Ok(roster.with_ranges(&prefixes).with_inventory_prefixes(&prefixes))
     }
 
     /// The index of the shop with this name, ignoring letter case.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use nestgate_control::store::{Identity, InventoryShop};
 use nestgate_policy::{
-    Decision, Denial, FlowDescriptor, Policy, Protocol, Remote, ShopLan, is_same_name,
+    Action, Decision, Denial, FlowDescriptor, Policy, Protocol, Remote, ShopLan, is_same_name,
 };
 use nestgate_runtime::admin::{Snapshot, fetch_remote_snapshot, fetch_snapshot, read_token};
 use nestgate_runtime::config::GatewayConfig;
@@ -90,8 +90,7 @@ pub(super) fn explain_flow(arguments: &Arguments) -> anyhow::Result<ExitCode> {
     ))?;
     let other_shop = find_owner(service_address);
     if other_shop.is_some_and(|other| other.name == shop.name) {
-        print_line("local:   both addresses are in the shop's LAN, so the policy does not apply")?;
-        return Ok(ExitCode::SUCCESS);
+        return explain_local_flow(&policy, shop, protocol, source, arguments.to);
     }
     let (decision, description) = match describe_decision(&policy, shop, other_shop, &flow) {
         Ok(result) => result,
@@ -109,6 +108,26 @@ pub(super) fn explain_flow(arguments: &Arguments) -> anyhow::Result<ExitCode> {
     let is_striped = is_striped(&flow, decision.class);
     print_line(describe_uplinks(&snapshot, &policy, shop, &decision, is_striped)?)?;
     Ok(ExitCode::SUCCESS)
+}
+
+/// Prints the decision about a flow whose two ends are in `shop`.
+fn explain_local_flow(
+    policy: &Policy,
+    shop: &InventoryShop,
+    protocol: u8,
+    source: SocketAddr,
+    destination: SocketAddr,
+) -> anyhow::Result<ExitCode> {
+    let rules = policy.list_local_rules(get_lan(shop));
+    let rule = rules.iter().find(|it| it.matches_flow(protocol, source.ip(), destination));
+    let reason = describe_access_rule(policy, shop, source.ip(), rule.map(|it| it.index));
+    print_line(
+        "local:   both addresses are in the shop; the rules apply if its gateway routes the flow",
+    )?;
+    if rule.is_some_and(|it| it.rule.action == Action::Deny) {
+        return print_line(format_args!("denied:  {reason}")).map(|()| ExitCode::FAILURE);
+    }
+    print_line(format_args!("allowed: {reason}")).map(|()| ExitCode::SUCCESS)
 }
 
 /// Says what each uplink of the running shop does with the flow's upstream packets, and why.
@@ -170,7 +189,9 @@ fn authorize_flow(
             format!("{denial}; unless the shop intercepts it, it follows the host's own routes")
         }
         Denial::NoService | Denial::OtherShop => denial.to_string(),
-        Denial::AccessRule { rule } => describe_access_rule(policy, shop, flow, Some(rule)),
+        Denial::AccessRule { rule } => {
+            describe_access_rule(policy, shop, flow.shop_address.ip(), Some(rule))
+        }
         Denial::GroupNotAllowed { service } | Denial::PortNotAllowed { service } => {
             format!("service {}: {denial}", policy.services()[service].name)
         }
@@ -184,13 +205,12 @@ fn get_lan(shop: &InventoryShop) -> ShopLan<'_> {
 fn describe_access_rule(
     policy: &Policy,
     shop: &InventoryShop,
-    flow: &FlowDescriptor,
+    address: IpAddr,
     rule: Option<usize>,
 ) -> String {
     let reason = rule.map_or("no access rule matches".to_owned(), |index| {
         format!("access {}", describe_match(index, &policy.document().access_rules[index].name))
     });
-    let address = flow.shop_address.ip();
     match join_items(policy.iter_segments(get_lan(shop), address), ", ") {
         _ if address.is_unspecified() => format!("{reason}; a port forward is in no segment"),
         names if names.is_empty() => format!("{reason}; {address} is in no segment"),
@@ -227,7 +247,10 @@ fn describe_decision(
     }
     let mut access = String::new();
     if !policy.document().access_rules.is_empty() {
-        access = format!("\nallowed: {}", describe_access_rule(policy, shop, flow, access_rule));
+        access = format!(
+            "\nallowed: {}",
+            describe_access_rule(policy, shop, flow.shop_address.ip(), access_rule)
+        );
     }
     let reason = match rule {
         Some(index) => describe_match(index, &policy.document().rules[index].name),

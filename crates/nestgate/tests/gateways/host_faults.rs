@@ -5,7 +5,6 @@ use std::io::{self, BufRead, BufReader, Write};
 use std::os::unix::fs::symlink;
 use std::os::unix::net::UnixDatagram;
 use std::process::{Command, Stdio};
-use std::time::Duration;
 
 use nestgate_runtime::event_log::LogEvent;
 use nestgate_wire::{PathState, PolicyVersion, Role};
@@ -205,19 +204,24 @@ fn hub_notifies_the_service_manager_when_it_serves() {
     let [socket_path, store_link] =
         ["notify", "link"].map(|name| network.get_directory().join(name));
     let manager = UnixDatagram::bind(&socket_path).unwrap();
-    let mut message = [0; 7];
+    let receive_message = || {
+        let mut message = [0; 64];
+        let length = manager.recv(&mut message).unwrap();
+        String::from_utf8_lossy(&message[..length]).into_owned()
+    };
     network.kill_gateway("hub-1");
     fs::create_dir(network.get_directory().join("empty")).unwrap();
     symlink("empty", &store_link).unwrap();
     network.replace_text("hub-1/config.toml", "../store", "../link");
     network.start_gateway_with("hub-1", |command| _ = command.env("NOTIFY_SOCKET", socket_path));
-    manager.set_read_timeout(Some(Duration::from_secs(1))).unwrap();
-    assert!(manager.recv(&mut message).is_err(), "the hub is ready without a policy");
+    manager.set_read_timeout(Some(TIMEOUT)).unwrap();
+    // Without a policy the hub is not ready, and systemd must not restart it.
+    let extension = "EXTEND_TIMEOUT_USEC=90000000";
+    assert_eq!(receive_message(), extension);
 
     network.router.run_script(&format!("ln -sfn store {}", store_link.display()));
-    manager.set_read_timeout(Some(TIMEOUT)).unwrap();
-    manager.recv(&mut message).unwrap();
-    assert_eq!(&message, b"READY=1");
+    let message = std::iter::repeat_with(receive_message).take(6).find(|it| it != extension);
+    assert_eq!(message.as_deref(), Some("READY=1"));
     for status in network.fetch_statuses("hub-1") {
         let mut connectors = status.tunnels.iter().filter(|it| it.peer_role == Role::Connector);
         assert!(connectors.any(|tunnel| tunnel.paths[0].state == PathState::Up), "{status:?}");
@@ -250,7 +254,7 @@ impl Network {
     }
 
     /// Returns the exit status and the output.
-    fn run_doctor(&self, name: &str) -> (i32, String) {
+    pub(crate) fn run_doctor(&self, name: &str) -> (i32, String) {
         self.run_on_host(name, "doctor")
     }
 
@@ -263,7 +267,7 @@ impl Network {
 
     /// Waits until the log has `text`, and asserts that `status` and `doctor` have it too.
     #[track_caller]
-    fn assert_problem_is_reported(&self, name: &str, text: &str) {
+    pub(crate) fn assert_problem_is_reported(&self, name: &str, text: &str) {
         wait_until(&format!("{name} logs {text:?}"), || self.read_log(name).contains(text));
         for subcommand in ["status", "doctor"] {
             let (_, output) = self.run_on_host(name, subcommand);

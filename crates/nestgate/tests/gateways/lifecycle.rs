@@ -57,7 +57,8 @@ fn tunnel_traffic_never_leaves_in_clear_and_rules_are_repaired() {
     cluster.send_signal("shop", Signal::SIGTERM);
     assert!(cluster.wait_for_exit("shop").success());
     assert!(!has_leaked(&cluster));
-    assert_eq!(list_rules(&cluster), cluster.lan.run_script("ip -4 rule; ip -6 rule"));
+    let guard_rules = running_rules.lines().filter(|rule| !rule.starts_with("90:"));
+    assert!(list_rules(&cluster).lines().eq(guard_rules));
 
     // A reboot removes every rule, as `cleanup` does.
     let config = cluster.deployment.get_config_path("shop");
@@ -75,6 +76,7 @@ fn tunnel_traffic_never_leaves_in_clear_and_rules_are_repaired() {
 
     cluster.shop.run_script(&format!("{NESTGATE} cleanup"));
     assert_eq!(cluster.shop.run_script("nft list ruleset"), "");
+    assert_eq!(list_rules(&cluster), cluster.lan.run_script("ip -4 rule; ip -6 rule"));
     assert!(has_leaked(&cluster), "the observer must be able to see a leak");
 }
 

@@ -142,6 +142,7 @@ fn upgrade_command_announces_a_successor_that_is_no_child_of_the_old_process() {
     let socket_path = network.get_directory().join("notify.sock");
     let service_manager = UnixDatagram::bind(&socket_path).unwrap();
     service_manager.set_read_timeout(Some(TIMEOUT)).unwrap();
+    ["hub-1", "connector-1"].into_iter().for_each(|name| network.start_gateway(name));
     network.start_gateway_with("shop-1", |command| _ = command.env("NOTIFY_SOCKET", &socket_path));
     assert!(run_upgrade(&network, "shop-1").status.success());
     assert!(network.wait_for_exit("shop-1").success());
@@ -160,7 +161,7 @@ fn upgrade_command_announces_a_successor_that_is_no_child_of_the_old_process() {
     wait_until("the successor stops", || !network.get_admin_socket("shop-1").exists());
 }
 
-fn run_upgrade(network: &Network, name: &str) -> Output {
+pub(crate) fn run_upgrade(network: &Network, name: &str) -> Output {
     let path = network.get_config_path(name);
     network
         .get_namespace(name)

@@ -211,9 +211,10 @@ impl Streams {
         // After a failed upgrade, the new process can still hold the socket. epoll would then report
         // its errors for the next stream with this index.
         _ = self.registry.deregister(&mut SourceFd(&stream.socket.as_raw_fd()));
-        if end == Some(FlowEnd::Finished)
-            && let Err(error) = stream.socket.set_linger(None)
-        {
+        if end != Some(FlowEnd::Finished) {
+            // Unlike `close`, this sends the reset while that process holds the socket.
+            _ = rustix::net::connect_unspec(&stream.socket);
+        } else if let Err(error) = stream.socket.set_linger(None) {
             debug!(%error, "cannot clear SO_LINGER");
         }
     }

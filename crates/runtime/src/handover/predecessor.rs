@@ -1,24 +1,27 @@
 //! The old process's side of a handover.
 
-use std::io::{self, Write};
+use std::io::{self, ErrorKind, Read};
 use std::net::Shutdown;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
+use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver};
-use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 use std::{env, fs, process, thread};
 
-use anyhow::Context;
-use nix::sys::signal::{Signal, killpg};
+use anyhow::{Context, bail};
 use nix::sys::socket::{getsockopt, sockopt};
 use nix::unistd::Pid;
+use socket2::SockRef;
 use tracing::{error, info};
 
 use super::descriptors::list_open_descriptors;
+use super::process::SuccessorProcess;
+use super::rollback::STATE_VARIABLE;
 use super::{Channel, FORMAT_VERSION, Offer, ProcessState, Step, TAKE_OVER_ARGUMENT};
+use crate::socket::get_unacknowledged_length;
 use crate::worker::{Command, WorkerHandle};
 
 /// The longest wait for a successor's setup, during which traffic flows.
@@ -27,8 +30,10 @@ pub(super) const SETUP_TIMEOUT: Duration = Duration::from_secs(10);
 const IMPORT_TIMEOUT: Duration = Duration::from_millis(2500);
 /// A spawned successor that has not taken over after this long is killed.
 const SUCCESSOR_TIMEOUT: Duration = Duration::from_secs(30);
-
-static HAS_HANDED_OVER: Mutex<bool> = Mutex::new(false);
+/// The time in which a successor must read the commit.
+const COMMIT_TIMEOUT: Duration = Duration::from_secs(1);
+/// The time in which the successor of a failed handover can log the cause, before it is killed.
+const EXIT_GRACE_PERIOD: Duration = Duration::from_secs(1);
 
 /// Tells a worker to send its state, and to wait for the outcome.
 pub(crate) struct ExportRequest {
@@ -50,43 +55,116 @@ impl ExportRequest {
     }
 }
 
-/// Hands the gateway to the process at the other end of `stream`, and returns its process ID.
-/// After an error, the workers continue.
-pub(crate) fn hand_over(
-    stream: UnixStream,
-    process: ProcessState,
-    workers: &[WorkerHandle],
-) -> anyhow::Result<i32> {
-    let mut has_handed_over = HAS_HANDED_OVER.lock().expect("no holder of this lock panics");
-    let process_id = getsockopt(&stream, sockopt::PeerCredentials)?.pid();
-    let successor = Channel(stream);
-    successor.set_timeout(SETUP_TIMEOUT)?;
-    let channels = send_offer(&successor, process, workers.len())?;
-    successor.wait_for_step(Step::Ready)?;
-    successor.set_timeout(IMPORT_TIMEOUT)?;
-    let paused_at = Instant::now();
-    let mut commits = Vec::new();
-    for (worker, channel) in workers.iter().zip(&channels) {
-        let (sender, commit) = mpsc::channel();
-        worker.send_command(Command::Export(ExportRequest { channel: channel.clone(), commit }));
-        commits.push(sender);
-    }
-    let result = successor.wait_for_step(Step::Imported);
-    // This ends a write in which a worker is blocked.
-    channels.iter().for_each(|channel| _ = channel.0.shutdown(Shutdown::Both));
-    result.and_then(|()| successor.send_message(&Step::Commit, &[]))?;
-    commits.iter().for_each(|commit| _ = commit.send(()));
-    *has_handed_over = true;
-    info!(
-        process_id,
-        pause_ms = paused_at.elapsed().as_millis() as u64,
-        "a new process has taken over"
-    );
-    Ok(process_id)
+/// A handover that is offered. Dropping it before the commit ends the successor, which would
+/// otherwise keep its copies of the sockets open if it hangs.
+pub(crate) struct Handover {
+    successor: Channel,
+    process_id: i32,
+    /// `None` after the commit, and for a process that this one cannot signal.
+    process: Option<SuccessorProcess>,
+    /// This end of each worker's channel.
+    channels: Vec<Arc<Channel>>,
 }
 
-/// Starts `program` with this process's arguments as a successor. Tells `client` if it exits.
-pub(crate) fn spawn_successor(program: &Path, mut client: UnixStream) -> anyhow::Result<()> {
+impl Handover {
+    /// Offers the gateway to the process at the other end of `stream`. Another thread calls
+    /// `handle_ready` if that process completes its setup.
+    pub(crate) fn start(
+        stream: UnixStream,
+        state: ProcessState,
+        worker_count: usize,
+        handle_ready: impl FnOnce(Self) + Send + 'static,
+    ) -> anyhow::Result<()> {
+        let process_id = getsockopt(&stream, sockopt::PeerCredentials)?.pid();
+        let process = SuccessorProcess::open(process_id).ok();
+        let mut handover =
+            Self { successor: Channel(stream), process_id, process, channels: Vec::new() };
+        handover.successor.set_timeout(SETUP_TIMEOUT)?;
+        thread::Builder::new().name("handover".to_owned()).spawn(move || {
+            let result =
+                send_offer(&handover.successor, state, worker_count).and_then(|channels| {
+                    handover.channels = channels;
+                    handover.successor.wait_for_step(Step::Ready)
+                });
+            if result.inspect_err(Self::log_failure).is_ok() {
+                handle_ready(handover);
+            }
+        })?;
+        Ok(())
+    }
+
+    pub(crate) fn log_failure(error: &anyhow::Error) {
+        error!("the handover failed, and this process continues: {error:#}");
+    }
+
+    /// Stops `workers` and commits, and returns the successor's process ID. After an error, they continue.
+    pub(crate) fn transfer_state(mut self, workers: &[WorkerHandle]) -> anyhow::Result<i32> {
+        self.successor.set_timeout(IMPORT_TIMEOUT)?;
+        let paused_at = Instant::now();
+        let mut commits = Vec::new();
+        for (worker, channel) in workers.iter().zip(&self.channels) {
+            let (sender, commit) = mpsc::channel();
+            worker
+                .send_command(Command::Export(ExportRequest { channel: channel.clone(), commit }));
+            commits.push(sender);
+        }
+        let result = self.successor.wait_for_step(Step::Imported);
+        // This ends a write in which a worker is blocked.
+        self.channels.iter().for_each(|channel| _ = channel.0.shutdown(Shutdown::Both));
+        result.and_then(|()| self.send_commit())?;
+        commits.iter().for_each(|commit| _ = commit.send(()));
+        self.process = None;
+        let pause_ms = paused_at.elapsed().as_millis() as u64;
+        info!(process_id = self.process_id, pause_ms, "a new process has taken over");
+        Ok(self.process_id)
+    }
+
+    /// Fails only if the successor has certainly used no socket. Linux reports a reset to the peer of
+    /// a Unix socket that is closed with unread bytes, which proves that.
+    fn send_commit(&self) -> anyhow::Result<()> {
+        self.successor.set_timeout(COMMIT_TIMEOUT)?;
+        self.successor.send_message(&Step::Commit, &[])?;
+        let wait_for_close =
+            || (&self.successor.0).read_to_end(&mut Vec::new()).map_err(|it| it.kind());
+        let mut result = wait_for_close();
+        let has_unread_commit =
+            || get_unacknowledged_length(&SockRef::from(&self.successor.0)).is_ok_and(|it| it > 0);
+        if result == Err(ErrorKind::WouldBlock)
+            && has_unread_commit()
+            && self.process.as_ref().is_some_and(SuccessorProcess::kill_process)
+        {
+            result = wait_for_close();
+        }
+        if result == Err(ErrorKind::ConnectionReset) {
+            bail!("the new process hung or exited after its import");
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Handover {
+    fn drop(&mut self) {
+        let Some(process) = self.process.take() else { return };
+        _ = thread::Builder::new().name("handover".to_owned()).spawn(move || {
+            if !process.wait_for_exit(EXIT_GRACE_PERIOD) {
+                error!("killing the new process, which hangs");
+                process.kill_process();
+            }
+        });
+    }
+}
+
+/// Why a spawned successor will not take over.
+pub(crate) enum SuccessorEnd {
+    Exited,
+    TimedOut,
+}
+
+/// Starts `program` with this process's arguments as a successor, and returns its process group.
+pub(crate) fn spawn_successor(
+    program: &Path,
+    handle_end: impl FnOnce(SuccessorEnd) + Send + 'static,
+) -> anyhow::Result<Pid> {
     let flag = format!("--{TAKE_OVER_ARGUMENT}");
     let arguments = env::args_os().skip(1).filter(|argument| *argument != *flag);
     let (mut exit_monitor, output) = UnixStream::pair()?;
@@ -98,6 +176,7 @@ pub(crate) fn spawn_successor(program: &Path, mut client: UnixStream) -> anyhow:
         .arg(program)
         .args(arguments)
         .arg(&flag)
+        .env_remove(STATE_VARIABLE)
         .stdout(OwnedFd::from(output))
         .process_group(0)
         .spawn()
@@ -105,18 +184,10 @@ pub(crate) fn spawn_successor(program: &Path, mut client: UnixStream) -> anyhow:
     let process_group = Pid::from_raw(shell.id().try_into()?);
     shell.wait()?;
     thread::Builder::new().name("successor".to_owned()).spawn(move || {
-        let has_exited = io::copy(&mut exit_monitor, &mut io::sink()).is_ok();
-        // The lock keeps a handover from committing to a process that is being killed.
-        if let Ok(false) = HAS_HANDED_OVER.lock().as_deref() {
-            if !has_exited {
-                _ = killpg(process_group, Signal::SIGKILL);
-            }
-            let outcome = if has_exited { "exited" } else { "timed out" };
-            error!("the new process {outcome} before it took over");
-            _ = writeln!(client, "the new process {outcome}; the gateway's log has the cause");
-        }
+        let result = io::copy(&mut exit_monitor, &mut io::sink());
+        handle_end(result.map_or(SuccessorEnd::TimedOut, |_| SuccessorEnd::Exited));
     })?;
-    Ok(())
+    Ok(process_group)
 }
 
 /// Returns this end of each worker's channel.

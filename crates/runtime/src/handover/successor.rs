@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use nestgate_policy::Roster;
-use nestgate_wire::PublicKey;
+use nestgate_wire::{PolicyVersion, PublicKey};
 use nix::fcntl::{FcntlArg, fcntl};
 
 use super::descriptors::set_inherited_descriptors;
@@ -23,6 +23,7 @@ const CLAIM_TIMEOUT: Duration = Duration::from_secs(5);
 pub(crate) struct Successor {
     pub(crate) roster: Option<Arc<Roster>>,
     pub(crate) installed_table: String,
+    pub(crate) rule_version: Option<PolicyVersion>,
     predecessor: Channel,
     worker_channels: Vec<Channel>,
     /// For each worker, the results of its setup and its import, and the sender of its commit.
@@ -57,11 +58,13 @@ impl Successor {
         );
         Ok(Self {
             installed_table: offer.process.installed_table,
+            rule_version: offer.process.rule_version,
             roster: offer
                 .process
                 .roster
                 .map(Roster::new)
                 .transpose()?
+                .map(|roster| roster.with_inventory_prefixes(&offer.process.inventory_prefixes))
                 .map(|roster| Arc::new(roster.with_ranges(&offer.process.shop_ranges))),
             predecessor,
             worker_channels: descriptors.map(|descriptor| Channel(descriptor.into())).collect(),
@@ -69,8 +72,13 @@ impl Successor {
         })
     }
 
+    /// The number of the predecessor's workers, until [`create_imports`](Self::create_imports).
+    pub(crate) fn get_worker_count(&self) -> usize {
+        self.worker_channels.len()
+    }
+
     pub(crate) fn create_imports(&mut self, worker_count: usize) -> anyhow::Result<Vec<Import>> {
-        let running_count = self.worker_channels.len();
+        let running_count = self.get_worker_count();
         ensure!(
             worker_count == running_count,
             "`workers` has changed from {running_count} to {worker_count}; restart the gateway"

@@ -1,66 +1,122 @@
-//! Which destinations a shop intercepts.
+//! Which destinations a gateway intercepts, given the host's routes.
 
 use std::collections::BTreeSet;
-use std::io::Write;
-use std::path::{Path, PathBuf};
-use std::sync::Mutex;
-use std::sync::atomic::{AtomicU64, Ordering};
 
 use ipnet::IpNet;
-use nestgate_control::store::replace_file;
-use nestgate_node::ShopAddresses;
-use nestgate_policy::Policy;
-use nix::net::if_::if_nametoindex;
-use tracing::warn;
+use nestgate_node::select_worker;
+use nestgate_wire::Role;
 
-use super::routing::{MAIN_TABLE, Route};
-use crate::config::InterceptConfig;
+use super::RuleInputs;
+use super::interfaces::{Interfaces, find_interface_name};
+use super::routing::{LOOPBACK_INDEX, MAIN_TABLE, PROXY_TABLE, Route, TUN_TABLE};
 
-/// In the state directory. It lets a shop that starts keep other shops' traffic off its uplinks.
-const ADDRESS_FILE_NAME: &str = "shop-addresses.json";
-
-/// What a shop's intercepted prefixes depend on.
-pub(super) struct ShopPrefixes<'a> {
-    pub(super) config: &'a InterceptConfig,
-    pub(super) uplink_interfaces: &'a [String],
-    pub(super) policy: Option<&'a Policy>,
-    pub(super) addresses: &'a ShopAddresses,
+/// The destinations and interfaces that the rules name.
+#[derive(Default)]
+pub(super) struct RulePlan {
+    /// The intercepted prefixes of each worker. Those of worker 0 can contain those of others.
+    pub(super) prefixes: Vec<Vec<IpNet>>,
+    /// A shop's own prefixes, and the parts of other prefixes that its local routes have taken.
+    pub(super) local_prefixes: Vec<IpNet>,
+    pub(super) uplink_names: BTreeSet<String>,
+    /// The interfaces that `[intercept]` lists, and the others that lead to a shop's own prefixes.
+    pub(super) lan_names: BTreeSet<String>,
 }
 
-impl ShopPrefixes<'_> {
-    /// The services and the other shops, without the shop's LAN and more specific local routes.
-    pub(super) fn compute(&self, routes: &BTreeSet<Route>) -> Vec<IpNet> {
+impl RuleInputs {
+    pub(super) fn build_plan(&self, routes: &BTreeSet<Route>) -> RulePlan {
+        let mut prefixes = self.config.prefixes.clone();
+        if self.role == Role::Shop {
+            prefixes.extend(self.iter_remote_prefixes());
+        }
+        if !self.is_policy_in_force {
+            // The disk can be older than what an earlier process has acknowledged.
+            let earlier = routes.iter().filter(|it| [PROXY_TABLE, TUN_TABLE].contains(&it.table));
+            let is_new = |prefix: &IpNet| !prefixes.iter().any(|known| known.contains(prefix));
+            let earlier: Vec<_> = earlier.map(|route| route.prefix).filter(is_new).collect();
+            prefixes.extend(earlier);
+        }
+        if self.role == Role::Shop {
+            return self.build_shop_plan(&prefixes, routes);
+        }
+        prefixes.extend(self.roster.iter().flat_map(|roster| roster.get_inventory_prefixes()));
+        let worker_count = self.workers.len().max(1);
+        let mut lists = vec![Vec::new(); worker_count];
+        lists[0] = prefixes;
+        for shop in self.roster.iter().flat_map(|roster| roster.iter()) {
+            let index = select_worker(shop.key.derive_id(), worker_count as u16);
+            lists[usize::from(index)].extend(&shop.prefixes);
+        }
+        RulePlan { prefixes: aggregate_worker_prefixes(&lists), ..RulePlan::default() }
+    }
+
+    /// Describes each route through an uplink that lies within the prefix of a service or a shop.
+    pub(super) fn list_overlaps(&self, routes: &BTreeSet<Route>) -> Vec<String> {
+        let interfaces = self.detect_interfaces(routes);
+        let own_prefixes = self.shop_addresses.own_prefixes.iter();
+        let prefixes = own_prefixes.chain(&self.config.prefixes).chain(self.iter_remote_prefixes());
+        let prefixes: Vec<_> = prefixes.collect();
+        let describe_overlap = |route: &Route| {
+            let prefix = prefixes.iter().find(|prefix| prefix.contains(&route.prefix))?;
+            let name = find_interface_name(route.interface_index)?;
+            Some(format!("{name} has a route to {}, which is in {prefix}", route.prefix))
+        };
+        let is_uplink_route = |route: &&Route| {
+            route.table == MAIN_TABLE
+                && route.prefix.prefix_len() > 0
+                && interfaces.is_uplink(route.interface_index)
+        };
+        routes.iter().filter(is_uplink_route).filter_map(describe_overlap).collect()
+    }
+
+    /// The services and the ranges of all shops.
+    fn iter_remote_prefixes(&self) -> impl Iterator<Item = &IpNet> {
         let services = self.policy.iter().flat_map(|policy| policy.services());
-        let remote = services.flat_map(|service| &service.prefixes);
-        let remote = remote.chain(&self.config.prefixes).chain(&self.addresses.shop_ranges);
-        let lans = find_indexes(&self.config.interfaces);
-        let local = self.list_local_routes(routes, &lans);
-        let remainders = remote.flat_map(|prefix| {
-            let is_preferred = |route: &&Route| {
-                let is_lan = lans.contains(&route.interface_index) && !route.has_gateway;
-                route.prefix.prefix_len() > prefix.prefix_len()
-                    || (is_lan && route.prefix == *prefix)
-            };
-            let specific = local.iter().filter(is_preferred).map(|route| &route.prefix);
-            let excluded: Vec<_> = specific.chain(&self.addresses.own_prefixes).copied().collect();
-            subtract_prefixes(*prefix, &excluded)
-        });
-        IpNet::aggregate(&remainders.collect())
+        services.flat_map(|service| &service.prefixes).chain(&self.shop_addresses.shop_ranges)
     }
 
-    /// Omits routes through an uplink's gateway: with them, its DHCP server could divert payments.
-    fn list_local_routes(&self, routes: &BTreeSet<Route>, lans: &[u32]) -> Vec<Route> {
-        let routes = routes.iter().filter(|route| route.table == MAIN_TABLE);
-        let defaults = routes.clone().filter(|route| route.prefix.prefix_len() == 0);
-        let mut uplinks = find_indexes(self.uplink_interfaces);
-        uplinks.extend(defaults.map(|route| route.interface_index).filter(|it| !lans.contains(it)));
-        let local = routes.filter(|it| !(it.has_gateway && uplinks.contains(&it.interface_index)));
-        local.copied().collect()
+    fn detect_interfaces(&self, routes: &BTreeSet<Route>) -> Interfaces {
+        Interfaces::detect(&self.config.interfaces, &self.uplink_interfaces, routes)
+    }
+
+    /// Takes the shop's LAN and the more specific local routes out of `remote_prefixes`.
+    fn build_shop_plan(&self, remote_prefixes: &[IpNet], routes: &BTreeSet<Route>) -> RulePlan {
+        let interfaces = self.detect_interfaces(routes);
+        let own_prefixes = &self.shop_addresses.own_prefixes;
+        let local_routes: Vec<_> = routes.iter().filter(|it| interfaces.is_local(it)).collect();
+        let (mut prefixes, mut local_prefixes) = (Vec::new(), own_prefixes.clone());
+        for prefix in remote_prefixes {
+            let is_preferred = |route: &&&Route| {
+                prefix.contains(&route.prefix)
+                    && (route.prefix != *prefix || interfaces.is_lan_subnet(route))
+            };
+            let specific = local_routes.iter().filter(is_preferred).map(|route| route.prefix);
+            let excluded: Vec<_> = specific.chain(own_prefixes.iter().copied()).collect();
+            prefixes.extend(subtract_prefixes(*prefix, &excluded));
+            local_prefixes.extend(excluded);
+        }
+        let own_routes = local_routes.iter().filter(|route| {
+            route.interface_index != LOOPBACK_INDEX
+                && own_prefixes.iter().any(|own| own.contains(&route.prefix))
+        });
+        let lan_names = own_routes.filter_map(|route| find_interface_name(route.interface_index));
+        let uplink_names = self.uplink_interfaces.iter().flatten().cloned();
+        RulePlan {
+            prefixes: vec![IpNet::aggregate(&prefixes)],
+            local_prefixes: IpNet::aggregate(&local_prefixes),
+            uplink_names: uplink_names.chain(interfaces.list_uplink_names()).collect(),
+            lan_names: lan_names.chain(self.config.interfaces.iter().cloned()).collect(),
+        }
     }
 }
 
-fn find_indexes(interface_names: &[String]) -> Vec<u32> {
-    interface_names.iter().flat_map(|name| if_nametoindex(name.as_str())).collect()
+/// A prefix of worker 0 that equals or lies within another worker's would take that one's route.
+fn aggregate_worker_prefixes(lists: &[Vec<IpNet>]) -> Vec<Vec<IpNet>> {
+    let mut lists: Vec<_> = lists.iter().map(IpNet::aggregate).collect();
+    let taken = BTreeSet::from_iter(lists[1..].concat());
+    lists[0].retain(|prefix| {
+        !std::iter::successors(Some(*prefix), IpNet::supernet).any(|it| taken.contains(&it))
+    });
+    lists
 }
 
 fn subtract_prefixes(prefix: IpNet, excluded: &[IpNet]) -> Vec<IpNet> {
@@ -75,40 +131,25 @@ fn subtract_prefixes(prefix: IpNet, excluded: &[IpNet]) -> Vec<IpNet> {
     halves.flat_map(|half| subtract_prefixes(half, &inside)).collect()
 }
 
-/// Returns no addresses if the file is absent or damaged. The first hub that answers replaces them.
-pub(crate) fn load_shop_addresses(state_directory: &Path) -> ShopAddresses {
-    let bytes = std::fs::read(state_directory.join(ADDRESS_FILE_NAME)).unwrap_or_default();
-    serde_json::from_slice(&bytes).unwrap_or_default()
-}
-
-/// Writes on a thread of its own, because the disk can block.
-pub(super) fn save_shop_addresses(state_directory: &Path, addresses: &ShopAddresses) {
-    static CALL_COUNT: AtomicU64 = AtomicU64::new(0);
-    static WRITE_LOCK: Mutex<()> = Mutex::new(());
-    let call_count = CALL_COUNT.fetch_add(1, Ordering::SeqCst) + 1;
-    let path: PathBuf = state_directory.join(ADDRESS_FILE_NAME);
-    let bytes = serde_json::to_vec(addresses).expect("prefixes have a JSON form");
-    let _ = std::thread::Builder::new().name("shop-addresses".to_owned()).spawn(move || {
-        let _lock = WRITE_LOCK.lock();
-        let is_latest = CALL_COUNT.load(Ordering::SeqCst) == call_count;
-        if is_latest && let Err(error) = replace_file(&path, |file| file.write_all(&bytes)) {
-            warn!("cannot save the shop's addresses: {error:#}");
-        }
-    });
-}
-
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use nestgate_node::ShopAddresses;
+    use nestgate_policy::SigningKey;
 
-    #[test]
-    fn longest_prefix_decides_between_the_tunnel_and_local_routes() {
+    use super::*;
+    use crate::config::{GatewayConfig, InterceptConfig};
+
+    /// Returns whether each address is intercepted, given the `interface` of the only uplink.
+    fn list_interceptions<const N: usize>(uplink: Option<&str>, addresses: [&str; N]) -> [bool; N] {
         let parse = |texts: &[&str]| texts.iter().map(|text| text.parse().unwrap()).collect();
         let config = InterceptConfig {
             prefixes: parse(&["10.0.0.0/8", "10.50.7.0/24"]),
             ..Default::default()
         };
-        let addresses = ShopAddresses {
+        let policy_key = SigningKey::from_seed([1; 32]).derive_verifying_key();
+        let gateway = GatewayConfig::new(Role::Shop, "shop", policy_key);
+        let mut inputs = RuleInputs::load(&gateway, config, vec![uplink.map(str::to_owned)]);
+        inputs.shop_addresses = ShopAddresses {
             own_prefixes: parse(&["172.16.1.0/24"]),
             shop_ranges: parse(&["172.16.0.0/22"]),
         };
@@ -123,24 +164,30 @@ mod tests {
             let prefix = prefix.parse().unwrap();
             Route { table: MAIN_TABLE, prefix, metric: 0, interface_index, has_gateway }
         });
-        let inputs = ShopPrefixes {
-            config: &config,
-            uplink_interfaces: &[],
-            policy: None,
-            addresses: &addresses,
-        };
-        let prefixes = inputs.compute(&routes.into());
-        for (address, expected) in [
-            ("10.2.0.1", false),
-            ("10.2.0.4", true),
-            ("10.0.5.7", true),
-            ("10.50.6.1", false),
-            ("10.50.7.1", true),
-            ("172.16.1.9", false),
-            ("172.16.2.9", true),
-        ] {
+        let prefixes = inputs.build_plan(&routes.into()).prefixes.concat();
+        addresses.map(|address| {
             let address: std::net::IpAddr = address.parse().unwrap();
-            assert_eq!(prefixes.iter().any(|it| it.contains(&address)), expected, "{address}");
-        }
+            prefixes.iter().any(|prefix| prefix.contains(&address))
+        })
+    }
+
+    #[test]
+    fn only_local_routes_win_over_a_shorter_intercepted_prefix() {
+        let intercepted = ["10.2.0.1", "10.2.0.4", "10.0.5.7", "10.50.7.1", "172.16.2.9"];
+        assert_eq!(list_interceptions(Some("absent"), intercepted), [true; 5]);
+        assert_eq!(list_interceptions(Some("absent"), ["10.50.6.1", "172.16.1.9"]), [false; 2]);
+    }
+
+    #[test]
+    fn first_worker_keeps_only_prefixes_that_are_shorter_than_another_workers() {
+        let parse = |text: &str| Vec::from_iter(text.split(' ').map(|it| it.parse().unwrap()));
+        let others = "10.1.0.0/24 10.2.0.0/24 10.3.0.0/24";
+        let lists = ["10.1.0.0/24 10.2.0.0/25 10.3.0.0/16", others].map(parse);
+        assert_eq!(aggregate_worker_prefixes(&lists), ["10.3.0.0/16", others].map(parse));
+    }
+
+    #[test]
+    fn unlisted_interface_can_be_an_unnamed_uplink() {
+        assert_eq!(list_interceptions(None, ["10.50.6.1", "172.16.1.9"]), [true, false]);
     }
 }

@@ -20,7 +20,8 @@ use crate::netlink::{HEADER_LENGTH, RouteSocket};
 /// Delivers packets with [`PROXY_MARK`] locally. It has no default route, because with
 /// `src_valid_mark=1` that would make every source address look like the host's own.
 pub(super) const PROXY_TABLE: u32 = 28263;
-/// Leads to the TUN devices.
+/// Leads to the TUN devices. Below those routes it has unreachable ones, which outlast both the
+/// process and the nftables tables.
 pub(super) const TUN_TABLE: u32 = 28264;
 /// No rule refers to it. A connector publishes in it the routes for a routing daemon to announce.
 pub(super) const PUBLISHED_TABLE: u32 = 28265;
@@ -28,6 +29,12 @@ pub(super) const MAIN_TABLE: u32 = libc::RT_TABLE_MAIN as u32;
 /// The metric that the kernel gives an IPv6 route by default.
 pub(super) const DEFAULT_METRIC: u32 = 1024;
 pub(super) const LOOPBACK_INDEX: u32 = 1;
+/// The `interface_index` of an unreachable route.
+const NO_INTERFACE: u32 = 0;
+/// The priorities of the routing rules.
+const PROXY_PRIORITY: u32 = 90;
+const TUN_PRIORITY: u32 = 91;
+const BARRIER_PRIORITY: u32 = 92;
 /// Indexed by `is_ipv6`.
 const FAMILIES: [AddressFamily; 2] = [AddressFamily::Inet, AddressFamily::Inet6];
 
@@ -41,6 +48,25 @@ pub(super) struct Route {
     pub(super) has_gateway: bool,
 }
 
+impl Route {
+    /// The route that refuses packets for `prefix` while it has no route to a TUN device.
+    pub(super) fn for_guard(prefix: IpNet) -> Self {
+        let metric = 2 * DEFAULT_METRIC;
+        Self { table: TUN_TABLE, prefix, metric, interface_index: NO_INTERFACE, has_gateway: false }
+    }
+
+    pub(super) fn is_own(&self) -> bool {
+        (PROXY_TABLE..=PUBLISHED_TABLE).contains(&self.table)
+    }
+}
+
+/// A routing rule that refuses unmarked packets from `interface_name` to `destination`.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Barrier {
+    pub(super) interface_name: String,
+    pub(super) destination: IpNet,
+}
+
 pub(super) struct RoutingTables(RouteSocket);
 
 impl RoutingTables {
@@ -48,7 +74,7 @@ impl RoutingTables {
         RouteSocket::open().map(Self).context("cannot open an rtnetlink socket")
     }
 
-    /// The unicast and local routes of all tables.
+    /// The unicast and local routes of all tables, and the gateway's unreachable ones.
     pub(super) fn list_routes(&self) -> anyhow::Result<BTreeSet<Route>> {
         let mut routes = BTreeSet::new();
         let request = RouteNetlinkMessage::GetRoute(RouteMessage::default());
@@ -68,11 +94,18 @@ impl RoutingTables {
     ) -> anyhow::Result<()> {
         for route in expected.difference(present) {
             let request = RouteNetlinkMessage::NewRoute(build_route(route));
-            self.send_change(request, NLM_F_CREATE | NLM_F_REPLACE, &[])
-                .with_context(|| format!("cannot add {route:?}"))?;
+            // On a host without IPv6, no IPv6 packet needs to be refused.
+            let no_ipv6 = [libc::EOPNOTSUPP, libc::EAFNOSUPPORT];
+            let is_optional =
+                route.interface_index == NO_INTERFACE && route.prefix.addr().is_ipv6();
+            self.send_change(
+                request,
+                NLM_F_CREATE | NLM_F_REPLACE,
+                if is_optional { &no_ipv6 } else { &[] },
+            )
+            .with_context(|| format!("cannot add {route:?}"))?;
         }
-        let is_own = |route: &&Route| (PROXY_TABLE..=PUBLISHED_TABLE).contains(&route.table);
-        for route in present.difference(expected).filter(is_own) {
+        for route in present.difference(expected).filter(|route| route.is_own()) {
             self.send_change(RouteNetlinkMessage::DelRoute(build_route(route)), 0, &[libc::ESRCH])
                 .with_context(|| format!("cannot delete {route:?}"))?;
         }
@@ -89,24 +122,71 @@ impl RoutingTables {
             .with_context(|| format!("cannot enable the interface with index {interface_index}"))
     }
 
-    /// Adds the routing rules that are missing.
+    /// Adds the routing rules of a running gateway that are missing.
     pub(super) fn add_rules(&self, is_ipv6: bool) -> anyhow::Result<()> {
-        for rule in build_rules(FAMILIES[usize::from(is_ipv6)]) {
-            let request = RouteNetlinkMessage::NewRule(rule);
-            self.send_change(request, NLM_F_CREATE | NLM_F_EXCL, &[libc::EEXIST])
-                .context("cannot add a routing rule")?;
+        build_rules(FAMILIES[usize::from(is_ipv6)]).into_iter().try_for_each(|it| self.add_rule(it))
+    }
+
+    /// Leaves only the rules and the routes that make `prefixes` unreachable.
+    pub(super) fn set_guard(&self, prefixes: &[IpNet]) -> anyhow::Result<()> {
+        let routes = prefixes.iter().copied().map(Route::for_guard).collect();
+        self.set_routes(&self.list_routes()?, &routes)?;
+        for family in FAMILIES {
+            let [proxy_rule, tun_rule] = build_rules(family);
+            self.delete_rule(proxy_rule)?;
+            if prefixes.iter().any(|prefix| family == prefix.addr().into()) {
+                self.add_rule(tun_rule)?;
+            } else {
+                self.delete_rule(tun_rule)?;
+            }
         }
         Ok(())
     }
 
-    /// Removes the routing rules and the routes.
-    pub(super) fn remove_all(&self) -> anyhow::Result<()> {
-        let absent = [libc::ENOENT, libc::EAFNOSUPPORT];
-        for rule in FAMILIES.into_iter().flat_map(build_rules) {
-            self.send_change(RouteNetlinkMessage::DelRule(rule), 0, &absent)
-                .context("cannot delete a routing rule")?;
-        }
-        self.set_routes(&self.list_routes()?, &BTreeSet::new())
+    /// Makes the kernel hold exactly the barriers in `expected`.
+    pub(super) fn set_barriers(&self, expected: &BTreeSet<Barrier>) -> anyhow::Result<()> {
+        let present = self.list_rules()?.into_iter().filter_map(parse_barrier).collect();
+        expected.difference(&present).try_for_each(|it| self.add_rule(build_barrier(it)))?;
+        present.difference(expected).try_for_each(|it| self.delete_rule(build_barrier(it)))
+    }
+
+    /// Returns one of `prefixes` that would follow the main table, given the kernel's `routes`.
+    pub(super) fn find_unguarded_prefix(
+        &self,
+        routes: &BTreeSet<Route>,
+        prefixes: &[IpNet],
+    ) -> anyhow::Result<Option<IpNet>> {
+        let mut rules = self.list_rules()?;
+        rules.retain(|rule| rule.attributes.contains(&RuleAttribute::Table(TUN_TABLE)));
+        let guards = routes.iter().filter(|route| **route == Route::for_guard(route.prefix));
+        let guards = IpNet::aggregate(&guards.map(|route| route.prefix).collect());
+        let is_guarded = |prefix: &IpNet| {
+            rules.iter().any(|rule| rule.header.family == prefix.addr().into())
+                && guards.iter().any(|guard| guard.contains(prefix))
+        };
+        Ok(prefixes.iter().copied().find(|prefix| !is_guarded(prefix)))
+    }
+
+    fn list_rules(&self) -> anyhow::Result<Vec<RuleMessage>> {
+        let mut rules = Vec::new();
+        let request = RouteNetlinkMessage::GetRule(RuleMessage::default());
+        let result = self.0.send_request(request, NLM_F_DUMP, |answer| {
+            if let RouteNetlinkMessage::NewRule(message) = answer {
+                rules.push(message);
+            }
+        });
+        result.context("cannot list the routing rules").map(|()| rules)
+    }
+
+    fn add_rule(&self, rule: RuleMessage) -> anyhow::Result<()> {
+        let request = RouteNetlinkMessage::NewRule(rule);
+        self.send_change(request, NLM_F_CREATE | NLM_F_EXCL, &[libc::EEXIST, libc::EAFNOSUPPORT])
+            .context("cannot add a routing rule")
+    }
+
+    fn delete_rule(&self, rule: RuleMessage) -> anyhow::Result<()> {
+        self.send_change(RouteNetlinkMessage::DelRule(rule), 0, &[libc::ENOENT, libc::EAFNOSUPPORT])
+            .context("cannot delete a routing rule")
     }
 
     fn send_change(
@@ -147,9 +227,40 @@ fn build_rules(family: AddressFamily) -> [RuleMessage; 2] {
         rule
     };
     [
-        build_rule(90, PROXY_TABLE, RuleFlags::empty(), PROXY_MARK, u32::MAX),
-        build_rule(91, TUN_TABLE, RuleFlags::Invert, BYPASS_MARK, BYPASS_MASK),
+        build_rule(PROXY_PRIORITY, PROXY_TABLE, RuleFlags::empty(), PROXY_MARK, u32::MAX),
+        build_rule(TUN_PRIORITY, TUN_TABLE, RuleFlags::Invert, BYPASS_MARK, BYPASS_MASK),
     ]
+}
+
+fn build_barrier(barrier: &Barrier) -> RuleMessage {
+    let mut rule = RuleMessage::default();
+    rule.header.family = barrier.destination.addr().into();
+    rule.header.action = RuleAction::Prohibit;
+    rule.header.dst_len = barrier.destination.prefix_len();
+    rule.attributes = vec![
+        RuleAttribute::Priority(BARRIER_PRIORITY),
+        RuleAttribute::IifName(barrier.interface_name.clone()),
+        RuleAttribute::Destination(barrier.destination.addr()),
+        RuleAttribute::FwMark(0),
+        RuleAttribute::FwMask(u32::MAX),
+        RuleAttribute::Protocol(RouteProtocol::Kernel),
+    ];
+    rule
+}
+
+fn parse_barrier(rule: RuleMessage) -> Option<Barrier> {
+    let is_own = rule.attributes.contains(&RuleAttribute::Priority(BARRIER_PRIORITY))
+        && rule.attributes.contains(&RuleAttribute::Protocol(RouteProtocol::Kernel));
+    let (mut interface_name, mut address) = (None, None);
+    for attribute in rule.attributes.into_iter().filter(|_| is_own) {
+        match attribute {
+            RuleAttribute::IifName(name) => interface_name = Some(name),
+            RuleAttribute::Destination(value) => address = Some(value),
+            _ => {}
+        }
+    }
+    let destination = IpNet::new(address?, rule.header.dst_len).ok()?;
+    Some(Barrier { interface_name: interface_name?, destination })
 }
 
 fn build_route(route: &Route) -> RouteMessage {
@@ -157,9 +268,15 @@ fn build_route(route: &Route) -> RouteMessage {
     let header = &mut message.header;
     header.address_family = route.prefix.addr().into();
     header.destination_prefix_length = route.prefix.prefix_len();
-    let is_local = route.table == PROXY_TABLE;
-    header.kind = if is_local { RouteType::Local } else { RouteType::Unicast };
-    header.scope = if is_local { RouteScope::Host } else { RouteScope::Link };
+    // The kernel's lookup of a next hop skips the scope `universe`, so an uplink can have a gateway
+    // inside an unreachable prefix.
+    (header.kind, header.scope) = match route {
+        Route { table: PROXY_TABLE, .. } => (RouteType::Local, RouteScope::Host),
+        Route { interface_index: NO_INTERFACE, .. } => {
+            (RouteType::Unreachable, RouteScope::Universe)
+        }
+        _ => (RouteType::Unicast, RouteScope::Link),
+    };
     // systemd-networkd removes the routes and rules of other programs, except for the kernel's.
     // Routing daemons ignore exactly those.
     let is_published = route.table == PUBLISHED_TABLE;
@@ -204,5 +321,13 @@ fn parse_route(message: RouteMessage) -> Option<Route> {
     }
     route.prefix = IpNet::new(address, header.destination_prefix_length).ok()?;
     let is_cached = header.flags.contains(RouteFlags::Cloned);
-    (matches!(header.kind, RouteType::Unicast | RouteType::Local) && !is_cached).then_some(route)
+    match header.kind {
+        _ if is_cached => None,
+        RouteType::Unicast | RouteType::Local => Some(route),
+        // An unreachable IPv6 route is listed with the loopback interface.
+        RouteType::Unreachable if route.is_own() => {
+            Some(Route { interface_index: NO_INTERFACE, ..route })
+        }
+        _ => None,
+    }
 }

@@ -1,16 +1,17 @@
 //! The text of the nftables table.
 
+use std::collections::BTreeSet;
 use std::fmt::Display;
 
 use ipnet::IpNet;
 use nestgate_policy::{Opener, PortRange, Protocol, Rule, is_same_name};
 use nestgate_wire::Role;
 
+use super::prefixes::RulePlan;
 use super::{
     BYPASS_MARK, BYPASS_MASK, PROXY_MARK, REPLY_MARK, RuleInputs, SYN_MARK, TRANSIT_MARK, TUN_MTU,
     TUN_NAME_PREFIX,
 };
-use crate::config::InterceptConfig;
 
 /// Deletes the tables if they exist. What follows in a file is applied in the same transaction.
 pub(super) const DELETE_TABLE: &str = "table inet nestgate\ndelete table inet nestgate
@@ -19,23 +20,28 @@ table ip6 nestgate_syn\ndelete table ip6 nestgate_syn\n";
 /// The most datagram flows with a preserved source whose answers are recognized.
 const MAX_REPLY_FLOWS: usize = 262_144;
 const REJECT: &str = "reject with icmpx host-unreachable";
+/// What the host needs to keep an uplink whose subnet lies within an intercepted prefix.
+const LINK_MAINTENANCE: [&str; 2] = [
+    "icmpv6 type { nd-neighbor-solicit, nd-neighbor-advert } accept",
+    "udp sport 68 udp dport 67 accept",
+];
 
 /// The nftables names of an address family.
-struct Family {
-    header: &'static str,
+pub(super) struct Family {
+    pub(super) header: &'static str,
     address_type: &'static str,
     loopback: &'static str,
     is_ipv6: bool,
 }
 
-const FAMILIES: [Family; 2] = [
+pub(super) const FAMILIES: [Family; 2] = [
     Family { header: "ip", address_type: "ipv4_addr", loopback: "127.0.0.1", is_ipv6: false },
     Family { header: "ip6", address_type: "ipv6_addr", loopback: "[::1]", is_ipv6: true },
 ];
 
-/// The table of a running gateway. `prefixes` has one list per worker.
-pub(super) fn build_table(inputs: &RuleInputs, prefixes: &[Vec<IpNet>]) -> String {
-    let mut items = build_guard(prefixes, &[]);
+/// The table of a running gateway.
+pub(super) fn build_table(inputs: &RuleInputs, plan: &RulePlan) -> String {
+    let mut items = build_guard(plan, &[]);
     let shops = inputs.roster.iter().flat_map(|roster| roster.iter());
     let shop_prefixes: Vec<_> = shops.flat_map(|shop| shop.prefixes.clone()).collect();
     for family @ Family { header, address_type, .. } in &FAMILIES {
@@ -44,7 +50,7 @@ pub(super) fn build_table(inputs: &RuleInputs, prefixes: &[Vec<IpNet>]) -> Strin
             "set replies_{header} {{ type {key} . {key}; flags dynamic, timeout; timeout 5m; size {MAX_REPLY_FLOWS}; }}"
         ));
         items.push(family.build_set("shops", &shop_prefixes));
-        for (index, list) in prefixes.iter().enumerate().skip(1) {
+        for (index, list) in plan.prefixes.iter().enumerate().skip(1) {
             items.push(family.build_set(&format!("worker{index}"), list));
         }
     }
@@ -56,16 +62,13 @@ pub(super) fn build_table(inputs: &RuleInputs, prefixes: &[Vec<IpNet>]) -> Strin
     let output = [
         remember_replies,
         build_connector_output(inputs),
-        build_containment(inputs),
+        LINK_MAINTENANCE.map(str::to_owned).into(),
+        build_containment(plan),
         vec![format!("meta mark & {BYPASS_MASK} == {BYPASS_MARK} accept")],
         build_for_tunnel_prefixes("fib daddr type != local jump classify"),
     ];
     items.extend([
-        build_chain(
-            "containment",
-            Some("filter hook forward priority filter"),
-            &build_containment(inputs),
-        ),
+        build_containment_chain(inputs, plan),
         build_chain("classify", None, &build_classification(inputs)),
         build_chain("proxy", None, &build_proxy_rules(inputs)),
         build_chain("intercept", None, &build_interception(inputs)),
@@ -156,33 +159,41 @@ fn build_connector_output(inputs: &RuleInputs) -> Vec<String> {
     FAMILIES.iter().filter(|_| inputs.role == Role::Connector).flat_map(build_rules).collect()
 }
 
-/// Keeps packets for those of a shop's own addresses that have no route off its uplinks.
-fn build_containment(inputs: &RuleInputs) -> Vec<String> {
-    let uplinks: Vec<_> = inputs.uplink_interfaces.iter().map(|name| format!("{name:?}")).collect();
-    let build_rule = |family: &Family| {
-        let prefixes = family.format_prefixes(&inputs.shop_addresses.own_prefixes)?;
-        Some(format!(
-            "{} daddr {prefixes} oifname {} {REJECT}",
-            family.header,
-            format_list(&uplinks)?
-        ))
+/// Keeps packets for a shop's local addresses off its uplinks, whatever routes those have.
+fn build_containment(plan: &RulePlan) -> Vec<String> {
+    let build_rule = |family @ Family { header, .. }: &Family| {
+        let prefixes = family.format_prefixes(&plan.local_prefixes)?;
+        let uplinks = format_names(&plan.uplink_names)?;
+        Some(format!("{header} daddr {prefixes} oifname {uplinks} {REJECT}"))
     };
     FAMILIES.iter().filter_map(build_rule).collect()
 }
 
-/// The table of a stopped gateway, which only rejects tunnel traffic.
-pub(super) fn build_guard_table(
-    role: Role,
-    config: &InterceptConfig,
-    prefixes: &[Vec<IpNet>],
-) -> String {
-    // No process follows a stopped shop's routes, and a service's prefix can cover its LAN.
-    let lan_interfaces = if role == Role::Shop { &config.interfaces[..] } else { &[] };
-    wrap_table(&build_guard(prefixes, lan_interfaces))
+/// Also drops what comes from an uplink with the address of a service or a shop, because the
+/// uplinks' reverse-path filter is loose.
+fn build_containment_chain(inputs: &RuleInputs, plan: &RulePlan) -> String {
+    let mut rules = build_containment(plan);
+    for uplinks in format_names(&plan.uplink_names).iter() {
+        for family @ Family { header, .. } in &FAMILIES {
+            let own = family.format_prefixes(&inputs.shop_addresses.own_prefixes);
+            let sources = own.into_iter().chain([format!("@tunnel_{header}")]);
+            rules.extend(sources.map(|it| format!("iifname {uplinks} {header} saddr {it} drop")));
+        }
+    }
+    build_chain("containment", Some("filter hook forward priority filter"), &rules)
 }
 
-fn build_guard(prefixes: &[Vec<IpNet>], lan_interfaces: &[String]) -> Vec<String> {
-    let all_prefixes = prefixes.concat();
+/// The table of a stopped gateway, which only rejects tunnel traffic.
+pub(super) fn build_guard_table(inputs: &RuleInputs, plan: &RulePlan) -> String {
+    // No process follows a stopped shop's routes, and a service's prefix can cover its LAN.
+    let lans = if inputs.role == Role::Shop { &inputs.config.interfaces[..] } else { &[] };
+    let mut items = build_guard(plan, lans);
+    items.push(build_containment_chain(inputs, plan));
+    wrap_table(&items)
+}
+
+fn build_guard(plan: &RulePlan, lan_interfaces: &[String]) -> Vec<String> {
+    let all_prefixes = plan.prefixes.concat();
     let mut items = Vec::from(FAMILIES.map(|family| family.build_set("tunnel", &all_prefixes)));
     let mut guard =
         Vec::from_iter(lan_interfaces.iter().map(|name| format!("oifname {name:?} accept")));
@@ -197,7 +208,9 @@ fn build_guard(prefixes: &[Vec<IpNet>], lan_interfaces: &[String]) -> Vec<String
     items.push(build_chain("guard", None, &guard));
     for hook in ["forward", "output"] {
         let kind = format!("filter hook {hook} priority filter");
-        let rules = build_for_tunnel_prefixes("goto guard");
+        let exceptions = LINK_MAINTENANCE.iter().filter(|_| hook == "output");
+        let mut rules = Vec::from_iter(exceptions.map(ToString::to_string));
+        rules.extend(build_for_tunnel_prefixes("goto guard"));
         items.push(build_chain(&format!("guard_{hook}"), Some(&kind), &rules));
     }
     // Another program may have removed the routing rule that keeps these packets on the host.
@@ -212,7 +225,9 @@ fn build_guard(prefixes: &[Vec<IpNet>], lan_interfaces: &[String]) -> Vec<String
 /// Drops packets from other interfaces, and delivers those of the gateway's TCP connections.
 fn build_interception(inputs: &RuleInputs) -> Vec<String> {
     let mut rules = vec!["fib daddr type local accept".to_owned()];
-    rules.extend(inputs.uplink_interfaces.iter().map(|name| format!("iifname {name:?} drop")));
+    rules.extend(
+        inputs.uplink_interfaces.iter().flatten().map(|name| format!("iifname {name:?} drop")),
+    );
     if !inputs.config.interfaces.is_empty() {
         let others = inputs.config.interfaces.iter().map(|name| format!(" iifname != {name:?}"));
         rules.push(format!("iifname != \"lo\"{} drop", others.collect::<String>()));
@@ -273,7 +288,7 @@ fn build_classification(inputs: &RuleInputs) -> Vec<String> {
         }));
     }
     rules.extend([format!("meta l4proto tcp {proxy}"), "meta l4proto != udp return".to_owned()]);
-    let is_group_known = inputs.role != Role::Shop || inputs.group.is_some();
+    let is_group_known = inputs.role != Role::Shop || inputs.is_policy_in_force;
     let Some(policy) = inputs.policy.as_ref().filter(|_| has_tun && is_group_known) else {
         rules.push(proxy);
         return rules;
@@ -339,14 +354,14 @@ impl Family {
         Some(terms.join(" "))
     }
 
-    fn format_prefixes(&self, prefixes: &[IpNet]) -> Option<String> {
+    pub(super) fn format_prefixes(&self, prefixes: &[IpNet]) -> Option<String> {
         let mut prefixes = IpNet::aggregate(&prefixes.to_vec());
         prefixes.retain(|prefix| prefix.addr().is_ipv6() == self.is_ipv6);
         format_list(&prefixes)
     }
 }
 
-fn format_ports(ranges: &[PortRange]) -> Option<String> {
+pub(super) fn format_ports(ranges: &[PortRange]) -> Option<String> {
     let format_range = |PortRange { first, last }: &PortRange| {
         if first == last { first.to_string() } else { format!("{first}-{last}") }
     };
@@ -354,9 +369,14 @@ fn format_ports(ranges: &[PortRange]) -> Option<String> {
 }
 
 /// An anonymous set; `None` if `values` is empty, which nftables does not allow.
-fn format_list(values: &[impl Display]) -> Option<String> {
+pub(super) fn format_list(values: &[impl Display]) -> Option<String> {
     let values: Vec<_> = values.iter().map(ToString::to_string).collect();
     (!values.is_empty()).then(|| format!("{{ {} }}", values.join(", ")))
+}
+
+/// An anonymous set of interface names; `None` if there are none.
+pub(super) fn format_names(names: &BTreeSet<String>) -> Option<String> {
+    format_list(&Vec::from_iter(names.iter().map(|name| format!("{name:?}"))))
 }
 
 fn build_for_families(build_rule: impl Fn(&str) -> String) -> Vec<String> {
@@ -367,7 +387,7 @@ fn build_for_tunnel_prefixes(statement: &str) -> Vec<String> {
     build_for_families(|header| format!("{header} daddr @tunnel_{header} {statement}"))
 }
 
-fn build_chain(name: &str, kind: Option<&str>, rules: &[String]) -> String {
+pub(super) fn build_chain(name: &str, kind: Option<&str>, rules: &[String]) -> String {
     let kind = kind.map(|kind| format!("type {kind};")).unwrap_or_default();
     format!("chain {name} {{ {kind}\n{}\n}}", rules.join("\n"))
 }

@@ -22,6 +22,10 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// A hub or a connector that has a policy is ready after this time even without a peer, because one
 /// of the two starts first. It exceeds the interval at which connectors dial a hub.
 const PEER_TIMEOUT: Duration = Duration::from_secs(5);
+/// While its workers answer, a gateway that waits for the store renews its start timeout this often.
+const EXTENSION_INTERVAL: Duration = Duration::from_secs(5);
+/// systemd's default for `TimeoutStartSec`.
+const START_TIMEOUT: Duration = Duration::from_secs(90);
 
 pub(super) struct Monitor {
     role: Role,
@@ -29,6 +33,8 @@ pub(super) struct Monitor {
     versions: Arc<VersionLog>,
     firewall: FirewallMonitor,
     policy_applied_at: Option<Instant>,
+    /// When the start timeout was last renewed.
+    extended_at: Instant,
     is_ready: bool,
 }
 
@@ -44,6 +50,7 @@ impl Monitor {
             versions,
             firewall: FirewallMonitor::new(),
             policy_applied_at: None,
+            extended_at: Instant::now(),
             is_ready: false,
         };
         let run_checks = move || loop {
@@ -63,21 +70,32 @@ impl Monitor {
         let Ok(workers) = self.source.collect_statuses() else { return };
         let fault = workers.iter().find_map(find_connectivity_fault);
         self.source.health.record_check(Subject::CONNECTIVITY, fault);
-        if !self.is_ready && self.can_serve(&workers) {
-            self.is_ready = true;
+        if self.is_ready {
+            return;
+        }
+        self.is_ready = self.can_serve(&workers);
+        if self.is_ready {
             notify_service_manager("READY=1");
+        } else if self.extended_at.elapsed() >= EXTENSION_INTERVAL {
+            self.extended_at = Instant::now();
+            notify_service_manager(&format!("EXTEND_TIMEOUT_USEC={}", START_TIMEOUT.as_micros()));
         }
     }
 
     fn check_host(&mut self) {
         let SnapshotSource { health, log, .. } = &self.source;
-        let fault = self.versions.find_unacknowledged_version().map(|version| {
+        let unacknowledged = self.versions.find_unacknowledged_version();
+        let uninstalled = unacknowledged.filter(|version| self.versions.are_rules_older(*version));
+        let fault = unacknowledged.filter(|_| uninstalled.is_none()).map(|version| {
             format!("policy version {version} is in force but unacknowledged, because it cannot be written to the disk")
         });
         health.record_check(Subject::STATE_DIRECTORY, fault);
         health.record_check(Subject::FLOW_LOG, log.get_failure());
         if self.role != Role::Hub {
-            health.record_check(Subject::FIREWALL, self.firewall.find_fault());
+            let fault = uninstalled.map(|version| {
+                format!("policy version {version} is unacknowledged, because its rules cannot be installed; the log has the cause")
+            });
+            health.record_check(Subject::FIREWALL, self.firewall.find_fault().or(fault));
         }
     }
 
@@ -106,7 +124,7 @@ impl Monitor {
 }
 
 /// Implements sd_notify(3), for units with `Type=notify`.
-pub(super) fn notify_service_manager(state: &str) {
+pub(crate) fn notify_service_manager(state: &str) {
     let Ok(path) = std::env::var("NOTIFY_SOCKET") else { return };
     let address = match path.strip_prefix('@') {
         Some(name) => SocketAddr::from_abstract_name(name),

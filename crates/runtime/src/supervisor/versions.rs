@@ -16,12 +16,29 @@ pub(super) struct VersionLog {
     log: EventLog,
     applied: Mutex<Vec<PolicyVersion>>,
     acknowledged: Mutex<Vec<PolicyVersion>>,
+    /// The version of the kernel's rules; `None` if the gateway installs none.
+    rule_version: Mutex<Option<PolicyVersion>>,
 }
 
 impl VersionLog {
     pub(super) fn new(log: EventLog, worker_count: usize) -> Self {
         let create_versions = || Mutex::new(vec![PolicyVersion::default(); worker_count]);
-        Self { log, applied: create_versions(), acknowledged: create_versions() }
+        let rule_version = Mutex::new(None);
+        Self { log, applied: create_versions(), acknowledged: create_versions(), rule_version }
+    }
+
+    /// Returns whether `version` is higher than the previous one.
+    pub(super) fn set_rule_version(&self, version: PolicyVersion) -> bool {
+        let mut current = self.rule_version.lock().expect("no holder of this lock panics");
+        current.replace(version) < Some(version)
+    }
+
+    /// Whether the kernel's rules are older than `version`.
+    pub(super) fn are_rules_older(&self, version: PolicyVersion) -> bool {
+        self.rule_version
+            .lock()
+            .expect("no holder of this lock panics")
+            .is_some_and(|it| it < version)
     }
 
     /// Returns the version in force, unless it is acknowledged.
@@ -47,7 +64,8 @@ impl VersionLog {
                     info!(%version, "applied a policy");
                     self.log.record_events([LogEvent::PolicyApplied { version }]);
                 });
-                (index == 0).then_some(Notification::PolicyApplied(policy, group))
+                (index == 0)
+                    .then_some(Notification::RuleEvent(Event::PolicyApplied { policy, group }))
             }
             WorkerEvent::Event(Event::PolicyAcknowledged(version)) => {
                 update_version(&self.acknowledged, index, version, |version| {

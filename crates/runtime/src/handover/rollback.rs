@@ -1,0 +1,196 @@
+//! Undoes an `upgrade` whose new process carries no traffic.
+//!
+//! After the commit, the old process executes its own program file again, which the kernel keeps even
+//! if a package has replaced it. That closes all of its sockets. It then watches the new process,
+//! and either exits or becomes the gateway again, with the configuration that it had.
+
+use std::io::{self, Write};
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::net::UnixStream;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+use std::{env, process, thread};
+
+use anyhow::{Context, anyhow};
+use nestgate_node::Status;
+use nestgate_wire::Role;
+use nix::sys::signal::{SigSet, Signal};
+use nix::sys::signalfd::{SfdFlags, SignalFd};
+use serde::{Deserialize, Serialize};
+use tracing::{error, info};
+
+use super::process::SuccessorProcess;
+use crate::admin::{UPGRADE_CONFIRMATION, fetch_status, request_upgrade};
+use crate::config::ConfigFile;
+use crate::gateway::Start;
+use crate::health::{find_connectivity_fault, has_working_tunnel};
+use crate::supervisor::notify_service_manager;
+
+/// The environment variable that carries a [`RollbackState`] through `exec`.
+pub(super) const STATE_VARIABLE: &str = "NESTGATE_ROLLBACK_STATE";
+/// The time in which a new process must connect. That takes five round trips, or 3 s by satellite.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// Part of the answer to an `upgrade` that is being undone.
+const ROLLBACK_NOTICE: &str = "the previous program and configuration run again";
+
+/// How far a gateway's traffic gets.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Connectivity {
+    Isolated,
+    Hub,
+    /// A shop reaches a connector, or a connector a shop.
+    Session,
+}
+
+impl Connectivity {
+    pub(crate) fn from_statuses(workers: &[Status]) -> Self {
+        if !workers.iter().any(|worker| has_working_tunnel(worker, Role::Hub)) {
+            return Self::Isolated;
+        }
+        let mut sessions = workers.iter().flat_map(|worker| &worker.sessions);
+        if sessions.any(|session| session.connected) { Self::Session } else { Self::Hub }
+    }
+}
+
+/// What the old process keeps after the commit.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RollbackState {
+    pub(crate) name: String,
+    pub(crate) admin_socket: PathBuf,
+    /// The configuration in force. Its file has the new one.
+    pub(crate) config: serde_json::Value,
+    /// The path at which a package installs the next release.
+    pub(crate) program: Option<PathBuf>,
+    /// That of the old process before the handover. The new one must reach it.
+    pub(crate) connectivity: Connectivity,
+    pub(crate) successor_id: i32,
+}
+
+impl RollbackState {
+    /// Replaces this process's image, and returns only an error. `client` awaits the outcome.
+    pub(crate) fn execute_watcher(&self, client: UnixStream) -> anyhow::Error {
+        let mut arguments = env::args_os();
+        let state = serde_json::to_string(self).expect("the state has a JSON form");
+        let error = process::Command::new("/proc/self/exe")
+            .arg0(arguments.next().unwrap_or_default())
+            .args(arguments)
+            .env(STATE_VARIABLE, state)
+            .stdin(OwnedFd::from(client))
+            .exec();
+        notify_service_manager(&format!("MAINPID={}", self.successor_id));
+        anyhow!(error).context("cannot execute /proc/self/exe to watch the new process")
+    }
+
+    fn load() -> anyhow::Result<Option<Self>> {
+        let state = env::var(STATE_VARIABLE).ok().map(|text| serde_json::from_str(&text));
+        state.transpose().with_context(|| format!("{STATE_VARIABLE} is invalid"))
+    }
+
+    /// Returns how this process must start again, or `None` if the upgrade has succeeded.
+    fn watch_successor(&self) -> anyhow::Result<Option<Start>> {
+        let mut client = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
+        let Self { name, successor_id, .. } = self;
+        let successor = SuccessorProcess::open(*successor_id).ok();
+        let has_exited = || successor.as_ref().is_none_or(|it| it.wait_for_exit(Duration::ZERO));
+        let is_connected = |it: &[Status]| Connectivity::from_statuses(it) >= self.connectivity;
+        let (start, cause) = match poll_status(&self.admin_socket, is_connected, has_exited) {
+            Ok(workers) if is_connected(&workers) => {
+                info!(successor_id, "the new process is connected");
+                notify_service_manager(&format!("MAINPID={successor_id}"));
+                _ = writeln!(
+                    client,
+                    "{UPGRADE_CONFIRMATION} {name}: process {successor_id} has taken over"
+                );
+                successor.iter().try_for_each(forward_stop_signal)?;
+                return Ok(None);
+            }
+            Ok(workers) => {
+                let fault = workers.iter().find_map(find_connectivity_fault);
+                let fault = fault.as_deref().unwrap_or("no session is connected");
+                (Start::TakeOver, format!("carries no traffic ({fault})"))
+            }
+            Err(_) => {
+                let outcome = if has_exited() { "has exited" } else { "hangs" };
+                successor.iter().for_each(|successor| _ = successor.kill_process());
+                (Start::Fresh, format!("{outcome}, which resets the open connections"))
+            }
+        };
+        error!("the new process {cause}; {ROLLBACK_NOTICE}");
+        _ = writeln!(client, "the new process {cause}; {ROLLBACK_NOTICE}");
+        Ok(Some(start))
+    }
+}
+
+/// Returns the configuration at `path` and `start`, unless this process has handed the gateway to
+/// a new one. It then waits for that process to connect and returns `None`, or returns its own earlier
+/// configuration and the start that takes the gateway back.
+pub fn load_config_or_roll_back<Config: ConfigFile>(
+    path: &Path,
+    start: Start,
+) -> anyhow::Result<Option<(Config, Start)>> {
+    let Some(state) = RollbackState::load()? else { return Ok(Some((Config::load(path)?, start))) };
+    // The kernel has named the process after `/proc/self/exe`.
+    _ = rustix::thread::set_name(c"nestgate");
+    crate::standard_error::start_writer_thread()?;
+    let Some(start) = state.watch_successor()? else { return Ok(None) };
+    Ok(Some((serde_json::from_value(state.config)?, start)))
+}
+
+/// The path at which a package installs the next release. After a rollback, another file runs.
+pub(crate) fn find_program_path() -> Option<PathBuf> {
+    RollbackState::load().ok()?.map_or_else(|| env::current_exe().ok(), |state| state.program)
+}
+
+/// Upgrades the shop or connector at `admin_socket`, and returns its confirmation once the new process
+/// carries traffic.
+pub fn upgrade_gateway(admin_socket: &Path) -> anyhow::Result<String> {
+    let find_fault = |workers: &[Status]| workers.iter().find_map(find_connectivity_fault);
+    let wait_for_traffic = || {
+        let workers = poll_status(admin_socket, |it| find_fault(it).is_none(), || false)?;
+        find_fault(&workers).map_or(Ok(()), |fault| Err(anyhow!(fault)))
+    };
+    match request_upgrade(admin_socket) {
+        // An offline gateway keeps its new process, and earlier releases confirm at the commit.
+        Ok(answer) => match wait_for_traffic() {
+            Ok(()) => Ok(answer),
+            Err(error) => {
+                Err(error.context("the new process has taken over, but carries no traffic"))
+            }
+        },
+        Err(error) if error.to_string().contains(ROLLBACK_NOTICE) => {
+            wait_for_traffic().with_context(|| format!("{error}, but carry no traffic"))?;
+            Err(error)
+        }
+        Err(error) => Err(error),
+    }
+}
+
+/// Returns the first status that `is_expected`, or the last result after [`CONNECT_TIMEOUT`] or
+/// once the process `has_exited`.
+fn poll_status(
+    admin_socket: &Path,
+    is_expected: impl Fn(&[Status]) -> bool,
+    has_exited: impl Fn() -> bool,
+) -> anyhow::Result<Vec<Status>> {
+    let deadline = Instant::now() + CONNECT_TIMEOUT;
+    loop {
+        let is_last = has_exited();
+        let result = fetch_status(admin_socket);
+        if is_last || result.as_deref().is_ok_and(&is_expected) || Instant::now() >= deadline {
+            return result;
+        }
+        thread::sleep(POLL_INTERVAL);
+    }
+}
+
+/// The service manager stops the process that it knows. The signal is pending, because `exec` has
+/// kept the gateway's signal mask.
+fn forward_stop_signal(successor: &SuccessorProcess) -> io::Result<()> {
+    let signals = SigSet::from_iter([Signal::SIGTERM, Signal::SIGINT]);
+    if SignalFd::with_flags(&signals, SfdFlags::SFD_NONBLOCK)?.read_signal()?.is_some() {
+        successor.send_signal(rustix::process::Signal::TERM);
+    }
+    Ok(())
+}

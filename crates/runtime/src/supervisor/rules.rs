@@ -1,0 +1,62 @@
+//! The main thread's part in keeping the kernel's rules and settings current.
+
+use std::time::{Duration, Instant};
+
+use nestgate_node::StoreEvent;
+use nestgate_wire::PolicyVersion;
+use tracing::error;
+
+use super::Supervisor;
+use super::versions::VersionLog;
+use crate::clock::get_time;
+use crate::worker::{Command, WorkerHandle};
+
+/// The pause after the interception rules could not be updated.
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+impl Supervisor<'_> {
+    /// Makes the workers acknowledge no version until the kernel's rules have it. Call it before they start.
+    pub(super) fn gate_acknowledgements(&self, workers: &[WorkerHandle], versions: &VersionLog) {
+        if self.interception.is_some() {
+            announce_version(PolicyVersion(0), workers, versions);
+        }
+    }
+
+    /// Updates the rules if `due_at` has passed or the host has changed. Returns when that is due next.
+    pub(super) fn maintain_rules(
+        &mut self,
+        due_at: Option<Instant>,
+        workers: &[WorkerHandle],
+        versions: &VersionLog,
+    ) -> Option<Instant> {
+        let detected = self.interception.iter().flat_map(|it| it.iter_uplink_names());
+        for uplink in self.uplink_interfaces.iter().flatten().chain(detected) {
+            self.reverse_path_filter.loosen_filter(uplink);
+        }
+        let interception = self.interception.as_mut()?;
+        if !interception.detect_host_changes() && due_at.is_none_or(|time| time > Instant::now()) {
+            return due_at;
+        }
+        let inheritance_end = interception.get_inheritance_end();
+        match interception.update_rules() {
+            Ok(version) => {
+                announce_version(version, workers, versions);
+                inheritance_end
+            }
+            Err(error) => {
+                error!("{error:#}; retrying");
+                Some(Instant::now() + RETRY_DELAY)
+            }
+        }
+    }
+}
+
+fn announce_version(version: PolicyVersion, workers: &[WorkerHandle], versions: &VersionLog) {
+    if versions.set_rule_version(version) {
+        for worker in workers {
+            worker.send_command(Command::Call(Box::new(move |gateway| {
+                gateway.handle_store_event(get_time(), StoreEvent::RulesInstalled(version))
+            })));
+        }
+    }
+}
