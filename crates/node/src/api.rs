@@ -54,8 +54,13 @@ pub trait Gateway {
     /// Takes a result or an update from the store or the local disk.
     fn handle_store_event(&mut self, now: Timestamp, event: StoreEvent);
 
-    /// Runs expired timers and schedules what the input so far allows to be sent.
+    /// Runs expired timers and schedules what the input so far allows to be sent. The work of one
+    /// call is bounded: [`poll_timeout`](Self::poll_timeout) is in the past while some is left.
     fn advance(&mut self, now: Timestamp);
+
+    /// Schedules only payments and voice. A driver may call it, and then drain
+    /// [`poll_early_transmit`](Self::poll_early_transmit), before it passes video and bulk.
+    fn advance_urgent(&mut self, _now: Timestamp) {}
 
     /// Returns the next event.
     fn poll_event(&mut self) -> Option<Event>;
@@ -63,8 +68,8 @@ pub trait Gateway {
     /// Appends the next batch of packets to `buffer`, and describes it.
     fn poll_transmit(&mut self, now: Timestamp, buffer: &mut Vec<u8>) -> Option<Transmit>;
 
-    /// Like [`poll_transmit`](Self::poll_transmit), for the batches that gain nothing from more input.
-    /// A driver may drain it between packets, while their bytes are in the cache.
+    /// Like [`poll_transmit`](Self::poll_transmit), for the batches that must not wait for more input, or
+    /// gain nothing from it. A driver may drain it between packets.
     fn poll_early_transmit(&mut self, _now: Timestamp, _buffer: &mut Vec<u8>) -> Option<Transmit> {
         None
     }

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use nestgate_proxy::Side;
 use nestgate_tunnel::PathAddress;
-use nestgate_wire::packet::Packet;
+use nestgate_wire::packet::{Packet, Priority};
 use nestgate_wire::{DropCause, DropCounters, MAX_PATHS, ResetReason, Role, Timestamp};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -188,6 +188,26 @@ impl Connector {
         }
     }
 
+    fn run_sessions(&mut self, now: Timestamp, lowest_priority: Priority) {
+        self.sessions.advance(now, lowest_priority, |shop, downlink, packet| {
+            if let Some(leg) = downlink.leg.and_then(|leg| self.hubs.legs.get_mut(leg)) {
+                // Identifiers are uniform, so few of a leg's shops share a remainder.
+                leg.limiter.record_packet(
+                    shop.0 as usize % 4096,
+                    packet.class,
+                    packet.payload.len(),
+                );
+                self.worker_delay.record_bytes(packet.payload.len());
+                if let Err(cause) = leg.limiter.admit_packet(packet.class, packet.payload.len()) {
+                    return self.drops.record(cause);
+                }
+            }
+            let leg = packet.hub.map_or(downlink.leg, |hub| self.hubs.find_leg(hub, shop));
+            let path = leg.and_then(|leg| self.hubs.schedule_path(leg));
+            relay_packet(now, path, shop, packet, &mut self.drops);
+        });
+    }
+
     fn run_maintenance(&mut self, now: Timestamp) {
         for (_, leg) in &mut self.hubs.legs {
             leg.dialer.request_lookups(now, &mut self.sessions.events);
@@ -292,23 +312,11 @@ impl Gateway for Connector {
             self.maintenance_at = now + MAINTENANCE_INTERVAL;
             self.run_maintenance(now);
         }
-        self.sessions.advance(now, |shop, downlink, packet| {
-            if let Some(leg) = downlink.leg.and_then(|leg| self.hubs.legs.get_mut(leg)) {
-                // Identifiers are uniform, so few of a leg's shops share a remainder.
-                leg.limiter.record_packet(
-                    shop.0 as usize % 4096,
-                    packet.class,
-                    packet.payload.len(),
-                );
-                self.worker_delay.record_bytes(packet.payload.len());
-                if let Err(cause) = leg.limiter.admit_packet(packet.class, packet.payload.len()) {
-                    return self.drops.record(cause);
-                }
-            }
-            let leg = packet.hub.map_or(downlink.leg, |hub| self.hubs.find_leg(hub, shop));
-            let path = leg.and_then(|leg| self.hubs.schedule_path(leg));
-            relay_packet(now, path, shop, packet, &mut self.drops);
-        });
+        self.run_sessions(now, Priority::Elastic);
+    }
+
+    fn advance_urgent(&mut self, now: Timestamp) {
+        self.run_sessions(now, Priority::Urgent);
     }
 
     fn poll_event(&mut self) -> Option<Event> {
@@ -317,6 +325,10 @@ impl Gateway for Connector {
 
     fn poll_transmit(&mut self, now: Timestamp, buffer: &mut Vec<u8>) -> Option<Transmit> {
         self.poll_pool_transmit(now, buffer).or_else(|| self.hubs.poll_transmit(now, buffer))
+    }
+
+    fn poll_early_transmit(&mut self, now: Timestamp, buffer: &mut Vec<u8>) -> Option<Transmit> {
+        self.poll_pool_transmit(now, buffer).or_else(|| self.hubs.poll_urgent_transmit(now, buffer))
     }
 
     fn poll_timeout(&self) -> Timestamp {

@@ -21,6 +21,7 @@ use nestgate_proxy::{
 };
 use nestgate_tunnel::{Path, PathSelector};
 use nestgate_wire::frame::RelayHeader;
+use nestgate_wire::packet::Priority;
 use nestgate_wire::{
     Class, ClassCounters, DropCause, DropCounters, GatewayId, HostClock, PublicKey, ResetReason,
     SecretKey, SpareCapacity, Timestamp, Transport,
@@ -53,6 +54,11 @@ pub(crate) const SESSION_TIMEOUT: Duration = Duration::from_secs(15 * 60);
 /// The time between checks for tables that a burst has left too large.
 const RELEASE_INTERVAL: Duration = Duration::from_secs(5);
 
+/// What a turn of a session costs beyond the bytes that it sends, in bytes that take as long.
+const SESSION_COST: usize = 4096;
+/// The cost of the turns in one `advance` of sessions without urgent data: about 0.4 ms of work.
+const ADVANCE_BUDGET: usize = 512 << 10;
+
 /// The sessions of a shop or a connector.
 pub(crate) struct SessionTable<State> {
     pub(crate) peers: Slab<Peer<State>>,
@@ -77,6 +83,8 @@ pub(crate) struct SessionTable<State> {
     flows: FxHashMap<FlowHandle, (usize, FlowId)>,
     next_handle: u64,
     work_queue: WorkQueue,
+    /// The sessions with payments, voice or control messages to send. It has no timers.
+    urgent_queue: WorkQueue,
     /// The counters of sessions that have ended.
     counters: [ClassCounters; 4],
     buffer: Vec<u8>,
@@ -107,6 +115,7 @@ impl<State> SessionTable<State> {
             flows: FxHashMap::default(),
             next_handle: 1,
             work_queue: WorkQueue::default(),
+            urgent_queue: WorkQueue::default(),
             counters: Default::default(),
             buffer: Vec::new(),
             release_at: Timestamp::ZERO,
@@ -174,7 +183,11 @@ impl<State> SessionTable<State> {
 
     /// Handles the events of a session that has changed, and lets the next `advance` run it.
     fn schedule_session(&mut self, index: usize) {
-        self.work_queue.mark_ready(index);
+        if self.peers[index].session.has_urgent_data() {
+            self.urgent_queue.mark_ready(index);
+        } else {
+            self.work_queue.mark_ready(index);
+        }
         self.handle_events(index);
     }
 
@@ -273,12 +286,20 @@ impl<State> SessionTable<State> {
         !self.flows.is_empty()
     }
 
-    /// Runs the sessions that have work, and passes their packets to `emit`.
+    /// Runs the sessions that have urgent data, and passes their packets to `emit`. With
+    /// [`Priority::Elastic`], it then runs the timers and a bounded number of the other sessions.
     pub(crate) fn advance(
         &mut self,
         now: Timestamp,
+        lowest_priority: Priority,
         mut emit: impl FnMut(GatewayId, &State, InnerPacket<'_>),
     ) {
+        while let Some(index) = self.urgent_queue.pop_ready() {
+            self.run_session(now, index, &mut emit);
+        }
+        if lowest_priority == Priority::Urgent {
+            return;
+        }
         while let Some(QueuedPacket { session, path, class, packet }) = self.backlog.pop(now) {
             self.update(session, |peer| peer.session.handle_packet(now, path, class, packet));
         }
@@ -288,21 +309,35 @@ impl<State> SessionTable<State> {
             self.release_spare_capacity(now);
         }
         self.work_queue.expire_timers(now);
-        while let Some(index) = self.work_queue.get_ready(0) {
-            let Some(peer) = self.peers.get_mut(index) else {
-                self.work_queue.complete_first(Timestamp::MAX);
-                continue;
-            };
-            peer.session.set_host_clock(self.host_clock);
-            if peer.needs_routes || now >= peer.selector.get_decision_time() {
-                peer.update_routes(now, &mut self.rng);
-            }
-            let timeout = peer.session.advance(now, self.batch_time, &mut self.buffer, |packet| {
-                emit(peer.id, &peer.state, packet)
-            });
-            self.work_queue.complete_first(timeout);
-            self.handle_events(index);
+        let mut cost = 0;
+        while cost < ADVANCE_BUDGET
+            && let Some(index) = self.work_queue.pop_ready()
+        {
+            cost += SESSION_COST + self.run_session(now, index, &mut emit);
         }
+        self.work_queue.discard_stale_timers();
+    }
+
+    /// Gives a session a turn, and returns the bytes that it has sent.
+    fn run_session(
+        &mut self,
+        now: Timestamp,
+        index: usize,
+        emit: &mut impl FnMut(GatewayId, &State, InnerPacket<'_>),
+    ) -> usize {
+        let Some(peer) = self.peers.get_mut(index) else { return 0 };
+        peer.session.set_host_clock(self.host_clock);
+        if peer.needs_routes || now >= peer.selector.get_decision_time() {
+            peer.update_routes(now, &mut self.rng);
+        }
+        let mut byte_count = 0;
+        let timeout = peer.session.advance(now, self.batch_time, &mut self.buffer, |packet| {
+            byte_count += packet.payload.len();
+            emit(peer.id, &peer.state, packet)
+        });
+        self.work_queue.replace_timer(index, timeout);
+        self.handle_events(index);
+        byte_count
     }
 
     fn release_spare_capacity(&mut self, now: Timestamp) {
@@ -317,7 +352,11 @@ impl<State> SessionTable<State> {
     }
 
     pub(crate) fn poll_timeout(&self) -> Timestamp {
-        if self.backlog.is_empty() { self.work_queue.poll_timeout() } else { Timestamp::ZERO }
+        if self.backlog.is_empty() {
+            self.work_queue.poll_timeout().min(self.urgent_queue.poll_timeout())
+        } else {
+            Timestamp::ZERO
+        }
     }
 
     pub(crate) fn sum_counters(&self) -> [ClassCounters; 4] {

@@ -382,9 +382,15 @@ impl Gateway for Hub {
     fn poll_early_transmit(&mut self, now: Timestamp, buffer: &mut Vec<u8>) -> Option<Transmit> {
         let has_full_batch = |path: &Path| path.count_queued_bytes() >= FULL_BATCH_BYTES;
         self.shops.poll_transmit(now, buffer).or_else(|| {
-            let legs = self.connectors.table.peers.iter_mut().map(|(_, leg)| &mut leg.tunnel);
-            legs.filter(|leg| leg.get_path(0).is_some_and(has_full_batch))
-                .find_map(|leg| leg.poll_transmit(now, buffer).map(Into::into))
+            let mut legs = self.connectors.table.peers.iter_mut().map(|(_, leg)| &mut leg.tunnel);
+            let batch = legs.find_map(|leg| {
+                if leg.get_path(0).is_some_and(has_full_batch) {
+                    leg.poll_transmit(now, buffer)
+                } else {
+                    leg.poll_urgent_transmit(now, buffer)
+                }
+            });
+            batch.map(Into::into)
         })
     }
 

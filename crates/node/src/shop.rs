@@ -18,7 +18,7 @@ use std::time::Duration;
 use nestgate_policy::Policy;
 use nestgate_proxy::Side;
 use nestgate_tunnel::{PathAddress, Received};
-use nestgate_wire::packet::Packet;
+use nestgate_wire::packet::{Packet, Priority};
 use nestgate_wire::{
     Attachment, Class, DropCause, DropCounters, GatewayId, MAX_PATHS, PathSignal, PathState, Role,
     Timestamp,
@@ -242,6 +242,22 @@ impl Shop {
         }
     }
 
+    fn run_sessions(&mut self, now: Timestamp, lowest_priority: Priority) {
+        let active = self.get_active_hub();
+        self.sessions.advance(now, lowest_priority, |connector, _, packet| {
+            self.shares.record_packet(
+                now,
+                connector,
+                packet.path,
+                packet.class,
+                packet.payload.len(),
+            );
+            let link = packet.hub.or(active).and_then(|hub| self.hubs.find_link_mut(hub));
+            let path = link.and_then(|link| link.dialer.get_path_mut(packet.path));
+            relay_packet(now, path, connector, packet, &mut self.drops);
+        });
+    }
+
     fn receive_packet(
         &mut self,
         now: Timestamp,
@@ -351,19 +367,11 @@ impl Gateway for Shop {
         {
             self.run_control_loop(now);
         }
-        let active = self.get_active_hub();
-        self.sessions.advance(now, |connector, _, packet| {
-            self.shares.record_packet(
-                now,
-                connector,
-                packet.path,
-                packet.class,
-                packet.payload.len(),
-            );
-            let link = packet.hub.or(active).and_then(|hub| self.hubs.find_link_mut(hub));
-            let path = link.and_then(|link| link.dialer.get_path_mut(packet.path));
-            relay_packet(now, path, connector, packet, &mut self.drops);
-        });
+        self.run_sessions(now, Priority::Elastic);
+    }
+
+    fn advance_urgent(&mut self, now: Timestamp) {
+        self.run_sessions(now, Priority::Urgent);
     }
 
     fn poll_event(&mut self) -> Option<Event> {
@@ -380,6 +388,10 @@ impl Gateway for Shop {
 
     fn poll_transmit(&mut self, now: Timestamp, buffer: &mut Vec<u8>) -> Option<Transmit> {
         self.hubs.links.iter_mut().find_map(|link| link.dialer.poll_transmit(now, buffer))
+    }
+
+    fn poll_early_transmit(&mut self, now: Timestamp, buffer: &mut Vec<u8>) -> Option<Transmit> {
+        self.poll_transmit(now, buffer)
     }
 
     fn poll_rebind(&mut self) -> Option<usize> {

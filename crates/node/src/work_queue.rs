@@ -69,11 +69,26 @@ impl WorkQueue {
 
     /// Records that the first ready peer needs no work before `timer`.
     pub(crate) fn complete_first(&mut self, timer: Timestamp) {
-        let Some(index) = self.ready.pop_front() else { return };
-        let entry = &mut self.entries[index];
-        entry.is_ready = false;
-        entry.timer = Timestamp::MAX;
+        let Some(index) = self.pop_ready() else { return };
+        self.replace_timer(index, timer);
+        self.discard_stale_timers();
+    }
+
+    /// Removes the first ready peer. It keeps its timer.
+    pub(crate) fn pop_ready(&mut self) -> Option<usize> {
+        let index = self.ready.pop_front()?;
+        self.entries[index].is_ready = false;
+        Some(index)
+    }
+
+    /// Makes a peer ready at `timer`, and at no time that was set before.
+    pub(crate) fn replace_timer(&mut self, index: usize, timer: Timestamp) {
+        self.get_entry(index).timer = Timestamp::MAX;
         self.set_timer(index, timer);
+    }
+
+    /// Keeps timers that have moved from making [`poll_timeout`](Self::poll_timeout) early.
+    pub(crate) fn discard_stale_timers(&mut self) {
         if self.ready.is_empty() {
             self.find_first_timer();
         }

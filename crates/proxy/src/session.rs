@@ -159,6 +159,17 @@ impl Session {
         })
     }
 
+    /// Whether payments, voice or control messages wait to be sent.
+    pub fn has_urgent_data(&self) -> bool {
+        let has_data = |class: Class| {
+            self.datagrams.has_queued(class)
+                || self.flows.get_scheduled_count(class) > 0
+                || !self.routed[class as usize].is_empty()
+        };
+        self.flows.control.send.get_unsent_length() > 0
+            || [Class::Voice, Class::Payment].into_iter().any(has_data)
+    }
+
     /// The latest signal of a path.
     pub fn get_signal(&self, path: usize) -> &PathSignal {
         &self.paths[path].controller.signal

@@ -25,6 +25,7 @@ use anyhow::Context;
 use mio::Registry;
 use nestgate_node::{Edge, Event, select_worker};
 use nestgate_policy::Roster;
+use nestgate_wire::packet::Priority;
 use nestgate_wire::{Class, FlowTuple, ResetReason, Timestamp, Transport};
 use socket2::{Socket, Type};
 use tracing::{debug, warn};
@@ -248,14 +249,19 @@ impl<G: Edge> Applications<G> for EdgeSockets {
     fn serve_sockets(
         &mut self,
         edge: &mut G,
+        priority: Priority,
         batch: &mut ReceiveBatch,
         cycle: &mut WakeupModerator,
     ) {
-        edge.set_batch_time(cycle.get_batch_time());
-        self.datagrams.serve(edge, &self.raw, batch);
-        self.dispatch_datagrams(edge);
-        self.tcp.serve(edge, cycle);
-        self.read_tun_device(edge);
+        if priority == Priority::Urgent {
+            edge.set_batch_time(cycle.get_batch_time());
+            self.datagrams.serve(edge, &self.raw, batch);
+            self.dispatch_datagrams(edge);
+        }
+        self.tcp.serve(edge, priority, cycle);
+        if priority == Priority::Elastic {
+            self.read_tun_device(edge);
+        }
         if let Some(tun) = &mut self.tun {
             self.tcp.answer_syns(&self.raw, tun);
         }

@@ -126,11 +126,12 @@ impl TunnelSockets {
     }
 
     /// Passes a bounded amount from each readable socket to `gateway`.
-    pub(crate) fn receive(
+    pub(crate) fn receive<G: Gateway>(
         &mut self,
-        gateway: &mut impl Gateway,
+        gateway: &mut G,
         batch: &mut ReceiveBatch,
         registry: &Registry,
+        mut handle_events: impl FnMut(&mut G),
     ) {
         for index in 0..self.endpoints.len() {
             self.endpoints[index].receive_errors(gateway);
@@ -142,11 +143,16 @@ impl TunnelSockets {
                     &mut self.local_addresses,
                     cost,
                 );
-                self.queue_batches(registry, |now, buffer| {
-                    gateway.poll_early_transmit(now, buffer)
-                });
+                handle_events(gateway);
+                self.transmit_early(gateway, registry);
             }
         }
+    }
+
+    /// Sends what must not wait for the end of the iteration.
+    pub(crate) fn transmit_early(&mut self, gateway: &mut impl Gateway, registry: &Registry) {
+        self.queue_batches(registry, |now, buffer| gateway.poll_early_transmit(now, buffer));
+        self.flush(registry);
     }
 
     /// Sends everything that `gateway` has scheduled. A packet that the kernel refuses is lost.

@@ -8,6 +8,7 @@ use std::time::Duration;
 use mio::{Events, Poll, Registry, Token, Waker};
 use nestgate_node::{Event, Gateway, Status, StoreEvent};
 use nestgate_policy::Roster;
+use nestgate_wire::packet::Priority;
 use nestgate_wire::{Role, Timestamp};
 
 use crate::clock::{Timer, get_time};
@@ -77,10 +78,11 @@ pub(crate) trait Applications<G> {
     /// Updates what `gateway` knows about the host's clock, before any input.
     fn update_host_clock(&mut self, _gateway: &mut G) {}
 
-    /// Moves a bounded amount of data between the ready sockets and `gateway`.
+    /// Moves a bounded amount of data between the ready sockets of `priority` and `gateway`.
     fn serve_sockets(
         &mut self,
         _gateway: &mut G,
+        _priority: Priority,
         _batch: &mut ReceiveBatch,
         _cycle: &mut WakeupModerator,
     ) {
@@ -165,7 +167,6 @@ impl WorkerHandle {
 
 /// The role-independent I/O of one worker.
 pub(crate) struct EventLoop {
-    role: Role,
     poll: Poll,
     timer: Timer,
     cycle: WakeupModerator,
@@ -183,7 +184,6 @@ impl EventLoop {
         let (sender, commands) = mpsc::channel();
         Ok(Self {
             timer: Timer::new(poll.registry(), Source::Wakeup.into())?,
-            role,
             poll,
             cycle: WakeupModerator::new(get_time()),
             tunnels: TunnelSockets::new(bindings),
@@ -235,13 +235,20 @@ impl EventLoop {
                 gateway.handle_store_event(get_time(), event);
             }
             applications.update_host_clock(gateway);
-            self.tunnels.receive(gateway, &mut self.batch, self.poll.registry());
-            // Datagrams reach their applications before any stream is served.
-            handle_events(gateway, applications, store, &mut notify);
-            if self.role != Role::Hub {
-                residence::record_departures(Origin::Tunnel);
-            }
-            applications.serve_sockets(gateway, &mut self.batch, &mut self.cycle);
+            self.tunnels.receive(gateway, &mut self.batch, self.poll.registry(), |gateway| {
+                handle_events(gateway, applications, store, &mut notify);
+            });
+            residence::record_departures(Origin::Tunnel);
+            applications.serve_sockets(gateway, Priority::Urgent, &mut self.batch, &mut self.cycle);
+            gateway.advance_urgent(get_time());
+            self.tunnels.transmit_early(gateway, self.poll.registry());
+            residence::record_departures(Origin::Application);
+            applications.serve_sockets(
+                gateway,
+                Priority::Elastic,
+                &mut self.batch,
+                &mut self.cycle,
+            );
             if get_time() >= next_tick {
                 next_tick = get_time() + TICK_INTERVAL;
                 self.tunnels.check_interfaces();
@@ -255,9 +262,6 @@ impl EventLoop {
                 gateway.advance(get_time());
             }
             self.tunnels.transmit(gateway, self.poll.registry());
-            [Origin::Tunnel, Origin::Application]
-                .into_iter()
-                .for_each(residence::record_departures);
             if is_stopping {
                 return Ok(());
             }

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use nestgate_wire::frame::{Feedback, Frame, RELAY_HEADER_LENGTH, RelayHeader};
-use nestgate_wire::packet::{DATA_OVERHEAD, DataHeader, MAX_UDP_PAYLOAD, Packet};
+use nestgate_wire::packet::{DATA_OVERHEAD, DataHeader, MAX_UDP_PAYLOAD, Packet, Priority};
 use nestgate_wire::{DropCause, PathSignal, Timestamp, prefetch_value};
 
 use crate::estimator::Estimator;
@@ -12,7 +12,7 @@ use crate::fragment::FragmentBuffer;
 use crate::handshake::SessionKeys;
 use crate::liveness::Liveness;
 use crate::mtu::MtuSearch;
-use crate::queue::{ClassQueues, Priority};
+use crate::queue::{ClassQueues, FrameClass};
 use crate::receiver::FeedbackCollector;
 use crate::replay::{ReplayWindow, expand_counter};
 use crate::tunnel::{Batch, TunnelKind};
@@ -62,13 +62,13 @@ pub struct Path {
     liveness: Liveness,
     mtu: MtuSearch,
     queues: ClassQueues,
-    /// When the queued frames must leave.
-    send_at: Timestamp,
+    /// When the queued frames of each priority must leave.
+    send_at: [Timestamp; 2],
     /// The first timer of `liveness` and `mtu`, so that a packet need not read their state.
     check_at: Timestamp,
     pub(crate) sent_sequence: u64,
     reported_sequence: u64,
-    /// Whether a queued frame needs feedback.
+    /// Whether a queued urgent frame needs feedback. Every elastic one does.
     is_eliciting: bool,
     /// Whether an inner packet has been queued. Until then the MTU is not probed.
     has_relayed: bool,
@@ -98,7 +98,7 @@ impl Path {
             liveness: Liveness::new(now),
             mtu: MtuSearch::new(MAX_UDP_PAYLOAD + 28 - address.get_header_length()),
             queues: ClassQueues::new(kind),
-            send_at: Timestamp::MAX,
+            send_at: [Timestamp::MAX; 2],
             check_at: Timestamp::ZERO,
             sent_sequence: 0,
             reported_sequence: 0,
@@ -202,13 +202,13 @@ impl Path {
     /// Queues an unreliable message of at most `MAX_INNER_PACKET` bytes.
     pub fn send_message(&mut self, message: &[u8]) -> Result<(), DropCause> {
         self.is_eliciting = true;
-        self.send_at = Timestamp::ZERO;
-        self.queues.push(Priority::Urgent, &Frame::Message(message), self.get_frame_capacity())
+        self.send_at[Priority::Urgent as usize] = Timestamp::ZERO;
+        self.queues.push(FrameClass::Urgent, &Frame::Message(message), self.get_frame_capacity())
     }
 
-    /// Queues a short message that leaves with the next packet, such as the next feedback.
+    /// Queues a short message that leaves with the next urgent packet, such as the next feedback.
     pub fn piggyback_message(&mut self, message: &[u8]) -> Result<(), DropCause> {
-        self.queues.push(Priority::Short, &Frame::Message(message), self.get_frame_capacity())
+        self.queues.push(FrameClass::Urgent, &Frame::Message(message), self.get_frame_capacity())
     }
 
     /// Queues an inner packet.
@@ -219,17 +219,18 @@ impl Path {
         packet: &[u8],
     ) -> Result<(), DropCause> {
         self.record_relay(now, header);
-        self.is_eliciting = true;
         if !std::mem::replace(&mut self.has_relayed, true) {
             self.update_check_time();
         }
-        let priority = Priority::for_relay(header);
-        self.send_at = self.send_at.min(match (priority, self.kind) {
-            (Priority::Short, TunnelKind::Uplinks) => now + MAX_ACK_WAIT,
-            (Priority::Short, TunnelKind::Backbone) => now + MAX_BACKBONE_ACK_WAIT,
+        let class = FrameClass::for_relay(header);
+        self.is_eliciting |= class == FrameClass::Urgent;
+        let send_at = &mut self.send_at[class.get_priority() as usize];
+        *send_at = (*send_at).min(match (class, self.kind) {
+            (FrameClass::Ack, TunnelKind::Uplinks) => now + MAX_ACK_WAIT,
+            (FrameClass::Ack, TunnelKind::Backbone) => now + MAX_BACKBONE_ACK_WAIT,
             _ => Timestamp::ZERO,
         });
-        self.queues.push(priority, &Frame::Relay(header, packet), self.get_frame_capacity())
+        self.queues.push(class, &Frame::Relay(header, packet), self.get_frame_capacity())
     }
 
     pub(crate) fn get_sampled_signal(&self, now: Timestamp) -> PathSignal {
@@ -323,8 +324,8 @@ impl Path {
         }
         let has_changed = self.liveness.check_deadline(now);
         if now >= self.liveness.get_ping_time() {
-            if self.is_eliciting {
-                self.send_at = Timestamp::ZERO;
+            if self.is_eliciting || self.queues.has_frames(Priority::Elastic) {
+                self.send_at[Priority::Elastic as usize] = Timestamp::ZERO;
             } else {
                 self.send_ping();
             }
@@ -342,32 +343,37 @@ impl Path {
 
     /// When the path's next timer expires.
     pub fn poll_timeout(&self) -> Timestamp {
-        self.collector.get_deadline().min(self.send_at).min(self.check_at)
+        self.send_at
+            .into_iter()
+            .fold(self.collector.get_deadline().min(self.check_at), Timestamp::min)
     }
 
+    /// Appends the next batch of `priority`. No packet or batch holds both priorities.
     pub(crate) fn poll_transmit(
         &mut self,
         now: Timestamp,
+        priority: Priority,
         keys: &SessionKeys,
         buffer: &mut Vec<u8>,
     ) -> Option<Batch> {
-        if now >= self.collector.get_deadline()
-            || (now >= self.send_at && self.collector.can_piggyback(now))
+        if priority == Priority::Urgent
+            && (now >= self.collector.get_deadline()
+                || (now >= self.send_at[priority as usize] && self.collector.can_piggyback(now)))
         {
             let feedback = self.collector.take_feedback(now);
             self.push_signalling(&Frame::Feedback(feedback));
         }
         let start = buffer.len();
-        if self.queues.is_empty() {
-            self.send_at = Timestamp::MAX;
+        if !self.queues.has_frames(priority) {
+            self.send_at[priority as usize] = Timestamp::MAX;
         }
-        let segment_size = if now < self.send_at {
-            let size = self.probe_size.take()?;
+        let segment_size = if now < self.send_at[priority as usize] {
+            let size = self.probe_size.take_if(|_| priority == Priority::Elastic)?;
             let frames = |_: &mut ClassQueues, buffer: &mut Vec<u8>| Frame::Ping.encode(buffer);
             self.write_packet(now, keys, size, false, buffer, frames);
             size
         } else {
-            self.write_queued_packets(now, keys, buffer)
+            self.write_queued_packets(now, priority, keys, buffer)
         };
         Some(Batch { address: self.address, length: buffer.len() - start, segment_size })
     }
@@ -376,6 +382,7 @@ impl Path {
     fn write_queued_packets(
         &mut self,
         now: Timestamp,
+        priority: Priority,
         keys: &SessionKeys,
         buffer: &mut Vec<u8>,
     ) -> usize {
@@ -383,9 +390,10 @@ impl Path {
             TunnelKind::Uplinks => MAX_UPLINK_PADDING,
             TunnelKind::Backbone => usize::MAX,
         };
-        let plan = self.queues.plan_batch(self.get_frame_capacity(), max_padding);
+        let plan = self.queues.plan_batch(priority, self.get_frame_capacity(), max_padding);
         let segment_size = plan.longest + DATA_OVERHEAD;
-        if self.is_eliciting {
+        let is_elastic = priority == Priority::Elastic;
+        if self.is_eliciting || is_elastic {
             self.liveness.record_sent(now, self.sent_sequence + 1);
             self.mtu.record_sent(now, segment_size);
             self.update_check_time();
@@ -396,13 +404,14 @@ impl Path {
                 if index + 1 < lengths.len() { segment_size } else { length + DATA_OVERHEAD };
             // QUIC has encrypted and authenticated it. On an uplink, a second layer also hides
             // that it is QUIC.
-            let is_partly_encrypted =
-                self.kind == TunnelKind::Backbone && self.queues.is_elastic_relay_next(length);
+            let is_partly_encrypted = is_elastic
+                && self.kind == TunnelKind::Backbone
+                && self.queues.is_elastic_relay_next(length);
             self.write_packet(now, keys, size, is_partly_encrypted, buffer, |queues, buffer| {
-                queues.pop_packet(length, buffer)
+                queues.pop_packet(priority, length, buffer)
             });
         }
-        self.is_eliciting &= !self.queues.is_empty();
+        self.is_eliciting &= self.queues.has_frames(Priority::Urgent);
         segment_size
     }
 
@@ -428,13 +437,11 @@ impl Path {
         self.sent_bytes += (size + self.address.get_header_length()) as u64;
     }
 
-    /// Queues a ping or feedback where it shares a packet with other small frames.
+    /// Queues a ping or feedback.
     fn push_signalling(&mut self, frame: &Frame<'_>) {
-        let is_urgent = self.queues.has_frames(Priority::Urgent);
-        let priority = if is_urgent { Priority::Urgent } else { Priority::Short };
-        self.send_at = Timestamp::ZERO;
+        self.send_at[Priority::Urgent as usize] = Timestamp::ZERO;
         // A full queue already holds packets that serve the same purpose.
-        let _ = self.queues.push(priority, frame, self.get_frame_capacity());
+        let _ = self.queues.push(FrameClass::Urgent, frame, self.get_frame_capacity());
     }
 
     fn update_check_time(&mut self) {

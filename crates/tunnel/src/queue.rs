@@ -1,16 +1,17 @@
 //! The class queues of one path, and the packing of frames into packets.
 
 use std::cell::RefCell;
+use std::ops::Range;
 
 use nestgate_wire::frame::{FRAGMENT_HEADER_LENGTH, Frame, RelayHeader};
-use nestgate_wire::packet::MAX_BATCH_PACKETS;
+use nestgate_wire::packet::{MAX_BATCH_PACKETS, Priority};
 use nestgate_wire::{Class, DropCause, prefetch_value};
 
 use crate::tunnel::TunnelKind;
 
 /// The most bytes in one queue. Senders pace, so a queue holds the input of one event-loop turn.
 const MAX_QUEUE_BYTES: usize = 4 << 20;
-/// The most empty queues that a thread keeps for each kind of tunnel and priority.
+/// The most empty queues that a thread keeps for each kind of tunnel and frame class.
 const MAX_SPARE_QUEUES: usize = 64;
 
 type SpareQueues = [[Vec<Box<FrameQueue>>; 4]; 2];
@@ -22,30 +23,42 @@ thread_local! {
 
 /// The order in which frames leave.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Priority {
+pub(crate) enum FrameClass {
     Urgent,
     Video,
     Bulk,
-    /// ACKs and feedback, which share packets at the end of a batch. Stream data must not be here:
-    /// QUIC discards a packet that 128 later ones have overtaken.
-    Short,
+    /// ACKs of video and bulk, which share packets at the end of a batch. They are not urgent, and
+    /// stream data is not here, because QUIC discards a packet that 128 later ones have overtaken.
+    Ack,
 }
 
-impl Priority {
+impl FrameClass {
     pub(crate) fn for_relay(header: RelayHeader) -> Self {
         match header.class {
             Class::Payment | Class::Voice => Self::Urgent,
-            _ if header.deferrable => Self::Short,
+            _ if header.deferrable => Self::Ack,
             Class::Video => Self::Video,
             Class::Bulk => Self::Bulk,
         }
+    }
+
+    pub(crate) fn get_priority(self) -> Priority {
+        if self == Self::Urgent { Priority::Urgent } else { Priority::Elastic }
+    }
+}
+
+/// The frame classes that packets of `priority` hold.
+fn get_class_range(priority: Priority) -> Range<usize> {
+    match priority {
+        Priority::Urgent => 0..1,
+        Priority::Elastic => 1..4,
     }
 }
 
 /// Encoded frames that wait for a packet.
 pub(crate) struct ClassQueues {
     kind: TunnelKind,
-    /// `None` while a priority has no frames.
+    /// `None` while a class has no frames.
     queues: [Option<Box<FrameQueue>>; 4],
     next_fragment_id: u16,
 }
@@ -81,24 +94,20 @@ impl ClassQueues {
         self.queues.iter().flatten().map(|queue| queue.bytes.len() - queue.sent_bytes).sum()
     }
 
-    pub(crate) fn is_empty(&self) -> bool {
-        self.queues.iter().all(Option::is_none)
-    }
-
     pub(crate) fn has_frames(&self, priority: Priority) -> bool {
-        self.queues[priority as usize].is_some()
+        self.queues[get_class_range(priority)].iter().any(Option::is_some)
     }
 
     /// Queues a frame, in two fragments if it exceeds `capacity`, the frame bytes of one packet.
     pub(crate) fn push(
         &mut self,
-        priority: Priority,
+        class: FrameClass,
         frame: &Frame<'_>,
         capacity: usize,
     ) -> Result<(), DropCause> {
-        let queue = self.queues[priority as usize].get_or_insert_with(|| {
+        let queue = self.queues[class as usize].get_or_insert_with(|| {
             SPARE_QUEUES
-                .with_borrow_mut(|spares| spares[self.kind as usize][priority as usize].pop())
+                .with_borrow_mut(|spares| spares[self.kind as usize][class as usize].pop())
                 .unwrap_or_default()
         });
         let start = queue.bytes.len();
@@ -125,11 +134,15 @@ impl ClassQueues {
         Ok(())
     }
 
-    /// Plans the next packets that can be sent as equal segments, with at most `max_padding` bytes
+    /// Plans the next packets of `priority` that can be sent as equal segments, with at most `max_padding` bytes
     /// of padding each.
-    pub(crate) fn plan_batch(&self, capacity: usize, max_padding: usize) -> BatchPlan {
-        let mut frames = self
-            .queues
+    pub(crate) fn plan_batch(
+        &self,
+        priority: Priority,
+        capacity: usize,
+        max_padding: usize,
+    ) -> BatchPlan {
+        let mut frames = self.queues[get_class_range(priority)]
             .iter()
             .flatten()
             .flat_map(|queue| &queue.lengths[queue.sent_frames..])
@@ -154,21 +167,26 @@ impl ClassQueues {
         plan
     }
 
-    /// Whether the next `length` bytes are one relay frame of video or bulk.
+    /// Whether the next `length` elastic bytes are one relay frame of video or bulk.
     pub(crate) fn is_elastic_relay_next(&self, length: usize) -> bool {
-        let [urgent, elastic @ .., _] = &self.queues;
+        let [_, elastic @ .., _] = &self.queues;
         let next = elastic.iter().flatten().next();
-        urgent.is_none()
-            && next.is_some_and(|queue| {
-                let frame = Frame::parse(&mut &queue.bytes[queue.sent_bytes..]);
-                usize::from(queue.lengths[queue.sent_frames]) == length
-                    && matches!(frame, Ok(Some(Frame::Relay(..))))
-            })
+        next.is_some_and(|queue| {
+            let frame = Frame::parse(&mut &queue.bytes[queue.sent_bytes..]);
+            usize::from(queue.lengths[queue.sent_frames]) == length
+                && matches!(frame, Ok(Some(Frame::Relay(..))))
+        })
     }
 
     /// Moves the frames of the next planned packet, `length` bytes, to `buffer`.
-    pub(crate) fn pop_packet(&mut self, mut length: usize, buffer: &mut Vec<u8>) {
-        for (priority, entry) in self.queues.iter_mut().enumerate() {
+    pub(crate) fn pop_packet(
+        &mut self,
+        priority: Priority,
+        mut length: usize,
+        buffer: &mut Vec<u8>,
+    ) {
+        for class in get_class_range(priority) {
+            let entry = &mut self.queues[class];
             let Some(queue) = entry else { continue };
             let start = queue.sent_bytes;
             while length > 0
@@ -186,7 +204,7 @@ impl ClassQueues {
                 queue.sent_bytes = 0;
                 queue.sent_frames = 0;
                 SPARE_QUEUES.with_borrow_mut(|spares| {
-                    let spares = &mut spares[self.kind as usize][priority];
+                    let spares = &mut spares[self.kind as usize][class];
                     spares.truncate(MAX_SPARE_QUEUES - 1);
                     spares.push(queue);
                 });
@@ -206,8 +224,11 @@ mod tests {
             let (peer, class) = (nestgate_wire::GatewayId(1), Class::Bulk);
             let header = RelayHeader { peer, path: 0, class, realtime: false, deferrable };
             let frame = Frame::Relay(header, &[0; 1400][..length]);
-            queues.push(Priority::for_relay(header), &frame, 1410).unwrap();
+            queues.push(FrameClass::for_relay(header), &frame, 1410).unwrap();
         }
-        assert_eq!(queues.plan_batch(1410, usize::MAX).get_lengths(), [1407, 47, 1407, 37]);
+        queues.push(FrameClass::Urgent, &Frame::Ping, 1410).unwrap();
+        let plan_batch = |priority| queues.plan_batch(priority, 1410, usize::MAX);
+        assert_eq!(plan_batch(Priority::Elastic).get_lengths(), [1407, 47, 1407, 37]);
+        assert_eq!(plan_batch(Priority::Urgent).get_lengths(), [1]);
     }
 }

@@ -1,7 +1,7 @@
 //! One tunnel: its keys and paths.
 
 use nestgate_wire::frame::{Frame, RELAY_OVERHEAD, RelayHeader};
-use nestgate_wire::packet::DataHeader;
+use nestgate_wire::packet::{DataHeader, Priority};
 use nestgate_wire::{DropCause, MAX_PATHS, PathSignal, Timestamp, prefetch_value};
 
 use crate::handshake::{HandshakeParameters, SessionKeys};
@@ -201,7 +201,16 @@ impl Tunnel {
 
     /// Appends the next batch to `buffer`.
     pub fn poll_transmit(&mut self, now: Timestamp, buffer: &mut Vec<u8>) -> Option<Batch> {
-        self.paths.iter_mut().flatten().find_map(|path| path.poll_transmit(now, &self.keys, buffer))
+        self.paths.iter_mut().flatten().find_map(|path| {
+            path.poll_transmit(now, Priority::Urgent, &self.keys, buffer)
+                .or_else(|| path.poll_transmit(now, Priority::Elastic, &self.keys, buffer))
+        })
+    }
+
+    /// Like [`poll_transmit`](Self::poll_transmit), and leaves elastic frames to a later call.
+    pub fn poll_urgent_transmit(&mut self, now: Timestamp, buffer: &mut Vec<u8>) -> Option<Batch> {
+        let mut paths = self.paths.iter_mut().flatten();
+        paths.find_map(|path| path.poll_transmit(now, Priority::Urgent, &self.keys, buffer))
     }
 
     /// When the next timer expires.

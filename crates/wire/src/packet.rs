@@ -29,6 +29,15 @@ pub type Checksum = [u8; TAG_LENGTH];
 /// A responder's proof that an initiator receives at its source address.
 pub type Cookie = [u8; 16];
 
+/// Which of two queues a packet or a piece of work waits in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Priority {
+    /// Video, bulk and handshakes, which wait when CPU time is short.
+    Elastic,
+    /// Payments, voice and the tunnel's own frames, which never wait for elastic packets.
+    Urgent,
+}
+
 /// A parsed outer packet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Packet<'a> {

@@ -156,6 +156,17 @@ impl LegTable {
         })
     }
 
+    pub(super) fn poll_urgent_transmit(
+        &mut self,
+        now: Timestamp,
+        buffer: &mut Vec<u8>,
+    ) -> Option<Transmit> {
+        (0..).map_while(|position| self.work_queue.get_ready(position)).find_map(|index| {
+            let tunnel = self.legs.get_mut(index)?.dialer.tunnel.as_mut()?;
+            tunnel.poll_urgent_transmit(now, buffer).map(Transmit::from)
+        })
+    }
+
     pub(super) fn poll_transmit(
         &mut self,
         now: Timestamp,

@@ -272,8 +272,8 @@ impl Streams {
         self.timers.peek().map_or(Timestamp::MAX, |Reverse((time, _))| *time)
     }
 
-    /// Gives turns to urgent streams and then to the others, each for at most [`ITERATION_BUDGET`].
-    pub(super) fn serve(&mut self, edge: &mut impl Edge, cycle: &mut WakeupModerator) {
+    /// Gives turns to payments and new streams, for at most [`ITERATION_BUDGET`].
+    pub(super) fn serve_urgent(&mut self, edge: &mut impl Edge, cycle: &mut WakeupModerator) {
         let start = get_time();
         while let Some(&Reverse((time, index))) = self.timers.peek()
             && time <= start
@@ -286,9 +286,13 @@ impl Streams {
                 self.schedule_stream(index);
             }
         }
+        self.serve_queue(edge, cycle, |streams| streams.urgent.pop_front());
+    }
+
+    /// Gives turns to the other streams, for at most [`ITERATION_BUDGET`].
+    pub(super) fn serve_elastic(&mut self, edge: &mut impl Edge, cycle: &mut WakeupModerator) {
         // One backlogged stream joins each iteration, so that short flows cannot starve it.
         self.ready.extend(self.backlogged.pop_front());
-        self.serve_queue(edge, cycle, |streams| streams.urgent.pop_front());
         self.serve_queue(edge, cycle, |streams| {
             streams.ready.pop_front().or_else(|| streams.backlogged.pop_front())
         });

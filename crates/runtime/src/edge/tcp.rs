@@ -5,6 +5,7 @@ use std::io;
 use mio::Registry;
 use nestgate_node::{Edge, FlowHandle, PacketHeaders};
 use nestgate_policy::{PortRange, Protocol};
+use nestgate_wire::packet::Priority;
 use nestgate_wire::{FlowEnd, FlowTuple, ResetReason, Timestamp};
 use socket2::{Socket, Type};
 use tracing::debug;
@@ -48,9 +49,19 @@ impl TcpProxy {
         })
     }
 
-    pub(super) fn serve(&mut self, edge: &mut impl Edge, cycle: &mut WakeupModerator) {
-        self.listeners.serve(edge, &mut self.streams, &mut self.syns);
-        self.streams.serve(edge, cycle);
+    pub(super) fn serve(
+        &mut self,
+        edge: &mut impl Edge,
+        priority: Priority,
+        cycle: &mut WakeupModerator,
+    ) {
+        match priority {
+            Priority::Urgent => {
+                self.listeners.serve(edge, &mut self.streams, &mut self.syns);
+                self.streams.serve_urgent(edge, cycle);
+            }
+            Priority::Elastic => self.streams.serve_elastic(edge, cycle),
+        }
     }
 
     pub(super) fn has_routed_ports(&self) -> bool {
