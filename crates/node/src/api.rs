@@ -8,6 +8,7 @@ use bytes::Bytes;
 use ipnet::IpNet;
 use nestgate_policy::{Policy, Roster, SignedPolicy};
 pub use nestgate_proxy::{DEFAULT_MEMORY_LIMIT, ResourceBudget, Resources};
+pub use nestgate_tunnel::Arrival;
 use nestgate_tunnel::{Batch, PathAddress};
 use nestgate_wire::{Class, FlowEnd, FlowTuple, PolicyVersion, ResetReason, Timestamp, Transport};
 use serde::{Deserialize, Serialize};
@@ -23,15 +24,8 @@ use crate::{EdgeState, HandoverError, Status};
 /// 4. Drain [`poll_transmit`](Self::poll_transmit).
 /// 5. Wait for input or for [`poll_timeout`](Self::poll_timeout).
 pub trait Gateway {
-    /// Takes one UDP payload from the tunnel socket with index `socket`, and decrypts it in place.
-    /// A shop has one socket per uplink; a connector has socket 0, and a hub one per local address.
-    fn handle_packet(
-        &mut self,
-        now: Timestamp,
-        socket: usize,
-        remote: SocketAddr,
-        packet: &mut [u8],
-    );
+    /// Takes one UDP payload from a tunnel socket, and decrypts it in place.
+    fn handle_packet(&mut self, now: Timestamp, packet: ReceivedPacket<'_>);
 
     /// Announces a packet that [`handle_packet`](Self::handle_packet) will get soon, so that the
     /// cache misses of a batch overlap. It has no other effect, and a driver may omit it.
@@ -95,14 +89,6 @@ pub trait Gateway {
     /// streams that are open after `timeout`; hubs and shops have shorter limits of their own.
     fn start_drain(&mut self, now: Timestamp, timeout: Duration);
 
-    /// Reports how long the oldest packet of this turn has waited in its socket. Hubs and connectors shed bulk
-    /// while that delay persists.
-    fn record_input_delay(&mut self, _delay: Duration) {}
-
-    /// Reports how long the next packets have waited in their socket. A hub does not count that as a
-    /// delay of the shop's uplink.
-    fn set_packet_age(&mut self, _age: Duration) {}
-
     /// The number of real-time packets that the tunnels have received. By its changes the driver
     /// knows which packets' residence time to measure.
     fn get_realtime_packet_count(&self) -> u64 {
@@ -116,6 +102,30 @@ pub trait Gateway {
 
     /// Takes a snapshot for operators. Its cost grows with the number of peers.
     fn get_status(&self, now: Timestamp) -> Status;
+}
+
+/// A UDP payload from a tunnel socket.
+pub struct ReceivedPacket<'a> {
+    /// The index of the socket. A shop has one per uplink; a connector has socket 0, and a hub one
+    /// per local address.
+    pub socket: usize,
+    /// The source address.
+    pub remote: SocketAddr,
+    /// When it reached the host.
+    pub arrival: Arrival,
+    /// The payload.
+    pub bytes: &'a mut [u8],
+}
+
+impl<'a> ReceivedPacket<'a> {
+    /// A packet that has arrived at `now`, and has overtaken no other.
+    pub fn new(now: Timestamp, socket: usize, remote: SocketAddr, bytes: &'a mut [u8]) -> Self {
+        Self { socket, remote, arrival: now.into(), bytes }
+    }
+
+    pub(crate) fn get_source(&self) -> PathAddress {
+        PathAddress { socket: self.socket, remote: self.remote }
+    }
 }
 
 /// The application side of a shop or a connector.

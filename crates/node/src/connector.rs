@@ -8,11 +8,9 @@ mod pool_control;
 mod reporter;
 mod role;
 
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use nestgate_proxy::Side;
-use nestgate_tunnel::PathAddress;
 use nestgate_wire::packet::{Packet, Priority};
 use nestgate_wire::{DropCause, DropCounters, MAX_PATHS, ResetReason, Role, Timestamp};
 use rand::rngs::StdRng;
@@ -27,7 +25,8 @@ use crate::message::{Message, ShopProfile};
 use crate::overload::WorkerDelay;
 use crate::policy_agent::PolicyAgent;
 use crate::{
-    ConnectorSettings, Event, Gateway, Status, StoreEvent, Transmit, TunnelStatus, select_worker,
+    ConnectorSettings, Event, Gateway, ReceivedPacket, Status, StoreEvent, Transmit, TunnelStatus,
+    select_worker,
 };
 
 /// The time between invitations, drain announcements and checks of session timeouts.
@@ -83,21 +82,13 @@ impl Connector {
     fn receive_packet(
         &mut self,
         now: Timestamp,
-        source: PathAddress,
-        bytes: &mut [u8],
+        received: ReceivedPacket<'_>,
     ) -> Result<(), DropCause> {
-        let packet = Packet::parse(bytes)?;
+        let packet = Packet::parse(received.bytes)?;
         let Some((index, leg)) = self.hubs.find_recipient(&packet) else {
             let pool = &mut self.ownership.as_mut().ok_or(DropCause::UnknownPeer)?.pool;
-            return pool.handle_packet(
-                now,
-                &self.identity,
-                source,
-                bytes,
-                &mut self.sessions.events,
-            );
+            return pool.handle_packet(now, &self.identity, received, &mut self.sessions.events);
         };
-        self.worker_delay.record_bytes(bytes.len());
         let mut receiver = LegReceiver {
             now,
             leg: index,
@@ -108,15 +99,12 @@ impl Connector {
             policy: &self.policy,
             pool_messages: Vec::new(),
         };
-        leg.dialer.handle_packet(now, &self.identity, source, bytes, |_, item| {
+        leg.dialer.handle_packet(now, &self.identity, received, |_, item| {
             if let Err(cause) = receiver.handle_item(item) {
                 self.drops.record(cause);
             }
         })?;
         let pool_messages = receiver.pool_messages;
-        if let Some(path) = leg.dialer.get_path_mut(0) {
-            path.set_onward_delay(self.sessions.backlog.get_signalled_delay());
-        }
         self.update_leg(now, index);
         pool_messages.into_iter().try_for_each(|it| self.handle_pool_message(now, index, it))
     }
@@ -240,14 +228,9 @@ impl Connector {
 }
 
 impl Gateway for Connector {
-    fn handle_packet(
-        &mut self,
-        now: Timestamp,
-        socket: usize,
-        remote: SocketAddr,
-        packet: &mut [u8],
-    ) {
-        if let Err(cause) = self.receive_packet(now, PathAddress { socket, remote }, packet) {
+    fn handle_packet(&mut self, now: Timestamp, packet: ReceivedPacket<'_>) {
+        self.worker_delay.record_packet(now, &packet);
+        if let Err(cause) = self.receive_packet(now, packet) {
             self.drops.record(cause);
         }
     }
@@ -342,10 +325,6 @@ impl Gateway for Connector {
         self.maintenance_at = now;
     }
 
-    fn record_input_delay(&mut self, delay: Duration) {
-        self.worker_delay.record_sample(delay.max(self.sessions.backlog.get_signalled_delay()));
-    }
-
     fn get_realtime_packet_count(&self) -> u64 {
         self.sessions.realtime_packet_count
     }
@@ -376,7 +355,7 @@ impl Gateway for Connector {
                 .map(|(_, peer)| peer.get_status(get_hub_name(peer)))
                 .collect(),
             classes: self.sessions.sum_counters(),
-            drops: self.sessions.backlog.add_drops(self.drops),
+            drops: self.drops,
             realtime_residence: Default::default(),
             hub_switch_count: 0,
         }

@@ -18,7 +18,7 @@ use rand::rngs::StdRng;
 
 use self::key_usage::KeyUsage;
 use self::names::AddressList;
-use crate::Transmit;
+use crate::{ReceivedPacket, Transmit};
 
 /// A tunnel with no working path for this long gets a handshake, as the hub may have restarted.
 const OUTAGE_BEFORE_HANDSHAKE: Duration = Duration::from_millis(400);
@@ -147,11 +147,11 @@ impl Dialer {
         &mut self,
         now: Timestamp,
         identity: &LocalIdentity,
-        source: PathAddress,
-        bytes: &mut [u8],
+        packet: ReceivedPacket<'_>,
         mut deliver: impl FnMut(usize, Received<'_>),
     ) -> Result<(), DropCause> {
-        match Packet::parse(bytes)? {
+        let source = packet.get_source();
+        match Packet::parse(packet.bytes)? {
             Packet::Initiation { .. } => Err(DropCause::Malformed),
             Packet::Cookie { cookie, .. } => self.handle_cookie(source, *cookie),
             // The response also arrives on the slower uplinks.
@@ -168,7 +168,9 @@ impl Dialer {
                         && source.socket == header.path
                         && self.addresses.contains(&source.remote)
                 });
-                tunnel.handle_packet(now, header, source, bytes, |item| deliver(header.path, item))
+                tunnel.handle_packet(now, packet.arrival, header, source, packet.bytes, |item| {
+                    deliver(header.path, item)
+                })
             }
         }
     }

@@ -23,7 +23,7 @@ use nestgate_tunnel::{Path, PathSelector};
 use nestgate_wire::frame::RelayHeader;
 use nestgate_wire::packet::Priority;
 use nestgate_wire::{
-    Class, ClassCounters, DropCause, DropCounters, GatewayId, HostClock, PublicKey, ResetReason,
+    ClassCounters, DropCause, DropCounters, GatewayId, HostClock, PublicKey, ResetReason,
     SecretKey, SpareCapacity, Timestamp, Transport,
 };
 use rand::SeedableRng;
@@ -42,7 +42,6 @@ pub(crate) use self::refusal_log::{RefusalCause, RefusalLog};
 pub(crate) use self::routed::RoutedPacket;
 use self::routed::RoutedState;
 use crate::authorization::{FlowKey, make_path_rules};
-use crate::backlog::{Backlog, QueuedPacket};
 use crate::message::ShopProfile;
 use crate::work_queue::WorkQueue;
 use crate::{Event, FlowHandle};
@@ -66,7 +65,6 @@ pub(crate) struct SessionTable<State> {
     pub(crate) is_draining: bool,
     pub(crate) batch_time: Duration,
     pub(crate) host_clock: HostClock,
-    pub(crate) backlog: Backlog,
     pub(crate) realtime_packet_count: u64,
     /// A connector's roster.
     pub(crate) roster: Option<Arc<Roster>>,
@@ -100,7 +98,6 @@ impl<State> SessionTable<State> {
             is_draining: false,
             batch_time: Duration::ZERO,
             host_clock: HostClock::default(),
-            backlog: Backlog::default(),
             realtime_packet_count: 0,
             roster: None,
             calls: CallTable::default(),
@@ -166,7 +163,6 @@ impl<State> SessionTable<State> {
         peer.session.add_counters(&mut self.counters);
         self.indexes.remove(&peer.id);
         self.routed.remove_shop(peer.id);
-        self.backlog.remove_session(index);
     }
 
     /// Changes a session, handles its events and schedules it.
@@ -191,7 +187,7 @@ impl<State> SessionTable<State> {
         self.handle_events(index);
     }
 
-    /// Takes an inner packet or a segment. Video and bulk wait while the worker lacks CPU time.
+    /// Takes an inner packet or a segment.
     pub(crate) fn receive_packet(
         &mut self,
         now: Timestamp,
@@ -203,14 +199,7 @@ impl<State> SessionTable<State> {
         let RelayHeader { path, class, .. } = header;
         let peer = &mut self.peers[index];
         let Some(packet) = peer.segments.insert(now, path, payload) else { return };
-        if matches!(class, Class::Payment | Class::Voice) || self.backlog.try_bypass(packet.len()) {
-            self.update(index, |peer| peer.session.handle_packet(now, path, class, packet));
-        } else {
-            self.backlog.push(QueuedPacket { session: index, path, class, packet });
-            if self.backlog.is_overloaded() {
-                self.update(index, |peer| peer.session.report_overload());
-            }
-        }
+        self.update(index, |peer| peer.session.handle_packet(now, path, class, packet));
     }
 
     /// Applies a policy to every session, before any of them sends again.
@@ -300,9 +289,6 @@ impl<State> SessionTable<State> {
         if lowest_priority == Priority::Urgent {
             return;
         }
-        while let Some(QueuedPacket { session, path, class, packet }) = self.backlog.pop(now) {
-            self.update(session, |peer| peer.session.handle_packet(now, path, class, packet));
-        }
         self.calls.handle_timeout(now);
         self.refusals.advance(now);
         if now >= self.release_at {
@@ -352,11 +338,7 @@ impl<State> SessionTable<State> {
     }
 
     pub(crate) fn poll_timeout(&self) -> Timestamp {
-        if self.backlog.is_empty() {
-            self.work_queue.poll_timeout().min(self.urgent_queue.poll_timeout())
-        } else {
-            Timestamp::ZERO
-        }
+        self.work_queue.poll_timeout().min(self.urgent_queue.poll_timeout())
     }
 
     pub(crate) fn sum_counters(&self) -> [ClassCounters; 4] {

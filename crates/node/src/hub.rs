@@ -14,7 +14,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use nestgate_tunnel::{HandshakeParameters, Path, PathAddress, Tunnel, TunnelKind};
+use nestgate_tunnel::{HandshakeParameters, Path, Tunnel, TunnelKind};
 use nestgate_wire::packet::{DataHeader, Packet};
 use nestgate_wire::{
     DropCause, DropCounters, GatewayId, MAX_PATHS, PolicyVersion, Role, Timestamp,
@@ -29,7 +29,9 @@ use crate::message::{ConnectorState, Query};
 use crate::overload::{LegLimiter, WorkerDelay};
 use crate::policy_agent::{PolicyAgent, PolicyDownload};
 use crate::shares::PathShares;
-use crate::{Event, Gateway, HubSettings, Status, StoreEvent, Transmit, TunnelStatus};
+use crate::{
+    Event, Gateway, HubSettings, ReceivedPacket, Status, StoreEvent, Transmit, TunnelStatus,
+};
 
 /// The time between pings on an idle leg between hub and connector. A cut shows within 120 ms.
 pub(crate) const LEG_KEEPALIVE: Duration = Duration::from_millis(30);
@@ -151,23 +153,28 @@ impl Hub {
     fn receive_packet(
         &mut self,
         now: Timestamp,
-        source: PathAddress,
-        packet: &mut [u8],
+        received: ReceivedPacket<'_>,
     ) -> Result<(), DropCause> {
-        let header = match Packet::parse(packet)? {
+        let header = match Packet::parse(received.bytes)? {
             Packet::Initiation { checksum, cookie, message } => {
-                return self.acceptor.handle_initiation(now, source, checksum, cookie, message);
+                return self.acceptor.handle_initiation(
+                    now,
+                    received.get_source(),
+                    checksum,
+                    cookie,
+                    message,
+                );
             }
             Packet::Response { .. } | Packet::Cookie { .. } => return Err(DropCause::Malformed),
             Packet::Data(header) => header,
         };
         if let Some(index) = self.connectors.table.find_by_key_index(header.key_index) {
-            self.receive_from_connector(now, index, header, source, packet)
+            self.receive_from_connector(now, index, header, received)
         } else if let Some(index) = self.shops.find_by_key_index(header.key_index) {
-            self.receive_from_shop(now, index, header, source, packet)
+            self.receive_from_shop(now, index, header, received)
         } else {
-            self.confirm_keys(now, header, packet)?;
-            self.receive_packet(now, source, packet)
+            self.confirm_keys(now, header, received.bytes)?;
+            self.receive_packet(now, received)
         }
     }
 
@@ -290,14 +297,9 @@ impl Hub {
 }
 
 impl Gateway for Hub {
-    fn handle_packet(
-        &mut self,
-        now: Timestamp,
-        socket: usize,
-        remote: SocketAddr,
-        packet: &mut [u8],
-    ) {
-        if let Err(cause) = self.receive_packet(now, PathAddress { socket, remote }, packet) {
+    fn handle_packet(&mut self, now: Timestamp, packet: ReceivedPacket<'_>) {
+        self.worker_delay.record_packet(now, &packet);
+        if let Err(cause) = self.receive_packet(now, packet) {
             self.drops.record(cause);
         }
     }
@@ -415,14 +417,6 @@ impl Gateway for Hub {
             self.active_at = Some(now);
             self.schedule_announcements(now, |_| true);
         }
-    }
-
-    fn record_input_delay(&mut self, delay: Duration) {
-        self.worker_delay.record_sample(delay);
-    }
-
-    fn set_packet_age(&mut self, age: Duration) {
-        self.worker_delay.set_packet_age(age);
     }
 
     fn get_realtime_packet_count(&self) -> u64 {

@@ -5,13 +5,13 @@
 
 mod api;
 mod authorization;
-mod backlog;
 mod budget_exemption;
 mod connector;
 mod dialer;
 mod edge;
 mod health;
 mod hub;
+mod input_wait;
 mod message;
 mod open_retry;
 mod overload;

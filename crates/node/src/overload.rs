@@ -15,10 +15,10 @@ use nestgate_wire::{Class, DropCause, PathSignal, RateLimits, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use self::queue_filter::QueueFilter;
+use crate::ReceivedPacket;
+use crate::input_wait::{INTERVAL as UPDATE_INTERVAL, InputWait};
 use crate::message::Message;
 
-/// The time between two updates. A delay counts only if it lasts this long, so a stall does not.
-const UPDATE_INTERVAL: Duration = Duration::from_millis(20);
 /// The standing delay at a limit of `REFERENCE_RATE`. It falls by `TARGET_SLOPE` for each factor e
 /// of the limit, so the legs and directions that share a core converge to equal limits, as in Swift
 /// (Kumar et al., 2020).
@@ -27,22 +27,20 @@ const TARGET_SLOPE: f64 = 0.001;
 const REFERENCE_RATE: f64 = 1e6;
 const MIN_TARGET_DELAY: f64 = 0.003;
 const MAX_TARGET_DELAY: f64 = 0.007;
-/// A worker's delay is that of its oldest packet, but a leg's is the least of an interval. Under a
-/// limit, the leg's mean queue is about this multiple of that.
+/// A leg's delay is the least of an interval. Under a limit, its mean queue, in which voice waits
+/// too, is about this multiple of that.
 const LIMITED_LEG_WEIGHT: f64 = 2.0;
 /// A new limit leaves room to drain the queue in this time, which is about the feedback delay.
 const DRAIN_TIME: f64 = 0.05;
 /// Bulk is dropped while a leg's queue exceeds this. Limits need a round trip to the shops,
 /// in which a sudden overload would fill any buffer.
 const DROP_DELAY: f64 = 0.01;
-/// The same for a hub's input. At 10 ms, a real hub's drops replaced the limits and stalled bulk.
-const HUB_DROP_DELAY: f64 = 0.016;
-/// A packet's age is measured on the wall clock. NTP clients slew smaller errors than this.
-const MIN_CLOCK_STEP: Duration = Duration::from_millis(100);
+/// A worker's input may wait this much longer than the target. Voice does not wait there, and the
+/// longer queue keeps the worker busy while the limits swing.
+const WORKER_ALLOWANCE: Duration = Duration::from_millis(6);
 /// The bulk bytes of each interval that are never dropped, so that a stale delay stops no stream.
 const EXEMPT_BYTE_COUNT: usize = 16_384;
-/// Below this delay there is capacity to spare, and a worker does not report its own. It exceeds
-/// the longest sleep of a loaded event loop.
+/// Below this delay there is capacity to spare, and a worker does not report its own.
 const IDLE_DELAY: f64 = 0.002;
 /// A delay this far below the target also counts as idle, so that jitter does not hold a low limit.
 const IDLE_MARGIN: f64 = 0.0025;
@@ -86,16 +84,10 @@ pub(crate) enum Bottleneck {
     Connector,
 }
 
-/// The least time that a worker's input has waited in each update interval.
+/// The wait of a worker's video and bulk for CPU time, and its traffic.
 #[derive(Default)]
 pub(crate) struct WorkerDelay {
-    min_delay: Option<Duration>,
-    latest_delay: f64,
-    /// The part of the present packet's wait that the limits control.
-    pub(crate) controlled_wait: Duration,
-    /// Whether the wait exceeds `HUB_DROP_DELAY` and grows.
-    is_behind: bool,
-    updated_at: Timestamp,
+    input_wait: InputWait,
     /// The worker's traffic in both directions: the bytes of this interval, and the moving average.
     byte_count: usize,
     rate: f64,
@@ -105,32 +97,15 @@ pub(crate) struct WorkerDelay {
 #[derive(Clone, Copy)]
 pub(crate) struct WorkerSample {
     interval: f64,
+    /// The standing wait beyond `WORKER_ALLOWANCE`.
     delay: Duration,
-    is_behind: bool,
     rate: f64,
 }
 
 impl WorkerDelay {
-    pub(crate) fn record_sample(&mut self, delay: Duration) {
-        self.min_delay = Some(self.min_delay.map_or(delay, |min_delay| min_delay.min(delay)));
-        let delay = delay.as_secs_f64();
-        let previous_delay = std::mem::replace(&mut self.latest_delay, delay);
-        self.is_behind = self.rate > MIN_WORKER_CAPACITY
-            && previous_delay > TARGET_DELAY
-            && delay > previous_delay.max(HUB_DROP_DELAY);
-    }
-
-    /// Refuses a bulk packet while the input's wait would delay voice, and is not the falling one
-    /// that follows a stall. That saves a hub the sending, which is half of its work.
-    pub(crate) fn admit_packet(&self, class: Class) -> Result<(), DropCause> {
-        if self.is_behind && class == Class::Bulk { Err(DropCause::QueueFull) } else { Ok(()) }
-    }
-
-    /// A wait beyond `DROP_DELAY` is out of the limits' control, and must slow the senders too.
-    pub(crate) fn set_packet_age(&mut self, age: Duration) {
-        let max_wait = const { Duration::from_micros((DROP_DELAY * 1e6) as u64) };
-        self.controlled_wait =
-            if age < MIN_CLOCK_STEP { age.min(max_wait) } else { Duration::ZERO };
+    pub(crate) fn record_packet(&mut self, now: Timestamp, packet: &ReceivedPacket<'_>) {
+        self.input_wait.record_packet(now, packet);
+        self.record_bytes(packet.bytes.len());
     }
 
     pub(crate) fn record_bytes(&mut self, byte_count: usize) {
@@ -139,19 +114,14 @@ impl WorkerDelay {
 
     /// Ends the interval if it is over.
     pub(crate) fn poll_sample(&mut self, now: Timestamp) -> Option<WorkerSample> {
-        let interval = now - self.updated_at;
-        (interval >= UPDATE_INTERVAL).then(|| {
-            self.updated_at = now;
-            let interval = interval.as_secs_f64();
-            update_rate(&mut self.rate, &mut self.byte_count, interval);
-            let delay = self.min_delay.take().filter(|_| self.rate > MIN_WORKER_CAPACITY);
-            WorkerSample {
-                interval,
-                delay: delay.unwrap_or_default(),
-                rate: self.rate,
-                is_behind: self.is_behind,
-            }
-        })
+        let interval = self.input_wait.poll_interval(now)?.as_secs_f64();
+        update_rate(&mut self.rate, &mut self.byte_count, interval);
+        let delay = if self.rate > MIN_WORKER_CAPACITY {
+            self.input_wait.get_standing_wait().saturating_sub(WORKER_ALLOWANCE)
+        } else {
+            Duration::ZERO
+        };
+        Some(WorkerSample { interval, delay, rate: self.rate })
     }
 }
 
@@ -220,7 +190,6 @@ impl LegLimiter {
         if class == Class::Bulk
             && self.bulk.byte_count > EXEMPT_BYTE_COUNT
             && delay > DROP_DELAY + self.foreign_delay
-            && !self.is_peer_full()
         {
             self.dropped_byte_count += length;
             self.queue_filter.record_shedding();
@@ -229,17 +198,10 @@ impl LegLimiter {
         Ok(())
     }
 
-    /// Whether the leg's delay is mostly the far worker's, which sheds its input by itself.
-    fn is_peer_full(&self) -> bool {
-        let [_, leg_delay, peer_delay] = self.mean_delays;
-        self.bulk.limit.is_some() && peer_delay > leg_delay
-    }
-
     pub(crate) fn set_peer_delay(&mut self, now: Timestamp, delay_micros: u32) {
         self.peer_delay = Duration::from_micros(delay_micros.into());
-        // The next message can be late by a turn of the far worker, which is at most its delay.
-        self.peer_delay_expires_at =
-            now + UPDATE_INTERVAL * 3 / 2 + self.peer_delay.min(UPDATE_INTERVAL / 2);
+        // The next message can be late by a turn of the far worker.
+        self.peer_delay_expires_at = now + UPDATE_INTERVAL * 2;
     }
 
     /// Returns `None` while nothing is limited.
@@ -275,29 +237,20 @@ impl LegLimiter {
         let own_delay = sample.delay.as_secs_f64();
         let peer_delay =
             if now < self.peer_delay_expires_at { self.peer_delay.as_secs_f64() } else { 0.0 };
-        // A leg's measured delay includes the wait in the far worker's socket.
-        let leg_delay = (self.min_path_delay.take().unwrap_or_default() - peer_delay).max(0.0);
+        let leg_delay = self.min_path_delay.take().unwrap_or_default();
         if sample.rate < MIN_LEG_CAPACITY {
             self.foreign_delay = leg_delay;
         }
         if self.bulk.limit.is_some_and(|limit| limit < MAX_BINDING_HEADROOM * self.bulk.rate) {
             self.queue_filter.record_shedding();
         }
-        // A wait that grows is no stall, so the limit needs no second interval.
-        if sample.is_behind && self.bulk.limit.is_none() {
-            self.congested_count += 1;
-        }
-        let leg_weight = if self.bulk.limit.is_some() && !self.is_peer_full() {
-            LIMITED_LEG_WEIGHT
-        } else {
-            1.0
-        };
+        let leg_weight = if self.bulk.limit.is_some() { LIMITED_LEG_WEIGHT } else { 1.0 };
         let leg_delay = leg_delay + (leg_weight - 1.0) * (leg_delay - self.foreign_delay).max(0.0);
         let delays = [own_delay, leg_delay, peer_delay];
         for (mean, delay) in self.mean_delays.iter_mut().zip(delays) {
             *mean += (delay - *mean) / 32.0;
         }
-        self.update_limits(sample.interval, own_delay.max(leg_delay + peer_delay));
+        self.update_limits(sample.interval, own_delay.max(leg_delay).max(peer_delay));
         tracing::trace!(
             ?delays,
             self.bulk.rate,
@@ -479,8 +432,8 @@ mod tests {
         let length = (rate * UPDATE_INTERVAL.as_secs_f64()) as usize;
         (1..=10).any(|index| {
             let now = Timestamp::ZERO + UPDATE_INTERVAL * index;
-            worker.record_sample(input_delay);
-            worker.record_bytes(length);
+            let (remote, bytes) = ("192.0.2.1:1".parse().unwrap(), &mut vec![0; length]);
+            worker.record_packet(now, &ReceivedPacket::new(now - input_delay, 0, remote, bytes));
             limiter.record_signal(&PathSignal { queue_delay: leg_delay, ..PathSignal::default() });
             limiter.record_packet(0, Class::Bulk, length);
             let is_dropped = limiter.admit_packet(Class::Bulk, length).is_err();
@@ -494,30 +447,6 @@ mod tests {
         for (input_delay, leg_delay) in [(Duration::from_millis(50), 0.0), (Duration::ZERO, 0.05)] {
             assert!(!is_limited(1e5, input_delay, leg_delay));
             assert!(is_limited(CAPACITY, input_delay, leg_delay));
-        }
-    }
-
-    #[test]
-    fn worker_drops_bulk_behind_a_growing_wait_and_not_after_a_stall() {
-        let mut worker = WorkerDelay { rate: CAPACITY, ..WorkerDelay::default() };
-        let admitted = [1, 80, 40, 20, 1, 9, 18, 30, 25].map(|millis| {
-            worker.record_sample(Duration::from_millis(millis));
-            assert!(worker.admit_packet(Class::Video).is_ok());
-            worker.admit_packet(Class::Bulk).is_ok()
-        });
-        assert_eq!(admitted, [true, true, true, true, true, true, false, false, true]);
-    }
-
-    #[test]
-    fn far_workers_wait_causes_no_drops_on_the_leg() {
-        for (mean_delays, expected_drop) in [([0.0, 0.004, 0.0], true), ([0.0, 0.0, 0.004], false)]
-        {
-            let mut limiter = LegLimiter { mean_delays, ..LegLimiter::default() };
-            limiter.bulk.start_limit(0.0, MIN_BULK_RATE);
-            let signal = PathSignal { queue_delay: 0.012, ..PathSignal::default() };
-            (0..2).for_each(|_| limiter.record_signal(&signal));
-            limiter.record_packet(0, Class::Bulk, 2 * EXEMPT_BYTE_COUNT);
-            assert_eq!(limiter.admit_packet(Class::Bulk, 1400).is_err(), expected_drop);
         }
     }
 

@@ -12,12 +12,11 @@ mod reporter;
 mod role;
 mod services;
 
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use nestgate_policy::Policy;
 use nestgate_proxy::Side;
-use nestgate_tunnel::{PathAddress, Received};
+use nestgate_tunnel::Received;
 use nestgate_wire::packet::{Packet, Priority};
 use nestgate_wire::{
     Attachment, Class, DropCause, DropCounters, GatewayId, MAX_PATHS, PathSignal, PathState, Role,
@@ -35,17 +34,26 @@ use self::reporter::Reporter;
 use self::services::Services;
 use crate::dialer::LocalIdentity;
 use crate::edge::{Drain, SessionTable, relay_packet};
+use crate::input_wait::InputWait;
 use crate::message::{Message, ShopProfile, Uplink};
 use crate::policy_agent::{PolicyAgent, PolicyDownload};
 use crate::shares::PathShares;
 use crate::shop_event::ShopEvent;
-use crate::{Event, Gateway, ShopSettings, Status, StoreEvent, Transmit, TunnelStatus};
+use crate::{
+    Event, Gateway, ReceivedPacket, ShopSettings, Status, StoreEvent, Transmit, TunnelStatus,
+};
 
 /// The longest time that a drain gives open streams: no other gateway takes the new ones meanwhile.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Above the time in which a store confirms a policy over a satellite link, which is about 3 s.
 const FALLBACK_DELAY: Duration = Duration::from_secs(5);
+
+/// Senders see this fraction of the wait of video and bulk for CPU time as a queue of the downlink.
+/// It takes two feedback intervals to reach them, and they oscillate at full gain.
+const WAIT_SIGNAL_DIVISOR: u32 = 4;
+/// A longer queue would make a sender refuse voice on an LTE path.
+const MAX_WAIT_SIGNAL: Duration = Duration::from_millis(60);
 
 /// A shop gateway.
 pub struct Shop {
@@ -77,6 +85,7 @@ pub struct Shop {
     /// Which paths to the active hub were suspect when the control loop last ran.
     suspect_paths: [bool; MAX_PATHS],
     drain: Drain,
+    input_wait: InputWait,
     drops: DropCounters,
     rng: StdRng,
 }
@@ -160,6 +169,7 @@ impl Shop {
             controlled_at: now,
             suspect_paths: [false; MAX_PATHS],
             drain: Drain::default(),
+            input_wait: InputWait::default(),
             drops: DropCounters::default(),
             rng,
         }
@@ -261,10 +271,9 @@ impl Shop {
     fn receive_packet(
         &mut self,
         now: Timestamp,
-        source: PathAddress,
-        bytes: &mut [u8],
+        received: ReceivedPacket<'_>,
     ) -> Result<(), DropCause> {
-        let packet = Packet::parse(bytes)?;
+        let (packet, socket) = (Packet::parse(received.bytes)?, received.socket);
         let position = self
             .hubs
             .links
@@ -274,7 +283,7 @@ impl Shop {
         let is_active = self.get_active_hub() == Some(self.hubs.links[position].dialer.hub);
         let link = &mut self.hubs.links[position];
         let (mut messages, mut signal) = (Vec::new(), None);
-        link.dialer.handle_packet(now, &self.identity, source, bytes, |path, item| {
+        link.dialer.handle_packet(now, &self.identity, received, |path, item| {
             let result = match item {
                 Received::Relay(header, payload) => self
                     .sessions
@@ -291,8 +300,9 @@ impl Shop {
             };
             result.unwrap_or_else(|cause| self.drops.record(cause));
         })?;
-        if let Some(path) = link.dialer.get_path_mut(source.socket) {
-            path.set_onward_delay(self.sessions.backlog.get_signalled_delay());
+        if let Some(path) = link.dialer.get_path_mut(socket) {
+            let wait = self.input_wait.get_standing_wait();
+            path.set_onward_delay((wait / WAIT_SIGNAL_DIVISOR).min(MAX_WAIT_SIGNAL));
         }
         let remote = link.dialer.tunnel.as_ref().map(|tunnel| *tunnel.get_handshake_parameters().1);
         let mut has_new_worker = false;
@@ -329,14 +339,9 @@ impl Shop {
 }
 
 impl Gateway for Shop {
-    fn handle_packet(
-        &mut self,
-        now: Timestamp,
-        socket: usize,
-        remote: SocketAddr,
-        packet: &mut [u8],
-    ) {
-        if let Err(cause) = self.receive_packet(now, PathAddress { socket, remote }, packet) {
+    fn handle_packet(&mut self, now: Timestamp, packet: ReceivedPacket<'_>) {
+        self.input_wait.record_packet(now, &packet);
+        if let Err(cause) = self.receive_packet(now, packet) {
             self.drops.record(cause);
         }
     }
@@ -352,6 +357,7 @@ impl Gateway for Shop {
     }
 
     fn advance(&mut self, now: Timestamp) {
+        self.input_wait.poll_interval(now);
         let mut has_changed = false;
         for link in &mut self.hubs.links {
             has_changed |= link.dialer.handle_timeout(now, &self.identity, &mut self.rng);
@@ -444,7 +450,7 @@ impl Gateway for Shop {
                 .map(|(_, peer)| peer.get_status(active_name.clone()))
                 .collect(),
             classes: self.sessions.sum_counters(),
-            drops: self.sessions.backlog.add_drops(self.drops),
+            drops: self.drops,
             realtime_residence: Default::default(),
             hub_switch_count: self.attachment.map_or(0, |attachment| attachment.counter.into()),
         }

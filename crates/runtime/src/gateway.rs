@@ -9,6 +9,7 @@ use std::net::{IpAddr, Ipv4Addr};
 
 use anyhow::Context;
 use nestgate_node::{ConnectorSettings, Edge, Gateway, HubSettings, ShopSettings, UplinkSettings};
+use nestgate_wire::packet::Priority;
 use nestgate_wire::{Role, Timestamp};
 use rustix::thread::{CapabilitySet, capabilities, set_capabilities};
 
@@ -103,7 +104,7 @@ pub fn run_hub<G: Gateway>(
         let context = || format!("cannot listen on {address}, UDP port {}", binding.port);
         let mut event_loop = EventLoop::new(std::slice::from_ref(&binding), Role::Hub)?;
         for &family in &families {
-            event_loop.listen(family, rings.next()).with_context(context)?;
+            event_loop.listen(family, [rings.next(), rings.next()]).with_context(context)?;
         }
         Ok((event_loop, ()))
     };
@@ -114,10 +115,13 @@ pub fn run_hub<G: Gateway>(
     supervisor.run(workers, |gateway, _| create_hub(get_time(), HubSettings { gateway }))
 }
 
-/// Creates a ring for each of `families`, and gives up `CAP_BPF`. Call this before any thread starts,
+/// Creates a ring for each priority in each of `families`, and gives up `CAP_BPF`. Call this before any thread starts,
 /// because each thread has its own capabilities.
 fn create_rings(families: &[IpAddr]) -> std::io::Result<Vec<ReceiveRing>> {
-    let rings = families.iter().copied().map(ReceiveRing::new).collect();
+    let rings = families
+        .iter()
+        .flat_map(|&family| Priority::ALL.map(|it| ReceiveRing::new(family, it)))
+        .collect();
     let mut sets = capabilities(None)?;
     if sets.permitted.contains(CapabilitySet::BPF) {
         for set in [&mut sets.effective, &mut sets.permitted, &mut sets.inheritable] {

@@ -10,17 +10,10 @@ use nix::time::ClockId;
 
 use crate::clock::read_clock;
 
-/// Where a packet came from.
-#[derive(Clone, Copy)]
-pub(crate) enum Origin {
-    Tunnel,
-    Application,
-}
-
 #[derive(Default)]
 struct Meter {
-    /// The wall-clock receive timestamps of the packets in the gateway, indexed by `Origin as usize`.
-    arrivals: [Vec<i64>; 2],
+    /// The wall-clock receive timestamps of the packets in the gateway.
+    arrivals: Vec<i64>,
     histogram: Histogram,
 }
 
@@ -29,14 +22,14 @@ thread_local! {
 }
 
 /// Takes the receive timestamp of a real-time packet.
-pub(crate) fn record_arrival(origin: Origin, wall_nanos: Option<i64>) {
-    METER.with_borrow_mut(|meter| meter.arrivals[origin as usize].extend(wall_nanos));
+pub(crate) fn record_arrival(wall_nanos: Option<i64>) {
+    METER.with_borrow_mut(|meter| meter.arrivals.extend(wall_nanos));
 }
 
-/// Counts every packet from `origin` as sent now.
-pub(crate) fn record_departures(origin: Origin) {
+/// Counts every packet as sent now.
+pub(crate) fn record_departures() {
     METER.with_borrow_mut(|meter| {
-        let arrivals = &mut meter.arrivals[origin as usize];
+        let arrivals = &mut meter.arrivals;
         if !arrivals.is_empty() {
             let now_nanos = read_clock(ClockId::CLOCK_REALTIME);
             for wall_nanos in arrivals.drain(..) {
@@ -46,12 +39,6 @@ pub(crate) fn record_departures(origin: Origin) {
             }
         }
     });
-}
-
-/// Returns a function from a receive timestamp to its age at the time of this call.
-pub(crate) fn create_age_meter() -> impl Fn(Option<i64>) -> Duration {
-    let now_nanos = read_clock(ClockId::CLOCK_REALTIME);
-    move |stamp| Duration::from_nanos(stamp.map_or(0, |stamp| now_nanos - stamp).max(0) as u64)
 }
 
 /// Returns the calling worker's residence times since its start.

@@ -4,6 +4,7 @@ mod batch;
 mod deadline;
 mod rights;
 mod ring;
+mod steering;
 
 use std::fs::{File, OpenOptions};
 use std::io;
@@ -23,6 +24,7 @@ pub(crate) use self::deadline::create_deadline_timer;
 pub use self::deadline::{Datagram, send_before};
 pub(crate) use self::rights::{MAX_DESCRIPTORS_PER_MESSAGE, receive_descriptors};
 pub(crate) use self::ring::ReceiveRing;
+pub(crate) use self::steering::bind_urgent_socket;
 
 /// Creates a non-blocking socket of the family of `address`, with an optional firewall mark.
 pub(crate) fn create_socket(
@@ -123,6 +125,19 @@ pub(crate) fn set_buffer_sizes(socket: &Socket, size: c_int) -> io::Result<()> {
 /// The sequence numbers that the TCP peer has not acknowledged (`SIOCOUTQ`). A FIN counts as one.
 pub(crate) fn get_unacknowledged_length(socket: &Socket) -> io::Result<u64> {
     Ok(query_socket(socket, SocketQuery::UnacknowledgedLength)? as u64)
+}
+
+/// The messages that the kernel has not queued on `socket`, modulo 2^32.
+#[expect(unsafe_code)]
+pub(crate) fn count_dropped_messages(socket: &Socket) -> u32 {
+    let mut values = [0u32; libc::SK_MEMINFO_DROPS as usize + 1];
+    let mut length = size_of_val(&values) as libc::socklen_t;
+    // SAFETY: the kernel writes at most `length` bytes to `values`. A failure leaves zeros.
+    unsafe {
+        let value = values.as_mut_ptr().cast();
+        libc::getsockopt(socket.as_raw_fd(), libc::SOL_SOCKET, libc::SO_MEMINFO, value, &mut length)
+    };
+    values[libc::SK_MEMINFO_DROPS as usize]
 }
 
 /// Whether the next byte to read is TCP urgent data.

@@ -1,40 +1,40 @@
 //! The UDP sockets of the outer tunnel.
 
 mod local_addresses;
+mod receive_queue;
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
+use std::time::Duration;
 
-use mio::{Interest, Registry};
+use mio::Registry;
 use nestgate_node::{Gateway, Transmit};
 use nestgate_wire::Timestamp;
+use nestgate_wire::packet::Priority;
 use nix::net::if_::if_nametoindex;
 use socket2::{Socket, Type};
 use tracing::{info, warn};
 
 use self::local_addresses::LocalAddresses;
-use crate::clock::get_time;
+use self::receive_queue::{BatchSource, ReceiveQueue, Receiver};
+use crate::clock::{WallClock, get_time};
 use crate::handover::inherit_or_open;
-use crate::residence::{self, Origin};
 use crate::socket::{
-    Message, ReceiveBatch, ReceiveRing, SEND_BATCH_SIZE, create_socket, get_unspecified,
-    receive_error, register_source, send_messages, set_buffer_sizes, set_option,
+    Message, ReceiveBatch, ReceiveRing, SEND_BATCH_SIZE, bind_urgent_socket, create_socket,
+    get_unspecified, send_messages, set_buffer_sizes, set_option,
 };
 use crate::usage::Meter;
 use crate::worker::Source;
 
-/// Bytes per kernel buffer: 20 ms at 3.35 Gbit/s. The kernel allocates only what is queued.
-const KERNEL_BUFFER_SIZE: i32 = 8 << 20;
+/// Bytes per kernel buffer, which the kernel doubles: 30 ms at 6 Gbit/s. It allocates only what is
+/// queued.
+const KERNEL_BUFFER_SIZE: i32 = 16 << 20;
 /// Queued bytes that trigger a `sendmmsg` call, so that they are still in the L2 cache.
 const FLUSH_THRESHOLD: usize = 32 << 10;
-/// The most bytes that one iteration of the event loop reads from a socket: about 2 ms of work. An
-/// overloaded worker must empty its socket to find the voice in it, and then sends larger batches.
-const RECEIVE_BUDGET: usize = 1536 << 10;
-/// What a shorter message counts for in [`RECEIVE_BUDGET`], in bytes.
-const MIN_MESSAGE_COST: usize = 1024;
-/// The most entries of an error queue that one iteration of the event loop reads.
-const ERROR_BUDGET: usize = 64;
+/// By [`Priority`], the time after which an iteration of the event loop reads no further batch.
+/// Voice waits for the first. The second leaves bulk a third of the time, whatever claims to be urgent.
+const RECEIVE_BUDGETS: [Duration; 2] = [Duration::from_micros(500), Duration::from_millis(1)];
 /// With `IP_RECVERR`, an ICMP error for any peer fails the next send once, so sends are repeated.
 const MAX_SEND_ATTEMPTS: u32 = 4;
 
@@ -55,7 +55,9 @@ pub(crate) struct Binding {
 /// The tunnel sockets of one worker. Each binding has one endpoint per address family.
 pub(crate) struct TunnelSockets {
     endpoints: Vec<Endpoint>,
-    local_addresses: LocalAddresses,
+    receiver: Receiver,
+    /// The messages that have found a queue full.
+    drop_count: u64,
     buffer: Vec<u8>,
     /// Batches in `buffer`, with their offsets.
     queue: Vec<(usize, Transmit)>,
@@ -64,15 +66,13 @@ pub(crate) struct TunnelSockets {
 struct Endpoint {
     index: usize,
     binding: Binding,
-    /// Opened by the first send, so that an absent interface or family blocks nothing.
-    socket: Option<Arc<Socket>>,
-    ring: Option<ReceiveRing>,
+    /// Indexed by [`Priority`]. The sockets share one port, and the elastic one also sends. The
+    /// first send opens them, so that an absent interface or family blocks nothing.
+    queues: [ReceiveQueue; 2],
+    /// The host's default.
+    hop_limit: u8,
     /// The index of `binding.interface` when the socket was opened.
     interface_index: Option<u32>,
-    /// The average size of recent messages, which GRO makes vary from one packet to 64 KiB.
-    message_cost: usize,
-    is_readable: bool,
-    has_errors: bool,
     is_segmenting: bool,
     /// Whether opening or sending has failed since the last call of `check_interfaces`.
     has_failed: bool,
@@ -80,27 +80,26 @@ struct Endpoint {
 }
 
 impl TunnelSockets {
-    pub(crate) fn new(bindings: &[Binding]) -> Self {
+    pub(crate) fn new(registry: &Registry, bindings: &[Binding]) -> io::Result<Self> {
         let bindings = bindings.iter().flat_map(|binding| [binding, binding]);
         let endpoints = bindings.enumerate().map(|(index, binding)| Endpoint {
             index,
             binding: binding.clone(),
-            socket: None,
-            ring: None,
+            queues: Default::default(),
+            hop_limit: 0,
             interface_index: None,
-            message_cost: MIN_MESSAGE_COST,
-            is_readable: false,
-            has_errors: false,
             is_segmenting: true,
             has_failed: false,
             is_failure_logged: false,
         });
-        Self {
+        let wall_clock = WallClock::new(registry, Source::Wakeup.into())?;
+        Ok(Self {
             endpoints: endpoints.collect(),
-            local_addresses: LocalAddresses::default(),
+            receiver: Receiver { local_addresses: LocalAddresses::default(), wall_clock },
+            drop_count: 0,
             buffer: Vec::new(),
             queue: Vec::new(),
-        }
+        })
     }
 
     /// Opens socket 0 in the family of `family` now, as a hub must.
@@ -108,43 +107,66 @@ impl TunnelSockets {
         &mut self,
         registry: &Registry,
         family: IpAddr,
-        ring: Option<ReceiveRing>,
+        rings: [Option<ReceiveRing>; 2],
     ) -> io::Result<()> {
         let endpoint = &mut self.endpoints[usize::from(family.is_ipv6())];
-        endpoint.ring = ring;
+        endpoint.queues.iter_mut().zip(rings).for_each(|(queue, ring)| queue.ring = ring);
         endpoint.open(registry, family)
     }
 
-    pub(crate) fn set_ready(&mut self, endpoint_index: usize, has_errors: bool) {
-        let endpoint = &mut self.endpoints[endpoint_index];
-        endpoint.is_readable = true;
-        endpoint.has_errors |= has_errors;
+    /// Takes the index of a [`Source::Tunnel`].
+    pub(crate) fn set_ready(&mut self, index: usize, has_errors: bool) {
+        let queue = &mut self.endpoints[index / 2].queues[index % 2];
+        queue.is_readable = true;
+        queue.has_errors |= has_errors;
     }
 
     pub(crate) fn has_input(&self) -> bool {
-        self.endpoints.iter().any(|endpoint| endpoint.is_readable || endpoint.has_errors)
+        let mut queues = self.endpoints.iter().flat_map(|endpoint| &endpoint.queues);
+        queues.any(|queue| queue.is_readable || queue.has_errors)
     }
 
-    /// Passes a bounded amount from each readable socket to `gateway`.
-    pub(crate) fn receive<G: Gateway>(
+    /// Records that every socket without an event was empty at `now`.
+    pub(crate) fn record_poll(&mut self, now: Timestamp) {
+        let queues = self.endpoints.iter_mut().flat_map(|endpoint| &mut endpoint.queues);
+        queues.for_each(|queue| queue.record_poll(now, &self.receiver.wall_clock));
+    }
+
+    /// The datagrams and GRO batches that the kernel has dropped because a queue was full.
+    pub(crate) fn count_drops(&mut self) -> u64 {
+        let queues = self.endpoints.iter_mut().flat_map(|endpoint| &mut endpoint.queues);
+        self.drop_count += queues.map(|queue| u64::from(queue.poll_drop_count())).sum::<u64>();
+        self.drop_count
+    }
+
+    /// Passes packets of `priority` to `gateway` for a bounded time, a batch from each socket in turn.
+    pub(crate) fn receive(
         &mut self,
-        gateway: &mut G,
+        gateway: &mut impl Gateway,
+        priority: Priority,
         batch: &mut ReceiveBatch,
         registry: &Registry,
-        mut handle_events: impl FnMut(&mut G),
     ) {
-        for index in 0..self.endpoints.len() {
-            self.endpoints[index].receive_errors(gateway);
-            let mut cost = 0;
-            while self.endpoints[index].is_readable && cost < RECEIVE_BUDGET {
-                cost = self.endpoints[index].receive_batch(
-                    gateway,
-                    batch,
-                    &mut self.local_addresses,
-                    cost,
-                );
-                handle_events(gateway);
-                self.transmit_early(gateway, registry);
+        let priority = priority as usize;
+        self.endpoints.iter_mut().for_each(|it| it.queues[priority].receive_errors(gateway));
+        let mut end = None;
+        while self.endpoints.iter().any(|endpoint| endpoint.queues[priority].is_readable)
+            && let now = get_time()
+            && now < *end.get_or_insert(now + RECEIVE_BUDGETS[priority])
+        {
+            for Endpoint { index, binding, queues, .. } in &mut self.endpoints {
+                let other_complete_until = queues[1 - priority].complete_until;
+                let source =
+                    BatchSource { binding, binding_index: *index / 2, other_complete_until };
+                if queues[priority].is_readable {
+                    queues[priority].receive_batch(gateway, batch, &mut self.receiver, source);
+                }
+            }
+            if priority == Priority::Elastic as usize {
+                // Bulk leaves while its bytes are in the cache.
+                self.queue_batches(registry, |now, buffer| {
+                    gateway.poll_early_transmit(now, buffer)
+                });
             }
         }
     }
@@ -159,7 +181,7 @@ impl TunnelSockets {
     pub(crate) fn transmit(&mut self, gateway: &mut impl Gateway, registry: &Registry) {
         while let Some(index) = gateway.poll_rebind() {
             for endpoint in &mut self.endpoints[index * 2..][..2] {
-                if endpoint.socket.take().is_some() {
+                if endpoint.close() {
                     tracing::debug!(
                         socket = endpoint.binding.name,
                         "no hub answers; changed the source port"
@@ -177,7 +199,7 @@ impl TunnelSockets {
             if std::mem::take(&mut endpoint.has_failed)
                 && endpoint.binding.get_interface_index() != endpoint.interface_index
             {
-                endpoint.socket = None;
+                endpoint.close();
             }
         }
     }
@@ -199,7 +221,8 @@ impl TunnelSockets {
     }
 
     fn flush(&mut self, registry: &Registry) {
-        let get_source = |transmit: &Transmit| self.local_addresses.get_source(transmit.socket);
+        let get_source =
+            |transmit: &Transmit| self.receiver.local_addresses.get_source(transmit.socket);
         let select_endpoint = |transmit: &Transmit| {
             let binding_index = get_source(transmit).map_or(transmit.socket, |_| 0);
             binding_index * 2 + usize::from(transmit.destination.is_ipv6())
@@ -220,21 +243,10 @@ fn make_message<'a>(buffer: &'a [u8], offset: usize, transmit: &Transmit) -> Mes
     Message {
         source: None,
         destination: transmit.destination,
+        hop_limit: None,
         payload: &buffer[offset..][..transmit.length],
         segment_size: transmit.segment_size.max(1),
     }
-}
-
-/// Returns whether the error queue may hold more entries.
-fn receive_errors(socket: &Socket, gateway: &mut impl Gateway) -> bool {
-    for _ in 0..ERROR_BUDGET {
-        match receive_error(socket) {
-            Some((remote, true)) => gateway.handle_port_unreachable(get_time(), remote),
-            Some(_) => {}
-            None => return false,
-        }
-    }
-    true
 }
 
 impl Binding {
@@ -253,21 +265,48 @@ impl Endpoint {
     fn open(&mut self, registry: &Registry, family: IpAddr) -> io::Result<()> {
         self.interface_index = self.binding.get_interface_index();
         // A successor keeps the port, because a hub takes a closed one for the connector's exit.
-        let Binding { name, address, mark, .. } = &self.binding;
+        let Binding { name, address, port, mark, .. } = &self.binding;
         let thread = std::thread::current();
         let settings = (thread.name(), family.is_ipv6(), address, self.interface_index, mark);
-        let socket =
-            inherit_or_open(format!("tunnel {name} {settings:?}"), || self.create_socket(family))?;
-        register_source(registry, &socket, Source::Tunnel(self.index).into(), Interest::READABLE)?;
-        if let Some(ring) = &self.ring {
-            register_source(registry, ring, Source::Tunnel(self.index).into(), Interest::READABLE)?;
-            ring.attach_socket(&socket)?;
+        let name = format!("tunnel {name} {settings:?}");
+        let elastic = inherit_or_open(name.clone(), || {
+            let socket = self.create_socket(family)?;
+            socket
+                .bind(&SocketAddr::new(address.unwrap_or(get_unspecified(family)), *port).into())?;
+            Ok(socket)
+        })?;
+        let urgent = inherit_or_open(format!("urgent {name}"), || {
+            let socket = self.create_socket(family)?;
+            bind_urgent_socket(&socket, &elastic).map(|()| socket)
+        })?;
+        self.hop_limit =
+            if family.is_ipv4() { elastic.ttl_v4() } else { elastic.unicast_hops_v6() }? as u8;
+        // The socket that sends is set last, because it marks the endpoint as open.
+        for (priority, socket) in [elastic, urgent].into_iter().enumerate().rev() {
+            let source = Source::Tunnel(self.index * 2 + priority);
+            self.queues[priority].set_socket(registry, source, socket)?;
         }
-        self.socket = Some(socket);
         self.is_segmenting = true;
         Ok(())
     }
 
+    /// Returns whether it was open.
+    fn close(&mut self) -> bool {
+        self.queues
+            .iter_mut()
+            .fold(false, |was_open, queue| queue.socket.take().is_some() | was_open)
+    }
+
+    fn get_send_socket(&self) -> Option<&Socket> {
+        self.queues[Priority::Elastic as usize].socket.as_deref()
+    }
+
+    fn add_hop_limit<'a>(&self, message: Message<'a>) -> Message<'a> {
+        let hop_limit = Priority::from_packet(message.payload).get_hop_limit(self.hop_limit);
+        Message { hop_limit: Some(hop_limit).filter(|&it| it != self.hop_limit), ..message }
+    }
+
+    /// Creates an unbound socket.
     fn create_socket(&self, family: IpAddr) -> io::Result<Socket> {
         let Binding { interface, address, port, mark, .. } = &self.binding;
         let socket = create_socket(family, Type::DGRAM, None, *mark)?;
@@ -298,59 +337,7 @@ impl Endpoint {
         if let Some(interface) = interface {
             socket.bind_device(Some(interface.as_bytes()))?;
         }
-        socket.bind(&SocketAddr::new(address.unwrap_or(get_unspecified(family)), *port).into())?;
         Ok(socket)
-    }
-
-    fn receive_errors(&mut self, gateway: &mut impl Gateway) {
-        let socket = self.socket.as_ref().filter(|_| self.has_errors);
-        self.has_errors = socket.is_some_and(|socket| receive_errors(socket, gateway));
-    }
-
-    /// Adds the cost of one batch to `cost`, the part of [`RECEIVE_BUDGET`] that this iteration has used.
-    fn receive_batch(
-        &mut self,
-        gateway: &mut impl Gateway,
-        batch: &mut ReceiveBatch,
-        local_addresses: &mut LocalAddresses,
-        mut cost: usize,
-    ) -> usize {
-        let Some(socket) = &self.socket else {
-            self.is_readable = false;
-            return 0;
-        };
-        let max_count = (RECEIVE_BUDGET - cost).div_ceil(self.message_cost);
-        self.is_readable = match &mut self.ring {
-            Some(ring) => batch.receive_from_ring(ring, max_count),
-            None => batch.receive(socket, max_count),
-        };
-        batch.iter_mut().for_each(|(_, payload)| gateway.prefetch_state(payload));
-        batch.iter_mut().for_each(|(_, payload)| gateway.prefetch_state(payload));
-        // The wall clock is read first, so that a preemption cannot overstate an age.
-        let get_age = residence::create_age_meter();
-        let now = get_time();
-        for (received, payload) in batch.iter_mut() {
-            let age = get_age(received.wall_nanos);
-            gateway.set_packet_age(age);
-            if cost == 0 {
-                gateway.record_input_delay(age);
-            }
-            self.binding.count_packets(received.remote, payload, received.segment_size);
-            cost += payload.len().max(MIN_MESSAGE_COST);
-            self.message_cost = (self.message_cost * 7 + payload.len().max(MIN_MESSAGE_COST)) / 8;
-            let socket_index = received
-                .local
-                .map_or(self.index / 2, |local| local_addresses.assign_socket_index(local));
-            let realtime_count = gateway.get_realtime_packet_count();
-            for packet in payload.chunks_mut(received.segment_size) {
-                gateway.handle_packet(now, socket_index, received.remote, packet);
-            }
-            if gateway.get_realtime_packet_count() != realtime_count {
-                residence::record_arrival(Origin::Tunnel, received.wall_nanos);
-            }
-        }
-        // A call that only cleared an ICMP error counts too.
-        cost + usize::from(self.is_readable) * MIN_MESSAGE_COST
     }
 
     fn send<'a>(
@@ -364,15 +351,16 @@ impl Endpoint {
             if self.binding.address.is_some_and(|address| address.is_ipv4() != family.is_ipv4()) {
                 return;
             }
-            if self.socket.is_none()
+            if self.get_send_socket().is_none()
                 && !self.has_failed
                 && let Err(error) = self.open(registry, family)
             {
                 self.record_failure(&error);
             }
-            let Some(socket) = &self.socket else { return };
+            let Some(socket) = self.get_send_socket() else { return };
+            let first = self.add_hop_limit(first);
             let result = if self.is_segmenting {
-                send_messages(socket, messages.clone())
+                send_messages(socket, messages.clone().map(|message| self.add_hop_limit(message)))
             } else {
                 send_unsegmented(socket, first).map(|()| 1)
             };
@@ -402,7 +390,7 @@ impl Endpoint {
 
     fn handle_send_error(&mut self, message: Message<'_>, error: &io::Error) {
         let was_segmented = self.is_segmenting && message.payload.len() > message.segment_size;
-        match (error.raw_os_error(), &self.socket) {
+        match (error.raw_os_error(), self.get_send_socket()) {
             // A device can reject GSO at any time. The batch was the cause if its parts pass.
             (Some(libc::EIO | libc::EINVAL), Some(socket))
                 if was_segmented && send_unsegmented(socket, message).is_ok() =>
@@ -474,12 +462,12 @@ mod tests {
     #[test]
     fn rejected_batch_is_resent_unsegmented() {
         let (poll, receiver) = (mio::Poll::new().unwrap(), UdpSocket::bind("127.0.0.1:0").unwrap());
-        let mut sockets = TunnelSockets::new(&[Binding::default()]);
+        let mut sockets = TunnelSockets::new(poll.registry(), &[Binding::default()]).unwrap();
         for is_rejected in [false, true, true] {
             send_batch(&mut sockets, poll.registry(), &[receiver.local_addr().unwrap()]);
             assert_batch_received(&receiver);
             assert_eq!(sockets.endpoints[0].is_segmenting, !is_rejected);
-            let socket = sockets.endpoints[0].socket.as_ref().unwrap();
+            let socket = sockets.endpoints[0].get_send_socket().unwrap();
             set_option(socket, libc::SOL_SOCKET, libc::SO_NO_CHECK, 1).unwrap();
         }
     }
@@ -490,9 +478,9 @@ mod tests {
         let [receiver, exited] = [(); 2].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
         let (live_address, exited_address) =
             (receiver.local_addr().unwrap(), exited.local_addr().unwrap());
-        let mut sockets = TunnelSockets::new(&[Binding::default()]);
-        sockets.listen(poll.registry(), live_address.ip(), None).unwrap();
-        let socket = sockets.endpoints[0].socket.as_ref().unwrap().try_clone().unwrap();
+        let mut sockets = TunnelSockets::new(poll.registry(), &[Binding::default()]).unwrap();
+        sockets.listen(poll.registry(), live_address.ip(), [None, None]).unwrap();
+        let socket = sockets.endpoints[0].get_send_socket().unwrap().try_clone().unwrap();
         set_option(&socket, libc::SOL_IP, libc::IP_RECVERR, 1).unwrap();
         drop(exited);
         for destinations in [&[exited_address][..], &[live_address, exited_address, live_address]] {
@@ -500,6 +488,6 @@ mod tests {
         }
         assert_batch_received(&receiver);
         assert_batch_received(&receiver);
-        assert_eq!(receive_error(&socket), Some((exited_address, true)));
+        assert_eq!(crate::socket::receive_error(&socket), Some((exited_address, true)));
     }
 }

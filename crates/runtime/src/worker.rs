@@ -14,7 +14,7 @@ use nestgate_wire::{Role, Timestamp};
 use crate::clock::{Timer, get_time};
 use crate::cycle::WakeupModerator;
 use crate::handover::{Channel, ExportRequest};
-use crate::residence::{self, Origin};
+use crate::residence;
 use crate::socket::{ReceiveBatch, ReceiveRing, create_deadline_timer};
 use crate::tunnel_socket::{Binding, TunnelSockets};
 use nestgate_control::store::StoreHandle;
@@ -184,9 +184,9 @@ impl EventLoop {
         let (sender, commands) = mpsc::channel();
         Ok(Self {
             timer: Timer::new(poll.registry(), Source::Wakeup.into())?,
-            poll,
             cycle: WakeupModerator::new(get_time()),
-            tunnels: TunnelSockets::new(bindings),
+            tunnels: TunnelSockets::new(poll.registry(), bindings)?,
+            poll,
             batch: ReceiveBatch::new(batch_size),
             commands,
             handle: WorkerHandle { sender, waker },
@@ -197,9 +197,9 @@ impl EventLoop {
     pub(crate) fn listen(
         &mut self,
         family: std::net::IpAddr,
-        ring: Option<ReceiveRing>,
+        rings: [Option<ReceiveRing>; 2],
     ) -> io::Result<()> {
-        self.tunnels.listen(self.poll.registry(), family, ring)
+        self.tunnels.listen(self.poll.registry(), family, rings)
     }
 
     pub(crate) fn get_registry(&self) -> &Registry {
@@ -235,20 +235,17 @@ impl EventLoop {
                 gateway.handle_store_event(get_time(), event);
             }
             applications.update_host_clock(gateway);
-            self.tunnels.receive(gateway, &mut self.batch, self.poll.registry(), |gateway| {
+            for priority in [Priority::Urgent, Priority::Elastic] {
+                self.tunnels.receive(gateway, priority, &mut self.batch, self.poll.registry());
+                // Datagrams reach their applications before any stream is served.
                 handle_events(gateway, applications, store, &mut notify);
-            });
-            residence::record_departures(Origin::Tunnel);
-            applications.serve_sockets(gateway, Priority::Urgent, &mut self.batch, &mut self.cycle);
-            gateway.advance_urgent(get_time());
-            self.tunnels.transmit_early(gateway, self.poll.registry());
-            residence::record_departures(Origin::Application);
-            applications.serve_sockets(
-                gateway,
-                Priority::Elastic,
-                &mut self.batch,
-                &mut self.cycle,
-            );
+                applications.serve_sockets(gateway, priority, &mut self.batch, &mut self.cycle);
+                if priority == Priority::Urgent {
+                    gateway.advance_urgent(get_time());
+                    self.tunnels.transmit_early(gateway, self.poll.registry());
+                    residence::record_departures();
+                }
+            }
             if get_time() >= next_tick {
                 next_tick = get_time() + TICK_INTERVAL;
                 self.tunnels.check_interfaces();
@@ -262,6 +259,7 @@ impl EventLoop {
                 gateway.advance(get_time());
             }
             self.tunnels.transmit(gateway, self.poll.registry());
+            residence::record_departures();
             if is_stopping {
                 return Ok(());
             }
@@ -274,6 +272,7 @@ impl EventLoop {
                     source => applications.set_ready(source, event),
                 }
             }
+            self.tunnels.record_poll(get_time());
         }
     }
 
@@ -287,8 +286,11 @@ impl EventLoop {
                 Command::SetHostProblem(problem) => gateway.set_host_problem(problem),
                 Command::GetStatus(reply) => {
                     let realtime_residence = residence::get_histogram();
+                    let mut status =
+                        Status { realtime_residence, ..gateway.get_status(get_time()) };
+                    status.drops.queue_full += self.tunnels.count_drops();
                     // The requester may have timed out.
-                    _ = reply.send(Status { realtime_residence, ..gateway.get_status(get_time()) });
+                    _ = reply.send(status);
                 }
                 Command::Call(function) => function(gateway),
                 Command::Drain(timeout) => gateway.start_drain(get_time(), timeout),

@@ -93,7 +93,7 @@ fn make_nonce(path: usize, sequence: u64) -> Nonce {
 #[cfg(test)]
 mod tests {
     use nestgate_wire::frame::RelayHeader;
-    use nestgate_wire::packet::Packet;
+    use nestgate_wire::packet::{Packet, Priority};
     use nestgate_wire::{Class, GatewayId};
 
     use super::*;
@@ -102,7 +102,13 @@ mod tests {
 
     /// Returns the packet, with two bytes of padding, and its plaintext without them.
     fn seal_partly(key: &PacketKey) -> (Vec<u8>, Vec<u8>) {
-        let header = DataHeader { path: 0, key_index: 7, sequence: 1, is_partly_encrypted: true };
+        let header = DataHeader {
+            path: 0,
+            key_index: 7,
+            sequence: 1,
+            is_partly_encrypted: true,
+            priority: Priority::Elastic,
+        };
         let relay = RelayHeader {
             peer: GatewayId(5),
             path: 0,

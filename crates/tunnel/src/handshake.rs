@@ -5,7 +5,8 @@
 
 use nestgate_wire::packet::{Checksum, Cookie, MIN_UDP_PAYLOAD, Packet, TAG_LENGTH};
 use nestgate_wire::{
-    DropCause, Role, SecretKey, VersionRange, decode_record_body, encode_message, hash_with_label,
+    DropCause, PRIORITY_VERSION, Role, SecretKey, VersionRange, decode_record_body, encode_message,
+    hash_with_label,
 };
 use serde::{Deserialize, Serialize};
 use snow::{Builder, HandshakeState};
@@ -49,6 +50,8 @@ pub struct SessionKeys {
     pub remote: HandshakeParameters,
     pub(crate) send: PacketKey,
     pub(crate) receive: PacketKey,
+    /// Whether the other side accepts packets that are marked as urgent.
+    pub(crate) marks_priority: bool,
 }
 
 /// A handshake that waits for its response.
@@ -193,7 +196,9 @@ fn split_keys(
     let (send, receive) = if state.is_initiator() { (first, second) } else { (second, first) };
     let use_aes = local.has_aes && remote.has_aes;
     let (send, receive) = (PacketKey::new(&send, use_aes), PacketKey::new(&receive, use_aes));
-    SessionKeys { local, remote, send, receive }
+    let marks_priority =
+        local.versions.negotiate_version(remote.versions) >= Some(PRIORITY_VERSION);
+    SessionKeys { local, remote, send, receive, marks_priority }
 }
 
 fn compute_checksum(responder_key: &[u8; 32], message: &[u8]) -> Checksum {

@@ -3,6 +3,7 @@
 //! It never retransmits, never resequences and has no rate or window. It reports what it measures
 //! as a [`PathSignal`](nestgate_wire::PathSignal), and chooses paths from those signals.
 
+mod arrival;
 mod cipher;
 mod estimator;
 mod fragment;
@@ -16,6 +17,7 @@ mod replay;
 mod selector;
 mod tunnel;
 
+pub use arrival::Arrival;
 pub use cipher::has_hardware_aes;
 pub use handshake::{HandshakeParameters, Initiator, PendingResponse, Responder, SessionKeys};
 pub use path::{Path, PathAddress};

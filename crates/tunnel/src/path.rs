@@ -7,6 +7,7 @@ use nestgate_wire::frame::{Feedback, Frame, RELAY_HEADER_LENGTH, RelayHeader};
 use nestgate_wire::packet::{DATA_OVERHEAD, DataHeader, MAX_UDP_PAYLOAD, Packet, Priority};
 use nestgate_wire::{DropCause, PathSignal, Timestamp, prefetch_value};
 
+use crate::arrival::{Arrival, OpenGaps};
 use crate::estimator::Estimator;
 use crate::fragment::FragmentBuffer;
 use crate::handshake::SessionKeys;
@@ -48,6 +49,16 @@ impl PathAddress {
     }
 }
 
+/// The flags of a data packet.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum PacketKind {
+    Urgent,
+    Elastic,
+    /// An elastic packet with one inner packet, which QUIC has encrypted and authenticated. On an
+    /// uplink, a second layer also hides that it is QUIC.
+    PartlyEncrypted,
+}
+
 /// One path of a tunnel.
 pub struct Path {
     /// Whether messages avoid this path while another one works.
@@ -55,7 +66,9 @@ pub struct Path {
     index: usize,
     kind: TunnelKind,
     address: PathAddress,
-    pub(crate) replay: ReplayWindow,
+    /// One per priority, because any number of elastic packets can wait behind an urgent one.
+    pub(crate) replay: [ReplayWindow; 2],
+    gaps: OpenGaps,
     pub(crate) collector: FeedbackCollector,
     pub(crate) fragments: FragmentBuffer,
     estimator: Estimator,
@@ -91,7 +104,8 @@ impl Path {
             index,
             kind,
             address,
-            replay: ReplayWindow::new(),
+            replay: [(); 2].map(|()| ReplayWindow::new()),
+            gaps: OpenGaps::default(),
             collector: FeedbackCollector::default(),
             fragments: FragmentBuffer::default(),
             estimator: Estimator::default(),
@@ -164,7 +178,8 @@ impl Path {
 
     /// The packets that the peer has sent, up to the newest that arrived, and those received.
     pub fn get_incoming_packet_counts(&self) -> (u64, u64) {
-        (self.replay.get_highest(), self.received_packet_count)
+        let unread_count = u64::from(self.gaps.count_missing_packets());
+        (self.get_highest_received(), self.received_packet_count + unread_count)
     }
 
     /// Makes this the active end, which pings the path when it has been idle for `interval`.
@@ -174,8 +189,7 @@ impl Path {
         }
     }
 
-    /// Adds the queue delay of the next leg to the next feedback, so that the sender's signal covers
-    /// both legs.
+    /// Adds a wait after the packets' arrival to the next feedback, so that it slows the sender.
     pub fn set_onward_delay(&mut self, delay: Duration) {
         self.collector.onward_delay = delay.as_micros() as u32;
     }
@@ -275,12 +289,30 @@ impl Path {
         }
     }
 
+    pub(crate) fn get_highest_received(&self) -> u64 {
+        self.replay[0].get_highest().max(self.replay[1].get_highest())
+    }
+
     /// Records an authenticated packet of `size` bytes.
-    pub(crate) fn record_packet(&mut self, now: Timestamp, sequence: u64, delay: u32, size: usize) {
-        let newest = (sequence > self.replay.get_highest()).then_some(sequence as u32);
-        self.replay.insert(sequence);
+    pub(crate) fn record_packet(
+        &mut self,
+        now: Timestamp,
+        arrival: Arrival,
+        (priority, sequence): (Priority, u64),
+        delay: u32,
+        size: usize,
+    ) {
+        let highest = self.get_highest_received();
+        self.replay[priority as usize].insert(sequence);
+        self.gaps.record_packet(highest, sequence, arrival);
         self.received_packet_count += 1;
-        self.collector.record_packet(now, newest, delay, size);
+        let newest = (sequence > highest).then_some(sequence as u32);
+        self.collector.record_packet(arrival.time, newest, delay, size);
+        if self.gaps.is_empty() {
+            self.collector.clear_reference();
+        } else if priority == Priority::Elastic {
+            self.collector.set_reference(arrival.time, delay);
+        }
         self.liveness.record_received(now);
         self.received_bytes += (size + self.address.get_header_length()) as u64;
     }
@@ -360,7 +392,7 @@ impl Path {
             && (now >= self.collector.get_deadline()
                 || (now >= self.send_at[priority as usize] && self.collector.can_piggyback(now)))
         {
-            let feedback = self.collector.take_feedback(now);
+            let feedback = self.collector.take_feedback(now, self.gaps.count_missing_packets());
             self.push_signalling(&Frame::Feedback(feedback));
         }
         let start = buffer.len();
@@ -368,9 +400,9 @@ impl Path {
             self.send_at[priority as usize] = Timestamp::MAX;
         }
         let segment_size = if now < self.send_at[priority as usize] {
-            let size = self.probe_size.take_if(|_| priority == Priority::Elastic)?;
+            let size = self.probe_size.take_if(|_| priority == Priority::Urgent)?;
             let frames = |_: &mut ClassQueues, buffer: &mut Vec<u8>| Frame::Ping.encode(buffer);
-            self.write_packet(now, keys, size, false, buffer, frames);
+            self.write_packet(now, keys, size, PacketKind::Urgent, buffer, frames);
             size
         } else {
             self.write_queued_packets(now, priority, keys, buffer)
@@ -392,8 +424,7 @@ impl Path {
         };
         let plan = self.queues.plan_batch(priority, self.get_frame_capacity(), max_padding);
         let segment_size = plan.longest + DATA_OVERHEAD;
-        let is_elastic = priority == Priority::Elastic;
-        if self.is_eliciting || is_elastic {
+        if self.is_eliciting || priority == Priority::Elastic {
             self.liveness.record_sent(now, self.sent_sequence + 1);
             self.mtu.record_sent(now, segment_size);
             self.update_check_time();
@@ -402,12 +433,14 @@ impl Path {
         for (index, &length) in lengths.iter().enumerate() {
             let size =
                 if index + 1 < lengths.len() { segment_size } else { length + DATA_OVERHEAD };
-            // QUIC has encrypted and authenticated it. On an uplink, a second layer also hides
-            // that it is QUIC.
-            let is_partly_encrypted = is_elastic
-                && self.kind == TunnelKind::Backbone
-                && self.queues.is_elastic_relay_next(length);
-            self.write_packet(now, keys, size, is_partly_encrypted, buffer, |queues, buffer| {
+            let kind = match (priority, self.kind) {
+                (Priority::Urgent, _) => PacketKind::Urgent,
+                (_, TunnelKind::Backbone) if self.queues.is_elastic_relay_next(length) => {
+                    PacketKind::PartlyEncrypted
+                }
+                _ => PacketKind::Elastic,
+            };
+            self.write_packet(now, keys, size, kind, buffer, |queues, buffer| {
                 queues.pop_packet(priority, length, buffer)
             });
         }
@@ -421,14 +454,21 @@ impl Path {
         now: Timestamp,
         keys: &SessionKeys,
         size: usize,
-        is_partly_encrypted: bool,
+        kind: PacketKind,
         buffer: &mut Vec<u8>,
         write_frames: impl FnOnce(&mut ClassQueues, &mut Vec<u8>),
     ) {
         self.sent_sequence += 1;
         let start = buffer.len();
         let (key_index, sequence) = (keys.remote.key_index, self.sent_sequence as u32);
-        let header = DataHeader { path: self.index, key_index, sequence, is_partly_encrypted };
+        let is_marked = kind == PacketKind::Urgent && keys.marks_priority;
+        let header = DataHeader {
+            path: self.index,
+            key_index,
+            sequence,
+            is_partly_encrypted: kind == PacketKind::PartlyEncrypted,
+            priority: if is_marked { Priority::Urgent } else { Priority::Elastic },
+        };
         Packet::Data(header).encode(buffer);
         buffer.extend((now.as_micros() as u32).to_be_bytes());
         write_frames(&mut self.queues, buffer);

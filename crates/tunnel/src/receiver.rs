@@ -19,6 +19,9 @@ const BUSY_PACKET_COUNT: u32 = 16;
 #[derive(Default)]
 pub(crate) struct FeedbackCollector {
     report: Feedback,
+    /// The delay and the arrival time of the latest elastic packet, while a later urgent one has
+    /// overtaken others. The byte count holds for that time, so the sender's rate sample is exact.
+    reference: Option<(u32, u32)>,
     /// The least and greatest delay of small and of large packets.
     delays: [Option<(u32, u32)>; 2],
     /// The delay of the previous small and large packet.
@@ -49,10 +52,11 @@ impl FeedbackCollector {
         fill_time.clamp(busy_wait.as_secs_f64(), MAX_FEEDBACK_DELAY.as_secs_f64()) as f32
     }
 
-    /// Records a packet. `newest` is its sequence number, if that is the highest so far.
+    /// Records a packet that arrived at `time`. `newest` is its sequence number, if that is the
+    /// highest so far.
     pub(crate) fn record_packet(
         &mut self,
-        now: Timestamp,
+        time: Timestamp,
         newest: Option<u32>,
         delay: u32,
         size: usize,
@@ -60,7 +64,7 @@ impl FeedbackCollector {
         if let Some(sequence) = newest {
             self.report.sequence = sequence;
             self.report.delay = delay;
-            self.report.received_at = now.as_micros() as u32;
+            self.report.received_at = time.as_micros() as u32;
         }
         self.report.packet_count = self.report.packet_count.wrapping_add(1);
         self.report.max_size = self.report.max_size.max(size as u16);
@@ -79,10 +83,21 @@ impl FeedbackCollector {
         }
     }
 
-    /// Records a frame that needs feedback, and the inner bytes that it counts for.
-    pub(crate) fn record_frame(&mut self, now: Timestamp, byte_count: usize) {
+    /// Makes the packet with `delay` that arrived at `time` the reference of the next feedback.
+    pub(crate) fn set_reference(&mut self, time: Timestamp, delay: u32) {
+        self.reference = Some((delay, time.as_micros() as u32));
+    }
+
+    /// Makes the packet with the highest sequence number the reference of the next feedback.
+    pub(crate) fn clear_reference(&mut self) {
+        self.reference = None;
+    }
+
+    /// Records a frame that needs feedback, and the inner bytes that it counts for. A wait for CPU
+    /// time since its arrival at `time` does not make feedback more frequent.
+    pub(crate) fn record_frame(&mut self, time: Timestamp, byte_count: usize) {
         self.report.byte_count = self.report.byte_count.wrapping_add(byte_count as u32);
-        self.unreported_since.get_or_insert(now);
+        self.unreported_since.get_or_insert(time.max(self.sent_at));
     }
 
     /// Makes feedback due at once.
@@ -113,10 +128,13 @@ impl FeedbackCollector {
         }
     }
 
-    pub(crate) fn take_feedback(&mut self, now: Timestamp) -> Feedback {
+    /// `unread_count` packets below the highest sequence number may wait in the host. They count as
+    /// received.
+    pub(crate) fn take_feedback(&mut self, now: Timestamp, unread_count: u32) -> Feedback {
         // Packets count as received when they leave the onward queue, so that the sender measures
         // the bottleneck's rate. That time advances at a quarter of the real speed or more.
-        let Feedback { delay, received_at, .. } = self.report;
+        let (delay, received_at) =
+            self.reference.unwrap_or((self.report.delay, self.report.received_at));
         let max_fall = received_at.wrapping_sub(self.reported_onward.1) / 4 * 3;
         let onward = self.onward_delay.max(self.reported_onward.0.saturating_sub(max_fall));
         let relative = |other: u32| other.wrapping_sub(delay) as i32;
@@ -128,6 +146,7 @@ impl FeedbackCollector {
             large_delays,
             delay: delay.wrapping_add(onward),
             received_at: received_at.wrapping_add(onward),
+            packet_count: self.report.packet_count.wrapping_add(unread_count),
             ..self.report
         };
         *self = Self {
@@ -153,7 +172,7 @@ mod tests {
             let now = Timestamp::ZERO + Duration::from_millis(8) * step;
             collector.record_packet(now, Some(step), 500, 1400);
             collector.onward_delay = onward_delay;
-            let feedback = collector.take_feedback(now);
+            let feedback = collector.take_feedback(now, 0);
             (feedback.received_at, feedback.delay)
         });
         assert_eq!(reports, [(8000, 500), (36_000, 20_500), (38_000, 14_500), (48_000, 500)]);

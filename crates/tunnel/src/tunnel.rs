@@ -4,6 +4,7 @@ use nestgate_wire::frame::{Frame, RELAY_OVERHEAD, RelayHeader};
 use nestgate_wire::packet::{DataHeader, Priority};
 use nestgate_wire::{DropCause, MAX_PATHS, PathSignal, Timestamp, prefetch_value};
 
+use crate::arrival::Arrival;
 use crate::handshake::{HandshakeParameters, SessionKeys};
 use crate::path::{Path, PathAddress};
 use crate::replay::expand_counter;
@@ -81,7 +82,7 @@ impl Tunnel {
 
     /// The packets that both ends have sent, under all keys.
     pub fn count_packets(&self) -> u64 {
-        self.iter_paths().map(|(_, path)| path.sent_sequence + path.replay.get_highest()).sum()
+        self.iter_paths().map(|(_, path)| path.sent_sequence + path.get_highest_received()).sum()
     }
 
     /// Adds the path with `index`, or changes its address.
@@ -139,7 +140,7 @@ impl Tunnel {
     ) -> bool {
         let path = continued.and_then(|tunnel| tunnel.get_path(header.path));
         let sequence =
-            expand_counter(path.map_or(0, |path| path.replay.get_highest()), header.sequence);
+            expand_counter(path.map_or(0, |path| path.get_highest_received()), header.sequence);
         keys.receive.open(header, sequence, &mut packet.to_vec()).is_ok()
     }
 
@@ -148,7 +149,7 @@ impl Tunnel {
         prefetch_value(&self.keys.local.key_index);
         self.keys.receive.prefetch_state();
         if let Some(path) = self.get_path(header.path) {
-            path.replay.prefetch_word(header.sequence);
+            path.replay[header.priority as usize].prefetch_word(header.sequence);
             path.prefetch_receive_state();
         }
     }
@@ -166,6 +167,7 @@ impl Tunnel {
     pub fn handle_packet(
         &mut self,
         now: Timestamp,
+        arrival: Arrival,
         header: DataHeader,
         source: Option<PathAddress>,
         packet: &mut [u8],
@@ -175,10 +177,10 @@ impl Tunnel {
             .chain(&self.previous_keys)
             .find(|keys| keys.local.key_index == header.key_index)
             .ok_or(DropCause::UnknownPeer)?;
-        let replay = self.paths[header.path].as_ref().map(|path| &path.replay);
-        let highest = replay.map_or(0, |replay| replay.get_highest());
+        let path = self.get_path(header.path);
+        let highest = path.map_or(0, Path::get_highest_received);
         let sequence = expand_counter(highest, header.sequence);
-        if replay.is_some_and(|replay| !replay.is_new(sequence)) {
+        if path.is_some_and(|path| !path.replay[header.priority as usize].is_new(sequence)) {
             return Err(DropCause::Replayed);
         }
         let size = packet.len();
@@ -188,9 +190,9 @@ impl Tunnel {
             Some(address) if sequence > highest => self.set_path_address(now, header.path, address),
             _ => self.get_path_mut(header.path).ok_or(DropCause::NoRoute)?,
         };
-        let delay = (now.as_micros() as u32).wrapping_sub(u32::from_be_bytes(*timestamp));
-        path.record_packet(now, sequence, delay, size);
-        handle_frames(now, path, delay, frames, &mut deliver)
+        let delay = (arrival.time.as_micros() as u32).wrapping_sub(u32::from_be_bytes(*timestamp));
+        path.record_packet(now, arrival, (header.priority, sequence), delay, size);
+        handle_frames(now, arrival.time, path, delay, frames, &mut deliver)
     }
 
     /// Runs the timers, and returns whether a path has just failed or become suspect.
@@ -221,6 +223,7 @@ impl Tunnel {
 
 fn handle_frames(
     now: Timestamp,
+    arrived_at: Timestamp,
     path: &mut Path,
     delay: u32,
     mut frames: &[u8],
@@ -235,14 +238,14 @@ fn handle_frames(
                 }
             }
             Frame::Fragment { id, last, payload } => {
-                path.collector.record_frame(now, 0);
+                path.collector.record_frame(arrived_at, 0);
                 if let Some(whole) = path.fragments.insert(id, last, payload) {
                     let frame = Frame::parse(&mut &whole[..])?.ok_or(DropCause::Malformed)?;
-                    deliver_payload(now, path, frame, deliver)?;
+                    deliver_payload(arrived_at, path, frame, deliver)?;
                 }
             }
             Frame::Message(_) | Frame::Relay(..) | Frame::Unknown { .. } => {
-                deliver_payload(now, path, frame, deliver)?
+                deliver_payload(arrived_at, path, frame, deliver)?
             }
         }
     }
@@ -250,22 +253,22 @@ fn handle_frames(
 }
 
 fn deliver_payload(
-    now: Timestamp,
+    arrived_at: Timestamp,
     path: &mut Path,
     frame: Frame<'_>,
     deliver: &mut impl FnMut(Received<'_>),
 ) -> Result<(), DropCause> {
     match frame {
         Frame::Message(message) => {
-            path.collector.record_frame(now, 0);
+            path.collector.record_frame(arrived_at, 0);
             deliver(Received::Message(message));
         }
         Frame::Relay(header, packet) => {
-            path.collector.record_frame(now, packet.len() + RELAY_OVERHEAD);
-            path.record_relay(now, header);
+            path.collector.record_frame(arrived_at, packet.len() + RELAY_OVERHEAD);
+            path.record_relay(arrived_at, header);
             deliver(Received::Relay(header, packet));
         }
-        Frame::Unknown { .. } => path.collector.record_frame(now, 0),
+        Frame::Unknown { .. } => path.collector.record_frame(arrived_at, 0),
         Frame::Ping | Frame::Feedback(_) | Frame::Fragment { .. } => {
             return Err(DropCause::Malformed);
         }

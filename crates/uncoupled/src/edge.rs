@@ -6,8 +6,8 @@ use std::net::SocketAddr;
 use bytes::Buf;
 use nestgate_node::{
     ConnectorSettings, DatagramId, DatagramOutcome, Edge, Event, FlowHandle, FlowRecord,
-    FlowRequest, Gateway, GatewaySettings, Refusal, SessionStatus, ShopSettings, Status,
-    StoreEvent, StreamView, Transmit,
+    FlowRequest, Gateway, GatewaySettings, ReceivedPacket, Refusal, SessionStatus, ShopSettings,
+    Status, StoreEvent, StreamView, Transmit,
 };
 use nestgate_policy::{FlowDescriptor, SignedPolicy};
 use nestgate_wire::{
@@ -182,7 +182,8 @@ impl EdgeGateway {
 }
 
 impl Gateway for EdgeGateway {
-    fn handle_packet(&mut self, now: Timestamp, _: usize, remote: SocketAddr, packet: &mut [u8]) {
+    fn handle_packet(&mut self, now: Timestamp, packet: ReceivedPacket<'_>) {
+        let ReceivedPacket { remote, bytes: packet, .. } = packet;
         let Some(frame) = Frame::decode(packet) else { return };
         match (&mut self.carrier, frame.kind) {
             (Carrier::Shop { tunnel, .. }, FrameKind::Outer(path_index)) => {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use nestgate_node::{Event, Gateway, HubSettings, Status, StoreEvent, Transmit};
+use nestgate_node::{Event, Gateway, HubSettings, ReceivedPacket, Status, StoreEvent, Transmit};
 use nestgate_wire::{Class, GatewayId, MAX_PATHS, Role, Timestamp};
 
 use crate::frame::{Frame, FrameKind};
@@ -51,7 +51,8 @@ impl Hub {
 }
 
 impl Gateway for Hub {
-    fn handle_packet(&mut self, now: Timestamp, _: usize, remote: SocketAddr, packet: &mut [u8]) {
+    fn handle_packet(&mut self, now: Timestamp, packet: ReceivedPacket<'_>) {
+        let ReceivedPacket { remote, bytes: packet, .. } = packet;
         let Some(frame) = Frame::decode(packet) else { return };
         match frame.kind {
             FrameKind::Outer(path_index) => {

@@ -76,11 +76,11 @@ pub struct RelayHeader {
 pub struct Feedback {
     /// The highest sequence number received.
     pub sequence: u32,
-    /// The delay of that packet.
+    /// The delay of that packet, or of the latest elastic one if the receiver has not read all before it.
     pub delay: u32,
     /// The receiver's clock when that packet arrived.
     pub received_at: u32,
-    /// Packets received.
+    /// Packets received, with those up to `sequence` that may wait in the receiver's host.
     pub packet_count: u32,
     /// Bytes of inner packets received, each with [`RELAY_OVERHEAD`].
     pub byte_count: u32,

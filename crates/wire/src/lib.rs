@@ -33,7 +33,7 @@ pub use route::{
 };
 pub use signal::{DRAIN_PERIOD, PacketCounts, PathCondition, PathSignal, PathState};
 pub use time::Timestamp;
-pub use version::VersionRange;
+pub use version::{PRIORITY_VERSION, VersionRange};
 
 /// Appends `message` to `buffer` in the postcard format.
 pub fn encode_message(message: &impl serde::Serialize, buffer: &mut Vec<u8>) {

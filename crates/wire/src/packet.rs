@@ -21,6 +21,8 @@ const COOKIE: u8 = 0x12;
 const DATA: u8 = 0x20;
 /// A flag in the first byte of a data packet, above the path.
 const PARTLY_ENCRYPTED: u8 = 0x04;
+/// Another flag there, from protocol version 3 on.
+const URGENT: u8 = 0x08;
 /// The layout of handshake packets. The protocol version is negotiated inside them.
 const HANDSHAKE_FORMAT: u8 = 2;
 
@@ -36,6 +38,29 @@ pub enum Priority {
     Elastic,
     /// Payments, voice and the tunnel's own frames, which never wait for elastic packets.
     Urgent,
+}
+
+impl Priority {
+    /// A packet is urgent if its first byte has this value under [`URGENT_MASK`](Self::URGENT_MASK).
+    pub const URGENT_VALUE: u8 = DATA | URGENT;
+    /// See [`URGENT_VALUE`](Self::URGENT_VALUE).
+    pub const URGENT_MASK: u8 = 0xf8;
+    /// In the order of `as usize`.
+    pub const ALL: [Self; 2] = [Self::Elastic, Self::Urgent];
+
+    /// The priority that a UDP payload claims. It is authenticated only with the packet.
+    pub fn from_packet(bytes: &[u8]) -> Self {
+        match bytes.first() {
+            Some(first) if first & Self::URGENT_MASK == Self::URGENT_VALUE => Self::Urgent,
+            _ => Self::Elastic,
+        }
+    }
+
+    /// The IP hop limit of a packet of this priority, on a host whose default is `hop_limit`.
+    /// Receive offload joins only packets with equal IP headers, so no batch holds both priorities.
+    pub fn get_hop_limit(self, hop_limit: u8) -> u8 {
+        hop_limit ^ self as u8
+    }
 }
 
 /// A parsed outer packet.
@@ -80,6 +105,8 @@ pub struct DataHeader {
     /// Whether the packet holds one relay frame, whose inner packet this layer neither encrypts nor
     /// authenticates.
     pub is_partly_encrypted: bool,
+    /// Which of the receiver's queues takes the packet.
+    pub priority: Priority,
 }
 
 impl<'a> Packet<'a> {
@@ -96,12 +123,13 @@ impl<'a> Packet<'a> {
                 Some(Self::Response { key_index: u32::from_be_bytes([a, b, c, d]), message })
             }
             [kind, a, b, c, d, e, f, g, h, ..] if bytes.len() >= DATA_OVERHEAD => {
-                let path = usize::from((kind & !PARTLY_ENCRYPTED) ^ DATA);
+                let path = usize::from((kind & !(PARTLY_ENCRYPTED | URGENT)) ^ DATA);
                 (path < MAX_PATHS).then_some(Self::Data(DataHeader {
                     path,
                     key_index: u32::from_be_bytes([a, b, c, d]),
                     sequence: u32::from_be_bytes([e, f, g, h]),
                     is_partly_encrypted: kind & PARTLY_ENCRYPTED != 0,
+                    priority: Priority::from_packet(bytes),
                 }))
             }
             _ => None,
@@ -130,7 +158,8 @@ impl<'a> Packet<'a> {
             }
             Self::Data(header) => {
                 let flag = if header.is_partly_encrypted { PARTLY_ENCRYPTED } else { 0 };
-                buffer.push(DATA | flag | header.path as u8);
+                let urgent = if header.priority == Priority::Urgent { URGENT } else { 0 };
+                buffer.push(DATA | urgent | flag | header.path as u8);
                 buffer.extend(header.key_index.to_be_bytes());
                 buffer.extend(header.sequence.to_be_bytes());
             }
@@ -163,6 +192,7 @@ mod tests {
                     key_index: 7,
                     sequence: 9,
                     is_partly_encrypted: false,
+                    priority: Priority::Elastic,
                 }),
                 b"\x23\0\0\0\x07\0\0\0\x09",
             ),
@@ -180,6 +210,7 @@ mod tests {
             key_index: 7,
             sequence: 9,
             is_partly_encrypted: false,
+            priority: Priority::Urgent,
         });
         let mut bytes = Vec::new();
         packet.encode(&mut bytes);

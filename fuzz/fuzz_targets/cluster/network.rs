@@ -76,12 +76,8 @@ impl Network {
             let now = self.now;
             for mut packet in std::mem::take(&mut self.in_flight) {
                 if let Some((index, socket)) = find_owner(packet.destination) {
-                    self.get_gateway(index).handle_packet(
-                        now,
-                        socket,
-                        packet.source,
-                        &mut packet.bytes,
-                    );
+                    let packet = nestgate_node::ReceivedPacket::new(now, socket, packet.source, &mut packet.bytes);
+                    self.get_gateway(index).handle_packet(now, packet);
                 }
             }
             (0..GATEWAY_COUNT).for_each(|index| self.run_gateway(index));

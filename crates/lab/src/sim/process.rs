@@ -4,20 +4,21 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use nestgate_node::{Edge, Gateway, StoreEvent};
+use nestgate_node::{Arrival, Edge, Gateway, ReceivedPacket, StoreEvent};
 use nestgate_policy::SignedPolicy;
 use nestgate_runtime::WakeupModerator;
 use nestgate_wire::Timestamp;
+use nestgate_wire::packet::Priority;
 
 use super::cpu::{CpuMeter, Work};
 use super::network::Packet;
 
-/// The receive buffer of the tunnel sockets, which fills while the process is paused.
+/// The receive buffer of each priority, which fills while the process is paused.
 const SOCKET_BUFFER_BYTES: usize = 16 << 20;
 /// What the kernel charges to that buffer per packet beyond the payload.
 const PACKET_OVERHEAD_BYTES: usize = 800;
-/// The most packets that one turn takes from the socket buffer, as in the runtime.
-const MAX_TURN_PACKETS: usize = 1200;
+/// The most packets that one turn takes from each buffer: the runtime's time budgets on one core.
+const MAX_TURN_PACKETS: [usize; 2] = [256, 512];
 
 /// The state machine of any role.
 pub(super) enum Machine {
@@ -62,6 +63,12 @@ pub(super) struct Process {
     /// The runtime's own batching rules.
     cycle: WakeupModerator,
     cycle_end: Timestamp,
+    /// Indexed by [`Priority`]. Input other than packets is urgent.
+    queues: [InputQueue; 2],
+}
+
+#[derive(Default)]
+struct InputQueue {
     /// Each with its arrival time on the gateway's clock.
     inputs: VecDeque<(Timestamp, ProcessInput)>,
     buffered_bytes: usize,
@@ -73,17 +80,16 @@ impl Process {
             machine,
             timeout: now,
             cpu: CpuMeter::new(cpu_speed),
-            cycle: create_cycle(now),
+            cycle: WakeupModerator::new(now),
             cycle_end: now,
-            inputs: VecDeque::new(),
-            buffered_bytes: 0,
+            queues: Default::default(),
         }
     }
 
     /// Makes the process run at `now`, after the reference clock has got a new origin.
     pub(super) fn reset_timers(&mut self, now: Timestamp) {
         self.timeout = now;
-        self.cycle = create_cycle(now);
+        self.cycle = WakeupModerator::new(now);
         self.cycle_end = now;
     }
 
@@ -108,32 +114,43 @@ impl Process {
 
     /// Queues `input`. A packet that does not fit into the socket buffer is dropped.
     pub(super) fn push_input(&mut self, now: Timestamp, input: ProcessInput) {
+        let mut priority = Priority::Urgent;
         if let ProcessInput::Packet { packet, .. } = &input {
-            if self.buffered_bytes >= SOCKET_BUFFER_BYTES {
+            priority = Priority::from_packet(&packet.payload);
+            let buffered_bytes = &mut self.queues[priority as usize].buffered_bytes;
+            if *buffered_bytes >= SOCKET_BUFFER_BYTES {
                 return;
             }
-            self.buffered_bytes += packet.payload.len() + PACKET_OVERHEAD_BYTES;
+            *buffered_bytes += packet.payload.len() + PACKET_OVERHEAD_BYTES;
         }
-        self.inputs.push_back((now, input));
+        self.queues[priority as usize].inputs.push_back((now, input));
     }
 
     pub(super) fn has_input(&self) -> bool {
-        !self.inputs.is_empty()
+        self.queues.iter().any(|queue| !queue.inputs.is_empty())
     }
 
     /// Passes one turn's input to the state machine, whose clock reads `now`.
     pub(super) fn handle_inputs(&mut self, now: Timestamp, disk: &mut Option<SignedPolicy>) {
         let gateway = self.machine.get_gateway();
-        if let Some(&(arrival_time, _)) = self.inputs.front() {
-            gateway.record_input_delay(now - arrival_time);
-        }
-        for (arrival_time, input) in self.inputs.drain(..self.inputs.len().min(MAX_TURN_PACKETS)) {
+        let [elastic, urgent] = Priority::ALL.map(|priority| {
+            let index = priority as usize;
+            std::iter::repeat_n(index, self.queues[index].inputs.len().min(MAX_TURN_PACKETS[index]))
+        });
+        for index in urgent.chain(elastic) {
+            let Some((time, input)) = self.queues[index].inputs.pop_front() else { break };
             match input {
                 ProcessInput::Packet { socket, mut packet } => {
-                    self.buffered_bytes -= packet.payload.len() + PACKET_OVERHEAD_BYTES;
+                    self.queues[index].buffered_bytes -=
+                        packet.payload.len() + PACKET_OVERHEAD_BYTES;
                     self.cpu.add_work(Work::ReceivedPacket, 1);
-                    gateway.set_packet_age(now - arrival_time);
-                    gateway.handle_packet(now, socket, packet.source, &mut packet.payload);
+                    let waiting = self.queues.iter().filter_map(|queue| queue.inputs.front());
+                    let complete_until = waiting.fold(time, |until, next| until.min(next.0));
+                    let (arrival, bytes) = (Arrival { time, complete_until }, &mut packet.payload);
+                    gateway.handle_packet(
+                        now,
+                        ReceivedPacket { socket, remote: packet.source, arrival, bytes },
+                    );
                 }
                 ProcessInput::PortUnreachable(remote) => {
                     gateway.handle_port_unreachable(now, remote)
@@ -148,9 +165,4 @@ impl Process {
             }
         }
     }
-}
-
-/// A shop's own cycle would also read the scheduler statistics of the simulator's thread.
-fn create_cycle(now: Timestamp) -> WakeupModerator {
-    WakeupModerator::new(now)
 }

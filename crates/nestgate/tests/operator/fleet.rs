@@ -20,7 +20,8 @@ use mio::unix::SourceFd;
 use nestgate_control::config::{ConfigFile, ShopConfig};
 use nestgate_control::enrollment::enroll_device;
 use nestgate_node::{
-    Event, Gateway, GatewaySettings, Shop, ShopSettings, StoreEvent, StoreRequest, UplinkSettings,
+    Event, Gateway, GatewaySettings, ReceivedPacket, Shop, ShopSettings, StoreEvent, StoreRequest,
+    UplinkSettings,
 };
 use nestgate_wire::{LinkKind, SecretKey, Timestamp};
 
@@ -258,7 +259,8 @@ fn run_shops(config: &ShopConfig, first_index: usize, is_stopped: &AtomicBool) {
 fn run_shop(shop: &mut Shop, socket: &UdpSocket) -> Timestamp {
     let mut packet = [0; 1500];
     while let Ok((length, remote)) = socket.recv_from(&mut packet) {
-        shop.handle_packet(get_time(), 0, remote, &mut packet[..length]);
+        let now = get_time();
+        shop.handle_packet(now, ReceivedPacket::new(now, 0, remote, &mut packet[..length]));
     }
     let now = get_time();
     shop.advance(now);

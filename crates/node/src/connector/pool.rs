@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use nestgate_policy::{Action, ConnectorEntry, HubEntry, MAX_WORKERS, Policy};
 use nestgate_proxy::ROUTED_MTU;
-use nestgate_tunnel::{PathAddress, Received};
+use nestgate_tunnel::Received;
 use nestgate_wire::frame::RelayHeader;
 use nestgate_wire::packet::Packet;
 use nestgate_wire::{Class, DropCause, GatewayId, Role, Timestamp, encode_record};
@@ -29,7 +29,7 @@ use self::order::ReorderDetector;
 use self::receipts::{LinkReceipts, UnconfirmedPackets};
 use crate::dialer::{Dialer, LocalIdentity};
 use crate::message::{Message, PoolMember};
-use crate::{Event, PoolHop, Transmit, select_worker};
+use crate::{Event, PoolHop, ReceivedPacket, Transmit, select_worker};
 
 /// The time between pings on an idle tunnel. A busy one detects a failure within about 100 ms.
 const KEEPALIVE: Duration = Duration::from_millis(500);
@@ -261,12 +261,11 @@ impl Pool {
         &mut self,
         now: Timestamp,
         identity: &LocalIdentity,
-        source: PathAddress,
-        bytes: &mut [u8],
+        received: ReceivedPacket<'_>,
         events: &mut VecDeque<Event>,
     ) -> Result<(), DropCause> {
-        let packet = Packet::parse(bytes)?;
-        let inbound = &mut self.inbound[usize::from(relay::is_relayed(source.remote))];
+        let packet = Packet::parse(received.bytes)?;
+        let inbound = &mut self.inbound[usize::from(relay::is_relayed(received.remote))];
         let mut links = self.links.iter_mut();
         let link = match packet {
             Packet::Data(header) if inbound.has_key_index(header.key_index) => None,
@@ -275,7 +274,7 @@ impl Pool {
         let Some(Link { dialer, clock, receipts, warning_at, .. }) = link else {
             let detector = &mut self.reorder_detector;
             let sender =
-                inbound.handle_packet(now, &self.connectors, source, bytes, detector, events)?;
+                inbound.handle_packet(now, &self.connectors, received, detector, events)?;
             if let Some(NewSender { member, is_new_process }) = sender {
                 if is_new_process {
                     self.links.retain(|link| {
@@ -287,7 +286,7 @@ impl Pool {
             return Ok(());
         };
         self.has_work = true;
-        dialer.handle_packet(now, identity, source, bytes, |_, item| {
+        dialer.handle_packet(now, identity, received, |_, item| {
             if let Received::Message(bytes) = item
                 && let Ok(Message::PoolClock { micros, receipt }) = Message::parse(bytes)
             {

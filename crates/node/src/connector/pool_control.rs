@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use nestgate_tunnel::PathAddress;
 use nestgate_wire::{DropCause, Timestamp};
 
 use super::Connector;
 use super::ownership::Ownership;
 use super::pool::relay::RelayAddress;
+use crate::ReceivedPacket;
 use crate::message::{Message, PoolMember};
 use crate::{Event, Reachability, Transmit};
 
@@ -83,9 +83,8 @@ impl Connector {
             }
             Message::PoolRelay { connector, worker_index, mut packet } => {
                 let remote = RelayAddress { connector, worker_index, leg }.encode();
-                let (source, events) =
-                    (PathAddress { socket: 0, remote }, &mut self.sessions.events);
-                ownership.pool.handle_packet(now, &self.identity, source, &mut packet, events)
+                let packet = ReceivedPacket::new(now, 0, remote, &mut packet);
+                ownership.pool.handle_packet(now, &self.identity, packet, &mut self.sessions.events)
             }
             _ => Err(DropCause::Malformed),
         }

@@ -1,13 +1,13 @@
 //! The hub's forwarding path: inner packets in both directions, and downlink signals.
 
-use nestgate_tunnel::{PathAddress, Received};
+use nestgate_tunnel::Received;
 use nestgate_wire::frame::RelayHeader;
 use nestgate_wire::packet::DataHeader;
 use nestgate_wire::{DropCause, GatewayId, MAX_PATHS, PathSignal, Timestamp};
 
 use super::{ConnectorKey, ConnectorTable, Hub, LEG_KEEPALIVE, ShopState};
 use crate::message::{DownlinkSignal, Message};
-use crate::select_worker;
+use crate::{ReceivedPacket, select_worker};
 
 impl Hub {
     pub(super) fn receive_from_shop(
@@ -15,16 +15,14 @@ impl Hub {
         now: Timestamp,
         index: usize,
         header: DataHeader,
-        source: PathAddress,
-        packet: &mut [u8],
+        packet: ReceivedPacket<'_>,
     ) -> Result<(), DropCause> {
         let shop = &mut self.shops.peers[index];
         let (shop_id, state) = (shop.key, &mut shop.state);
         let mut messages = Vec::new();
         let mut limit_message = None;
-        self.worker_delay.record_bytes(packet.len());
-        let wait = self.worker_delay.controlled_wait;
-        shop.tunnel.handle_packet(now - wait, header, Some(source), packet, |item| {
+        let source = Some(packet.get_source());
+        shop.tunnel.handle_packet(now, packet.arrival, header, source, packet.bytes, |item| {
             let result = match item {
                 Received::Relay(relay, payload) => {
                     self.realtime_packet_count += u64::from(relay.realtime);
@@ -39,7 +37,6 @@ impl Hub {
                         Some((leg.tunnel.get_path_mut(0)?, &mut leg.state.limiter))
                     });
                     leg.ok_or(DropCause::NoRoute).and_then(|(leg, limiter)| {
-                        self.worker_delay.admit_packet(relay.class)?;
                         limiter.admit_packet(relay.class, payload.len())?;
                         leg.send_relay(now, RelayHeader { peer: shop_id, ..relay }, payload)
                     })
@@ -47,9 +44,7 @@ impl Hub {
                 Received::Message(bytes) => {
                     Message::parse(bytes).map(|message| messages.push(message))
                 }
-                Received::Signal(mut signal) => {
-                    signal.feedback_age += wait.as_secs_f32();
-                    signal.time_to_drain = (signal.time_to_drain - wait.as_secs_f32()).max(0.0);
+                Received::Signal(signal) => {
                     send_signal(now, shop_id, state, header.path, signal, &mut self.connectors);
                     Ok(())
                 }
@@ -73,21 +68,19 @@ impl Hub {
         now: Timestamp,
         index: usize,
         header: DataHeader,
-        source: PathAddress,
-        packet: &mut [u8],
+        packet: ReceivedPacket<'_>,
     ) -> Result<(), DropCause> {
         if header.path != 0 {
             return Err(DropCause::Malformed);
         }
         let leg = self.connectors.table.schedule_peer(index);
         let (connector, mut messages) = (leg.key.id, Vec::new());
-        self.worker_delay.record_bytes(packet.len());
-        leg.tunnel.handle_packet(now, header, Some(source), packet, |item| {
+        let source = Some(packet.get_source());
+        leg.tunnel.handle_packet(now, packet.arrival, header, source, packet.bytes, |item| {
             let result = match item {
                 Received::Relay(relay, payload) => {
                     self.realtime_packet_count += u64::from(relay.realtime);
                     self.shops.find_index(relay.peer).ok_or(DropCause::NoRoute).and_then(|shop| {
-                        self.worker_delay.admit_packet(relay.class)?;
                         let shop = self.shops.schedule_peer(shop);
                         shop.tunnel.prefetch_send_state(relay.path);
                         shop.state.shares.record_packet(

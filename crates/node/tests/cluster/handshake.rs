@@ -65,7 +65,9 @@ fn shop_connects_within_a_second_during_a_flood_of_initiations() {
                 remote.set_ip(index.to_be_bytes().into());
             }
             let now = network.now;
-            network.get_gateway(HUB).handle_packet(now, 0, remote, &mut bytes);
+            network
+                .get_gateway(HUB)
+                .handle_packet(now, nestgate_node::ReceivedPacket::new(now, 0, remote, &mut bytes));
             if index % 20 == 0 {
                 network.run_for(0.001);
                 if let Ok(WirePacket::Cookie { cookie: received, .. }) =

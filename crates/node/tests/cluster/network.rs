@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use nestgate_node::{
     Connector, ConnectorSettings, DatagramOutcome, Edge, Event, FlowHandle, FlowRequest, Gateway,
-    GatewaySettings, Hub, HubSettings, Refusal, Shop, ShopSettings, StoreEvent, StoreRequest,
-    UplinkSettings,
+    GatewaySettings, Hub, HubSettings, ReceivedPacket, Refusal, Shop, ShopSettings, StoreEvent,
+    StoreRequest, UplinkSettings,
 };
 use nestgate_policy::{Roster, ShopRecord, SignedPolicy, SigningKey};
 use nestgate_wire::{
@@ -191,7 +191,8 @@ impl Network {
         if self.exited_connector == Some(packet.destination) {
             self.hub.handle_port_unreachable(now, get_address(packet.destination));
         } else if self.exited_connector != Some(packet.source) {
-            self.get_gateway(packet.destination).handle_packet(now, 0, remote, &mut packet.bytes);
+            self.get_gateway(packet.destination)
+                .handle_packet(now, ReceivedPacket::new(now, 0, remote, &mut packet.bytes));
         }
     }
 

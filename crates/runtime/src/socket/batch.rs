@@ -231,6 +231,8 @@ pub(crate) struct Message<'a> {
     /// The source address, unless the socket or the route determines it.
     pub(crate) source: Option<IpAddr>,
     pub(crate) destination: SocketAddr,
+    /// The IP hop limit, unless it is the socket's.
+    pub(crate) hop_limit: Option<u8>,
     pub(crate) payload: &'a [u8],
     pub(crate) segment_size: usize,
 }
@@ -244,7 +246,7 @@ pub(crate) fn send_messages<'a>(
     let mut headers = [MaybeUninit::<libc::mmsghdr>::uninit(); SEND_BATCH_SIZE];
     let mut count = 0;
     for ((slot, header), message) in slots.iter_mut().zip(&mut headers).zip(messages) {
-        let Message { source, destination, payload, segment_size } = message;
+        let Message { source, destination, hop_limit, payload, segment_size } = message;
         let iov_base = payload.as_ptr().cast_mut().cast();
         let vector = libc::iovec { iov_base, iov_len: payload.len() };
         let address = SockaddrStorage::from(destination);
@@ -255,8 +257,18 @@ pub(crate) fn send_messages<'a>(
             // SAFETY: `build_header` has pointed `msg_control` to the slot's `ControlBuffer`.
             unsafe { write_control_message(message, libc::SOL_UDP, libc::UDP_SEGMENT, size) };
         }
+        if let Some(hop_limit) = hop_limit {
+            let (level, kind) = match destination {
+                SocketAddr::V4(_) => (libc::SOL_IP, libc::IP_TTL),
+                SocketAddr::V6(_) => (libc::SOL_IPV6, libc::IPV6_HOPLIMIT),
+            };
+            // SAFETY: as above, and the buffer holds at most one control message of 24 bytes.
+            unsafe {
+                write_control_message(&mut header.msg_hdr, level, kind, c_int::from(hop_limit))
+            };
+        }
         if let Some(source) = source {
-            // SAFETY: as above, and the buffer holds at most one short control message.
+            // SAFETY: as above, and the buffer holds at most two control messages of 24 bytes.
             unsafe { write_source_address(&mut header.msg_hdr, source) };
         }
         count += 1;
@@ -300,7 +312,7 @@ pub(super) unsafe fn write_source_address(message: &mut libc::msghdr, source: Ip
 ///
 /// # Safety
 /// `message.msg_control` points to a [`ControlBuffer`], and `message.msg_controllen` covers at
-/// most one earlier control message.
+/// most half of it.
 pub(super) unsafe fn write_control_message<T>(
     message: &mut libc::msghdr,
     level: c_int,

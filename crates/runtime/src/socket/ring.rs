@@ -13,20 +13,22 @@ use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 use std::ptr::NonNull;
 use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
 
+use nestgate_wire::packet::Priority;
 use nestgate_wire::prefetch_value;
 use nix::sys::mman::{MapFlags, ProtFlags, mmap, munmap};
 use socket2::Socket;
 
 use super::set_option;
 
-/// About 25 ms at 3.35 Gbit/s. The kernel requires a power of two.
-const RING_SIZE: usize = 16 << 20;
+/// By [`Priority`]: 30 ms of bulk at 6 Gbit/s, and 0.2 s of 1,000 calls in both directions. The
+/// kernel requires a power of two.
+const RING_SIZES: [usize; 2] = [32 << 20, 8 << 20];
 /// `BPF_RINGBUF_HDR_SZ`, and `BPF_RINGBUF_BUSY_BIT` in the first word of that header.
 const HEADER_SIZE: usize = 8;
 const BUSY_BIT: u32 = 1 << 31;
 /// The sizes of records, with their headers. The verifier admits only constant sizes. The first
-/// holds one full datagram, and the last the largest GRO batch.
-const RECORD_SIZES: [usize; 7] = [1536, 3072, 6144, 12_288, 24_576, 49_152, MAX_RECORD_SIZE];
+/// holds a voice packet, the second a full datagram, and the last the largest GRO batch.
+const RECORD_SIZES: [usize; 8] = [384, 1536, 3072, 6144, 12_288, 24_576, 49_152, MAX_RECORD_SIZE];
 const MAX_RECORD_SIZE: usize = 65_600;
 
 /// What the filter writes for one message. The payload follows it.
@@ -69,16 +71,20 @@ pub(crate) struct ReceiveRing {
     /// One page, which starts with the producer's position, and then the ring. The kernel repeats
     /// the ring's start after its end, so every record is contiguous.
     producer: Mapping,
+    size: usize,
     position: usize,
+    /// The records before `position`, modulo 2^32.
+    taken_count: u32,
     /// The producer's position when it was last read.
     end_position: usize,
 }
 
 impl ReceiveRing {
     /// Creates a ring for a socket of `family`. It needs `CAP_BPF` and Linux 6.1.
-    pub(crate) fn new(family: IpAddr) -> io::Result<Self> {
+    pub(crate) fn new(family: IpAddr, priority: Priority) -> io::Result<Self> {
         let (is_ipv6, page_size) = (family.is_ipv6(), rustix::param::page_size());
-        let map = program::create_map(RING_SIZE)?;
+        let size = RING_SIZES[priority as usize];
+        let map = program::create_map(size)?;
         Ok(Self {
             is_ipv6,
             filter: program::load_filter(&map, is_ipv6)?,
@@ -86,11 +92,13 @@ impl ReceiveRing {
             producer: Mapping::new(
                 &map,
                 page_size,
-                page_size + RING_SIZE + MAX_RECORD_SIZE,
+                page_size + size + MAX_RECORD_SIZE,
                 ProtFlags::empty(),
             )?,
             map,
+            size,
             position: 0,
+            taken_count: 0,
             end_position: 0,
         })
     }
@@ -103,15 +111,15 @@ impl ReceiveRing {
     /// Moves past the next record, if the filter has completed it, and returns it with its payload.
     pub(super) fn take_record(&mut self) -> Option<(&Record, &[u8])> {
         if self.position == self.end_position {
-            self.end_position = self.producer.get_position().load(Ordering::Relaxed);
-            std::sync::atomic::fence(Ordering::Acquire);
+            self.update_end_position();
         }
         let position = self.position;
         self.position = self.find_record_end(position)?;
+        self.taken_count = self.taken_count.wrapping_add(1);
         // Other cores have written the records, so each cache line is a miss.
         if let Some(end) = self.find_record_end(self.position) {
             let (_, payload) = self.get_record(self.position);
-            payload.chunks(RECORD_SIZES[0]).take(1).for_each(prefetch_value);
+            payload.chunks(RECORD_SIZES[1]).take(1).for_each(prefetch_value);
             prefetch_value(self.get_header(end));
         }
         Some(self.get_record(position))
@@ -124,9 +132,23 @@ impl ReceiveRing {
         std::sync::atomic::fence(Ordering::SeqCst);
     }
 
+    /// The records that the filter has written so far, modulo 2^32.
+    pub(crate) fn count_records(&mut self) -> u32 {
+        self.update_end_position();
+        let ends = std::iter::successors(self.find_record_end(self.position), |&end| {
+            self.find_record_end(end)
+        });
+        self.taken_count.wrapping_add(ends.count() as u32)
+    }
+
+    fn update_end_position(&mut self) {
+        self.end_position = self.producer.get_position().load(Ordering::Relaxed);
+        std::sync::atomic::fence(Ordering::Acquire);
+    }
+
     fn get_address(&self, position: usize) -> NonNull<u8> {
         // SAFETY: the offset is inside the mapping.
-        unsafe { self.producer.start.add(self.consumer.length + position % RING_SIZE) }
+        unsafe { self.producer.start.add(self.consumer.length + (position & (self.size - 1))) }
     }
 
     fn get_header(&self, position: usize) -> &AtomicU32 {

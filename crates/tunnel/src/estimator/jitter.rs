@@ -222,7 +222,7 @@ mod tests {
             );
             collector.record_frame(arrival, 1400);
             if arrival >= collector.get_deadline() {
-                estimator.handle_feedback(arrival, collector.take_feedback(arrival), 30_000);
+                estimator.handle_feedback(arrival, collector.take_feedback(arrival, 0), 30_000);
                 delays.push(estimator.get_standing_delay());
             }
         }

@@ -7,6 +7,8 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 use std::num::NonZero;
 use std::ops::Range;
 
+use nestgate_wire::packet::Priority;
+
 pub(super) const ICMP: u8 = 1;
 pub(super) const TCP: u8 = 6;
 pub(super) const UDP: u8 = 17;
@@ -62,8 +64,9 @@ impl Packet {
         payload: &[u8],
     ) -> Self {
         let mut headers = [0; MIN_IP_HEADER_LENGTH + UDP_HEADER_LENGTH];
-        // Version 4 with 5 header words, the "don't fragment" flag, and a TTL of 64.
-        headers[..10].copy_from_slice(&[0x45, 0, 0, 0, 0, 0, 0x40, 0, 64, UDP]);
+        // Version 4 with 5 header words, the "don't fragment" flag, and a gateway's TTL.
+        let ttl = Priority::from_packet(payload).get_hop_limit(64);
+        headers[..10].copy_from_slice(&[0x45, 0, 0, 0, 0, 0, 0x40, 0, ttl, UDP]);
         headers[12..16].copy_from_slice(&source.ip().octets());
         headers[16..20].copy_from_slice(&destination.ip().octets());
         write_u16(&mut headers, MIN_IP_HEADER_LENGTH, source.port());

@@ -14,7 +14,7 @@ use super::order::{ReorderDetector, SenderRun};
 use crate::hub::acceptor::{Acceptor, Admission};
 use crate::hub::peers::PeerTable;
 use crate::message::{Message, PoolMember, PoolReceipt};
-use crate::{Event, Transmit};
+use crate::{Event, ReceivedPacket, Transmit};
 
 /// The largest IPv6 packet.
 const MAX_PACKET_LENGTH: usize = 40 + 65_535;
@@ -73,11 +73,11 @@ impl InboundTunnels {
         &mut self,
         now: Timestamp,
         connectors: &Connectors,
-        source: PathAddress,
-        bytes: &mut [u8],
+        packet: ReceivedPacket<'_>,
         detector: &mut ReorderDetector,
         events: &mut VecDeque<Event>,
     ) -> Result<Option<NewSender>, DropCause> {
+        let (source, ReceivedPacket { arrival, bytes, .. }) = (packet.get_source(), packet);
         let header = match Packet::parse(bytes)? {
             Packet::Initiation { checksum, cookie, message } => {
                 self.acceptor.handle_initiation(now, source, checksum, cookie, message)?;
@@ -95,7 +95,7 @@ impl InboundTunnels {
         let &HandshakeParameters { run_id, worker_index, .. } =
             sender.tunnel.get_handshake_parameters().1;
         let run = SenderRun { run_id, worker_index };
-        sender.tunnel.handle_packet(now, header, Some(source), bytes, |item| {
+        sender.tunnel.handle_packet(now, arrival, header, Some(source), bytes, |item| {
             if let Received::Relay(_, payload) = item {
                 events.extend(sender.state.receive_part(now, run, detector, payload));
             }

@@ -89,7 +89,7 @@ impl Fixture {
         for mut packet in self.in_flight.remove(&now).unwrap_or_default() {
             let Ok(Packet::Data(header)) = Packet::parse(&packet.bytes) else { continue };
             let tunnel = self.get_tunnel(packet.hub, packet.is_upward);
-            tunnel.handle_packet(now, header, None, &mut packet.bytes, |_| ()).unwrap();
+            tunnel.handle_packet(now, now.into(), header, None, &mut packet.bytes, |_| ()).unwrap();
         }
         for (hub, is_upward) in [(0, true), (0, false), (1, true), (1, false)] {
             self.get_tunnel(hub, !is_upward).handle_timeout(now);

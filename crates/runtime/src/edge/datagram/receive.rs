@@ -50,7 +50,7 @@ impl Datagrams {
                 let Arrival { tuple, payload, .. } = arrival;
                 raw.report_datagram(tuple.source, tuple.destination, payload.len(), payload);
             } else {
-                crate::residence::record_arrival(crate::residence::Origin::Application, stamp);
+                crate::residence::record_arrival(stamp);
             }
         }
         if self.sockets[index].is_closing && !self.sockets[index].is_queued {

@@ -11,6 +11,8 @@ use crate::socket::{
     Message, ReceiveBatch, create_socket, register_source, send_messages, to_ip_address,
 };
 
+const RING_SIZE: usize = RING_SIZES[Priority::Urgent as usize];
+
 struct Fixture {
     sender: Socket,
     receiver: Socket,
@@ -26,7 +28,8 @@ impl Fixture {
             socket
         });
         set_option(&receiver, libc::SOL_UDP, libc::UDP_GRO, 1).unwrap();
-        let (ring, poll) = (ReceiveRing::new(address).unwrap(), Poll::new().unwrap());
+        let (ring, poll) =
+            (ReceiveRing::new(address, Priority::Urgent).unwrap(), Poll::new().unwrap());
         ring.attach_socket(&receiver).unwrap();
         register_source(poll.registry(), &ring, Token(0), Interest::READABLE).unwrap();
         Self { sender, receiver, ring, poll }
@@ -34,7 +37,7 @@ impl Fixture {
 
     fn send_message(&self, payload: &[u8], segment_size: usize) {
         let destination = get_address(&self.receiver);
-        let message = Message { source: None, destination, payload, segment_size };
+        let message = Message { source: None, destination, hop_limit: None, payload, segment_size };
         assert_eq!(send_messages(&self.sender, [message].into_iter()).unwrap(), 1);
     }
 
@@ -99,6 +102,8 @@ fn full_ring_drops_the_newest_datagrams_and_recovers() {
         (Fixture::new(Ipv4Addr::LOCALHOST.into()), RING_SIZE / RECORD_SIZES[0]);
     let datagrams: Vec<_> = (0..capacity + 100).map(usize::to_be_bytes).collect();
     datagrams.iter().for_each(|datagram| fixture.send_message(datagram, datagram.len()));
+    let filtered_count = crate::socket::count_dropped_messages(&fixture.receiver);
+    assert_eq!(filtered_count - fixture.ring.count_records(), 100);
     assert_eq!(fixture.receive_datagrams(capacity), datagrams[..capacity]);
     fixture.send_message(b"next", 4);
     assert_eq!(fixture.receive_datagrams(1), [b"next"]);
@@ -113,8 +118,13 @@ fn concurrent_sender_is_not_reordered_and_always_wakes_the_reader() {
     std::thread::scope(|scope| {
         scope.spawn(|| {
             for payload in expected.chunks(3).flat_map(|it| [it[..2].concat(), it[2].clone()]) {
-                let message =
-                    Message { source: None, destination, payload: &payload, segment_size: 1000 };
+                let message = Message {
+                    source: None,
+                    destination,
+                    hop_limit: None,
+                    payload: &payload,
+                    segment_size: 1000,
+                };
                 send_messages(&sender, [message].into_iter()).unwrap();
             }
         });
