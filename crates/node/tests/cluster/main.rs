@@ -57,7 +57,11 @@ fn overloaded_connector_slows_bulk_and_does_not_delay_voice() {
         assert_eq!(network.sum_flows(CONNECTORS[0], |flow| flow.datagram_count as u64), sent_count);
     }
     assert!((0.35..0.6).contains(&goodput), "goodput is {goodput} of the link's rate");
-    assert_eq!(network.get_drops(CONNECTORS[0]).queue_full, 0);
+    assert_eq!(network.get_drops(CONNECTORS[0]), DropCounters::default());
+    let now = network.now;
+    let hub_status = network.get_gateway(HUB).get_status(now);
+    let mut paths = hub_status.tunnels.iter().flat_map(|tunnel| &tunnel.paths);
+    assert!(paths.all(|path| path.loss == 0.0), "overtaken bulk counts as loss: {hub_status:?}");
 }
 
 #[test]

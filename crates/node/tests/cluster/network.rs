@@ -1,16 +1,17 @@
 //! A hub, two connectors and shops, joined by in-memory links.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use nestgate_node::{
-    Connector, ConnectorSettings, DatagramOutcome, Edge, Event, FlowHandle, FlowRequest, Gateway,
-    GatewaySettings, Hub, HubSettings, ReceivedPacket, Refusal, Shop, ShopSettings, StoreEvent,
-    StoreRequest, UplinkSettings,
+    Arrival, Connector, ConnectorSettings, DatagramOutcome, Edge, Event, FlowHandle, FlowRequest,
+    Gateway, GatewaySettings, Hub, HubSettings, ReceivedPacket, Refusal, Shop, ShopSettings,
+    StoreEvent, StoreRequest, UplinkSettings,
 };
 use nestgate_policy::{Roster, ShopRecord, SignedPolicy, SigningKey};
+use nestgate_wire::packet::Priority;
 use nestgate_wire::{
     DropCounters, FlowEnd, FlowTuple, LinkKind, PolicyVersion, SecretKey, Timestamp, Transport,
 };
@@ -23,6 +24,9 @@ pub(crate) const NEIGHBOR: usize = 4;
 pub(crate) const STRANGER: usize = 5;
 const LINK_DELAY: Duration = Duration::from_millis(10);
 const LEG_DELAY: Duration = Duration::from_micros(200);
+
+/// The elastic packets that a slow connector reads in one turn.
+const TURN_PACKET_COUNT: usize = 360;
 
 #[derive(Clone)]
 pub(crate) struct Packet {
@@ -61,6 +65,8 @@ pub(crate) struct Network {
     /// The first connector runs one turn in this time, as if it had no more CPU time.
     pub(crate) connector_turn_time: Option<Duration>,
     next_turn_at: Timestamp,
+    /// The elastic packets that wait for such a turn, with their arrival times.
+    unread_packets: VecDeque<(Timestamp, Packet)>,
     hub: Hub,
     /// The gateways from index 1.
     edges: Vec<Box<dyn Edge>>,
@@ -124,6 +130,7 @@ impl Network {
             max_priority_length: 0,
             exited_connector: None,
             connector_turn_time: None,
+            unread_packets: VecDeque::new(),
             next_turn_at: now,
             hub: Hub::new(now, HubSettings { gateway: create_settings(HUB) }),
             edges,
@@ -186,14 +193,25 @@ impl Network {
     }
 
     /// Hands a packet to its destination at once.
-    pub(crate) fn deliver_packet(&mut self, mut packet: Packet) {
-        let (now, remote) = (self.now, get_address(packet.source));
+    pub(crate) fn deliver_packet(&mut self, packet: Packet) {
         if self.exited_connector == Some(packet.destination) {
-            self.hub.handle_port_unreachable(now, get_address(packet.destination));
+            self.hub.handle_port_unreachable(self.now, get_address(packet.destination));
+        } else if self.get_turn_time(packet.destination).is_some()
+            && Priority::from_packet(&packet.bytes) == Priority::Elastic
+        {
+            self.unread_packets.push_back((self.now, packet));
         } else if self.exited_connector != Some(packet.source) {
-            self.get_gateway(packet.destination)
-                .handle_packet(now, ReceivedPacket::new(now, 0, remote, &mut packet.bytes));
+            self.read_packet(self.now, packet);
         }
+    }
+
+    fn read_packet(&mut self, time: Timestamp, mut packet: Packet) {
+        let unread =
+            self.unread_packets.front().filter(|it| it.1.destination == packet.destination);
+        let arrival = Arrival { time, complete_until: unread.map_or(time, |it| it.0.min(time)) };
+        let (now, remote, bytes) = (self.now, get_address(packet.source), &mut packet.bytes);
+        self.get_gateway(packet.destination)
+            .handle_packet(now, ReceivedPacket { socket: 0, remote, arrival, bytes });
     }
 
     pub(crate) fn run_for(&mut self, seconds: f64) {
@@ -210,6 +228,10 @@ impl Network {
                 if let Some(turn_time) = self.get_turn_time(index) {
                     if self.now >= self.next_turn_at {
                         self.next_turn_at = self.now + turn_time;
+                        for _ in 0..self.unread_packets.len().min(TURN_PACKET_COUNT) {
+                            let (time, packet) = self.unread_packets.pop_front().unwrap();
+                            self.read_packet(time, packet);
+                        }
                         self.run_gateway(index);
                     }
                     next = next.min(self.next_turn_at);
