@@ -48,6 +48,7 @@ pub(crate) struct Dialer {
     pub(crate) tunnel: Option<Tunnel>,
     /// Whether traffic waits for this hub. Initiations are then frequent, and use metered sockets.
     pub(crate) is_urgent: bool,
+    kind: TunnelKind,
     hub_key: [u8; 32],
     worker_index: u16,
     addresses: Vec<SocketAddr>,
@@ -81,6 +82,7 @@ impl Dialer {
             name: hub.name.clone(),
             tunnel: None,
             is_urgent: true,
+            kind: if role == Role::Shop { TunnelKind::Uplinks } else { TunnelKind::Backbone },
             hub_key: hub.key.exchange,
             worker_index,
             addresses: names.set_entry(role, hub, worker_index),
@@ -96,6 +98,11 @@ impl Dialer {
             working_at: now,
             next_address_at: now,
         }
+    }
+
+    /// Dials the worker of another connector that `entry` describes.
+    pub(crate) fn for_pool(now: Timestamp, entry: &HubEntry, rng: &mut StdRng) -> Self {
+        Self { kind: TunnelKind::Pool, ..Self::new(now, Role::Connector, entry, 0, rng) }
     }
 
     /// Takes the hub's entry in a newer policy. Working paths keep their addresses.
@@ -339,14 +346,7 @@ impl Dialer {
                 tunnel.rekey(keys);
                 tunnel
             }
-            tunnel => {
-                let kind = if identity.role == Role::Shop {
-                    TunnelKind::Uplinks
-                } else {
-                    TunnelKind::Backbone
-                };
-                tunnel.insert(Tunnel::new(kind, keys))
-            }
+            tunnel => tunnel.insert(Tunnel::new(self.kind, keys)),
         };
         self.key_usage = KeyUsage::new(now, tunnel.count_packets());
         // The source is not authenticated, so it only selects among the configured addresses.

@@ -117,7 +117,7 @@ impl Path {
             sent_sequence: 0,
             reported_sequence: 0,
             is_eliciting: false,
-            has_relayed: kind == TunnelKind::Backbone,
+            has_relayed: kind != TunnelKind::Uplinks,
             probe_size: None,
             realtime_until: Timestamp::ZERO,
             sent_bytes: 0,
@@ -241,7 +241,7 @@ impl Path {
         let send_at = &mut self.send_at[class.get_priority() as usize];
         *send_at = (*send_at).min(match (class, self.kind) {
             (FrameClass::Ack, TunnelKind::Uplinks) => now + MAX_ACK_WAIT,
-            (FrameClass::Ack, TunnelKind::Backbone) => now + MAX_BACKBONE_ACK_WAIT,
+            (FrameClass::Ack, _) => now + MAX_BACKBONE_ACK_WAIT,
             _ => Timestamp::ZERO,
         });
         self.queues.push(class, &Frame::Relay(header, packet), self.get_frame_capacity())
@@ -420,7 +420,7 @@ impl Path {
     ) -> usize {
         let max_padding = match self.kind {
             TunnelKind::Uplinks => MAX_UPLINK_PADDING,
-            TunnelKind::Backbone => usize::MAX,
+            TunnelKind::Backbone | TunnelKind::Pool => usize::MAX,
         };
         let plan = self.queues.plan_batch(priority, self.get_frame_capacity(), max_padding);
         let segment_size = plan.longest + DATA_OVERHEAD;

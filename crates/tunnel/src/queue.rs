@@ -14,7 +14,7 @@ const MAX_QUEUE_BYTES: usize = 4 << 20;
 /// The most empty queues that a thread keeps for each kind of tunnel and frame class.
 const MAX_SPARE_QUEUES: usize = 64;
 
-type SpareQueues = [[Vec<Box<FrameQueue>>; 4]; 2];
+type SpareQueues = [[Vec<Box<FrameQueue>>; 4]; 3];
 
 thread_local! {
     /// A path takes the most recently emptied queue, whose memory is still in the cache.

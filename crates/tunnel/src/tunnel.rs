@@ -16,6 +16,9 @@ pub enum TunnelKind {
     Uplinks,
     /// The network between a hub and a connector, where system calls cost more than padding.
     Backbone,
+    /// The same network, between two connectors. It carries applications' own packets, which no
+    /// inner layer has encrypted.
+    Pool,
 }
 
 /// Packets for one address, appended to the caller's buffer.

@@ -1,6 +1,6 @@
 //! Any route to the pool of connectors works for every shop.
 
-use std::io::ErrorKind;
+use std::io::{ErrorKind, Read};
 use std::process::{Child, Command};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
@@ -8,6 +8,7 @@ use std::{fs, thread};
 use nestgate_wire::Class;
 use nix::sys::signal::Signal;
 use nix::sys::socket::{setsockopt, sockopt};
+use socket2::{Domain, Socket, Type};
 
 use crate::cluster::*;
 use crate::network::*;
@@ -94,6 +95,26 @@ fn connectors_that_cannot_reach_each_other_pass_packets_through_a_hub() {
         network.start_gateway(name);
         CONNECTOR_NAMES.into_iter().chain(SHOP_NAMES).for_each(|it| network.wait_until_ready(it));
     }
+}
+
+#[test]
+fn stream_bytes_between_connectors_are_encrypted() {
+    let network = Network::start(PoolRoute::Static(1));
+    let all_protocols = i32::from((nix::libc::ETH_P_ALL as u16).to_be()).into();
+    let open_capture = || Socket::new(Domain::PACKET, Type::RAW.nonblocking(), Some(all_protocols));
+    let capture = network.connectors[1].enter(open_capture).unwrap();
+    setsockopt(&capture, sockopt::RcvBufForce, &(16 << 20)).unwrap();
+    let (client, server) = network.open_stream(0, 0);
+    exchange_bytes(&client, &server, 20_000);
+    let (payload, mut frame) = (build_payload(20_000), vec![0; 1 << 17]);
+    // Indexed by whether the frame is IPv4 UDP, as those of the tunnels are.
+    let mut clear_frame_counts = [0, 0];
+    while let Ok(length) = (&capture).read(&mut frame) {
+        let is_clear = frame[..length].windows(32).any(|bytes| bytes == &payload[5000..5032]);
+        clear_frame_counts[usize::from(frame[23] == 17)] += usize::from(is_clear);
+    }
+    assert!(clear_frame_counts[0] > 0, "the server's bytes did not pass the second connector");
+    assert_eq!(clear_frame_counts[1], 0);
 }
 
 /// Promise 2: the age includes the time in the connector that passes the datagram.

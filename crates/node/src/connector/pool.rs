@@ -192,7 +192,7 @@ impl Pool {
                 Link { addresses, ..link }
             }
             None => Link {
-                dialer: Dialer::new(now, Role::Connector, &entry, 0, &mut self.rng),
+                dialer: Dialer::for_pool(now, &entry, &mut self.rng),
                 worker_index,
                 worker_count,
                 is_relayed,

@@ -61,7 +61,10 @@ fn overloaded_connector_slows_bulk_and_does_not_delay_voice() {
     let now = network.now;
     let hub_status = network.get_gateway(HUB).get_status(now);
     let mut paths = hub_status.tunnels.iter().flat_map(|tunnel| &tunnel.paths);
-    assert!(paths.all(|path| path.loss == 0.0), "overtaken bulk counts as loss: {hub_status:?}");
+    assert!(
+        paths.all(|path| path.loss_pct == 0.0),
+        "overtaken bulk counts as loss: {hub_status:?}"
+    );
 }
 
 #[test]

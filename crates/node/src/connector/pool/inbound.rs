@@ -52,7 +52,7 @@ pub(super) struct InboundTunnels {
 
 impl InboundTunnels {
     pub(super) fn new(key: &SecretKey, seed: [u8; 32]) -> Self {
-        Self { acceptor: Acceptor::new(key, seed), senders: PeerTable::new(TunnelKind::Backbone) }
+        Self { acceptor: Acceptor::new(key, seed), senders: PeerTable::new(TunnelKind::Pool) }
     }
 
     pub(super) fn has_key_index(&self, key_index: u32) -> bool {
