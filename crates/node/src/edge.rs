@@ -56,7 +56,7 @@ const RELEASE_INTERVAL: Duration = Duration::from_secs(5);
 /// What a turn of a session costs beyond the bytes that it sends, in bytes that take as long.
 const SESSION_COST: usize = 4096;
 /// The cost of the turns in one `advance` of sessions without urgent data: about 0.4 ms of work.
-const ADVANCE_BUDGET: usize = 512 << 10;
+const ADVANCE_BUDGET: usize = 256 << 10;
 
 /// The sessions of a shop or a connector.
 pub(crate) struct SessionTable<State> {
@@ -284,7 +284,7 @@ impl<State> SessionTable<State> {
         mut emit: impl FnMut(GatewayId, &State, InnerPacket<'_>),
     ) {
         while let Some(index) = self.urgent_queue.pop_ready() {
-            self.run_session(now, index, &mut emit);
+            self.run_session(now, index, Priority::Urgent, &mut emit);
         }
         if lowest_priority == Priority::Urgent {
             return;
@@ -299,7 +299,7 @@ impl<State> SessionTable<State> {
         while cost < ADVANCE_BUDGET
             && let Some(index) = self.work_queue.pop_ready()
         {
-            cost += SESSION_COST + self.run_session(now, index, &mut emit);
+            cost += SESSION_COST + self.run_session(now, index, Priority::Elastic, &mut emit);
         }
         self.work_queue.discard_stale_timers();
     }
@@ -309,6 +309,7 @@ impl<State> SessionTable<State> {
         &mut self,
         now: Timestamp,
         index: usize,
+        lowest_priority: Priority,
         emit: &mut impl FnMut(GatewayId, &State, InnerPacket<'_>),
     ) -> usize {
         let Some(peer) = self.peers.get_mut(index) else { return 0 };
@@ -317,10 +318,16 @@ impl<State> SessionTable<State> {
             peer.update_routes(now, &mut self.rng);
         }
         let mut byte_count = 0;
-        let timeout = peer.session.advance(now, self.batch_time, &mut self.buffer, |packet| {
-            byte_count += packet.payload.len();
-            emit(peer.id, &peer.state, packet)
-        });
+        let timeout = peer.session.advance(
+            now,
+            lowest_priority,
+            self.batch_time,
+            &mut self.buffer,
+            |packet| {
+                byte_count += packet.payload.len();
+                emit(peer.id, &peer.state, packet)
+            },
+        );
         self.work_queue.replace_timer(index, timeout);
         self.handle_events(index);
         byte_count

@@ -35,9 +35,9 @@ const DRAIN_TIME: f64 = 0.05;
 /// Bulk is dropped while a leg's queue exceeds this. Limits need a round trip to the shops,
 /// in which a sudden overload would fill any buffer.
 const DROP_DELAY: f64 = 0.01;
-/// A worker's input may wait this much longer than the target. Voice does not wait there, and the
-/// longer queue keeps the worker busy while the limits swing.
-const WORKER_ALLOWANCE: Duration = Duration::from_millis(6);
+/// The fraction of a worker's input wait that counts as delay. Voice does not wait there, so that
+/// queue may be twice as long, which keeps the worker busy while the limits swing.
+const WORKER_WEIGHT: f64 = 0.5;
 /// The bulk bytes of each interval that are never dropped, so that a stale delay stops no stream.
 const EXEMPT_BYTE_COUNT: usize = 16_384;
 /// Below this delay there is capacity to spare, and a worker does not report its own.
@@ -97,7 +97,7 @@ pub(crate) struct WorkerDelay {
 #[derive(Clone, Copy)]
 pub(crate) struct WorkerSample {
     interval: f64,
-    /// The standing wait beyond `WORKER_ALLOWANCE`.
+    /// The standing wait times `WORKER_WEIGHT`.
     delay: Duration,
     rate: f64,
 }
@@ -117,7 +117,7 @@ impl WorkerDelay {
         let interval = self.input_wait.poll_interval(now)?.as_secs_f64();
         update_rate(&mut self.rate, &mut self.byte_count, interval);
         let delay = if self.rate > MIN_WORKER_CAPACITY {
-            self.input_wait.get_standing_wait().saturating_sub(WORKER_ALLOWANCE)
+            self.input_wait.get_standing_wait().mul_f64(WORKER_WEIGHT)
         } else {
             Duration::ZERO
         };

@@ -112,8 +112,8 @@ pub(crate) struct Report {
     pub(crate) attachment: Option<Attachment>,
     /// Whether the shop waits for the connector to confirm the attachment.
     pub(crate) needs_answer: bool,
-    /// Whether video or bulk has met a longer backlog since the last report than signals can show.
-    pub(crate) is_overloaded: bool,
+    /// Ignored. Fields are encoded by position.
+    pub(crate) reserved: bool,
     /// The bytes of flow 0 received in order.
     pub(crate) control_offset: u64,
     /// One entry for each usable subflow.

@@ -12,6 +12,7 @@ mod rate_limiter;
 use std::time::Duration;
 
 use nestgate_wire::frame::{MAX_INNER_PACKET, RELAY_OVERHEAD};
+use nestgate_wire::packet::Priority;
 use nestgate_wire::{Class, GatewayId, MAX_PATHS, Routes, Timestamp, encode_record};
 
 use self::chunk_writer::ChunkWriter;
@@ -89,6 +90,7 @@ impl Content {
 /// One turn of sending for one session.
 pub(crate) struct Scheduler<'a, Emit> {
     pub(crate) now: Timestamp,
+    pub(crate) lowest_priority: Priority,
     pub(crate) batch_time: f64,
     pub(crate) routes: &'a Routes,
     pub(crate) paths: &'a mut [PathSender; MAX_PATHS],

@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
+use nestgate_wire::packet::Priority;
 use nestgate_wire::{
     Attachment, Class, ClassCounters, MAX_PATHS, PathSignal, PublicKey, ResetReason, Routes,
     Timestamp, Transport, encode_record, split_record,
@@ -80,8 +81,6 @@ struct PeerState {
     early_datagrams: Vec<(ApplicationHeader, Bytes)>,
     /// Stream bytes received since the last report.
     unreported_bytes: u64,
-    /// See [`Session::report_overload`].
-    is_overloaded: bool,
     /// When a missing packet of video or bulk that no report has listed counts as lost.
     loss_at: Option<Timestamp>,
     /// `None` makes a report due at once.
@@ -365,9 +364,11 @@ impl Session {
 
     /// Runs timers, passes the packets that may leave to `emit`, and returns when to call again.
     /// `buffer` is scratch space. To save CPU time, video and bulk leave in bursts of `batch_time`.
+    /// They wait for the next call if `lowest_priority` is urgent.
     pub fn advance(
         &mut self,
         now: Timestamp,
+        lowest_priority: Priority,
         batch_time: Duration,
         buffer: &mut Vec<u8>,
         emit: impl FnMut(InnerPacket<'_>),
@@ -396,6 +397,7 @@ impl Session {
             .min(self.datagrams.poll_timeout());
         let scheduler = Scheduler {
             now,
+            lowest_priority,
             batch_time: batch_time.max(self.rate_limiter.get_batch_time(now)).as_secs_f64(),
             routes: &self.adjusted_routes,
             paths: &mut self.paths,

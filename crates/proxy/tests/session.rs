@@ -11,6 +11,7 @@ use nestgate_proxy::{
     Credentials, FlowId, FlowOpening, FlowProfile, InnerPacket, ResourceBudget, Resources,
     SegmentJoiner, Session, SessionEvent, Side,
 };
+use nestgate_wire::packet::Priority;
 use nestgate_wire::{
     Attachment, Class, FlowTuple, GatewayId, MAX_PATHS, PathSignal, PathState, RateLimits, Routes,
     SecretKey, Timestamp, Transport,
@@ -104,15 +105,21 @@ impl Pair {
                     session.handle_signal(now, path, make_signal(2 * delay));
                 }
                 self.read_lengths[end] += read_streams(session);
-                session.advance(now, self.batch_times[end], &mut Vec::new(), |packet| {
-                    self.packet_count += 1;
-                    if !is_dropped(end, &packet) {
-                        self.in_flight.insert(
-                            (now + DELAYS[packet.path], self.packet_count),
-                            (1 - end, packet.path, packet.class, packet.payload.to_vec()),
-                        );
-                    }
-                });
+                session.advance(
+                    now,
+                    Priority::Elastic,
+                    self.batch_times[end],
+                    &mut Vec::new(),
+                    |packet| {
+                        self.packet_count += 1;
+                        if !is_dropped(end, &packet) {
+                            self.in_flight.insert(
+                                (now + DELAYS[packet.path], self.packet_count),
+                                (1 - end, packet.path, packet.class, packet.payload.to_vec()),
+                            );
+                        }
+                    },
+                );
             }
         }
     }
@@ -169,22 +176,6 @@ fn chunks_of_a_stalled_subflow_move_to_another_path() {
         pair.sessions[sender].add_counters(&mut counters);
         assert!(counters[Class::Bulk as usize].stream_bytes_reinjected > 0);
     }
-}
-
-#[test]
-fn overloaded_receiver_slows_the_sender_and_keeps_its_stalled_chunks() {
-    let mut pair = Pair::new();
-    let initial_rate = pair.sessions[SHOP].get_rates()[0];
-    pair.start_transfer(SHOP, Class::Bulk, 50_000);
-    for _ in 0..300 {
-        pair.sessions[CONNECTOR].report_overload();
-        // The backlog holds every bulk packet, probes included.
-        pair.run_for(10, |_, packet| packet.class == Class::Bulk);
-    }
-    assert!(pair.sessions[SHOP].get_rates()[0] < initial_rate / 5.0);
-    let mut counters = Default::default();
-    pair.sessions[SHOP].add_counters(&mut counters);
-    assert_eq!(counters[Class::Bulk as usize].stream_bytes_reinjected, 0);
 }
 
 #[test]

@@ -9,6 +9,11 @@ use nestgate_wire::Timestamp;
 
 use crate::clock::get_time;
 
+/// The time after which an iteration reads no further batch of packets of one priority. Voice waits
+/// this long for bulk, and bulk keeps half of the time, whatever claims to be urgent.
+pub const RECEIVE_BUDGET: Duration = Duration::from_micros(1500);
+/// The time after which an iteration gives no more turns to the streams of one priority.
+pub const STREAM_BUDGET: Duration = Duration::from_micros(400);
 /// The least time between the iterations of a loaded worker. A call passes four such workers in a
 /// round trip, and waits up to this long in each.
 const CYCLE_LENGTH: Ramp =

@@ -28,5 +28,5 @@ pub use nestgate_control::config;
 
 pub use self::allocator::{Allocator, disable_page_purging};
 pub use self::clock::get_time;
-pub use self::cycle::WakeupModerator;
+pub use self::cycle::{RECEIVE_BUDGET, STREAM_BUDGET, WakeupModerator};
 pub use self::socket::{Datagram, send_before};

@@ -6,7 +6,6 @@ mod receive_queue;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
-use std::time::Duration;
 
 use mio::Registry;
 use nestgate_node::{Gateway, Transmit};
@@ -19,6 +18,7 @@ use tracing::{info, warn};
 use self::local_addresses::LocalAddresses;
 use self::receive_queue::{BatchSource, ReceiveQueue, Receiver};
 use crate::clock::{WallClock, get_time};
+use crate::cycle::RECEIVE_BUDGET;
 use crate::handover::inherit_or_open;
 use crate::socket::{
     Message, ReceiveBatch, ReceiveRing, SEND_BATCH_SIZE, bind_urgent_socket, create_socket,
@@ -32,9 +32,6 @@ use crate::worker::Source;
 const KERNEL_BUFFER_SIZE: i32 = 16 << 20;
 /// Queued bytes that trigger a `sendmmsg` call, so that they are still in the L2 cache.
 const FLUSH_THRESHOLD: usize = 32 << 10;
-/// By [`Priority`], the time after which an iteration of the event loop reads no further batch.
-/// Voice waits for the first. The second leaves bulk a third of the time, whatever claims to be urgent.
-const RECEIVE_BUDGETS: [Duration; 2] = [Duration::from_micros(500), Duration::from_millis(1)];
 /// With `IP_RECVERR`, an ICMP error for any peer fails the next send once, so sends are repeated.
 const MAX_SEND_ATTEMPTS: u32 = 4;
 
@@ -152,7 +149,7 @@ impl TunnelSockets {
         let mut end = None;
         while self.endpoints.iter().any(|endpoint| endpoint.queues[priority].is_readable)
             && let now = get_time()
-            && now < *end.get_or_insert(now + RECEIVE_BUDGETS[priority])
+            && now < *end.get_or_insert(now + RECEIVE_BUDGET)
         {
             for Endpoint { index, binding, queues, .. } in &mut self.endpoints {
                 let other_complete_until = queues[1 - priority].complete_until;
@@ -482,6 +479,8 @@ mod tests {
         sockets.listen(poll.registry(), live_address.ip(), [None, None]).unwrap();
         let socket = sockets.endpoints[0].get_send_socket().unwrap().try_clone().unwrap();
         set_option(&socket, libc::SOL_IP, libc::IP_RECVERR, 1).unwrap();
+        // The kernel would pass the error to either socket of the port.
+        sockets.endpoints[0].queues[Priority::Urgent as usize].socket = None;
         drop(exited);
         for destinations in [&[exited_address][..], &[live_address, exited_address, live_address]] {
             send_batch(&mut sockets, poll.registry(), destinations);

@@ -37,6 +37,8 @@ pub(crate) struct FeedbackCollector {
     pub(crate) onward_delay: u32,
     /// The onward delay in the latest feedback, and the arrival time that it was added to.
     reported_onward: (u32, u32),
+    /// The packet count in the latest feedback.
+    reported_packet_count: u32,
 }
 
 impl FeedbackCollector {
@@ -129,7 +131,7 @@ impl FeedbackCollector {
     }
 
     /// `unread_count` packets below the highest sequence number may wait in the host. They count as
-    /// received.
+    /// received. If they turn out to be lost, later packets make up for them, as a count never falls.
     pub(crate) fn take_feedback(&mut self, now: Timestamp, unread_count: u32) -> Feedback {
         // Packets count as received when they leave the onward queue, so that the sender measures
         // the bottleneck's rate. That time advances at a quarter of the real speed or more.
@@ -141,12 +143,14 @@ impl FeedbackCollector {
         let [small_delays, large_delays] = self.delays.map(|delays| {
             delays.map(|(min_delay, max_delay)| (relative(min_delay), relative(max_delay)))
         });
+        let packet_count = self.report.packet_count.wrapping_add(unread_count);
+        let new_count = (packet_count.wrapping_sub(self.reported_packet_count) as i32).max(0);
         let feedback = Feedback {
             small_delays,
             large_delays,
             delay: delay.wrapping_add(onward),
             received_at: received_at.wrapping_add(onward),
-            packet_count: self.report.packet_count.wrapping_add(unread_count),
+            packet_count: self.reported_packet_count.wrapping_add(new_count as u32),
             ..self.report
         };
         *self = Self {
@@ -154,6 +158,7 @@ impl FeedbackCollector {
             previous_delays: self.previous_delays,
             sent_at: now,
             reported_onward: (onward, received_at),
+            reported_packet_count: feedback.packet_count,
             busy_wait: self.busy_wait,
             ..Self::default()
         };
@@ -164,6 +169,16 @@ impl FeedbackCollector {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn packet_count_does_not_fall_when_unread_packets_are_lost() {
+        let mut collector = FeedbackCollector::default();
+        let counts = [2, 0, 0, 0].map(|unread_count| {
+            collector.record_packet(Timestamp::ZERO, None, 0, 100);
+            collector.take_feedback(Timestamp::ZERO, unread_count).packet_count
+        });
+        assert_eq!(counts, [3, 3, 3, 4]);
+    }
 
     #[test]
     fn onward_delay_postpones_the_reported_arrival_and_never_reverses_it() {

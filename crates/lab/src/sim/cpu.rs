@@ -9,8 +9,10 @@ use std::time::Duration;
 /// A unit of work.
 #[derive(Clone, Copy)]
 pub(super) enum Work {
-    /// One iteration of the event loop, with its system calls and its wake-up.
+    /// One iteration of the event loop, with its system calls.
     Turn,
+    /// The sleep after an iteration that left no work, and the wake-up.
+    Wakeup,
     /// The reception and outer decryption of one packet.
     ReceivedPacket,
     /// One GSO batch that is sent.
@@ -24,9 +26,10 @@ pub(super) enum Work {
 }
 
 impl Work {
-    fn get_cost_nanos(self) -> u64 {
+    pub(super) fn get_cost_nanos(self) -> u64 {
         match self {
-            Self::Turn => 30_000,
+            Self::Turn => 5_000,
+            Self::Wakeup => 25_000,
             Self::ReceivedPacket => 2_200,
             Self::SentBatch => 8_600,
             Self::SentPacket => 600,
@@ -50,6 +53,16 @@ impl CpuMeter {
 
     pub(super) fn add_work(&mut self, work: Work, count: u64) {
         self.cost_nanos += work.get_cost_nanos() * count;
+    }
+
+    /// Whether computation takes time.
+    pub(super) fn is_limited(&self) -> bool {
+        self.speed.is_some()
+    }
+
+    /// How many nanoseconds of one core's work fit into `time`.
+    pub(super) fn get_budget_nanos(&self, time: Duration) -> u64 {
+        self.speed.map_or(u64::MAX, |speed| time.mul_f64(speed).as_nanos() as u64)
     }
 
     /// Returns the time of the work since the last call.

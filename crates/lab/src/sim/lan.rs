@@ -71,8 +71,13 @@ impl Lan {
         !self.sockets.dirty_streams.is_empty() || !self.sockets.sent_datagrams.is_empty()
     }
 
-    /// Moves data between the sockets and the gateway.
-    pub(super) fn serve_sockets(&mut self, edge: &mut dyn Edge, clock: LocalClock) {
+    /// Moves data between the sockets and the gateway, for at most `max_stream_count` streams.
+    pub(super) fn serve_sockets(
+        &mut self,
+        edge: &mut dyn Edge,
+        clock: LocalClock,
+        max_stream_count: u64,
+    ) {
         let now = clock.to_local(self.sockets.now);
         while let Some(datagram) = self.sockets.sent_datagrams.pop_front() {
             if self.forward_datagram(edge, clock, &datagram).is_none() {
@@ -83,7 +88,8 @@ impl Lan {
             self.syn_retransmission_at = self.sockets.now + SYN_RETRANSMISSION_INTERVAL;
             self.schedule_pending_streams();
         }
-        while let Some(socket) = self.sockets.dirty_streams.pop_front() {
+        for _ in 0..max_stream_count {
+            let Some(socket) = self.sockets.dirty_streams.pop_front() else { break };
             let Some(stream) = self.sockets.streams.get_mut(&socket) else { continue };
             stream.is_dirty = false;
             let was_reset = stream.is_reset;

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use nestgate_node::{Event, FlowRecord, Status, StoreRequest};
 use nestgate_policy::SignedPolicy;
+use nestgate_runtime::STREAM_BUDGET;
 use nestgate_wire::{HostClock, Role, Timestamp};
 
 use super::clock::LocalClock;
@@ -312,19 +313,32 @@ impl Node {
                 |process: &&mut Process| !is_paused && self.now >= process.get_cycle_end();
             let Some(process) = self.process.as_mut().filter(can_run) else { break };
             must_advance |= !has_run && (process.has_input() || process.timeout <= self.now);
-            if !must_advance && !self.lan.as_ref().is_some_and(Lan::has_input) {
+            // Other work that arises in a turn waits for the next one, if turns take time.
+            let is_turn_over = has_run && process.cpu.is_limited();
+            if !must_advance && (is_turn_over || !self.lan.as_ref().is_some_and(Lan::has_input)) {
                 break;
             }
             has_run = true;
             must_advance = false;
-            process.handle_inputs(local_now, &mut self.disk);
+            if !is_turn_over {
+                process.handle_inputs(local_now, &mut self.disk);
+            }
             if self.first_stored_policy.is_none() {
                 self.first_stored_policy.clone_from(&self.disk);
             }
             if let (Some(lan), Some(edge)) = (&mut self.lan, process.machine.get_edge()) {
-                lan.serve_sockets(edge, self.clock);
+                let budget = if is_turn_over { Duration::ZERO } else { STREAM_BUDGET };
+                let max_stream_count = process
+                    .cpu
+                    .get_budget_nanos(budget)
+                    .div_ceil(Work::ApplicationCall.get_cost_nanos());
+                lan.serve_sockets(edge, self.clock, max_stream_count);
             }
-            process.machine.get_gateway().advance(local_now);
+            if is_turn_over {
+                process.machine.get_gateway().advance_urgent(local_now);
+            } else {
+                process.machine.get_gateway().advance(local_now);
+            }
             while let Some(event) =
                 self.process.as_mut().and_then(|p| p.machine.get_gateway().poll_event())
             {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use nestgate_node::{Arrival, Edge, Gateway, ReceivedPacket, StoreEvent};
 use nestgate_policy::SignedPolicy;
-use nestgate_runtime::WakeupModerator;
+use nestgate_runtime::{RECEIVE_BUDGET, WakeupModerator};
 use nestgate_wire::Timestamp;
 use nestgate_wire::packet::Priority;
 
@@ -17,8 +17,6 @@ use super::network::Packet;
 const SOCKET_BUFFER_BYTES: usize = 16 << 20;
 /// What the kernel charges to that buffer per packet beyond the payload.
 const PACKET_OVERHEAD_BYTES: usize = 800;
-/// The most packets that one turn takes from each buffer: the runtime's time budgets on one core.
-const MAX_TURN_PACKETS: [usize; 2] = [256, 512];
 
 /// The state machine of any role.
 pub(super) enum Machine {
@@ -101,10 +99,12 @@ impl Process {
     /// Charges the turn that ran at `now`, and decides when the next one may start.
     pub(super) fn record_turn(&mut self, now: Timestamp) {
         self.cpu.add_work(Work::Turn, 1);
-        let work_end = now + self.cpu.take_time();
+        let mut work_end = now + self.cpu.take_time();
+        let is_busy = self.has_input() || self.timeout <= work_end;
+        self.cpu.add_work(Work::Wakeup, u64::from(!is_busy));
+        work_end += self.cpu.take_time();
         self.cycle.start(now);
         self.cycle.end_work(work_end);
-        let is_busy = self.has_input() || self.timeout <= work_end;
         self.cycle_end =
             work_end + if is_busy { Duration::ZERO } else { self.cycle.get_sleep_time(work_end) };
         if let Some(edge) = self.machine.get_edge() {
@@ -132,10 +132,23 @@ impl Process {
 
     /// Passes one turn's input to the state machine, whose clock reads `now`.
     pub(super) fn handle_inputs(&mut self, now: Timestamp, disk: &mut Option<SignedPolicy>) {
+        // A session handles a packet's bytes as it receives them.
+        let byte_cost =
+            self.machine.get_edge().map_or(0, |_| Work::ApplicationByte.get_cost_nanos());
         let gateway = self.machine.get_gateway();
         let [elastic, urgent] = Priority::ALL.map(|priority| {
             let index = priority as usize;
-            std::iter::repeat_n(index, self.queues[index].inputs.len().min(MAX_TURN_PACKETS[index]))
+            let mut budget = self.cpu.get_budget_nanos(RECEIVE_BUDGET);
+            let inputs = self.queues[index].inputs.iter().take_while(|(_, input)| {
+                let length = match input {
+                    ProcessInput::Packet { packet, .. } => packet.payload.len() as u64,
+                    _ => 0,
+                };
+                let rest = budget
+                    .saturating_sub(Work::ReceivedPacket.get_cost_nanos() + byte_cost * length);
+                std::mem::replace(&mut budget, rest) > 0
+            });
+            std::iter::repeat_n(index, inputs.count())
         });
         for index in urgent.chain(elastic) {
             let Some((time, input)) = self.queues[index].inputs.pop_front() else { break };

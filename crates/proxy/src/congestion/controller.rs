@@ -142,15 +142,6 @@ impl PathController {
         self.model.carries_copies = carries_copies;
     }
 
-    /// Takes the receiver's report that its backlog exceeds what signals show. The delay then
-    /// does not respond to the rate, and would pass for cross traffic.
-    pub(crate) fn handle_overload(&mut self, now: Timestamp) {
-        self.overload.record_report(now, self.estimate);
-        self.set_estimate(now, self.estimate);
-        self.model.cross_traffic = Default::default();
-        self.state = State::Steady;
-    }
-
     /// Whether the path is slow only because it resumes after a rate limit.
     pub(crate) fn is_ramping_up(&self) -> bool {
         self.overload.is_ramping_up
@@ -170,15 +161,11 @@ impl PathController {
     pub(crate) fn get_send_limits(&self, now: Timestamp) -> SendLimits {
         let Self { state, ref model, estimate, .. } = *self;
         let max_rate = self.loss.get_max_rate();
-        let rate = law::compute_rate(state, model, estimate)
-            .min(max_rate)
-            .min(self.overload.get_max_rate(now))
-            .max(law::MIN_RATE);
-        let priority_estimate = self.overload.get_priority_estimate(now, estimate);
+        let rate = law::compute_rate(state, model, estimate).min(max_rate).max(law::MIN_RATE);
         let is_shallow = self.loss.has_shallow_buffer(now);
         SendLimits {
             rate,
-            priority_rate: law::compute_priority_rate(state, model, priority_estimate)
+            priority_rate: law::compute_priority_rate(state, model, estimate)
                 .min(max_rate)
                 .max(law::MIN_PRIORITY_RATE),
             window: law::compute_window(model, &self.signal, rate.max(estimate)),

@@ -1,15 +1,10 @@
-//! The upper bounds that an overloaded receiver or data centre sets on the rate.
+//! The upper bound that an overloaded data centre sets on the rate.
 //! `journal/overload.md` has the measurements.
 
 use std::time::Duration;
 
 use nestgate_wire::Timestamp;
 
-/// A report bounds the rate by this fraction of the estimate (RFC 9438's beta), for one interval.
-const CUT_FACTOR: f64 = 0.7;
-const CUT_INTERVAL: Duration = Duration::from_millis(80);
-/// Voice and payments bypass the receiver's backlog, so they keep their rate for this long after a cut.
-const HOLD_DURATION: Duration = Duration::from_secs(2);
 /// For this long after the data centre has limited the session, a path does not resume at its full
 /// rate. The bound is `RESTART_GAIN` times its delivery rate, and at least `RESTART_RATE` (2 Mbit/s).
 const RESTART_DURATION: Duration = Duration::from_secs(30);
@@ -20,11 +15,6 @@ const QUEUED_GAIN: f64 = 1.25;
 
 #[derive(Default)]
 pub(super) struct OverloadBound {
-    /// The time of the latest cut.
-    cut_at: Option<Timestamp>,
-    max_rate: f64,
-    /// The estimate of voice and payments at that time.
-    held_estimate: f64,
     /// The time of the latest signal under a rate limit.
     limited_at: Option<Timestamp>,
     /// Whether the estimate was lowered for a restart, and has met no congestion since.
@@ -32,19 +22,6 @@ pub(super) struct OverloadBound {
 }
 
 impl OverloadBound {
-    /// Takes a report. Those within `CUT_INTERVAL` of a cut have no effect.
-    pub(super) fn record_report(&mut self, now: Timestamp, estimate: f64) {
-        if !self.has_cut_within(now, CUT_INTERVAL) {
-            self.held_estimate = self.get_priority_estimate(now, estimate);
-            self.max_rate = CUT_FACTOR * estimate;
-            self.cut_at = Some(now);
-        }
-    }
-
-    pub(super) fn get_max_rate(&self, now: Timestamp) -> f64 {
-        if self.has_cut_within(now, CUT_INTERVAL) { self.max_rate } else { f64::INFINITY }
-    }
-
     pub(super) fn record_rate_limit(&mut self, now: Timestamp) {
         self.limited_at = Some(now);
     }
@@ -58,14 +35,12 @@ impl OverloadBound {
         has_queue: bool,
     ) -> f64 {
         if has_queue && self.limited_at == Some(now) {
-            return self.get_max_rate(now).min((QUEUED_GAIN * delivery_rate).max(RESTART_RATE));
-        }
-        let restart_rate = (RESTART_GAIN * delivery_rate).max(RESTART_RATE);
-        self.get_max_rate(now).min(if self.is_restarting(now) {
-            restart_rate
+            (QUEUED_GAIN * delivery_rate).max(RESTART_RATE)
+        } else if self.is_restarting(now) {
+            (RESTART_GAIN * delivery_rate).max(RESTART_RATE)
         } else {
             f64::INFINITY
-        })
+        }
     }
 
     /// Takes whether [`get_max_estimate`](Self::get_max_estimate) has just bounded the estimate.
@@ -76,16 +51,6 @@ impl OverloadBound {
 
     fn is_restarting(&self, now: Timestamp) -> bool {
         self.limited_at.is_some_and(|at| at < now && now - at < RESTART_DURATION)
-    }
-
-    /// The estimate for voice and payments: `estimate` without the recent cuts.
-    pub(super) fn get_priority_estimate(&self, now: Timestamp, estimate: f64) -> f64 {
-        let is_held = self.has_cut_within(now, HOLD_DURATION);
-        if is_held { self.held_estimate.max(estimate) } else { estimate }
-    }
-
-    fn has_cut_within(&self, now: Timestamp, duration: Duration) -> bool {
-        self.cut_at.is_some_and(|cut_at| now - cut_at < duration)
     }
 }
 
@@ -107,21 +72,5 @@ mod tests {
             overload.get_max_estimate(Timestamp::ZERO + RESTART_DURATION, 1e4, false),
             f64::INFINITY
         );
-    }
-
-    #[test]
-    fn reports_cut_once_per_interval_and_spare_priority_traffic() {
-        let mut overload = OverloadBound::default();
-        let mut estimate: f64 = 1e6;
-        for millis in 0..100 {
-            let now = Timestamp::ZERO + Duration::from_millis(millis);
-            overload.record_report(now, estimate);
-            estimate = estimate.min(overload.get_max_rate(now));
-        }
-        assert_eq!(estimate, 1e6 * CUT_FACTOR * CUT_FACTOR);
-        let during_hold = Timestamp::ZERO + HOLD_DURATION;
-        assert_eq!(overload.get_priority_estimate(during_hold, estimate), 1e6);
-        assert_eq!(overload.get_priority_estimate(during_hold, 2e6), 2e6);
-        assert_eq!(overload.get_priority_estimate(during_hold + CUT_INTERVAL, estimate), estimate);
     }
 }

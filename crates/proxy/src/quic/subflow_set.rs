@@ -374,10 +374,6 @@ impl SubflowSet {
                 None => drop(subflow.unanswered_since.get_or_insert(now)),
             }
             let (path, class) = (index.get_path(), index.get_class());
-            if report.is_overloaded && class != Class::Payment {
-                // The chunks wait in the peer's backlog. A restart would discard them there.
-                subflow.stalled_since = None;
-            }
             if subflow.sent_chunks.is_empty() && !has_losses {
                 subflow.stalled_since = None;
                 continue;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use nestgate_wire::frame::RELAY_OVERHEAD;
-use nestgate_wire::packet::MAX_BATCH_PACKETS;
+use nestgate_wire::packet::{MAX_BATCH_PACKETS, Priority};
 use nestgate_wire::{Class, MAX_PATHS, Timestamp};
 
 use super::chunk_writer::ChunkWriter;
@@ -182,6 +182,10 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
                 burst = self.paths[path].pacer.get_burst(wire_size).min(MAX_BATCH_PACKETS);
             }
             if burst == 0 {
+                return true;
+            }
+            if self.lowest_priority == Priority::Urgent {
+                self.timeout = self.now;
                 return true;
             }
             let bytes = self.send_elastic_turn(path, class, burst);

@@ -31,11 +31,6 @@ const MIN_LOSS_REPORT_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_PEER_BATCH_TIME: Duration = Duration::from_millis(4);
 
 impl Session {
-    /// Tells the peer to slow its video and bulk, because this end has no CPU time for them.
-    pub fn report_overload(&mut self) {
-        self.peer.is_overloaded = true;
-    }
-
     pub(super) fn handle_report(
         &mut self,
         now: Timestamp,
@@ -61,9 +56,6 @@ impl Session {
         self.read_hub_fields(&report);
         self.flows.coalescer.peer_batch_time =
             Duration::from_micros(report.batch_micros.into()).min(MAX_PEER_BATCH_TIME);
-        if report.is_overloaded {
-            self.paths.iter_mut().for_each(|path| path.controller.handle_overload(now));
-        }
         let signals = self.paths.each_ref().map(|path| &path.controller.signal);
         if self.subflows.handle_receipts(now, &report, &self.routes, signals, &mut self.flows) {
             self.maintenance_at = now;
@@ -125,7 +117,7 @@ impl Session {
             standby: self.get_standby(),
             loss_percent: self.take_loss_percent(),
             needs_answer: self.is_attachment_unconfirmed,
-            is_overloaded: std::mem::take(&mut self.peer.is_overloaded),
+            reserved: false,
             control_offset: self.flows.control.get_received_offset(),
             subflows: self.subflows.make_receipts(now),
             datagrams: self.peer.receipts.take_receipts(),
@@ -150,10 +142,7 @@ impl Session {
             MIN_REPORT_INTERVAL
         } else if self.is_attachment_unconfirmed {
             ATTACH_INTERVAL
-        } else if self.peer.unreported_bytes > 0
-            || self.peer.is_overloaded
-            || self.flows.has_unannounced_deliveries()
-        {
+        } else if self.peer.unreported_bytes > 0 || self.flows.has_unannounced_deliveries() {
             STREAM_REPORT_INTERVAL
         } else if !self.peer.receipts.is_empty() {
             DATAGRAM_REPORT_INTERVAL

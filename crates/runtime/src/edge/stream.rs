@@ -21,7 +21,7 @@ use tracing::debug;
 
 pub(super) use self::handover::StreamState;
 use crate::clock::get_time;
-use crate::cycle::WakeupModerator;
+use crate::cycle::{STREAM_BUDGET, WakeupModerator};
 use crate::socket::{register_source, set_option, to_ip_address};
 use crate::worker::Source;
 
@@ -29,8 +29,6 @@ use crate::worker::Source;
 const SEND_BUFFER_SIZE: i32 = 512 << 10;
 /// The most bytes that one turn of a stream moves in each direction.
 const TURN_SIZE: usize = 256 << 10;
-/// The time after which an iteration of the event loop gives no more turns to streams.
-const ITERATION_BUDGET: Duration = Duration::from_micros(400);
 /// The first and the longest interval between checks for the application's TCP acknowledgement.
 const CONFIRM_INTERVALS: [Duration; 2] = [Duration::from_millis(2), Duration::from_millis(64)];
 /// A loaded worker reads a slow one-way stream at this interval, so that its bytes cross the hub in
@@ -272,7 +270,7 @@ impl Streams {
         self.timers.peek().map_or(Timestamp::MAX, |Reverse((time, _))| *time)
     }
 
-    /// Gives turns to payments and new streams, for at most [`ITERATION_BUDGET`].
+    /// Gives turns to payments and new streams, for at most [`STREAM_BUDGET`].
     pub(super) fn serve_urgent(&mut self, edge: &mut impl Edge, cycle: &mut WakeupModerator) {
         let start = get_time();
         while let Some(&Reverse((time, index))) = self.timers.peek()
@@ -289,7 +287,7 @@ impl Streams {
         self.serve_queue(edge, cycle, |streams| streams.urgent.pop_front());
     }
 
-    /// Gives turns to the other streams, for at most [`ITERATION_BUDGET`].
+    /// Gives turns to the other streams, for at most [`STREAM_BUDGET`].
     pub(super) fn serve_elastic(&mut self, edge: &mut impl Edge, cycle: &mut WakeupModerator) {
         // One backlogged stream joins each iteration, so that short flows cannot starve it.
         self.ready.extend(self.backlogged.pop_front());
@@ -306,7 +304,7 @@ impl Streams {
     ) {
         let mut end = None;
         while let now = get_time()
-            && now < *end.get_or_insert(now + ITERATION_BUDGET)
+            && now < *end.get_or_insert(now + STREAM_BUDGET)
             && let Some(index) = pop_index(self)
         {
             self.serve_stream(edge, now, index, cycle);

@@ -11,7 +11,7 @@ use crate::socket::{
     Message, ReceiveBatch, create_socket, register_source, send_messages, to_ip_address,
 };
 
-const RING_SIZE: usize = RING_SIZES[Priority::Urgent as usize];
+const RING_SIZE: usize = RING_SIZES[Priority::Elastic as usize];
 
 struct Fixture {
     sender: Socket,
@@ -29,7 +29,7 @@ impl Fixture {
         });
         set_option(&receiver, libc::SOL_UDP, libc::UDP_GRO, 1).unwrap();
         let (ring, poll) =
-            (ReceiveRing::new(address, Priority::Urgent).unwrap(), Poll::new().unwrap());
+            (ReceiveRing::new(address, Priority::Elastic).unwrap(), Poll::new().unwrap());
         ring.attach_socket(&receiver).unwrap();
         register_source(poll.registry(), &ring, Token(0), Interest::READABLE).unwrap();
         Self { sender, receiver, ring, poll }
