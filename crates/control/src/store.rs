@@ -54,7 +54,7 @@ pub(crate) use self::member::find_gateway_credentials;
 pub use self::member::{
     EtcdMember, RenewalStep, create_etcd_cluster, install_etcd_credentials, renew_etcd_credentials,
 };
-pub use self::policies::{PushOptions, RestoredStore, StaleVersion};
+pub use self::policies::{PushOptions, RestoredStore, StaleVersion, get_operator_name};
 pub use self::signed_inventory::load_stored_inventory;
 use crate::config::{GatewayConfig, OperatorConfig, StoreConfig};
 

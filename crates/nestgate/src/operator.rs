@@ -1,6 +1,7 @@
 //! The commands that create a deployment and change its policy, shops and store.
 
 mod acknowledgements;
+mod diagnose;
 mod enroll;
 mod explain;
 mod gateway_changes;
@@ -35,6 +36,8 @@ pub(crate) enum Command {
     Enroll(enroll::Arguments),
     /// Say which service, rule, class and links a flow gets, and why.
     Explain(explain::Arguments),
+    /// Get a shop's own status, test its uplinks or capture headers on its LAN, through its hubs.
+    Diagnose(diagnose::Arguments),
     /// Run and repair the members of an etcd store.
     #[command(subcommand)]
     Store(store::Command),
@@ -44,6 +47,7 @@ pub(crate) fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     let result = match command {
         Command::Policy(arguments) => return policy::run_command(arguments),
         Command::Explain(arguments) => return explain::explain_flow(&arguments),
+        Command::Diagnose(arguments) => return diagnose::run_command(arguments),
         Command::Init(arguments) => init::create_deployment(&arguments),
         Command::Provision(arguments) => init::provision_gateway(&arguments),
         Command::Shops(arguments) => shops::run_command(arguments),

@@ -17,8 +17,14 @@ pub(crate) fn print_line(text: impl std::fmt::Display) -> anyhow::Result<()> {
 /// Formats `rows` in left-aligned columns. `header` separates its columns with `|`.
 pub(crate) fn format_table(
     header: &str,
-    rows: impl IntoIterator<Item: Into<comfy_table::Row>>,
+    rows: impl IntoIterator<Item: IntoIterator<Item: Into<String>>>,
 ) -> String {
+    // Shops write some of the cells, and must not control the operator's terminal.
+    let clean_cell =
+        |cell: String| cell.replace(|it: char| it.is_control() && it != '\n', "\u{fffd}");
+    let rows = rows
+        .into_iter()
+        .map(|row| row.into_iter().map(|it| clean_cell(it.into())).collect::<Vec<_>>());
     let mut table = Table::new();
     table.load_style(NOTHING).set_header(header.split('|')).add_rows(rows);
     table.column_iter_mut().for_each(|column| _ = column.set_padding((0, 2)));

@@ -1,15 +1,16 @@
-//! `nestgate status`, `history`, `drain` and `doctor`.
+//! `nestgate status`, `history`, `web`, `drain` and `doctor`.
 
 mod fleet;
 mod history;
 mod render;
 pub(crate) mod sampler;
+mod web;
 
 use std::io::{self, IsTerminal, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use nestgate_control::config::{ConfigFile, GatewayConfig, OperatorConfig};
@@ -39,6 +40,8 @@ pub(crate) enum Command {
     ///
     /// The exit status is 1 if some hubs did not answer, and 2 if none did.
     History(history::HistoryArguments),
+    /// Serve read-only web pages with the sites, the worst shops, and each shop's links, calls and events.
+    Web(web::WebArguments),
     /// Move the work of a local gateway elsewhere, and wait until it has exited.
     Drain {
         /// The gateway's configuration file.
@@ -53,7 +56,7 @@ pub(crate) enum Command {
     },
 }
 
-#[derive(clap::Args)]
+#[derive(Default, clap::Args)]
 #[command(group = clap::ArgGroup::new("gateways").required(true).multiple(true))]
 pub(crate) struct StatusArguments {
     /// The configuration files of gateways on this host.
@@ -94,6 +97,7 @@ pub(crate) fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Status(arguments) => show_status(&arguments),
         Command::History(arguments) => history::print_history(&arguments),
+        Command::Web(arguments) => web::serve_pages(&arguments),
         Command::Drain { config } => {
             let gateway = GatewayConfig::load(&config)?;
             let drain = request_drain(&gateway.get_admin_socket())?;
@@ -158,6 +162,26 @@ fn show_status(arguments: &StatusArguments) -> anyhow::Result<ExitCode> {
         thread::sleep(WATCH_INTERVAL);
         previous = Some(std::mem::replace(&mut sample, sampler.take_sample()));
     }
+}
+
+/// Prints one gateway's snapshot as `status` does. The tables take two, for their rates.
+pub(crate) fn print_snapshots(
+    mut fetch_snapshot: impl FnMut() -> anyhow::Result<Snapshot>,
+    is_json: bool,
+) -> anyhow::Result<ExitCode> {
+    let mut take_sample = || {
+        let (snapshots, errors) = (vec![fetch_snapshot()?], Vec::new());
+        anyhow::Ok(Sample { time: Instant::now(), snapshots, errors, fleet: Default::default() })
+    };
+    let previous = take_sample()?;
+    if is_json {
+        print_line(serde_json::to_string(&previous.snapshots)?)?;
+    } else {
+        thread::sleep(RATE_INTERVAL);
+        let arguments = StatusArguments::default();
+        print_line(render::render_sample(&take_sample()?, Some(&previous), &arguments).trim_end())?;
+    }
+    Ok(ExitCode::SUCCESS)
 }
 
 fn create_sampler(arguments: &StatusArguments) -> anyhow::Result<Sampler> {

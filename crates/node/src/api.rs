@@ -100,6 +100,11 @@ pub trait Gateway {
         None
     }
 
+    /// The state machine, if it is a shop.
+    fn as_shop(&mut self) -> Option<&mut crate::Shop> {
+        None
+    }
+
     /// Takes a snapshot for operators. Its cost grows with the number of peers.
     fn get_status(&self, now: Timestamp) -> Status;
 }
@@ -357,6 +362,8 @@ pub enum Event {
     ShopAddresses(ShopAddresses),
     /// The gateway has begun to acknowledge this version.
     PolicyAcknowledged(PolicyVersion),
+    /// At a shop: the driver answers with [`Shop::send_diagnostic`](crate::Shop::send_diagnostic).
+    Diagnostic(crate::DiagnosticRequest),
     /// A drain is complete, and the process can exit.
     Drained,
 }

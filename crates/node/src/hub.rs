@@ -4,6 +4,7 @@
 pub(crate) mod acceptor;
 mod complaints;
 mod control;
+mod diagnostics;
 mod exit;
 mod monitor;
 pub(crate) mod peers;
@@ -72,6 +73,7 @@ pub struct Hub {
     stalls: StallDetector,
     /// When the latest forwarded complaint arrived.
     complaint_at: Option<Timestamp>,
+    diagnostics: diagnostics::DiagnosticRelay,
     drops: DropCounters,
     realtime_packet_count: u64,
     worker_delay: WorkerDelay,
@@ -140,6 +142,7 @@ impl Hub {
             active_at: None,
             stalls: StallDetector::default(),
             complaint_at: None,
+            diagnostics: Default::default(),
             drops: DropCounters::default(),
             realtime_packet_count: 0,
             worker_delay: WorkerDelay::default(),

@@ -1,5 +1,7 @@
 //! The unreliable messages between a hub and its shops and connectors. Senders repeat what matters.
 
+use std::time::Duration;
+
 use ipnet::IpNet;
 use nestgate_tunnel::{Path, Tunnel};
 use nestgate_wire::frame::MAX_INNER_PACKET;
@@ -57,6 +59,36 @@ pub(crate) enum Message {
     DownstreamVoice { shop: GatewayId, recent: crate::PacketCounts },
     /// Connector to a shop's active hub, once: a call toward that shop that has ended.
     DownstreamCall { shop: GatewayId, call: crate::edge::CallRecord },
+    /// Either way between hub and shop: a part of an operator's diagnosis.
+    Diagnostic(DiagnosticMessage),
+}
+
+/// A message between an operator and a shop, which the hub cannot read.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiagnosticMessage {
+    /// Random, and equal in all messages of one diagnosis.
+    pub exchange_id: u64,
+    /// Whether no further response to the same request follows.
+    pub is_last: bool,
+    /// The content.
+    pub bytes: Vec<u8>,
+}
+
+/// The most parts of a policy, or of a diagnosis, that answer one request.
+pub(crate) const MAX_PART_COUNT: u8 = 8;
+/// A request gets one part per this much base RTT. Parts are not paced, so a path that is fast
+/// enough for voice gets one at a time.
+const RTT_PER_PART: Duration = Duration::from_millis(75);
+
+/// The base RTT of the path that messages take.
+pub(crate) fn get_control_rtt(tunnel: &Tunnel) -> Duration {
+    let path = tunnel.find_control_path().and_then(|index| tunnel.get_path(index));
+    path.map_or(Duration::ZERO, Path::get_base_rtt)
+}
+
+/// The parts that may answer one request in `tunnel`.
+pub(crate) fn compute_part_count(tunnel: &Tunnel) -> u8 {
+    (get_control_rtt(tunnel).div_duration_f32(RTT_PER_PART) as u8).clamp(1, MAX_PART_COUNT)
 }
 
 /// The most members in one message, so that it fits a packet with IPv6 addresses.

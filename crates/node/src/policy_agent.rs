@@ -7,22 +7,18 @@ use std::time::Duration;
 use nestgate_policy::{
     MAX_SIGNED_POLICY_BYTES, Policy, Roster, SignedPolicy, VersionAction, VersionTracker,
 };
-use nestgate_tunnel::{Path, Tunnel};
+use nestgate_tunnel::Tunnel;
 use nestgate_wire::{GatewayId, PolicyVersion, Timestamp};
 
-use crate::message::Message;
+use crate::message::{MAX_PART_COUNT, Message, compute_part_count, get_control_rtt};
 use crate::{Event, GatewaySettings, StoreEvent, StoreRequest};
 
 /// The time after which an unanswered read of the store is repeated.
 const READ_TIMEOUT: Duration = Duration::from_millis(500);
 /// The least time between two reads, so that shops that start together share them.
 const READ_SPACING: Duration = Duration::from_millis(20);
-/// The bytes in one part of a policy, and the most parts sent for one request.
+/// The bytes in one part of a policy.
 const PART_LENGTH: usize = 1100;
-const MAX_PART_COUNT: u8 = 8;
-/// A request asks for one part per this much base RTT. Parts are not paced, so a path that is fast
-/// enough for voice gets one at a time.
-const RTT_PER_PART: Duration = Duration::from_millis(75);
 /// A request counts as lost after the base RTT plus this allowance for queues.
 const RETRY_MARGIN: Duration = Duration::from_millis(50);
 
@@ -61,6 +57,10 @@ impl PolicyAgent {
 
     pub(crate) fn get_name(&self) -> &str {
         &self.name
+    }
+
+    pub(crate) fn get_policy_key(&self) -> nestgate_policy::VerifyingKey {
+        self.tracker.find_current_key()
     }
 
     /// The policy in force.
@@ -208,11 +208,9 @@ impl PolicyAgent {
             if download.version != offered {
                 *download = PolicyDownload { version: offered, ..PolicyDownload::default() };
             }
-            let path = tunnel.find_control_path().and_then(|index| tunnel.get_path(index));
-            let rtt = path.map_or(Duration::ZERO, Path::get_base_rtt);
-            let part_count = (rtt.div_duration_f32(RTT_PER_PART) as u8).clamp(1, MAX_PART_COUNT);
+            let part_count = compute_part_count(tunnel);
             download.requested_end = download.bytes.len() + usize::from(part_count) * PART_LENGTH;
-            download.retry_at = now + rtt + RETRY_MARGIN;
+            download.retry_at = now + get_control_rtt(tunnel) + RETRY_MARGIN;
             let offset = download.bytes.len() as u32;
             Message::PolicyRequest { version: offered, offset, part_count }.send(tunnel);
         }

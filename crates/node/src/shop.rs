@@ -1,6 +1,7 @@
 //! The shop: one end of both layers.
 
 mod control;
+mod diagnostics;
 mod failover;
 mod hub_health;
 mod hub_poll;
@@ -25,6 +26,7 @@ use nestgate_wire::{
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
+pub use self::diagnostics::DiagnosticRequest;
 use self::failover::{Failover, Switch};
 use self::hub_health::HubHealth;
 use self::hub_poll::HubPoll;
@@ -386,6 +388,10 @@ impl Gateway for Shop {
             self.reporter.record_closed_flow(record);
         }
         Some(event)
+    }
+
+    fn as_shop(&mut self) -> Option<&mut Shop> {
+        Some(self)
     }
 
     fn set_host_problem(&mut self, problem: Option<crate::HostProblem>) {

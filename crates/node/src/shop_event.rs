@@ -47,6 +47,10 @@ pub(crate) enum ShopEvent {
         lowest_class: Class,
     },
     CallEnded(CallRecord),
+    DiagnosisStarted {
+        operation: String,
+        user: String,
+    },
 }
 
 impl ShopEvent {
@@ -83,6 +87,9 @@ impl ShopEvent {
                 "the monthly budget changed the permitted classes"
             ),
             Self::CallEnded(call) => call.write_log_line(shop, "up", ago_ms),
+            Self::DiagnosisStarted { operation, user } => {
+                tracing::info!(shop, operation, user, ago_ms, "diagnosis started")
+            }
         }
     }
 }

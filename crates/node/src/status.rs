@@ -62,6 +62,9 @@ pub struct PathStatus {
     pub index: usize,
     /// The kind of that uplink.
     pub kind: Option<LinkKind>,
+    /// Whether that uplink is used only while no other works.
+    #[serde(default)]
+    pub is_metered: bool,
     /// Whether the path works.
     pub state: PathState,
     /// The round-trip time with empty queues.
@@ -134,6 +137,7 @@ impl TunnelStatus {
             PathStatus {
                 index,
                 kind: uplinks[index].map(|uplink| uplink.kind),
+                is_metered: uplinks[index].is_some_and(|uplink| uplink.metered),
                 state: signal.state,
                 base_rtt_ms: f64::from(signal.base_rtt) * 1e3,
                 queue_delay_ms: f64::from(signal.queue_delay) * 1e3,

@@ -58,12 +58,15 @@ impl VersionTracker {
         }
     }
 
+    /// The operator's key. After a rotation, the retired ones sign nothing that this gateway accepts.
+    pub fn find_current_key(&self) -> VerifyingKey {
+        self.get_newest().map_or(self.key, |newest| newest.find_signer(&self.key))
+    }
+
     /// Takes a policy from the store or a peer. One that is not newer is ignored unverified.
     pub fn handle_candidate(&mut self, signed: SignedPolicy) -> Result<(), PolicyError> {
         if signed.version() > self.get_newest().map(SignedPolicy::version).unwrap_or_default() {
-            // After a rotation, the retired keys sign nothing that this gateway accepts.
-            let key = self.get_newest().map_or(self.key, |newest| newest.find_signer(&self.key));
-            let policy = signed.verify(&key)?;
+            let policy = signed.verify(&self.find_current_key())?;
             self.newest = Some((signed, Arc::new(policy)));
         }
         Ok(())

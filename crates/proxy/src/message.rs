@@ -76,6 +76,13 @@ pub(crate) enum DatagramHeader {
     },
     /// From the shop a probe, and from the connector its echo. Padding follows.
     HubProbe(HubProbe),
+    /// The padding of a throughput test follows.
+    TestLoad,
+    /// Asks for [`TestLoad`](Self::TestLoad) on `path`, and replaces an earlier request.
+    TestLoadRequest {
+        path: u8,
+        duration_ms: u16,
+    },
 }
 
 /// A probe that crosses one hub to the connector, and back.

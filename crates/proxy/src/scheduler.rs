@@ -8,6 +8,7 @@ mod chunk_writer;
 mod copies;
 mod elastic;
 mod rate_limiter;
+mod test_load;
 
 use std::time::Duration;
 
@@ -42,6 +43,8 @@ pub(crate) struct PathSender {
     pub(crate) pacer: Pacer,
     /// See [`compute_age_bound`](nestgate_wire::compute_age_bound).
     pub(crate) age_bound: Option<f32>,
+    /// Until then, padding fills what video and bulk leave of the rate.
+    pub(crate) test_load_until: Timestamp,
     retransmitter: ChunkRetransmitter,
     shares: ClassShares,
     overhead: OverheadFilter,

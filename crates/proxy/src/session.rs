@@ -6,6 +6,7 @@ mod handover;
 mod hubs;
 mod queue_budget;
 mod report;
+mod test_load;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -88,6 +89,7 @@ struct PeerState {
     /// The path of the next report, if that is a clock sample. No other is planned before the time.
     clock_sample_path: Option<usize>,
     next_clock_sample_at: Timestamp,
+    test_packet_count: u64,
 }
 
 impl Session {
@@ -554,6 +556,12 @@ impl Session {
                         self.handle_suspicion(now, path, standby)
                     }
                     DatagramHeader::HubProbe(probe) => self.handle_probe(path, probe),
+                    DatagramHeader::TestLoad => self.peer.test_packet_count += 1,
+                    DatagramHeader::TestLoadRequest { path, duration_ms } => self.set_test_load(
+                        now,
+                        path.into(),
+                        Duration::from_millis(duration_ms.into()),
+                    ),
                     DatagramHeader::Routed => {
                         self.flows.events.push_back(SessionEvent::Routed(payload))
                     }

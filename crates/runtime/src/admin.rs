@@ -26,7 +26,7 @@ use tracing::debug;
 use self::address::{bind_listener, check_peer, connect_stream};
 pub use self::http::read_token;
 pub(crate) use self::remote::start_http_server;
-pub use self::remote::{fetch_remote_snapshot, fetch_shop_history};
+pub use self::remote::{fetch_remote_snapshot, fetch_shop_history, relay_diagnostic};
 use crate::event_log::EventLog;
 use crate::handover::inherit_or_open;
 use crate::health::{Health, Problem};
@@ -236,7 +236,11 @@ impl SnapshotSource {
         self.workers.iter().map(request_status).collect()
     }
 
-    fn collect_snapshot(&self) -> io::Result<Snapshot> {
+    pub(crate) fn list_uplink_interfaces(&self) -> Vec<String> {
+        self.meters.iter().filter_map(|meter| meter.interface.clone()).collect()
+    }
+
+    pub(crate) fn collect_snapshot(&self) -> io::Result<Snapshot> {
         Ok(Snapshot {
             software_version: env!("CARGO_PKG_VERSION").to_owned(),
             workers: self.collect_statuses()?,

@@ -4,6 +4,7 @@ pub mod admin;
 mod allocator;
 mod clock;
 mod cycle;
+pub mod diagnostics;
 pub mod doctor;
 mod edge;
 pub mod event_log;

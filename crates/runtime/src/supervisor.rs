@@ -29,6 +29,7 @@ use self::upgrade::Upgrade;
 use self::versions::VersionLog;
 use crate::admin::{AdminSocket, SnapshotSource, send_request, start_http_server};
 use crate::config::{GatewayConfig, StoreConfig, generate_seed};
+use crate::diagnostics::start_diagnostic_server;
 use crate::event_log::{EventLog, LogEvent};
 use crate::gateway::Start;
 use crate::handover::{Handover, Successor, SuccessorEnd, find_program_path};
@@ -38,7 +39,7 @@ use crate::log_queue::LogQueue;
 use crate::reverse_path::ReversePathFilter;
 use crate::standard_error;
 use crate::usage::Meter;
-use crate::worker::{Applications, Command, EventLoop, WorkerHandle};
+use crate::worker::{Applications, Command, EventLoop, WorkerEvent, WorkerHandle};
 use nestgate_control::store::{Waker, load_stored_policy, start_store_client};
 
 /// How often the uplinks' byte counts are saved. A power loss forgets at most this much.
@@ -208,6 +209,9 @@ impl<'a> Supervisor<'a> {
         if let Some(address) = self.config.metrics_address {
             start_http_server(address, self.config.metrics_token_file.as_deref(), &source)?;
         }
+        let diagnostics = (self.config.role == nestgate_wire::Role::Shop)
+            .then(|| start_diagnostic_server(self.settings.key.clone(), source.clone()));
+        let diagnostics = &diagnostics.transpose()?;
         let versions = &Arc::new(VersionLog::new(self.log.clone(), handles.len()));
         self.gate_acknowledgements(&handles, versions);
         if successor.is_none() {
@@ -223,7 +227,12 @@ impl<'a> Supervisor<'a> {
                     let import = imports.next();
                     let builder = thread::Builder::new().name(format!("worker-{index}"));
                     let run_worker = move || {
-                        let notify = |notice| versions.forward_notice(index, notice, &sender);
+                        let notify = |notice| match (notice, diagnostics) {
+                            (WorkerEvent::Event(Event::Diagnostic(request)), Some(server)) => {
+                                _ = server.try_send(request)
+                            }
+                            (notice, _) => versions.forward_notice(index, notice, &sender),
+                        };
                         let result = catch_unwind(AssertUnwindSafe(|| {
                             let mut gateway = create_gateway(settings, index as u16);
                             if let Some(import) = import

@@ -52,6 +52,7 @@ impl UplinkUsage {
 #[derive(Debug)]
 pub(crate) struct Meter {
     name: String,
+    pub(crate) interface: Option<String>,
     budget_bytes: Option<u64>,
     used_bytes: AtomicU64,
 }
@@ -96,6 +97,7 @@ impl UsageFile {
         };
         let meters = config.uplinks.iter().map(|uplink| Meter {
             name: uplink.name.clone(),
+            interface: uplink.interface.clone(),
             budget_bytes: uplink.monthly_budget_mb.map(|budget| budget.saturating_mul(1_000_000)),
             used_bytes: saved.used_bytes.get(&uplink.name).copied().unwrap_or(0).into(),
         });

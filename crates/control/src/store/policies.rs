@@ -152,7 +152,7 @@ fn decode_policy(entry: &Entry) -> anyhow::Result<SignedPolicy> {
 }
 
 /// `NESTGATE_OPERATOR`, or else `USER@HOST` with the user who invoked `sudo`, if there is one.
-fn get_operator_name() -> String {
+pub fn get_operator_name() -> String {
     let read_variable = |name| std::env::var(name).ok().filter(|value| !value.is_empty());
     let name = read_variable("NESTGATE_OPERATOR").unwrap_or_else(|| {
         let user_id = nix::unistd::getuid();

@@ -52,7 +52,7 @@ impl ShopStatus<'_> {
         self.group.is_some_and(|group| is_same_name(group, name))
     }
 
-    fn get_level_name(&self) -> &'static str {
+    pub(super) fn get_level_name(&self) -> &'static str {
         match self.level {
             None => "unknown",
             Some(_) if !self.has_connected => "never connected",
@@ -60,7 +60,7 @@ impl ShopStatus<'_> {
         }
     }
 
-    fn get_software_version(&self) -> Option<&str> {
+    pub(super) fn get_software_version(&self) -> Option<&str> {
         Some(&self.health?.report.as_ref()?.software_version)
     }
 
@@ -165,12 +165,15 @@ pub(super) fn render_shops(sample: &Sample, arguments: &StatusArguments) -> [Str
     ]
 }
 
+pub(super) fn describe_uplink(uplink: &UplinkHealth) -> String {
+    let UplinkHealth { kind, rtt_ms, loss_pct, .. } = uplink;
+    match uplink.is_up {
+        true => format!("{kind} {rtt_ms:.0} ms {loss_pct:.1}%"),
+        false => format!("{kind} down"),
+    }
+}
+
 fn build_row(shop: &ShopStatus<'_>) -> Vec<String> {
-    let describe_uplink =
-        |&UplinkHealth { kind, is_up, rtt_ms, loss_pct, .. }: &UplinkHealth| match is_up {
-            true => format!("{kind} {rtt_ms:.0} ms {loss_pct:.1}%"),
-            false => format!("{kind} down"),
-        };
     vec![
         shop.name.to_owned(),
         shop.get_level_name().to_owned(),

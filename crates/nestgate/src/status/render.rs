@@ -59,16 +59,11 @@ fn build_gateway_row(Snapshot { workers, software_version, .. }: &Snapshot) -> R
         selected.map(|tunnel| &tunnel.peer).collect::<BTreeSet<_>>().len()
     };
     let version = workers.iter().map(|worker| worker.policy_version).min().flatten();
-    let state = match version {
-        _ if workers.iter().any(|worker| worker.draining) => "draining",
-        None => "waiting for the policy",
-        Some(_) => "running",
-    };
     let rate: f64 = tunnels().flat_map(|tunnel| &tunnel.paths).map(|path| path.delivery_mbit).sum();
     vec![
         workers[0].name.clone(),
         workers[0].role.to_string(),
-        state.to_owned(),
+        describe_state(workers).to_owned(),
         software_version.clone(),
         format_option(version),
         count_peers(true).to_string(),
@@ -83,6 +78,16 @@ fn build_gateway_row(Snapshot { workers, software_version, .. }: &Snapshot) -> R
         workers.iter().map(|worker| worker.hub_switch_count).sum::<u64>().to_string(),
         format_counts(workers.iter().flat_map(|worker| list_drops(&worker.drops))),
     ]
+}
+
+pub(super) fn describe_state(workers: &[Status]) -> &'static str {
+    if workers.iter().any(|worker| worker.draining) {
+        "draining"
+    } else if workers.iter().any(|worker| worker.policy_version.is_none()) {
+        "waiting for the policy"
+    } else {
+        "running"
+    }
 }
 
 fn render_problems<'a>(snapshots: impl Iterator<Item = &'a Snapshot>) -> String {
@@ -234,7 +239,7 @@ fn render_budgets(snapshot: &Snapshot) -> String {
     render_table("UPLINK|MONTH MB|BUDGET MB|SHED", rows.collect())
 }
 
-fn is_reachable(tunnel: &TunnelStatus) -> bool {
+pub(super) fn is_reachable(tunnel: &TunnelStatus) -> bool {
     tunnel.paths.iter().any(|path| path.state == PathState::Up)
 }
 

@@ -10,7 +10,7 @@ use anyhow::{Context, ensure};
 use nestgate_control::config::OperatorConfig;
 use nestgate_control::store::{Acknowledgements, Store};
 use nestgate_policy::{
-    DEFAULT_METRICS_PORT, HubAddress, Roster, ShopRecord, is_same_name, normalize_name,
+    DEFAULT_METRICS_PORT, HubAddress, HubEntry, Roster, ShopRecord, is_same_name, normalize_name,
 };
 use nestgate_runtime::admin::{Snapshot, fetch_remote_snapshot, fetch_snapshot, read_token};
 
@@ -29,6 +29,7 @@ pub(crate) struct Sampler {
 /// What the store says. It is empty unless the targets are the whole fleet.
 #[derive(Default)]
 pub(crate) struct Fleet {
+    pub(crate) hubs: Vec<HubEntry>,
     /// The enrolled shops.
     pub(crate) roster: Roster,
     /// A shop without an entry has never received a policy.
@@ -93,6 +94,7 @@ impl Sampler {
             targets: targets.collect(),
             token: operator.metrics_token_file.as_deref().map(read_token).transpose()?,
             fleet: Arc::new(Fleet {
+                hubs: policy.hubs().to_vec(),
                 roster: store.read_inventory()?.build_roster()?,
                 acknowledgements: store.read_acknowledgements()?,
             }),

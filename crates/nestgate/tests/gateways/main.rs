@@ -2,10 +2,12 @@
 #![allow(clippy::unwrap_used)]
 
 mod applications;
+mod browser;
 mod budget;
 mod carrier;
 mod cluster;
 mod datagrams;
+mod diagnosis;
 mod differential;
 mod fail_closed;
 mod failed_upgrade;
@@ -27,3 +29,4 @@ mod streams;
 mod tcp_semantics;
 mod underlay;
 mod upgrade;
+mod web;

@@ -29,6 +29,7 @@ impl Hub {
             Message::Complaint => self.handle_complaint(now, index),
             Message::Report(report) => shop.handle_report(now, *report),
             Message::Events(batch) => shop.handle_events(&batch),
+            Message::Diagnostic(response) => self.diagnostics.handle_response(shop.key, response),
             Message::Call(call) => shop.state.monitor.handle_call(&shop.name, &call),
             message => self.policy.handle_transfer(
                 now,

@@ -90,6 +90,7 @@ impl Shop {
             Message::EventReceipt { next_number } => {
                 self.reporter.events.handle_receipt(now, next_number)
             }
+            Message::Diagnostic(request) => self.handle_diagnostic(position, request),
             Message::Invite(connector) => drop(self.open_session(now, connector)),
             message => {
                 if let Some(tunnel) = &mut self.hubs.links[position].dialer.tunnel {

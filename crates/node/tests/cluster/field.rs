@@ -8,7 +8,11 @@ use crate::{create_ip_packet, measure_goodput, start_upload};
 
 /// Sends voice from the shop for `seconds`, and calls `add_load` every 2 ms.
 /// Returns the share of the datagrams that arrived.
-fn run_call(network: &mut Network, seconds: u32, add_load: impl Fn(&mut Network)) -> f64 {
+pub(crate) fn run_call(
+    network: &mut Network,
+    seconds: u32,
+    add_load: impl Fn(&mut Network),
+) -> f64 {
     let call = network.open_flow(SHOP, Transport::Udp, "10.0.3.9:4000", "172.16.1.9:5004").unwrap();
     let count_datagrams =
         |network: &Network| network.sum_flows(CONNECTORS[0], |flow| flow.datagram_count as u64);

@@ -7,6 +7,7 @@ mod handshake;
 mod network;
 mod routed;
 mod staged;
+mod test_load;
 
 use std::time::Duration;
 

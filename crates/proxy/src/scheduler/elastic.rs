@@ -138,7 +138,7 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
 
     /// Returns whether traffic is left waiting.
     pub(super) fn send_elastic_traffic(&mut self, path: usize) -> bool {
-        let has_backlog = self.send_bursts(path);
+        let has_backlog = self.send_bursts(path) || self.send_test_load(path);
         if has_backlog {
             self.timeout = self.timeout.min(self.paths[path].pacer.get_send_time());
         }
@@ -204,12 +204,14 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
         })
     }
 
-    /// Whether the data centre's limit lets `class` start a packet on `path`. If only time is
-    /// missing, it sets the timer.
+    /// Whether the data centre's limit lets `class` start a packet on `path`.
     fn is_within_limit(&mut self, path: usize, class: Class) -> bool {
-        if self.get_only_path(class).is_some_and(|only_path| only_path != path) {
-            return false;
-        }
+        self.get_only_path(class).is_none_or(|only_path| only_path == path)
+            && self.is_within_rate_limit(class)
+    }
+
+    /// If it is too early for a packet of `class`, this sets the timer.
+    pub(super) fn is_within_rate_limit(&mut self, class: Class) -> bool {
         if self.rate_limiter.get_rate(self.now, class).is_none() {
             return true;
         }

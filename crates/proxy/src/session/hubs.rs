@@ -206,7 +206,7 @@ impl Session {
         (100.0 * self.hubs.meters.iter().map(LossMeter::get_loss).fold(path_loss, f32::max)) as u8
     }
 
-    fn queue_hub_message(
+    pub(super) fn queue_hub_message(
         &mut self,
         hub: GatewayId,
         path: usize,

@@ -25,7 +25,7 @@ pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 const MIN_TOKEN_LENGTH: usize = 16;
 /// A browser runs no script and loads no resource, whatever a body contains.
 const COMMON_HEADERS: &str = "Connection: close\r\nCache-Control: no-store\r\n\
-    X-Content-Type-Options: nosniff\r\nWWW-Authenticate: Basic realm=\"nestgate\", Bearer\r\n\
+    X-Content-Type-Options: nosniff\r\nWWW-Authenticate: Basic realm=\"nestgate\"\r\n\
     Content-Security-Policy: default-src 'none'; style-src 'unsafe-inline'; form-action 'self'; \
     frame-ancestors 'none'\r\n";
 
@@ -33,8 +33,6 @@ const COMMON_HEADERS: &str = "Connection: close\r\nCache-Control: no-store\r\n\
 pub struct Request {
     /// The method and the path, such as `GET /status`.
     pub route: String,
-    /// The `Host` field.
-    pub host: String,
     query: String,
     authorization: Vec<u8>,
 }
@@ -150,7 +148,6 @@ fn read_request(stream: &mut TcpStream) -> io::Result<Request> {
             let (path, query) = target.split_once('?').unwrap_or((target, ""));
             return Ok(Request {
                 route: format!("{} {path}", request.method.unwrap_or_default()),
-                host: String::from_utf8_lossy(get_header("host")).into_owned(),
                 query: query.to_owned(),
                 authorization: get_header("authorization").to_vec(),
             });

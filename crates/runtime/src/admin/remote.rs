@@ -5,9 +5,14 @@ use std::io;
 use std::net::{SocketAddr, TcpListener};
 use std::ops::RangeInclusive;
 use std::path::Path;
-use std::time::Duration;
+use std::thread;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow};
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
+use nestgate_node::DiagnosticMessage;
+use nestgate_wire::GatewayId;
 use serde::de::DeserializeOwned;
 use ureq::http::Method;
 
@@ -21,8 +26,12 @@ use crate::shop_history::{ShopHistory, read_history};
 const MAX_RESPONSE_LENGTH: u64 = 64 << 20;
 /// The time in which a gateway must begin its response, so that a frozen one delays no fleet status.
 const RESPONSE_TIMEOUT: Duration = Duration::from_millis(1500);
-/// Clients that are served at once.
-const THREAD_COUNT: usize = 2;
+/// A hub waits this long for a shop's responses, and looks for them at the interval. Later ones
+/// answer the next request.
+const RELAY_TIMEOUT: Duration = Duration::from_secs(1);
+const RELAY_POLL_INTERVAL: Duration = Duration::from_millis(5);
+/// Clients that are served at once. Each diagnosis occupies one of a hub's while it waits for its shop.
+const THREAD_COUNT: usize = 8;
 const METRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 /// Returns the snapshot of the gateway whose `metrics_address` is `address`, as `HOST:PORT`.
@@ -47,6 +56,21 @@ pub fn fetch_shop_history(
         .with_context(|| format!("cannot read the history at the metrics_address {address}"))
 }
 
+/// Sends `request` to `shop` through the hub at `address`, and returns the shop's responses so far.
+/// Returns `None` if that hub does not reach the shop.
+pub fn relay_diagnostic(
+    address: impl Display,
+    token: Option<&str>,
+    shop: GatewayId,
+    request: &DiagnosticMessage,
+) -> anyhow::Result<Option<Vec<Vec<u8>>>> {
+    let [shop, exchange] = [shop.0.into(), request.exchange_id].map(|it: u64| it.to_string());
+    let message = BASE64.encode(&request.bytes);
+    let parameters = [("shop", &*shop), ("exchange", &exchange), ("message", &message)];
+    send_request(Method::POST, &format!("{address}/diagnosis"), &parameters, token)
+        .with_context(|| format!("cannot relay through the metrics_address {address}"))
+}
+
 fn send_request<T: DeserializeOwned>(
     method: Method,
     target: &str,
@@ -64,7 +88,7 @@ fn send_request<T: DeserializeOwned>(
     if let Some(token) = token {
         request = request.header("Authorization", format!("Bearer {token}"));
     }
-    let mut response = agent.run(request.body(())?).map_err(|error| match error {
+    let mut response = agent.run(request.body("")?).map_err(|error| match error {
         ureq::Error::StatusCode(401) => {
             anyhow!("401 Unauthorized; pass its token with --token-file")
         }
@@ -108,8 +132,46 @@ fn handle_request(request: &Request, source: &SnapshotSource) -> io::Result<Resp
             let hub = first_worker.call_gateway(|it| Some(it.as_hub()?.get_name().to_owned()))?;
             encode_json(&ShopHistory { hub: hub.unwrap_or_default(), ..history })
         }
+        "POST /diagnosis" => match parse_diagnostic(request) {
+            Some((shop, message)) => encode_json(&forward_diagnostic(source, shop, &message)?),
+            None => {
+                Ok(Response::from_error("400 Bad Request", "expected shop, exchange and message"))
+            }
+        },
         _ => Ok(Response::from_error("404 Not Found", "expected GET /metrics or GET /status")),
     }
+}
+
+fn parse_diagnostic(request: &Request) -> Option<(GatewayId, DiagnosticMessage)> {
+    let shop = GatewayId(request.get_parameter("shop")?.parse().ok()?);
+    let exchange_id = request.get_parameter("exchange")?.parse().ok()?;
+    let bytes = BASE64.decode(request.get_parameter("message")?).ok()?;
+    Some((shop, DiagnosticMessage { exchange_id, is_last: true, bytes }))
+}
+
+fn forward_diagnostic(
+    source: &SnapshotSource,
+    shop: GatewayId,
+    request: &DiagnosticMessage,
+) -> io::Result<Option<Vec<Vec<u8>>>> {
+    for worker in &source.workers {
+        let (exchange_id, request) = (request.exchange_id, request.clone());
+        if worker.call_gateway(move |it| Some(it.as_hub()?.relay_diagnostic(shop, request)))?
+            != Some(true)
+        {
+            continue;
+        }
+        let (started_at, mut responses) = (Instant::now(), Vec::<DiagnosticMessage>::new());
+        while !responses.iter().any(|it| it.is_last) && started_at.elapsed() < RELAY_TIMEOUT {
+            thread::sleep(RELAY_POLL_INTERVAL);
+            let arrived = worker.call_gateway(move |it| {
+                Some(it.as_hub()?.take_diagnostic_responses(exchange_id))
+            })?;
+            responses.extend(arrived.unwrap_or_default());
+        }
+        return Ok(Some(responses.into_iter().map(|response| response.bytes).collect()));
+    }
+    Ok(None)
 }
 
 fn encode_json(value: &impl serde::Serialize) -> io::Result<Response> {

@@ -1,0 +1,237 @@
+//! `nestgate diagnose`: a shop's own status, throughput tests and captures, through its hubs.
+
+use std::fs::File;
+use std::io::Write;
+use std::net::IpAddr;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use nestgate_control::store::get_operator_name;
+use nestgate_node::DiagnosticMessage;
+use nestgate_policy::{HubAddress, ShopRecord, SigningKey, is_same_name};
+use nestgate_runtime::admin::{Snapshot, relay_diagnostic};
+use nestgate_runtime::diagnostics::{
+    Capture, CaptureOptions, MAX_CAPTURE_COUNT, MAX_CAPTURE_DURATION, MAX_TEST_DURATION, Operation,
+    Relay, Throughput, ThroughputOptions, UplinkThroughput, run_diagnosis,
+};
+
+use super::{Operator, OperatorArguments};
+use crate::output::{format_table, join_items, print_line};
+use crate::status::sampler::Sampler;
+
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    #[command(flatten)]
+    operator: OperatorArguments,
+    /// The shop's name.
+    shop: String,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Show what `nestgate status` shows on the shop's host.
+    Status {
+        /// Print JSON.
+        #[arg(long)]
+        json: bool,
+    },
+    /// Measure each uplink in both directions. The exit status is 1 if a test fails.
+    Throughput(ThroughputArguments),
+    /// Write the headers of the LAN's packets, without payload, to a pcap file.
+    Capture(CaptureArguments),
+}
+
+#[derive(clap::Args)]
+struct ThroughputArguments {
+    /// Test only this uplink. Repeatable. Default: all that are not metered.
+    #[arg(long, value_name = "NAME")]
+    uplink: Vec<String>,
+    /// The length of each direction, from 1s to 30s.
+    #[arg(long, value_name = "DURATION", default_value = "5s")]
+    #[arg(value_parser = |text: &str| parse_duration(text, MAX_TEST_DURATION))]
+    duration: Duration,
+    /// End each direction of a metered uplink after about this many megabytes.
+    #[arg(long, value_name = "MB", default_value_t = 20)]
+    metered_limit_mb: u32,
+    /// Print JSON.
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(clap::Args)]
+struct CaptureArguments {
+    /// The file to write.
+    #[arg(long, value_name = "FILE")]
+    output: PathBuf,
+    /// Read this interface of the shop's host. Default: those of the LAN.
+    #[arg(long, value_name = "NAME")]
+    interface: Option<String>,
+    /// Select the packets from or to this address.
+    #[arg(long, value_name = "ADDRESS")]
+    host: Option<IpAddr>,
+    /// Select the TCP and UDP packets from or to this port.
+    #[arg(long)]
+    port: Option<u16>,
+    /// End after this long, from 1s to 5m.
+    #[arg(long, value_name = "DURATION", default_value = "10s")]
+    #[arg(value_parser = |text: &str| parse_duration(text, MAX_CAPTURE_DURATION))]
+    duration: Duration,
+    /// End after this many packets, at most 10000.
+    #[arg(long, default_value_t = 1000)]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..=i64::from(MAX_CAPTURE_COUNT)))]
+    count: u32,
+}
+
+/// One shop, and the way to it.
+struct RemoteShop<'a> {
+    relay: HubRelay<'a>,
+    signing_key: SigningKey,
+}
+
+struct HubRelay<'a> {
+    sampler: &'a Sampler,
+    shop: &'a ShopRecord,
+    /// The hub that relayed the last response.
+    hub: Option<HubAddress>,
+}
+
+pub(super) fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let operator = Operator::open(&arguments.operator)?;
+    let sampler = Sampler::for_fleet(&operator.config, None)?;
+    let shop = sampler.fleet.find_shop(&arguments.shop)?;
+    let relay = HubRelay { sampler: &sampler, shop, hub: None };
+    let mut shop = RemoteShop { relay, signing_key: operator.read_signing_key()? };
+    match arguments.command {
+        Command::Status { json } => crate::status::print_snapshots(|| shop.fetch_snapshot(), json),
+        Command::Throughput(arguments) => test_uplinks(&mut shop, &arguments),
+        Command::Capture(arguments) => capture_headers(&mut shop, arguments),
+    }
+}
+
+fn test_uplinks(
+    shop: &mut RemoteShop<'_>,
+    arguments: &ThroughputArguments,
+) -> anyhow::Result<ExitCode> {
+    let Snapshot { uplinks, workers, .. } = shop.fetch_snapshot()?;
+    let paths = workers.iter().flat_map(|worker| &worker.tunnels).flat_map(|tunnel| &tunnel.paths);
+    for name in &arguments.uplink {
+        ensure!(
+            uplinks.iter().any(|uplink| is_same_name(&uplink.name, name)),
+            "the shop has no uplink named {name:?}, only {:?}",
+            Vec::from_iter(uplinks.iter().map(|uplink| &uplink.name))
+        );
+    }
+    let (mut results, mut has_failed) = (Vec::new(), false);
+    for (index, uplink) in uplinks.iter().enumerate() {
+        let is_metered = uplink.budget_bytes.is_some()
+            || paths.clone().any(|path| path.index == index && path.is_metered);
+        let (name, is_default) = (uplink.name.escape_debug(), arguments.uplink.is_empty());
+        if is_default && is_metered {
+            eprintln!("skipping the metered uplink {name}; pass --uplink {name} to test it");
+        } else if is_default || arguments.uplink.iter().any(|it| is_same_name(it, &uplink.name)) {
+            let max_bytes = is_metered.then_some(u64::from(arguments.metered_limit_mb) * 1_000_000);
+            let ThroughputArguments { duration, .. } = *arguments;
+            let options = ThroughputOptions { uplink: uplink.name.clone(), duration, max_bytes };
+            match shop.run_operation(Operation::Throughput(options)) {
+                Ok(bytes) => results.push(serde_json::from_slice::<UplinkThroughput>(&bytes)?),
+                Err(error) => {
+                    eprintln!("error: uplink {name}: {error:#}");
+                    has_failed = true;
+                }
+            }
+        }
+    }
+    let format_rate = |it: &Throughput| {
+        format!("{:.1}{}", it.mbit, if it.is_truncated { " (ended by the MB limit)" } else { "" })
+    };
+    let rows = results.iter().map(|UplinkThroughput { uplink, hub, base_rtt_ms, up, down }| {
+        let used_mb = format!("{:.1}", (up.used_bytes as f64 + down.used_bytes as f64) / 1e6);
+        let rtt_ms = format!("{base_rtt_ms:.1}");
+        [uplink.clone(), hub.clone(), rtt_ms, format_rate(up), format_rate(down), used_mb]
+    });
+    match arguments.json {
+        true => print_line(serde_json::to_string(&results)?)?,
+        false => print_line(format_table("UPLINK|HUB|RTT ms|UP Mbit/s|DOWN Mbit/s|USED MB", rows))?,
+    }
+    Ok(ExitCode::from(u8::from(has_failed || results.is_empty())))
+}
+
+fn capture_headers(
+    shop: &mut RemoteShop<'_>,
+    arguments: CaptureArguments,
+) -> anyhow::Result<ExitCode> {
+    let CaptureArguments { output, interface, host, port, duration, count } = arguments;
+    let describe_output = || format!("cannot write {}", output.display());
+    // An earlier capture in the file survives a failure.
+    let file = File::options().write(true).create(true).truncate(false).mode(0o600).open(&output);
+    let mut file = file.with_context(describe_output)?;
+    let options = CaptureOptions { interface, host, port, duration, max_count: count };
+    let bytes = shop.run_operation(Operation::Capture(options))?;
+    let (capture, _): (Capture, _) =
+        nestgate_wire::decode_message(&bytes).context("the capture is malformed")?;
+    if file.metadata()?.is_file() {
+        file.set_len(0).with_context(describe_output)?;
+    }
+    file.write_all(&capture.pcap).with_context(describe_output)?;
+    eprintln!(
+        "wrote the headers of {} packets on {} to {}; the shop's kernel dropped {}",
+        capture.packet_count,
+        join_items(capture.interfaces.iter().map(|name| name.escape_debug()), ", "),
+        output.display(),
+        capture.dropped_count
+    );
+    Ok(ExitCode::SUCCESS)
+}
+
+fn parse_duration(text: &str, max: Duration) -> anyhow::Result<Duration> {
+    let duration = humantime::parse_duration(text)?;
+    let range = Duration::from_secs(1)..=max;
+    ensure!(range.contains(&duration), "expected 1s to {}", humantime::format_duration(max));
+    Ok(duration)
+}
+
+impl RemoteShop<'_> {
+    fn run_operation(&mut self, operation: Operation) -> anyhow::Result<Vec<u8>> {
+        let shop = self.relay.shop;
+        run_diagnosis(&mut self.relay, &shop.key, &self.signing_key, get_operator_name(), operation)
+            .with_context(|| shop.name.clone())
+    }
+
+    fn fetch_snapshot(&mut self) -> anyhow::Result<Snapshot> {
+        Ok(serde_json::from_slice(&self.run_operation(Operation::Status)?)?)
+    }
+}
+
+impl Relay for HubRelay<'_> {
+    /// Uses every hub until one has relayed a response, and again when that one fails to.
+    fn exchange_messages(&mut self, request: &DiagnosticMessage) -> anyhow::Result<Vec<Vec<u8>>> {
+        let id = self.shop.key.derive_id();
+        let send_request = |hub: &HubAddress, token: Option<&str>| {
+            (hub.clone(), relay_diagnostic(hub, token, id, request))
+        };
+        let results = match self.hub.take() {
+            Some(hub) => vec![send_request(&hub, self.sampler.token.as_deref())],
+            None => self.sampler.query_hubs(send_request),
+        };
+        let (mut is_reachable, mut causes) = (false, vec!["no hub reaches the shop".to_owned()]);
+        for (hub, result) in results {
+            match result {
+                Ok(Some(responses)) if !responses.is_empty() => {
+                    self.hub = Some(hub);
+                    return Ok(responses);
+                }
+                Ok(responses) => is_reachable |= responses.is_some(),
+                Err(error) => causes.push(format!("{error:#}")),
+            }
+        }
+        if !is_reachable {
+            bail!("{}", causes.join("; "));
+        }
+        Ok(Vec::new())
+    }
+}

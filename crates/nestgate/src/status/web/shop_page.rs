@@ -1,0 +1,139 @@
+//! One shop's links, calls and events.
+
+use anyhow::Context;
+use maud::{Html, html};
+use nestgate_node::UplinkHealth;
+use nestgate_policy::is_same_name;
+use nestgate_runtime::admin::http::Request;
+use serde_json::Value;
+
+use super::FleetView;
+use super::layout::{build_link, render_level, render_page, render_table};
+use crate::output::join_items;
+use crate::status::history::{MergedEvent, fetch_history, format_fields, format_time, parse_time};
+use crate::status::list_shops;
+use crate::status::render::format_option;
+
+/// The most calls, and the most other events, on the page.
+const MAX_ROW_COUNT: usize = 200;
+/// Below this mean opinion score, many listeners are dissatisfied (ITU-T G.107, annex B).
+const MIN_GOOD_MOS: f64 = 3.6;
+
+/// The parameters are `name`, and `since` and `until` as for `nestgate history`.
+pub(super) fn render_shop(view: &FleetView, request: &Request) -> anyhow::Result<Html> {
+    let get_parameter = |name| request.get_parameter(name).filter(|value| !value.is_empty());
+    let name = get_parameter("name").unwrap_or_default();
+    let shops = list_shops(&view.sample);
+    let shop = shops.iter().find(|shop| is_same_name(shop.name, &name));
+    let shop = shop.with_context(|| format!("no enrolled shop is named {name:?}"))?;
+    let (since, until) =
+        (get_parameter("since").unwrap_or("24h".to_owned()), get_parameter("until"));
+    let period = parse_time(&since)?..=until.as_deref().map_or(Ok(u64::MAX), parse_time)?;
+    let history = fetch_history(&view.sampler, shop.name, &period);
+    let (calls, events): (Vec<_>, Vec<_>) =
+        history.events.iter().rev().partition(|it| it.event.message == "call ended");
+    let report = shop.health.and_then(|health| health.report.as_ref());
+    let uplinks = shop.health.map_or(&[][..], |health| &health.uplinks);
+    let content = html! {
+        p { (render_level(shop)) " " (shop.describe_faults()) }
+        dl {
+            @if let Some(group) = shop.group {
+                div { dt { "Group" } dd { a href=(build_link("shops", &[("group", group)])) { (group) } } }
+            }
+            @for (term, value) in [
+                ("Hub", format_option(shop.hub)),
+                ("Release", format_option(shop.get_software_version())),
+                ("Policy", format_option(shop.health.and_then(|health| health.policy_version))),
+                ("Voice loss % up/down", format_option(shop.health.map(|health| health.voice_loss))),
+                ("Failed payments since its start", format_option(report.map(|it| it.failed_payment_count))),
+            ] {
+                div { dt { (term) } dd { (value) } }
+            }
+        }
+        h2 { "Links" }
+        (render_table(
+            "Uplink|Kind|State|RTT ms|Loss % up/down|MB through this hub|Shed for the budget",
+            uplinks.iter().map(render_uplink_row),
+            "No hub has a tunnel to this shop.",
+        ))
+        h2 { "Period" }
+        form action="shop" {
+            input type="hidden" name="name" value=(shop.name);
+            label { "From " input name="since" value=(since); }
+            label { "to " input name="until" value=[until] placeholder="now"; }
+            button { "Show" }
+            span.note { " An age such as 2h, or UTC such as 2027-01-08 18:00" }
+        }
+        @for warning in &history.warnings { p.note { (warning) } }
+        @for error in &history.errors { p.error { (format!("{error:#}")) } }
+        h2 { "Calls" }
+        (render_rows(
+            "Ended (UTC)|Direction|Opener|Destination|Duration s|Loss %|Mean RTT ms|Max RTT ms|Uplinks|MOS|Worst 5 s",
+            &calls,
+            render_call_row,
+        ))
+        h2 { "Events" }
+        (render_rows("Time (UTC)|Hub|Event|Details", &events, render_event_row))
+    };
+    Ok(render_page(view, shop.name, None, content))
+}
+
+fn render_rows(
+    header: &str,
+    events: &[&MergedEvent],
+    render_row: fn(&MergedEvent) -> Html,
+) -> Html {
+    let rows = events.iter().take(MAX_ROW_COUNT).map(|event| render_row(event));
+    html! {
+        (render_table(header, rows, "None in this period."))
+        @if events.len() > MAX_ROW_COUNT {
+            p.note { "The latest " (MAX_ROW_COUNT) " of " (events.len()) ". Shorten the period for the others." }
+        }
+    }
+}
+
+fn render_uplink_row(uplink: &UplinkHealth) -> Html {
+    html! {
+        td { (uplink.index) }
+        td { (uplink.kind) }
+        @if uplink.is_up {
+            td.healthy { "up" } td { (format!("{:.1}", uplink.rtt_ms)) } td { (uplink.loss) }
+        } @else {
+            td.level.offline colspan="3" { "down" }
+        }
+        td { (format!("{:.1}", uplink.byte_count as f64 / 1e6)) }
+        td { (join_items(&uplink.shed_classes, ", ")) }
+    }
+}
+
+fn render_call_row(MergedEvent { event, .. }: &MergedEvent) -> Html {
+    let format_field = |name| match event.fields.get(name) {
+        Some(Value::String(text)) => text.clone(),
+        value => format_option(value),
+    };
+    let is_poor = |name| event.fields.get(name).and_then(Value::as_f64) < Some(MIN_GOOD_MOS);
+    let names = [
+        "direction",
+        "source",
+        "destination",
+        "duration_s",
+        "loss_pct",
+        "mean_rtt_ms",
+        "max_rtt_ms",
+        "uplinks",
+    ];
+    html! {
+        td { (format_time(event.unix_ms)) }
+        @for name in names { td { (format_field(name)) } }
+        @for name in ["mos", "min_mos"] { td.failing[is_poor(name)] { (format_field(name)) } }
+    }
+}
+
+fn render_event_row(MergedEvent { hub, event }: &MergedEvent) -> Html {
+    html! {
+        td { (format_time(event.unix_ms)) }
+        td { (hub) }
+        td { (event.message) }
+        td.text { (format_fields(event)) }
+    }
+}

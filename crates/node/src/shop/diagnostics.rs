@@ -1,0 +1,68 @@
+//! What the driver needs of a shop to serve an operator's diagnosis.
+
+use std::time::Duration;
+
+use nestgate_policy::VerifyingKey;
+use nestgate_wire::{GatewayId, MAX_PATHS, Timestamp};
+
+use super::Shop;
+use crate::message::{DiagnosticMessage, Message, compute_part_count};
+use crate::shop_event::ShopEvent;
+
+/// An operator's message, which a hub has relayed. The driver authenticates it.
+#[derive(Debug)]
+pub struct DiagnosticRequest {
+    /// That hub.
+    pub hub: GatewayId,
+    /// The message.
+    pub message: DiagnosticMessage,
+    /// The most responses that the path takes at once without delaying voice.
+    pub max_response_count: u8,
+}
+
+impl Shop {
+    /// The operator's current key.
+    pub fn get_policy_key(&self) -> VerifyingKey {
+        self.policy.get_policy_key()
+    }
+
+    /// Sends a response to a [`DiagnosticRequest`] through `hub`.
+    pub fn send_diagnostic(&mut self, hub: GatewayId, response: DiagnosticMessage) {
+        if let Some(tunnel) = self.hubs.find_link_mut(hub).and_then(|it| it.dialer.tunnel.as_mut())
+        {
+            Message::Diagnostic(response).send(tunnel);
+        }
+    }
+
+    /// Adds the start of a diagnosis to the shop's history.
+    pub fn record_diagnosis(&mut self, now: Timestamp, operation: String, user: String) {
+        self.record_event(now, ShopEvent::DiagnosisStarted { operation, user });
+    }
+
+    /// Fills the spare capacity of `uplink` for `duration`, toward the shop if `is_down`. Returns the
+    /// test packets that the session has received, or `None` if no connector is connected.
+    pub fn set_test_load(
+        &mut self,
+        now: Timestamp,
+        uplink: usize,
+        is_down: bool,
+        duration: Duration,
+    ) -> Option<u64> {
+        let mut peers = self.sessions.peers.iter().filter(|_| uplink < MAX_PATHS);
+        let (index, _) = peers.find(|(_, peer)| peer.session.is_connected())?;
+        self.sessions.update(index, |peer| {
+            match is_down {
+                true => peer.session.request_test_load(uplink, duration),
+                false => peer.session.set_test_load(now, uplink, duration),
+            }
+            Some(peer.session.get_test_packet_count())
+        })
+    }
+
+    pub(super) fn handle_diagnostic(&mut self, position: usize, message: DiagnosticMessage) {
+        let dialer = &self.hubs.links[position].dialer;
+        let max_response_count = dialer.tunnel.as_ref().map_or(1, compute_part_count);
+        let request = DiagnosticRequest { hub: dialer.hub, message, max_response_count };
+        self.sessions.events.push_back(crate::Event::Diagnostic(request));
+    }
+}
