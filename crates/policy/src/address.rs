@@ -1,7 +1,7 @@
 //! The address of a hub, as people write it.
 
 use std::fmt;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
@@ -107,6 +107,20 @@ impl fmt::Display for HubAddress {
             Self::Ip(address) => address.fmt(formatter),
             Self::Name { host, port } => write!(formatter, "{host}:{port}"),
         }
+    }
+}
+
+/// Whether no public network has `ip`: it is private, shared (RFC 6598), link-local or no unicast
+/// address of another host.
+pub fn is_local_ip(ip: IpAddr) -> bool {
+    match ip.to_canonical() {
+        IpAddr::V4(ip) => {
+            ip.is_private()
+                || ip.is_link_local()
+                || matches!(ip.octets(), [0 | 127 | 224.., ..] | [100, 64..128, ..])
+        }
+        // Global unicast is 2000::/3, and NAT64 has 64:ff9b::/96 (RFC 6052).
+        IpAddr::V6(ip) => !matches!(ip.segments(), [0x2000..0x4000, ..] | [0x64, 0xff9b, 0, ..]),
     }
 }
 

@@ -19,7 +19,7 @@ mod tracker;
 mod validate;
 
 pub use access::{AccessRule, Action, Remote, Segment, ShopLan};
-pub use address::HubAddress;
+pub use address::{HubAddress, is_local_ip};
 pub use classify::{Decision, Denial, FlowDescriptor, Policy};
 pub use document::{
     ConnectorEntry, DEFAULT_METRICS_PORT, FIRST_USER_PORT, HubEntry, LinkRule, Opener,

@@ -216,7 +216,9 @@ fn configure_hub_services(
     deployment.enable_hub_services();
     for hub in deployment.hubs.iter().filter(|_| private_ips.is_empty()) {
         let consequence = match hub.gateway.metrics_address.map(|address| address.ip()) {
-            Some(ip) if ip.is_unspecified() => "unencrypted on all of its addresses",
+            Some(ip) if ip.is_unspecified() => {
+                "only between private addresses, so its name needs one"
+            }
             Some(ip) if ip.is_loopback() && ip != hub.listen.ip() => {
                 "only on its own host, so `status --fleet` and staged pushes cannot read it"
             }

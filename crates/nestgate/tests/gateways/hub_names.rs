@@ -42,13 +42,13 @@ fn wait_for_ping(cluster: &Cluster) {
     });
 }
 
-#[test]
-fn named_hub_enrolls_a_shop_moves_to_another_address_and_is_found_without_dns() {
+/// Starts a DNS server that resolves `hub.test` to `hub_ip`.
+fn create_cluster(hub_ip: &str) -> Cluster {
     let mut cluster = Cluster::create(|_| {});
     let directory = cluster.directory.path().to_owned();
     fs::write(directory.join("resolv.conf"), "nameserver 10.5.0.1\n").unwrap();
-    fs::write(directory.join("hosts"), "10.5.0.2 hub.test\n").unwrap();
-    cluster.hub.run_script("ip address add 10.5.0.2 dev lo");
+    fs::write(directory.join("hosts"), format!("{hub_ip} hub.test\n")).unwrap();
+    cluster.hub.run_script(&format!("ip address add {hub_ip} dev lo"));
     let mut dnsmasq = Command::new("dnsmasq");
     dnsmasq.args([
         "--no-daemon",
@@ -59,6 +59,32 @@ fn named_hub_enrolls_a_shop_moves_to_another_address_and_is_found_without_dns() 
     ]);
     dnsmasq.arg(format!("--addn-hosts={}/hosts", directory.display()));
     cluster.processes.insert("dnsmasq", cluster.hub.enter(|| dnsmasq.spawn()).unwrap());
+    cluster
+}
+
+#[test]
+fn status_and_token_of_a_named_hub_stay_off_public_addresses() {
+    let mut cluster = create_cluster("203.0.113.1");
+    wait_for_output(&cluster, &cluster.hub, "init named --hub hub.test:7000", "Wrote");
+    start_process(&mut cluster, "hub", "hub --config named/hub-1/config.toml");
+    let format_command = |ip| format!("status --remote {ip}:9464 --token-file named/metrics.token");
+    wait_for_output(&cluster, &cluster.hub, &format_command("10.4.0.1"), "hub-1");
+    for (arguments, expected_error) in [
+        (format_command("203.0.113.1"), "cannot read the status"),
+        ("status --fleet named/operator.toml".to_owned(), "the name has no private address"),
+    ] {
+        let mut command = build_command(&cluster, &arguments);
+        let output = cluster.hub.enter(|| command.output()).unwrap();
+        let text = [output.stdout, output.stderr].concat();
+        let text = String::from_utf8_lossy(&text);
+        assert!(!output.status.success() && text.contains(expected_error), "{arguments}: {text}");
+    }
+}
+
+#[test]
+fn named_hub_enrolls_a_shop_moves_to_another_address_and_is_found_without_dns() {
+    let mut cluster = create_cluster("10.5.0.2");
+    let directory = cluster.directory.path().to_owned();
 
     let options = "--hub hub.test:7000 --shops 1 --shop-range 10.1.0.0/24 --service 10.9.0.0/24";
     wait_for_output(&cluster, &cluster.hub, &format!("init named {options} --lan lan"), "Wrote");

@@ -96,12 +96,18 @@ pub fn start_server(
     thread_count: usize,
     handle_request: impl Fn(&Request) -> io::Result<Response> + Send + Sync + 'static,
 ) -> io::Result<()> {
+    let is_wildcard = listener.local_addr()?.ip().is_unspecified();
     let shared = Arc::new((listener, token, handle_request));
     for _ in 0..thread_count {
         let shared = shared.clone();
         thread::Builder::new().name("http".to_owned()).spawn(move || {
             let (listener, token, handle_request) = &*shared;
             serve_connections(listener.incoming(), |mut stream| {
+                // A wildcard address includes the public ones, and HTTP is not encrypted.
+                let ends = [stream.local_addr()?, stream.peer_addr()?];
+                if is_wildcard && !ends.iter().all(|end| nestgate_policy::is_local_ip(end.ip())) {
+                    return Ok(());
+                }
                 let request = read_request(&mut stream)?;
                 let response = match token.as_ref().is_none_or(|token| request.has_token(token)) {
                     true => handle_request(&request)?,

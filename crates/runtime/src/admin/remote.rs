@@ -2,7 +2,7 @@
 
 use std::fmt::Display;
 use std::io;
-use std::net::{SocketAddr, TcpListener};
+use std::net::{SocketAddr, TcpListener, ToSocketAddrs};
 use std::ops::RangeInclusive;
 use std::path::Path;
 use std::thread;
@@ -12,6 +12,7 @@ use anyhow::{Context, anyhow};
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
 use nestgate_node::DiagnosticMessage;
+use nestgate_policy::is_local_ip;
 use nestgate_wire::GatewayId;
 use serde::de::DeserializeOwned;
 use ureq::http::Method;
@@ -81,6 +82,8 @@ fn send_request<T: DeserializeOwned>(
     let config =
         config.timeout_connect(Some(REQUEST_TIMEOUT)).timeout_recv_response(Some(RESPONSE_TIMEOUT));
     let agent = config.timeout_global(Some(TIMEOUT)).build().new_agent();
+    let (host, path) = target.split_at(target.find('/').unwrap_or(target.len()));
+    let target = format!("{}{path}", select_address(host)?);
     // A gateway of an earlier release does not expect a question mark after `/status`.
     let mut url = format!("http://{target}{}", if parameters.is_empty() { "" } else { "?" });
     url += &form_urlencoded::Serializer::new(String::new()).extend_pairs(parameters).finish();
@@ -97,6 +100,19 @@ fn send_request<T: DeserializeOwned>(
     })?;
     let bytes = response.body_mut().with_config().limit(MAX_RESPONSE_LENGTH).read_to_vec()?;
     Ok(serde_json::from_slice(&bytes)?)
+}
+
+/// A hub's name is usually its public one, to which the token must not be sent.
+fn select_address(host: &str) -> anyhow::Result<SocketAddr> {
+    if let Ok(address) = host.parse() {
+        return Ok(address);
+    }
+    let mut addresses: Vec<_> = host.to_socket_addrs()?.collect();
+    addresses.sort_by_key(SocketAddr::is_ipv6);
+    addresses.into_iter().find(|address| is_local_ip(address.ip())).context(
+        "the name has no private address, and HTTP is not encrypted; give the hub \
+        `connector_addresses` on a private network",
+    )
 }
 
 pub(crate) fn start_http_server(
