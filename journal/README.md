@@ -40,6 +40,7 @@ The last column marks entries whose design or results were replaced.
 | [redundancy](redundancy.md) | repeats and copies by need | |
 | [failover](failover.md) | who detects a hub's failure, and what is resent | partly: its last section replaces the stall of 191 ms |
 | [degraded-hubs](degraded-hubs.md) | hubs that lose packets or freeze | |
+| [host-pauses](host-pauses.md) | gateways whose hosts pause | |
 | [false-resets](false-resets.md) | held SYNs and firewall rejects under hub faults | |
 | [payment-recovery](payment-recovery.md) | payments and handshakes with short buffers | |
 | [age-bound](age-bound.md) | a datagram's age without synchronized clocks | |

@@ -48,6 +48,10 @@ pub trait Gateway {
     /// Takes a result or an update from the store or the local disk.
     fn handle_store_event(&mut self, now: Timestamp, event: StoreEvent);
 
+    /// Reports that the driver has not run for at least `duration` before `now`, although it was due.
+    /// Call it before the input that has waited meanwhile.
+    fn handle_pause(&mut self, _now: Timestamp, _duration: Duration) {}
+
     /// Runs expired timers and schedules what the input so far allows to be sent. The work of one
     /// call is bounded: [`poll_timeout`](Self::poll_timeout) is in the past while some is left.
     fn advance(&mut self, now: Timestamp);

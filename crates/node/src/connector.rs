@@ -266,6 +266,11 @@ impl Gateway for Connector {
         }
     }
 
+    fn handle_pause(&mut self, now: Timestamp, duration: Duration) {
+        self.hubs.legs.iter_mut().for_each(|(_, leg)| leg.dialer.handle_pause(now, duration));
+        self.ownership.iter_mut().for_each(|it| it.pool.handle_pause(now, duration));
+    }
+
     fn advance(&mut self, now: Timestamp) {
         self.read_at = if self.policy.is_confirmed() {
             Timestamp::MAX

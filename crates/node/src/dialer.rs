@@ -182,6 +182,10 @@ impl Dialer {
         }
     }
 
+    pub(crate) fn handle_pause(&mut self, now: Timestamp, duration: Duration) {
+        self.tunnel.iter_mut().for_each(|tunnel| tunnel.handle_pause(now, duration));
+    }
+
     /// Runs the timers, and returns whether a path has just failed or become suspect.
     pub(crate) fn handle_timeout(
         &mut self,

@@ -327,18 +327,24 @@ impl Gateway for Hub {
         }
     }
 
-    fn handle_store_event(&mut self, _now: Timestamp, event: StoreEvent) {
+    fn handle_store_event(&mut self, now: Timestamp, event: StoreEvent) {
         let is_roster = matches!(event, StoreEvent::RosterChanged(_));
         if let Some((request_id, version)) = self.policy.handle_store_event(event) {
-            self.handle_read(request_id, version);
+            self.handle_read(now, request_id, version);
         }
         if is_roster {
             self.remove_revoked_peers();
         }
     }
 
+    fn handle_pause(&mut self, now: Timestamp, duration: Duration) {
+        self.shops.handle_pause(now, duration);
+        self.connectors.table.handle_pause(now, duration);
+        self.stalls.record_pause(now, duration);
+    }
+
     fn advance(&mut self, now: Timestamp) {
-        self.detect_stalls(now);
+        self.announce_stalls(now);
         let needs_read = self.has_waiting_shops || !self.policy.is_confirmed();
         self.read_at = if needs_read {
             self.policy.request_read(now, &mut self.events)
@@ -348,7 +354,7 @@ impl Gateway for Hub {
         while let Some(policy) = self.policy.poll_policy(&mut self.events) {
             self.remove_revoked_peers();
             self.policy.announce_policy(None, &mut self.events);
-            self.schedule_announcements(now, |query| query.newest_version < policy.version());
+            self.schedule_announcements(now, |_, query| query.newest_version < policy.version());
         }
         if self.is_ready() {
             self.answer_initiation(now);
@@ -412,13 +418,14 @@ impl Gateway for Hub {
             .min(self.read_at)
             .min(self.announcement_at)
             .min(self.maintenance_at)
+            .min(self.stalls.poll_timeout())
     }
 
     fn start_drain(&mut self, now: Timestamp, _timeout: Duration) {
         if self.drain_started_at.is_none() {
             self.drain_started_at = Some(now);
             self.active_at = Some(now);
-            self.schedule_announcements(now, |_| true);
+            self.schedule_announcements(now, |_, _| true);
         }
     }
 

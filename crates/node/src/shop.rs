@@ -82,8 +82,6 @@ pub struct Shop {
     shares: PathShares,
     sessions: SessionTable<ConnectorView>,
     control_at: Timestamp,
-    /// When the control loop last ran.
-    controlled_at: Timestamp,
     /// Which paths to the active hub were suspect when the control loop last ran.
     suspect_paths: [bool; MAX_PATHS],
     drain: Drain,
@@ -168,7 +166,6 @@ impl Shop {
                     .collect(),
             },
             control_at: now,
-            controlled_at: now,
             suspect_paths: [false; MAX_PATHS],
             drain: Drain::default(),
             input_wait: InputWait::default(),
@@ -356,6 +353,17 @@ impl Gateway for Shop {
         }
         self.policy.handle_store_event(event);
         self.control_at = now;
+    }
+
+    fn handle_pause(&mut self, now: Timestamp, duration: Duration) {
+        self.hubs.links.iter_mut().for_each(|link| link.dialer.handle_pause(now, duration));
+        self.failover.handle_pause(duration);
+        self.hub_health.handle_pause(duration);
+        for (_, peer) in &mut self.sessions.peers {
+            // The hub's latest answer is older than the pause, so a connector's silence excludes it.
+            let heard_at = peer.state.reachable_at.max(peer.session.get_receive_time());
+            peer.state.reachable_at = (heard_at + duration).min(now);
+        }
     }
 
     fn advance(&mut self, now: Timestamp) {

@@ -14,6 +14,7 @@ use nestgate_wire::{Role, Timestamp};
 use crate::clock::{Timer, get_time};
 use crate::cycle::WakeupModerator;
 use crate::handover::{Channel, ExportRequest};
+use crate::pause::PauseDetector;
 use crate::residence;
 use crate::socket::{ReceiveBatch, ReceiveRing, create_deadline_timer};
 use crate::tunnel_socket::{Binding, TunnelSockets};
@@ -221,6 +222,7 @@ impl EventLoop {
         create_deadline_timer()?;
         let mut events = Events::with_capacity(EVENT_CAPACITY);
         let mut next_tick = Timestamp::ZERO;
+        let mut pauses = PauseDetector::new(get_time());
         loop {
             let exit = self.handle_commands(gateway, applications);
             if exit == Some(Exit::HandedOver) {
@@ -236,6 +238,7 @@ impl EventLoop {
             }
             applications.update_host_clock(gateway);
             for priority in [Priority::Urgent, Priority::Elastic] {
+                pauses.report_pause(get_time(), gateway);
                 self.tunnels.receive(gateway, priority, &mut self.batch, self.poll.registry());
                 // Datagrams reach their applications before any stream is served.
                 handle_events(gateway, applications, store, &mut notify);
@@ -254,7 +257,9 @@ impl EventLoop {
             if is_stopping {
                 applications.reset_flows(gateway);
             }
-            gateway.advance(get_time());
+            let now = get_time();
+            pauses.report_pause(now, gateway);
+            gateway.advance(now);
             while handle_events(gateway, applications, store, &mut notify) {
                 gateway.advance(get_time());
             }
@@ -264,6 +269,8 @@ impl EventLoop {
                 return Ok(());
             }
             let deadline = gateway.poll_timeout().min(applications.poll_timeout()).min(next_tick);
+            pauses.report_pause(get_time(), gateway);
+            pauses.record_wait(deadline);
             self.wait_for_events(&mut events, deadline)?;
             for event in &events {
                 match event.token().into() {

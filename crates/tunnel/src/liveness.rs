@@ -1,10 +1,14 @@
 //! Decides whether a path works, and when it needs a ping.
+//!
+//! A path is suspect as soon as feedback is overdue, which starts copies. It fails, which moves
+//! traffic, only when no normal pause of the peer can explain the silence.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use nestgate_wire::{PathState, Timestamp};
 
+use crate::pause::MAX_NORMAL_PAUSE;
 use crate::receiver::MAX_FEEDBACK_DELAY;
 
 /// Packets closer than this share an entry, so that one burst is one piece of evidence.
@@ -22,10 +26,12 @@ const MAX_BURST_DURATION: Duration = Duration::from_millis(500);
 const EXTRA_COUNT_STEP: u32 = 6;
 const MAX_EXTRA_COUNT: u32 = 18;
 const EXTRA_COUNT_HOLD: Duration = Duration::from_secs(15);
-/// The time between pings while feedback is overdue.
+/// The time between pings while feedback is overdue: until enough are unanswered for a failure, and
+/// from then on.
 const OVERDUE_PING_INTERVAL: Duration = Duration::from_millis(8);
-/// The longest timeout: a satellite with full buffers in both directions. Feedback that takes
-/// longer comes from a peer that was paused, and says nothing about the path.
+const SILENT_PING_INTERVAL: Duration = Duration::from_millis(25);
+/// The longest timeout: a satellite with full buffers in both directions. Only a gateway of protocol
+/// version 2 reports more, because it counts its own pauses as delay.
 const MAX_TIMEOUT: Duration = Duration::from_millis(2500);
 /// The interval between pings on a failed path grows to this; on a standby path, to its keepalive.
 const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(250);
@@ -49,6 +55,8 @@ pub(crate) struct Liveness {
     /// See [`EXTRA_COUNT_STEP`].
     extra_count: u32,
     overdue_at: Timestamp,
+    /// See [`Liveness::follows_pause`].
+    pause_effect_until: Timestamp,
 }
 
 impl Liveness {
@@ -65,6 +73,7 @@ impl Liveness {
             failed_at: now,
             extra_count: 0,
             overdue_at: now,
+            pause_effect_until: Timestamp::ZERO,
         }
     }
 
@@ -92,6 +101,30 @@ impl Liveness {
     /// Whether feedback is overdue, although the path may not have failed yet.
     pub(crate) fn is_suspect(&self) -> bool {
         !self.is_up || self.is_overdue
+    }
+
+    pub(crate) fn get_overdue_duration(&self, now: Timestamp) -> Duration {
+        now - self.get_suspicion_time()
+    }
+
+    /// Whether reports still cover the packets that a pause of either end has held back.
+    pub(crate) fn follows_pause(&self, now: Timestamp) -> bool {
+        now < self.pause_effect_until
+    }
+
+    /// Takes a pause of this end, in which feedback could not be read.
+    pub(crate) fn record_pause(&mut self, now: Timestamp, duration: Duration) {
+        for (_, sent_at) in &mut self.outstanding {
+            *sent_at = (*sent_at + duration).min(now);
+        }
+        self.start_pause_effect(now, duration);
+    }
+
+    /// Takes the time for which the peer has held the feedback that arrives at `now`.
+    pub(crate) fn record_lateness(&mut self, now: Timestamp, lateness: Duration) {
+        if !lateness.is_zero() && lateness + MAX_FEEDBACK_DELAY >= self.get_overdue_duration(now) {
+            self.start_pause_effect(now, lateness);
+        }
     }
 
     /// When feedback last acknowledged a new packet.
@@ -151,6 +184,7 @@ impl Liveness {
         };
         if !self.is_up
             && self.progress_at.is_some()
+            && !self.follows_pause(now)
             && now - self.failed_at < self.timeout + MAX_BURST_DURATION
         {
             self.extra_count = (self.extra_count + EXTRA_COUNT_STEP).min(MAX_EXTRA_COUNT);
@@ -178,11 +212,12 @@ impl Liveness {
     pub(crate) fn get_deadline(&self) -> Timestamp {
         match (self.is_up, self.is_overdue) {
             (false, _) => Timestamp::MAX,
-            (true, false) => self.get_overdue_time(0, MAX_FEEDBACK_DELAY + ENTRY_SPACING),
-            (true, true) => self.get_overdue_time(
-                self.get_failure_count() - 1,
-                MIN_SILENCE + self.extra_count * OVERDUE_PING_INTERVAL,
-            ),
+            (true, false) => self.get_suspicion_time(),
+            (true, true) => {
+                let silence = MIN_SILENCE + self.extra_count * OVERDUE_PING_INTERVAL;
+                self.get_overdue_time(self.get_failure_count() - 1, silence)
+                    .max(self.get_suspicion_time() + MAX_NORMAL_PAUSE)
+            }
         }
     }
 
@@ -199,11 +234,22 @@ impl Liveness {
             return sent_at + (outage / 8).clamp(10 * ENTRY_SPACING, limit);
         }
         let keepalive_at = self.keepalive.map_or(Timestamp::MAX, |keepalive| sent_at + keepalive);
-        if self.outstanding.len() >= self.get_failure_count() {
-            return keepalive_at;
-        }
-        let overdue_at = self.get_overdue_time(0, Duration::ZERO);
-        keepalive_at.min(overdue_at.max(sent_at + OVERDUE_PING_INTERVAL))
+        let interval = match (self.outstanding.len() < self.get_failure_count(), self.is_overdue) {
+            (true, _) => OVERDUE_PING_INTERVAL,
+            (false, true) => SILENT_PING_INTERVAL,
+            (false, false) => return keepalive_at,
+        };
+        keepalive_at.min(self.get_overdue_time(0, Duration::ZERO).max(sent_at + interval))
+    }
+
+    /// The packets that were held back leave as a burst, whose queue lasts up to as long again.
+    fn start_pause_effect(&mut self, now: Timestamp, duration: Duration) {
+        let until = now + self.timeout + duration.min(MAX_NORMAL_PAUSE);
+        self.pause_effect_until = self.pause_effect_until.max(until);
+    }
+
+    fn get_suspicion_time(&self) -> Timestamp {
+        self.get_overdue_time(0, MAX_FEEDBACK_DELAY + ENTRY_SPACING)
     }
 
     fn get_failure_count(&self) -> usize {
@@ -242,7 +288,7 @@ mod tests {
             now += Duration::from_millis(outage_millis);
             measure_failure_millis(&mut liveness, &mut now)
         });
-        assert_eq!(times, [70, 70, 115, 165, 215, 215, 70]);
+        assert_eq!(times, [155, 155, 155, 165, 215, 215, 155]);
     }
 
     #[test]

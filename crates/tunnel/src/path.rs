@@ -13,6 +13,7 @@ use crate::fragment::FragmentBuffer;
 use crate::handshake::SessionKeys;
 use crate::liveness::Liveness;
 use crate::mtu::MtuSearch;
+use crate::pause::ArrivalFilter;
 use crate::queue::{ClassQueues, FrameClass};
 use crate::receiver::FeedbackCollector;
 use crate::replay::{ReplayWindow, expand_counter};
@@ -71,6 +72,7 @@ pub struct Path {
     gaps: OpenGaps,
     pub(crate) collector: FeedbackCollector,
     pub(crate) fragments: FragmentBuffer,
+    arrivals: ArrivalFilter,
     estimator: Estimator,
     liveness: Liveness,
     mtu: MtuSearch,
@@ -108,6 +110,7 @@ impl Path {
             gaps: OpenGaps::default(),
             collector: FeedbackCollector::default(),
             fragments: FragmentBuffer::default(),
+            arrivals: ArrivalFilter::default(),
             estimator: Estimator::default(),
             liveness: Liveness::new(now),
             mtu: MtuSearch::new(MAX_UDP_PAYLOAD + 28 - address.get_header_length()),
@@ -139,6 +142,11 @@ impl Path {
     /// Whether the path has failed or its feedback is overdue.
     pub fn is_suspect(&self) -> bool {
         self.liveness.is_suspect()
+    }
+
+    /// For how long feedback has been overdue.
+    pub fn get_overdue_duration(&self, now: Timestamp) -> Duration {
+        self.liveness.get_overdue_duration(now)
     }
 
     /// When feedback last acknowledged a new packet.
@@ -251,6 +259,7 @@ impl Path {
         PathSignal {
             state: self.liveness.get_state(now),
             is_suspect: self.is_suspect(),
+            follows_pause: self.liveness.follows_pause(now),
             feedback_interval: self.collector.predict_interval(self.estimator.get_average_rate()),
             time_to_drain: self.estimator.get_time_to_drain(now, self.liveness.is_active_end()),
             max_inner_packet: (self.get_frame_capacity() - RELAY_HEADER_LENGTH) as u16,
@@ -262,6 +271,7 @@ impl Path {
     pub(crate) fn prefetch_receive_state(&self) {
         prefetch_value(&self.address);
         prefetch_value(&self.collector);
+        prefetch_value(&self.arrivals);
         prefetch_value(&self.liveness);
         prefetch_value(&self.send_at);
         prefetch_value(&self.received_packet_count);
@@ -293,28 +303,32 @@ impl Path {
         self.replay[0].get_highest().max(self.replay[1].get_highest())
     }
 
-    /// Records an authenticated packet of `size` bytes.
+    /// Records an authenticated packet of `size` bytes with the timestamp `sent_micros`. Returns its
+    /// arrival time and its delay, both without the pauses of this host.
     pub(crate) fn record_packet(
         &mut self,
         now: Timestamp,
         arrival: Arrival,
         (priority, sequence): (Priority, u64),
-        delay: u32,
+        sent_micros: u32,
         size: usize,
-    ) {
+    ) -> (Timestamp, u32) {
+        let arrived_at = self.arrivals.correct_arrival(sent_micros, arrival.time);
+        let delay = (arrived_at.as_micros() as u32).wrapping_sub(sent_micros);
         let highest = self.get_highest_received();
         self.replay[priority as usize].insert(sequence);
         self.gaps.record_packet(highest, sequence, arrival);
         self.received_packet_count += 1;
         let newest = (sequence > highest).then_some(sequence as u32);
-        self.collector.record_packet(arrival.time, newest, delay, size);
+        self.collector.record_packet(arrived_at, newest, delay, size);
         if self.gaps.is_empty() {
             self.collector.clear_reference();
         } else if priority == Priority::Elastic {
-            self.collector.set_reference(arrival.time, delay);
+            self.collector.set_reference(arrived_at, delay);
         }
         self.liveness.record_received(now);
         self.received_bytes += (size + self.address.get_header_length()) as u64;
+        (arrived_at, delay)
     }
 
     pub(crate) fn handle_ping(&mut self, now: Timestamp) {
@@ -343,10 +357,16 @@ impl Path {
             self.estimator.clear_loss();
         }
         let rtt = self.estimator.get_rtt_bound().unwrap_or_default();
+        self.liveness.record_lateness(now, Duration::from_millis(feedback.late_millis.into()));
         self.liveness.record_progress(now, sequence, rtt, self.estimator.get_jitter_margin());
         self.mtu.handle_feedback(now, feedback.max_size.into(), self.liveness.get_timeout());
         self.update_check_time();
         true
+    }
+
+    pub(crate) fn handle_pause(&mut self, now: Timestamp, duration: Duration) {
+        self.arrivals.record_pause(now, duration);
+        self.liveness.record_pause(now, duration);
     }
 
     /// Runs the timers, and returns whether the path has just failed or become suspect.

@@ -151,6 +151,8 @@ impl FeedbackCollector {
             delay: delay.wrapping_add(onward),
             received_at: received_at.wrapping_add(onward),
             packet_count: self.reported_packet_count.wrapping_add(new_count as u32),
+            late_millis: (now - self.unreported_since.map_or(now, |at| at + MAX_FEEDBACK_DELAY))
+                .as_millis() as u32,
             ..self.report
         };
         *self = Self {

@@ -135,6 +135,8 @@ impl Pin {
 #[derive(Clone, Copy, Default)]
 struct PathHistory {
     was_up: bool,
+    /// When the path failed, if another one still worked. Otherwise the cause was common to all.
+    failed_at: Option<Timestamp>,
     hold_down: Duration,
     left_at: Timestamp,
     held_until: Timestamp,
@@ -177,14 +179,16 @@ impl PathHistory {
         self.held_until = now + self.hold_down;
     }
 
-    /// Without `has_loss`, the failure was a stall, often of the other gateway. That shortens the
-    /// hold-down by `MIN_HOLD_DOWN`, so the first stall causes none.
-    fn record_recovery(&mut self, now: Timestamp, has_loss: bool) {
-        self.held_until = if has_loss {
-            self.held_until.max(now + MIN_HOLD_DOWN)
-        } else {
-            self.held_until - MIN_HOLD_DOWN
-        };
+    /// Starts a hold-down when the path recovers from a failure of its own.
+    fn record_state(&mut self, now: Timestamp, signal: &PathSignal, has_working_path: bool) {
+        if std::mem::replace(&mut self.was_up, signal.is_up()) && !signal.is_up() {
+            self.failed_at = has_working_path.then_some(now);
+        } else if let Some(failed_at) = self.failed_at.take_if(|_| signal.is_up())
+            && !signal.follows_pause
+        {
+            self.record_departure(failed_at);
+            self.held_until = self.held_until.max(now + MIN_HOLD_DOWN);
+        }
     }
 }
 
@@ -224,12 +228,7 @@ impl PathSelector {
         for (history, signal) in self.histories.iter_mut().zip(signals) {
             history.base_rtt = signal.base_rtt;
             history.was_overloaded &= !has_route_change;
-            if history.was_up && !signal.is_up() {
-                history.record_departure(now);
-            } else if !history.was_up && signal.is_up() && !history.hold_down.is_zero() {
-                history.record_recovery(now, signal.sample_packets.lost > 0);
-            }
-            history.was_up = signal.is_up();
+            history.record_state(now, signal, signals.iter().any(PathSignal::is_up));
             history.record_load_cost(now, compute_load_cost(signal));
         }
 

@@ -1,5 +1,7 @@
 //! One tunnel: its keys and paths.
 
+use std::time::Duration;
+
 use nestgate_wire::frame::{Frame, RELAY_OVERHEAD, RelayHeader};
 use nestgate_wire::packet::{DataHeader, Priority};
 use nestgate_wire::{DropCause, MAX_PATHS, PathSignal, Timestamp, prefetch_value};
@@ -193,9 +195,15 @@ impl Tunnel {
             Some(address) if sequence > highest => self.set_path_address(now, header.path, address),
             _ => self.get_path_mut(header.path).ok_or(DropCause::NoRoute)?,
         };
-        let delay = (arrival.time.as_micros() as u32).wrapping_sub(u32::from_be_bytes(*timestamp));
-        path.record_packet(now, arrival, (header.priority, sequence), delay, size);
-        handle_frames(now, arrival.time, path, delay, frames, &mut deliver)
+        let sent_micros = u32::from_be_bytes(*timestamp);
+        let (arrived_at, delay) =
+            path.record_packet(now, arrival, (header.priority, sequence), sent_micros, size);
+        handle_frames(now, arrived_at, path, delay, frames, &mut deliver)
+    }
+
+    /// Takes a pause of this gateway that has lasted `duration` and ended at `now`.
+    pub fn handle_pause(&mut self, now: Timestamp, duration: Duration) {
+        self.iter_paths_mut().for_each(|(_, path)| path.handle_pause(now, duration));
     }
 
     /// Runs the timers, and returns whether a path has just failed or become suspect.

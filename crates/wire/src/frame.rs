@@ -92,6 +92,8 @@ pub struct Feedback {
     pub max_size: u16,
     /// The greatest rise of the delay between two consecutive packets of one size class.
     pub max_delay_rise: u32,
+    /// By how much a pause of the receiver has made this report exceed its longest wait.
+    pub late_millis: u32,
 }
 
 impl<'a> Frame<'a> {

@@ -62,6 +62,8 @@ pub struct PathSignal {
     pub base_forward_micros: u32,
     /// The part of `queue_delay` that jitter explains.
     pub jitter_delay: f32,
+    /// Whether a pause of either end's host explains the preceding silence, or a brief queue.
+    pub follows_pause: bool,
 }
 
 /// The packets of one report.

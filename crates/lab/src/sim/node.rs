@@ -439,6 +439,7 @@ impl Node {
             process.cpu.add_work(Work::ApplicationByte, volume.read_byte_count);
         }
         process.record_turn(self.now);
+        process.record_wait(self.clock.to_local(process.timeout.max(process.get_cycle_end())));
     }
 
     fn remove_process(&mut self) {

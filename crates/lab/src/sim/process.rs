@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use nestgate_node::{Arrival, Edge, Gateway, ReceivedPacket, StoreEvent};
 use nestgate_policy::SignedPolicy;
-use nestgate_runtime::{RECEIVE_BUDGET, WakeupModerator};
+use nestgate_runtime::{PauseDetector, RECEIVE_BUDGET, WakeupModerator};
 use nestgate_wire::Timestamp;
 use nestgate_wire::packet::Priority;
 
@@ -58,6 +58,8 @@ pub(super) struct Process {
     /// When to call `advance`, on the reference clock.
     pub(super) timeout: Timestamp,
     pub(super) cpu: CpuMeter,
+    /// It runs on the gateway's clock, from the first turn.
+    pauses: Option<PauseDetector>,
     /// The runtime's own batching rules.
     cycle: WakeupModerator,
     cycle_end: Timestamp,
@@ -78,6 +80,7 @@ impl Process {
             machine,
             timeout: now,
             cpu: CpuMeter::new(cpu_speed),
+            pauses: None,
             cycle: WakeupModerator::new(now),
             cycle_end: now,
             queues: Default::default(),
@@ -112,6 +115,11 @@ impl Process {
         }
     }
 
+    /// Records that the next turn is due at `deadline` on the gateway's clock.
+    pub(super) fn record_wait(&mut self, deadline: Timestamp) {
+        self.pauses.iter_mut().for_each(|pauses| pauses.record_wait(deadline));
+    }
+
     /// Queues `input`. A packet that does not fit into the socket buffer is dropped.
     pub(super) fn push_input(&mut self, now: Timestamp, input: ProcessInput) {
         let mut priority = Priority::Urgent;
@@ -136,6 +144,7 @@ impl Process {
         let byte_cost =
             self.machine.get_edge().map_or(0, |_| Work::ApplicationByte.get_cost_nanos());
         let gateway = self.machine.get_gateway();
+        self.pauses.get_or_insert(PauseDetector::new(now)).report_pause(now, gateway);
         let [elastic, urgent] = Priority::ALL.map(|priority| {
             let index = priority as usize;
             let mut budget = self.cpu.get_budget_nanos(RECEIVE_BUDGET);

@@ -302,6 +302,10 @@ impl Pool {
         Ok(())
     }
 
+    pub(super) fn handle_pause(&mut self, now: Timestamp, duration: Duration) {
+        self.links.iter_mut().for_each(|link| link.dialer.handle_pause(now, duration));
+    }
+
     pub(super) fn advance(
         &mut self,
         now: Timestamp,

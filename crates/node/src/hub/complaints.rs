@@ -20,7 +20,7 @@ impl Hub {
             let shop = &self.shops.peers[index].name;
             tracing::warn!(shop, "a shop loses more packets here than at another hub");
             self.complaint_at = Some(now);
-            self.schedule_announcements(now, |_| true);
+            self.schedule_announcements(now, |_, _| true);
         }
     }
 

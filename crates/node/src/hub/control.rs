@@ -1,14 +1,14 @@
 //! The hub's answers to shops: connector states, policy versions and start-up confirmations.
 
-use nestgate_tunnel::Path;
-use nestgate_wire::{PolicyVersion, Timestamp};
+use nestgate_tunnel::{MAX_NORMAL_PAUSE, Path};
+use nestgate_wire::{GatewayId, PolicyVersion, Timestamp};
 
-use super::{Confirmation, Hub};
+use super::{Confirmation, Hub, LEG_KEEPALIVE};
 use crate::message::{
     Answer, ConnectorReport, ConnectorState, MAX_POOL_MEMBERS, Message, PoolMember, Query,
     ShopProfile,
 };
-use crate::{Event, StoreRequest};
+use crate::{Event, StoreRequest, select_worker};
 
 /// The number of times that a change is announced, one maintenance interval apart at most.
 pub(super) const ANNOUNCEMENT_COUNT: u8 = 2;
@@ -96,21 +96,24 @@ impl Hub {
         };
         if std::mem::replace(&mut leg.state.state, state) != state {
             tracing::info!(connector = leg.name, ?state, "connector state changed");
-            let connector = leg.key.id;
-            self.schedule_announcements(now, |query| {
-                query.connectors.iter().any(|watched| watched.0 == connector)
+            let key = leg.key;
+            let worker_count = leg.tunnel.get_handshake_parameters().1.worker_count;
+            self.schedule_announcements(now, |shop, query| {
+                select_worker(shop, worker_count) == key.worker_index
+                    && query.connectors.iter().any(|watched| watched.0 == key.id)
             });
         }
     }
 
-    /// Sends unsolicited answers to the active shops whose latest query is selected.
+    /// Sends unsolicited answers to the active shops whose identifier and latest query are selected.
     pub(super) fn schedule_announcements(
         &mut self,
         now: Timestamp,
-        is_selected: impl Fn(&Query) -> bool,
+        is_selected: impl Fn(GatewayId, &Query) -> bool,
     ) {
         for (_, shop) in &mut self.shops.peers {
-            if shop.state.query.attach_counter.is_some() && is_selected(&shop.state.query) {
+            if shop.state.query.attach_counter.is_some() && is_selected(shop.key, &shop.state.query)
+            {
                 shop.state.announcement_count = ANNOUNCEMENT_COUNT;
                 self.announcement_at = now;
             }
@@ -125,7 +128,7 @@ impl Hub {
             if *count > 0 {
                 *count -= 1;
                 has_more |= *count > 0;
-                self.make_answer(index).send(&mut self.shops.schedule_peer(index).tunnel);
+                self.make_answer(now, index).send(&mut self.shops.schedule_peer(index).tunnel);
                 self.send_all_signals(now, index);
                 self.forward_complaint(now, index);
             }
@@ -134,7 +137,7 @@ impl Hub {
     }
 
     /// Confirms `version` to the shops whose nonces arrived before the read began.
-    pub(super) fn handle_read(&mut self, request_id: u64, version: PolicyVersion) {
+    pub(super) fn handle_read(&mut self, now: Timestamp, request_id: u64, version: PolicyVersion) {
         self.has_waiting_shops = false;
         for index in self.shops.list_indexes() {
             let state = &mut self.shops.peers[index].state;
@@ -143,7 +146,7 @@ impl Hub {
             };
             if request_id >= first_request_id {
                 state.confirmation = Some(Confirmation::Read { nonce, version });
-                self.make_answer(index).send(&mut self.shops.schedule_peer(index).tunnel);
+                self.make_answer(now, index).send(&mut self.shops.schedule_peer(index).tunnel);
             } else {
                 self.has_waiting_shops = true;
             }
@@ -179,7 +182,7 @@ impl Hub {
             query.connectors.iter().filter(|watched| watched.1).map(|watched| watched.0),
         );
         state.query = query;
-        let answer = self.make_answer(index);
+        let answer = self.make_answer(now, index);
         self.shops.peers[index]
             .tunnel
             .get_path_mut(path)
@@ -189,7 +192,7 @@ impl Hub {
         self.forward_complaint(now, index);
     }
 
-    fn make_answer(&mut self, index: usize) -> Message {
+    fn make_answer(&mut self, now: Timestamp, index: usize) -> Message {
         let shop = &mut self.shops.peers[index];
         shop.state.answer_count += 1;
         let (state, legs) = (&shop.state, &self.connectors.table.peers);
@@ -197,8 +200,9 @@ impl Hub {
             let leg = &legs[self.connectors.find_leg(id, shop.key)?];
             let path = leg.tunnel.get_path(0)?;
             // A standby must not claim a connector that the active hub has just found silent.
-            let is_suspect =
-                state.query.attach_counter.is_none() && path.is_up() && path.is_suspect();
+            let is_suspect = state.query.attach_counter.is_none()
+                && path.is_up()
+                && path.get_overdue_duration(now) > MAX_NORMAL_PAUSE - LEG_KEEPALIVE;
             Some(ConnectorReport {
                 id,
                 state: if is_suspect { ConnectorState::Silent } else { leg.state.state },

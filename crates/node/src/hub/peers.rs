@@ -1,6 +1,7 @@
 //! A hub's tunnels to its shops and connectors.
 
 use std::hash::Hash;
+use std::time::Duration;
 
 use nestgate_tunnel::{SessionKeys, Tunnel, TunnelKind};
 use nestgate_wire::Timestamp;
@@ -105,6 +106,10 @@ impl<Key: Copy + Eq + Hash, State: Default> PeerTable<Key, State> {
         for key_index in peer.tunnel.get_key_indexes() {
             self.key_indexes.remove(&key_index);
         }
+    }
+
+    pub(crate) fn handle_pause(&mut self, now: Timestamp, duration: Duration) {
+        self.peers.iter_mut().for_each(|(_, peer)| peer.tunnel.handle_pause(now, duration));
     }
 
     /// Runs the timers, and returns the peers with a path that has just failed or become suspect.

@@ -1,5 +1,5 @@
-//! Detects that the hub's own process is repeatedly frozen, as by a CPU quota or a busy hypervisor.
-//! Each stall is too short for a failover, and too long for a call (`journal/degraded-hubs.md`).
+//! Decides whether the hub's own pauses are so frequent that its shops should use other hubs, as
+//! under a CPU quota. Each is too short for a failover (`journal/host-pauses.md`).
 
 use std::time::Duration;
 
@@ -7,29 +7,25 @@ use nestgate_wire::Timestamp;
 
 use super::Hub;
 
-/// A longer gap between two turns is a stall: a working leg has a packet every 30 ms.
-const MIN_STALL: Duration = Duration::from_millis(50);
-/// One stall is forgotten in this time. Less frequent ones take under 1% of the time.
-const DECAY_TIME: Duration = Duration::from_secs(5);
-/// The hub is stalling from the third stall, until all are forgotten. It remembers at most four.
-const MAX_TOLERATED_COUNT: u32 = 2;
-const MAX_COUNT: u32 = 4;
+/// The event loop measures a pause as the lateness of a timer, so a hub has one at this interval.
+const TIMER_INTERVAL: Duration = Duration::from_millis(10);
+/// A shorter pause leaves a call within its 30 ms.
+const MIN_STALL: Duration = Duration::from_millis(30);
+/// Each stall adds this to the time until `expires_at`. Two a second are thus tolerated for ever.
+const DECAY_TIME: Duration = Duration::from_millis(500);
+/// The hub is stalling when that time exceeds this: after three stalls in 0.3 s, or four in 0.8 s.
+const MAX_TOLERATED_TIME: Duration = Duration::from_millis(1200);
+/// It then counts as stalling for this long, which outlasts the gaps of a periodic cause.
+const HOLD_TIME: Duration = Duration::from_secs(20);
 
 impl Hub {
     /// Tells the shops when this hub begins or ceases to stall. Call it in every turn.
-    pub(super) fn detect_stalls(&mut self, now: Timestamp) {
-        let legs = &self.connectors.table.peers;
-        if self
-            .stalls
-            .record_turn(now, || legs.iter().any(|(_, leg)| leg.state.state.is_reachable()))
-        {
+    pub(super) fn announce_stalls(&mut self, now: Timestamp) {
+        if self.stalls.update_verdict(now) {
             if self.stalls.is_stalling {
-                tracing::warn!(
-                    ?MIN_STALL,
-                    "the process is repeatedly frozen; shops will use other hubs"
-                );
+                tracing::warn!("the process is repeatedly frozen; shops will use other hubs");
             }
-            self.schedule_announcements(now, |_| true);
+            self.schedule_announcements(now, |_, _| true);
         }
     }
 }
@@ -37,8 +33,9 @@ impl Hub {
 #[derive(Default)]
 pub(super) struct StallDetector {
     turn_at: Timestamp,
-    /// When all stalls will be forgotten.
-    forgotten_at: Timestamp,
+    /// When all recorded stalls will have decayed.
+    expires_at: Timestamp,
+    stalling_until: Timestamp,
     is_stalling: bool,
 }
 
@@ -47,15 +44,25 @@ impl StallDetector {
         self.is_stalling
     }
 
-    /// Records a turn of the event loop, and returns whether the verdict has changed.
-    fn record_turn(&mut self, now: Timestamp, has_working_leg: impl FnOnce() -> bool) -> bool {
-        if now - std::mem::replace(&mut self.turn_at, now) >= MIN_STALL && has_working_leg() {
-            self.forgotten_at =
-                (self.forgotten_at.max(now) + DECAY_TIME).min(now + MAX_COUNT * DECAY_TIME);
+    pub(super) fn poll_timeout(&self) -> Timestamp {
+        self.turn_at + TIMER_INTERVAL
+    }
+
+    pub(super) fn record_pause(&mut self, now: Timestamp, duration: Duration) {
+        if duration >= MIN_STALL {
+            self.expires_at = self.expires_at.clamp(now, now + MAX_TOLERATED_TIME) + DECAY_TIME;
+            if self.expires_at - now > MAX_TOLERATED_TIME {
+                self.stalling_until = now + HOLD_TIME;
+            }
         }
-        let limit =
-            if self.is_stalling { Duration::ZERO } else { MAX_TOLERATED_COUNT * DECAY_TIME };
-        let is_stalling = self.forgotten_at - now > limit;
+    }
+
+    /// Records a turn of the event loop, and returns whether the verdict has changed.
+    fn update_verdict(&mut self, now: Timestamp) -> bool {
+        if now >= self.poll_timeout() {
+            self.turn_at = now;
+        }
+        let is_stalling = now < self.stalling_until;
         std::mem::replace(&mut self.is_stalling, is_stalling) != is_stalling
     }
 }
@@ -64,18 +71,24 @@ impl StallDetector {
 mod tests {
     use super::*;
 
-    /// The times of the changes of the verdict, if `is_frozen` holds in some milliseconds.
-    fn list_changes(is_frozen: impl Fn(u64) -> bool) -> Vec<u64> {
-        let mut detector = StallDetector::default();
-        let turns = (0..60_000).step_by(10).filter(|&millis| !is_frozen(millis));
-        let make_time = |millis| Timestamp::ZERO + Duration::from_millis(millis);
-        turns.filter(|&millis| detector.record_turn(make_time(millis), || true)).collect()
+    /// The times of the changes of the verdict, if pauses of `pause_millis` end at `end_times`.
+    fn list_changes(pause_millis: u64, end_times: impl Iterator<Item = u64>) -> Vec<u64> {
+        let (mut detector, mut end_times) = (StallDetector::default(), end_times.peekable());
+        let has_changed = |&millis: &u64| {
+            let now = Timestamp::ZERO + Duration::from_millis(millis);
+            if end_times.next_if_eq(&millis).is_some() {
+                detector.record_pause(now, Duration::from_millis(pause_millis));
+            }
+            detector.update_verdict(now)
+        };
+        (0..60_000).step_by(10).filter(has_changed).collect()
     }
 
     #[test]
     fn only_frequent_stalls_mark_the_hub_until_they_end() {
-        assert_eq!(list_changes(|millis| (1000..9000).contains(&millis)), [0; 0]);
-        assert_eq!(list_changes(|millis| millis % 6000 >= 5940), [0; 0]);
-        assert_eq!(list_changes(|millis| millis < 3000 && millis % 300 >= 240), [900, 23_000]);
+        assert_eq!(list_changes(8000, [9000].into_iter()), [0; 0]);
+        assert_eq!(list_changes(100, (1000..60_000).step_by(1000)), [0; 0]);
+        assert_eq!(list_changes(20, (100..60_000).step_by(100)), [0; 0]);
+        assert_eq!(list_changes(60, (250..=3000).step_by(250)), [1000, 23_000]);
     }
 }

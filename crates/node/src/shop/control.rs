@@ -32,9 +32,6 @@ const DATAGRAM_MOVE_DELAY: Duration = Duration::from_secs(1);
 const CONNECTOR_TIMEOUT: Duration = Duration::from_secs(30);
 /// After this long, a hub that finds a connector silent confirms the active hub's report of its exit.
 const EXIT_CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
-/// A longer gap between two runs of the control loop was a pause of this process. A connector's
-/// silence counts from its end, because the hub's latest answer is older than the pause.
-const MAX_CONTROL_GAP: Duration = Duration::from_secs(1);
 
 impl Shop {
     pub(super) fn run_control_loop(&mut self, now: Timestamp) {
@@ -230,13 +227,12 @@ impl Shop {
             .filter(|link| link.dialer.is_working());
         let has_connectors =
             link.and_then(|link| link.answer.as_ref()).is_some_and(|answer| answer.has_connectors);
-        let was_paused = now - std::mem::replace(&mut self.controlled_at, now) > MAX_CONTROL_GAP;
         for index in self.sessions.list_indexes() {
             let peer = &mut self.sessions.peers[index];
             let report = link.and_then(|link| link.find_report(peer.id)).copied();
             let state = report.map_or(ConnectorState::Silent, |report| report.state);
             let is_replaced = !current.contains(&peer.id);
-            if state.is_reachable() || !has_connectors || was_paused {
+            if state.is_reachable() || !has_connectors {
                 peer.state.reachable_at = now;
             }
             let silence = now - peer.state.reachable_at.max(peer.session.get_receive_time());

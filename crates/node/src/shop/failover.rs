@@ -121,6 +121,14 @@ impl Failover {
         comparisons.any(|comparison| now < comparison.ends_at && !comparison.is_active_alive)
     }
 
+    /// Extends the comparisons by a pause of this gateway, in which it could read no answer.
+    pub(super) fn handle_pause(&mut self, duration: Duration) {
+        for comparison in self.uplinks.iter_mut().chain([&mut self.connectors]).flatten() {
+            comparison.ends_at += duration;
+            comparison.answered_at.iter_mut().for_each(|at| *at += duration);
+        }
+    }
+
     /// When a voluntary move is due.
     pub(super) fn get_move_time(&self) -> Timestamp {
         self.planned.map_or(Timestamp::MAX, |(_, at)| at)

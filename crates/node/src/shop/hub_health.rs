@@ -42,6 +42,10 @@ impl HubHealth {
         self.complaint_expires_at = now + COMPLAINT_LIFETIME;
     }
 
+    pub(super) fn handle_pause(&mut self, duration: Duration) {
+        self.running.iter_mut().for_each(|running| running.test.extend_timeouts(duration));
+    }
+
     fn get_required_evidence(&self, now: Timestamp) -> Evidence {
         if now < self.complaint_expires_at && !self.has_lossy_uplink {
             Evidence::CONFIRMING

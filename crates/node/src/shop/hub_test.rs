@@ -103,6 +103,11 @@ impl HubTest {
         matches!(self.small.lost_counts, [(2..), 0])
     }
 
+    /// Gives the pending echoes `duration` more.
+    pub(super) fn extend_timeouts(&mut self, duration: Duration) {
+        self.pending.iter_mut().for_each(|pair| pair.expires_at += duration);
+    }
+
     /// When the next pair is due.
     pub(super) fn poll_timeout(&self) -> Timestamp {
         self.next_pair_at

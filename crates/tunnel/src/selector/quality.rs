@@ -79,6 +79,8 @@ pub(super) struct PathQuality {
     stall_count: f32,
     stalled_at: Timestamp,
     is_unsteady: bool,
+    /// Whether feedback has been overdue since the latest report.
+    was_suspect: bool,
     failed_at: Option<Timestamp>,
 }
 
@@ -125,8 +127,11 @@ impl PathQuality {
         // Independent losses exceed this in about one report of 10,000.
         let is_loss_burst = f32::from(lost_count) > 3.0 + 3.0 * signal.loss * f32::from(sent_count);
         let is_spike = signal.peak_queue_delay > signal.queue_budget + SPIKE_DELAY;
-        let is_stall =
-            signal.is_suspect || is_spike || (is_loss_burst && now < self.repeat_until[0]);
+        // Only the report that ends a silence shows whether the path has caused it.
+        let was_silent =
+            std::mem::replace(&mut self.was_suspect, signal.is_suspect) && !signal.is_suspect;
+        let is_stall = ((was_silent || is_spike) && !signal.follows_pause)
+            || (is_loss_burst && now < self.repeat_until[0]);
         if is_stall && now - self.stalled_at > STALL_SPACING {
             self.stall_count = (self.stall_count + 1.0).min(MAX_STALL_COUNT);
             self.stalled_at = now;
