@@ -1,7 +1,8 @@
 //! Decides whether a path works, and when it needs a ping.
 //!
 //! A path is suspect as soon as feedback is overdue, which starts copies. It fails, which moves
-//! traffic, only when no normal pause of the peer can explain the silence.
+//! traffic, only when no pause of the peer explains the silence: that has outlasted a normal pause, or
+//! the peer has sent packets meanwhile.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -33,15 +34,26 @@ const SILENT_PING_INTERVAL: Duration = Duration::from_millis(25);
 /// The longest timeout: a satellite with full buffers in both directions. Only a gateway of protocol
 /// version 2 reports more, because it counts its own pauses as delay.
 const MAX_TIMEOUT: Duration = Duration::from_millis(2500);
+/// A silence of a peer that has reported a pause within this time is probably another one.
+const PAUSE_MEMORY: Duration = Duration::from_secs(600);
 /// The interval between pings on a failed path grows to this; on a standby path, to its keepalive.
 const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// A passive end stops pinging a failed path after this long, until it receives a packet.
 const PASSIVE_RETRY_LIMIT: Duration = Duration::from_secs(5);
 
+/// Each deadline leads to the next state, and progress back to the first.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum State {
+    Responsive,
+    /// Feedback is overdue.
+    Overdue,
+    /// So much is overdue that either the path has failed or the peer is paused.
+    Unresponsive,
+    Down,
+}
+
 pub(crate) struct Liveness {
-    is_up: bool,
-    /// Whether feedback is overdue on a path that is still up.
-    is_overdue: bool,
+    state: State,
     /// The sequence number and send time of unacknowledged packets that need feedback.
     outstanding: VecDeque<(u64, Timestamp)>,
     /// The longest time from sending a packet to receiving its feedback.
@@ -57,13 +69,16 @@ pub(crate) struct Liveness {
     overdue_at: Timestamp,
     /// See [`Liveness::follows_pause`].
     pause_effect_until: Timestamp,
+    /// When the peer last reported a pause.
+    peer_paused_at: Option<Timestamp>,
+    /// See [`Liveness::record_peer_activity`].
+    peer_active_at: Timestamp,
 }
 
 impl Liveness {
     pub(crate) fn new(now: Timestamp) -> Self {
         Self {
-            is_up: false,
-            is_overdue: false,
+            state: State::Down,
             outstanding: VecDeque::new(),
             timeout: Duration::from_secs(1),
             keepalive: None,
@@ -74,6 +89,8 @@ impl Liveness {
             extra_count: 0,
             overdue_at: now,
             pause_effect_until: Timestamp::ZERO,
+            peer_paused_at: None,
+            peer_active_at: Timestamp::MAX,
         }
     }
 
@@ -87,7 +104,7 @@ impl Liveness {
             at > self.failed_at && now - at < 2 * self.timeout + 4 * MAX_RETRY_INTERVAL
         });
         match self.progress_at {
-            _ if self.is_up => PathState::Up,
+            _ if self.is_up() => PathState::Up,
             None => PathState::Connecting,
             Some(_) if is_receiving => PathState::SendFailed,
             Some(_) => PathState::Silent,
@@ -95,12 +112,18 @@ impl Liveness {
     }
 
     pub(crate) fn is_up(&self) -> bool {
-        self.is_up
+        self.state != State::Down
     }
 
     /// Whether feedback is overdue, although the path may not have failed yet.
     pub(crate) fn is_suspect(&self) -> bool {
-        !self.is_up || self.is_overdue
+        self.state != State::Responsive
+    }
+
+    /// Whether the path is up only because its peer may be paused, and that peer is not known to pause.
+    pub(crate) fn is_failure_likely(&self, now: Timestamp) -> bool {
+        self.state == State::Unresponsive
+            && self.peer_paused_at.is_none_or(|at| now - at > PAUSE_MEMORY)
     }
 
     pub(crate) fn get_overdue_duration(&self, now: Timestamp) -> Duration {
@@ -117,13 +140,23 @@ impl Liveness {
         for (_, sent_at) in &mut self.outstanding {
             *sent_at = (*sent_at + duration).min(now);
         }
+        self.peer_active_at = Timestamp::MAX;
         self.start_pause_effect(now, duration);
     }
 
     /// Takes the time for which the peer has held the feedback that arrives at `now`.
     pub(crate) fn record_lateness(&mut self, now: Timestamp, lateness: Duration) {
         if !lateness.is_zero() && lateness + MAX_FEEDBACK_DELAY >= self.get_overdue_duration(now) {
+            self.peer_paused_at = Some(now);
             self.start_pause_effect(now, lateness);
+        }
+    }
+
+    /// Takes the time at which the peer's newest packet on any path would have arrived on this one.
+    /// If feedback was overdue by then, the peer has run without sending it.
+    pub(crate) fn record_peer_activity(&mut self, at: Timestamp) {
+        if at >= self.get_suspicion_time() {
+            self.peer_active_at = self.peer_active_at.min(at);
         }
     }
 
@@ -162,8 +195,8 @@ impl Liveness {
     /// Whether the answer to a ping should ask for feedback in turn. That keeps the passive end's
     /// measurements fresh without a timer of its own.
     pub(crate) fn should_return_ping(&self, now: Timestamp) -> bool {
-        let interval = if self.is_up { Duration::from_millis(900) } else { 5 * ENTRY_SPACING };
-        (self.keepalive.is_none() || !self.is_up)
+        let interval = if self.is_up() { Duration::from_millis(900) } else { 5 * ENTRY_SPACING };
+        (self.keepalive.is_none() || !self.is_up())
             && self.sent_at.is_none_or(|at| now - at >= interval)
     }
 
@@ -182,7 +215,7 @@ impl Liveness {
             }
             _ => timeout,
         };
-        if !self.is_up
+        if !self.is_up()
             && self.progress_at.is_some()
             && !self.follows_pause(now)
             && now - self.failed_at < self.timeout + MAX_BURST_DURATION
@@ -192,39 +225,45 @@ impl Liveness {
             self.extra_count = 0;
         }
         self.progress_at = Some(now);
-        self.is_up = true;
-        self.is_overdue = false;
+        self.state = State::Responsive;
+        self.peer_active_at = Timestamp::MAX;
     }
 
     /// Suspects or fails the path if a deadline has passed, and returns whether it did.
     pub(crate) fn check_deadline(&mut self, now: Timestamp) -> bool {
         let has_expired = now >= self.get_deadline();
-        if has_expired {
+        while now >= self.get_deadline() {
             self.overdue_at = now;
-        }
-        if has_expired && std::mem::replace(&mut self.is_overdue, true) {
-            self.is_up = false;
-            self.failed_at = now;
+            self.state = match self.state {
+                State::Responsive => State::Overdue,
+                State::Overdue => State::Unresponsive,
+                State::Unresponsive | State::Down => {
+                    self.failed_at = now;
+                    State::Down
+                }
+            };
         }
         has_expired
     }
 
     pub(crate) fn get_deadline(&self) -> Timestamp {
-        match (self.is_up, self.is_overdue) {
-            (false, _) => Timestamp::MAX,
-            (true, false) => self.get_suspicion_time(),
-            (true, true) => {
+        match self.state {
+            State::Responsive => self.get_suspicion_time(),
+            State::Overdue => {
                 let silence = MIN_SILENCE + self.extra_count * OVERDUE_PING_INTERVAL;
                 self.get_overdue_time(self.get_failure_count() - 1, silence)
-                    .max(self.get_suspicion_time() + MAX_NORMAL_PAUSE)
             }
+            // A peer that resumes may send other packets shortly before this path's feedback.
+            State::Unresponsive => (self.get_suspicion_time() + MAX_NORMAL_PAUSE)
+                .min(self.peer_active_at + self.timeout / 4),
+            State::Down => Timestamp::MAX,
         }
     }
 
     /// When the next ping is due.
     pub(crate) fn get_ping_time(&self) -> Timestamp {
         let Some(sent_at) = self.sent_at else { return Timestamp::ZERO };
-        if !self.is_up {
+        if !self.is_up() {
             let outage = sent_at - self.failed_at;
             let limit = match self.keepalive {
                 None if outage > PASSIVE_RETRY_LIMIT => return Timestamp::MAX,
@@ -234,7 +273,8 @@ impl Liveness {
             return sent_at + (outage / 8).clamp(10 * ENTRY_SPACING, limit);
         }
         let keepalive_at = self.keepalive.map_or(Timestamp::MAX, |keepalive| sent_at + keepalive);
-        let interval = match (self.outstanding.len() < self.get_failure_count(), self.is_overdue) {
+        let interval = match (self.outstanding.len() < self.get_failure_count(), self.is_suspect())
+        {
             (true, _) => OVERDUE_PING_INTERVAL,
             (false, true) => SILENT_PING_INTERVAL,
             (false, false) => return keepalive_at,
@@ -289,6 +329,23 @@ mod tests {
             measure_failure_millis(&mut liveness, &mut now)
         });
         assert_eq!(times, [155, 155, 155, 165, 215, 215, 155]);
+    }
+
+    #[test]
+    fn path_of_a_running_peer_fails_without_the_allowance_for_a_pause() {
+        let make_time = |millis| Timestamp::ZERO + Duration::from_millis(millis);
+        // The peer's packets on other paths end at the first time.
+        for (active_millis, expected_millis) in [(0, 155), (45, 155), (1000, 70)] {
+            let mut liveness = Liveness::new(make_time(0));
+            liveness.record_progress(make_time(0), 0, 0.020, 0.0);
+            let failure_millis = (0..1000).step_by(5).find(|&millis| {
+                liveness.record_sent(make_time(millis), 1);
+                liveness.record_peer_activity(make_time(millis.min(active_millis)));
+                liveness.check_deadline(make_time(millis));
+                !liveness.is_up()
+            });
+            assert_eq!(failure_millis, Some(expected_millis));
+        }
     }
 
     #[test]

@@ -259,6 +259,7 @@ impl Path {
         PathSignal {
             state: self.liveness.get_state(now),
             is_suspect: self.is_suspect(),
+            is_failure_likely: self.liveness.is_failure_likely(now),
             follows_pause: self.liveness.follows_pause(now),
             feedback_interval: self.collector.predict_interval(self.estimator.get_average_rate()),
             time_to_drain: self.estimator.get_time_to_drain(now, self.liveness.is_active_end()),
@@ -369,10 +370,14 @@ impl Path {
         self.liveness.record_pause(now, duration);
     }
 
-    /// Runs the timers, and returns whether the path has just failed or become suspect.
-    pub(crate) fn handle_timeout(&mut self, now: Timestamp) -> bool {
+    /// Runs the timers, and returns whether the path has just failed or become suspect. `peer_micros`
+    /// is the timestamp of the peer's newest packet on any path.
+    pub(crate) fn handle_timeout(&mut self, now: Timestamp, peer_micros: Option<u32>) -> bool {
         if now < self.check_at {
             return false;
+        }
+        if let Some(at) = peer_micros.and_then(|micros| self.arrivals.predict_arrival(micros)) {
+            self.liveness.record_peer_activity(at);
         }
         let has_changed = self.liveness.check_deadline(now);
         if now >= self.liveness.get_ping_time() {

@@ -36,24 +36,32 @@ impl ArrivalFilter {
         self.reference = self.newest;
     }
 
+    /// When a packet with the timestamp `sent_micros` arrives, if it has the delay of the newest one.
+    pub(crate) fn predict_arrival(&self, sent_micros: u32) -> Option<Timestamp> {
+        predict_arrival(self.newest?, sent_micros)
+    }
+
     /// Returns the arrival time of a packet with the timestamp `sent_micros`. If it was due before
     /// the end of a pause, it gets the delay of the last packet before that pause, as far as the
     /// pause explains more. Packets may come in any order, because urgent ones are read first.
     pub(crate) fn correct_arrival(&mut self, sent_micros: u32, mut at: Timestamp) -> Timestamp {
-        if let Some((reference_micros, reference_at)) = self.reference
-            && at - reference_at < MAX_REFERENCE_AGE
-            && let Ok(gap_micros) = u32::try_from(sent_micros.wrapping_sub(reference_micros) as i32)
+        if let Some(reference) = self.reference.filter(|it| at - it.1 < MAX_REFERENCE_AGE)
+            && let Some(due_at) = predict_arrival(reference, sent_micros)
+            && due_at < self.resumed_at
         {
-            let gap = Duration::from_micros((gap_micros + gap_micros / DRIFT_DIVISOR).into());
-            if reference_at + gap < self.resumed_at {
-                at = (reference_at + gap).clamp(at - self.max_wait, at);
-            }
+            at = due_at.clamp(at - self.max_wait, at);
         }
         if self.newest.is_none_or(|(_, newest_at)| at >= newest_at) {
             self.newest = Some((sent_micros, at));
         }
         at
     }
+}
+
+/// Returns `None` for a packet that was sent before `reference`.
+fn predict_arrival(reference: (u32, Timestamp), sent_micros: u32) -> Option<Timestamp> {
+    let gap_micros = u32::try_from(sent_micros.wrapping_sub(reference.0) as i32).ok()?;
+    Some(reference.1 + Duration::from_micros((gap_micros + gap_micros / DRIFT_DIVISOR).into()))
 }
 
 #[cfg(test)]

@@ -278,7 +278,11 @@ impl PathSelector {
                         && realtime_capable[other]
                         && self.is_copy_useful(now, signals, path, other, has_handovers)
                 });
-                let others = others.filter_map(|other| Some((other, costs[other]?)));
+                // A metered path would take all traffic if this one failed, so it is the last resort.
+                let last_cost = signals[path].is_failure_likely.then_some(f32::MAX);
+                let others = others.filter_map(|other| {
+                    Some((other, costs[other].or(last_cost.filter(|_| is_working(other)))?))
+                });
                 *copy_path = find_cheapest(others).map(|(other, _)| other);
             }
             if slot < Class::ALL.len() {

@@ -55,12 +55,14 @@ pub struct Tunnel {
     /// Still opens the packets that were in flight during a rekey.
     previous_keys: Option<SessionKeys>,
     paths: [Option<Box<Path>>; MAX_PATHS],
+    /// The timestamp of the peer's newest packet.
+    peer_micros: Option<u32>,
 }
 
 impl Tunnel {
     /// Creates a tunnel without paths.
     pub fn new(kind: TunnelKind, keys: SessionKeys) -> Self {
-        Self { kind, keys, previous_keys: None, paths: Default::default() }
+        Self { kind, keys, previous_keys: None, paths: Default::default(), peer_micros: None }
     }
 
     /// What each side said in the latest handshake: the local and the remote parameters.
@@ -191,11 +193,14 @@ impl Tunnel {
         let size = packet.len();
         let plaintext = keys.receive.open(header, sequence, packet)?;
         let (timestamp, frames) = plaintext.split_first_chunk().ok_or(DropCause::Malformed)?;
+        let sent_micros = u32::from_be_bytes(*timestamp);
+        if self.peer_micros.is_none_or(|newest| sent_micros.wrapping_sub(newest) as i32 > 0) {
+            self.peer_micros = Some(sent_micros);
+        }
         let path = match source {
             Some(address) if sequence > highest => self.set_path_address(now, header.path, address),
             _ => self.get_path_mut(header.path).ok_or(DropCause::NoRoute)?,
         };
-        let sent_micros = u32::from_be_bytes(*timestamp);
         let (arrived_at, delay) =
             path.record_packet(now, arrival, (header.priority, sequence), sent_micros, size);
         handle_frames(now, arrived_at, path, delay, frames, &mut deliver)
@@ -208,8 +213,10 @@ impl Tunnel {
 
     /// Runs the timers, and returns whether a path has just failed or become suspect.
     pub fn handle_timeout(&mut self, now: Timestamp) -> bool {
-        self.iter_paths_mut()
-            .fold(false, |has_changed, (_, path)| path.handle_timeout(now) | has_changed)
+        let paths = self.paths.iter_mut().flatten();
+        paths.fold(false, |has_changed, path| {
+            path.handle_timeout(now, self.peer_micros) | has_changed
+        })
     }
 
     /// Appends the next batch to `buffer`.

@@ -64,6 +64,8 @@ pub struct PathSignal {
     pub jitter_delay: f32,
     /// Whether a pause of either end's host explains the preceding silence, or a brief queue.
     pub follows_pause: bool,
+    /// Whether only a pause of the peer can still explain the silence, and the peer has reported none.
+    pub is_failure_likely: bool,
 }
 
 /// The packets of one report.
@@ -80,6 +82,8 @@ pub struct PacketCounts {
 pub enum PathCondition {
     /// Nothing.
     Down,
+    /// See [`PathSignal::is_failure_likely`].
+    FailureLikely,
     /// See [`PathSignal::is_unfit_for_voice`].
     UnfitForVoice,
     /// Every class.
@@ -101,6 +105,7 @@ impl PathSignal {
     pub fn get_condition(&self) -> PathCondition {
         match (self.is_up(), self.is_unfit_for_voice()) {
             (false, _) => PathCondition::Down,
+            (true, _) if self.is_failure_likely => PathCondition::FailureLikely,
             (true, true) => PathCondition::UnfitForVoice,
             (true, false) => PathCondition::Healthy,
         }

@@ -179,3 +179,15 @@ fn growing_shared_queue_moves_only_a_part_of_the_calls() {
     assert!((5..35).contains(&slow_count), "{slow_count} of 100 calls have moved");
     assert!((50..90).contains(&fast_count), "{fast_count} of 100 calls have moved");
 }
+
+#[test]
+fn metered_path_takes_copies_only_when_a_failure_is_likely() {
+    let mut sender = Sender::new();
+    sender.rules[1].metered = true;
+    for (is_failure_likely, expected) in [(false, None), (true, Some(1))] {
+        let routes = sender.run_for(1, |_, signals| {
+            signals[0] = PathSignal { is_suspect: true, is_failure_likely, ..signals[0] };
+        });
+        assert_eq!((routes.pinned[VOICE], routes.copy_paths), (Some(0), [expected; 2]));
+    }
+}
