@@ -13,6 +13,8 @@ use serde::{Deserialize, Serialize};
 
 /// The most connectors in a query, so that the answer fits one packet.
 pub(crate) const MAX_WATCHED_CONNECTORS: usize = 40;
+/// From this [`Answer::stall_count`], a shop compares the hub with its others.
+pub(crate) const MIN_STALL_COUNT: u8 = 3;
 
 /// The body of a [record](nestgate_wire::encode_record): new variants and fields go last.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -148,6 +150,8 @@ pub(crate) struct Answer {
     pub(crate) is_stalling: bool,
     /// Whether the hub takes [`Message::Events`]. One that does not takes [`Message::Call`].
     pub(crate) accepts_events: bool,
+    /// The hub's pauses that delay calls, in about the last 5 s.
+    pub(crate) stall_count: u8,
 }
 
 /// What the roster says about a shop.

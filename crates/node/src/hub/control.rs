@@ -231,6 +231,7 @@ impl Hub {
             has_key_conflict: shop.key_conflict_at.is_some(),
             is_stalling: self.stalls.is_stalling(),
             accepts_events: true,
+            stall_count: self.stalls.get_count(),
         })
     }
 }

@@ -1,28 +1,29 @@
-//! Decides whether the hub's own pauses are so frequent that its shops should use other hubs, as
-//! under a CPU quota. Each is too short for a failover (`journal/host-pauses.md`).
+//! Counts the hub's own pauses for its shops, which leave if another hub has far fewer, as under a
+//! CPU quota. Each is too short for a failover (`journal/host-pauses.md`).
 
 use std::time::Duration;
 
 use nestgate_wire::Timestamp;
 
 use super::Hub;
+use crate::message::MIN_STALL_COUNT;
 
 /// The event loop measures a pause as the lateness of a timer, so a hub has one at this interval.
 const TIMER_INTERVAL: Duration = Duration::from_millis(10);
 /// A shorter pause leaves a call within its 30 ms.
 const MIN_STALL: Duration = Duration::from_millis(30);
-/// Each stall adds this to the time until `expires_at`. Two a second are thus tolerated for ever.
-const DECAY_TIME: Duration = Duration::from_millis(500);
-/// The hub is stalling when that time exceeds this: after three stalls in 0.3 s, or four in 0.8 s.
-const MAX_TOLERATED_TIME: Duration = Duration::from_millis(1200);
-/// It then counts as stalling for this long, which outlasts the gaps of a periodic cause.
-const HOLD_TIME: Duration = Duration::from_secs(20);
+/// The time constant with which the count decays. It thus settles at five times the stalls per second.
+const DECAY_TIME: Duration = Duration::from_secs(5);
+/// From this count, over two stalls a second, the hub calls itself stalling until the count is 0.
+const STALLING_COUNT: u8 = 12;
 
 impl Hub {
     /// Tells the shops when this hub begins or ceases to stall. Call it in every turn.
     pub(super) fn announce_stalls(&mut self, now: Timestamp) {
-        if self.stalls.update_verdict(now) {
-            if self.stalls.is_stalling {
+        let previous = self.stalls.level;
+        let level = self.stalls.update_level(now);
+        if level != previous {
+            if level == StallLevel::Stalling {
                 tracing::warn!("the process is repeatedly frozen; shops will use other hubs");
             }
             self.schedule_announcements(now, |_, _| true);
@@ -30,40 +31,58 @@ impl Hub {
     }
 }
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum StallLevel {
+    #[default]
+    Quiet,
+    /// Shops compare the count with that of their other hubs.
+    Pausing,
+    /// Shops leave without a comparison.
+    Stalling,
+}
+
 #[derive(Default)]
 pub(super) struct StallDetector {
-    turn_at: Timestamp,
-    /// When all recorded stalls will have decayed.
-    expires_at: Timestamp,
-    stalling_until: Timestamp,
-    is_stalling: bool,
+    /// The number of stalls, decayed until `decayed_at`.
+    count: f32,
+    decayed_at: Timestamp,
+    level: StallLevel,
 }
 
 impl StallDetector {
     pub(super) fn is_stalling(&self) -> bool {
-        self.is_stalling
+        self.level == StallLevel::Stalling
+    }
+
+    pub(super) fn get_count(&self) -> u8 {
+        self.count.round() as u8
     }
 
     pub(super) fn poll_timeout(&self) -> Timestamp {
-        self.turn_at + TIMER_INTERVAL
+        self.decayed_at + TIMER_INTERVAL
     }
 
     pub(super) fn record_pause(&mut self, now: Timestamp, duration: Duration) {
-        if duration >= MIN_STALL {
-            self.expires_at = self.expires_at.clamp(now, now + MAX_TOLERATED_TIME) + DECAY_TIME;
-            if self.expires_at - now > MAX_TOLERATED_TIME {
-                self.stalling_until = now + HOLD_TIME;
-            }
-        }
+        self.decay_count(now);
+        self.count += f32::from(duration >= MIN_STALL);
     }
 
-    /// Records a turn of the event loop, and returns whether the verdict has changed.
-    fn update_verdict(&mut self, now: Timestamp) -> bool {
+    fn decay_count(&mut self, now: Timestamp) {
+        let elapsed = now - std::mem::replace(&mut self.decayed_at, now);
+        self.count *= (-elapsed.div_duration_f32(DECAY_TIME)).exp();
+    }
+
+    fn update_level(&mut self, now: Timestamp) -> StallLevel {
         if now >= self.poll_timeout() {
-            self.turn_at = now;
+            self.decay_count(now);
         }
-        let is_stalling = now < self.stalling_until;
-        std::mem::replace(&mut self.is_stalling, is_stalling) != is_stalling
+        self.level = match self.get_count() {
+            0 => StallLevel::Quiet,
+            STALLING_COUNT.. => StallLevel::Stalling,
+            MIN_STALL_COUNT.. => self.level.max(StallLevel::Pausing),
+            _ => self.level,
+        };
+        self.level
     }
 }
 
@@ -71,24 +90,31 @@ impl StallDetector {
 mod tests {
     use super::*;
 
-    /// The times of the changes of the verdict, if pauses of `pause_millis` end at `end_times`.
-    fn list_changes(pause_millis: u64, end_times: impl Iterator<Item = u64>) -> Vec<u64> {
+    /// The whole seconds at which the level changes, if pauses of `pause_millis` end at `end_times`.
+    fn list_changes(
+        pause_millis: u64,
+        end_times: impl Iterator<Item = u64>,
+    ) -> Vec<(u64, StallLevel)> {
         let (mut detector, mut end_times) = (StallDetector::default(), end_times.peekable());
-        let has_changed = |&millis: &u64| {
+        let find_change = |millis: u64| {
             let now = Timestamp::ZERO + Duration::from_millis(millis);
             if end_times.next_if_eq(&millis).is_some() {
                 detector.record_pause(now, Duration::from_millis(pause_millis));
             }
-            detector.update_verdict(now)
+            let previous = detector.level;
+            (detector.update_level(now) != previous).then_some((millis / 1000, detector.level))
         };
-        (0..60_000).step_by(10).filter(has_changed).collect()
+        (0..60_000).step_by(10).filter_map(find_change).collect()
     }
 
     #[test]
     fn only_frequent_stalls_mark_the_hub_until_they_end() {
-        assert_eq!(list_changes(8000, [9000].into_iter()), [0; 0]);
-        assert_eq!(list_changes(100, (1000..60_000).step_by(1000)), [0; 0]);
-        assert_eq!(list_changes(20, (100..60_000).step_by(100)), [0; 0]);
-        assert_eq!(list_changes(60, (250..=3000).step_by(250)), [1000, 23_000]);
+        use StallLevel::{Pausing, Quiet, Stalling};
+        assert_eq!(list_changes(8000, [9000].into_iter()), []);
+        assert_eq!(list_changes(60, (6000..60_000).step_by(6000)), []);
+        assert_eq!(list_changes(20, (100..60_000).step_by(100)), []);
+        assert_eq!(list_changes(100, (1000..60_000).step_by(1000)), [(4, Pausing)]);
+        let changes = list_changes(60, (250..=6000).step_by(250));
+        assert_eq!(changes, [(0, Pausing), (4, Stalling), (22, Quiet)]);
     }
 }

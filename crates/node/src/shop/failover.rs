@@ -13,7 +13,8 @@ use nestgate_wire::{GatewayId, MAX_PATHS, Timestamp};
 use rand::RngExt;
 use rand::rngs::StdRng;
 
-use super::hub_pool::{HubLink, HubPool};
+use super::hub_link::{HubLink, HubState};
+use super::hub_pool::HubPool;
 
 /// The time between two rounds of a comparison, and the time by which the active hub's answer may
 /// trail another's. Each grows by an eighth of the RTT.
@@ -167,11 +168,11 @@ impl Failover {
         let rtts =
             links.iter().filter_map(|link| link.dialer.get_path(uplink)).map(Path::get_base_rtt);
         let rtt = rtts.filter(|rtt| !rtt.is_zero()).min();
-        let is_good = |other: usize| {
+        let is_usable = |other: usize| {
             let is_fast = |path: &Path| {
                 other == uplink || rtt.is_none_or(|rtt| path.get_base_rtt() <= rtt + RTT_TOLERANCE)
             };
-            let is_free = |path: &Path| {
+            let is_cost_equal = |path: &Path| {
                 !path.is_metered
                     || active_dialer.get_path(uplink).is_some_and(|suspect| suspect.is_metered)
             };
@@ -182,10 +183,10 @@ impl Failover {
                     || path.get_progress_time() >= answered_at.map(|at| at + path.get_base_rtt())
             };
             active_dialer.get_path(other).is_some_and(|path| {
-                !path.is_suspect() && is_fast(path) && is_free(path) && is_recent(path)
+                !path.is_suspect() && is_fast(path) && is_cost_equal(path) && is_recent(path)
             })
         };
-        let Some(rtt) = rtt.filter(|_| !(0..MAX_PATHS).any(is_good)) else {
+        let Some(rtt) = rtt.filter(|_| !(0..MAX_PATHS).any(is_usable)) else {
             self.uplinks[uplink] = None;
             return None;
         };
@@ -193,10 +194,10 @@ impl Failover {
         let get_answer_time = |link: &HubLink| {
             link.dialer.get_path(uplink).filter(|path| path.is_up())?.get_progress_time()
         };
-        let active_reach = count_reached(&links[active], connectors);
+        let active_reach = links[active].count_reached(connectors);
         let is_candidate = |link: &HubLink| {
             let is_useful = !active_dialer.is_working()
-                || (link.is_healthy() && count_reached(link, connectors) >= active_reach);
+                || (link.is_healthy() && link.count_reached(connectors) >= active_reach);
             link.answer.is_some()
                 && is_useful
                 && get_answer_time(link) >= Some(comparison.started_at + rtt)
@@ -226,7 +227,7 @@ impl Failover {
         connectors: &[GatewayId],
     ) -> Option<GatewayId> {
         let active_link = &links[active];
-        let active_reach = count_reached(active_link, connectors);
+        let active_reach = active_link.count_reached(connectors);
         let path = active_link
             .dialer
             .tunnel
@@ -240,7 +241,7 @@ impl Failover {
         let comparison = self.connectors.get_or_insert_with(|| Comparison::new(now, rtt));
         let is_candidate = |link: &HubLink| {
             link.is_healthy()
-                && count_reached(link, connectors) > active_reach
+                && link.count_reached(connectors) > active_reach
                 && link.answered_at >= comparison.started_at + rtt
         };
         let best = find_best(links, active, connectors, is_candidate);
@@ -262,38 +263,33 @@ impl Failover {
         rng: &mut StdRng,
     ) -> Option<Switch> {
         let active_link = &links[active];
-        let is_draining = active_link.answer.as_ref().is_some_and(|answer| answer.is_draining);
-        let is_impaired = active_link.get_impairment().is_some();
-        let is_full = active_link.load.get_full_time(now).is_some();
-        let is_as_good = |link: &HubLink| {
-            let is_up =
-                |link: &HubLink, uplink| link.dialer.get_path(uplink).is_some_and(Path::is_up);
-            link.is_healthy()
-                && (is_draining || link.get_impairment().is_none())
-                && (is_draining || is_impaired || link.load.has_room(now))
-                && count_reached(link, connectors) >= count_reached(active_link, connectors)
-                && (is_draining
+        // The worst state of a hub that is worth the move, the hubs to consider, and the move's delay.
+        let (worst_state, candidate_count, delays) = match active_link.get_state() {
+            HubState::Draining => (HubState::Impaired, links.len(), Duration::ZERO..DRAIN_SPREAD),
+            HubState::Impaired => (HubState::Full, links.len(), Duration::ZERO..IMPAIRMENT_SPREAD),
+            HubState::Full => (HubState::Up, links.len(), super::rebalance::MOVE_DELAY),
+            HubState::Up | HubState::Recovering | HubState::Connecting | HubState::Down => {
+                (HubState::Up, active, RETURN_DELAY)
+            }
+        };
+        let is_up = |link: &HubLink, uplink| link.dialer.get_path(uplink).is_some_and(Path::is_up);
+        let is_eligible = |link: &HubLink| {
+            link.get_state() <= worst_state
+                && link.count_reached(connectors) >= active_link.count_reached(connectors)
+                && (active_link.get_state() == HubState::Draining
                     || (0..MAX_PATHS)
                         .all(|uplink| is_up(link, uplink) || !is_up(active_link, uplink)))
         };
-        let candidates =
-            if is_draining || is_impaired || is_full { links } else { &links[..active] };
-        let Some(target) =
-            candidates.iter().find(|link| is_as_good(link)).map(|link| link.dialer.hub)
+        let Some(best) = find_best(&links[..candidate_count], active, connectors, is_eligible)
         else {
             self.planned = None;
             return None;
         };
-        let delays = match (is_impaired, is_draining) {
-            (true, _) => Duration::ZERO..IMPAIRMENT_SPREAD,
-            (false, true) => Duration::ZERO..DRAIN_SPREAD,
-            (false, false) if is_full => super::rebalance::MOVE_DELAY,
-            (false, false) => RETURN_DELAY,
-        };
+        let target = links[best].dialer.hub;
         self.planned.take_if(|&mut (hub, at)| hub != target || at > now + delays.end);
         let (hub, at) =
             *self.planned.get_or_insert_with(|| (target, now + rng.random_range(delays)));
-        (now >= at).then_some(Switch { hub, graceful: !is_impaired })
+        (now >= at).then_some(Switch { hub, graceful: active_link.get_impairment().is_none() })
     }
 }
 
@@ -310,11 +306,11 @@ fn send_probes(links: &mut [HubLink], active: usize, uplink: usize) {
 
 fn choose_first_hub(now: Timestamp, links: &[HubLink]) -> Option<GatewayId> {
     let position = links.iter().position(HubLink::is_healthy)?;
-    (position == 0 || now - links[position].changed_at >= START_WAIT)
+    (position == 0 || now - links[position].get_change_time() >= START_WAIT)
         .then_some(links[position].dialer.hub)
 }
 
-/// The candidate that reaches the most connectors, and of those the most preferred.
+/// The candidate with the best rank, and of those the most preferred.
 fn find_best(
     links: &[HubLink],
     active: usize,
@@ -322,13 +318,6 @@ fn find_best(
     is_candidate: impl Fn(&HubLink) -> bool,
 ) -> Option<usize> {
     let candidates =
-        (0..links.len()).rev().filter(|&index| index != active && is_candidate(&links[index]));
-    candidates.max_by_key(|&index| {
-        let link = &links[index];
-        (count_reached(link, connectors), link.is_healthy(), link.get_impairment().is_none())
-    })
-}
-
-fn count_reached(link: &HubLink, connectors: &[GatewayId]) -> usize {
-    connectors.iter().filter(|&&connector| link.can_reach(connector)).count()
+        (0..links.len()).filter(|&index| index != active && is_candidate(&links[index]));
+    candidates.min_by_key(|&index| links[index].compute_rank(connectors))
 }

@@ -8,7 +8,7 @@ use nestgate_wire::{GatewayId, Timestamp};
 use rand::RngExt;
 
 use super::Shop;
-use super::hub_pool::Finding;
+use super::hub_link::Finding;
 use super::hub_test::{Evidence, HubTest, Verdict};
 
 /// The loss of a session from which the active hub is tested.

@@ -3,12 +3,11 @@
 use std::time::Duration;
 
 use nestgate_policy::HubEntry;
-use nestgate_wire::{GatewayId, Impairment, Role, Timestamp};
+use nestgate_wire::{GatewayId, Role, Timestamp};
 use rand::rngs::StdRng;
 
-use super::rebalance::LoadHistory;
-use crate::dialer::Dialer;
-use crate::message::{Answer, ConnectorReport, ConnectorState};
+use super::hub_link::{HubLink, update_states};
+use crate::message::{ConnectorReport, ConnectorState};
 use crate::rendezvous::compute_rank;
 use crate::select_worker;
 
@@ -27,85 +26,6 @@ const LINGER: Duration = Duration::from_secs(3);
 const SEARCH_INTERVALS: [Duration; 2] = [Duration::from_millis(200), Duration::from_secs(10)];
 /// A connector that rejects packets has usually exited, which a hub confirms within this time.
 const REJECTION_WAIT: Duration = Duration::from_secs(1);
-
-/// The tunnel to one hub, and what that hub has said.
-pub(super) struct HubLink {
-    pub(super) dialer: Dialer,
-    pub(super) answer: Option<Answer>,
-    /// The tunnel identifier that `answer` and the query numbers belong to.
-    pub(super) remote_tunnel_id: u64,
-    /// Identifies the hub's worker and its run.
-    pub(super) remote_run_id: Option<u64>,
-    pub(super) answered_at: Timestamp,
-    pub(super) query_count: u32,
-    pub(super) queried_at: Timestamp,
-    pub(super) needs_query: bool,
-    /// When the link became healthy or unhealthy.
-    pub(super) changed_at: Timestamp,
-    pub(super) finding: Option<Finding>,
-    /// Until then, each query comes with a complaint.
-    pub(super) complains_until: Timestamp,
-    pub(super) load: LoadHistory,
-    was_healthy: bool,
-    needed_at: Timestamp,
-}
-
-/// What the latest test of a hub has found.
-#[derive(Clone, Copy)]
-pub(super) struct Finding {
-    pub(super) impairment: Impairment,
-    pub(super) retest_at: Timestamp,
-}
-
-impl HubLink {
-    fn new(now: Timestamp, shop: GatewayId, hub: &HubEntry, rng: &mut StdRng) -> Self {
-        Self {
-            dialer: Dialer::new(now, Role::Shop, hub, select_worker(shop, hub.workers), rng),
-            answer: None,
-            remote_tunnel_id: 0,
-            remote_run_id: None,
-            answered_at: now,
-            query_count: 0,
-            queried_at: now,
-            needs_query: true,
-            changed_at: now,
-            finding: None,
-            complains_until: Timestamp::ZERO,
-            load: LoadHistory::default(),
-            was_healthy: false,
-            needed_at: now,
-        }
-    }
-
-    /// Why the hub is used only while no other one works.
-    pub(super) fn get_impairment(&self) -> Option<Impairment> {
-        let is_stalling = self.answer.as_ref().is_some_and(|answer| answer.is_stalling);
-        is_stalling
-            .then_some(Impairment::HubStalls)
-            .or(self.finding.map(|finding| finding.impairment))
-    }
-
-    /// Whether the hub answers, reaches a connector and is not draining.
-    pub(super) fn is_healthy(&self) -> bool {
-        self.dialer.is_working()
-            && self
-                .answer
-                .as_ref()
-                .is_some_and(|answer| answer.has_connectors && !answer.is_draining)
-    }
-
-    pub(super) fn find_report(&self, connector: GatewayId) -> Option<&ConnectorReport> {
-        self.answer.as_ref()?.connectors.iter().find(|report| report.id == connector)
-    }
-
-    pub(super) fn has_key_conflict(&self) -> bool {
-        self.answer.as_ref().is_some_and(|answer| answer.has_key_conflict)
-    }
-
-    pub(super) fn can_reach(&self, connector: GatewayId) -> bool {
-        self.find_report(connector).is_some_and(|report| report.state.is_reachable())
-    }
-}
 
 pub(super) struct HubPool {
     shop: GatewayId,
@@ -200,7 +120,7 @@ impl HubPool {
         let others = self.links.iter().filter(|link| link.dialer.hub != active);
         others
             .filter(|link| link.is_healthy() && link.can_reach(connector))
-            .min_by_key(|link| link.get_impairment().is_some())
+            .min_by_key(|link| link.compute_rank(&[connector]))
             .map(|link| link.dialer.hub)
     }
 
@@ -254,14 +174,9 @@ impl HubPool {
         active: Option<GatewayId>,
         rng: &mut StdRng,
     ) {
-        for link in &mut self.links {
-            if link.was_healthy != link.is_healthy() {
-                link.changed_at = now;
-            }
-            link.was_healthy = link.is_healthy();
-            if active == Some(link.dialer.hub) {
-                link.needed_at = now;
-            }
+        update_states(now, &mut self.links);
+        if let Some(link) = active.and_then(|hub| self.find_link_mut(hub)) {
+            link.needed_at = now;
         }
         let is_urgent = !self.links.iter().any(HubLink::is_healthy);
         let grace = if is_urgent && active.is_some() { URGENT_DIAL_GRACE } else { DIAL_GRACE };
@@ -282,8 +197,9 @@ impl HubPool {
                 if link.answer.is_some() { grace.min(REPLACEMENT_DIAL_GRACE) } else { grace };
             let is_replaced =
                 link.get_impairment().is_some() && !std::mem::replace(&mut has_impaired, true);
-            usable_count +=
-                usize::from(!is_replaced && (link.is_healthy() || now - link.changed_at < grace));
+            usable_count += usize::from(
+                !is_replaced && (link.is_healthy() || now - link.get_change_time() < grace),
+            );
         }
         self.links.retain(|link| now - link.needed_at < LINGER);
         self.links.iter_mut().for_each(|link| link.dialer.is_urgent = is_urgent);

@@ -9,6 +9,7 @@ use nestgate_tunnel::Tunnel;
 use nestgate_wire::{Class, ClassCounters, FlowEnd, GatewayId, Impairment, ResetReason, Timestamp};
 
 use super::Shop;
+use super::hub_link::HubState;
 use crate::authorization::FlowKey;
 use crate::health::{REPORT_INTERVAL, RecentCounts};
 use crate::message::Message;
@@ -190,17 +191,16 @@ impl Shop {
         let Some(hub) = self.get_active_hub() else { return "the shop has started" };
         let Some(link) = self.hubs.find_link(hub) else { return "the previous hub was removed" };
         let mut paths = link.dialer.tunnel.iter().flat_map(|tunnel| tunnel.iter_paths());
-        if link.answer.as_ref().is_some_and(|answer| answer.is_draining) {
-            "the previous hub is draining"
-        } else if link.get_impairment().is_some() {
-            "the previous hub loses packets or stalls"
-        } else if self.sessions.peers.iter().any(|(_, peer)| !link.can_reach(peer.id)) {
-            "the previous hub does not reach a connector"
-        } else if !link.dialer.is_working() || paths.any(|(_, path)| path.is_suspect()) {
-            "the previous hub does not answer on an uplink"
-        } else {
-            link.get_impairment()
-                .map_or("this hub is preferred or less loaded", describe_impairment)
+        match link.get_state() {
+            HubState::Draining => "the previous hub is draining",
+            _ if link.get_impairment().is_some() => "the previous hub loses packets or stalls",
+            _ if self.sessions.peers.iter().any(|(_, peer)| !link.can_reach(peer.id)) => {
+                "the previous hub does not reach a connector"
+            }
+            _ if !link.dialer.is_working() || paths.any(|(_, path)| path.is_suspect()) => {
+                "the previous hub does not answer on an uplink"
+            }
+            _ => "this hub is preferred or less loaded",
         }
     }
 

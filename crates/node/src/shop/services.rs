@@ -6,7 +6,7 @@ use nestgate_policy::{ConnectorEntry, Decision, Policy};
 use nestgate_wire::{GatewayId, Timestamp};
 
 use super::Shop;
-use super::hub_pool::HubLink;
+use super::hub_link::HubLink;
 use super::rebalance::{LoadHistory, MOVE_DELAY};
 use crate::message::ConnectorState;
 use crate::overload::Bottleneck;

@@ -10,6 +10,7 @@ use rand::SeedableRng;
 
 use super::*;
 use crate::message::{Answer, ConnectorReport, ConnectorState};
+use crate::shop::hub_link::update_states;
 
 const CONNECTOR: GatewayId = GatewayId(9);
 const FIBER: usize = 0;
@@ -77,6 +78,7 @@ impl Fixture {
             self.exchange_packets(&is_dropped);
             let active = Some(self.pool.links[self.active].dialer.hub);
             let Self { now, failover, pool, rng, .. } = self;
+            update_states(*now, &mut pool.links);
             let switch = failover.select_hub(*now, pool, active, &[CONNECTOR], rng)?;
             self.active = 1 - self.active;
             assert_eq!(switch.hub, self.pool.links[self.active].dialer.hub);
@@ -212,6 +214,20 @@ fn impaired_hub_is_left_only_for_a_better_one_and_regained_slowly() {
     fixture.get_answer(0).is_stalling = false;
     let switch = fixture.run_until_switch(61_000, |_, _| false);
     assert!(matches!(switch, Some((10_000.., true))), "{switch:?}");
+}
+
+#[test]
+fn pausing_hub_is_left_only_after_a_newer_answer_of_a_much_quieter_one() {
+    for (standby_count, expects_switch) in [(0, true), (1, true), (3, false)] {
+        let mut fixture = Fixture::new();
+        fixture.get_answer(0).stall_count = 5;
+        fixture.pool.links[1].needs_query = false;
+        assert_eq!(fixture.run_until_switch(200, |_, _| false), None, "the answer is old");
+        assert!(fixture.pool.links[1].needs_query);
+        fixture.get_answer(1).stall_count = standby_count;
+        fixture.pool.links[1].answered_at = fixture.now;
+        assert_eq!(fixture.run_until_switch(25, |_, _| false).is_some(), expects_switch);
+    }
 }
 
 #[test]

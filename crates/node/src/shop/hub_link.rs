@@ -1,0 +1,184 @@
+//! A shop's tunnel to one hub, and the state by which it ranks that hub (`journal/hub-choice.md`).
+
+use std::cmp::Reverse;
+
+use nestgate_policy::HubEntry;
+use nestgate_wire::{GatewayId, Impairment, Role, Timestamp};
+use rand::rngs::StdRng;
+
+use super::rebalance::LoadHistory;
+use crate::dialer::Dialer;
+use crate::message::{Answer, ConnectorReport, MIN_STALL_COUNT};
+use crate::select_worker;
+
+/// A hub is impaired if it reports this many times the stalls of another, until half of that remains.
+/// Hubs that pause at random and at equal rates rarely differ so much.
+const STALL_RATIO: u8 = 4;
+
+/// What a shop knows about a hub, best first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum HubState {
+    /// It works, and has room for more shops.
+    Up,
+    /// It works, and has recently been full.
+    Recovering,
+    /// It sheds video or bulk.
+    Full,
+    /// It loses packets or stalls.
+    Impaired,
+    /// It still works, and has asked its shops to leave.
+    Draining,
+    /// It has not answered a query on the present tunnel.
+    Connecting,
+    /// It answers on no uplink, or reaches no connector.
+    Down,
+}
+
+/// The tunnel to one hub, and what that hub has said.
+pub(super) struct HubLink {
+    pub(super) dialer: Dialer,
+    pub(super) answer: Option<Answer>,
+    /// The tunnel identifier that `answer` and the query numbers belong to.
+    pub(super) remote_tunnel_id: u64,
+    /// Identifies the hub's worker and its run.
+    pub(super) remote_run_id: Option<u64>,
+    pub(super) answered_at: Timestamp,
+    pub(super) query_count: u32,
+    pub(super) queried_at: Timestamp,
+    pub(super) needs_query: bool,
+    pub(super) finding: Option<Finding>,
+    /// Until then, each query comes with a complaint.
+    pub(super) complains_until: Timestamp,
+    pub(super) load: LoadHistory,
+    /// When the pool last had a use for this link.
+    pub(super) needed_at: Timestamp,
+    state: HubState,
+    changed_at: Timestamp,
+    /// Since when the hub reports enough stalls for a comparison, and the result of that.
+    stalling_since: Option<Timestamp>,
+    stalls_more: bool,
+}
+
+/// What the latest test of a hub has found.
+#[derive(Clone, Copy)]
+pub(super) struct Finding {
+    pub(super) impairment: Impairment,
+    pub(super) retest_at: Timestamp,
+}
+
+impl HubLink {
+    pub(super) fn new(now: Timestamp, shop: GatewayId, hub: &HubEntry, rng: &mut StdRng) -> Self {
+        Self {
+            dialer: Dialer::new(now, Role::Shop, hub, select_worker(shop, hub.workers), rng),
+            answer: None,
+            remote_tunnel_id: 0,
+            remote_run_id: None,
+            answered_at: now,
+            query_count: 0,
+            queried_at: now,
+            needs_query: true,
+            changed_at: now,
+            finding: None,
+            complains_until: Timestamp::ZERO,
+            load: LoadHistory::default(),
+            state: HubState::Connecting,
+            stalling_since: None,
+            stalls_more: false,
+            needed_at: now,
+        }
+    }
+
+    pub(super) fn get_state(&self) -> HubState {
+        self.state
+    }
+
+    /// Why the hub is used only while no other one works.
+    pub(super) fn get_impairment(&self) -> Option<Impairment> {
+        let is_stalling = self.stalls_more || self.answer.as_ref().is_some_and(|it| it.is_stalling);
+        is_stalling
+            .then_some(Impairment::HubStalls)
+            .or(self.finding.map(|finding| finding.impairment))
+    }
+
+    /// Whether the hub answers, reaches a connector and is not draining.
+    pub(super) fn is_healthy(&self) -> bool {
+        self.state <= HubState::Impaired
+    }
+
+    /// When [`is_healthy`](Self::is_healthy) last changed.
+    pub(super) fn get_change_time(&self) -> Timestamp {
+        self.changed_at
+    }
+
+    /// Orders hubs for the sessions with `connectors`, best first. Load does not count: a full hub is
+    /// left slowly, and its standby must not change with every burst.
+    pub(super) fn compute_rank(&self, connectors: &[GatewayId]) -> (Reverse<usize>, HubState) {
+        (Reverse(self.count_reached(connectors)), self.state.max(HubState::Full))
+    }
+
+    pub(super) fn count_reached(&self, connectors: &[GatewayId]) -> usize {
+        connectors.iter().filter(|&&connector| self.can_reach(connector)).count()
+    }
+
+    pub(super) fn find_report(&self, connector: GatewayId) -> Option<&ConnectorReport> {
+        self.answer.as_ref()?.connectors.iter().find(|report| report.id == connector)
+    }
+
+    pub(super) fn has_key_conflict(&self) -> bool {
+        self.answer.as_ref().is_some_and(|answer| answer.has_key_conflict)
+    }
+
+    pub(super) fn can_reach(&self, connector: GatewayId) -> bool {
+        self.find_report(connector).is_some_and(|report| report.state.is_reachable())
+    }
+
+    fn get_stall_count(&self) -> u8 {
+        self.answer.as_ref().map_or(0, |answer| answer.stall_count)
+    }
+
+    fn update_state(&mut self, now: Timestamp) {
+        let state = match &self.answer {
+            None => HubState::Connecting,
+            Some(_) if !self.dialer.is_working() => HubState::Down,
+            Some(answer) if answer.is_draining => HubState::Draining,
+            Some(answer) if !answer.has_connectors => HubState::Down,
+            Some(_) if self.get_impairment().is_some() => HubState::Impaired,
+            Some(_) if self.load.get_full_time(now).is_some() => HubState::Full,
+            Some(_) if !self.load.has_room(now) => HubState::Recovering,
+            Some(_) => HubState::Up,
+        };
+        let was_healthy = self.is_healthy();
+        if std::mem::replace(&mut self.state, state) != state {
+            tracing::debug!(hub = self.dialer.name, ?state, "a hub has entered a state");
+        }
+        if self.is_healthy() != was_healthy {
+            self.changed_at = now;
+        }
+    }
+}
+
+/// Derives the state of every hub. No other function changes one.
+pub(super) fn update_states(now: Timestamp, links: &mut [HubLink]) {
+    for index in 0..links.len() {
+        compare_stalls(now, links, index);
+        links[index].update_state(now);
+    }
+}
+
+/// Decides whether the hub at `index` pauses so much more than another that calls gain by a move. The
+/// other's answer must be the newer one, because hubs with a common cause begin to pause together.
+fn compare_stalls(now: Timestamp, links: &mut [HubLink], index: usize) {
+    let link = &mut links[index];
+    let count = link.get_stall_count();
+    let (min_count, ratio) =
+        if link.stalls_more { (1, STALL_RATIO / 2) } else { (MIN_STALL_COUNT, STALL_RATIO) };
+    let previous = link.stalling_since;
+    link.stalling_since = (count >= min_count).then(|| previous.unwrap_or(now));
+    let since = link.stalling_since.unwrap_or(Timestamp::MAX);
+    if previous.is_none() && count >= min_count {
+        links.iter_mut().for_each(|link| link.needs_query = true);
+    }
+    links[index].stalls_more = links.iter().any(|other| {
+        other.is_healthy() && other.answered_at > since && other.get_stall_count() <= count / ratio
+    });
+}
