@@ -1,8 +1,7 @@
 //! Decides whether a path works, and when it needs a ping.
 //!
 //! A path is suspect as soon as feedback is overdue, which starts copies. It fails, which moves
-//! traffic, only when no pause of the peer explains the silence: that has outlasted a normal pause, or
-//! the peer has sent packets meanwhile.
+//! traffic, only when the peer has answered on another path meanwhile, or after `MAX_COMMON_SILENCE`.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -34,6 +33,9 @@ const SILENT_PING_INTERVAL: Duration = Duration::from_millis(25);
 /// The longest timeout: a satellite with full buffers in both directions. Only a gateway of protocol
 /// version 2 reports more, because it counts its own pauses as delay.
 const MAX_TIMEOUT: Duration = Duration::from_millis(2500);
+/// Where no path answers, the cause is common to all, and no move helps. Shared hosts hold the packets
+/// of a virtual machine for up to 160 ms; with the timeout, this makes about 0.5 s on fiber.
+const MAX_COMMON_SILENCE: Duration = Duration::from_millis(450);
 /// A silence of a peer that has reported a pause within this time is probably another one.
 const PAUSE_MEMORY: Duration = Duration::from_secs(600);
 /// The interval between pings on a failed path grows to this; on a standby path, to its keepalive.
@@ -42,18 +44,21 @@ const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 const PASSIVE_RETRY_LIMIT: Duration = Duration::from_secs(5);
 
 /// Each deadline leads to the next state, and progress back to the first.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum State {
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum State {
     Responsive,
     /// Feedback is overdue.
     Overdue,
     /// So much is overdue that either the path has failed or the peer is paused.
     Unresponsive,
+    /// The silence has outlasted a normal pause. The path is not up, which counts against the peer,
+    /// but its signal still is, so that traffic stays on its uplink.
+    Silent,
     Down,
 }
 
 pub(crate) struct Liveness {
-    state: State,
+    pub(crate) state: State,
     /// The sequence number and send time of unacknowledged packets that need feedback.
     outstanding: VecDeque<(u64, Timestamp)>,
     /// The longest time from sending a packet to receiving its feedback.
@@ -104,7 +109,7 @@ impl Liveness {
             at > self.failed_at && now - at < 2 * self.timeout + 4 * MAX_RETRY_INTERVAL
         });
         match self.progress_at {
-            _ if self.is_up() => PathState::Up,
+            _ if self.state != State::Down => PathState::Up,
             None => PathState::Connecting,
             Some(_) if is_receiving => PathState::SendFailed,
             Some(_) => PathState::Silent,
@@ -112,7 +117,7 @@ impl Liveness {
     }
 
     pub(crate) fn is_up(&self) -> bool {
-        self.state != State::Down
+        self.state < State::Silent
     }
 
     /// Whether feedback is overdue, although the path may not have failed yet.
@@ -120,10 +125,10 @@ impl Liveness {
         self.state != State::Responsive
     }
 
-    /// Whether the path is up only because its peer may be paused, and that peer is not known to pause.
+    /// Whether the path has not failed yet, although the pauses of its peer do not explain its silence.
     pub(crate) fn is_failure_likely(&self, now: Timestamp) -> bool {
-        self.state == State::Unresponsive
-            && self.peer_paused_at.is_none_or(|at| now - at > PAUSE_MEMORY)
+        let has_paused = self.peer_paused_at.is_some_and(|at| now - at < PAUSE_MEMORY);
+        self.state == State::Silent || (self.state == State::Unresponsive && !has_paused)
     }
 
     pub(crate) fn get_overdue_duration(&self, now: Timestamp) -> Duration {
@@ -152,8 +157,8 @@ impl Liveness {
         }
     }
 
-    /// Takes the time at which the peer's newest packet on any path would have arrived on this one.
-    /// If feedback was overdue by then, the peer has run without sending it.
+    /// Takes the time at which the peer's newest feedback on any path would have arrived on this one.
+    /// If feedback was overdue by then, the silence is this path's own.
     pub(crate) fn record_peer_activity(&mut self, at: Timestamp) {
         if at >= self.get_suspicion_time() {
             self.peer_active_at = self.peer_active_at.min(at);
@@ -237,10 +242,11 @@ impl Liveness {
             self.state = match self.state {
                 State::Responsive => State::Overdue,
                 State::Overdue => State::Unresponsive,
-                State::Unresponsive | State::Down => {
+                State::Unresponsive => {
                     self.failed_at = now;
-                    State::Down
+                    State::Silent
                 }
+                State::Silent | State::Down => State::Down,
             };
         }
         has_expired
@@ -253,9 +259,8 @@ impl Liveness {
                 let silence = MIN_SILENCE + self.extra_count * OVERDUE_PING_INTERVAL;
                 self.get_overdue_time(self.get_failure_count() - 1, silence)
             }
-            // A peer that resumes may send other packets shortly before this path's feedback.
-            State::Unresponsive => (self.get_suspicion_time() + MAX_NORMAL_PAUSE)
-                .min(self.peer_active_at + self.timeout / 4),
+            State::Unresponsive => self.get_failure_time(MAX_NORMAL_PAUSE),
+            State::Silent => self.get_failure_time(MAX_COMMON_SILENCE),
             State::Down => Timestamp::MAX,
         }
     }
@@ -286,6 +291,11 @@ impl Liveness {
     fn start_pause_effect(&mut self, now: Timestamp, duration: Duration) {
         let until = now + self.timeout + duration.min(MAX_NORMAL_PAUSE);
         self.pause_effect_until = self.pause_effect_until.max(until);
+    }
+
+    /// After a common silence, a faster path's feedback leaves the peer up to half a timeout earlier.
+    fn get_failure_time(&self, allowance: Duration) -> Timestamp {
+        (self.get_suspicion_time() + allowance).min(self.peer_active_at + self.timeout / 2)
     }
 
     fn get_suspicion_time(&self) -> Timestamp {
@@ -332,17 +342,17 @@ mod tests {
     }
 
     #[test]
-    fn path_of_a_running_peer_fails_without_the_allowance_for_a_pause() {
+    fn path_fails_early_only_if_the_peer_answers_on_another() {
         let make_time = |millis| Timestamp::ZERO + Duration::from_millis(millis);
-        // The peer's packets on other paths end at the first time.
-        for (active_millis, expected_millis) in [(0, 155), (45, 155), (1000, 70)] {
+        // The peer's answers on other paths end at the first time.
+        for (active_millis, expected_millis) in [(0, 505), (45, 505), (1000, 85)] {
             let mut liveness = Liveness::new(make_time(0));
             liveness.record_progress(make_time(0), 0, 0.020, 0.0);
             let failure_millis = (0..1000).step_by(5).find(|&millis| {
                 liveness.record_sent(make_time(millis), 1);
                 liveness.record_peer_activity(make_time(millis.min(active_millis)));
                 liveness.check_deadline(make_time(millis));
-                !liveness.is_up()
+                liveness.get_state(make_time(millis)) != PathState::Up
             });
             assert_eq!(failure_millis, Some(expected_millis));
         }

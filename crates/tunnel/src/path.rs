@@ -11,7 +11,7 @@ use crate::arrival::{Arrival, OpenGaps};
 use crate::estimator::Estimator;
 use crate::fragment::FragmentBuffer;
 use crate::handshake::SessionKeys;
-use crate::liveness::Liveness;
+use crate::liveness::{Liveness, State};
 use crate::mtu::MtuSearch;
 use crate::pause::ArrivalFilter;
 use crate::queue::{ClassQueues, FrameClass};
@@ -365,13 +365,17 @@ impl Path {
         true
     }
 
+    pub(crate) fn get_liveness_state(&self) -> State {
+        self.liveness.state
+    }
+
     pub(crate) fn handle_pause(&mut self, now: Timestamp, duration: Duration) {
         self.arrivals.record_pause(now, duration);
         self.liveness.record_pause(now, duration);
     }
 
     /// Runs the timers, and returns whether the path has just failed or become suspect. `peer_micros`
-    /// is the timestamp of the peer's newest packet on any path.
+    /// is the timestamp of the peer's newest feedback on any path.
     pub(crate) fn handle_timeout(&mut self, now: Timestamp, peer_micros: Option<u32>) -> bool {
         if now < self.check_at {
             return false;

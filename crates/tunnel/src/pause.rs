@@ -38,7 +38,7 @@ impl ArrivalFilter {
 
     /// When a packet with the timestamp `sent_micros` arrives, if it has the delay of the newest one.
     pub(crate) fn predict_arrival(&self, sent_micros: u32) -> Option<Timestamp> {
-        predict_arrival(self.newest?, sent_micros)
+        Some(predict_arrival(self.newest?, sent_micros))
     }
 
     /// Returns the arrival time of a packet with the timestamp `sent_micros`. If it was due before
@@ -46,8 +46,8 @@ impl ArrivalFilter {
     /// pause explains more. Packets may come in any order, because urgent ones are read first.
     pub(crate) fn correct_arrival(&mut self, sent_micros: u32, mut at: Timestamp) -> Timestamp {
         if let Some(reference) = self.reference.filter(|it| at - it.1 < MAX_REFERENCE_AGE)
-            && let Some(due_at) = predict_arrival(reference, sent_micros)
-            && due_at < self.resumed_at
+            && let due_at = predict_arrival(reference, sent_micros)
+            && (reference.1..self.resumed_at).contains(&due_at)
         {
             at = due_at.clamp(at - self.max_wait, at);
         }
@@ -58,10 +58,10 @@ impl ArrivalFilter {
     }
 }
 
-/// Returns `None` for a packet that was sent before `reference`.
-fn predict_arrival(reference: (u32, Timestamp), sent_micros: u32) -> Option<Timestamp> {
-    let gap_micros = u32::try_from(sent_micros.wrapping_sub(reference.0) as i32).ok()?;
-    Some(reference.1 + Duration::from_micros((gap_micros + gap_micros / DRIFT_DIVISOR).into()))
+fn predict_arrival(reference: (u32, Timestamp), sent_micros: u32) -> Timestamp {
+    let gap_micros = sent_micros.wrapping_sub(reference.0) as i32;
+    let gap = Duration::from_micros(gap_micros.unsigned_abs().into());
+    if gap_micros < 0 { reference.1 - gap } else { reference.1 + gap + gap / DRIFT_DIVISOR }
 }
 
 #[cfg(test)]

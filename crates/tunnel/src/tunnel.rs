@@ -8,6 +8,7 @@ use nestgate_wire::{DropCause, MAX_PATHS, PathSignal, Timestamp, prefetch_value}
 
 use crate::arrival::Arrival;
 use crate::handshake::{HandshakeParameters, SessionKeys};
+use crate::liveness::State;
 use crate::path::{Path, PathAddress};
 use crate::replay::expand_counter;
 
@@ -55,7 +56,7 @@ pub struct Tunnel {
     /// Still opens the packets that were in flight during a rekey.
     previous_keys: Option<SessionKeys>,
     paths: [Option<Box<Path>>; MAX_PATHS],
-    /// The timestamp of the peer's newest packet.
+    /// The timestamp of the peer's newest feedback.
     peer_micros: Option<u32>,
 }
 
@@ -194,16 +195,23 @@ impl Tunnel {
         let plaintext = keys.receive.open(header, sequence, packet)?;
         let (timestamp, frames) = plaintext.split_first_chunk().ok_or(DropCause::Malformed)?;
         let sent_micros = u32::from_be_bytes(*timestamp);
-        if self.peer_micros.is_none_or(|newest| sent_micros.wrapping_sub(newest) as i32 > 0) {
-            self.peer_micros = Some(sent_micros);
-        }
         let path = match source {
             Some(address) if sequence > highest => self.set_path_address(now, header.path, address),
             _ => self.get_path_mut(header.path).ok_or(DropCause::NoRoute)?,
         };
         let (arrived_at, delay) =
             path.record_packet(now, arrival, (header.priority, sequence), sent_micros, size);
-        handle_frames(now, arrived_at, path, delay, frames, &mut deliver)
+        let mut has_feedback = false;
+        let result = handle_frames(now, arrived_at, path, delay, frames, &mut |item| {
+            has_feedback |= matches!(item, Received::Signal(_));
+            deliver(item)
+        });
+        if has_feedback
+            && self.peer_micros.is_none_or(|newest| sent_micros.wrapping_sub(newest) as i32 > 0)
+        {
+            self.peer_micros = Some(sent_micros);
+        }
+        result
     }
 
     /// Takes a pause of this gateway that has lasted `duration` and ended at `now`.
@@ -213,10 +221,17 @@ impl Tunnel {
 
     /// Runs the timers, and returns whether a path has just failed or become suspect.
     pub fn handle_timeout(&mut self, now: Timestamp) -> bool {
-        let paths = self.paths.iter_mut().flatten();
-        paths.fold(false, |has_changed, path| {
-            path.handle_timeout(now, self.peer_micros) | has_changed
-        })
+        let new_states = self.paths.iter_mut().flatten().filter_map(|path| {
+            path.handle_timeout(now, self.peer_micros).then(|| path.get_liveness_state())
+        });
+        let Some(worst_state) = new_states.max() else { return false };
+        // An answer on another path is the evidence for a failure. A metered one is asked last.
+        for (_, path) in self.iter_paths_mut().filter(|(_, path)| !path.is_suspect()) {
+            if worst_state == State::Silent || (worst_state == State::Overdue && !path.is_metered) {
+                path.send_ping();
+            }
+        }
+        true
     }
 
     /// Appends the next batch to `buffer`.

@@ -64,7 +64,7 @@ pub struct PathSignal {
     pub jitter_delay: f32,
     /// Whether a pause of either end's host explains the preceding silence, or a brief queue.
     pub follows_pause: bool,
-    /// Whether only a pause of the peer can still explain the silence, and the peer has reported none.
+    /// Whether the path has not failed yet, although the peer's pauses do not explain its silence.
     pub is_failure_likely: bool,
 }
 
