@@ -41,6 +41,7 @@ The last column marks entries whose design or results were replaced.
 | [failover](failover.md) | who detects a hub's failure, and what is resent | partly: its last section replaces the stall of 191 ms |
 | [degraded-hubs](degraded-hubs.md) | hubs that lose packets or freeze | |
 | [host-pauses](host-pauses.md) | gateways whose hosts pause | |
+| [hub-choice](hub-choice.md) | one state and one rank per hub; when a pausing hub is left | |
 | [false-resets](false-resets.md) | held SYNs and firewall rejects under hub faults | |
 | [payment-recovery](payment-recovery.md) | payments and handshakes with short buffers | |
 | [age-bound](age-bound.md) | a datagram's age without synchronized clocks | |

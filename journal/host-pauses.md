@@ -26,19 +26,27 @@ of false `uplink failed` and `traffic moved` events. Two scenarios reproduce tha
 **Feedback says how late it is.** The sender then knows that the silence was the peer's. It counts no stall, starts no hold-down and
 does not lengthen the next timeout. The same holds for the queue that the burst after a pause builds.
 
-**Suspicion copies, and failure moves.** A path fails 100 ms after its feedback became overdue, instead of about 25 ms. Calls and payments are
-copied from the first instant, so they do not wait for that.
+**Suspicion copies, and only evidence moves.** This took three steps. Figures are simulated.
 
-| evidence for a failure | verdict |
-| --- | --- |
-| The standby is silent on the same uplink too | Not built. Hubs on one host, or under one cause, pause together, and a hub has no standby to ask about its shop. |
-| The peer answers on another uplink | Not built. With fiber and LTE it gains 40 ms in just the case that copies cover. With satellite or a metered uplink it gains nothing. |
-| The silence outlasts a normal pause | Chosen. It is one rule for uplinks and legs, at both ends. |
+| step | rule | gain | cost |
+| --- | --- | --- | --- |
+| 1 | A path fails 100 ms after its feedback became overdue, instead of 25 ms. | `paused-hosts` passes, with no logged failure. | Where nothing is copied, a real failure is slower: a call on fiber beside metered LTE stalls for 190 ms instead of 110. |
+| 2 | Any packet of the peer ends that allowance. A metered uplink takes copies from the old deadline, unless the peer has reported a pause in 10 minutes. | That call stalls for 95 to 104 ms. | Under recorded noise at three times its length, 18 shops still log 12 to 36 failed uplinks and 44 to 120 moves a minute. |
+| 3 | Only feedback on another path is evidence. Without it, traffic stays for 0.5 s; the hub's comparison still ends after 100 ms. | No failed uplink and 8 to 16 moves in those runs. | An only uplink refuses senders 0.4 s later. Bulk in `promises/delay-spikes` stalls for up to 0.7 s instead of 0.3. |
 
-The cost is borne by what is not copied: video, bulk, and shops whose second uplink is metered or too slow for calls. They move about 70 ms later.
+Step 2 was a wrong guess about real machines. Their recording shows that most holds are of packets, often in one direction. The peer then
+runs and sends, and yet no other path is better. Feedback proves both that the peer runs and that another path works. The peer's timestamps
+place it on the silent path's time line, so an answer that was already in flight on a satellite proves nothing.
 
-**A hub is left only for frequent pauses.** Three stalls in 5 s used to move its shops, which one pause a second reaches on every hub.
-It now takes more than two a second. The hub has a timer every 10 ms for this, and no longer relies on the pings of its legs.
+The first version of step 3 compared only timestamps after the path's newest packet. A path that fails in one direction keeps receiving, so
+it never found evidence: `field/one-direction-fails` stalled for 564 ms instead of 294. It now takes 313.
+
+The standby's silence on the same uplink was not built as evidence. Hubs under one cause pause together, and a hub has no standby to ask.
+
+A dead hub and a paused one look alike for 100 ms, so the switch comes about 30 ms later than before. Calls and payments are copied meanwhile, and their
+stall is unchanged (`failover/short-stall`: 75 to 87 ms, against 74 to 81). Video and bulk stall for 185 ms instead of 157.
+
+[hub-choice](hub-choice.md) says when a hub is left for its pauses.
 
 ## The six special cases
 
@@ -46,7 +54,7 @@ It now takes more than two a second. The hub has a timer every 10 ms for this, a
 | --- | --- |
 | the selector's shorter hold-down after a failure without loss | removed: the signal names a pause |
 | the shop's gap between two runs of its control loop | removed |
-| the backlog's longest turn | removed |
+| the backlog's longest turn | removed with the backlog |
 | the hub's gap between two turns | removed |
 | the liveness timeout ignores an RTT over 2.5 s | kept: a released peer still reports its pause as delay |
 | the estimator accepts an arrival time that steps back | kept: a released hub still subtracts its socket wait |
