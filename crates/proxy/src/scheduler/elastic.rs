@@ -45,6 +45,9 @@ pub(super) struct ClassShares {
     bulk_credit: f64,
     /// Per class, the bytes sent in about the last `AVERAGE_TIME`, and when they were last decayed.
     pub(super) recent_bytes: [f64; 4],
+    /// The seconds of that period in which video or bulk waited for the path.
+    recent_backlog_time: f64,
+    has_backlog: bool,
     decayed_at: Timestamp,
 }
 
@@ -56,6 +59,8 @@ impl ClassShares {
         }
         let decay = (-elapsed / AVERAGE_TIME).exp();
         self.recent_bytes = self.recent_bytes.map(|bytes| bytes * decay);
+        let added_time = if self.has_backlog { AVERAGE_TIME * (1.0 - decay) } else { 0.0 };
+        self.recent_backlog_time = self.recent_backlog_time * decay + added_time;
     }
 
     fn select_class(&self, has_video: bool, has_bulk: bool) -> Option<Class> {
@@ -77,8 +82,12 @@ impl ClassShares {
         }
     }
 
-    /// The bytes per second that `class` can expect of `path_rate`.
-    fn get_class_rate(&self, class: Class, path_rate: f64) -> f64 {
+    /// The bytes per second that `class` can expect of a path with the capacity `estimate`.
+    fn get_class_rate(&self, class: Class, estimate: f64) -> f64 {
+        // Calls, the window and a gain under 1 all keep video and bulk below the estimate. Without a
+        // backlog the quotient is infinite or NaN, and `min` returns `estimate`.
+        let path_rate =
+            estimate.min(self.recent_bytes.iter().sum::<f64>() / self.recent_backlog_time);
         let video_rate = if class == Class::Bulk {
             self.recent_bytes[Class::Video as usize] / AVERAGE_TIME
         } else {
@@ -138,7 +147,8 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
 
     /// Returns whether traffic is left waiting.
     pub(super) fn send_elastic_traffic(&mut self, path: usize) -> bool {
-        let has_backlog = self.send_bursts(path) || self.send_test_load(path);
+        self.paths[path].shares.has_backlog = self.send_bursts(path);
+        let has_backlog = self.paths[path].shares.has_backlog || self.send_test_load(path);
         if has_backlog {
             self.timeout = self.timeout.min(self.paths[path].pacer.get_send_time());
         }
@@ -373,6 +383,19 @@ mod tests {
             let bulk_turn_count =
                 shares.recent_bytes[Class::Bulk as usize] as usize / packet_length;
             assert_eq!(bulk_turn_count, 100, "packet_length {packet_length}");
+        }
+    }
+
+    #[test]
+    fn class_rate_is_what_left_during_a_backlog() {
+        for (has_backlog, expected_rate) in [(false, 80_000.0), (true, 10_000.0)] {
+            let mut shares = ClassShares { has_backlog, ..ClassShares::default() };
+            for millis in (0..5000).step_by(10) {
+                shares.update(Timestamp::ZERO + Duration::from_millis(millis));
+                shares.charge_turn(Class::Video, 100);
+            }
+            let rate = shares.get_class_rate(Class::Video, 80_000.0);
+            assert!((rate / expected_rate - 1.0).abs() < 0.02, "{rate} bytes/s");
         }
     }
 
