@@ -185,6 +185,7 @@ fn list_reductions(scenario: &Scenario, family: Family) -> Vec<Scenario> {
         }
     }
     add_candidate(&|candidate| candidate.cross_traffic.clear());
+    add_candidate(&|candidate| candidate.noise = None);
     add_candidate(&|candidate| candidate.links.values_mut().for_each(|link| link.changes.clear()));
     add_candidate(&|candidate| {
         for side in candidate.links.values_mut().flat_map(|link| [&mut link.up, &mut link.down]) {

@@ -93,6 +93,7 @@ pub(super) fn generate_scenario(seed: u64) -> Scenario {
             .add_degradation(0.35, |generator| generator.add_fault(kind, link_count, group_count));
     }
     generator.add_degradation(0.25, Generator::add_store_outage);
+    generator.add_noise();
     let mut scenario = Scenario::parse(&generator.text, Path::new("generated.toml"))
         .expect("the generator writes valid scenarios");
     let end_s = scenario.faults.iter().map(get_end_s).fold(LAST_FAULT_S, f64::max).ceil();
@@ -206,6 +207,17 @@ impl Generator {
         add_line!(self, "hub = '{}'", self.choose(&["index:0", "index:0", "all"]));
         add_line!(self, "for_s = {}", self.draw(0.04, 0.12));
         add_line!(self, "repeat = 12\nevery_s = {}", self.draw(0.15, 0.5));
+    }
+
+    /// Unlike a degradation, noise is also drawn for failover tests: the promise holds on busy hosts.
+    fn add_noise(&mut self) {
+        if self.degradation_rng.random_bool(0.3) {
+            add_line!(
+                self,
+                "[noise]\nlength_factor = {}",
+                self.degradation_rng.random_range(1..=3)
+            );
+        }
     }
 
     fn add_upstream(&mut self) {
