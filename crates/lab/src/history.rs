@@ -368,6 +368,11 @@ pub enum GatewayEvent {
     },
     /// It exited or panicked although no fault or teardown stopped it.
     UnexpectedExit(String),
+    /// The CPU time that the simulator's cost model has charged since the process started.
+    ModelledUsage {
+        /// In microseconds of one core.
+        cpu_micros: u64,
+    },
 }
 
 /// Stream bytes that one end of a session has received since the session started.

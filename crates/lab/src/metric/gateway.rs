@@ -15,7 +15,9 @@ pub(crate) fn get_cores(
 ) -> impl Iterator<Item = f64> {
     run.list_gateways(role).filter_map(move |events| {
         let cpu_micros = sum_increase(events, window, |event| match event {
-            GatewayEvent::Usage { cpu_micros, .. } => Some(*cpu_micros),
+            GatewayEvent::Usage { cpu_micros, .. } | GatewayEvent::ModelledUsage { cpu_micros } => {
+                Some(*cpu_micros)
+            }
             _ => None,
         });
         Some(cpu_micros? / 1e6 / window.get_length())

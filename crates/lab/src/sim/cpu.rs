@@ -44,11 +44,12 @@ pub(super) struct CpuMeter {
     /// The speed relative to one core. With `None`, computation takes no time.
     speed: Option<f64>,
     cost_nanos: u64,
+    total_cost: Duration,
 }
 
 impl CpuMeter {
     pub(super) fn new(speed: Option<f64>) -> Self {
-        Self { speed, cost_nanos: 0 }
+        Self { speed, cost_nanos: 0, total_cost: Duration::ZERO }
     }
 
     pub(super) fn add_work(&mut self, work: Work, count: u64) {
@@ -65,9 +66,15 @@ impl CpuMeter {
         self.speed.map_or(u64::MAX, |speed| time.mul_f64(speed).as_nanos() as u64)
     }
 
+    /// Returns the time that all turns would take on one core, if computation takes time.
+    pub(super) fn get_total_cost(&self) -> Option<Duration> {
+        self.is_limited().then_some(self.total_cost)
+    }
+
     /// Returns the time of the work since the last call.
     pub(super) fn take_time(&mut self) -> Duration {
         let cost = Duration::from_nanos(std::mem::take(&mut self.cost_nanos));
+        self.total_cost += cost;
         self.speed.map_or(Duration::ZERO, |speed| cost.div_f64(speed))
     }
 }

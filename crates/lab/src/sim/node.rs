@@ -217,6 +217,10 @@ impl Node {
     }
 
     pub(super) fn record_counters(&mut self, now: Timestamp) {
+        if let Some(cost) = self.process.as_ref().and_then(|process| process.cpu.get_total_cost()) {
+            let event = GatewayEvent::ModelledUsage { cpu_micros: cost.as_micros() as u64 };
+            self.outbox.records.push(Record::Gateway { time: now, gateway: self.gateway, event });
+        }
         if self.lan.is_some()
             && let Some(status) = self.get_status(now)
         {
