@@ -129,6 +129,19 @@ impl Dialer {
         self.tunnel.as_ref().is_some_and(|tunnel| tunnel.iter_paths().any(|(_, path)| path.is_up()))
     }
 
+    /// Whether a handshake has just completed, so that the first feedback is still on its way.
+    pub(crate) fn is_awaiting_feedback(&self, now: Timestamp) -> bool {
+        now < self.working_at
+    }
+
+    /// Tries the new source port of `socket` at once, if traffic waits for this hub.
+    pub(crate) fn handle_new_port(&mut self, now: Timestamp, socket: usize) {
+        if self.is_urgent {
+            self.retry_at = self.retry_at.min(now);
+            self.get_path_mut(socket).into_iter().for_each(Path::send_ping);
+        }
+    }
+
     /// Whether `packet` carries one of this dialer's key indexes.
     pub(crate) fn is_recipient(&self, packet: &Packet<'_>) -> bool {
         match *packet {

@@ -116,7 +116,17 @@ impl Interfaces {
 
     /// The UDP port of the tunnel socket with index `socket`.
     pub(super) fn get_port(&self, socket: usize) -> u16 {
-        self.port ^ self.uplinks.get(socket).map_or(0, |uplink| (uplink.rebind_count % 128) << 8)
+        self.compute_port(self.uplinks.get(socket).map_or(0, |uplink| uplink.rebind_count))
+    }
+
+    /// Whether `port` is the present or the previous one of the socket with index `socket`.
+    pub(super) fn has_port(&self, socket: usize, port: u16) -> bool {
+        let count = self.uplinks.get(socket).map_or(0, |uplink| uplink.rebind_count);
+        [count, count.saturating_sub(1)].map(|count| self.compute_port(count)).contains(&port)
+    }
+
+    fn compute_port(&self, rebind_count: u16) -> u16 {
+        self.port ^ ((rebind_count % 128) << 8)
     }
 
     /// Sends one packet from the tunnel socket with index `socket`.

@@ -297,7 +297,7 @@ impl Node {
     }
 
     fn is_port_open(&self, socket: usize, packet: &Packet) -> bool {
-        self.process.is_some() && packet.destination.port() == self.interfaces.get_port(socket)
+        self.process.is_some() && self.interfaces.has_port(socket, packet.destination.port())
     }
 
     /// Runs the applications and the process until neither has work at this instant.

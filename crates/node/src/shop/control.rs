@@ -49,9 +49,7 @@ impl Shop {
         {
             self.switch_hub(now, &switch);
         }
-        for uplink in 0..self.identity.metered_sockets.len() {
-            self.rebinding.record_state(now, uplink, self.hubs.has_working_path(uplink));
-        }
+        self.update_source_ports(now);
         self.update_standbys(now);
         self.check_sessions(now);
         self.shares.set_connectors(self.sessions.peers.iter().map(|(_, peer)| peer.id));

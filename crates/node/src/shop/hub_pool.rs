@@ -99,10 +99,6 @@ impl HubPool {
         working.filter_map(move |link| link.find_report(connector))
     }
 
-    pub(super) fn has_working_path(&self, uplink: usize) -> bool {
-        self.links.iter().filter_map(|link| link.dialer.get_path(uplink)).any(|path| path.is_up())
-    }
-
     pub(super) fn find_link(&self, hub: GatewayId) -> Option<&HubLink> {
         self.links.iter().find(|link| link.dialer.hub == hub)
     }
