@@ -12,7 +12,7 @@ mod test_load;
 
 use std::time::Duration;
 
-use nestgate_wire::frame::{MAX_INNER_PACKET, RELAY_OVERHEAD};
+use nestgate_wire::frame::{MAX_INNER_PACKET, MIN_INNER_PACKET, RELAY_OVERHEAD};
 use nestgate_wire::packet::Priority;
 use nestgate_wire::{Class, GatewayId, MAX_PATHS, Routes, Timestamp, encode_record};
 
@@ -233,7 +233,7 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
     /// The largest QUIC packet that `path` carries without fragmentation.
     fn get_packet_size(&self, path: usize) -> usize {
         usize::from(self.paths[path].controller.signal.max_inner_packet)
-            .clamp(1000, MAX_QUIC_PACKET + 1)
+            .clamp(MIN_INNER_PACKET, MAX_QUIC_PACKET + 1)
             - 1
     }
 
@@ -318,7 +318,7 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
     /// Sends every packet that the subflow of `path` and `class` has, and returns their bytes.
     fn flush(&mut self, path: usize, class: Class, content: Content) -> usize {
         let segment_size = self.get_packet_size(path) + 1;
-        // The outer layer halves a packet that only exceeds the path's MTU.
+        // The outer layer fragments a packet that only exceeds the path's MTU.
         let max_length = if content == Content::Chunks { segment_size } else { MAX_INNER_PACKET };
         let sender = &mut self.paths[path];
         let mut bytes = 0;

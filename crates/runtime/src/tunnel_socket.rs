@@ -178,7 +178,8 @@ impl TunnelSockets {
     pub(crate) fn transmit(&mut self, gateway: &mut impl Gateway, registry: &Registry) {
         while let Some(index) = gateway.poll_rebind() {
             for endpoint in &mut self.endpoints[index * 2..][..2] {
-                if endpoint.close() {
+                if endpoint.get_send_socket().is_some() {
+                    endpoint.queues.iter_mut().for_each(ReceiveQueue::retire_socket);
                     tracing::debug!(
                         socket = endpoint.binding.name,
                         "no hub answers; changed the source port"
@@ -287,11 +288,8 @@ impl Endpoint {
         Ok(())
     }
 
-    /// Returns whether it was open.
-    fn close(&mut self) -> bool {
-        self.queues
-            .iter_mut()
-            .fold(false, |was_open, queue| queue.socket.take().is_some() | was_open)
+    fn close(&mut self) {
+        self.queues.iter_mut().for_each(|queue| queue.socket = None);
     }
 
     fn get_send_socket(&self) -> Option<&Socket> {

@@ -3,7 +3,9 @@
 //! It uses no wall time. A replayed initiation gets a response, but its keys take effect only when
 //! a data packet proves that the initiator holds them.
 
-use nestgate_wire::packet::{Checksum, Cookie, MIN_UDP_PAYLOAD, Packet, TAG_LENGTH};
+use nestgate_wire::packet::{
+    Checksum, Cookie, MAX_UDP_PAYLOAD, MIN_UDP_PAYLOAD, Packet, TAG_LENGTH,
+};
 use nestgate_wire::{
     DropCause, PRIORITY_VERSION, Role, SecretKey, VersionRange, decode_record_body, encode_message,
     hash_with_label,
@@ -52,6 +54,13 @@ pub struct SessionKeys {
     pub(crate) receive: PacketKey,
     /// Whether the other side accepts packets that are marked as urgent.
     pub(crate) marks_priority: bool,
+}
+
+impl SessionKeys {
+    /// Whether the other side answers challenges, and joins more than two fragments.
+    pub(crate) fn has_version_3_frames(&self) -> bool {
+        self.local.versions.negotiate_version(self.remote.versions) >= Some(3)
+    }
 }
 
 /// A handshake that waits for its response.
@@ -182,7 +191,7 @@ fn read_parameters(
     state: &mut HandshakeState,
     message: &[u8],
 ) -> Result<HandshakeParameters, DropCause> {
-    let mut payload = [0; MIN_UDP_PAYLOAD];
+    let mut payload = [0; MAX_UDP_PAYLOAD];
     let length = state.read_message(message, &mut payload).map_err(|_| DropCause::Forged)?;
     decode_record_body(&payload[..length]).ok_or(DropCause::Malformed)
 }
@@ -244,6 +253,9 @@ mod tests {
             [(); 2].map(|()| Initiator::new(&shop_key, &responder.public_key, PARAMETERS).unwrap());
         assert_ne!(initiator.message[..32], other.message[..32]);
         assert_eq!(initiator.message.len(), MIN_INITIATION_LENGTH);
+        let mut initiation = Vec::new();
+        initiator.get_packet(&Cookie::default()).encode(&mut initiation);
+        assert!(initiation.len() <= MIN_UDP_PAYLOAD);
         assert!(responder.verify_checksum(&initiator.checksum, &initiator.message));
         let short = &initiator.message[1..];
         assert!(!responder.verify_checksum(&compute_checksum(&responder.public_key, short), short));

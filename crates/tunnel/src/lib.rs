@@ -17,6 +17,7 @@ mod receiver;
 mod replay;
 mod selector;
 mod tunnel;
+mod validation;
 
 pub use arrival::Arrival;
 pub use cipher::has_hardware_aes;

@@ -3,23 +3,44 @@
 use std::time::Duration;
 
 use nestgate_wire::Timestamp;
-use nestgate_wire::packet::MIN_UDP_PAYLOAD;
+use nestgate_wire::frame::HALF_HEADER_LENGTH;
+use nestgate_wire::packet::{DATA_OVERHEAD, MAX_UDP_PAYLOAD, MIN_UDP_PAYLOAD};
 
-/// Unanswered probes after which a size counts as too large (RFC 8899's `MAX_PROBES`).
+/// The size that a new path assumes and then tests (RFC 8899's `BASE_PLPMTU`, as for QUIC).
+const BASE_SIZE: usize = 1200;
+/// What replaces a size that has failed. The second fits the 576 bytes of RFC 791.
+const FALLBACK_SIZES: [usize; 2] = [BASE_SIZE, 548];
+/// The least size toward a peer that joins only two fragments.
+const MIN_HALF_SIZE: usize =
+    (MAX_UDP_PAYLOAD - DATA_OVERHEAD).div_ceil(2) + HALF_HEADER_LENGTH + DATA_OVERHEAD;
+/// Unanswered probes after which a size counts as too large (RFC 8899's `MAX_PROBES`). If a
+/// size up to `BASE_SIZE` is in use, loss is the likelier cause, so more leave in the same time.
 const MAX_PROBES: u8 = 3;
+const MAX_BASE_PROBES: u8 = 5;
 /// The search ends when its bounds are this close.
 const RESOLUTION: usize = 8;
-/// The time until a path below the maximum is searched again.
-const RAISE_INTERVAL: Duration = Duration::from_secs(300);
+/// The time until a path below the maximum is searched again. Below `BASE_SIZE` it starts at the
+/// minimum and doubles, because a period of heavy loss also leads there.
+const MIN_RAISE_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_RAISE_INTERVAL: Duration = Duration::from_secs(300);
 
 pub(crate) struct MtuSearch {
+    floor: usize,
     ceiling: usize,
     confirmed: usize,
     /// The smallest size that is known to be too large.
     too_large: usize,
     probe: Option<Probe>,
     next_probe_at: Timestamp,
+    /// When `too_large` is tested again, and the time from then to the next test.
+    raise_at: Option<Timestamp>,
+    raise_interval: Duration,
     unconfirmed: Option<UnconfirmedPackets>,
+    /// The size of an unreported packet, until one as large is reported.
+    missing_size: Option<usize>,
+    /// The sequence number and size of each probe that no report has covered.
+    unreported_probes: Vec<(u64, usize)>,
+    lost_probe_count: u32,
 }
 
 /// A size under test.
@@ -27,6 +48,18 @@ pub(crate) struct MtuSearch {
 struct Probe {
     size: usize,
     sent_count: u8,
+    max_count: u8,
+}
+
+impl Probe {
+    fn for_larger_size(size: usize) -> Self {
+        Self { size, sent_count: 0, max_count: MAX_PROBES }
+    }
+
+    fn for_present_size(size: usize) -> Self {
+        let max_count = if size > BASE_SIZE { MAX_PROBES } else { MAX_BASE_PROBES };
+        Self { size, sent_count: 0, max_count }
+    }
 }
 
 /// The large packets sent since one of `max_size` was reported.
@@ -36,61 +69,83 @@ struct UnconfirmedPackets {
 }
 
 impl MtuSearch {
-    pub(crate) fn new(ceiling: usize) -> Self {
+    /// `has_fragments` says whether the peer joins more than two fragments.
+    pub(crate) fn new(ceiling: usize, has_fragments: bool) -> Self {
         Self {
+            floor: if has_fragments { MIN_UDP_PAYLOAD } else { MIN_HALF_SIZE },
             ceiling,
-            confirmed: MIN_UDP_PAYLOAD,
+            confirmed: BASE_SIZE,
             too_large: ceiling + 1,
-            probe: None,
+            probe: Some(Probe::for_present_size(BASE_SIZE)),
             next_probe_at: Timestamp::ZERO,
+            raise_at: None,
+            raise_interval: MIN_RAISE_INTERVAL,
             unconfirmed: None,
+            missing_size: None,
+            unreported_probes: Vec::new(),
+            lost_probe_count: 0,
         }
+    }
+
+    /// Discards all results.
+    pub(crate) fn restart(&mut self, ceiling: usize) {
+        *self = Self {
+            floor: self.floor,
+            lost_probe_count: self.lost_probe_count,
+            ..Self::new(ceiling, true)
+        };
     }
 
     pub(crate) fn get_size(&self) -> usize {
         self.confirmed
     }
 
-    pub(crate) fn get_probe_time(&self) -> Timestamp {
-        self.next_probe_at
+    /// Without `can_raise`, only the size in use is tested.
+    pub(crate) fn get_probe_time(&self, can_raise: bool) -> Timestamp {
+        if can_raise || self.probe.is_some() { self.next_probe_at } else { Timestamp::MAX }
     }
 
     /// Returns the size of a probe that is due. Its feedback takes at most `timeout`.
-    pub(crate) fn poll_probe(&mut self, now: Timestamp, timeout: Duration) -> Option<usize> {
+    pub(crate) fn poll_probe(
+        &mut self,
+        now: Timestamp,
+        timeout: Duration,
+        can_raise: bool,
+    ) -> Option<usize> {
         if now < self.next_probe_at {
             return None;
         }
-        if let Some(Probe { size, .. }) = self.probe.take_if(|probe| probe.sent_count == MAX_PROBES)
-        {
-            if size <= self.confirmed {
-                self.confirmed = MIN_UDP_PAYLOAD;
-            }
-            self.too_large = size;
+        if let Some(probe) = self.probe.take_if(|probe| probe.sent_count == probe.max_count) {
+            self.record_failure(probe.size);
         }
-        let size = match self.probe {
-            Some(probe) => probe.size,
-            None if self.confirmed == self.ceiling => {
-                self.next_probe_at = Timestamp::MAX;
-                return None;
-            }
-            None if self.too_large > self.ceiling => self.ceiling,
-            None if self.too_large - self.confirmed > RESOLUTION => {
-                self.confirmed.midpoint(self.too_large)
-            }
-            None => {
-                self.too_large = self.ceiling + 1;
-                self.next_probe_at = now + RAISE_INTERVAL;
-                return None;
-            }
-        };
-        self.probe.get_or_insert(Probe { size, sent_count: 0 }).sent_count += 1;
-        self.next_probe_at = now + timeout;
-        Some(size)
+        if can_raise && self.probe.is_none() {
+            self.probe = self.select_larger_size(now).map(Probe::for_larger_size);
+        }
+        let probe = self.probe.as_mut()?;
+        probe.sent_count += 1;
+        // The probes between the first and the last share one timeout.
+        let max_count = probe.max_count;
+        let divisor = if (2..max_count).contains(&probe.sent_count) { max_count - 2 } else { 1 };
+        self.next_probe_at = now + timeout / divisor.into();
+        Some(probe.size)
+    }
+
+    pub(crate) fn record_sent_probe(&mut self, sequence: u64, size: usize) {
+        self.unreported_probes.push((sequence, size));
+    }
+
+    /// Takes the highest `sequence` and the largest size in a report. Returns the number of all
+    /// lost probes, modulo 2^32. Their loss says nothing about smaller packets.
+    pub(crate) fn count_lost_probes(&mut self, sequence: u64, max_size: usize) -> u32 {
+        let reported = self.unreported_probes.extract_if(.., |probe| probe.0 <= sequence);
+        let lost_count = reported.filter(|probe| probe.1 > max_size).count();
+        self.lost_probe_count = self.lost_probe_count.wrapping_add(lost_count as u32);
+        self.lost_probe_count
     }
 
     /// Records a sent packet that is no probe.
     pub(crate) fn record_sent(&mut self, now: Timestamp, size: usize) {
-        if size > MIN_UDP_PAYLOAD {
+        if size > self.floor {
             let unconfirmed = self
                 .unconfirmed
                 .get_or_insert(UnconfirmedPackets { max_size: size, first_sent_at: now });
@@ -98,24 +153,65 @@ impl MtuSearch {
         }
     }
 
-    /// Takes the largest size in a report. If large packets stay unreported for `timeout` while
-    /// small ones pass, the confirmed size is tested again.
+    /// Takes the largest size in a report. If large packets stay unreported for two timeouts while
+    /// small ones pass, the confirmed size is tested again. For packets under three quarters of
+    /// that size, which can be rare, it must happen twice.
     pub(crate) fn handle_feedback(&mut self, now: Timestamp, max_size: usize, timeout: Duration) {
         if let Some(Probe { size, .. }) = self.probe.take_if(|probe| max_size >= probe.size) {
             self.confirmed = self.confirmed.max(size);
+            if size == self.too_large {
+                self.too_large = self.ceiling + 1;
+            }
             self.next_probe_at = now;
         }
+        self.missing_size.take_if(|size| max_size >= *size);
         self.unconfirmed.take_if(|unconfirmed| max_size >= unconfirmed.max_size);
-        if self
-            .unconfirmed
-            .take_if(|unconfirmed| now - unconfirmed.first_sent_at > 2 * timeout)
-            .is_some()
+        let missing = self.unconfirmed.take_if(|it| now - it.first_sent_at > 2 * timeout);
+        // A packet from before a fall of the MTU says nothing about the present size.
+        if let Some(size) = missing.map(|it| it.max_size).filter(|&size| size <= self.confirmed)
+            && (self.missing_size.replace(size).is_some() || 4 * size > 3 * self.confirmed)
             && self.probe.is_none_or(|probe| probe.size > self.confirmed)
-            && self.confirmed > MIN_UDP_PAYLOAD
         {
-            self.probe = Some(Probe { size: self.confirmed, sent_count: 0 });
+            self.probe = Some(Probe::for_present_size(self.confirmed));
             self.next_probe_at = now;
         }
+    }
+
+    fn record_failure(&mut self, size: usize) {
+        self.too_large = size;
+        if size <= self.confirmed {
+            let fallback = FALLBACK_SIZES.into_iter().find(|it| (self.floor..size).contains(it));
+            self.confirmed = fallback.unwrap_or(self.floor);
+            self.probe = fallback.map(Probe::for_present_size);
+        } else if size == self.ceiling {
+            // The MTU may have fallen since the latest test.
+            self.probe = Some(Probe::for_present_size(self.confirmed));
+        }
+    }
+
+    /// Returns the next size of the search, or sets the time of the next search.
+    fn select_larger_size(&mut self, now: Timestamp) -> Option<usize> {
+        if self.confirmed < self.ceiling && self.too_large > self.ceiling {
+            return Some(self.ceiling);
+        }
+        if self.too_large - self.confirmed > RESOLUTION {
+            return Some(self.confirmed.midpoint(self.too_large));
+        }
+        if self.confirmed >= BASE_SIZE {
+            self.raise_interval = MIN_RAISE_INTERVAL;
+        }
+        if self.confirmed == self.ceiling {
+            (self.raise_at, self.next_probe_at) = (None, Timestamp::MAX);
+            return None;
+        }
+        if self.raise_at.take_if(|at| now >= *at).is_some() {
+            self.raise_interval = (2 * self.raise_interval).min(MAX_RAISE_INTERVAL);
+            return Some(self.too_large);
+        }
+        let is_small = self.confirmed < BASE_SIZE;
+        let raise_at = now + if is_small { self.raise_interval } else { MAX_RAISE_INTERVAL };
+        self.next_probe_at = *self.raise_at.insert(raise_at.min(self.raise_at.unwrap_or(raise_at)));
+        None
     }
 }
 
@@ -125,22 +221,56 @@ mod tests {
 
     const TIMEOUT: Duration = Duration::from_millis(50);
 
-    fn run_path(search: &mut MtuSearch, now: &mut Timestamp, limit: usize, duration_s: u32) {
-        for _ in 0..duration_s * 20 {
-            let sizes = [search.poll_probe(*now, TIMEOUT).unwrap_or(0), search.get_size(), 100];
-            search.record_sent(*now, search.get_size());
+    /// Returns the number of probes. A path that `has_traffic` sends packets of its full size.
+    fn run_path(
+        search: &mut MtuSearch,
+        now: &mut Timestamp,
+        (limit, duration_s): (usize, u32),
+        has_traffic: bool,
+    ) -> usize {
+        let probes = (0..duration_s * 20).filter_map(|_| {
+            let probe = search.poll_probe(*now, TIMEOUT, has_traffic);
+            let size = if has_traffic { search.get_size() } else { 0 };
+            search.record_sent(*now, size);
             *now += TIMEOUT;
-            let max_size = sizes.into_iter().filter(|&size| size <= limit).max().unwrap();
-            search.handle_feedback(*now, max_size, TIMEOUT);
-        }
+            let sizes = [size, 100].into_iter().chain(probe);
+            search.handle_feedback(*now, sizes.filter(|&it| it <= limit).max().unwrap(), TIMEOUT);
+            probe
+        });
+        probes.count()
     }
 
     #[test]
     fn search_follows_a_black_hole_and_its_repair() {
-        let (mut search, mut now) = (MtuSearch::new(1472), Timestamp::ZERO);
-        for (limit, duration_s) in [(1464, 2), (1252, 3), (1472, 310)] {
-            run_path(&mut search, &mut now, limit, duration_s);
+        let (mut search, mut now) = (MtuSearch::new(1472, true), Timestamp::ZERO);
+        let steps = [(1464, 2), (1252, 3), (1472, 310), (1172, 3), (228, 3), (600, 10), (1472, 20)];
+        for (limit, duration_s) in steps {
+            run_path(&mut search, &mut now, (limit, duration_s), true);
             assert!((limit - RESOLUTION..=limit).contains(&search.get_size()), "limit {limit}");
+        }
+    }
+
+    #[test]
+    fn only_probes_above_the_reported_size_count_as_lost() {
+        let mut search = MtuSearch::new(1472, true);
+        for (sequence, size) in [(2, 1472), (4, 1472), (6, 1336)] {
+            search.record_sent_probe(sequence, size);
+        }
+        let reports = [(1, 100), (3, 100), (6, 1336), (9, 100)];
+        assert_eq!(reports.map(|(it, size)| search.count_lost_probes(it, size)), [0, 1, 2, 2]);
+    }
+
+    #[test]
+    fn idle_path_only_finds_a_size_that_its_peer_can_join() {
+        for (limit, has_fragments, expected) in [
+            (1472, true, (1200, 1)),
+            (1172, true, (548, 6)),
+            (300, true, (228, 10)),
+            (300, false, (756, 5)),
+        ] {
+            let (mut search, mut now) = (MtuSearch::new(1472, has_fragments), Timestamp::ZERO);
+            let probe_count = run_path(&mut search, &mut now, (limit, 600), false);
+            assert_eq!((search.get_size(), probe_count), expected);
         }
     }
 }

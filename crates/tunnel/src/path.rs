@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use nestgate_wire::frame::{Feedback, Frame, RELAY_HEADER_LENGTH, RelayHeader};
+use nestgate_wire::frame::{Feedback, Frame, RELAY_HEADER_LENGTH, RelayHeader, Token};
 use nestgate_wire::packet::{DATA_OVERHEAD, DataHeader, MAX_UDP_PAYLOAD, Packet, Priority};
 use nestgate_wire::{DropCause, PathSignal, Timestamp, prefetch_value};
 
@@ -18,6 +18,7 @@ use crate::queue::{ClassQueues, FrameClass};
 use crate::receiver::FeedbackCollector;
 use crate::replay::{ReplayWindow, expand_counter};
 use crate::tunnel::{Batch, TunnelKind};
+use crate::validation::{CHALLENGE_SIZE, Validation};
 
 /// A path counts as carrying real-time traffic for this long after such a packet. A silent call
 /// sends one every 400 ms.
@@ -45,8 +46,12 @@ pub struct PathAddress {
 
 impl PathAddress {
     /// Bytes of IP and UDP headers.
-    fn get_header_length(&self) -> usize {
+    pub(crate) fn get_header_length(&self) -> usize {
         if self.remote.ip().to_canonical().is_ipv4() { 28 } else { 48 }
+    }
+
+    fn get_max_payload(&self) -> usize {
+        MAX_UDP_PAYLOAD + 28 - self.get_header_length()
     }
 }
 
@@ -67,6 +72,8 @@ pub struct Path {
     index: usize,
     kind: TunnelKind,
     address: PathAddress,
+    /// Present until the peer has proved that it receives at `address`.
+    validation: Option<Box<Validation>>,
     /// One per priority, because any number of elastic packets can wait behind an urgent one.
     pub(crate) replay: [ReplayWindow; 2],
     gaps: OpenGaps,
@@ -85,7 +92,7 @@ pub struct Path {
     reported_sequence: u64,
     /// Whether a queued urgent frame needs feedback. Every elastic one does.
     is_eliciting: bool,
-    /// Whether an inner packet has been queued. Until then the MTU is not probed.
+    /// Whether an inner packet has been queued. Until then the MTU is not raised.
     has_relayed: bool,
     probe_size: Option<usize>,
     realtime_until: Timestamp,
@@ -100,12 +107,14 @@ impl Path {
         index: usize,
         kind: TunnelKind,
         address: PathAddress,
+        keys: &SessionKeys,
     ) -> Self {
         Self {
             is_metered: false,
             index,
             kind,
             address,
+            validation: None,
             replay: [(); 2].map(|()| ReplayWindow::new()),
             gaps: OpenGaps::default(),
             collector: FeedbackCollector::default(),
@@ -113,7 +122,7 @@ impl Path {
             arrivals: ArrivalFilter::default(),
             estimator: Estimator::default(),
             liveness: Liveness::new(now),
-            mtu: MtuSearch::new(MAX_UDP_PAYLOAD + 28 - address.get_header_length()),
+            mtu: MtuSearch::new(address.get_max_payload(), keys.has_version_3_frames()),
             queues: ClassQueues::new(kind),
             send_at: [Timestamp::MAX; 2],
             check_at: Timestamp::ZERO,
@@ -288,10 +297,39 @@ impl Path {
 
     pub(crate) fn set_address(&mut self, address: PathAddress) {
         if address.get_header_length() != self.address.get_header_length() {
-            self.mtu = MtuSearch::new(MAX_UDP_PAYLOAD + 28 - address.get_header_length());
+            self.mtu.restart(address.get_max_payload());
             self.update_check_time();
         }
         self.address = address;
+    }
+
+    /// Limits what the present address gets, unless it is the validated one. `previous` is `None`
+    /// on a new path.
+    pub(crate) fn start_validation(&mut self, previous: Option<PathAddress>) {
+        let fallback = self.validation.take().map_or(previous, |validation| validation.fallback);
+        if fallback.is_none_or(|fallback| fallback.remote != self.address.remote) {
+            self.validation = Some(Box::new(Validation::new(fallback, previous.is_none())));
+        }
+        self.update_check_time();
+    }
+
+    /// Records the `source` of an authenticated packet of `size` bytes.
+    pub(crate) fn record_source(
+        &mut self,
+        now: Timestamp,
+        source: Option<PathAddress>,
+        size: usize,
+    ) {
+        if let Some(validation) = &mut self.validation
+            && source == Some(self.address)
+        {
+            validation.record_packet(now, self.address, size, self.liveness.get_timeout() / 2);
+        }
+    }
+
+    pub(crate) fn handle_challenge_response(&mut self, token: Token) {
+        self.validation.take_if(|validation| validation.token == token);
+        self.update_check_time();
     }
 
     pub(crate) fn record_relay(&mut self, now: Timestamp, header: RelayHeader) {
@@ -352,7 +390,9 @@ impl Path {
         }
         self.reported_sequence = sequence;
         prefetch_value(&self.estimator);
-        self.estimator.handle_feedback(now, feedback, delay);
+        let lost_probe_count = self.mtu.count_lost_probes(sequence, feedback.max_size.into());
+        let packet_count = feedback.packet_count.wrapping_add(lost_probe_count);
+        self.estimator.handle_feedback(now, Feedback { packet_count, ..feedback }, delay);
         self.collector.set_base_rtt(self.get_base_rtt());
         if !self.is_up() {
             self.estimator.clear_loss();
@@ -392,7 +432,8 @@ impl Path {
             }
         }
         if self.can_probe_mtu() && self.probe_size.is_none() {
-            self.probe_size = self.mtu.poll_probe(now, self.liveness.get_timeout());
+            self.probe_size =
+                self.mtu.poll_probe(now, self.liveness.get_timeout(), self.has_relayed);
             if self.probe_size.is_some() {
                 // The ping shows that the path works, also if the probe is too large.
                 self.send_ping();
@@ -404,6 +445,9 @@ impl Path {
 
     /// When the path's next timer expires.
     pub fn poll_timeout(&self) -> Timestamp {
+        if self.validation.as_ref().is_some_and(|validation| validation.has_packets()) {
+            return Timestamp::ZERO;
+        }
         self.send_at
             .into_iter()
             .fold(self.collector.get_deadline().min(self.check_at), Timestamp::min)
@@ -411,6 +455,37 @@ impl Path {
 
     /// Appends the next batch of `priority`. No packet or batch holds both priorities.
     pub(crate) fn poll_transmit(
+        &mut self,
+        now: Timestamp,
+        priority: Priority,
+        keys: &SessionKeys,
+        buffer: &mut Vec<u8>,
+    ) -> Option<Batch> {
+        if let Some(token) = self.validation.as_mut().and_then(|it| it.poll_challenge()) {
+            self.write_packet(
+                now,
+                keys,
+                CHALLENGE_SIZE,
+                PacketKind::Urgent,
+                buffer,
+                |_, buffer| Frame::Challenge(token).encode(buffer),
+            );
+            let (address, length) = (self.address, CHALLENGE_SIZE);
+            return Some(Batch { address, length, segment_size: length });
+        }
+        loop {
+            if let Some(copy) = self.validation.as_mut().and_then(|it| it.poll_copy(buffer)) {
+                return Some(copy);
+            }
+            let batch = self.write_batch(now, priority, keys, buffer)?;
+            let Some(validation) = &mut self.validation else { return Some(batch) };
+            if let Some(batch) = validation.redirect_batch(batch, buffer) {
+                return Some(batch);
+            }
+        }
+    }
+
+    fn write_batch(
         &mut self,
         now: Timestamp,
         priority: Priority,
@@ -432,6 +507,7 @@ impl Path {
             let size = self.probe_size.take_if(|_| priority == Priority::Urgent)?;
             let frames = |_: &mut ClassQueues, buffer: &mut Vec<u8>| Frame::Ping.encode(buffer);
             self.write_packet(now, keys, size, PacketKind::Urgent, buffer, frames);
+            self.mtu.record_sent_probe(self.sent_sequence, size);
             size
         } else {
             self.write_queued_packets(now, priority, keys, buffer)
@@ -506,22 +582,25 @@ impl Path {
         self.sent_bytes += (size + self.address.get_header_length()) as u64;
     }
 
-    /// Queues a ping or feedback.
-    fn push_signalling(&mut self, frame: &Frame<'_>) {
+    /// Queues one of the tunnel's own frames.
+    pub(crate) fn push_signalling(&mut self, frame: &Frame<'_>) {
         self.send_at[Priority::Urgent as usize] = Timestamp::ZERO;
         // A full queue already holds packets that serve the same purpose.
         let _ = self.queues.push(FrameClass::Urgent, frame, self.get_frame_capacity());
     }
 
     fn update_check_time(&mut self) {
-        let probe_at =
-            if self.can_probe_mtu() { self.mtu.get_probe_time() } else { Timestamp::MAX };
+        let probe_at = if self.can_probe_mtu() {
+            self.mtu.get_probe_time(self.has_relayed)
+        } else {
+            Timestamp::MAX
+        };
         self.check_at =
             self.liveness.get_deadline().min(self.liveness.get_ping_time()).min(probe_at);
     }
 
     fn can_probe_mtu(&self) -> bool {
-        self.has_relayed && self.is_up()
+        self.is_up() && self.validation.is_none()
     }
 
     fn get_frame_capacity(&self) -> usize {

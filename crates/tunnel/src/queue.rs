@@ -3,7 +3,9 @@
 use std::cell::RefCell;
 use std::ops::Range;
 
-use nestgate_wire::frame::{FRAGMENT_HEADER_LENGTH, Frame, RelayHeader};
+use nestgate_wire::frame::{
+    FRAGMENT_HEADER_LENGTH, FragmentHeader, Frame, HALF_HEADER_LENGTH, RelayHeader,
+};
 use nestgate_wire::packet::{MAX_BATCH_PACKETS, Priority};
 use nestgate_wire::{Class, DropCause, prefetch_value};
 
@@ -98,7 +100,7 @@ impl ClassQueues {
         self.queues[get_class_range(priority)].iter().any(Option::is_some)
     }
 
-    /// Queues a frame, in two fragments if it exceeds `capacity`, the frame bytes of one packet.
+    /// Queues a frame, in equal fragments if it exceeds `capacity`, the frame bytes of one packet.
     pub(crate) fn push(
         &mut self,
         class: FrameClass,
@@ -124,12 +126,18 @@ impl ClassQueues {
             return Ok(());
         }
         let encoded = queue.bytes.split_off(start);
-        let (first, second) = encoded.split_at(length.div_ceil(2));
+        let count = if length.div_ceil(2) + HALF_HEADER_LENGTH <= capacity {
+            2
+        } else {
+            length.div_ceil(capacity - FRAGMENT_HEADER_LENGTH)
+        };
         let id = self.next_fragment_id;
         self.next_fragment_id = id.wrapping_add(1);
-        for (last, payload) in [(false, first), (true, second)] {
-            Frame::Fragment { id, last, payload }.encode(&mut queue.bytes);
-            queue.lengths.push((FRAGMENT_HEADER_LENGTH + payload.len()) as u16);
+        for (index, payload) in (0..).zip(encoded.chunks(length.div_ceil(count))) {
+            let start = queue.bytes.len();
+            let header = FragmentHeader { id, index, count: count as u8 };
+            Frame::Fragment(header, payload).encode(&mut queue.bytes);
+            queue.lengths.push((queue.bytes.len() - start) as u16);
         }
         Ok(())
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use nestgate_wire::frame::{Frame, RELAY_OVERHEAD, RelayHeader};
 use nestgate_wire::packet::{DataHeader, Priority};
-use nestgate_wire::{DropCause, MAX_PATHS, PathSignal, Timestamp, prefetch_value};
+use nestgate_wire::{DropCause, MAX_PATHS, PathSignal, Role, Timestamp, prefetch_value};
 
 use crate::arrival::Arrival;
 use crate::handshake::{HandshakeParameters, SessionKeys};
@@ -101,9 +101,25 @@ impl Tunnel {
         address: PathAddress,
     ) -> &mut Path {
         let path = self.paths[index]
-            .get_or_insert_with(|| Box::new(Path::new(now, index, self.kind, address)));
+            .get_or_insert_with(|| Box::new(Path::new(now, index, self.kind, address, &self.keys)));
         path.set_address(address);
         path
+    }
+
+    /// Moves the path with `index` to the `source` of its newest packet. A hub validates a shop's.
+    fn follow_source(&mut self, now: Timestamp, index: usize, source: PathAddress) {
+        let previous = self.get_path(index).map(Path::get_address);
+        if previous == Some(source) {
+            return;
+        }
+        let needs_validation = self.kind == TunnelKind::Uplinks
+            && self.keys.local.role == Role::Hub
+            && self.keys.has_version_3_frames()
+            && previous.is_none_or(|previous| previous.remote != source.remote);
+        let path = self.set_path_address(now, index, source);
+        if needs_validation {
+            path.start_validation(previous);
+        }
     }
 
     /// The path with `index`.
@@ -195,10 +211,11 @@ impl Tunnel {
         let plaintext = keys.receive.open(header, sequence, packet)?;
         let (timestamp, frames) = plaintext.split_first_chunk().ok_or(DropCause::Malformed)?;
         let sent_micros = u32::from_be_bytes(*timestamp);
-        let path = match source {
-            Some(address) if sequence > highest => self.set_path_address(now, header.path, address),
-            _ => self.get_path_mut(header.path).ok_or(DropCause::NoRoute)?,
-        };
+        if let Some(source) = source.filter(|_| sequence > highest) {
+            self.follow_source(now, header.path, source);
+        }
+        let path = self.get_path_mut(header.path).ok_or(DropCause::NoRoute)?;
+        path.record_source(now, source, size);
         let (arrived_at, delay) =
             path.record_packet(now, arrival, (header.priority, sequence), sent_micros, size);
         let mut has_feedback = false;
@@ -270,9 +287,11 @@ fn handle_frames(
                     deliver(Received::Signal(path.get_sampled_signal(now)));
                 }
             }
-            Frame::Fragment { id, last, payload } => {
+            Frame::Challenge(token) => path.push_signalling(&Frame::ChallengeResponse(token)),
+            Frame::ChallengeResponse(token) => path.handle_challenge_response(token),
+            Frame::Fragment(header, payload) => {
                 path.collector.record_frame(arrived_at, 0);
-                if let Some(whole) = path.fragments.insert(id, last, payload) {
+                if let Some(whole) = path.fragments.insert(header, payload) {
                     let frame = Frame::parse(&mut &whole[..])?.ok_or(DropCause::Malformed)?;
                     deliver_payload(arrived_at, path, frame, deliver)?;
                 }
@@ -302,9 +321,11 @@ fn deliver_payload(
             deliver(Received::Relay(header, packet));
         }
         Frame::Unknown { .. } => path.collector.record_frame(arrived_at, 0),
-        Frame::Ping | Frame::Feedback(_) | Frame::Fragment { .. } => {
-            return Err(DropCause::Malformed);
-        }
+        Frame::Ping
+        | Frame::Feedback(_)
+        | Frame::Fragment(..)
+        | Frame::Challenge(_)
+        | Frame::ChallengeResponse(_) => return Err(DropCause::Malformed),
     }
     Ok(())
 }

@@ -2,13 +2,22 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::packet::{DATA_OVERHEAD, MAX_UDP_PAYLOAD};
+use crate::packet::{DATA_OVERHEAD, MAX_UDP_PAYLOAD, MIN_UDP_PAYLOAD};
 use crate::{Class, DropCause, GatewayId, encode_record, split_record};
 
 /// Bytes of a relay frame before its payload.
 pub const RELAY_HEADER_LENGTH: usize = 7;
-/// Bytes of a fragment frame before its payload.
-pub const FRAGMENT_HEADER_LENGTH: usize = 5;
+/// Bytes before the payload of a fragment frame: of one of two halves, and of any other.
+pub const HALF_HEADER_LENGTH: usize = 5;
+/// See [`HALF_HEADER_LENGTH`].
+pub const FRAGMENT_HEADER_LENGTH: usize = 7;
+/// The fragments of the largest frame on a path with the least MTU.
+const MAX_FRAGMENT_COUNT: usize = (MAX_UDP_PAYLOAD - DATA_OVERHEAD)
+    .div_ceil(MIN_UDP_PAYLOAD - DATA_OVERHEAD - FRAGMENT_HEADER_LENGTH);
+/// Bytes of a challenge frame.
+pub const CHALLENGE_LENGTH: usize = 3 + size_of::<Token>();
+/// The largest inner packet that every path carries without fragmentation.
+pub const MIN_INNER_PACKET: usize = MIN_UDP_PAYLOAD - DATA_OVERHEAD - RELAY_HEADER_LENGTH;
 /// The largest payload of a relay or message frame.
 pub const MAX_INNER_PACKET: usize = MAX_UDP_PAYLOAD - DATA_OVERHEAD - RELAY_HEADER_LENGTH;
 /// Bytes that IPv4, UDP and the outer layer add to an inner packet that travels alone.
@@ -18,10 +27,17 @@ const PADDING: u8 = 0;
 const PING: u8 = 1;
 const FEEDBACK: u8 = 2;
 const MESSAGE: u8 = 3;
-const FIRST_FRAGMENT: u8 = 4;
-const LAST_FRAGMENT: u8 = 5;
+const FIRST_HALF: u8 = 4;
+const LAST_HALF: u8 = 5;
+/// From protocol version 3 on.
+const FRAGMENT: u8 = 6;
+const CHALLENGE: u8 = 7;
+const CHALLENGE_RESPONSE: u8 = 8;
 /// The low six bits hold the deferrable flag, the real-time flag, the class and the path.
 const RELAY: u8 = 0x80;
+
+/// The random bytes of a challenge.
+pub type Token = [u8; 8];
 
 /// One frame. A zero byte starts padding, which extends to the end of the packet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,15 +48,12 @@ pub enum Frame<'a> {
     Feedback(Feedback),
     /// An unreliable message between the two ends of the tunnel.
     Message(&'a [u8]),
-    /// One half of an encoded frame that exceeds the path's MTU.
-    Fragment {
-        /// Equal in both halves.
-        id: u16,
-        /// Whether this is the second half.
-        last: bool,
-        /// The bytes of the half.
-        payload: &'a [u8],
-    },
+    /// A part of an encoded frame that exceeds the path's MTU.
+    Fragment(FragmentHeader, &'a [u8]),
+    /// Asks for a proof that the peer receives at this packet's destination.
+    Challenge(Token),
+    /// That proof.
+    ChallengeResponse(Token),
     /// An inner packet.
     Relay(RelayHeader, &'a [u8]),
     /// A frame of a later release, which the receiver skips.
@@ -50,6 +63,17 @@ pub enum Frame<'a> {
         /// The bytes after the length.
         payload: &'a [u8],
     },
+}
+
+/// The position of a fragment in its frame.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FragmentHeader {
+    /// Equal in all fragments of a frame.
+    pub id: u16,
+    /// Less than `count`.
+    pub index: u8,
+    /// The number of the frame's fragments. Protocol version 2 knows only two halves.
+    pub count: u8,
 }
 
 /// What a hub needs to forward an inner packet.
@@ -109,7 +133,7 @@ impl<'a> Frame<'a> {
 
     /// Appends the frame. Payloads are at most [`MAX_INNER_PACKET`] bytes.
     pub fn encode(&self, buffer: &mut Vec<u8>) {
-        let payload = match *self {
+        let payload: &[u8] = match *self {
             Self::Ping => return buffer.push(PING),
             Self::Feedback(feedback) => {
                 buffer.push(FEEDBACK);
@@ -123,10 +147,22 @@ impl<'a> Frame<'a> {
                 buffer.push(kind);
                 payload
             }
-            Self::Fragment { id, last, payload } => {
-                buffer.push(if last { LAST_FRAGMENT } else { FIRST_FRAGMENT });
+            Self::Fragment(FragmentHeader { id, index, count: 2 }, payload) => {
+                buffer.push(FIRST_HALF + index);
                 buffer.extend(id.to_be_bytes());
                 payload
+            }
+            Self::Fragment(FragmentHeader { id, index, count }, payload) => {
+                buffer.push(FRAGMENT);
+                &[&id.to_be_bytes(), &[index, count], payload].concat()
+            }
+            Self::Challenge(ref token) => {
+                buffer.push(CHALLENGE);
+                token
+            }
+            Self::ChallengeResponse(ref token) => {
+                buffer.push(CHALLENGE_RESPONSE);
+                token
             }
             Self::Relay(RelayHeader { peer, path, class, realtime, deferrable }, payload) => {
                 let flags = u8::from(deferrable) << 5 | u8::from(realtime) << 4;
@@ -149,10 +185,11 @@ impl<'a> Frame<'a> {
             [MESSAGE, ref rest @ ..] => {
                 split_payload(rest).map(|(payload, rest)| (Self::Message(payload), rest))
             }
-            [kind @ (FIRST_FRAGMENT | LAST_FRAGMENT), a, b, ref rest @ ..] => {
+            [kind @ (FIRST_HALF | LAST_HALF), a, b, ref rest @ ..] => {
                 let (payload, rest) = split_payload(rest)?;
                 let id = u16::from_be_bytes([a, b]);
-                Some((Self::Fragment { id, last: kind == LAST_FRAGMENT, payload }, rest))
+                let header = FragmentHeader { id, index: kind - FIRST_HALF, count: 2 };
+                Some((Self::Fragment(header, payload), rest))
             }
             [kind @ RELAY..=0xbf, a, b, c, d, ref rest @ ..] => {
                 let (payload, rest) = split_payload(rest)?;
@@ -166,7 +203,20 @@ impl<'a> Frame<'a> {
                 Some((Self::Relay(header, payload), rest))
             }
             [kind, ref rest @ ..] => {
-                split_payload(rest).map(|(payload, rest)| (Self::Unknown { kind, payload }, rest))
+                let (payload, rest) = split_payload(rest)?;
+                let frame = match kind {
+                    FRAGMENT => {
+                        let (&[a, b, index, count], payload) = payload.split_first_chunk()?;
+                        let header =
+                            FragmentHeader { id: u16::from_be_bytes([a, b]), index, count };
+                        let is_valid = index < count && usize::from(count) <= MAX_FRAGMENT_COUNT;
+                        is_valid.then_some(Self::Fragment(header, payload))?
+                    }
+                    CHALLENGE => Self::Challenge(payload.try_into().ok()?),
+                    CHALLENGE_RESPONSE => Self::ChallengeResponse(payload.try_into().ok()?),
+                    _ => Self::Unknown { kind, payload },
+                };
+                Some((frame, rest))
             }
             [] => None,
         }
@@ -196,7 +246,10 @@ mod tests {
             Frame::Feedback(Feedback { large_delays: Some((-3, 4)), ..Feedback::default() }),
             Frame::Message(b"message"),
             Frame::Unknown { kind: 0x7f, payload: b"later" },
-            Frame::Fragment { id: 9, last: true, payload: b"half" },
+            Frame::Fragment(FragmentHeader { id: 9, index: 1, count: 2 }, b"half"),
+            Frame::Fragment(FragmentHeader { id: 9, index: 7, count: 8 }, b"part"),
+            Frame::Challenge(*b"question"),
+            Frame::ChallengeResponse(*b"response"),
             Frame::Relay(header, b"inner"),
         ] {
             let mut bytes = Vec::new();

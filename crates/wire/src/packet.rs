@@ -8,8 +8,9 @@ pub const DATA_HEADER_LENGTH: usize = 9;
 pub const TAG_LENGTH: usize = 16;
 /// Bytes of a data packet that are not frames: the header, the timestamp and the tag.
 pub const DATA_OVERHEAD: usize = DATA_HEADER_LENGTH + 4 + TAG_LENGTH;
-/// The UDP payload size that every path must carry, as for QUIC (RFC 9000, section 14).
-pub const MIN_UDP_PAYLOAD: usize = 1200;
+/// The UDP payload size that every path must carry: that of a 256-byte IPv4 packet. A handshake
+/// packet fits it.
+pub const MIN_UDP_PAYLOAD: usize = 228;
 /// The UDP payload size of a 1,500-byte IPv4 packet.
 pub const MAX_UDP_PAYLOAD: usize = 1472;
 /// The most packets that are sent in one go: 64 KB at full size, the limit of UDP GSO.

@@ -137,7 +137,7 @@ impl Generator {
         add_line!(self, "[link.link{index}]\nkind = '{kind}'");
         add_line!(self, "base_rtt_ms = {}", self.draw(min_rtt_ms, max_rtt_ms));
         add_line!(self, "up_share = {}", self.choose(&[0.5, 0.5, 0.15, 0.85]));
-        add_line!(self, "mtu = {}", self.choose(&[1500, 1500, 1492, 1400, 1280]));
+        add_line!(self, "mtu = {}", self.choose(&[1500, 1500, 1500, 1492, 1400, 1280, 1200, 576]));
         add_line!(self, "metered = {}", self.rng.random_bool(0.1));
         if self.rng.random_bool(0.4) {
             add_line!(self, "nat_idle_s = {}", self.choose(&[20, 30]));
@@ -169,7 +169,7 @@ impl Generator {
                 ("base_rtt_ms", 10.0, 600.0),
                 ("up_share", 0.1, 0.9),
                 ("loss_pct", 0.1, 5.0),
-                ("mtu", 1280.0, 1500.0),
+                ("mtu", 576.0, 1500.0),
             ]);
             let value = self.draw(min, max);
             add_line!(self, "{key} = {}", if key == "mtu" { value.round() } else { value });

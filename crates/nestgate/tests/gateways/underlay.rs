@@ -51,13 +51,27 @@ fn shop_changes_source_ports_that_the_carrier_drops() {
     });
     network.internet.run_script(
         "nft 'flush chain inet carrier learn
-            add rule inet carrier learn iifname { fiber-1, lte-1 } udp sport @ports drop'",
+            add rule inet carrier learn iifname { fiber-1, lte-1 } udp sport @ports counter drop'",
     );
     let started_at = Instant::now();
     exchange_bytes(&client, &server, 300);
     let stall = started_at.elapsed();
-    assert!((1.0..5.0).contains(&stall.as_secs_f64()), "{stall:?}");
+    assert!(stall < Duration::from_secs(2), "{stall:?}");
     println!("stall: {stall:?}");
+    let rules = network.internet.run_script("nft list chain inet carrier learn");
+    assert!(!rules.contains("packets 0 "), "{rules}");
+}
+
+#[test]
+fn uplinks_with_a_small_mtu_carry_streams() {
+    let network = Network::start(PoolRoute::Static(0));
+    for mtu in [1200, 576, 296] {
+        let (client, server) = network.open_stream(0, 0);
+        let set_mtu = |names| format!("for name in {names}; do ip link set $name mtu {mtu}; done");
+        network.internet.run_script(&set_mtu("fiber-1 lte-1"));
+        network.shops[0].run_script(&set_mtu("fiber lte"));
+        exchange_bytes(&client, &server, 1_000_000);
+    }
 }
 
 #[test]

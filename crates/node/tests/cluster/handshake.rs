@@ -4,7 +4,9 @@ use nestgate_tunnel::{HandshakeParameters, Initiator};
 use nestgate_wire::packet::Packet as WirePacket;
 use nestgate_wire::{Role, Transport, VersionRange, hash_with_label};
 
-use crate::network::{HUB, NEIGHBOR, Network, Packet, SHOP, STRANGER, create_key, get_address};
+use crate::network::{
+    CONNECTORS, HUB, NEIGHBOR, Network, Packet, SHOP, STRANGER, create_key, get_address,
+};
 
 /// Sends a valid initiation of the shop from the address of `source`.
 pub(crate) fn send_initiation(
@@ -84,4 +86,19 @@ fn shop_connects_within_a_second_during_a_flood_of_initiations() {
         let result = network.open_flow(STRANGER, Transport::Tcp, "10.0.5.9:4000", "172.16.1.9:80");
         assert!(result.is_ok(), "{result:?} with is_spoofed = {is_spoofed}");
     }
+}
+
+#[test]
+fn forged_source_address_neither_diverts_a_download_nor_amplifies_packets() {
+    let mut network = Network::new();
+    network.open_flow(CONNECTORS[0], Transport::Tcp, "172.16.1.1:80", "10.0.3.1:80").unwrap();
+    network.run_for(2.0);
+    let count_read_bytes = |network: &Network| network.sum_flows(SHOP, |flow| flow.read_bytes);
+    let initial_bytes = count_read_bytes(&network);
+    network.sent_bytes.clear();
+    network.shop_source = STRANGER;
+    network.run_for(2.0);
+    let [received, sent] = [(SHOP, HUB), (HUB, STRANGER)].map(|route| network.sent_bytes[&route]);
+    assert!(sent <= 3 * received, "{sent} bytes for {received}");
+    assert!(count_read_bytes(&network) - initial_bytes > 2_000_000);
 }

@@ -54,6 +54,10 @@ pub(crate) struct Network {
     pub(crate) routed_packet_count: usize,
     /// The latest packet for each source and destination.
     pub(crate) last_packets: BTreeMap<(usize, usize), Packet>,
+    /// The IP bytes for each source and destination.
+    pub(crate) sent_bytes: BTreeMap<(usize, usize), usize>,
+    /// The packets of `SHOP` arrive with the address of this gateway.
+    pub(crate) shop_source: usize,
     /// The longest wait in a link's queue.
     pub(crate) max_queue_delay: Duration,
     /// The rate of each direction of a shop's link; at first 10 Mbit/s.
@@ -125,6 +129,8 @@ impl Network {
             flows: BTreeMap::new(),
             routed_packet_count: 0,
             last_packets: BTreeMap::new(),
+            sent_bytes: BTreeMap::new(),
+            shop_source: SHOP,
             max_queue_delay: Duration::ZERO,
             link_bytes_per_s: 1.25e6,
             max_priority_length: 0,
@@ -209,7 +215,8 @@ impl Network {
         let unread =
             self.unread_packets.front().filter(|it| it.1.destination == packet.destination);
         let arrival = Arrival { time, complete_until: unread.map_or(time, |it| it.0.min(time)) };
-        let (now, remote, bytes) = (self.now, get_address(packet.source), &mut packet.bytes);
+        let source = if packet.source == SHOP { self.shop_source } else { packet.source };
+        let (now, remote, bytes) = (self.now, get_address(source), &mut packet.bytes);
         self.get_gateway(packet.destination)
             .handle_packet(now, ReceivedPacket { socket: 0, remote, arrival, bytes });
     }
@@ -288,6 +295,7 @@ impl Network {
             self.now + LEG_DELAY
         };
         self.packet_count += 1;
+        *self.sent_bytes.entry(route).or_default() += packet.bytes.len() + 28;
         self.last_packets.insert(route, packet.clone());
         self.in_flight.insert((arrival, self.packet_count), packet);
     }

@@ -17,7 +17,7 @@ pub(crate) const SEGMENT_MARKER: u8 = 0xff;
 pub(crate) const TRAILER_LENGTH: usize = 4;
 /// The most incomplete packets of a session. It covers 16 ms of reordering at 1 Gbit/s.
 const MAX_PARTIAL_PACKETS: usize = 32;
-/// The most segments of a packet: 64 KB on a path with the smallest MTU.
+/// The most segments of a packet. A sender plans for at most 44, and QUIC may add an ACK.
 const MAX_SEGMENT_COUNT: u8 = 66;
 /// An incomplete packet is dropped when it has had no segment for this long, or when its
 /// identifier is this far behind, which is long before the identifier is used again.
@@ -39,7 +39,8 @@ impl SegmentedPacket {
     /// `segment_size` includes the trailer. A `packet` that fills most of its buffer is taken
     /// instead of copied.
     pub(crate) fn new(id: u8, class: Class, packet: &mut Vec<u8>, segment_size: usize) -> Self {
-        let data_length = segment_size - TRAILER_LENGTH;
+        let min_length = packet.len().div_ceil(MAX_SEGMENT_COUNT.into());
+        let data_length = min_length.max(segment_size - TRAILER_LENGTH);
         let segment_count = packet.len().div_ceil(data_length) as u8;
         packet.extend([0; TRAILER_LENGTH]);
         let bytes = if 2 * packet.len() > packet.capacity() {

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use mio::{Interest, Registry};
 use nestgate_node::{Arrival, Gateway, ReceivedPacket};
@@ -21,6 +22,8 @@ use crate::worker::Source;
 const BATCH_LENGTH: usize = 256 << 10;
 /// The most entries of an error queue that one iteration of the event loop reads.
 const ERROR_BUDGET: usize = 64;
+/// How long the previous source port still receives: longer than a stalled link holds packets.
+const RETIRED_SOCKET_LIFETIME: Duration = Duration::from_secs(10);
 
 /// What the queues of a worker share.
 pub(super) struct Receiver {
@@ -39,6 +42,8 @@ pub(super) struct BatchSource<'a> {
 #[derive(Default)]
 pub(super) struct ReceiveQueue {
     pub(super) socket: Option<Arc<Socket>>,
+    /// The socket of the previous source port, and when it expires. It has the same event token.
+    retired: Option<(Socket, Timestamp)>,
     pub(super) ring: Option<ReceiveRing>,
     pub(super) is_readable: bool,
     pub(super) has_errors: bool,
@@ -67,6 +72,12 @@ impl ReceiveQueue {
         self.drop_count = count_dropped_messages(&socket);
         self.socket = Some(socket);
         Ok(())
+    }
+
+    /// Keeps the socket only for the packets in flight. A successor process is not offered it.
+    pub(super) fn retire_socket(&mut self) {
+        let socket = self.socket.take().and_then(Arc::into_inner);
+        self.retired = socket.map(|socket| (socket, get_time() + RETIRED_SOCKET_LIFETIME));
     }
 
     /// Returns the messages that have found the queue full since the previous call.
@@ -110,14 +121,18 @@ impl ReceiveQueue {
         Receiver { local_addresses, wall_clock }: &mut Receiver,
         source: BatchSource<'_>,
     ) {
-        let Some(socket) = &self.socket else {
-            self.is_readable = false;
-            return;
-        };
         let max_count = BATCH_LENGTH.div_ceil(self.message_length.max(1));
-        self.is_readable = match &mut self.ring {
-            Some(ring) => batch.receive_from_ring(ring, max_count),
-            None => batch.receive(socket, max_count),
+        self.retired.take_if(|(_, expires_at)| get_time() >= *expires_at);
+        // The previous port has the older packets.
+        let has_retired_packets = self.retired.as_ref().is_some_and(|(socket, _)| {
+            batch.receive(socket, max_count);
+            batch.iter_mut().next().is_some()
+        });
+        self.is_readable = match (&self.socket, &mut self.ring) {
+            _ if has_retired_packets => true,
+            (Some(_), Some(ring)) => batch.receive_from_ring(ring, max_count),
+            (Some(socket), None) => batch.receive(socket, max_count),
+            (None, _) => return self.is_readable = false,
         };
         // The first pass fetches a tunnel, and the second what the tunnel points to.
         for _ in 0..2 {
