@@ -19,6 +19,7 @@ use rand::{RngExt, SeedableRng};
 use self::downlink::{Downlink, LegReceiver, replay_signals};
 use self::legs::{Leg, LegTable};
 use self::ownership::Ownership;
+use crate::bare_probe::encode_probe;
 use crate::dialer::LocalIdentity;
 use crate::edge::{Drain, Peer, SESSION_TIMEOUT, SessionTable, relay_packet};
 use crate::message::{Message, ShopProfile};
@@ -98,13 +99,18 @@ impl Connector {
             sessions: &mut self.sessions,
             policy: &self.policy,
             pool_messages: Vec::new(),
+            probes: Vec::new(),
         };
         leg.dialer.handle_packet(now, &self.identity, received, |_, item| {
             if let Err(cause) = receiver.handle_item(item) {
                 self.drops.record(cause);
             }
         })?;
-        let pool_messages = receiver.pool_messages;
+        let LegReceiver { pool_messages, probes, .. } = receiver;
+        for (header, number) in probes {
+            let path = leg.dialer.get_path_mut(0).ok_or(DropCause::NoRoute)?;
+            path.send_relay(now, header, &encode_probe(number))?;
+        }
         self.update_leg(now, index);
         pool_messages.into_iter().try_for_each(|it| self.handle_pool_message(now, index, it))
     }

@@ -5,6 +5,7 @@
 
 mod api;
 mod authorization;
+mod bare_probe;
 mod budget_exemption;
 mod connector;
 mod dialer;

@@ -36,6 +36,7 @@ use self::hub_pool::HubPool;
 use self::rebinding::Rebinding;
 use self::reporter::Reporter;
 use self::services::Services;
+use crate::bare_probe::parse_probe;
 use crate::dialer::LocalIdentity;
 use crate::edge::{Drain, SessionTable, relay_packet};
 use crate::input_wait::InputWait;
@@ -283,8 +284,14 @@ impl Shop {
             .ok_or(DropCause::UnknownPeer)?;
         let is_active = self.get_active_hub() == Some(self.hubs.links[position].dialer.hub);
         let link = &mut self.hubs.links[position];
+        let hub = link.dialer.hub;
         let (mut messages, mut signal) = (Vec::new(), None);
         link.dialer.handle_packet(now, &self.identity, received, |path, item| {
+            if let Received::Relay(_, payload) = item
+                && let Some(number) = parse_probe(payload)
+            {
+                return self.hub_health.handle_bare_echo(hub, number);
+            }
             let result = match item {
                 Received::Relay(header, payload) => self
                     .sessions

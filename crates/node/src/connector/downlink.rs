@@ -6,6 +6,7 @@ use nestgate_wire::frame::RelayHeader;
 use nestgate_wire::{DropCause, GatewayId, MAX_PATHS, PathSignal, PathState, Timestamp};
 
 use super::legs::LegCondition;
+use crate::bare_probe::parse_probe;
 use crate::edge::{Peer, SessionTable};
 use crate::message::{DownlinkSignal, Message, ShopProfile};
 use crate::overload::LegLimiter;
@@ -41,6 +42,8 @@ pub(super) struct LegReceiver<'a> {
     pub(super) policy: &'a PolicyAgent,
     /// Collects the messages that concern the pool.
     pub(super) pool_messages: Vec<Message>,
+    /// Collects the bare probes to return, with their numbers.
+    pub(super) probes: Vec<(RelayHeader, u32)>,
 }
 
 impl LegReceiver<'_> {
@@ -67,6 +70,10 @@ impl LegReceiver<'_> {
     }
 
     fn handle_relay(&mut self, header: RelayHeader, packet: &[u8]) -> Result<(), DropCause> {
+        if let Some(number) = parse_probe(packet) {
+            self.probes.push((header, number));
+            return Ok(());
+        }
         let index = self.find_session(header.peer)?;
         let Self { now, leg, condition, .. } = *self;
         let peer = &mut self.sessions.peers[index];

@@ -4,12 +4,15 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use nestgate_wire::{GatewayId, Timestamp};
+use nestgate_proxy::HubProbe;
+use nestgate_wire::frame::RelayHeader;
+use nestgate_wire::{Class, GatewayId, Timestamp};
 use rand::RngExt;
 
 use super::Shop;
 use super::hub_link::Finding;
 use super::hub_test::{Evidence, HubTest, Verdict};
+use crate::bare_probe::encode_probe;
 
 /// The loss of a session from which the active hub is tested.
 const MIN_TESTED_LOSS: f32 = 0.03;
@@ -34,6 +37,10 @@ pub(super) struct HubHealth {
     /// Whether the latest test of the active hub has found loss that is not the hub's.
     has_lossy_uplink: bool,
     complaint_expires_at: Timestamp,
+    /// The reference of the latest test of the active hub, if that has lost probes too.
+    lossy_reference: Option<GatewayId>,
+    /// Whether the active hub has become suspect during a handshake, which measures no loss.
+    has_disturbed_handshake: bool,
 }
 
 impl HubHealth {
@@ -44,6 +51,12 @@ impl HubHealth {
 
     pub(super) fn handle_pause(&mut self, duration: Duration) {
         self.running.iter_mut().for_each(|running| running.test.extend_timeouts(duration));
+    }
+
+    pub(super) fn handle_bare_echo(&mut self, hub: GatewayId, number: u32) {
+        if let Some(running) = &mut self.running {
+            running.test.handle_echo(HubProbe { hub, number, is_large: false });
+        }
     }
 
     fn get_required_evidence(&self, now: Timestamp) -> Evidence {
@@ -92,6 +105,11 @@ impl Shop {
             let standby = self.hubs.find_standby(active.dialer.hub, peer.id);
             let is_silent = self.failover.is_active_hub_suspect(now)
                 && !peer.session.get_routes().is_overloaded;
+            let has_lost_connector =
+                active.find_report(peer.id).is_some() && !active.can_reach(peer.id);
+            self.hub_health.has_disturbed_handshake |= standby.is_some()
+                && !peer.session.is_connected()
+                && (is_silent || has_lost_connector);
             let is_suspect = standby.is_some()
                 && peer.session.is_connected()
                 && (is_silent || is_lossy || !active.can_reach(peer.id));
@@ -124,6 +142,7 @@ impl Shop {
             return Timestamp::MAX;
         };
         let Some(index) = self.sessions.find_index(connector) else { return Timestamp::MAX };
+        let mut bare_probes = Vec::new();
         let loss = self.sessions.update(index, |peer| {
             while let Some(echo) = peer.session.poll_echo() {
                 test.handle_echo(echo);
@@ -131,21 +150,40 @@ impl Shop {
             let signal = peer.session.get_signal(path);
             let rtt = Duration::from_secs_f32(signal.base_rtt + 2.0 * signal.jitter);
             for probe in test.poll_pair(now, rtt).into_iter().flatten() {
-                peer.session.send_probe(path, probe);
+                if !peer.session.send_probe(path, probe) {
+                    bare_probes.push(probe);
+                }
             }
             peer.session.get_end_to_end_loss()
         });
+        for probe in bare_probes {
+            self.send_bare_probe(now, connector, path, probe);
+        }
         self.hub_health.tested_loss = self.hub_health.tested_loss.max(loss);
         if let Some(verdict) = test.poll_verdict(now, self.hub_health.get_required_evidence(now)) {
+            self.record_reference(&test, verdict);
             self.record_verdict(now, test.get_tested_hub(), verdict);
             return Timestamp::MAX;
         }
         self.hub_health.running.insert(RunningTest { test, connector, path }).test.poll_timeout()
     }
 
+    fn send_bare_probe(&mut self, now: Timestamp, peer: GatewayId, path: usize, probe: HubProbe) {
+        let header =
+            RelayHeader { peer, path, class: Class::Payment, realtime: false, deferrable: false };
+        let link = self.hubs.find_link_mut(probe.hub);
+        if let Some(path) = link.and_then(|link| link.dialer.get_path_mut(path))
+            && let Err(cause) = path.send_relay(now, header, &encode_probe(probe.number))
+        {
+            self.drops.record(cause);
+        }
+    }
+
     fn plan_active_test(&self, now: Timestamp) -> Option<RunningTest> {
         let health = &self.hub_health;
-        let min_loss = if now < health.next_test_at {
+        let min_loss = if health.has_disturbed_handshake {
+            0.0
+        } else if now < health.next_test_at {
             2.0 * health.tested_loss + LOSS_RISE
         } else if now < health.complaint_expires_at {
             0.0
@@ -154,8 +192,12 @@ impl Shop {
         };
         let active = self.get_active_hub()?;
         let peers = self.sessions.peers.iter().map(|(_, peer)| peer);
-        peers.filter(|peer| peer.session.get_end_to_end_loss() >= min_loss).find_map(|peer| {
-            self.plan_test(now, peer.id, active, self.hubs.find_standby(active, peer.id)?)
+        let least_loss = health.lossy_reference.map_or(min_loss, |_| min_loss.min(MIN_TESTED_LOSS));
+        peers.filter(|peer| peer.session.get_end_to_end_loss() >= least_loss).find_map(|peer| {
+            let standby = self.hubs.find_standby(active, peer.id)?;
+            let is_due = peer.session.get_end_to_end_loss() >= min_loss
+                || health.lossy_reference.is_some_and(|reference| reference != standby);
+            is_due.then(|| self.plan_test(now, peer.id, active, standby))?
         })
     }
 
@@ -181,14 +223,31 @@ impl Shop {
         reference: GatewayId,
     ) -> Option<RunningTest> {
         let session = &self.sessions.peers[self.sessions.find_index(connector)?].session;
-        let routes = session.get_routes();
-        let path = routes.control.filter(|_| !routes.is_overloaded && session.is_connected())?;
+        let path = session.get_routes().control?;
         let signal = session.get_signal(path);
         let queue_delay = signal.queue_delay.max(signal.return_queue_delay) - signal.jitter;
         (queue_delay < MAX_QUEUE_DELAY).then(|| {
             let test = HubTest::new(tested, reference, (now.as_micros() / 1000) as u32);
             RunningTest { test, connector, path }
         })
+    }
+
+    /// A test whose reference has lost probes is repeated as soon as there is another standby, but
+    /// only once within the backoff.
+    fn record_reference(&mut self, test: &HubTest, verdict: Verdict) {
+        let (health, reference) = (&mut self.hub_health, test.get_reference_hub());
+        health.has_disturbed_handshake = false;
+        let is_repetition = health.lossy_reference.is_some_and(|previous| previous != reference);
+        let is_inconclusive = verdict == Verdict::Equal && test.has_lossy_reference();
+        let is_active = self.attachment.is_some_and(|it| it.hub == test.get_tested_hub());
+        health.lossy_reference =
+            (is_active && is_inconclusive && !is_repetition).then_some(reference);
+        if verdict == Verdict::Equal {
+            let replaced = health.lossy_reference.filter(|_| test.has_heavy_loss());
+            for link in &mut self.hubs.links {
+                link.is_lossy_reference = replaced == Some(link.dialer.hub);
+            }
+        }
     }
 
     fn record_verdict(&mut self, now: Timestamp, hub: GatewayId, verdict: Verdict) {

@@ -47,6 +47,8 @@ pub(super) struct HubLink {
     pub(super) queried_at: Timestamp,
     pub(super) needs_query: bool,
     pub(super) finding: Option<Finding>,
+    /// Whether the hub has lost as many probes as the active one, so that a third must be compared.
+    pub(super) is_lossy_reference: bool,
     /// Until then, each query comes with a complaint.
     pub(super) complains_until: Timestamp,
     pub(super) load: LoadHistory,
@@ -79,6 +81,7 @@ impl HubLink {
             needs_query: true,
             changed_at: now,
             finding: None,
+            is_lossy_reference: false,
             complains_until: Timestamp::ZERO,
             load: LoadHistory::default(),
             state: HubState::Connecting,
@@ -112,8 +115,15 @@ impl HubLink {
 
     /// Orders hubs for the sessions with `connectors`, best first. Load does not count: a full hub is
     /// left slowly, and its standby must not change with every burst.
-    pub(super) fn compute_rank(&self, connectors: &[GatewayId]) -> (Reverse<usize>, HubState) {
-        (Reverse(self.count_reached(connectors)), self.state.max(HubState::Full))
+    pub(super) fn compute_rank(
+        &self,
+        connectors: &[GatewayId],
+    ) -> (Reverse<usize>, HubState, bool) {
+        (
+            Reverse(self.count_reached(connectors)),
+            self.state.max(HubState::Full),
+            self.is_lossy_reference,
+        )
     }
 
     pub(super) fn count_reached(&self, connectors: &[GatewayId]) -> usize {

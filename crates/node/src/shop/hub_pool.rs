@@ -191,8 +191,8 @@ impl HubPool {
             link.needed_at = now;
             let grace =
                 if link.answer.is_some() { grace.min(REPLACEMENT_DIAL_GRACE) } else { grace };
-            let is_replaced =
-                link.get_impairment().is_some() && !std::mem::replace(&mut has_impaired, true);
+            let is_replaced = (link.get_impairment().is_some() || link.is_lossy_reference)
+                && !std::mem::replace(&mut has_impaired, true);
             usable_count += usize::from(
                 !is_replaced && (link.is_healthy() || now - link.get_change_time() < grace),
             );

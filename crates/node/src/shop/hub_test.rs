@@ -98,6 +98,20 @@ impl HubTest {
         self.hubs[TESTED]
     }
 
+    pub(super) fn get_reference_hub(&self) -> GatewayId {
+        self.hubs[REFERENCE]
+    }
+
+    /// Whether the losses of the reference have ended the test.
+    pub(super) fn has_lossy_reference(&self) -> bool {
+        self.small.lost_counts[REFERENCE] >= MAX_REFERENCE_LOST_COUNT
+    }
+
+    /// Whether both hubs together have lost half of the probes, which no usable uplink explains.
+    pub(super) fn has_heavy_loss(&self) -> bool {
+        self.small.lost_counts.iter().sum::<u32>() >= self.small.pair_count
+    }
+
     /// Whether only the tested hub has lost probes so far, and more than one.
     pub(super) fn is_loss_one_sided(&self) -> bool {
         matches!(self.small.lost_counts, [(2..), 0])
@@ -165,8 +179,7 @@ impl HubTest {
         } else if drops_large && self.large.pair_count >= evidence.large_count {
             Some(Verdict::Impaired(Impairment::HubDropsLargePackets))
         } else {
-            (reference_count >= MAX_REFERENCE_LOST_COUNT || (is_complete && !drops_large))
-                .then_some(Verdict::Equal)
+            (self.has_lossy_reference() || (is_complete && !drops_large)).then_some(Verdict::Equal)
         }
     }
 }

@@ -160,6 +160,12 @@ impl SubflowSet {
         self.slots[index.0].current.as_ref().is_some_and(|subflow| subflow.is_usable())
     }
 
+    /// Whether both ends can use the subflow.
+    pub(crate) fn is_confirmed(&self, index: SubflowIndex) -> bool {
+        let subflow = self.slots[index.0].current.as_ref();
+        subflow.is_some_and(|subflow| subflow.is_usable() && subflow.is_confirmed())
+    }
+
     pub(crate) fn has_subflows(&self, path: usize) -> bool {
         let slots = &self.slots[path * SUBFLOW_CLASSES.len()..][..SUBFLOW_CLASSES.len()];
         slots.iter().any(|slot| slot.current.is_some() || slot.candidate.is_some())

@@ -107,9 +107,16 @@ impl Session {
     }
 
     /// Sends `probe` on `path`. The connector echoes those of the shop, through the same hub.
-    pub fn send_probe(&mut self, path: usize, probe: HubProbe) {
+    /// Returns `false` if the subflow's handshake is incomplete.
+    pub fn send_probe(&mut self, path: usize, probe: HubProbe) -> bool {
+        if !self.subflows.is_confirmed(SubflowIndex::new(path, Class::Payment))
+            && self.subflows.credentials.side == Side::Shop
+        {
+            return false;
+        }
         let padding = if probe.is_large { LARGE_PROBE_PADDING } else { 0 };
         self.queue_hub_message(probe.hub, path, &DatagramHeader::HubProbe(probe), padding);
+        true
     }
 
     /// At the shop: returns the next probe whose echo has arrived.
@@ -125,7 +132,7 @@ impl Session {
 
     pub(super) fn handle_probe(&mut self, path: usize, probe: HubProbe) {
         match self.subflows.credentials.side {
-            Side::Connector => self.send_probe(path, probe),
+            Side::Connector => drop(self.send_probe(path, probe)),
             Side::Shop if self.hubs.echoes.len() < MAX_PENDING_COUNT => {
                 self.hubs.echoes.push_back(probe)
             }
