@@ -141,7 +141,12 @@ fn compare_sequences(route: PoolRoute) {
         (0..THREAD_COUNT).for_each(|offset| _ = scope.spawn(move || compare_seeds(offset)));
     });
     println!("{route:?}: {difference_count:?} of {compared_count:?} sequences differ");
-    assert_eq!(difference_count.into_inner(), 0);
+    let list_drops = |name| {
+        let statuses = networks[1].fetch_statuses(name).into_iter();
+        format!("{name}: {:?}\n", Vec::from_iter(statuses.map(|status| status.drops)))
+    };
+    let names = HUB_NAMES.into_iter().chain(CONNECTOR_NAMES).chain(SHOP_NAMES);
+    assert_eq!(difference_count.into_inner(), 0, "{}", String::from_iter(names.map(list_drops)));
 }
 
 /// Adds the sequences' addresses, and removes what makes a result depend on other sequences.
