@@ -5,7 +5,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use nestgate_lab::fuzz::{Family, FuzzOptions, run_seeds};
+use nestgate_lab::fuzz::{FAULT_PAIR_COUNT, Family, FuzzOptions, run_seeds};
 use nestgate_lab::scenario::{Metric, Plan, Scenario};
 use nestgate_lab::sim::{SimOptions, Stack, StoreModel, evaluate_simulation};
 
@@ -60,6 +60,11 @@ fn every_overload_scenario_passes() {
 #[test]
 fn fixed_fuzz_seeds_pass() {
     run_fuzzer(Family::Mixed, 300);
+}
+
+#[test]
+fn every_pair_of_overlapping_faults_passes() {
+    run_fuzzer(Family::Overlap, FAULT_PAIR_COUNT);
 }
 
 /// `nestgate lab fuzz --seed N --count 1` reduces a seed that fails here.
