@@ -42,6 +42,8 @@ The last column marks entries whose design or results were replaced.
 | [degraded-hubs](degraded-hubs.md) | hubs that lose packets or freeze | |
 | [host-pauses](host-pauses.md) | gateways whose hosts pause | |
 | [hub-choice](hub-choice.md) | one state and one rank per hub; when a pausing hub is left | |
+| [overlapping-faults](overlapping-faults.md) | a fuzzer for pairs of faults, and the stalls that it found | |
+| [carriers](carriers.md) | small MTUs, dropped ports and forged source addresses | |
 | [false-resets](false-resets.md) | held SYNs and firewall rejects under hub faults | |
 | [payment-recovery](payment-recovery.md) | payments and handshakes with short buffers | |
 | [age-bound](age-bound.md) | a datagram's age without synchronized clocks | |
