@@ -112,6 +112,7 @@ impl RoutedQueue {
                     flow.deficit -= packet.len() as isize;
                     return Some(packet);
                 }
+                tracing::debug!(sojourn = ?(now - queued_at), "dropped a routed packet");
                 continue;
             }
             list.pop_front();
