@@ -1,4 +1,4 @@
-//! Opens the deployments that the first release wrote, and carries traffic with them.
+//! Opens the deployments that earlier releases wrote, and carries traffic with them.
 //!
 //! `scripts/record-stored-data` made the archives. Never record them again with a later build.
 
@@ -15,12 +15,14 @@ use crate::etcd::run_etcdctl;
 use crate::fixture::{Fixture, Process, wait_until};
 use crate::store::copy_files;
 
+const MEMBER_DIRECTORIES: [&str; 3] = ["etcd/member-1", "etcd/member-2", "etcd/member-3"];
 const GATEWAY_NAMES: [&str; 5] = ["hub-1", "hub-2", "connector-1", "shop-1", "shop-3"];
 
+/// `name` is `version-N/BACKEND`, where `N` is the release's protocol version.
 fn extract_archive(name: &str) -> Fixture {
     let fixture = Fixture::create_empty();
     let root = env!("CARGO_MANIFEST_DIR");
-    let archive = format!("{root}/tests/operator/stored_data/version-1/{name}.tar.gz");
+    let archive = format!("{root}/tests/operator/stored_data/{name}.tar.gz");
     let mut command = Command::new("tar");
     command.args(["--extract", "--file", &archive]).current_dir(fixture.get_path(""));
     assert!(command.status().unwrap().success());
@@ -47,7 +49,10 @@ fn start_gateways(fixture: &Fixture, network: &str) -> [Process; 5] {
     gateways
 }
 
-fn check_deployment(fixture: &Fixture, network: &str) {
+/// Returns the policy version that it leaves.
+fn check_deployment(fixture: &Fixture, network: &str) -> u64 {
+    let is_signed = fixture.get_path("inventory.signed").exists();
+    let version = if is_signed { 5 } else { 3 };
     start_echo_server(&format!("{network}.9:21000"));
     assert_eq!(fixture.run_command("shops list"), fixture.read_file("shops-list.txt"));
     assert_eq!(fixture.run_command("policy show"), fixture.read_file("policy.toml"));
@@ -62,43 +67,82 @@ fn check_deployment(fixture: &Fixture, network: &str) {
     drop(shop);
 
     let gateways = start_gateways(fixture, network);
-    fixture.assert_output("policy rollback 1", 0, "pushed version 3");
-    fixture.assert_output("policy status --wait 60s", 0, "current version: 3");
+    // Only a separate enrollment in the store admits this shop.
+    let _enrolled = is_signed.then(|| fixture.start_gateway("shop-6"));
+    fixture.assert_output("policy rollback 1", 0, &format!("pushed version {version}"));
+    fixture.assert_output("policy status --wait 60s", 0, &format!("current version: {version}"));
     fixture.assert_output("shops import shops.csv", 0, "remain revoked: 1");
     fixture.assert_output("shops import pending.csv", 0, "70 unchanged");
     fixture.write_file("token", fixture.run_command("shops token shop-2"));
     fixture.assert_output("enroll shop-4 --token-file token", 0, "enrolled as shop-2");
-    fixture.assert_output("enroll shop-5 --token-file unused-token", 2, "issue another");
+    let (status, expected) =
+        if is_signed { (0, "enrolled as Köln 2") } else { (2, "issue another") };
+    fixture.assert_output("enroll shop-5 --token-file unused-token", status, expected);
     assert!(fixture.get_path("inventory.signed").exists(), "the push did not sign the inventory");
     drop(gateways);
     start_gateways(fixture, network);
+    version
 }
 
-#[test]
-fn directory_deployment_of_version_1_carries_traffic() {
-    let fixture = extract_archive("directory");
+fn check_directory_deployment(release: &str, network: &str) {
+    let fixture = extract_archive(&format!("{release}/directory"));
     for directory in fs::read_dir(fixture.get_path("store")).unwrap() {
         for file in fs::read_dir(directory.unwrap().path()).unwrap() {
             write_file_identity(&file.unwrap().path(), 16);
         }
     }
-    check_deployment(&fixture, "127.0.71");
+    check_deployment(&fixture, network);
+}
+
+fn start_members(fixture: &Fixture) -> [Process; 3] {
+    let members = MEMBER_DIRECTORIES.map(|it| fixture.start_process(&format!("store run {it}")));
+    wait_until("etcd has a leader", || fixture.is_successful("shops list"));
+    members
+}
+
+fn extract_etcd_archive(release: &str) -> Fixture {
+    let fixture = extract_archive(&format!("{release}/etcd"));
+    for directory in MEMBER_DIRECTORIES {
+        write_file_identity(&fixture.get_path(directory).join("data/identity"), 0);
+    }
+    fixture
+}
+
+/// The members must be stopped. `version` is the highest that was pushed.
+fn check_backup(fixture: &Fixture, network: &str, version: u64) {
+    for directory in MEMBER_DIRECTORIES {
+        fs::remove_dir_all(fixture.get_path(directory).join("data")).unwrap();
+        fixture.run_command(&format!("store restore {directory} snapshot.db"));
+    }
+    let _members = start_members(fixture);
+    let command = format!("policy push policy.toml --after-restore {version}");
+    fixture.assert_output(&command, 0, &format!("pushed version {}", version + 1));
+    start_gateways(fixture, network);
+}
+
+#[test]
+fn directory_deployment_of_version_1_carries_traffic() {
+    check_directory_deployment("version-1", "127.0.71");
+}
+
+#[test]
+fn directory_deployment_of_version_2_carries_traffic() {
+    check_directory_deployment("version-2", "127.0.73");
+}
+
+#[test]
+fn etcd_deployment_of_version_2_carries_traffic_and_its_backup_is_restored() {
+    let fixture = extract_etcd_archive("version-2");
+    let members = start_members(&fixture);
+    let version = check_deployment(&fixture, "127.0.74");
+    drop(members);
+    check_backup(&fixture, "127.0.74", version);
 }
 
 #[test]
 fn etcd_deployment_of_version_1_carries_traffic_and_its_backup_is_restored() {
-    let fixture = extract_archive("etcd");
-    let directories = [1, 2, 3].map(|number| format!("etcd/member-{number}"));
-    let start_members = || {
-        let members =
-            directories.each_ref().map(|it| fixture.start_process(&format!("store run {it}")));
-        wait_until("etcd has a leader", || fixture.is_successful("shops list"));
-        members
-    };
-    for directory in &directories {
-        write_file_identity(&fixture.get_path(directory).join("data/identity"), 0);
-    }
-    let members = start_members();
+    let fixture = extract_etcd_archive("version-1");
+    let members = start_members(&fixture);
     check_deployment(&fixture, "127.0.72");
 
     fixture.run_command("store renew-credentials renewed");
@@ -106,7 +150,7 @@ fn etcd_deployment_of_version_1_carries_traffic_and_its_backup_is_restored() {
     copy_files(&fixture, "hub-1", "old-hub");
     copy_files(&fixture, "renewed", "etcd");
     GATEWAY_NAMES[..3].iter().for_each(|name| copy_files(&fixture, "renewed/gateway", name));
-    let members = start_members();
+    let members = start_members(&fixture);
     fixture.assert_output("policy push policy.toml", 0, "pushed version 4");
     start_gateways(&fixture, "127.0.72");
     let message = run_etcdctl(&fixture, "hub-1", "del /nestgate/state/policy").unwrap_err();
@@ -116,11 +160,5 @@ fn etcd_deployment_of_version_1_carries_traffic_and_its_backup_is_restored() {
         .unwrap_err();
 
     drop(members);
-    for directory in &directories {
-        fs::remove_dir_all(fixture.get_path(directory).join("data")).unwrap();
-        fixture.run_command(&format!("store restore {directory} snapshot.db"));
-    }
-    let _members = start_members();
-    fixture.assert_output("policy push policy.toml --after-restore 4", 0, "pushed version 5");
-    start_gateways(&fixture, "127.0.72");
+    check_backup(&fixture, "127.0.72", 4);
 }
