@@ -60,10 +60,10 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} receives packets that fail authentication."
       - alert: NestgateBudgetNearlyUsed
-        expr: nestgate_uplink_used_bytes / nestgate_uplink_budget_bytes > 0.8
+        expr: max by (shop, uplink, kind) (nestgate_shop_uplink_month_bytes / nestgate_shop_uplink_budget_bytes and on (instance, shop) nestgate_shop_health < 3) >= 0.8
         labels: { severity: warning }
         annotations:
-          summary: "Uplink {{ $labels.uplink }} of {{ $labels.instance }} sheds bulk to stay in its monthly budget."
+          summary: "The {{ $labels.kind }} uplink of {{ $labels.shop }} sheds bulk to stay in its monthly budget."
       - alert: NestgateShopFailing
         expr: min by (shop) (nestgate_shop_health) == 2
         for: 1m

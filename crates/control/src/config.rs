@@ -14,8 +14,10 @@ use nestgate_policy::{
     ConnectorEntry, HubEntry, Policy, PolicyDocument, PolicyError, PortRange, Service,
     VerifyingKey, deserialize_prefixes,
 };
-use nestgate_wire::{Class, LinkKind, PolicyVersion, Role, SecretKey, Transport};
+use nestgate_wire::{Class, PolicyVersion, Role, SecretKey, Transport};
 use serde::{Deserialize, Serialize};
+
+pub use nestgate_policy::UplinkConfig;
 
 pub use self::file::ConfigFile;
 pub use self::text_file::{
@@ -86,6 +88,11 @@ impl ShopConfig {
             ..PolicyDocument::default()
         };
         Policy::new(PolicyVersion(0), document).map(Some)
+    }
+
+    /// The interfaces that `[intercept]` names.
+    pub fn get_lan_interfaces(&self) -> &[String] {
+        self.intercept.as_ref().map_or(&[], |table| &table.interfaces)
     }
 
     /// A shop with no interception and no forwards.
@@ -243,42 +250,6 @@ impl GatewayConfig {
     /// `admin_socket`, or by default `admin.sock` in the state directory.
     pub fn get_admin_socket(&self) -> PathBuf {
         self.admin_socket.clone().unwrap_or_else(|| self.state_directory.join("admin.sock"))
-    }
-}
-
-/// One `[[uplink]]` of a shop. With neither `interface` nor `bind_address`, routing decides.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct UplinkConfig {
-    /// Its name in status output.
-    pub name: String,
-    /// What policies call it.
-    pub kind: LinkKind,
-    /// The network interface that its socket is bound to.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub interface: Option<String>,
-    /// The source address that its socket is bound to.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub bind_address: Option<IpAddr>,
-    /// Whether it carries a class only while no other permitted uplink works.
-    #[serde(default)]
-    pub metered: bool,
-    /// The data plan in MB per calendar month. Bulk is shed from 80% of it, and video from 100%.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub monthly_budget_mb: Option<u64>,
-}
-
-impl UplinkConfig {
-    /// An unbound, unmetered uplink.
-    pub fn new(name: &str, kind: LinkKind) -> Self {
-        Self {
-            name: name.to_owned(),
-            kind,
-            interface: None,
-            bind_address: None,
-            metered: false,
-            monthly_budget_mb: None,
-        }
     }
 }
 

@@ -10,10 +10,12 @@ use nestgate_policy::{Policy, Roster, SignedPolicy};
 pub use nestgate_proxy::{DEFAULT_MEMORY_LIMIT, ResourceBudget, Resources};
 pub use nestgate_tunnel::Arrival;
 use nestgate_tunnel::{Batch, PathAddress};
-use nestgate_wire::{Class, FlowEnd, FlowTuple, PolicyVersion, ResetReason, Timestamp, Transport};
+use nestgate_wire::{
+    Class, FlowEnd, FlowTuple, MAX_PATHS, PolicyVersion, ResetReason, Timestamp, Transport,
+};
 use serde::{Deserialize, Serialize};
 
-use crate::{EdgeState, HandoverError, Status};
+use crate::{EdgeState, HandoverError, Status, UplinkChange, UplinkReading};
 
 /// What every role implements.
 ///
@@ -82,9 +84,9 @@ pub trait Gateway {
     /// driver's timer needs a precision of about 100 us.
     fn poll_timeout(&self) -> Timestamp;
 
-    /// At a shop: keeps the classes after `lowest_class` off an uplink, in both directions, as if
-    /// the policy denied them. The driver uses it to enforce a monthly budget.
-    fn set_uplink_limit(&mut self, _now: Timestamp, _uplink: usize, _lowest_class: Class) {}
+    /// At a shop: takes what the driver has measured on the socket with each index. It keeps video
+    /// and bulk off an uplink that nears its monthly budget, as if the policy denied them.
+    fn set_uplink_readings(&mut self, _now: Timestamp, _readings: [UplinkReading; MAX_PATHS]) {}
 
     /// At a shop: takes the worst fault of its host, which it reports to its hub.
     fn set_host_problem(&mut self, _problem: Option<crate::HostProblem>) {}
@@ -364,6 +366,8 @@ pub enum Event {
     Reachability(Reachability),
     /// A shop has learned its addresses, or they have changed.
     ShopAddresses(ShopAddresses),
+    /// The policy has changed a shop's uplinks.
+    UplinksChanged(Box<UplinkChange>),
     /// The gateway has begun to acknowledge this version.
     PolicyAcknowledged(PolicyVersion),
     /// At a shop: the driver answers with [`Shop::send_diagnostic`](crate::Shop::send_diagnostic).

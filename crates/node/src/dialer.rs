@@ -117,6 +117,25 @@ impl Dialer {
         }
     }
 
+    /// Follows a change of the shop's uplinks. A path is never removed, because its sequence numbers
+    /// must not restart under the same keys.
+    pub(crate) fn update_paths(&mut self, now: Timestamp, identity: &LocalIdentity) {
+        let Some(tunnel) = &mut self.tunnel else { return };
+        let known = tunnel.find_control_path().and_then(|index| tunnel.get_path(index));
+        let remote =
+            known.map(|path| path.get_address().remote).or(self.addresses.first().copied());
+        for socket in 0..identity.metered_sockets.len() {
+            if let Some(remote) =
+                remote.filter(|_| !tunnel.get_path(socket).is_some_and(Path::is_up))
+            {
+                tunnel.set_path_address(now, socket, PathAddress { socket, remote }).send_ping();
+            }
+        }
+        for (socket, path) in tunnel.iter_paths_mut() {
+            path.is_metered = identity.metered_sockets.get(socket).is_none_or(|it| *it);
+        }
+    }
+
     pub(crate) fn get_path(&self, index: usize) -> Option<&Path> {
         self.tunnel.as_ref()?.get_path(index)
     }

@@ -6,6 +6,8 @@ use std::time::Duration;
 use nestgate_wire::{Class, ClassCounters, LinkKind, MAX_PATHS, PolicyVersion, Timestamp};
 use serde::{Deserialize, Serialize};
 
+use crate::UplinkUsage;
+
 /// The time constant of recent counts: long enough for a scrape to see a burst of loss, and for an
 /// idle uplink's two packets a second to show 7% of loss.
 const DECAY_TIME: Duration = Duration::from_secs(30);
@@ -69,7 +71,7 @@ impl fmt::Display for DirectedLoss {
 /// One uplink, in both directions.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct UplinkHealth {
-    /// Its index in the shop's configuration.
+    /// Its index among the shop's uplinks.
     pub index: usize,
     /// Its kind.
     pub kind: LinkKind,
@@ -87,6 +89,12 @@ pub struct UplinkHealth {
     pub shed_classes: Vec<Class>,
     /// IP bytes in both directions since the tunnel was set up.
     pub byte_count: u64,
+    /// Whether it is used only while no other uplink works.
+    #[serde(default)]
+    pub is_metered: bool,
+    /// Its name and its bytes in this month; `None` until the shop has reported them.
+    #[serde(default)]
+    pub usage: Option<UplinkUsage>,
 }
 
 /// What only the shop can see. The counts are since its start.
@@ -115,6 +123,12 @@ pub struct TrafficReport {
     /// Whether it sends its events to a hub that accepts them, which then derives none itself.
     #[serde(default)]
     pub sends_events: bool,
+    /// By index. A hub moves them to [`UplinkHealth::usage`].
+    #[serde(default)]
+    pub uplinks: Vec<UplinkUsage>,
+    /// Why it does not use the uplinks that the policy gives it.
+    #[serde(default)]
+    pub uplink_problem: Option<String>,
 }
 
 /// How many packets were sent, and how many of them did not arrive.
@@ -235,6 +249,8 @@ pub enum Fault {
     VoiceLoss,
     #[error("an uplink loses packets")]
     PacketLoss,
+    #[error("keeps its previous uplinks")]
+    UplinksRetained,
     #[error("an uplink is down")]
     UplinkDown,
     #[error("an uplink sheds traffic for its budget")]

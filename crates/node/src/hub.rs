@@ -26,7 +26,7 @@ use self::acceptor::{Acceptor, Admission, PendingKeys};
 use self::monitor::ShopMonitor;
 use self::peers::PeerTable;
 use self::stalls::StallDetector;
-use crate::message::{ConnectorState, Query};
+use crate::message::{ConnectorState, Query, Uplink};
 use crate::overload::{LegLimiter, WorkerDelay};
 use crate::policy_agent::{PolicyAgent, PolicyDownload};
 use crate::shares::PathShares;
@@ -83,6 +83,8 @@ pub struct Hub {
 struct ShopState {
     /// The latest query.
     query: Query,
+    /// What the latest query that had an uplink at each index said about it.
+    known_uplinks: [Option<Uplink>; MAX_PATHS],
     answer_count: u32,
     /// The unsolicited answers that are still to be sent.
     announcement_count: u8,

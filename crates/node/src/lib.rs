@@ -25,6 +25,7 @@ mod shop;
 mod shop_event;
 mod status;
 mod uplink_log;
+mod uplinks;
 mod work_queue;
 
 pub use api::*;
@@ -40,3 +41,6 @@ pub use rendezvous::compute_rank;
 pub use settings::*;
 pub use shop::{DiagnosticRequest, Shop};
 pub use status::*;
+pub use uplinks::{
+    StoredUplinks, UplinkChange, UplinkReading, UplinkSettings, UplinkSockets, UplinkUsage,
+};

@@ -113,6 +113,11 @@ impl PolicyAgent {
         self.tracker.handle_confirmation(version);
     }
 
+    /// See [`VersionTracker::hold_acknowledgement`].
+    pub(crate) fn hold_acknowledgement(&mut self, is_held: bool) {
+        self.tracker.hold_acknowledgement(is_held);
+    }
+
     /// The identifier that the next read of the store will have.
     pub(crate) fn get_next_request_id(&self) -> u64 {
         self.next_request_id

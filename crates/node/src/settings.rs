@@ -1,7 +1,9 @@
 //! What a state machine is told when it starts.
 
 use nestgate_policy::{HubEntry, SignedPolicy, VerifyingKey};
-use nestgate_wire::{LinkKind, SecretKey};
+use nestgate_wire::SecretKey;
+
+use crate::UplinkSettings;
 
 /// Settings that every role has.
 #[derive(Clone, Debug)]
@@ -25,19 +27,8 @@ pub struct ShopSettings {
     pub gateway: GatewaySettings,
     /// The hubs that are known before the first policy. The policy can add more.
     pub hubs: Vec<HubEntry>,
-    /// One to [`MAX_PATHS`](nestgate_wire::MAX_PATHS) uplinks, in socket order.
-    pub uplinks: Vec<UplinkSettings>,
-}
-
-/// One uplink of a shop.
-#[derive(Clone, Debug)]
-pub struct UplinkSettings {
-    /// Its name in status output.
-    pub name: String,
-    /// What policies call it.
-    pub kind: LinkKind,
-    /// Whether it carries a class only while no other permitted uplink works.
-    pub metered: bool,
+    /// The uplinks.
+    pub uplinks: UplinkSettings,
 }
 
 /// Settings for `Hub::new(now, settings)`.

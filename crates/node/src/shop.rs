@@ -13,6 +13,8 @@ mod rebinding;
 mod reporter;
 mod role;
 mod services;
+mod uplink_plan;
+mod uplinks;
 
 use std::time::Duration;
 
@@ -21,7 +23,7 @@ use nestgate_proxy::Side;
 use nestgate_tunnel::Received;
 use nestgate_wire::packet::{Packet, Priority};
 use nestgate_wire::{
-    Attachment, Class, DropCause, DropCounters, GatewayId, MAX_PATHS, PathSignal, PathState, Role,
+    Attachment, DropCause, DropCounters, GatewayId, MAX_PATHS, PathSignal, PathState, Role,
     Timestamp,
 };
 use rand::rngs::StdRng;
@@ -36,6 +38,8 @@ use self::hub_pool::HubPool;
 use self::rebinding::Rebinding;
 use self::reporter::Reporter;
 use self::services::Services;
+use self::uplink_plan::UplinkPlan;
+use self::uplinks::{describe_uplinks, list_metered_sockets};
 use crate::bare_probe::parse_probe;
 use crate::dialer::LocalIdentity;
 use crate::edge::{Drain, SessionTable, relay_packet};
@@ -43,9 +47,9 @@ use crate::input_wait::InputWait;
 use crate::message::{Message, ShopProfile, Uplink};
 use crate::policy_agent::{PolicyAgent, PolicyDownload};
 use crate::shares::PathShares;
-use crate::shop_event::ShopEvent;
 use crate::{
     Event, Gateway, ReceivedPacket, ShopSettings, Status, StoreEvent, Transmit, TunnelStatus,
+    UplinkReading,
 };
 
 /// The longest time that a drain gives open streams: no other gateway takes the new ones meanwhile.
@@ -65,6 +69,8 @@ pub struct Shop {
     id: GatewayId,
     identity: LocalIdentity,
     uplinks: [Option<Uplink>; MAX_PATHS],
+    uplink_plan: UplinkPlan,
+    uplink_readings: [UplinkReading; MAX_PATHS],
     policy: PolicyAgent,
     download: PolicyDownload,
     /// The local policy, and the time from which it applies if no version is confirmed.
@@ -121,13 +127,8 @@ impl Shop {
         let ShopSettings { gateway, hubs, uplinks } = settings;
         let mut rng = StdRng::from_seed(gateway.seed);
         let id = gateway.key.derive_public_key().derive_id();
-        let uplinks = std::array::from_fn(|index| {
-            uplinks.get(index).map(|uplink| Uplink {
-                kind: uplink.kind,
-                metered: uplink.metered,
-                lowest_class: Class::Bulk,
-            })
-        });
+        let uplink_plan = UplinkPlan::new(uplinks);
+        let uplinks = describe_uplinks(uplink_plan.list_uplinks(), Default::default());
         let mut hubs = HubPool::new(id, hubs);
         if let Some(stored) = gateway
             .stored_policy
@@ -140,6 +141,8 @@ impl Shop {
         Self {
             id,
             uplinks,
+            uplink_plan,
+            uplink_readings: Default::default(),
             policy: PolicyAgent::for_shop(&gateway, id),
             download: PolicyDownload::default(),
             fallback: None,
@@ -162,11 +165,7 @@ impl Shop {
                 run_id: rng.random(),
                 worker_index: 0,
                 worker_count: 1,
-                metered_sockets: uplinks
-                    .iter()
-                    .flatten()
-                    .map(|uplink: &Uplink| uplink.metered)
-                    .collect(),
+                metered_sockets: list_metered_sockets(uplinks),
             },
             control_at: now,
             suspect_paths: [false; MAX_PATHS],
@@ -432,18 +431,9 @@ impl Gateway for Shop {
         self.hubs.links.iter().map(|link| link.dialer.poll_timeout()).fold(timeout, Timestamp::min)
     }
 
-    fn set_uplink_limit(&mut self, now: Timestamp, uplink: usize, lowest_class: Class) {
-        let Some(Some(entry)) = self.uplinks.get_mut(uplink) else { return };
-        if std::mem::replace(&mut entry.lowest_class, lowest_class) != lowest_class {
-            let event = ShopEvent::BudgetChanged { uplink, kind: entry.kind, lowest_class };
-            self.record_event(now, event);
-            for index in self.sessions.list_indexes() {
-                self.sessions.peers[index].uplinks = self.uplinks;
-                self.sessions.apply_policy(now, index);
-            }
-            self.hubs.links.iter_mut().for_each(|link| link.needs_query = true);
-            self.control_at = now;
-        }
+    fn set_uplink_readings(&mut self, now: Timestamp, readings: [UplinkReading; MAX_PATHS]) {
+        self.uplink_readings = readings;
+        self.control_at = now;
     }
 
     fn start_drain(&mut self, now: Timestamp, timeout: Duration) {

@@ -4,7 +4,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use nestgate_wire::{Class, LinkKind, Timestamp, decode_record_body, encode_message};
+use nestgate_wire::{
+    Class, LinkKind, PolicyVersion, Timestamp, decode_record_body, encode_message,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::edge::CallRecord;
@@ -51,6 +53,16 @@ pub(crate) enum ShopEvent {
         operation: String,
         user: String,
     },
+    UplinkConfigured {
+        uplink: usize,
+        kind: LinkKind,
+        metered: bool,
+        enabled: bool,
+    },
+    UplinksRetained {
+        version: PolicyVersion,
+        cause: String,
+    },
 }
 
 impl ShopEvent {
@@ -86,6 +98,13 @@ impl ShopEvent {
                 shop, uplink, kind = kind.as_str(), %lowest_class, ago_ms,
                 "the monthly budget changed the permitted classes"
             ),
+            Self::UplinkConfigured { uplink, kind, metered, enabled } => {
+                let kind = kind.as_str();
+                tracing::info!(shop, uplink, kind, metered, enabled, ago_ms, "uplink configured")
+            }
+            Self::UplinksRetained { version, cause } => {
+                tracing::warn!(shop, %version, cause, ago_ms, "kept the previous uplinks")
+            }
             Self::CallEnded(call) => call.write_log_line(shop, "up", ago_ms),
             Self::DiagnosisStarted { operation, user } => {
                 tracing::info!(shop, operation, user, ago_ms, "diagnosis started")

@@ -129,7 +129,12 @@ impl TunnelStatus {
         tunnel: Option<&Tunnel>,
         uplinks: &[Option<Uplink>; MAX_PATHS],
     ) -> Self {
-        let paths = || tunnel.into_iter().flat_map(Tunnel::iter_paths);
+        // A shop's tunnel keeps the paths of removed uplinks.
+        let is_present =
+            |index: usize| uplinks[index].is_some() || uplinks.iter().all(Option::is_none);
+        let paths = || {
+            tunnel.into_iter().flat_map(Tunnel::iter_paths).filter(|(index, _)| is_present(*index))
+        };
         let signals: Vec<_> = paths().map(|(_, path)| path.get_signal(now)).collect();
         let paths = paths().zip(&signals).map(|((index, path), signal)| {
             let ((delivery_rate, capacity), (sent_bytes, received_bytes)) =

@@ -13,7 +13,9 @@ pub(crate) const START_DELAY: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(crate) struct UplinkLog {
-    started_at: Option<Timestamp>,
+    /// When each uplink was first seen. The policy can add one later.
+    started_at: [Option<Timestamp>; MAX_PATHS],
+    has_worked: [bool; MAX_PATHS],
     failed_at: [Option<Timestamp>; MAX_PATHS],
 }
 
@@ -26,17 +28,24 @@ impl UplinkLog {
         uplinks: &[Option<Uplink>; MAX_PATHS],
     ) -> Vec<ShopEvent> {
         let mut events = Vec::new();
-        let is_starting = now - *self.started_at.get_or_insert(now) < START_DELAY;
         for (uplink, failed_at) in self.failed_at.iter_mut().enumerate() {
-            let Some(kind) = uplinks[uplink].map(|uplink| uplink.kind) else { continue };
+            let Some(kind) = uplinks[uplink].map(|uplink| uplink.kind) else {
+                (self.started_at[uplink], self.has_worked[uplink], *failed_at) =
+                    (None, false, None);
+                continue;
+            };
+            let is_starting = now - *self.started_at[uplink].get_or_insert(now) < START_DELAY;
             let path = tunnel.get_path(uplink);
             let is_up = path.is_some_and(|path| path.is_up());
+            self.has_worked[uplink] |= is_up;
             if let Some(time) = failed_at.take_if(|_| is_up) {
                 let down_ms = (now - time).as_millis() as u64;
                 events.push(ShopEvent::UplinkRecovered { uplink, kind, down_ms });
             } else if !is_up && failed_at.is_none() {
                 let cause = match path.map_or(PathState::Connecting, |it| it.get_signal(now).state)
                 {
+                    // A new uplink can have the path of a removed one.
+                    PathState::Silent if is_starting && !self.has_worked[uplink] => continue,
                     PathState::Connecting if !is_starting => {
                         "it has not worked since the tunnel was set up"
                     }

@@ -6,7 +6,9 @@ use nestgate_wire::{Class, LinkKind, PublicKey};
 use serde::{Deserialize, Serialize};
 
 use crate::syntax::{deserialize_prefix_selector, deserialize_selector};
-use crate::{AccessRule, HubAddress, PortRange, Protocol, Segment, deserialize_prefixes};
+use crate::{
+    AccessRule, HubAddress, PortRange, Protocol, Segment, UplinkEntry, deserialize_prefixes,
+};
 
 /// The value of `schema` that this release reads and writes.
 pub const POLICY_SCHEMA: u32 = 1;
@@ -46,6 +48,9 @@ pub struct PolicyDocument {
     /// Permitted links and their preference.
     #[serde(default, rename = "link_rule", skip_serializing_if = "Vec::is_empty")]
     pub link_rules: Vec<LinkRule>,
+    /// Changes of the uplinks in the shops' own files.
+    #[serde(default, rename = "uplink", skip_serializing_if = "Vec::is_empty")]
+    pub uplinks: Vec<UplinkEntry>,
 }
 
 impl PolicyDocument {
@@ -67,6 +72,7 @@ impl Default for PolicyDocument {
             access_rules: Vec::new(),
             rules: Vec::new(),
             link_rules: Vec::new(),
+            uplinks: Vec::new(),
         }
     }
 }

@@ -8,6 +8,7 @@ mod access;
 mod address;
 mod classify;
 mod document;
+mod extension;
 mod keys;
 mod local_access;
 mod roster;
@@ -16,6 +17,7 @@ mod signed;
 mod stage;
 mod syntax;
 mod tracker;
+mod uplink;
 mod validate;
 
 pub use access::{AccessRule, Action, Remote, Segment, ShopLan};
@@ -25,6 +27,7 @@ pub use document::{
     ConnectorEntry, DEFAULT_METRICS_PORT, FIRST_USER_PORT, HubEntry, LinkRule, Opener,
     POLICY_SCHEMA, PolicyDocument, Rule, Service,
 };
+pub use extension::Extensions;
 pub use keys::{KeyChain, MAX_KEY_ROTATIONS, Signature, SigningKey, VerifyingKey};
 pub use local_access::LocalRule;
 pub use roster::{MAX_PREFIXES_PER_SHOP, MAX_SHOPS, Roster, RosterError, ShopRecord};
@@ -35,6 +38,10 @@ pub use syntax::{
     normalize_name, parse_prefix, parse_toml, validate_name,
 };
 pub use tracker::{VersionAction, VersionTracker};
+pub use uplink::{
+    MonthlyBudget, UplinkConfig, UplinkEntry, UplinkOverrides, validate_interface_name,
+    validate_uplinks,
+};
 pub use validate::{MAX_WORKERS, validate_hub};
 
 /// Why a policy is rejected.

@@ -6,7 +6,7 @@
 //! | 1 | format, 1 or 2 |
 //! | 8 | version, big-endian |
 //! | any | format 2 only: a length and [`PolicyMetadata`], in postcard. Fields are appended as in a record |
-//! | any | the TOML text |
+//! | any | the TOML text; in format 2 without its [`Extensions`] |
 //! | 64 | Ed25519 signature of all preceding bytes |
 
 use std::fmt;
@@ -15,7 +15,7 @@ use std::sync::Arc;
 use nestgate_wire::{PolicyVersion, decode_record_body};
 use serde::{Deserialize, Serialize};
 
-use crate::{KeyChain, Policy, PolicyError, SigningKey, Stage, VerifyingKey};
+use crate::{Extensions, KeyChain, Policy, PolicyError, SigningKey, Stage, VerifyingKey};
 
 /// The largest signed policy: room for about 500 hubs and connectors and 1,000 rules.
 pub const MAX_SIGNED_POLICY_BYTES: usize = 256 * 1024;
@@ -38,6 +38,8 @@ pub struct PolicyMetadata {
     pub stage: Option<Stage>,
     /// Who pushed the version, by their own account. It is empty in versions of earlier releases.
     pub pushed_by: String,
+    /// What signing has cut from the text, and from that of `stage`. Readers get the whole texts.
+    pub extensions: [Extensions; 2],
 }
 
 /// A policy text with its version and signature. Clones share the bytes.
@@ -45,8 +47,33 @@ pub struct PolicyMetadata {
 pub struct SignedPolicy {
     version: PolicyVersion,
     metadata: Option<Arc<PolicyMetadata>>,
-    text_offset: usize,
+    text: Text,
     bytes: Arc<[u8]>,
+}
+
+#[derive(Clone, PartialEq, Eq)]
+enum Text {
+    /// The text is in the signed bytes, from this offset.
+    Inline(usize),
+    /// It has extensions.
+    Restored(Arc<str>),
+}
+
+impl Text {
+    /// Also restores the text of the stage in `metadata`.
+    fn restore(bytes: &[u8], offset: usize, metadata: Option<&mut PolicyMetadata>) -> Option<Self> {
+        let Some(PolicyMetadata { stage, extensions: [own, staged], .. }) = metadata else {
+            return Some(Self::Inline(offset));
+        };
+        if let Some(stage) = stage {
+            stage.text = staged.restore_text(&stage.text)?;
+        }
+        if *own == Extensions::default() {
+            return Some(Self::Inline(offset));
+        }
+        let rest = str::from_utf8(&bytes[offset..bytes.len() - SIGNATURE_BYTES]).ok()?;
+        Some(Self::Restored(own.restore_text(rest)?.into()))
+    }
 }
 
 impl SignedPolicy {
@@ -60,18 +87,24 @@ impl SignedPolicy {
         key: &SigningKey,
         version: PolicyVersion,
         text: &str,
-        metadata: Option<PolicyMetadata>,
+        mut metadata: Option<PolicyMetadata>,
     ) -> Self {
+        let mut text = text.to_owned();
         let format = if metadata.is_some() { METADATA_FORMAT } else { PLAIN_FORMAT };
         let mut bytes = [MAGIC, &[format][..], &version.0.to_be_bytes()].concat();
-        if let Some(metadata) = &metadata {
+        if let Some(metadata) = &mut metadata {
+            let texts = [Some(&mut text), metadata.stage.as_mut().map(|stage| &mut stage.text)];
+            metadata.extensions =
+                texts.map(|it| it.map(Extensions::cut_from_text).unwrap_or_default());
             let record = postcard::to_vec(metadata).and_then(|body| postcard::to_vec(&body));
             bytes.extend(record.expect("every field has a postcard form"));
         }
         let text_offset = bytes.len();
         bytes.extend_from_slice(text.as_bytes());
         bytes.extend_from_slice(key.sign_message(&bytes).as_ref());
-        Self { version, metadata: metadata.map(Arc::new), text_offset, bytes: bytes.into() }
+        let text = Text::restore(&bytes, text_offset, metadata.as_mut())
+            .expect("the extensions are from these texts");
+        Self { version, metadata: metadata.map(Arc::new), text, bytes: bytes.into() }
     }
 
     /// Reads the header of [`as_bytes`](Self::as_bytes). It does not check the signature.
@@ -80,12 +113,12 @@ impl SignedPolicy {
         let rest = bytes.strip_prefix(MAGIC).ok_or(PolicyError::Malformed)?;
         let (&format, rest) = rest.split_first().ok_or(PolicyError::Malformed)?;
         let (version, rest) = rest.split_first_chunk().ok_or(PolicyError::Malformed)?;
-        let (metadata, rest) = match format {
+        let (mut metadata, rest) = match format {
             PLAIN_FORMAT => (None, rest),
             METADATA_FORMAT => {
                 let (body, rest) =
                     postcard::take_from_bytes(rest).or(Err(PolicyError::Malformed))?;
-                (Some(Arc::new(decode_record_body(body).ok_or(PolicyError::Malformed)?)), rest)
+                (Some(decode_record_body(body).ok_or(PolicyError::Malformed)?), rest)
             }
             _ => return Err(PolicyError::UnsupportedFormat(format)),
         };
@@ -93,7 +126,9 @@ impl SignedPolicy {
             return Err(PolicyError::Malformed);
         }
         let version = PolicyVersion(u64::from_be_bytes(*version));
-        Ok(Self { version, metadata, text_offset: bytes.len() - rest.len(), bytes: bytes.into() })
+        let text = Text::restore(&bytes, bytes.len() - rest.len(), metadata.as_mut())
+            .ok_or(PolicyError::Malformed)?;
+        Ok(Self { version, metadata: metadata.map(Arc::new), text, bytes: bytes.into() })
     }
 
     /// The metadata of format 2, which is trustworthy only after [`verify`](Self::verify).
@@ -118,8 +153,13 @@ impl SignedPolicy {
 
     /// The TOML text, which is trustworthy only after [`verify`](Self::verify).
     pub fn get_text(&self) -> Result<&str, PolicyError> {
-        let text = &self.bytes[self.text_offset..self.bytes.len() - SIGNATURE_BYTES];
-        str::from_utf8(text).map_err(|_| PolicyError::Malformed)
+        match &self.text {
+            Text::Inline(offset) => {
+                str::from_utf8(&self.bytes[*offset..self.bytes.len() - SIGNATURE_BYTES])
+                    .map_err(|_| PolicyError::Malformed)
+            }
+            Text::Restored(text) => Ok(text),
+        }
     }
 
     /// Checks the signature, then parses and validates the text.

@@ -24,6 +24,7 @@ pub struct VersionTracker {
     installed: Option<PolicyVersion>,
     applied: PolicyVersion,
     acknowledged: PolicyVersion,
+    is_held: bool,
 }
 
 /// What the owner of a [`VersionTracker`] does next.
@@ -55,6 +56,7 @@ impl VersionTracker {
             installed: None,
             applied,
             acknowledged: applied,
+            is_held: false,
         }
     }
 
@@ -87,6 +89,11 @@ impl VersionTracker {
     /// acknowledged.
     pub fn handle_installed(&mut self, version: PolicyVersion) {
         self.installed = self.installed.max(Some(version));
+    }
+
+    /// While `is_held`, versions are applied but not acknowledged, because a part may still be undone.
+    pub fn hold_acknowledgement(&mut self, is_held: bool) {
+        self.is_held = is_held;
     }
 
     /// Whether the start-up read has been answered.
@@ -123,7 +130,7 @@ impl VersionTracker {
             return Some(VersionAction::Apply(Arc::clone(policy)));
         }
         let limit = self.installed.map_or(self.persisted, |it| it.min(self.persisted));
-        if self.applied > self.acknowledged && self.applied <= limit {
+        if !self.is_held && self.applied > self.acknowledged && self.applied <= limit {
             self.acknowledged = self.applied;
             return Some(VersionAction::Acknowledge(self.applied));
         }

@@ -65,6 +65,9 @@ pub(crate) fn validate_document(document: &PolicyDocument) -> Result<(), Documen
     for (index, rule) in document.link_rules.iter().enumerate() {
         validate_link_rule(rule, &format!("link_rule.{index}"))?;
     }
+    for (index, entry) in document.uplinks.iter().enumerate() {
+        entry.validate_keys(&format!("uplink.{index}"))?;
+    }
     Ok(())
 }
 

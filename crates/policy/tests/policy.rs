@@ -3,8 +3,8 @@
 #![cfg(test)]
 
 use nestgate_policy::{
-    Denial, FlowDescriptor, MAX_SIGNED_POLICY_BYTES, Policy, PolicyError, Protocol, SignedPolicy,
-    SigningKey,
+    CanarySet, Denial, FlowDescriptor, MAX_SIGNED_POLICY_BYTES, Policy, PolicyError,
+    PolicyMetadata, Protocol, SignedPolicy, SigningKey, Stage, UplinkConfig,
 };
 use nestgate_wire::{Class, LinkKind, PolicyVersion, SecretKey};
 use proptest::prelude::*;
@@ -215,4 +215,94 @@ proptest! {
             prop_assert!(error.line.is_none_or(|line| line <= text.lines().count() + 1));
         }
     }
+}
+
+#[test]
+fn uplink_keys_come_from_the_most_specific_entry() {
+    let entries = r#"
+        [[uplink]]
+        kind = "lte"
+        metered = true
+        monthly_budget_mb = 1000
+        [[uplink]]
+        groups = ["kiosk"]
+        kind = "lte"
+        monthly_budget_mb = 200
+        [[uplink]]
+        groups = ["kiosk"]
+        name = "dish"
+        kind = "satellite"
+        interface = "sat0"
+        [[uplink]]
+        shops = ["KÖLN"]
+        name = "Modem"
+        interface = "wwan1"
+        monthly_budget_mb = "none"
+        [[uplink]]
+        shops = ["Köln"]
+        kind = "satellite"
+        enabled = false
+        [[uplink]]
+        name = "absent"
+        metered = true
+    "#;
+    let policy = parse_policy(&(build_text() + entries)).unwrap();
+    let fiber = UplinkConfig::new("fiber", LinkKind::Fiber);
+    let bind_address = Some([192, 0, 2, 9].into());
+    let modem = UplinkConfig { bind_address, ..UplinkConfig::new("modem", LinkKind::Lte) };
+    let meter_modem =
+        |monthly_budget_mb| UplinkConfig { metered: true, monthly_budget_mb, ..modem.clone() };
+    let dish = UplinkConfig {
+        interface: Some("sat0".into()),
+        ..UplinkConfig::new("dish", LinkKind::Satellite)
+    };
+    let moved =
+        UplinkConfig { interface: Some("wwan1".into()), bind_address: None, ..meter_modem(None) };
+    for (shop, group, expected) in [
+        ("Oslo", "flagship", vec![fiber.clone(), meter_modem(Some(1000))]),
+        ("Oslo", "kiosk", vec![fiber.clone(), meter_modem(Some(200)), dish]),
+        ("Köln", "kiosk", vec![fiber.clone(), moved]),
+    ] {
+        let overrides = policy.select_uplink_entries(shop, group);
+        assert_eq!(overrides.resolve_uplinks(&[fiber.clone(), modem.clone()]), expected);
+    }
+    assert_eq!(parse_policy(&policy.document().to_toml()).unwrap(), policy);
+}
+
+#[test]
+fn invalid_uplink_entries_are_refused() {
+    for (entry, expected) in [
+        ("metered = true", "expected a `name` or a `kind`"),
+        ("kind = 'lte'\ninterface = 'wwan0'", "need a `name`"),
+        ("name = 'a'\ninterface = 'a\"; flush'", "is not an interface name"),
+        ("name = 'a'\nmonthly_budget_mb = -1", "a whole number of MB"),
+        ("name = 'a'\nshops = []", "the list is empty"),
+        ("name = 'a'\nmeterd = true", "unknown field"),
+    ] {
+        let text = format!("{}[[uplink]]\n{entry}", build_text());
+        let message = parse_policy(&text).unwrap_err().to_string();
+        assert!(message.starts_with("line ") && message.contains(expected), "{message}");
+    }
+}
+
+/// The previous release parses the bytes between the metadata and the signature.
+#[test]
+fn uplink_entries_are_signed_but_outside_the_text_that_earlier_releases_parse() {
+    let (key, base) = (SigningKey::from_seed([3; 32]), build_text());
+    let [text, candidate] =
+        ["stable", "canary"].map(|it| format!("{base}[[uplink]]\nname = '{it}'"));
+    let stage = Some(Stage { canaries: CanarySet::default(), text: candidate.clone() });
+    let metadata = PolicyMetadata { stage, ..PolicyMetadata::default() };
+    let signed = SignedPolicy::sign_with_metadata(&key, PolicyVersion(1), &text, Some(metadata));
+    let mut bytes = signed.as_bytes().to_vec();
+    assert!(bytes[..bytes.len() - 64].ends_with(base.as_bytes()));
+    let received = SignedPolicy::from_bytes(bytes.clone()).unwrap();
+    assert_eq!(received.get_text().unwrap(), text);
+    assert_eq!(received.get_metadata().unwrap().stage.as_ref().unwrap().text, candidate);
+    let policy = received.verify(&key.derive_verifying_key()).unwrap();
+    assert_eq!(policy.get_candidate().unwrap().document().uplinks.len(), 1);
+    let offset = bytes.windows(6).position(|window| window == b"stable").unwrap();
+    bytes[offset] = b'S';
+    let altered = SignedPolicy::from_bytes(bytes).unwrap().verify(&key.derive_verifying_key());
+    assert_eq!(altered, Err(PolicyError::BadSignature));
 }

@@ -32,7 +32,7 @@ use crate::handover::inherit_or_open;
 use crate::health::{Health, Problem};
 use crate::standard_error::DROPPED_LINE_COUNT;
 use crate::supervisor::Notification;
-use crate::usage::{Meter, UplinkUsage};
+use crate::usage::Usage;
 use crate::worker::{Command, WorkerHandle};
 
 /// The longest wait for a client, a gateway or a worker.
@@ -53,7 +53,7 @@ pub struct Snapshot {
     /// The state of each worker.
     pub workers: Vec<Status>,
     /// A shop's uplinks, in path order.
-    pub uplinks: Vec<UplinkUsage>,
+    pub uplinks: Vec<nestgate_node::UplinkUsage>,
     /// The faults that the operator must repair.
     #[serde(default)]
     pub problems: Vec<Problem>,
@@ -209,7 +209,7 @@ fn serve_connections<Stream>(
 #[derive(Clone)]
 pub(crate) struct SnapshotSource {
     pub(crate) workers: Vec<WorkerHandle>,
-    pub(crate) meters: Vec<Arc<Meter>>,
+    pub(crate) usage: Usage,
     pub(crate) health: Health,
     pub(crate) log: EventLog,
 }
@@ -237,7 +237,7 @@ impl SnapshotSource {
     }
 
     pub(crate) fn list_uplink_interfaces(&self) -> Vec<String> {
-        self.meters.iter().filter_map(|meter| meter.interface.clone()).collect()
+        self.usage.list_interfaces()
     }
 
     pub(crate) fn collect_snapshot(&self) -> io::Result<Snapshot> {
@@ -247,7 +247,7 @@ impl SnapshotSource {
             problems: self.health.list_problems(),
             dropped_log_line_count: DROPPED_LINE_COUNT.load(Ordering::Relaxed)
                 + self.log.get_dropped_line_count(),
-            uplinks: self.meters.iter().map(|meter| meter.get_usage()).collect(),
+            uplinks: self.usage.list_uplinks(),
         })
     }
 }

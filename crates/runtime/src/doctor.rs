@@ -26,6 +26,7 @@ pub use crate::health::Severity;
 use crate::intercept::{check_guard, check_uplink_overlaps, run_tool};
 use crate::reverse_path::is_filter_strict;
 use crate::socket::{create_socket, create_tun_device, get_unspecified};
+use crate::uplinks::load_uplink_settings;
 use nestgate_control::store::Store;
 
 /// The smallest socket buffer limit of a hub or a connector in bytes: 10 ms at 3.35 Gbit/s.
@@ -69,7 +70,11 @@ pub fn check_host(config_path: &Path) -> anyhow::Result<Vec<Finding>> {
                     Err(error) => doctor.add_finding(Severity::Warning, "hub name", Err(error)),
                 }
             }
-            config.uplinks.iter().for_each(|uplink| doctor.check_uplink(uplink, &hubs));
+            let settings = load_uplink_settings(&config);
+            settings
+                .get_proven_uplinks()
+                .iter()
+                .for_each(|uplink| doctor.check_uplink(uplink, &hubs));
             let result = check_uplink_overlaps(config_path);
             doctor.add_finding(Severity::Warning, "uplink routes", result);
             doctor.check_edge(config.intercept.as_ref(), &config.forwards);

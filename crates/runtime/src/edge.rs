@@ -26,7 +26,7 @@ use mio::Registry;
 use nestgate_node::{Edge, Event, select_worker};
 use nestgate_policy::Roster;
 use nestgate_wire::packet::Priority;
-use nestgate_wire::{Class, FlowTuple, ResetReason, Timestamp, Transport};
+use nestgate_wire::{FlowTuple, ResetReason, Timestamp, Transport};
 use socket2::{Socket, Type};
 use tracing::{debug, warn};
 
@@ -45,7 +45,6 @@ use crate::event_log::EventLog;
 use crate::handover::Channel;
 use crate::intercept::{BYPASS_MARK, ProxyPorts, TUN_NAME_PREFIX, WorkerTarget};
 use crate::socket::{ReceiveBatch, create_socket, get_unspecified, set_transparent};
-use crate::usage::Meter;
 use crate::worker::{Applications, Source};
 
 /// What the application side of one worker is told when it starts.
@@ -60,8 +59,6 @@ pub(crate) struct EdgeSettings<'a> {
     /// The roster of the process that this one replaces.
     pub(crate) roster: Option<Arc<Roster>>,
     pub(crate) host_clock: HostClockReader,
-    /// One per uplink of a shop.
-    pub(crate) meters: Vec<Arc<Meter>>,
 }
 
 /// The sockets between one worker and local applications.
@@ -85,8 +82,6 @@ pub(crate) struct EdgeSockets {
     worker_count: u16,
     flow_log: FlowLog,
     host_clock: HostClockReader,
-    /// Each uplink's meter, and the limit that the state machine was last given.
-    uplinks: Vec<(Arc<Meter>, Class)>,
 }
 
 /// How a local application's flow reaches the gateway.
@@ -125,7 +120,6 @@ impl EdgeSockets {
             roster: settings.roster,
             worker_index: settings.worker_index,
             worker_count: settings.worker_count,
-            uplinks: settings.meters.into_iter().map(|meter| (meter, Class::Bulk)).collect(),
             host_clock: settings.host_clock,
             flow_log: FlowLog::new(settings.log, settings.worker_index),
         };
@@ -219,16 +213,6 @@ impl EdgeSockets {
                         edge.reset_flow(get_time(), flow, ResetReason::Shutdown);
                     }
                 }
-            }
-        }
-    }
-
-    fn apply_budgets(&mut self, edge: &mut impl Edge) {
-        for (index, (meter, applied_class)) in self.uplinks.iter_mut().enumerate() {
-            let usage = meter.get_usage();
-            let lowest_class = usage.get_lowest_class();
-            if std::mem::replace(applied_class, lowest_class) != lowest_class {
-                edge.set_uplink_limit(get_time(), index, lowest_class);
             }
         }
     }
@@ -348,7 +332,6 @@ impl<G: Edge> Applications<G> for EdgeSockets {
     }
 
     fn handle_tick(&mut self, edge: &mut G) {
-        self.apply_budgets(edge);
         self.close_moved_forwards(edge);
         if let Err(error) = self.open_forwards() {
             warn!("{error:#}; retrying in a second");

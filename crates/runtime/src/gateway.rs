@@ -8,7 +8,7 @@ mod budget;
 use std::net::{IpAddr, Ipv4Addr};
 
 use anyhow::Context;
-use nestgate_node::{ConnectorSettings, Edge, Gateway, HubSettings, ShopSettings, UplinkSettings};
+use nestgate_node::{ConnectorSettings, Edge, Gateway, HubSettings, ShopSettings};
 use nestgate_wire::packet::Priority;
 use nestgate_wire::{Role, Timestamp};
 use rustix::thread::{CapabilitySet, capabilities, set_capabilities};
@@ -21,7 +21,7 @@ use crate::intercept::{BYPASS_MARK, Interception, RuleInputs};
 use crate::socket::ReceiveRing;
 use crate::supervisor::Supervisor;
 use crate::tunnel_socket::Binding;
-use crate::usage::UsageFile;
+use crate::uplinks::{ShopUplinks, load_uplink_settings};
 use crate::worker::EventLoop;
 use nestgate_control::enrollment::start_enrollment_service;
 
@@ -43,19 +43,11 @@ pub fn run_shop<G: Edge>(
     crate::allocator::select_system_allocator();
     let mut supervisor = Supervisor::new(&config.gateway, None, start)?;
     supervisor.role_config = serde_json::to_value(config)?;
-    let usage = UsageFile::load(config);
-    supervisor.meters.clone_from(&usage.meters);
-    supervisor.usage_writer = Some(usage.start_writer()?);
-    let bindings = config.uplinks.iter().zip(&supervisor.meters).map(|(uplink, meter)| Binding {
-        meter: Some(meter.clone()),
-        name: uplink.name.clone(),
-        interface: uplink.interface.clone(),
-        address: uplink.bind_address,
-        ..Binding::default()
-    });
+    let uplink_settings = load_uplink_settings(config);
+    let uplinks = supervisor.uplinks.insert(ShopUplinks::start(config, &uplink_settings)?);
     let edge = EdgeConfig {
         role: Role::Shop,
-        bindings: bindings.collect(),
+        bindings: uplinks.list_bindings(),
         intercept: config.intercept.as_ref(),
         forwards: &config.forwards,
         worker_count: 1,
@@ -63,13 +55,8 @@ pub fn run_shop<G: Edge>(
     let workers = edge.open_workers(&mut supervisor)?;
     let budget = create_budget(&config.gateway, workers.len())?;
     supervisor.run(workers, |gateway, _| {
-        let uplinks = config.uplinks.iter().map(|uplink| UplinkSettings {
-            name: uplink.name.clone(),
-            kind: uplink.kind,
-            metered: uplink.metered,
-        });
         let settings =
-            ShopSettings { gateway, hubs: config.hubs.clone(), uplinks: uplinks.collect() };
+            ShopSettings { gateway, hubs: config.hubs.clone(), uplinks: uplink_settings.clone() };
         let mut shop = create_shop(get_time(), settings);
         shop.set_budget(budget.clone());
         shop
@@ -183,7 +170,6 @@ impl EdgeConfig<'_> {
         for worker_index in 0..worker_count {
             let event_loop = EventLoop::new(&self.bindings, role)?;
             let log = supervisor.log.clone();
-            let meters = self.bindings.iter().filter_map(|binding| binding.meter.clone()).collect();
             let host_clock = crate::clock::HostClockReader::new(supervisor.config);
             let settings = EdgeSettings {
                 connector_name: (role == Role::Connector).then(|| supervisor.settings.name.clone()),
@@ -194,16 +180,13 @@ impl EdgeConfig<'_> {
                 log,
                 roster: supervisor.roster.clone(),
                 host_clock,
-                meters,
             };
             let sockets = EdgeSockets::open(event_loop.get_registry(), settings)?;
             workers.push((event_loop, sockets));
         }
-        let uplinks = self.bindings.into_iter().filter(|_| role == Role::Shop);
-        supervisor.uplink_interfaces = uplinks.map(|binding| binding.interface).collect();
         if let Some(config) = intercept {
             let targets = workers.iter_mut().map(|(_, sockets)| sockets.open_interception());
-            let uplinks = supervisor.uplink_interfaces.clone();
+            let uplinks = supervisor.list_uplink_interfaces();
             // Until the store answers, the worker must refuse each datagram: the kernel refuses few.
             let stored = RuleInputs::load(supervisor.config, config.clone(), uplinks);
             supervisor.interception = Some(Interception::new(RuleInputs {

@@ -23,7 +23,8 @@ mod socket;
 pub mod standard_error;
 mod supervisor;
 mod tunnel_socket;
-pub mod usage;
+mod uplinks;
+mod usage;
 mod worker;
 
 pub use nestgate_control::config;

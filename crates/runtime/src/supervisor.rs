@@ -16,11 +16,10 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use nestgate_node::{Event, Gateway, GatewaySettings};
+use nestgate_node::{Event, Gateway, GatewaySettings, UplinkChange};
 use nestgate_policy::Roster;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::sys::signal::{SigSet, Signal};
-use time::OffsetDateTime;
 use tracing::{info, warn};
 
 use self::monitor::Monitor;
@@ -35,15 +34,11 @@ use crate::gateway::Start;
 use crate::handover::{Handover, Successor, SuccessorEnd, find_program_path};
 use crate::health::Health;
 use crate::intercept::{Interception, watch_table_deletions};
-use crate::log_queue::LogQueue;
 use crate::reverse_path::ReversePathFilter;
 use crate::standard_error;
-use crate::usage::Meter;
+use crate::uplinks::ShopUplinks;
 use crate::worker::{Applications, Command, EventLoop, WorkerEvent, WorkerHandle};
 use nestgate_control::store::{Waker, load_stored_policy, start_store_client};
-
-/// How often the uplinks' byte counts are saved. A power loss forgets at most this much.
-const USAGE_SAVE_INTERVAL: Duration = Duration::from_secs(60);
 
 /// The longest time between two checks of the host's routes and nftables.
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -60,6 +55,7 @@ pub(crate) enum Notification {
     RosterChanged(Arc<Roster>),
     /// An event on which the interception rules depend.
     RuleEvent(Event),
+    UplinksChanged(Box<UplinkChange>),
     /// An admin client's stream stays open until the process exits.
     DrainRequested(Option<UnixStream>),
     UpgradeRequested(UnixStream),
@@ -80,13 +76,10 @@ pub(crate) struct Supervisor<'a> {
     pub(crate) settings: GatewaySettings,
     pub(crate) log: EventLog,
     pub(crate) interception: Option<Interception>,
-    /// The `interface` of each of a shop's uplinks.
-    pub(crate) uplink_interfaces: Vec<Option<String>>,
     reverse_path_filter: ReversePathFilter,
     /// The whole configuration of a shop or a connector, for the rollback of an upgrade.
     pub(crate) role_config: serde_json::Value,
-    pub(crate) meters: Vec<Arc<Meter>>,
-    pub(crate) usage_writer: Option<LogQueue<OffsetDateTime>>,
+    pub(crate) uplinks: Option<ShopUplinks>,
     admin_socket: AdminSocket,
     sender: Sender<Notification>,
     notifications: Receiver<Notification>,
@@ -137,11 +130,9 @@ impl<'a> Supervisor<'a> {
             settings,
             log,
             interception: None,
-            uplink_interfaces: Vec::new(),
             reverse_path_filter: ReversePathFilter::default(),
             role_config: serde_json::Value::Null,
-            meters: Vec::new(),
-            usage_writer: None,
+            uplinks: None,
             admin_socket,
             sender,
             notifications,
@@ -197,12 +188,16 @@ impl<'a> Supervisor<'a> {
         }
         let handles: Vec<_> =
             workers.iter().map(|(event_loop, _)| event_loop.get_handle()).collect();
+        if let Some(uplinks) = &mut self.uplinks {
+            // An exhausted budget applies from the first packet.
+            uplinks.report_usage(&handles[0]);
+        }
         let create_waker = |handle: WorkerHandle| Box::new(move || handle.wake()) as Waker;
         let wakers = handles.iter().cloned().map(create_waker).collect();
         let stores = start_store_client(self.config, self.store, wakers)?;
         let source = SnapshotSource {
             workers: handles.clone(),
-            meters: self.meters.clone(),
+            usage: self.uplinks.as_ref().map(|it| it.usage.clone()).unwrap_or_default(),
             health: Health::default(),
             log: self.log.clone(),
         };
@@ -277,7 +272,6 @@ impl<'a> Supervisor<'a> {
         let mut drain_deadline = None;
         let mut is_drained = vec![false; workers.len()];
         let mut update_rules_at = Some(Instant::now());
-        let mut save_usage_at = Instant::now();
         while is_drained.contains(&false) {
             let now = Instant::now();
             if drain_deadline.is_some_and(|deadline| deadline <= now) {
@@ -285,9 +279,8 @@ impl<'a> Supervisor<'a> {
                 break;
             }
             update_rules_at = self.maintain_rules(update_rules_at, workers, versions);
-            if save_usage_at <= now {
-                self.save_usage();
-                save_usage_at = now + USAGE_SAVE_INTERVAL;
+            if let Some(uplinks) = &mut self.uplinks {
+                uplinks.report_usage(&workers[0]);
             }
             let deadline = [drain_deadline, update_rules_at]
                 .into_iter()
@@ -308,6 +301,10 @@ impl<'a> Supervisor<'a> {
                         inputs.handle_event(event);
                         update_rules_at = Some(now);
                     }
+                }
+                Notification::UplinksChanged(change) => {
+                    self.change_uplinks(*change, &workers[0]);
+                    update_rules_at = Some(now);
                 }
                 Notification::TableDamaged => {}
                 Notification::DrainRequested(client) => {
@@ -332,16 +329,21 @@ impl<'a> Supervisor<'a> {
         Ok(())
     }
 
-    fn save_usage(&self) {
-        if let Some(writer) = &self.usage_writer {
-            writer.try_push(OffsetDateTime::now_utc());
+    /// The `interface` of each of a shop's uplinks.
+    pub(crate) fn list_uplink_interfaces(&self) -> Vec<Option<String>> {
+        self.uplinks.as_ref().map(ShopUplinks::list_interfaces).unwrap_or_default()
+    }
+
+    fn change_uplinks(&mut self, change: UplinkChange, worker: &WorkerHandle) {
+        let Some(uplinks) = &mut self.uplinks else { return };
+        uplinks.apply_change(change, worker);
+        if let Some(interception) = &mut self.interception {
+            interception.inputs.uplink_interfaces = uplinks.list_interfaces();
         }
     }
 
-    /// Saves the counts, and waits for the disk for a limited time.
-    fn flush_usage(&self) {
-        self.save_usage();
-        self.usage_writer.iter().for_each(LogQueue::flush);
+    fn flush_usage(&mut self) {
+        self.uplinks.iter_mut().for_each(ShopUplinks::flush_state);
     }
 
     /// Returns the time at which the gateway exits even if work remains.

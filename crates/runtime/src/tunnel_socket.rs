@@ -47,6 +47,8 @@ pub(crate) struct Binding {
     pub(crate) port: u16,
     pub(crate) mark: Option<u32>,
     pub(crate) meter: Option<Arc<Meter>>,
+    /// Whether the shop has no uplink at this index. Its packets are dropped.
+    pub(crate) is_unused: bool,
 }
 
 /// The tunnel sockets of one worker. Each binding has one endpoint per address family.
@@ -189,6 +191,19 @@ impl TunnelSockets {
         }
         self.queue_batches(registry, |now, buffer| gateway.poll_transmit(now, buffer));
         self.flush(registry);
+    }
+
+    /// Takes as many bindings as [`new`](Self::new). Only a socket whose binding has changed is closed.
+    pub(crate) fn set_bindings(&mut self, bindings: &[Binding]) {
+        for endpoint in &mut self.endpoints {
+            let (old, new) = (&endpoint.binding, &bindings[endpoint.index / 2]);
+            if (&old.name, &old.interface, old.address) != (&new.name, &new.interface, new.address)
+            {
+                endpoint.close();
+                endpoint.binding = new.clone();
+                (endpoint.has_failed, endpoint.is_failure_logged) = (false, false);
+            }
+        }
     }
 
     /// Allows failed endpoints to open again, and closes those whose interface was replaced.
@@ -343,7 +358,9 @@ impl Endpoint {
         let mut attempt_count = 0;
         while let Some(first) = messages.clone().next() {
             let family = first.destination.ip();
-            if self.binding.address.is_some_and(|address| address.is_ipv4() != family.is_ipv4()) {
+            if self.binding.is_unused
+                || self.binding.address.is_some_and(|address| address.is_ipv4() != family.is_ipv4())
+            {
                 return;
             }
             if self.get_send_socket().is_none()

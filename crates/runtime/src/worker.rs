@@ -135,6 +135,8 @@ pub(crate) enum Command {
     GetStatus(Sender<Status>),
     Call(GatewayCall),
     SetHostProblem(Option<nestgate_node::HostProblem>),
+    SetBindings(Vec<Binding>),
+    SetUplinkReadings([nestgate_node::UplinkReading; nestgate_wire::MAX_PATHS]),
     Drain(Duration),
     Export(ExportRequest),
     Stop,
@@ -300,6 +302,10 @@ impl EventLoop {
                     _ = reply.send(status);
                 }
                 Command::Call(function) => function(gateway),
+                Command::SetBindings(bindings) => self.tunnels.set_bindings(&bindings),
+                Command::SetUplinkReadings(readings) => {
+                    gateway.set_uplink_readings(get_time(), readings)
+                }
                 Command::Drain(timeout) => gateway.start_drain(get_time(), timeout),
                 Command::Export(request) => {
                     if request.export_state(|channel| applications.send_state(gateway, channel)) {

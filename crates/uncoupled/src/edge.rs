@@ -52,7 +52,7 @@ impl EdgeGateway {
             .and_then(|hub| hub.addresses.first()?.get_socket_address());
         let seed = hash_with_label(b"outer", &settings.gateway.seed);
         let factory = &mut QuicFactory::new(Layer::Outer, seed);
-        let tunnel = Tunnel::new(factory, id, settings.uplinks.len(), hub_address);
+        let tunnel = Tunnel::new(factory, id, settings.uplinks.configured.len(), hub_address);
         let carrier = Carrier::Shop { tunnel, timeout: now, group: String::new() };
         Self::new(now, Role::Shop, settings.gateway, carrier)
     }

@@ -253,8 +253,8 @@ fn create_edge(now: Timestamp, index: usize, start_count: u8) -> Box<dyn Edge> {
         ));
     }
     let create_uplink =
-        |kind: LinkKind| UplinkSettings { name: kind.to_string(), kind, metered: false };
-    let uplinks = [LinkKind::Fiber, LinkKind::Lte].map(create_uplink).into();
+        |kind: LinkKind| UplinkConfig::new(kind.as_str(), kind);
+    let uplinks = Vec::from([LinkKind::Fiber, LinkKind::Lte].map(create_uplink)).into();
     Box::new(Shop::new(now, ShopSettings { gateway, hubs: DEPLOYMENT.hubs.clone(), uplinks }))
 }
 

@@ -1,15 +1,14 @@
 //! The checks that a configuration must pass beyond its syntax.
 
-use nestgate_policy::{DocumentError, MAX_WORKERS, validate_name};
-use nestgate_wire::{MAX_PATHS, Role};
+use nestgate_policy::{
+    DocumentError, MAX_WORKERS, validate_interface_name, validate_name, validate_uplinks,
+};
+use nestgate_wire::Role;
 
 use super::{
     CONFIG_SCHEMA, ConnectorConfig, ForwardConfig, GatewayConfig, HubConfig, InterceptConfig,
-    ShopConfig, StoreConfig, UplinkConfig,
+    ShopConfig, StoreConfig,
 };
-
-/// The longest interface name in bytes: `IFNAMSIZ` less its terminator.
-const MAX_INTERFACE_NAME_BYTES: usize = 15;
 
 type Validation = Result<(), DocumentError>;
 
@@ -21,13 +20,7 @@ pub(super) fn validate_shop(config: &ShopConfig) -> Validation {
     for (index, hub) in config.hubs.iter().enumerate() {
         nestgate_policy::validate_hub(hub, &format!("hub.{index}"))?;
     }
-    let count = config.uplinks.len();
-    let message = format!("expected 1 to {MAX_PATHS} [[uplink]] tables, not {count}");
-    require((1..=MAX_PATHS).contains(&count), "uplink", message)?;
-    let lan_interfaces = config.intercept.as_ref().map_or(&[][..], |table| &table.interfaces);
-    for (index, uplink) in config.uplinks.iter().enumerate() {
-        validate_uplink(uplink, &config.uplinks[..index], lan_interfaces)?;
-    }
+    validate_uplinks(&config.uplinks, config.get_lan_interfaces())?;
     validate_ingress(config.intercept.as_ref(), &config.forwards)?;
     let fallback = config.build_fallback_policy();
     fallback.map(drop).map_err(|error| DocumentError::new("fallback", error.to_string()))
@@ -91,34 +84,10 @@ fn validate_worker_count(count: u16) -> Validation {
     require((1..=MAX_WORKERS).contains(&count), "workers", message)
 }
 
-fn validate_uplink(
-    uplink: &UplinkConfig,
-    earlier_uplinks: &[UplinkConfig],
-    lan_interfaces: &[String],
-) -> Validation {
-    let path = format!("uplink.{}", earlier_uplinks.len());
-    let name_key = format!("{path}.name");
-    validate_name(&uplink.name).map_err(|message| DocumentError::new(&name_key, message))?;
-    for other in earlier_uplinks {
-        let name = &other.name;
-        require(*name != uplink.name, &name_key, format!("another uplink is named {name:?}"))?;
-        let is_distinct =
-            other.interface != uplink.interface || other.bind_address != uplink.bind_address;
-        let message = format!("needs an `interface` or `bind_address` that differs from {name:?}");
-        require(is_distinct, &path, message)?;
-    }
-    if let Some(interface) = &uplink.interface {
-        let key = format!("{path}.interface");
-        validate_interface(interface, &key)?;
-        let message = format!("{interface:?} is also in `intercept.interfaces`");
-        require(!lan_interfaces.contains(interface), &key, message)?;
-    }
-    Ok(())
-}
-
 fn validate_ingress(intercept: Option<&InterceptConfig>, forwards: &[ForwardConfig]) -> Validation {
     for interface in intercept.iter().flat_map(|table| &table.interfaces) {
-        validate_interface(interface, "intercept.interfaces")?;
+        validate_interface_name(interface)
+            .map_err(|message| DocumentError::new("intercept.interfaces", message))?;
     }
     for (index, forward) in forwards.iter().enumerate() {
         let ForwardConfig { transport, listen, destination } = *forward;
@@ -133,17 +102,6 @@ fn validate_ingress(intercept: Option<&InterceptConfig>, forwards: &[ForwardConf
         require(is_specified, &format!("forward.{index}.destination"), message)?;
     }
     Ok(())
-}
-
-/// Accepts only characters that are literal in firewall rules and commands.
-fn validate_interface(name: &str, key: &str) -> Validation {
-    let is_valid = (1..=MAX_INTERFACE_NAME_BYTES).contains(&name.len())
-        && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"._-".contains(&byte));
-    let message = format!(
-        "{name:?} is not an interface name of 1 to {MAX_INTERFACE_NAME_BYTES} letters, digits, \
-         `.`, `_` or `-`"
-    );
-    require(is_valid, key, message)
 }
 
 fn require(condition: bool, key: &str, message: impl Into<String>) -> Validation {

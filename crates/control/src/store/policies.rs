@@ -96,6 +96,7 @@ impl Store {
                 description: options.description.clone(),
                 stage: options.stage.clone(),
                 pushed_by: get_operator_name(),
+                ..PolicyMetadata::default()
             };
             SignedPolicy::sign_with_metadata(key, version, text, Some(metadata))
         };

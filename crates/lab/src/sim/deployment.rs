@@ -4,12 +4,10 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use anyhow::Context;
-use nestgate_node::{
-    ConnectorSettings, GatewaySettings, HubSettings, ShopSettings, UplinkSettings,
-};
+use nestgate_node::{ConnectorSettings, GatewaySettings, HubSettings, ShopSettings};
 use nestgate_policy::{
     ConnectorEntry, HubEntry, PolicyDocument, Roster, ShopRecord, SignedPolicy, SigningKey,
-    VerifyingKey,
+    UplinkConfig, VerifyingKey,
 };
 use nestgate_runtime::config::ShopConfig;
 use nestgate_wire::{PolicyVersion, PublicKey, Role, SecretKey, Timestamp, hash_with_label};
@@ -118,13 +116,15 @@ impl Deployment {
             }
             Role::Shop => {
                 let uplinks = &self.plan.uplinks[self.plan.shops[index.index].uplinks.clone()];
-                let uplinks = uplinks.iter().map(|uplink| UplinkSettings {
-                    name: format!("uplink-{}", uplink.socket),
-                    kind: uplink.kind,
+                let uplinks = uplinks.iter().map(|uplink| UplinkConfig {
                     metered: uplink.profile.metered,
+                    ..UplinkConfig::new(&format!("uplink-{}", uplink.socket), uplink.kind)
                 });
-                let settings =
-                    ShopSettings { gateway, hubs: self.hubs.clone(), uplinks: uplinks.collect() };
+                let settings = ShopSettings {
+                    gateway,
+                    hubs: self.hubs.clone(),
+                    uplinks: Vec::from_iter(uplinks).into(),
+                };
                 Machine::Edge((self.stack.create_shop)(now, settings))
             }
         }

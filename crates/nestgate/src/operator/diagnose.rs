@@ -123,11 +123,13 @@ fn test_uplinks(
         ensure!(
             uplinks.iter().any(|uplink| is_same_name(&uplink.name, name)),
             "the shop has no uplink named {name:?}, only {:?}",
-            Vec::from_iter(uplinks.iter().map(|uplink| &uplink.name))
+            Vec::from_iter(
+                uplinks.iter().map(|uplink| &uplink.name).filter(|name| !name.is_empty())
+            )
         );
     }
     let (mut results, mut has_failed) = (Vec::new(), false);
-    for (index, uplink) in uplinks.iter().enumerate() {
+    for (index, uplink) in uplinks.iter().enumerate().filter(|(_, it)| !it.name.is_empty()) {
         let is_metered = uplink.budget_bytes.is_some()
             || paths.clone().any(|path| path.index == index && path.is_metered);
         let (name, is_default) = (uplink.name.escape_debug(), arguments.uplink.is_empty());

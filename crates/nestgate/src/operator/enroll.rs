@@ -40,6 +40,7 @@ pub(super) fn enroll_shop(arguments: &Arguments) -> anyhow::Result<()> {
     arguments.shop.configure_shop(&mut config, &enrollment.service_prefixes);
     config.save(&config_path).context("the key is enrolled; repeat the command to finish")?;
     sync_file(&config_path)?;
+    arguments.shop.warn_about_metering();
     let (name, path) = (&config.gateway.name, config_path.display());
     print_line(format_args!("enrolled as {name}; start it with: nestgate shop --config {path}"))
 }

@@ -7,7 +7,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::ensure;
 use nestgate_control::store::{PushOptions, StaleVersion};
-use nestgate_policy::{Policy, SignedPolicy, is_same_name};
+use nestgate_policy::{Policy, SignedPolicy, is_same_name, normalize_name};
 use nestgate_wire::{Class, LinkKind, PolicyVersion};
 use serde_json::json;
 
@@ -112,12 +112,9 @@ pub(super) fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
             let (text, policy) = read_policy_file(&file)?;
             if rollout.is_staged() {
                 warn_about_denied_classes(&policy);
-                return stage_policy(
-                    &open_operator()?,
-                    &text,
-                    version.map(PolicyVersion),
-                    &rollout,
-                );
+                let operator = open_operator()?;
+                warn_about_unknown_names(&operator, &policy);
+                return stage_policy(&operator, &text, version.map(PolicyVersion), &rollout);
             }
             let options = PushOptions {
                 version: version.map(PolicyVersion),
@@ -224,14 +221,24 @@ fn push_policy(
     }
     changes.iter().try_for_each(|change| print_line(format_args!("  {change}")))?;
     warn_about_denied_classes(policy);
-    // The push is committed, so a failure to read the shops must not change the exit status.
+    warn_about_unknown_names(operator, policy);
+    Ok(ExitCode::SUCCESS)
+}
+
+/// A failure to read the shops must not change the exit status of a push.
+fn warn_about_unknown_names(operator: &Operator, policy: &Policy) {
     let shops = operator.store.read_inventory().unwrap_or_default().shops;
     for group in list_groups(policy) {
         if !shops.is_empty() && !shops.iter().any(|shop| is_same_name(&shop.group, group)) {
             eprintln!("warning: no shop is in the group {group:?}");
         }
     }
-    Ok(ExitCode::SUCCESS)
+    let names: BTreeSet<_> = shops.iter().map(|shop| normalize_name(&shop.name)).collect();
+    for name in policy.document().uplinks.iter().flat_map(|entry| &entry.shops) {
+        if !names.contains(&normalize_name(name)) {
+            eprintln!("warning: no shop is named {name:?}");
+        }
+    }
 }
 
 fn print_history(operator: &Operator, limit: usize, json: bool) -> anyhow::Result<ExitCode> {
@@ -325,6 +332,7 @@ fn list_groups(policy: &Policy) -> BTreeSet<&str> {
         .chain(document.segments.iter().flat_map(|segment| &segment.groups))
         .chain(document.access_rules.iter().flat_map(|rule| &rule.groups))
         .chain(document.link_rules.iter().flat_map(|rule| &rule.groups))
+        .chain(document.uplinks.iter().flat_map(|entry| &entry.groups))
         .map(String::as_str)
         .collect()
 }

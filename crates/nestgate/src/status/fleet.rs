@@ -39,10 +39,12 @@ impl ShopStatus<'_> {
             };
         };
         let problem = health.report.as_ref().and_then(|report| report.host_problem.as_ref());
-        let describe_fault = |fault: &Fault| match (fault, problem) {
-            (Fault::HostError | Fault::HostWarning, Some(problem)) => {
+        let uplink_problem = health.report.as_ref().and_then(|it| it.uplink_problem.as_ref());
+        let describe_fault = |fault: &Fault| match (fault, problem, uplink_problem) {
+            (Fault::HostError | Fault::HostWarning, Some(problem), _) => {
                 format!("{fault} ({})", problem.subject)
             }
+            (Fault::UplinksRetained, _, Some(cause)) => cause.clone(),
             _ => fault.to_string(),
         };
         join_items(health.faults.iter().map(describe_fault), "; ")
@@ -127,8 +129,8 @@ pub(super) fn select_shops<'a>(sample: &'a Sample, groups: &GroupFilter) -> Vec<
     shops
 }
 
-/// The summary, the table of shops, and a note about omitted rows.
-pub(super) fn render_shops(sample: &Sample, arguments: &StatusArguments) -> [String; 3] {
+/// The summary, the table of shops, that of their uplinks, and a note about omitted rows.
+pub(super) fn render_shops(sample: &Sample, arguments: &StatusArguments) -> [String; 4] {
     let mut shops = select_shops(sample, &arguments.groups);
     if shops.is_empty() {
         return Default::default();
@@ -158,9 +160,16 @@ pub(super) fn render_shops(sample: &Sample, arguments: &StatusArguments) -> [Str
     let note = (arguments.worst.is_none() && shops.len() > limit)
         .then(|| format!("{} more shops; use --all or --worst COUNT", shops.len() - limit));
     let header = "SHOP|HEALTH|HUB|VERSION|POLICY|VOICE LOSS % UP/DOWN|UPLINKS (RTT, LOSS)|CAUSE";
+    let is_detailed = arguments.all || arguments.peer.is_some();
+    let detailed = shops.iter().take(if is_detailed { limit } else { 0 });
+    let uplink_rows = detailed.flat_map(|shop| {
+        let uplinks = shop.health.into_iter().flat_map(|health| &health.uplinks);
+        uplinks.map(|uplink| [&[shop.name.to_owned()], &list_plan_cells(uplink)[..]].concat())
+    });
     [
         summary,
         render_table(header, shops.iter().take(limit).map(build_row).collect()),
+        render_table("SHOP|UPLINK|KIND|METERED|MONTH MB|BUDGET MB", uplink_rows.collect()),
         note.unwrap_or_default(),
     ]
 }
@@ -171,6 +180,18 @@ pub(super) fn describe_uplink(uplink: &UplinkHealth) -> String {
         true => format!("{kind} {rtt_ms:.0} ms {loss_pct:.1}%"),
         false => format!("{kind} down"),
     }
+}
+
+/// The uplink's name, kind and metering, and its month's and its budget's MB.
+pub(super) fn list_plan_cells(uplink: &UplinkHealth) -> [String; 5] {
+    let usage = uplink.usage.as_ref();
+    [
+        usage.map_or_else(|| uplink.index.to_string(), |usage| usage.name.clone()),
+        uplink.kind.to_string(),
+        if uplink.is_metered { "yes" } else { "no" }.to_owned(),
+        format_option(usage.map(|usage| format!("{:.1}", usage.used_bytes as f64 / 1e6))),
+        format_option(usage.and_then(|usage| Some(usage.budget_bytes? / 1_000_000))),
+    ]
 }
 
 fn build_row(shop: &ShopStatus<'_>) -> Vec<String> {

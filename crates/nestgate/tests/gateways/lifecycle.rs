@@ -184,6 +184,8 @@ fn draining_connector_finishes_its_flows() {
 fn exhausted_budget_sheds_bulk_but_not_payments_also_after_a_restart() {
     let mut cluster = Cluster::create(|deployment| {
         deployment.shops[0].uplinks.truncate(1);
+        // With an interface, the count would be the kernel's own.
+        deployment.shops[0].uplinks[0].interface = None;
         deployment.shops[0].uplinks[0].monthly_budget_mb = Some(2);
         let ports = vec![PortRange { first: PAYMENT_PORT, last: PAYMENT_PORT }];
         deployment.policy.rules.push(Rule { ports, ..Rule::new(Class::Payment) });

@@ -5,6 +5,7 @@ mod applications;
 mod browser;
 mod budget;
 mod carrier;
+mod central_settings;
 mod cluster;
 mod datagrams;
 mod diagnosis;

@@ -102,6 +102,18 @@ fn prometheus_scrapes_every_metric_of_the_dashboard_and_evaluates_the_alerts() {
     wait_until("an alert is pending", || {
         has_result(&cluster, r#"ALERTS{alertname="NestgatePathsDown",kind="lte"}"#)
     });
+    let directory = cluster.directory.path().display();
+    cluster.hub.run_script(&format!(
+        "cd {directory}; {NESTGATE} policy show > next.toml
+        printf '[[uplink]]\nkind = \"lte\"\nmonthly_budget_mb = 0' >> next.toml
+        {NESTGATE} policy push next.toml"
+    ));
+    wait_until("the hubs' metrics raise the budget alert", || {
+        has_result(
+            &cluster,
+            r#"ALERTS{alertname="NestgateBudgetNearlyUsed",shop="shop",kind="lte"}"#,
+        )
+    });
     let queries = ["dashboard", "fleet", "shop"].into_iter().flat_map(list_queries);
     let (absence_queries, other_queries): (Vec<_>, Vec<_>) =
         queries.partition(|query| query.contains("unless"));

@@ -38,8 +38,14 @@ fn token_enrolls_one_key() {
     fixture.assert_output("enroll second --token-file token", 2, "another device has used it");
     // A device that lost the response, or its power, repeats the command.
     fs::remove_file(fixture.get_path("first/config.toml")).unwrap();
-    fixture.run_command("enroll first --token-file token --uplink lte=wwan0");
+    let command = "enroll first --token-file token --uplink lte=wwan0";
+    fixture.assert_output(&format!("{command},metered,unmetered"), 2, "expected one of `metered`");
+    let options = ",Metered,budget-mb=5000 --uplink satellite=sat0";
+    fixture.assert_output(&format!("{command}{options}"), 0, "warning: sat0 carries bulk");
     assert!(is_enrolled(&fixture, "first"));
+    let uplinks = ShopConfig::load(&fixture.get_path("first/config.toml")).unwrap().uplinks;
+    let metering: Vec<_> = uplinks.iter().map(|it| (it.metered, it.monthly_budget_mb)).collect();
+    assert_eq!(metering, [(true, Some(5000)), (false, None)]);
 
     issue_token(&fixture, "north");
     assert!(is_enrolled(&fixture, "first"));

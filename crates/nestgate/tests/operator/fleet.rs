@@ -17,11 +17,10 @@ use std::sync::{Arc, LazyLock, Mutex};
 use std::time::{Duration, Instant};
 
 use mio::unix::SourceFd;
-use nestgate_control::config::{ConfigFile, ShopConfig};
+use nestgate_control::config::{ConfigFile, ShopConfig, UplinkConfig};
 use nestgate_control::enrollment::enroll_device;
 use nestgate_node::{
     Event, Gateway, GatewaySettings, ReceivedPacket, Shop, ShopSettings, StoreEvent, StoreRequest,
-    UplinkSettings,
 };
 use nestgate_wire::{LinkKind, SecretKey, Timestamp};
 
@@ -218,10 +217,10 @@ fn create_shop(config: &ShopConfig, index: usize) -> Shop {
         stored_policy: None,
         seed: rand::random(),
     };
-    let uplink = UplinkSettings { name: "fiber".into(), kind: LinkKind::Fiber, metered: false };
+    let uplink = UplinkConfig::new("fiber", LinkKind::Fiber);
     Shop::new(
         get_time(),
-        ShopSettings { gateway, hubs: config.hubs.clone(), uplinks: vec![uplink] },
+        ShopSettings { gateway, hubs: config.hubs.clone(), uplinks: vec![uplink].into() },
     )
 }
 

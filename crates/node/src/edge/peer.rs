@@ -46,8 +46,11 @@ impl<State> Peer<State> {
     }
 
     pub(crate) fn get_status(&self, hub: Option<String>) -> SessionStatus {
-        let rates =
-            self.session.get_rates().into_iter().take(self.uplinks.iter().flatten().count());
+        let rates = self
+            .session
+            .get_rates()
+            .into_iter()
+            .take(self.uplinks.iter().rposition(Option::is_some).map_or(0, |index| index + 1));
         let mut counters = [ClassCounters::default(); 4];
         self.session.add_counters(&mut counters);
         SessionStatus {

@@ -175,7 +175,10 @@ impl Hub {
             self.has_waiting_shops |= query.nonce.is_some();
         }
         for (path_index, path) in shop.tunnel.iter_paths_mut() {
-            path.is_metered = query.uplinks[path_index].is_some_and(|uplink| uplink.metered);
+            path.is_metered = query.uplinks[path_index].is_none_or(|uplink| uplink.metered);
+        }
+        for (known, uplink) in state.known_uplinks.iter_mut().zip(query.uplinks) {
+            *known = uplink.or(*known);
         }
         self.policy.request_parts(now, &mut state.download, query.newest_version, &mut shop.tunnel);
         state.shares.set_connectors(

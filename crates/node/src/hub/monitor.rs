@@ -15,6 +15,7 @@ use crate::shop_event::EventBatch;
 use crate::uplink_log::{START_DELAY, UplinkLog};
 use crate::{
     DirectedLoss, Fault, HealthLevel, PacketCounts, ShopHealth, TrafficReport, UplinkHealth,
+    UplinkUsage,
 };
 
 /// A shorter outage is logged, but does not change the health.
@@ -32,11 +33,14 @@ const PAYMENT_FAILURE_LIMIT: u32 = 3;
 const MAX_EVENTS_PER_UPDATE: usize = 8;
 /// The longest text that is taken from a report, in characters.
 const MAX_TEXT_LENGTH: usize = 32;
+/// The same for an uplink's name and for a cause.
+const MAX_SENTENCE_LENGTH: usize = 256;
 
 #[derive(Default)]
 pub(super) struct ShopMonitor {
     report: Option<TrafficReport>,
     /// Used only for a shop of an earlier release, which sends no events.
+    usage: Vec<UplinkUsage>,
     uplink_log: UplinkLog,
     /// For each uplink, the packets from the shop and those to it.
     uplinks: [[RecentCounts; 2]; MAX_PATHS],
@@ -119,6 +123,12 @@ impl HubPeer<GatewayId, ShopState> {
             });
             text.truncate(MAX_TEXT_LENGTH);
         }
+        report.uplinks.truncate(MAX_PATHS);
+        let names = report.uplinks.iter_mut().map(|uplink| &mut uplink.name);
+        for text in names.chain(&mut report.uplink_problem) {
+            *text = text.chars().filter(|it| !it.is_control()).take(MAX_SENTENCE_LENGTH).collect();
+        }
+        self.state.monitor.usage = std::mem::take(&mut report.uplinks);
         // A count from within an outage lacks its packets, which the next count would show as lost.
         for (index, _) in self.tunnel.iter_paths().filter(|(_, path)| path.is_up()) {
             self.state.monitor.uplinks[index][1].record_totals(now, report.downlinks[index]);
@@ -184,6 +194,8 @@ impl HubPeer<GatewayId, ShopState> {
                 byte_count: path
                     .map(|path| path.get_byte_counts())
                     .map_or(0, |(sent, received)| sent + received),
+                is_metered: uplink.metered,
+                usage: monitor.usage.get(index).filter(|it| !it.name.is_empty()).cloned(),
             })
         });
         let voice_loss = DirectedLoss::from(monitor.get_voice_counts());
@@ -236,6 +248,7 @@ impl HubPeer<GatewayId, ShopState> {
             ),
             check_loss(Fault::VoiceLoss, if do_calls_fail { &[] } else { voice }, VOICE_LOSS_LIMIT),
             check_loss(Fault::PacketLoss, uplinks.as_flattened(), PACKET_LOSS_LIMIT),
+            (Fault::UplinksRetained, report.is_some_and(|it| it.uplink_problem.is_some())),
             (
                 Fault::UplinkDown,
                 (0..MAX_PATHS).any(|index| query.uplinks[index].is_some() && !is_up(index)),

@@ -160,10 +160,12 @@ fn send_signal(
     connectors: &mut ConnectorTable,
 ) {
     let (Some(attach_counter), Some(uplink)) =
-        (state.query.attach_counter, state.query.uplinks[path])
+        (state.query.attach_counter, state.known_uplinks[path])
     else {
         return;
     };
+    // The path of a removed uplink still answers for a moment.
+    let signal = if state.query.uplinks[path].is_some() { signal } else { PathSignal::default() };
     for (connector, signal) in state.shares.divide_signal(now, path, signal) {
         let leg = connectors
             .find_leg(connector, shop)

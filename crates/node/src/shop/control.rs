@@ -36,6 +36,7 @@ const EXIT_CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
 impl Shop {
     pub(super) fn run_control_loop(&mut self, now: Timestamp) {
         self.poll_hubs(now);
+        self.update_uplinks(now);
         self.apply_new_policies(now);
         let active = self.get_active_hub();
         let test_at = self.test_hubs(now);
@@ -167,6 +168,7 @@ impl Shop {
 
     /// Applies the policy in force with the present profile.
     fn apply_policy(&mut self, now: Timestamp) {
+        self.plan_uplinks(now);
         let (Some(policy), Some(profile)) = (self.policy.get_policy(), &self.profile) else {
             return;
         };

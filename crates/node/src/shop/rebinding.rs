@@ -52,7 +52,8 @@ impl Shop {
                 link.answer.is_none() || peers.all(|(_, peer)| link.can_reach(peer.id))
             };
             let links = self.hubs.links.iter();
-            let is_working = links.clone().all(|link| is_answering(&link))
+            let is_working = self.uplinks[uplink].is_none()
+                || links.clone().all(|link| is_answering(&link))
                 || links.clone().filter(is_answering).any(reaches_connectors);
             let rtts = links.filter_map(|link| Some(link.dialer.get_path(uplink)?.get_base_rtt()));
             let rtt = rtts.filter(|rtt| !rtt.is_zero()).min();

@@ -15,7 +15,7 @@ use crate::health::{REPORT_INTERVAL, RecentCounts};
 use crate::message::Message;
 use crate::shop_event::{EventQueue, ShopEvent};
 use crate::uplink_log::UplinkLog;
-use crate::{FlowRecord, PacketCounts, Refusal, TrafficReport};
+use crate::{FlowRecord, PacketCounts, Refusal, TrafficReport, UplinkUsage};
 
 /// A failed payment counts as recent for this long.
 const RECENT_FAILURE_AGE: Duration = Duration::from_secs(60);
@@ -47,6 +47,11 @@ pub(super) struct Reporter {
 }
 
 impl Reporter {
+    /// Makes the next query carry a report.
+    pub(super) fn schedule_report(&mut self) {
+        self.sent_tunnel_id = 0;
+    }
+
     pub(super) fn record_closed_flow(&mut self, record: &FlowRecord) {
         let is_unanswered =
             record.opened_locally && record.accepted_bytes > 0 && record.delivered_bytes == 0;
@@ -177,6 +182,10 @@ impl Shop {
             software_version: env!("CARGO_PKG_VERSION").to_owned(),
             voice_datagram_count: voice.sent,
             sends_events: true,
+            uplinks: UplinkUsage::list_by_index(
+                self.uplink_plan.list_uplinks(),
+                self.uplink_readings,
+            ),
             recent_voice: reporter.voice.get_counts(),
             downlinks: std::array::from_fn(|index| {
                 tunnel.get_path(index).map(PacketCounts::from_path).unwrap_or_default()

@@ -8,9 +8,9 @@ use std::time::Duration;
 use nestgate_node::{
     Arrival, Connector, ConnectorSettings, DatagramOutcome, Edge, Event, FlowHandle, FlowRequest,
     Gateway, GatewaySettings, Hub, HubSettings, ReceivedPacket, Refusal, Shop, ShopSettings,
-    StoreEvent, StoreRequest, UplinkSettings,
+    StoreEvent, StoreRequest,
 };
-use nestgate_policy::{Roster, ShopRecord, SignedPolicy, SigningKey};
+use nestgate_policy::{Roster, ShopRecord, SignedPolicy, SigningKey, UplinkConfig};
 use nestgate_wire::packet::Priority;
 use nestgate_wire::{
     DropCounters, FlowEnd, FlowTuple, LinkKind, PolicyVersion, SecretKey, Timestamp, Transport,
@@ -119,9 +119,9 @@ impl Network {
             edges.push(Box::new(Connector::new(now, settings)));
         }
         for gateway in [SHOP, NEIGHBOR, STRANGER].map(create_settings) {
-            let uplink =
-                UplinkSettings { name: "wan".into(), kind: LinkKind::Fiber, metered: false };
-            let settings = ShopSettings { gateway, hubs: hubs.clone(), uplinks: vec![uplink] };
+            let uplink = UplinkConfig::new("wan", LinkKind::Fiber);
+            let settings =
+                ShopSettings { gateway, hubs: hubs.clone(), uplinks: vec![uplink].into() };
             edges.push(Box::new(Shop::new(now, settings)));
         }
         let mut network = Self {

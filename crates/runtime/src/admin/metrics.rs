@@ -82,9 +82,10 @@ impl Metrics {
         let uplinks = uplinks
             .iter()
             .enumerate()
+            .filter(|(_, usage)| !usage.name.is_empty())
             .map(|(index, usage)| (vec![build_label("uplink", index)], usage));
         let used = uplinks.clone().map(|(labels, usage)| (labels, usage.used_bytes as f64));
-        self.add_gauge("uplink_used_bytes", "IP bytes in this month", add_values, used);
+        self.add_gauge("uplink_used_bytes", "Bytes in this month", add_values, used);
         let budgets =
             uplinks.filter_map(|(labels, usage)| Some((labels, usage.budget_bytes? as f64)));
         self.add_gauge("uplink_budget_bytes", "Monthly budget", add_values, budgets);

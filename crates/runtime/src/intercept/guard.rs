@@ -15,6 +15,7 @@ use super::routing::RoutingTables;
 use super::ruleset::{DELETE_TABLE, build_guard_table};
 use super::{MAIN_NFTABLES_TABLE, RuleInputs, TUN_NAME_PREFIX, is_table_absent, run_transaction};
 use crate::config::{ConfigFile, ConnectorConfig, GatewayConfig, ShopConfig};
+use crate::uplinks::load_uplink_interfaces;
 
 /// Rejects the tunnel traffic of the gateway at `config_path` until that gateway starts, and applies
 /// its stored access rules. It keeps the tables that exist, and does nothing if the gateway runs
@@ -97,12 +98,12 @@ pub(crate) fn check_guard(config_path: &Path) -> anyhow::Result<()> {
 /// Returns `None` for a gateway without `[intercept]`.
 fn load_inputs(config_path: &Path) -> anyhow::Result<Option<RuleInputs>> {
     let gateway = GatewayConfig::load(config_path)?;
-    let (config, uplinks) = match gateway.role {
-        Role::Shop => ShopConfig::load(config_path).map(|it| (it.intercept, it.uplinks))?,
+    let (config, uplink_interfaces) = match gateway.role {
+        Role::Shop => ShopConfig::load(config_path)
+            .map(|it| (it.intercept.clone(), load_uplink_interfaces(&it)))?,
         Role::Connector => (ConnectorConfig::load(config_path)?.intercept, Vec::new()),
         Role::Hub => return Ok(None),
     };
-    let uplink_interfaces = uplinks.into_iter().map(|uplink| uplink.interface).collect();
     Ok(config.map(|config| RuleInputs::load(&gateway, config, uplink_interfaces)))
 }
 

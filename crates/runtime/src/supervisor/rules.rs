@@ -29,8 +29,9 @@ impl Supervisor<'_> {
         workers: &[WorkerHandle],
         versions: &VersionLog,
     ) -> Option<Instant> {
+        let named = self.list_uplink_interfaces();
         let detected = self.interception.iter().flat_map(|it| it.iter_uplink_names());
-        for uplink in self.uplink_interfaces.iter().flatten().chain(detected) {
+        for uplink in named.iter().flatten().chain(detected) {
             self.reverse_path_filter.loosen_filter(uplink);
         }
         let interception = self.interception.as_mut()?;

@@ -1,6 +1,7 @@
 //! Combines the policy versions of a gateway's workers.
 
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::Sender;
 
 use nestgate_node::Event;
@@ -18,13 +19,20 @@ pub(super) struct VersionLog {
     acknowledged: Mutex<Vec<PolicyVersion>>,
     /// The version of the kernel's rules; `None` if the gateway installs none.
     rule_version: Mutex<Option<PolicyVersion>>,
+    are_uplinks_pending: AtomicBool,
 }
 
 impl VersionLog {
     pub(super) fn new(log: EventLog, worker_count: usize) -> Self {
         let create_versions = || Mutex::new(vec![PolicyVersion::default(); worker_count]);
         let rule_version = Mutex::new(None);
-        Self { log, applied: create_versions(), acknowledged: create_versions(), rule_version }
+        Self {
+            log,
+            applied: create_versions(),
+            acknowledged: create_versions(),
+            rule_version,
+            are_uplinks_pending: false.into(),
+        }
     }
 
     /// Returns whether `version` is higher than the previous one.
@@ -41,12 +49,13 @@ impl VersionLog {
             .is_some_and(|it| it < version)
     }
 
-    /// Returns the version in force, unless it is acknowledged.
+    /// Returns the version in force, unless it is acknowledged or awaits a change of the uplinks.
     pub(super) fn find_unacknowledged_version(&self) -> Option<PolicyVersion> {
         let [applied, acknowledged] = [&self.applied, &self.acknowledged].map(|versions| {
             versions.lock().expect("no holder of this lock panics").iter().min().copied()
         });
-        applied.filter(|_| applied > acknowledged)
+        applied
+            .filter(|_| applied > acknowledged && !self.are_uplinks_pending.load(Ordering::Relaxed))
     }
 
     pub(super) fn forward_notice(
@@ -75,6 +84,10 @@ impl VersionLog {
             }
             WorkerEvent::Event(event @ (Event::ShopAddresses(_) | Event::Reachability(_))) => {
                 (index == 0).then_some(Notification::RuleEvent(event))
+            }
+            WorkerEvent::Event(Event::UplinksChanged(change)) => {
+                self.are_uplinks_pending.store(change.is_pending, Ordering::Relaxed);
+                Some(Notification::UplinksChanged(change))
             }
             WorkerEvent::Event(Event::Drained) => Some(Notification::WorkerDrained(index)),
             WorkerEvent::Event(_) => None,

@@ -10,6 +10,7 @@ use serde_json::Value;
 use super::FleetView;
 use super::layout::{build_link, render_level, render_page, render_table};
 use crate::output::join_items;
+use crate::status::fleet::list_plan_cells;
 use crate::status::history::{MergedEvent, fetch_history, format_fields, format_time, parse_time};
 use crate::status::list_shops;
 use crate::status::render::format_option;
@@ -52,7 +53,7 @@ pub(super) fn render_shop(view: &FleetView, request: &Request) -> anyhow::Result
         }
         h2 { "Links" }
         (render_table(
-            "Uplink|Kind|State|RTT ms|Loss % up/down|MB through this hub|Shed for the budget",
+            "Uplink|Kind|State|RTT ms|Loss % up/down|MB through this hub|Metered|MB this month|Budget MB|Shed for the budget",
             uplinks.iter().map(render_uplink_row),
             "No hub has a tunnel to this shop.",
         ))
@@ -94,14 +95,16 @@ fn render_rows(
 
 fn render_uplink_row(uplink: &UplinkHealth) -> Html {
     html! {
-        td { (uplink.index) }
-        td { (uplink.kind) }
+        @let [name, kind, plan @ ..] = list_plan_cells(uplink);
+        td { (name) }
+        td { (kind) }
         @if uplink.is_up {
             td.healthy { "up" } td { (format!("{:.1}", uplink.rtt_ms)) } td { (uplink.loss) }
         } @else {
             td.level.offline colspan="3" { "down" }
         }
         td { (format!("{:.1}", uplink.byte_count as f64 / 1e6)) }
+        @for cell in plan { td { (cell) } }
         td { (join_items(&uplink.shed_classes, ", ")) }
     }
 }

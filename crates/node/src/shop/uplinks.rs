@@ -1,0 +1,129 @@
+//! Puts the uplinks of the [`UplinkPlan`](super::uplink_plan::UplinkPlan) and their budgets into effect.
+
+use nestgate_policy::UplinkConfig;
+use nestgate_tunnel::{Path, Tunnel};
+use nestgate_wire::{Class, MAX_PATHS, Timestamp};
+
+use super::Shop;
+use super::hub_link::HubLink;
+use crate::message::Uplink;
+use crate::shop_event::ShopEvent;
+use crate::uplinks::{find_lowest_class, get_budget_bytes};
+use crate::{Event, UplinkReading};
+
+impl Shop {
+    /// Starts the change to the uplinks of the policy in force.
+    pub(super) fn plan_uplinks(&mut self, now: Timestamp) {
+        let policy = self.policy.get_version().and(self.policy.get_policy());
+        let Some((policy, profile)) = policy.zip(self.profile.as_ref()) else { return };
+        let overrides = policy.select_uplink_entries(self.policy.get_name(), &profile.group);
+        if self.uplink_plan.set_overrides(now, overrides) {
+            self.ping_paths(|_| true);
+        }
+        self.update_uplinks(now);
+    }
+
+    pub(super) fn update_uplinks(&mut self, now: Timestamp) {
+        let progress_times = std::array::from_fn(|index| {
+            let links = self.hubs.links.iter().filter(|link| reports_removed_uplinks(link));
+            let paths = links.filter_map(|link| link.dialer.get_path(index));
+            paths.filter(|path| path.is_up()).filter_map(Path::get_progress_time).max()
+        });
+        self.uplink_plan.advance(now, progress_times);
+        self.policy.hold_acknowledgement(self.uplink_plan.is_pending());
+        if let Some(change) = self.uplink_plan.poll_change() {
+            self.reporter.schedule_report();
+            // The path of a closed socket counts as working until a packet is lost on it.
+            self.ping_paths(|index| change.sockets[index].is_none());
+            self.sessions.events.push_back(Event::UplinksChanged(Box::new(change)));
+        }
+        self.apply_uplinks(now);
+        let problem = self.uplink_plan.describe_problem(now, |index| {
+            if self.uplink_readings[index].is_interface_absent {
+                "has no interface"
+            } else if self
+                .hubs
+                .links
+                .iter()
+                .any(|link| link.dialer.get_path(index).is_some_and(Path::is_up))
+            {
+                "reaches only hubs of an earlier release"
+            } else {
+                "reaches no hub"
+            }
+        });
+        if problem != self.reporter.report.uplink_problem {
+            self.reporter.report.uplink_problem.clone_from(&problem);
+            if let Some((cause, version)) = problem.zip(self.policy.get_version()) {
+                self.record_event(now, ShopEvent::UplinksRetained { version, cause });
+            }
+        }
+    }
+
+    fn ping_paths(&mut self, is_selected: impl Fn(usize) -> bool) {
+        let tunnels = self.hubs.links.iter_mut().flat_map(|link| &mut link.dialer.tunnel);
+        let paths = tunnels.flat_map(Tunnel::iter_paths_mut);
+        paths.filter(|(index, _)| is_selected(*index)).for_each(|(_, path)| path.send_ping());
+    }
+
+    /// Tells the tunnels, the sessions and the hubs what has changed.
+    fn apply_uplinks(&mut self, now: Timestamp) {
+        let uplinks = describe_uplinks(self.uplink_plan.list_uplinks(), self.uplink_readings);
+        let previous = std::mem::replace(&mut self.uplinks, uplinks);
+        if previous == uplinks {
+            return;
+        }
+        for (uplink, (old, new)) in previous.into_iter().zip(uplinks).enumerate() {
+            let get_metering = |it: Option<Uplink>| it.map(|it| (it.kind, it.metered));
+            if let Some(Uplink { kind, metered, .. }) = new.or(old)
+                && get_metering(old) != get_metering(new)
+            {
+                let enabled = new.is_some();
+                self.record_event(
+                    now,
+                    ShopEvent::UplinkConfigured { uplink, kind, metered, enabled },
+                );
+            }
+            if let Some(Uplink { kind, lowest_class, .. }) = new
+                && lowest_class != old.map_or(Class::Bulk, |old| old.lowest_class)
+            {
+                self.record_event(now, ShopEvent::BudgetChanged { uplink, kind, lowest_class });
+            }
+            if new.is_none() {
+                self.uplink_readings[uplink] = UplinkReading::default();
+            }
+        }
+        self.identity.metered_sockets = list_metered_sockets(uplinks);
+        for link in &mut self.hubs.links {
+            link.dialer.update_paths(now, &self.identity);
+            link.needs_query = true;
+        }
+        for index in self.sessions.list_indexes() {
+            self.sessions.peers[index].uplinks = uplinks;
+            self.sessions.apply_policy(now, index);
+        }
+    }
+}
+
+/// What hubs and connectors know about `uplinks`.
+pub(super) fn describe_uplinks(
+    uplinks: [Option<&UplinkConfig>; MAX_PATHS],
+    readings: [UplinkReading; MAX_PATHS],
+) -> [Option<Uplink>; MAX_PATHS] {
+    std::array::from_fn(|index| {
+        let uplink = uplinks[index]?;
+        let lowest_class = find_lowest_class(readings[index].used_bytes, get_budget_bytes(uplink));
+        Some(Uplink { kind: uplink.kind, metered: uplink.metered, lowest_class })
+    })
+}
+
+/// An index without an uplink counts as metered, so that nothing prefers it.
+pub(super) fn list_metered_sockets(uplinks: [Option<Uplink>; MAX_PATHS]) -> Vec<bool> {
+    let count = uplinks.iter().rposition(Option::is_some).map_or(0, |index| index + 1);
+    uplinks[..count].iter().map(|uplink| uplink.is_none_or(|uplink| uplink.metered)).collect()
+}
+
+/// Through a hub of an earlier release, connectors would go on sending on a removed uplink.
+fn reports_removed_uplinks(link: &HubLink) -> bool {
+    link.answer.as_ref().is_some_and(|answer| answer.accepts_events)
+}

@@ -1,0 +1,165 @@
+//! The main thread's part in a shop's uplinks: their sockets, their byte counts and their files.
+
+use std::io::{self, ErrorKind, Write};
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use nestgate_control::store::replace_file;
+use nestgate_node::{StoredUplinks, UplinkChange, UplinkSettings, UplinkSockets};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use time::OffsetDateTime;
+use tracing::warn;
+
+use crate::config::{ShopConfig, UplinkConfig};
+use crate::intercept::BYPASS_MARK;
+use crate::log_queue::LogQueue;
+use crate::tunnel_socket::Binding;
+use crate::usage::{HostCounters, Usage, UsageRecord};
+use crate::worker::{Command, WorkerHandle};
+
+const USAGE_FILE_NAME: &str = "usage.json";
+const UPLINKS_FILE_NAME: &str = "uplinks.json";
+/// The longest time between two saves of the counts. A power loss forgets at most this much.
+const SAVE_INTERVAL: Duration = Duration::from_secs(60);
+/// One save in progress, and later ones.
+const MAX_PENDING_SAVES: usize = 4;
+
+/// The content of the two files.
+type State = (UsageRecord, Option<StoredUplinks>);
+
+pub(crate) struct ShopUplinks {
+    pub(crate) usage: Usage,
+    configured: Vec<UplinkConfig>,
+    sockets: UplinkSockets,
+    mark: Option<u32>,
+    stored: Option<StoredUplinks>,
+    /// The disk can block, so another thread writes.
+    writer: LogQueue<State>,
+    /// What the writer was last given, and when.
+    saved: (UsageRecord, Instant),
+}
+
+/// The uplinks of `config`, and those in its state directory.
+pub(crate) fn load_uplink_settings(config: &ShopConfig) -> UplinkSettings {
+    UplinkSettings {
+        configured: config.uplinks.clone(),
+        lan_interfaces: config.get_lan_interfaces().to_vec(),
+        stored: load_file(&config.gateway.state_directory.join(UPLINKS_FILE_NAME)),
+    }
+}
+
+/// The `interface` of each uplink with which the shop of `config` starts.
+pub(crate) fn load_uplink_interfaces(config: &ShopConfig) -> Vec<Option<String>> {
+    list_interfaces(&config.uplinks, &load_uplink_settings(config).list_initial_sockets())
+}
+
+impl ShopUplinks {
+    pub(crate) fn start(config: &ShopConfig, settings: &UplinkSettings) -> io::Result<Self> {
+        let directory = config.gateway.state_directory.clone();
+        let record: UsageRecord = load_file(&directory.join(USAGE_FILE_NAME));
+        let mut written = (record.clone(), settings.stored.clone());
+        let writer = LogQueue::start("uplinks", MAX_PENDING_SAVES, move |states: &[State]| {
+            let Some((record, stored)) = states.last() else { return };
+            update_file(&directory.join(UPLINKS_FILE_NAME), &mut written.1, stored);
+            update_file(&directory.join(USAGE_FILE_NAME), &mut written.0, record);
+        })?;
+        let sockets = settings.list_initial_sockets();
+        let uplinks = Self {
+            usage: Usage::new(record.clone(), sockets.clone()),
+            configured: settings.configured.clone(),
+            sockets,
+            mark: config.intercept.as_ref().map(|_| BYPASS_MARK),
+            stored: settings.stored.clone(),
+            writer,
+            saved: (record, Instant::now()),
+        };
+        uplinks.update_counts();
+        Ok(uplinks)
+    }
+
+    /// One binding for each possible index.
+    pub(crate) fn list_bindings(&self) -> Vec<Binding> {
+        let build_binding = |(index, uplink): (usize, &Option<UplinkConfig>)| match uplink {
+            Some(uplink) => Binding {
+                name: uplink.name.clone(),
+                interface: uplink.interface.clone(),
+                address: uplink.bind_address,
+                mark: self.mark,
+                meter: Some(self.usage.get_meter(index)),
+                ..Binding::default()
+            },
+            None => Binding { is_unused: true, ..Binding::default() },
+        };
+        self.sockets.iter().enumerate().map(build_binding).collect()
+    }
+
+    pub(crate) fn list_interfaces(&self) -> Vec<Option<String>> {
+        list_interfaces(&self.configured, &self.sockets)
+    }
+
+    pub(crate) fn apply_change(&mut self, change: UplinkChange, worker: &WorkerHandle) {
+        self.update_counts();
+        self.usage.set_sockets(change.sockets.clone());
+        self.sockets = change.sockets;
+        worker.send_command(Command::SetBindings(self.list_bindings()));
+        if std::mem::replace(&mut self.stored, change.stored) != self.stored {
+            self.save_state(self.update_counts());
+        }
+    }
+
+    /// Call this at least once a second.
+    pub(crate) fn report_usage(&mut self, worker: &WorkerHandle) {
+        let record = self.update_counts();
+        worker.send_command(Command::SetUplinkReadings(self.usage.get_readings()));
+        if self.saved.1.elapsed() >= SAVE_INTERVAL || record.is_far_ahead(&self.saved.0) {
+            self.save_state(record);
+        }
+    }
+
+    /// Saves the counts, and waits for the disk for a limited time.
+    pub(crate) fn flush_state(&mut self) {
+        self.save_state(self.update_counts());
+        self.writer.flush();
+    }
+
+    fn update_counts(&self) -> UsageRecord {
+        let counters = HostCounters::read_interfaces(&self.sockets).unwrap_or_default();
+        self.usage.update_counts(OffsetDateTime::now_utc(), counters)
+    }
+
+    fn save_state(&mut self, record: UsageRecord) {
+        self.writer.try_push((record.clone(), self.stored.clone()));
+        self.saved = (record, Instant::now());
+    }
+}
+
+/// The interface of a configured uplink does not become a LAN when the policy removes that uplink.
+fn list_interfaces(configured: &[UplinkConfig], sockets: &UplinkSockets) -> Vec<Option<String>> {
+    let is_added =
+        |uplink: &&UplinkConfig| configured.iter().all(|it| it.interface != uplink.interface);
+    let uplinks = configured.iter().chain(sockets.iter().flatten().filter(is_added));
+    uplinks.map(|uplink| uplink.interface.clone()).collect()
+}
+
+/// An absent or unreadable file counts as empty.
+fn load_file<T: DeserializeOwned + Default>(path: &Path) -> T {
+    match std::fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => T::default(),
+        bytes => (bytes.context("cannot read it"))
+            .and_then(|bytes| Ok(serde_json::from_slice(&bytes)?))
+            .inspect_err(|error| warn!("ignoring {}: {error:#}", path.display()))
+            .unwrap_or_default(),
+    }
+}
+
+/// Writes `value` unless the file has it already, which `written` tracks.
+fn update_file<T: Serialize + Clone + PartialEq>(path: &Path, written: &mut T, value: &T) {
+    if written != value {
+        match replace_file(path, |file| file.write_all(&serde_json::to_vec(value)?)) {
+            Ok(()) => written.clone_from(value),
+            Err(error) => warn!("{error:#}"),
+        }
+    }
+}
