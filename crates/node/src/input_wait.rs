@@ -16,12 +16,16 @@ pub(crate) struct InputWait {
     min_wait: Option<Duration>,
     previous_min_wait: Duration,
     started_at: Timestamp,
+    /// When the latest elastic packet was read.
+    read_at: Timestamp,
 }
 
 impl InputWait {
     pub(crate) fn record_packet(&mut self, now: Timestamp, packet: &ReceivedPacket<'_>) {
         if Priority::from_packet(packet.bytes) == Priority::Elastic {
-            let wait = now - packet.arrival.time;
+            // A packet that found the queue empty has waited for a pause, and not for other packets.
+            let was_empty = packet.arrival.time > std::mem::replace(&mut self.read_at, now);
+            let wait = if was_empty { Duration::ZERO } else { now - packet.arrival.time };
             self.min_wait = Some(self.min_wait.map_or(wait, |min_wait| min_wait.min(wait)));
         }
     }
@@ -49,8 +53,14 @@ mod tests {
         let (mut input_wait, mut now) = (InputWait::default(), Timestamp::ZERO + INTERVAL);
         let remote = "192.0.2.1:1".parse().unwrap();
         let elastic = 0x20;
-        let intervals: [&[(u8, u64)]; 3] =
-            [&[(elastic, 9), (elastic, 1)], &[(elastic, 9), (Priority::URGENT_VALUE, 0)], &[]];
+        // In the first and the fourth, a packet has arrived after the previous one was read.
+        let intervals: [&[(u8, u64)]; 5] = [
+            &[(elastic, 15)],
+            &[(elastic, 29), (elastic, 21)],
+            &[(elastic, 29), (Priority::URGENT_VALUE, 0)],
+            &[(elastic, 19), (elastic, 18)],
+            &[],
+        ];
         let waits = intervals.map(|packets| {
             for &(first_byte, wait_ms) in packets {
                 let (time, bytes) = (now - Duration::from_millis(wait_ms), &mut [first_byte]);
@@ -60,6 +70,6 @@ mod tests {
             input_wait.poll_interval(now).unwrap();
             input_wait.get_standing_wait().as_millis()
         });
-        assert_eq!(waits, [1, 9, 0]);
+        assert_eq!(waits, [0, 21, 29, 0, 0]);
     }
 }
