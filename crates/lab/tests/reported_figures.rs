@@ -7,7 +7,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use nestgate_lab::history::{ApplicationEvent, Record};
+use nestgate_lab::history::{ApplicationEvent, LinkBin, LinkId, Record};
 use nestgate_lab::scenario::{Direction, Plan, Scenario};
 use nestgate_lab::sim::{SimOptions, Stack, TraceOptions, simulate};
 
@@ -61,6 +61,7 @@ struct Row {
     time_s: f64,
     direction: Direction,
     path: usize,
+    delivery_mbit: Option<f64>,
     health_rtt_ms: Option<f64>,
     health_loss_pct: Option<f64>,
     health_voice_loss_pct: Option<f64>,
@@ -116,6 +117,16 @@ impl Run {
         [0, 1].map(|direction| 100.0 - 100.0 * received[direction] as f64 / sent[direction] as f64)
     }
 
+    /// What the fiber did while the call lasted.
+    fn list_bins(&self, direction: Direction) -> Vec<&LinkBin> {
+        let series = self.history.iter().filter_map(|record| match record {
+            Record::Link(it) if it.link == (LinkId::Uplink { index: 0, direction }) => Some(it),
+            _ => None,
+        });
+        let bins = series.flat_map(|series| &series.bins);
+        bins.filter(|bin| bin.queue_delays.count_samples() >= 4).collect()
+    }
+
     /// The mean of a column for the fiber, from the time at which the averages have settled.
     fn compute_mean(&self, direction: Direction, read: fn(&Row) -> Option<f64>) -> f64 {
         let rows = self.rows.iter().filter(|row| (row.direction, row.path) == (direction, 0));
@@ -145,7 +156,7 @@ fn assert_near(name: &str, reported: f64, expected: f64, tolerance: f64) {
 
 #[test]
 fn loss_is_reported_in_the_direction_in_which_it_occurs() {
-    for link_loss_pct in [[0.0, 12.0], [12.0, 0.0]] {
+    for link_loss_pct in [[0.0, 12.0], [12.0, 0.0], [0.0, 30.0], [30.0, 0.0]] {
         let run = Run::simulate(link_loss_pct, FIBER);
         let recorded_pct = run.compute_voice_loss_pct();
         assert!(recorded_pct[0] + recorded_pct[1] > 3.0, "{recorded_pct:?}");
@@ -163,9 +174,12 @@ fn loss_is_reported_in_the_direction_in_which_it_occurs() {
                 panic!("expected one call {name} in {}", run.hub_log);
             };
             assert_near(&format!("call loss {name}"), call_loss_pct, expected, 1.0);
-            let expected = link_loss_pct[direction as usize];
+            let bins = run.list_bins(direction);
+            let sent_count: u64 = bins.iter().map(|bin| bin.queue_delays.count_samples()).sum();
+            let lost_count: u32 = bins.iter().map(|bin| bin.lost_packets).sum();
+            let expected = 100.0 * f64::from(lost_count) / sent_count as f64;
             let loss_pct = run.compute_mean(direction, |row| row.health_loss_pct);
-            assert_near(&format!("uplink loss {name}"), loss_pct, expected, expected / 4.0);
+            assert_near(&format!("uplink loss {name}"), loss_pct, expected, expected / 8.0);
         }
         assert!(run.hub_log.contains("calls lose datagrams"), "{}", run.hub_log);
     }
@@ -211,6 +225,17 @@ fn outage_keeps_its_length_across_a_change_of_hub_and_is_no_packet_loss() {
             let lengths = run.list_logged_values(&["uplink recovered", "fiber"], "down_ms");
             assert_eq!(lengths.len(), 1, "{}", run.hub_log);
             assert_near("outage", lengths[0] / 1e3, 26.0, 2.0);
+            let is_in_outage = |row: &&Row| row.path == 0 && (13.0..35.0).contains(&row.time_s);
+            let rates = run.rows.iter().filter(is_in_outage).filter_map(|row| row.delivery_mbit);
+            assert_eq!(rates.reduce(f64::max), Some(0.0));
+            let slow_count = run.history.iter().filter(|record| {
+                matches!(record, Record::Application { event: ApplicationEvent::Payment(it), .. }
+                    if it.completion.is_none_or(|time| (time - it.arrival).as_secs() >= 10))
+            });
+            // The till waits for each answer, so only the first of the slow payments is a request.
+            let expected = slow_count.count().min(1) as u64;
+            let counts = run.rows.iter().filter_map(|row| row.health_failed_payments);
+            assert_eq!((counts.max(), expected), (Some(expected), u64::from(link.is_empty())));
             for direction in Direction::ALL {
                 assert_near(
                     "uplink loss",

@@ -25,9 +25,8 @@ pub struct ShopHealth {
     pub policy_version: Option<PolicyVersion>,
     /// The share of the recent voice datagrams that was not delivered, in the worse direction.
     pub voice_loss_pct: f64,
-    /// The same in each direction.
-    #[serde(default)]
-    pub voice_loss: DirectedLoss,
+    /// The same in each direction; `None` from a hub of an earlier release.
+    pub voice_loss: Option<DirectedLoss>,
     /// The shop's uplinks, in the order of its configuration.
     pub uplinks: Vec<UplinkHealth>,
 }
@@ -81,9 +80,8 @@ pub struct UplinkHealth {
     pub rtt_ms: f64,
     /// The recent packet loss of the worse direction.
     pub loss_pct: f64,
-    /// The same in each direction.
-    #[serde(default)]
-    pub loss: DirectedLoss,
+    /// The same in each direction; `None` from a hub of an earlier release.
+    pub loss: Option<DirectedLoss>,
     /// The classes that its monthly budget keeps off it.
     #[serde(default)]
     pub shed_classes: Vec<Class>,

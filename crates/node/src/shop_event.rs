@@ -15,6 +15,9 @@ use crate::edge::CallRecord;
 const MAX_PENDING_EVENTS: usize = 256;
 /// The most bytes of events in one message, so that it shares a query's packet on any path.
 const MAX_BATCH_BYTES: usize = 600;
+/// A failure of an uplink that ends within this time is a burst of loss. It counts in the uplink's
+/// loss, and only the shop logs it.
+pub(crate) const MAX_LOSS_BURST: Duration = Duration::from_millis(500);
 
 /// The body of a [record](nestgate_wire::encode_record): new variants and fields go last.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -42,6 +45,7 @@ pub(crate) enum ShopEvent {
         hub: String,
         graceful: bool,
         cause: String,
+        attach_counter: u32,
     },
     BudgetChanged {
         uplink: usize,
@@ -91,8 +95,16 @@ impl ShopEvent {
                     ago_ms, "traffic moved"
                 )
             }
-            Self::HubChanged { hub, graceful, cause } => {
-                tracing::info!(shop, hub, graceful, cause, ago_ms, "active hub changed")
+            Self::HubChanged { hub, graceful, cause, attach_counter } => {
+                tracing::info!(
+                    shop,
+                    hub,
+                    graceful,
+                    cause,
+                    attach_counter,
+                    ago_ms,
+                    "active hub changed"
+                )
             }
             Self::BudgetChanged { uplink, kind, lowest_class } => tracing::info!(
                 shop, uplink, kind = kind.as_str(), %lowest_class, ago_ms,
@@ -153,6 +165,13 @@ impl EventQueue {
     }
 
     pub(crate) fn push_event(&mut self, now: Timestamp, event: ShopEvent) {
+        if let ShopEvent::UplinkRecovered { uplink, .. } = event
+            && let Some(index) =
+                self.events.iter().position(|it| find_new_failure(now, it) == Some(uplink))
+        {
+            self.events.remove(index);
+            return;
+        }
         if self.events.len() == MAX_PENDING_EVENTS {
             self.pop_event(now);
         }
@@ -173,7 +192,9 @@ impl EventQueue {
 
     pub(crate) fn build_batch(&self, now: Timestamp) -> Option<EventBatch> {
         let (mut events, mut byte_count) = (Vec::new(), 0);
-        for (time, event) in &self.events {
+        // An event that has been sent keeps its number, so none may pass one that can be withdrawn.
+        for (time, event) in self.events.iter().take_while(|it| find_new_failure(now, it).is_none())
+        {
             let mut body = Vec::new();
             encode_message(event, &mut body);
             byte_count += body.len() + size_of::<u32>();
@@ -183,6 +204,29 @@ impl EventQueue {
             events.push(((now - *time).as_millis() as u64, body));
         }
         (!events.is_empty()).then_some(EventBatch { first_number: self.first_number, events })
+    }
+}
+
+/// The uplink of a failure that may still be a burst of loss.
+fn find_new_failure(now: Timestamp, (time, event): &(Timestamp, ShopEvent)) -> Option<usize> {
+    match event {
+        ShopEvent::UplinkFailed { uplink, .. } if now - *time < MAX_LOSS_BURST => Some(*uplink),
+        _ => None,
+    }
+}
+
+#[test]
+fn only_a_failure_that_outlasts_a_burst_of_loss_reaches_the_hub() {
+    for (down_ms, expected_count) in [(499, 0), (500, 2)] {
+        let (mut queue, uplink, kind) = (EventQueue::default(), 1, LinkKind::Lte);
+        queue.push_event(
+            Timestamp::ZERO,
+            ShopEvent::UplinkFailed { uplink, kind, cause: "".into() },
+        );
+        let now = Timestamp::ZERO + Duration::from_millis(down_ms);
+        assert_eq!(queue.build_batch(now).is_some(), expected_count > 0);
+        queue.push_event(now, ShopEvent::UplinkRecovered { uplink, kind, down_ms });
+        assert_eq!(queue.build_batch(now).map_or(0, |batch| batch.events.len()), expected_count);
     }
 }
 

@@ -10,6 +10,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::message::Uplink;
 
+/// Only feedback updates a path's delivery rate. After this long without any, nothing is arriving.
+const MAX_RATE_AGE: std::time::Duration = std::time::Duration::from_millis(1500);
+
 /// The state of one gateway worker.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
@@ -139,6 +142,7 @@ impl TunnelStatus {
         let paths = paths().zip(&signals).map(|((index, path), signal)| {
             let ((delivery_rate, capacity), (sent_bytes, received_bytes)) =
                 (path.get_rates(), path.get_byte_counts());
+            let is_fresh = path.get_progress_time().is_some_and(|time| now - time < MAX_RATE_AGE);
             PathStatus {
                 index,
                 kind: uplinks[index].map(|uplink| uplink.kind),
@@ -147,7 +151,7 @@ impl TunnelStatus {
                 base_rtt_ms: f64::from(signal.base_rtt) * 1e3,
                 queue_delay_ms: f64::from(signal.queue_delay) * 1e3,
                 queue_budget_ms: f64::from(signal.queue_budget + signal.jitter) * 1e3,
-                delivery_mbit: delivery_rate * 8e-6,
+                delivery_mbit: if is_fresh { delivery_rate * 8e-6 } else { 0.0 },
                 capacity_mbit: capacity.map(|capacity| capacity * 8e-6),
                 loss_pct: f64::from(signal.loss) * 100.0,
                 mtu: path.get_mtu(),

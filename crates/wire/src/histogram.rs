@@ -49,11 +49,15 @@ impl Histogram {
         Some(Self { buckets })
     }
 
+    /// The number of durations.
+    pub fn count_samples(&self) -> u64 {
+        self.buckets.iter().map(|&(_, count)| count).sum()
+    }
+
     /// The upper bound of the bucket that holds the nearest-rank `quantile` (0 to 1), in
     /// milliseconds; `None` if the histogram is empty.
     pub fn get_quantile_ms(&self, quantile: f64) -> Option<f64> {
-        let total: u64 = self.buckets.iter().map(|&(_, count)| count).sum();
-        let rank = (total as f64 * quantile).ceil() as u64;
+        let rank = (self.count_samples() as f64 * quantile).ceil() as u64;
         let mut cumulative = 0;
         let &(bucket, _) = self.buckets.iter().find(|&&(_, count)| {
             cumulative += count;

@@ -50,6 +50,14 @@ impl ShopStatus<'_> {
         join_items(health.faults.iter().map(describe_fault), "; ")
     }
 
+    /// A hub of an earlier release knows only the loss from the shop.
+    pub(super) fn describe_voice_loss(&self) -> String {
+        format_option(self.health.map(|health| match health.voice_loss {
+            Some(loss) => loss.to_string(),
+            None => format!("{:.1}/-", health.voice_loss_pct),
+        }))
+    }
+
     pub(super) fn is_in_group(&self, name: &str) -> bool {
         self.group.is_some_and(|group| is_same_name(group, name))
     }
@@ -201,7 +209,7 @@ fn build_row(shop: &ShopStatus<'_>) -> Vec<String> {
         format_option(shop.hub),
         format_option(shop.get_software_version()),
         format_option(shop.health.and_then(|health| health.policy_version)),
-        format_option(shop.health.map(|health| health.voice_loss)),
+        shop.describe_voice_loss(),
         format_option(
             shop.health.map(|it| join_items(it.uplinks.iter().map(describe_uplink), ", ")),
         ),

@@ -18,6 +18,8 @@ use crate::output::{format_table, join_items, print_line};
 /// A shop repeats an event to its next hub if the receipt was lost. The two hubs' times of that
 /// event differ by the transit times and by their clocks' offset.
 const MAX_REPEAT_OFFSET_MS: u64 = 2000;
+/// A hub finds a shop offline at most this long after the shop has left it without notice.
+const MAX_OFFLINE_DELAY_MS: u64 = 200_000;
 
 #[derive(clap::Args)]
 pub(crate) struct HistoryArguments {
@@ -85,8 +87,9 @@ pub(super) fn fetch_history(
 ) -> MergedHistory {
     let mut merged = MergedHistory::default();
     let mut events = Vec::new();
+    let extended = period.start().saturating_sub(MAX_OFFLINE_DELAY_MS)..=*period.end();
     for result in
-        sampler.query_hubs(|address, token| fetch_shop_history(address, token, shop, period))
+        sampler.query_hubs(|address, token| fetch_shop_history(address, token, shop, &extended))
     {
         match result {
             Ok(history) => {
@@ -94,6 +97,7 @@ pub(super) fn fetch_history(
                 merged.warnings.extend(
                     history
                         .complete_from_ms
+                        .filter(|time| time > period.start())
                         .map(|time| format!("the events of {hub} start at {}", format_time(time))),
                 );
                 let attach_hub = |event| MergedEvent { hub: hub.clone(), event };
@@ -102,7 +106,25 @@ pub(super) fn fetch_history(
             Err(error) => merged.errors.push(error),
         }
     }
-    MergedHistory { events: merge_events(events), ..merged }
+    let mut events = merge_events(events);
+    remove_false_outages(&mut events);
+    events.retain(|it| period.contains(&it.event.unix_ms));
+    MergedHistory { events, ..merged }
+}
+
+/// A hub worker that a shop has left without notice logs it as offline. This drops such an event,
+/// unless that worker had the shop's latest attachment.
+fn remove_false_outages(events: &mut Vec<MergedEvent>) {
+    let mut latest = None;
+    events.retain_mut(|MergedEvent { hub, event }| {
+        let Some(counter) = event.fields.remove("attach_counter") else { return true };
+        if let Some(hub) = event.fields.get("hub") {
+            latest = Some((hub.clone(), counter));
+            return true;
+        }
+        let is_offline = event.fields.get("health").is_some_and(|health| health == "offline");
+        !is_offline || latest.as_ref().is_none_or(|it| it.0 == **hub && it.1 == counter)
+    });
 }
 
 /// Sorts `events` by time, and drops those that two hubs have logged.

@@ -16,10 +16,6 @@ fn shedding_shows_in_the_fleet_status_and_spares_name_and_time_services() {
         std::fs::create_dir_all(&state_directory).unwrap();
         std::fs::write(state_directory.join("usage.json"), usage.to_string()).unwrap();
         network.start_all_gateways();
-        network.wait_for_row("shop-1", &["degraded", "an uplink sheds traffic for its budget"]);
-        let (_, history) = network.run_fleet_command("history shop-1");
-        assert!(history.contains(&format!("lowest_class={lowest_class}")), "{history}");
-
         network.shops[0].run_script("ip link set fiber down");
         network.wait_for_row("shop-1", &["fiber down"]);
         for family in [0, 1] {
@@ -29,5 +25,8 @@ fn shedding_shows_in_the_fleet_status_and_spares_name_and_time_services() {
             wait_until("NTP works", || till.can_query(server, 123));
             assert!(!till.can_query(server, 2049), "bulk is not shed");
         }
+        network.wait_for_row("shop-1", &["degraded", "an uplink sheds traffic for its budget"]);
+        let (_, history) = network.run_fleet_command("history shop-1");
+        assert!(history.contains(&format!("lowest_class={lowest_class}")), "{history}");
     }
 }

@@ -159,3 +159,83 @@ fn logs_explain_a_call_during_an_outage() {
     assert_eq!(get_number("datagram_count"), 250.0);
     assert!((15.0..60.0).contains(&get_number("loss_pct")) && get_number("mos") < 3.0, "{record}");
 }
+
+#[test]
+fn history_shows_a_shop_as_offline_only_when_it_reaches_no_hub() {
+    let mut network = Network::start(PoolRoute::Static(0));
+    let first_hub = network.find_active_hub("shop-1");
+    let count_offline = |text: String| text.matches("does not reach this hub").count();
+    let count_shown =
+        |network: &Network| count_offline(network.run_fleet_command("history shop-1").1);
+    network.internet.run_script(&format!(
+        "nft 'table inet cut {{ chain forward {{ type filter hook forward priority 0;
+        iifname {{ fiber-1, lte-1 }} oifname {first_hub} drop; }}; }}'"
+    ));
+    wait_until("the first hub misses the shop", || {
+        has_line(&network.read_log(first_hub), &["shop-1", "health=offline"])
+    });
+    network.wait_for_row("shop-1", &["healthy"]);
+    assert_eq!(count_shown(&network), 0);
+    network.kill_gateway("shop-1");
+    wait_until("the history has the outage", || count_shown(&network) == 1);
+}
+
+#[test]
+fn voice_loss_toward_a_shop_is_what_its_phone_sees() {
+    const DATAGRAM_COUNT: usize = 300;
+    let network = Network::start(PoolRoute::Static(0));
+    let phone = network.lans[0].bind_udp(DEVICES[0][0], RTP_PORT);
+    let server = network.servers[0].bind_udp(SERVERS[0][0], RTP_PORT);
+    phone.send_to(&[0; 172], server.local_addr().unwrap()).unwrap();
+    server.recv(&mut [0; 172]).unwrap();
+    phone.set_nonblocking(true).unwrap();
+    // Only the call's packets are this long.
+    network.internet.run_script(
+        "nft 'table inet loss { chain forward { type filter hook forward priority 0;
+        oifname { fiber-1, lte-1 } meta length > 600 numgen random mod 100 < 70 drop; }; }'",
+    );
+    let mut received_count = 0;
+    for index in 0..DATAGRAM_COUNT + 10 {
+        if index < DATAGRAM_COUNT {
+            server.send_to(&[0; 600], phone.local_addr().unwrap()).unwrap();
+        }
+        thread::sleep(Duration::from_millis(10));
+        received_count += std::iter::from_fn(|| phone.recv(&mut [0; 600]).ok()).count();
+    }
+    let expected_pct = 100.0 - 100.0 * received_count as f64 / DATAGRAM_COUNT as f64;
+    assert!(expected_pct > 3.0, "{received_count} datagrams arrived");
+    wait_until(&format!("the status shows a loss of {expected_pct}%"), || {
+        let (_, output) = network.run_fleet_command(&format!("{STATUS_COMMAND} --worst 3 --json"));
+        let shops: Vec<Value> = serde_json::from_str(&output).unwrap();
+        let health = &shops.iter().find(|shop| shop["name"] == "shop-1").unwrap()["health"];
+        let is_near =
+            |value: &Value| value.as_f64().is_some_and(|it| (it - expected_pct).abs() < 3.0);
+        is_near(&health["voice_loss_pct"]) && is_near(&health["voice_loss"]["down_pct"])
+    });
+}
+
+#[test]
+fn outage_is_logged_with_its_length_across_a_change_of_hub() {
+    let mut network = Network::start(PoolRoute::Static(0));
+    network.internet.run_script(
+        "nft 'table inet outage { chain forward { type filter hook forward priority 0;
+        iifname fiber-1 drop; oifname fiber-1 drop; }; }'",
+    );
+    wait_until("the shop notices", || network.read_log("shop-1").contains("uplink failed"));
+    let failed_at = std::time::Instant::now();
+    thread::sleep(Duration::from_secs(4));
+    let first_hub = network.find_active_hub("shop-1");
+    network.kill_gateway(first_hub);
+    thread::sleep(Duration::from_secs(2));
+    network.internet.run_script("nft delete table inet outage");
+    let min_ms = failed_at.elapsed().as_millis() as u64 - 100;
+    let other_hub = HUB_NAMES.into_iter().find(|hub| *hub != first_hub).unwrap();
+    let find_length = || {
+        let log = network.read_log(other_hub);
+        let line = log.lines().find(|it| has_line(it, &["uplink recovered", "shop-1", "fiber"]))?;
+        line.split_once("down_ms=")?.1.split(' ').next()?.parse::<u64>().ok()
+    };
+    wait_until("the second hub logs the recovery", || find_length().is_some());
+    let max_ms = failed_at.elapsed().as_millis() as u64 + 500;
+    assert!((min_ms..max_ms).contains(&find_length().unwrap()), "{:?}", find_length());
+}

@@ -12,6 +12,8 @@ use crate::message::Message;
 
 /// A hub keeps a report for two of the shops' intervals, so a lost one leaves no gap.
 const VOICE_REPORT_INTERVAL: Duration = REPORT_INTERVAL.checked_div(2).expect("2 is not zero");
+/// The first protocol version whose hubs all read these messages.
+const FIRST_VERSION: u8 = 3;
 
 #[derive(Default)]
 pub(super) struct VoiceReporter {
@@ -55,7 +57,12 @@ impl Connector {
 
     fn send_to_active_hub(&mut self, shop: GatewayId, message: &Message) {
         let leg = self.sessions.find_index(shop).and_then(|it| self.sessions.peers[it].state.leg);
-        if let Some(path) = leg.and_then(|leg| self.hubs.schedule_path(leg)) {
+        // A hub of an earlier release would count the message as a malformed packet.
+        let is_current = |leg: &usize| {
+            let tunnel = self.hubs.legs.get(*leg).and_then(|leg| leg.dialer.tunnel.as_ref());
+            tunnel.is_some_and(|it| it.get_handshake_parameters().1.versions.max >= FIRST_VERSION)
+        };
+        if let Some(path) = leg.filter(is_current).and_then(|leg| self.hubs.schedule_path(leg)) {
             message.send_on(path);
         }
     }

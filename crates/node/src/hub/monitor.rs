@@ -11,7 +11,7 @@ use super::{Hub, ShopState};
 use crate::edge::CallRecord;
 use crate::health::{REPORT_INTERVAL, RecentCounts};
 use crate::message::Message;
-use crate::shop_event::EventBatch;
+use crate::shop_event::{EventBatch, MAX_LOSS_BURST};
 use crate::uplink_log::{START_DELAY, UplinkLog};
 use crate::{
     DirectedLoss, Fault, HealthLevel, PacketCounts, ShopHealth, TrafficReport, UplinkHealth,
@@ -29,8 +29,10 @@ const VOICE_FAILURE_LIMIT: f64 = 0.2;
 const MIN_LOST_COUNT: f64 = 3.0;
 /// Payments fail when this many in a row have.
 const PAYMENT_FAILURE_LIMIT: u32 = 3;
-/// The most events from one shop that are logged between two updates, so that none floods the log.
-const MAX_EVENTS_PER_UPDATE: usize = 8;
+/// A token bucket limits a shop's events, so that none displaces the others' history: it holds this
+/// many, and gains one every few updates, or 2 s. Further events wait at the shop.
+const MAX_EVENT_BURST: usize = 256;
+const UPDATES_PER_EVENT: usize = 4;
 /// The longest text that is taken from a report, in characters.
 const MAX_TEXT_LENGTH: usize = 32;
 /// The same for an uplink's name and for a cause.
@@ -47,7 +49,8 @@ pub(super) struct ShopMonitor {
     /// Each connector's recent voice toward the shop, and the update before that report.
     downstream_voice: Vec<(GatewayId, PacketCounts, Timestamp)>,
     next_event_number: u64,
-    logged_event_count: usize,
+    /// The updates until the token bucket is full.
+    refill_count: usize,
     started_at: Option<Timestamp>,
     updated_at: Timestamp,
     /// `None` until the first line.
@@ -56,10 +59,14 @@ pub(super) struct ShopMonitor {
 
 impl ShopMonitor {
     pub(super) fn handle_call(&mut self, shop: &str, call: &CallRecord) {
-        if self.logged_event_count < MAX_EVENTS_PER_UPDATE {
-            self.logged_event_count += 1;
+        if self.count_event_tokens() > 0 {
+            self.refill_count += UPDATES_PER_EVENT;
             call.write_log_line(shop, "up", None);
         }
+    }
+
+    fn count_event_tokens(&self) -> usize {
+        MAX_EVENT_BURST - self.refill_count.div_ceil(UPDATES_PER_EVENT)
     }
 
     /// Forgets a shop that has moved to another hub, so that its return starts from new baselines.
@@ -138,23 +145,24 @@ impl HubPeer<GatewayId, ShopState> {
 
     pub(super) fn handle_events(&mut self, batch: &EventBatch) {
         let monitor = &mut *self.state.monitor;
-        let max_count = MAX_EVENTS_PER_UPDATE - monitor.logged_event_count;
-        monitor.logged_event_count +=
-            batch.log_events(&self.name, &mut monitor.next_event_number, max_count);
+        let max_count = monitor.count_event_tokens();
+        monitor.refill_count += UPDATES_PER_EVENT
+            * batch.log_events(&self.name, &mut monitor.next_event_number, max_count);
         Message::EventReceipt { next_number: monitor.next_event_number }.send(&mut self.tunnel);
     }
 
     /// Call this about twice a second while the shop is active.
     pub(super) fn update_health(&mut self, now: Timestamp) {
         let monitor = &mut *self.state.monitor;
-        monitor.logged_event_count = 0;
+        monitor.refill_count = monitor.refill_count.saturating_sub(1);
         monitor.updated_at = now;
         monitor.downstream_voice.retain(|(.., time)| now - *time < 2 * REPORT_INTERVAL);
         for (index, path) in self.tunnel.iter_paths() {
-            match path.is_up() {
-                true => monitor.uplinks[index][0].record_totals(now, PacketCounts::from_path(path)),
+            if path.is_up() {
+                monitor.uplinks[index][0].record_totals(now, PacketCounts::from_path(path));
+            } else if path.get_progress_time().is_none_or(|time| now - time > MAX_LOSS_BURST) {
                 // The packets of an outage are no random loss.
-                false => monitor.uplinks[index].iter_mut().for_each(RecentCounts::skip_interval),
+                monitor.uplinks[index].iter_mut().for_each(RecentCounts::skip_interval);
             }
         }
         if monitor.report.as_ref().is_some_and(|report| !report.sends_events) {
@@ -170,7 +178,10 @@ impl HubPeer<GatewayId, ShopState> {
         {
             let level = faults.first().map_or(HealthLevel::Healthy, |fault| fault.get_level());
             let causes: Vec<_> = faults.iter().map(Fault::to_string).collect();
-            tracing::info!(shop = self.name, health = %level, cause = causes.join("; "), "shop health changed");
+            tracing::info!(
+                shop = self.name, health = %level, cause = causes.join("; "),
+                attach_counter = self.state.query.attach_counter, "shop health changed"
+            );
             monitor.logged_faults = Some(faults);
         }
     }
@@ -189,7 +200,7 @@ impl HubPeer<GatewayId, ShopState> {
                 rtt_ms: f64::from(signal.base_rtt + signal.queue_delay + signal.return_queue_delay)
                     * 1e3,
                 loss_pct: loss.get_max_pct(),
-                loss,
+                loss: Some(loss),
                 shed_classes: Class::ALL[uplink.lowest_class as usize + 1..].to_vec(),
                 byte_count: path
                     .map(|path| path.get_byte_counts())
@@ -204,7 +215,7 @@ impl HubPeer<GatewayId, ShopState> {
             report: monitor.report.clone(),
             policy_version: self.state.query.acknowledged_version,
             voice_loss_pct: voice_loss.get_max_pct(),
-            voice_loss,
+            voice_loss: Some(voice_loss),
             uplinks: uplinks.collect(),
         }
     }

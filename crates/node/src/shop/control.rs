@@ -194,7 +194,7 @@ impl Shop {
         self.hubs.links.iter_mut().for_each(|link| link.needs_query = true);
         if let Some(link) = self.hubs.find_link_mut(hub) {
             let (hub, cause) = (link.dialer.name.clone(), cause.to_owned());
-            let event = ShopEvent::HubChanged { hub, graceful, cause };
+            let event = ShopEvent::HubChanged { hub, graceful, cause, attach_counter: counter };
             self.reporter.events.record_event(now, self.policy.get_name(), event);
             // A standby's paths are pinged rarely, so one may have failed unnoticed.
             link.dialer

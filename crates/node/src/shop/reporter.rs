@@ -142,6 +142,9 @@ impl Shop {
     /// Call this after the queries of a run of the control loop.
     pub(super) fn report_health(&mut self, now: Timestamp) {
         self.log_path_changes(now);
+        // Payments also time out while no query can leave.
+        let [payment, voice, ..] = self.sessions.sum_counters();
+        self.reporter.check_payment_answers(now, payment);
         let Some(link) = self.get_active_hub().and_then(|hub| self.hubs.find_link_mut(hub)) else {
             return;
         };
@@ -161,8 +164,6 @@ impl Shop {
         {
             reporter.send_events(now, answer.accepts_events, tunnel);
         }
-        let [payment, voice, ..] = self.sessions.sum_counters();
-        reporter.check_payment_answers(now, payment);
         if reporter.report.failed_payment_count != reporter.sent_report.failed_payment_count {
             reporter.payment_failed_at = Some(now);
         }

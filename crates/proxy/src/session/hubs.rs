@@ -43,7 +43,7 @@ pub(super) struct HubState {
     /// The loss on the control path's priority subflow, and that of all streams.
     meters: [LossMeter; 2],
     /// The loss of this end's packets in its latest report, and that in the peer's.
-    reported_loss_percent: u8,
+    pub(super) reported_loss_percent: u8,
     peer_loss_percent: u8,
 }
 

@@ -20,6 +20,9 @@ const STREAM_REPORT_INTERVAL: Duration = Duration::from_millis(100);
 const DATAGRAM_REPORT_INTERVAL: Duration = Duration::from_millis(300);
 const OPEN_REPORT_INTERVAL: Duration = Duration::from_secs(1);
 const IDLE_REPORT_INTERVAL: Duration = Duration::from_secs(20);
+/// A sender counts a datagram as lost after three intervals without its receipt. From this loss of
+/// the reports' direction, that would hit one delivered datagram in 8,000, so reports leave more often.
+const MIN_REPORT_LOSS_PERCENT: u8 = 5;
 /// A report also leaves after this many stream bytes, which bounds needless reinjection and keeps
 /// a fast flow's window open.
 const REPORT_BYTES: u64 = 256 << 10;
@@ -145,7 +148,8 @@ impl Session {
         } else if self.peer.unreported_bytes > 0 || self.flows.has_unannounced_deliveries() {
             STREAM_REPORT_INTERVAL
         } else if !self.peer.receipts.is_empty() {
-            DATAGRAM_REPORT_INTERVAL
+            let is_lossy = self.hubs.reported_loss_percent >= MIN_REPORT_LOSS_PERCENT;
+            if is_lossy { STREAM_REPORT_INTERVAL } else { DATAGRAM_REPORT_INTERVAL }
         } else if self.flows.get_flow_count() > 0 {
             OPEN_REPORT_INTERVAL
         } else {

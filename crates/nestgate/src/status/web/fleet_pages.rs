@@ -148,7 +148,7 @@ fn render_shop_table<'a>(
             td { (format_option(shop.group)) }
             td { (format_option(shop.hub)) }
             td { (format_option(shop.get_software_version())) }
-            td { (format_option(shop.health.map(|health| health.voice_loss))) }
+            td { (shop.describe_voice_loss()) }
             td { (format_option(uplinks)) }
         }
     });

@@ -45,7 +45,7 @@ pub(super) fn render_shop(view: &FleetView, request: &Request) -> anyhow::Result
                 ("Hub", format_option(shop.hub)),
                 ("Release", format_option(shop.get_software_version())),
                 ("Policy", format_option(shop.health.and_then(|health| health.policy_version))),
-                ("Voice loss % up/down", format_option(shop.health.map(|health| health.voice_loss))),
+                ("Voice loss % up/down", shop.describe_voice_loss()),
                 ("Failed payments since its start", format_option(report.map(|it| it.failed_payment_count))),
             ] {
                 div { dt { (term) } dd { (value) } }
@@ -99,7 +99,7 @@ fn render_uplink_row(uplink: &UplinkHealth) -> Html {
         td { (name) }
         td { (kind) }
         @if uplink.is_up {
-            td.healthy { "up" } td { (format!("{:.1}", uplink.rtt_ms)) } td { (uplink.loss) }
+            td.healthy { "up" } td { (format!("{:.1}", uplink.rtt_ms)) } td { (format_option(uplink.loss)) }
         } @else {
             td.level.offline colspan="3" { "down" }
         }

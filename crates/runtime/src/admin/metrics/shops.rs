@@ -54,7 +54,8 @@ impl Metrics {
         );
         // A shop that has left for another hub without notice looks offline here.
         let online = shops.iter().filter(|(_, health)| health.get_level() != HealthLevel::Offline);
-        let losses = online.clone().flat_map(|(labels, ShopHealth { voice_loss, .. })| {
+        let losses = online.clone().flat_map(|(labels, health)| {
+            let voice_loss = health.voice_loss.unwrap_or_default();
             [("up", voice_loss.up_pct), ("down", voice_loss.down_pct)].map(
                 |(direction, loss_pct)| {
                     (
