@@ -1,5 +1,6 @@
 //! The hubs that a shop knows, and the tunnels that it keeps: one active, one standby.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use nestgate_policy::HubEntry;
@@ -21,9 +22,14 @@ const URGENT_DIAL_GRACE: Duration = Duration::from_millis(250);
 const REPLACEMENT_DIAL_GRACE: Duration = Duration::from_millis(500);
 /// A tunnel that is no longer needed stays this long, for the packets in flight.
 const LINGER: Duration = Duration::from_secs(3);
-/// While no hub with a tunnel reaches a connector, the other hubs are dialled in turn: at the first
-/// interval in the first pass, and then at the second. A paused connector makes all its shops do so.
-const SEARCH_INTERVALS: [Duration; 2] = [Duration::from_millis(200), Duration::from_secs(10)];
+/// While no hub with a tunnel reaches a connector, the other hubs are dialled in rounds at this
+/// interval. A paused connector makes all its shops do so, so the first round is small.
+const SEARCH_INTERVAL: Duration = Duration::from_millis(200);
+const FIRST_ROUND_SIZE: usize = 2;
+/// Each round is this many times as large as the previous one: three rounds cover 42 hubs.
+const ROUND_GROWTH: usize = 4;
+/// The next pass starts when the search has lasted twice as long, with a pause in this range.
+const SEARCH_BACKOFF: Range<Duration> = Duration::from_secs(4)..Duration::from_secs(120);
 /// A connector that rejects packets has usually exited, which a hub confirms within this time.
 const REJECTION_WAIT: Duration = Duration::from_secs(1);
 
@@ -42,8 +48,9 @@ pub(super) struct HubPool {
 struct Search {
     started_at: Timestamp,
     next_dial_at: Timestamp,
-    /// The index in `entries` of the next hub, plus their number for each completed pass.
+    /// The index in `entries` of the next hub.
     next_index: usize,
+    round_size: usize,
 }
 
 impl HubPool {
@@ -120,8 +127,14 @@ impl HubPool {
             .map(|link| link.dialer.hub)
     }
 
-    /// Dials one further hub at a time while none reaches one of `connectors` or knows of its exit.
-    /// Its tunnel stays for `LINGER`, in which the failover can choose it.
+    /// When [`search_connectors`](Self::search_connectors) dials its next round.
+    pub(super) fn get_search_time(&self, now: Timestamp) -> Timestamp {
+        let next_dial_at = self.search.as_ref().map(|search| search.next_dial_at);
+        next_dial_at.filter(|&at| at > now).unwrap_or(Timestamp::MAX)
+    }
+
+    /// Dials further hubs while none reaches one of `connectors` or knows of its exit. Their tunnels
+    /// stay for `LINGER`, in which the failover can choose one.
     pub(super) fn search_connectors(
         &mut self,
         now: Timestamp,
@@ -143,23 +156,32 @@ impl HubPool {
             self.iter_reports(connector).any(|report| report.state == ConnectorState::Rejecting);
         let search = self.search.get_or_insert(Search {
             started_at: now,
-            next_dial_at: now + SEARCH_INTERVALS[0],
+            next_dial_at: now + SEARCH_INTERVAL,
             next_index: 0,
+            round_size: FIRST_ROUND_SIZE,
         });
         if now < search.next_dial_at || (is_rejecting && now - search.started_at < REJECTION_WAIT) {
             return;
         }
-        let hub_count = self.entries.len();
-        let mut hubs =
-            self.entries.iter().cycle().enumerate().skip(search.next_index).take(hub_count);
-        if let Some((index, (_, hub))) =
-            hubs.find(|(_, (id, _))| self.links.iter().all(|link| link.dialer.hub != *id))
+        let max_link_count = self.links.len() + search.round_size;
+        while self.links.len() < max_link_count
+            && let Some((id, hub)) = self.entries.get(search.next_index)
         {
-            search.next_index = index + 1;
-            search.next_dial_at = now + SEARCH_INTERVALS[usize::from(index >= hub_count)];
-            self.links.push(HubLink::new(now, self.shop, hub, rng));
-            self.sort_links();
+            search.next_index += 1;
+            if self.links.iter().all(|link| link.dialer.hub != *id) {
+                self.links.push(HubLink::new(now, self.shop, hub, rng));
+            }
         }
+        if search.next_index < self.entries.len() {
+            search.next_dial_at = now + SEARCH_INTERVAL;
+            search.round_size *= ROUND_GROWTH;
+        } else {
+            search.next_dial_at =
+                now + (now - search.started_at).clamp(SEARCH_BACKOFF.start, SEARCH_BACKOFF.end);
+            search.next_index = 0;
+            search.round_size = FIRST_ROUND_SIZE;
+        }
+        self.sort_links();
     }
 
     /// Dials hubs in order until two are healthy, and drops the tunnels after those. Only the first
@@ -177,9 +199,10 @@ impl HubPool {
         let is_urgent = !self.links.iter().any(HubLink::is_healthy);
         let grace = if is_urgent && active.is_some() { URGENT_DIAL_GRACE } else { DIAL_GRACE };
         let mut usable_count = 0;
+        let mut required_count = HEALTHY_HUB_COUNT;
         let mut has_impaired = false;
         for (id, hub) in &self.entries {
-            if usable_count == HEALTHY_HUB_COUNT {
+            if usable_count == required_count {
                 break;
             }
             let position =
@@ -193,9 +216,12 @@ impl HubPool {
                 if link.answer.is_some() { grace.min(REPLACEMENT_DIAL_GRACE) } else { grace };
             let is_replaced = (link.get_impairment().is_some() || link.is_lossy_reference)
                 && !std::mem::replace(&mut has_impaired, true);
-            usable_count += usize::from(
-                !is_replaced && (link.is_healthy() || now - link.get_change_time() < grace),
-            );
+            if !is_replaced && (link.is_healthy() || now - link.get_change_time() < grace) {
+                usable_count += 1;
+            } else if is_urgent && link.answer.is_none() {
+                // Each round of new hubs is twice as large as the one that has not answered.
+                required_count += 1;
+            }
         }
         self.links.retain(|link| now - link.needed_at < LINGER);
         self.links.iter_mut().for_each(|link| link.dialer.is_urgent = is_urgent);

@@ -20,17 +20,22 @@ use crate::side::Side;
 /// priority subflow), and bulk uses that of video (the elastic subflow).
 pub(crate) const SUBFLOW_CLASSES: [Class; 2] = [Class::Payment, Class::Video];
 const SUBFLOW_COUNT: usize = MAX_PATHS * SUBFLOW_CLASSES.len();
-/// On a working path, a subflow gets a ping after this long without an answer, plus two RTTs. The
-/// shop replaces it after `REPLACEMENT_FACTOR` times as long.
+/// On a working path, a subflow gets a ping after this long without an answer, plus two RTTs.
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(700);
-const REPLACEMENT_FACTOR: u32 = 4;
-/// A subflow's chunks are withdrawn when reports confirm none for the longer of these. Its own
-/// recovery has had three probe timeouts by then.
-const MIN_STALL_TIMEOUT: Duration = Duration::from_secs(2);
-const STALL_TIMEOUT_RTTS: f32 = 8.0;
-/// The first limit for video and bulk while another path can take over. The subflow then gets no
-/// data for `SUSPENSION_TIME`.
+/// A subflow without progress is restarted or replaced after this long. That leaves the repair one
+/// of the 3 s for which a flow may stall.
+const REPAIR_TIMEOUT: Duration = Duration::from_secs(2);
+/// Only these RTTs extend it: those in which a lost packet is repaired and reported, those that the
+/// ping gets before a replacement, and the same during a handshake.
+const MIN_STALL_RTTS: u32 = 3;
+const PING_RTTS: u32 = 2;
+const HANDSHAKE_RTTS: u32 = 6;
+/// The connector keeps an incomplete handshake for this many answer timeouts, longer than any shop.
+const CANDIDATE_TIMEOUT_FACTOR: u32 = 16;
+/// While another path can take over, video and bulk wait at most for the longer of these: three probe
+/// timeouts. The subflow then gets no data for `SUSPENSION_TIME`.
 const MIN_ELASTIC_STALL_TIMEOUT: Duration = Duration::from_millis(400);
+const ELASTIC_STALL_RTTS: u32 = 8;
 const SUSPENSION_TIME: Duration = Duration::from_secs(2);
 /// Another path also takes over when the queue delay exceeds the first of these times, and the
 /// chunks in flight need more than the second to leave the queue. Both are in seconds.
@@ -166,6 +171,10 @@ impl SubflowSet {
         subflow.is_some_and(|subflow| subflow.is_usable() && subflow.is_confirmed())
     }
 
+    pub(crate) fn has_sent_chunks(&self) -> bool {
+        self.slots.iter().flat_map(|slot| &slot.current).any(|it| !it.sent_chunks.is_empty())
+    }
+
     pub(crate) fn has_subflows(&self, path: usize) -> bool {
         let slots = &self.slots[path * SUBFLOW_CLASSES.len()..][..SUBFLOW_CLASSES.len()];
         slots.iter().any(|slot| slot.current.is_some() || slot.candidate.is_some())
@@ -266,19 +275,20 @@ impl SubflowSet {
             let signal = signals[index.get_path()];
             let rtt = Duration::from_secs_f32(signal.get_rtt());
             let timeout = ANSWER_TIMEOUT + 2 * rtt;
-            let is_expired =
-                |since: Timestamp| signal.is_up() && now - since > REPLACEMENT_FACTOR * timeout;
+            let is_expired = |since: Timestamp, rtt_count: u32| {
+                signal.is_up() && now - since > REPAIR_TIMEOUT.max(timeout + rtt_count * rtt)
+            };
             let slot = &mut self.slots[index.0];
             slot.candidate.take_if(|subflow| {
-                subflow.is_closed() || now - subflow.created_at > 4 * REPLACEMENT_FACTOR * timeout
+                subflow.is_closed() || now - subflow.created_at > CANDIDATE_TIMEOUT_FACTOR * timeout
             });
             let removed = slot.current.take_if(|subflow| {
-                let waiting_since = if subflow.get_peer_instance().is_none() {
-                    Some(subflow.created_at)
+                let is_unanswered = if subflow.get_peer_instance().is_none() {
+                    is_expired(subflow.created_at, HANDSHAKE_RTTS)
                 } else {
-                    subflow.unanswered_since
+                    subflow.unanswered_since.is_some_and(|since| is_expired(since, PING_RTTS))
                 };
-                subflow.is_closed() || (is_shop && waiting_since.is_some_and(is_expired))
+                subflow.is_closed() || (is_shop && is_unanswered)
             });
             if let Some(removed) = removed {
                 reinject(removed.sent_chunks, flows);
@@ -391,9 +401,7 @@ impl SubflowSet {
             let is_throttled = is_behind_long_queue(subflow, signals[path]);
             let can_suspend = class != Class::Payment
                 && self.find_alternative(now, path, class, routes, signals).is_some();
-            let timeout = Duration::from_secs_f32(STALL_TIMEOUT_RTTS * signals[path].get_rtt())
-                .max(if can_suspend { MIN_ELASTIC_STALL_TIMEOUT } else { MIN_STALL_TIMEOUT });
-            if stall_time > timeout {
+            if stall_time > compute_stall_timeout(signals[path], can_suspend) {
                 tracing::info!(path, %class, ?stall_time, "restarted a subflow that made no progress");
                 self.reinject_chunks(index, flows, |_| true);
                 if can_suspend {
@@ -455,6 +463,13 @@ impl SubflowSet {
     }
 }
 
+/// How long reports may confirm no chunk of a subflow before its chunks are withdrawn.
+fn compute_stall_timeout(signal: &PathSignal, can_suspend: bool) -> Duration {
+    let rtt = Duration::from_secs_f32(signal.get_rtt());
+    let limit = if can_suspend { ELASTIC_STALL_RTTS * rtt } else { REPAIR_TIMEOUT };
+    limit.clamp(MIN_ELASTIC_STALL_TIMEOUT, REPAIR_TIMEOUT).max(MIN_STALL_RTTS * rtt)
+}
+
 /// Whether the path's capacity has fallen so far that its chunks would stall their flows.
 fn is_behind_long_queue(subflow: &Subflow, signal: &PathSignal) -> bool {
     let lengths = subflow.sent_chunks.iter().map(|chunk| chunk.range.end - chunk.range.start);
@@ -467,5 +482,21 @@ fn is_behind_long_queue(subflow: &Subflow, signal: &PathSignal) -> bool {
 pub(crate) fn reinject(chunks: impl IntoIterator<Item = SentChunk>, flows: &mut FlowTable) {
     for chunk in chunks {
         flows.reinject_chunk(chunk.flow, chunk.range);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stalled_subflow_is_restarted_and_repaired_within_three_seconds() {
+        for (base_rtt, expected_millis) in
+            [(0.02, [2000, 400]), (0.125, [2000, 1000]), (0.4, [2000; 2]), (0.6, [2000; 2])]
+        {
+            let signal = PathSignal { base_rtt, ..PathSignal::default() };
+            let millis = [false, true].map(|it| compute_stall_timeout(&signal, it).as_millis());
+            assert_eq!(millis, expected_millis, "RTT {base_rtt}");
+        }
     }
 }

@@ -234,17 +234,17 @@ fn pausing_hub_is_left_only_after_a_newer_answer_of_a_much_quieter_one() {
 fn further_hubs_are_dialled_only_while_all_find_a_connector_silent() {
     use ConnectorState::{Exited, Rejecting, Silent, Up};
     for (states, expected_times) in [
-        ([Silent, Silent], &[200, 400, 600, 800, 10_800][..]),
-        ([Rejecting, Silent], &[1000, 1200, 1400, 1600, 11_600]),
+        ([Silent, Silent], &[200, 400, 600, 4600, 4800, 5000][..]),
+        ([Rejecting, Silent], &[1000, 1200, 1400, 5400, 5600, 5800]),
         ([Silent, Up], &[]),
         ([Exited, Silent], &[]),
     ] {
         let mut fixture = Fixture::new();
         (0..2).for_each(|hub| fixture.get_answer(hub).connectors[0].state = states[hub]);
         let Fixture { now, mut pool, mut rng, .. } = fixture;
-        pool.set_policy_hubs(&[1, 2, 3, 4, 5].map(make_hub_entry));
+        pool.set_policy_hubs(&(1..=24).map(make_hub_entry).collect::<Vec<_>>());
         let (mut times, mut hubs) = (Vec::new(), BTreeSet::new());
-        for millis in (0..20_000).step_by(100) {
+        for millis in (0..10_000).step_by(100) {
             let now = now + Duration::from_millis(millis);
             pool.search_connectors(now, [CONNECTOR].into_iter(), &mut rng);
             for link in pool.links.extract_if(.., |link| link.answer.is_none()) {
@@ -252,6 +252,9 @@ fn further_hubs_are_dialled_only_while_all_find_a_connector_silent() {
                 hubs.insert(link.dialer.hub);
             }
         }
-        assert_eq!((&times[..], hubs.len()), (expected_times, expected_times.len().min(3)));
+        let first_round_size = times.iter().filter(|&time| Some(time) == times.first()).count();
+        times.dedup();
+        assert_eq!(times, expected_times);
+        assert_eq!((first_round_size, hubs.len()), if times.is_empty() { (0, 0) } else { (2, 22) });
     }
 }
