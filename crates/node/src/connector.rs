@@ -32,7 +32,7 @@ use crate::{
 
 /// The time between invitations, drain announcements and checks of session timeouts.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
-/// A shop with open flows reports every second. After this long, it may have lost the session.
+/// A shop with busy flows reports every second. After this long, it may have lost the session.
 const SILENCE_BEFORE_INVITATION: Duration = Duration::from_secs(2);
 
 /// One worker of a connector.
@@ -215,7 +215,9 @@ impl Connector {
             let peer = &self.sessions.peers[index];
             let silence = now - peer.session.get_receive_time();
             let is_waiting = peer.state.is_routed_packet_unanswered(now, silence)
-                || (peer.session.flows.get_flow_count() > 0 && silence > SILENCE_BEFORE_INVITATION);
+                || (peer.session.flows.get_flow_count() > 0
+                    && silence
+                        > peer.session.get_report_interval(now) + SILENCE_BEFORE_INVITATION / 2);
             if silence > SESSION_TIMEOUT {
                 self.sessions.remove(index, ResetReason::PeerTimeout);
             } else if is_waiting || peer.state.leg.is_none() {

@@ -26,6 +26,8 @@ const OUTAGE_BEFORE_HANDSHAKE: Duration = Duration::from_millis(400);
 const MIN_RETRY: Duration = Duration::from_millis(150);
 const MAX_RETRY: Duration = Duration::from_secs(4);
 const MAX_URGENT_RETRY: Duration = Duration::from_millis(600);
+/// The longest time for a quiet shop. Initiations to a dead hub then cost 0.6 MB a day.
+const MAX_QUIET_RETRY: Duration = Duration::from_secs(30);
 /// An initiation is repeated unchanged for this long, so that repetitions cost the hub nothing.
 const INITIATION_LIFETIME: Duration = Duration::from_secs(10);
 /// A failed path tries the hub's next address after this long.
@@ -48,6 +50,8 @@ pub(crate) struct Dialer {
     pub(crate) tunnel: Option<Tunnel>,
     /// Whether traffic waits for this hub. Initiations are then frequent, and use metered sockets.
     pub(crate) is_urgent: bool,
+    /// Whether the shop is idle on a metered uplink, and has two hubs. Initiations are then rare.
+    pub(crate) is_quiet: bool,
     kind: TunnelKind,
     hub_key: [u8; 32],
     worker_index: u16,
@@ -82,6 +86,7 @@ impl Dialer {
             name: hub.name.clone(),
             tunnel: None,
             is_urgent: true,
+            is_quiet: false,
             kind: if role == Role::Shop { TunnelKind::Uplinks } else { TunnelKind::Backbone },
             hub_key: hub.key.exchange,
             worker_index,
@@ -301,15 +306,19 @@ impl Dialer {
             Some(_) => self.working_at + OUTAGE_BEFORE_HANDSHAKE,
             None => Timestamp::ZERO,
         };
-        let limit = if self.is_urgent { MAX_URGENT_RETRY } else { MAX_RETRY };
+        let limit = if self.is_urgent { MAX_URGENT_RETRY } else { self.get_max_retry() };
         needed_at.max(self.retry_at - self.retry_interval.saturating_sub(limit))
+    }
+
+    fn get_max_retry(&self) -> Duration {
+        if self.is_quiet { MAX_QUIET_RETRY } else { MAX_RETRY }
     }
 
     fn queue_initiations(&mut self, now: Timestamp, identity: &LocalIdentity, rng: &mut StdRng) {
         self.retry_interval = self
             .retry_interval
             .mul_f32(rng.random_range(1.3..1.7))
-            .min(MAX_RETRY.mul_f32(rng.random_range(0.8..1.0)));
+            .min(self.get_max_retry().mul_f32(rng.random_range(0.8..1.0)));
         self.retry_at = now + self.retry_interval;
         if self.handshake.as_ref().is_none_or(|handshake| now - handshake.1 > INITIATION_LIFETIME) {
             let LocalIdentity { role, run_id, worker_index, worker_count, .. } = *identity;

@@ -282,6 +282,7 @@ impl Hub {
                 self.shops.remove(index);
             } else if state.query.attach_counter.is_some() {
                 self.ping_silent_paths(now, index);
+                self.repeat_announcement(now, index);
                 self.shops.peers[index].update_health(now);
             } else {
                 self.shops.peers[index].state.monitor.clear_state();

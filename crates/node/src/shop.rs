@@ -8,6 +8,7 @@ mod hub_link;
 mod hub_poll;
 mod hub_pool;
 mod hub_test;
+mod keepalive;
 mod rebalance;
 mod rebinding;
 mod reporter;
@@ -35,6 +36,7 @@ use self::hub_health::HubHealth;
 use self::hub_link::HubLink;
 use self::hub_poll::HubPoll;
 use self::hub_pool::HubPool;
+use self::keepalive::Activity;
 use self::rebinding::Rebinding;
 use self::reporter::Reporter;
 use self::services::Services;
@@ -91,6 +93,9 @@ pub struct Shop {
     shares: PathShares,
     sessions: SessionTable<ConnectorView>,
     control_at: Timestamp,
+    /// What the sessions did when the control loop last ran, and when they were last idle.
+    activity: Activity,
+    idle_at: Timestamp,
     /// Which paths to the active hub were suspect when the control loop last ran.
     suspect_paths: [bool; MAX_PATHS],
     drain: Drain,
@@ -168,6 +173,8 @@ impl Shop {
                 metered_sockets: list_metered_sockets(uplinks),
             },
             control_at: now,
+            activity: Activity::Idle,
+            idle_at: Timestamp::ZERO,
             suspect_paths: [false; MAX_PATHS],
             drain: Drain::default(),
             input_wait: InputWait::default(),
@@ -392,6 +399,9 @@ impl Gateway for Shop {
             self.run_control_loop(now);
         }
         self.run_sessions(now, Priority::Elastic);
+        if self.activity != Activity::Busy && self.activity != self.get_activity(now) {
+            self.control_at = now;
+        }
     }
 
     fn advance_urgent(&mut self, now: Timestamp) {

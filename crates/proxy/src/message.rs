@@ -117,7 +117,7 @@ pub(crate) struct Report {
     pub(crate) clock: u64,
     /// The shop's choice of hub, or the latest choice that the connector knows.
     pub(crate) attachment: Option<Attachment>,
-    /// Whether the shop waits for the connector to confirm the attachment.
+    /// Whether the sender waits for a report: one that confirms the attachment, or has receipts.
     pub(crate) needs_answer: bool,
     /// Ignored. Fields are encoded by position.
     pub(crate) reserved: bool,

@@ -1,5 +1,6 @@
 //! One session between a shop and a connector.
 
+mod activity;
 mod age_bound;
 mod early_datagram;
 mod handover;
@@ -70,6 +71,8 @@ pub struct Session {
     /// When this end last began to send through another hub.
     attached_at: Timestamp,
     received_at: Timestamp,
+    /// See [`Session::is_idle`].
+    idle_at: Timestamp,
     maintenance_at: Timestamp,
     incoming: Vec<Incoming>,
 }
@@ -122,6 +125,7 @@ impl Session {
             is_attachment_unconfirmed: false,
             attached_at: Timestamp::ZERO,
             received_at: now,
+            idle_at: now,
             maintenance_at: now,
             incoming: Vec::new(),
         }
@@ -307,6 +311,7 @@ impl Session {
         traffic_class: u8,
         payload: &[u8],
     ) -> Result<(), DatagramRefusal> {
+        self.record_payload(now);
         let profile = self.flows.refresh_datagram_flow(now, flow).ok_or(DatagramRefusal::NoPath)?;
         let path = self.routes.pinned[profile.class as usize];
         let queued_bytes = self.datagrams.get_queued_bytes(profile.class);
@@ -337,6 +342,7 @@ impl Session {
         flow_hash: u64,
         packet: &[u8],
     ) -> Result<(), DatagramRefusal> {
+        self.record_payload(now);
         let path = self.routes.pinned[class as usize].ok_or(DatagramRefusal::NoPath)?;
         if packet.len() > crate::ROUTED_MTU / 2 {
             self.routed_until[path] = now + ROUTED_HOLD;
@@ -391,6 +397,7 @@ impl Session {
             self.datagrams.handle_timeout(now);
         }
         self.flows.advanced_at = now;
+        self.update_activity(now);
         let timeout = self
             .update_hub_state(now)
             .min(self.send_report(now, batch_time))

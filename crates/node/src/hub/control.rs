@@ -120,6 +120,18 @@ impl Hub {
         }
     }
 
+    /// Repeats the announcement of a policy or a drain to an active shop that has not reacted. The
+    /// next query of an idle one would come too late.
+    pub(super) fn repeat_announcement(&mut self, now: Timestamp, index: usize) {
+        let shop = &mut self.shops.peers[index];
+        let is_outdated = self.drain_started_at.is_some()
+            || shop.state.query.newest_version < self.policy.get_newest_version();
+        if is_outdated && shop.tunnel.find_control_path().is_some() {
+            shop.state.announcement_count = shop.state.announcement_count.max(1);
+            self.announcement_at = self.announcement_at.min(now);
+        }
+    }
+
     /// Returns whether announcements are left.
     pub(super) fn send_announcements(&mut self, now: Timestamp) -> bool {
         let mut has_more = false;

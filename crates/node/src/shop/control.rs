@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use nestgate_tunnel::Tunnel;
+use nestgate_tunnel::{Path, Tunnel};
 use nestgate_wire::{Attachment, GatewayId, ResetReason, Timestamp, Transport};
 
 use super::Shop;
 use super::failover::Switch;
+use super::keepalive::{Activity, Schedule};
 use crate::edge::SESSION_TIMEOUT;
 use crate::message::{Answer, ConnectorState, MAX_WATCHED_CONNECTORS, Message, Query};
 use crate::overload::Bottleneck;
@@ -17,15 +18,6 @@ use crate::shop_event::ShopEvent;
 const COMPARISON_INTERVAL: Duration = Duration::from_millis(5);
 const BUSY_INTERVAL: Duration = Duration::from_millis(50);
 const IDLE_INTERVAL: Duration = Duration::from_millis(250);
-/// The time between queries to each hub. It bounds the detection of a dead standby.
-const QUERY_INTERVAL: Duration = Duration::from_secs(1);
-/// The time between pings on an idle path. The first bounds the detection of a dead hub while flows
-/// are open. The standby's stays under common NAT timeouts. The metered ones cost 0.6 MB a day.
-const CONTROL_PATH_KEEPALIVE: Duration = Duration::from_millis(100);
-const ACTIVE_KEEPALIVE: Duration = Duration::from_secs(1);
-const STANDBY_KEEPALIVE: Duration = Duration::from_secs(8);
-const METERED_ACTIVE_KEEPALIVE: Duration = Duration::from_secs(60);
-const METERED_STANDBY_KEEPALIVE: Duration = Duration::from_secs(300);
 /// While other connectors work, datagram flows leave a silent one after the first time, and its
 /// streams are reset after the second.
 const DATAGRAM_MOVE_DELAY: Duration = Duration::from_secs(1);
@@ -35,6 +27,10 @@ const EXIT_CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Shop {
     pub(super) fn run_control_loop(&mut self, now: Timestamp) {
+        self.activity = self.get_activity(now);
+        if self.activity == Activity::Idle {
+            self.idle_at = now;
+        }
         self.poll_hubs(now);
         self.update_uplinks(now);
         self.apply_new_policies(now);
@@ -66,6 +62,19 @@ impl Shop {
             false => IDLE_INTERVAL,
         };
         self.control_at = (now + interval).min(test_at).min(self.failover.get_move_time());
+        self.control_at = self.control_at.min(self.hubs.get_search_time(now));
+    }
+
+    /// A shop is never idle before it has an active hub.
+    pub(super) fn get_activity(&self, now: Timestamp) -> Activity {
+        let mut sessions = self.sessions.peers.iter().map(|(_, peer)| &peer.session);
+        if self.attachment.is_some() && sessions.all(|session| session.is_idle(now)) {
+            Activity::Idle
+        } else if self.sessions.has_flows() {
+            Activity::Busy
+        } else {
+            Activity::Routing
+        }
     }
 
     pub(super) fn handle_message(&mut self, now: Timestamp, position: usize, message: Message) {
@@ -87,7 +96,11 @@ impl Shop {
                 self.reporter.events.handle_receipt(now, next_number)
             }
             Message::Diagnostic(request) => self.handle_diagnostic(position, request),
-            Message::Invite(connector) => drop(self.open_session(now, connector)),
+            Message::Invite(connector) => {
+                if let Some(index) = self.open_session(now, connector) {
+                    self.sessions.update(index, |peer| peer.session.handle_invitation(now));
+                }
+            }
             message => {
                 if let Some(tunnel) = &mut self.hubs.links[position].dialer.tunnel {
                     self.policy.handle_transfer(now, message, &mut self.download, tunnel);
@@ -286,13 +299,18 @@ impl Shop {
         }
         connectors.truncate(MAX_WATCHED_CONNECTORS);
         let mut is_waiting = false;
+        let schedule =
+            Schedule::new(self.activity, now - self.idle_at, &self.hubs, self.get_active_hub());
         for link in &mut self.hubs.links {
+            link.dialer.is_quiet = schedule.is_quiet();
             let Some(tunnel) = &mut link.dialer.tunnel else { continue };
             let attach_counter = self
                 .attachment
                 .filter(|attachment| attachment.hub == link.dialer.hub)
                 .map(|attachment| attachment.counter);
-            let rtt = set_keepalives(tunnel, attach_counter.is_some(), self.sessions.has_flows());
+            schedule.set_keepalives(tunnel, attach_counter.is_some());
+            let control = tunnel.find_control_path().and_then(|index| tunnel.get_path(index));
+            let rtt = control.map(Path::get_base_rtt);
             let is_unanswered = link.answer.as_ref().is_none_or(|answer| {
                 answer.query_number != link.query_count
                     || answer.newest_version > self.policy.get_newest_version()
@@ -301,7 +319,7 @@ impl Shop {
                 Some(rtt) if is_unanswered || !self.policy.is_confirmed() => {
                     2 * BUSY_INTERVAL + rtt
                 }
-                Some(_) => QUERY_INTERVAL,
+                Some(_) => schedule.get_query_interval(attach_counter.is_some()),
                 None if link.query_count == 0 => Duration::ZERO,
                 None => continue,
             };
@@ -327,28 +345,4 @@ impl Shop {
         }
         is_waiting
     }
-}
-
-/// Returns the base RTT of the tunnel's control path, if it has one.
-fn set_keepalives(tunnel: &mut Tunnel, is_active: bool, has_flows: bool) -> Option<Duration> {
-    let control = tunnel.find_control_path();
-    let has_unmetered =
-        control.and_then(|index| tunnel.get_path(index)).is_some_and(|path| !path.is_metered);
-    for (index, path) in tunnel.iter_paths_mut() {
-        path.set_keepalive(match (is_active, path.is_metered && has_unmetered) {
-            (true, true) => METERED_ACTIVE_KEEPALIVE,
-            (false, true) => METERED_STANDBY_KEEPALIVE,
-            (true, false)
-                if has_flows
-                    && !path.is_metered
-                    && control.is_none_or(|control| control == index) =>
-            {
-                CONTROL_PATH_KEEPALIVE
-            }
-            (true, false) => ACTIVE_KEEPALIVE,
-            (false, false) if control.is_none() => ACTIVE_KEEPALIVE,
-            (false, false) => STANDBY_KEEPALIVE,
-        });
-    }
-    Some(tunnel.get_path(control?)?.get_base_rtt())
 }

@@ -28,10 +28,6 @@ impl EdgeRole for Shop {
             self.policy.get_policy().zip(self.profile.as_ref()).ok_or(Refusal::NotReady)?;
         let decision =
             key.decide(policy, profile, None, true).ok_or_else(|| self.record_denial(key))?;
-        if !self.sessions.has_flows() {
-            // The keepalive interval depends on it.
-            self.control_at = now;
-        }
         self.select_connector(now, &decision)
             .and_then(|connector| self.open_session(now, connector))
             .ok_or(Refusal::Denied)

@@ -18,6 +18,8 @@ const NOTICE_INTERVAL: Duration = Duration::from_millis(40);
 const PEER_SUSPICION_HOLD: Duration = Duration::from_millis(100);
 /// A suspicion that has led to no change of hub in this time causes no more copies.
 const MAX_SUSPICION: Duration = Duration::from_secs(1);
+/// An idle session sends its first notice after this long, when a pause of the hub would have ended.
+const IDLE_NOTICE_DELAY: Duration = Duration::from_millis(150);
 /// The most messages that wait for the scheduler, and echoes that wait for the owner.
 const MAX_PENDING_COUNT: usize = 64;
 /// The padding of a large probe. With all headers and an ACK it just fits the 1,200 bytes of UDP
@@ -201,6 +203,10 @@ impl Session {
         else {
             return Timestamp::MAX;
         };
+        let first_notice_at = self.hubs.suspected_at.unwrap_or(now) + IDLE_NOTICE_DELAY;
+        if self.is_idle(now) && now < first_notice_at {
+            return first_notice_at;
+        }
         if now >= self.hubs.next_notice_at {
             self.hubs.next_notice_at = now + NOTICE_INTERVAL;
             self.queue_hub_message(hub, path, &DatagramHeader::HubSuspect { standby: hub }, 0);

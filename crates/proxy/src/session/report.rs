@@ -14,7 +14,7 @@ use crate::quic::subflow_set::SubflowIndex;
 use crate::side::Side;
 
 /// The time between reports: while the peer has not confirmed an attachment, while stream bytes
-/// arrive, while only datagrams arrive, while flows are open, and when idle.
+/// arrive, while only datagrams arrive, while open flows are otherwise in use, and when idle.
 const ATTACH_INTERVAL: Duration = Duration::from_millis(30);
 const STREAM_REPORT_INTERVAL: Duration = Duration::from_millis(100);
 const DATAGRAM_REPORT_INTERVAL: Duration = Duration::from_millis(300);
@@ -34,6 +34,11 @@ const MIN_LOSS_REPORT_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_PEER_BATCH_TIME: Duration = Duration::from_millis(4);
 
 impl Session {
+    /// The longest time between the reports of a peer that has open flows.
+    pub fn get_report_interval(&self, now: Timestamp) -> Duration {
+        if self.is_idle(now) { IDLE_REPORT_INTERVAL } else { OPEN_REPORT_INTERVAL }
+    }
+
     pub(super) fn handle_report(
         &mut self,
         now: Timestamp,
@@ -76,11 +81,11 @@ impl Session {
                     self.flows.events.push_back(SessionEvent::Attached(attachment));
                 }
                 self.is_attachment_unconfirmed = false;
-                if report.needs_answer {
-                    self.peer.reported_at = None;
-                }
             }
             (Side::Connector, None) => {}
+        }
+        if report.needs_answer {
+            self.peer.reported_at = None;
         }
         Ok(())
     }
@@ -119,7 +124,8 @@ impl Session {
             attachment: self.attachment,
             standby: self.get_standby(),
             loss_percent: self.take_loss_percent(),
-            needs_answer: self.is_attachment_unconfirmed,
+            needs_answer: self.is_attachment_unconfirmed
+                || (now - self.received_at > OPEN_REPORT_INTERVAL && self.has_unconfirmed_bytes()),
             reserved: false,
             control_offset: self.flows.control.get_received_offset(),
             subflows: self.subflows.make_receipts(now),
@@ -150,7 +156,9 @@ impl Session {
         } else if !self.peer.receipts.is_empty() {
             let is_lossy = self.hubs.reported_loss_percent >= MIN_REPORT_LOSS_PERCENT;
             if is_lossy { STREAM_REPORT_INTERVAL } else { DATAGRAM_REPORT_INTERVAL }
-        } else if self.flows.get_flow_count() > 0 {
+        } else if self.flows.get_flow_count() > 0
+            && !self.is_idle(reported_at + OPEN_REPORT_INTERVAL)
+        {
             OPEN_REPORT_INTERVAL
         } else {
             IDLE_REPORT_INTERVAL

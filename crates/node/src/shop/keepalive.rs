@@ -1,0 +1,101 @@
+//! How often a shop queries and pings a hub (`journal/idle-shops.md`).
+
+use std::time::Duration;
+
+use nestgate_tunnel::Tunnel;
+use nestgate_wire::GatewayId;
+
+use super::hub_pool::HubPool;
+
+/// The time between queries. It bounds the detection of a dead standby.
+const QUERY_INTERVAL: Duration = Duration::from_secs(1);
+/// The time between pings on a path without other packets. The first bounds the detection of a dead
+/// hub while a shop waits for a response.
+const CONTROL_PATH_KEEPALIVE: Duration = Duration::from_millis(100);
+const ACTIVE_KEEPALIVE: Duration = Duration::from_secs(1);
+const STANDBY_KEEPALIVE: Duration = Duration::from_secs(8);
+/// The same for a metered uplink beside a working unmetered one. They cost 0.6 MB a day.
+const UNUSED_ACTIVE_KEEPALIVE: Duration = Duration::from_secs(60);
+const UNUSED_STANDBY_KEEPALIVE: Duration = Duration::from_secs(300);
+/// An idle shop with only metered uplinks just keeps its NAT mappings, which last 20 s or more.
+const QUIET_KEEPALIVE: Duration = Duration::from_secs(15);
+const QUIET_STANDBY_QUERY_INTERVAL: Duration = Duration::from_secs(120);
+/// It stays quiet during a shorter activity, such as one payment.
+const MAX_QUIET_ACTIVITY: Duration = Duration::from_secs(3);
+
+/// What a shop's sessions do.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Activity {
+    /// None has had payload recently. The next payload starts the detection of a failure by itself.
+    Idle,
+    /// They carry only routed packets.
+    Routing,
+    /// An open flow is in use.
+    Busy,
+}
+
+/// The state of a shop that decides how much it sends to its hubs.
+#[derive(Clone, Copy)]
+pub(super) struct Schedule {
+    activity: Activity,
+    /// Whether the best working path to the active hub is metered.
+    is_metered: Option<bool>,
+    /// Whether the shop would take seconds to notice a dead hub. That is safe only with a standby,
+    /// through which a connector can wake it.
+    is_quiet: bool,
+}
+
+impl Schedule {
+    /// `active_time` is the time since the shop was last idle.
+    pub(super) fn new(
+        activity: Activity,
+        active_time: Duration,
+        pool: &HubPool,
+        active: Option<GatewayId>,
+    ) -> Self {
+        let tunnel = active.and_then(|hub| pool.find_link(hub)?.dialer.tunnel.as_ref());
+        let is_metered = tunnel.and_then(is_control_path_metered);
+        let has_standby =
+            pool.links.iter().any(|link| Some(link.dialer.hub) != active && link.is_healthy());
+        let is_quiet = active_time < MAX_QUIET_ACTIVITY && is_metered == Some(true) && has_standby;
+        Self { activity, is_metered, is_quiet }
+    }
+
+    pub(super) fn is_quiet(self) -> bool {
+        self.is_quiet
+    }
+
+    /// Sets the keepalives of a tunnel to the active hub or to another.
+    pub(super) fn set_keepalives(self, tunnel: &mut Tunnel, is_active: bool) {
+        let control = tunnel.find_control_path();
+        let has_unmetered = is_control_path_metered(tunnel).or(self.is_metered) == Some(false);
+        for (index, path) in tunnel.iter_paths_mut() {
+            let (is_quiet, is_unused) =
+                (path.is_metered && self.is_quiet, path.is_metered && has_unmetered);
+            let is_control = !path.is_metered && control.is_none_or(|control| control == index);
+            path.set_keepalive(match is_active {
+                true if is_unused => UNUSED_ACTIVE_KEEPALIVE,
+                false if is_unused => UNUSED_STANDBY_KEEPALIVE,
+                // The query is the usual keepalive of its path, so the ping must not precede it.
+                true if is_quiet => QUIET_KEEPALIVE + ACTIVE_KEEPALIVE,
+                false if is_quiet => QUIET_KEEPALIVE,
+                true if is_control && self.activity == Activity::Busy => CONTROL_PATH_KEEPALIVE,
+                false if control.is_some() => STANDBY_KEEPALIVE,
+                true | false => ACTIVE_KEEPALIVE,
+            });
+        }
+    }
+
+    /// The time between answered queries to the active hub or to another.
+    pub(super) fn get_query_interval(self, is_active: bool) -> Duration {
+        match is_active {
+            true if self.is_quiet => QUIET_KEEPALIVE,
+            false if self.is_quiet => QUIET_STANDBY_QUERY_INTERVAL,
+            true | false => QUERY_INTERVAL,
+        }
+    }
+}
+
+fn is_control_path_metered(tunnel: &Tunnel) -> Option<bool> {
+    Some(tunnel.get_path(tunnel.find_control_path()?)?.is_metered)
+}

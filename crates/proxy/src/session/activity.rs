@@ -1,0 +1,51 @@
+//! Decides whether a session is idle. Both ends then send almost nothing, also with open flows
+//! (`journal/idle-shops.md`).
+
+use std::time::Duration;
+
+use nestgate_wire::{Class, Timestamp};
+
+use super::Session;
+
+/// A session is idle this long after its last payload. That is under the interval of reports on open
+/// flows, so a single request causes none. A peer that has lost the final receipts asks for them.
+const IDLE_DELAY: Duration = Duration::from_millis(900);
+/// A busy session looks for payload only at this interval, because that reads every subflow.
+const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+
+impl Session {
+    /// Whether the session has had no payload in either direction, sent or waiting, for some time.
+    pub fn is_idle(&self, now: Timestamp) -> bool {
+        now >= self.idle_at
+    }
+
+    /// Ends the idle state, and sends a report, because the peer waits for one.
+    pub fn handle_invitation(&mut self, now: Timestamp) {
+        if self.is_idle(now) {
+            self.peer.reported_at = None;
+        }
+        self.record_payload(now);
+    }
+
+    pub(super) fn record_payload(&mut self, now: Timestamp) {
+        self.idle_at = now + IDLE_DELAY;
+    }
+
+    /// Call it before each report.
+    pub(super) fn update_activity(&mut self, now: Timestamp) {
+        if self.idle_at - now <= IDLE_DELAY - CHECK_INTERVAL
+            && (self.peer.unreported_bytes > 0
+                || !self.peer.receipts.is_empty()
+                || self.has_unconfirmed_bytes())
+        {
+            self.record_payload(now);
+        }
+    }
+
+    /// Whether stream bytes wait for a path or for a receipt.
+    pub(super) fn has_unconfirmed_bytes(&self) -> bool {
+        self.flows.control.send.get_length() > 0
+            || Class::ALL.into_iter().any(|class| self.flows.get_scheduled_count(class) > 0)
+            || self.subflows.has_sent_chunks()
+    }
+}
