@@ -2,10 +2,10 @@
 //! loses nothing.
 
 pub(crate) mod acceptor;
-mod complaints;
 mod control;
 mod diagnostics;
 mod exit;
+mod impairment;
 mod monitor;
 pub(crate) mod peers;
 mod relay;
@@ -71,8 +71,8 @@ pub struct Hub {
     /// During a drain: when a shop last had this hub as its active one.
     active_at: Option<Timestamp>,
     stalls: StallDetector,
-    /// When the latest forwarded complaint arrived.
-    complaint_at: Option<Timestamp>,
+    /// When the latest forwarded impairment report arrived.
+    impairment_reported_at: Option<Timestamp>,
     diagnostics: diagnostics::DiagnosticRelay,
     drops: DropCounters,
     realtime_packet_count: u64,
@@ -143,7 +143,7 @@ impl Hub {
             drain_started_at: None,
             active_at: None,
             stalls: StallDetector::default(),
-            complaint_at: None,
+            impairment_reported_at: None,
             diagnostics: Default::default(),
             drops: DropCounters::default(),
             realtime_packet_count: 0,

@@ -52,7 +52,7 @@ pub(crate) enum Message {
     /// Hub to shop: what it may send to `connector`.
     RateLimits { connector: GatewayId, limits: nestgate_wire::RateLimits },
     /// Shop to hub: a test has found this hub impaired. Hub to shop: another shop has said so.
-    Complaint,
+    ImpairmentReport,
     /// Shop to its active hub, until it has a receipt.
     Events(crate::shop_event::EventBatch),
     /// Hub to shop: it has logged the events before `next_number`.

@@ -7,7 +7,7 @@ mod hub_health;
 mod hub_link;
 mod hub_poll;
 mod hub_pool;
-mod hub_test;
+mod hub_probe;
 mod keepalive;
 mod rebalance;
 mod rebinding;

@@ -26,7 +26,7 @@ impl Hub {
             Message::Query(query) if query.number > shop.state.query.number => {
                 self.handle_query(now, index, path, query)
             }
-            Message::Complaint => self.handle_complaint(now, index),
+            Message::ImpairmentReport => self.handle_impairment_report(now, index),
             Message::Report(report) => shop.handle_report(now, *report),
             Message::Events(batch) => shop.handle_events(&batch),
             Message::Diagnostic(response) => self.diagnostics.handle_response(shop.key, response),
@@ -142,7 +142,7 @@ impl Hub {
                 has_more |= *count > 0;
                 self.make_answer(now, index).send(&mut self.shops.schedule_peer(index).tunnel);
                 self.send_all_signals(now, index);
-                self.forward_complaint(now, index);
+                self.forward_impairment_report(now, index);
             }
         }
         has_more
@@ -204,7 +204,7 @@ impl Hub {
             .into_iter()
             .for_each(|path| answer.send_on(path));
         self.send_all_signals(now, index);
-        self.forward_complaint(now, index);
+        self.forward_impairment_report(now, index);
     }
 
     fn make_answer(&mut self, now: Timestamp, index: usize) -> Message {

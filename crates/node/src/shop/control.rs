@@ -87,9 +87,9 @@ impl Shop {
         self.control_at = now;
         match message {
             Message::Answer(answer) => self.handle_answer(now, position, answer),
-            Message::Complaint => {
+            Message::ImpairmentReport => {
                 if self.get_active_hub() == Some(self.hubs.links[position].dialer.hub) {
-                    self.hub_health.record_complaint(now);
+                    self.hub_health.record_impairment_report(now);
                 }
             }
             Message::EventReceipt { next_number } => {
@@ -338,8 +338,8 @@ impl Shop {
                     profile_hash: self.profile_hash,
                 };
                 Message::Query(query).send(tunnel);
-                if now < link.complains_until {
-                    Message::Complaint.send(tunnel);
+                if now < link.reports_impairment_until {
+                    Message::ImpairmentReport.send(tunnel);
                 }
             }
         }

@@ -198,7 +198,7 @@ impl Failover {
         let is_candidate = |link: &HubLink| {
             let is_useful = !active_dialer.is_working()
                 || (link.is_healthy()
-                    && link.finding.is_none()
+                    && link.impairment_record.is_none()
                     && link.count_reached(connectors) >= active_reach);
             link.answer.is_some()
                 && is_useful
@@ -279,7 +279,7 @@ impl Failover {
             link.get_state() <= worst_state
                 && link.count_reached(connectors) >= active_link.count_reached(connectors)
                 && (active_link.get_state() == HubState::Draining
-                    || active_link.finding.is_some()
+                    || active_link.impairment_record.is_some()
                     || (0..MAX_PATHS)
                         .all(|uplink| is_up(link, uplink) || !is_up(active_link, uplink)))
         };

@@ -10,8 +10,8 @@ use nestgate_wire::{Class, GatewayId, Timestamp};
 use rand::RngExt;
 
 use super::Shop;
-use super::hub_link::Finding;
-use super::hub_test::{Evidence, HubTest, Verdict};
+use super::hub_link::ImpairmentRecord;
+use super::hub_probe::{LossThresholds, PairedProbe, Verdict};
 use crate::bare_probe::encode_probe;
 
 /// The loss of a session from which the active hub is tested.
@@ -24,8 +24,8 @@ const LOSS_RISE: f32 = 0.05;
 const MAX_QUEUE_DELAY: f32 = 0.040;
 /// An impaired hub is tested again after a random time in this range.
 const RETEST_DELAY: Range<Duration> = Duration::from_secs(10)..Duration::from_secs(20);
-/// A shop repeats its complaint about a hub for this long, and that of another shop counts as long.
-const COMPLAINT_LIFETIME: Duration = Duration::from_millis(1500);
+/// A shop repeats its impairment report about a hub for this long, and that of another shop counts as long.
+const REPORT_LIFETIME: Duration = Duration::from_millis(1500);
 
 #[derive(Default)]
 pub(super) struct HubHealth {
@@ -36,7 +36,7 @@ pub(super) struct HubHealth {
     tested_loss: f32,
     /// Whether the latest test of the active hub has found loss that is not the hub's.
     has_lossy_uplink: bool,
-    complaint_expires_at: Timestamp,
+    peer_report_expires_at: Timestamp,
     /// The reference of the latest test of the active hub, if that has lost probes too.
     lossy_reference: Option<GatewayId>,
     /// Whether the active hub has become suspect during a handshake, which measures no loss.
@@ -45,8 +45,8 @@ pub(super) struct HubHealth {
 
 impl HubHealth {
     /// Records that another shop has found the active hub impaired.
-    pub(super) fn record_complaint(&mut self, now: Timestamp) {
-        self.complaint_expires_at = now + COMPLAINT_LIFETIME;
+    pub(super) fn record_impairment_report(&mut self, now: Timestamp) {
+        self.peer_report_expires_at = now + REPORT_LIFETIME;
     }
 
     pub(super) fn handle_pause(&mut self, duration: Duration) {
@@ -59,11 +59,11 @@ impl HubHealth {
         }
     }
 
-    fn get_required_evidence(&self, now: Timestamp) -> Evidence {
-        if now < self.complaint_expires_at && !self.has_lossy_uplink {
-            Evidence::CONFIRMING
+    fn get_loss_thresholds(&self, now: Timestamp) -> LossThresholds {
+        if now < self.peer_report_expires_at && !self.has_lossy_uplink {
+            LossThresholds::CONFIRMING
         } else {
-            Evidence::INDEPENDENT
+            LossThresholds::INDEPENDENT
         }
     }
 
@@ -84,7 +84,7 @@ impl HubHealth {
 }
 
 struct RunningTest {
-    test: HubTest,
+    test: PairedProbe,
     connector: GatewayId,
     path: usize,
 }
@@ -96,7 +96,7 @@ impl Shop {
             return;
         };
         let test = self.hub_health.running.as_ref().map(|running| &running.test);
-        let is_lossy = active.finding.is_some()
+        let is_lossy = active.impairment_record.is_some()
             || test.is_some_and(|test| {
                 test.get_tested_hub() == active.dialer.hub && test.is_loss_one_sided()
             });
@@ -160,7 +160,7 @@ impl Shop {
             self.send_bare_probe(now, connector, path, probe);
         }
         self.hub_health.tested_loss = self.hub_health.tested_loss.max(loss);
-        if let Some(verdict) = test.poll_verdict(now, self.hub_health.get_required_evidence(now)) {
+        if let Some(verdict) = test.poll_verdict(now, self.hub_health.get_loss_thresholds(now)) {
             self.record_reference(&test, verdict);
             self.record_verdict(now, test.get_tested_hub(), verdict);
             return Timestamp::MAX;
@@ -185,7 +185,7 @@ impl Shop {
             0.0
         } else if now < health.next_test_at {
             2.0 * health.tested_loss + LOSS_RISE
-        } else if now < health.complaint_expires_at {
+        } else if now < health.peer_report_expires_at {
             0.0
         } else {
             MIN_TESTED_LOSS
@@ -204,7 +204,8 @@ impl Shop {
     fn plan_retest(&self, now: Timestamp) -> Option<RunningTest> {
         let active = self.get_active_hub()?;
         let link = self.hubs.links.iter().find(|link| {
-            link.is_healthy() && link.finding.is_some_and(|finding| now >= finding.retest_at)
+            link.is_healthy()
+                && link.impairment_record.is_some_and(|record| now >= record.retest_at)
         })?;
         let tested = link.dialer.hub;
         let connectors = self.sessions.peers.iter().map(|(_, peer)| peer.id);
@@ -227,14 +228,14 @@ impl Shop {
         let signal = session.get_signal(path);
         let queue_delay = signal.queue_delay.max(signal.return_queue_delay) - signal.jitter;
         (queue_delay < MAX_QUEUE_DELAY).then(|| {
-            let test = HubTest::new(tested, reference, (now.as_micros() / 1000) as u32);
+            let test = PairedProbe::new(tested, reference, (now.as_micros() / 1000) as u32);
             RunningTest { test, connector, path }
         })
     }
 
     /// A test whose reference has lost probes is repeated as soon as there is another standby, but
     /// only once within the backoff.
-    fn record_reference(&mut self, test: &HubTest, verdict: Verdict) {
+    fn record_reference(&mut self, test: &PairedProbe, verdict: Verdict) {
         let (health, reference) = (&mut self.hub_health, test.get_reference_hub());
         health.has_disturbed_handshake = false;
         let is_repetition = health.lossy_reference.is_some_and(|previous| previous != reference);
@@ -263,15 +264,18 @@ impl Shop {
         self.hub_health.postpone_test(now);
         let Some(link) = self.hubs.find_link_mut(hub) else { return };
         tracing::debug!(hub = link.dialer.name, ?verdict, "tested a hub");
-        link.finding = match verdict {
+        link.impairment_record = match verdict {
             Verdict::Equal => None,
             Verdict::Impaired(impairment) => {
-                if link.finding.is_none() {
+                if link.impairment_record.is_none() {
                     tracing::warn!(hub = link.dialer.name, %impairment, "the hub is impaired");
                     link.needs_query = true;
-                    link.complains_until = now + COMPLAINT_LIFETIME;
+                    link.reports_impairment_until = now + REPORT_LIFETIME;
                 }
-                Some(Finding { impairment, retest_at: now + self.rng.random_range(RETEST_DELAY) })
+                Some(ImpairmentRecord {
+                    impairment,
+                    retest_at: now + self.rng.random_range(RETEST_DELAY),
+                })
             }
         };
     }

@@ -46,11 +46,11 @@ pub(super) struct HubLink {
     pub(super) query_count: u32,
     pub(super) queried_at: Timestamp,
     pub(super) needs_query: bool,
-    pub(super) finding: Option<Finding>,
+    pub(super) impairment_record: Option<ImpairmentRecord>,
     /// Whether the hub has lost as many probes as the active one, so that a third must be compared.
     pub(super) is_lossy_reference: bool,
-    /// Until then, each query comes with a complaint.
-    pub(super) complains_until: Timestamp,
+    /// Until then, each query comes with an impairment report.
+    pub(super) reports_impairment_until: Timestamp,
     pub(super) load: LoadHistory,
     /// When the pool last had a use for this link.
     pub(super) needed_at: Timestamp,
@@ -63,7 +63,7 @@ pub(super) struct HubLink {
 
 /// What the latest test of a hub has found.
 #[derive(Clone, Copy)]
-pub(super) struct Finding {
+pub(super) struct ImpairmentRecord {
     pub(super) impairment: Impairment,
     pub(super) retest_at: Timestamp,
 }
@@ -80,9 +80,9 @@ impl HubLink {
             queried_at: now,
             needs_query: true,
             changed_at: now,
-            finding: None,
+            impairment_record: None,
             is_lossy_reference: false,
-            complains_until: Timestamp::ZERO,
+            reports_impairment_until: Timestamp::ZERO,
             load: LoadHistory::default(),
             state: HubState::Connecting,
             stalling_since: None,
@@ -100,7 +100,7 @@ impl HubLink {
         let is_stalling = self.stalls_more || self.answer.as_ref().is_some_and(|it| it.is_stalling);
         is_stalling
             .then_some(Impairment::HubStalls)
-            .or(self.finding.map(|finding| finding.impairment))
+            .or(self.impairment_record.map(|record| record.impairment))
     }
 
     /// Whether the hub answers, reaches a connector and is not draining.

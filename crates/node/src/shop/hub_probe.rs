@@ -31,13 +31,13 @@ const REFERENCE: usize = 1;
 
 /// The losses from which the tested hub counts as impaired.
 #[derive(Clone, Copy)]
-pub(super) struct Evidence {
+pub(super) struct LossThresholds {
     /// Small probes, beyond those that `LOSS_RATIO` excuses.
     small_count: u32,
     large_count: u32,
 }
 
-impl Evidence {
+impl LossThresholds {
     /// With equal hubs on a lossy uplink, chance gives `small_count` in about one test of 1,000.
     /// `large_count` pairs outlast the outer layer's adaptation to a smaller MTU.
     pub(super) const INDEPENDENT: Self = Self { small_count: 10, large_count: 8 };
@@ -53,7 +53,7 @@ pub(super) enum Verdict {
     Equal,
 }
 
-pub(super) struct HubTest {
+pub(super) struct PairedProbe {
     /// The tested hub and the reference.
     hubs: [GatewayId; 2],
     next_number: u32,
@@ -79,7 +79,7 @@ struct Counts {
     lost_counts: [u32; 2],
 }
 
-impl HubTest {
+impl PairedProbe {
     /// Starts a test. `first_number` distinguishes its probes from those of earlier tests.
     pub(super) fn new(tested: GatewayId, reference: GatewayId, first_number: u32) -> Self {
         Self {
@@ -135,8 +135,8 @@ impl HubTest {
         }
         let speedup = if matches!(self.small.lost_counts, [(1..), 0]) { 2 } else { 1 };
         self.next_pair_at = now + (PAIR_INTERVAL + rtt / 32) / speedup;
-        let is_large =
-            now >= self.next_large_at && self.large.pair_count < Evidence::INDEPENDENT.large_count;
+        let is_large = now >= self.next_large_at
+            && self.large.pair_count < LossThresholds::INDEPENDENT.large_count;
         if is_large {
             self.next_large_at = now + LARGE_INTERVAL + rtt;
         }
@@ -160,7 +160,11 @@ impl HubTest {
     }
 
     /// Returns the verdict, once there is one.
-    pub(super) fn poll_verdict(&mut self, now: Timestamp, evidence: Evidence) -> Option<Verdict> {
+    pub(super) fn poll_verdict(
+        &mut self,
+        now: Timestamp,
+        thresholds: LossThresholds,
+    ) -> Option<Verdict> {
         while let Some(pair) = self.pending.pop_front_if(|pair| now >= pair.expires_at) {
             let counts = if pair.is_large { &mut self.large } else { &mut self.small };
             counts.pair_count += 1;
@@ -174,9 +178,9 @@ impl HubTest {
         let drops_large = self.large.lost_counts[TESTED] == self.large.pair_count
             && self.large.lost_counts[REFERENCE] <= 1;
         let is_complete = self.small.pair_count >= MIN_PAIR_COUNT + PAIRS_PER_LOSS * tested_count;
-        if tested_count >= evidence.small_count + LOSS_RATIO * reference_count {
+        if tested_count >= thresholds.small_count + LOSS_RATIO * reference_count {
             Some(Verdict::Impaired(Impairment::HubLossy))
-        } else if drops_large && self.large.pair_count >= evidence.large_count {
+        } else if drops_large && self.large.pair_count >= thresholds.large_count {
             Some(Verdict::Impaired(Impairment::HubDropsLargePackets))
         } else {
             (self.has_lossy_reference() || (is_complete && !drops_large)).then_some(Verdict::Equal)
@@ -195,14 +199,14 @@ mod tests {
 
     /// Returns the verdict and its time in milliseconds, on an uplink with an RTT of 20 ms.
     fn run_test(mut is_lost: impl FnMut(HubProbe) -> bool) -> (Verdict, u64) {
-        let mut test = HubTest::new(TESTED_HUB, GatewayId(2), u32::MAX - 20);
+        let mut test = PairedProbe::new(TESTED_HUB, GatewayId(2), u32::MAX - 20);
         loop {
             let now = test.poll_timeout();
             let pair = test.poll_pair(now, Duration::from_millis(20)).unwrap();
             pair.into_iter()
                 .filter(|&probe| !is_lost(probe))
                 .for_each(|echo| test.handle_echo(echo));
-            if let Some(verdict) = test.poll_verdict(now, Evidence::INDEPENDENT) {
+            if let Some(verdict) = test.poll_verdict(now, LossThresholds::INDEPENDENT) {
                 return (verdict, now.as_micros() / 1000);
             }
         }
