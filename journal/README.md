@@ -41,6 +41,7 @@ The last column marks entries whose design or results were replaced.
 | [failover](failover.md) | who detects a hub's failure, and what is resent | partly: its last section replaces the stall of 191 ms |
 | [degraded-hubs](degraded-hubs.md) | hubs that lose packets or freeze | |
 | [host-pauses](host-pauses.md) | gateways whose hosts pause | |
+| [idle-shops](idle-shops.md) | the traffic of a shop without payload | |
 | [hub-choice](hub-choice.md) | one state and one rank per hub; when a pausing hub is left | |
 | [overlapping-faults](overlapping-faults.md) | a fuzzer for pairs of faults, and the stalls that it found | |
 | [carriers](carriers.md) | small MTUs, dropped ports and forged source addresses | |

@@ -233,7 +233,7 @@ fn handshake_that_only_the_shop_completed_is_replaced_after_a_failover() {
         pair.run_for(1, |_, _| false);
     }
     pair.in_flight.clear();
-    pair.run_for(2500, |_, _| true);
+    pair.run_for(1900, |_, _| true);
     assert!(pair.sessions[SHOP].is_connected() && !pair.sessions[CONNECTOR].is_connected());
     // The connector discards its half after 12 s.
     pair.sessions[CONNECTOR].reconnect();

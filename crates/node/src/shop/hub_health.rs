@@ -24,7 +24,7 @@ const LOSS_RISE: f32 = 0.05;
 const MAX_QUEUE_DELAY: f32 = 0.040;
 /// An impaired hub is tested again after a random time in this range.
 const RETEST_DELAY: Range<Duration> = Duration::from_secs(10)..Duration::from_secs(20);
-/// A shop repeats its impairment report about a hub for this long, and that of another shop counts as long.
+/// A shop repeats its impairment report for this long, and that of another shop counts as long.
 const REPORT_LIFETIME: Duration = Duration::from_millis(1500);
 
 #[derive(Default)]
