@@ -390,7 +390,6 @@ impl Session {
             self.measure_packet_queues();
             self.flows.run_maintenance(now);
             self.update_age_bounds();
-            self.measure_loss(now);
             self.paths.iter_mut().for_each(|path| path.update_class_shares(now));
         }
         if now >= self.datagrams.poll_timeout() {
@@ -398,6 +397,7 @@ impl Session {
         }
         self.flows.advanced_at = now;
         self.update_activity(now);
+        self.measure_loss(now);
         let timeout = self
             .update_hub_state(now)
             .min(self.send_report(now, batch_time))

@@ -28,6 +28,9 @@ const LARGE_PROBE_PADDING: usize = 1110;
 /// The loss averages this time, and counts at least `MIN_LOSS_PACKETS` as sent.
 const LOSS_TIME: Duration = Duration::from_secs(1);
 const MIN_LOSS_PACKETS: f32 = 50.0;
+/// The least time between samples: about that between QUIC's ACKs. It adds to the time in which a
+/// shop leaves a lossy hub.
+const LOSS_SAMPLE_INTERVAL: Duration = Duration::from_millis(40);
 /// The stream bytes that count as one packet.
 const PACKET_BYTES: u64 = 1400;
 /// A loss that has doubled and risen by this many percent is reported at once.
@@ -166,6 +169,9 @@ impl Session {
 
     /// Counts what the inner layer has lost. Unlike the outer layer's loss, that covers both legs.
     pub(super) fn measure_loss(&mut self, now: Timestamp) {
+        if now < self.hubs.meters[0].updated_at + LOSS_SAMPLE_INTERVAL {
+            return;
+        }
         let index = self.routes.control.map(|path| SubflowIndex::new(path, Class::Payment));
         let Some(subflow) = index.and_then(|index| self.subflows.get_usable(index)) else { return };
         let mut stream_totals = [0; 2];
