@@ -8,8 +8,10 @@ use nestgate_wire::packet::{DATA_OVERHEAD, MAX_UDP_PAYLOAD, MIN_UDP_PAYLOAD};
 
 /// The size that a new path assumes and then tests (RFC 8899's `BASE_PLPMTU`, as for QUIC).
 const BASE_SIZE: usize = 1200;
-/// What replaces a size that has failed. The second fits the 576 bytes of RFC 791.
-const FALLBACK_SIZES: [usize; 2] = [BASE_SIZE, 548];
+/// The size while a probe of the present one is overdue. It fits the 576 bytes of RFC 791.
+const SAFE_SIZE: usize = 548;
+/// What replaces a size that has failed.
+const FALLBACK_SIZES: [usize; 2] = [BASE_SIZE, SAFE_SIZE];
 /// The least size toward a peer that joins only two fragments.
 const MIN_HALF_SIZE: usize =
     (MAX_UDP_PAYLOAD - DATA_OVERHEAD).div_ceil(2) + HALF_HEADER_LENGTH + DATA_OVERHEAD;
@@ -28,6 +30,8 @@ pub(crate) struct MtuSearch {
     floor: usize,
     ceiling: usize,
     confirmed: usize,
+    /// Whether a probe of `confirmed` or of its predecessor is overdue.
+    is_suspect: bool,
     /// The smallest size that is known to be too large.
     too_large: usize,
     probe: Option<Probe>,
@@ -75,6 +79,7 @@ impl MtuSearch {
             floor: if has_fragments { MIN_UDP_PAYLOAD } else { MIN_HALF_SIZE },
             ceiling,
             confirmed: BASE_SIZE,
+            is_suspect: false,
             too_large: ceiling + 1,
             probe: Some(Probe::for_present_size(BASE_SIZE)),
             next_probe_at: Timestamp::ZERO,
@@ -97,7 +102,7 @@ impl MtuSearch {
     }
 
     pub(crate) fn get_size(&self) -> usize {
-        self.confirmed
+        if self.is_suspect { SAFE_SIZE.max(self.floor).min(self.confirmed) } else { self.confirmed }
     }
 
     /// Without `can_raise`, only the size in use is tested.
@@ -122,6 +127,7 @@ impl MtuSearch {
             self.probe = self.select_larger_size(now).map(Probe::for_larger_size);
         }
         let probe = self.probe.as_mut()?;
+        self.is_suspect |= probe.sent_count > 0 && probe.size <= self.confirmed;
         probe.sent_count += 1;
         // The probes between the first and the last share one timeout.
         let max_count = probe.max_count;
@@ -153,12 +159,13 @@ impl MtuSearch {
         }
     }
 
-    /// Takes the largest size in a report. If large packets stay unreported for two timeouts while
+    /// Takes the largest size in a report. If large packets stay unreported for over a timeout while
     /// small ones pass, the confirmed size is tested again. For packets under three quarters of
     /// that size, which can be rare, it must happen twice.
     pub(crate) fn handle_feedback(&mut self, now: Timestamp, max_size: usize, timeout: Duration) {
         if let Some(Probe { size, .. }) = self.probe.take_if(|probe| max_size >= probe.size) {
             self.confirmed = self.confirmed.max(size);
+            self.is_suspect = false;
             if size == self.too_large {
                 self.too_large = self.ceiling + 1;
             }
@@ -166,7 +173,7 @@ impl MtuSearch {
         }
         self.missing_size.take_if(|size| max_size >= *size);
         self.unconfirmed.take_if(|unconfirmed| max_size >= unconfirmed.max_size);
-        let missing = self.unconfirmed.take_if(|it| now - it.first_sent_at > 2 * timeout);
+        let missing = self.unconfirmed.take_if(|it| now - it.first_sent_at > timeout * 5 / 4);
         // A packet from before a fall of the MTU says nothing about the present size.
         if let Some(size) = missing.map(|it| it.max_size).filter(|&size| size <= self.confirmed)
             && (self.missing_size.replace(size).is_some() || 4 * size > 3 * self.confirmed)
@@ -248,6 +255,17 @@ mod tests {
             run_path(&mut search, &mut now, (limit, duration_s), true);
             assert!((limit - RESOLUTION..=limit).contains(&search.get_size()), "limit {limit}");
         }
+    }
+
+    #[test]
+    fn overdue_probe_lowers_the_size_until_another_is_reported() {
+        let mut search = MtuSearch::new(1472, true);
+        let sizes = [0, 1].map(|count| {
+            search.poll_probe(Timestamp::ZERO + count * TIMEOUT, TIMEOUT, false);
+            search.get_size()
+        });
+        search.handle_feedback(Timestamp::ZERO + 2 * TIMEOUT, BASE_SIZE, TIMEOUT);
+        assert_eq!((sizes, search.get_size()), ([BASE_SIZE, SAFE_SIZE], BASE_SIZE));
     }
 
     #[test]
