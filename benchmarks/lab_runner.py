@@ -33,12 +33,16 @@ def run_scenario(
 
 
 def run_lab(command: list[str | Path], directory: Path) -> None:
-    """Runs `command` with `directory` as its `--report-dir`."""
+    start_lab(command, directory).wait()
+
+
+def start_lab(command: list[str | Path], directory: Path) -> subprocess.Popen[bytes]:
+    """Starts `command` with `directory` as its `--report-dir`."""
     directory.mkdir(parents=True, exist_ok=True)
     (directory / "report.json").unlink(missing_ok=True)
     with (directory / "output.txt").open("w") as output:
         command = [*command, "--report-dir", directory]
-        subprocess.run(command, stdout=output, stderr=subprocess.STDOUT, check=False)
+        return subprocess.Popen(command, stdout=output, stderr=subprocess.STDOUT)
 
 
 def read_report(directory: Path) -> Report:

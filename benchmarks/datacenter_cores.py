@@ -1,0 +1,95 @@
+"""Runs `nestgate lab run` with its hubs and connectors confined to given cores.
+
+The lab keeps to the other cores. Receive packet steering moves the kernel's work for incoming
+packets, which would otherwise run in the link emulator's threads, to the confined cores too. This
+works on the processes from outside, so it measures any release and any `--stack` alike.
+"""
+
+import os
+import re
+import subprocess
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+from lab_runner import start_lab
+
+READY_LINE = "the gateways are ready"
+POLL_INTERVAL_S = 0.05
+# The field of a `cpuN` line of /proc/stat that has the idle time, which a tickless kernel measures
+# exactly. The other fields are sampled.
+IDLE_FIELD_INDEX = 4
+
+
+def run_confined_lab(
+    command: list[str | Path], directory: Path, core_count: int, window_s: tuple[float, float]
+) -> float:
+    """Returns how many of the cores were busy in `window_s`, counted from the start of warm-up."""
+    available_cores = sorted(os.sched_getaffinity(0))
+    cores, lab_cores = available_cores[-core_count:], available_cores[:-core_count]
+    if not lab_cores:
+        raise SystemExit(f"error: {core_count} data-centre cores leave none for the lab")
+    with start_lab(["taskset", "-c", ",".join(map(str, lab_cores)), *command], directory) as lab:
+        while READY_LINE not in (directory / "output.txt").read_text():
+            if lab.poll() is not None:
+                return 0
+            time.sleep(POLL_INTERVAL_S)
+        ready_at = time.monotonic()
+        for pid in find_datacenter_processes(lab.pid):
+            confine_process(pid, cores)
+        idle_times = []
+        for offset_s in window_s:
+            time.sleep(max(0, ready_at + offset_s - time.monotonic()))
+            idle_times.append(read_idle_seconds(cores))
+    return core_count - (idle_times[1] - idle_times[0]) / (window_s[1] - window_s[0])
+
+
+def find_datacenter_processes(lab_pid: int) -> list[int]:
+    """Finds nestgate's hubs and connectors by their configuration, and a peer's server by its
+    directory. A peer needs no hub, so the kernel's forwarding there is not charged to it."""
+    pids = [
+        pid
+        for main_pid in list_children(lab_pid)
+        for pid in list_children(main_pid)
+        if re.search(r"\0(hub|connector)\0--config\0", Path(f"/proc/{pid}/cmdline").read_text())
+        or Path(f"/proc/{pid}/cwd").readlink().name.startswith("connector-")
+    ]
+    if not pids:
+        raise SystemExit(f"error: the lab with process ID {lab_pid} runs no hub or connector")
+    return pids
+
+
+def list_children(parent_pid: int) -> Iterator[int]:
+    for path in Path("/proc").glob("[0-9]*/status"):
+        try:
+            if f"\nPPid:\t{parent_pid}\n" in path.read_text():
+                yield int(path.parent.name)
+        except (FileNotFoundError, ProcessLookupError):
+            continue
+
+
+def confine_process(pid: int, cores: list[int]) -> None:
+    """Moves its threads, and the receive work of its host's interface, to `cores`."""
+    for thread in (int(path.name) for path in Path(f"/proc/{pid}/task").iterdir()):
+        os.sched_setaffinity(thread, cores)
+        os.sched_setscheduler(thread, os.SCHED_OTHER, os.sched_param(0))
+        os.setpriority(os.PRIO_PROCESS, thread, 0)
+    script = (
+        "mount -t sysfs sysfs /sys && "
+        f"echo {format_core_mask(cores)} >/sys/class/net/wan0/queues/rx-0/rps_cpus"
+    )
+    namespaces = ["nsenter", f"--net=/proc/{pid}/ns/net", "unshare", "--mount"]
+    subprocess.run([*namespaces, "sh", "-c", script], check=True)
+
+
+def format_core_mask(cores: list[int]) -> str:
+    """The kernel's format: hexadecimal words of 32 bits, separated by commas."""
+    mask = sum(1 << core for core in cores)
+    return ",".join(f"{mask >> shift & 0xFFFFFFFF:x}" for shift in range(max(cores) & ~31, -1, -32))
+
+
+def read_idle_seconds(cores: list[int]) -> float:
+    rows = [line.split() for line in Path("/proc/stat").read_text().splitlines()]
+    names = {f"cpu{core}" for core in cores}
+    ticks = sum(int(row[IDLE_FIELD_INDEX]) for row in rows if row[0] in names)
+    return ticks / os.sysconf("SC_CLK_TCK")

@@ -1,0 +1,230 @@
+"""Finds the largest number of shops that hubs and connectors carry on given cores.
+
+A load is carried if 99% of its payload and voice is delivered, no payment fails and the lab's
+invariants hold. The search reports it twice: with voice within 30 ms, and at any delay.
+"""
+
+import argparse
+import functools
+import math
+import re
+import tomllib
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+
+from compare_builds import REPOSITORY, find_check, scale_shops
+from datacenter_cores import run_confined_lab
+from lab_runner import DEFAULT_BINARY, VOID_STATUS, Report, get_check_value, read_report
+
+# The scenario that has the links, traffic and shops of each mix.
+MIXES = {"fleet": "scenarios/hub-share.toml", "calls": "scenarios/failover-storm.toml"}
+NESTGATE_STACK = "coupled"
+MIN_DELIVERED_PCT = 99
+MAX_VOICE_MS = 30
+# The search ends when its bounds are within this ratio. It takes steps of the second to find them.
+RESOLUTION = 1.06
+GROWTH_FACTOR = RESOLUTION**4
+# The other shops of nestgate run in the lab's threads. A peer's shops are all processes.
+SHOP_PROCESS_COUNT = 4
+# The invariants that any tunnel owes: intact streams, and intact datagrams at the right flow. The
+# others are nestgate's own promises, or need its logs.
+PEER_INVARIANTS = (1, 7)
+
+SCENARIO_TAIL = """
+[run]
+warmup_s = {warmup_s}
+duration_s = {duration_s}
+drain_s = 10
+settle_s = 2
+
+[hubs]
+count = 1
+sites = 1
+rate_mbit = 100000
+app_rtt_ms = 0.2
+peer_rtt_ms = 2
+
+[connectors]
+count = {connector_count}
+
+[[policy]]
+version = 1
+deny = {{}}
+
+[[check]]
+basis = "brief"
+metric = "voice_added_rtt_p99_ms"
+max = {max_voice_ms}
+
+[[check]]
+basis = "brief"
+metric = "voice_delivered_pct"
+over = "pooled"
+min = {min_delivered_pct}
+
+[[check]]
+basis = "brief"
+metric = "payments_failed"
+max = 0
+"""
+
+
+@dataclass(frozen=True)
+class Result:
+    """The outcome of one run."""
+
+    gbit: float = 0
+    is_delivered: bool = False
+    has_timely_voice: bool = False
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--binaries", nargs="+", type=Path, default=[DEFAULT_BINARY])
+    parser.add_argument("--stacks", nargs="+", default=[NESTGATE_STACK], help="as in `lab run`")
+    parser.add_argument("--mix", choices=MIXES, default="fleet")
+    parser.add_argument("--cores", type=int, default=4, help="for hubs and connectors together")
+    parser.add_argument("--hub-workers", type=int, default=1)
+    parser.add_argument("--connectors", type=int, default=3, help="each has one worker")
+    parser.add_argument("--shops", type=int, default=520, help="the first load of the search")
+    parser.add_argument("--no-search", action="store_true", help="run only that load")
+    parser.add_argument("--warmup-s", type=int, default=10)
+    parser.add_argument("--duration-s", type=int, default=10)
+    parser.add_argument("--rounds", type=int, default=3, help="searches per binary and stack")
+    parser.add_argument("--output-directory", type=Path, default=Path("reports/capacity"))
+    arguments = parser.parse_args()
+    for _ in range(arguments.rounds):
+        for binary in arguments.binaries:
+            for stack in arguments.stacks:
+                print(f"{binary} {stack}, {arguments.cores} cores:", flush=True)
+                measure = functools.cache(functools.partial(run_load, arguments, binary, stack))
+                if arguments.no_search:
+                    measure(arguments.shops)
+                else:
+                    print_capacities(measure, arguments.shops)
+
+
+def print_capacities(measure: Callable[[int], Result], first_count: int) -> None:
+    timely_count = find_largest_load(
+        lambda count: measure(count).is_delivered and measure(count).has_timely_voice, first_count
+    )
+    delivered_count = find_largest_load(
+        lambda count: measure(count).is_delivered, max(timely_count, first_count)
+    )
+    conditions = {
+        f"with voice within {MAX_VOICE_MS} ms": timely_count,
+        "at any delay": delivered_count,
+    }
+    for condition, count in conditions.items():
+        load = f"{count} shops, {measure(count).gbit:.2f} Gbit/s" if count else "none"
+        print(f"  capacity {condition}: {load}", flush=True)
+
+
+def find_largest_load(is_carried: Callable[[int], bool], first_count: int) -> int:
+    """Returns 0 if not even a quarter of `first_count` shops is carried."""
+    carried_count, failed_count, count = 0, math.inf, first_count
+    while failed_count > max(carried_count * RESOLUTION + 1, first_count / 4):
+        if is_carried(count):
+            carried_count = count
+        else:
+            failed_count = count
+        if carried_count == 0:
+            count = math.floor(count / GROWTH_FACTOR)
+        elif failed_count == math.inf:
+            count = math.ceil(count * GROWTH_FACTOR)
+        else:
+            count = round(math.sqrt(carried_count * failed_count))
+    return carried_count
+
+
+def run_load(arguments: argparse.Namespace, binary: Path, stack: str, shop_count: int) -> Result:
+    directory = arguments.output_directory / f"{stack}-{shop_count}"
+    directory.mkdir(parents=True, exist_ok=True)
+    is_nestgate = stack == NESTGATE_STACK
+    tail = SCENARIO_TAIL.format(
+        warmup_s=arguments.warmup_s,
+        duration_s=arguments.duration_s,
+        connector_count=arguments.connectors if is_nestgate else 1,
+        max_voice_ms=MAX_VOICE_MS,
+        min_delivered_pct=MIN_DELIVERED_PCT,
+    )
+    scenario_text = build_mix(arguments.mix, shop_count) + tail
+    (directory / "scenario.toml").write_text(scenario_text)
+    # A peer's server gets one thread for each of its cores.
+    threads = [f"{name}={arguments.cores}" for name in ("GOMAXPROCS", "TOKIO_WORKER_THREADS")]
+    options = f"--stack {stack} --hub-workers {arguments.hub_workers} --connector-workers 1"
+    if is_nestgate:
+        options += f" --shop-processes {SHOP_PROCESS_COUNT}"
+    busy_core_count = run_confined_lab(
+        ["env", *threads, binary, "lab", "run", directory / "scenario.toml", *options.split()],
+        directory,
+        arguments.cores,
+        (arguments.warmup_s, arguments.warmup_s + arguments.duration_s),
+    )
+    (directory / "history.bin").unlink(missing_ok=True)
+    report = read_report(directory)
+    if not report["checks"]:
+        print(f"  {shop_count} shops: {report['verdict']}", flush=True)
+        return Result()
+    result, description = judge_run(report, compute_offered_gbit(scenario_text), is_nestgate)
+    print(f"  {shop_count} shops: {description}, {busy_core_count:.2f} busy", flush=True)
+    return result
+
+
+def build_mix(mix: str, shop_count: int) -> str:
+    """Returns the header, links, traffic and scaled shops of the mix's scenario."""
+    text = (REPOSITORY / MIXES[mix]).read_text()
+    total_count = sum(group["count"] for group in tomllib.loads(text)["shops"])
+    header, *tables = re.split(r"(?m)^(?=\[)", scale_shops(text, shop_count / total_count))
+    prefixes = ("[link.", "[traffic.", "[[shops]]")
+    return header + "".join(table for table in tables if table.startswith(prefixes))
+
+
+def compute_offered_gbit(scenario_text: str) -> float:
+    """The scheduled payload of streams and of both directions of calls. Payments are negligible."""
+    scenario = tomllib.loads(scenario_text)
+    rates_mbit: dict[str, float] = {
+        name: 2 * traffic["datagram_bytes"][0] * 8e-3 / traffic["interval_ms"]
+        if traffic["class"] == "voice"
+        else traffic.get("rate_mbit", 0)
+        for name, traffic in scenario["traffic"].items()
+    }
+    total_mbit: float = sum(
+        group["count"] * flow_count * rates_mbit[name]
+        for group in scenario["shops"]
+        for name, flow_count in group["flows"].items()
+    )
+    return total_mbit / 1e3
+
+
+def judge_run(report: Report, offered_gbit: float, is_nestgate: bool) -> tuple[Result, str]:
+    """Returns the result and its description, which says if the lab itself was too slow."""
+    voice, voice_delivery, payments = (
+        find_check(report, {"metric": metric})
+        for metric in ("voice_added_rtt_p99_ms", "voice_delivered_pct", "payments_failed")
+    )
+    figures = report["figures"]
+    delivered_pct = 100 * figures["payload_gbit"] / offered_gbit
+    faults = [
+        f"invariant {invariant['number']} violated"
+        for invariant in report["invariants"]
+        if invariant["violation_count"] and (is_nestgate or invariant["number"] in PEER_INVARIANTS)
+    ] + [f"{check['metric']} failed" for check in (voice_delivery, payments) if not check["holds"]]
+    is_delivered = delivered_pct >= MIN_DELIVERED_PCT and not faults
+    if report["exit_status"] == VOID_STATUS:
+        faults.append(f"lab {report['harness']['lateness_p99_ms']:.1f} ms late")
+    cores = "+".join(f"{figures['cores'].get(role, 0):.2f}" for role in ("hub", "connector"))
+    description = ", ".join(
+        [
+            f"{delivered_pct:.1f}%",
+            f"voice {get_check_value(voice):.0f} ms",
+            *faults,
+            f"{cores} cores",
+        ]
+    )
+    return Result(figures["payload_gbit"], is_delivered, voice["holds"]), description
+
+
+if __name__ == "__main__":
+    main()
