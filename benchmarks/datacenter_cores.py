@@ -1,10 +1,11 @@
 """Runs `nestgate lab run` with its hubs and connectors confined to given cores.
 
-The lab keeps to the other cores. Receive packet steering moves the kernel's work for incoming
-packets, which would otherwise run in the link emulator's threads, to the confined cores too. This
-works on the processes from outside, so it measures any release and any `--stack` alike.
+The lab keeps to the other cores. The kernel's work for incoming packets, which would otherwise run
+in the link emulator's threads, moves to the confined cores too. This works on the processes from
+outside, so it measures any release and any `--stack` alike.
 """
 
+import itertools
 import os
 import re
 import subprocess
@@ -16,6 +17,11 @@ from lab_runner import start_lab
 
 READY_LINE = "the gateways are ready"
 POLL_INTERVAL_S = 0.05
+# A timer interrupt polls each interface at this interval, like a network card with interrupt
+# moderation. Receive packet steering would cost an interrupt per packet (journal/capacity.md).
+INTERRUPT_INTERVAL_NS = 250_000
+# The empty polls after which the kernel would stop that timer: more than any run has.
+MAX_EMPTY_POLLS = 10_000_000
 # The field of a `cpuN` line of /proc/stat that has the idle time, which a tickless kernel measures
 # exactly. The other fields are sampled.
 IDLE_FIELD_INDEX = 4
@@ -35,8 +41,10 @@ def run_confined_lab(
                 return 0
             time.sleep(POLL_INTERVAL_S)
         ready_at = time.monotonic()
-        for pid in find_datacenter_processes(lab.pid):
+        for pid, core in zip(find_datacenter_processes(lab.pid), itertools.cycle(cores)):
             confine_process(pid, cores)
+            if not os.environ.get("NORPS"):
+                move_receive_work(pid, core)
         idle_times = []
         for offset_s in window_s:
             time.sleep(max(0, ready_at + offset_s - time.monotonic()))
@@ -69,23 +77,42 @@ def list_children(parent_pid: int) -> Iterator[int]:
 
 
 def confine_process(pid: int, cores: list[int]) -> None:
-    """Moves its threads, and the receive work of its host's interface, to `cores`."""
+    """Moves its threads to `cores`, at normal priority."""
     for thread in (int(path.name) for path in Path(f"/proc/{pid}/task").iterdir()):
         os.sched_setaffinity(thread, cores)
         os.sched_setscheduler(thread, os.SCHED_OTHER, os.sched_param(0))
         os.setpriority(os.PRIO_PROCESS, thread, 0)
-    script = (
-        "mount -t sysfs sysfs /sys && "
-        f"echo {format_core_mask(cores)} >/sys/class/net/wan0/queues/rx-0/rps_cpus"
+
+
+def move_receive_work(pid: int, core: int) -> None:
+    """Makes `core` receive the packets of the process's host.
+
+    With GRO, a veth device has a NAPI queue. Its timer stays on the core of the latest poll, so a
+    kernel thread polls once on `core`, and the timer's interrupts continue there.
+    """
+    known_threads = list_napi_threads()
+    run_in_host(
+        pid,
+        "ethtool --features wan0 gro on rx-udp-gro-forwarding on && "
+        f"echo {INTERRUPT_INTERVAL_NS} >gro_flush_timeout && "
+        f"echo {MAX_EMPTY_POLLS} >napi_defer_hard_irqs && echo 1 >threaded",
     )
+    for thread in list_napi_threads() - known_threads:
+        os.sched_setaffinity(thread, [core])
+    time.sleep(POLL_INTERVAL_S)
+    run_in_host(pid, "echo 0 >threaded")
+
+
+def list_napi_threads() -> set[int]:
+    pgrep = subprocess.run(["pgrep", "^napi/wan0"], capture_output=True, check=False)
+    return set(map(int, pgrep.stdout.split()))
+
+
+def run_in_host(pid: int, script: str) -> None:
+    """Runs `script` in the process's network namespace, in the sysfs directory of its interface."""
     namespaces = ["nsenter", f"--net=/proc/{pid}/ns/net", "unshare", "--mount"]
+    script = f"mount -t sysfs sysfs /sys && cd /sys/class/net/wan0 && {script}"
     subprocess.run([*namespaces, "sh", "-c", script], check=True)
-
-
-def format_core_mask(cores: list[int]) -> str:
-    """The kernel's format: hexadecimal words of 32 bits, separated by commas."""
-    mask = sum(1 << core for core in cores)
-    return ",".join(f"{mask >> shift & 0xFFFFFFFF:x}" for shift in range(max(cores) & ~31, -1, -32))
 
 
 def read_idle_seconds(cores: list[int]) -> float:
