@@ -177,6 +177,26 @@ impl<State> SessionTable<State> {
         result
     }
 
+    /// Like [`update`](Self::update), for packets, signals and confirmations of delivery. They give
+    /// the session a turn only if it has work.
+    pub(crate) fn pass_input(
+        &mut self,
+        now: Timestamp,
+        index: usize,
+        handle_input: impl FnOnce(&mut Peer<State>),
+    ) {
+        let peer = &mut self.peers[index];
+        peer.session.set_host_clock(self.host_clock);
+        handle_input(peer);
+        let turn_at = peer.session.get_turn_time();
+        if turn_at <= now || peer.needs_new_routes(now) {
+            self.schedule_session(index);
+        } else {
+            self.work_queue.set_timer(index, turn_at);
+            self.handle_events(index);
+        }
+    }
+
     /// Handles the events of a session that has changed, and lets the next `advance` run it.
     fn schedule_session(&mut self, index: usize) {
         if self.peers[index].session.has_urgent_data() {
@@ -199,7 +219,7 @@ impl<State> SessionTable<State> {
         let RelayHeader { path, class, .. } = header;
         let peer = &mut self.peers[index];
         let Some(packet) = peer.segments.insert(now, path, payload) else { return };
-        self.update(index, |peer| peer.session.handle_packet(now, path, class, packet));
+        self.pass_input(now, index, |peer| peer.session.handle_packet(now, path, class, packet));
     }
 
     /// Applies a policy to every session, before any of them sends again.
@@ -314,7 +334,7 @@ impl<State> SessionTable<State> {
     ) -> usize {
         let Some(peer) = self.peers.get_mut(index) else { return 0 };
         peer.session.set_host_clock(self.host_clock);
-        if peer.needs_routes || now >= peer.selector.get_decision_time() {
+        if peer.needs_new_routes(now) {
             peer.update_routes(now, &mut self.rng);
         }
         let mut byte_count = 0;

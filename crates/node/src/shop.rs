@@ -335,7 +335,7 @@ impl Shop {
                 if let Some(index) =
                     self.sessions.find_index(connector).filter(|_| link.can_reach(connector))
                 {
-                    self.sessions.update(index, |peer| {
+                    self.sessions.pass_input(now, index, |peer| {
                         peer.handle_signal(now, path, peer.state.add_leg(signal))
                     });
                 }

@@ -8,6 +8,7 @@ mod hubs;
 mod queue_budget;
 mod report;
 mod test_load;
+mod turn;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -74,6 +75,8 @@ pub struct Session {
     /// See [`Session::is_idle`].
     idle_at: Timestamp,
     maintenance_at: Timestamp,
+    /// Whether a packet or a signal has given the session work that no timer shows.
+    needs_turn: bool,
     incoming: Vec<Incoming>,
 }
 
@@ -127,6 +130,7 @@ impl Session {
             received_at: now,
             idle_at: now,
             maintenance_at: now,
+            needs_turn: true,
             incoming: Vec::new(),
         }
     }
@@ -151,6 +155,8 @@ impl Session {
         let _span = tracing::trace_span!("path", path).entered();
         controller.handle_signal(now, signal, sent, total_rate);
         pacer.set_limits(now, controller.get_send_limits(now));
+        self.needs_turn |=
+            signal.is_suspect || signal.sample_packets.lost > 0 || self.has_elastic_backlog(path);
         if has_resumed {
             self.subflows.resume_path(now, path, &mut self.flows);
             self.maintenance_at = now;
@@ -162,17 +168,6 @@ impl Session {
         [Class::Video, Class::Bulk].into_iter().any(|class| {
             !self.routes.denied[class as usize][path] && self.flows.get_scheduled_count(class) > 0
         })
-    }
-
-    /// Whether payments, voice or control messages wait to be sent.
-    pub fn has_urgent_data(&self) -> bool {
-        let has_data = |class: Class| {
-            self.datagrams.has_queued(class)
-                || self.flows.get_scheduled_count(class) > 0
-                || !self.routed[class as usize].is_empty()
-        };
-        self.flows.control.send.get_unsent_length() > 0
-            || [Class::Voice, Class::Payment].into_iter().any(has_data)
     }
 
     /// The latest signal of a path.
@@ -381,6 +376,7 @@ impl Session {
         buffer: &mut Vec<u8>,
         emit: impl FnMut(InnerPacket<'_>),
     ) -> Timestamp {
+        self.needs_turn = false;
         if now >= self.maintenance_at {
             let signals = self.paths.each_ref().map(|path| &path.controller.signal);
             let connect_at = self.subflows.run_maintenance(now, signals, &mut self.flows);
@@ -514,6 +510,7 @@ impl Session {
     ) -> Result<(), ProtocolError> {
         match item {
             Incoming::Stream(StreamItem::Data(flow, offset, data)) => {
+                self.needs_turn = true;
                 self.received_at = now;
                 self.peer.unreported_bytes += data.len() as u64;
                 self.flows.receive_chunk(now, flow, offset, data)?;
@@ -528,6 +525,10 @@ impl Session {
                     .map_err(|_| ProtocolError::Malformed("datagram header"))?;
                 let Some(header) = header else { return Ok(()) };
                 let payload = frame.slice_ref(payload);
+                self.needs_turn |= !matches!(
+                    header,
+                    DatagramHeader::Application(_) | DatagramHeader::Chunks { .. }
+                );
                 match header {
                     DatagramHeader::Report(report) => self.handle_report(now, path, report)?,
                     DatagramHeader::Application(header) => {

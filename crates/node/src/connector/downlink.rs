@@ -131,8 +131,9 @@ impl LegReceiver<'_> {
             self.sessions.apply_policy(now, index);
         }
         if is_current {
-            self.sessions
-                .update(index, |peer| pass_signal(now, peer, path, signal.signal, condition));
+            self.sessions.pass_input(now, index, |peer| {
+                pass_signal(now, peer, path, signal.signal, condition)
+            });
         }
         Ok(())
     }

@@ -52,6 +52,18 @@ impl<State> SessionTable<State> {
         Some(self.update(index, |peer| change(&mut peer.session, id)))
     }
 
+    /// Like [`update_flow`](Self::update_flow), for a confirmation of delivery.
+    pub(crate) fn pass_confirmation(
+        &mut self,
+        now: Timestamp,
+        flow: FlowHandle,
+        confirm: impl FnOnce(&mut Session, FlowId),
+    ) {
+        if let Some(&(index, id)) = self.flows.get(&flow) {
+            self.pass_input(now, index, |peer| confirm(&mut peer.session, id));
+        }
+    }
+
     pub(crate) fn send_datagram(
         &mut self,
         now: Timestamp,

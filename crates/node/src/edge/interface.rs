@@ -134,9 +134,10 @@ impl<Role: EdgeRole> Edge for Role {
         }
     }
 
-    fn confirm_delivery(&mut self, _now: Timestamp, flow: FlowHandle, offset: u64, finished: bool) {
-        self.get_sessions_mut()
-            .update_flow(flow, |session, id| session.flows.confirm_delivery(id, offset, finished));
+    fn confirm_delivery(&mut self, now: Timestamp, flow: FlowHandle, offset: u64, finished: bool) {
+        self.get_sessions_mut().pass_confirmation(now, flow, |session, id| {
+            session.flows.confirm_delivery(id, offset, finished)
+        });
     }
 
     fn send_datagram(
@@ -152,13 +153,13 @@ impl<Role: EdgeRole> Edge for Role {
 
     fn confirm_datagram(
         &mut self,
-        _now: Timestamp,
+        now: Timestamp,
         datagram_id: DatagramId,
         outcome: DatagramOutcome,
     ) {
         if outcome != DatagramOutcome::Lost {
             let expired = outcome == DatagramOutcome::Expired;
-            self.get_sessions_mut().update_flow(datagram_id.flow, |session, _| {
+            self.get_sessions_mut().pass_confirmation(now, datagram_id.flow, |session, _| {
                 session.confirm_datagram(datagram_id.sequence, expired)
             });
         }

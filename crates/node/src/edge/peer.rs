@@ -67,6 +67,10 @@ impl<State> Peer<State> {
         }
     }
 
+    pub(super) fn needs_new_routes(&self, now: Timestamp) -> bool {
+        self.needs_routes || now >= self.selector.get_decision_time()
+    }
+
     pub(super) fn update_routes(&mut self, now: Timestamp, rng: &mut StdRng) {
         let signals = std::array::from_fn(|path| *self.session.get_signal(path));
         let credit = self.session.get_clock_credit();

@@ -143,7 +143,7 @@ impl Session {
         self.get_report_time()
     }
 
-    fn get_report_time(&self) -> Timestamp {
+    pub(super) fn get_report_time(&self) -> Timestamp {
         let Some(reported_at) = self.peer.reported_at else { return Timestamp::ZERO };
         let interval = if self.peer.receipts.is_full() {
             Duration::ZERO
