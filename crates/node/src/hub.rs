@@ -9,6 +9,7 @@ mod impairment;
 mod monitor;
 pub(crate) mod peers;
 mod relay;
+mod signal_filter;
 mod stalls;
 
 use std::collections::VecDeque;
@@ -25,6 +26,7 @@ use rustc_hash::FxHashMap;
 use self::acceptor::{Acceptor, Admission, PendingKeys};
 use self::monitor::ShopMonitor;
 use self::peers::PeerTable;
+use self::signal_filter::SignalFilter;
 use self::stalls::StallDetector;
 use crate::message::{ConnectorState, Query, Uplink};
 use crate::overload::{LegLimiter, WorkerDelay};
@@ -91,6 +93,7 @@ struct ShopState {
     confirmation: Option<Confirmation>,
     download: PolicyDownload,
     shares: PathShares,
+    signal_filters: [SignalFilter; MAX_PATHS],
     /// Boxed, to keep it out of the cache lines that relaying reads.
     monitor: Box<ShopMonitor>,
     received_at: Timestamp,

@@ -50,6 +50,11 @@ impl PathShares {
         }
     }
 
+    /// Whether any session has recently sent video or bulk, on any path.
+    pub(crate) fn has_claims(&self, now: Timestamp) -> bool {
+        self.0.iter().flat_map(|share| share.claimed_until).any(|until| now < until)
+    }
+
     /// Each connector with its own delivery rate and weight.
     pub(crate) fn divide_signal(
         &mut self,

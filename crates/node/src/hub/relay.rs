@@ -166,6 +166,10 @@ fn send_signal(
     };
     // The path of a removed uplink still answers for a moment.
     let signal = if state.query.uplinks[path].is_some() { signal } else { PathSignal::default() };
+    let has_elastic_traffic = state.shares.has_claims(now);
+    let Some(signal) = state.signal_filters[path].merge_signal(signal, has_elastic_traffic) else {
+        return;
+    };
     for (connector, signal) in state.shares.divide_signal(now, path, signal) {
         let leg = connectors
             .find_leg(connector, shop)
