@@ -419,3 +419,33 @@ fn new_process_confirms_the_datagrams_that_its_predecessor_delivered() {
     let bulk = counters[Class::Bulk as usize];
     assert_eq!((bulk.datagrams_delivered, bulk.datagrams_lost), (1, 0));
 }
+
+#[test]
+fn call_travels_in_direct_packets_whose_loss_the_receiver_measures() {
+    let mut pair = Pair::new();
+    let profile = FlowProfile { class: Class::Voice, realtime: true, ..PROFILE };
+    let opening = make_opening(Transport::Udp);
+    let flow = pair.sessions[SHOP].flows.open_flow(pair.now, opening, profile).unwrap();
+    let routes =
+        Routes { realtime_capable: [true; MAX_PATHS], ..*pair.sessions[SHOP].get_routes() };
+    pair.sessions[SHOP].set_routes(routes);
+    let direct_count = std::cell::Cell::new(0);
+    for index in 0..100 {
+        pair.sessions[SHOP].send_datagram(pair.now, flow, pair.now, 0, &[7; 172]).unwrap();
+        pair.run_for(20, |_, packet| {
+            let is_direct = packet.payload[0] & 0x40 == 0;
+            direct_count.set(direct_count.get() + u32::from(is_direct));
+            is_direct && index % 5 == 0
+        });
+    }
+    assert_eq!(direct_count.get(), 100);
+    for session in &pair.sessions {
+        let loss = session.get_end_to_end_loss();
+        assert!((0.1..0.25).contains(&loss), "end-to-end loss {loss}");
+    }
+    pair.run_for(2000, |_, _| false);
+    let mut counters = Default::default();
+    pair.sessions[SHOP].add_counters(&mut counters);
+    let voice = counters[Class::Voice as usize];
+    assert_eq!((voice.datagrams_delivered, voice.datagrams_lost), (80, 20));
+}

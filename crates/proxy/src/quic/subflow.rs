@@ -15,13 +15,14 @@ use crate::quic::chunk::{ChunkParser, StreamItem};
 use crate::quic::connection::{
     ConnectionKind, ConnectionSettings, LONG_HEADER_BIT, QuicConnection,
 };
+use crate::quic::direct::{DirectChannel, is_direct_packet};
 use crate::quic::handshake_repeater::HandshakeRepeater;
 use crate::quic::recovery::{ProbeTimer, ReceivedPackets};
 use crate::quic::segment::{SEGMENT_MARKER, SegmentedPacket};
 
 /// The most out-of-order pieces of a subflow's stream: 128 MB in full packets.
 const MAX_PIECES: usize = 100_000;
-/// During a call, timers wait up to this long for the next voice packet, which then carries the ACK.
+/// During a call, timers wait up to this long for the next voice packet, whose outer packet takes the ACK.
 const VOICE_TIMER_SLACK: Duration = Duration::from_millis(22);
 /// No data depends on the timers of a confirmed elastic connection, so they run this much later.
 const ELASTIC_TIMER_SLACK: Duration = Duration::from_millis(400);
@@ -74,6 +75,8 @@ pub(crate) struct Subflow {
     received_count: u8,
     timeout: Timestamp,
     datagram_sent_at: Timestamp,
+    /// On a priority subflow, once it is usable and if the peer's version has direct packets.
+    direct: Option<Box<DirectChannel>>,
     pub(crate) sent_chunks: VecDeque<SentChunk>,
     /// When a packet was first sent after the latest one received.
     pub(crate) unanswered_since: Option<Timestamp>,
@@ -144,6 +147,7 @@ impl Subflow {
             received_count: 0,
             timeout: Timestamp::MAX,
             datagram_sent_at: Timestamp::ZERO,
+            direct: None,
             sent_chunks: VecDeque::new(),
             unanswered_since: None,
             peer_instance: None,
@@ -169,8 +173,11 @@ impl Subflow {
         self.connection.is_handshake_confirmed()
     }
 
+    /// Counts this end's QUIC packets, and the peer's direct packets, whose loss only this end sees.
     pub(crate) fn count_sent_and_lost_packets(&self) -> [u64; 2] {
-        self.connection.count_sent_and_lost_packets()
+        let [sent_count, lost_count] = self.connection.count_sent_and_lost_packets();
+        let direct = self.direct.as_ref().map_or([0; 2], |it| it.count_expected_and_lost_packets());
+        [sent_count + direct[0], lost_count + direct[1]]
     }
 
     pub(crate) fn is_usable(&self) -> bool {
@@ -193,16 +200,25 @@ impl Subflow {
 
     pub(crate) fn set_peer_instance(&mut self, instance: u64) {
         self.peer_instance = Some(instance);
+        if self.kind == ConnectionKind::Priority && self.direct.is_none() {
+            self.direct =
+                self.connection.export_direct_keys().map(DirectChannel::new).map(Box::new);
+        }
         self.update_usability();
     }
 
-    /// Takes a QUIC packet, and appends what it held to `incoming`.
+    /// Takes a QUIC packet or a direct one, and appends what it held to `incoming`.
     pub(crate) fn handle_packet(
         &mut self,
         now: Timestamp,
         packet: BytesMut,
         incoming: &mut Vec<Incoming>,
     ) -> Result<(), ProtocolError> {
+        if is_direct_packet(&packet) {
+            let frame = self.direct.as_mut().and_then(|direct| direct.open_packet(packet));
+            incoming.extend(frame.map(Incoming::Datagram));
+            return Ok(());
+        }
         // quinn reads much of its 7 KB, which a connector's other sessions have evicted from the cache.
         prefetch_value(self);
         let is_short_header = packet.first().is_some_and(|first| first & LONG_HEADER_BIT == 0);
@@ -262,10 +278,16 @@ impl Subflow {
         self.connection.write_stream(chunks.into())
     }
 
-    pub(crate) fn send_datagram(&mut self, now: Timestamp, frame: Bytes, is_realtime: bool) {
+    pub(crate) fn send_datagram(&mut self, now: Timestamp, mut frame: Bytes, is_realtime: bool) {
         if is_realtime {
-            prefetch_value(self);
             self.datagram_sent_at = now;
+            if let Some(direct) = &mut self.direct {
+                // An ACK that is due shares the outer packet.
+                self.needs_poll |= now >= self.timeout;
+                let Err(refused) = direct.send_frame(frame) else { return };
+                frame = refused;
+            }
+            prefetch_value(self);
         }
         self.needs_poll = true;
         self.unanswered_since.get_or_insert(now);
@@ -355,6 +377,22 @@ impl Subflow {
     /// Runs the timers that are due, and passes every packet to `emit`, each followed by the
     /// generation. `buffer` is scratch space, which `emit` may take.
     pub(crate) fn transmit(
+        &mut self,
+        now: Timestamp,
+        buffer: &mut Vec<u8>,
+        mut emit: impl FnMut(&mut Vec<u8>),
+    ) {
+        // The opening of a flow travels in a QUIC packet, and precedes its first datagram.
+        self.poll_connection(now, buffer, &mut emit);
+        if let Some(direct) = &mut self.direct {
+            direct.emit_packets(buffer, |packet| {
+                packet.push(self.generation);
+                emit(packet);
+            });
+        }
+    }
+
+    fn poll_connection(
         &mut self,
         now: Timestamp,
         buffer: &mut Vec<u8>,

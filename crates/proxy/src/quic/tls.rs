@@ -15,6 +15,8 @@ use rustls::{CertificateError, DigitallySignedStruct, DistinguishedName, Signatu
 
 use crate::side::Side;
 
+const ALPN_PREFIX: &str = "nestgate/";
+
 /// What all sessions of one gateway share.
 pub struct Credentials {
     pub(crate) side: Side,
@@ -82,7 +84,12 @@ impl Credentials {
 /// The supported protocol versions, highest first: a rustls server selects its first match.
 fn list_alpn_protocols() -> Vec<Vec<u8>> {
     let VersionRange { min, max } = VersionRange::SUPPORTED;
-    (min..=max).rev().map(|version| format!("nestgate/{version}").into_bytes()).collect()
+    (min..=max).rev().map(|version| format!("{ALPN_PREFIX}{version}").into_bytes()).collect()
+}
+
+/// The protocol version that an ALPN protocol names.
+pub(super) fn parse_alpn_version(protocol: &[u8]) -> Option<u8> {
+    str::from_utf8(protocol).ok()?.strip_prefix(ALPN_PREFIX)?.parse().ok()
 }
 
 fn encode_public_key(key: &PublicKey) -> SubjectPublicKeyInfoDer<'static> {

@@ -131,7 +131,7 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
         let queue = &mut self.copies.queues[class as usize];
         let next_at = queue.poll_copies(self.now, class, route, self.flows, |frame| {
             if has_credit {
-                subflow.send_datagram(self.now, frame, false);
+                subflow.send_datagram(self.now, frame, is_voice);
                 has_frames = true;
             }
             has_credit
