@@ -433,7 +433,7 @@ fn call_travels_in_direct_packets_whose_loss_the_receiver_measures() {
     for index in 0..100 {
         pair.sessions[SHOP].send_datagram(pair.now, flow, pair.now, 0, &[7; 172]).unwrap();
         pair.run_for(20, |_, packet| {
-            let is_direct = packet.payload[0] & 0x40 == 0;
+            let is_direct = packet.payload[0] & 0x40 == 0 && packet.payload.len() > 172;
             direct_count.set(direct_count.get() + u32::from(is_direct));
             is_direct && index % 5 == 0
         });

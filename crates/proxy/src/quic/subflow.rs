@@ -216,6 +216,7 @@ impl Subflow {
     ) -> Result<(), ProtocolError> {
         if is_direct_packet(&packet) {
             let frame = self.direct.as_mut().and_then(|direct| direct.open_packet(packet));
+            self.unanswered_since.take_if(|_| frame.is_some());
             incoming.extend(frame.map(Incoming::Datagram));
             return Ok(());
         }
@@ -281,17 +282,31 @@ impl Subflow {
     pub(crate) fn send_datagram(&mut self, now: Timestamp, mut frame: Bytes, is_realtime: bool) {
         if is_realtime {
             self.datagram_sent_at = now;
-            if let Some(direct) = &mut self.direct {
-                // An ACK that is due shares the outer packet.
-                self.needs_poll |= now >= self.timeout;
-                let Err(refused) = direct.send_frame(frame) else { return };
-                frame = refused;
-            }
+            let Err(refused) = self.send_direct(now, frame) else { return };
+            frame = refused;
             prefetch_value(self);
         }
         self.needs_poll = true;
         self.unanswered_since.get_or_insert(now);
         self.connection.send_datagram(now, frame);
+    }
+
+    /// During a call, a report travels in a direct packet, so that it causes no ACK.
+    pub(crate) fn send_report(&mut self, now: Timestamp, frame: Bytes) {
+        // Every packet of the peer answers it, and the peer reports on the call's datagrams.
+        self.unanswered_since.get_or_insert(now);
+        let is_in_call = now < self.datagram_sent_at + VOICE_TIMER_SLACK;
+        if let Err(frame) = if is_in_call { self.send_direct(now, frame) } else { Err(frame) } {
+            self.send_datagram(now, frame, false);
+        }
+    }
+
+    /// Returns `frame` if the subflow cannot send direct packets.
+    fn send_direct(&mut self, now: Timestamp, frame: Bytes) -> Result<(), Bytes> {
+        let Some(direct) = &mut self.direct else { return Err(frame) };
+        // An ACK that is due shares the outer packet.
+        self.needs_poll |= now >= self.timeout;
+        direct.send_frame(frame)
     }
 
     /// Elicits an ACK, which ends the backoff of QUIC's probe timer.

@@ -135,7 +135,7 @@ impl Session {
         let mut frame = Vec::new();
         encode_record(&DatagramHeader::Report(report), &mut frame);
         if let Some(subflow) = self.subflows.get_usable(index) {
-            subflow.send_datagram(now, frame.into(), false);
+            subflow.send_report(now, frame.into());
         }
         self.peer.reported_at = Some(now);
         self.peer.unreported_bytes = 0;
