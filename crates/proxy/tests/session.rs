@@ -326,8 +326,8 @@ fn delivery_in_a_lost_report_is_acknowledged_later() {
 #[test]
 fn only_a_one_way_elastic_stream_to_a_busy_receiver_is_coalesced() {
     for (class, batch_millis, is_answered, expected_count) in [
-        (Class::Video, 4, false, 10),
-        (Class::Video, 2, false, 20),
+        (Class::Video, 4, false, 5),
+        (Class::Video, 2, false, 10),
         (Class::Video, 0, false, 40),
         (Class::Video, 4, true, 40),
         (Class::Payment, 4, false, 40),
@@ -342,13 +342,16 @@ fn only_a_one_way_elastic_stream_to_a_busy_receiver_is_coalesced() {
                 pair.sessions[CONNECTOR].flows.write_stream(flow, &[7]);
             }
             pair.run_for(20, |end, packet| {
-                let is_counted = index >= 360 && end == SHOP && packet.payload.len() > 200;
+                // A packet of two segments counts once.
+                let is_second_segment = packet.payload.ends_with(&[1, 2, 0xff]);
+                let is_counted =
+                    index >= 360 && end == SHOP && packet.payload.len() > 200 && !is_second_segment;
                 packet_count.update(|count| count + usize::from(is_counted));
                 false
             });
         }
         assert_eq!(packet_count.get(), expected_count, "{class}, {batch_millis} ms, {is_answered}");
-        pair.run_for(80, |_, _| false);
+        pair.run_for(160, |_, _| false);
         assert_eq!(pair.read_lengths[CONNECTOR], 400 * 200);
     }
 }

@@ -26,7 +26,7 @@ const AVERAGE_TIME: f64 = 0.5;
 /// none of the packet before the last one, and other streams wait behind them.
 const MAX_PACKET_TIME: f64 = 0.016;
 /// While either end is short of CPU time, a packet holds this many bursts if that is more.
-const BURSTS_PER_PACKET: f64 = 8.0;
+const BURSTS_PER_PACKET: f64 = 16.0;
 /// The greatest probability that a packet of several segments loses one. It is under the 2% of
 /// headers that such a packet saves.
 const MAX_PACKET_LOSS: f64 = 0.01;

@@ -14,8 +14,8 @@ use crate::flow::descriptor::FlowId;
 const ONE_WAY_LENGTH: usize = 64 << 10;
 const ONE_WAY_WRITE_COUNT: u8 = 32;
 /// The time between releases, in the receiver's batch times. At their maximum of 4 ms, it exceeds
-/// the interval between a camera's frames.
-const BATCHES_PER_RELEASE: u32 = 20;
+/// two intervals between a camera's frames.
+const BATCHES_PER_RELEASE: u32 = 40;
 /// This many unsent bytes fill the largest packet, so they leave at once.
 const MAX_DEFERRED_LENGTH: usize = 60 << 10;
 
