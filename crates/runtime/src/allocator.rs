@@ -3,9 +3,12 @@
 #![expect(unsafe_code)]
 
 use std::alloc::{GlobalAlloc, Layout, System};
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use mimalloc::MiMalloc;
+
+const HUGE_PAGE_KIB: libc::c_long = 2048;
 
 static USES_SYSTEM: AtomicBool = AtomicBool::new(false);
 
@@ -15,6 +18,30 @@ pub struct Allocator;
 /// Takes every later allocation from the C library.
 pub(crate) fn select_system_allocator() {
     USES_SYSTEM.store(true, Ordering::Relaxed);
+}
+
+/// Asks for transparent huge pages in mimalloc's first arena, which holds 1 GiB. A hub or connector
+/// touches another shop's state with each packet, so small pages miss the TLB (`journal/capacity.md`).
+/// The build disables them, because they would double a shop's memory.
+pub(crate) fn enable_huge_pages() {
+    let block = Box::new(0u8);
+    let Some(arena) = find_mapping(std::ptr::from_ref(&*block).addr()) else { return };
+    _ = nix::sys::prctl::set_thp_disable(false);
+    // SAFETY: the option is one integer, and the advice changes no content of the mapping. A kernel
+    // without huge pages rejects it.
+    unsafe {
+        // A smaller purge would split a huge page.
+        mimalloc::sys::mi_option_set(mimalloc::sys::mi_option_arena_purge_min_size, HUGE_PAGE_KIB);
+        libc::madvise(arena.start as *mut _, arena.len(), libc::MADV_HUGEPAGE);
+    }
+}
+
+/// The addresses of the mapping that contains `address`.
+fn find_mapping(address: usize) -> Option<Range<usize>> {
+    std::fs::read_to_string("/proc/self/maps").ok()?.lines().find_map(|line| {
+        let mut bounds = line.split(['-', ' ']).map(|word| usize::from_str_radix(word, 16).ok());
+        Some(bounds.next()??..bounds.next()??).filter(|range| range.contains(&address))
+    })
 }
 
 /// Stops mimalloc from returning free pages to the kernel. It does that on whichever thread allocates
