@@ -206,6 +206,7 @@ impl Connector {
         for (_, leg) in &mut self.hubs.legs {
             leg.dialer.request_lookups(now, &mut self.sessions.events);
         }
+        self.hubs.mark_unused_legs(self.sessions.peers.iter().filter_map(|(_, it)| it.state.leg));
         self.maintain_pool(now);
         self.report_voice(now);
         for index in self.sessions.list_indexes() {

@@ -37,7 +37,10 @@ use crate::{
 };
 
 /// The time between pings on an idle leg between hub and connector. A cut shows within 120 ms.
-pub(crate) const LEG_KEEPALIVE: Duration = Duration::from_millis(30);
+const LEG_KEEPALIVE: Duration = Duration::from_millis(30);
+/// The same from an end at which no shop depends on the leg. It is under the time after which the
+/// [`ExitDetector`](exit::ExitDetector) takes a connector's silence for its exit.
+const UNUSED_LEG_KEEPALIVE: Duration = Duration::from_millis(500);
 /// The time between two announcements of one change.
 const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(30);
 /// The time between checks of silent shops and of a drain.
@@ -123,6 +126,8 @@ struct LegState {
     /// What shops have been told.
     state: ConnectorState,
     is_draining: bool,
+    /// Whether no shop watches the connector through this leg, as its active or its standby hub.
+    is_unused: bool,
     exit: exit::ExitDetector,
 }
 
@@ -271,7 +276,19 @@ impl Hub {
         }
     }
 
+    fn mark_unused_legs(&mut self) {
+        self.connectors.table.peers.iter_mut().for_each(|(_, leg)| leg.state.is_unused = true);
+        for (_, shop) in &self.shops.peers {
+            for &(connector, _) in &shop.state.query.connectors {
+                if let Some(index) = self.connectors.find_leg(connector, shop.key) {
+                    self.connectors.table.peers[index].state.is_unused = false;
+                }
+            }
+        }
+    }
+
     fn run_maintenance(&mut self, now: Timestamp) {
+        self.mark_unused_legs();
         for index in self.connectors.table.list_indexes() {
             self.update_connector_state(now, index);
         }
@@ -481,6 +498,10 @@ impl Gateway for Hub {
             hub_switch_count: 0,
         }
     }
+}
+
+pub(crate) fn get_leg_keepalive(is_unused: bool) -> Duration {
+    if is_unused { UNUSED_LEG_KEEPALIVE } else { LEG_KEEPALIVE }
 }
 
 /// The name and X25519 key of the enrolled shop, or the policy's connector, with `id`.

@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 use slab::Slab;
 
 use crate::dialer::{Dialer, LocalIdentity};
-use crate::hub::LEG_KEEPALIVE;
+use crate::hub::get_leg_keepalive;
 use crate::message::Message;
 use crate::overload::LegLimiter;
 use crate::work_queue::WorkQueue;
@@ -22,6 +22,8 @@ pub(super) struct Leg {
     pub(super) worker_count: u16,
     pub(super) condition: LegCondition,
     pub(super) limiter: LegLimiter,
+    /// Whether no session sends through it.
+    pub(super) is_unused: bool,
 }
 
 /// What a leg adds to the signals of its shops.
@@ -41,7 +43,7 @@ impl Leg {
     pub(super) fn update_condition(&mut self) -> bool {
         let previous = self.condition;
         self.condition = self.dialer.get_path_mut(0).map_or_else(LegCondition::default, |path| {
-            path.set_keepalive(LEG_KEEPALIVE);
+            path.set_keepalive(get_leg_keepalive(self.is_unused));
             let (base_rtt, queue_delay) =
                 (path.get_base_rtt().as_secs_f32(), path.get_congestion_delay().as_secs_f32());
             LegCondition {
@@ -93,6 +95,7 @@ impl LegTable {
                         worker_count: hub.workers,
                         condition: LegCondition::default(),
                         limiter: LegLimiter::default(),
+                        is_unused: false,
                     }));
                 }
             }
@@ -124,6 +127,14 @@ impl LegTable {
         let mut legs = self.legs.iter().filter(|(_, leg)| leg.dialer.hub == hub);
         legs.find(|(_, leg)| leg.worker_index == select_worker(shop, leg.worker_count))
             .map(|(index, _)| index)
+    }
+
+    /// Takes the index of each session's leg.
+    pub(super) fn mark_unused_legs(&mut self, used_indexes: impl Iterator<Item = usize>) {
+        self.legs.iter_mut().for_each(|(_, leg)| leg.is_unused = true);
+        for index in used_indexes {
+            self.legs.get_mut(index).into_iter().for_each(|leg| leg.is_unused = false);
+        }
     }
 
     /// The path of the leg at `index`, scheduled for sending.

@@ -5,7 +5,7 @@ use nestgate_wire::frame::RelayHeader;
 use nestgate_wire::packet::DataHeader;
 use nestgate_wire::{DropCause, GatewayId, MAX_PATHS, PathSignal, Timestamp};
 
-use super::{ConnectorKey, ConnectorTable, Hub, LEG_KEEPALIVE, ShopState};
+use super::{ConnectorKey, ConnectorTable, Hub, ShopState, get_leg_keepalive};
 use crate::message::{DownlinkSignal, Message};
 use crate::{ReceivedPacket, select_worker};
 
@@ -106,7 +106,7 @@ impl Hub {
             result.unwrap_or_else(|cause| self.drops.record(cause));
         })?;
         if let Some(path) = leg.tunnel.get_path_mut(0) {
-            path.set_keepalive(LEG_KEEPALIVE);
+            path.set_keepalive(get_leg_keepalive(leg.state.is_unused));
         }
         for message in messages {
             match message {

@@ -273,3 +273,24 @@ fn flow_that_opens_right_after_a_connector_exit_uses_the_other_connector() {
         assert!(read_bytes > 0, "no bytes reached the successor at phase_ms = {phase_ms}");
     }
 }
+
+#[test]
+fn each_end_of_a_leg_pings_often_only_while_a_shop_depends_on_it() {
+    let count_packets = |network: &mut Network| {
+        network.run_for(2.0);
+        network.leg_packet_count = 0;
+        network.run_for(1.0);
+        network.leg_packet_count
+    };
+    let mut network = Network::new();
+    let used_count = count_packets(&mut network);
+    network.set_roster(CONNECTORS[0], &[]);
+    let watched_count = count_packets(&mut network);
+    network.set_roster(HUB, &[]);
+    let unused_count = count_packets(&mut network);
+    let counts = [used_count, watched_count, unused_count];
+    assert!(
+        used_count > 100 && (60..90).contains(&watched_count) && unused_count < 12,
+        "{counts:?}"
+    );
+}

@@ -58,6 +58,8 @@ pub(crate) struct Network {
     pub(crate) sent_bytes: BTreeMap<(usize, usize), usize>,
     /// The packets of `SHOP` arrive with the address of this gateway.
     pub(crate) shop_source: usize,
+    /// The packets between the hub and the first connector, in both directions.
+    pub(crate) leg_packet_count: usize,
     /// The longest wait in a link's queue.
     pub(crate) max_queue_delay: Duration,
     /// The rate of each direction of a shop's link; at first 10 Mbit/s.
@@ -131,6 +133,7 @@ impl Network {
             last_packets: BTreeMap::new(),
             sent_bytes: BTreeMap::new(),
             shop_source: SHOP,
+            leg_packet_count: 0,
             max_queue_delay: Duration::ZERO,
             link_bytes_per_s: 1.25e6,
             max_priority_length: 0,
@@ -296,6 +299,7 @@ impl Network {
         };
         self.packet_count += 1;
         *self.sent_bytes.entry(route).or_default() += packet.bytes.len() + 28;
+        self.leg_packet_count += usize::from(route.0.max(route.1) == CONNECTORS[0]);
         self.last_packets.insert(route, packet.clone());
         self.in_flight.insert((arrival, self.packet_count), packet);
     }
