@@ -5,6 +5,7 @@ in the link emulator's threads, moves to the confined cores too. This works on t
 outside, so it measures any release and any `--stack` alike.
 """
 
+import itertools
 import os
 import re
 import subprocess
@@ -21,8 +22,6 @@ POLL_INTERVAL_S = 0.05
 INTERRUPT_INTERVAL_NS = 250_000
 # The empty polls after which the kernel would stop that timer: more than any run has.
 MAX_EMPTY_POLLS = 10_000_000
-NAPI_PRIORITY = 10
-ROTATION_INTERVAL_S = 0.004
 # The field of a `cpuN` line of /proc/stat that has the idle time, which a tickless kernel measures
 # exactly. The other fields are sampled.
 IDLE_FIELD_INDEX = 4
@@ -42,13 +41,12 @@ def run_confined_lab(
                 return 0
             time.sleep(POLL_INTERVAL_S)
         ready_at = time.monotonic()
-        napi_threads = []
-        for pid in find_datacenter_processes(lab.pid):
+        for pid, core in zip(find_datacenter_processes(lab.pid), itertools.cycle(cores)):
             confine_process(pid, cores)
-            napi_threads.append(start_napi_thread(pid))
+            move_receive_work(pid, core)
         idle_times = []
         for offset_s in window_s:
-            rotate_threads(napi_threads, cores, ready_at + offset_s)
+            time.sleep(max(0, ready_at + offset_s - time.monotonic()))
             idle_times.append(read_idle_seconds(cores))
     return core_count - (idle_times[1] - idle_times[0]) / (window_s[1] - window_s[0])
 
@@ -85,22 +83,23 @@ def confine_process(pid: int, cores: list[int]) -> None:
         os.setpriority(os.PRIO_PROCESS, thread, 0)
 
 
-def start_napi_thread(pid: int) -> int:
-    """Makes a kernel thread receive the packets of the process's host, and returns its ID."""
+def move_receive_work(pid: int, core: int) -> None:
+    """Makes `core` receive the packets of the process's host.
+
+    With GRO, a veth device has a NAPI queue. Its timer stays on the core of the latest poll, so a
+    kernel thread polls once on `core`, and the timer's interrupts continue there.
+    """
     known_threads = list_napi_threads()
-    # A veth device has a NAPI queue only with GRO, and uses it for all packets with both features.
-    script = (
-        "mount -t sysfs sysfs /sys && cd /sys/class/net/wan0 && "
+    run_in_host(
+        pid,
         "ethtool --features wan0 gro on rx-udp-gro-forwarding on && "
         f"echo {INTERRUPT_INTERVAL_NS} >gro_flush_timeout && "
-        f"echo {MAX_EMPTY_POLLS} >napi_defer_hard_irqs && echo 1 >threaded"
+        f"echo {MAX_EMPTY_POLLS} >napi_defer_hard_irqs && echo 1 >threaded",
     )
-    namespaces = ["nsenter", f"--net=/proc/{pid}/ns/net", "unshare", "--mount"]
-    subprocess.run([*namespaces, "sh", "-c", script], check=True)
-    (thread,) = list_napi_threads() - known_threads
-    # Like an interrupt, it preempts the workers.
-    os.sched_setscheduler(thread, os.SCHED_FIFO, os.sched_param(NAPI_PRIORITY))
-    return thread
+    for thread in list_napi_threads() - known_threads:
+        os.sched_setaffinity(thread, [core])
+    time.sleep(POLL_INTERVAL_S)
+    run_in_host(pid, "echo 0 >threaded")
 
 
 def list_napi_threads() -> set[int]:
@@ -108,12 +107,11 @@ def list_napi_threads() -> set[int]:
     return set(map(int, pgrep.stdout.split()))
 
 
-def rotate_threads(threads: list[int], cores: list[int], end_time: float) -> None:
-    """Spreads the threads' work evenly over `cores` until `end_time`, as receive-side scaling would."""
-    while (now := time.monotonic()) < end_time:
-        for index, thread in enumerate(threads, int(now / ROTATION_INTERVAL_S)):
-            os.sched_setaffinity(thread, [cores[index % len(cores)]])
-        time.sleep(ROTATION_INTERVAL_S - now % ROTATION_INTERVAL_S)
+def run_in_host(pid: int, script: str) -> None:
+    """Runs `script` in the process's network namespace, in the sysfs directory of its interface."""
+    namespaces = ["nsenter", f"--net=/proc/{pid}/ns/net", "unshare", "--mount"]
+    script = f"mount -t sysfs sysfs /sys && cd /sys/class/net/wan0 && {script}"
+    subprocess.run([*namespaces, "sh", "-c", script], check=True)
 
 
 def read_idle_seconds(cores: list[int]) -> float:
