@@ -28,9 +28,16 @@ IDLE_FIELD_INDEX = 4
 
 
 def run_confined_lab(
-    command: list[str | Path], directory: Path, core_count: int, window_s: tuple[float, float]
-) -> float:
-    """Returns how many of the cores were busy in `window_s`, counted from the start of warm-up."""
+    command: list[str | Path],
+    directory: Path,
+    core_count: int,
+    window_s: tuple[float, float],
+    end_timeout_s: float,
+) -> float | None:
+    """Returns how many of the cores were busy in `window_s`, counted from the start of warm-up.
+
+    Returns `None` if the lab does not start, or still runs `end_timeout_s` after the window.
+    """
     available_cores = sorted(os.sched_getaffinity(0))
     cores, lab_cores = available_cores[-core_count:], available_cores[:-core_count]
     if not lab_cores:
@@ -38,7 +45,7 @@ def run_confined_lab(
     with start_lab(["taskset", "-c", ",".join(map(str, lab_cores)), *command], directory) as lab:
         while READY_LINE not in (directory / "output.txt").read_text():
             if lab.poll() is not None:
-                return 0
+                return None
             time.sleep(POLL_INTERVAL_S)
         ready_at = time.monotonic()
         for pid, core in zip(find_datacenter_processes(lab.pid), itertools.cycle(cores)):
@@ -48,6 +55,11 @@ def run_confined_lab(
         for offset_s in window_s:
             time.sleep(max(0, ready_at + offset_s - time.monotonic()))
             idle_times.append(read_idle_seconds(cores))
+        try:
+            lab.wait(end_timeout_s)
+        except subprocess.TimeoutExpired:
+            lab.kill()
+            return None
     return core_count - (idle_times[1] - idle_times[0]) / (window_s[1] - window_s[0])
 
 

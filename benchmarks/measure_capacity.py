@@ -1,15 +1,12 @@
 """Finds the largest number of shops that hubs and connectors carry on given cores.
 
 A load is carried if 99% of its payload and voice is delivered, no payment fails and the lab's
-invariants hold. The search reports it twice: with voice within 30 ms, and at any delay.
+invariants hold. The largest is reported twice: with voice within 30 ms, and at any delay.
 """
 
 import argparse
-import functools
-import math
 import re
 import tomllib
-from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -22,9 +19,10 @@ MIXES = {"fleet": "scenarios/hub-share.toml", "calls": "scenarios/failover-storm
 NESTGATE_STACK = "coupled"
 MIN_DELIVERED_PCT = 99
 MAX_VOICE_MS = 30
-# The search ends when its bounds are within this ratio. It takes steps of the second to find them.
-RESOLUTION = 1.06
-GROWTH_FACTOR = RESOLUTION**4
+# Accepted bytes must arrive within this time after the traffic. The lab would wait much longer for
+# late ones, so a run that has not ended after the second time is stopped.
+DRAIN_S = 6
+END_TIMEOUT_S = DRAIN_S + 8
 # The other shops of nestgate run in the lab's threads. A peer's shops are all processes.
 SHOP_PROCESS_COUNT = 4
 # The invariants that any tunnel owes: intact streams, and intact datagrams at the right flow. The
@@ -35,7 +33,7 @@ SCENARIO_TAIL = """
 [run]
 warmup_s = {warmup_s}
 duration_s = {duration_s}
-drain_s = 10
+drain_s = {drain_s}
 settle_s = 2
 
 [hubs]
@@ -72,7 +70,7 @@ max = 0
 
 @dataclass(frozen=True)
 class Result:
-    """The outcome of one run."""
+    """The offered load of one run, and its outcome."""
 
     gbit: float = 0
     is_delivered: bool = False
@@ -87,55 +85,31 @@ def main() -> None:
     parser.add_argument("--cores", type=int, default=4, help="for hubs and connectors together")
     parser.add_argument("--hub-workers", type=int, default=1)
     parser.add_argument("--connectors", type=int, default=3, help="each has one worker")
-    parser.add_argument("--shops", type=int, default=520, help="the first load of the search")
-    parser.add_argument("--no-search", action="store_true", help="run only that load")
+    parser.add_argument("--shops", type=int, default=200, help="the first load")
+    parser.add_argument("--step", type=int, default=20, help="the shops that each run adds")
+    parser.add_argument("--max-shops", type=int, default=10_000, help="the last load")
     parser.add_argument("--warmup-s", type=int, default=10)
-    parser.add_argument("--duration-s", type=int, default=10)
-    parser.add_argument("--rounds", type=int, default=3, help="searches per binary and stack")
+    parser.add_argument("--duration-s", type=int, default=8)
+    parser.add_argument("--rounds", type=int, default=3, help="series per binary and stack")
     parser.add_argument("--output-directory", type=Path, default=Path("reports/capacity"))
     arguments = parser.parse_args()
     for _ in range(arguments.rounds):
         for binary in arguments.binaries:
             for stack in arguments.stacks:
                 print(f"{binary} {stack}, {arguments.cores} cores:", flush=True)
-                measure = functools.cache(functools.partial(run_load, arguments, binary, stack))
-                if arguments.no_search:
-                    measure(arguments.shops)
-                else:
-                    print_capacities(measure, arguments.shops)
+                print_capacities(arguments, binary, stack)
 
 
-def print_capacities(measure: Callable[[int], Result], first_count: int) -> None:
-    timely_count = find_largest_load(
-        lambda count: measure(count).is_delivered and measure(count).has_timely_voice, first_count
-    )
-    delivered_count = find_largest_load(
-        lambda count: measure(count).is_delivered, max(timely_count, first_count)
-    )
-    conditions = {
-        f"with voice within {MAX_VOICE_MS} ms": timely_count,
-        "at any delay": delivered_count,
-    }
-    for condition, count in conditions.items():
-        load = f"{count} shops, {measure(count).gbit:.2f} Gbit/s" if count else "none"
-        print(f"  capacity {condition}: {load}", flush=True)
-
-
-def find_largest_load(is_carried: Callable[[int], bool], first_count: int) -> int:
-    """Returns 0 if not even a quarter of `first_count` shops is carried."""
-    carried_count, failed_count, count = 0, math.inf, first_count
-    while failed_count > max(carried_count * RESOLUTION + 1, first_count / 4):
-        if is_carried(count):
-            carried_count = count
-        else:
-            failed_count = count
-        if carried_count == 0:
-            count = math.floor(count / GROWTH_FACTOR)
-        elif failed_count == math.inf:
-            count = math.ceil(count * GROWTH_FACTOR)
-        else:
-            count = round(math.sqrt(carried_count * failed_count))
-    return carried_count
+def print_capacities(arguments: argparse.Namespace, binary: Path, stack: str) -> None:
+    """Raises the load until it is not carried."""
+    timely_load = any_load = f"under {arguments.shops} shops"
+    for shop_count in range(arguments.shops, arguments.max_shops + 1, arguments.step):
+        result = run_load(arguments, binary, stack, shop_count)
+        if not result.is_delivered:
+            break
+        any_load = f"{shop_count} shops, {result.gbit:.2f} Gbit/s"
+        timely_load = any_load if result.has_timely_voice else timely_load
+    print(f"  voice within {MAX_VOICE_MS} ms: {timely_load}; any delay: {any_load}", flush=True)
 
 
 def run_load(arguments: argparse.Namespace, binary: Path, stack: str, shop_count: int) -> Result:
@@ -145,6 +119,7 @@ def run_load(arguments: argparse.Namespace, binary: Path, stack: str, shop_count
     tail = SCENARIO_TAIL.format(
         warmup_s=arguments.warmup_s,
         duration_s=arguments.duration_s,
+        drain_s=DRAIN_S,
         connector_count=arguments.connectors if is_nestgate else 1,
         max_voice_ms=MAX_VOICE_MS,
         min_delivered_pct=MIN_DELIVERED_PCT,
@@ -161,7 +136,11 @@ def run_load(arguments: argparse.Namespace, binary: Path, stack: str, shop_count
         directory,
         arguments.cores,
         (arguments.warmup_s, arguments.warmup_s + arguments.duration_s),
+        END_TIMEOUT_S,
     )
+    if busy_core_count is None:
+        print(f"  {shop_count} shops: no result, see {directory / 'output.txt'}", flush=True)
+        return Result()
     (directory / "history.bin").unlink(missing_ok=True)
     report = read_report(directory)
     if not report["checks"]:
@@ -199,7 +178,7 @@ def compute_offered_gbit(scenario_text: str) -> float:
 
 
 def judge_run(report: Report, offered_gbit: float, is_nestgate: bool) -> tuple[Result, str]:
-    """Returns the result and its description, which says if the lab itself was too slow."""
+    """Returns the result and its description, which says if the lab was late or dropped packets."""
     voice, voice_delivery, payments = (
         find_check(report, {"metric": metric})
         for metric in ("voice_added_rtt_p99_ms", "voice_delivered_pct", "payments_failed")
@@ -213,7 +192,7 @@ def judge_run(report: Report, offered_gbit: float, is_nestgate: bool) -> tuple[R
     ] + [f"{check['metric']} failed" for check in (voice_delivery, payments) if not check["holds"]]
     is_delivered = delivered_pct >= MIN_DELIVERED_PCT and not faults
     if report["exit_status"] == VOID_STATUS:
-        faults.append(f"lab {report['harness']['lateness_p99_ms']:.1f} ms late")
+        faults.append(f"void with the lab {report['harness']['lateness_p99_ms']:.1f} ms late")
     cores = "+".join(f"{figures['cores'].get(role, 0):.2f}" for role in ("hub", "connector"))
     description = ", ".join(
         [
@@ -223,7 +202,7 @@ def judge_run(report: Report, offered_gbit: float, is_nestgate: bool) -> tuple[R
             f"{cores} cores",
         ]
     )
-    return Result(figures["payload_gbit"], is_delivered, voice["holds"]), description
+    return Result(offered_gbit, is_delivered, voice["holds"]), description
 
 
 if __name__ == "__main__":
