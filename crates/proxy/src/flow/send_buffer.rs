@@ -71,7 +71,8 @@ impl SendBuffer {
         if skip >= self.unsent_length || max_length == 0 {
             return None;
         }
-        let (mut index, mut skip) = (0, skip as u64);
+        // A faster path that owes a flow less than a packet can take seconds to reach it.
+        let (mut index, mut skip) = (0, if (skip as u64) < MIN_GAP { 0 } else { skip as u64 });
         while skip >= self.unsent[index].end - self.unsent[index].start {
             skip -= self.unsent[index].end - self.unsent[index].start;
             index += 1;
