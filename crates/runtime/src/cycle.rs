@@ -10,8 +10,11 @@ use nestgate_wire::Timestamp;
 use crate::clock::get_time;
 
 /// The time after which an iteration reads no further batch of packets of one priority. Voice waits
-/// this long for bulk, and bulk keeps half of the time, whatever claims to be urgent.
+/// this long for bulk.
 pub const RECEIVE_BUDGET: Duration = Duration::from_micros(1500);
+/// While urgent packets are left waiting, this many iterations in a row take no video or bulk. The
+/// next one does, because anybody can send packets that claim to be urgent.
+const MAX_URGENT_ONLY_ITERATIONS: u32 = 7;
 /// The time after which an iteration gives no more turns to the streams of one priority.
 pub const STREAM_BUDGET: Duration = Duration::from_micros(400);
 /// The least time between the iterations of a loaded worker. A call passes four such workers in a
@@ -50,6 +53,7 @@ pub struct WakeupModerator {
     average_length: Duration,
     average_work: Duration,
     fast_stream_until: Timestamp,
+    urgent_only_count: u32,
 }
 
 impl WakeupModerator {
@@ -60,6 +64,7 @@ impl WakeupModerator {
             average_length: 2 * MAX_LOADED_WAIT,
             average_work: Duration::ZERO,
             fast_stream_until: Timestamp::ZERO,
+            urgent_only_count: 0,
         }
     }
 
@@ -74,6 +79,14 @@ impl WakeupModerator {
     pub fn end_work(&mut self, now: Timestamp) {
         let work = (now - self.started_at).min(4 * self.get_loaded_length());
         update_average(&mut self.average_work, work);
+    }
+
+    /// Returns whether this iteration takes video and bulk, after its urgent input.
+    pub fn admit_elastic_input(&mut self, has_urgent_backlog: bool) -> bool {
+        let is_admitted =
+            !has_urgent_backlog || self.urgent_only_count == MAX_URGENT_ONLY_ITERATIONS;
+        self.urgent_only_count = if is_admitted { 0 } else { self.urgent_only_count + 1 };
+        is_admitted
     }
 
     /// Records that one stream has filled a whole turn. A long cycle would limit it to one socket
@@ -149,6 +162,15 @@ mod tests {
             assert!(expected_batch.contains(&batch_time.as_micros()), "{batch_time:?}");
             cycle.record_fast_stream();
             assert_eq!(cycle.get_length(), CYCLE_LENGTH.time.start);
+        }
+    }
+
+    #[test]
+    fn urgent_backlog_leaves_elastic_input_one_iteration_in_eight() {
+        let mut cycle = WakeupModerator::new(Timestamp::ZERO);
+        for (has_urgent_backlog, expected_count) in [(true, 10), (false, 80)] {
+            let admitted = (0..80).filter(|_| cycle.admit_elastic_input(has_urgent_backlog));
+            assert_eq!(admitted.count(), expected_count);
         }
     }
 }

@@ -125,6 +125,10 @@ impl TunnelSockets {
         queues.any(|queue| queue.is_readable || queue.has_errors)
     }
 
+    pub(crate) fn is_readable(&self, priority: Priority) -> bool {
+        self.endpoints.iter().any(|endpoint| endpoint.queues[priority as usize].is_readable)
+    }
+
     /// Records that every socket without an event was empty at `now`.
     pub(crate) fn record_poll(&mut self, now: Timestamp) {
         let queues = self.endpoints.iter_mut().flat_map(|endpoint| &mut endpoint.queues);

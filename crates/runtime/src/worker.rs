@@ -249,6 +249,9 @@ impl EventLoop {
                     gateway.advance_urgent(get_time());
                     self.tunnels.transmit_early(gateway, self.poll.registry());
                     residence::record_departures();
+                    if !self.cycle.admit_elastic_input(self.tunnels.is_readable(priority)) {
+                        break;
+                    }
                 }
             }
             if get_time() >= next_tick {

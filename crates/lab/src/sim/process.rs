@@ -159,7 +159,9 @@ impl Process {
             });
             std::iter::repeat_n(index, inputs.count())
         });
-        for index in urgent.chain(elastic) {
+        let has_urgent_backlog = urgent.len() < self.queues[Priority::Urgent as usize].inputs.len();
+        let elastic = self.cycle.admit_elastic_input(has_urgent_backlog).then_some(elastic);
+        for index in urgent.chain(elastic.into_iter().flatten()) {
             let Some((time, input)) = self.queues[index].inputs.pop_front() else { break };
             match input {
                 ProcessInput::Packet { socket, mut packet } => {
