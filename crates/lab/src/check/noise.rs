@@ -5,13 +5,16 @@ use std::ops::Range;
 
 use nestgate_wire::{Role, Timestamp};
 
-use super::{RunHistory, to_timestamp};
-use crate::history::GatewayIndex;
+use super::{RunHistory, ShopHistory, Window, to_timestamp};
+use crate::history::{GatewayIndex, Histogram, HubTraffic};
+use crate::link::convert_millis;
 use crate::noise::{Channel, Hold, NoiseRecord, NoiseTrace, find_holds, normalize_holds};
 use crate::scenario::FaultAction;
 
 /// The exported trace has at most this many machines of each role. Its size grows with their square.
 const MAX_EXPORTED_MACHINE_COUNT: usize = 8;
+/// A simulated control stream has this many probes in each bin of hub traffic: about a call's rate.
+const PROBES_PER_BIN: u32 = 12;
 
 /// What the machines of a run have measured.
 #[derive(Default)]
@@ -119,6 +122,46 @@ impl RunHistory {
             find_holds(holds, &range).iter().map(|hold| (hold.end - hold.start).as_secs_f64()).sum()
         });
         100.0 * totals.fold(0.0, f64::max) / (range.end - range.start).as_secs_f64()
+    }
+}
+
+impl ShopHistory<'_> {
+    /// Returns the control stream of a simulation: what the replayed delays add to a round trip
+    /// from the shop's machine to its hub's and its connector's. Empty without noise.
+    pub(super) fn compute_control_delays(&self) -> Histogram {
+        let (plan, mut delays) = (&self.run.plan, Histogram::default());
+        let bin_s = HubTraffic::BIN_NANOS as f64 / 1e9;
+        let window = Window::new(self.run.get_default_interval());
+        let base_rtts_ms =
+            self.uplinks.iter().map(|(uplink, _)| uplink.base_rtt_ms.get_value(Timestamp::ZERO));
+        let [access_delay, leg_delay] =
+            [base_rtts_ms.reduce(f64::min).unwrap_or(0.0), plan.scenario.hubs.app_rtt_ms]
+                .map(|rtt_ms| convert_millis(rtt_ms / 2.0));
+        for bin in window.list_bins(bin_s).filter(|_| plan.scenario.noise.is_some()) {
+            let Some((hub, connector)) =
+                self.find_busiest_hub(&bin).zip(self.find_connector(bin.end))
+            else {
+                continue;
+            };
+            let [shop, hub, connector] =
+                [(Role::Shop, self.index), (Role::Hub, hub), (Role::Connector, connector)]
+                    .map(|(role, index)| GatewayIndex { role, index });
+            let hops = [
+                ([shop, hub], access_delay),
+                ([hub, connector], leg_delay),
+                ([connector, hub], leg_delay),
+                ([hub, shop], access_delay),
+            ];
+            for index in 0..PROBES_PER_BIN {
+                let start =
+                    to_timestamp(bin.start + bin_s * f64::from(index) / f64::from(PROBES_PER_BIN));
+                let end = hops.iter().fold(start, |time, &(ends, delay)| {
+                    plan.noise.get_arrival_time(ends, time).max(time + delay)
+                });
+                delays.record(end - (start + 2 * (access_delay + leg_delay)));
+            }
+        }
+        delays
     }
 }
 

@@ -112,6 +112,8 @@ fn simulator_applies_each_hold_to_its_direction_and_the_report_shows_it() {
         let plan = Arc::new(create_noisy_plan(&format!("{channel},1900,100"), 1.0));
         let options = SimOptions::new(Stack::find("coupled").unwrap());
         let report = evaluate_simulation(plan, &options, None, None, &|_| ()).unwrap();
+        let control_ms = report.figures.voice_delay.control.as_ref().unwrap().pooled_p99_ms;
+        assert_eq!(control_ms > 50.0, column.ends_with("delay_ms"), "{channel}: {report}");
         for (check, is_stalled) in report.checks.iter().zip(stalled_directions) {
             assert_eq!(check.value.unwrap() > 70.0, is_stalled, "{channel}: {report}");
             let timeline = check.worst_flow.as_ref().unwrap();

@@ -1,4 +1,4 @@
-//! The control stream: probes that go from a shop's machine to its hub's, a connector's and back,
+//! The control stream: probes that go from a shop's machine to its hub's, its connector's and back,
 //! without entering a gateway.
 //!
 //! A probe takes each link's base delay, in the same threads and datagrams between machines as the
@@ -23,9 +23,11 @@ use crate::topology::{
 
 /// Both ports of a probe. No socket sends from it.
 const PROBE_PORT: u16 = 0;
-/// All shops together send one probe in this time, and one shop at most one in `MIN_SHOP_INTERVAL`.
+/// All shops together send one probe in this time, within the limits for one shop. The upper limit
+/// gives a shop 600 samples in two minutes, which its 99th percentile needs.
 const FLEET_INTERVAL: Duration = Duration::from_micros(200);
 const MIN_SHOP_INTERVAL: Duration = Duration::from_millis(50);
+const MAX_SHOP_INTERVAL: Duration = Duration::from_millis(200);
 /// A shop's hub is the one that got its last packet of this many bytes, which no keepalive has.
 const MIN_DATA_PACKET_LENGTH: usize = 220;
 
@@ -34,6 +36,8 @@ pub(super) struct ControlStream {
     plan: Arc<Plan>,
     shops: Vec<usize>,
     hubs: FxHashMap<usize, usize>,
+    /// Indexed by shop.
+    connectors: Arc<[usize]>,
     interval: Duration,
     probe_count: usize,
 }
@@ -57,10 +61,11 @@ pub(super) struct Hop {
 }
 
 impl ControlStream {
-    pub(super) fn new(plan: Arc<Plan>, shops: Vec<usize>) -> Self {
-        let shop_interval = (FLEET_INTERVAL * plan.shops.len() as u32).max(MIN_SHOP_INTERVAL);
+    pub(super) fn new(plan: Arc<Plan>, shops: Vec<usize>, connectors: Arc<[usize]>) -> Self {
+        let shop_interval =
+            (FLEET_INTERVAL * plan.shops.len() as u32).clamp(MIN_SHOP_INTERVAL, MAX_SHOP_INTERVAL);
         let interval = shop_interval / shops.len().max(1) as u32;
-        Self { plan, shops, hubs: FxHashMap::default(), interval, probe_count: 0 }
+        Self { plan, shops, hubs: FxHashMap::default(), connectors, interval, probe_count: 0 }
     }
 
     /// Takes a packet of `length` IP bytes from `shop` to `hub`.
@@ -81,7 +86,7 @@ impl ControlStream {
         Some(Probe {
             shop,
             hub: *self.hubs.get(&shop)?,
-            connector: (shop + self.probe_count / self.shops.len()) % self.plan.connector_count,
+            connector: self.connectors[shop],
             started_at: now,
             hop_count: 0,
             added_delay: Duration::ZERO,

@@ -170,7 +170,11 @@ impl Links {
         });
         Self {
             legs: FxHashMap::default(),
-            control_stream: ControlStream::new(plan.clone(), sending_shops),
+            control_stream: ControlStream::new(
+                plan.clone(),
+                sending_shops,
+                placement.preferred_connectors.clone(),
+            ),
             uplinks: Direction::ALL.map(create_uplinks),
             clock: shared.clock,
             outages: Outages::default(),

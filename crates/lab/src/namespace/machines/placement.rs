@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use nestgate_control::deployment::Deployment;
 use nestgate_node::compute_rank;
-use nestgate_wire::Role;
+use nestgate_wire::{GatewayId, Role};
 
 use crate::history::GatewayIndex;
 use crate::namespace::Options;
@@ -26,6 +26,8 @@ pub(crate) struct Placement {
     shop_machines: Arc<[usize]>,
     /// Whether each shop runs in a thread of the lab, and not as a process.
     is_hosted: Arc<[bool]>,
+    /// The connector that each shop uses while all work.
+    pub(crate) preferred_connectors: Arc<[usize]>,
 }
 
 impl Placement {
@@ -37,6 +39,8 @@ impl Placement {
         let datacenter_machine_count = (machines.and_then(|machines| machines.datacenter_count))
             .unwrap_or(part_count.min(machine_count / 2));
         let shop_machine_count = machine_count - datacenter_machine_count;
+        let connectors =
+            Vec::from_iter(deployment.policy.connectors.iter().map(|entry| entry.key.derive_id()));
         Self {
             machine,
             machine_count,
@@ -45,6 +49,7 @@ impl Placement {
             datacenter_machine_count,
             shop_machines: assign_shops(plan, deployment, shop_machine_count).into(),
             is_hosted: select_hosted_shops(plan, options.shop_process_count).into(),
+            preferred_connectors: list_preferred(deployment, &connectors).into(),
         }
     }
 
@@ -116,15 +121,23 @@ fn select_hosted_shops(plan: &Plan, process_count: Option<usize>) -> Vec<bool> {
     is_hosted
 }
 
+/// Lists the index of each shop's first choice among `gateways`.
+fn list_preferred(deployment: &Deployment, gateways: &[GatewayId]) -> Vec<usize> {
+    let shops = deployment.roster.iter().map(|record| record.key.derive_id());
+    let find_preferred =
+        |shop| (0..gateways.len()).min_by_key(|&index| compute_rank(shop, gateways[index]));
+    shops.map(|shop| find_preferred(shop).unwrap_or(0)).collect()
+}
+
 /// Gives every machine about the same number of flows. Shops that prefer the same hub share
 /// machines, so that a hub's packets go to few machines and fill large datagrams.
 fn assign_shops(plan: &Plan, deployment: &Deployment, machine_count: usize) -> Vec<usize> {
     let hubs: Vec<_> = deployment.policy.hubs.iter().map(|hub| hub.key.derive_id()).collect();
     let mut order: Vec<_> = (0..plan.shops.len()).collect();
+    let preferred_hubs = list_preferred(deployment, &hubs);
+    // The pseudo-random identifier interleaves the groups.
     order.sort_by_cached_key(|&index| {
-        let shop = deployment.roster[index].key.derive_id();
-        // The pseudo-random identifier interleaves the groups.
-        (hubs.iter().min_by_key(|&&hub| compute_rank(shop, hub)).map(|hub| hub.0), shop.0)
+        (preferred_hubs[index], deployment.roster[index].key.derive_id().0)
     });
     let total_weight = plan.flows.len() + plan.shops.len();
     let slice_count = (MIN_MACHINES_PER_HUB * hubs.len()).next_multiple_of(machine_count);
