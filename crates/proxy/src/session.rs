@@ -182,13 +182,15 @@ impl Session {
             // The peer's clock credit belongs to the path of the latest report.
             self.peer.reported_at = None;
         }
-        if std::mem::replace(&mut self.routes, routes) == routes {
-            return;
-        }
-        self.maintenance_at = Timestamp::ZERO;
+        let has_changed = std::mem::replace(&mut self.routes, routes) != routes;
         for index in SubflowIndex::iter_all() {
             let path = index.get_path();
             let has_failed = !self.paths[path].controller.signal.is_up();
+            // A path can fail after the routes have left it, with chunks still in flight.
+            if !(has_changed || (has_failed && self.subflows.has_chunks_in_flight(index))) {
+                continue;
+            }
+            self.maintenance_at = Timestamp::ZERO;
             self.subflows.reinject_chunks(index, &mut self.flows, |class| match class {
                 Some(class) => {
                     routes.denied[class as usize][path]

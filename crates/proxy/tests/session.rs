@@ -179,6 +179,23 @@ fn chunks_of_a_stalled_subflow_move_to_another_path() {
 }
 
 #[test]
+fn chunks_leave_a_path_that_fails_after_the_routes_have_left_it() {
+    let mut pair = Pair::new();
+    let is_dropped = |_, packet: &InnerPacket<'_>| packet.path == 0;
+    pair.start_transfer(SHOP, Class::Bulk, 1000);
+    pair.run_for(5, is_dropped);
+    let usable = std::array::from_fn(|path| path == 1);
+    let routes =
+        Routes { control: Some(1), pinned: [Some(1); 4], usable: [usable; 4], ..Routes::default() };
+    pair.sessions.iter_mut().for_each(|session| session.set_routes(routes));
+    let shop = &mut pair.sessions[SHOP];
+    shop.handle_signal(pair.now, 0, PathSignal { state: PathState::Silent, ..*shop.get_signal(0) });
+    shop.set_routes(routes);
+    pair.run_for(2 * DELAYS[1].as_millis() as u32, is_dropped);
+    assert_eq!(pair.read_lengths[CONNECTOR], 1000);
+}
+
+#[test]
 fn payment_arrives_although_every_full_packet_is_dropped() {
     for (sender, receiver) in [(CONNECTOR, SHOP), (SHOP, CONNECTOR)] {
         let mut pair = Pair::new();

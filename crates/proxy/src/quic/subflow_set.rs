@@ -175,6 +175,10 @@ impl SubflowSet {
         self.slots.iter().flat_map(|slot| &slot.current).any(|it| !it.sent_chunks.is_empty())
     }
 
+    pub(crate) fn has_chunks_in_flight(&self, index: SubflowIndex) -> bool {
+        self.slots[index.0].current.as_ref().is_some_and(|subflow| !subflow.sent_chunks.is_empty())
+    }
+
     pub(crate) fn has_subflows(&self, path: usize) -> bool {
         let slots = &self.slots[path * SUBFLOW_CLASSES.len()..][..SUBFLOW_CLASSES.len()];
         slots.iter().any(|slot| slot.current.is_some() || slot.candidate.is_some())
