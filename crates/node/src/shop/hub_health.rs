@@ -5,8 +5,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use nestgate_proxy::HubProbe;
+use nestgate_tunnel::Path;
 use nestgate_wire::frame::RelayHeader;
-use nestgate_wire::{Class, GatewayId, Timestamp};
+use nestgate_wire::{Class, GatewayId, MAX_PATHS, Timestamp};
 use rand::RngExt;
 
 use super::Shop;
@@ -224,7 +225,14 @@ impl Shop {
         reference: GatewayId,
     ) -> Option<RunningTest> {
         let session = &self.sessions.peers[self.sessions.find_index(connector)?].session;
-        let path = session.get_routes().control?;
+        let control = session.get_routes().control?;
+        let reaches_both = |&path: &usize| {
+            [tested, reference].into_iter().all(|hub| {
+                let link = self.hubs.find_link(hub);
+                link.and_then(|link| link.dialer.get_path(path)).is_some_and(Path::is_up)
+            })
+        };
+        let path = std::iter::once(control).chain(0..MAX_PATHS).find(reaches_both)?;
         let signal = session.get_signal(path);
         let queue_delay = signal.queue_delay.max(signal.return_queue_delay) - signal.jitter;
         (queue_delay < MAX_QUEUE_DELAY).then(|| {

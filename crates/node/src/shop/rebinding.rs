@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use nestgate_tunnel::Path;
 use nestgate_wire::{MAX_PATHS, Timestamp};
 
 use super::Shop;
@@ -40,6 +41,7 @@ impl Shop {
     /// connector.
     pub(super) fn update_source_ports(&mut self, now: Timestamp) {
         for uplink in 0..self.identity.metered_sockets.len() {
+            self.ping_stale_standbys(uplink);
             let is_answering = |link: &&HubLink| {
                 // A standby is pinged only after the active hub has become suspect, so it fails later.
                 let is_active = self.get_active_hub() == Some(link.dialer.hub);
@@ -62,6 +64,18 @@ impl Shop {
                     link.dialer.handle_new_port(now, uplink);
                     link.needs_query |= link.dialer.is_urgent;
                 }
+            }
+        }
+    }
+
+    /// After the active hub has failed on `uplink`, pings each hub that has not answered there since.
+    fn ping_stale_standbys(&mut self, uplink: usize) {
+        let active = self.get_active_hub().and_then(|hub| self.hubs.find_link(hub));
+        let failed = active.and_then(|link| link.dialer.get_path(uplink)).filter(|it| !it.is_up());
+        let Some(answered_at) = failed.and_then(Path::get_progress_time) else { return };
+        for path in self.hubs.links.iter_mut().filter_map(|link| link.dialer.get_path_mut(uplink)) {
+            if !path.is_suspect() && path.get_progress_time() <= Some(answered_at) {
+                path.send_ping();
             }
         }
     }
