@@ -1,6 +1,7 @@
 //! A shop's tunnel to one hub, and the state by which it ranks that hub (`journal/hub-choice.md`).
 
 use std::cmp::Reverse;
+use std::time::Duration;
 
 use nestgate_policy::HubEntry;
 use nestgate_wire::{GatewayId, Impairment, Role, Timestamp};
@@ -14,6 +15,8 @@ use crate::select_worker;
 /// A hub is impaired if it reports this many times the stalls of another, until half of that remains.
 /// Hubs that pause at random and at equal rates rarely differ so much.
 const STALL_RATIO: u8 = 4;
+/// The reports of two hubs on a connector that starts or stops agree within this time.
+const REPORT_SKEW: Duration = Duration::from_millis(900);
 
 /// What a shop knows about a hub, best first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -59,6 +62,8 @@ pub(super) struct HubLink {
     /// Since when the hub reports enough stalls for a comparison, and the result of that.
     stalling_since: Option<Timestamp>,
     stalls_more: bool,
+    /// Since when another hub reaches a connector that this one does not.
+    lacks_connector_since: Option<Timestamp>,
 }
 
 /// What the latest test of a hub has found.
@@ -87,6 +92,7 @@ impl HubLink {
             state: HubState::Connecting,
             stalling_since: None,
             stalls_more: false,
+            lacks_connector_since: None,
             needed_at: now,
         }
     }
@@ -124,6 +130,13 @@ impl HubLink {
             self.state.max(HubState::Full),
             self.is_lossy_reference,
         )
+    }
+
+    /// Whether the hub cannot replace another, so that the shop needs a further one.
+    pub(super) fn is_deficient(&self) -> bool {
+        self.get_impairment().is_some()
+            || self.is_lossy_reference
+            || self.lacks_connector_since.is_some_and(|at| self.answered_at >= at + REPORT_SKEW)
     }
 
     pub(super) fn count_reached(&self, connectors: &[GatewayId]) -> usize {
@@ -171,8 +184,18 @@ impl HubLink {
 pub(super) fn update_states(now: Timestamp, links: &mut [HubLink]) {
     for index in 0..links.len() {
         compare_stalls(now, links, index);
+        compare_reach(now, links, index);
         links[index].update_state(now);
     }
+}
+
+fn compare_reach(now: Timestamp, links: &mut [HubLink], index: usize) {
+    let answers = links.iter().filter(|link| link.is_healthy()).flat_map(|link| &link.answer);
+    let mut reports = answers.flat_map(|answer| &answer.connectors);
+    let is_lacking = links[index].is_healthy()
+        && reports.any(|report| report.state.is_reachable() && !links[index].can_reach(report.id));
+    let since = &mut links[index].lacks_connector_since;
+    *since = is_lacking.then(|| since.unwrap_or(now));
 }
 
 /// Decides whether the hub at `index` pauses so much more than another that calls gain by a move. The

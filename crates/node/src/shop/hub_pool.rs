@@ -185,7 +185,7 @@ impl HubPool {
     }
 
     /// Dials hubs in order until two are healthy, and drops the tunnels after those. Only the first
-    /// impaired hub is replaced, so that a fault of all hubs causes no storm of handshakes.
+    /// deficient hub is replaced, so that a fault of all hubs causes no storm of handshakes.
     pub(super) fn update_links(
         &mut self,
         now: Timestamp,
@@ -200,7 +200,7 @@ impl HubPool {
         let grace = if is_urgent && active.is_some() { URGENT_DIAL_GRACE } else { DIAL_GRACE };
         let mut usable_count = 0;
         let mut required_count = HEALTHY_HUB_COUNT;
-        let mut has_impaired = false;
+        let mut has_deficient = false;
         for (id, hub) in &self.entries {
             if usable_count == required_count {
                 break;
@@ -214,8 +214,7 @@ impl HubPool {
             link.needed_at = now;
             let grace =
                 if link.answer.is_some() { grace.min(REPLACEMENT_DIAL_GRACE) } else { grace };
-            let is_replaced = (link.get_impairment().is_some() || link.is_lossy_reference)
-                && !std::mem::replace(&mut has_impaired, true);
+            let is_replaced = link.is_deficient() && !std::mem::replace(&mut has_deficient, true);
             if !is_replaced && (link.is_healthy() || now - link.get_change_time() < grace) {
                 usable_count += 1;
             } else if is_urgent && link.answer.is_none() {
