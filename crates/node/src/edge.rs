@@ -41,6 +41,7 @@ pub(crate) use self::peer::Peer;
 pub(crate) use self::refusal_log::{RefusalCause, RefusalLog};
 pub(crate) use self::routed::RoutedPacket;
 use self::routed::RoutedState;
+pub(crate) use self::tracker::FragmentTable;
 use crate::authorization::{FlowKey, make_path_rules};
 use crate::message::ShopProfile;
 use crate::work_queue::WorkQueue;

@@ -6,6 +6,7 @@
 mod api;
 mod authorization;
 mod bare_probe;
+pub mod breakout;
 mod budget_exemption;
 mod connector;
 mod dialer;

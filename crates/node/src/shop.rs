@@ -9,6 +9,7 @@ mod hub_poll;
 mod hub_pool;
 mod hub_probe;
 mod keepalive;
+mod observation;
 mod rebalance;
 mod rebinding;
 mod reporter;

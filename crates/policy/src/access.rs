@@ -220,7 +220,12 @@ impl Policy {
         }
     }
 
-    fn is_in_segments(&self, names: &[String], shop: ShopLan<'_>, address: IpAddr) -> bool {
+    pub(crate) fn is_in_segments(
+        &self,
+        names: &[String],
+        shop: ShopLan<'_>,
+        address: IpAddr,
+    ) -> bool {
         self.iter_segments(shop, address).any(|segment| contains_name(names, segment))
     }
 }

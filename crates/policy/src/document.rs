@@ -42,6 +42,9 @@ pub struct PolicyDocument {
     /// Allow and deny rules. The first match decides.
     #[serde(default, rename = "access", skip_serializing_if = "Vec::is_empty")]
     pub access_rules: Vec<AccessRule>,
+    /// What may reach the internet directly from a shop. The first match decides.
+    #[serde(default, rename = "breakout", skip_serializing_if = "Vec::is_empty")]
+    pub breakout_rules: Vec<crate::BreakoutRule>,
     /// Classification rules. The first match decides.
     #[serde(default, rename = "rule", skip_serializing_if = "Vec::is_empty")]
     pub rules: Vec<Rule>,
@@ -70,6 +73,7 @@ impl Default for PolicyDocument {
             services: Vec::new(),
             segments: Vec::new(),
             access_rules: Vec::new(),
+            breakout_rules: Vec::new(),
             rules: Vec::new(),
             link_rules: Vec::new(),
             uplinks: Vec::new(),

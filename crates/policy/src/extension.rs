@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use toml::de::{DeTable, DeValue};
 
 /// Arrays of tables at the top level, whose elements have no tables of their own.
-const EXTENSION_TABLES: [&str; 1] = ["uplink"];
+const EXTENSION_TABLES: [&str; 2] = ["uplink", "breakout"];
 
 /// The parts that were cut from a text, in order, each with its byte offset in the whole text.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

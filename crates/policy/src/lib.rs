@@ -6,6 +6,7 @@
 
 mod access;
 mod address;
+mod breakout;
 mod classify;
 mod document;
 mod extension;
@@ -22,6 +23,7 @@ mod validate;
 
 pub use access::{AccessRule, Action, Remote, Segment, ShopLan};
 pub use address::{HubAddress, is_local_ip};
+pub use breakout::BreakoutRule;
 pub use classify::{Decision, Denial, FlowDescriptor, Policy};
 pub use document::{
     ConnectorEntry, DEFAULT_METRICS_PORT, FIRST_USER_PORT, HubEntry, LinkRule, Opener,

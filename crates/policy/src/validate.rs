@@ -3,8 +3,9 @@
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::{
-    AccessRule, DocumentError, HubEntry, LinkRule, MAX_PREFIXES_PER_SHOP, POLICY_SCHEMA,
-    PolicyDocument, Protocol, Rule, Segment, Service, normalize_name, validate_name,
+    AccessRule, BreakoutRule, DocumentError, HubEntry, LinkRule, MAX_PREFIXES_PER_SHOP,
+    POLICY_SCHEMA, PolicyDocument, PortRange, Protocol, Rule, Segment, Service, is_same_name,
+    normalize_name, validate_name,
 };
 
 /// The most workers of one hub or connector.
@@ -58,6 +59,9 @@ pub(crate) fn validate_document(document: &PolicyDocument) -> Result<(), Documen
     }
     for (index, rule) in document.access_rules.iter().enumerate() {
         validate_access_rule(rule, &names, &format!("access.{index}"))?;
+    }
+    for (index, rule) in document.breakout_rules.iter().enumerate() {
+        validate_breakout_rule(rule, &document.segments, &format!("breakout.{index}"))?;
     }
     for (index, rule) in document.rules.iter().enumerate() {
         validate_rule(rule, &format!("rule.{index}"))?;
@@ -167,14 +171,34 @@ fn validate_access_rule(
             return Err(DocumentError::new(format!("{path}.{key}"), message));
         }
     }
-    if let Some(protocol) = rule.protocol.filter(|it| ![Protocol::TCP, Protocol::UDP].contains(it))
-    {
-        require!(
-            rule.ports.is_empty(),
-            path,
-            "ports",
-            "only tcp and udp have ports, not {protocol}"
-        );
+    validate_ports(rule.protocol, &rule.ports, path)
+}
+
+fn validate_breakout_rule(
+    rule: &BreakoutRule,
+    segments: &[Segment],
+    path: &str,
+) -> Result<(), DocumentError> {
+    validate_names(&rule.name, path, "name")?;
+    validate_names(&rule.groups, path, "groups")?;
+    require!(!rule.from.is_empty(), path, "from", "expected at least one segment");
+    for name in &rule.from {
+        let is_known = segments.iter().any(|segment| is_same_name(&segment.name, name));
+        require!(is_known, path, "from", "no [[segment]] is named {name:?}");
+    }
+    for (index, kind) in rule.links.iter().enumerate() {
+        require!(!rule.links[..index].contains(kind), path, "links", "{kind} is listed twice");
+    }
+    validate_ports(rule.protocol, &rule.ports, path)
+}
+
+fn validate_ports(
+    protocol: Option<Protocol>,
+    ports: &[PortRange],
+    path: &str,
+) -> Result<(), DocumentError> {
+    if let Some(protocol) = protocol.filter(|it| ![Protocol::TCP, Protocol::UDP].contains(it)) {
+        require!(ports.is_empty(), path, "ports", "only tcp and udp have ports, not {protocol}");
     }
     Ok(())
 }

@@ -29,6 +29,6 @@ pub use packet::InnerPacket;
 pub use quic::segment::SegmentJoiner;
 pub use quic::subflow::is_handshake_start;
 pub use quic::tls::Credentials;
-pub use routed::ROUTED_MTU;
+pub use routed::{ROUTED_MTU, RoutedQueue};
 pub use session::{Session, SessionState};
 pub use side::Side;

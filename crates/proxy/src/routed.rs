@@ -31,7 +31,7 @@ const IPV6_FRAGMENT_HEADER: u8 = 44;
 
 /// The routed packets of one class.
 #[derive(Default)]
-pub(crate) struct RoutedQueue {
+pub struct RoutedQueue {
     flows: FxHashMap<u64, FlowQueue>,
     /// Flows that have just become active go first, so that sparse flows see no queue.
     new_flows: VecDeque<u64>,
@@ -60,12 +60,13 @@ struct Fragment {
 }
 
 impl RoutedQueue {
-    pub(crate) fn is_empty(&self) -> bool {
+    /// Whether no packet waits.
+    pub fn is_empty(&self) -> bool {
         self.byte_count == 0
     }
 
     /// Queues a valid IP packet of the flow with `flow_hash`.
-    pub(crate) fn push(&mut self, now: Timestamp, flow_hash: u64, packet: &[u8]) {
+    pub fn push(&mut self, now: Timestamp, flow_hash: u64, packet: &[u8]) {
         let bucket = flow_hash % BUCKET_COUNT;
         let flow = self.flows.entry(bucket).or_default();
         flow.packets.push_back((now, packet.to_vec()));
@@ -98,7 +99,7 @@ impl RoutedQueue {
     }
 
     /// The next packet. `rtt` is the path's, which bounds how fast endpoints can react.
-    pub(crate) fn pop(&mut self, now: Timestamp, rtt: Duration) -> Option<Vec<u8>> {
+    pub fn pop(&mut self, now: Timestamp, rtt: Duration) -> Option<Vec<u8>> {
         loop {
             let is_new = !self.new_flows.is_empty();
             let list = if is_new { &mut self.new_flows } else { &mut self.old_flows };

@@ -54,6 +54,9 @@ pub struct Snapshot {
     pub workers: Vec<Status>,
     /// A shop's uplinks, in path order.
     pub uplinks: Vec<nestgate_node::UplinkUsage>,
+    /// A shop's internet breakout; empty if the policy has none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub breakout: Vec<nestgate_node::breakout::BreakoutStatus>,
     /// The faults that the operator must repair.
     #[serde(default)]
     pub problems: Vec<Problem>,
@@ -210,6 +213,7 @@ fn serve_connections<Stream>(
 pub(crate) struct SnapshotSource {
     pub(crate) workers: Vec<WorkerHandle>,
     pub(crate) usage: Usage,
+    pub(crate) breakout: crate::breakout::BreakoutService,
     pub(crate) health: Health,
     pub(crate) log: EventLog,
 }
@@ -244,6 +248,7 @@ impl SnapshotSource {
         Ok(Snapshot {
             software_version: env!("CARGO_PKG_VERSION").to_owned(),
             workers: self.collect_statuses()?,
+            breakout: self.breakout.list_statuses(),
             problems: self.health.list_problems(),
             dropped_log_line_count: DROPPED_LINE_COUNT.load(Ordering::Relaxed)
                 + self.log.get_dropped_line_count(),

@@ -7,7 +7,7 @@ mod handover;
 mod listener;
 mod neighbor;
 mod packet_log;
-mod raw;
+pub(crate) mod raw;
 mod socket_lookup;
 mod source_port;
 mod stream;

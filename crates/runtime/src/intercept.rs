@@ -4,6 +4,7 @@
 //! earlier process left, and the table rejects tunnel traffic whenever no gateway takes it.
 
 mod access;
+mod breakout;
 mod guard;
 mod interfaces;
 mod prefixes;
@@ -32,6 +33,7 @@ pub use self::guard::{install_guard, remove_leftover_rules};
 use self::prefixes::RulePlan;
 use self::routing::{
     DEFAULT_METRIC, LOOPBACK_INDEX, PROXY_TABLE, PUBLISHED_TABLE, Route, RoutingTables, TUN_TABLE,
+    TUNNEL_TABLES,
 };
 use self::ruleset::{build_table, build_update};
 use self::stored_profile::StoredProfile;
@@ -56,6 +58,12 @@ const SYN_MARK: u32 = 0x6e67_0003;
 const TRANSIT_MARK: u32 = 0x6e67_0004;
 /// Marks the packets between a shop's LANs that its access rules will decide on.
 const ACCESS_MARK: u32 = 0x6e67_0005;
+/// Marks the replies to breakout traffic, after their address is translated back.
+const BREAKOUT_REPLY_MARK: u32 = 0x6e67_0006;
+/// This plus the index of an uplink marks the breakout traffic that leaves on it.
+pub(crate) const BREAKOUT_MARK: u32 = 0x6e67_0008;
+/// The TUN device of breakout traffic.
+pub(crate) const BREAKOUT_DEVICE: &str = "nestgate-out";
 /// A TUN device's name is this prefix followed by its worker's index.
 pub(crate) const TUN_NAME_PREFIX: &str = "nestgate";
 /// The MTU of the TUN devices. The kernel fragments or refuses larger packets.
@@ -143,7 +151,7 @@ impl Interception {
     /// installed. Installing the same table again could reorder datagrams.
     pub(crate) fn inherit_rules(&mut self, successor: &Successor) -> anyhow::Result<()> {
         let plan = self.inputs.build_plan(&RoutingTables::open()?.list_routes()?);
-        let access = LocalAccess::new(&self.inputs, &plan.lan_names);
+        let access = LocalAccess::new(&self.inputs, &plan);
         let transaction = build_table(&self.inputs, &plan) + &access.transaction;
         run_tool("nft", &["--check", "-f", "-"], &transaction)?;
         self.installed_table.clone_from(&successor.installed_table);
@@ -179,7 +187,7 @@ impl Interception {
         let mut devices = Vec::new();
         for worker in &self.inputs.workers {
             let device = worker.tun_name.as_deref().and_then(|name| if_nametoindex(name).ok());
-            device.map_or(Ok(()), |index| routing.enable_tun_device(index))?;
+            device.map_or(Ok(()), |index| routing.enable_tun_device(index, TUN_MTU.into()))?;
             devices.push(device);
         }
         let mut expected = self.inputs.build_routes(&plan.prefixes, &devices);
@@ -190,7 +198,7 @@ impl Interception {
             expected.retain(|route| route.table != PUBLISHED_TABLE);
             expected.extend(inherited);
         }
-        routing.set_routes(&routes, &expected)?;
+        routing.set_routes(TUNNEL_TABLES, &routes, &expected)?;
         for is_ipv6 in [false, true].into_iter().filter(|it| self.inputs.has_family(*it)) {
             routing.add_rules(is_ipv6)?;
         }
@@ -206,9 +214,10 @@ impl Interception {
         }
         // An earlier process's access rules can be newer than the policy on the disk.
         if self.inputs.role == Role::Shop && (version.is_some() || is_table_absent(ACCESS_TABLE)?) {
-            let access = LocalAccess::new(&self.inputs, &plan.lan_names);
+            let access = LocalAccess::new(&self.inputs, plan);
             if version.is_some() || access != LocalAccess::allow_all() {
-                self.update_access_rules(&routing, access)?;
+                let device_routes = breakout::enable_device(&routing, plan)?;
+                self.update_access_rules(&routing, access, device_routes)?;
             }
         }
         Ok(version.unwrap_or_default())
@@ -218,11 +227,12 @@ impl Interception {
         &mut self,
         routing: &RoutingTables,
         access: LocalAccess,
+        device_routes: BTreeSet<Route>,
     ) -> anyhow::Result<()> {
         // A barrier without its marking rule would refuse allowed packets.
         let has_rules = access != LocalAccess::allow_all();
         if !has_rules {
-            routing.set_barriers(&access.barriers)?;
+            access.set_routing(routing, BTreeSet::new())?;
         }
         let is_installed = self.installed_access.take().is_some_and(|it| it == access);
         if !is_installed && (has_rules || !is_table_absent(ACCESS_TABLE)?) {
@@ -231,8 +241,9 @@ impl Interception {
         }
         let access = self.installed_access.insert(access);
         let mut filter = ReversePathFilter::default();
-        access.barriers.iter().for_each(|barrier| filter.validate_by_mark(&barrier.interface_name));
-        routing.set_barriers(&access.barriers)
+        let lans = access.routing_rules.iter().flat_map(|rule| &rule.interface_name);
+        lans.for_each(|lan| filter.validate_by_mark(lan));
+        access.set_routing(routing, device_routes)
     }
 
     /// The interfaces that lead to a shop's uplinks, also if no `[[uplink]]` names them.

@@ -2,6 +2,7 @@
 
 pub mod admin;
 mod allocator;
+mod breakout;
 mod clock;
 mod cycle;
 pub mod diagnostics;

@@ -26,6 +26,9 @@ pub(crate) use self::rights::{MAX_DESCRIPTORS_PER_MESSAGE, receive_descriptors};
 pub(crate) use self::ring::ReceiveRing;
 pub(crate) use self::steering::bind_urgent_socket;
 
+/// The length of `virtio_net_hdr`.
+pub(crate) const TUN_HEADER_LENGTH: usize = 10;
+
 /// Creates a non-blocking socket of the family of `address`, with an optional firewall mark.
 pub(crate) fn create_socket(
     address: IpAddr,

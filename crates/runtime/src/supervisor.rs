@@ -27,6 +27,7 @@ pub(crate) use self::monitor::notify_service_manager;
 use self::upgrade::Upgrade;
 use self::versions::VersionLog;
 use crate::admin::{AdminSocket, SnapshotSource, send_request, start_http_server};
+use crate::breakout::BreakoutService;
 use crate::config::{GatewayConfig, StoreConfig, generate_seed};
 use crate::diagnostics::start_diagnostic_server;
 use crate::event_log::{EventLog, LogEvent};
@@ -80,6 +81,7 @@ pub(crate) struct Supervisor<'a> {
     /// The whole configuration of a shop or a connector, for the rollback of an upgrade.
     pub(crate) role_config: serde_json::Value,
     pub(crate) uplinks: Option<ShopUplinks>,
+    breakout: BreakoutService,
     admin_socket: AdminSocket,
     sender: Sender<Notification>,
     notifications: Receiver<Notification>,
@@ -133,6 +135,7 @@ impl<'a> Supervisor<'a> {
             reverse_path_filter: ReversePathFilter::default(),
             role_config: serde_json::Value::Null,
             uplinks: None,
+            breakout: BreakoutService::default(),
             admin_socket,
             sender,
             notifications,
@@ -198,6 +201,7 @@ impl<'a> Supervisor<'a> {
         let source = SnapshotSource {
             workers: handles.clone(),
             usage: self.uplinks.as_ref().map(|it| it.usage.clone()).unwrap_or_default(),
+            breakout: self.breakout.clone(),
             health: Health::default(),
             log: self.log.clone(),
         };

@@ -31,7 +31,11 @@ impl Meter {
     /// Counts the UDP payloads in a batch of `length` bytes, with their IP and UDP headers.
     pub(crate) fn add_packets(&self, is_ipv6: bool, length: usize, segment_size: usize) {
         let header_bytes = length.div_ceil(segment_size) * if is_ipv6 { 48 } else { 28 };
-        self.0.fetch_add((length + header_bytes) as u64, Ordering::Relaxed);
+        self.add_bytes(length + header_bytes);
+    }
+
+    pub(crate) fn add_bytes(&self, byte_count: usize) {
+        self.0.fetch_add(byte_count as u64, Ordering::Relaxed);
     }
 }
 

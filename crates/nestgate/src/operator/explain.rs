@@ -92,6 +92,10 @@ pub(super) fn explain_flow(arguments: &Arguments) -> anyhow::Result<ExitCode> {
     if other_shop.is_some_and(|other| other.name == shop.name) {
         return explain_local_flow(&policy, shop, protocol, source, arguments.to);
     }
+    let is_outside = policy.classify(&shop.group, &flow) == Err(Denial::NoService);
+    if policy.has_breakout() && is_outside && opened_by_shop && other_shop.is_none() {
+        return explain_breakout_flow(&policy, shop, arguments.protocol, source.ip(), arguments.to);
+    }
     let (decision, description) = match describe_decision(&policy, shop, other_shop, &flow) {
         Ok(result) => result,
         Err(cause) => {
@@ -107,6 +111,31 @@ pub(super) fn explain_flow(arguments: &Arguments) -> anyhow::Result<ExitCode> {
     };
     let is_striped = is_striped(&flow, decision.class);
     print_line(describe_uplinks(&snapshot, &policy, shop, &decision, is_striped)?)?;
+    Ok(ExitCode::SUCCESS)
+}
+
+/// Prints the decision about a flow from `shop` to an address outside the services and the shops.
+fn explain_breakout_flow(
+    policy: &Policy,
+    shop: &InventoryShop,
+    protocol: Protocol,
+    source: IpAddr,
+    destination: SocketAddr,
+) -> anyhow::Result<ExitCode> {
+    let segments = describe_segments(policy, shop, source);
+    let Some(index) = policy.find_breakout_rule(get_lan(shop), protocol, source, destination)
+    else {
+        print_line(format_args!(
+            "denied:  the address is in no service, and no breakout rule matches; {segments}"
+        ))?;
+        return Ok(ExitCode::FAILURE);
+    };
+    let rule = &policy.document().breakout_rules[index];
+    print_line(format_args!(
+        "allowed: breakout {}; {segments}\nlinks:   {}\npath:    directly to the internet, with NAT",
+        describe_match(index, &rule.name),
+        join_items(rule.get_links(), ", then ")
+    ))?;
     Ok(ExitCode::SUCCESS)
 }
 
@@ -211,10 +240,14 @@ fn describe_access_rule(
     let reason = rule.map_or("no access rule matches".to_owned(), |index| {
         format!("access {}", describe_match(index, &policy.document().access_rules[index].name))
     });
+    format!("{reason}; {}", describe_segments(policy, shop, address))
+}
+
+fn describe_segments(policy: &Policy, shop: &InventoryShop, address: IpAddr) -> String {
     match join_items(policy.iter_segments(get_lan(shop), address), ", ") {
-        _ if address.is_unspecified() => format!("{reason}; a port forward is in no segment"),
-        names if names.is_empty() => format!("{reason}; {address} is in no segment"),
-        names => format!("{reason}; {address} is in {names}"),
+        _ if address.is_unspecified() => "a port forward is in no segment".to_owned(),
+        names if names.is_empty() => format!("{address} is in no segment"),
+        names => format!("{address} is in {names}"),
     }
 }
 

@@ -44,6 +44,7 @@ pub(super) fn render_sample(
             render_sessions(snapshot),
             render_classes(snapshot, earlier),
             render_budgets(snapshot),
+            render_breakout(snapshot),
         ]);
     }
     sections.retain(|section| !section.is_empty());
@@ -237,6 +238,17 @@ fn render_budgets(snapshot: &Snapshot) -> String {
         ])
     });
     render_table("UPLINK|MONTH MB|BUDGET MB|SHED", rows.collect())
+}
+
+fn render_breakout(snapshot: &Snapshot) -> String {
+    let rows = snapshot.breakout.iter().filter_map(|status| {
+        let name = snapshot.uplinks.get(status.uplink)?.name.clone();
+        let figures = status.bytes.map(|it| it as f64 / 1e6).into_iter().chain(status.limits_mbit);
+        let figures = figures.map(|figure| format!("{figure:.1}"));
+        Some([name, status.flow_count.to_string()].into_iter().chain(figures).collect())
+    });
+    let header = "BREAKOUT|FLOWS|UP MB|DOWN MB|UP LIMIT Mbit/s|DOWN LIMIT Mbit/s";
+    render_table(header, rows.collect())
 }
 
 pub(super) fn is_reachable(tunnel: &TunnelStatus) -> bool {

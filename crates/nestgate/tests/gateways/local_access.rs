@@ -160,7 +160,7 @@ fn start_network() -> (Network, Namespace) {
 
 impl Network {
     /// Appends `text` to the policy, and waits until the first shop and its connector have it.
-    fn push_policy(&self, text: &str) {
+    pub(crate) fn push_policy(&self, text: &str) {
         self.extend_policy(text);
         for name in ["shop-1", "connector-1"] {
             wait_until("the policy is acknowledged", || self.has_acknowledged(name));

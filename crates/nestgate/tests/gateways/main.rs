@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod applications;
+mod breakout;
 mod browser;
 mod budget;
 mod carrier;

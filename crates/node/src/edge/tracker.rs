@@ -100,7 +100,7 @@ impl FlowTracker {
 
 /// The ports of recent fragmented datagrams.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(super) struct FragmentTable {
+pub(crate) struct FragmentTable {
     tuples: HashMap<FragmentKey, FlowTuple>,
     /// The keys of `tuples`, oldest first.
     keys: VecDeque<FragmentKey>,
@@ -117,7 +117,7 @@ struct FragmentKey {
 impl FragmentTable {
     /// Parses a packet from the gateway `origin`, or from a local application, and gives a later
     /// fragment the ports of the first. Returns `None` if that has not arrived.
-    pub(super) fn parse_packet(
+    pub(crate) fn parse_packet(
         &mut self,
         origin: Option<GatewayId>,
         packet: &[u8],

@@ -47,6 +47,7 @@ const PATH_SUMS: [Definition<PathStatus, f64>; 3] = [
 pub(super) fn encode_metrics(snapshot: &Snapshot, roster: Option<&Roster>) -> String {
     let mut metrics = Metrics(Registry::with_prefix("nestgate"));
     metrics.add_gateway_metrics(snapshot);
+    metrics.add_breakout_metrics(snapshot);
     metrics.add_health_metrics(snapshot);
     metrics.add_tunnel_metrics(&snapshot.workers);
     metrics.add_traffic_metrics(&snapshot.workers);
@@ -89,6 +90,17 @@ impl Metrics {
         let budgets =
             uplinks.filter_map(|(labels, usage)| Some((labels, usage.budget_bytes? as f64)));
         self.add_gauge("uplink_budget_bytes", "Monthly budget", add_values, budgets);
+    }
+
+    fn add_breakout_metrics(&mut self, snapshot: &Snapshot) {
+        let samples = snapshot.breakout.iter().flat_map(|status| {
+            ["up", "down"].into_iter().zip(status.bytes).map(|(direction, bytes)| {
+                let labels =
+                    [build_label("uplink", status.uplink), build_label("direction", direction)];
+                (labels.into(), bytes as f64)
+            })
+        });
+        self.add_counter("breakout_bytes", "IP bytes to and from the internet", samples);
     }
 
     fn add_health_metrics(&mut self, snapshot: &Snapshot) {

@@ -24,7 +24,7 @@ const QUOTED_HOP_LIMIT: u8 = 64;
 
 /// Why a packet was not carried.
 #[derive(Clone, Copy)]
-pub(super) enum IcmpError {
+pub(crate) enum IcmpError {
     /// A soft error: sockets without `IP_RECVERR` ignore it, so phones do not hang up.
     HostUnreachable,
     NetworkUnreachable,
@@ -35,7 +35,7 @@ pub(super) enum IcmpError {
 }
 
 /// Send-only sockets, indexed by `is_ipv6`; `None` without `CAP_NET_RAW` or that family.
-pub(super) struct RawSockets {
+pub(crate) struct RawSockets {
     udp: [Option<Socket>; 2],
     icmp: [Option<Socket>; 2],
     injection: [Option<Socket>; 2],
@@ -56,6 +56,11 @@ impl RawSockets {
             udp = [Some(open_udp_socket(v4)?), open_udp_socket(v6).ok()];
         }
         Ok(Self { udp, icmp, injection })
+    }
+
+    /// Opens only the sockets of [`report_packet`](Self::report_packet).
+    pub(crate) fn open_for_errors() -> io::Result<Self> {
+        Self::open(SocketOptions { is_intercepting: false, preserves_source: false })
     }
 
     /// Delivers an IP packet to the gateway's own transparent sockets, through the loopback device.
@@ -115,7 +120,7 @@ impl RawSockets {
     }
 
     /// Sends `sender` an ICMP error that quotes `packet`. The kernel would rate-limit its own.
-    pub(super) fn report_packet(&self, sender: IpAddr, packet: &[u8], error: IcmpError) {
+    pub(crate) fn report_packet(&self, sender: IpAddr, packet: &[u8], error: IcmpError) {
         let Some(socket) = &self.icmp[usize::from(sender.is_ipv6())] else { return };
         let quote = &packet[..packet.len().min(MAX_QUOTE_LENGTH)];
         let header = if sender.is_ipv4() {
@@ -152,7 +157,11 @@ impl RawSockets {
     }
 }
 
-fn open_raw_socket(family: IpAddr, protocol: Protocol, mark: Option<u32>) -> io::Result<Socket> {
+pub(crate) fn open_raw_socket(
+    family: IpAddr,
+    protocol: Protocol,
+    mark: Option<u32>,
+) -> io::Result<Socket> {
     let socket = create_socket(family, Type::RAW, Some(protocol), mark)?;
     let drop_packet = SockFilter::new((libc::BPF_RET | libc::BPF_K) as u16, 0, 0, 0);
     socket.attach_filter(&[drop_packet])?;

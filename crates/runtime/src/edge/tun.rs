@@ -10,11 +10,10 @@ use nestgate_wire::Timestamp;
 use tracing::{debug, warn};
 
 use crate::handover::inherit_or_open;
-use crate::socket::{create_tun_device, register_source, set_tun_offload};
+use crate::socket::{TUN_HEADER_LENGTH, create_tun_device, register_source, set_tun_offload};
 use crate::worker::Source;
 
-/// The length of `virtio_net_hdr`, and its flag `VIRTIO_NET_HDR_F_NEEDS_CSUM`.
-const HEADER_LENGTH: usize = 10;
+/// The flag `VIRTIO_NET_HDR_F_NEEDS_CSUM`.
 const NEEDS_CHECKSUM: u8 = 1;
 
 pub(super) struct TunDevice {
@@ -69,14 +68,14 @@ impl TunDevice {
         &mut self,
         buffer: &'a mut [u8],
     ) -> Option<(&'a [u8], Timestamp)> {
-        let mut header = [0; HEADER_LENGTH];
+        let mut header = [0; TUN_HEADER_LENGTH];
         let mut slices = [IoSliceMut::new(&mut header), IoSliceMut::new(buffer)];
         let length = self.is_readable.then(|| self.file.read_vectored(&mut slices))?;
         if length.is_err() {
             self.is_readable = false;
             self.empty_at = self.served_at;
         }
-        let packet = buffer.get_mut(..length.ok()?.checked_sub(HEADER_LENGTH)?)?;
+        let packet = buffer.get_mut(..length.ok()?.checked_sub(TUN_HEADER_LENGTH)?)?;
         if header[0] & NEEDS_CHECKSUM != 0 {
             complete_checksum(header, packet)?;
         }
@@ -84,7 +83,7 @@ impl TunDevice {
     }
 
     pub(super) fn write_packet(&mut self, packet: &[u8]) {
-        let slices = [IoSlice::new(&[0; HEADER_LENGTH]), IoSlice::new(packet)];
+        let slices = [IoSlice::new(&[0; TUN_HEADER_LENGTH]), IoSlice::new(packet)];
         if let Err(error) = self.file.write_vectored(&slices) {
             debug!(%error, "cannot write a packet to the TUN device");
         }
@@ -93,7 +92,7 @@ impl TunDevice {
 
 /// Does what a network card does with `csum_start` and `csum_offset`. The field holds the sum of
 /// the pseudo-header.
-fn complete_checksum(header: [u8; HEADER_LENGTH], packet: &mut [u8]) -> Option<()> {
+fn complete_checksum(header: [u8; TUN_HEADER_LENGTH], packet: &mut [u8]) -> Option<()> {
     let [.., start, offset] = *header.as_chunks().0 else { return None };
     let segment = packet.get_mut(usize::from(u16::from_ne_bytes(start))..)?;
     let checksum = Sum16BitWords::new().add_slice(segment).to_ones_complement_with_no_zero();

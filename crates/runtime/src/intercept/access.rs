@@ -1,4 +1,4 @@
-//! Applies the policy's access rules to what a shop's kernel routes between its own LANs.
+//! Applies the policy to what a shop's kernel routes: between its own LANs, and to the internet.
 //!
 //! The rules have a table of their own, which stays when the gateway stops. Routing rules refuse
 //! the packets that this table has not marked, so its removal opens nothing.
@@ -8,9 +8,10 @@ use std::collections::BTreeSet;
 use ipnet::IpNet;
 use nestgate_policy::{Action, LocalRule, ShopLan};
 
-use super::routing::Barrier;
+use super::prefixes::RulePlan;
+use super::routing::{LAN_TABLES, LanRule, Route, RoutingTables};
 use super::ruleset::{FAMILIES, Family, build_chain, format_list, format_names, format_ports};
-use super::{ACCESS_MARK, RuleInputs};
+use super::{ACCESS_MARK, RuleInputs, breakout};
 
 pub(super) const ACCESS_TABLE: &str = "nestgate_access";
 pub(super) const DELETE_ACCESS_TABLE: &str =
@@ -21,7 +22,8 @@ pub(super) const DELETE_ACCESS_TABLE: &str =
 pub(super) struct LocalAccess {
     /// An nftables transaction. It keeps the hooks of an existing table, so no packet misses them.
     pub(super) transaction: String,
-    pub(super) barriers: BTreeSet<Barrier>,
+    pub(super) routing_rules: BTreeSet<LanRule>,
+    routes: BTreeSet<Route>,
 }
 
 /// The nftables expressions for the fields of a flow. `{}` stands for `ip` or `ip6`.
@@ -49,12 +51,14 @@ const UNTRACKED_FIELDS: FlowFields = FlowFields {
 };
 
 impl LocalAccess {
-    /// No table and no barriers. The kernel then needs no connection tracking either.
+    /// No table, rules or routes. The kernel then needs no connection tracking either.
     pub(super) fn allow_all() -> Self {
-        Self { transaction: DELETE_ACCESS_TABLE.to_owned(), barriers: BTreeSet::new() }
+        let transaction = DELETE_ACCESS_TABLE.to_owned();
+        Self { transaction, routing_rules: BTreeSet::new(), routes: BTreeSet::new() }
     }
 
-    pub(super) fn new(inputs: &RuleInputs, lan_names: &BTreeSet<String>) -> Self {
+    pub(super) fn new(inputs: &RuleInputs, plan: &RulePlan) -> Self {
+        let lan_names = &plan.lan_names;
         let prefixes = &inputs.shop_addresses.own_prefixes;
         let Some(policy) = inputs.policy.as_ref().filter(|_| !prefixes.is_empty()) else {
             return Self::allow_all();
@@ -100,16 +104,30 @@ impl LocalAccess {
         if rules.is_empty() {
             chains[2..].iter_mut().for_each(|(.., rules)| rules.clear());
         }
-        let chains = chains.map(|(name, kind, rules)| build_chain(name, kind, &rules)).join("\n");
-        let table = format!("table inet {ACCESS_TABLE}");
+        let mut chains = chains.map(|(name, kind, rules)| build_chain(name, kind, &rules)).to_vec();
         let barriers = lan_names.iter().filter(|_| !rules.is_empty()).flat_map(|name| {
-            let destinations = IpNet::aggregate(prefixes).into_iter();
-            destinations.map(|destination| Barrier { interface_name: name.clone(), destination })
+            IpNet::aggregate(prefixes).into_iter().map(|prefix| LanRule::for_barrier(name, prefix))
         });
-        Self {
-            transaction: format!("{table}\nflush {table}\n{table} {{\n{chains}\n}}\n"),
-            barriers: barriers.collect(),
+        let (mut routing_rules, mut routes) = (BTreeSet::from_iter(barriers), BTreeSet::new());
+        if policy.has_breakout() {
+            chains.push(breakout::build_chains());
+            routing_rules.extend(breakout::list_rules(plan));
+            routes.extend(breakout::list_guard_routes(plan));
         }
+        let (table, chains) = (format!("table inet {ACCESS_TABLE}"), chains.join("\n"));
+        let transaction = format!("{table}\nflush {table}\n{table} {{\n{chains}\n}}\n");
+        Self { transaction, routing_rules, routes }
+    }
+
+    /// Installs everything but the nftables table. `device_routes` lead to the breakout thread.
+    pub(super) fn set_routing(
+        &self,
+        routing: &RoutingTables,
+        mut device_routes: BTreeSet<Route>,
+    ) -> anyhow::Result<()> {
+        device_routes.extend(&self.routes);
+        routing.set_routes(LAN_TABLES, &routing.list_routes()?, &device_routes)?;
+        routing.set_lan_rules(&self.routing_rules)
     }
 }
 

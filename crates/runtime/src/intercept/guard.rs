@@ -32,9 +32,9 @@ pub fn install_guard(config_path: &Path) -> anyhow::Result<()> {
     if is_table_absent(MAIN_NFTABLES_TABLE).context("cannot list the nftables tables")? {
         run_transaction(&build_guard_table(&inputs, &plan))?;
     }
-    let access = LocalAccess::new(&inputs, &plan.lan_names);
+    let access = LocalAccess::new(&inputs, &plan);
     if access != LocalAccess::allow_all() && is_table_absent(ACCESS_TABLE)? {
-        routing.set_barriers(&access.barriers)?;
+        access.set_routing(&routing, Default::default())?;
         run_transaction(&access.transaction)?;
     }
     Ok(())
@@ -55,7 +55,7 @@ pub fn remove_leftover_rules() -> anyhow::Result<()> {
 
 pub(super) fn remove_all_rules() -> anyhow::Result<()> {
     let routing = RoutingTables::open()?;
-    routing.set_barriers(&Default::default())?;
+    LocalAccess::allow_all().set_routing(&routing, Default::default())?;
     run_transaction(&[DELETE_TABLE, DELETE_ACCESS_TABLE].concat())?;
     routing.set_guard(&[])
 }

@@ -17,6 +17,8 @@ pub(super) struct RulePlan {
     pub(super) prefixes: Vec<Vec<IpNet>>,
     /// A shop's own prefixes, and the parts of other prefixes that its local routes have taken.
     pub(super) local_prefixes: Vec<IpNet>,
+    /// A shop's own prefixes, and those of all its local routes.
+    pub(super) lan_prefixes: Vec<IpNet>,
     pub(super) uplink_names: BTreeSet<String>,
     /// The interfaces that `[intercept]` lists, and the others that lead to a shop's own prefixes.
     pub(super) lan_names: BTreeSet<String>,
@@ -99,10 +101,13 @@ impl RuleInputs {
                 && own_prefixes.iter().any(|own| own.contains(&route.prefix))
         });
         let lan_names = own_routes.filter_map(|route| find_interface_name(route.interface_index));
+        let lan_prefixes = local_routes.iter().map(|it| it.prefix).filter(|it| it.prefix_len() > 1);
+        let lan_prefixes = lan_prefixes.chain(own_prefixes.iter().copied()).collect();
         let uplink_names = self.uplink_interfaces.iter().flatten().cloned();
         RulePlan {
             prefixes: vec![IpNet::aggregate(&prefixes)],
             local_prefixes: IpNet::aggregate(&local_prefixes),
+            lan_prefixes: IpNet::aggregate(&lan_prefixes),
             uplink_names: uplink_names.chain(interfaces.list_uplink_names()).collect(),
             lan_names: lan_names.chain(self.config.interfaces.iter().cloned()).collect(),
         }

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::ops::RangeInclusive;
 
 use anyhow::Context;
 use ipnet::IpNet;
@@ -14,7 +15,7 @@ use netlink_packet_route::route::{
 use netlink_packet_route::rule::{RuleAction, RuleAttribute, RuleFlags, RuleMessage};
 use netlink_packet_route::{AddressFamily, RouteNetlinkMessage};
 
-use super::{BYPASS_MARK, BYPASS_MASK, PROXY_MARK, TUN_MTU};
+use super::{BREAKOUT_REPLY_MARK, BYPASS_MARK, BYPASS_MASK, PROXY_MARK};
 use crate::netlink::{HEADER_LENGTH, RouteSocket};
 
 /// Delivers packets with [`PROXY_MARK`] locally. It has no default route, because with
@@ -25,16 +26,26 @@ pub(super) const PROXY_TABLE: u32 = 28263;
 pub(super) const TUN_TABLE: u32 = 28264;
 /// No rule refers to it. A connector publishes in it the routes for a routing daemon to announce.
 pub(super) const PUBLISHED_TABLE: u32 = 28265;
+/// Takes what arrives on a LAN of a shop with internet breakout.
+pub(super) const BREAKOUT_TABLE: u32 = 28266;
+/// Takes the replies to that traffic.
+pub(super) const BREAKOUT_REPLY_TABLE: u32 = 28267;
+/// The tables of the tunnel's traffic, and those that [`LanRule`]s refer to.
+pub(super) const TUNNEL_TABLES: RangeInclusive<u32> = PROXY_TABLE..=PUBLISHED_TABLE;
+pub(super) const LAN_TABLES: RangeInclusive<u32> = BREAKOUT_TABLE..=BREAKOUT_REPLY_TABLE;
 pub(super) const MAIN_TABLE: u32 = libc::RT_TABLE_MAIN as u32;
 /// The metric that the kernel gives an IPv6 route by default.
 pub(super) const DEFAULT_METRIC: u32 = 1024;
 pub(super) const LOOPBACK_INDEX: u32 = 1;
 /// The `interface_index` of an unreachable route.
 const NO_INTERFACE: u32 = 0;
+/// That of a throw route, which continues the lookup with the next rule.
+const THROW: u32 = u32::MAX;
 /// The priorities of the routing rules.
 const PROXY_PRIORITY: u32 = 90;
 const TUN_PRIORITY: u32 = 91;
 const BARRIER_PRIORITY: u32 = 92;
+const BREAKOUT_PRIORITY: u32 = 93;
 /// Indexed by `is_ipv6`.
 const FAMILIES: [AddressFamily; 2] = [AddressFamily::Inet, AddressFamily::Inet6];
 
@@ -55,16 +66,79 @@ impl Route {
         Self { table: TUN_TABLE, prefix, metric, interface_index: NO_INTERFACE, has_gateway: false }
     }
 
+    pub(super) fn for_throw(table: u32, prefix: IpNet) -> Self {
+        Self { table, prefix, metric: 1, interface_index: THROW, has_gateway: false }
+    }
+
     pub(super) fn is_own(&self) -> bool {
-        (PROXY_TABLE..=PUBLISHED_TABLE).contains(&self.table)
+        TUNNEL_TABLES.contains(&self.table) || LAN_TABLES.contains(&self.table)
     }
 }
 
-/// A routing rule that refuses unmarked packets from `interface_name` to `destination`.
+/// A routing rule that depends on a shop's LANs.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Barrier {
-    pub(super) interface_name: String,
-    pub(super) destination: IpNet,
+pub(super) struct LanRule {
+    priority: u32,
+    pub(super) interface_name: Option<String>,
+    destination: IpNet,
+}
+
+impl LanRule {
+    /// Refuses unmarked packets from `lan` to `destination`.
+    pub(super) fn for_barrier(lan: &str, destination: IpNet) -> Self {
+        Self { priority: BARRIER_PRIORITY, interface_name: Some(lan.to_owned()), destination }
+    }
+
+    pub(super) fn for_breakout(lan: &str, destination: IpNet) -> Self {
+        Self { priority: BREAKOUT_PRIORITY, ..Self::for_barrier(lan, destination) }
+    }
+
+    pub(super) fn for_breakout_reply(destination: IpNet) -> Self {
+        Self { priority: BREAKOUT_PRIORITY, interface_name: None, destination }
+    }
+
+    fn build_message(&self) -> RuleMessage {
+        let mut rule = RuleMessage::default();
+        rule.header.family = self.destination.addr().into();
+        rule.header.dst_len = self.destination.prefix_len();
+        let match_mark = |mark| [RuleAttribute::FwMark(mark), RuleAttribute::FwMask(u32::MAX)];
+        rule.header.action = RuleAction::ToTable;
+        let attributes = &mut rule.attributes;
+        attributes.push(RuleAttribute::Priority(self.priority));
+        attributes.push(RuleAttribute::Protocol(RouteProtocol::Kernel));
+        attributes.extend(self.interface_name.clone().map(RuleAttribute::IifName));
+        if self.priority == BARRIER_PRIORITY {
+            rule.header.action = RuleAction::Prohibit;
+            attributes.push(RuleAttribute::Destination(self.destination.addr()));
+            attributes.extend(match_mark(0));
+        } else if self.interface_name.is_some() {
+            attributes.push(RuleAttribute::Table(BREAKOUT_TABLE));
+        } else {
+            attributes.push(RuleAttribute::Table(BREAKOUT_REPLY_TABLE));
+            attributes.extend(match_mark(BREAKOUT_REPLY_MARK));
+        }
+        rule
+    }
+
+    fn parse_message(rule: RuleMessage) -> Option<Self> {
+        let is_own = rule.attributes.contains(&RuleAttribute::Protocol(RouteProtocol::Kernel));
+        let mut address = find_unspecified(rule.header.family)?;
+        let (mut priority, mut interface_name) = (0, None);
+        for attribute in rule.attributes {
+            match attribute {
+                RuleAttribute::Priority(value) => priority = value,
+                RuleAttribute::IifName(name) => interface_name = Some(name),
+                RuleAttribute::Destination(value) => address = value,
+                _ => {}
+            }
+        }
+        let destination = IpNet::new(address, rule.header.dst_len).ok()?;
+        (is_own && [BARRIER_PRIORITY, BREAKOUT_PRIORITY].contains(&priority)).then_some(Self {
+            priority,
+            interface_name,
+            destination,
+        })
+    }
 }
 
 pub(super) struct RoutingTables(RouteSocket);
@@ -86,18 +160,19 @@ impl RoutingTables {
         result.context("cannot list the routes").map(|()| routes)
     }
 
-    /// Makes the gateway's tables hold exactly `expected`, given the kernel's `present` routes.
+    /// Makes `tables` hold exactly `expected`, given the kernel's `present` routes.
     pub(super) fn set_routes(
         &self,
+        tables: RangeInclusive<u32>,
         present: &BTreeSet<Route>,
         expected: &BTreeSet<Route>,
     ) -> anyhow::Result<()> {
         for route in expected.difference(present) {
             let request = RouteNetlinkMessage::NewRoute(build_route(route));
             // On a host without IPv6, no IPv6 packet needs to be refused.
-            let no_ipv6 = [libc::EOPNOTSUPP, libc::EAFNOSUPPORT];
-            let is_optional =
-                route.interface_index == NO_INTERFACE && route.prefix.addr().is_ipv6();
+            let no_ipv6 = [libc::EOPNOTSUPP, libc::EAFNOSUPPORT, libc::EACCES];
+            let is_optional = route.prefix.addr().is_ipv6()
+                && (route.interface_index == NO_INTERFACE || LAN_TABLES.contains(&route.table));
             self.send_change(
                 request,
                 NLM_F_CREATE | NLM_F_REPLACE,
@@ -105,21 +180,35 @@ impl RoutingTables {
             )
             .with_context(|| format!("cannot add {route:?}"))?;
         }
-        for route in present.difference(expected).filter(|route| route.is_own()) {
+        for route in present.difference(expected).filter(|route| tables.contains(&route.table)) {
             self.send_change(RouteNetlinkMessage::DelRoute(build_route(route)), 0, &[libc::ESRCH])
                 .with_context(|| format!("cannot delete {route:?}"))?;
         }
         Ok(())
     }
 
-    pub(super) fn enable_tun_device(&self, interface_index: u32) -> anyhow::Result<()> {
+    pub(super) fn enable_tun_device(&self, interface_index: u32, mtu: u32) -> anyhow::Result<()> {
         let mut link = LinkMessage::default();
         link.header.index = interface_index;
         link.header.flags = LinkFlags::Up;
         link.header.change_mask = LinkFlags::Up;
-        link.attributes.push(LinkAttribute::Mtu(TUN_MTU.into()));
+        link.attributes.push(LinkAttribute::Mtu(mtu));
         self.send_change(RouteNetlinkMessage::SetLink(link), 0, &[])
             .with_context(|| format!("cannot enable the interface with index {interface_index}"))
+    }
+
+    pub(super) fn find_mtu(&self, interface_name: &str) -> Option<u32> {
+        let (mut link, mut mtu) = (LinkMessage::default(), None);
+        link.attributes.push(LinkAttribute::IfName(interface_name.to_owned()));
+        let result = self.0.send_request(RouteNetlinkMessage::GetLink(link), 0, |answer| {
+            let RouteNetlinkMessage::NewLink(link) = answer else { return };
+            for attribute in link.attributes {
+                if let LinkAttribute::Mtu(value) = attribute {
+                    mtu = Some(value);
+                }
+            }
+        });
+        result.ok().and(mtu)
     }
 
     /// Adds the routing rules of a running gateway that are missing.
@@ -130,7 +219,7 @@ impl RoutingTables {
     /// Leaves only the rules and the routes that make `prefixes` unreachable.
     pub(super) fn set_guard(&self, prefixes: &[IpNet]) -> anyhow::Result<()> {
         let routes = prefixes.iter().copied().map(Route::for_guard).collect();
-        self.set_routes(&self.list_routes()?, &routes)?;
+        self.set_routes(TUNNEL_TABLES, &self.list_routes()?, &routes)?;
         for family in FAMILIES {
             let [proxy_rule, tun_rule] = build_rules(family);
             self.delete_rule(proxy_rule)?;
@@ -143,11 +232,11 @@ impl RoutingTables {
         Ok(())
     }
 
-    /// Makes the kernel hold exactly the barriers in `expected`.
-    pub(super) fn set_barriers(&self, expected: &BTreeSet<Barrier>) -> anyhow::Result<()> {
-        let present = self.list_rules()?.into_iter().filter_map(parse_barrier).collect();
-        expected.difference(&present).try_for_each(|it| self.add_rule(build_barrier(it)))?;
-        present.difference(expected).try_for_each(|it| self.delete_rule(build_barrier(it)))
+    /// Makes the kernel hold exactly the rules in `expected`.
+    pub(super) fn set_lan_rules(&self, expected: &BTreeSet<LanRule>) -> anyhow::Result<()> {
+        let present = self.list_rules()?.into_iter().filter_map(LanRule::parse_message).collect();
+        expected.difference(&present).try_for_each(|it| self.add_rule(it.build_message()))?;
+        present.difference(expected).try_for_each(|it| self.delete_rule(it.build_message()))
     }
 
     /// Returns one of `prefixes` that would follow the main table, given the kernel's `routes`.
@@ -232,35 +321,12 @@ fn build_rules(family: AddressFamily) -> [RuleMessage; 2] {
     ]
 }
 
-fn build_barrier(barrier: &Barrier) -> RuleMessage {
-    let mut rule = RuleMessage::default();
-    rule.header.family = barrier.destination.addr().into();
-    rule.header.action = RuleAction::Prohibit;
-    rule.header.dst_len = barrier.destination.prefix_len();
-    rule.attributes = vec![
-        RuleAttribute::Priority(BARRIER_PRIORITY),
-        RuleAttribute::IifName(barrier.interface_name.clone()),
-        RuleAttribute::Destination(barrier.destination.addr()),
-        RuleAttribute::FwMark(0),
-        RuleAttribute::FwMask(u32::MAX),
-        RuleAttribute::Protocol(RouteProtocol::Kernel),
-    ];
-    rule
-}
-
-fn parse_barrier(rule: RuleMessage) -> Option<Barrier> {
-    let is_own = rule.attributes.contains(&RuleAttribute::Priority(BARRIER_PRIORITY))
-        && rule.attributes.contains(&RuleAttribute::Protocol(RouteProtocol::Kernel));
-    let (mut interface_name, mut address) = (None, None);
-    for attribute in rule.attributes.into_iter().filter(|_| is_own) {
-        match attribute {
-            RuleAttribute::IifName(name) => interface_name = Some(name),
-            RuleAttribute::Destination(value) => address = Some(value),
-            _ => {}
-        }
+fn find_unspecified(family: AddressFamily) -> Option<IpAddr> {
+    match family {
+        AddressFamily::Inet => Some(Ipv4Addr::UNSPECIFIED.into()),
+        AddressFamily::Inet6 => Some(Ipv6Addr::UNSPECIFIED.into()),
+        _ => None,
     }
-    let destination = IpNet::new(address?, rule.header.dst_len).ok()?;
-    Some(Barrier { interface_name: interface_name?, destination })
 }
 
 fn build_route(route: &Route) -> RouteMessage {
@@ -275,6 +341,7 @@ fn build_route(route: &Route) -> RouteMessage {
         Route { interface_index: NO_INTERFACE, .. } => {
             (RouteType::Unreachable, RouteScope::Universe)
         }
+        Route { interface_index: THROW, .. } => (RouteType::Throw, RouteScope::Universe),
         _ => (RouteType::Unicast, RouteScope::Link),
     };
     // systemd-networkd removes the routes and rules of other programs, except for the kernel's.
@@ -285,18 +352,16 @@ fn build_route(route: &Route) -> RouteMessage {
         RouteAttribute::Table(route.table),
         RouteAttribute::Destination(route.prefix.addr().into()),
         RouteAttribute::Priority(route.metric),
-        RouteAttribute::Oif(route.interface_index),
     ];
+    if route.interface_index != THROW {
+        message.attributes.push(RouteAttribute::Oif(route.interface_index));
+    }
     message
 }
 
 fn parse_route(message: RouteMessage) -> Option<Route> {
     let header = message.header;
-    let mut address: IpAddr = match header.address_family {
-        AddressFamily::Inet => Ipv4Addr::UNSPECIFIED.into(),
-        AddressFamily::Inet6 => Ipv6Addr::UNSPECIFIED.into(),
-        _ => return None,
-    };
+    let mut address = find_unspecified(header.address_family)?;
     let mut route = Route {
         table: header.table.into(),
         prefix: IpNet::default(),
@@ -328,6 +393,7 @@ fn parse_route(message: RouteMessage) -> Option<Route> {
         RouteType::Unreachable if route.is_own() => {
             Some(Route { interface_index: NO_INTERFACE, ..route })
         }
+        RouteType::Throw if route.is_own() => Some(Route { interface_index: THROW, ..route }),
         _ => None,
     }
 }

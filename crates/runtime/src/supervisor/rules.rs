@@ -39,7 +39,11 @@ impl Supervisor<'_> {
             return due_at;
         }
         let inheritance_end = interception.get_inheritance_end();
-        match interception.update_rules() {
+        // The rules need the breakout thread's device, and must not wait for it.
+        let breakout = self.uplinks.as_ref().map_or(Ok(()), |uplinks| {
+            self.breakout.apply_inputs(&interception.inputs, uplinks.list_bindings(), &workers[0])
+        });
+        match interception.update_rules().and_then(|version| breakout.map(|()| version)) {
             Ok(version) => {
                 announce_version(version, workers, versions);
                 inheritance_end

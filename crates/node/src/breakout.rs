@@ -1,0 +1,334 @@
+//! Internet breakout: the packets between a shop's LAN and the internet, outside the tunnel.
+//!
+//! A [`Breakout`] authorizes each flow, chooses its uplink, and limits both directions of every uplink
+//! to what the tunnel leaves free. The host's kernel does the address translation.
+
+mod rate;
+#[cfg(test)]
+mod tests;
+
+use std::collections::HashMap;
+use std::hash::BuildHasher;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ipnet::IpNet;
+use nestgate_policy::{Policy, Protocol, ShopLan};
+use nestgate_proxy::RoutedQueue;
+use nestgate_wire::{FlowTuple, LinkKind, MAX_PATHS, PathSignal, Timestamp};
+use rustc_hash::FxBuildHasher;
+use serde::{Deserialize, Serialize};
+
+use self::rate::{LinkSample, RateController};
+use crate::edge::FragmentTable;
+use crate::packet::reverse_tuple;
+use crate::{PacketKind, Refusal};
+
+/// The most flows that keep their uplink. Further ones always take the best.
+const MAX_FLOWS: usize = 16_384;
+const FLOW_TIMEOUT: Duration = Duration::from_secs(120);
+const SWEEP_INTERVAL: Duration = Duration::from_secs(10);
+/// A change of uplink resets a connection, so a shorter outage causes none. It exceeds a change of
+/// hub, and ends before a client's first SYN retransmission at 1 s.
+const OUTAGE_TOLERANCE: Duration = Duration::from_millis(500);
+/// The time between two observations while packets pass, for [`ACTIVITY_HOLD`] after the last one.
+const OBSERVATION_INTERVAL: Duration = Duration::from_millis(10);
+const ACTIVITY_HOLD: Duration = Duration::from_secs(2);
+/// The least time between two measurements of a busy uplink, with and without a call on it.
+const PING_INTERVALS: [Duration; 2] = [Duration::from_millis(20), Duration::from_millis(50)];
+/// Until this many bytes have passed, a ping waits for [`MAX_PING_INTERVAL`]. A ping and its answer
+/// then cost under 2% of the traffic.
+const BYTES_PER_PING: u64 = 10_000;
+const MAX_PING_INTERVAL: Duration = Duration::from_millis(250);
+
+/// The direction of a packet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Direction {
+    /// From the LAN to the internet.
+    Up,
+    /// From the internet to the LAN.
+    Down,
+}
+
+/// What the tunnel knows about one uplink.
+#[derive(Clone, Copy, Debug)]
+pub struct UplinkObservation {
+    /// Its kind.
+    pub kind: LinkKind,
+    /// Whether it is used only while no other one works.
+    pub is_metered: bool,
+    /// Whether its monthly budget still permits bulk.
+    pub has_budget: bool,
+    /// The signal of its path to the active hub.
+    pub signal: PathSignal,
+    /// When that signal was last renewed.
+    pub measured_at: Option<Timestamp>,
+    /// The IP bytes of that path, indexed by [`Direction`].
+    pub tunnel_bytes: [u64; 2],
+}
+
+/// One observation per index of an uplink.
+pub type Observations = [Option<UplinkObservation>; MAX_PATHS];
+
+/// The breakout traffic of one uplink. Arrays are indexed by [`Direction`].
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct BreakoutStatus {
+    /// The index of the uplink.
+    pub uplink: usize,
+    /// The flows that had a packet on it in the last two minutes.
+    pub flow_count: usize,
+    /// IP bytes since the start.
+    pub bytes: [u64; 2],
+    /// The present rate limits.
+    pub limits_mbit: [f64; 2],
+}
+
+/// The breakout state of one shop.
+///
+/// After each batch of [`handle_packet`](Self::handle_packet), a driver answers
+/// [`poll_observation`](Self::poll_observation), drains [`poll_packet`](Self::poll_packet), and waits for
+/// input or for [`poll_timeout`](Self::poll_timeout).
+pub struct Breakout {
+    policy: Arc<Policy>,
+    group: String,
+    prefixes: Vec<IpNet>,
+    /// Their tuples lead from the LAN to the internet.
+    flows: HashMap<(u8, FlowTuple), Flow>,
+    fragments: FragmentTable,
+    uplinks: [Uplink; MAX_PATHS],
+    /// Whether flows that the table does not have are refused.
+    pub is_full: bool,
+    packet_at: Option<Timestamp>,
+    observe_at: Timestamp,
+    sweep_at: Timestamp,
+}
+
+#[derive(Clone, Copy)]
+struct Flow {
+    rule: usize,
+    uplink: usize,
+    used_at: Timestamp,
+}
+
+#[derive(Default)]
+struct Uplink {
+    observation: Option<UplinkObservation>,
+    /// When its path was first observed as failed.
+    failed_at: Option<Timestamp>,
+    pinged_at: Timestamp,
+    /// The sum of `byte_counts` at the last measurement or ping.
+    measured_bytes: u64,
+    queues: [RoutedQueue; 2],
+    controllers: [RateController; 2],
+    /// The bytes that have crossed the link: those sent up, and those that arrived from it.
+    byte_counts: [u64; 2],
+}
+
+impl Breakout {
+    /// Creates the state of a shop in `group` with the LAN `prefixes`.
+    pub fn new(policy: Arc<Policy>, group: String, prefixes: Vec<IpNet>) -> Self {
+        Self {
+            policy,
+            group,
+            prefixes,
+            flows: HashMap::new(),
+            fragments: FragmentTable::default(),
+            uplinks: Default::default(),
+            is_full: false,
+            packet_at: None,
+            observe_at: Timestamp::ZERO,
+            sweep_at: Timestamp::ZERO,
+        }
+    }
+
+    /// Puts new arguments of [`new`](Self::new) in force, for open flows and queued packets too.
+    pub fn set_policy(&mut self, policy: Arc<Policy>, group: String, prefixes: Vec<IpNet>) {
+        let (old, new) = (self.policy.document(), policy.document());
+        let is_same = (&old.breakout_rules, &old.segments, &old.services)
+            == (&new.breakout_rules, &new.segments, &new.services)
+            && (&self.group, &self.prefixes) == (&group, &prefixes);
+        (self.policy, self.group, self.prefixes) = (policy, group, prefixes);
+        if !is_same {
+            let mut flows = std::mem::take(&mut self.flows);
+            flows.retain(|key, flow| self.find_rule(*key).map(|rule| flow.rule = rule).is_some());
+            self.flows = flows;
+            self.uplinks.iter_mut().for_each(|uplink| uplink.queues = Default::default());
+        }
+    }
+
+    /// Queues an IP packet from the LAN, or a translated reply, and returns the index of its uplink.
+    /// The driver reports an error to the packet's source; `None` means that none may be sent.
+    pub fn handle_packet(
+        &mut self,
+        now: Timestamp,
+        packet: &[u8],
+    ) -> Result<(usize, Direction), Option<Refusal>> {
+        let headers = self.fragments.parse_packet(None, packet).ok_or(None)?;
+        let is_own = |ip| self.prefixes.iter().any(|prefix| prefix.contains(&ip));
+        let (direction, tuple) = match headers.tuple {
+            tuple if is_own(tuple.source.ip()) => (Direction::Up, tuple),
+            tuple if is_own(tuple.destination.ip()) => (Direction::Down, reverse_tuple(tuple)),
+            _ => return Err(None),
+        };
+        self.packet_at = Some(now);
+        let key = (headers.protocol.0, tuple);
+        let is_reportable = direction == Direction::Up && headers.permits_icmp_error();
+        let flow = self.route_flow(now, key).map_err(|it| is_reportable.then_some(it))?;
+        if headers.kind != PacketKind::Error
+            && (self.flows.len() < MAX_FLOWS || self.flows.contains_key(&key))
+        {
+            self.flows.insert(key, flow);
+        }
+        let uplink = &mut self.uplinks[flow.uplink];
+        uplink.queues[direction as usize].push(now, FxBuildHasher.hash_one(key), packet);
+        if direction == Direction::Down {
+            uplink.byte_counts[direction as usize] += packet.len() as u64;
+        }
+        Ok((flow.uplink, direction))
+    }
+
+    /// Returns the next packet that may leave, with its uplink's index and its direction.
+    pub fn poll_packet(&mut self, now: Timestamp) -> Option<(usize, Direction, Vec<u8>)> {
+        for (index, uplink) in self.uplinks.iter_mut().enumerate() {
+            let rtt = uplink.observation.map_or(0.0, |it| it.signal.base_rtt);
+            for direction in [Direction::Up, Direction::Down] {
+                let queue = &mut uplink.queues[direction as usize];
+                let controller = &mut uplink.controllers[direction as usize];
+                if !queue.is_empty()
+                    && controller.request_send(now)
+                    && let Some(packet) = queue.pop(now, Duration::from_secs_f32(rtt))
+                {
+                    controller.record_sent(now, packet.len());
+                    if direction == Direction::Up {
+                        uplink.byte_counts[direction as usize] += packet.len() as u64;
+                    }
+                    return Some((index, direction, packet));
+                }
+            }
+        }
+        None
+    }
+
+    /// If an observation is due, returns the argument for [`Shop::observe_uplinks`](crate::Shop::observe_uplinks).
+    pub fn poll_observation(&mut self, now: Timestamp) -> Option<[bool; MAX_PATHS]> {
+        if now < self.observe_at {
+            return None;
+        }
+        self.observe_at = now + OBSERVATION_INTERVAL;
+        Some(self.uplinks.each_mut().map(|uplink| uplink.poll_ping(now)))
+    }
+
+    /// Takes the result of [`Shop::observe_uplinks`](crate::Shop::observe_uplinks).
+    pub fn handle_observations(&mut self, now: Timestamp, observations: Observations) {
+        for (uplink, observation) in self.uplinks.iter_mut().zip(observations) {
+            match observation {
+                Some(observation) => uplink.handle_observation(now, observation),
+                None => *uplink = Uplink::default(),
+            }
+        }
+        if now >= self.sweep_at {
+            self.sweep_at = now + SWEEP_INTERVAL;
+            self.flows.retain(|_, flow| now - flow.used_at < FLOW_TIMEOUT);
+        }
+    }
+
+    /// When the driver must call again if no packet arrives. It must also do so once a second.
+    pub fn poll_timeout(&self, now: Timestamp) -> Timestamp {
+        let is_active = self.packet_at.is_some_and(|at| now - at < ACTIVITY_HOLD);
+        let queues = self.uplinks.iter().flat_map(|it| it.queues.iter().zip(&it.controllers));
+        let send_times = queues.filter(|(queue, _)| !queue.is_empty());
+        let send_times = send_times.map(|(_, controller)| controller.get_send_time());
+        send_times.chain(is_active.then_some(self.observe_at)).min().unwrap_or(Timestamp::MAX)
+    }
+
+    /// Takes a snapshot for operators.
+    pub fn list_statuses(&self) -> Vec<BreakoutStatus> {
+        let uplinks = self.uplinks.iter().enumerate().filter(|(_, it)| it.observation.is_some());
+        let statuses = uplinks.map(|(index, uplink)| BreakoutStatus {
+            uplink: index,
+            flow_count: self.flows.values().filter(|flow| flow.uplink == index).count(),
+            bytes: uplink.byte_counts,
+            limits_mbit: uplink.controllers.each_ref().map(|it| it.get_limit() * 8e-6),
+        });
+        statuses.collect()
+    }
+
+    fn find_rule(&self, (protocol, tuple): (u8, FlowTuple)) -> Option<usize> {
+        let shop = ShopLan { group: &self.group, prefixes: &self.prefixes };
+        self.policy.find_breakout_rule(
+            shop,
+            Protocol(protocol),
+            tuple.source.ip(),
+            tuple.destination,
+        )
+    }
+
+    /// A flow keeps its uplink, unless that is metered or has failed and another one is better.
+    fn route_flow(&self, now: Timestamp, key: (u8, FlowTuple)) -> Result<Flow, Refusal> {
+        let known = self.flows.get(&key);
+        let rule = known.map(|flow| flow.rule).or_else(|| self.find_rule(key));
+        let rule = rule.ok_or(Refusal::Denied)?;
+        if known.is_none() && self.is_full {
+            return Err(Refusal::LimitReached);
+        }
+        let links = self.policy.document().breakout_rules[rule].get_links();
+        let rank_uplink = |(index, uplink): (usize, &Uplink)| {
+            let observation = uplink.observation.filter(|it| it.has_budget)?;
+            let preference = links.iter().position(|kind| *kind == observation.kind)?;
+            // Where no hub answers, the internet may still work, so a failed uplink is a last resort.
+            let has_failed = uplink.failed_at.is_some_and(|at| now - at >= OUTAGE_TOLERANCE);
+            let is_change = known.is_none_or(|flow| flow.uplink != index);
+            Some((has_failed, observation.is_metered, is_change, preference, index))
+        };
+        let ranks = self.uplinks.iter().enumerate().filter_map(rank_uplink);
+        let (.., uplink) = ranks.min().ok_or(Refusal::NoPath)?;
+        Ok(Flow { rule, uplink, used_at: now })
+    }
+}
+
+impl Uplink {
+    fn handle_observation(&mut self, now: Timestamp, observation: UplinkObservation) {
+        let UplinkObservation { signal, measured_at, tunnel_bytes, .. } = observation;
+        let previous = self.observation.replace(observation);
+        // An uplink that has never worked gets no tolerance.
+        let failed_at = previous.map_or(Timestamp::ZERO, |_| now);
+        self.failed_at = (!signal.is_up()).then(|| self.failed_at.unwrap_or(failed_at));
+        let is_fresh = previous.is_none_or(|it| it.measured_at != measured_at);
+        if is_fresh {
+            self.measured_bytes = self.byte_counts.iter().sum();
+        }
+        for (index, delay) in
+            [signal.queue_delay, signal.return_queue_delay].into_iter().enumerate()
+        {
+            let delay = if signal.is_up() { is_fresh.then_some(delay.into()) } else { Some(0.0) };
+            self.controllers[index].handle_sample(
+                now,
+                &LinkSample {
+                    queue_delay: delay,
+                    jitter: signal.jitter.into(),
+                    base_rtt: signal.base_rtt.into(),
+                    tunnel_bytes: tunnel_bytes[index],
+                    breakout_bytes: self.byte_counts[index],
+                },
+            );
+        }
+    }
+
+    /// Whether traffic has passed that the tunnel's own packets have not measured.
+    fn poll_ping(&mut self, now: Timestamp) -> bool {
+        let Some(UplinkObservation { signal, measured_at, .. }) = self.observation else {
+            return false;
+        };
+        let byte_count = self.byte_counts.iter().sum::<u64>();
+        let (since, interval) = match byte_count - self.measured_bytes {
+            0 => return false,
+            1..BYTES_PER_PING => (measured_at.unwrap_or_default(), MAX_PING_INTERVAL),
+            _ => (Timestamp::ZERO, PING_INTERVALS[usize::from(!signal.carries_realtime)]),
+        };
+        let is_due = now - self.pinged_at.max(since) >= interval;
+        if is_due {
+            (self.pinged_at, self.measured_bytes) = (now, byte_count);
+        }
+        is_due
+    }
+}

@@ -1,0 +1,170 @@
+//! The rate limit of breakout traffic in one direction of one uplink. Times are seconds, and rates
+//! are bytes per second.
+//!
+//! The senders are strangers, and a download has crossed the bottleneck before it is limited. So
+//! the limit keeps the link below its capacity, and the queue forms in the gateway instead.
+//! `journal/breakout.md` has the measurements behind the constants.
+
+use std::time::Duration;
+
+use nestgate_wire::Timestamp;
+
+/// Tunnel and breakout together may fill this share of the capacity. The tunnel's controllers take
+/// the rest if they need it, which lowers the limit further.
+const TOTAL_SHARE: f64 = 0.9;
+/// What breakout traffic keeps beside a tunnel that fills the link.
+const MIN_SHARE: f64 = 0.1;
+const MIN_RATE: f64 = 128e3 / 8.0;
+const INITIAL_CAPACITY: f64 = 2e6 / 8.0;
+/// A sender in slow start sends twice what is released, so a burst starts at under half of the limit.
+const MIN_RAMP: f64 = 0.4;
+/// The queue delay, above half of the jitter, that shows a full link: a sixth of a call's 30 ms.
+const DELAY_THRESHOLD: f64 = 0.005;
+/// The time in which a queue above the threshold is to drain, in rounds.
+const DRAIN_ROUNDS: f64 = 1.5;
+/// A round is the base RTT plus this time, in which two measurements arrive.
+const MEASUREMENT_TIME: f64 = 0.04;
+/// A full link has this share of the measured rate, at least [`MIN_DECREASE`] of the last estimate.
+const DECREASE: f64 = 0.95;
+const MIN_DECREASE: f64 = 0.6;
+/// The relative growth per second after a decrease. It doubles every second, up to a factor of e
+/// in [`GROWTH_ROUNDS`], at which the queue reaches about 20 ms before the next decrease acts.
+const INITIAL_GROWTH: f64 = 0.02;
+const GROWTH_ROUNDS: f64 = 12.0;
+/// The time over which rates are averaged.
+const AVERAGE_TIME: f64 = 0.1;
+/// Unused time up to this long may be made up for, which covers a late wake-up.
+const MAX_BURST: Duration = Duration::from_millis(2);
+
+/// One direction of an uplink at one time.
+pub(super) struct LinkSample {
+    /// `None` if no measurement has arrived since the previous sample.
+    pub(super) queue_delay: Option<f64>,
+    pub(super) jitter: f64,
+    pub(super) base_rtt: f64,
+    /// Cumulative counts. That of the tunnel starts again at a change of hub.
+    pub(super) tunnel_bytes: u64,
+    pub(super) breakout_bytes: u64,
+}
+
+pub(super) struct RateController {
+    capacity: f64,
+    /// The relative growth of `capacity` per second.
+    growth: f64,
+    /// The share of the limit that is released: from [`MIN_RAMP`] when idle to 1.
+    ramp: f64,
+    /// The rate at which packets leave.
+    pacing_rate: f64,
+    tunnel_rate: f64,
+    breakout_rate: f64,
+    /// The last two measurements. Their minimum ignores a single late packet.
+    queue_delays: [f64; 2],
+    /// The time and the two byte counts of the previous sample.
+    previous: Option<(Timestamp, [u64; 2])>,
+    /// When a lasting queue causes the next decrease; `None` without a queue.
+    decrease_at: Option<Timestamp>,
+    /// Whether a packet has waited since the previous sample.
+    has_backlog: bool,
+    send_at: Timestamp,
+}
+
+impl Default for RateController {
+    fn default() -> Self {
+        Self {
+            capacity: INITIAL_CAPACITY,
+            growth: f64::MAX,
+            ramp: MIN_RAMP,
+            pacing_rate: MIN_RAMP * TOTAL_SHARE * INITIAL_CAPACITY,
+            tunnel_rate: 0.0,
+            breakout_rate: 0.0,
+            queue_delays: [0.0; 2],
+            previous: None,
+            decrease_at: None,
+            has_backlog: false,
+            send_at: Timestamp::ZERO,
+        }
+    }
+}
+
+impl RateController {
+    pub(super) fn handle_sample(&mut self, now: Timestamp, sample: &LinkSample) {
+        let elapsed = self.update_rates(now, [sample.tunnel_bytes, sample.breakout_bytes]);
+        if let Some(delay) = sample.queue_delay {
+            self.queue_delays = [self.queue_delays[1], delay];
+        }
+        let round = sample.base_rtt + MEASUREMENT_TIME;
+        let max_growth = 1.0 / (GROWTH_ROUNDS * round);
+        let excess_delay =
+            self.queue_delays[0].min(self.queue_delays[1]) - DELAY_THRESHOLD - sample.jitter / 2.0;
+        let has_backlog = std::mem::take(&mut self.has_backlog);
+        let total_rate = self.tunnel_rate + self.breakout_rate;
+        if excess_delay > 0.0 {
+            self.decrease_capacity(now, round, total_rate, has_backlog);
+        } else {
+            self.decrease_at = None;
+            self.capacity = self.capacity.max(total_rate);
+            self.growth = (self.growth * elapsed.exp2()).min(max_growth);
+            if !has_backlog {
+                let used_share = self.breakout_rate / self.get_limit();
+                self.ramp = self.ramp.min(used_share / TOTAL_SHARE).max(MIN_RAMP);
+            } else if self.ramp < 1.0 {
+                self.ramp = (self.ramp * (1.0 + max_growth * elapsed)).min(1.0);
+            } else {
+                self.capacity *= 1.0 + self.growth * elapsed;
+            }
+        }
+        let gain = (1.0 - excess_delay / (DRAIN_ROUNDS * round)).clamp(MIN_RAMP, 1.0);
+        self.pacing_rate = (gain * self.ramp * self.get_limit()).max(MIN_RATE);
+    }
+
+    /// The rate that a lasting transfer gets.
+    pub(super) fn get_limit(&self) -> f64 {
+        (TOTAL_SHARE * self.capacity - self.tunnel_rate)
+            .max(MIN_SHARE * self.capacity)
+            .max(MIN_RATE)
+    }
+
+    /// Whether a waiting packet may leave.
+    pub(super) fn request_send(&mut self, now: Timestamp) -> bool {
+        self.has_backlog |= now < self.send_at;
+        now >= self.send_at
+    }
+
+    pub(super) fn record_sent(&mut self, now: Timestamp, length: usize) {
+        let duration = Duration::from_secs_f64(length as f64 / self.pacing_rate);
+        self.send_at = self.send_at.max(now - MAX_BURST) + duration;
+    }
+
+    pub(super) fn get_send_time(&self) -> Timestamp {
+        self.send_at
+    }
+
+    /// Returns the time since the previous sample, at most [`AVERAGE_TIME`].
+    fn update_rates(&mut self, now: Timestamp, counts: [u64; 2]) -> f64 {
+        let (previous_at, previous) = self.previous.replace((now, counts)).unwrap_or((now, counts));
+        let elapsed = (now - previous_at).as_secs_f64().max(1e-6);
+        let weight = 1.0 - (-elapsed / AVERAGE_TIME).exp();
+        for (index, rate) in
+            [&mut self.tunnel_rate, &mut self.breakout_rate].into_iter().enumerate()
+        {
+            let sample = counts[index].saturating_sub(previous[index]) as f64 / elapsed;
+            *rate += weight * (sample - *rate);
+        }
+        elapsed.min(AVERAGE_TIME)
+    }
+
+    fn decrease_capacity(&mut self, now: Timestamp, round: f64, rate: f64, has_backlog: bool) {
+        if self.decrease_at.is_some_and(|at| now < at) {
+            return;
+        }
+        // One delay spike on a lightly loaded link says nothing about its capacity.
+        let is_lasting = self.decrease_at.is_some();
+        if rate > MIN_DECREASE * self.capacity || (is_lasting && has_backlog) {
+            let estimate =
+                (DECREASE * rate).clamp(MIN_DECREASE * self.capacity, DECREASE * self.capacity);
+            self.capacity = estimate.max(MIN_RATE);
+            self.growth = INITIAL_GROWTH;
+        }
+        self.decrease_at = Some(now + Duration::from_secs_f64((DRAIN_ROUNDS + 1.0) * round));
+    }
+}
