@@ -6,12 +6,14 @@
 mod rate;
 #[cfg(test)]
 mod tests;
+mod window;
 
 use std::collections::HashMap;
 use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::time::Duration;
 
+use etherparse::IpSlice;
 use ipnet::IpNet;
 use nestgate_policy::{Policy, Protocol, ShopLan};
 use nestgate_proxy::RoutedQueue;
@@ -20,9 +22,10 @@ use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 
 use self::rate::{LinkSample, RateController};
+use self::window::ReceiveWindow;
 use crate::edge::FragmentTable;
 use crate::packet::reverse_tuple;
-use crate::{PacketKind, Refusal};
+use crate::{PacketHeaders, PacketKind, Refusal};
 
 /// The most flows that keep their uplink. Further ones always take the best.
 const MAX_FLOWS: usize = 16_384;
@@ -59,7 +62,9 @@ pub struct UplinkObservation {
     pub is_metered: bool,
     /// Whether its monthly budget still permits bulk.
     pub has_budget: bool,
-    /// The signal of its path to the active hub.
+    /// Whether its path to the active hub works.
+    pub is_up: bool,
+    /// The signal of that path.
     pub signal: PathSignal,
     /// When that signal was last renewed.
     pub measured_at: Option<Timestamp>,
@@ -108,6 +113,7 @@ struct Flow {
     rule: usize,
     uplink: usize,
     used_at: Timestamp,
+    window: ReceiveWindow,
 }
 
 #[derive(Default)]
@@ -170,6 +176,12 @@ impl Breakout {
             tuple if is_own(tuple.destination.ip()) => (Direction::Down, reverse_tuple(tuple)),
             _ => return Err(None),
         };
+        // The rules apply to the flow that an ICMP error quotes, and no other device may use them.
+        let is_from_opener =
+            || IpSlice::from_slice(packet).is_ok_and(|ip| ip.source_addr() == tuple.source.ip());
+        if direction == Direction::Up && headers.kind == PacketKind::Error && !is_from_opener() {
+            return Err(None);
+        }
         self.packet_at = Some(now);
         let key = (headers.protocol.0, tuple);
         let is_reportable = direction == Direction::Up && headers.permits_icmp_error();
@@ -189,24 +201,23 @@ impl Breakout {
 
     /// Returns the next packet that may leave, with its uplink's index and its direction.
     pub fn poll_packet(&mut self, now: Timestamp) -> Option<(usize, Direction, Vec<u8>)> {
-        for (index, uplink) in self.uplinks.iter_mut().enumerate() {
-            let rtt = uplink.observation.map_or(0.0, |it| it.signal.base_rtt);
-            for direction in [Direction::Up, Direction::Down] {
-                let queue = &mut uplink.queues[direction as usize];
-                let controller = &mut uplink.controllers[direction as usize];
-                if !queue.is_empty()
-                    && controller.request_send(now)
-                    && let Some(packet) = queue.pop(now, Duration::from_secs_f32(rtt))
-                {
-                    controller.record_sent(now, packet.len());
-                    if direction == Direction::Up {
-                        uplink.byte_counts[direction as usize] += packet.len() as u64;
-                    }
-                    return Some((index, direction, packet));
+        let mut uplinks = self.uplinks.iter_mut().enumerate();
+        let (index, (direction, mut packet, sojourn)) =
+            uplinks.find_map(|(index, uplink)| Some((index, uplink.poll_packet(now)?)))?;
+        if let Some(PacketHeaders { protocol: Protocol::TCP, tuple, .. }) =
+            PacketHeaders::parse(&packet)
+        {
+            let tuple = if direction == Direction::Up { tuple } else { reverse_tuple(tuple) };
+            let rate = self.uplinks[index].controllers[Direction::Down as usize].get_limit();
+            match (self.flows.get_mut(&(Protocol::TCP.0, tuple)), direction) {
+                (Some(flow), Direction::Up) => flow.window.limit_packet(now, rate, &mut packet),
+                (Some(flow), Direction::Down) => {
+                    flow.window.record_release(now, rate, sojourn, &packet)
                 }
+                (None, _) => {}
             }
         }
-        None
+        Some((index, direction, packet))
     }
 
     /// If an observation is due, returns the argument for [`Shop::observe_uplinks`](crate::Shop::observe_uplinks).
@@ -282,17 +293,38 @@ impl Breakout {
         };
         let ranks = self.uplinks.iter().enumerate().filter_map(rank_uplink);
         let (.., uplink) = ranks.min().ok_or(Refusal::NoPath)?;
-        Ok(Flow { rule, uplink, used_at: now })
+        Ok(Flow {
+            rule,
+            uplink,
+            used_at: now,
+            window: known.map(|it| it.window).unwrap_or_default(),
+        })
     }
 }
 
 impl Uplink {
+    /// Also returns the time that the packet has waited.
+    fn poll_packet(&mut self, now: Timestamp) -> Option<(Direction, Vec<u8>, Duration)> {
+        let rtt = Duration::from_secs_f32(self.observation.map_or(0.0, |it| it.signal.base_rtt));
+        [Direction::Up, Direction::Down].into_iter().find_map(|direction| {
+            let index = direction as usize;
+            let (queue, controller) = (&mut self.queues[index], &mut self.controllers[index]);
+            let may_send = !queue.is_empty() && controller.request_send(now);
+            let (packet, sojourn) = may_send.then(|| queue.pop_with_sojourn(now, rtt))??;
+            controller.record_sent(now, packet.len());
+            if direction == Direction::Up {
+                self.byte_counts[index] += packet.len() as u64;
+            }
+            Some((direction, packet, sojourn))
+        })
+    }
+
     fn handle_observation(&mut self, now: Timestamp, observation: UplinkObservation) {
-        let UplinkObservation { signal, measured_at, tunnel_bytes, .. } = observation;
+        let UplinkObservation { is_up, signal, measured_at, tunnel_bytes, .. } = observation;
         let previous = self.observation.replace(observation);
         // An uplink that has never worked gets no tolerance.
         let failed_at = previous.map_or(Timestamp::ZERO, |_| now);
-        self.failed_at = (!signal.is_up()).then(|| self.failed_at.unwrap_or(failed_at));
+        self.failed_at = (!is_up).then(|| self.failed_at.unwrap_or(failed_at));
         let is_fresh = previous.is_none_or(|it| it.measured_at != measured_at);
         if is_fresh {
             self.measured_bytes = self.byte_counts.iter().sum();
@@ -300,7 +332,8 @@ impl Uplink {
         for (index, delay) in
             [signal.queue_delay, signal.return_queue_delay].into_iter().enumerate()
         {
-            let delay = if signal.is_up() { is_fresh.then_some(delay.into()) } else { Some(0.0) };
+            let is_valid = is_fresh && !signal.follows_pause;
+            let delay = if is_up { is_valid.then_some(delay.into()) } else { Some(0.0) };
             self.controllers[index].handle_sample(
                 now,
                 &LinkSample {

@@ -119,3 +119,39 @@ fn connectors_of_a_pool_have_disjoint_source_ports() {
     let ranges = ["a", "b", "c"].map(|name| policy.get_source_ports(name));
     assert_eq!(ranges, [1..=65535, 1024..=33279, 33280..=65535]);
 }
+
+#[test]
+fn breakout_needs_a_segment_and_excludes_services_and_unlisted_private_addresses() {
+    let rules = r#"
+breakout = [
+    { from = ["tills"], prefixes = ["10.0.0.0/8", "203.0.113.0/24"], protocol = "tcp", ports = [443] },
+    { from = ["Phones"], groups = ["large"] },
+]"#;
+    let policy = parse_policy(&format!("{RULES}{rules}")).unwrap();
+    let roster = build_roster();
+    let shop = roster.iter().find(|shop| shop.group == "large").unwrap();
+    for (source, destination, expected) in [
+        ("10.128.0.10", "203.0.113.1:443", Some(0)),
+        ("10.128.0.10", "10.9.0.1:443", Some(0)),
+        ("10.128.0.10", "10.0.5.1:443", None),
+        ("10.128.0.10", "203.0.113.1:80", None),
+        ("10.128.0.99", "203.0.113.1:443", None),
+        ("10.200.0.2", "198.51.100.1:80", Some(1)),
+        ("10.200.0.2", "192.168.8.1:80", None),
+        ("10.200.0.2", "100.64.0.1:80", None),
+        ("10.200.0.2", "169.254.0.1:80", None),
+    ] {
+        let (source, destination) = (source.parse().unwrap(), destination.parse().unwrap());
+        let rule = policy.find_breakout_rule(shop.into(), Protocol::TCP, source, destination);
+        assert_eq!(rule, expected, "from {source} to {destination}");
+    }
+    for (rule, expected) in [
+        ("links = ['lte']", "missing field `from`"),
+        ("from = []", "at least one segment"),
+        ("from = ['cards']", "no [[segment]] is named"),
+        ("from = ['tills'], links = ['lte', 'lte']", "listed twice"),
+    ] {
+        let error = parse_policy(&format!("{RULES}\nbreakout = [{{ {rule} }}]")).unwrap_err();
+        assert!(error.to_string().contains(expected), "{error}");
+    }
+}

@@ -99,7 +99,16 @@ impl RoutedQueue {
     }
 
     /// The next packet. `rtt` is the path's, which bounds how fast endpoints can react.
-    pub fn pop(&mut self, now: Timestamp, rtt: Duration) -> Option<Vec<u8>> {
+    pub(crate) fn pop(&mut self, now: Timestamp, rtt: Duration) -> Option<Vec<u8>> {
+        self.pop_with_sojourn(now, rtt).map(|(packet, _)| packet)
+    }
+
+    /// The next packet, and the time that it has waited.
+    pub fn pop_with_sojourn(
+        &mut self,
+        now: Timestamp,
+        rtt: Duration,
+    ) -> Option<(Vec<u8>, Duration)> {
         loop {
             let is_new = !self.new_flows.is_empty();
             let list = if is_new { &mut self.new_flows } else { &mut self.old_flows };
@@ -111,7 +120,7 @@ impl RoutedQueue {
                 self.byte_count -= packet.len();
                 if flow.admit_packet(now, now - queued_at, rtt, &mut packet) {
                     flow.deficit -= packet.len() as isize;
-                    return Some(packet);
+                    return Some((packet, now - queued_at));
                 }
                 tracing::debug!(sojourn = ?(now - queued_at), "dropped a routed packet");
                 continue;

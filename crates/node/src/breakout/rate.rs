@@ -15,11 +15,15 @@ const TOTAL_SHARE: f64 = 0.9;
 /// What breakout traffic keeps beside a tunnel that fills the link.
 const MIN_SHARE: f64 = 0.1;
 const MIN_RATE: f64 = 128e3 / 8.0;
-const INITIAL_CAPACITY: f64 = 2e6 / 8.0;
+const INITIAL_CAPACITY: f64 = 1e6 / 8.0;
 /// A sender in slow start sends twice what is released, so a burst starts at under half of the limit.
 const MIN_RAMP: f64 = 0.4;
-/// The queue delay, above half of the jitter, that shows a full link: a sixth of a call's 30 ms.
+/// The time constant with which the released share of the limit follows a lower demand.
+const RAMP_DECAY_TIME: f64 = 0.3;
+/// The queue delay, above the jitter, that shows a full link: a sixth of a call's 30 ms.
 const DELAY_THRESHOLD: f64 = 0.005;
+/// A delay that lasts for this long, whatever the limit does, is a longer route or a foreign queue.
+const BASE_DELAY_WINDOW: Duration = Duration::from_secs(5);
 /// The time in which a queue above the threshold is to drain, in rounds.
 const DRAIN_ROUNDS: f64 = 1.5;
 /// A round is the base RTT plus this time, in which two measurements arrive.
@@ -27,10 +31,12 @@ const MEASUREMENT_TIME: f64 = 0.04;
 /// A full link has this share of the measured rate, at least [`MIN_DECREASE`] of the last estimate.
 const DECREASE: f64 = 0.95;
 const MIN_DECREASE: f64 = 0.6;
-/// The relative growth per second after a decrease. It doubles every second, up to a factor of e
+/// The relative growth per second after a decrease. It doubles in each second of backlog, up to a factor of e
 /// in [`GROWTH_ROUNDS`], at which the queue reaches about 20 ms before the next decrease acts.
 const INITIAL_GROWTH: f64 = 0.02;
 const GROWTH_ROUNDS: f64 = 12.0;
+/// A limit grows only while this share of it is used. Bursts have a backlog at any limit.
+const MIN_USED_SHARE: f64 = 0.7;
 /// The time over which rates are averaged.
 const AVERAGE_TIME: f64 = 0.1;
 /// Unused time up to this long may be made up for, which covers a late wake-up.
@@ -59,6 +65,9 @@ pub(super) struct RateController {
     breakout_rate: f64,
     /// The last two measurements. Their minimum ignores a single late packet.
     queue_delays: [f64; 2],
+    /// The least measurements of the previous and the current [`BASE_DELAY_WINDOW`].
+    min_delays: [f64; 2],
+    rotate_at: Timestamp,
     /// The time and the two byte counts of the previous sample.
     previous: Option<(Timestamp, [u64; 2])>,
     /// When a lasting queue causes the next decrease; `None` without a queue.
@@ -73,11 +82,13 @@ impl Default for RateController {
         Self {
             capacity: INITIAL_CAPACITY,
             growth: f64::MAX,
-            ramp: MIN_RAMP,
-            pacing_rate: MIN_RAMP * TOTAL_SHARE * INITIAL_CAPACITY,
+            ramp: 1.0,
+            pacing_rate: TOTAL_SHARE * INITIAL_CAPACITY,
             tunnel_rate: 0.0,
             breakout_rate: 0.0,
             queue_delays: [0.0; 2],
+            min_delays: [0.0; 2],
+            rotate_at: Timestamp::ZERO,
             previous: None,
             decrease_at: None,
             has_backlog: false,
@@ -90,12 +101,18 @@ impl RateController {
     pub(super) fn handle_sample(&mut self, now: Timestamp, sample: &LinkSample) {
         let elapsed = self.update_rates(now, [sample.tunnel_bytes, sample.breakout_bytes]);
         if let Some(delay) = sample.queue_delay {
-            self.queue_delays = [self.queue_delays[1], delay];
+            if now >= self.rotate_at {
+                self.rotate_at = now + BASE_DELAY_WINDOW;
+                self.min_delays = [self.min_delays[1], delay];
+            }
+            self.min_delays[1] = self.min_delays[1].min(delay);
+            let base_delay = self.min_delays[0].min(self.min_delays[1]);
+            self.queue_delays = [self.queue_delays[1], delay - base_delay];
         }
         let round = sample.base_rtt + MEASUREMENT_TIME;
         let max_growth = 1.0 / (GROWTH_ROUNDS * round);
         let excess_delay =
-            self.queue_delays[0].min(self.queue_delays[1]) - DELAY_THRESHOLD - sample.jitter / 2.0;
+            self.queue_delays[0].min(self.queue_delays[1]) - DELAY_THRESHOLD - sample.jitter;
         let has_backlog = std::mem::take(&mut self.has_backlog);
         let total_rate = self.tunnel_rate + self.breakout_rate;
         if excess_delay > 0.0 {
@@ -103,14 +120,14 @@ impl RateController {
         } else {
             self.decrease_at = None;
             self.capacity = self.capacity.max(total_rate);
-            self.growth = (self.growth * elapsed.exp2()).min(max_growth);
-            if !has_backlog {
-                let used_share = self.breakout_rate / self.get_limit();
-                self.ramp = self.ramp.min(used_share / TOTAL_SHARE).max(MIN_RAMP);
-            } else if self.ramp < 1.0 {
-                self.ramp = (self.ramp * (1.0 + max_growth * elapsed)).min(1.0);
-            } else {
+            if has_backlog && self.breakout_rate > MIN_USED_SHARE * self.pacing_rate {
+                self.growth = (self.growth * elapsed.exp2()).min(max_growth);
                 self.capacity *= 1.0 + self.growth * elapsed;
+                self.ramp = (self.ramp * (1.0 + (max_growth - self.growth) * elapsed)).min(1.0);
+            } else if self.growth < max_growth {
+                let used_share =
+                    (self.breakout_rate / self.get_limit()).max(MIN_RAMP).min(self.ramp);
+                self.ramp += (used_share - self.ramp) * elapsed / RAMP_DECAY_TIME;
             }
         }
         let gain = (1.0 - excess_delay / (DRAIN_ROUNDS * round)).clamp(MIN_RAMP, 1.0);

@@ -18,6 +18,7 @@ impl Shop {
                 kind: uplink.kind,
                 is_metered: uplink.metered,
                 has_budget: uplink.lowest_class == Class::Bulk,
+                is_up: path.is_some_and(|path| path.is_up()),
                 signal: path.map(|path| path.get_signal(now)).unwrap_or_default(),
                 measured_at: path.and_then(|path| path.get_progress_time()),
                 tunnel_bytes: path.map(|path| path.get_byte_counts().into()).unwrap_or_default(),

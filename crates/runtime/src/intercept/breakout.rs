@@ -26,11 +26,18 @@ pub(super) fn build_chains() -> String {
     let assign_zone = |index| {
         format!("meta mark {} ct original zone set {}", BREAKOUT_MARK + index, FIRST_ZONE + index)
     };
+    let last_mark = BREAKOUT_MARK + indexes.end - 1;
     let zones = format_list(&Vec::from_iter(indexes.clone().map(|index| FIRST_ZONE + index)));
     let is_translated = format!("ct original zone {}", zones.unwrap_or_default());
     [
         ("zones", "filter hook output priority raw", indexes.map(assign_zone).collect()),
         ("nat", "nat hook postrouting priority srcnat - 1", vec![format!("{is_translated} masquerade")]),
+        // Such a packet would keep its LAN address, for which some carriers end the connection.
+        (
+            "untranslated",
+            "filter hook postrouting priority filter",
+            vec![format!("meta mark {BREAKOUT_MARK}-{last_mark} ct state invalid,untracked drop")],
+        ),
         (
             "replies",
             "filter hook prerouting priority dstnat + 20",
