@@ -160,6 +160,10 @@ fn doctor_names_each_fault_of_a_host() {
         (output.status.code().unwrap(), String::from_utf8(output.stdout).unwrap())
     };
     let (status, output) = run_doctor(&cluster.shop, "shop");
+    assert!(status == 0 && output.contains("leaves in clear; start the gateway"), "{output}");
+    let config = cluster.deployment.get_config_path("shop");
+    cluster.shop.run_script(&format!("{NESTGATE} guard --config {}", config.display()));
+    let (status, output) = run_doctor(&cluster.shop, "shop");
     assert!(status == 0 && output.lines().all(|line| line.starts_with("ok")), "{output}");
     cluster.connector.run_script("echo 0 > /proc/sys/net/ipv4/tcp_tw_reuse");
     let (status, output) = run_doctor(&cluster.connector, "connector");
