@@ -213,6 +213,7 @@ impl TunnelSockets {
     /// Allows failed endpoints to open again, and closes those whose interface was replaced.
     pub(crate) fn check_interfaces(&mut self) {
         for endpoint in &mut self.endpoints {
+            endpoint.queues.iter_mut().for_each(ReceiveQueue::close_expired_socket);
             if std::mem::take(&mut endpoint.has_failed)
                 && endpoint.binding.get_interface_index() != endpoint.interface_index
             {

@@ -80,6 +80,10 @@ impl ReceiveQueue {
         self.retired = socket.map(|socket| (socket, get_time() + RETIRED_SOCKET_LIFETIME));
     }
 
+    pub(super) fn close_expired_socket(&mut self) {
+        self.retired.take_if(|(_, expires_at)| get_time() >= *expires_at);
+    }
+
     /// Returns the messages that have found the queue full since the previous call.
     pub(super) fn poll_drop_count(&mut self) -> u32 {
         let Some(socket) = &self.socket else { return 0 };
@@ -122,7 +126,6 @@ impl ReceiveQueue {
         source: BatchSource<'_>,
     ) {
         let max_count = BATCH_LENGTH.div_ceil(self.message_length.max(1));
-        self.retired.take_if(|(_, expires_at)| get_time() >= *expires_at);
         // The previous port has the older packets.
         let has_retired_packets = self.retired.as_ref().is_some_and(|(socket, _)| {
             batch.receive(socket, max_count);
