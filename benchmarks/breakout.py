@@ -165,7 +165,12 @@ def main() -> None:
             rows = run_cases(lab, arguments)
         finally:
             lab.stop_topology()
-    header = ["guests' traffic", "guests (% of the link)", "bulk (%)", "voice delay added, p99 (ms)"]
+    header = [
+        "guests' traffic",
+        "guests (% of the link)",
+        "bulk (%)",
+        "voice delay added, p99 (ms)",
+    ]
     print(format_table([*header, "maximum (ms)", "voice delivered (%)"], rows))
 
 

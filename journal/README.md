@@ -59,6 +59,8 @@ The last column marks entries whose design or results were replaced.
 | [tcp-semantics](tcp-semantics.md) | handshakes, errors and resets as through a router | |
 | [connector-pools](connector-pools.md) | finding the connector of a flow | |
 | [segmentation](segmentation.md) | replies, segments and flows between shops | |
+| [fail-closed](fail-closed.md) | uplink routes, the guard, rules within a shop, and undoing an upgrade | |
+| [breakout](breakout.md) | guests' internet traffic beside a call | |
 | [isolation](isolation.md) | shares of flows and memory | |
 | [memory](memory.md) | returning the memory of a burst | |
 | [upgrades](upgrades.md) | replacing a process without a reset | |
