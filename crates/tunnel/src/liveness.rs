@@ -36,7 +36,8 @@ const MAX_TIMEOUT: Duration = Duration::from_millis(2500);
 /// Where no path answers, the cause is common to all, and no move helps. Shared hosts hold the packets
 /// of a virtual machine for up to 160 ms; with the timeout, this makes about 0.5 s on fiber.
 const MAX_COMMON_SILENCE: Duration = Duration::from_millis(450);
-/// A silence of a peer that has reported a pause within this time is probably another one.
+/// Within this time of a pause of the peer, or of a hold of the path's packets, a silence is probably
+/// another one.
 const PAUSE_MEMORY: Duration = Duration::from_secs(600);
 /// The interval between pings on a failed path grows to this; on a standby path, to its keepalive.
 const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(250);
@@ -74,8 +75,8 @@ pub(crate) struct Liveness {
     overdue_at: Timestamp,
     /// See [`Liveness::follows_pause`].
     pause_effect_until: Timestamp,
-    /// When the peer last reported a pause.
-    peer_paused_at: Option<Timestamp>,
+    /// When a silence last turned out to be a pause of the peer, or a hold of packets.
+    paused_at: Option<Timestamp>,
     /// See [`Liveness::record_peer_activity`].
     peer_active_at: Timestamp,
 }
@@ -94,7 +95,7 @@ impl Liveness {
             extra_count: 0,
             overdue_at: now,
             pause_effect_until: Timestamp::ZERO,
-            peer_paused_at: None,
+            paused_at: None,
             peer_active_at: Timestamp::MAX,
         }
     }
@@ -125,10 +126,10 @@ impl Liveness {
         self.state != State::Responsive
     }
 
-    /// Whether the path has not failed yet, although the pauses of its peer do not explain its silence.
-    pub(crate) fn is_failure_likely(&self, now: Timestamp) -> bool {
-        let has_paused = self.peer_paused_at.is_some_and(|at| now - at < PAUSE_MEMORY);
-        self.state == State::Silent || (self.state == State::Unresponsive && !has_paused)
+    /// Whether the path has not failed yet, although its earlier pauses do not explain its silence.
+    pub(crate) fn is_failure_likely(&self) -> bool {
+        self.state == State::Silent
+            || (self.state == State::Unresponsive && self.paused_at.is_none())
     }
 
     pub(crate) fn get_overdue_duration(&self, now: Timestamp) -> Duration {
@@ -152,7 +153,7 @@ impl Liveness {
     /// Takes the time for which the peer has held the feedback that arrives at `now`.
     pub(crate) fn record_lateness(&mut self, now: Timestamp, lateness: Duration) {
         if !lateness.is_zero() && lateness + MAX_FEEDBACK_DELAY >= self.get_overdue_duration(now) {
-            self.peer_paused_at = Some(now);
+            self.paused_at = Some(now);
             self.start_pause_effect(now, lateness);
         }
     }
@@ -211,6 +212,14 @@ impl Liveness {
         // The margin is RFC 9002's time threshold of 9/8, plus scheduling delay at both ends.
         let timeout =
             Duration::from_secs_f64(rtt * 1.125 + 2.0 * jitter + 0.003) + MAX_FEEDBACK_DELAY;
+        self.paused_at.take_if(|at| now - *at > PAUSE_MEMORY);
+        // After a loss, unlike after a hold, the packets that do arrive are on time.
+        if self.is_suspect()
+            && self.progress_at.is_some()
+            && timeout > self.timeout + MAX_FEEDBACK_DELAY
+        {
+            self.paused_at = Some(now);
+        }
         // It rises at once and falls slowly, so a link that stalls often gets a longer one.
         self.timeout = match self.progress_at {
             _ if timeout > MAX_TIMEOUT => self.timeout,
@@ -294,8 +303,10 @@ impl Liveness {
     }
 
     /// After a common silence, a faster path's feedback leaves the peer up to half a timeout earlier.
+    /// Repeated holds let single answers pass on any path, so there the evidence must outlast one.
     fn get_failure_time(&self, allowance: Duration) -> Timestamp {
-        (self.get_suspicion_time() + allowance).min(self.peer_active_at + self.timeout / 2)
+        let margin = self.timeout / 2 + self.paused_at.map_or(Duration::ZERO, |_| MAX_NORMAL_PAUSE);
+        (self.get_suspicion_time() + allowance).min(self.peer_active_at + margin)
     }
 
     fn get_suspicion_time(&self) -> Timestamp {
@@ -355,6 +366,21 @@ mod tests {
                 liveness.get_state(make_time(millis)) != PathState::Up
             });
             assert_eq!(failure_millis, Some(expected_millis));
+        }
+    }
+
+    #[test]
+    fn only_a_silence_with_late_packets_counts_as_a_pause() {
+        for (rtt, expects_pause) in [(0.020, false), (0.080, true)] {
+            let (mut liveness, now) =
+                (Liveness::new(Timestamp::ZERO), Timestamp::from_nanos(80_000_000));
+            liveness.record_progress(Timestamp::ZERO, 0, 0.020, 0.0);
+            liveness.record_sent(Timestamp::ZERO, 1);
+            liveness.check_deadline(now);
+            liveness.record_progress(now, 1, rtt, 0.0);
+            assert_eq!(liveness.paused_at.is_some(), expects_pause);
+            liveness.record_progress(now + 2 * PAUSE_MEMORY, 2, 0.020, 0.0);
+            assert_eq!(liveness.paused_at, None);
         }
     }
 

@@ -268,7 +268,7 @@ impl Path {
         PathSignal {
             state: self.liveness.get_state(now),
             is_suspect: self.is_suspect(),
-            is_failure_likely: self.liveness.is_failure_likely(now),
+            is_failure_likely: self.liveness.is_failure_likely(),
             follows_pause: self.liveness.follows_pause(now),
             feedback_interval: self.collector.predict_interval(self.estimator.get_average_rate()),
             time_to_drain: self.estimator.get_time_to_drain(now, self.liveness.is_active_end()),
