@@ -270,6 +270,14 @@ fn unanswered_handshake_is_repeated_between_the_probes_of_quic() {
 }
 
 #[test]
+fn lost_response_is_repeated_between_the_probes_of_quic() {
+    let mut pair = Pair::new_unconnected();
+    pair.run_for(1300, |sender, _| sender == CONNECTOR);
+    pair.run_for(400, |_, _| false);
+    assert!(pair.sessions.iter().all(Session::is_connected));
+}
+
+#[test]
 fn lost_finished_is_repeated_between_the_probes_of_quic() {
     let mut pair = Pair::new_unconnected();
     // Only the Initials pass. QUIC's last probe of the first path leaves after about 1 s.

@@ -1,4 +1,4 @@
-//! Repeats the shop's unanswered handshake packet: first its Initial, and then its Finished.
+//! Repeats unanswered handshake packets: the shop's Initial and Finished, and the connector's response.
 //!
 //! QUIC doubles its timeout, so it tries three times in 6 s on a satellite, each time with a burst
 //! that a short buffer cuts. An exact copy costs the connector no second key exchange.
@@ -66,6 +66,41 @@ impl HandshakeRepeater {
             self.copy_count += 1;
             &self.packet[..]
         })
+    }
+}
+
+/// Answers each repeated Initial with the connector's first flight. QUIC's own probes back off, and
+/// stop at its amplification limit.
+#[derive(Default)]
+pub(crate) struct ResponseRepeater {
+    /// Each is followed by the generation of its subflow.
+    datagrams: Vec<Vec<u8>>,
+    /// When they were first sent, and when last.
+    sent_times: Option<[Timestamp; 2]>,
+    is_due: bool,
+}
+
+impl ResponseRepeater {
+    /// Takes each sent datagram, followed by the generation.
+    pub(crate) fn record_datagram(&mut self, now: Timestamp, bytes: &[u8]) {
+        if self.sent_times.get_or_insert([now; 2])[0] == now {
+            self.datagrams.push(bytes.to_vec());
+        }
+    }
+
+    /// Takes a further Initial, and returns whether copies are due.
+    pub(crate) fn record_initial(&mut self, now: Timestamp) -> bool {
+        if let Some([_, sent_at]) =
+            self.sent_times.as_mut().filter(|it| now >= it[1] + MIN_INTERVAL)
+        {
+            *sent_at = now;
+            self.is_due = true;
+        }
+        self.is_due
+    }
+
+    pub(crate) fn poll_datagrams(&mut self) -> &[Vec<u8>] {
+        if std::mem::take(&mut self.is_due) { &self.datagrams } else { &[] }
     }
 }
 

@@ -16,7 +16,7 @@ use crate::quic::connection::{
     ConnectionKind, ConnectionSettings, LONG_HEADER_BIT, QuicConnection,
 };
 use crate::quic::direct::{DirectChannel, is_direct_packet};
-use crate::quic::handshake_repeater::HandshakeRepeater;
+use crate::quic::handshake_repeater::{HandshakeRepeater, ResponseRepeater};
 use crate::quic::recovery::{ProbeTimer, ReceivedPackets};
 use crate::quic::segment::{SEGMENT_MARKER, SegmentedPacket};
 
@@ -89,6 +89,8 @@ pub(crate) struct Subflow {
     local_instance: u64,
     /// At the shop, until the connector confirms the handshake.
     handshake_repeater: Option<Box<HandshakeRepeater>>,
+    /// At the connector, during the handshake.
+    response_repeater: Option<Box<ResponseRepeater>>,
     reassembler: Reassembler,
     parser: ChunkParser,
     connection: QuicConnection,
@@ -130,7 +132,9 @@ impl Subflow {
     ) -> Option<Box<Self>> {
         let connection = is_quic_initial(packet)
             .then(|| QuicConnection::accept(now, &settings.connection, packet))??;
-        Some(Self::new(now, settings, connection))
+        let mut subflow = Self::new(now, settings, connection);
+        subflow.response_repeater = Some(Box::default());
+        Some(subflow)
     }
 
     fn new(
@@ -156,6 +160,7 @@ impl Subflow {
             stalled_since: None,
             local_instance: settings.local_instance,
             handshake_repeater: None,
+            response_repeater: None,
             reassembler: Reassembler::default(),
             parser: ChunkParser::default(),
             connection,
@@ -224,6 +229,10 @@ impl Subflow {
         prefetch_value(self);
         let is_short_header = packet.first().is_some_and(|first| first & LONG_HEADER_BIT == 0);
         let length = packet.len();
+        if let Some(repeater) = self.response_repeater.as_mut().filter(|_| is_quic_initial(&packet))
+        {
+            self.needs_poll |= repeater.record_initial(now);
+        }
         if !self.connection.handle_packet(now, packet) {
             return Ok(());
         }
@@ -250,6 +259,7 @@ impl Subflow {
         if self.connection.is_handshaking() {
             return Ok(());
         }
+        self.response_repeater = None;
         self.open_stream();
         let mut has_new_data = self.connection.take_stream_event() && self.read_stream(incoming)?;
         while let Some(datagram) = self.connection.poll_datagram() {
@@ -441,8 +451,14 @@ impl Subflow {
         buffer: &mut Vec<u8>,
         emit: &mut impl FnMut(&mut Vec<u8>),
     ) {
+        if let Some(repeater) = &mut self.response_repeater {
+            repeater.poll_datagrams().iter().for_each(|datagram| emit(&mut datagram.clone()));
+        }
         while self.connection.poll_packet(now, buffer) {
             buffer.push(self.generation);
+            if let Some(repeater) = &mut self.response_repeater {
+                repeater.record_datagram(now, buffer);
+            }
             if let Some(repeater) = &mut self.handshake_repeater {
                 repeater.record_datagram(now, buffer, !self.connection.is_handshaking());
             }
