@@ -163,11 +163,13 @@ impl Session {
         }
     }
 
-    /// Whether video or bulk that may use `path` has unsent bytes.
+    /// Whether video or bulk that may use `path` has unsent bytes, or a test loads it.
     pub fn has_elastic_backlog(&self, path: usize) -> bool {
-        [Class::Video, Class::Bulk].into_iter().any(|class| {
-            !self.routes.denied[class as usize][path] && self.flows.get_scheduled_count(class) > 0
-        })
+        self.flows.advanced_at < self.paths[path].test_load_until
+            || [Class::Video, Class::Bulk].into_iter().any(|class| {
+                !self.routes.denied[class as usize][path]
+                    && self.flows.get_scheduled_count(class) > 0
+            })
     }
 
     /// The latest signal of a path.

@@ -147,8 +147,8 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
 
     /// Returns whether traffic is left waiting.
     pub(super) fn send_elastic_traffic(&mut self, path: usize) -> bool {
-        self.paths[path].shares.has_backlog = self.send_bursts(path);
-        let has_backlog = self.paths[path].shares.has_backlog || self.send_test_load(path);
+        let has_backlog = self.send_bursts(path);
+        self.paths[path].shares.has_backlog = has_backlog;
         if has_backlog {
             self.timeout = self.timeout.min(self.paths[path].pacer.get_send_time());
         }
@@ -185,9 +185,10 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
                 unsent_class == Some(class)
                     || (self.has_work(path, class) && self.is_within_limit(path, class))
             });
-            let Some(class) = self.paths[path].shares.select_class(has_video, has_bulk) else {
+            let class = self.paths[path].shares.select_class(has_video, has_bulk);
+            if class.is_none() && !self.has_test_load(path) {
                 return false;
-            };
+            }
             if burst == 0 {
                 burst = self.paths[path].pacer.get_burst(wire_size).min(MAX_BATCH_PACKETS);
             }
@@ -198,7 +199,10 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
                 self.timeout = self.now;
                 return true;
             }
-            let bytes = self.send_elastic_turn(path, class, burst);
+            let bytes = match class {
+                Some(class) => self.send_elastic_turn(path, class, burst),
+                None => self.send_padding(path),
+            };
             burst = burst.saturating_sub(bytes.div_ceil(wire_size));
             self.paths[path].pacer.record_elastic_turn();
         }
