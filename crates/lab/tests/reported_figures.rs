@@ -7,7 +7,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use nestgate_lab::history::{ApplicationEvent, LinkBin, LinkId, Record};
+use nestgate_lab::history::{ApplicationEvent, LinkId, Record};
 use nestgate_lab::scenario::{Direction, Plan, Scenario};
 use nestgate_lab::sim::{SimOptions, Stack, TraceOptions, simulate};
 
@@ -117,14 +117,20 @@ impl Run {
         [0, 1].map(|direction| 100.0 - 100.0 * received[direction] as f64 / sent[direction] as f64)
     }
 
-    /// What the fiber did while the call lasted.
-    fn list_bins(&self, direction: Direction) -> Vec<&LinkBin> {
+    /// The fiber's loss, with the decay of status and the period of [`Self::compute_mean`].
+    fn compute_link_loss_pct(&self, direction: Direction) -> f64 {
         let series = self.history.iter().filter_map(|record| match record {
             Record::Link(it) if it.link == (LinkId::Uplink { index: 0, direction }) => Some(it),
             _ => None,
         });
-        let bins = series.flat_map(|series| &series.bins);
-        bins.filter(|bin| bin.queue_delays.count_samples() >= 4).collect()
+        // A bin has 0.1 s, and the first 50 are the warm-up.
+        let (factor, mut counts) = ((-0.1_f64 / 30.0).exp(), [0.0; 2]);
+        let ratios = series.flat_map(|series| &series.bins).map(|bin| {
+            counts[0] = counts[0] * factor + f64::from(bin.lost_packets);
+            counts[1] = counts[1] * factor + bin.queue_delays.count_samples() as f64;
+            counts[0] / counts[1]
+        });
+        100.0 * ratios.collect::<Vec<_>>()[350..950].iter().sum::<f64>() / 600.0
     }
 
     /// The mean of a column for the fiber, from the time at which the averages have settled.
@@ -174,10 +180,7 @@ fn loss_is_reported_in_the_direction_in_which_it_occurs() {
                 panic!("expected one call {name} in {}", run.hub_log);
             };
             assert_near(&format!("call loss {name}"), call_loss_pct, expected, 1.0);
-            let bins = run.list_bins(direction);
-            let sent_count: u64 = bins.iter().map(|bin| bin.queue_delays.count_samples()).sum();
-            let lost_count: u32 = bins.iter().map(|bin| bin.lost_packets).sum();
-            let expected = 100.0 * f64::from(lost_count) / sent_count as f64;
+            let expected = run.compute_link_loss_pct(direction);
             let loss_pct = run.compute_mean(direction, |row| row.health_loss_pct);
             assert_near(&format!("uplink loss {name}"), loss_pct, expected, expected / 8.0);
         }

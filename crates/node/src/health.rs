@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::UplinkUsage;
 
+/// A failure of an uplink that ends within this time is a burst of loss. It counts in the uplink's
+/// loss, and only the shop logs it.
+pub(crate) const MAX_LOSS_BURST: Duration = Duration::from_millis(500);
 /// The time constant of recent counts: long enough for a scrape to see a burst of loss, and for an
 /// idle uplink's two packets a second to show 7% of loss.
 const DECAY_TIME: Duration = Duration::from_secs(30);
@@ -127,6 +130,9 @@ pub struct TrafficReport {
     /// Why it does not use the uplinks that the policy gives it.
     #[serde(default)]
     pub uplink_problem: Option<String>,
+    /// The recent part of `downlinks`, which survives a change of hub. Earlier releases lack it.
+    #[serde(default)]
+    pub recent_downlinks: Option<[PacketCounts; MAX_PATHS]>,
 }
 
 /// How many packets were sent, and how many of them did not arrive.
@@ -172,6 +178,18 @@ impl RecentCounts {
         self.sent = self.sent * factor + totals.sent.saturating_sub(previous.sent) as f64;
         // A reordered packet counts as lost until it arrives, so `lost` can decrease.
         self.lost = (self.lost * factor + totals.lost as f64 - previous.lost as f64).max(0.0);
+    }
+
+    /// Counts the packets that arrive on `path`. Returns `false` during an outage, whose packets
+    /// are no random loss.
+    pub(crate) fn record_path(&mut self, now: Timestamp, path: &nestgate_tunnel::Path) -> bool {
+        if path.is_up() {
+            self.record_totals(now, PacketCounts::from_path(path));
+        } else if path.get_progress_time().is_none_or(|time| now - time > MAX_LOSS_BURST) {
+            self.skip_interval();
+            return false;
+        }
+        true
     }
 
     /// Leaves out the increases until the next totals.

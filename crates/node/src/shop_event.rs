@@ -10,14 +10,12 @@ use nestgate_wire::{
 use serde::{Deserialize, Serialize};
 
 use crate::edge::CallRecord;
+use crate::health::MAX_LOSS_BURST;
 
 /// The most events that wait for a hub. Beyond it, the oldest is dropped.
 const MAX_PENDING_EVENTS: usize = 256;
 /// The most bytes of events in one message, so that it shares a query's packet on any path.
 const MAX_BATCH_BYTES: usize = 600;
-/// A failure of an uplink that ends within this time is a burst of loss. It counts in the uplink's
-/// loss, and only the shop logs it.
-pub(crate) const MAX_LOSS_BURST: Duration = Duration::from_millis(500);
 
 /// The body of a [record](nestgate_wire::encode_record): new variants and fields go last.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

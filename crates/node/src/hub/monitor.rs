@@ -11,7 +11,7 @@ use super::{Hub, ShopState};
 use crate::edge::CallRecord;
 use crate::health::{REPORT_INTERVAL, RecentCounts};
 use crate::message::Message;
-use crate::shop_event::{EventBatch, MAX_LOSS_BURST};
+use crate::shop_event::EventBatch;
 use crate::uplink_log::{START_DELAY, UplinkLog};
 use crate::{
     DirectedLoss, Fault, HealthLevel, PacketCounts, ShopHealth, TrafficReport, UplinkHealth,
@@ -44,7 +44,7 @@ pub(super) struct ShopMonitor {
     /// Used only for a shop of an earlier release, which sends no events.
     usage: Vec<UplinkUsage>,
     uplink_log: UplinkLog,
-    /// For each uplink, the packets from the shop and those to it.
+    /// For each uplink, the packets from the shop and, for one of an earlier release, those to it.
     uplinks: [[RecentCounts; 2]; MAX_PATHS],
     /// Each connector's recent voice toward the shop, and the update before that report.
     downstream_voice: Vec<(GatewayId, PacketCounts, Timestamp)>,
@@ -87,7 +87,9 @@ impl ShopMonitor {
     }
 
     fn get_uplink_counts(&self, index: usize) -> [PacketCounts; 2] {
-        self.uplinks[index].each_ref().map(RecentCounts::get_counts)
+        let [up, down] = self.uplinks[index].each_ref().map(RecentCounts::get_counts);
+        let reported = self.report.as_ref().and_then(|report| report.recent_downlinks);
+        [up, reported.map_or(down, |counts| counts[index])]
     }
 }
 
@@ -158,11 +160,9 @@ impl HubPeer<GatewayId, ShopState> {
         monitor.updated_at = now;
         monitor.downstream_voice.retain(|(.., time)| now - *time < 2 * REPORT_INTERVAL);
         for (index, path) in self.tunnel.iter_paths() {
-            if path.is_up() {
-                monitor.uplinks[index][0].record_totals(now, PacketCounts::from_path(path));
-            } else if path.get_progress_time().is_none_or(|time| now - time > MAX_LOSS_BURST) {
-                // The packets of an outage are no random loss.
-                monitor.uplinks[index].iter_mut().for_each(RecentCounts::skip_interval);
+            let [up, down] = &mut monitor.uplinks[index];
+            if !up.record_path(now, path) {
+                down.skip_interval();
             }
         }
         if monitor.report.as_ref().is_some_and(|report| !report.sends_events) {

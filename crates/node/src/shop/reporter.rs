@@ -40,6 +40,9 @@ pub(super) struct Reporter {
     has_finished_payment: bool,
     payment_failed_at: Option<Timestamp>,
     voice: RecentCounts,
+    /// The packets from the active hub on each uplink, and the tunnel that they were last read from.
+    downlinks: [RecentCounts; nestgate_wire::MAX_PATHS],
+    counted_tunnel_id: Option<u64>,
     pub(super) events: EventQueue,
     uplink_log: UplinkLog,
     /// The uplink of each of `PINNED_CLASSES`, by connector.
@@ -105,6 +108,16 @@ impl Reporter {
         }
     }
 
+    fn count_downlinks(&mut self, now: Timestamp, tunnel: &Tunnel) {
+        let tunnel_id = tunnel.get_handshake_parameters().1.tunnel_id;
+        if self.counted_tunnel_id.replace(tunnel_id) != Some(tunnel_id) {
+            self.downlinks.iter_mut().for_each(RecentCounts::skip_interval);
+        }
+        for (index, path) in tunnel.iter_paths() {
+            self.downlinks[index].record_path(now, path);
+        }
+    }
+
     fn record_failed_payment(&mut self) {
         self.report.failed_payment_count += 1;
         self.report.consecutive_payment_failures =
@@ -148,6 +161,9 @@ impl Shop {
         let Some(link) = self.get_active_hub().and_then(|hub| self.hubs.find_link_mut(hub)) else {
             return;
         };
+        if let Some(tunnel) = &link.dialer.tunnel {
+            self.reporter.count_downlinks(now, tunnel);
+        }
         if link.queried_at != now {
             return;
         }
@@ -187,6 +203,7 @@ impl Shop {
                 self.uplink_plan.list_uplinks(),
                 self.uplink_readings,
             ),
+            recent_downlinks: Some(reporter.downlinks.each_ref().map(RecentCounts::get_counts)),
             recent_voice: reporter.voice.get_counts(),
             downlinks: std::array::from_fn(|index| {
                 tunnel.get_path(index).map(PacketCounts::from_path).unwrap_or_default()
