@@ -75,7 +75,10 @@ The last column marks entries whose design or results were replaced.
 | [start-without-the-store](start-without-the-store.md) | how a restarted shop confirms its policy while the store is down | |
 | [central-settings](central-settings.md) | uplinks and budgets in the policy; counting bytes | |
 | [trust](trust.md) | what a hub's files permit; key rotation | |
-| [fleet-health](fleet-health.md) | shop health, call records and staged policies | |
+| [fleet-health](fleet-health.md) | shop health, call records and staged policies | partly: [reported-figures](reported-figures.md) |
+| [reported-figures](reported-figures.md) | status against the lab's record; a shop's history; rollback and budgets | |
+| [remote-diagnosis](remote-diagnosis.md) | status, throughput tests and captures from the centre | |
+| [web-pages](web-pages.md) | the fleet's pages, and the package rollout | |
 
 ## CPU time
 

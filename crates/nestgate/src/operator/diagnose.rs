@@ -158,6 +158,7 @@ fn test_uplinks(
     });
     match arguments.json {
         true => print_line(serde_json::to_string(&results)?)?,
+        false if results.is_empty() => {}
         false => print_line(format_table("UPLINK|HUB|RTT ms|UP Mbit/s|DOWN Mbit/s|USED MB", rows))?,
     }
     Ok(ExitCode::from(u8::from(has_failed || results.is_empty())))

@@ -7,12 +7,13 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, ensure};
 use nestgate_control::config::{ConfigFile, OperatorConfig};
-use nestgate_runtime::admin::fetch_shop_history;
+use nestgate_policy::HubAddress;
+use nestgate_runtime::admin::{fetch_shop_history, read_token};
 use nestgate_runtime::shop_history::HistoryEvent;
 use serde::Serialize;
 use serde_json::Value;
 
-use super::sampler::Sampler;
+use super::sampler::{Sampler, Target};
 use crate::output::{format_table, join_items, print_line};
 
 /// A shop repeats an event to its next hub if the receipt was lost. The two hubs' times of that
@@ -34,6 +35,9 @@ pub(crate) struct HistoryArguments {
     /// The end, in the same forms. Default: now.
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     until: Option<u64>,
+    /// Ask the hubs with these `metrics_address` values, and do not read the store.
+    #[arg(long, value_name = "ADDRESS", num_args = 1..)]
+    remote: Vec<HubAddress>,
     /// Print JSON.
     #[arg(long)]
     json: bool,
@@ -60,9 +64,17 @@ pub(super) struct MergedHistory {
 pub(super) fn print_history(arguments: &HistoryArguments) -> anyhow::Result<ExitCode> {
     let period = arguments.since..=arguments.until.unwrap_or(u64::MAX);
     ensure!(!period.is_empty(), "--until is before --since");
-    let sampler = Sampler::for_fleet(&OperatorConfig::load(&arguments.config)?, None)?;
-    let shop = sampler.fleet.find_shop(&arguments.shop)?;
-    let MergedHistory { events, warnings, errors } = fetch_history(&sampler, &shop.name, &period);
+    let config = OperatorConfig::load(&arguments.config)?;
+    let (sampler, shop);
+    if arguments.remote.is_empty() {
+        sampler = Sampler::for_fleet(&config, None)?;
+        shop = &sampler.fleet.find_shop(&arguments.shop)?.name;
+    } else {
+        let targets = arguments.remote.iter().cloned().map(Target::Remote).collect();
+        let token = config.metrics_token_file.as_deref().map(read_token).transpose()?;
+        (sampler, shop) = (Sampler { targets, token, ..Sampler::default() }, &arguments.shop);
+    }
+    let MergedHistory { events, warnings, errors } = fetch_history(&sampler, shop, &period);
     let build_row = |MergedEvent { hub, event }: &MergedEvent| {
         [format_time(event.unix_ms), hub.clone(), event.message.clone(), format_fields(event)]
     };

@@ -90,5 +90,13 @@ fn history_merges_the_hubs_survives_their_restart_and_takes_a_period() {
             .iter()
             .all(|it| it["unix_ms"].as_u64() >= earlier.last().unwrap()["unix_ms"].as_u64())
     );
+    let address = fixture.load_hub_config(active_name.as_str().unwrap()).gateway.metrics_address;
+    fixture.write_file(
+        "down.toml",
+        fixture.read_file("operator.toml").replace("\"store\"", "\"absent\""),
+    );
+    fixture.assert_output("history shop-1 --config down.toml", 2, "absent");
+    let command = format!("history shop-1 --config down.toml --remote {}", address.unwrap());
+    fixture.assert_output(&command, 0, "the shop has started");
     fixture.assert_output("history shop-9", 2, "no enrolled shop is named");
 }
