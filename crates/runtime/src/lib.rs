@@ -23,6 +23,7 @@ pub mod shop_history;
 mod socket;
 pub mod standard_error;
 mod supervisor;
+mod time_budget;
 mod tunnel_socket;
 mod uplinks;
 mod usage;

@@ -24,6 +24,7 @@ use crate::socket::{
     Message, ReceiveBatch, ReceiveRing, SEND_BATCH_SIZE, bind_urgent_socket, create_socket,
     get_unspecified, send_messages, set_buffer_sizes, set_option,
 };
+use crate::time_budget::TimeBudget;
 use crate::usage::Meter;
 use crate::worker::Source;
 
@@ -152,10 +153,9 @@ impl TunnelSockets {
     ) {
         let priority = priority as usize;
         self.endpoints.iter_mut().for_each(|it| it.queues[priority].receive_errors(gateway));
-        let mut end = None;
+        let mut budget = TimeBudget::new(RECEIVE_BUDGET);
         while self.endpoints.iter().any(|endpoint| endpoint.queues[priority].is_readable)
-            && let now = get_time()
-            && now < *end.get_or_insert(now + RECEIVE_BUDGET)
+            && budget.start_unit().is_some()
         {
             for Endpoint { index, binding, queues, .. } in &mut self.endpoints {
                 let other_complete_until = queues[1 - priority].complete_until;

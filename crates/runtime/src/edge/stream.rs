@@ -23,6 +23,7 @@ pub(super) use self::handover::StreamState;
 use crate::clock::get_time;
 use crate::cycle::{STREAM_BUDGET, WakeupModerator};
 use crate::socket::{register_source, set_option, to_ip_address};
+use crate::time_budget::TimeBudget;
 use crate::worker::Source;
 
 /// Bytes per send buffer, which the kernel doubles: 2 Gbit/s at 2 ms of LAN round-trip time.
@@ -302,9 +303,8 @@ impl Streams {
         cycle: &mut WakeupModerator,
         pop_index: impl Fn(&mut Self) -> Option<usize>,
     ) {
-        let mut end = None;
-        while let now = get_time()
-            && now < *end.get_or_insert(now + STREAM_BUDGET)
+        let mut budget = TimeBudget::new(STREAM_BUDGET);
+        while let Some(now) = budget.start_unit()
             && let Some(index) = pop_index(self)
         {
             self.serve_stream(edge, now, index, cycle);
