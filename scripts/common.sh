@@ -89,6 +89,14 @@ install_unstable_wireguard_go() {
     rm --recursive "$directory"
 }
 
+# Builds the previous release from the repository's history, as target/previous/debug/nestgate.
+build_previous_release() {
+    local commit=68382b9 directory=target/previous
+    [[ -d $directory/$commit ]] || git archive --prefix "$directory/$commit/" "$commit" | tar --extract
+    CARGO_PROFILE_DEV_DEBUG=false CARGO_INCREMENTAL=0 cargo build --locked --package nestgate \
+        --manifest-path "$directory/$commit/Cargo.toml" --target-dir "$directory"
+}
+
 install_test_dependencies() {
     install_build_dependencies
     install_packages bind9-dnsutils bird2 dnsmasq-base etcd-client etcd-server ethtool faketime ffmpeg \

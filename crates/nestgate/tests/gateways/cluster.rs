@@ -27,6 +27,8 @@ pub(crate) const TIMEOUT: Duration = Duration::from_secs(30);
 /// The addresses of the LAN device and of the server, in IPv4 and IPv6.
 pub(crate) const DEVICE: [&str; 2] = ["10.1.0.2", "fd01::2"];
 pub(crate) const SERVER: [&str; 2] = ["10.9.0.2", "fd09::2"];
+/// The policy classifies TCP to this port as payments.
+pub(crate) const PAYMENT_PORT: u16 = 8583;
 /// The policy classifies UDP to this port as voice.
 pub(crate) const VOICE_PORT: u16 = 5004;
 const GATEWAY_NAMES: [&str; 4] = ["hub-0", "hub-1", "connector", "shop"];

@@ -10,7 +10,6 @@ use serde_json::Value;
 use crate::cluster::*;
 use crate::network::*;
 
-const PAYMENT_PORT: u16 = 8583;
 const RTP_PORT: u16 = 12_000;
 const STATUS_COMMAND: &str = "status --fleet operator.toml";
 

@@ -13,8 +13,6 @@ use socket2::SockRef;
 use crate::cluster::*;
 use crate::network::*;
 
-/// The policy of `nestgate init` classifies TCP to this port as payments.
-const PAYMENT_PORT: u16 = 8583;
 const BULK_PORT: u16 = 8080;
 
 #[test]

@@ -15,8 +15,6 @@ use nix::sys::signal::Signal;
 
 use crate::cluster::*;
 
-const PAYMENT_PORT: u16 = 8583;
-
 #[test]
 fn tunnel_traffic_never_leaves_in_clear_and_rules_are_repaired() {
     let mut cluster = Cluster::start(|_| {});

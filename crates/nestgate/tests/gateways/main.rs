@@ -23,6 +23,8 @@ mod local_access;
 mod monitoring;
 mod network;
 mod pools;
+mod previous_release;
+mod priority;
 mod probes;
 mod routed;
 mod segmentation;

@@ -71,6 +71,8 @@ pub(crate) struct Network {
     pub(crate) servers: [Namespace; 2],
     /// Dropping the network kills them.
     pub(crate) processes: Processes,
+    /// The `nestgate` that starts gateways and runs commands.
+    pub(crate) program: PathBuf,
     directory: TempDir,
 }
 
@@ -84,7 +86,13 @@ impl Network {
 
     /// Builds the namespaces and writes the files, but starts no gateway.
     pub(crate) fn create(route: PoolRoute) -> Self {
-        let network = Self::create_hosts(route);
+        Self::create_with(route, NESTGATE.into())
+    }
+
+    /// Like `create`, with another build of `nestgate`.
+    pub(crate) fn create_with(route: PoolRoute, program: PathBuf) -> Self {
+        let mut network = Self::create_hosts(route);
+        network.program = program;
         network.write_deployment();
         network
     }
@@ -124,6 +132,7 @@ impl Network {
             router: Namespace::create(),
             servers: std::array::from_fn(create_namespace),
             processes: Processes::default(),
+            program: NESTGATE.into(),
             directory: TempDir::new_in("/dev/shm").unwrap(),
         };
         let Self { internet, router, .. } = &network;
@@ -232,7 +241,7 @@ impl Network {
 
     /// Runs a command that must succeed in the deployment's directory, and returns its output.
     pub(crate) fn run_nestgate(&self, arguments: &str) -> String {
-        let mut command = Command::new(NESTGATE);
+        let mut command = Command::new(&self.program);
         command.args(arguments.split_whitespace()).current_dir(self.get_directory());
         let output = self.router.enter(|| command.output()).unwrap();
         assert!(output.status.success(), "nestgate {arguments}: {output:?}");
@@ -267,7 +276,7 @@ impl Network {
         configure: impl FnOnce(&mut Command),
     ) {
         let log = File::options().create(true).append(true).open(self.get_log_path(name)).unwrap();
-        let mut command = Command::new(NESTGATE);
+        let mut command = Command::new(&self.program);
         command.args([name.split('-').next().unwrap(), "--config"]);
         configure(command.arg(self.get_config_path(name)).stderr(log));
         let process = self.get_namespace(name).enter(|| command.spawn()).unwrap();

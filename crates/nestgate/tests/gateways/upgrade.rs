@@ -169,7 +169,7 @@ pub(crate) fn run_upgrade(network: &Network, name: &str) -> Output {
 }
 
 #[track_caller]
-fn assert_clean_exit(process: &mut std::process::Child) {
+pub(crate) fn assert_clean_exit(process: &mut std::process::Child) {
     let deadline = Instant::now() + TIMEOUT;
     while process.try_wait().unwrap().is_none() && Instant::now() < deadline {
         thread::sleep(Duration::from_millis(5));
@@ -179,7 +179,7 @@ fn assert_clean_exit(process: &mut std::process::Child) {
 }
 
 /// Echoes messages of `length` bytes until `is_stopped`, and returns the longest exchange.
-fn echo_messages(
+pub(crate) fn echo_messages(
     (client, server): &(TcpStream, TcpStream),
     length: usize,
     is_stopped: &AtomicBool,
