@@ -251,10 +251,6 @@ impl<G: Edge> Applications<G> for EdgeSockets {
         }
     }
 
-    fn has_waiting_streams(&self) -> bool {
-        self.tcp.streams.was_budget_exceeded
-    }
-
     fn handle_event(&mut self, edge: &mut G, event: Event) -> Option<Event> {
         match event {
             Event::FlowOpened { flow, transport: Transport::Udp, tuple, .. }

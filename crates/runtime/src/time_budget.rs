@@ -37,6 +37,6 @@ impl TimeBudget {
             now = get_time();
             CHARGED_AT.set(now);
         }
-        (now <= *self.end.get_or_insert(now + self.duration)).then_some(now)
+        (now < *self.end.get_or_insert(now + self.duration)).then_some(now)
     }
 }

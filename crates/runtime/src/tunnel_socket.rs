@@ -6,7 +6,6 @@ mod receive_queue;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
-use std::time::Duration;
 
 use mio::Registry;
 use nestgate_node::{Gateway, Transmit};
@@ -19,6 +18,7 @@ use tracing::{info, warn};
 use self::local_addresses::LocalAddresses;
 use self::receive_queue::{BatchSource, ReceiveQueue, Receiver};
 use crate::clock::{WallClock, get_time};
+use crate::cycle::RECEIVE_BUDGET;
 use crate::handover::inherit_or_open;
 use crate::socket::{
     Message, ReceiveBatch, ReceiveRing, SEND_BATCH_SIZE, bind_urgent_socket, create_socket,
@@ -148,13 +148,12 @@ impl TunnelSockets {
         &mut self,
         gateway: &mut impl Gateway,
         priority: Priority,
-        budget: Duration,
         batch: &mut ReceiveBatch,
         registry: &Registry,
     ) {
         let priority = priority as usize;
         self.endpoints.iter_mut().for_each(|it| it.queues[priority].receive_errors(gateway));
-        let mut budget = TimeBudget::new(budget);
+        let mut budget = TimeBudget::new(RECEIVE_BUDGET);
         while self.endpoints.iter().any(|endpoint| endpoint.queues[priority].is_readable)
             && budget.start_unit().is_some()
         {

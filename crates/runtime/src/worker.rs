@@ -12,7 +12,7 @@ use nestgate_wire::packet::Priority;
 use nestgate_wire::{Role, Timestamp};
 
 use crate::clock::{Timer, get_time};
-use crate::cycle::{RECEIVE_BUDGET, WakeupModerator};
+use crate::cycle::WakeupModerator;
 use crate::handover::{Channel, ExportRequest};
 use crate::pause::PauseDetector;
 use crate::residence;
@@ -87,11 +87,6 @@ pub(crate) trait Applications<G> {
         _batch: &mut ReceiveBatch,
         _cycle: &mut WakeupModerator,
     ) {
-    }
-
-    /// Whether the budget has left ready streams without a turn.
-    fn has_waiting_streams(&self) -> bool {
-        false
     }
 
     /// Acts on `event`, and returns it if it concerns the whole process.
@@ -229,7 +224,6 @@ impl EventLoop {
         create_deadline_timer()?;
         let mut events = Events::with_capacity(EVENT_CAPACITY);
         let mut next_tick = Timestamp::ZERO;
-        let mut has_unfinished_work = false;
         let mut pauses = PauseDetector::new(get_time());
         loop {
             let exit = self.handle_commands(gateway, applications);
@@ -247,18 +241,7 @@ impl EventLoop {
             applications.update_host_clock(gateway);
             for priority in [Priority::Urgent, Priority::Elastic] {
                 pauses.report_pause(get_time(), gateway);
-                let budget = if priority == Priority::Elastic && has_unfinished_work {
-                    Duration::ZERO
-                } else {
-                    RECEIVE_BUDGET
-                };
-                self.tunnels.receive(
-                    gateway,
-                    priority,
-                    budget,
-                    &mut self.batch,
-                    self.poll.registry(),
-                );
+                self.tunnels.receive(gateway, priority, &mut self.batch, self.poll.registry());
                 // Datagrams reach their applications before any stream is served.
                 handle_events(gateway, applications, store, &mut notify);
                 applications.serve_sockets(gateway, priority, &mut self.batch, &mut self.cycle);
@@ -290,9 +273,7 @@ impl EventLoop {
             if is_stopping {
                 return Ok(());
             }
-            let timeout = gateway.poll_timeout();
-            has_unfinished_work = timeout <= now || applications.has_waiting_streams();
-            let deadline = timeout.min(applications.poll_timeout()).min(next_tick);
+            let deadline = gateway.poll_timeout().min(applications.poll_timeout()).min(next_tick);
             pauses.report_pause(get_time(), gateway);
             pauses.record_wait(deadline);
             self.wait_for_events(&mut events, deadline)?;

@@ -87,8 +87,6 @@ pub(super) struct Streams {
     ready: VecDeque<usize>,
     /// Streams that used up their last turn.
     backlogged: VecDeque<usize>,
-    /// Whether the latest `serve_elastic` has left streams in `ready`.
-    pub(super) was_budget_exceeded: bool,
     timers: BinaryHeap<Reverse<(Timestamp, usize)>>,
     /// The DSCPs of the SYN-ACKs that had one, by their source and destination.
     syn_ack_dscps: FxHashMap<FlowTuple, u8>,
@@ -155,7 +153,6 @@ impl Streams {
             backlogged: VecDeque::new(),
             timers: BinaryHeap::new(),
             syn_ack_dscps: FxHashMap::default(),
-            was_budget_exceeded: false,
             buffer: vec![0; TURN_SIZE],
         }
     }
@@ -298,7 +295,6 @@ impl Streams {
         self.serve_queue(edge, cycle, |streams| {
             streams.ready.pop_front().or_else(|| streams.backlogged.pop_front())
         });
-        self.was_budget_exceeded = !self.ready.is_empty();
     }
 
     fn serve_queue(
