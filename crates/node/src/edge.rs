@@ -56,8 +56,8 @@ const RELEASE_INTERVAL: Duration = Duration::from_secs(5);
 
 /// What a turn of a session costs beyond the bytes that it sends, in bytes that take as long.
 const SESSION_COST: usize = 4096;
-/// The cost of the turns in one `advance` of sessions without urgent data: about 0.4 ms of work.
-const ADVANCE_BUDGET: usize = 256 << 10;
+/// The cost of the turns in one `advance` of sessions without urgent data: about 0.6 ms of work.
+const ADVANCE_BUDGET: usize = 384 << 10;
 
 /// The sessions of a shop or a connector.
 pub(crate) struct SessionTable<State> {

@@ -16,7 +16,7 @@ pub const RECEIVE_BUDGET: Duration = Duration::from_micros(1500);
 /// next one does, because anybody can send packets that claim to be urgent.
 const MAX_URGENT_ONLY_ITERATIONS: u32 = 7;
 /// The time after which an iteration gives no more turns to the streams of one priority.
-pub const STREAM_BUDGET: Duration = Duration::from_micros(400);
+pub const STREAM_BUDGET: Duration = Duration::from_micros(800);
 /// The least time between the iterations of a loaded worker. A call passes four such workers in a
 /// round trip, and waits up to this long in each.
 const CYCLE_LENGTH: Ramp =

@@ -95,11 +95,10 @@ impl FeedbackCollector {
         self.reference = None;
     }
 
-    /// Records a frame that needs feedback, and the inner bytes that it counts for. A wait for CPU
-    /// time since its arrival at `time` does not make feedback more frequent.
+    /// Records a frame that arrived at `time` and needs feedback, and the inner bytes that it counts for.
     pub(crate) fn record_frame(&mut self, time: Timestamp, byte_count: usize) {
         self.report.byte_count = self.report.byte_count.wrapping_add(byte_count as u32);
-        self.unreported_since.get_or_insert(time.max(self.sent_at));
+        self.unreported_since.get_or_insert(time);
     }
 
     /// Makes feedback due at once.
@@ -108,12 +107,12 @@ impl FeedbackCollector {
         self.is_requested = true;
     }
 
-    /// When feedback must leave.
+    /// When feedback must leave. A packet's wait for CPU time makes it late, and not more frequent.
     pub(crate) fn get_deadline(&self) -> Timestamp {
         match self.unreported_since {
             None => Timestamp::MAX,
             Some(since) if self.is_requested => since,
-            Some(since) => since + self.get_wait(),
+            Some(since) => since.max(self.sent_at) + self.get_wait(),
         }
     }
 
