@@ -238,8 +238,8 @@ impl Connector {
 
 impl Gateway for Connector {
     fn handle_packet(&mut self, now: Timestamp, packet: ReceivedPacket<'_>) {
-        self.worker_delay.record_packet(now, &packet);
-        if let Err(cause) = self.receive_packet(now, packet) {
+        let admission = self.worker_delay.admit_packet(now, &packet);
+        if let Err(cause) = admission.and_then(|()| self.receive_packet(now, packet)) {
             self.drops.record(cause);
         }
     }

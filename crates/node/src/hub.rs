@@ -324,8 +324,8 @@ impl Hub {
 
 impl Gateway for Hub {
     fn handle_packet(&mut self, now: Timestamp, packet: ReceivedPacket<'_>) {
-        self.worker_delay.record_packet(now, &packet);
-        if let Err(cause) = self.receive_packet(now, packet) {
+        let admission = self.worker_delay.admit_packet(now, &packet);
+        if let Err(cause) = admission.and_then(|()| self.receive_packet(now, packet)) {
             self.drops.record(cause);
         }
     }

@@ -1,14 +1,20 @@
-//! Measures how long video and bulk wait for CPU time after they have reached the host.
+//! Measures how long packets wait for CPU time after they have reached the host.
 
 use std::time::Duration;
 
-use nestgate_wire::Timestamp;
 use nestgate_wire::packet::Priority;
+use nestgate_wire::{DropCause, Timestamp};
 
 use crate::ReceivedPacket;
 
 /// A wait counts only if every packet of this time has it, so a burst or a short pause does not.
 pub(crate) const INTERVAL: Duration = Duration::from_millis(20);
+
+/// Where urgent packets alone exceed a worker, those that have waited longer are dropped. A call's
+/// datagram passes a hub and a connector within its 150 ms.
+const MAX_URGENT_WAIT: Duration = Duration::from_millis(40);
+/// That starts once their queue has not drained for this long. The backlog of a pause drains sooner.
+const URGENT_OVERLOAD_TIME: Duration = Duration::from_millis(500);
 
 /// The least wait of an elastic packet in each interval, as in CoDel (RFC 8289).
 #[derive(Default)]
@@ -18,16 +24,34 @@ pub(crate) struct InputWait {
     started_at: Timestamp,
     /// When the latest elastic packet was read.
     read_at: Timestamp,
+    /// When the first of the latest urgent packets with a long wait was read, and the last.
+    urgent_backlog: Option<(Timestamp, Timestamp)>,
 }
 
 impl InputWait {
-    pub(crate) fn record_packet(&mut self, now: Timestamp, packet: &ReceivedPacket<'_>) {
-        if Priority::from_packet(packet.bytes) == Priority::Elastic {
-            // A packet that found the queue empty has waited for a pause, and not for other packets.
-            let was_empty = packet.arrival.time > std::mem::replace(&mut self.read_at, now);
-            let wait = if was_empty { Duration::ZERO } else { now - packet.arrival.time };
-            self.min_wait = Some(self.min_wait.map_or(wait, |min_wait| min_wait.min(wait)));
+    /// Records the wait of `packet`, and refuses an urgent one in a standing queue.
+    pub(crate) fn admit_packet(
+        &mut self,
+        now: Timestamp,
+        packet: &ReceivedPacket<'_>,
+    ) -> Result<(), DropCause> {
+        if Priority::from_packet(packet.bytes) == Priority::Urgent {
+            return self.admit_urgent_packet(now, now - packet.arrival.time);
         }
+        // A packet that found the queue empty has waited for a pause, and not for other packets.
+        let was_empty = packet.arrival.time > std::mem::replace(&mut self.read_at, now);
+        let wait = if was_empty { Duration::ZERO } else { now - packet.arrival.time };
+        self.min_wait = Some(self.min_wait.map_or(wait, |min_wait| min_wait.min(wait)));
+        Ok(())
+    }
+
+    fn admit_urgent_packet(&mut self, now: Timestamp, wait: Duration) -> Result<(), DropCause> {
+        // A gap between two reads is a pause, which starts a backlog of its own.
+        let backlog = self.urgent_backlog.filter(|&(_, read_at)| now - read_at < MAX_URGENT_WAIT);
+        let since = backlog.map_or(now, |(since, _)| since);
+        self.urgent_backlog = (wait > MAX_URGENT_WAIT / 2).then_some((since, now));
+        let is_stale = wait > MAX_URGENT_WAIT && now - since > URGENT_OVERLOAD_TIME;
+        if is_stale { Err(DropCause::QueueFull) } else { Ok(()) }
     }
 
     /// Ends the interval if it is over, and returns its length.
@@ -49,6 +73,27 @@ mod tests {
     use super::*;
 
     #[test]
+    fn stale_urgent_packets_are_dropped_in_a_standing_queue_but_not_after_a_pause() {
+        let (mut input_wait, mut now) = (InputWait::default(), Timestamp::ZERO);
+        // The gap before a phase, its packets at one per millisecond, their wait, and the drops.
+        for (gap_ms, packet_count, wait_ms, expected) in [
+            (0, 400, 2000, 0),
+            (2000, 601, 2000, 100),
+            (0, 10, 30, 0),
+            (0, 10, 50, 10),
+            (0, 1, 5, 0),
+            (0, 10, 50, 0),
+        ] {
+            now += Duration::from_millis(gap_ms);
+            let drops = (0..packet_count).filter(|_| {
+                now += Duration::from_millis(1);
+                input_wait.admit_urgent_packet(now, Duration::from_millis(wait_ms)).is_err()
+            });
+            assert_eq!(drops.count(), expected, "{packet_count} packets after {wait_ms} ms");
+        }
+    }
+
+    #[test]
     fn only_a_wait_of_all_elastic_packets_of_an_interval_counts() {
         let (mut input_wait, mut now) = (InputWait::default(), Timestamp::ZERO + INTERVAL);
         let remote = "192.0.2.1:1".parse().unwrap();
@@ -64,7 +109,7 @@ mod tests {
         let waits = intervals.map(|packets| {
             for &(first_byte, wait_ms) in packets {
                 let (time, bytes) = (now - Duration::from_millis(wait_ms), &mut [first_byte]);
-                input_wait.record_packet(now, &ReceivedPacket::new(time, 0, remote, bytes));
+                input_wait.admit_packet(now, &ReceivedPacket::new(time, 0, remote, bytes)).unwrap();
             }
             now += INTERVAL;
             input_wait.poll_interval(now).unwrap();

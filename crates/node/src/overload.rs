@@ -103,9 +103,14 @@ pub(crate) struct WorkerSample {
 }
 
 impl WorkerDelay {
-    pub(crate) fn record_packet(&mut self, now: Timestamp, packet: &ReceivedPacket<'_>) {
-        self.input_wait.record_packet(now, packet);
+    /// See [`InputWait::admit_packet`].
+    pub(crate) fn admit_packet(
+        &mut self,
+        now: Timestamp,
+        packet: &ReceivedPacket<'_>,
+    ) -> Result<(), DropCause> {
         self.record_bytes(packet.bytes.len());
+        self.input_wait.admit_packet(now, packet)
     }
 
     pub(crate) fn record_bytes(&mut self, byte_count: usize) {
@@ -433,7 +438,9 @@ mod tests {
         (1..=10).any(|index| {
             let now = Timestamp::ZERO + UPDATE_INTERVAL * index;
             let (remote, bytes) = ("192.0.2.1:1".parse().unwrap(), &mut vec![0; length]);
-            worker.record_packet(now, &ReceivedPacket::new(now - input_delay, 0, remote, bytes));
+            worker
+                .admit_packet(now, &ReceivedPacket::new(now - input_delay, 0, remote, bytes))
+                .unwrap();
             limiter.record_signal(&PathSignal { queue_delay: leg_delay, ..PathSignal::default() });
             limiter.record_packet(0, Class::Bulk, length);
             let is_dropped = limiter.admit_packet(Class::Bulk, length).is_err();

@@ -355,8 +355,8 @@ impl Shop {
 
 impl Gateway for Shop {
     fn handle_packet(&mut self, now: Timestamp, packet: ReceivedPacket<'_>) {
-        self.input_wait.record_packet(now, &packet);
-        if let Err(cause) = self.receive_packet(now, packet) {
+        let admission = self.input_wait.admit_packet(now, &packet);
+        if let Err(cause) = admission.and_then(|()| self.receive_packet(now, packet)) {
             self.drops.record(cause);
         }
     }
