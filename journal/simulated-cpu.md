@@ -24,3 +24,6 @@ on satellite. The real hub carried 35% of the full scenario, at 192 ms, and spil
 
 Two artefacts made a simulated connector's turn last over 100 ms: charging a writer's whole socket buffer at once, and renewing the backlog's budget
 in every pass of one instant.
+
+Since turns are [bounded](priority.md), a busy worker has many of them, and none includes a wake-up. The 30 us are therefore split: 5 us for each turn, which is an
+estimate, and 25 us only after a turn that left no work.
