@@ -142,11 +142,6 @@ impl PathController {
         self.model.carries_copies = carries_copies;
     }
 
-    /// Whether the path has never been full, so that its estimate is only a lower bound.
-    pub(crate) fn is_in_startup(&self) -> bool {
-        self.state == State::Startup
-    }
-
     /// Whether the path is slow only because it resumes after a rate limit.
     pub(crate) fn is_ramping_up(&self) -> bool {
         self.overload.is_ramping_up

@@ -7,7 +7,7 @@ use nestgate_wire::packet::{MAX_BATCH_PACKETS, Priority};
 use nestgate_wire::{Class, MAX_PATHS, Timestamp};
 
 use super::chunk_writer::ChunkWriter;
-use super::{Content, PathSender, Scheduler, emit_payload};
+use super::{Content, Scheduler, emit_payload};
 use crate::packet::InnerPacket;
 use crate::quic::connection::DATAGRAM_OVERHEAD;
 use crate::quic::segment::TRAILER_LENGTH;
@@ -35,8 +35,6 @@ const MAX_PACKET_LOSS: f64 = 0.01;
 /// what a blocked writer has queued.
 const SPILL_TIME: f64 = 0.25;
 const SPILL_BYTES: f64 = 65_536.0;
-/// The value of [`ClassShares::recent_backlog_time`] after a backlog of `SPILL_TIME`.
-const STARTUP_SPILL_DELAY: f64 = 0.2;
 /// The time for which the largest overhead of a packet is remembered.
 const OVERHEAD_WINDOW: Duration = Duration::from_secs(1);
 
@@ -211,14 +209,11 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
     }
 
     /// Returns the one path that `class` may use while the data centre is full. That bottleneck is
-    /// behind all paths, so a second one would gain nothing. A path that has never been full also
-    /// gets time to show its rate.
+    /// behind all paths, so a second one would gain nothing.
     fn get_only_path(&self, class: Class) -> Option<usize> {
         self.routes.pinned[class as usize].filter(|&pinned| {
-            let PathSender { controller, shares, .. } = &self.paths[pinned];
             (self.rate_limiter.is_single_path(self.now, class)
-                || controller.is_ramping_up()
-                || (controller.is_in_startup() && shares.recent_backlog_time < STARTUP_SPILL_DELAY))
+                || self.paths[pinned].controller.is_ramping_up())
                 && self.can_use(pinned, class)
         })
     }
