@@ -98,7 +98,7 @@ impl FeedbackCollector {
     /// Records a frame that arrived at `time` and needs feedback, and the inner bytes that it counts for.
     pub(crate) fn record_frame(&mut self, time: Timestamp, byte_count: usize) {
         self.report.byte_count = self.report.byte_count.wrapping_add(byte_count as u32);
-        self.unreported_since.get_or_insert(time);
+        self.unreported_since = Some(self.unreported_since.map_or(time, |since| since.min(time)));
     }
 
     /// Makes feedback due at once.
