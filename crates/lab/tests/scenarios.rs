@@ -12,10 +12,11 @@ use nestgate_lab::sim::{SimOptions, Stack, StoreModel, evaluate_simulation};
 /// A larger scenario takes minutes, so it must be listed in `SKIPPED` or `REDUCED`.
 const MAX_SHOP_COUNT: usize = 100;
 /// The scenarios that do not run, with the reason.
-const SKIPPED: [(&str, &str); 3] = [
+const SKIPPED: [(&str, &str); 4] = [
     ("real-lte", "its capacity trace is not in the repository"),
     ("herding-fleet", "its reduced copy is that of herding"),
     ("fleet-wide", "its reduced copy is that of fleet, with more idle hubs"),
+    ("fleet-growth", "it is fleet at 2.5 times the size, and its noise alone exceeds 30 ms"),
 ];
 /// The scenarios that run with this fraction of their shops and of their shared capacity.
 const REDUCED: [(&str, f64); 6] = [

@@ -137,7 +137,7 @@ impl ShopHistory<'_> {
         let [access_delay, leg_delay] =
             [base_rtts_ms.reduce(f64::min).unwrap_or(0.0), plan.scenario.hubs.app_rtt_ms]
                 .map(|rtt_ms| convert_millis(rtt_ms / 2.0));
-        for bin in window.list_bins(bin_s).filter(|_| plan.scenario.noise.is_some()) {
+        for bin in window.list_bins(bin_s).filter(|_| !plan.noise.is_empty()) {
             let Some((hub, connector)) =
                 self.find_busiest_hub(&bin).zip(self.find_connector(bin.end))
             else {

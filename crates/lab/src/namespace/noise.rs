@@ -40,7 +40,7 @@ impl NoiseThreads {
                 _ = records.send(vec![pauses.into_record(machine, Channel::Thread(index))]);
             }));
         }
-        if testbed.plan.scenario.noise.is_some() {
+        if !testbed.plan.noise.is_empty() {
             let (plan, gateways) = (testbed.plan.clone(), testbed.gateways.clone());
             let (is_stopped, policy) =
                 (is_stopped.clone(), testbed.cores.get_generator_policy(None));

@@ -102,6 +102,10 @@ impl NoiseReplay {
         replay
     }
 
+    pub(crate) fn is_empty(&self) -> bool {
+        self.series.is_empty()
+    }
+
     /// Returns when `gateway` runs if it has work at `time`.
     pub(crate) fn get_resume_time(&self, gateway: GatewayIndex, time: Timestamp) -> Timestamp {
         self.find_pauses(gateway).map_or(time, |series| series.get_release_time(time))

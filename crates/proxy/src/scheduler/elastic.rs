@@ -16,8 +16,9 @@ use crate::quic::subflow_set::SubflowIndex;
 /// Video gets this many bytes for each byte of bulk when both wait. Bulk is shed first, but never
 /// stalls.
 const VIDEO_WEIGHT: f64 = 15.0;
-/// Bulk also earns this many bytes per second, so that it has a turn each second at any rate.
-const MIN_BULK_RATE: f64 = 1500.0;
+/// Bulk's debt ends after this many seconds. A path whose rate has fallen would otherwise take many
+/// seconds to make up for one large packet.
+const MAX_BULK_WAIT: f64 = 0.5;
 /// The most bytes that bulk earns while it has nothing to send: one packet.
 const MAX_IDLE_BULK_CREDIT: f64 = 1500.0;
 /// The time constant of a class's average rate on a path, in seconds.
@@ -43,6 +44,8 @@ const OVERHEAD_WINDOW: Duration = Duration::from_secs(1);
 pub(super) struct ClassShares {
     /// Bulk goes before video while this is positive, in bytes.
     bulk_credit: f64,
+    /// The seconds since bulk's last turn.
+    bulk_wait: f64,
     /// Per class, the bytes sent in about the last `AVERAGE_TIME`, and when they were last decayed.
     pub(super) recent_bytes: [f64; 4],
     /// The seconds of that period in which video or bulk waited for the path.
@@ -54,8 +57,9 @@ pub(super) struct ClassShares {
 impl ClassShares {
     pub(super) fn update(&mut self, now: Timestamp) {
         let elapsed = (now - std::mem::replace(&mut self.decayed_at, now)).as_secs_f64();
-        if self.bulk_credit <= 0.0 {
-            self.bulk_credit = (self.bulk_credit + MIN_BULK_RATE * elapsed).min(1.0);
+        self.bulk_wait += elapsed;
+        if self.bulk_wait >= MAX_BULK_WAIT {
+            self.bulk_credit = self.bulk_credit.max(1.0);
         }
         let decay = (-elapsed / AVERAGE_TIME).exp();
         self.recent_bytes = self.recent_bytes.map(|bytes| bytes * decay);
@@ -79,6 +83,7 @@ impl ClassShares {
             self.bulk_credit = self.bulk_credit.min(MAX_IDLE_BULK_CREDIT) + bytes / VIDEO_WEIGHT;
         } else if self.bulk_credit > 0.0 {
             self.bulk_credit -= bytes;
+            self.bulk_wait = 0.0;
         }
     }
 
@@ -387,6 +392,17 @@ mod tests {
             let bulk_turn_count =
                 shares.recent_bytes[Class::Bulk as usize] as usize / packet_length;
             assert_eq!(bulk_turn_count, 100, "packet_length {packet_length}");
+        }
+    }
+
+    #[test]
+    fn bulk_has_its_next_turn_in_half_a_second_after_a_large_packet() {
+        let mut shares = ClassShares::default();
+        shares.charge_turn(Class::Video, 1400);
+        shares.charge_turn(Class::Bulk, 63_000);
+        for (millis, expected_class) in [(490, Class::Video), (510, Class::Bulk)] {
+            shares.update(Timestamp::ZERO + Duration::from_millis(millis));
+            assert_eq!(shares.select_class(true, true), Some(expected_class));
         }
     }
 
