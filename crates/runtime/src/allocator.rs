@@ -8,8 +8,6 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use mimalloc::MiMalloc;
 
-const HUGE_PAGE_KIB: libc::c_long = 2048;
-
 static USES_SYSTEM: AtomicBool = AtomicBool::new(false);
 
 /// The global allocator of a program that runs gateways.
@@ -27,13 +25,8 @@ pub(crate) fn enable_huge_pages() {
     let block = Box::new(0u8);
     let Some(arena) = find_mapping(std::ptr::from_ref(&*block).addr()) else { return };
     _ = nix::sys::prctl::set_thp_disable(false);
-    // SAFETY: the option is one integer, and the advice changes no content of the mapping. A kernel
-    // without huge pages rejects it.
-    unsafe {
-        // A smaller purge would split a huge page.
-        mimalloc::sys::mi_option_set(mimalloc::sys::mi_option_arena_purge_min_size, HUGE_PAGE_KIB);
-        libc::madvise(arena.start as *mut _, arena.len(), libc::MADV_HUGEPAGE);
-    }
+    // SAFETY: the advice changes no content of the mapping. A kernel without huge pages rejects it.
+    unsafe { libc::madvise(arena.start as *mut _, arena.len(), libc::MADV_HUGEPAGE) };
 }
 
 /// The addresses of the mapping that contains `address`.
