@@ -311,9 +311,13 @@ impl Subflow {
         }
     }
 
-    /// Returns `frame` if the subflow cannot send direct packets.
+    /// Returns `frame` if it must travel in a QUIC packet.
     fn send_direct(&mut self, now: Timestamp, frame: Bytes) -> Result<(), Bytes> {
-        let Some(direct) = &mut self.direct else { return Err(frame) };
+        // The ACK of a later packet shows the loss of a payment sooner than QUIC's probe timer does.
+        let has_payments = self.sent_chunks.iter().any(|chunk| chunk.flow != FlowId::CONTROL);
+        let Some(direct) = self.direct.as_mut().filter(|_| !has_payments) else {
+            return Err(frame);
+        };
         // An ACK that is due shares the outer packet.
         self.needs_poll |= now >= self.timeout;
         direct.send_frame(frame)
