@@ -5,7 +5,6 @@ in the link emulator's threads, moves to the confined cores too. This works on t
 outside, so it measures any release and any `--stack` alike.
 """
 
-import itertools
 import os
 import re
 import subprocess
@@ -48,9 +47,7 @@ def run_confined_lab(
                 return None
             time.sleep(POLL_INTERVAL_S)
         ready_at = time.monotonic()
-        for pid, core in zip(find_datacenter_processes(lab.pid), itertools.cycle(cores)):
-            confine_process(pid, cores)
-            move_receive_work(pid, core)
+        assign_cores(find_datacenter_processes(lab.pid), cores)
         idle_times = []
         for offset_s in window_s:
             time.sleep(max(0, ready_at + offset_s - time.monotonic()))
@@ -63,9 +60,17 @@ def run_confined_lab(
     return core_count - (idle_times[1] - idle_times[0]) / (window_s[1] - window_s[0])
 
 
+def assign_cores(pids: list[int], cores: list[int]) -> None:
+    """Gives each process a core, and a peer's only process all of them. The next core takes all
+    interrupts; if there is none, the hub's does."""
+    for index, pid in enumerate(pids):
+        confine_process(pid, cores if len(pids) == 1 else [cores[index % len(cores)]])
+        move_receive_work(pid, cores[len(pids) % len(cores)])
+
+
 def find_datacenter_processes(lab_pid: int) -> list[int]:
-    """Finds nestgate's hubs and connectors by their configuration, and a peer's server by its
-    directory. A peer needs no hub, so the kernel's forwarding there is not charged to it."""
+    """Finds nestgate's hub and then its connectors by their configuration, and a peer's server by
+    its directory. A peer needs no hub, so the kernel's forwarding there is not charged to it."""
     pids = [
         pid
         for main_pid in list_children(lab_pid)
@@ -75,7 +80,7 @@ def find_datacenter_processes(lab_pid: int) -> list[int]:
     ]
     if not pids:
         raise SystemExit(f"error: the lab with process ID {lab_pid} runs no hub or connector")
-    return pids
+    return sorted(pids, key=lambda pid: "\0hub\0" not in Path(f"/proc/{pid}/cmdline").read_text())
 
 
 def list_children(parent_pid: int) -> Iterator[int]:

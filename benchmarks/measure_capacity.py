@@ -19,10 +19,11 @@ MIXES = {"fleet": "scenarios/hub-share.toml", "calls": "scenarios/failover-storm
 NESTGATE_STACK = "coupled"
 MIN_DELIVERED_PCT = 99
 MAX_VOICE_MS = 30
-# Accepted bytes must arrive within this time after the traffic. The lab would wait much longer for
-# late ones, so a run that has not ended after the second time is stopped.
+# nestgate's accepted bytes must arrive within this time after the traffic. The lab would wait much
+# longer for late ones, so a run that has not ended after its timeout is stopped.
 DRAIN_S = 6
 END_TIMEOUT_S = DRAIN_S + 8
+PEER_END_TIMEOUT_S = 120
 # The other shops of nestgate run in the lab's threads. A peer's shops are all processes.
 SHOP_PROCESS_COUNT = 4
 # The invariants that any tunnel owes: intact streams, and intact datagrams at the right flow. The
@@ -83,8 +84,7 @@ def main() -> None:
     parser.add_argument("--stacks", nargs="+", default=[NESTGATE_STACK], help="as in `lab run`")
     parser.add_argument("--mix", choices=MIXES, default="fleet")
     parser.add_argument("--cores", type=int, default=4, help="for hubs and connectors together")
-    parser.add_argument("--hub-workers", type=int, default=1)
-    parser.add_argument("--connectors", type=int, default=3, help="each has one worker")
+    parser.add_argument("--connectors", type=int, default=2, help="each has one worker")
     parser.add_argument("--shops", type=int, default=200, help="the first load")
     parser.add_argument("--step", type=int, default=20, help="the shops that each run adds")
     parser.add_argument("--max-shops", type=int, default=10_000, help="the last load")
@@ -128,7 +128,7 @@ def run_load(arguments: argparse.Namespace, binary: Path, stack: str, shop_count
     (directory / "scenario.toml").write_text(scenario_text)
     # A peer's server gets one thread for each of its cores.
     threads = [f"{name}={arguments.cores}" for name in ("GOMAXPROCS", "TOKIO_WORKER_THREADS")]
-    options = f"--stack {stack} --hub-workers {arguments.hub_workers} --connector-workers 1"
+    options = f"--stack {stack} --hub-workers 1 --connector-workers 1"
     if is_nestgate:
         options += f" --shop-processes {SHOP_PROCESS_COUNT}"
     busy_core_count = run_confined_lab(
@@ -136,7 +136,7 @@ def run_load(arguments: argparse.Namespace, binary: Path, stack: str, shop_count
         directory,
         arguments.cores,
         (arguments.warmup_s, arguments.warmup_s + arguments.duration_s),
-        END_TIMEOUT_S,
+        END_TIMEOUT_S if is_nestgate else PEER_END_TIMEOUT_S,
     )
     if busy_core_count is None:
         print(f"  {shop_count} shops: no result, see {directory / 'output.txt'}", flush=True)
