@@ -65,7 +65,7 @@ struct GatewayArguments {
     /// The worker threads of each hub.
     #[arg(long, value_name = "N", default_value_t = 1)]
     hub_workers: u16,
-    /// The worker threads of each connector. [default: one for every 100 of its shops]
+    /// The worker threads of each connector. [default: by its shops, calls and traffic]
     #[arg(long, value_name = "N")]
     connector_workers: Option<u16>,
 }

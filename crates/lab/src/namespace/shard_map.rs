@@ -78,6 +78,12 @@ impl ShardMap {
 
 /// Estimates the CPU time of a shop with its generator and links, in the unit of [`CALL_LOAD`].
 pub(super) fn estimate_load(plan: &Plan, shop: usize) -> f64 {
+    let (call_count, stream_mbit) = estimate_traffic(plan, shop);
+    IDLE_SHOP_LOAD + CALL_LOAD * call_count as f64 + stream_mbit
+}
+
+/// Returns a shop's number of calls, and the Mbit/s of its video and bulk.
+pub(super) fn estimate_traffic(plan: &Plan, shop: usize) -> (usize, f64) {
     let shop = &plan.shops[shop];
     let flows = &plan.flows[shop.flows.clone()];
     let call_count = flows.iter().filter(|flow| flow.class == Class::Voice).count();
@@ -88,7 +94,7 @@ pub(super) fn estimate_load(plan: &Plan, shop: usize) -> f64 {
     let capacity_mbit: f64 = (plan.uplinks[shop.uplinks.clone()].iter())
         .map(|uplink| uplink.profile.up.rate_mbit + uplink.profile.down.rate_mbit)
         .sum();
-    IDLE_SHOP_LOAD + CALL_LOAD * call_count as f64 + offered_mbit.min(capacity_mbit)
+    (call_count, offered_mbit.min(capacity_mbit))
 }
 
 #[cfg(test)]

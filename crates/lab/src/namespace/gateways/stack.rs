@@ -14,6 +14,7 @@ use super::peer::Peer;
 use crate::history::GatewayIndex;
 use crate::namespace::Options;
 use crate::namespace::network::{LAN_INTERFACE, get_gateway_name, get_wan_interface};
+use crate::namespace::shard_map::estimate_traffic;
 use crate::scenario::{Plan, UplinkPlan};
 use crate::topology::{self, APPLICATION_PREFIX, HUB_PORT};
 
@@ -22,8 +23,11 @@ pub(crate) const FLOW_LOG_NAME: &str = "flows.jsonl";
 pub(crate) const ADMIN_SOCKET_NAME: &str = "admin.sock";
 /// TCP on these ports crosses the tunnel as IP packets, under the endpoints' own congestion control.
 const ROUTED_TCP_PORTS: PortRange = PortRange { first: 9000, last: 9099 };
-/// An operator sizes a connector by its load, and so does the lab.
-const SHOPS_PER_CONNECTOR_WORKER: usize = 100;
+/// What one connector worker is sized for, as in `docs/performance.md`: shops plus calls, or Mbit/s.
+const SHOPS_AND_CALLS_PER_WORKER: f64 = 600.0;
+const MBIT_PER_WORKER: f64 = 2000.0;
+/// A shop counts as at most this many Mbit/s, because shared links often limit its transfers.
+const MAX_SHOP_MBIT: f64 = 12.0;
 
 /// The value of `--stack`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -114,11 +118,10 @@ pub(crate) fn build_deployment(plan: &Plan, options: &Options, directory: &Path)
             std::net::SocketAddr::from((topology::get_hub_inner_address(hub), HUB_PORT)).into(),
         ];
     }
-    let default_worker_count =
-        plan.shops.len().div_ceil(plan.connector_count * SHOPS_PER_CONNECTOR_WORKER).max(1);
+    let default_worker_count = count_connector_workers(plan);
     for connector in 0..plan.connector_count {
         let config = deployment.add_connector(&get_name(Role::Connector, connector));
-        config.workers = options.connector_worker_count.or(Some(default_worker_count as u16));
+        config.workers = options.connector_worker_count.or(Some(default_worker_count));
         config.intercept = Some(build_intercept_config());
         config.gateway.max_clock_error_ms =
             plan.shops.iter().filter_map(|shop| shop.declarations.max_clock_error_ms).min();
@@ -142,6 +145,16 @@ pub(crate) fn build_deployment(plan: &Plan, options: &Options, directory: &Path)
     deployment
 }
 
+/// The workers that each connector needs for its share of the shops.
+fn count_connector_workers(plan: &Plan) -> u16 {
+    let loads = (0..plan.shops.len()).map(|shop| {
+        let (call_count, stream_mbit) = estimate_traffic(plan, shop);
+        (1 + call_count) as f64 / SHOPS_AND_CALLS_PER_WORKER
+            + stream_mbit.min(MAX_SHOP_MBIT) / MBIT_PER_WORKER
+    });
+    (loads.sum::<f64>() / plan.connector_count as f64).ceil().max(1.0) as u16
+}
+
 pub(crate) fn derive_key_seed(plan: &Plan) -> [u8; 32] {
     hash_with_label(b"nestgate lab keys", &plan.scenario.seed.to_le_bytes())
 }
@@ -161,5 +174,23 @@ fn build_uplink_config(uplink: &UplinkPlan) -> UplinkConfig {
         metered: uplink.profile.metered,
         interface: Some(interface.clone()),
         ..UplinkConfig::new(&interface, uplink.kind)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::scenario::Scenario;
+
+    #[test]
+    fn connector_workers_follow_calls_and_traffic() {
+        for (text, expected_count) in [
+            (include_str!("../../../../../scenarios/reference-shop.toml"), 1),
+            (include_str!("../../../../../scenarios/hub-share.toml"), 2),
+            (include_str!("../../../../../scenarios/failover-storm.toml"), 2),
+        ] {
+            let plan = Plan::new(Scenario::parse(text, Path::new("a.toml")).unwrap()).unwrap();
+            assert_eq!(count_connector_workers(&plan), expected_count);
+        }
     }
 }
