@@ -14,11 +14,12 @@ impl Generator {
         add_line!(self, "[[fault]]\nkind = 'policy_push'\nversion = 4\nat_s = {}", cut_at_s + 0.1);
         add_line!(self, "[[fault]]\nkind = 'shop_restart'\nat_s = {restart_at_s}\nfor_s = 0.1");
         add_line!(self, "groups = ['group0']\ndisk = '{}'", self.choose(&["stale", "lost"]));
-        self.add_cut("all", "peers", restart_at_s, outage_s);
         // The hubs from this index on lag. The others keep the store's quorum until the restart.
         let first_lagging = self.rng.random_range(self.hub_count.div_ceil(2)..=self.hub_count);
         for index in 0..self.hub_count {
             let hub = format!("index:{index}");
+            // One cut of all hubs would not separate them from each other.
+            self.add_cut(&hub, "peers", restart_at_s, outage_s);
             if index >= first_lagging {
                 self.add_cut(&hub, "peers", cut_at_s, restart_at_s + 0.1 - cut_at_s);
                 // Otherwise a shop would hand it the version.
