@@ -19,12 +19,12 @@ cuts the tables from the text and puts them in a metadata field, which that rele
 ## Not cutting the shop off
 
 The usual design applies the change, and reverts after a timeout. That costs an outage for each typing error, and the revert conflicts with promise 4 once the
-version is acknowledged. Instead the shop keeps its previous uplinks until a new one has reached a hub, so a wrong interface costs nothing and needs no timer.
+version is acknowledged. Instead the shop keeps its previous uplinks until a new one has reached a hub for 2 s, so a wrong interface costs nothing and needs no timer.
 What remains is a link that works and fails soon after. For that, a removal can be undone for 20 s, and the version is acknowledged only afterwards.
 A longer probation would catch more, and delay `policy status --wait` by as much.
 
 A restore brings back sockets only. Rules, kinds, metering and budgets are the new version's. After a restart the same holds: if an old or empty disk
-has only uplinks that the version removes, and none of the version's works, the shop keeps those and does not acknowledge.
+has proven only uplinks that the version removes, and none of the version's works, the shop keeps those and does not acknowledge.
 
 ## Details that mattered
 
@@ -32,6 +32,19 @@ has only uplinks that the version removes, and none of the version's works, the 
 - A hub sent no signal for an index without an uplink, so the connector would have kept the last one, which said that the path was up. It now reports that path as down,
   and a shop removes an uplink only through such a hub.
 - An idle metered path counts as up for a minute after it fails, so only a packet confirmed after the change is proof.
+
+- The first version let a restarted shop use any uplink of its file until a new one answered, so a reboot could undo an acknowledged removal. Such an uplink now carries only control messages.
+- The first reading of an interface must be saved at once. Otherwise a crash in the first minute lost everything since.
+
+## Measured
+
+| change | longest stall | method |
+| --- | --- | --- |
+| the only uplink is replaced, between round trips of 20, 60 and 600 ms | up to 0.2 s toward 20 or 60 ms, and 0.4 to 0.5 s toward 600 ms; then 90 to 92% goodput | simulated, six changes, sampled every 100 ms (`crates/node/tests/cluster/uplinks.rs`) |
+| fiber removed and the modem replaced; the reverse; a wrong interface | 12 to 21 ms, beside 24 ms for a change of a budget | namespaces with etcd and no link delay, one run, before the 2 s of step 1 existed |
+| the new uplink fails during the probation | 2.5 s | the same run |
+
+A shop of `68382b9` acknowledged every version of that run. After a crash, other programs' traffic and 12.5 MB, the hub's count was 0.4% below the interface's, from the report's age.
 
 ## Counting bytes
 

@@ -56,4 +56,14 @@ So the rule helps when the store fails by itself, and not when it fails together
 ## Tests
 
 A quarter of the fuzzer's mixed scenarios with more than one fault have the hard case: some hubs miss a push, the shops acknowledge it and restart
-with an old or empty disk, the store loses its quorum, and only the lagging hubs answer at first.
+with an old or empty disk, the store loses its quorum, and only the lagging hubs answer at first. It takes effect with the etcd model and three or more hubs.
+
+To check the check, a build that trusts the hubs that have answered after 1 s ran the same seeds (`lab fuzz --family mixed`, simulated).
+
+| generator | that build | the rule |
+| --- | --- | --- |
+| first draft: one cut of all hubs from their peers | 0 of 300 fail | |
+| one cut per hub | 5 of 300 apply an older version | 0 of 1,000 fail |
+
+The first draft tested nothing, because a cut separates its hubs only from those outside it, so the store kept its quorum.
+`crates/lab/tests/store_outage.rs` has the case in isolation, and also requires payments while the store is still down.

@@ -42,7 +42,7 @@ use self::rebinding::Rebinding;
 use self::reporter::Reporter;
 use self::services::Services;
 use self::uplink_plan::UplinkPlan;
-use self::uplinks::{describe_uplinks, list_metered_sockets};
+use self::uplinks::describe_uplinks;
 use crate::bare_probe::parse_probe;
 use crate::dialer::LocalIdentity;
 use crate::edge::{Drain, SessionTable, relay_packet};
@@ -135,6 +135,7 @@ impl Shop {
         let id = gateway.key.derive_public_key().derive_id();
         let uplink_plan = UplinkPlan::new(uplinks);
         let uplinks = describe_uplinks(uplink_plan.list_uplinks(), Default::default());
+        let metered_sockets = uplink_plan.list_metered_sockets();
         let mut hubs = HubPool::new(id, hubs);
         if let Some(stored) = gateway
             .stored_policy
@@ -171,7 +172,7 @@ impl Shop {
                 run_id: rng.random(),
                 worker_index: 0,
                 worker_count: 1,
-                metered_sockets: list_metered_sockets(uplinks),
+                metered_sockets,
             },
             control_at: now,
             activity: Activity::Idle,

@@ -188,6 +188,10 @@ impl Hub {
         }
         for (path_index, path) in shop.tunnel.iter_paths_mut() {
             path.is_metered = query.uplinks[path_index].is_none_or(|uplink| uplink.metered);
+            if query.uplinks[path_index].is_none() && path.is_up() {
+                // The shop closes the socket of a removed uplink, and only a ping finds that out.
+                path.send_ping();
+            }
         }
         for (known, uplink) in state.known_uplinks.iter_mut().zip(query.uplinks) {
             *known = uplink.or(*known);

@@ -161,7 +161,9 @@ impl HubPeer<GatewayId, ShopState> {
         monitor.downstream_voice.retain(|(.., time)| now - *time < 2 * REPORT_INTERVAL);
         for (index, path) in self.tunnel.iter_paths() {
             let [up, down] = &mut monitor.uplinks[index];
-            if !up.record_path(now, path) {
+            if self.state.query.uplinks[index].is_none() {
+                (*up, *down) = Default::default();
+            } else if !up.record_path(now, path) {
                 down.skip_interval();
             }
         }

@@ -22,6 +22,9 @@ const PROBATION_TIME: Duration = Duration::from_secs(20);
 /// The time without a hub that counts as a loss. It outlasts the stalls of a radio link, and
 /// keeps the whole interruption under 3 s.
 const MAX_OUTAGE: Duration = Duration::from_secs(2);
+/// The new uplinks must work this long before a proven one is removed, so that sessions have
+/// connected on them: three round trips over a satellite.
+const MIN_UPTIME: Duration = Duration::from_secs(2);
 /// After a restore, the new uplinks must work this long before the next attempt.
 const RETRY_UPTIME: Duration = Duration::from_secs(60);
 
@@ -46,6 +49,9 @@ struct Slot {
     uplink: Option<UplinkConfig>,
     /// When the socket of a removed uplink closes, or has closed.
     closes_at: Option<Timestamp>,
+    /// An uplink of the shop's file that an acknowledged version may have removed. It is a way to
+    /// a hub, and carries no traffic unless the policy has it.
+    is_control_only: bool,
 }
 
 #[derive(Debug, PartialEq)]
@@ -73,8 +79,12 @@ pub(super) type ProgressTimes = [Option<Timestamp>; MAX_PATHS];
 
 impl UplinkPlan {
     pub(super) fn new(settings: UplinkSettings) -> Self {
-        let slots = settings.list_initial_sockets().map(|uplink| Slot { uplink, closes_at: None });
         let proven = settings.get_proven_uplinks().to_vec();
+        let slots = settings.list_initial_sockets().map(|uplink| Slot {
+            is_control_only: !contains_links(&proven, &uplink),
+            uplink,
+            closes_at: None,
+        });
         let UplinkSettings { configured, lan_interfaces, .. } = settings;
         Self {
             slots,
@@ -91,7 +101,17 @@ impl UplinkPlan {
 
     /// The uplink that may carry traffic on each path.
     pub(super) fn list_uplinks(&self) -> [Option<&UplinkConfig>; MAX_PATHS] {
-        self.slots.each_ref().map(|slot| slot.uplink.as_ref().filter(|_| slot.closes_at.is_none()))
+        self.slots.each_ref().map(|slot| slot.get_open_uplink().filter(|_| !slot.is_control_only))
+    }
+
+    /// For each index up to the last on which hubs are dialled. One without an uplink counts as
+    /// metered, so that nothing prefers it.
+    pub(super) fn list_metered_sockets(&self) -> Vec<bool> {
+        let count = self.iter_uplinks().last().map_or(0, |(index, _)| index + 1);
+        self.list_uplinks()[..count]
+            .iter()
+            .map(|it| it.is_none_or(|uplink| uplink.metered))
+            .collect()
     }
 
     /// Whether the policy's uplinks are not yet the shop's for good.
@@ -173,20 +193,25 @@ impl UplinkPlan {
             }
             _ => return None,
         };
-        let retained = self.iter_uplinks().filter(|(_, uplink)| !is_target(uplink));
-        let names: Vec<_> = retained.map(|(_, uplink)| uplink.name.as_str()).collect();
-        Some(format!("{cause}; it uses the previous {}", names.join(", ")))
+        let retained =
+            self.list_uplinks().into_iter().flatten().filter(|uplink| !is_target(uplink));
+        let names: Vec<_> = retained.map(|uplink| uplink.name.as_str()).collect();
+        Some(match names.is_empty() {
+            true => cause,
+            false => format!("{cause}; it uses the previous {}", names.join(", ")),
+        })
     }
 
-    fn iter_uplinks(&self) -> impl Iterator<Item = (usize, &UplinkConfig)> + Clone {
-        self.list_uplinks().into_iter().enumerate().filter_map(|(index, it)| Some((index, it?)))
+    /// Includes those that carry only control messages.
+    fn iter_uplinks(&self) -> impl Iterator<Item = (usize, &UplinkConfig)> {
+        self.slots.iter().enumerate().filter_map(|(index, it)| Some((index, it.get_open_uplink()?)))
     }
 
     fn is_target_installed(&self) -> bool {
         let sockets = self.slots.iter().filter(|slot| slot.uplink.is_some());
         self.proven == self.target
             && sockets.count() == self.target.len()
-            && self.target.iter().all(|it| self.iter_uplinks().any(|(_, uplink)| uplink == it))
+            && self.target.iter().all(|it| self.list_uplinks().contains(&Some(it)))
     }
 
     fn update_phase(&mut self, now: Timestamp, progress_times: ProgressTimes) {
@@ -197,9 +222,14 @@ impl UplinkPlan {
                 // An idle metered path can count as working for a minute after its failure.
                 let is_working = progress_at.is_some_and(|time| time >= *started_at);
                 *working_since = is_working.then(|| working_since.unwrap_or(now));
-                let min_uptime = if *is_restored { RETRY_UPTIME } else { Duration::ZERO };
+                let keeps_proven = contains_links(&self.target, &self.proven);
+                let min_uptime = match (*is_restored, keeps_proven) {
+                    (true, _) => RETRY_UPTIME,
+                    (false, false) => MIN_UPTIME,
+                    (false, true) => Duration::ZERO,
+                };
                 if working_since.is_some_and(|time| now - time >= min_uptime) {
-                    self.phase = match contains_links(&self.target, &self.proven) {
+                    self.phase = match keeps_proven {
                         true => Phase::Settled,
                         false => {
                             Phase::Probation { ends_at: now + PROBATION_TIME, reachable_at: now }
@@ -249,6 +279,7 @@ impl UplinkPlan {
             if let Some(new) = expected.iter().find(|it| it.is_same_link(uplink)) {
                 self.has_changed |= std::mem::replace(uplink, new.clone()) != *new;
                 slot.closes_at = None;
+                slot.is_control_only &= !contains_links(&self.target, [new]);
             } else if now >= *slot.closes_at.get_or_insert(now + CLOSE_DELAY) {
                 slot.uplink = None;
                 self.has_changed = true;
@@ -261,10 +292,16 @@ impl UplinkPlan {
             // A path keeps the measurements of its previous uplink for a time, so the oldest is best.
             let free = self.slots.iter_mut().filter(|slot| slot.uplink.is_none());
             if let Some(slot) = free.min_by_key(|slot| slot.closes_at) {
-                *slot = Slot { uplink: Some(uplink.clone()), closes_at: None };
+                *slot = Slot { uplink: Some(uplink.clone()), ..Slot::default() };
                 self.has_changed = true;
             }
         }
+    }
+}
+
+impl Slot {
+    fn get_open_uplink(&self) -> Option<&UplinkConfig> {
+        self.uplink.as_ref().filter(|_| self.closes_at.is_none())
     }
 }
 

@@ -68,9 +68,13 @@ impl Shop {
 
     /// Tells the tunnels, the sessions and the hubs what has changed.
     fn apply_uplinks(&mut self, now: Timestamp) {
+        let metered_sockets = self.uplink_plan.list_metered_sockets();
+        let has_new_sockets =
+            std::mem::replace(&mut self.identity.metered_sockets, metered_sockets)
+                != self.identity.metered_sockets;
         let uplinks = describe_uplinks(self.uplink_plan.list_uplinks(), self.uplink_readings);
         let previous = std::mem::replace(&mut self.uplinks, uplinks);
-        if previous == uplinks {
+        if previous == uplinks && !has_new_sockets {
             return;
         }
         for (uplink, (old, new)) in previous.into_iter().zip(uplinks).enumerate() {
@@ -93,7 +97,6 @@ impl Shop {
                 self.uplink_readings[uplink] = UplinkReading::default();
             }
         }
-        self.identity.metered_sockets = list_metered_sockets(uplinks);
         for link in &mut self.hubs.links {
             link.dialer.update_paths(now, &self.identity);
             link.needs_query = true;
@@ -115,12 +118,6 @@ pub(super) fn describe_uplinks(
         let lowest_class = find_lowest_class(readings[index].used_bytes, get_budget_bytes(uplink));
         Some(Uplink { kind: uplink.kind, metered: uplink.metered, lowest_class })
     })
-}
-
-/// An index without an uplink counts as metered, so that nothing prefers it.
-pub(super) fn list_metered_sockets(uplinks: [Option<Uplink>; MAX_PATHS]) -> Vec<bool> {
-    let count = uplinks.iter().rposition(Option::is_some).map_or(0, |index| index + 1);
-    uplinks[..count].iter().map(|uplink| uplink.is_none_or(|uplink| uplink.metered)).collect()
 }
 
 /// Through a hub of an earlier release, connectors would go on sending on a removed uplink.

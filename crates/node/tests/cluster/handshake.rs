@@ -29,7 +29,7 @@ pub(crate) fn send_initiation(
     let initiator = Initiator::new(&create_key(SHOP), &hub_key, parameters).unwrap();
     let mut bytes = Vec::new();
     initiator.get_packet(&[0; 16]).encode(&mut bytes);
-    network.deliver_packet(Packet { source, destination: HUB, bytes });
+    network.deliver_packet(Packet { source, destination: HUB, uplink: 0, bytes });
     initiator
 }
 

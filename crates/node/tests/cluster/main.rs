@@ -8,6 +8,7 @@ mod network;
 mod routed;
 mod staged;
 mod test_load;
+mod uplinks;
 
 use std::time::Duration;
 

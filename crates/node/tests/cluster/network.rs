@@ -23,6 +23,8 @@ pub(crate) const SHOP: usize = 3;
 pub(crate) const NEIGHBOR: usize = 4;
 pub(crate) const STRANGER: usize = 5;
 const LINK_DELAY: Duration = Duration::from_millis(10);
+/// The ports of a shop's sockets are this far apart.
+const UPLINK_PORT_STEP: u16 = 100;
 const LEG_DELAY: Duration = Duration::from_micros(200);
 
 /// The elastic packets that a slow connector reads in one turn.
@@ -32,6 +34,8 @@ const TURN_PACKET_COUNT: usize = 360;
 pub(crate) struct Packet {
     pub(crate) source: usize,
     pub(crate) destination: usize,
+    /// The index of the shop's socket.
+    pub(crate) uplink: usize,
     pub(crate) bytes: Vec<u8>,
 }
 
@@ -64,6 +68,8 @@ pub(crate) struct Network {
     pub(crate) max_queue_delay: Duration,
     /// The rate of each direction of a shop's link; at first 10 Mbit/s.
     pub(crate) link_bytes_per_s: f64,
+    /// The one-way delay of each open socket of `SHOP`. The interface `ms30` has 30 ms.
+    pub(crate) uplink_delays: [Option<Duration>; 4],
     /// Packets up to this length bypass a link's queue.
     pub(crate) max_priority_length: usize,
     /// A connector whose process has exited. Its host answers packets with ICMP errors.
@@ -79,7 +85,7 @@ pub(crate) struct Network {
     pub(crate) policy: SignedPolicy,
     in_flight: BTreeMap<(Timestamp, u64), Packet>,
     packet_count: u64,
-    busy_until: BTreeMap<(usize, usize), Timestamp>,
+    busy_until: BTreeMap<((usize, usize), usize), Timestamp>,
 }
 
 impl Network {
@@ -136,6 +142,7 @@ impl Network {
             leg_packet_count: 0,
             max_queue_delay: Duration::ZERO,
             link_bytes_per_s: 1.25e6,
+            uplink_delays: [Some(LINK_DELAY), None, None, None],
             max_priority_length: 0,
             exited_connector: None,
             connector_turn_time: None,
@@ -219,9 +226,13 @@ impl Network {
             self.unread_packets.front().filter(|it| it.1.destination == packet.destination);
         let arrival = Arrival { time, complete_until: unread.map_or(time, |it| it.0.min(time)) };
         let source = if packet.source == SHOP { self.shop_source } else { packet.source };
-        let (now, remote, bytes) = (self.now, get_address(source), &mut packet.bytes);
+        let (now, mut remote, bytes) = (self.now, get_address(source), &mut packet.bytes);
+        let socket = if packet.destination == SHOP { packet.uplink } else { 0 };
+        if packet.source == SHOP {
+            remote.set_port(remote.port() + UPLINK_PORT_STEP * packet.uplink as u16);
+        }
         self.get_gateway(packet.destination)
-            .handle_packet(now, ReceivedPacket { socket: 0, remote, arrival, bytes });
+            .handle_packet(now, ReceivedPacket { socket, remote, arrival, bytes });
     }
 
     pub(crate) fn run_for(&mut self, seconds: f64) {
@@ -276,9 +287,16 @@ impl Network {
         }
         let mut buffer = Vec::new();
         while let Some(transmit) = self.get_gateway(index).poll_transmit(now, &mut buffer) {
-            let destination = usize::from(transmit.destination.port() - get_address(0).port());
+            let offset = transmit.destination.port() - get_address(0).port();
+            let destination = usize::from(offset % UPLINK_PORT_STEP);
+            let uplink = transmit.socket.max(usize::from(offset / UPLINK_PORT_STEP));
             for bytes in buffer.chunks(transmit.segment_size) {
-                self.send_packet(Packet { source: index, destination, bytes: bytes.to_vec() });
+                self.send_packet(Packet {
+                    source: index,
+                    destination,
+                    uplink,
+                    bytes: bytes.to_vec(),
+                });
             }
             buffer.clear();
         }
@@ -287,13 +305,16 @@ impl Network {
     fn send_packet(&mut self, packet: Packet) {
         let route = (packet.source, packet.destination);
         let arrival = if route.0.max(route.1) >= SHOP {
-            let busy_until = self.busy_until.entry(route).or_default();
+            let is_shop = route.0.max(route.1) == SHOP;
+            let delay = if is_shop { self.uplink_delays[packet.uplink] } else { Some(LINK_DELAY) };
+            let Some(delay) = delay else { return };
+            let busy_until = self.busy_until.entry((route, packet.uplink)).or_default();
             self.max_queue_delay = self.max_queue_delay.max(*busy_until - self.now);
             let duration =
                 Duration::from_secs_f64((packet.bytes.len() + 28) as f64 / self.link_bytes_per_s);
             *busy_until = self.now.max(*busy_until) + duration;
             let has_priority = packet.bytes.len() <= self.max_priority_length;
-            (if has_priority { self.now + duration } else { *busy_until }) + LINK_DELAY
+            (if has_priority { self.now + duration } else { *busy_until }) + delay
         } else {
             self.now + LEG_DELAY
         };
@@ -352,6 +373,11 @@ impl Network {
             }
             Event::FlowClosed(record) => {
                 self.flows.get_mut(&(index, record.flow)).unwrap().end = record.end
+            }
+            Event::UplinksChanged(change) if index == SHOP => {
+                let parse_delay = |name: String| Duration::from_millis(name[2..].parse().unwrap());
+                self.uplink_delays =
+                    change.sockets.map(|it| Some(it?.interface.map_or(LINK_DELAY, parse_delay)));
             }
             Event::IpPacket(_) => self.routed_packet_count += 1,
             _ => {}

@@ -40,13 +40,14 @@ impl Bench {
         for _ in 0..seconds * 4 {
             self.now += STEP;
             let is_working = |uplink: &&UplinkConfig| working.contains(&uplink.name);
-            let times = self.plan.list_uplinks().map(|it| it.filter(is_working).map(|_| self.now));
+            let sockets = self.plan.slots.each_ref().map(|slot| slot.uplink.as_ref());
+            let times = sockets.map(|it| it.filter(is_working).map(|_| self.now));
             self.plan.advance(self.now, times);
             if let Some(change) = self.plan.poll_change() {
                 self.stored = change.stored;
             }
         }
-        self.plan.iter_uplinks().map(|(_, uplink)| uplink.name.as_str()).collect()
+        self.plan.list_uplinks().into_iter().flatten().map(|uplink| uplink.name.as_str()).collect()
     }
 
     fn describe_problem(&self) -> String {
@@ -73,12 +74,20 @@ fn previous_uplink_stays_until_the_new_one_works() {
     assert_eq!(bench.run_for(600, "a"), "ab");
     assert_eq!(bench.describe_problem(), "b fails; it uses the previous a");
     assert_eq!(bench.plan.list_uplinks()[0].unwrap().monthly_budget_mb, Some(5));
+    assert_eq!(bench.run_for(2, "ab"), "ab");
     assert_eq!(bench.run_for(19, "ab"), "b");
     assert!(bench.plan.is_pending() && bench.stored.is_none());
     bench.run_for(2, "ab");
     assert!(!bench.plan.is_pending());
     assert_eq!(bench.run_for(600, "a"), "b", "an acknowledged change was undone");
-    assert_eq!(Bench::start(bench.stored).run_for(1, ""), "ba");
+
+    let mut bench = Bench::start(bench.stored);
+    bench.push_entries(REPLACEMENT);
+    assert_eq!(bench.run_for(600, "a"), "b", "a restart undid an acknowledged change");
+    assert_eq!(bench.plan.list_metered_sockets(), [false, true], "`a` is no way to a hub");
+    assert_eq!(bench.describe_problem(), "b fails");
+    bench.push_entries("");
+    assert_eq!(bench.run_for(1, "a"), "ba");
 }
 
 #[test]

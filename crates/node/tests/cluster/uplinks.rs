@@ -1,0 +1,50 @@
+//! The policy replaces a shop's only uplink by others with very different delays.
+
+use nestgate_node::StoreEvent;
+use nestgate_policy::{SignedPolicy, SigningKey};
+use nestgate_wire::{PolicyVersion, Transport};
+
+use crate::network::{CONNECTORS, HUB, Network, SHOP};
+
+/// From the fourth change on, an uplink gets the path of an earlier one.
+#[test]
+fn streams_continue_in_both_directions_on_each_new_uplink() {
+    let mut network = Network::new();
+    network.link_bytes_per_s = 250_000.0;
+    network.open_flow(SHOP, Transport::Tcp, "10.0.3.9:4000", "172.16.1.9:80").unwrap();
+    network.run_for(1.0);
+    network.open_flow(CONNECTORS[0], Transport::Tcp, "172.16.1.9:4000", "10.0.3.9:80").unwrap();
+    network.run_for(1.0);
+    let base_text = network.policy.get_text().unwrap().to_owned();
+    for (version, delay_ms) in (2..).zip([30, 300, 10, 300, 10, 30]) {
+        let text = format!("{base_text}[[uplink]]\nname = 'wan'\ninterface = 'ms{delay_ms}'");
+        let key = SigningKey::from_seed([9; 32]);
+        let event =
+            StoreEvent::PolicyChanged(SignedPolicy::sign(&key, PolicyVersion(version), &text));
+        let now = network.now;
+        network.get_gateway(HUB).handle_store_event(now, event);
+        let mut samples = Vec::new();
+        for _ in 0..300 {
+            network.run_for(0.1);
+            samples.push(
+                [SHOP, CONNECTORS[0]].map(|it| network.sum_flows(it, |flow| flow.read_bytes)),
+            );
+        }
+        assert_eq!(
+            network.uplink_delays.iter().flatten().map(|it| it.as_millis()).sum::<u128>(),
+            delay_ms
+        );
+        for end in 0..2 {
+            let stall_count =
+                samples.chunk_by(|a, b| a[end] == b[end]).map(<[_]>::len).max().unwrap();
+            let final_rate = (samples[299][end] - samples[249][end]) as f64 / 5.0;
+            let description =
+                format!("version {version}, end {end}: {stall_count}00 ms, {final_rate} bytes/s");
+            assert!(
+                stall_count < 30 && final_rate > 0.7 * network.link_bytes_per_s,
+                "{description}"
+            );
+        }
+    }
+    assert!(network.flows.values().all(|flow| flow.end.is_none()));
+}
