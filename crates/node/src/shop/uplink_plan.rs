@@ -119,6 +119,14 @@ impl UplinkPlan {
         !matches!(self.phase, Phase::Starting | Phase::Settled)
     }
 
+    /// Whether a change depends on the new uplinks' state, which must then be current.
+    pub(super) fn is_testing_uplinks(&self) -> bool {
+        matches!(
+            self.phase,
+            Phase::Probation { .. } | Phase::Waiting { working_since: Some(_), .. }
+        )
+    }
+
     /// Takes what a policy that has come into force says. Returns whether the sockets must change.
     pub(super) fn set_overrides(&mut self, now: Timestamp, overrides: UplinkOverrides) -> bool {
         let target = overrides.resolve_uplinks(&self.configured);

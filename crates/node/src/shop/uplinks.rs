@@ -1,5 +1,7 @@
 //! Puts the uplinks of the [`UplinkPlan`](super::uplink_plan::UplinkPlan) and their budgets into effect.
 
+use std::time::Duration;
+
 use nestgate_policy::UplinkConfig;
 use nestgate_tunnel::{Path, Tunnel};
 use nestgate_wire::{Class, MAX_PATHS, Timestamp};
@@ -10,6 +12,9 @@ use crate::message::Uplink;
 use crate::shop_event::ShopEvent;
 use crate::uplinks::{find_lowest_class, get_budget_bytes};
 use crate::{Event, UplinkReading};
+
+/// The time between pings while a change is tested. An idle metered path otherwise gets one in 15 s.
+const TEST_INTERVAL: Duration = Duration::from_millis(500);
 
 impl Shop {
     /// Starts the change to the uplinks of the policy in force.
@@ -30,6 +35,11 @@ impl Shop {
             paths.filter(|path| path.is_up()).filter_map(Path::get_progress_time).max()
         });
         self.uplink_plan.advance(now, progress_times);
+        if self.uplink_plan.is_testing_uplinks() {
+            self.ping_paths(|index| {
+                progress_times[index].is_some_and(|at| now - at > TEST_INTERVAL)
+            });
+        }
         self.policy.hold_acknowledgement(self.uplink_plan.is_pending());
         if let Some(change) = self.uplink_plan.poll_change() {
             self.reporter.schedule_report();

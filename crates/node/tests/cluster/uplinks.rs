@@ -1,5 +1,7 @@
 //! The policy replaces a shop's only uplink by others with very different delays.
 
+use std::time::Duration;
+
 use nestgate_node::StoreEvent;
 use nestgate_policy::{SignedPolicy, SigningKey};
 use nestgate_wire::{PolicyVersion, Transport};
@@ -15,14 +17,12 @@ fn streams_continue_in_both_directions_on_each_new_uplink() {
     network.run_for(1.0);
     network.open_flow(CONNECTORS[0], Transport::Tcp, "172.16.1.9:4000", "10.0.3.9:80").unwrap();
     network.run_for(1.0);
-    let base_text = network.policy.get_text().unwrap().to_owned();
     for (version, delay_ms) in (2..).zip([30, 300, 10, 300, 10, 30]) {
-        let text = format!("{base_text}[[uplink]]\nname = 'wan'\ninterface = 'ms{delay_ms}'");
-        let key = SigningKey::from_seed([9; 32]);
-        let event =
-            StoreEvent::PolicyChanged(SignedPolicy::sign(&key, PolicyVersion(version), &text));
-        let now = network.now;
-        network.get_gateway(HUB).handle_store_event(now, event);
+        push_entry(
+            &mut network,
+            version,
+            &format!("[[uplink]]\nname = 'wan'\ninterface = 'ms{delay_ms}'"),
+        );
         let mut samples = Vec::new();
         for _ in 0..300 {
             network.run_for(0.1);
@@ -47,4 +47,24 @@ fn streams_continue_in_both_directions_on_each_new_uplink() {
         }
     }
     assert!(network.flows.values().all(|flow| flow.end.is_none()));
+}
+
+#[test]
+fn idle_shop_notices_that_its_new_metered_uplink_has_failed() {
+    let mut network = Network::new();
+    let entry = "[[uplink]]\nname = 'wan'\ninterface = 'ms30'\nmetered = true";
+    push_entry(&mut network, 2, entry);
+    network.run_for(17.0);
+    assert_eq!(network.uplink_delays.iter().flatten().count(), 1);
+    network.uplink_delays = Default::default();
+    network.run_for(4.0);
+    assert!(network.uplink_delays.contains(&Some(Duration::from_millis(10))));
+}
+
+/// Replaces the `[[uplink]]` tables of the hub's policy.
+fn push_entry(network: &mut Network, version: u64, entry: &str) {
+    let text = format!("{}{entry}", network.policy.get_text().unwrap());
+    let policy = SignedPolicy::sign(&SigningKey::from_seed([9; 32]), PolicyVersion(version), &text);
+    let now = network.now;
+    network.get_gateway(HUB).handle_store_event(now, StoreEvent::PolicyChanged(policy));
 }
