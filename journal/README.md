@@ -71,7 +71,7 @@ The last column marks entries whose design or results were replaced.
 | entry | subject | superseded |
 | --- | --- | --- |
 | [store](store.md) | the directory, etcd and restores | partly: [trust](trust.md) signs the inventory and limits writes |
-| [enrollment](enrollment.md) | tokens and the inventory file | partly: [trust](trust.md) changes the tokens |
+| [enrollment](enrollment.md) | tokens, the inventory file, and the cost at 10,000 shops | partly: [trust](trust.md) changes the tokens |
 | [start-without-the-store](start-without-the-store.md) | how a restarted shop confirms its policy while the store is down | |
 | [central-settings](central-settings.md) | uplinks and budgets in the policy; counting bytes | |
 | [trust](trust.md) | what a hub's files permit; key rotation | |
