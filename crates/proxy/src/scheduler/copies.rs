@@ -55,8 +55,9 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
             queue.record_fragment(frame.received_at, frame.flow);
             return None;
         }
-        let route = CopyRoute::Path { path, repeat_count: self.routes.repeat_counts[path] };
-        let has_repeats = self.routes.repeat_counts.iter().any(|&count| count > 0);
+        let repeat_counts = &self.routes.repeat_counts[class as usize];
+        let route = CopyRoute::Path { path, repeat_count: repeat_counts[path] };
+        let has_repeats = repeat_counts.iter().any(|&count| count > 0);
         let repeat = has_repeats.then(|| queue.take_last_repeat(self.now, frame.flow, route));
         let rtt = self.paths[path].controller.signal.base_rtt;
         let payload =
@@ -110,7 +111,7 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
                 continue;
             }
             for path in std::iter::once(pinned).chain(self.routes.copy_paths[class as usize]) {
-                let repeat_count = self.routes.repeat_counts[path];
+                let repeat_count = self.routes.repeat_counts[class as usize][path];
                 if path != pinned || repeat_count > 0 {
                     self.send_class_copies(class, path, CopyRoute::Path { path, repeat_count });
                 }

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use nestgate_wire::{Impairment, PacketCounts, PathSignal, Timestamp};
+use nestgate_wire::{Class, Impairment, PacketCounts, PathSignal, Timestamp};
 
 /// The time constant of the average loss.
 const LOSS_TIME: f32 = 5.0;
@@ -13,6 +13,9 @@ const REPEAT_THRESHOLDS: [LossThreshold; 2] = [
     LossThreshold { average: 0.003, recent: 0.025 },
     LossThreshold { average: 0.025, recent: 0.05 },
 ];
+/// Payments are few, and one loss costs them over 100 ms. So they are repeated until the path has
+/// delivered this many packets in a row, which one with 0.1% loss does in 0.7% of its attempts.
+const LOSSLESS_PACKET_COUNT: u16 = 5000;
 /// Repeats continue this long after the loss has fallen under their threshold.
 const REPEAT_HOLD: Duration = Duration::from_secs(5);
 /// With more loss than this, the repeats may be its cause, as behind a full policer. They pause,
@@ -61,6 +64,8 @@ struct LossThreshold {
 #[derive(Clone, Copy, Default)]
 pub(super) struct PathQuality {
     average_loss: f32,
+    /// The packets delivered since the latest loss.
+    delivered_count: u16,
     /// Per threshold, when its repeat ends.
     repeat_until: [Timestamp; 2],
     /// When the backoff after congestion ends, and that after heavy loss.
@@ -96,6 +101,8 @@ impl PathQuality {
             *self = Self { backoff_until: self.backoff_until, ..Self::default() };
             return;
         }
+        self.delivered_count =
+            if lost_count > 0 { 0 } else { self.delivered_count.saturating_add(sent_count) };
         // One report of an idle path covers a second, and says as little as any other.
         let weight = signal.sample_interval.min(0.1);
         self.average_loss += (signal.loss - self.average_loss) * weight / LOSS_TIME;
@@ -165,13 +172,15 @@ impl PathQuality {
         }
     }
 
-    /// How often a packet is sent again on this path.
-    pub(super) fn get_repeat_count(&self, now: Timestamp) -> u8 {
+    /// How often a packet of `class` is sent again on this path.
+    pub(super) fn get_repeat_count(&self, now: Timestamp, class: Class) -> u8 {
         if !self.has_room(now) || self.repeats_paused_at.is_some() {
             return 0;
         }
         match self.repeat_until.map(|until| now < until) {
-            [false, _] => 0,
+            [false, _] => {
+                u8::from(class == Class::Payment && self.delivered_count < LOSSLESS_PACKET_COUNT)
+            }
             // A burst takes the first repeat too.
             [true, is_high] => 1 + u8::from(is_high || self.is_unsteady),
         }
