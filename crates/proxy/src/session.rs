@@ -151,6 +151,7 @@ impl Session {
         if self.rate_limiter.get_rate(now, Class::Bulk).is_some() {
             controller.record_rate_limit(now);
         }
+        self.datagrams.peer_clock.record_route_change(path, &controller.signal, &signal);
         controller.set_carries_routed(now < self.routed_until[path]);
         let _span = tracing::trace_span!("path", path).entered();
         controller.handle_signal(now, signal, sent, total_rate);

@@ -84,6 +84,8 @@ pub(crate) struct Estimator {
 struct Step {
     started_at: Timestamp,
     height: f64,
+    min_standing_delay: f64,
+    /// The least queue delay of a report, jitter included.
     min_queue_delay: f64,
     report_count: u32,
     /// The reports whose queue delay was near `height`.
@@ -281,7 +283,8 @@ impl Estimator {
             self.step = Some(Step {
                 started_at: now,
                 height: standing_delay - previous_delay,
-                min_queue_delay: standing_delay,
+                min_standing_delay: standing_delay,
+                min_queue_delay: self.queue_delay,
                 report_count: 0,
                 level_report_count: 0,
             });
@@ -293,9 +296,10 @@ impl Estimator {
     fn follow_step(&mut self, now: Timestamp) {
         let standing_delay = self.get_standing_delay();
         let Some(step) = &mut self.step else { return };
-        step.min_queue_delay = step.min_queue_delay.min(standing_delay);
+        step.min_standing_delay = step.min_standing_delay.min(standing_delay);
+        step.min_queue_delay = step.min_queue_delay.min(self.queue_delay);
         step.report_count += 1;
-        let rise = step.min_queue_delay;
+        let rise = step.min_standing_delay;
         let max_level = 1.25 * step.height + MIN_STEP;
         step.level_report_count += u32::from(standing_delay <= max_level);
         let has_ended = step.report_count >= 4
@@ -304,7 +308,8 @@ impl Estimator {
         if rise < 0.75 * step.height || rise > max_level || (has_ended && !is_level) {
             self.step = None;
         } else if has_ended {
-            let rise = rise.min(step.height);
+            // Jitter makes `height` uncertain, and what it leaves of the rise would pass for a queue.
+            let rise = step.min_queue_delay.min(step.height + self.jitter.get_amplitude());
             self.base_forward += rise;
             self.jitter.raise_base_delay(rise);
             self.base_rtt += rise + self.return_queue_delay;

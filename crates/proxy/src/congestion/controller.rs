@@ -107,6 +107,7 @@ impl PathController {
         } else {
             self.model.test_cross_traffic(
                 now,
+                &signal,
                 self.estimate,
                 has_congestion_loss,
                 has_rate_floor,

@@ -18,6 +18,13 @@ const PROBE_EXCESS_ROUNDS: f64 = 1.0;
 /// same, so the rate then returns by at most `MAX_ROUTE_GAIN`.
 const ROUTE_EXCESS_ROUNDS: f64 = 0.4;
 const MAX_ROUTE_GAIN: f64 = 1.12;
+/// A longer route adds at most this many times as much delay in one direction as in the other.
+const MAX_ROUTE_ASYMMETRY: f64 = 4.0;
+/// Its delay never falls under this fraction. That of a few Cubic flows does so every few seconds.
+const MIN_ROUTE_FRACTION: f64 = 0.92;
+/// The mean delay of a round errs by this fraction of the jitter. Without that allowance, the ignored
+/// delay would sink to the lowest mean, and the rest would pass for a queue.
+const ROUND_JITTER_FRACTION: f64 = 0.25;
 /// Other shops keep a queue of at most this many times the target of a shop without a call.
 const MAX_SHARED_TARGETS: f64 = 1.4;
 /// A pause has emptied the queue if it falls to this fraction within `RESPONSE_ROUNDS`.
@@ -45,6 +52,12 @@ pub(super) struct QueueSample {
     pub(super) loop_delay: f64,
     pub(super) base_rtt: f64,
     pub(super) rate: f64,
+    /// The time that the sample covers, and the delivery rate in it.
+    pub(super) interval: f64,
+    pub(super) delivery_rate: f64,
+    /// The queue delay of the opposite direction.
+    pub(super) return_delay: f64,
+    pub(super) jitter: f64,
     pub(super) uncontended_rate: f64,
     /// `rate` as a fraction of the line rate; 0 if that is unknown.
     pub(super) line_load: f64,
@@ -68,7 +81,7 @@ pub(super) enum QueueOwner {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) struct Detection {
     pub(super) owner: QueueOwner,
-    /// The rate before the reduction that had no effect.
+    /// The rate that the path has delivered at this delay.
     pub(super) reference_rate: f64,
 }
 
@@ -77,6 +90,8 @@ pub(super) struct CrossTrafficDetector {
     ignored_delay: f64,
     /// Whether foreign traffic causes `ignored_delay`.
     is_foreign: bool,
+    /// Present from the detection of a long delay until the delay is short again.
+    long_delay: Option<LongDelay>,
     sharing: SharedQueueDetector,
     round: Round,
     probe: Option<Probe>,
@@ -86,6 +101,16 @@ pub(super) struct CrossTrafficDetector {
     base_rtt: f64,
     standing_delay: f64,
     has_rate_floor: bool,
+}
+
+/// A long delay that has not responded. A route adds to both directions, and then stays as it is.
+/// Foreign senders fill the buffer of one direction, and back off when it overflows.
+#[derive(Clone, Copy, Default)]
+struct LongDelay {
+    /// The greatest ignored delay since the detection.
+    max_delay: f64,
+    /// Whether the whole delay has been well under that, which the sender's own queue cannot cause.
+    has_fallen: bool,
 }
 
 /// The queue delay before the latest pause, and the minimum just after it.
@@ -103,9 +128,11 @@ struct PauseResponse {
 /// A period in which the queue is above the target, so that the rate falls.
 #[derive(Default)]
 struct Probe {
-    /// The rate when the queue last fell.
+    /// The delay when it last changed, and the greatest delivery rate of a round since then. Older
+    /// rates prove nothing, because the capacity may have changed with the delay.
+    level_delay: f64,
     reference_rate: f64,
-    /// The greatest queue delay of the rounds since then.
+    /// The greatest queue delay of the rounds since it last fell.
     peak_delay: f64,
     /// The sum of their delays above the target, each divided by the loop delay.
     excess_rounds: f64,
@@ -117,8 +144,10 @@ struct Probe {
 #[derive(Default)]
 struct Round {
     started_at: Timestamp,
-    first_rate: f64,
+    duration: f64,
+    delivered_bytes: f64,
     delay_sum: f64,
+    return_delay_sum: f64,
     sample_count: f64,
 }
 
@@ -137,8 +166,8 @@ impl CrossTrafficDetector {
         self.detection
     }
 
-    pub(super) fn limit_ignored_delay(&mut self, standing_delay: f64) {
-        self.ignored_delay = self.ignored_delay.min(standing_delay);
+    pub(super) fn limit_ignored_delay(&mut self, max_delay: f64) {
+        self.ignored_delay = self.ignored_delay.min(max_delay);
     }
 
     /// Takes a sample whose queue is known to be the sender's own.
@@ -181,7 +210,10 @@ impl CrossTrafficDetector {
             self.advance_round(now, sample)
         };
         self.detection = owner.and_then(|owner| {
-            Some(Detection { owner, reference_rate: self.probe.take()?.reference_rate })
+            Some(Detection {
+                owner,
+                reference_rate: self.probe.take()?.reference_rate.max(sample.rate),
+            })
         });
     }
 
@@ -219,18 +251,25 @@ impl CrossTrafficDetector {
     /// Returns the queue's owner at the end of the round that proves it.
     fn advance_round(&mut self, now: Timestamp, sample: &QueueSample) -> Option<QueueOwner> {
         self.round.delay_sum += sample.standing_delay - self.ignored_delay;
+        self.round.return_delay_sum += sample.return_delay;
+        self.round.duration += sample.interval;
+        self.round.delivered_bytes += sample.delivery_rate * sample.interval;
         self.round.sample_count += 1.0;
         if (now - self.round.started_at).as_secs_f64() < sample.loop_delay {
             return None;
         }
-        let next_round = Round { started_at: now, first_rate: sample.rate, ..Round::default() };
-        let round = std::mem::replace(&mut self.round, next_round);
+        let round =
+            std::mem::replace(&mut self.round, Round { started_at: now, ..Round::default() });
         let delay = round.delay_sum / round.sample_count;
 
         let total_delay = self.ignored_delay + delay;
-        self.ignored_delay = self.ignored_delay.min(total_delay.max(0.0));
+        self.limit_ignored_delay(total_delay.max(0.0) + ROUND_JITTER_FRACTION * sample.jitter);
         let is_short = total_delay < MAX_SHARED_TARGETS * sample.elastic_target_delay;
         self.is_foreign &= !is_short;
+        self.long_delay.take_if(|_| is_short);
+        if let Some(long_delay) = &mut self.long_delay {
+            long_delay.record_round(self.ignored_delay, total_delay + sample.jitter);
+        }
         let is_kept_by_shops = !self.is_foreign && self.is_kept_by_shops(total_delay, sample);
         if self.sharing.record_round(now, delay, is_short || is_kept_by_shops, sample) {
             return Some(QueueOwner::OtherShops);
@@ -239,48 +278,82 @@ impl CrossTrafficDetector {
             self.probe = None;
             return None;
         }
-        let probe = self
-            .probe
-            .get_or_insert(Probe { reference_rate: round.first_rate, ..Probe::default() });
+        let probe = self.probe.get_or_insert_default();
+        probe.update_reference_rate(total_delay, round.delivered_bytes / round.duration, sample);
         probe.record_round(total_delay, delay - sample.target_delay, sample);
-        let is_small_rise =
-            !self.is_foreign && delay < MAX_SHARED_TARGETS * sample.elastic_target_delay;
-        let has_probe_ended = if is_small_rise {
-            probe.excess_rounds > ROUTE_EXCESS_ROUNDS
-        } else {
-            probe.reduced_time >= PROBE_TIME + PROBE_ROUNDS * sample.loop_delay
+        let is_sawtooth = !self.is_foreign && self.long_delay.is_some_and(|long| long.has_fallen);
+        if !is_sawtooth {
+            let is_small_rise =
+                !self.is_foreign && delay < MAX_SHARED_TARGETS * sample.elastic_target_delay;
+            let has_probe_ended = if is_small_rise {
+                probe.excess_rounds > ROUTE_EXCESS_ROUNDS
+            } else {
+                probe.reduced_time >= PROBE_TIME + PROBE_ROUNDS * sample.loop_delay
+            };
+            if !has_probe_ended {
+                return None;
+            }
+            if is_kept_by_shops {
+                // Slower shops keep this queue, and this one is above its share.
+                self.probe = None;
+                return None;
+            }
+            if is_small_rise {
+                self.ignored_delay = total_delay;
+                probe.reference_rate = probe.reference_rate.min(MAX_ROUTE_GAIN * sample.rate);
+                return Some(QueueOwner::Route);
+            }
+        }
+        Some(self.record_long_delay(total_delay, round.return_delay_sum / round.sample_count))
+    }
+
+    /// Ignores a long `delay` that has not responded, and returns its owner. A mistaken
+    /// [`QueueOwner::Foreign`] fills the buffer of a link that has lost half of its capacity.
+    fn record_long_delay(&mut self, delay: f64, return_delay: f64) -> QueueOwner {
+        let is_one_way = delay > MAX_ROUTE_ASYMMETRY * return_delay;
+        self.ignored_delay = delay;
+        self.is_foreign = match self.long_delay.replace(LongDelay::default()) {
+            None => is_one_way,
+            Some(LongDelay { max_delay, has_fallen }) => {
+                has_fallen || (is_one_way && max_delay < MIN_ROUTE_FRACTION * delay)
+            }
         };
-        if !has_probe_ended {
-            return None;
-        }
-        if is_kept_by_shops {
-            // Slower shops keep this queue, and this one is above its share.
-            self.probe = None;
-            return None;
-        }
-        self.ignored_delay = total_delay;
-        if !is_small_rise {
-            self.is_foreign = true;
-            return Some(QueueOwner::Foreign);
-        }
-        probe.reference_rate = probe.reference_rate.min(MAX_ROUTE_GAIN * sample.rate);
-        Some(QueueOwner::Route)
+        if self.is_foreign { QueueOwner::Foreign } else { QueueOwner::Route }
     }
 
     fn is_kept_by_shops(&self, delay: f64, sample: &QueueSample) -> bool {
         let PauseResponse { delay_before, min_delay_after, .. } = self.pause;
         let was_emptied = min_delay_after < EMPTIED_FRACTION * delay_before;
-        let rate = self.probe.as_ref().map_or(sample.rate, |probe| probe.reference_rate);
+        let rate = self.probe.as_ref().map_or(0.0, |probe| probe.reference_rate).max(sample.rate);
         (was_emptied && delay < MAX_EMPTIED_FACTOR * delay_before)
             || (rate < MAX_CROWDED_RATE && delay < MAX_CROWDED_DELAY)
     }
 }
 
+impl LongDelay {
+    fn record_round(&mut self, ignored_delay: f64, total_delay: f64) {
+        self.max_delay = self.max_delay.max(ignored_delay);
+        self.has_fallen |= total_delay < MIN_ROUTE_FRACTION * self.max_delay;
+    }
+}
+
 impl Probe {
+    /// Takes the mean delay and the delivery rate of a round.
+    fn update_reference_rate(&mut self, delay: f64, delivery_rate: f64, sample: &QueueSample) {
+        let rise = delay - self.level_delay;
+        if rise.abs() > sample.elastic_target_delay {
+            self.level_delay = delay;
+            // A round in which the delay rose began at the earlier capacity.
+            self.reference_rate = if rise > 0.0 { 0.0 } else { delivery_rate };
+        } else {
+            self.reference_rate = self.reference_rate.max(delivery_rate);
+        }
+    }
+
     /// Takes the mean queue delay of a round, and the part of it to which the rate law responds.
     fn record_round(&mut self, delay: f64, excess_delay: f64, sample: &QueueSample) {
         if sample.has_congestion_loss || delay < RESPONSE_FRACTION * self.peak_delay {
-            *self = Self { reference_rate: sample.rate, ..Self::default() };
+            (self.peak_delay, self.excess_rounds, self.reduced_time) = (0.0, 0.0, 0.0);
         } else if self.excess_rounds > PROBE_EXCESS_ROUNDS {
             self.reduced_time += sample.loop_delay;
         }

@@ -46,7 +46,6 @@ const STEP_GROWTH: f64 = 1.55;
 /// 2/pi, and free of overshoot above e.
 const CORRECTION_ROUNDS: f64 = 1.3;
 const MIN_GAIN: f64 = 0.5;
-const MAX_STEADY_GAIN: f64 = 1.05;
 
 /// The rounds over which the estimate follows samples: while the rate grows, and with a queue.
 const PROBE_FILTER_ROUNDS: f64 = 0.2;
@@ -238,7 +237,7 @@ fn compute_gain(state: State, model: &PathModel, estimate: f64) -> f64 {
             compute_correction(model, model.target_delay).min(1.0)
         }
         State::Steady | State::Competing { .. } | State::ProbeRtt { .. } => {
-            compute_correction(model, model.target_delay).min(MAX_STEADY_GAIN)
+            compute_correction(model, model.target_delay)
         }
     }
 }

@@ -20,20 +20,21 @@ const FAIRNESS_RATE: f64 = 450_000.0;
 const OWN_LINK_FAIRNESS_FRACTION: f64 = 0.4;
 const REALTIME_FAIRNESS_FRACTION: f64 = 0.65;
 const MAX_REALTIME_FAIRNESS_DELAY: f64 = 0.004;
-/// The loop delay is at least the time of this many packets, and at least `MIN_LOOP_DELAY`.
+/// The loop delay is at least the time of this many packets.
 const MIN_LOOP_PACKETS: f64 = 2.0;
-const MIN_LOOP_DELAY: f64 = 0.004;
 /// The removal of jitter leaves an error of this fraction of it. The queue budget covers the error
 /// of `COVERED_JITTER`, and the target includes the rest.
 const JITTER_MARGIN: f64 = 0.15;
 const COVERED_JITTER: f64 = 0.007;
-/// Under these fractions of the target and of the jitter together, the queue counts as empty.
+/// The queue counts as empty until it has exceeded this fraction of the target for this many packets.
 const EMPTY_FRACTION: f64 = 0.33;
-const EMPTY_JITTER_FRACTION: f64 = 0.03;
-/// Noise delays single packets, so the queue stays empty for this many packets unless it exceeds
-/// `CERTAIN_QUEUE_TARGETS` times the target.
 const FILTER_PACKETS: f64 = 3.0;
-const CERTAIN_QUEUE_TARGETS: f64 = 2.3;
+/// Jitter leaves up to this much noise in the standing queue. That replaces a lower threshold, up
+/// to `MAX_EMPTY_FRACTION` of the target, and must then last for twice as many packets.
+const QUEUE_NOISE: f64 = 0.002;
+const MAX_EMPTY_FRACTION: f64 = 0.75;
+/// A greater fall between two reports is no noise: it exceeds one retransmission of LTE.
+const MAX_NOISE_FALL: f64 = 0.01;
 /// A queue at the target divides `empty_rounds` by e this many times per round.
 const EMPTY_ROUNDS_DECAY: f64 = 0.35;
 /// The evidence from which the step of `ProbeUp` no longer grows.
@@ -42,8 +43,6 @@ const MAX_EMPTY_ROUNDS: f64 = 13.0;
 const KNOWN_CAPACITY_FACTOR: f64 = 0.2;
 /// Delay spikes of an idle path stay under this, and say nothing about its capacity.
 const MAX_NOISE_DELAY: f64 = 0.03;
-/// A burst that queues for longer than this was too fast, whatever the target is.
-const MAX_BURST_DELAY: f64 = 0.008;
 /// With a long queue, a sample is at least this fraction of the counted delivery rate.
 const MIN_COUNTED_FRACTION: f64 = 0.85;
 /// A sample is app-limited if traffic waited for the pacer for less than this fraction of it.
@@ -109,7 +108,7 @@ pub(super) struct PathModel {
     line_load: f64,
     base_rtt: f64,
     spike_filter: DelaySpikeFilter,
-    /// The packets reported since the queue was last under `EMPTY_FRACTION` of the target.
+    /// The packets reported since the queue was last under the threshold of an empty one.
     queued_packet_count: f64,
     previous_standing_delay: f64,
     previous_estimate: f64,
@@ -150,11 +149,10 @@ impl PathModel {
         self.spike_level =
             if self.cross_traffic.is_queue_shared() { 0.0 } else { self.spike_filter.get_level() };
         self.loop_delay = f64::from(signal.get_rtt() + signal.feedback_interval)
-            .max(MIN_LOOP_PACKETS * PACKET_SIZE / estimate)
-            .max(MIN_LOOP_DELAY);
+            .max(MIN_LOOP_PACKETS * PACKET_SIZE / estimate);
 
         let standing_delay = f64::from(signal.get_standing_delay());
-        self.cross_traffic.limit_ignored_delay(standing_delay + self.jitter / 2.0);
+        self.cross_traffic.limit_ignored_delay(standing_delay + self.jitter);
         self.queue_delay = (standing_delay - self.cross_traffic.get_ignored_delay()).max(0.0);
 
         let shop_rate = total_rate.max(estimate) / f64::from(signal.weight).max(0.01);
@@ -206,7 +204,7 @@ impl PathModel {
             self.cross_traffic.get_ignored_delay(),
         );
         // A burst starts at an empty queue, so only its last packets show that it was too fast.
-        let burst_delay = compute_spread(signal) - self.target_delay.min(MAX_BURST_DELAY);
+        let burst_delay = compute_spread(signal) - self.target_delay;
         let is_burst_queued = self.sample.is_app_limited() && sent.rate > 0.0 && burst_delay > 0.0;
         if is_burst_queued {
             let burst_time = sent.pacing_limited_fraction * interval;
@@ -216,6 +214,11 @@ impl PathModel {
             // this is exact for one packet per report, and under jitter.
             let queue_gain = f64::from(signal.get_standing_delay()) - self.previous_standing_delay;
             self.sample.rate *= (1.0 - queue_gain / interval).max(0.0);
+            // A long queue can also drain while the sender is stopped, which shows no greater capacity.
+            if queue_gain < -MAX_NOISE_FALL {
+                let max_rate = f64::from(signal.delivery_rate).max(sent.rate);
+                self.sample.rate = self.sample.rate.min(max_rate);
+            }
             // Where small packets bypass the queue, `sent` is newer than the delays and already
             // includes the response to them.
             if self.get_excess_delay() > self.target_delay {
@@ -237,16 +240,19 @@ impl PathModel {
 
     /// Returns whether the link shows spare capacity.
     fn filter_empty_queue(&mut self, signal: &PathSignal) -> bool {
-        if self.queue_delay
-            < EMPTY_FRACTION * self.target_delay + EMPTY_JITTER_FRACTION * self.jitter
-            && self.queue_delay < self.target_delay
-        {
+        let threshold = EMPTY_FRACTION * self.target_delay;
+        let noise = QUEUE_NOISE.min(self.jitter);
+        let (threshold, max_packet_count) = if threshold < noise {
+            (noise.min(MAX_EMPTY_FRACTION * self.target_delay), 2.0 * FILTER_PACKETS)
+        } else {
+            (threshold, FILTER_PACKETS)
+        };
+        if self.queue_delay < threshold {
             self.queued_packet_count = 0.0;
         } else {
             self.queued_packet_count += f64::from(signal.sample_packets.sent);
         }
-        self.queued_packet_count < FILTER_PACKETS
-            && self.queue_delay < CERTAIN_QUEUE_TARGETS * self.target_delay
+        self.queued_packet_count < max_packet_count
     }
 
     /// Adds the latest sample to `empty_rounds`. A queue removes evidence in proportion to its
@@ -271,6 +277,7 @@ impl PathModel {
     pub(super) fn test_cross_traffic(
         &mut self,
         now: Timestamp,
+        signal: &PathSignal,
         estimate: f64,
         has_congestion_loss: bool,
         has_rate_floor: bool,
@@ -287,6 +294,10 @@ impl PathModel {
             uncontended_rate: self.uncontended_rate,
             base_rtt: self.base_rtt,
             rate: estimate,
+            interval: f64::from(signal.sample_interval),
+            delivery_rate: f64::from(signal.delivery_rate),
+            return_delay: f64::from(signal.return_queue_delay),
+            jitter: self.jitter,
             min_elastic_target_delay: self.min_elastic_target_delay,
             line_load: self.line_load,
             has_congestion_loss,

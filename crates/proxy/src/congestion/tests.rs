@@ -114,6 +114,16 @@ fn sender_competes_with_a_foreign_queue_and_recovers_after_it() {
 }
 
 #[test]
+fn longer_route_with_a_lower_capacity_builds_no_queue() {
+    let mut link = create_full_link();
+    (link.rate_mbit, link.foreign_delay, link.return_delay) = (5.0, 0.06, 0.06);
+    link.run(1.0);
+    let statistics = link.run(8.0);
+    assert!(statistics.max_queue_delay < 0.040, "{statistics:?}");
+    assert_full(&link.run(10.0), 0.020);
+}
+
+#[test]
 fn slightly_longer_route_does_not_starve_the_sender() {
     for foreign_delay in [0.002, 0.005, 0.012] {
         let mut link = create_full_link();

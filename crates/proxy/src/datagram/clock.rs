@@ -9,7 +9,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use nestgate_wire::{AgeBoundSource, ClockCredit, HostClock, Timestamp};
+use nestgate_wire::{AgeBoundSource, ClockCredit, HostClock, PathSignal, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::message::{ClockDetails, ClockEcho};
@@ -150,6 +150,20 @@ impl PeerClock {
             path: arrival.path,
             seconds: if seconds < MIN_CREDIT { 0.0 } else { seconds },
         };
+    }
+
+    /// Takes two consecutive signals of `path`. The credit excludes the queue delay of its report,
+    /// so it regains the part of that delay that has proved to be base delay.
+    pub(crate) fn record_route_change(
+        &mut self,
+        path: usize,
+        previous: &PathSignal,
+        signal: &PathSignal,
+    ) {
+        if path == self.credit.path && signal.base_rtt > previous.base_rtt + MIN_CREDIT {
+            self.credit.seconds +=
+                (previous.return_queue_delay - signal.return_queue_delay).max(0.0);
+        }
     }
 
     /// A time on the peer's raw clock, in nanoseconds, that is no later than `local_time`.

@@ -23,6 +23,8 @@ pub(super) struct Bottleneck {
     pub(super) loses_reports: bool,
     /// Delay that the senders do not cause.
     pub(super) foreign_delay: f64,
+    /// Such delay in the opposite direction.
+    pub(super) return_delay: f64,
     senders: Vec<Sender>,
     now: Timestamp,
     busy_until: Timestamp,
@@ -66,6 +68,7 @@ impl Bottleneck {
             random_loss: 0.0,
             loses_reports: false,
             foreign_delay: 0.0,
+            return_delay: 0.0,
             senders: vec![Sender { has_call, ..Sender::default() }],
             now: Timestamp::ZERO,
             busy_until: Timestamp::ZERO,
@@ -94,7 +97,7 @@ impl Bottleneck {
                 if now.as_nanos().is_multiple_of(FEEDBACK_INTERVAL.as_nanos() as u64)
                     && !(self.loses_reports && self.rng.random_bool(self.random_loss))
                 {
-                    sender.receive_report(now, self.base_rtt);
+                    sender.receive_report(now, self.base_rtt, self.return_delay);
                     sender.pacer.set_limits(now, sender.controller.get_send_limits(now));
                     sender.pacer.has_backlog = true;
                 }
@@ -115,7 +118,8 @@ impl Bottleneck {
                     let is_delivered = is_accepted && !self.rng.random_bool(self.random_loss);
                     sender.in_flight.push_back(Packet {
                         sent_at: now,
-                        reported_at: now + Duration::from_secs_f64(self.base_rtt + delay),
+                        reported_at: now
+                            + Duration::from_secs_f64(self.base_rtt + delay + self.return_delay),
                         queue_delay: is_delivered.then_some(delay as f32),
                     });
                 }
@@ -126,7 +130,7 @@ impl Bottleneck {
 }
 
 impl Sender {
-    fn receive_report(&mut self, now: Timestamp, base_rtt: f64) {
+    fn receive_report(&mut self, now: Timestamp, base_rtt: f64, return_delay: f64) {
         let packets: Vec<_> =
             std::iter::from_fn(|| self.in_flight.pop_front_if(|packet| packet.reported_at <= now))
                 .collect();
@@ -144,6 +148,7 @@ impl Sender {
             base_rtt: base_rtt as f32,
             queue_delay: delays.clone().reduce(f32::min).unwrap_or(previous.queue_delay),
             peak_queue_delay: delays.reduce(f32::max).unwrap_or(previous.queue_delay),
+            return_queue_delay: return_delay as f32,
             queue_budget: if self.has_call { 0.0008 } else { 0.005 },
             elastic_budget: 0.005,
             carries_realtime: self.has_call,
