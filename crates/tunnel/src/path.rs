@@ -90,6 +90,8 @@ pub struct Path {
     check_at: Timestamp,
     pub(crate) sent_sequence: u64,
     reported_sequence: u64,
+    /// The newest packet that was sent before the path last came up.
+    outage_sequence: u64,
     /// Whether a queued urgent frame needs feedback. Every elastic one does.
     is_eliciting: bool,
     /// Whether an inner packet has been queued. Until then the MTU is not raised.
@@ -128,6 +130,7 @@ impl Path {
             check_at: Timestamp::ZERO,
             sent_sequence: 0,
             reported_sequence: 0,
+            outage_sequence: 0,
             is_eliciting: false,
             has_relayed: kind != TunnelKind::Uplinks,
             probe_size: None,
@@ -388,13 +391,17 @@ impl Path {
         if sequence <= self.reported_sequence || sequence > self.sent_sequence {
             return false;
         }
-        self.reported_sequence = sequence;
+        let previous_sequence = std::mem::replace(&mut self.reported_sequence, sequence);
         prefetch_value(&self.estimator);
         let lost_probe_count = self.mtu.count_lost_probes(sequence, feedback.max_size.into());
         let packet_count = feedback.packet_count.wrapping_add(lost_probe_count);
         self.estimator.handle_feedback(now, Feedback { packet_count, ..feedback }, delay);
         self.collector.set_base_rtt(self.get_base_rtt());
         if !self.is_up() {
+            self.outage_sequence = self.sent_sequence;
+        }
+        // The first report after an outage can be from before it. The next one then has its losses.
+        if previous_sequence < self.outage_sequence {
             self.estimator.clear_loss();
         }
         let rtt = self.estimator.get_rtt_bound().unwrap_or_default();

@@ -21,6 +21,8 @@ const REPEAT_HOLD: Duration = Duration::from_secs(5);
 /// With more loss than this, the repeats may be its cause, as behind a full policer. They pause,
 /// and resume early only if half of that loss remains after `REPEAT_PAUSE`.
 const HEAVY_LOSS: f32 = 0.25;
+/// Such loss has ended when this many packets in a row arrive: 2 s of a call, or 10 s of pings.
+const RECOVERED_PACKET_COUNT: u16 = 100;
 /// Two time constants of [`PathSignal::loss`].
 const REPEAT_PAUSE: Duration = Duration::from_secs(4);
 /// After that or congestion, a path takes no copies for this long. Sooner, the shops of a full
@@ -202,9 +204,12 @@ impl PathQuality {
         now < self.heavy_loss_until
     }
 
-    /// Whether it has, and no queue explains that. Each stream would wait for its retransmissions.
+    /// Whether it has, no queue explains that, and the loss has not ended. Each stream would wait for
+    /// its retransmissions.
     pub(super) fn delays_streams(&self, now: Timestamp) -> bool {
-        self.has_heavy_loss(now) && now >= self.backoff_until
+        self.has_heavy_loss(now)
+            && now >= self.backoff_until
+            && self.delivered_count < RECOVERED_PACKET_COUNT
     }
 
     fn has_room(&self, now: Timestamp) -> bool {

@@ -1,4 +1,4 @@
-use nestgate_wire::PathState;
+use nestgate_wire::{PacketCounts, PathState};
 use rand::SeedableRng;
 
 use super::*;
@@ -89,6 +89,17 @@ fn payments_are_repeated_until_5000_packets_in_a_row_have_arrived() {
             signals[0].sample_packets.lost = u16::from(loses_first && millis == 0);
         });
         assert_eq!(routes.repeat_counts.map(|counts| counts[0]), [expected_count, 0]);
+    }
+}
+
+#[test]
+fn bulk_avoids_heavy_loss_only_until_it_ends() {
+    let mut sender = Sender::new();
+    for (loss, lost, is_usable) in [(0.5, 1, false), (0.0, 0, true)] {
+        let routes = sender.run_for(3, |_, signals| {
+            (signals[0].loss, signals[0].sample_packets) = (loss, PacketCounts { sent: 2, lost });
+        });
+        assert_eq!(routes.usable[Class::Bulk as usize][0], is_usable, "loss {loss}");
     }
 }
 
