@@ -35,8 +35,8 @@ const MAX_COPY_LENGTH: u64 = 1150;
 pub(crate) enum Payload {
     /// The frame of a whole real-time datagram, and when it came from its application.
     Datagram { frame: Bytes, received_at: Timestamp },
-    /// Offsets in a stream.
-    Chunk(Range<u64>),
+    /// Offsets in a stream. With `needs_repeat`, their path carries them again at any repeat count.
+    Chunk { range: Range<u64>, needs_repeat: bool },
 }
 
 /// Where copies go.
@@ -74,6 +74,9 @@ impl Original {
             CopyRoute::Path { path, repeat_count } => (path, usize::from(repeat_count)),
             CopyRoute::Standby => (MAX_PATHS, 0),
         };
+        let needs_repeat =
+            index == self.path && matches!(self.payload, Payload::Chunk { needs_repeat: true, .. });
+        let repeat_count = repeat_count.max(needs_repeat.into());
         let mut times = REPEAT_DELAYS.iter().take(repeat_count).map(|&delay| self.sent_at + delay);
         let elapsed_count = times.clone().filter(|&at| self.has_successor || at <= now).count();
         let due_count = 1 + elapsed_count as u8;
@@ -132,7 +135,9 @@ impl CopyQueue {
         let expires_at = now
             + match payload {
                 Payload::Datagram { .. } => DATAGRAM_RETENTION,
-                Payload::Chunk(_) => MIN_CHUNK_RETENTION.max(Duration::from_secs_f32(2.0 * rtt)),
+                Payload::Chunk { .. } => {
+                    MIN_CHUNK_RETENTION.max(Duration::from_secs_f32(2.0 * rtt))
+                }
             };
         let original = Original {
             flow,
@@ -195,7 +200,7 @@ impl CopyQueue {
                         self.uncopied.record_datagram(flow, *received_at);
                     }
                 }
-                Payload::Chunk(range) => {
+                Payload::Chunk { range, .. } => {
                     encode_chunk(flows, flow, range, |frame| _ = send_frame(frame))
                 }
             }
@@ -288,7 +293,13 @@ mod tests {
         for (rtt, expected_count) in [(0.02, 0), (0.6, 1)] {
             let (mut queue, mut flows) = (CopyQueue::default(), FlowTable::new(Side::Shop));
             flows.control.send.append(b"open");
-            queue.push(Timestamp::ZERO, 0, rtt, FlowId::CONTROL, Payload::Chunk(0..4));
+            queue.push(
+                Timestamp::ZERO,
+                0,
+                rtt,
+                FlowId::CONTROL,
+                Payload::Chunk { range: 0..4, needs_repeat: false },
+            );
             let now = Timestamp::ZERO + Duration::from_millis(750);
             let mut count = 0;
             queue.poll_copies(now, Class::Payment, CopyRoute::Standby, &mut flows, |_| {

@@ -241,14 +241,12 @@ impl PathSelector {
         let realtime_capable = signals.map(|signal| is_realtime_capable(&signal, signals, credit));
         let mut routes = Routes {
             realtime_capable,
-            repeat_counts: [Class::Payment, Class::Voice].map(|class| {
-                let get_count = |quality: &PathQuality| quality.get_repeat_count(now, class);
-                if has_overflowed {
-                    [0; MAX_PATHS]
-                } else {
-                    self.qualities.each_ref().map(get_count)
-                }
-            }),
+            repeat_counts: self
+                .qualities
+                .each_ref()
+                .map(|quality| if has_overflowed { 0 } else { quality.get_repeat_count(now) }),
+            repeats_payments: (self.qualities.each_ref())
+                .map(|quality| !has_overflowed && quality.should_repeat_payments(now)),
             is_overloaded: self.is_overloaded(now),
             impairments: self.qualities.each_ref().map(|quality| quality.get_impairment(now)),
             ..Routes::default()

@@ -17,8 +17,10 @@ pub struct Routes {
     pub pinned: [Option<usize>; 4],
     /// The second path that carries a copy of payments, and that of voice.
     pub copy_paths: [Option<usize>; 2],
-    /// How often each path carries payments again to repair its random loss, and how often voice.
-    pub repeat_counts: [[u8; MAX_PATHS]; 2],
+    /// How often each path carries voice and payments again, to repair its random loss.
+    pub repeat_counts: [u8; MAX_PATHS],
+    /// The paths that carry payments at least twice, because they have not proved lossless.
+    pub repeats_payments: [bool; MAX_PATHS],
     /// Whether the path of voice has recently overflowed its buffer, or had a growing queue of other
     /// senders. Those are probably moving too, so no path takes lasting copies or probes.
     pub is_overloaded: bool,

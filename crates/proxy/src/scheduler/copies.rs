@@ -55,9 +55,8 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
             queue.record_fragment(frame.received_at, frame.flow);
             return None;
         }
-        let repeat_counts = &self.routes.repeat_counts[class as usize];
-        let route = CopyRoute::Path { path, repeat_count: repeat_counts[path] };
-        let has_repeats = repeat_counts.iter().any(|&count| count > 0);
+        let route = CopyRoute::Path { path, repeat_count: self.routes.repeat_counts[path] };
+        let has_repeats = self.routes.repeat_counts.iter().any(|&count| count > 0);
         let repeat = has_repeats.then(|| queue.take_last_repeat(self.now, frame.flow, route));
         let rtt = self.paths[path].controller.signal.base_rtt;
         let payload =
@@ -75,12 +74,16 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
     /// Records the chunks of that subflow after the first `known_count`.
     pub(super) fn record_priority_chunks(&mut self, path: usize, known_count: usize) {
         let subflow = self.subflows.get_usable(SubflowIndex::new(path, Class::Payment));
-        for chunk in subflow.iter().flat_map(|subflow| subflow.sent_chunks.iter().skip(known_count))
-        {
+        let chunks =
+            subflow.iter().flat_map(|subflow| subflow.sent_chunks.iter().skip(known_count));
+        // Control beside a payment may open its flow. Other control is mostly receipts of transfers.
+        let needs_repeat = self.routes.repeats_payments[path]
+            && chunks.clone().any(|chunk| chunk.flow != FlowId::CONTROL);
+        for chunk in chunks {
             let is_voice = chunk.flow != FlowId::CONTROL
                 && self.flows.get_class(chunk.flow) == Some(Class::Voice);
             let class = if is_voice { Class::Voice } else { Class::Payment };
-            let payload = Payload::Chunk(chunk.range.clone());
+            let payload = Payload::Chunk { range: chunk.range.clone(), needs_repeat };
             let rtt = self.paths[path].controller.signal.base_rtt;
             self.copies.queues[class as usize].push(self.now, path, rtt, chunk.flow, payload);
         }
@@ -111,8 +114,10 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
                 continue;
             }
             for path in std::iter::once(pinned).chain(self.routes.copy_paths[class as usize]) {
-                let repeat_count = self.routes.repeat_counts[class as usize][path];
-                if path != pinned || repeat_count > 0 {
+                let repeat_count = self.routes.repeat_counts[path];
+                let repeats_payments =
+                    class == Class::Payment && self.routes.repeats_payments[path];
+                if path != pinned || repeat_count > 0 || repeats_payments {
                     self.send_class_copies(class, path, CopyRoute::Path { path, repeat_count });
                 }
             }

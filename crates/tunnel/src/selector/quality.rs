@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use nestgate_wire::{Class, Impairment, PacketCounts, PathSignal, Timestamp};
+use nestgate_wire::{Impairment, PacketCounts, PathSignal, Timestamp};
 
 /// The time constant of the average loss.
 const LOSS_TIME: f32 = 5.0;
@@ -174,15 +174,22 @@ impl PathQuality {
         }
     }
 
-    /// How often a packet of `class` is sent again on this path.
-    pub(super) fn get_repeat_count(&self, now: Timestamp, class: Class) -> u8 {
-        if !self.has_room(now) || self.repeats_paused_at.is_some() {
+    /// Whether payments are repeated even if the loss is too low for [`Self::get_repeat_count`].
+    pub(super) fn should_repeat_payments(&self, now: Timestamp) -> bool {
+        self.delivered_count < LOSSLESS_PACKET_COUNT && self.can_repeat(now)
+    }
+
+    fn can_repeat(&self, now: Timestamp) -> bool {
+        self.has_room(now) && self.repeats_paused_at.is_none()
+    }
+
+    /// How often a packet is sent again on this path.
+    pub(super) fn get_repeat_count(&self, now: Timestamp) -> u8 {
+        if !self.can_repeat(now) {
             return 0;
         }
         match self.repeat_until.map(|until| now < until) {
-            [false, _] => {
-                u8::from(class == Class::Payment && self.delivered_count < LOSSLESS_PACKET_COUNT)
-            }
+            [false, _] => 0,
             // A burst takes the first repeat too.
             [true, is_high] => 1 + u8::from(is_high || self.is_unsteady),
         }

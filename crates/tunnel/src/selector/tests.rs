@@ -74,7 +74,7 @@ fn repeats_follow_random_loss_and_end_with_it() {
     let mut sender = Sender::new();
     for (loss, expected_count) in [(0.001, 0), (0.01, 1), (0.05, 2), (0.0, 0)] {
         let routes = sender.run_for(30, |_, signals| signals[0].loss = loss);
-        assert_eq!(routes.repeat_counts[VOICE][..2], [expected_count, 0], "loss {loss}");
+        assert_eq!(routes.repeat_counts[..2], [expected_count, 0], "loss {loss}");
         assert_eq!((routes.pinned[VOICE], routes.copy_paths), (Some(0), [None; 2]));
     }
 }
@@ -83,12 +83,14 @@ fn repeats_follow_random_loss_and_end_with_it() {
 fn payments_are_repeated_until_5000_packets_in_a_row_have_arrived() {
     let mut sender = Sender::new();
     // Each second has 1,000 packets.
-    for (duration_s, loses_first, expected_count) in [(4, false, 1), (2, false, 0), (4, true, 1)] {
+    for (duration_s, loses_first, expected) in
+        [(4, false, true), (2, false, false), (4, true, true)]
+    {
         let routes = sender.run_for(duration_s, |millis, signals| {
             signals[0].sample_packets.sent = 10;
             signals[0].sample_packets.lost = u16::from(loses_first && millis == 0);
         });
-        assert_eq!(routes.repeat_counts.map(|counts| counts[0]), [expected_count, 0]);
+        assert_eq!((routes.repeats_payments[0], routes.repeat_counts[0]), (expected, 0));
     }
 }
 
@@ -141,7 +143,7 @@ fn overflowing_buffer_stops_repeats_and_lasting_copies() {
         signals.iter_mut().for_each(|signal| signal.loss = 0.03);
     });
     assert!(routes.is_overloaded);
-    assert_eq!((routes.repeat_counts, routes.copy_paths), ([[0; MAX_PATHS]; 2], [None; 2]));
+    assert_eq!((routes.repeat_counts, routes.copy_paths), ([0; MAX_PATHS], [None; 2]));
 }
 
 #[test]
@@ -155,7 +157,7 @@ fn heavy_loss_is_repaired_only_if_the_repeats_do_not_cause_it() {
         for _ in 0..100 {
             let routes =
                 sender.run_for(1, |_, signals| signals[0].loss = losses[usize::from(is_repeating)]);
-            is_repeating = routes.repeat_counts[VOICE][0] > 0;
+            is_repeating = routes.repeat_counts[0] > 0;
             repeat_seconds += u32::from(is_repeating);
         }
         assert!(expected_seconds.contains(&repeat_seconds), "{repeat_seconds} s at {losses:?}");
