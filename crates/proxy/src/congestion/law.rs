@@ -27,10 +27,12 @@ const PROBE_OVERSHOOT: f64 = 0.016;
 /// allow less than the line rate, so `SERIALIZATION_ERROR` also keeps that rate under 30 Mbit/s.
 const MAX_STARTUP_GAIN: f64 = 2.5;
 const SERIALIZATION_ERROR: f64 = 0.0004;
-/// Many shops can start together behind a hub or an upstream. So above `INITIAL_WINDOW` per round
-/// (twice that of RFC 6928), the rate grows by at most itself in this time.
+/// Up to that rate, the first round sends this much per base RTT. It exceeds the ten packets of
+/// RFC 6928, because a round is longer than an RTT.
+const INITIAL_WINDOW: f64 = 20_000.0;
+/// Many shops can start together behind a hub or an upstream. So above that window, the rate grows
+/// by at most itself in this time.
 const MIN_DOUBLING_TIME: f64 = 0.16;
-const INITIAL_WINDOW: f64 = 30_000.0;
 /// That time falls above this rate (12 Mbit/s), which a crowded bottleneck gives to no shop.
 const MAX_SHARE_RATE: f64 = 1_500_000.0;
 /// Routed TCP leaves its slow start when packets wait (RFC 9406), so up to the line rate it gets
@@ -214,17 +216,16 @@ fn compute_gain(state: State, model: &PathModel, estimate: f64) -> f64 {
     match state {
         State::Startup => {
             let line_rate = PACKET_SIZE / (model.serialization_time + SERIALIZATION_ERROR);
-            let gain = (line_rate / estimate)
-                .max(1.0 + limit_growth(MAX_STARTUP_GROWTH, STARTUP_OVERSHOOT));
             let doubling_time = MIN_DOUBLING_TIME * (MAX_SHARE_RATE / estimate).min(1.0).powi(2);
-            let max_gain = (1.0 + model.loop_delay / doubling_time)
-                .max(INITIAL_WINDOW / model.loop_delay / estimate);
-            let routed_gain = if model.carries_routed {
-                ROUTED_STARTUP_GAIN.min(line_rate / estimate)
-            } else {
-                1.0
-            };
-            gain.min(max_gain).min(MAX_STARTUP_GAIN).max(routed_gain)
+            let gain = (line_rate / estimate)
+                .max(1.0 + limit_growth(MAX_STARTUP_GROWTH, STARTUP_OVERSHOOT))
+                .min(1.0 + model.loop_delay / doubling_time)
+                .min(MAX_STARTUP_GAIN);
+            let routed_rate =
+                if model.carries_routed { ROUTED_STARTUP_GAIN * estimate } else { 0.0 };
+            let initial_rate =
+                if model.base_rtt > 0.0 { INITIAL_WINDOW / model.base_rtt } else { 0.0 };
+            gain.max(initial_rate.max(routed_rate).min(line_rate) / estimate)
         }
         State::ProbeUp => {
             let boost = 1.0 + SPIKE_STEP_BOOST * (model.spike_level - model.get_spike_backoff());

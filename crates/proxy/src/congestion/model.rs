@@ -106,7 +106,7 @@ pub(super) struct PathModel {
     pub(super) first_sample_at: Option<Timestamp>,
     min_elastic_target_delay: f64,
     line_load: f64,
-    base_rtt: f64,
+    pub(super) base_rtt: f64,
     spike_filter: DelaySpikeFilter,
     /// The packets reported since the queue was last under the threshold of an empty one.
     queued_packet_count: f64,
