@@ -41,7 +41,7 @@ has proven only uplinks that the version removes, and none of the version's work
 | change | longest stall | method |
 | --- | --- | --- |
 | the only uplink is replaced, between round trips of 20, 60 and 600 ms | up to 0.2 s toward 20 or 60 ms, and 0.4 to 0.5 s toward 600 ms; then 90 to 92% goodput | simulated, six changes, sampled every 100 ms (`crates/node/tests/cluster/uplinks.rs`) |
-| fiber removed and the modem replaced; the reverse; a wrong interface | 12 to 21 ms, beside 24 ms for a change of a budget | namespaces with etcd and no link delay, one run, before the 2 s of step 1 existed |
+| fiber removed and the modem replaced; the reverse; a wrong interface | 11 to 15 ms, beside 9 ms for a change of a budget | namespaces with etcd and no link delay, one run |
 | the new uplink fails during the probation | 2.5 s | the same run |
 
 A shop of `68382b9` acknowledged every version of that run. After a crash, other programs' traffic and 12.5 MB, the hub's count was 0.4% below the interface's, from the report's age.
