@@ -1,10 +1,13 @@
 //! A deployment of the previous release upgrades to this build in any order, and no flow notices.
 
+use std::net::UdpSocket;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
+use std::time::Duration;
 
 use nix::sys::signal::Signal;
+use socket2::SockRef;
 
 use crate::cluster::*;
 use crate::network::*;
@@ -27,6 +30,12 @@ fn upgrade_gateways(previous_program: PathBuf, names: &[&'static str]) {
         let payment = crate::isolation::open_streams(&network, shop, PAYMENT_PORT, 1).remove(0);
         [(payment, 300), (network.open_stream(shop, shop % 2), 100_000)]
     });
+    let call = [
+        network.lans[0].bind_udp(DEVICES[0][0], 0),
+        network.servers[0].bind_udp(SERVERS[0][0], VOICE_PORT),
+    ];
+    // The policy of `init` makes DSCP 46 voice.
+    call.iter().for_each(|socket| SockRef::from(socket).set_tos_v4(46 << 2).unwrap());
     network.program = NESTGATE.into();
     let is_stopped = AtomicBool::new(false);
     thread::scope(|scope| {
@@ -50,6 +59,7 @@ fn upgrade_gateways(previous_program: PathBuf, names: &[&'static str]) {
                     .chain(&SHOP_NAMES)
                     .for_each(|it| network.wait_until_ready(it));
                 (0..SHOP_NAMES.len()).for_each(|shop| network.assert_traffic_passes(shop));
+                assert_call_passes(&call);
             }
             network.replace_text("policy.toml", "schema = ", "# A new version.\nschema = ");
             network.run_nestgate("policy push policy.toml");
@@ -59,4 +69,18 @@ fn upgrade_gateways(previous_program: PathBuf, names: &[&'static str]) {
         is_stopped.store(true, Ordering::Relaxed);
         result.unwrap();
     });
+}
+
+/// Only protocol version 3 carries voice in direct packets. A handover may lose a datagram.
+fn assert_call_passes([device, server]: &[UdpSocket; 2]) {
+    for (sender, receiver) in [(device, server), (server, device)] {
+        let payload = rand::random::<u64>().to_be_bytes();
+        receiver.set_read_timeout(Some(Duration::from_millis(100))).unwrap();
+        wait_until("a voice datagram arrives", || {
+            sender.send_to(&payload, receiver.local_addr().unwrap()).unwrap();
+            let mut buffer = [0; 8];
+            std::iter::from_fn(|| receiver.recv(&mut buffer).ok().map(|_| buffer))
+                .any(|it| it == payload)
+        });
+    }
 }
