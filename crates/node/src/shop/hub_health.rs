@@ -225,7 +225,9 @@ impl Shop {
         reference: GatewayId,
     ) -> Option<RunningTest> {
         let session = &self.sessions.peers[self.sessions.find_index(connector)?].session;
-        let control = session.get_routes().control?;
+        // Probes would add to the overload of a shared upstream.
+        let control =
+            session.get_routes().control.filter(|_| !session.get_routes().is_overloaded)?;
         let reaches_both = |&path: &usize| {
             [tested, reference].into_iter().all(|hub| {
                 let link = self.hubs.find_link(hub);
