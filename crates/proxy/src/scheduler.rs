@@ -24,6 +24,7 @@ use crate::congestion::controller::PathController;
 use crate::congestion::pacer::{Pacer, PriorityTraffic};
 use crate::datagram::DatagramSender;
 use crate::flow::descriptor::FlowId;
+use crate::flow::send_buffer::takes_first_bytes;
 use crate::flow::table::FlowTable;
 use crate::message::DatagramHeader;
 use crate::packet::InnerPacket;
@@ -387,6 +388,10 @@ fn fill_packet(
         && let Some(id) = flows.find_sendable_flow(class, skip)
     {
         let length = writer.add_chunk(flows, id, skip, max_turn);
+        if !takes_first_bytes(skip) {
+            flows.wake_writer(now, id);
+            continue;
+        }
         let is_drained =
             flows.get_stream_mut(id).is_none_or(|stream| stream.send.get_unsent_length() <= skip);
         flows.charge_turn(now, class, length, if is_drained { 0 } else { max_turn });

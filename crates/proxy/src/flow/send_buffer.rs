@@ -9,6 +9,12 @@ const BLOCK_SIZE: usize = if cfg!(test) { 16 } else { 8 << 10 };
 /// A shorter run of unsent bytes before a taken range would become a short packet of its own.
 const MIN_GAP: u64 = if cfg!(test) { 8 } else { 1400 };
 
+/// Whether `skip` is ignored. A faster path that owes a flow less than a packet can take seconds to
+/// reach it.
+pub(crate) fn takes_first_bytes(skip: usize) -> bool {
+    (skip as u64) < MIN_GAP
+}
+
 #[derive(Default)]
 pub(crate) struct SendBuffer {
     /// Every byte before this offset is acknowledged.
@@ -71,8 +77,7 @@ impl SendBuffer {
         if skip >= self.unsent_length || max_length == 0 {
             return None;
         }
-        // A faster path that owes a flow less than a packet can take seconds to reach it.
-        let (mut index, mut skip) = (0, if (skip as u64) < MIN_GAP { 0 } else { skip as u64 });
+        let (mut index, mut skip) = (0, if takes_first_bytes(skip) { 0 } else { skip as u64 });
         while skip >= self.unsent[index].end - self.unsent[index].start {
             skip -= self.unsent[index].end - self.unsent[index].start;
             index += 1;

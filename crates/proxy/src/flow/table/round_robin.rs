@@ -7,6 +7,7 @@ use nestgate_wire::{Class, Timestamp};
 
 use super::{Flow, FlowTable};
 use crate::flow::descriptor::FlowId;
+use crate::flow::send_buffer::takes_first_bytes;
 
 /// The bytes of a video flow's turn. Frames then arrive whole instead of interleaved, which is earlier
 /// on average and takes the receiver one write each.
@@ -18,11 +19,20 @@ impl FlowTable {
         self.schedules[class as usize].len()
     }
 
-    /// Rotates the schedule of `class` to a flow with more than `skip` unsent bytes, and returns it.
+    /// Returns a flow of `class` with more than `skip` unsent bytes.
+    ///
+    /// Only a flow's first bytes advance its receiver, so only a path that takes them uses a turn,
+    /// and rotates the schedule. Any other path follows the flows that had the latest turns.
     pub(crate) fn find_sendable_flow(&mut self, class: Class, skip: usize) -> Option<FlowId> {
         /// Bounds the work per packet. Later calls reach the other flows.
         const MAX_CANDIDATES: usize = 32;
         let schedule = &mut self.schedules[class as usize];
+        if !takes_first_bytes(skip) {
+            let has_bytes = |id: &FlowId| {
+                self.flows.get(id).is_some_and(|flow| flow.stream.send.get_unsent_length() > skip)
+            };
+            return schedule.iter().rev().take(MAX_CANDIDATES).copied().find(has_bytes);
+        }
         for _ in 0..schedule.len().min(MAX_CANDIDATES) {
             let id = *schedule.front()?;
             match self.flows.get_mut(&id).map(|flow| &mut flow.stream) {

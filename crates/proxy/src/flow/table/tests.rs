@@ -198,3 +198,16 @@ fn delivered_stream_holds_no_receive_buffer() {
     assert!(pair.deliver(id) > 100_000);
     assert_eq!(pair.tables[CONNECTOR].flows[&id].stream.get_memory(), 0);
 }
+
+#[test]
+fn flow_that_a_slower_path_skips_keeps_its_turn() {
+    let mut table = FlowTable::new(Side::Shop);
+    let [short, long] = [100, 4000].map(|length| {
+        let id = open_stream(&mut table, 1, Class::Video).unwrap();
+        table.get_stream_mut(id).unwrap().send.append(&vec![0; length]);
+        round_robin::schedule_flow(&mut table.schedules, id, table.flows.get_mut(&id).unwrap());
+        id
+    });
+    assert_eq!(table.find_sendable_flow(Class::Video, 2000), Some(long));
+    assert_eq!(table.find_sendable_flow(Class::Video, 0), Some(short));
+}

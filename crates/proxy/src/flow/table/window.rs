@@ -113,7 +113,7 @@ impl FlowTable {
         self.wake_writer(now, id);
     }
 
-    pub(super) fn wake_writer(&mut self, now: Timestamp, id: FlowId) {
+    pub(crate) fn wake_writer(&mut self, now: Timestamp, id: FlowId) {
         if self.get_write_capacity(id) > 0
             && let Some(flow) = self.flows.get_mut(&id)
             && let Some(blocked_at) = flow.window.blocked_at.take()
