@@ -42,6 +42,8 @@ pub(super) struct HubHealth {
     lossy_reference: Option<GatewayId>,
     /// Whether the active hub has become suspect during a handshake, which measures no loss.
     has_disturbed_handshake: bool,
+    /// Whether a handshake's confirmation is overdue, which has caused one test.
+    is_confirmation_overdue: bool,
 }
 
 impl HubHealth {
@@ -101,6 +103,11 @@ impl Shop {
             || test.is_some_and(|test| {
                 test.get_tested_hub() == active.dialer.hub && test.is_loss_one_sided()
             });
+        let is_overdue =
+            self.sessions.peers.iter().any(|(_, peer)| peer.session.is_confirmation_overdue(now));
+        let health = &mut self.hub_health;
+        health.has_disturbed_handshake |=
+            !std::mem::replace(&mut health.is_confirmation_overdue, is_overdue) && is_overdue;
         for index in self.sessions.list_indexes() {
             let peer = &self.sessions.peers[index];
             let standby = self.hubs.find_standby(active.dialer.hub, peer.id);

@@ -179,6 +179,12 @@ impl SubflowSet {
         self.slots[index.0].current.as_ref().is_some_and(|subflow| !subflow.sent_chunks.is_empty())
     }
 
+    /// When the handshake began, if only this end is known to have completed it.
+    pub(crate) fn get_unconfirmed_time(&self, index: SubflowIndex) -> Option<Timestamp> {
+        let subflow = self.slots[index.0].current.as_ref()?;
+        (subflow.is_usable() && !subflow.is_confirmed()).then_some(subflow.created_at)
+    }
+
     pub(crate) fn has_subflows(&self, path: usize) -> bool {
         let slots = &self.slots[path * SUBFLOW_CLASSES.len()..][..SUBFLOW_CLASSES.len()];
         slots.iter().any(|slot| slot.current.is_some() || slot.candidate.is_some())

@@ -20,6 +20,8 @@ const PEER_SUSPICION_HOLD: Duration = Duration::from_millis(100);
 const MAX_SUSPICION: Duration = Duration::from_secs(1);
 /// An idle session sends its first notice after this long, when a pause of the hub would have ended.
 const IDLE_NOTICE_DELAY: Duration = Duration::from_millis(150);
+/// A handshake is confirmed after two RTTs. This margin covers a busy connector.
+const CONFIRMATION_MARGIN: Duration = Duration::from_millis(500);
 /// The most messages that wait for the scheduler, and echoes that wait for the owner.
 const MAX_PENDING_COUNT: usize = 64;
 /// The padding of a large probe. With all headers and an ACK it just fits the 1,200 bytes of UDP
@@ -109,6 +111,16 @@ impl Session {
     /// The fraction of packets that was recently lost between the two ends, in the worse direction.
     pub fn get_end_to_end_loss(&self) -> f32 {
         f32::from(self.get_loss_percent().max(self.hubs.peer_loss_percent)) / 100.0
+    }
+
+    /// Whether the peer has not confirmed the control path's handshake in time. QUIC counts no loss
+    /// until then.
+    pub fn is_confirmation_overdue(&self, now: Timestamp) -> bool {
+        self.routes.control.is_some_and(|path| {
+            let rtt = Duration::from_secs_f32(self.get_signal(path).get_rtt());
+            let since = self.subflows.get_unconfirmed_time(SubflowIndex::new(path, Class::Payment));
+            since.is_some_and(|since| now - since > 3 * rtt + CONFIRMATION_MARGIN)
+        })
     }
 
     /// Sends `probe` on `path`. The connector echoes those of the shop, through the same hub.
