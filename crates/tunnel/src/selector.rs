@@ -245,8 +245,13 @@ impl PathSelector {
                 .qualities
                 .each_ref()
                 .map(|quality| if has_overflowed { 0 } else { quality.get_repeat_count(now) }),
-            repeats_payments: (self.qualities.each_ref())
-                .map(|quality| !has_overflowed && quality.should_repeat_payments(now)),
+            // A metered path pays for repeats only once it has measurable loss.
+            repeats_payments: std::array::from_fn(|path| {
+                let quality = &self.qualities[path];
+                !has_overflowed
+                    && quality.should_repeat_payments(now)
+                    && (!rules[path].metered || quality.get_repeat_count(now) > 0)
+            }),
             is_overloaded: self.is_overloaded(now),
             impairments: self.qualities.each_ref().map(|quality| quality.get_impairment(now)),
             ..Routes::default()
