@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use nestgate_lab::namespace::{self, Stack, StoreKind};
-use nestgate_lab::scenario::{Noise, Plan, Scenario};
+use nestgate_lab::scenario::{Connectors, Noise, Plan, Scenario};
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
@@ -48,6 +48,9 @@ struct ScenarioArguments {
     /// Replace the file's number of hubs, which is also the default number of connectors.
     #[arg(long, value_name = "N")]
     hubs: Option<usize>,
+    /// Replace the file's number of connectors.
+    #[arg(long, value_name = "N")]
+    connectors: Option<usize>,
     /// Replay the machines' pauses and delays from this noise.csv, or else from the built-in one.
     #[arg(long, value_name = "FILE", require_equals = true)]
     noise: Option<Option<PathBuf>>,
@@ -92,6 +95,11 @@ impl ScenarioArguments {
         if let Some(count) = self.hubs {
             scenario.hubs.count = count;
             scenario.validate().with_context(|| format!("--hubs {count}"))?;
+        }
+        if let Some(count) = self.connectors {
+            let default_pool = Connectors { count, cpu_speed: None, route: None };
+            scenario.connectors.get_or_insert(default_pool).count = count;
+            scenario.validate().with_context(|| format!("--connectors {count}"))?;
         }
         if let Some(trace) = &self.noise {
             let trace = trace.as_ref().map(std::path::absolute).transpose()?;
