@@ -59,21 +59,34 @@ stall is unchanged (`failover/short-stall`: 75 to 87 ms, against 74 to 81). Vide
 | the liveness timeout ignores an RTT over 2.5 s | kept: a released peer still reports its pause as delay |
 | the estimator accepts an arrival time that steps back | kept: a released hub still subtracts its socket wait |
 
+## Repeated holds
+
+A run of 4,200 shops on 90 machines after step 3 still logged about 90 failed uplinks in 3 minutes, each for under 70 ms. The replay of its noise on 72 simulated
+shops gave 5 in three runs. The likely cause is that holds in quick succession let a single answer pass on one path. A silence that ends with late packets
+now counts as a pause, and for 10 minutes the evidence must then last 100 ms longer. The replay gives 1 failure, and a quarter of the moves.
+Other changes of the data path lay between the two replays.
+
 ## Results
 
-Simulated, range over each file's seed and seeds 1 to 5.
+Ranges over seeds 1 to 5 in the simulator, and 1 to 3 in namespaces on eight cores. The namespace runs precede the last changes of the controller and the scheduler.
 
-| scenario | figure | limit | result |
-| --- | --- | --- | --- |
-| `paused-hosts` | LTE of shops with fiber | 60 kbit/s | 23 to 45 |
-| | satellite | 20 kbit/s | 3.4 to 4.1 |
-| | failures, moves and warnings in the logs | 0 | 0 |
-| `crash-during-pause` | longest stall of payments and voice | 2 s | 1.70 to 1.72 |
-| | of any flow | 3 s | 1.90 to 2.23 |
+| scenario | figure | limit | simulated | namespaces |
+| --- | --- | --- | --- | --- |
+| `paused-hosts` | LTE of shops with fiber | 60 kbit/s | 20 to 38 | 33 to 55 |
+| | satellite | 20 kbit/s | 3.6 to 4.2 | 3.5 to 4.5 |
+| | failures, moves and warnings in the logs | 0 | 0 on the file's seed | 0 |
+| `crash-during-pause` | longest stall of payments and voice | 2 s | 1.70 to 1.72 | 1.72 to 1.74 |
+| | of any flow | 3 s | 1.92 to 2.03 | 1.89 to 1.98 |
+
+On three cores, `paused-hosts` fails in namespaces: the gateways take 1.8 cores, the lab takes most of the rest, and the shops wait for up to 0.8 s. Their video and bulk then
+spill to LTE and satellite. Half of the shops pass there.
 
 ## Limits
 
-A sender that is paused between stamping a batch and sending it reports nothing about that batch, and its peers see one delay spike.
+- A sender that is paused between stamping a batch and sending it reports nothing about that batch, and its peers see one delay spike.
+- In namespaces, a few shops per run of `paused-hosts` show their loss-free fiber as `lossy` for 5 s, with a loss of 0% a second later. The simulator does not.
+  A gap between the two receive queues is the suspect.
+- Both runners stop the process, so the kernel's timestamps stay valid. Only a unit test covers the late timestamps of a paused virtual machine.
 
 ## Chains of timeouts
 

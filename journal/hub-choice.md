@@ -25,3 +25,20 @@ A voluntary move is one row per state of the active hub: the worst state that is
 | three pauses, and four times as many as another hub's newer answer reports (chosen) | no move | left | left one RTT after the third pause |
 
 The hub reports a count that decays over 5 s. A shop of `68382b9` cannot compare, and leaves at the absolute level of about two pauses a second.
+
+## A hub that loses packets
+
+The target is to leave within 1 s. Sessions sampled their loss only every 250 ms, which delayed the start of the paired probe. With a sample every 40 ms
+(simulated, seeds 41 to 70; median and maximum in seconds):
+
+| 20% loss from the connectors | before | after |
+| --- | --- | --- |
+| call and upload | 0.81, 1.03 | 0.64, 0.97 |
+| three payments a second | 0.87, 1.19 | 0.81, 1.06 |
+
+For every fault, nine shops in ten now leave within 1 s, and the slowest takes 1.1 s. That tail is chance: the verdict needs five or ten lost probes, and
+a shop with few packets first waits for another shop's report.
+
+The hub could start its shops' probes as soon as one of its legs loses packets. That was not built: a connector's overflowing socket looks the same, and the probes of
+350 shops would add 70,000 packets a second to that overload. Probes into an overload do harm. While they were allowed on an overloaded
+upstream, `traps/split-calls` delivered 90.5 to 97.5% of its calls instead of 97.0 to 98.8% (seeds 5 to 10).

@@ -15,8 +15,10 @@ Simulated, the worst of 12 shops over seeds 1 to 5. Each row includes those abov
 | An idle session reports every 20 s, and an idle metered shop sends one packet per hub every 15 s. | 2.42 to 2.79 |
 | A dead hub gets pings at that interval too, and an initiation every 30 s. Busy metered shops query every 2 s. | 1.34 to 1.69 |
 | One payment does not end the quiet schedule, and causes no second report. This replaces the queries every 2 s. | 1.14 to 1.33 |
+| Payments are repeated until a path has proved lossless, which a shop at night never achieves. | 1.42 to 1.71 |
+| A metered path repeats them only for measured loss. | 1.18 to 1.36 |
 
-The first row's miss was not idle traffic at all: the dead hub was pinged every 250 ms, for ever. That also applied to a metered uplink beside
+The second row's miss was not idle traffic at all: the dead hub was pinged every 250 ms, for ever. That also applied to a metered uplink beside
 working fiber, which now keeps its long interval.
 
 Without the second report, a lost receipt is not repeated by itself. An end that has unconfirmed bytes and has heard nothing for a second now sets
