@@ -34,7 +34,7 @@ const LIMITED_LEG_WEIGHT: f64 = 2.0;
 const DRAIN_TIME: f64 = 0.05;
 /// Bulk is dropped while a leg's queue exceeds this. Limits need a round trip to the shops,
 /// in which a sudden overload would fill any buffer.
-const DROP_DELAY: f64 = 0.01;
+const DROP_DELAY: f64 = MAX_TARGET_DELAY;
 /// The fraction of a worker's input wait that counts as delay. Voice does not wait there, so that
 /// queue may be twice as long, which keeps the worker busy while the limits swing.
 const WORKER_WEIGHT: f64 = 0.5;
