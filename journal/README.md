@@ -91,7 +91,8 @@ The last column marks entries whose design or results were replaced.
 | [shop-memory](shop-memory.md) | a shop's resident memory | |
 | [large-packets](large-packets.md) | large QUIC packets for video and bulk | |
 | [af-xdp](af-xdp.md) | AF_XDP at the hub, and why it was removed | |
-| [overload](overload.md) | a full worker or leg | partly: its second half, on rate limits, replaces the first's conclusion |
+| [overload](overload.md) | a full worker or leg | partly: its second half, on rate limits, replaces the first's conclusion, and [priority](priority.md) replaces its backlog and drop rules |
+| [priority](priority.md) | voice and payments ahead of bulk in every queue for CPU time | |
 
 ## Lab and checks
 

@@ -1,0 +1,80 @@
+# Priority for CPU time
+
+## The problem
+
+At `68382b9`, voice had priority when it was sent, but waited behind bulk in the kernel's queue, in decryption and for the end of each turn of the loop.
+A hub worker at twice its capacity added 37 to 39 ms, of which 15 to 16 ms were spent inside the hub in each direction. The rate limiter of
+[overload](overload.md) acts 40 ms late, so it cannot keep those queues empty.
+
+Real runs below are in namespaces on 32 virtual AMD EPYC cores of shared hosts. Those hosts differ: the same release carried 1.9 Gbit/s through a connector on one,
+and 2.6 on another. Only figures of one table are comparable.
+
+## Two designs
+
+**A: bounded turns with an early flush** (`76a6d09`). It needs no change of the wire format. Sessions and streams with voice or payments run first, and their packets
+leave before bulk is served. All input still shares one queue.
+
+**B: a priority that is visible before decryption** (`762222b`, on top of A). One bit of the first byte selects one of two sockets, or rings.
+
+| three alternating runs | A alone | A and B |
+| --- | --- | --- |
+| `hub-share`, one hub worker: voice in the worst shop | 52 to 74 ms | 15.6 to 17.9 ms |
+| the same: inside the hub at p99 | 25 to 37 ms | 2.9 to 3.0 ms |
+| the same: payload | 1.5 to 2.8 Gbit/s | 3.37 to 3.50 |
+| a hub at 2 and 4 times its capacity: voice pooled; worst shop | 34 to 37; 39 to 41 ms | 15.1 to 15.6; 28 to 39 ms |
+
+A gains nothing by itself on a hub, because the wait is in the shared queue. B needs A, or voice would wait for the end of the turn instead.
+
+| part of B | options | choice |
+| --- | --- | --- |
+| steering | a second port; a mark for the ring's filter only; `SO_REUSEPORT` with a classic BPF program | The last. It needs no capability and no change of firewalls, and works on shops. |
+| sequence numbers | one space per priority; one for both | One, with two replay windows. Feedback, liveness and loss then keep one definition, and version 2 reads the same feedback. A gap stays open until both queues have been read past it. |
+| receive offload | switch it off; another DSCP; another hop limit | GRO would join an urgent packet to a batch of bulk. It compares hop limits, and carriers do not rewrite those to one value. |
+
+B made these unnecessary: the edges' backlog of 16,384 packets, the hub's drop rule, the overload flag of reports with the controller's cuts, and the exception for
+it in the stall timeout.
+
+## Faults of the first version
+
+- A gap that turned out to be loss lowered the cumulative packet count. The sender read that as 4 billion received packets, and saw no loss from then on.
+  `one-direction-fails` found it. The count now never falls.
+- A session with one voice datagram also sent all of its bulk in the urgent phase. That and the simulator's unbounded turns gave 168 ms in `overload-connector`; with both
+  changed it gave 14 ms. They were not measured apart.
+- Feedback was timed from the first packet that was read, and not from the oldest. A busy hub then looked silent, and shops copied calls onto LTE: 104 to
+  148 kbit/s in most seeds of `overload-hub`, and 18 to 22 after the fix.
+- In a real fleet, urgent packets alone exceeded some connectors, and their queue stood at 2.5 s while video flowed. Bulk now yields seven turns of eight to such a
+  queue, and stale urgent packets are dropped. The second rule has only a unit test.
+
+## What else was tried
+
+| attempt | result | kept |
+| --- | --- | --- |
+| a receive budget of 0.5 ms | a simulated hub of 0.15 cores falls from 360 to 260 Mbit/s, because its batches shrink | no |
+| 0.75 ms in place of 1.5, real, one run | 1.5 ms inside the hub instead of 2.2, but voice pooled is 16 ms instead of 14 | no |
+| one batch of input per turn while streams or sessions wait (`76ee761`), one run | a connector falls from 2.0 and 1.7 Gbit/s to 1.2 and 1.3 | no |
+| 2 ms for streams and 1 MB for sessions, one run | LTE falls from 270 to 7 kbit/s, and voice rises from 18 to 24 ms | a step toward it: 0.8 ms and 384 KiB |
+| feedback in elastic packets, to save system calls | 324 and 341 Mbit/s with it, 324 and 339 without, simulated | no |
+| bursts of 8 ms under a limit instead of 4 | 4 to 11% more through a simulated hub, and 3.5 ms more voice delay | no |
+| a worker's wait counts half, in place of an allowance of 6 ms | a simulated connector's first phase rises from 493 to 545 Mbit/s | yes |
+| 250 ms before a backlog spills onto LTE (`0e05f80`) | The guess was wrong: the bytes on LTE were copies of calls. It also delays large key frames. | no |
+| a leg drops bulk from 7 ms of queue instead of 10 | voice falls from 26 to 33 ms to 24 to 25, and payload from 171 to 162 Mbit/s, simulated; from 5 ms, payload misses its limit | yes |
+| a larger weight of the leg's queue | no effect: the onset of the overload sets the 99th percentile | no |
+
+## A shop with a CPU quota
+
+Linux charges a control group's quota at a timer tick, or when the thread sleeps. A busy thread with 1 ms per 12.5 ms can run for 4 ms, and then stops for 50 ms. Reading
+the thread's CPU clock makes the kernel charge it at once, so the loop does that every 0.2 ms. In one run each, downloads added 92 ms to a call at `68382b9`,
+34 ms with A and B, and 27 ms with the reads. Goodput was 171, 184 and 156 Mbit/s.
+
+The target of 15 ms is missed. A shop that uses its whole quota stops for 11.5 ms of each period, and a round trip passes it twice. Less than 23 ms needs idle
+time in every period, and so a lower rate. A receive budget of 0.2 ms gave 26 ms.
+
+## What remains
+
+[The manual](../docs/overload.md#real-sockets) has the final figures. The target of 15 ms in the worst shop is missed at a hub and at a connector.
+
+- Under overload, a call spends 2.2 ms in the hub per direction, and the median shop is 6 ms above its control stream. The worst shops are at 28 to 30 ms, and in most runs
+  they have only LTE. The likely cause is their own link's queue when a limit rises, which was not traced.
+- A full connector holds a call for 5.5 to 6.5 ms at p99. Its budgets add up to 2.9 ms, and encrypting and sending the turn's bulk has no budget.
+- The last comparison ran on a host that withheld up to 540 s of CPU time per round. Five of its six runs of `hub-share` were void, at 108 to 141 ms for `68382b9` and
+  50 and 191 ms for the new code.
