@@ -42,6 +42,8 @@ it in the stall timeout.
   changed it gave 14 ms. They were not measured apart.
 - Feedback was timed from the first packet that was read, and not from the oldest. A busy hub then looked silent, and shops copied calls onto LTE: 104 to
   148 kbit/s in most seeds of `overload-hub`, and 18 to 22 after the fix.
+- A queue counted as empty up to a time that was read after the system call. A pause between the two made waiting packets count as lost. It was found by reading,
+  after `paused-hosts` had shown a clean link as lossy in namespaces.
 - In a real fleet, urgent packets alone exceeded some connectors, and their queue stood at 2.5 s while video flowed. Bulk now yields seven turns of eight to such a
   queue, and stale urgent packets are dropped. The second rule has only a unit test.
 

@@ -130,10 +130,10 @@ impl TunnelSockets {
         self.endpoints.iter().any(|endpoint| endpoint.queues[priority as usize].is_readable)
     }
 
-    /// Records that every socket without an event was empty at `now`.
-    pub(crate) fn record_poll(&mut self, now: Timestamp) {
+    /// Records that every socket without an event was empty in a poll that started at `polled_at`.
+    pub(crate) fn record_poll(&mut self, polled_at: Timestamp) {
         let queues = self.endpoints.iter_mut().flat_map(|endpoint| &mut endpoint.queues);
-        queues.for_each(|queue| queue.record_poll(now, &self.receiver.wall_clock));
+        queues.for_each(|queue| queue.record_poll(polled_at, &self.receiver.wall_clock));
     }
 
     /// The datagrams and GRO batches that the kernel has dropped because a queue was full.

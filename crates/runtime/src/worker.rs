@@ -276,6 +276,7 @@ impl EventLoop {
             let deadline = gateway.poll_timeout().min(applications.poll_timeout()).min(next_tick);
             pauses.report_pause(get_time(), gateway);
             pauses.record_wait(deadline);
+            let polled_at = get_time();
             self.wait_for_events(&mut events, deadline)?;
             for event in &events {
                 match event.token().into() {
@@ -284,7 +285,7 @@ impl EventLoop {
                     source => applications.set_ready(source, event),
                 }
             }
-            self.tunnels.record_poll(get_time());
+            self.tunnels.record_poll(polled_at);
         }
     }
 

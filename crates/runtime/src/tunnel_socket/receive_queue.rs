@@ -96,10 +96,11 @@ impl ReceiveQueue {
         new_count
     }
 
-    /// Records that the queue was empty at `now`, unless it is readable.
-    pub(super) fn record_poll(&mut self, now: Timestamp, wall_clock: &WallClock) {
+    /// Records that the queue was empty after `polled_at`, unless it is readable. That time is read
+    /// before the system call, because a pause can follow it.
+    pub(super) fn record_poll(&mut self, polled_at: Timestamp, wall_clock: &WallClock) {
         if !self.is_readable {
-            self.complete_until = now;
+            self.complete_until = self.complete_until.max(polled_at);
             self.step_count = wall_clock.get_step_count();
         }
     }
@@ -125,6 +126,7 @@ impl ReceiveQueue {
         Receiver { local_addresses, wall_clock }: &mut Receiver,
         source: BatchSource<'_>,
     ) {
+        let polled_at = get_time();
         let max_count = BATCH_LENGTH.div_ceil(self.message_length.max(1));
         // The previous port has the older packets.
         let has_retired_packets = self.retired.as_ref().is_some_and(|(socket, _)| {
@@ -164,6 +166,6 @@ impl ReceiveQueue {
                 residence::record_arrival(received.wall_nanos);
             }
         }
-        self.record_poll(now, wall_clock);
+        self.record_poll(polled_at, wall_clock);
     }
 }
