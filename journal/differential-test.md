@@ -47,10 +47,24 @@ receiver dropped the large datagram to keep the order. A copy that was skipped f
 another route for 15 ms after a datagram without one. Copying fragments too was not built: it leaves the second case.
 
 That left 36 of 2,500 under the same stalls, mostly whole bursts of routed datagrams. So the first guess was a second cause: once a nearly
-idle worker started no rate limit ([overload](overload.md)), 1 of 2,500 differed. That single lost datagram was not traced.
+idle worker started no rate limit ([overload](overload.md)), 1 of 2,500 differed. That single lost datagram is traced below.
 
 The same stalls showed two races in the test itself. A second `shutdown` fails only once the FIN is acknowledged, so the state now includes
 `getpeername`. A reconnection from the same port needs the previous connection's last FIN, so it now waits for that.
+
+## The last lost datagram
+
+A harsher repetition, which stopped a random half of the gateways for 25 ms six times without a gap, lost datagrams in 13 of 2,000 sequences. No
+drop counter moved. The first guesses were the limit of 64 held packets and fragments out of order, but nearly all lost datagrams were routed, and
+drew no ICMP error. A log line in the routed queue showed drops after waits of 0.1 to 1.0 s, while the path's rate estimate stayed at 1 Gbit/s.
+
+The trace of the legs' limits had the cause. After each stop, every packet in the socket had waited, so two stops in a row looked like a standing
+queue. The bulk limit that followed started at the leg's own rate, which is the floor of 8 kB/s on an idle leg, and lasted for a second.
+A burst then exceeded the queue's 500 ms.
+
+A packet that arrives after its predecessor was read has found the queue empty, so its wait now counts as zero. Under the same stops, no
+limit started, and 0 of 2,500 sequences differed. The checks of `overload-hub` and `overload-move` that were closest to their limits changed by under 0.3%.
+Subtracting the measured pause was not built: a stop that ends before the worker's next timer is not measured.
 
 ## Wrong guesses
 
