@@ -20,7 +20,8 @@ The last column marks entries whose design or results were replaced.
 | entry | subject | superseded |
 | --- | --- | --- |
 | [controller-state-machine](controller-state-machine.md) | the present controller: three rate laws, and its constants | |
-| [feedback-window](feedback-window.md) | a measured window, shares beside a call, and each mechanism removed alone | |
+| [feedback-window](feedback-window.md) | a measured window, shares beside a call, and each mechanism removed alone | partly: [route-or-queue](route-or-queue.md) |
+| [route-or-queue](route-or-queue.md) | a longer route, foreign traffic or noise; the first download; two recorded links | |
 | [congestion-signals](congestion-signals.md) | marks against explicit feedback | |
 | [controller-alternatives](controller-alternatives.md) | rate rules, estimators and coupling | partly: [controller-state-machine](controller-state-machine.md) |
 | [rate-controller](rate-controller.md) | the first controller and its constants | yes: [controller-state-machine](controller-state-machine.md) |
@@ -38,6 +39,7 @@ The last column marks entries whose design or results were replaced.
 | [path-moves](path-moves.md) | moving calls without herding | |
 | [voice-duplication](voice-duplication.md) | copies on a second path | partly: [redundancy](redundancy.md) |
 | [redundancy](redundancy.md) | repeats and copies by need | |
+| [rare-loss](rare-loss.md) | payments at 0.1% loss, and outages that passed for loss | |
 | [failover](failover.md) | who detects a hub's failure, and what is resent | partly: its last section replaces the stall of 191 ms |
 | [degraded-hubs](degraded-hubs.md) | hubs that lose packets or freeze | |
 | [host-pauses](host-pauses.md) | gateways whose hosts pause | |
