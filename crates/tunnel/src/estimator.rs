@@ -195,6 +195,11 @@ impl Estimator {
         self.lost_count = 0.0;
     }
 
+    /// Excludes them from the latest sample too.
+    pub(crate) fn clear_sample_loss(&mut self) {
+        self.sample_packets.lost = 0;
+    }
+
     fn update_rate_and_loss(&mut self, previous: &Feedback, feedback: &Feedback) {
         let is_earlier = (1..MAX_STEP_BACK_MICROS)
             .contains(&previous.received_at.wrapping_sub(feedback.received_at));

@@ -90,7 +90,8 @@ pub struct Path {
     check_at: Timestamp,
     pub(crate) sent_sequence: u64,
     reported_sequence: u64,
-    /// The newest packet that was sent before the path last came up.
+    reported_packet_count: u32,
+    /// The newest packet whose report can have the losses of the latest outage.
     outage_sequence: u64,
     /// Whether a queued urgent frame needs feedback. Every elastic one does.
     is_eliciting: bool,
@@ -130,6 +131,7 @@ impl Path {
             check_at: Timestamp::ZERO,
             sent_sequence: 0,
             reported_sequence: 0,
+            reported_packet_count: 0,
             outage_sequence: 0,
             is_eliciting: false,
             has_relayed: kind != TunnelKind::Uplinks,
@@ -400,9 +402,18 @@ impl Path {
         if !self.is_up() {
             self.outage_sequence = self.sent_sequence;
         }
-        // The first report after an outage can be from before it. The next one then has its losses.
-        if previous_sequence < self.outage_sequence {
+        // The first report after an outage can be from before it, or count its packets as unread.
+        // The count then stays constant until as many have really arrived.
+        let previous_count =
+            std::mem::replace(&mut self.reported_packet_count, feedback.packet_count);
+        if previous_sequence <= self.outage_sequence {
             self.estimator.clear_loss();
+            if self.is_up() {
+                self.estimator.clear_sample_loss();
+            }
+            if feedback.packet_count == previous_count {
+                self.outage_sequence = self.outage_sequence.max(sequence);
+            }
         }
         let rtt = self.estimator.get_rtt_bound().unwrap_or_default();
         self.liveness.record_lateness(now, Duration::from_millis(feedback.late_millis.into()));
