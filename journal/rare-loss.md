@@ -24,4 +24,9 @@ Shops with three uplinks had little goodput 20 s after their fiber returned. The
 
 Its first report after a flap was an old one, from before the outage. The estimator cleared its loss at that report, and counted the outage at the next: 60%. Video and bulk then avoided the
 fiber for 30 s, although the call on it lost nothing. Now no report counts that covers packets sent before the path came up, and the avoidance ends after 100 packets without loss.
-Together they give 91 to 93% on that seed; they were not measured apart. A selector test covers the second change. The first has only the scenario, which needs that order of reports by chance.
+Together they gave 91 to 93% on that seed; they were not measured apart.
+
+That explanation was incomplete, and a later build had 80%. Since urgent packets can overtake others, a receiver counts the packets of a fresh gap as unread, and its count never falls.
+After an outage, the next reports therefore showed 100% loss until as many packets had arrived, and the loss bound cut the rate to its minimum. The exclusion now lasts while the count stays
+constant, and covers the controller's samples too: 93.5 to 94.4% on four seeds. This fault is newer than `68382b9`, so it is not proven that the earlier low goodput had either cause.
+A selector test covers the end of the avoidance. The exclusion has only the scenario.

@@ -105,3 +105,20 @@ The aim was more load at 25 ms. Geometric mean of the call's p99 in ms, and mean
 
 All lie on about one curve. The last row was meant to hold every shop near 25 ms, but on the driving downlinks it only moved along the curve too, from 25.7, 42.4 to 29.8, 48.2.
 None is in the code or in history; they were switches in a scratch build. The new threshold for noise moves these links to 22.5, 58.0 by itself.
+
+## Results
+
+`4ad6bae`. The population's seeds from 400,000 were run once, and no change followed from them: 99.9% meet the load and 99.1% the call's limit.
+On seeds 0 to 999, `68382b9` had 99.0 and 98.8%. Medians of the call's p99 in ms, and of the load in percent, from `benchmarks/recorded_links.py`:
+
+| traces | one link, before | after | two links, before | after |
+| --- | --- | --- | --- | --- |
+| stationary or short | 53.9, 48 | 60.8, 54 | 12.4, 52 | 15.9, 57 |
+| driving uplinks | 57.3, 50 | 59.3, 55 | 21.9, 52 | 27.4, 59 |
+| driving downlinks | 60.8, 41 | 64.8, 47 | 24.8, 43 | 33.8, 53 |
+
+So every set now has 50% on two links, but two exceed 25 ms, and one link has 2 to 7 ms more. The threshold for noise could shrink with the spike level, which should restore the earlier point; that was not tried.
+
+Of the six scenarios for difficult links, 29 of 30 simulated runs pass on seeds 1 to 5. `lossy-links` has 45.5 ms for payments on seed 5, against 45.
+In namespaces, only `carrier-throttle` passed all three seeds; `docs/benchmarks.md` has the values. The other three passed the last seed, which ran after the machine's compilers had mostly ended.
+Waiting for a core is the suspect, but no run of `68382b9` under the same load was made, so a regression is not excluded.
