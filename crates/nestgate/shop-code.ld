@@ -498,6 +498,7 @@ SECTIONS { .text.shop : {
 )
 *.base64.*(
   .text._ZN6base646engine15general_purpose13decode_suffix13decode_suffix17h*
+  .text._ZN6base646engine15general_purpose18encode_scalar_tail17h*
   .text._ZN6base646engine15general_purpose6decode21decode_complete_quads17h*
   .text._ZN90_$LT$base64..engine..general_purpose..GeneralPurpose$u20$as$u20$base64..engine..Engine$GT$15internal_decode17h*
 )
@@ -562,9 +563,7 @@ SECTIONS { .text.shop : {
   .text._ZN12clap_builder6parser6parser6Parser16start_custom_arg17h*
   .text._ZN12clap_builder6parser6parser6Parser19possible_subcommand17h*
   .text._ZN12clap_builder6parser6parser6Parser5react17h*
-  .text._ZN12clap_builder6parser7matches11arg_matches10ArgMatches11contains_id17h*
   .text._ZN12clap_builder6parser7matches11arg_matches10ArgMatches15try_contains_id17h*
-  .text._ZN12clap_builder6parser7matches11arg_matches10ArgMatches17remove_subcommand17h*
   .text._ZN12clap_builder6parser7matches11matched_arg10MatchedArg13infer_type_id17h*
   .text._ZN12clap_builder6parser7matches11matched_arg10MatchedArg13new_val_group17h*
   .text._ZN12clap_builder6parser7matches11matched_arg10MatchedArg14check_explicit17h*
@@ -637,7 +636,6 @@ SECTIONS { .text.shop : {
   .text.__udivti3
   .text.fmod
   .text.round
-  .text.roundf
 )
 *.core.*(
   .text
@@ -745,17 +743,26 @@ SECTIONS { .text.shop : {
   .text._RNvMNtNtNtCsjrHSEGnQ3l9_3std4sync4mpmc5wakerNtB2_5Waker10disconnect
   .text._RNvMs0_NtNtNtCsjrHSEGnQ3l9_3std4sync4mpmc5wakerNtB5_9SyncWaker6notify
   .text._RNvMs5_NtNtCsjrHSEGnQ3l9_3std2io5errorNtB5_5Error4kind
+  .text._RNvXsZ_NtCslNYArtu3iFV_5alloc6stringNtB5_6StringNtNtCsgEmfK2I1SDS_4core3fmt5Write9write_str
+  .text._ZN100_$LT$$RF$mut$u20$serde_json..ser..Serializer$LT$W$C$F$GT$$u20$as$u20$serde_core..ser..Serializer$GT$11collect_str17h*
   .text._ZN102_$LT$core..iter..adapters..map..Map$LT$I$C$F$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
   .text._ZN108_$LT$alloc..collections..btree..map..Iter$LT$K$C$V$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
+  .text._ZN10serde_core3ser12SerializeMap15serialize_entry17h*
+  .text._ZN10serde_core3ser5impls75_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$std..path..PathBuf$GT$9serialize17h*
+  .text._ZN10serde_json5value8to_value17h*
   .text._ZN112_$LT$std..collections..hash..map..HashMap$LT$K$C$V$C$S$GT$$u20$as$u20$nestgate_wire..capacity..SpareCapacity$GT$22release_spare_capacity17h*
-  .text._ZN113_$LT$tracing_subscriber..fmt..Subscriber$LT$N$C$E$C$F$C$W$GT$$u20$as$u20$tracing_core..subscriber..Subscriber$GT$13event_enabled17h*
-  .text._ZN113_$LT$tracing_subscriber..fmt..Subscriber$LT$N$C$E$C$F$C$W$GT$$u20$as$u20$tracing_core..subscriber..Subscriber$GT$14max_level_hint17h*
-  .text._ZN113_$LT$tracing_subscriber..fmt..Subscriber$LT$N$C$E$C$F$C$W$GT$$u20$as$u20$tracing_core..subscriber..Subscriber$GT$17register_callsite17h*
-  .text._ZN113_$LT$tracing_subscriber..fmt..Subscriber$LT$N$C$E$C$F$C$W$GT$$u20$as$u20$tracing_core..subscriber..Subscriber$GT$5event17h*
+  .text._ZN113_$LT$tracing_subscriber..layer..layered..Layered$LT$L$C$S$GT$$u20$as$u20$tracing_core..subscriber..Subscriber$GT$12downcast_raw17h*
+  .text._ZN113_$LT$tracing_subscriber..layer..layered..Layered$LT$L$C$S$GT$$u20$as$u20$tracing_core..subscriber..Subscriber$GT$13event_enabled17h*
+  .text._ZN113_$LT$tracing_subscriber..layer..layered..Layered$LT$L$C$S$GT$$u20$as$u20$tracing_core..subscriber..Subscriber$GT$14max_level_hint17h*
+  .text._ZN113_$LT$tracing_subscriber..layer..layered..Layered$LT$L$C$S$GT$$u20$as$u20$tracing_core..subscriber..Subscriber$GT$17register_callsite17h*
+  .text._ZN113_$LT$tracing_subscriber..layer..layered..Layered$LT$L$C$S$GT$$u20$as$u20$tracing_core..subscriber..Subscriber$GT$20on_register_dispatch17h*
+  .text._ZN113_$LT$tracing_subscriber..layer..layered..Layered$LT$L$C$S$GT$$u20$as$u20$tracing_core..subscriber..Subscriber$GT$5event17h*
+  .text._ZN113_$LT$tracing_subscriber..layer..layered..Layered$LT$L$C$S$GT$$u20$as$u20$tracing_core..subscriber..Subscriber$GT$7enabled17h*
   .text._ZN114_$LT$core..iter..adapters..flatten..FlatMap$LT$I$C$U$C$F$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
   .text._ZN114_$LT$core..iter..adapters..flatten..FlatMap$LT$I$C$U$C$F$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$9size_hint17h*
   .text._ZN115_$LT$core..iter..adapters..filter_map..FilterMap$LT$I$C$F$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
   .text._ZN115_$LT$core..iter..adapters..filter_map..FilterMap$LT$I$C$F$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$9size_hint17h*
+  .text._ZN124_$LT$tracing_subscriber..fmt..fmt_layer..Layer$LT$S$C$N$C$E$C$W$GT$$u20$as$u20$tracing_subscriber..layer..Layer$LT$S$GT$$GT$12downcast_raw17h*
   .text._ZN124_$LT$tracing_subscriber..fmt..fmt_layer..Layer$LT$S$C$N$C$E$C$W$GT$$u20$as$u20$tracing_subscriber..layer..Layer$LT$S$GT$$GT$8on_event17h*
   .text._ZN12clap_builder4util9any_value8AnyValue3new17h*
   .text._ZN12clap_builder6parser7matches11arg_matches10ArgMatches10remove_one17h*
@@ -764,11 +771,11 @@ SECTIONS { .text.shop : {
   .text._ZN12clap_builder7builder3arg3Arg18conflicts_with_all17h*
   .text._ZN12clap_builder7builder7command7Command10long_about17h*
   .text._ZN12clap_builder7builder9arg_group8ArgGroup4args17h*
-  .text._ZN12tracing_core10subscriber10Subscriber20on_register_dispatch17h*
   .text._ZN135_$LT$clap_builder..builder..value_parser..EnumValueParser$LT$E$GT$$u20$as$u20$clap_builder..builder..value_parser..TypedValueParser$GT$9parse_ref17h*
   .text._ZN13nestgate_node4edge25SessionTable$LT$State$GT$16schedule_session17h*
   .text._ZN13nestgate_node4edge5flows64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$11bind_handle17h*
   .text._ZN13nestgate_node4edge5flows64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$13find_flow_mut17h*
+  .text._ZN13nestgate_node4edge5flows64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$13handle_events17h*
   .text._ZN13nestgate_node4edge5flows64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$9authorize17h*
   .text._ZN13nestgate_node4edge9interface59_$LT$impl$u20$nestgate_node..api..Edge$u20$for$u20$Role$GT$11peek_stream17h*
   .text._ZN13nestgate_node4edge9interface59_$LT$impl$u20$nestgate_node..api..Edge$u20$for$u20$Role$GT$13send_datagram17h*
@@ -778,9 +785,9 @@ SECTIONS { .text.shop : {
   .text._ZN13nestgate_node4edge9interface59_$LT$impl$u20$nestgate_node..api..Edge$u20$for$u20$Role$GT$9open_flow17h*
   .text._ZN140_$LT$alloc..collections..vec_deque..VecDeque$LT$T$C$A$GT$$u20$as$u20$alloc..collections..vec_deque..spec_extend..SpecExtend$LT$T$C$I$GT$$GT$11spec_extend17h*
   .text._ZN158_$LT$clap_builder..builder..value_parser.._infer_ValueParser_for$LT$Parse$GT$$u20$as$u20$clap_builder..builder..value_parser..impl_prelude.._impls_FromStr$GT$12value_parser17h*
+  .text._ZN16nestgate_control6config1_93_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_control..config..ShopConfig$GT$9serialize17h*
   .text._ZN16nestgate_control6config4file10ConfigFile4load17h*
   .text._ZN16nestgate_runtime10supervisor10Supervisor11run_workers28_$u7b$$u7b$closure$u7d$$u7d$28_$u7b$$u7b$closure$u7d$$u7d$17h*
-  .text._ZN16nestgate_runtime10supervisor10Supervisor11run_workers28_$u7b$$u7b$closure$u7d$$u7d$28_$u7b$$u7b$closure$u7d$$u7d$28_$u7b$$u7b$closure$u7d$$u7d$28_$u7b$$u7b$closure$u7d$$u7d$17h*
   .text._ZN16nestgate_runtime4edge3syn8SynTable12remove_entry17h*
   .text._ZN16nestgate_runtime4edge3syn8SynTable15resume_openings17h*
   .text._ZN16nestgate_runtime4edge3syn8SynTable9open_flow17h*
@@ -788,11 +795,19 @@ SECTIONS { .text.shop : {
   .text._ZN16nestgate_runtime4edge8datagram9Datagrams7deliver17h*
   .text._ZN16nestgate_runtime4edge8dispatch53_$LT$impl$u20$nestgate_runtime..edge..EdgeSockets$GT$15dispatch_packet17h*
   .text._ZN16nestgate_runtime4edge8dispatch53_$LT$impl$u20$nestgate_runtime..edge..EdgeSockets$GT$18dispatch_datagrams17h*
+  .text._ZN16nestgate_runtime5pause13PauseDetector12report_pause17h*
   .text._ZN16nestgate_runtime6worker13handle_events17h*
+  .text._ZN16nestgate_runtime6worker9EventLoop3run17h*
   .text._ZN16nestgate_runtime9event_log8EventLog13record_events17h*
   .text._ZN16nestgate_runtime9log_queue17LogQueue$LT$T$GT$8try_push17h*
+  .text._ZN171_$LT$$LT$$RF$mut$u20$serde_json..ser..Serializer$LT$W$C$F$GT$$u20$as$u20$serde_core..ser..Serializer$GT$..collect_str..Adapter$LT$W$C$F$GT$$u20$as$u20$core..fmt..Write$GT$9write_str17h*
+  .text._ZN18tracing_subscriber5layer5Layer13event_enabled17h*
+  .text._ZN18tracing_subscriber5layer5Layer17register_callsite17h*
+  .text._ZN18tracing_subscriber5layer5Layer20on_register_dispatch17h*
+  .text._ZN18tracing_subscriber5layer5Layer7enabled17h*
+  .text._ZN18tracing_subscriber5layer5Layer8on_layer17h*
   .text._ZN195_$LT$nestgate_control..config.._..$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$nestgate_control..config..ShopConfig$GT$..deserialize..__FieldVisitor$u20$as$u20$serde_core..de..Visitor$GT$9visit_str17h*
-  .text._ZN197_$LT$nestgate_control..config.._..$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$nestgate_control..config..UplinkConfig$GT$..deserialize..__FieldVisitor$u20$as$u20$serde_core..de..Visitor$GT$9visit_str17h*
+  .text._ZN195_$LT$nestgate_policy..uplink.._..$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$nestgate_policy..uplink..UplinkConfig$GT$..deserialize..__FieldVisitor$u20$as$u20$serde_core..de..Visitor$GT$9visit_str17h*
   .text._ZN200_$LT$nestgate_control..config.._..$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$nestgate_control..config..InterceptConfig$GT$..deserialize..__FieldVisitor$u20$as$u20$serde_core..de..Visitor$GT$9visit_str17h*
   .text._ZN36_$LT$T$u20$as$u20$core..any..Any$GT$7type_id17h*
   .text._ZN3std2io5Write9write_all17h*
@@ -802,31 +817,33 @@ SECTIONS { .text.shop : {
   .text._ZN3std4sync4mpmc4list13Slot$LT$T$GT$10wait_write17h*
   .text._ZN3std4sync4mpmc4list14Block$LT$T$GT$9wait_next17h*
   .text._ZN3std4sync4once4Once15call_once_force28_$u7b$$u7b$closure$u7d$$u7d$17h*
+  .text._ZN44_$LT$$RF$T$u20$as$u20$core..fmt..Display$GT$3fmt17h*
   .text._ZN4core3ops8function6FnOnce40call_once$u7b$$u7b$vtable.shim$u7d$$u7d$17h*
   .text._ZN4core3ptr107drop_in_place$LT$core..option..Option$LT$alloc..vec..Vec$LT$nestgate_policy..document..HubEntry$GT$$GT$$GT$17h*
-  .text._ZN4core3ptr110drop_in_place$LT$core..option..Option$LT$alloc..vec..Vec$LT$nestgate_control..config..UplinkConfig$GT$$GT$$GT$17h*
+  .text._ZN4core3ptr109drop_in_place$LT$core..option..Option$LT$alloc..vec..Vec$LT$nestgate_policy..uplink..UplinkConfig$GT$$GT$$GT$17h*
+  .text._ZN4core3ptr118drop_in_place$LT$alloc..boxed..Box$LT$dyn$u20$core..error..Error$u2b$core..marker..Sync$u2b$core..marker..Send$GT$$GT$17h*
   .text._ZN4core3ptr121drop_in_place$LT$std..sync..poison..mutex..MutexGuard$LT$nestgate_control..store..inventory_patch..InventoryCache$GT$$GT$17h*
   .text._ZN4core3ptr127drop_in_place$LT$core..option..Option$LT$alloc..vec..into_iter..IntoIter$LT$clap_builder..util..any_value..AnyValue$GT$$GT$$GT$17h*
-  .text._ZN4core3ptr132drop_in_place$LT$core..option..Option$LT$nestgate_runtime..log_queue..LogQueue$LT$time..offset_date_time..OffsetDateTime$GT$$GT$$GT$17h*
   .text._ZN4core3ptr135drop_in_place$LT$alloc..vec..into_iter..IntoIter$LT$$LP$nestgate_wire..flow..FlowTuple$C$nestgate_runtime..edge..syn..Entry$RP$$GT$$GT$17h*
-  .text._ZN4core3ptr146drop_in_place$LT$alloc..boxed..Box$LT$dyn$u20$core..iter..traits..iterator..Iterator$u2b$Item$u20$$u3d$$u20$nestgate_node..api..FlowRecord$GT$$GT$17h*
   .text._ZN4core3ptr168drop_in_place$LT$core..iter..adapters..flatten..Flatten$LT$alloc..vec..into_iter..IntoIter$LT$alloc..vec..Vec$LT$clap_builder..util..any_value..AnyValue$GT$$GT$$GT$$GT$17h*
   .text._ZN4core3ptr196drop_in_place$LT$hashbrown..scopeguard..ScopeGuard$LT$hashbrown..raw..RawTableInner$C$hashbrown..raw..RawTableInner..prepare_resize$LT$alloc..alloc..Global$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$$GT$17h*
   .text._ZN4core3ptr201drop_in_place$LT$core..option..Option$LT$$LP$serde_spanned..spanned..Spanned$LT$alloc..borrow..Cow$LT$str$GT$$GT$$C$serde_spanned..spanned..Spanned$LT$toml..de..parser..devalue..DeValue$GT$$RP$$GT$$GT$17h*
   .text._ZN4core3ptr42drop_in_place$LT$std..io..error..Error$GT$17h*
+  .text._ZN4core3ptr45drop_in_place$LT$serde_json..value..Value$GT$17h*
   .text._ZN4core3ptr46drop_in_place$LT$nestgate_node..api..Event$GT$17h*
   .text._ZN4core3ptr50drop_in_place$LT$std..sync..mpmc..waker..Waker$GT$17h*
   .text._ZN4core3ptr60drop_in_place$LT$clap_builder..builder..command..Command$GT$17h*
-  .text._ZN4core3ptr61drop_in_place$LT$nestgate_runtime..tunnel_socket..Binding$GT$17h*
-  .text._ZN4core3ptr74drop_in_place$LT$std..thread..scoped..ScopedJoinHandle$LT$$LP$$RP$$GT$$GT$17h*
+  .text._ZN4core3ptr70drop_in_place$LT$std..thread..lifecycle..JoinInner$LT$$LP$$RP$$GT$$GT$17h*
   .text._ZN4core3ptr75drop_in_place$LT$clap_builder..parser..matches..arg_matches..ArgMatches$GT$17h*
   .text._ZN4core3ptr79drop_in_place$LT$core..option..Option$LT$nestgate_node..api..FlowRecord$GT$$GT$17h*
   .text._ZN4core3ptr80drop_in_place$LT$alloc..vec..Vec$LT$nestgate_runtime..event_log..LogLine$GT$$GT$17h*
   .text._ZN4core3ptr81drop_in_place$LT$std..sync..mpsc..Sender$LT$nestgate_node..status..Status$GT$$GT$17h*
+  .text._ZN4core3ptr87drop_in_place$LT$core..option..Option$LT$nestgate_runtime..uplinks..ShopUplinks$GT$$GT$17h*
   .text._ZN4core3ptr93drop_in_place$LT$core..option..Option$LT$alloc..vec..Vec$LT$alloc..string..String$GT$$GT$$GT$17h*
   .text._ZN4core3ptr97drop_in_place$LT$core..option..Option$LT$clap_builder..builder..value_parser..ValueParser$GT$$GT$17h*
   .text._ZN4core4hash11BuildHasher8hash_one17h*
   .text._ZN4core4iter8adapters7flatten17and_then_or_clear17h*
+  .text._ZN52_$LT$$RF$T$u20$as$u20$tracing_core..field..Value$GT$6record17h*
   .text._ZN52_$LT$Q$u20$as$u20$hashbrown..Equivalent$LT$K$GT$$GT$10equivalent17h*
   .text._ZN5alloc11collections11binary_heap23BinaryHeap$LT$T$C$A$GT$3pop17h*
   .text._ZN5alloc11collections11binary_heap23BinaryHeap$LT$T$C$A$GT$4push17h*
@@ -842,14 +859,20 @@ SECTIONS { .text.shop : {
   .text._ZN73_$LT$P$u20$as$u20$clap_builder..builder..value_parser..AnyValueParser$GT$15possible_values17h*
   .text._ZN73_$LT$P$u20$as$u20$clap_builder..builder..value_parser..AnyValueParser$GT$7type_id17h*
   .text._ZN73_$LT$P$u20$as$u20$clap_builder..builder..value_parser..AnyValueParser$GT$9clone_any17h*
-  .text._ZN74_$LT$nestgate..Command$u20$as$u20$clap_builder..derive..FromArgMatches$GT$20from_arg_matches_mut17h*
-  .text._ZN75_$LT$$u5b$T$u5d$$u20$as$u20$alloc..slice..SpecCloneIntoVec$LT$T$C$A$GT$$GT$10clone_into17h*
+  .text._ZN76_$LT$nestgate_wire..key..PublicKey$u20$as$u20$serde_core..ser..Serialize$GT$9serialize17h*
+  .text._ZN76_$LT$tracing_subscriber..fmt..format..Writer$u20$as$u20$core..fmt..Write$GT$9write_str17h*
   .text._ZN78_$LT$nestgate..lab..GatewayArguments$u20$as$u20$clap_builder..derive..Args$GT$12augment_args17h*
   .text._ZN78_$LT$nestgate_runtime..admin..SnapshotSource$u20$as$u20$core..clone..Clone$GT$5clone17h*
   .text._ZN79_$LT$tracing_core..field..DisplayValue$LT$T$GT$$u20$as$u20$core..fmt..Debug$GT$3fmt17h*
   .text._ZN86_$LT$core..marker..PhantomData$LT$T$GT$$u20$as$u20$serde_core..de..DeserializeSeed$GT$11deserialize17h*
+  .text._ZN86_$LT$serde_json..value..ser..SerializeMap$u20$as$u20$serde_core..ser..SerializeMap$GT$13serialize_key17h*
+  .text._ZN86_$LT$tracing_serde..SerdeMapVisitor$LT$S$GT$$u20$as$u20$tracing_core..field..Visit$GT$10record_str17h*
+  .text._ZN86_$LT$tracing_serde..SerdeMapVisitor$LT$S$GT$$u20$as$u20$tracing_core..field..Visit$GT$10record_u6417h*
+  .text._ZN86_$LT$tracing_serde..SerdeMapVisitor$LT$S$GT$$u20$as$u20$tracing_core..field..Visit$GT$11record_bool17h*
+  .text._ZN86_$LT$tracing_serde..SerdeMapVisitor$LT$S$GT$$u20$as$u20$tracing_core..field..Visit$GT$12record_debug17h*
   .text._ZN88_$LT$nestgate..operator..policy..Command$u20$as$u20$clap_builder..derive..Subcommand$GT$19augment_subcommands17h*
   .text._ZN89_$LT$nestgate..gateway..EdgeArguments$u20$as$u20$clap_builder..derive..FromArgMatches$GT$20from_arg_matches_mut17h*
+  .text._ZN89_$LT$serde_json..value..ser..SerializeMap$u20$as$u20$serde_core..ser..SerializeStruct$GT$15serialize_field17h*
   .text._ZN89_$LT$tracing_core..field..DisplayValue$LT$T$GT$$u20$as$u20$tracing_core..field..Value$GT$6record17h*
   .text._ZN8nestgate7gateway11run_command17h*
   .text._ZN92_$LT$nestgate..gateway..GatewayArguments$u20$as$u20$clap_builder..derive..FromArgMatches$GT$20from_arg_matches_mut17h*
@@ -863,6 +886,7 @@ SECTIONS { .text.shop : {
   .text.unlikely._ZN3std4sync9once_lock17OnceLock$LT$T$GT$10initialize17h*
   .text.unlikely._ZN75_$LT$nestgate..lab..Command$u20$as$u20$clap_builder..derive..Subcommand$GT$19augment_subcommands17h*
   .text.unlikely._ZN76_$LT$nestgate..Arguments$u20$as$u20$clap_builder..derive..CommandFactory$GT$7command17h*
+  .text.unlikely._ZN78_$LT$nestgate..status..Command$u20$as$u20$clap_builder..derive..Subcommand$GT$19augment_subcommands17h*
   .text.unlikely._ZN79_$LT$nestgate..gateway..EdgeArguments$u20$as$u20$clap_builder..derive..Args$GT$12augment_args17h*
   .text.unlikely._ZN79_$LT$nestgate..lab..ScenarioArguments$u20$as$u20$clap_builder..derive..Args$GT$12augment_args17h*
   .text.unlikely._ZN79_$LT$nestgate..lab..topology..LabName$u20$as$u20$clap_builder..derive..Args$GT$12augment_args17h*
@@ -872,6 +896,7 @@ SECTIONS { .text.shop : {
   .text.unlikely._ZN82_$LT$nestgate..gateway..GatewayArguments$u20$as$u20$clap_builder..derive..Args$GT$12augment_args17h*
   .text.unlikely._ZN82_$LT$nestgate..lab..run..ReportArguments$u20$as$u20$clap_builder..derive..Args$GT$12augment_args17h*
   .text.unlikely._ZN84_$LT$nestgate..operator..OperatorArguments$u20$as$u20$clap_builder..derive..Args$GT$12augment_args17h*
+  .text.unlikely._ZN85_$LT$nestgate..status..sampler..GroupFilter$u20$as$u20$clap_builder..derive..Args$GT$12augment_args17h*
   .text.unlikely._ZN8nestgate4main17h*
   .text.unlikely._ZN96_$LT$nestgate..operator..shop_arguments..ShopArguments$u20$as$u20$clap_builder..derive..Args$GT$12augment_args17h*
   .text.unlikely._ZN9hashbrown3raw21RawTable$LT$T$C$A$GT$14reserve_rehash17h*
@@ -880,19 +905,20 @@ SECTIONS { .text.shop : {
   .text._RNvMNtNtNtCsjrHSEGnQ3l9_3std4sync4mpmc5wakerNtB2_5Waker10disconnect*
   .text._RNvMs0_NtNtNtCsjrHSEGnQ3l9_3std4sync4mpmc5wakerNtB5_9SyncWaker6notify*
   .text._RNvMs5_NtNtCsjrHSEGnQ3l9_3std2io5errorNtB5_5Error4kind
-  .text._RNvXsq_NtCslNYArtu3iFV_5alloc6stringNtB5_6StringNtNtCsgEmfK2I1SDS_4core3fmt7Display3fmt*
   .text._ZN102_$LT$core..iter..adapters..map..Map$LT$I$C$F$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4fold17h*
   .text._ZN103_$LT$alloc..vec..into_iter..IntoIter$LT$T$C$A$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4fold17h*
-  .text._ZN104_$LT$core..iter..adapters..copied..Copied$LT$I$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$8try_fold17h*
   .text._ZN108_$LT$alloc..collections..btree..map..Iter$LT$K$C$V$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
+  .text._ZN10serde_json5value8to_value17h*
   .text._ZN111_$LT$alloc..vec..Vec$LT$T$GT$$u20$as$u20$alloc..vec..spec_from_iter_nested..SpecFromIterNested$LT$T$C$I$GT$$GT$9from_iter17h*
   .text._ZN113_$LT$core..ops..try_trait..Wrapped$LT$T$C$A$C$F$GT$$u20$as$u20$core..ops..function..FnMut$LT$$LP$A$C$$RP$$GT$$GT$8call_mut17h*
   .text._ZN137_$LT$alloc..collections..btree..dedup_sorted_iter..DedupSortedIter$LT$K$C$V$C$I$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
   .text._ZN15nestgate_policy4keys1_93_$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$nestgate_policy..keys..VerifyingKey$GT$11deserialize17h*
   .text._ZN15nestgate_policy6syntax10parse_toml17h*
-  .text._ZN16nestgate_control5store4disk12replace_file17h*
+  .text._ZN16nestgate_control5store16signed_inventory19load_inventory_copy17h*
+  .text._ZN16nestgate_control5store16signed_inventory21load_stored_inventory17h*
   .text._ZN16nestgate_control5store4disk18load_stored_policy17h*
   .text._ZN16nestgate_control5store4disk21sync_parent_directory17h*
+  .text._ZN16nestgate_control5store4disk22replace_file_with_mode17h*
   .text._ZN16nestgate_control5store6client11StoreHandle14submit_request17h*
   .text._ZN16nestgate_control5store6client18start_store_client17h*
   .text._ZN16nestgate_control5store6client6Client10send_event17h*
@@ -903,7 +929,6 @@ SECTIONS { .text.shop : {
   .text._ZN16nestgate_control6config8validate15validate_schema17h*
   .text._ZN16nestgate_control6config8validate16validate_gateway17h*
   .text._ZN16nestgate_control6config8validate16validate_ingress17h*
-  .text._ZN16nestgate_control6config8validate18validate_interface17h*
   .text._ZN16nestgate_control6config8validate7require17h*
   .text._ZN16nestgate_control6config9text_file13generate_seed17h*
   .text._ZN16nestgate_control6config9text_file13read_key_file17h*
@@ -943,6 +968,7 @@ SECTIONS { .text.shop : {
   .text._ZN4core3ptr60drop_in_place$LT$nestgate_control..config..GatewayConfig$GT$17h*
   .text._ZN4core3ptr73drop_in_place$LT$std..thread..join_handle..JoinHandle$LT$$LP$$RP$$GT$$GT$17h*
   .text._ZN4core3ptr93drop_in_place$LT$std..sync..poison..mutex..MutexGuard$LT$std..sync..mpmc..zero..Inner$GT$$GT$17h*
+  .text._ZN4core3ptr94drop_in_place$LT$core..result..Result$LT$alloc..string..String$C$std..io..error..Error$GT$$GT$17h*
   .text._ZN4toml2de8from_str17h*
   .text._ZN56_$LT$std..io..Take$LT$T$GT$$u20$as$u20$std..io..Read$GT$4read17h*
   .text._ZN56_$LT$std..io..Take$LT$T$GT$$u20$as$u20$std..io..Read$GT$8read_buf17h*
@@ -991,21 +1017,30 @@ SECTIONS { .text.shop : {
   .text.*
 )
 *.nestgate_policy.*(
+  .text._RNvNtCslNYArtu3iFV_5alloc3fmt6format
+  .text._RNvXsZ_NtCslNYArtu3iFV_5alloc6stringNtB5_6StringNtNtCsgEmfK2I1SDS_4core3fmt5Write9write_str*
   .text._ZN102_$LT$core..iter..adapters..map..Map$LT$I$C$F$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4fold17h*
   .text._ZN102_$LT$core..iter..adapters..map..Map$LT$I$C$F$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$8try_fold17h*
   .text._ZN103_$LT$nestgate_policy..syntax..PortRange$u20$as$u20$core..convert..TryFrom$LT$toml..value..Value$GT$$GT$8try_from17h*
+  .text._ZN104_$LT$core..iter..adapters..cloned..Cloned$LT$I$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
+  .text._ZN104_$LT$core..iter..adapters..copied..Copied$LT$I$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$8try_fold17h*
   .text._ZN106_$LT$core..iter..adapters..GenericShunt$LT$I$C$R$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
   .text._ZN10serde_core2de5impls74_$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$$RF$$u5b$u8$u5d$$GT$11deserialize17h*
   .text._ZN10serde_core2de5impls79_$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$alloc..string..String$GT$11deserialize17h*
+  .text._ZN10serde_core2de5impls80_$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$$u5b$T$u3b$$u20$2$u5d$$GT$11deserialize17h*
   .text._ZN10serde_core2de5impls82_$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$alloc..vec..Vec$LT$T$GT$$GT$11deserialize17h*
   .text._ZN10serde_core2de5impls87_$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$core..option..Option$LT$T$GT$$GT$11deserialize17h*
   .text._ZN111_$LT$alloc..vec..Vec$LT$T$GT$$u20$as$u20$alloc..vec..spec_from_iter_nested..SpecFromIterNested$LT$T$C$I$GT$$GT$9from_iter17h*
+  .text._ZN13nestgate_wire6record18decode_record_body17h*
+  .text._ZN15nestgate_policy4keys114_$LT$impl$u20$core..convert..From$LT$nestgate_policy..keys..VerifyingKey$GT$$u20$for$u20$alloc..string..String$GT$4from17h*
   .text._ZN15nestgate_policy4keys8KeyChain11find_signer17h*
+  .text._ZN15nestgate_policy5stage51_$LT$impl$u20$nestgate_policy..classify..Policy$GT$15select_for_shop17h*
   .text._ZN15nestgate_policy6access51_$LT$impl$u20$nestgate_policy..classify..Policy$GT$9authorize17h*
   .text._ZN15nestgate_policy6signed12SignedPolicy10from_bytes17h*
   .text._ZN15nestgate_policy6signed12SignedPolicy6verify17h*
   .text._ZN15nestgate_policy6signed12SignedPolicy8get_text17h*
   .text._ZN15nestgate_policy6signed1_97_$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$nestgate_policy..signed..PolicyMetadata$GT$11deserialize17h*
+  .text._ZN15nestgate_policy6signed4Text7restore17h*
   .text._ZN15nestgate_policy6syntax10parse_toml17h*
   .text._ZN15nestgate_policy6syntax12parse_prefix17h*
   .text._ZN15nestgate_policy6syntax13validate_name17h*
@@ -1013,7 +1048,14 @@ SECTIONS { .text.shop : {
   .text._ZN15nestgate_policy6syntax1_92_$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$nestgate_policy..syntax..PortRange$GT$11deserialize17h*
   .text._ZN15nestgate_policy6syntax20deserialize_prefixes17h*
   .text._ZN15nestgate_policy6syntax20deserialize_selector17h*
+  .text._ZN15nestgate_policy6uplink12UplinkConfig12is_same_link17h*
+  .text._ZN15nestgate_policy6uplink15UplinkOverrides15resolve_uplinks17h*
+  .text._ZN15nestgate_policy6uplink15UplinkOverrides15resolve_uplinks28_$u7b$$u7b$closure$u7d$$u7d$17h*
+  .text._ZN15nestgate_policy6uplink16validate_uplinks17h*
+  .text._ZN15nestgate_policy6uplink23validate_interface_name17h*
+  .text._ZN15nestgate_policy6uplink51_$LT$impl$u20$nestgate_policy..classify..Policy$GT$21select_uplink_entries17h*
   .text._ZN15nestgate_policy7address10HubAddress9with_port17h*
+  .text._ZN15nestgate_policy7address115_$LT$impl$u20$core..convert..From$LT$nestgate_policy..address..HubAddress$GT$$u20$for$u20$alloc..string..String$GT$4from17h*
   .text._ZN15nestgate_policy7address1_94_$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$nestgate_policy..address..HubAddress$GT$11deserialize17h*
   .text._ZN15nestgate_policy7tracker14VersionTracker11poll_action17h*
   .text._ZN15nestgate_policy7tracker14VersionTracker16handle_candidate17h*
@@ -1027,6 +1069,7 @@ SECTIONS { .text.shop : {
   .text._ZN15nestgate_policy8classify6Policy8classify17h*
   .text._ZN15nestgate_policy8document4Rule18build_reverse_rule17h*
   .text._ZN15nestgate_policy8validate12validate_hub17h*
+  .text._ZN15nestgate_policy8validate13validate_rule17h*
   .text._ZN15nestgate_policy8validate14validate_names17h*
   .text._ZN15nestgate_policy8validate17validate_document17h*
   .text._ZN182_$LT$serde_core..de..impls..$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$alloc..vec..Vec$LT$T$GT$$GT$..deserialize..VecVisitor$LT$T$GT$$u20$as$u20$serde_core..de..Visitor$GT$9visit_seq17h*
@@ -1052,14 +1095,18 @@ SECTIONS { .text.shop : {
   .text._ZN4core4hash11BuildHasher8hash_one17h*
   .text._ZN4core4iter8adapters11try_process17h*
   .text._ZN4toml2de8from_str17h*
-  .text._ZN50_$LT$T$u20$as$u20$core..convert..Into$LT$U$GT$$GT$4into17h*
   .text._ZN53_$LT$T$u20$as$u20$core..slice..cmp..SliceContains$GT$14slice_contains17h*
+  .text._ZN5alloc3vec16Vec$LT$T$C$A$GT$10retain_mut17h*
   .text._ZN5alloc3vec16Vec$LT$T$C$A$GT$16extend_desugared17h*
   .text._ZN5alloc4sync12Arc$LT$T$GT$19allocate_for_layout17h*
   .text._ZN5alloc7raw_vec19RawVec$LT$T$C$A$GT$8grow_one17h*
   .text._ZN5alloc7raw_vec20RawVecInner$LT$A$GT$10deallocate17h*
   .text._ZN67_$LT$alloc..vec..Vec$LT$T$C$A$GT$$u20$as$u20$core..clone..Clone$GT$5clone17h*
+  .text._ZN6base646encode19encode_with_padding17h*
   .text._ZN6base646engine6Engine6decode5inner17h*
+  .text._ZN6base646engine6Engine6encode5inner17h*
+  .text._ZN74_$LT$nestgate_policy..keys..VerifyingKey$u20$as$u20$core..fmt..Display$GT$3fmt17h*
+  .text._ZN75_$LT$nestgate_policy..address..HubAddress$u20$as$u20$core..fmt..Display$GT$3fmt17h*
   .text._ZN76_$LT$hashbrown..raw..RawTable$LT$T$C$A$GT$$u20$as$u20$core..clone..Clone$GT$5clone17h*
   .text._ZN77_$LT$nestgate_wire..key..PublicKey$u20$as$u20$serde_core..de..Deserialize$GT$11deserialize17h*
   .text._ZN80_$LT$serde_core..de..impls..StringVisitor$u20$as$u20$serde_core..de..Visitor$GT$9visit_str17h*
@@ -1091,24 +1138,24 @@ SECTIONS { .text.shop : {
   .text.*
 )
 *.nestgate_runtime.*(
+  .text._RNvMNtCsgEmfK2I1SDS_4core4timeNtB2_8Duration13from_secs_f64
   .text._RNvMs0_NtNtNtCsjrHSEGnQ3l9_3std4sync4mpmc5wakerNtB5_9SyncWaker10unregister
   .text._RNvMs0_NtNtNtCsjrHSEGnQ3l9_3std4sync4mpmc5wakerNtB5_9SyncWaker6notify
   .text._RNvMs0_NtNtNtCsjrHSEGnQ3l9_3std4sync4mpmc5wakerNtB5_9SyncWaker8register
   .text._RNvMs5_NtNtCsjrHSEGnQ3l9_3std2io5errorNtB5_5Error4kind*
   .text._RNvXsZ_NtCslNYArtu3iFV_5alloc6stringNtB5_6StringNtNtCsgEmfK2I1SDS_4core3fmt5Write9write_str
   .text._RNvXs_NtNtCsgEmfK2I1SDS_4core3str7patternNtB4_12CharSearcherNtB4_8Searcher10next_match
-  .text._RNvXsq_NtCslNYArtu3iFV_5alloc6stringNtB5_6StringNtNtCsgEmfK2I1SDS_4core3fmt7Display3fmt*
+  .text._RNvXsq_NtCslNYArtu3iFV_5alloc6stringNtB5_6StringNtNtCsgEmfK2I1SDS_4core3fmt7Display3fmt
   .text._RNvXsv_NtNtCsgEmfK2I1SDS_4core3str7patternNtB5_11StrSearcherNtB5_8Searcher10next_match
   .text._ZN102_$LT$core..iter..adapters..map..Map$LT$I$C$F$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
-  .text._ZN104_$LT$core..iter..adapters..copied..Copied$LT$I$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
   .text._ZN105_$LT$serde..private..ser..FlatMapSerializeStruct$LT$M$GT$$u20$as$u20$serde_core..ser..SerializeStruct$GT$15serialize_field17h*
   .text._ZN106_$LT$core..iter..adapters..GenericShunt$LT$I$C$R$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
   .text._ZN106_$LT$core..iter..adapters..chain..Chain$LT$A$C$B$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
   .text._ZN106_$LT$core..iter..adapters..chain..Chain$LT$A$C$B$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$9size_hint17h*
   .text._ZN108_$LT$alloc..collections..btree..map..Iter$LT$K$C$V$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
+  .text._ZN108_$LT$core..iter..adapters..filter..Filter$LT$I$C$P$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
   .text._ZN10etherparse3net11ipv4_header10Ipv4Header26write_ipv4_header_internal17h*
   .text._ZN10serde_core3ser12SerializeMap15serialize_entry17h*
-  .text._ZN10serde_core3ser5impls62_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$$RF$T$GT$9serialize17h*
   .text._ZN10serde_json3ser27format_escaped_str_contents17h*
   .text._ZN10serde_json3ser6to_vec17h*
   .text._ZN114_$LT$alloc..collections..btree..set..Difference$LT$T$C$A$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
@@ -1116,20 +1163,29 @@ SECTIONS { .text.shop : {
   .text._ZN115_$LT$core..iter..adapters..filter_map..FilterMap$LT$I$C$F$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
   .text._ZN115_$LT$core..panic..unwind_safe..AssertUnwindSafe$LT$F$GT$$u20$as$u20$core..ops..function..FnOnce$LT$$LP$$RP$$GT$$GT$9call_once17h*
   .text._ZN13nestgate_node6status1_92_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_node..status..TunnelStatus$GT$9serialize17h*
+  .text._ZN13nestgate_node7uplinks1_92_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_node..uplinks..UplinkUsage$GT$9serialize17h*
+  .text._ZN13nestgate_wire10identifier1_89_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_wire..identifier..Class$GT$9serialize17h*
   .text._ZN13nestgate_wire10identifier1_92_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_wire..identifier..LinkKind$GT$9serialize17h*
-  .text._ZN16nestgate_runtime10supervisor10Supervisor10save_usage17h*
   .text._ZN16nestgate_runtime10supervisor10Supervisor17supervise_workers17h*
   .text._ZN16nestgate_runtime10supervisor10Supervisor3new17h*
+  .text._ZN16nestgate_runtime10supervisor5rules16announce_version17h*
   .text._ZN16nestgate_runtime10supervisor6memory20start_release_thread28_$u7b$$u7b$closure$u7d$$u7d$17h*
   .text._ZN16nestgate_runtime10supervisor7monitor22notify_service_manager17h*
   .text._ZN16nestgate_runtime10supervisor7monitor7Monitor5start17h*
   .text._ZN16nestgate_runtime10supervisor7monitor7Monitor5start28_$u7b$$u7b$closure$u7d$$u7d$17h*
   .text._ZN16nestgate_runtime10supervisor8versions10VersionLog14forward_notice17h*
   .text._ZN16nestgate_runtime10supervisor8versions10VersionLog3new17h*
+  .text._ZN16nestgate_runtime11diagnostics6server23start_diagnostic_server17h*
+  .text._ZN16nestgate_runtime11time_budget10TimeBudget10start_unit17h*
+  .text._ZN16nestgate_runtime12reverse_path12read_setting28_$u7b$$u7b$closure$u7d$$u7d$17h*
+  .text._ZN16nestgate_runtime13tunnel_socket13TunnelSockets11count_drops17h*
+  .text._ZN16nestgate_runtime13tunnel_socket13TunnelSockets11record_poll17h*
   .text._ZN16nestgate_runtime13tunnel_socket13TunnelSockets16check_interfaces17h*
   .text._ZN16nestgate_runtime13tunnel_socket13TunnelSockets5flush17h*
   .text._ZN16nestgate_runtime13tunnel_socket7Binding13count_packets17h*
+  .text._ZN16nestgate_runtime13tunnel_socket8Endpoint13create_socket17h*
   .text._ZN16nestgate_runtime13tunnel_socket8Endpoint4open17h*
+  .text._ZN16nestgate_runtime14standard_error19start_writer_thread17h*
   .text._ZN16nestgate_runtime4edge10tcp_packet11parse_tuple17h*
   .text._ZN16nestgate_runtime4edge10tcp_packet9TcpPacket5parse17h*
   .text._ZN16nestgate_runtime4edge10udp_packet16build_udp_packet17h*
@@ -1139,6 +1195,7 @@ SECTIONS { .text.shop : {
   .text._ZN16nestgate_runtime4edge3raw10RawSockets13inject_packet17h*
   .text._ZN16nestgate_runtime4edge3raw10RawSockets13report_packet17h*
   .text._ZN16nestgate_runtime4edge3raw10RawSockets15report_datagram17h*
+  .text._ZN16nestgate_runtime4edge3raw10RawSockets4open17h*
   .text._ZN16nestgate_runtime4edge3raw15open_raw_socket17h*
   .text._ZN16nestgate_runtime4edge3raw15open_udp_socket17h*
   .text._ZN16nestgate_runtime4edge3syn8SynTable18complete_handshake17h*
@@ -1177,6 +1234,7 @@ SECTIONS { .text.shop : {
   .text._ZN16nestgate_runtime4edge8neighbor9Neighbors12query_kernel17h*
   .text._ZN16nestgate_runtime5admin11AdminSocket13start_serving17h*
   .text._ZN16nestgate_runtime5admin14SnapshotSource16collect_snapshot17h*
+  .text._ZN16nestgate_runtime5admin14SnapshotSource16collect_statuses17h*
   .text._ZN16nestgate_runtime5admin7address10check_peer17h*
   .text._ZN16nestgate_runtime5admin7address14connect_stream17h*
   .text._ZN16nestgate_runtime5admin7address8Fallback3new17h*
@@ -1186,14 +1244,13 @@ SECTIONS { .text.shop : {
   .text._ZN16nestgate_runtime5clock15HostClockReader10poll_clock17h*
   .text._ZN16nestgate_runtime5clock8get_time17h*
   .text._ZN16nestgate_runtime5clock9WallClock11detect_step17h*
-  .text._ZN16nestgate_runtime5cycle4Ramp8get_time17h*
   .text._ZN16nestgate_runtime5cycle15WakeupModerator14get_batch_time17h*
   .text._ZN16nestgate_runtime5cycle15WakeupModerator14get_sleep_time17h*
   .text._ZN16nestgate_runtime5cycle15WakeupModerator5start17h*
   .text._ZN16nestgate_runtime5cycle15WakeupModerator8end_work17h*
   .text._ZN16nestgate_runtime5cycle15WakeupModerator9is_loaded17h*
-  .text._ZN16nestgate_runtime5usage9UsageFile12start_writer17h*
-  .text._ZN16nestgate_runtime5usage9UsageFile4load17h*
+  .text._ZN16nestgate_runtime5cycle4Ramp8get_time17h*
+  .text._ZN16nestgate_runtime5usage5Usage12get_readings17h*
   .text._ZN16nestgate_runtime6health6Health12record_check17h*
   .text._ZN16nestgate_runtime6health6Health13list_problems17h*
   .text._ZN16nestgate_runtime6socket10set_option17h*
@@ -1214,12 +1271,31 @@ SECTIONS { .text.shop : {
   .text._ZN16nestgate_runtime7gateway6budget13create_budget17h*
   .text._ZN16nestgate_runtime7netlink11RouteSocket12send_request17h*
   .text._ZN16nestgate_runtime7netlink16exchange_message17h*
+  .text._ZN16nestgate_runtime7netlink7Monitor12take_changes17h*
+  .text._ZN16nestgate_runtime7uplinks11ShopUplinks10save_state17h*
+  .text._ZN16nestgate_runtime7uplinks11ShopUplinks12report_usage17h*
+  .text._ZN16nestgate_runtime7uplinks11ShopUplinks13list_bindings17h*
+  .text._ZN16nestgate_runtime7uplinks11ShopUplinks13update_counts17h*
+  .text._ZN16nestgate_runtime7uplinks11ShopUplinks5start17h*
+  .text._ZN16nestgate_runtime7uplinks15list_interfaces17h*
+  .text._ZN16nestgate_runtime7uplinks20load_uplink_settings17h*
   .text._ZN16nestgate_runtime8firewall15FirewallMonitor3new17h*
   .text._ZN16nestgate_runtime8firewall4Hook15list_conditions17h*
+  .text._ZN16nestgate_runtime8handover8rollback13RollbackState4load17h*
   .text._ZN16nestgate_runtime9event_log8EventLog13record_events17h*
+  .text._ZN16nestgate_runtime9intercept10RuleInputs12save_profile17h*
+  .text._ZN16nestgate_runtime9intercept10RuleInputs4load17h*
   .text._ZN16nestgate_runtime9intercept12Interception12update_rules17h*
+  .text._ZN16nestgate_runtime9intercept12Interception19update_access_rules17h*
   .text._ZN16nestgate_runtime9intercept15is_table_absent17h*
+  .text._ZN16nestgate_runtime9intercept15run_transaction17h*
+  .text._ZN16nestgate_runtime9intercept21watch_table_deletions28_$u7b$$u7b$closure$u7d$$u7d$17h*
+  .text._ZN16nestgate_runtime9intercept6access11LocalAccess11set_routing17h*
+  .text._ZN16nestgate_runtime9intercept6access11LocalAccess3new17h*
+  .text._ZN16nestgate_runtime9intercept6access11LocalAccess9allow_all17h*
+  .text._ZN16nestgate_runtime9intercept7routing11build_route17h*
   .text._ZN16nestgate_runtime9intercept7routing11build_rules17h*
+  .text._ZN16nestgate_runtime9intercept7routing13RoutingTables10list_rules17h*
   .text._ZN16nestgate_runtime9intercept7routing13RoutingTables10set_routes17h*
   .text._ZN16nestgate_runtime9intercept7routing13RoutingTables11list_routes17h*
   .text._ZN16nestgate_runtime9intercept7ruleset11build_chain17h*
@@ -1228,19 +1304,21 @@ SECTIONS { .text.shop : {
   .text._ZN16nestgate_runtime9intercept7ruleset11format_list17h*
   .text._ZN16nestgate_runtime9intercept7ruleset12build_update17list_declarations17h*
   .text._ZN16nestgate_runtime9intercept7ruleset12build_update28_$u7b$$u7b$closure$u7d$$u7d$17h*
+  .text._ZN16nestgate_runtime9intercept7ruleset12format_names17h*
   .text._ZN16nestgate_runtime9intercept7ruleset12format_ports17h*
   .text._ZN16nestgate_runtime9intercept7ruleset17build_containment17h*
+  .text._ZN16nestgate_runtime9intercept7ruleset23build_containment_chain17h*
   .text._ZN16nestgate_runtime9intercept7ruleset25build_for_tunnel_prefixes17h*
   .text._ZN16nestgate_runtime9intercept7ruleset6Family15format_prefixes17h*
   .text._ZN16nestgate_runtime9intercept7ruleset6Family9build_set17h*
-  .text._ZN16nestgate_runtime9intercept8prefixes12ShopPrefixes7compute17h*
-  .text._ZN16nestgate_runtime9intercept8prefixes12find_indexes17h*
+  .text._ZN16nestgate_runtime9intercept8breakout13enable_device17h*
   .text._ZN16nestgate_runtime9intercept8prefixes17subtract_prefixes17h*
-  .text._ZN16nestgate_runtime9intercept8prefixes19load_shop_addresses17h*
+  .text._ZN16nestgate_runtime9intercept8prefixes57_$LT$impl$u20$nestgate_runtime..intercept..RuleInputs$GT$10build_plan17h*
+  .text._ZN16nestgate_runtime9intercept8prefixes57_$LT$impl$u20$nestgate_runtime..intercept..RuleInputs$GT$17detect_interfaces17h*
   .text._ZN16nestgate_runtime9intercept8run_tool17h*
   .text._ZN16nestgate_runtime9log_queue17LogQueue$LT$T$GT$5start28_$u7b$$u7b$closure$u7d$$u7d$17h*
+  .text._ZN16nestgate_runtime9log_queue17LogQueue$LT$T$GT$8try_push17h*
   .text._ZN16nestgate_runtime9log_queue19LineWriter$LT$W$GT$11write_bytes17h*
-  .text._ZN16nestgate_runtime9residence11measure_age17h*
   .text._ZN16nestgate_runtime9residence13get_histogram17h*
   .text._ZN16nestgate_runtime9residence14record_arrival17h*
   .text._ZN16nestgate_runtime9residence17record_departures17h*
@@ -1252,9 +1330,12 @@ SECTIONS { .text.shop : {
   .text._ZN3std2io5Write9write_all17h*
   .text._ZN3std3sys9backtrace28__rust_begin_short_backtrace17h*
   .text._ZN3std4sync4mpmc15Sender$LT$T$GT$4send17h*
+  .text._ZN3std4sync4mpmc4list16Channel$LT$T$GT$10start_recv17h*
   .text._ZN3std4sync4mpmc4list16Channel$LT$T$GT$4read17h*
   .text._ZN3std4sync4mpmc4list16Channel$LT$T$GT$4recv17h*
   .text._ZN3std4sync4mpmc4list16Channel$LT$T$GT$4recv28_$u7b$$u7b$closure$u7d$$u7d$17h*
+  .text._ZN3std4sync4mpmc5array16Channel$LT$T$GT$4recv17h*
+  .text._ZN3std4sync4mpmc5array16Channel$LT$T$GT$4recv28_$u7b$$u7b$closure$u7d$$u7d$17h*
   .text._ZN3std4sync4once4Once15call_once_force28_$u7b$$u7b$closure$u7d$$u7d$17h*
   .text._ZN3std6thread9lifecycle15spawn_unchecked28_$u7b$$u7b$closure$u7d$$u7d$28_$u7b$$u7b$closure$u7d$$u7d$17h*
   .text._ZN3std9panicking12catch_unwind7do_call17h*
@@ -1264,38 +1345,58 @@ SECTIONS { .text.shop : {
   .text._ZN4core3ops8function6FnOnce40call_once$u7b$$u7b$vtable.shim$u7d$$u7d$17h*
   .text._ZN4core3ops8function6FnOnce9call_once17h*
   .text._ZN4core3ptr112drop_in_place$LT$alloc..collections..btree..set..BTreeSet$LT$nestgate_runtime..intercept..routing..Route$GT$$GT$17h*
+  .text._ZN4core3ptr114drop_in_place$LT$alloc..collections..btree..set..BTreeSet$LT$nestgate_runtime..intercept..routing..LanRule$GT$$GT$17h*
   .text._ZN4core3ptr123drop_in_place$LT$netlink_packet_core..payload..NetlinkPayload$LT$netlink_packet_route..message..RouteNetlinkMessage$GT$$GT$17h*
+  .text._ZN4core3ptr125drop_in_place$LT$core..result..Result$LT$std..thread..join_handle..JoinHandle$LT$$LP$$RP$$GT$$C$std..io..error..Error$GT$$GT$17h*
+  .text._ZN4core3ptr134drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$alloc..string..String$C$nestgate_runtime..usage..InterfaceCounter$GT$$GT$17h*
   .text._ZN4core3ptr153drop_in_place$LT$core..option..Option$LT$core..array..iter..IntoIter$LT$alloc..vec..Vec$LT$nestgate_runtime..event_log..LogLine$GT$$C$1_usize$GT$$GT$$GT$17h*
   .text._ZN4core3ptr154drop_in_place$LT$alloc..boxed..Box$LT$std..sync..mpmc..counter..Counter$LT$std..sync..mpmc..list..Channel$LT$nestgate_node..status..Status$GT$$GT$$GT$$GT$17h*
+  .text._ZN4core3ptr222drop_in_place$LT$core..iter..adapters..filter_map..FilterMap$LT$alloc..vec..into_iter..IntoIter$LT$netlink_packet_route..rule..message..RuleMessage$GT$$C$nestgate_runtime..intercept..routing..LanRule..parse_message$GT$$GT$17h*
   .text._ZN4core3ptr42drop_in_place$LT$std..process..Command$GT$17h*
   .text._ZN4core3ptr45drop_in_place$LT$serde_json..error..Error$GT$17h*
   .text._ZN4core3ptr46drop_in_place$LT$nestgate_node..api..Event$GT$17h*
   .text._ZN4core3ptr484drop_in_place$LT$core..iter..adapters..flatten..FlatMap$LT$core..array..iter..IntoIter$LT$nestgate_runtime..firewall..Hook$C$2_usize$GT$$C$core..iter..adapters..map..Map$LT$core..iter..adapters..enumerate..Enumerate$LT$alloc..vec..into_iter..IntoIter$LT$alloc..string..String$GT$$GT$$C$nestgate_runtime..firewall..FirewallMonitor..new..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$$C$nestgate_runtime..firewall..FirewallMonitor..new..$u7b$$u7b$closure$u7d$$u7d$$GT$$GT$17h*
-  .text._ZN4core3ptr50drop_in_place$LT$nestgate_node..status..Status$GT$17h*
   .text._ZN4core3ptr50drop_in_place$LT$std..sync..mpmc..waker..Waker$GT$17h*
   .text._ZN4core3ptr52drop_in_place$LT$nestgate_policy..document..Rule$GT$17h*
   .text._ZN4core3ptr54drop_in_place$LT$nestgate_runtime..admin..Snapshot$GT$17h*
+  .text._ZN4core3ptr68drop_in_place$LT$nestgate_runtime..intercept..prefixes..RulePlan$GT$17h*
+  .text._ZN4core3ptr69drop_in_place$LT$nestgate_runtime..intercept..access..LocalAccess$GT$17h*
   .text._ZN4core3ptr71drop_in_place$LT$netlink_packet_route..message..RouteNetlinkMessage$GT$17h*
+  .text._ZN4core3ptr72drop_in_place$LT$nestgate_runtime..intercept..interfaces..Interfaces$GT$17h*
+  .text._ZN4core3ptr73drop_in_place$LT$alloc..vec..Vec$LT$nestgate_node..status..Status$GT$$GT$17h*
+  .text._ZN4core3ptr73drop_in_place$LT$netlink_packet_route..link..attribute..LinkAttribute$GT$17h*
   .text._ZN4core3ptr75drop_in_place$LT$netlink_packet_route..route..attribute..RouteAttribute$GT$17h*
+  .text._ZN4core3ptr79drop_in_place$LT$alloc..vec..Vec$LT$nestgate_node..status..TunnelStatus$GT$$GT$17h*
   .text._ZN4core3ptr79drop_in_place$LT$netlink_packet_route..neighbour..message..NeighbourMessage$GT$17h*
   .text._ZN4core3ptr80drop_in_place$LT$alloc..vec..Vec$LT$nestgate_node..status..SessionStatus$GT$$GT$17h*
-  .text._ZN4core3ptr82drop_in_place$LT$core..option..Option$LT$nestgate_node..health..ShopHealth$GT$$GT$17h*
+  .text._ZN4core3ptr84drop_in_place$LT$alloc..vec..Vec$LT$nestgate_runtime..tunnel_socket..Binding$GT$$GT$17h*
   .text._ZN4core3ptr96drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$alloc..string..String$C$u64$GT$$GT$17h*
   .text._ZN4core3str21_$LT$impl$u20$str$GT$12trim_matches17h*
   .text._ZN4core3str7pattern14TwoWaySearcher4next17h*
   .text._ZN4core4iter6traits8iterator8Iterator8try_fold17h*
   .text._ZN4core4iter8adapters7flatten17and_then_or_clear17h*
+  .text._ZN4core5array25try_from_trusted_iterator17h*
+  .text._ZN4core5slice4sort6shared9smallsort25insertion_sort_shift_left17h*
+  .text._ZN53_$LT$T$u20$as$u20$core..slice..cmp..SliceContains$GT$14slice_contains17h*
+  .text._ZN54_$LT$ipnet..ipnet..IpNet$u20$as$u20$core..cmp..Ord$GT$3cmp17h*
+  .text._ZN5alloc11collections5btree3fix178_$LT$impl$u20$alloc..collections..btree..node..NodeRef$LT$alloc..collections..btree..node..marker..Owned$C$K$C$V$C$alloc..collections..btree..node..marker..LeafOrInternal$GT$$GT$29fix_right_border_of_plentiful17h*
   .text._ZN5alloc11collections5btree3map25BTreeMap$LT$K$C$V$C$A$GT$6insert17h*
+  .text._ZN5alloc11collections5btree3map25IntoIter$LT$K$C$V$C$A$GT$10dying_next17h*
+  .text._ZN5alloc11collections5btree3map5entry28VacantEntry$LT$K$C$V$C$A$GT$12insert_entry17h*
   .text._ZN5alloc11collections5btree3set21BTreeSet$LT$T$C$A$GT$10difference17h*
+  .text._ZN5alloc11collections5btree3set21BTreeSet$LT$T$C$A$GT$16from_sorted_iter17h*
   .text._ZN5alloc11collections5btree6remove259_$LT$impl$u20$alloc..collections..btree..node..Handle$LT$alloc..collections..btree..node..NodeRef$LT$alloc..collections..btree..node..marker..Mut$C$K$C$V$C$alloc..collections..btree..node..marker..Leaf$GT$$C$alloc..collections..btree..node..marker..KV$GT$$GT$14remove_leaf_kv17h*
   .text._ZN5alloc3str17join_generic_copy17h*
   .text._ZN61_$LT$$u5b$V$u5d$$u20$as$u20$alloc..slice..Concat$LT$T$GT$$GT$6concat17h*
   .text._ZN62_$LT$$LP$X$C$W$C$V$C$U$C$T$RP$$u20$as$u20$core..fmt..Debug$GT$3fmt17h*
-  .text._ZN70_$LT$alloc..vec..Vec$LT$T$C$A$GT$$u20$as$u20$core..ops..drop..Drop$GT$4drop17h*
-  .text._ZN78_$LT$nestgate_runtime..intercept..routing..Route$u20$as$u20$core..cmp..Ord$GT$3cmp17h*
+  .text._ZN67_$LT$alloc..vec..Vec$LT$T$C$A$GT$$u20$as$u20$core..clone..Clone$GT$5clone17h*
   .text._ZN79_$LT$tracing_core..field..DisplayValue$LT$T$GT$$u20$as$u20$core..fmt..Debug$GT$3fmt17h*
+  .text._ZN80_$LT$nestgate_control..config..InterceptConfig$u20$as$u20$core..clone..Clone$GT$5clone17h*
+  .text._ZN80_$LT$nestgate_runtime..shop_history..HistoryWriter$u20$as$u20$std..io..Write$GT$5write17h*
   .text._ZN82_$LT$nestgate_runtime..standard_error..StandardError$u20$as$u20$std..io..Write$GT$5write17h*
   .text._ZN88_$LT$serde_json..ser..Compound$LT$W$C$F$GT$$u20$as$u20$serde_core..ser..SerializeMap$GT$13serialize_key17h*
+  .text._ZN89_$LT$nestgate_runtime..intercept..access..LocalAccess$u20$as$u20$core..cmp..PartialEq$GT$2eq17h*
+  .text._ZN89_$LT$std..sync..mpsc..Iter$LT$T$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
   .text._ZN89_$LT$tracing_core..field..DisplayValue$LT$T$GT$$u20$as$u20$tracing_core..field..Value$GT$6record17h*
   .text._ZN8tempfile7Builder11tempfile_in17h*
   .text._ZN91_$LT$nestgate_runtime..allocator..Allocator$u20$as$u20$core..alloc..global..GlobalAlloc$GT$12alloc_zeroed17h*
@@ -1303,6 +1404,9 @@ SECTIONS { .text.shop : {
   .text._ZN91_$LT$nestgate_runtime..allocator..Allocator$u20$as$u20$core..alloc..global..GlobalAlloc$GT$7dealloc17h*
   .text._ZN91_$LT$nestgate_runtime..allocator..Allocator$u20$as$u20$core..alloc..global..GlobalAlloc$GT$7realloc17h*
   .text._ZN91_$LT$serde_json..ser..Compound$LT$W$C$F$GT$$u20$as$u20$serde_core..ser..SerializeStruct$GT$15serialize_field17h*
+  .text._ZN96_$LT$alloc..collections..btree..map..BTreeMap$LT$K$C$V$C$A$GT$$u20$as$u20$core..clone..Clone$GT$5clone13clone_subtree17h*
+  .text._ZN98_$LT$alloc..vec..Vec$LT$T$GT$$u20$as$u20$alloc..vec..spec_from_iter..SpecFromIter$LT$T$C$I$GT$$GT$9from_iter17h*
+  .text._ZN99_$LT$$RF$alloc..collections..btree..set..BTreeSet$LT$T$C$A$GT$$u20$as$u20$core..ops..arith..Sub$GT$3sub17h*
   .text._ZN9hashbrown11rustc_entry62_$LT$impl$u20$hashbrown..map..HashMap$LT$K$C$V$C$S$C$A$GT$$GT$11rustc_entry17h*
   .text._ZN9hashbrown3map28HashMap$LT$K$C$V$C$S$C$A$GT$7get_mut17h*
   .text._ZN9hashbrown3raw13RawTableInner22fallible_with_capacity17h*
@@ -1361,22 +1465,27 @@ SECTIONS { .text.shop : {
   .text._ZN116_$LT$netlink_packet_route..neighbour..address..NeighbourAddress$u20$as$u20$netlink_packet_core..traits..Emitable$GT$10emit_value17h*
   .text._ZN116_$LT$netlink_packet_route..neighbour..message..NeighbourMessage$u20$as$u20$netlink_packet_core..traits..Emitable$GT$10emit_value17h*
   .text._ZN121_$LT$netlink_packet_route..message..RouteNetlinkMessage$u20$as$u20$netlink_packet_core..traits..NetlinkDeserializable$GT$11deserialize17h*
+  .text._ZN127_$LT$netlink_packet_route..rule..message..RuleMessage$u20$as$u20$netlink_packet_core..traits..Parseable$LT$$u5b$u8$u5d$$GT$$GT$5parse17h*
   .text._ZN129_$LT$netlink_packet_route..route..message..RouteMessage$u20$as$u20$netlink_packet_core..traits..Parseable$LT$$u5b$u8$u5d$$GT$$GT$5parse17h*
   .text._ZN137_$LT$netlink_packet_route..neighbour..message..NeighbourMessage$u20$as$u20$netlink_packet_core..traits..Parseable$LT$$u5b$u8$u5d$$GT$$GT$5parse17h*
   .text._ZN141_$LT$core..result..Result$LT$T$C$netlink_packet_core..error..DecodeError$GT$$u20$as$u20$netlink_packet_core..error..ErrorContext$LT$M$GT$$GT$12with_context17h*
   .text._ZN147_$LT$netlink_packet_route..message..RouteNetlinkMessage$u20$as$u20$netlink_packet_core..traits..ParseableParametrized$LT$$u5b$u8$u5d$$C$u16$GT$$GT$16parse_with_param17h*
   .text._ZN151_$LT$netlink_packet_route..link..header..LinkMessageBuffer$u20$as$u20$core..convert..From$LT$$RF$netlink_packet_route..link..header..LinkHeader$GT$$GT$4from17h*
   .text._ZN151_$LT$netlink_packet_route..rule..header..RuleMessageBuffer$u20$as$u20$core..convert..From$LT$$RF$netlink_packet_route..rule..header..RuleHeader$GT$$GT$4from17h*
+  .text._ZN154_$LT$netlink_packet_route..rule..attribute..RuleAttribute$u20$as$u20$netlink_packet_core..traits..Parseable$LT$netlink_packet_core..nla..NlaBuffer$GT$$GT$5parse17h*
   .text._ZN155_$LT$netlink_packet_route..route..header..RouteMessageBuffer$u20$as$u20$core..convert..From$LT$$RF$netlink_packet_route..route..header..RouteHeader$GT$$GT$4from17h*
   .text._ZN171_$LT$netlink_packet_route..neighbour..header..NeighbourMessageBuffer$u20$as$u20$core..convert..From$LT$$RF$netlink_packet_route..neighbour..header..NeighbourHeader$GT$$GT$4from17h*
+  .text._ZN19netlink_packet_core3nla113_$LT$impl$u20$netlink_packet_core..traits..Parseable$LT$$u5b$u8$u5d$$GT$$u20$for$u20$alloc..vec..Vec$LT$T$GT$$GT$5parse17h*
   .text._ZN19netlink_packet_core3nla129_$LT$impl$u20$netlink_packet_core..traits..ParseableParametrized$LT$$u5b$u8$u5d$$C$P$GT$$u20$for$u20$alloc..vec..Vec$LT$T$GT$$GT$16parse_with_param17h*
   .text._ZN19netlink_packet_core4emit10EmitWriter11transaction17h*
   .text._ZN208_$LT$netlink_packet_route..route..attribute..VecRouteAttribute$u20$as$u20$netlink_packet_core..traits..ParseableParametrized$LT$$u5b$u8$u5d$$C$netlink_packet_route..address_family_linux..AddressFamily$GT$$GT$16parse_with_param17h*
   .text._ZN20netlink_packet_route20address_family_linux117_$LT$impl$u20$core..convert..From$LT$netlink_packet_route..address_family_linux..AddressFamily$GT$$u20$for$u20$u8$GT$4from17h*
+  .text._ZN20netlink_packet_route2ip13parse_ip_addr17h*
   .text._ZN20netlink_packet_route2ip15parse_ipv4_addr17h*
   .text._ZN20netlink_packet_route2ip15parse_ipv6_addr17h*
   .text._ZN20netlink_packet_route4link15link_layer_type119_$LT$impl$u20$core..convert..From$LT$netlink_packet_route..link..link_layer_type..LinkLayerType$GT$$u20$for$u20$u16$GT$4from17h*
   .text._ZN20netlink_packet_route4link7af_spec11inet6_cache14Inet6CacheInfo5parse17h*
+  .text._ZN20netlink_packet_route4rule6header10RuleHeader5parse17h*
   .text._ZN20netlink_packet_route5route10cache_info14RouteCacheInfo5parse17h*
   .text._ZN20netlink_packet_route5route6header110_$LT$impl$u20$core..convert..From$LT$netlink_packet_route..route..header..RouteProtocol$GT$$u20$for$u20$u8$GT$4from17h*
   .text._ZN20netlink_packet_route5route6header11RouteHeader5parse17h*
@@ -1390,6 +1499,7 @@ SECTIONS { .text.shop : {
   .text._ZN5alloc7raw_vec19RawVec$LT$T$C$A$GT$8grow_one17h*
 )
 *.nix.*(
+  .text._ZN3nix3net3if_14if_indextoname17h*
   .text._ZN3nix3sys5timer5Timer3new17h*
   .text._ZN3nix3sys5timer5Timer3set17h*
   .text._ZN3nix3sys6signal6SigSet12thread_block17h*
@@ -1478,6 +1588,7 @@ SECTIONS { .text.shop : {
   .text._ZN145_$LT$rustls..client..tls13..ExpectCertificate$u20$as$u20$rustls..common_state..State$LT$rustls..client..client_conn..ClientConnectionData$GT$$GT$10into_owned17h*
   .text._ZN145_$LT$rustls..client..tls13..ExpectCertificate$u20$as$u20$rustls..common_state..State$LT$rustls..client..client_conn..ClientConnectionData$GT$$GT$6handle17h*
   .text._ZN145_$LT$rustls..client..tls13..ExpectQuicTraffic$u20$as$u20$rustls..common_state..State$LT$rustls..client..client_conn..ClientConnectionData$GT$$GT$10into_owned17h*
+  .text._ZN145_$LT$rustls..client..tls13..ExpectQuicTraffic$u20$as$u20$rustls..common_state..State$LT$rustls..client..client_conn..ClientConnectionData$GT$$GT$22export_keying_material17h*
   .text._ZN151_$LT$rustls..client..tls13..ExpectCertificateVerify$u20$as$u20$rustls..common_state..State$LT$rustls..client..client_conn..ClientConnectionData$GT$$GT$10into_owned17h*
   .text._ZN151_$LT$rustls..client..tls13..ExpectCertificateVerify$u20$as$u20$rustls..common_state..State$LT$rustls..client..client_conn..ClientConnectionData$GT$$GT$6handle17h*
   .text._ZN152_$LT$rustls..client..tls13..ExpectCertificateRequest$u20$as$u20$rustls..common_state..State$LT$rustls..client..client_conn..ClientConnectionData$GT$$GT$6handle17h*
@@ -1490,14 +1601,11 @@ SECTIONS { .text.shop : {
   .text._ZN4core3ptr41drop_in_place$LT$rustls..error..Error$GT$17h*
   .text._ZN4core3ptr42drop_in_place$LT$rustls..quic..Secrets$GT$17h*
   .text._ZN4core3ptr51drop_in_place$LT$rustls..msgs..message..Message$GT$17h*
-  .text._ZN4core3ptr57drop_in_place$LT$rustls..client..hs..ClientHelloInput$GT$17h*
-  .text._ZN4core3ptr58drop_in_place$LT$rustls..client..hs..ExpectServerHello$GT$17h*
   .text._ZN4core3ptr61drop_in_place$LT$rustls..crypto..aws_lc_rs..hash..Context$GT$17h*
   .text._ZN4core3ptr62drop_in_place$LT$rustls..msgs..handshake..ClientExtensions$GT$17h*
   .text._ZN4core3ptr62drop_in_place$LT$rustls..msgs..handshake..HandshakePayload$GT$17h*
   .text._ZN4core3ptr62drop_in_place$LT$rustls..msgs..handshake..ServerExtensions$GT$17h*
   .text._ZN4core3ptr63drop_in_place$LT$rustls..client..common..ClientHelloDetails$GT$17h*
-  .text._ZN4core3ptr63drop_in_place$LT$rustls..crypto..aws_lc_rs..kx..KeyExchange$GT$17h*
   .text._ZN4core3ptr63drop_in_place$LT$rustls..crypto..aws_lc_rs..quic..PacketKey$GT$17h*
   .text._ZN4core3ptr66drop_in_place$LT$rustls..tls13..key_schedule..KeyScheduleEarly$GT$17h*
   .text._ZN4core3ptr71drop_in_place$LT$rustls..crypto..aws_lc_rs..sign..Ed25519SigningKey$GT$17h*
@@ -1507,7 +1615,6 @@ SECTIONS { .text.shop : {
   .text._ZN4core3ptr74drop_in_place$LT$rustls..crypto..aws_lc_rs..tls12..GcmMessageEncrypter$GT$17h*
   .text._ZN4core3ptr74drop_in_place$LT$rustls..msgs..handshake..CertificateRequestExtensions$GT$17h*
   .text._ZN4core3ptr75drop_in_place$LT$rustls..client..handy..cache..ClientSessionMemoryCache$GT$17h*
-  .text._ZN4core3ptr77drop_in_place$LT$rustls..client..hs..ExpectServerHelloOrHelloRetryRequest$GT$17h*
   .text._ZN4core3ptr90drop_in_place$LT$core..option..Option$LT$rustls..msgs..handshake..CertificateChain$GT$$GT$17h*
   .text._ZN4core3ptr94drop_in_place$LT$core..option..Option$LT$rustls..msgs..handshake..EncryptedClientHello$GT$$GT$17h*
   .text._ZN5alloc4sync16Arc$LT$T$C$A$GT$9drop_slow17h*
@@ -1549,6 +1656,7 @@ SECTIONS { .text.shop : {
   .text._ZN6rustls5tls1312key_schedule16KeyScheduleSuite13set_encrypter17h*
   .text._ZN6rustls5tls1312key_schedule16KeyScheduleSuite16derive_decrypter17h*
   .text._ZN6rustls5tls1312key_schedule16KeyScheduleSuite16sign_verify_data17h*
+  .text._ZN6rustls5tls1312key_schedule18KeyScheduleTraffic22export_keying_material17h*
   .text._ZN6rustls5tls1312key_schedule23KeySchedulePreHandshake14into_handshake17h*
   .text._ZN6rustls5tls1312key_schedule25KeyScheduleBeforeFinished12into_traffic17h*
   .text._ZN6rustls5tls1312key_schedule25KeyScheduleBeforeFinished3new17h*
@@ -1591,6 +1699,7 @@ SECTIONS { .text.shop : {
   .text._ZN82_$LT$rustls..client..client_conn..Resumption$u20$as$u20$core..default..Default$GT$7default17h*
   .text._ZN83_$LT$rustls..crypto..aws_lc_rs..AwsLcRs$u20$as$u20$rustls..crypto..SecureRandom$GT$4fill17h*
   .text._ZN83_$LT$rustls..msgs..codec..LengthPrefixedBuffer$u20$as$u20$core..ops..drop..Drop$GT$4drop17h*
+  .text._ZN84_$LT$rustls..crypto..aws_lc_rs..hash..Hash$u20$as$u20$rustls..crypto..hash..Hash$GT$4hash17h*
   .text._ZN84_$LT$rustls..crypto..aws_lc_rs..hash..Hash$u20$as$u20$rustls..crypto..hash..Hash$GT$5start17h*
   .text._ZN84_$LT$rustls..crypto..aws_lc_rs..hash..Hash$u20$as$u20$rustls..crypto..hash..Hash$GT$9algorithm17h*
   .text._ZN84_$LT$rustls..verify..DigitallySignedStruct$u20$as$u20$rustls..msgs..codec..Codec$GT$4read17h*
@@ -1657,8 +1766,15 @@ SECTIONS { .text.shop : {
   .text._RNvXsZ_NtCslNYArtu3iFV_5alloc6stringNtB5_6StringNtNtCsgEmfK2I1SDS_4core3fmt5Write10write_char*
   .text._RNvXsZ_NtCslNYArtu3iFV_5alloc6stringNtB5_6StringNtNtCsgEmfK2I1SDS_4core3fmt5Write9write_str*
   .text._ZN10serde_json4read9SliceRead17position_of_index17h*
-  .text._ZN42_$LT$$RF$T$u20$as$u20$core..fmt..Debug$GT$3fmt17h*
-  .text._ZN5alloc6borrow12Cow$LT$B$GT$10into_owned17h*
+  .text._ZN5alloc11collections5btree3map25BTreeMap$LT$K$C$V$C$A$GT$5entry17h*
+  .text._ZN5alloc11collections5btree3map25BTreeMap$LT$K$C$V$C$A$GT$6insert17h*
+  .text._ZN5alloc11collections5btree3map5entry28VacantEntry$LT$K$C$V$C$A$GT$12insert_entry17h*
+  .text._ZN5alloc11collections5btree4node210Handle$LT$alloc..collections..btree..node..NodeRef$LT$alloc..collections..btree..node..marker..Mut$C$K$C$V$C$alloc..collections..btree..node..marker..Leaf$GT$$C$alloc..collections..btree..node..marker..Edge$GT$10insert_fit17h*
+  .text._ZN5alloc11collections5btree4node210Handle$LT$alloc..collections..btree..node..NodeRef$LT$alloc..collections..btree..node..marker..Mut$C$K$C$V$C$alloc..collections..btree..node..marker..Leaf$GT$$C$alloc..collections..btree..node..marker..Edge$GT$16insert_recursing17h*
+  .text._ZN5alloc11collections5btree4node210Handle$LT$alloc..collections..btree..node..NodeRef$LT$alloc..collections..btree..node..marker..Mut$C$K$C$V$C$alloc..collections..btree..node..marker..Leaf$GT$$C$alloc..collections..btree..node..marker..Edge$GT$6insert17h*
+  .text._ZN5alloc11collections5btree6search91_$LT$impl$u20$alloc..collections..btree..node..NodeRef$LT$BorrowType$C$K$C$V$C$Type$GT$$GT$14find_key_index17h*
+  .text._ZN5alloc5boxed16Box$LT$T$C$A$GT$13new_uninit_in17h*
+  .text._ZN82_$LT$serde_json..value..ser..Serializer$u20$as$u20$serde_core..ser..Serializer$GT$13serialize_seq17h*
   .text.unlikely._ZN10serde_json5error5Error6syntax17h*
 )
 *.sha2.*(
@@ -1723,6 +1839,7 @@ SECTIONS { .text.shop : {
   .text._ZN61_$LT$$RF$socket2..socket..Socket$u20$as$u20$std..io..Read$GT$4read17h*
   .text._ZN7socket23sys41_$LT$impl$u20$socket2..socket..Socket$GT$11bind_device17h*
   .text._ZN7socket23sys41_$LT$impl$u20$socket2..socket..Socket$GT$13attach_filter17h*
+  .text._ZN7socket23sys41_$LT$impl$u20$socket2..socket..Socket$GT$14set_reuse_port17h*
   .text._ZN7socket23sys41_$LT$impl$u20$socket2..socket..Socket$GT$7accept417h*
   .text._ZN7socket23sys41_$LT$impl$u20$socket2..socket..Socket$GT$8set_mark17h*
   .text._ZN7socket26socket6Socket10local_addr17h*
@@ -1741,6 +1858,7 @@ SECTIONS { .text.shop : {
   .text._ZN7socket26socket6Socket4bind17h*
   .text._ZN7socket26socket6Socket4send17h*
   .text._ZN7socket26socket6Socket6listen17h*
+  .text._ZN7socket26socket6Socket6ttl_v417h*
   .text._ZN7socket26socket6Socket7send_to17h*
   .text._ZN7socket26socket6Socket8shutdown17h*
 )
@@ -1758,8 +1876,10 @@ SECTIONS { .text.shop : {
   .text._ZN8tempfile4util7tmpname17h*
 )
 *.toml.*(
+  .text._RNvXsZ_NtCslNYArtu3iFV_5alloc6stringNtB5_6StringNtNtCsgEmfK2I1SDS_4core3fmt5Write9write_str*
   .text._ZN116_$LT$alloc..collections..btree..map..IntoIter$LT$K$C$V$C$A$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
   .text._ZN136_$LT$$LT$toml..value..Value$u20$as$u20$serde_core..de..Deserialize$GT$..deserialize..ValueVisitor$u20$as$u20$serde_core..de..Visitor$GT$9visit_str17h*
+  .text._ZN4core3fmt5Write9write_fmt17h*
   .text._ZN4core3ptr112drop_in_place$LT$alloc..vec..Vec$LT$serde_spanned..spanned..Spanned$LT$alloc..borrow..Cow$LT$str$GT$$GT$$GT$$GT$17h*
   .text._ZN4core3ptr88drop_in_place$LT$core..option..Option$LT$toml..de..parser..document..TableHeader$GT$$GT$17h*
   .text._ZN4toml2de12deserializer12Deserializer5parse17h*
@@ -1787,6 +1907,7 @@ SECTIONS { .text.shop : {
   .text._ZN5alloc11collections5btree8navigate263_$LT$impl$u20$alloc..collections..btree..node..Handle$LT$alloc..collections..btree..node..NodeRef$LT$alloc..collections..btree..node..marker..Dying$C$K$C$V$C$alloc..collections..btree..node..marker..Leaf$GT$$C$alloc..collections..btree..node..marker..Edge$GT$$GT$17deallocating_next17h*
   .text._ZN5alloc11collections5btree8navigate39LazyLeafRange$LT$BorrowType$C$K$C$V$GT$10init_front17h*
   .text._ZN5alloc5boxed16Box$LT$T$C$A$GT$13new_uninit_in17h*
+  .text._ZN5alloc6borrow12Cow$LT$B$GT$10into_owned17h*
   .text._ZN5alloc7raw_vec19RawVec$LT$T$C$A$GT$8grow_one17h*
   .text._ZN66_$LT$alloc..borrow..Cow$LT$B$GT$$u20$as$u20$core..clone..Clone$GT$5clone17h*
   .text._ZN80_$LT$serde_core..de..impls..StringVisitor$u20$as$u20$serde_core..de..Visitor$GT$9visit_str17h*
@@ -1867,11 +1988,8 @@ SECTIONS { .text.shop : {
   .text._ZN12tracing_core5event5Event8dispatch17h*
   .text._ZN12tracing_core5field8ValueSet6record17h*
   .text._ZN12tracing_core8callsite17register_dispatch17h*
-  .text._ZN50_$LT$u32$u20$as$u20$tracing_core..field..Value$GT$6record17h*
   .text._ZN50_$LT$u64$u20$as$u20$tracing_core..field..Value$GT$6record17h*
-  .text._ZN51_$LT$bool$u20$as$u20$tracing_core..field..Value$GT$6record17h*
   .text._ZN67_$LT$core..fmt..Arguments$u20$as$u20$tracing_core..field..Value$GT$6record17h*
-  .text._ZN68_$LT$alloc..string..String$u20$as$u20$tracing_core..field..Value$GT$6record17h*
   .text.unlikely._ZN12tracing_core8callsite15DefaultCallsite8register17h*
   .text.unlikely._ZN5alloc7raw_vec19RawVec$LT$T$C$A$GT$8grow_one17h*
   .text.unlikely._ZN5alloc7raw_vec20RawVecInner$LT$A$GT$11finish_grow17h*
@@ -1895,6 +2013,8 @@ SECTIONS { .text.shop : {
   .text._ZN103_$LT$alloc..vec..into_iter..IntoIter$LT$T$C$A$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$8try_fold17h*
   .text._ZN103_$LT$tracing_subscriber..fmt..time..SystemTime$u20$as$u20$tracing_subscriber..fmt..time..FormatTime$GT$11format_time17h*
   .text._ZN104_$LT$tracing_subscriber..registry..sharded..Registry$u20$as$u20$tracing_core..subscriber..Subscriber$GT$12current_span17h*
+  .text._ZN10serde_json3ser18format_escaped_str17h*
+  .text._ZN10serde_json3ser27format_escaped_str_contents17h*
   .text._ZN111_$LT$alloc..vec..Vec$LT$T$GT$$u20$as$u20$alloc..vec..spec_from_iter_nested..SpecFromIterNested$LT$T$C$I$GT$$GT$9from_iter17h*
   .text._ZN118_$LT$tracing_subscriber..fmt..time..datetime..DateTime$u20$as$u20$core..convert..From$LT$std..time..SystemTime$GT$$GT$4from17h*
   .text._ZN119_$LT$tracing_subscriber..filter..directive..StaticDirective$u20$as$u20$tracing_subscriber..filter..directive..Match$GT$11cares_about17h*
@@ -1906,6 +2026,7 @@ SECTIONS { .text.shop : {
   .text._ZN12tracing_core5field5Visit11record_bool17h*
   .text._ZN166_$LT$tracing_subscriber..fmt..format..Format$LT$tracing_subscriber..fmt..format..Full$C$T$GT$$u20$as$u20$tracing_subscriber..fmt..format..FormatEvent$LT$S$C$N$GT$$GT$12format_event17h*
   .text._ZN18tracing_subscriber5layer7context16Context$LT$S$GT$11event_scope17h*
+  .text._ZN18tracing_subscriber6filter13layer_filters11FilterState12add_interest17h*
   .text._ZN18tracing_subscriber6filter3env7builder7Builder11parse_lossy17h*
   .text._ZN18tracing_subscriber6filter3env7builder7Builder14from_env_lossy17h*
   .text._ZN18tracing_subscriber6filter3env7builder7Builder15from_directives17h*
@@ -1916,6 +2037,7 @@ SECTIONS { .text.shop : {
   .text._ZN18tracing_subscriber6filter3env9directive9Directive9to_static17h*
   .text._ZN18tracing_subscriber6filter9directive21DirectiveSet$LT$T$GT$3add17h*
   .text._ZN18tracing_subscriber6filter9directive74DirectiveSet$LT$tracing_subscriber..filter..directive..StaticDirective$GT$7enabled17h*
+  .text._ZN3std2io5Write9write_all17h*
   .text._ZN42_$LT$$RF$T$u20$as$u20$core..fmt..Debug$GT$3fmt17h*
   .text._ZN4core3ops8function6FnOnce9call_once17h*
   .text._ZN4core3ptr72drop_in_place$LT$nu_ansi_term..display..AnsiGenericString$LT$str$GT$$GT$17h*
@@ -1924,12 +2046,14 @@ SECTIONS { .text.shop : {
   .text._ZN4core5slice29_$LT$impl$u20$$u5b$T$u5d$$GT$13binary_search17h*
   .text._ZN50_$LT$$RF$mut$u20$W$u20$as$u20$core..fmt..Write$GT$10write_char17h*
   .text._ZN50_$LT$$RF$mut$u20$W$u20$as$u20$core..fmt..Write$GT$9write_fmt17h*
+  .text._ZN50_$LT$$RF$mut$u20$W$u20$as$u20$core..fmt..Write$GT$9write_str17h*
   .text._ZN5alloc3vec16Vec$LT$T$C$A$GT$14extend_trusted17h*
   .text._ZN5alloc3vec16Vec$LT$T$C$A$GT$16into_boxed_slice17h*
   .text._ZN67_$LT$alloc..vec..Vec$LT$T$C$A$GT$$u20$as$u20$core..clone..Clone$GT$5clone17h*
   .text._ZN70_$LT$alloc..vec..Vec$LT$T$C$A$GT$$u20$as$u20$core..ops..drop..Drop$GT$4drop17h*
   .text._ZN76_$LT$tracing_subscriber..fmt..format..Writer$u20$as$u20$core..fmt..Write$GT$9write_fmt17h*
   .text._ZN80_$LT$tracing_subscriber..fmt..format..FmtLevel$u20$as$u20$core..fmt..Display$GT$3fmt17h*
+  .text._ZN80_$LT$tracing_subscriber..fmt..writer..WriteAdaptor$u20$as$u20$std..io..Write$GT$5write17h*
   .text._ZN86_$LT$alloc..vec..into_iter..IntoIter$LT$T$C$A$GT$$u20$as$u20$core..ops..drop..Drop$GT$4drop17h*
   .text._ZN88_$LT$tracing_subscriber..fmt..time..datetime..DateTime$u20$as$u20$core..fmt..Display$GT$3fmt17h*
   .text._ZN8smallvec17SmallVec$LT$A$GT$6insert17h*
@@ -1961,7 +2085,6 @@ SECTIONS { .text.shop : {
   .text._ZN9untrusted5input5Input8read_all17h*
 )
 *.zmij.*(
-  .text._ZN45_$LT$f32$u20$as$u20$zmij..private..Sealed$GT$20write_to_zmij_buffer17h*
   .text._ZN45_$LT$f64$u20$as$u20$zmij..private..Sealed$GT$20write_to_zmij_buffer17h*
 )
 *Scrt1.o(
