@@ -60,6 +60,7 @@ it in the stall timeout.
 | a worker's wait counts half, in place of an allowance of 6 ms | a simulated connector's first phase rises from 493 to 545 Mbit/s | yes |
 | 250 ms before a backlog spills onto LTE (`0e05f80`) | The guess was wrong: the bytes on LTE were copies of calls. It also delays large key frames. | no |
 | a leg drops bulk from 7 ms of queue instead of 10 | voice falls from 26 to 33 ms to 24 to 25, and payload from 171 to 162 Mbit/s, simulated; from 5 ms, payload misses its limit | yes |
+| the limiter integrates at most 20 ms of excess delay | a simulated connector's first phase rises from 536 to 550 Mbit/s to 579 to 583, on four seeds | yes |
 | a larger weight of the leg's queue | no effect: the onset of the overload sets the 99th percentile | no |
 
 ## A shop with a CPU quota

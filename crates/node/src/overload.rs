@@ -48,6 +48,9 @@ const IDLE_MARGIN: f64 = 0.0025;
 /// T of 40 ms they are 1/(2 T) and a quarter of that per T.
 const PROPORTIONAL_GAIN: f64 = 12.5;
 const INTEGRAL_GAIN: f64 = 78.0;
+/// The most excess delay that the integral takes: half of T. The long queue of an onset would
+/// otherwise wind the limit down to a tenth of the capacity.
+const MAX_INTEGRATED_DELAY: f64 = 0.02;
 /// A class with 1/n of the load must change n times as much for the same effect, up to this n.
 const MAX_GAIN_FACTOR: f64 = 6.0;
 /// After `GROWTH_ONSET_COUNT` consecutive idle updates, each raises the limit by this much more than
@@ -313,7 +316,9 @@ impl LegLimiter {
         };
         let gain = (total_rate / class.rate.max(min_rate)).clamp(1.0, MAX_GAIN_FACTOR);
         let change = growth
-            - gain * (PROPORTIONAL_GAIN * rise + INTEGRAL_GAIN * (delay - target) * interval);
+            - gain
+                * (PROPORTIONAL_GAIN * rise
+                    + INTEGRAL_GAIN * (delay - target).min(MAX_INTEGRATED_DELAY) * interval);
         let max_limit = MAX_HEADROOM * class.rate.max(min_rate);
         *limit = (*limit * change.clamp(-0.5, 0.5).exp()).clamp(min_rate, max_limit);
         if self.idle_count >= RELEASE_COUNT || (is_video_limited && *limit == max_limit) {
