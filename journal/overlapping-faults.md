@@ -57,5 +57,6 @@ On `418542e`, 18 of seeds 0 to 19,999 fail. Each is a stall; none breaks an inva
 The `mixed` family passed seeds 0 to 3,499 on `a4f1caa`, and 3,500 to 5,999 on `f16ea8c`. Two of its seeds fail on `418542e`:
 
 - Seed 55: a connector has an open flow to a shop that restarts, and prefers another connector. The session is idle, so the invitation and
-  the flow's reset wait 21 s. An invitation for unconfirmed bytes changed nothing.
+  the flow's reset wait 21 s. An invitation for unconfirmed bytes changed nothing. Since cured: the connector also invites a shop
+  whose hub has sent no signal for 2 s.
 - Seed 880: one undelivered datagram is not refused, when a connector's upgrade loses it and the shop is upgraded 0.9 s later. Not traced.

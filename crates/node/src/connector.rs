@@ -216,6 +216,7 @@ impl Connector {
             let peer = &self.sessions.peers[index];
             let silence = now - peer.session.get_receive_time();
             let is_waiting = peer.state.is_routed_packet_unanswered(now, silence)
+                || (silence > SILENCE_BEFORE_INVITATION && has_lost_session(now, peer))
                 || (peer.session.flows.get_flow_count() > 0
                     && silence
                         > peer.session.get_report_interval(now) + SILENCE_BEFORE_INVITATION / 2);
@@ -234,6 +235,20 @@ impl Connector {
             self.drain.advance(now, &mut self.sessions);
         }
     }
+}
+
+/// Whether a shop with open flows has stopped naming this connector in its queries, as after a
+/// restart. Each query draws a signal, and only a shop on a metered uplink queries rarely.
+fn has_lost_session(now: Timestamp, peer: &Peer<Downlink>) -> bool {
+    let has_working_uplink = |is_metered| {
+        (0..MAX_PATHS).any(|path| {
+            peer.uplinks[path].is_some_and(|uplink| uplink.metered == is_metered)
+                && peer.session.get_signal(path).is_up()
+        })
+    };
+    peer.session.flows.get_flow_count() > 0
+        && peer.state.signalled_at.is_some_and(|at| now - at > SILENCE_BEFORE_INVITATION)
+        && (has_working_uplink(false) || !has_working_uplink(true))
 }
 
 impl Gateway for Connector {
