@@ -59,4 +59,5 @@ The `mixed` family passed seeds 0 to 3,499 on `a4f1caa`, and 3,500 to 5,999 on `
 - Seed 55: a connector has an open flow to a shop that restarts, and prefers another connector. The session is idle, so the invitation and
   the flow's reset wait 21 s. An invitation for unconfirmed bytes changed nothing. Since cured: the connector also invites a shop
   whose hub has sent no signal for 2 s.
-- Seed 880: one undelivered datagram is not refused, when a connector's upgrade loses it and the shop is upgraded 0.9 s later. Not traced.
+- Seed 880: one undelivered datagram is not refused. Each upgrade of its shop restarts the 830 ms wait for its receipt, five upgrades follow each other
+  within a second, and the shop is killed 20 ms before the last wait ends. The handover does not carry that deadline.
