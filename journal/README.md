@@ -117,7 +117,8 @@ The last column marks entries whose design or results were replaced.
 | --- | --- | --- |
 | [final-measurements](final-measurements.md) | the second release against the first, with every failed and void run | |
 | [second-release-checks](second-release-checks.md) | the comparison with the first release, and the open faults of the last checks | yes: earlier code; its faults are traced in [false-resets](false-resets.md) and [differential-test](differential-test.md) |
-| [fleet](fleet.md) | every run on several machines, void ones included | |
+| [fleet](fleet.md) | the earlier runs on several machines, void ones included | partly: [recorded-noise](recorded-noise.md) |
+| [recorded-noise](recorded-noise.md) | replayed pauses and delays, the stalls over 3 s, and the latest runs of 4,200 shops | |
 | [baseline](baseline.md) | early builds against the first working one, `94d74b4` | yes: earlier code |
 | [acceptance](acceptance.md) | every acceptance run of the first release | yes: earlier code |
 | [first-release-results](first-release-results.md) | the first release's figures and its comparison with other tunnels | yes: earlier code |

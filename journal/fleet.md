@@ -334,7 +334,7 @@ Two machines had exited with a TCP reset from machine 0, and the others were sti
 137 machines connect at once to a listener that is polled every 20 ms, and machine 0 then waits 300 s for the missing ones. An overflow of the listen backlog would fit, and was not checked. The machines were released
 without their logs. A follower should repeat a connection that is reset; that is not built.
 
-**The smaller runs after it** are in [the manual](../docs/fleet.md#measurements). In the quarter of `fleet-thin`, the four shops that the report names as worst, for voice, stalls and late bytes, were all on one machine.
+**The smaller runs after it** are in `docs/fleet.md` at 68382b9. In the quarter of `fleet-thin`, the four shops that the report names as worst, for voice, stalls and late bytes, were all on one machine.
 The datagram at 154 ms reached a shop whose machine lost 1.4 cores to its host; a pause [inside the write](write-deadline.md) would explain it, but that was not traced.
 `failover-storm` ran to its end, but its records were not collected, and `fleet-wide` on 6 and 10 hubs never started: the script gave all runs one port, and idle machines joined the wrong one.
 
