@@ -90,6 +90,7 @@ The last column marks entries whose design or results were replaced.
 | [datapath-cost](datapath-cost.md) | each redesign of the data path, and the roofline | |
 | [connector-cost](connector-cost.md) | the connector's redesigns: merged acknowledgements, coalescing and buffers | |
 | [hub-datapath](hub-datapath.md) | the hub's redesigns, its receive ring, and each batching rule | |
+| [capacity](capacity.md) | capacity on given cores with the kernel counted; direct packets and other savings per call | |
 | [shop-memory](shop-memory.md) | a shop's resident memory | |
 | [large-packets](large-packets.md) | large QUIC packets for video and bulk | |
 | [af-xdp](af-xdp.md) | AF_XDP at the hub, and why it was removed | |
