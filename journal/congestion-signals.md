@@ -16,7 +16,7 @@ python3 benchmarks/compare_alternatives.py controller main rule=marks rule=both,
 ```
 
 Unless a row says otherwise, a case is one call and one greedy upload on one 20 Mbit/s, 60 ms link. Figures are
-simulated, and are means of three seeds. They describe the controller of that commit; `docs/sweeps.md` has current ones.
+simulated, and are means of three seeds. They describe the controller of that commit; `docs/internals/sweeps.md` has current ones.
 The `home3` trace is from Abbasloo, Yen and Chao, "Classic Meets Modern", SIGCOMM 2020.
 
 ## Options

@@ -111,7 +111,7 @@ workers accepted 10,000 connections a second.
 
 ## Medians that include void runs
 
-The method is that of `docs/performance.md`.
+The method is that of `docs/sizing.md`.
 
 | shops | Gbit/s | hub and connector workers | hub cores | connector cores | Gbit/s per core | voice, ms |
 | --- | --- | --- | --- | --- | --- | --- |

@@ -73,7 +73,7 @@ not kept. It passed in twelve further runs, three of them on two cores beside 16
 
 | kind | change |
 | --- | --- |
-| duplication | One table formatter instead of two; one log line per policy version. `docs/scenarios.md` no longer repeats the metrics. The pairs that remain are trait signatures and import lists. |
+| duplication | One table formatter instead of two; one log line per policy version. `docs/internals/scenarios.md` no longer repeats the metrics. The pairs that remain are trait signatures and import lists. |
 | dead code | `nameplate_mbit`, `get_connector_name`, and the dependencies `hdrhistogram` and `quinn-udp` |
 | two jobs | Key files left `config/file.rs`, recovery left `store/member.rs`, and output left `operator.rs`. Links and traffic left `scenario/format.rs`, and the control stack's `common.rs` became `state.rs` and `output.rs`. |
 | names | `Agenda` is `WorkQueue`, `Greeting` is `HandshakeParameters`, `DatagramTicket` is `DatagramId`, and a path "in doubt" is suspect, as in failure detectors. `touch`, `maintain`, `announce` and `decide` now name their objects. |

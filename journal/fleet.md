@@ -298,7 +298,7 @@ late streams, the missing payload and the stalls of a few seconds. The cause of 
 
 `failover-storm`, with 1,050 shops on 26 machines, kept all invariants and reset no flow. Its longest stall was 2.5 s, and 139 ms for payments
 and voice. It missed the voice delay (106 ms; control stream 125), the goodput (53% in the worst shop) and the hubs' balance (1.25, limit 1.15),
-with the harness 12 ms late. It also runs on one machine with [hosted shops](../docs/lab.md#hosted-shops).
+with the harness 12 ms late. It also runs on one machine with [hosted shops](../docs/internals/lab.md#hosted-shops).
 
 ### Throughput against hub count
 
@@ -310,7 +310,7 @@ with the harness 12 ms late. It also runs on one machine with [hosted shops](../
 | 30 | 2,100 | 120 | 20.1 | 19.8 | 0.66 | 0.75 | 19 ms |
 | 60 | 4,200 | 220 | 40.2 | 37.3 | 0.62 | 0.65 | 26 ms |
 
-Hubs used half of their two workers, so these are not capacities. [performance.md](../docs/performance.md) has those.
+Hubs used half of their two workers, so these are not capacities. [performance.md](../docs/sizing.md) has those.
 
 ## A fourth attempt, without the starvation by jitter
 
@@ -334,7 +334,7 @@ Two machines had exited with a TCP reset from machine 0, and the others were sti
 137 machines connect at once to a listener that is polled every 20 ms, and machine 0 then waits 300 s for the missing ones. An overflow of the listen backlog would fit, and was not checked. The machines were released
 without their logs. A follower should repeat a connection that is reset; that is not built.
 
-**The smaller runs after it** are in `docs/fleet.md` at 68382b9. In the quarter of `fleet-thin`, the four shops that the report names as worst, for voice, stalls and late bytes, were all on one machine.
+**The smaller runs after it** are in `docs/sizing.md` at 68382b9. In the quarter of `fleet-thin`, the four shops that the report names as worst, for voice, stalls and late bytes, were all on one machine.
 The datagram at 154 ms reached a shop whose machine lost 1.4 cores to its host; a pause [inside the write](write-deadline.md) would explain it, but that was not traced.
 `failover-storm` ran to its end, but its records were not collected, and `fleet-wide` on 6 and 10 hubs never started: the script gave all runs one port, and idle machines joined the wrong one.
 

@@ -2,7 +2,7 @@
 
 Superseded by `controller-state-machine.md`.
 
-Figures are simulated, on the link of `docs/sweeps.md`: 20 Mbit/s and 60 ms, unless a row says otherwise. "Voice" is the p99 added round trip.
+Figures are simulated, on the link of `docs/internals/sweeps.md`: 20 Mbit/s and 60 ms, unless a row says otherwise. "Voice" is the p99 added round trip.
 
 ## Jitter of 20 ms: not recovered
 

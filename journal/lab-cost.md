@@ -43,7 +43,7 @@ Packet rings or AF_XDP would replace system calls that take 4 to 12%, and not th
   not fit a core's cache either way. It cut the lateness from 7.0 to 2.4 ms in runs of 8 s.
 - The lookup that `accept_local` removes had 7% of the emulator's samples there. On two fifths it is within the noise.
 - Together with the gateways' own batching and more workers, `hub-share` went from 0.7 to 3.0 Gbit/s. Both scenarios are valid in
-  full, and still fail for lack of cores (docs/lab.md). In `failover-storm` the lab still takes 12.4 cores for 0.50 Gbit/s, where it took 11 to 13
+  full, and still fail for lack of cores (docs/internals/lab.md). In `failover-storm` the lab still takes 12.4 cores for 0.50 Gbit/s, where it took 11 to 13
   for about 0.35. A first full run at d3a20a6 was 1.07 ms late, with a stall of 6.1 s and two datagrams over 150 ms. Pinned shops were then
   given `SCHED_FIFO`, and normal threads were kept off their cores.
 

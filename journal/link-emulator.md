@@ -14,7 +14,7 @@ same links, and a run must be able to span machines between which only host addr
 | A user-space emulator on packet sockets | Chosen. All veth pairs end in one namespace. A fanout program gives each thread the packets of its shops, and GSO batches pass in both directions. |
 
 The model is given the kernel's receive timestamp and returns an arrival time. A late read then changes
-no queue, and the only error is a late delivery, which is measured. Calibration is in docs/lab.md.
+no queue, and the only error is a late delivery, which is measured. Calibration is in docs/internals/lab.md.
 
 ## Scheduling
 

@@ -48,7 +48,7 @@ In namespaces, the probes do not meet replayed delays.
 
 ## All runs at full size
 
-One run each, on several machines, and all void. None reset a flow or lost a byte. [The manual](../docs/fleet.md) has the last three in full.
+One run each, on several machines, and all void. None reset a flow or lost a byte. [The manual](../docs/sizing.md#the-fleet) has the last three in full.
 
 | scenario | commit | hubs; workers of a hub, a connector | Gbit/s | longest stall; shops over 3 s | voice above control, 99% of shops | also |
 | --- | --- | --- | --- | --- | --- | --- |
