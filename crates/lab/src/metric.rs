@@ -1,4 +1,4 @@
-//! The metrics that a `[[check]]` can limit. docs/metrics.md defines them.
+//! The metrics that a `[[check]]` can limit. docs/internals/checks.md defines them.
 
 mod gateway;
 mod goodput;

@@ -46,7 +46,7 @@ const MAX_SHOP_COUNT: usize = SHOP_INDEX_MASK as usize + 1;
 /// Avoids the default of one queue per core, which costs time and memory.
 const QUEUE_OPTIONS: &str = "numtxqueues 1 numrxqueues 1";
 /// No IPv6 link-local addresses, whose multicast traffic is only noise, and no reverse path filter.
-/// Ports in `TIME_WAIT` are reused, as `docs/performance.md` advises for many short connections.
+/// Ports in `TIME_WAIT` are reused, as `docs/sizing.md` advises for many short connections.
 const COMMON_SYSCTLS: [(&str, &str); 4] = [
     ("ipv4/tcp_tw_reuse", "1"),
     ("ipv6/conf/default/addr_gen_mode", "1"),

@@ -16,7 +16,7 @@ use super::{Channel, Hold, NoiseTrace, find_holds, normalize_holds};
 use crate::history::GatewayIndex;
 use crate::scenario::{Plan, ScenarioError, derive_seed, read_text};
 
-/// A recording of shared virtual machines; `docs/simulator.md` describes it.
+/// A recording of shared virtual machines; `docs/internals/simulator.md` describes it.
 const BUILT_IN_TRACE: &str = include_str!("shared-machines.csv");
 
 /// The holds of each gateway of a plan. The default value has none.

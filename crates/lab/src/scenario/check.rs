@@ -110,7 +110,7 @@ pub enum SettleOn {
 /// A measured quantity.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-#[expect(missing_docs, reason = "docs/metrics.md defines each metric under the same name")]
+#[expect(missing_docs, reason = "docs/internals/checks.md defines each metric under the same name")]
 pub enum Metric {
     VoiceAddedRttP99Ms,
     VoiceDeliveredPct,

@@ -1,4 +1,4 @@
-//! The controller's states and its one transition function. `docs/congestion-control.md` has the
+//! The controller's states and its one transition function. `docs/internals/congestion-control.md` has the
 //! diagram.
 
 use std::ops::Range;

@@ -23,7 +23,7 @@ pub(crate) const FLOW_LOG_NAME: &str = "flows.jsonl";
 pub(crate) const ADMIN_SOCKET_NAME: &str = "admin.sock";
 /// TCP on these ports crosses the tunnel as IP packets, under the endpoints' own congestion control.
 const ROUTED_TCP_PORTS: PortRange = PortRange { first: 9000, last: 9099 };
-/// What one connector worker is sized for, as in `docs/performance.md`: shops plus calls, or Mbit/s.
+/// What one connector worker is sized for, as in `docs/sizing.md`: shops plus calls, or Mbit/s.
 const SHOPS_AND_CALLS_PER_WORKER: f64 = 600.0;
 const MBIT_PER_WORKER: f64 = 2000.0;
 /// A shop counts as at most this many Mbit/s, because shared links often limit its transfers.
