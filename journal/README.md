@@ -2,7 +2,8 @@
 
 One entry per design decision: the problem, each option with its numbers, and what failed. An entry describes the code of its time,
 so its constants and figures may have changed. The pages under [docs/](../README.md#documentation) describe the present product.
-The last column marks entries whose design or results were replaced.
+The last column marks entries whose design or results were replaced. "The first release" is commit `5796d34`, with protocol
+version 1, and "the second release" is 0.1.0, commit `68382b9`.
 
 ## Architecture and protocol
 
@@ -10,7 +11,7 @@ The last column marks entries whose design or results were replaced.
 | --- | --- | --- |
 | [architecture](architecture.md) | where inner tunnels end, and who sets each rate | partly: [large-packets](large-packets.md) has two subflows per path |
 | [wire-format](wire-format.md) | messages that later releases can extend | |
-| [handshake-hardening](handshake-hardening.md) | floods, copied disks, dropped ports and firewall rejects | |
+| [handshake-hardening](handshake-hardening.md) | floods, copied disks, dropped ports and firewall rejects | partly: [carriers](carriers.md) changes a dropped port sooner |
 | [correctness-review](correctness-review.md) | a review for wrong answers: what it fixed and left | |
 | [design-review](design-review.md) | a review of the first release's code | partly: [handshake-hardening](handshake-hardening.md) and [af-xdp](af-xdp.md) change what it left |
 | [design-work-list](design-work-list.md) | the items of the second design review that were not followed | |
@@ -40,8 +41,8 @@ The last column marks entries whose design or results were replaced.
 | [voice-duplication](voice-duplication.md) | copies on a second path | partly: [redundancy](redundancy.md) |
 | [redundancy](redundancy.md) | repeats and copies by need | |
 | [rare-loss](rare-loss.md) | payments at 0.1% loss, and outages that passed for loss | |
-| [failover](failover.md) | who detects a hub's failure, and what is resent | partly: its last section replaces the stall of 191 ms |
-| [degraded-hubs](degraded-hubs.md) | hubs that lose packets or freeze | |
+| [failover](failover.md) | who detects a hub's failure, and what is resent | partly: "Copies through the standby" replaces the stall of 191 ms, and [host-pauses](host-pauses.md) changes the timeouts |
+| [degraded-hubs](degraded-hubs.md) | hubs that lose packets or freeze | partly: [hub-choice](hub-choice.md) and [overlapping-faults](overlapping-faults.md) |
 | [host-pauses](host-pauses.md) | gateways whose hosts pause | |
 | [idle-shops](idle-shops.md) | the traffic of a shop without payload | |
 | [hub-choice](hub-choice.md) | one state and one rank per hub; when a pausing hub is left | |
@@ -57,7 +58,7 @@ The last column marks entries whose design or results were replaced.
 
 | entry | subject | superseded |
 | --- | --- | --- |
-| [interception](interception.md) | how traffic enters and leaves a gateway | |
+| [interception](interception.md) | how traffic enters and leaves a gateway | partly: [fail-closed](fail-closed.md) changes the guard and the local routes |
 | [tcp-semantics](tcp-semantics.md) | handshakes, errors and resets as through a router | |
 | [connector-pools](connector-pools.md) | finding the connector of a flow | |
 | [segmentation](segmentation.md) | replies, segments and flows between shops | |
@@ -72,7 +73,7 @@ The last column marks entries whose design or results were replaced.
 
 | entry | subject | superseded |
 | --- | --- | --- |
-| [store](store.md) | the directory, etcd and restores | partly: [trust](trust.md) signs the inventory and limits writes |
+| [store](store.md) | the directory, etcd and restores | partly: [trust](trust.md) signs the inventory and limits writes; [start-without-the-store](start-without-the-store.md) needs no fallback |
 | [enrollment](enrollment.md) | tokens, the inventory file, and the cost at 10,000 shops | partly: [trust](trust.md) changes the tokens |
 | [start-without-the-store](start-without-the-store.md) | how a restarted shop confirms its policy while the store is down | |
 | [central-settings](central-settings.md) | uplinks and budgets in the policy; counting bytes | |
@@ -87,9 +88,9 @@ The last column marks entries whose design or results were replaced.
 | entry | subject | superseded |
 | --- | --- | --- |
 | [batching](batching.md) | the cost of a packet | partly: [datapath-cost](datapath-cost.md) |
-| [datapath-cost](datapath-cost.md) | each redesign of the data path, and the roofline | |
-| [connector-cost](connector-cost.md) | the connector's redesigns: merged acknowledgements, coalescing and buffers | |
-| [hub-datapath](hub-datapath.md) | the hub's redesigns, its receive ring, and each batching rule | |
+| [datapath-cost](datapath-cost.md) | each redesign of the data path, and the roofline | partly: [capacity](capacity.md) replaces its measure of cost |
+| [connector-cost](connector-cost.md) | the connector's redesigns: merged acknowledgements, coalescing and buffers | partly: [capacity](capacity.md) collects streams for longer |
+| [hub-datapath](hub-datapath.md) | the hub's redesigns, its receive ring, and each batching rule | partly: [priority](priority.md) has two rings |
 | [capacity](capacity.md) | capacity on given cores with the kernel counted; direct packets and other savings per call | |
 | [shop-memory](shop-memory.md) | a shop's resident memory | |
 | [large-packets](large-packets.md) | large QUIC packets for video and bulk | |
@@ -116,7 +117,7 @@ The last column marks entries whose design or results were replaced.
 
 | entry | subject | superseded |
 | --- | --- | --- |
-| [final-measurements](final-measurements.md) | the second release against the first, with every failed and void run | |
+| [final-measurements](final-measurements.md) | the second release against the first, with every failed and void run | yes: earlier code |
 | [second-release-checks](second-release-checks.md) | the comparison with the first release, and the open faults of the last checks | yes: earlier code; its faults are traced in [false-resets](false-resets.md) and [differential-test](differential-test.md) |
 | [fleet](fleet.md) | the earlier runs on several machines, void ones included | partly: [recorded-noise](recorded-noise.md) |
 | [recorded-noise](recorded-noise.md) | replayed pauses and delays, the stalls over 3 s, and the latest runs of 4,200 shops | |
