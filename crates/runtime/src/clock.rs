@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use mio::{Interest, Registry, Token};
-use nestgate_wire::{DRAIN_PERIOD, HostClock, Timestamp, UtcOffset};
+use nestgate_wire::{HostClock, PROBE_RTT_PERIOD, Timestamp, UtcOffset};
 use nix::sys::time::TimeSpec;
 use nix::sys::timerfd::{self, Expiration, TimerFd, TimerFlags, TimerSetTimeFlags};
 use nix::time::{ClockId, clock_gettime};
@@ -22,10 +22,10 @@ const OFFSET_TOLERANCE_NANOS: i64 = 100_000;
 const HOST_CLOCK_INTERVAL: Duration = Duration::from_millis(2);
 
 /// What the gateway's clock adds to `CLOCK_BOOTTIME` to have the phase of the wall clock within
-/// [`DRAIN_PERIOD`], in nanoseconds. Hubs with correct wall clocks thus drain together.
+/// [`PROBE_RTT_PERIOD`], in nanoseconds. Hubs with correct wall clocks thus drain together.
 static PHASE_NANOS: LazyLock<i64> = LazyLock::new(|| {
     let offset = read_clock(ClockId::CLOCK_REALTIME) - read_clock(ClockId::CLOCK_BOOTTIME);
-    offset.rem_euclid(DRAIN_PERIOD.as_nanos() as i64)
+    offset.rem_euclid(PROBE_RTT_PERIOD.as_nanos() as i64)
 });
 
 /// Reads the gateway's clock. It runs with `CLOCK_BOOTTIME`, which also counts a suspend.

@@ -5,7 +5,7 @@ mod jitter;
 use std::time::Duration;
 
 use nestgate_wire::frame::Feedback;
-use nestgate_wire::{DRAIN_PERIOD, PacketCounts, PathSignal, Timestamp};
+use nestgate_wire::{PROBE_RTT_PERIOD, PacketCounts, PathSignal, Timestamp};
 
 use self::jitter::{DelaySample, JitterFilter};
 use crate::receiver::MAX_FEEDBACK_DELAY;
@@ -34,7 +34,7 @@ const LARGE_PACKET_HOLD: Duration = Duration::from_millis(100);
 const MIN_STEP: f64 = 0.010;
 /// A queue grows by this much per second at the greatest overload that the controllers cause.
 const MAX_RAMP_SLOPE: f64 = 0.2;
-/// The queue that returns after a drain is no step, so a rise counts from the average of this time.
+/// The queue that returns after `ProbeRtt` is no step, so a rise counts from the average of this time.
 const AVERAGE_QUEUE_TIME: f64 = 0.5;
 /// The length of each of the two windows for the serialization time.
 const SERIALIZATION_WINDOW: f64 = 30.0;
@@ -147,10 +147,10 @@ impl Estimator {
         }
     }
 
-    /// The time until the next multiple of [`DRAIN_PERIOD`] on the local or the peer's clock.
-    pub(crate) fn get_time_to_drain(&self, now: Timestamp, uses_peer_clock: bool) -> f32 {
+    /// The time until the next multiple of [`PROBE_RTT_PERIOD`] on the local or the peer's clock.
+    pub(crate) fn get_time_to_probe_rtt(&self, now: Timestamp, uses_peer_clock: bool) -> f32 {
         let offset = if uses_peer_clock { self.base_forward - self.base_rtt / 2.0 } else { 0.0 };
-        (-(now.as_secs_f64() + offset)).rem_euclid(DRAIN_PERIOD.as_secs_f64()) as f32
+        (-(now.as_secs_f64() + offset)).rem_euclid(PROBE_RTT_PERIOD.as_secs_f64()) as f32
     }
 
     pub(crate) fn get_base_rtt(&self) -> f64 {

@@ -276,7 +276,9 @@ impl Path {
             is_failure_likely: self.liveness.is_failure_likely(),
             follows_pause: self.liveness.follows_pause(now),
             feedback_interval: self.collector.predict_interval(self.estimator.get_average_rate()),
-            time_to_drain: self.estimator.get_time_to_drain(now, self.liveness.is_active_end()),
+            time_to_probe_rtt: self
+                .estimator
+                .get_time_to_probe_rtt(now, self.liveness.is_active_end()),
             max_inner_packet: (self.get_frame_capacity() - RELAY_HEADER_LENGTH) as u16,
             ..self.estimator.make_signal(now, now < self.realtime_until)
         }

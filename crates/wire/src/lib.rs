@@ -31,7 +31,7 @@ pub use route::{
     AgeBoundSource, ClockCredit, HostClock, Impairment, MAX_REALTIME_DELAY, Routes, UtcOffset,
     compute_age_bound, is_realtime_capable,
 };
-pub use signal::{DRAIN_PERIOD, PacketCounts, PathCondition, PathSignal, PathState};
+pub use signal::{PROBE_RTT_PERIOD, PacketCounts, PathCondition, PathSignal, PathState};
 pub use time::Timestamp;
 pub use version::{PRIORITY_VERSION, VersionRange};
 

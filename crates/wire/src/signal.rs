@@ -6,10 +6,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::identifier::named_enum;
 
-/// The time between two drains, in which all senders empty their queues so that the base delay
+/// The period of `ProbeRtt`, in which all senders empty their queues so that the base delay
 /// shows. At 200 ppm of clock drift the error in between stays under the tightest budget. It is a
 /// power of two in microseconds, so the wrap of a 32-bit timestamp keeps its phase.
-pub const DRAIN_PERIOD: Duration = Duration::from_micros(1 << 22);
+pub const PROBE_RTT_PERIOD: Duration = Duration::from_micros(1 << 22);
 
 /// The outer layer's measurements of one path in one direction.
 ///
@@ -51,8 +51,8 @@ pub struct PathSignal {
     pub feedback_age: f32,
     /// The longest time that the receiver waits before it reports.
     pub feedback_interval: f32,
-    /// The time until the hub's clock next reaches a multiple of [`DRAIN_PERIOD`].
-    pub time_to_drain: f32,
+    /// The time until the hub's clock next reaches a multiple of [`PROBE_RTT_PERIOD`].
+    pub time_to_probe_rtt: f32,
     /// This sender's fraction of the shop's claim on the path. The weights of a path sum to 1.
     pub weight: f32,
     /// The largest inner packet that needs no fragmentation, in bytes.
@@ -136,7 +136,7 @@ impl PathSignal {
             self.sample_interval,
             self.feedback_age,
             self.feedback_interval,
-            self.time_to_drain,
+            self.time_to_probe_rtt,
         ];
         times.iter().all(|time| (0.0..=1e4).contains(time))
             && (0.0..=1e12).contains(&self.delivery_rate)

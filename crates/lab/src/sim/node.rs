@@ -132,8 +132,8 @@ impl Node {
             let mut offset_nanos = MIN_UPTIME_NANOS + offset_nanos % MAX_CLOCK_OFFSET_NANOS;
             if self.gateway.role == Role::Hub {
                 // The runtime gives the clock the phase of the wall clock, which NTP sets on a hub.
-                offset_nanos =
-                    offset_nanos.next_multiple_of(nestgate_wire::DRAIN_PERIOD.as_nanos() as u64);
+                offset_nanos = offset_nanos
+                    .next_multiple_of(nestgate_wire::PROBE_RTT_PERIOD.as_nanos() as u64);
             }
             self.clock = LocalClock::new(offset_nanos, drift_ppm);
         }

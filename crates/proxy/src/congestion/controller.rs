@@ -27,8 +27,8 @@ pub(crate) struct PathController {
     state: State,
     loss: LossBound,
     overload: OverloadBound,
-    /// The present or next pause of `State::ProbeRtt`; empty if none is planned.
-    pause: Range<Timestamp>,
+    /// The present or next interval of `State::ProbeRtt`; empty if none is planned.
+    probe_rtt_interval: Range<Timestamp>,
     /// Whether voice or payments have waited for their rate since the previous sample.
     pub(crate) has_priority_backlog: bool,
 }
@@ -43,7 +43,7 @@ impl Default for PathController {
             state: State::Startup,
             loss: LossBound::default(),
             overload: OverloadBound::default(),
-            pause: Range::default(),
+            probe_rtt_interval: Range::default(),
             has_priority_backlog: false,
         }
     }
@@ -111,13 +111,19 @@ impl PathController {
                 self.estimate,
                 has_congestion_loss,
                 has_rate_floor,
-                &self.pause,
+                &self.probe_rtt_interval,
             );
         }
-        self.state = self.state.compute_next(now, &self.model, &self.pause, has_congestion_loss);
+        self.state = self.state.compute_next(
+            now,
+            &self.model,
+            &self.probe_rtt_interval,
+            has_congestion_loss,
+        );
         self.set_estimate(now, law::compute_estimate(self.state, &self.model, self.estimate));
-        if !self.pause.contains(&now) {
-            self.pause = law::plan_pause(now, self.state, &self.model, &signal, self.estimate);
+        if !self.probe_rtt_interval.contains(&now) {
+            self.probe_rtt_interval =
+                law::plan_probe_rtt(now, self.state, &self.model, &signal, self.estimate);
         }
         tracing::trace!(
             state = ?self.state,
@@ -170,7 +176,7 @@ impl PathController {
                 .min(max_rate)
                 .max(law::MIN_PRIORITY_RATE),
             window: law::compute_window(model, &self.signal, rate.max(estimate)),
-            pause: self.pause.clone(),
+            probe_rtt_interval: self.probe_rtt_interval.clone(),
             is_shallow,
             burst_time: if is_shallow { 0.0 } else { law::compute_burst_time(&self.signal) },
         }

@@ -27,18 +27,18 @@ const MIN_ROUTE_FRACTION: f64 = 0.92;
 const ROUND_JITTER_FRACTION: f64 = 0.25;
 /// Other shops keep a queue of at most this many times the target of a shop without a call.
 const MAX_SHARED_TARGETS: f64 = 1.4;
-/// A pause has emptied the queue if it falls to this fraction within `RESPONSE_ROUNDS`.
+/// `ProbeRtt` has emptied the queue if it falls to this fraction within `RESPONSE_ROUNDS`.
 const EMPTIED_FRACTION: f64 = 0.4;
 const RESPONSE_ROUNDS: f64 = 3.0;
 /// If it has not, the remainder is a change of the route. It could also be the share of senders
-/// that did not pause, and would then grow with each pause. So a long remainder counts only if the
+/// that did not pause, and would then grow with `ProbeRtt`. So a long remainder counts only if the
 /// queue exceeded this many targets, or has cut the rate to `STARVED_FRACTION`.
 const MIN_RESIDUAL_TARGETS: f64 = 1.3;
 const STARVED_FRACTION: f64 = 0.6;
-/// A queue up to this many times the one that the latest pause emptied is not foreign.
+/// A queue up to this many times the one that the latest `ProbeRtt` emptied is not foreign.
 const MAX_EMPTIED_FACTOR: f64 = 2.0;
 /// Nor is one under `MAX_CROWDED_DELAY` for a sender under `MAX_CROWDED_RATE` (2 Mbit/s). Many slow
-/// shops keep such a queue, and they have too few packets to see all that a pause does.
+/// shops keep such a queue, and they have too few packets to see all that `ProbeRtt` does.
 const MAX_CROWDED_DELAY: f64 = 0.045;
 const MAX_CROWDED_RATE: f64 = 250_000.0;
 
@@ -96,7 +96,7 @@ pub(super) struct CrossTrafficDetector {
     round: Round,
     probe: Option<Probe>,
     detection: Option<Detection>,
-    pause: PauseResponse,
+    probe_rtt_interval: ProbeRttResponse,
     /// The values of the previous sample.
     base_rtt: f64,
     standing_delay: f64,
@@ -113,9 +113,9 @@ struct LongDelay {
     has_fallen: bool,
 }
 
-/// The queue delay before the latest pause, and the minimum just after it.
+/// The queue delay before the latest `ProbeRtt`, and the minimum just after it.
 #[derive(Default)]
-struct PauseResponse {
+struct ProbeRttResponse {
     ended_at: Timestamp,
     delay_before: f64,
     min_delay_after: f64,
@@ -174,20 +174,20 @@ impl CrossTrafficDetector {
     pub(super) fn cancel_probe(&mut self) {
         self.probe = None;
         self.detection = None;
-        self.pause.is_pending = false;
+        self.probe_rtt_interval.is_pending = false;
     }
 
-    /// Records that all gateways pause until `pause_end`.
-    pub(super) fn record_pause(&mut self, pause_end: Timestamp) {
+    /// Records that all gateways pause until `probe_rtt_end`.
+    pub(super) fn record_probe_rtt(&mut self, probe_rtt_end: Timestamp) {
         let delay = self.standing_delay;
-        self.pause = PauseResponse {
-            ended_at: pause_end,
+        self.probe_rtt_interval = ProbeRttResponse {
+            ended_at: probe_rtt_end,
             delay_before: delay,
             min_delay_after: delay,
             is_pending: true,
-            ..PauseResponse::default()
+            ..ProbeRttResponse::default()
         };
-        self.sharing.record_pause(pause_end);
+        self.sharing.record_probe_rtt(probe_rtt_end);
     }
 
     pub(super) fn record_sample(&mut self, now: Timestamp, sample: &QueueSample) {
@@ -199,10 +199,10 @@ impl CrossTrafficDetector {
         }
         let base_rtt_rise =
             sample.base_rtt - std::mem::replace(&mut self.base_rtt, sample.base_rtt);
-        if self.pause.is_pending {
+        if self.probe_rtt_interval.is_pending {
             // A fall of the base RTT reveals queue that was hidden before the pause.
-            self.pause.delay_before -= base_rtt_rise.min(0.0);
-            self.follow_pause(now, sample);
+            self.probe_rtt_interval.delay_before -= base_rtt_rise.min(0.0);
+            self.measure_probe_rtt_response(now, sample);
         }
         let owner = if base_rtt_rise > sample.target_delay {
             Some(QueueOwner::Route)
@@ -217,16 +217,17 @@ impl CrossTrafficDetector {
         });
     }
 
-    fn follow_pause(&mut self, now: Timestamp, sample: &QueueSample) {
-        let pause = &mut self.pause;
-        pause.min_delay_after = pause.min_delay_after.min(sample.standing_delay);
-        pause.is_pending =
-            (now - pause.ended_at).as_secs_f64() < RESPONSE_ROUNDS * sample.loop_delay;
-        if (now - pause.ended_at).as_secs_f64() > sample.loop_delay {
-            pause.delay_sum += sample.standing_delay;
-            pause.sample_count += 1.0;
+    fn measure_probe_rtt_response(&mut self, now: Timestamp, sample: &QueueSample) {
+        let probe_rtt_interval = &mut self.probe_rtt_interval;
+        probe_rtt_interval.min_delay_after =
+            probe_rtt_interval.min_delay_after.min(sample.standing_delay);
+        probe_rtt_interval.is_pending =
+            (now - probe_rtt_interval.ended_at).as_secs_f64() < RESPONSE_ROUNDS * sample.loop_delay;
+        if (now - probe_rtt_interval.ended_at).as_secs_f64() > sample.loop_delay {
+            probe_rtt_interval.delay_sum += sample.standing_delay;
+            probe_rtt_interval.sample_count += 1.0;
         }
-        let is_yielding = pause.delay_before
+        let is_yielding = probe_rtt_interval.delay_before
             > self.ignored_delay + MIN_RESIDUAL_TARGETS * sample.target_delay
             || sample.rate < STARVED_FRACTION * sample.uncontended_rate;
         let max_residual_delay = if is_yielding {
@@ -234,17 +235,18 @@ impl CrossTrafficDetector {
         } else {
             sample.min_elastic_target_delay
         };
-        // A pause drains only the length of the target, and a slow sender can miss its effect.
+        // `ProbeRtt` drains only the length of the target, and a slow sender can miss its effect.
         let is_partial = sample.uncontended_rate < MAX_CROWDED_RATE
-            || pause.delay_before > MAX_SHARED_TARGETS * sample.elastic_target_delay;
-        let min_residual_delay =
-            pause.delay_before * if is_partial { RESPONSE_FRACTION } else { EMPTIED_FRACTION };
-        if !pause.is_pending
-            && (min_residual_delay..max_residual_delay).contains(&pause.min_delay_after)
+            || probe_rtt_interval.delay_before > MAX_SHARED_TARGETS * sample.elastic_target_delay;
+        let min_residual_delay = probe_rtt_interval.delay_before
+            * if is_partial { RESPONSE_FRACTION } else { EMPTIED_FRACTION };
+        if !probe_rtt_interval.is_pending
+            && (min_residual_delay..max_residual_delay)
+                .contains(&probe_rtt_interval.min_delay_after)
         {
             // Noise lowers the minimum, and the refill raises the mean.
-            let mean_delay = pause.delay_sum / pause.sample_count;
-            self.ignored_delay = mean_delay.min(2.0 * pause.min_delay_after);
+            let mean_delay = probe_rtt_interval.delay_sum / probe_rtt_interval.sample_count;
+            self.ignored_delay = mean_delay.min(2.0 * probe_rtt_interval.min_delay_after);
         }
     }
 
@@ -322,7 +324,7 @@ impl CrossTrafficDetector {
     }
 
     fn is_kept_by_shops(&self, delay: f64, sample: &QueueSample) -> bool {
-        let PauseResponse { delay_before, min_delay_after, .. } = self.pause;
+        let ProbeRttResponse { delay_before, min_delay_after, .. } = self.probe_rtt_interval;
         let was_emptied = min_delay_after < EMPTIED_FRACTION * delay_before;
         let rate = self.probe.as_ref().map_or(0.0, |probe| probe.reference_rate).max(sample.rate);
         (was_emptied && delay < MAX_EMPTIED_FACTOR * delay_before)

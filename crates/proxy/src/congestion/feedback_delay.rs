@@ -11,7 +11,7 @@ const INITIAL_DEVIATION: f64 = 0.006;
 const SAMPLE_WEIGHT: f64 = 0.03;
 /// The mean deviations in the bound. A normal distribution exceeds three of them in 1% of reports.
 const BOUND_DEVIATIONS: f64 = 3.0;
-/// The bound exceeds the mean by at least the queue that other shops build after a pause.
+/// The bound exceeds the mean by at least the queue that other shops build after `ProbeRtt`.
 const MIN_MARGIN: f64 = 0.004;
 /// A sample counts for at most the bound plus this, so that one outage does not raise the bound.
 const MAX_EXCESS: f64 = 0.002;

@@ -1,5 +1,5 @@
 //! Remembers the standing queue across a change of hub. The path to the new hub is first measured
-//! behind that queue, which then passes for base delay until the next pause.
+//! behind that queue, which then passes for base delay until the next `ProbeRtt`.
 
 use std::time::Duration;
 
@@ -7,8 +7,8 @@ use nestgate_wire::{PathSignal, Timestamp};
 
 /// No queue that shops keep is longer than this, in seconds.
 const MAX_HIDDEN_DELAY: f32 = 0.025;
-/// The next pause has shown the base delay this long after its start.
-const PAUSE_RESPONSE_TIME: Duration = Duration::from_millis(300);
+/// The next `ProbeRtt` has shown the base delay this long after its start.
+const PROBE_RTT_RESPONSE_TIME: Duration = Duration::from_millis(300);
 
 #[derive(Default)]
 pub(super) struct HiddenQueue {
@@ -29,7 +29,8 @@ impl HiddenQueue {
     ) {
         self.hidden_delay = previous.get_standing_delay().min(MAX_HIDDEN_DELAY);
         self.assumed_base_rtt = previous.base_rtt.max(signal.base_rtt - self.hidden_delay);
-        self.expires_at = now + Duration::from_secs_f32(signal.time_to_drain) + PAUSE_RESPONSE_TIME;
+        self.expires_at =
+            now + Duration::from_secs_f32(signal.time_to_probe_rtt) + PROBE_RTT_RESPONSE_TIME;
     }
 
     /// Returns `signal` with the hidden queue moved from its base RTT to its queue delays.
@@ -52,9 +53,9 @@ mod tests {
     use super::*;
 
     #[test]
-    fn queue_counts_until_the_pause_and_a_longer_route_does_not() {
+    fn queue_counts_until_probe_rtt_and_a_longer_route_does_not() {
         let previous = PathSignal { base_rtt: 0.02, queue_delay: 0.015, ..PathSignal::default() };
-        let signal = PathSignal { base_rtt: 0.04, time_to_drain: 1.0, ..PathSignal::default() };
+        let signal = PathSignal { base_rtt: 0.04, time_to_probe_rtt: 1.0, ..PathSignal::default() };
         let mut hidden = HiddenQueue::default();
         hidden.record_hub_change(Timestamp::ZERO, &previous, &signal);
         assert!((hidden.correct_signal(Timestamp::ZERO, signal).queue_delay - 0.015).abs() < 1e-6);

@@ -80,15 +80,15 @@ const SPIKE_BACKOFF_RISE: f64 = 0.8;
 /// the rate returns with the capacity.
 const SPIKE_STEP_BOOST: f64 = 8.0;
 
-/// A pause lasts this many times the target plus `PAUSE_PHASE_ERROR`, which is the usual difference
+/// `ProbeRtt` lasts this many times the target plus `PROBE_RTT_PHASE_ERROR`, which is the usual difference
 /// between the senders' starts.
-const PAUSE_TARGETS: f64 = 1.25;
-const PAUSE_PHASE_ERROR: f64 = 0.005;
-const MAX_PAUSE: f64 = 0.3;
+const PROBE_RTT_TARGETS: f64 = 1.25;
+const PROBE_RTT_PHASE_ERROR: f64 = 0.005;
+const MAX_PROBE_RTT_DURATION: f64 = 0.3;
 /// A new path may have been measured only behind the first packets of many other senders. In its
-/// first `INITIAL_PAUSE_PERIOD`, a pause therefore drains this many bytes per sender.
-const INITIAL_PAUSE_BYTES: f64 = 12_000.0;
-const INITIAL_PAUSE_PERIOD: Duration = Duration::from_secs(9);
+/// first `INITIAL_PROBE_RTT_PERIOD`, `ProbeRtt` therefore drains this many bytes per sender.
+const INITIAL_PROBE_RTT_BYTES: f64 = 12_000.0;
+const INITIAL_PROBE_RTT_PERIOD: Duration = Duration::from_secs(9);
 /// The burst on a path without real-time traffic. Longer ones save little CPU time.
 const MAX_BURST_TIME: f64 = 0.004;
 /// The burst beside real-time traffic, which waits behind it in both directions.
@@ -183,28 +183,30 @@ pub(super) fn compute_burst_time(signal: &PathSignal) -> f64 {
     if signal.carries_realtime { REALTIME_BURST_TIME } else { MAX_BURST_TIME }
 }
 
-/// The pause at the next instant at which all senders drain their queues; empty if none is needed.
-pub(super) fn plan_pause(
+/// The `ProbeRtt` interval at the next instant at which all senders drain their queues; empty if none is needed.
+pub(super) fn plan_probe_rtt(
     now: Timestamp,
     state: State,
     model: &PathModel,
     signal: &PathSignal,
     estimate: f64,
 ) -> Range<Timestamp> {
-    let is_new_path = model.first_sample_at.is_some_and(|at| now - at < INITIAL_PAUSE_PERIOD);
+    let is_new_path = model.first_sample_at.is_some_and(|at| now - at < INITIAL_PROBE_RTT_PERIOD);
     let own_delay = if matches!(state, State::Competing { .. }) {
         model.queue_delay
     } else {
         model.target_delay
     };
     let kept_delay = own_delay + model.cross_traffic.get_ignored_delay();
-    let hidden_delay = if is_new_path { INITIAL_PAUSE_BYTES / estimate } else { 0.0 };
+    let hidden_delay = if is_new_path { INITIAL_PROBE_RTT_BYTES / estimate } else { 0.0 };
     let duration = if state == State::Startup {
         0.0
     } else {
-        (PAUSE_TARGETS * kept_delay + PAUSE_PHASE_ERROR).max(hidden_delay).min(MAX_PAUSE)
+        (PROBE_RTT_TARGETS * kept_delay + PROBE_RTT_PHASE_ERROR)
+            .max(hidden_delay)
+            .min(MAX_PROBE_RTT_DURATION)
     };
-    let start = now + Duration::from_secs_f32(signal.time_to_drain);
+    let start = now + Duration::from_secs_f32(signal.time_to_probe_rtt);
     start..start + Duration::from_secs_f64(duration)
 }
 

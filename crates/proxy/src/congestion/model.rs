@@ -273,7 +273,7 @@ impl PathModel {
         }
     }
 
-    /// Passes the latest sample to `cross_traffic`. `pause` is the planned pause of `ProbeRtt`.
+    /// Passes the latest sample to `cross_traffic`. `probe_rtt_interval` is the planned `ProbeRtt`.
     pub(super) fn test_cross_traffic(
         &mut self,
         now: Timestamp,
@@ -281,10 +281,10 @@ impl PathModel {
         estimate: f64,
         has_congestion_loss: bool,
         has_rate_floor: bool,
-        pause: &Range<Timestamp>,
+        probe_rtt_interval: &Range<Timestamp>,
     ) {
-        if !pause.is_empty() && now >= pause.start {
-            self.cross_traffic.record_pause(pause.end);
+        if !probe_rtt_interval.is_empty() && now >= probe_rtt_interval.start {
+            self.cross_traffic.record_probe_rtt(probe_rtt_interval.end);
         }
         let sample = QueueSample {
             standing_delay: self.previous_standing_delay,

@@ -36,7 +36,7 @@ pub(crate) struct SendLimits {
     /// The time's worth of elastic traffic that leaves back to back.
     pub(crate) burst_time: f64,
     /// A period in which no credit accrues.
-    pub(crate) pause: Range<Timestamp>,
+    pub(crate) probe_rtt_interval: Range<Timestamp>,
     /// Whether the link's buffer may hold only one packet, so that payments leave one by one.
     pub(crate) is_shallow: bool,
 }
@@ -109,8 +109,10 @@ impl Pacer {
     /// Adds the credit earned since the last call.
     pub(crate) fn refill(&mut self, now: Timestamp) {
         let elapsed = (now.as_nanos() - self.totals.at.as_nanos()) as f64 / 1e9;
-        let SendLimits { rate, priority_rate, ref pause, .. } = self.limits;
-        let paused = (now.min(pause.end) - self.totals.at.max(pause.start)).as_secs_f64();
+        let SendLimits { rate, priority_rate, ref probe_rtt_interval, .. } = self.limits;
+        let paused = (now.min(probe_rtt_interval.end)
+            - self.totals.at.max(probe_rtt_interval.start))
+        .as_secs_f64();
         let was_waiting_for_timer = self.has_backlog && self.credit < 0.0 && !self.is_window_full;
         let previous_credit = self.credit;
         let credit = self.credit + rate * (elapsed - paused);
@@ -164,7 +166,7 @@ impl Pacer {
             .get_refill_time(self.credit, self.limits.rate)
             .max(self.shallow.get_elastic_send_time())
             .max(batch_at);
-        let Range { start, end } = self.limits.pause;
+        let Range { start, end } = self.limits.probe_rtt_interval;
         if self.credit < 0.0 && send_at > start {
             send_at + (end - start.max(self.totals.at))
         } else {
@@ -266,13 +268,13 @@ mod tests {
     }
 
     #[test]
-    fn pause_postpones_the_send_time() {
+    fn probe_rtt_postpones_the_send_time() {
         let at = |millis| Timestamp::ZERO + Duration::from_millis(millis);
         let mut pacer = Pacer::default();
-        let pause = at(5)..at(25);
+        let probe_rtt_interval = at(5)..at(25);
         pacer.set_limits(
             at(0),
-            SendLimits { rate: 1e5, window: 1e6, pause, ..SendLimits::default() },
+            SendLimits { rate: 1e5, window: 1e6, probe_rtt_interval, ..SendLimits::default() },
         );
         pacer.record_sent(1000);
         assert_eq!(pacer.get_send_time().as_micros(), 30_000);

@@ -15,10 +15,10 @@ const CONTRARY_ROUND_WEIGHT: f64 = 1.5;
 const MIN_SHARED_TARGETS: f64 = 1.3;
 /// Above this fraction of the line rate, the queue is that of the shop's own link.
 pub(super) const MAX_LINE_LOAD: f64 = 0.5;
-/// Other shops rebuild their queue within this time and `REFILL_ROUNDS` after a pause.
+/// Other shops rebuild their queue within this time and `REFILL_ROUNDS` after `ProbeRtt`.
 const REFILL_TIME: f64 = 0.6;
 const REFILL_ROUNDS: f64 = 6.0;
-/// Until this many rounds after a pause, a round has samples from before it.
+/// Until this many rounds after `ProbeRtt`, a round has samples from before it.
 const STALE_ROUNDS: f64 = 2.0;
 
 pub(super) enum SharedQueueDetector {
@@ -28,9 +28,9 @@ pub(super) enum SharedQueueDetector {
     Shared {
         evidence_rounds: f64,
     },
-    /// The queue was shared before a pause. The sender leaves it to the others to rebuild it.
+    /// The queue was shared before `ProbeRtt`. The sender leaves it to the others to rebuild it.
     Unconfirmed {
-        pause_end: Timestamp,
+        probe_rtt_end: Timestamp,
     },
 }
 
@@ -45,9 +45,9 @@ impl SharedQueueDetector {
         matches!(self, Self::Shared { .. })
     }
 
-    pub(super) fn record_pause(&mut self, pause_end: Timestamp) {
+    pub(super) fn record_probe_rtt(&mut self, probe_rtt_end: Timestamp) {
         if self.is_shared() {
-            *self = Self::Unconfirmed { pause_end };
+            *self = Self::Unconfirmed { probe_rtt_end };
         }
     }
 
@@ -81,8 +81,8 @@ impl SharedQueueDetector {
                 *evidence_rounds = (*evidence_rounds + compute_change(is_evidence)).max(0.0);
                 *evidence_rounds >= MIN_EVIDENCE_ROUNDS
             }
-            Self::Unconfirmed { pause_end } => {
-                let elapsed = (now - *pause_end).as_secs_f64();
+            Self::Unconfirmed { probe_rtt_end } => {
+                let elapsed = (now - *probe_rtt_end).as_secs_f64();
                 if elapsed > REFILL_TIME + REFILL_ROUNDS * sample.loop_delay {
                     *self = Self::default();
                 }

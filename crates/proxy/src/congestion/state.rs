@@ -39,7 +39,7 @@ pub(super) enum State {
     Steady,
     /// All senders pause together, so that the base delay and the jitter show.
     ProbeRtt {
-        pause_end: Timestamp,
+        probe_rtt_end: Timestamp,
         /// Whether the measurement is complete, and the queue returns at the earlier estimate.
         is_refilling: bool,
     },
@@ -48,12 +48,12 @@ pub(super) enum State {
 }
 
 impl State {
-    /// The state after the model's latest sample. `pause` is the planned pause of `ProbeRtt`.
+    /// The state after the model's latest sample. `probe_rtt_interval` is the planned `ProbeRtt`.
     pub(super) fn compute_next(
         self,
         now: Timestamp,
         model: &PathModel,
-        pause: &Range<Timestamp>,
+        probe_rtt_interval: &Range<Timestamp>,
         has_congestion_loss: bool,
     ) -> Self {
         if let Some(detection) = model.cross_traffic.get_detection()
@@ -81,17 +81,17 @@ impl State {
             {
                 self
             }
-            Self::ProbeRtt { pause_end, .. } if now < pause_end + loop_delay => self,
-            Self::ProbeRtt { pause_end, .. }
-                if now < pause_end + hold_time + refill_time && !is_above_target =>
+            Self::ProbeRtt { probe_rtt_end, .. } if now < probe_rtt_end + loop_delay => self,
+            Self::ProbeRtt { probe_rtt_end, .. }
+                if now < probe_rtt_end + hold_time + refill_time && !is_above_target =>
             {
-                Self::ProbeRtt { pause_end, is_refilling: now > pause_end + hold_time }
+                Self::ProbeRtt { probe_rtt_end, is_refilling: now > probe_rtt_end + hold_time }
             }
-            _ if !pause.is_empty()
-                && now >= pause.start
+            _ if !probe_rtt_interval.is_empty()
+                && now >= probe_rtt_interval.start
                 && model.empty_rounds < EMPTY_QUEUE_ROUNDS =>
             {
-                Self::ProbeRtt { pause_end: pause.end, is_refilling: false }
+                Self::ProbeRtt { probe_rtt_end: probe_rtt_interval.end, is_refilling: false }
             }
             _ if !model.is_queue_empty || has_congestion_loss => Self::Steady,
             _ => Self::ProbeUp,

@@ -3,14 +3,14 @@
 //! On a link that keeps packets in order, a late packet holds up those behind it. The minimum delay
 //! in a report therefore rises with the packet rate, although no queue exists. The maximum does not:
 //! at any rate it is the jitter's amplitude plus the queue delay. So the filter measures the maximum
-//! while the queue is empty, which it is once in each drain period.
+//! while the queue is empty, which it is once in each `ProbeRtt` period.
 
 use std::time::Duration;
 
-use nestgate_wire::{DRAIN_PERIOD, Timestamp};
+use nestgate_wire::{PROBE_RTT_PERIOD, Timestamp};
 
-/// The length of each of the three windows. Any two of them cover a drain period.
-const WINDOW_LENGTH: Duration = Duration::from_micros(DRAIN_PERIOD.as_micros() as u64 * 9 / 16);
+/// The length of each of the three windows. Any two of them cover a `ProbeRtt` period.
+const WINDOW_LENGTH: Duration = Duration::from_micros(PROBE_RTT_PERIOD.as_micros() as u64 * 9 / 16);
 /// A window also ends when the delivery rate has grown by this factor. The link was then not full,
 /// and the earlier windows had too few packets to show the amplitude.
 const MAX_WINDOW_GROWTH: f64 = 1.3;

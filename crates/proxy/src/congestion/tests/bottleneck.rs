@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use nestgate_wire::{DRAIN_PERIOD, PacketCounts, PathSignal, PathState, Timestamp};
+use nestgate_wire::{PROBE_RTT_PERIOD, PacketCounts, PathSignal, PathState, Timestamp};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -161,7 +161,8 @@ impl Sender {
             },
             feedback_age: (now - newest.sent_at).as_secs_f32(),
             feedback_interval: FEEDBACK_INTERVAL.as_secs_f32(),
-            time_to_drain: (-now.as_secs_f64()).rem_euclid(DRAIN_PERIOD.as_secs_f64()) as f32,
+            time_to_probe_rtt: (-now.as_secs_f64()).rem_euclid(PROBE_RTT_PERIOD.as_secs_f64())
+                as f32,
             weight: 1.0,
             ..PathSignal::default()
         };
