@@ -333,7 +333,7 @@ pub enum Event {
         /// The length of the UDP payload.
         length: usize,
         /// The first 64 bytes of the payload, or all of a shorter one.
-        head: Vec<u8>,
+        payload_prefix: Vec<u8>,
     },
     /// A routed IP packet for the TUN device.
     IpPacket(Bytes),

@@ -68,10 +68,10 @@ const MAX_HEADROOM: f64 = 2.0;
 /// Above this multiple, a limit slows no sender.
 const MAX_BINDING_HEADROOM: f64 = 1.5;
 /// The consecutive updates above the target after which bulk is limited; after which video is too,
-/// with bulk at its minimum; and after which the delay counts as foreign, with both at theirs.
+/// with bulk at its minimum; and after which the delay counts as baseline, with both at theirs.
 const BULK_ONSET_COUNT: u32 = 2;
 const VIDEO_ONSET_COUNT: u32 = 10;
-const FOREIGN_DELAY_COUNT: u32 = 50;
+const BASELINE_DELAY_COUNT: u32 = 50;
 /// A limit ends after this many consecutive idle updates.
 const RELEASE_COUNT: u32 = 50;
 /// A worker whose whole traffic is below these rates cannot be the cause of its own delay, or of a
@@ -142,7 +142,7 @@ pub(crate) struct LegLimiter {
     peer_delay: Duration,
     peer_delay_expires_at: Timestamp,
     /// The part of the delay that shedding did not remove.
-    foreign_delay: f64,
+    baseline_delay: f64,
     previous_delay: f64,
     /// The bulk bytes that were dropped in this interval.
     dropped_byte_count: usize,
@@ -197,7 +197,7 @@ impl LegLimiter {
             Some(self.min_path_delay.map_or(delay, |min_delay| min_delay.min(delay)));
         if class == Class::Bulk
             && self.bulk.byte_count > EXEMPT_BYTE_COUNT
-            && delay > DROP_DELAY + self.foreign_delay
+            && delay > DROP_DELAY + self.baseline_delay
         {
             self.dropped_byte_count += length;
             self.queue_filter.record_shedding();
@@ -247,13 +247,13 @@ impl LegLimiter {
             if now < self.peer_delay_expires_at { self.peer_delay.as_secs_f64() } else { 0.0 };
         let leg_delay = self.min_path_delay.take().unwrap_or_default();
         if sample.rate < MIN_LEG_CAPACITY {
-            self.foreign_delay = leg_delay;
+            self.baseline_delay = leg_delay;
         }
         if self.bulk.limit.is_some_and(|limit| limit < MAX_BINDING_HEADROOM * self.bulk.rate) {
             self.queue_filter.record_shedding();
         }
         let leg_weight = if self.bulk.limit.is_some() { LIMITED_LEG_WEIGHT } else { 1.0 };
-        let leg_delay = leg_delay + (leg_weight - 1.0) * (leg_delay - self.foreign_delay).max(0.0);
+        let leg_delay = leg_delay + (leg_weight - 1.0) * (leg_delay - self.baseline_delay).max(0.0);
         let delays = [own_delay, leg_delay, peer_delay];
         for (mean, delay) in self.mean_delays.iter_mut().zip(delays) {
             *mean += (delay - *mean) / 32.0;
@@ -274,8 +274,8 @@ impl LegLimiter {
             / self.bulk.byte_count.max(1) as f64;
         self.video.end_interval(interval);
         self.bulk.end_interval(interval);
-        self.foreign_delay = self.foreign_delay.min(delay);
-        let delay = delay - self.foreign_delay;
+        self.baseline_delay = self.baseline_delay.min(delay);
+        let delay = delay - self.baseline_delay;
         let rise = delay - std::mem::replace(&mut self.previous_delay, delay) + dropped_time;
         let target = self.bulk.limit.map_or(TARGET_DELAY, |limit| {
             (TARGET_DELAY - TARGET_SLOPE * (limit / REFERENCE_RATE).ln())
@@ -324,8 +324,8 @@ impl LegLimiter {
         if self.idle_count >= RELEASE_COUNT || (is_video_limited && *limit == max_limit) {
             class.limit = None;
             self.idle_count = 0;
-        } else if is_video_limited && self.congested_count >= FOREIGN_DELAY_COUNT {
-            self.foreign_delay += delay;
+        } else if is_video_limited && self.congested_count >= BASELINE_DELAY_COUNT {
+            self.baseline_delay += delay;
             self.previous_delay = 0.0;
         } else if !is_video_limited && self.congested_count >= VIDEO_ONSET_COUNT {
             self.congested_count = 0;

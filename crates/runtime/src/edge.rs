@@ -297,8 +297,8 @@ impl<G: Edge> Applications<G> for EdgeSockets {
                 );
                 self.dispatch_datagrams(edge);
             }
-            Event::DatagramUndelivered { flow, length, head } => {
-                self.datagrams.report_loss(&self.raw, flow, length, &head);
+            Event::DatagramUndelivered { flow, length, payload_prefix } => {
+                self.datagrams.report_loss(&self.raw, flow, length, &payload_prefix);
             }
             Event::IpPacket(packet) => self.deliver_packet(edge, &packet),
             Event::PassedPacket { packet, received_at, hop } => {

@@ -34,7 +34,8 @@ const LARGE_PACKET_HOLD: Duration = Duration::from_millis(100);
 const MIN_STEP: f64 = 0.010;
 /// A queue grows by this much per second at the greatest overload that the controllers cause.
 const MAX_RAMP_SLOPE: f64 = 0.2;
-/// The queue that returns after `ProbeRtt` is no step, so a rise counts from the average of this time.
+/// The queue that returns after `ProbeRtt` is no step, so a rise counts from the average of this
+/// time.
 const AVERAGE_QUEUE_TIME: f64 = 0.5;
 /// The length of each of the two windows for the serialization time.
 const SERIALIZATION_WINDOW: f64 = 30.0;

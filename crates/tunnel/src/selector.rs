@@ -79,7 +79,7 @@ pub struct PathRules {
 #[derive(Default)]
 pub struct PathSelector {
     /// One per class, and the last for session control.
-    pins: [Pin; 5],
+    assignments: [PathAssignment; 5],
     histories: [PathHistory; MAX_PATHS],
     qualities: [PathQuality; MAX_PATHS],
     /// The end of the backoff after the path of voice has overflowed its buffer.
@@ -90,7 +90,7 @@ pub struct PathSelector {
 }
 
 #[derive(Clone, Copy, Default)]
-struct Pin {
+struct PathAssignment {
     path: Option<usize>,
     gain_decisions: u32,
     /// The failed path that this traffic had to leave. A return to it needs no lasting gain.
@@ -99,7 +99,7 @@ struct Pin {
     previous_cost: f32,
 }
 
-impl Pin {
+impl PathAssignment {
     /// The probability of a move to `target`, from a path with `cost` that may be overloaded.
     fn compute_damped_probability(
         &mut self,
@@ -256,7 +256,7 @@ impl PathSelector {
             impairments: self.qualities.each_ref().map(|quality| quality.get_impairment(now)),
             ..Routes::default()
         };
-        for slot in 0..self.pins.len() {
+        for slot in 0..self.assignments.len() {
             let preferences =
                 rules.map(|rules| rules.preferences.get(slot).copied().unwrap_or(Some(0)));
             let is_working = |path: usize| signals[path].is_up() && preferences[path].is_some();
@@ -277,7 +277,7 @@ impl PathSelector {
                         + if is_too_slow { 100.0 } else { 0.0 },
                 )
             });
-            let path = self.move_pin(now, slot, &costs, is_decision, rng);
+            let path = self.update_assignment(now, slot, &costs, is_decision, rng);
             if let (Some(copy_path), Some(path)) = (routes.copy_paths.get_mut(slot), path) {
                 let has_handovers = rules[path].is_satellite && realtime_capable[path];
                 let others = (0..MAX_PATHS).filter(|&other| {
@@ -304,7 +304,7 @@ impl PathSelector {
     }
 
     fn detect_overload(&mut self, now: Timestamp, signals: &[PathSignal; MAX_PATHS]) {
-        let Some(path) = self.pins[Class::Voice as usize].path else { return };
+        let Some(path) = self.assignments[Class::Voice as usize].path else { return };
         let (quality, signal) = (&self.qualities[path], &signals[path]);
         if quality.is_overflowing(signal) {
             self.overflow_until = now + COPY_BACKOFF;
@@ -354,7 +354,7 @@ impl PathSelector {
             || now < self.contended_until
     }
 
-    fn move_pin(
+    fn update_assignment(
         &mut self,
         now: Timestamp,
         slot: usize,
@@ -363,16 +363,16 @@ impl PathSelector {
         rng: &mut StdRng,
     ) -> Option<usize> {
         let is_damped = self.is_damped(now);
-        let pin = &mut self.pins[slot];
+        let assignment = &mut self.assignments[slot];
         let candidates =
             || costs.iter().enumerate().filter_map(|(path, cost)| Some((path, (*cost)?)));
-        let Some((path, cost)) = pin.path.and_then(|path| Some((path, costs[path]?))) else {
-            *pin = Pin {
+        let Some((path, cost)) = assignment.path.and_then(|path| Some((path, costs[path]?))) else {
+            *assignment = PathAssignment {
                 path: find_cheapest(candidates()).map(|(best, _)| best),
-                evicted_from: pin.evicted_from.or(pin.path),
-                ..Pin::default()
+                evicted_from: assignment.evicted_from.or(assignment.path),
+                ..PathAssignment::default()
             };
-            return pin.path;
+            return assignment.path;
         };
         // A hold-down never keeps traffic on a path that is too slow for a call.
         let is_urgent = |other_cost: f32| cost > other_cost + MAX_REALTIME_DELAY;
@@ -382,8 +382,8 @@ impl PathSelector {
         let better = find_cheapest(allowed)
             .filter(|(_, best_cost)| cost - best_cost > MIN_GAIN + MIN_RELATIVE_GAIN * cost);
         let Some((best, best_cost)) = better else {
-            pin.gain_decisions = 0;
-            return pin.path;
+            assignment.gain_decisions = 0;
+            return assignment.path;
         };
         let target = &self.histories[best];
         let is_overloaded =
@@ -392,31 +392,31 @@ impl PathSelector {
         let shared_cost = if is_damped { self.histories[path].load_cost } else { 0.0 };
         let mut should_move = exceeds_immediate_switch_threshold(cost - shared_cost, best_cost);
         if is_decision && !should_move {
-            pin.gain_decisions += 1;
-            let is_eviction_over = pin.evicted_from == Some(best);
+            assignment.gain_decisions += 1;
+            let is_eviction_over = assignment.evicted_from == Some(best);
             let max_probability = if is_damped && !is_eviction_over {
-                pin.compute_damped_probability(cost, is_overloaded, target)
+                assignment.compute_damped_probability(cost, is_overloaded, target)
             } else {
                 1.0
             };
             let is_queue_draining =
-                !is_damped && is_overloaded && cost < pin.previous_cost - MIN_GAIN;
-            pin.previous_cost = cost;
+                !is_damped && is_overloaded && cost < assignment.previous_cost - MIN_GAIN;
+            assignment.previous_cost = cost;
             let min_decisions =
                 if is_damped && is_overloaded { MIN_DAMPED_DECISIONS } else { MIN_GAIN_DECISIONS };
             should_move = !is_queue_draining
-                && (pin.gain_decisions >= min_decisions || is_eviction_over)
+                && (assignment.gain_decisions >= min_decisions || is_eviction_over)
                 && rng.random::<f32>() < max_probability.min(1.0 - best_cost / cost);
         }
         if should_move {
-            *pin = Pin { path: Some(best), ..Pin::default() };
+            *assignment = PathAssignment { path: Some(best), ..PathAssignment::default() };
             let history = &mut self.histories[path];
             history.record_departure(now);
             history.was_overloaded = is_overloaded;
             // Shops that left together must not return together.
             history.held_until += history.hold_down.mul_f64(rng.random());
         }
-        pin.path
+        assignment.path
     }
 }
 

@@ -13,7 +13,7 @@ use crate::scenario::QueueDiscipline;
 pub(super) enum Flow {
     /// The tunnel of the uplink with this index.
     Uplink(usize),
-    /// The foreign sender with this index.
+    /// The cross-traffic sender with this index.
     CrossTraffic(usize),
 }
 

@@ -240,7 +240,7 @@ pub enum QueueDiscipline {
     /// One queue for all.
     #[default]
     Fifo,
-    /// A queue for each uplink and each foreign sender, with equal shares of rate and buffer.
+    /// A queue for each uplink and each cross-traffic sender, with equal shares of rate and buffer.
     PerFlow,
 }
 
@@ -283,7 +283,7 @@ pub struct CrossTraffic {
     pub stop_s: Option<f64>,
 }
 
-/// The type of a foreign sender.
+/// The type of a cross-traffic sender.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum CrossTrafficKind {

@@ -176,8 +176,8 @@ impl Lan {
                 };
                 edge.confirm_datagram(now, datagram_id, outcome);
             }
-            Event::DatagramUndelivered { head, .. } => {
-                self.application.handle_datagram_error(&head)
+            Event::DatagramUndelivered { payload_prefix, .. } => {
+                self.application.handle_datagram_error(&payload_prefix)
             }
             Event::PolicyApplied { .. } => self.schedule_pending_streams(),
             _ => {}

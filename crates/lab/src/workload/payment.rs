@@ -108,17 +108,17 @@ impl PaymentClient {
             self.run_connection(context, flow);
             let now = context.get_time();
             let has_arrivals = self.next_arrival < flow.stop;
-            let is_free = self.outstanding.is_none() && !self.is_closing;
-            if is_free && has_arrivals && self.next_arrival <= now {
+            let is_idle = self.outstanding.is_none() && !self.is_closing;
+            if is_idle && has_arrivals && self.next_arrival <= now {
                 self.start_payment(context, flow);
-            } else if is_free && !has_arrivals && now >= flow.stop {
+            } else if is_idle && !has_arrivals && now >= flow.stop {
                 if self.connection.is_none() {
                     return Step::Done;
                 }
                 self.is_closing = true;
             } else {
                 let timeout =
-                    if is_free { self.next_arrival.min(flow.stop) } else { Timestamp::MAX };
+                    if is_idle { self.next_arrival.min(flow.stop) } else { Timestamp::MAX };
                 let connection_timeout = self.connection.as_ref().map(|c| c.get_timeout(context));
                 return Step::Wait(connection_timeout.map_or(timeout, |time| time.min(timeout)));
             }

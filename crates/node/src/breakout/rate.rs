@@ -22,7 +22,7 @@ const MIN_RAMP: f64 = 0.4;
 const RAMP_DECAY_TIME: f64 = 0.3;
 /// The queue delay, above the jitter, that shows a full link: a sixth of a call's 30 ms.
 const DELAY_THRESHOLD: f64 = 0.005;
-/// A delay that lasts for this long, whatever the limit does, is a longer route or a foreign queue.
+/// A delay that lasts for this long, whatever the limit does, is a longer route or cross traffic.
 const BASE_DELAY_WINDOW: Duration = Duration::from_secs(5);
 /// The time in which a queue above the threshold is to drain, in rounds.
 const DRAIN_ROUNDS: f64 = 1.5;

@@ -212,7 +212,7 @@ impl<State> SessionTable<State> {
             SessionEvent::Undelivered(datagram) => Event::DatagramUndelivered {
                 flow: *peer.handles.get(&datagram.flow)?,
                 length: datagram.length,
-                head: datagram.payload_prefix,
+                payload_prefix: datagram.payload_prefix,
             },
             SessionEvent::Routed(packet) => {
                 self.accept_ip_packet(index, &packet).then_some(Event::IpPacket(packet))?

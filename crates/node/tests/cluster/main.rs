@@ -189,7 +189,7 @@ fn two_connectors_share_one_downlink_without_a_standing_queue() {
 }
 
 #[test]
-fn shop_refuses_foreign_sources_and_destinations_outside_its_services() {
+fn shop_refuses_non_local_sources_and_destinations_outside_its_services() {
     let mut network = Network::new();
     for (source, destination) in [
         ("10.0.4.9:4000", "172.16.1.9:80"),

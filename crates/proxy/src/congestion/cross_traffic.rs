@@ -1,5 +1,5 @@
 //! Detects queue delay that does not respond to this sender: the queue of shops with a higher
-//! target, foreign traffic that fills a buffer, or a longer route. Yielding to it would starve the
+//! target, cross traffic that fills a buffer, or a longer route. Yielding to it would starve the
 //! sender and shorten no queue.
 
 use nestgate_wire::Timestamp;
@@ -35,7 +35,7 @@ const RESPONSE_ROUNDS: f64 = 3.0;
 /// queue exceeded this many targets, or has cut the rate to `STARVED_FRACTION`.
 const MIN_RESIDUAL_TARGETS: f64 = 1.3;
 const STARVED_FRACTION: f64 = 0.6;
-/// A queue up to this many times the one that the latest `ProbeRtt` emptied is not foreign.
+/// A queue up to this many times the one that the latest `ProbeRtt` emptied is not cross traffic.
 const MAX_EMPTIED_FACTOR: f64 = 2.0;
 /// Nor is one under `MAX_CROWDED_DELAY` for a sender under `MAX_CROWDED_RATE` (2 Mbit/s). Many slow
 /// shops keep such a queue, and they have too few packets to see all that `ProbeRtt` does.
@@ -72,7 +72,7 @@ pub(super) enum QueueOwner {
     /// Shops without a call. Only an equal target gives an equal share.
     OtherShops,
     /// Traffic that does not pass through gateways.
-    Foreign,
+    CrossTraffic,
     /// The delay is no queue: the route has become longer.
     Route,
 }
@@ -88,8 +88,8 @@ pub(super) struct Detection {
 #[derive(Default)]
 pub(super) struct CrossTrafficDetector {
     ignored_delay: f64,
-    /// Whether foreign traffic causes `ignored_delay`.
-    is_foreign: bool,
+    /// Whether cross traffic causes `ignored_delay`.
+    is_cross_traffic: bool,
     /// Present from the detection of a long delay until the delay is short again.
     long_delay: Option<LongDelay>,
     sharing: SharedQueueDetector,
@@ -104,7 +104,7 @@ pub(super) struct CrossTrafficDetector {
 }
 
 /// A long delay that has not responded. A route adds to both directions, and then stays as it is.
-/// Foreign senders fill the buffer of one direction, and back off when it overflows.
+/// Other senders fill the buffer of one direction, and back off when it overflows.
 #[derive(Clone, Copy, Default)]
 struct LongDelay {
     /// The greatest ignored delay since the detection.
@@ -152,7 +152,7 @@ struct Round {
 }
 
 impl CrossTrafficDetector {
-    /// The part of the standing queue delay that is foreign.
+    /// The part of the standing queue delay that the sender does not cause.
     pub(super) fn get_ignored_delay(&self) -> f64 {
         self.ignored_delay
     }
@@ -267,12 +267,12 @@ impl CrossTrafficDetector {
         let total_delay = self.ignored_delay + delay;
         self.limit_ignored_delay(total_delay.max(0.0) + ROUND_JITTER_FRACTION * sample.jitter);
         let is_short = total_delay < MAX_SHARED_TARGETS * sample.elastic_target_delay;
-        self.is_foreign &= !is_short;
+        self.is_cross_traffic &= !is_short;
         self.long_delay.take_if(|_| is_short);
         if let Some(long_delay) = &mut self.long_delay {
             long_delay.record_round(self.ignored_delay, total_delay + sample.jitter);
         }
-        let is_kept_by_shops = !self.is_foreign && self.is_kept_by_shops(total_delay, sample);
+        let is_kept_by_shops = !self.is_cross_traffic && self.is_kept_by_shops(total_delay, sample);
         if self.sharing.record_round(now, delay, is_short || is_kept_by_shops, sample) {
             return Some(QueueOwner::OtherShops);
         }
@@ -283,10 +283,11 @@ impl CrossTrafficDetector {
         let probe = self.probe.get_or_insert_default();
         probe.update_reference_rate(total_delay, round.delivered_bytes / round.duration, sample);
         probe.record_round(total_delay, delay - sample.target_delay, sample);
-        let is_sawtooth = !self.is_foreign && self.long_delay.is_some_and(|long| long.has_fallen);
+        let is_sawtooth =
+            !self.is_cross_traffic && self.long_delay.is_some_and(|long| long.has_fallen);
         if !is_sawtooth {
             let is_small_rise =
-                !self.is_foreign && delay < MAX_SHARED_TARGETS * sample.elastic_target_delay;
+                !self.is_cross_traffic && delay < MAX_SHARED_TARGETS * sample.elastic_target_delay;
             let has_probe_ended = if is_small_rise {
                 probe.excess_rounds > ROUTE_EXCESS_ROUNDS
             } else {
@@ -310,17 +311,17 @@ impl CrossTrafficDetector {
     }
 
     /// Ignores a long `delay` that has not responded, and returns its owner. A mistaken
-    /// [`QueueOwner::Foreign`] fills the buffer of a link that has lost half of its capacity.
+    /// [`QueueOwner::CrossTraffic`] fills the buffer of a link that has lost half of its capacity.
     fn record_long_delay(&mut self, delay: f64, return_delay: f64) -> QueueOwner {
         let is_one_way = delay > MAX_ROUTE_ASYMMETRY * return_delay;
         self.ignored_delay = delay;
-        self.is_foreign = match self.long_delay.replace(LongDelay::default()) {
+        self.is_cross_traffic = match self.long_delay.replace(LongDelay::default()) {
             None => is_one_way,
             Some(LongDelay { max_delay, has_fallen }) => {
                 has_fallen || (is_one_way && max_delay < MIN_ROUTE_FRACTION * delay)
             }
         };
-        if self.is_foreign { QueueOwner::Foreign } else { QueueOwner::Route }
+        if self.is_cross_traffic { QueueOwner::CrossTraffic } else { QueueOwner::Route }
     }
 
     fn is_kept_by_shops(&self, delay: f64, sample: &QueueSample) -> bool {

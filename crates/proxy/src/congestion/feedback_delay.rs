@@ -1,6 +1,6 @@
-//! Measures how long a packet stays unreported, beyond the base RTT and any foreign queue. That time
-//! includes the interval between reports, the jitter and queues of both directions, and the
-//! scheduling delay of the gateways.
+//! Measures how long a packet stays unreported, beyond the base RTT and any queue of cross traffic.
+//! That time includes the interval between reports, the jitter and queues of both directions, and
+//! the scheduling delay of the gateways.
 
 use nestgate_wire::{PathSignal, Timestamp};
 
@@ -52,11 +52,11 @@ impl FeedbackDelay {
         now: Timestamp,
         signal: &PathSignal,
         is_app_limited: bool,
-        foreign_delay: f64,
+        cross_traffic_delay: f64,
     ) {
         let delay = self.report_delay + (now - self.sampled_at).as_secs_f64();
         self.sampled_at = now;
-        self.report_delay = f64::from(signal.feedback_age - signal.base_rtt) - foreign_delay;
+        self.report_delay = f64::from(signal.feedback_age - signal.base_rtt) - cross_traffic_delay;
         if !is_app_limited {
             let error = delay.clamp(0.0, self.get_bound() + MAX_EXCESS) - self.mean;
             self.mean += SAMPLE_WEIGHT * error;

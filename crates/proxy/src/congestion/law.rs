@@ -80,8 +80,8 @@ const SPIKE_BACKOFF_RISE: f64 = 0.8;
 /// the rate returns with the capacity.
 const SPIKE_STEP_BOOST: f64 = 8.0;
 
-/// `ProbeRtt` lasts this many times the target plus `PROBE_RTT_PHASE_ERROR`, which is the usual difference
-/// between the senders' starts.
+/// `ProbeRtt` lasts this many times the target plus `PROBE_RTT_PHASE_ERROR`, which is the usual
+/// difference between the senders' starts.
 const PROBE_RTT_TARGETS: f64 = 1.25;
 const PROBE_RTT_PHASE_ERROR: f64 = 0.005;
 const MAX_PROBE_RTT_DURATION: f64 = 0.3;
@@ -107,8 +107,8 @@ pub(super) fn compute_estimate(state: State, model: &PathModel, estimate: f64) -
         State::ProbeRtt { .. } => estimate,
         State::Startup | State::ProbeUp => {
             // Short bursts build no queue at any rate, so beside a call they prove little.
-            let is_proof = !sample.is_app_limited() || !model.carries_realtime;
-            let weight = if is_proof {
+            let is_valid_sample = !sample.is_app_limited() || !model.carries_realtime;
+            let weight = if is_valid_sample {
                 1.0 / PROBE_FILTER_ROUNDS
             } else {
                 sample.pacing_limited_fraction.powi(2)
@@ -183,7 +183,8 @@ pub(super) fn compute_burst_time(signal: &PathSignal) -> f64 {
     if signal.carries_realtime { REALTIME_BURST_TIME } else { MAX_BURST_TIME }
 }
 
-/// The `ProbeRtt` interval at the next instant at which all senders drain their queues; empty if none is needed.
+/// The `ProbeRtt` interval at the next instant at which all senders drain their queues; empty if
+/// none is needed.
 pub(super) fn plan_probe_rtt(
     now: Timestamp,
     state: State,

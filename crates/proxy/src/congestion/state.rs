@@ -57,7 +57,7 @@ impl State {
         has_congestion_loss: bool,
     ) -> Self {
         if let Some(detection) = model.cross_traffic.get_detection()
-            && detection.owner == QueueOwner::Foreign
+            && detection.owner == QueueOwner::CrossTraffic
         {
             let rate_floor = RATE_FLOOR_FRACTION * model.uncontended_rate;
             return Self::Competing { rate_floor, until: now + COMPETING_DURATION };

@@ -102,13 +102,13 @@ fn late_sender_gets_an_equal_share_with_or_without_a_call() {
 }
 
 #[test]
-fn sender_competes_with_a_foreign_queue_and_recovers_after_it() {
+fn sender_competes_with_cross_traffic_and_recovers_after_it() {
     let mut link = create_full_link();
-    link.foreign_delay = 0.15;
+    link.cross_traffic_delay = 0.15;
     link.run(3.0);
     let statistics = link.run(20.0);
     assert!(statistics.loads[0] > 0.45, "{statistics:?}");
-    link.foreign_delay = 0.0;
+    link.cross_traffic_delay = 0.0;
     link.run(5.0);
     assert_full(&link.run(5.0), 0.020);
 }
@@ -116,7 +116,7 @@ fn sender_competes_with_a_foreign_queue_and_recovers_after_it() {
 #[test]
 fn longer_route_with_a_lower_capacity_builds_no_queue() {
     let mut link = create_full_link();
-    (link.rate_mbit, link.foreign_delay, link.return_delay) = (5.0, 0.06, 0.06);
+    (link.rate_mbit, link.cross_traffic_delay, link.return_delay) = (5.0, 0.06, 0.06);
     link.run(1.0);
     let statistics = link.run(8.0);
     assert!(statistics.max_queue_delay < 0.040, "{statistics:?}");
@@ -125,9 +125,9 @@ fn longer_route_with_a_lower_capacity_builds_no_queue() {
 
 #[test]
 fn slightly_longer_route_does_not_starve_the_sender() {
-    for foreign_delay in [0.002, 0.005, 0.012] {
+    for cross_traffic_delay in [0.002, 0.005, 0.012] {
         let mut link = create_full_link();
-        link.foreign_delay = foreign_delay;
+        link.cross_traffic_delay = cross_traffic_delay;
         link.run(6.0);
         assert_full(&link.run(10.0), 0.020);
     }

@@ -370,10 +370,10 @@ impl Datagrams {
         raw: &RawSockets,
         flow: FlowHandle,
         length: usize,
-        head: &[u8],
+        payload_prefix: &[u8],
     ) {
         if let Some(Flow { addresses, .. }) = self.flows.get(&flow) {
-            raw.report_datagram(addresses.application, addresses.gateway, length, head);
+            raw.report_datagram(addresses.application, addresses.gateway, length, payload_prefix);
         }
     }
 

@@ -105,16 +105,17 @@ impl RawSockets {
         send_before(socket.ok_or(io::ErrorKind::Unsupported)?, datagram, deadline)
     }
 
-    /// Tells `source` that its datagram of `length` bytes, starting with `head`, was not delivered.
+    /// Tells `source` that its datagram of `length` bytes, starting with `payload_prefix`, was not
+    /// delivered.
     pub(super) fn report_datagram(
         &self,
         source: SocketAddr,
         destination: SocketAddr,
         length: usize,
-        head: &[u8],
+        payload_prefix: &[u8],
     ) {
         if let Some(mut quote) = build_quoted_headers(source, destination, length) {
-            quote.extend_from_slice(&head[..head.len().min(MAX_QUOTE_LENGTH)]);
+            quote.extend_from_slice(&payload_prefix[..payload_prefix.len().min(MAX_QUOTE_LENGTH)]);
             self.report_packet(source.ip(), &quote, IcmpError::HostUnreachable);
         }
     }

@@ -22,7 +22,7 @@ pub(super) struct Bottleneck {
     /// Whether `random_loss` applies to reports too.
     pub(super) loses_reports: bool,
     /// Delay that the senders do not cause.
-    pub(super) foreign_delay: f64,
+    pub(super) cross_traffic_delay: f64,
     /// Such delay in the opposite direction.
     pub(super) return_delay: f64,
     senders: Vec<Sender>,
@@ -67,7 +67,7 @@ impl Bottleneck {
             buffer_time: 5.0,
             random_loss: 0.0,
             loses_reports: false,
-            foreign_delay: 0.0,
+            cross_traffic_delay: 0.0,
             return_delay: 0.0,
             senders: vec![Sender { has_call, ..Sender::default() }],
             now: Timestamp::ZERO,
@@ -114,7 +114,7 @@ impl Bottleneck {
                     } else {
                         statistics.overflow_loss += packet_time / duration;
                     }
-                    let delay = wait + self.foreign_delay;
+                    let delay = wait + self.cross_traffic_delay;
                     let is_delivered = is_accepted && !self.rng.random_bool(self.random_loss);
                     sender.in_flight.push_back(Packet {
                         sent_at: now,
