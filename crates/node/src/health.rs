@@ -57,8 +57,8 @@ impl DirectedLoss {
     }
 }
 
-impl From<[PacketCounts; 2]> for DirectedLoss {
-    fn from(counts: [PacketCounts; 2]) -> Self {
+impl From<[LossCounts; 2]> for DirectedLoss {
+    fn from(counts: [LossCounts; 2]) -> Self {
         let [up_pct, down_pct] = counts.map(|counts| counts.get_loss_ratio() * 100.0);
         Self { up_pct, down_pct }
     }
@@ -118,9 +118,9 @@ pub struct TrafficReport {
     /// The voice datagrams from its LAN.
     pub voice_datagram_count: u64,
     /// The recent ones. The shop keeps this count, so that it survives a change of hub.
-    pub recent_voice: PacketCounts,
+    pub recent_voice: LossCounts,
     /// The packets from the active hub on each uplink.
-    pub downlinks: [PacketCounts; MAX_PATHS],
+    pub downlinks: [LossCounts; MAX_PATHS],
     /// Whether it sends its events to a hub that accepts them, which then derives none itself.
     #[serde(default)]
     pub sends_events: bool,
@@ -132,19 +132,19 @@ pub struct TrafficReport {
     pub uplink_problem: Option<String>,
     /// The recent part of `downlinks`, which survives a change of hub. Earlier releases lack it.
     #[serde(default)]
-    pub recent_downlinks: Option<[PacketCounts; MAX_PATHS]>,
+    pub recent_downlinks: Option<[LossCounts; MAX_PATHS]>,
 }
 
 /// How many packets were sent, and how many of them did not arrive.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PacketCounts {
+pub struct LossCounts {
     /// All packets.
     pub sent: u64,
     /// The lost ones.
     pub lost: u64,
 }
 
-impl PacketCounts {
+impl LossCounts {
     pub(crate) fn get_loss_ratio(self) -> f64 {
         (self.lost as f64 / self.sent.max(1) as f64).min(1.0)
     }
@@ -166,13 +166,13 @@ impl PacketCounts {
 /// The increases of a pair of counters, which decay with [`DECAY_TIME`].
 #[derive(Default)]
 pub(crate) struct RecentCounts {
-    previous: Option<(PacketCounts, Timestamp)>,
+    previous: Option<(LossCounts, Timestamp)>,
     sent: f64,
     lost: f64,
 }
 
 impl RecentCounts {
-    pub(crate) fn record_totals(&mut self, now: Timestamp, totals: PacketCounts) {
+    pub(crate) fn record_totals(&mut self, now: Timestamp, totals: LossCounts) {
         let Some((previous, time)) = self.previous.replace((totals, now)) else { return };
         let factor = (-(now - time).div_duration_f64(DECAY_TIME)).exp();
         self.sent = self.sent * factor + totals.sent.saturating_sub(previous.sent) as f64;
@@ -184,7 +184,7 @@ impl RecentCounts {
     /// are no random loss.
     pub(crate) fn record_path(&mut self, now: Timestamp, path: &nestgate_tunnel::Path) -> bool {
         if path.is_up() {
-            self.record_totals(now, PacketCounts::from_path(path));
+            self.record_totals(now, LossCounts::from_path(path));
         } else if path.get_progress_time().is_none_or(|time| now - time > MAX_LOSS_BURST) {
             self.skip_interval();
             return false;
@@ -197,8 +197,8 @@ impl RecentCounts {
         self.previous = None;
     }
 
-    pub(crate) fn get_counts(&self) -> PacketCounts {
-        PacketCounts { sent: self.sent.round() as u64, lost: self.lost.round() as u64 }
+    pub(crate) fn get_counts(&self) -> LossCounts {
+        LossCounts { sent: self.sent.round() as u64, lost: self.lost.round() as u64 }
     }
 }
 
@@ -302,11 +302,10 @@ mod tests {
             if is_after_outage {
                 recent.skip_interval();
             }
-            recent.record_totals(Timestamp::ZERO, PacketCounts { sent, lost });
+            recent.record_totals(Timestamp::ZERO, LossCounts { sent, lost });
         }
-        assert_eq!(recent.get_counts(), PacketCounts { sent: 200, lost: 20 });
-        recent
-            .record_totals(Timestamp::ZERO + DECAY_TIME * 5, PacketCounts { sent: 850, lost: 570 });
+        assert_eq!(recent.get_counts(), LossCounts { sent: 200, lost: 20 });
+        recent.record_totals(Timestamp::ZERO + DECAY_TIME * 5, LossCounts { sent: 850, lost: 570 });
         assert_eq!(recent.get_counts().lost, 0);
     }
 }

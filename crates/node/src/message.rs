@@ -58,7 +58,7 @@ pub(crate) enum Message {
     /// Hub to shop: it has logged the events before `next_number`.
     EventReceipt { next_number: u64 },
     /// Connector to a shop's active hub: the recent voice datagrams toward that shop.
-    DownstreamVoice { shop: GatewayId, recent: crate::PacketCounts },
+    DownstreamVoice { shop: GatewayId, recent: crate::LossCounts },
     /// Connector to a shop's active hub, once: a call toward that shop that has ended.
     DownstreamCall { shop: GatewayId, call: crate::edge::CallRecord },
     /// Either way between hub and shop: a part of an operator's diagnosis.

@@ -15,7 +15,7 @@ mod hidden_queue;
 mod law;
 mod loss;
 mod model;
-mod overload;
+mod overload_bound;
 pub(crate) mod pacer;
 mod shallow_buffer;
 mod sharing;

@@ -7,7 +7,7 @@
 mod chunk_writer;
 mod copies;
 mod elastic;
-mod rate_limiter;
+mod session_limiter;
 mod test_load;
 
 use std::time::Duration;
@@ -19,7 +19,7 @@ use nestgate_wire::{Class, GatewayId, MAX_PATHS, Routes, Timestamp, encode_recor
 use self::chunk_writer::ChunkWriter;
 pub(crate) use self::copies::{Copies, HubMessage};
 use self::elastic::{ClassShares, OverheadFilter};
-pub(crate) use self::rate_limiter::RateLimiter;
+pub(crate) use self::session_limiter::SessionLimiter;
 use crate::congestion::controller::PathController;
 use crate::congestion::pacer::{Pacer, PriorityTraffic};
 use crate::datagram::DatagramSender;
@@ -105,7 +105,7 @@ pub(crate) struct Scheduler<'a, Emit> {
     pub(crate) copies: &'a mut Copies,
     /// The hub of the packets that leave next, if that need not be the active one.
     pub(crate) hub: Option<GatewayId>,
-    pub(crate) rate_limiter: &'a mut RateLimiter,
+    pub(crate) session_limiter: &'a mut SessionLimiter,
     pub(crate) buffer: &'a mut Vec<u8>,
     pub(crate) emit: Emit,
     /// When there is more to send without new input.

@@ -37,7 +37,7 @@ use crate::quic::subflow::Incoming;
 use crate::quic::subflow_set::{SUBFLOW_CLASSES, SubflowIndex, SubflowSet};
 use crate::quic::tls::Credentials;
 use crate::routed::RoutedQueue;
-use crate::scheduler::{Copies, PathSender, RateLimiter, Scheduler};
+use crate::scheduler::{Copies, PathSender, Scheduler, SessionLimiter};
 use crate::side::Side;
 
 /// The time between checks of subflows and idle flows.
@@ -63,7 +63,7 @@ pub struct Session {
     routed_until: [Timestamp; MAX_PATHS],
     copies: Copies,
     hubs: HubState,
-    rate_limiter: RateLimiter,
+    session_limiter: SessionLimiter,
     peer: PeerState,
     retired_instances: VecDeque<u64>,
     attachment: Option<Attachment>,
@@ -121,7 +121,7 @@ impl Session {
             routed_until: Default::default(),
             copies: Copies::default(),
             hubs: HubState::default(),
-            rate_limiter: RateLimiter::default(),
+            session_limiter: SessionLimiter::default(),
             peer: PeerState::default(),
             retired_instances: VecDeque::new(),
             attachment: None,
@@ -148,7 +148,7 @@ impl Session {
         let age =
             if has_resumed { Duration::ZERO } else { Duration::from_secs_f32(signal.feedback_age) };
         let sent = pacer.record_reported(now - age);
-        if self.rate_limiter.get_rate(now, Class::Bulk).is_some() {
+        if self.session_limiter.get_rate(now, Class::Bulk).is_some() {
             controller.record_rate_limit(now);
         }
         self.datagrams.peer_clock.record_route_change(path, &controller.signal, &signal);
@@ -206,7 +206,7 @@ impl Session {
 
     /// Takes the limits of an overloaded data centre. They expire unless they are renewed.
     pub fn set_rate_limits(&mut self, now: Timestamp, limits: nestgate_wire::RateLimits) {
-        self.rate_limiter.set_limits(now, limits);
+        self.session_limiter.set_limits(now, limits);
     }
 
     /// The routes in force.
@@ -408,7 +408,7 @@ impl Session {
         let scheduler = Scheduler {
             now,
             lowest_priority,
-            batch_time: batch_time.max(self.rate_limiter.get_batch_time(now)).as_secs_f64(),
+            batch_time: batch_time.max(self.session_limiter.get_batch_time(now)).as_secs_f64(),
             routes: &self.adjusted_routes,
             paths: &mut self.paths,
             subflows: &mut self.subflows,
@@ -417,7 +417,7 @@ impl Session {
             routed: &mut self.routed,
             copies: &mut self.copies,
             hub: None,
-            rate_limiter: &mut self.rate_limiter,
+            session_limiter: &mut self.session_limiter,
             buffer,
             emit,
             timeout,

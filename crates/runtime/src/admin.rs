@@ -80,12 +80,12 @@ pub fn fetch_snapshot(socket_path: &Path) -> anyhow::Result<Snapshot> {
 }
 
 /// Starts a drain. The gateway exits when it is complete, or after its `drain_timeout_s`.
-pub fn request_drain(socket_path: &Path) -> anyhow::Result<Drain> {
+pub fn request_drain(socket_path: &Path) -> anyhow::Result<PendingDrain> {
     let mut stream = BufReader::new(send_request(socket_path, "drain")?);
     let mut answer = String::new();
     stream.read_line(&mut answer).context("the gateway did not answer")?;
     ensure!(answer == "draining\n", "the gateway answered {answer:?} instead of \"draining\"");
-    Ok(Drain(stream.into_inner()))
+    Ok(PendingDrain(stream.into_inner()))
 }
 
 /// Makes a shop or a connector start its program again and hand all flows to it. Returns the
@@ -101,9 +101,9 @@ pub fn request_upgrade(socket_path: &Path) -> anyhow::Result<String> {
 }
 
 /// A drain in progress. Dropping this does not cancel it.
-pub struct Drain(UnixStream);
+pub struct PendingDrain(UnixStream);
 
-impl Drain {
+impl PendingDrain {
     /// Blocks until the gateway has stopped.
     pub fn wait_for_exit(mut self) -> io::Result<()> {
         self.0.set_read_timeout(None)?;

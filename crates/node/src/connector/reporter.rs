@@ -6,7 +6,7 @@ use nestgate_wire::{Class, ClassCounters, GatewayId, Timestamp};
 use rustc_hash::FxHashMap;
 
 use super::Connector;
-use crate::PacketCounts;
+use crate::LossCounts;
 use crate::health::{REPORT_INTERVAL, RecentCounts};
 use crate::message::Message;
 
@@ -37,14 +37,14 @@ impl Connector {
             let peer = &self.sessions.peers[index];
             let mut counters = [ClassCounters::default(); 4];
             peer.session.add_counters(&mut counters);
-            let totals = PacketCounts::from_datagrams(&counters[Class::Voice as usize]);
+            let totals = LossCounts::from_datagrams(&counters[Class::Voice as usize]);
             if totals.sent == 0 {
                 continue;
             }
             let shop = peer.id;
             let counts = self.reporter.shops.entry(shop).or_insert_with(|| {
                 let mut counts = RecentCounts::default();
-                counts.record_totals(previous_time, PacketCounts::default());
+                counts.record_totals(previous_time, LossCounts::default());
                 counts
             });
             counts.record_totals(now, totals);

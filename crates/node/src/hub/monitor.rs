@@ -14,7 +14,7 @@ use crate::message::Message;
 use crate::shop_event::EventBatch;
 use crate::uplink_log::{START_DELAY, UplinkLog};
 use crate::{
-    DirectedLoss, Fault, HealthLevel, PacketCounts, ShopHealth, TrafficReport, UplinkHealth,
+    DirectedLoss, Fault, HealthLevel, LossCounts, ShopHealth, TrafficReport, UplinkHealth,
     UplinkUsage,
 };
 
@@ -47,7 +47,7 @@ pub(super) struct ShopMonitor {
     /// For each uplink, the packets from the shop and, for one of an earlier release, those to it.
     uplinks: [[RecentCounts; 2]; MAX_PATHS],
     /// Each connector's recent voice toward the shop, and the update before that report.
-    downstream_voice: Vec<(GatewayId, PacketCounts, Timestamp)>,
+    downstream_voice: Vec<(GatewayId, LossCounts, Timestamp)>,
     next_event_number: u64,
     /// The updates until the token bucket is full.
     refill_count: usize,
@@ -77,8 +77,8 @@ impl ShopMonitor {
     }
 
     /// The voice from the shop, and that to it.
-    fn get_voice_counts(&self) -> [PacketCounts; 2] {
-        let mut down = PacketCounts::default();
+    fn get_voice_counts(&self) -> [LossCounts; 2] {
+        let mut down = LossCounts::default();
         for (_, counts, _) in &self.downstream_voice {
             down.sent = down.sent.saturating_add(counts.sent);
             down.lost = down.lost.saturating_add(counts.lost);
@@ -86,7 +86,7 @@ impl ShopMonitor {
         [self.report.as_ref().map(|report| report.recent_voice).unwrap_or_default(), down]
     }
 
-    fn get_uplink_counts(&self, index: usize) -> [PacketCounts; 2] {
+    fn get_uplink_counts(&self, index: usize) -> [LossCounts; 2] {
         let [up, down] = self.uplinks[index].each_ref().map(RecentCounts::get_counts);
         let reported = self.report.as_ref().and_then(|report| report.recent_downlinks);
         [up, reported.map_or(down, |counts| counts[index])]
@@ -235,10 +235,10 @@ impl HubPeer<GatewayId, ShopState> {
         let report = monitor.report.as_ref();
         let host_problem = report.and_then(|report| report.host_problem.as_ref());
         // A logged fault ends at half its limit, so that a ratio near the limit does not flap.
-        let check_loss = |fault, counts: &[PacketCounts], limit: f64| {
+        let check_loss = |fault, counts: &[LossCounts], limit: f64| {
             let is_logged = monitor.logged_faults.iter().flatten().any(|logged| *logged == fault);
             let scale = if is_logged { 0.5 } else { 1.0 };
-            let exceeds_limit = |it: &PacketCounts| {
+            let exceeds_limit = |it: &LossCounts| {
                 it.lost as f64 >= MIN_LOST_COUNT * scale && it.get_loss_ratio() >= limit * scale
             };
             (fault, counts.iter().any(exceeds_limit))

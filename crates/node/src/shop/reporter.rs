@@ -15,7 +15,7 @@ use crate::health::{REPORT_INTERVAL, RecentCounts};
 use crate::message::Message;
 use crate::shop_event::{EventQueue, ShopEvent};
 use crate::uplink_log::UplinkLog;
-use crate::{FlowRecord, PacketCounts, Refusal, TrafficReport, UplinkUsage};
+use crate::{FlowRecord, LossCounts, Refusal, TrafficReport, UplinkUsage};
 
 /// A failed payment counts as recent for this long.
 const RECENT_FAILURE_AGE: Duration = Duration::from_secs(60);
@@ -193,7 +193,7 @@ impl Shop {
         reporter.sent_at = now;
         reporter.sent_tunnel_id = link.remote_tunnel_id;
         reporter.sent_report.clone_from(&reporter.report);
-        let voice = PacketCounts::from_datagrams(&voice);
+        let voice = LossCounts::from_datagrams(&voice);
         reporter.voice.record_totals(now, voice);
         let report = TrafficReport {
             software_version: env!("CARGO_PKG_VERSION").to_owned(),
@@ -206,7 +206,7 @@ impl Shop {
             recent_downlinks: Some(reporter.downlinks.each_ref().map(RecentCounts::get_counts)),
             recent_voice: reporter.voice.get_counts(),
             downlinks: std::array::from_fn(|index| {
-                tunnel.get_path(index).map(PacketCounts::from_path).unwrap_or_default()
+                tunnel.get_path(index).map(LossCounts::from_path).unwrap_or_default()
             }),
             ..reporter.report.clone()
         };

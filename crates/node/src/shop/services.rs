@@ -21,10 +21,10 @@ const SETTLING_TIME: Duration = Duration::from_millis(500);
 #[derive(Default)]
 pub(super) struct Services {
     /// Indexed like the policy's services. A service that the shop may not use has no connectors.
-    pools: Vec<Pool>,
+    pools: Vec<ServiceConnectors>,
 }
 
-struct Pool {
+struct ServiceConnectors {
     /// Most preferred first.
     connectors: Vec<(GatewayId, ConnectorEntry)>,
     /// The index of the connector that gets new flows.
@@ -45,7 +45,7 @@ struct Pool {
     avoided: Option<usize>,
 }
 
-impl Pool {
+impl ServiceConnectors {
     /// Chooses among the `working` connectors. Open flows stay with their connector in any case.
     fn select_connector(
         &mut self,
@@ -110,7 +110,7 @@ impl Services {
             let fraction = f64::from(shop.0) / f64::from(u32::MAX);
             let move_delay =
                 MOVE_DELAY.start + (MOVE_DELAY.end - MOVE_DELAY.start).mul_f64(fraction);
-            Pool {
+            ServiceConnectors {
                 loads: vec![LoadHistory::default(); connectors.len()],
                 move_delay,
                 avoided: None,
@@ -197,7 +197,7 @@ mod tests {
     #[test]
     fn full_connector_is_left_after_the_delay_and_only_for_one_with_room() {
         for (is_other_full, expected) in [(false, [0, 0, 1, 1, 0]), (true, [0; 5])] {
-            let mut pool = Pool {
+            let mut pool = ServiceConnectors {
                 connectors: Vec::new(),
                 current: 0,
                 settled_at: Timestamp::ZERO,

@@ -9,7 +9,7 @@ use super::hidden_queue::HiddenQueue;
 use super::law;
 use super::loss::LossBound;
 use super::model::PathModel;
-use super::overload::OverloadBound;
+use super::overload_bound::OverloadBound;
 use super::pacer::{SendLimits, SendSample};
 use super::state::State;
 

@@ -109,7 +109,7 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
             if self.copies.standby.is_some() {
                 self.send_class_copies(class, pinned, CopyRoute::Standby);
             }
-            if self.rate_limiter.get_rate(self.now, Class::Video).is_some() {
+            if self.session_limiter.get_rate(self.now, Class::Video).is_some() {
                 // The data centre is so overloaded that it sheds video, and copies would add to that.
                 continue;
             }

@@ -217,7 +217,7 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
     /// behind all paths, so a second one would gain nothing.
     fn get_only_path(&self, class: Class) -> Option<usize> {
         self.routes.pinned[class as usize].filter(|&pinned| {
-            (self.rate_limiter.is_single_path(self.now, class)
+            (self.session_limiter.is_single_path(self.now, class)
                 || self.paths[pinned].controller.is_ramping_up())
                 && self.can_use(pinned, class)
         })
@@ -231,10 +231,10 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
 
     /// If it is too early for a packet of `class`, this sets the timer.
     pub(super) fn is_within_rate_limit(&mut self, class: Class) -> bool {
-        if self.rate_limiter.get_rate(self.now, class).is_none() {
+        if self.session_limiter.get_rate(self.now, class).is_none() {
             return true;
         }
-        let send_time = self.rate_limiter.get_send_time(class);
+        let send_time = self.session_limiter.get_send_time(class);
         if send_time > self.now {
             self.timeout = self.timeout.min(send_time);
         }
@@ -245,7 +245,7 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
     fn send_elastic_turn(&mut self, path: usize, class: Class, burst: usize) -> usize {
         if let Some(bytes) = self.send_unreliable(path, class, burst) {
             self.paths[path].shares.charge_turn(class, bytes);
-            self.rate_limiter.record_sent(self.now, class, bytes);
+            self.session_limiter.record_sent(self.now, class, bytes);
             return bytes;
         }
         let mut bytes = 0;
@@ -280,7 +280,7 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
             // Those packets leave between the segments.
             rate = sender.shares.get_class_rate(class, rate);
         }
-        if let Some(limit) = self.rate_limiter.get_rate(self.now, class) {
+        if let Some(limit) = self.session_limiter.get_rate(self.now, class) {
             rate = rate.min(limit);
         }
         let batch_time = self.batch_time.max(self.flows.coalescer.peer_batch_time.as_secs_f64());
@@ -298,7 +298,7 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
         super::fill_packet(self.now, &mut writer, self.flows, class, skip, &sender.shares);
         let frame_length = writer.finish(self.flows);
         sender.shares.charge_turn(class, frame_length);
-        self.rate_limiter.record_sent(self.now, class, frame_length);
+        self.session_limiter.record_sent(self.now, class, frame_length);
         sender.longest_packet = 0;
         let bytes = self.flush(path, class, Content::Chunks);
         let sender = &mut self.paths[path];

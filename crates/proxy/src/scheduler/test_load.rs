@@ -31,7 +31,7 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
             subflow.send_datagram(self.now, frame.into(), false);
         }
         let bytes = self.flush(path, Class::Bulk, Content::Message);
-        self.rate_limiter.record_sent(self.now, Class::Bulk, bytes);
+        self.session_limiter.record_sent(self.now, Class::Bulk, bytes);
         if bytes == 0 {
             // The subflow cannot send. The next renewal of the load tries again.
             self.paths[path].test_load_until = self.now;

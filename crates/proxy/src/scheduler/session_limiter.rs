@@ -15,14 +15,14 @@ const LOW_BULK_RATE: f64 = 64e3;
 
 /// One token bucket per class, shared by all paths.
 #[derive(Default)]
-pub(crate) struct RateLimiter {
+pub(crate) struct SessionLimiter {
     limits: RateLimits,
     expires_at: Timestamp,
     /// When each class may send next.
     send_times: [Timestamp; 4],
 }
 
-impl RateLimiter {
+impl SessionLimiter {
     pub(crate) fn set_limits(&mut self, now: Timestamp, limits: RateLimits) {
         self.limits = limits;
         self.expires_at = now + LIFETIME;
@@ -72,7 +72,7 @@ mod tests {
 
     #[test]
     fn limit_paces_its_class_until_it_expires() {
-        let mut limiter = RateLimiter::default();
+        let mut limiter = SessionLimiter::default();
         let now = Timestamp::ZERO;
         limiter.set_limits(now, RateLimits { video: None, bulk: NonZero::new(10_000) });
         for class in [Class::Video, Class::Bulk, Class::Bulk] {
