@@ -146,7 +146,7 @@ def run_load(arguments: argparse.Namespace, binary: Path, stack: str, shop_count
     if not report["checks"]:
         print(f"  {shop_count} shops: {report['verdict']}", flush=True)
         return Result()
-    result, description = judge_run(report, compute_offered_gbit(scenario_text), is_nestgate)
+    result, description = evaluate_run(report, compute_offered_gbit(scenario_text), is_nestgate)
     print(f"  {shop_count} shops: {description}, {busy_core_count:.2f} busy", flush=True)
     return result
 
@@ -177,7 +177,7 @@ def compute_offered_gbit(scenario_text: str) -> float:
     return total_mbit / 1e3
 
 
-def judge_run(report: Report, offered_gbit: float, is_nestgate: bool) -> tuple[Result, str]:
+def evaluate_run(report: Report, offered_gbit: float, is_nestgate: bool) -> tuple[Result, str]:
     """Returns the result and its description, which says if the lab was late or dropped packets."""
     voice, voice_delivery, payments = (
         find_check(report, {"metric": metric})

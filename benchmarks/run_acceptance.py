@@ -62,13 +62,13 @@ def format_result(check: Report) -> str:
 
 
 def format_scenario(name: str, reports: dict[int, Report]) -> str:
-    judged = {seed: report for seed, report in reports.items() if report["checks"]}
+    evaluated = {seed: report for seed, report in reports.items() if report["checks"]}
     rows = [
         describe_check(checks[0]) + [format_result(check) for check in checks]
-        for checks in zip(*(report["checks"] for report in judged.values()), strict=True)
+        for checks in zip(*(report["checks"] for report in evaluated.values()), strict=True)
     ]
     verdicts = "".join(f"- seed {seed}: {report['verdict']}\n" for seed, report in reports.items())
-    header = ["metric", "filters", "limit", *(f"seed {seed}" for seed in judged)]
+    header = ["metric", "filters", "limit", *(f"seed {seed}" for seed in evaluated)]
     return f"### {name}\n\n{verdicts}\n{format_table(header, rows)}"
 
 

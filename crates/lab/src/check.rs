@@ -1,12 +1,12 @@
-//! Judges a history against the invariants and the scenario's checks.
+//! Evaluates a history against the invariants and the scenario's checks.
 //!
 //! Records arrive as a stream. Those of one shop are kept in their compact encoding until the run
-//! ends; then each shop is decoded and judged by itself, in parallel.
+//! ends; then each shop is decoded and evaluated by itself, in parallel.
 
 mod conditions;
+mod evaluate;
 mod flow;
 mod invariant;
-mod judge;
 mod load;
 mod noise;
 mod run;
@@ -43,7 +43,7 @@ pub struct CheckOptions {
     pub runner: Runner,
     /// The name of the stack under test, such as `coupled`.
     pub stack: String,
-    /// If set, only checks with this `basis` are judged.
+    /// If set, only checks with this `basis` are evaluated.
     pub basis: Option<String>,
     /// If set, the history, `report.json` and `report.html` are written there.
     pub report_directory: Option<PathBuf>,
@@ -108,12 +108,12 @@ impl Checker {
         Ok(())
     }
 
-    /// Judges the run, and writes the report files.
+    /// Evaluates the run, and writes the report files.
     pub fn finish(mut self) -> io::Result<Report> {
         self.history_file.map(HistoryWriter::finish).transpose()?;
         self.run.sort();
         let report =
-            judge::evaluate_run(&self.run, &self.partitions, &self.options, self.created_at);
+            evaluate::evaluate_run(&self.run, &self.partitions, &self.options, self.created_at);
         if let Some(directory) = &self.options.report_directory {
             report.write_files(directory)?;
             let plan = &self.run.plan;

@@ -117,7 +117,7 @@ fn run_scenario(
 ) -> anyhow::Result<Option<Failure>> {
     let store = family.select_store(seed);
     let sim_options = SimOptions { store, thread_count: Some(1), ..SimOptions::new(options.stack) };
-    let judge = |scenario: &Scenario| {
+    let evaluate = |scenario: &Scenario| {
         evaluate_simulation(
             Arc::new(Plan::new(scenario.clone())?),
             &sim_options,
@@ -129,7 +129,7 @@ fn run_scenario(
     let mut scenario = family.generate_scenario(seed);
     let path = options.output_directory.join(format!("{}.toml", scenario.name));
     write_scenario(&path, &scenario, store, "did not finish")?;
-    let mut report = judge(&scenario)?;
+    let mut report = evaluate(&scenario)?;
     if report.exit_status == 0 {
         fs::remove_file(&path)?;
         return Ok(None);
@@ -138,7 +138,7 @@ fn run_scenario(
     while options.minimize
         && let Some(candidate) = list_reductions(&scenario, family).into_iter().nth(index)
     {
-        let candidate_report = judge(&candidate)?;
+        let candidate_report = evaluate(&candidate)?;
         if get_failure_key(&candidate_report) == get_failure_key(&report) {
             scenario = candidate;
             report = candidate_report;

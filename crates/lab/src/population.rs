@@ -1,4 +1,4 @@
-//! Judges congestion control on random shops with realistic links, one simulation per shop.
+//! Evaluates congestion control on random shops with realistic links, one simulation per shop.
 
 mod generate;
 

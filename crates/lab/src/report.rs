@@ -101,7 +101,7 @@ pub struct CheckResult {
     pub check: Check,
     /// Its effect on the verdict.
     pub outcome: Outcome,
-    /// Whether the value is within the limits, also if the check is not judged.
+    /// Whether the value is within the limits, also if the check is not evaluated.
     pub holds: bool,
     /// The worst or the pooled value. JSON has `null` for no samples and for infinity.
     pub value: Option<f64>,
@@ -127,7 +127,8 @@ pub enum Outcome {
     /// It does not hold.
     Failed,
     /// `--basis` selects other checks.
-    NotJudged,
+    #[serde(rename = "not_judged")]
+    NotSelected,
     /// The runner cannot measure the metric.
     NotApplicable,
 }

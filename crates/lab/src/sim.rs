@@ -108,7 +108,8 @@ pub struct TraceOptions {
     pub interval: Duration,
 }
 
-/// Runs `plan` and judges its history. `basis` and `report_directory` are as in [`CheckOptions`].
+/// Runs `plan` and evaluates its history. `basis` and `report_directory` are as in
+/// [`CheckOptions`].
 pub fn evaluate_simulation(
     plan: Arc<Plan>,
     options: &SimOptions,

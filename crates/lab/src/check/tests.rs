@@ -104,7 +104,7 @@ impl History {
         Self { scenario: SCENARIO.to_owned(), records: Vec::new() }
     }
 
-    fn judge(&self, options: CheckOptions) -> Report {
+    fn evaluate(&self, options: CheckOptions) -> Report {
         check_records(create_plan(&self.scenario), options, &self.records)
     }
 

@@ -19,9 +19,9 @@ const LAST_FAULT_S: f64 = 8.0;
 /// The longest fault: usually, and in the scenarios that outlast NAT and connector timeouts.
 const MAX_FAULT_S: f64 = 4.0;
 const MAX_LONG_FAULT_S: f64 = 70.0;
-/// The time that gateways get to recover after the last fault, and the time that is then judged.
+/// The time that gateways get to recover after the last fault, and the time that is then evaluated.
 const RECOVERY_S: f64 = 5.0;
-const JUDGED_S: f64 = 8.0;
+const CHECK_WINDOW_S: f64 = 8.0;
 /// In that time, a stream with data must make progress this often.
 const RECOVERED_STALL_LIMIT_MS: f64 = 6000.0;
 /// A shop resets the streams of a connector that is silent for this long while others work.
@@ -99,7 +99,7 @@ pub(super) fn generate_scenario(seed: u64) -> Scenario {
     let end_s = scenario.faults.iter().map(get_end_s).fold(LAST_FAULT_S, f64::max).ceil();
     // The first fault is the push that lifts every denial.
     scenario.faults[0].at_s = end_s;
-    scenario.run.duration_s = end_s + RECOVERY_S + JUDGED_S;
+    scenario.run.duration_s = end_s + RECOVERY_S + CHECK_WINDOW_S;
     add_checks(&mut scenario, is_failover_test);
     scenario
 }
@@ -419,7 +419,7 @@ fn add_checks(scenario: &mut Scenario, is_failover_test: bool) {
     if is_failover_test {
         checks.push(create_check(Metric::StallMaxMs, &[Class::Payment], FAILOVER_LIMIT_MS));
     }
-    let window_s = Some([scenario.run.duration_s - JUDGED_S, scenario.run.duration_s]);
+    let window_s = Some([scenario.run.duration_s - CHECK_WINDOW_S, scenario.run.duration_s]);
     if scenario.cross_traffic.is_empty() {
         let check = create_check(Metric::StallMaxMs, &[Class::Payment], RECOVERED_STALL_LIMIT_MS);
         checks.push(Check { window_s, ..check });

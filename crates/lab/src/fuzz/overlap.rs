@@ -40,9 +40,9 @@ const KINDS: [&str; 18] = [
 const WARMUP_S: f64 = 8.0;
 /// The longest time from the start or the end of the first fault to the second.
 const MAX_OFFSET_S: f64 = 3.0;
-/// The range of a short fault's duration. Any other fault outlasts `JUDGED_S`.
+/// The range of a short fault's duration. Any other fault outlasts `CHECK_WINDOW_S`.
 const SHORT_FAULT_S: (f64, f64) = (0.05, 3.0);
-const JUDGED_S: f64 = 10.0;
+const CHECK_WINDOW_S: f64 = 10.0;
 /// A new process needs about five round trips to connect, and detecting a dead hub takes two more.
 /// Above an RTT of 400 ms, this exceeds the promised time and replaces it.
 const RECOVERY_RTTS: f64 = 7.5;
@@ -161,7 +161,7 @@ impl Generator {
     fn add_latent_cut(&mut self) {
         let kind = self.choose(&["path_cut", "path_cut", "leg_cut"]);
         add_line!(self, "[[fault]]\nat_s = -{WARMUP_S}\nhub = 'index:{}'", self.choose(&[0, 1]));
-        add_line!(self, "for_s = {}", WARMUP_S + 2.0 * JUDGED_S);
+        add_line!(self, "for_s = {}", WARMUP_S + 2.0 * CHECK_WINDOW_S);
         self.add_cut_fields(kind);
     }
 
@@ -203,8 +203,11 @@ impl Generator {
             return None;
         }
         let is_short = leaves_no_route || self.rng.random_bool(0.4);
-        let for_s =
-            if is_short { self.draw(SHORT_FAULT_S.0, SHORT_FAULT_S.1) } else { 1.5 * JUDGED_S };
+        let for_s = if is_short {
+            self.draw(SHORT_FAULT_S.0, SHORT_FAULT_S.1)
+        } else {
+            1.5 * CHECK_WINDOW_S
+        };
         add_line!(self, "for_s = {for_s}");
         if leaves_no_route {
             self.recovery_start_s = self.recovery_start_s.max(at_s + for_s);
@@ -253,7 +256,7 @@ impl Generator {
         let hub_count =
             (self.lost_hub_count + cut_hub_count + 1 + self.choose(&[0, 0, 1, 4])).max(2);
         add_line!(self, "[hubs]\ncount = {hub_count}\nsites = 2\napp_rtt_ms = 1");
-        let [start_s, end_s] = [self.recovery_start_s, self.recovery_start_s + JUDGED_S];
+        let [start_s, end_s] = [self.recovery_start_s, self.recovery_start_s + CHECK_WINDOW_S];
         add_line!(self, "[run]\nwarmup_s = {WARMUP_S}\nduration_s = {end_s:.3}\ndrain_s = 120");
         let max_rtt_ms = self.rtts_ms.iter().copied().fold(0.0, f64::max);
         let limit_ms = FAILOVER_LIMIT_MS.max(RECOVERY_RTTS * intact_rtt_ms.unwrap_or(max_rtt_ms));

@@ -66,8 +66,8 @@ impl Report {
             let outcome = match (result.outcome, result.holds) {
                 (Outcome::Passed, _) => "pass",
                 (Outcome::Failed, _) => "FAIL",
-                (Outcome::NotJudged, true) => "(pass)",
-                (Outcome::NotJudged, false) => "(fail)",
+                (Outcome::NotSelected, true) => "(pass)",
+                (Outcome::NotSelected, false) => "(fail)",
                 (Outcome::NotApplicable, _) => "n/a",
             };
             [

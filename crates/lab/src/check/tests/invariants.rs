@@ -22,7 +22,7 @@ fn create_history() -> History {
 fn assert_violates(expected: &[usize], change: impl FnOnce(&mut History)) {
     let mut history = create_history();
     change(&mut history);
-    let report = history.judge(create_options());
+    let report = history.evaluate(create_options());
     let violated = report.invariants.iter().filter(|invariant| invariant.violation_count > 0);
     assert_eq!(Vec::from_iter(violated.map(|invariant| invariant.number)), expected, "{report}");
     assert_eq!(report.exit_status, u8::from(!expected.is_empty()), "{report}");
@@ -86,7 +86,7 @@ fn invariant_2_tells_lost_bytes_from_late_ones() {
         let mut history = create_history();
         history.write(UPLOAD, 2.0, 2);
         change(&mut history);
-        let report = history.judge(create_options());
+        let report = history.evaluate(create_options());
         let counts =
             ["lost_bytes", "late_bytes"].map(|name| report.invariants[1].named_counts[name]);
         assert_eq!(u64::from(report.exit_status), counts[0] + counts[1], "{report}");

@@ -5,13 +5,13 @@ use super::*;
 use crate::report::CheckResult;
 
 impl History {
-    /// Judges one check, which has an upper limit unless `filters` has a lower one.
+    /// Evaluates one check, which has an upper limit unless `filters` has a lower one.
     fn measure(&self, metric: &str, filters: &str) -> CheckResult {
         let mut history = self.clone();
         let limit = if filters.contains("min =") { "" } else { "max = 100000" };
         history.add_check(&format!("metric = '{metric}'; {limit}; {filters}"));
         let options = CheckOptions { runner: Runner::Namespaces, ..create_options() };
-        history.judge(options).checks.remove(0)
+        history.evaluate(options).checks.remove(0)
     }
 
     #[track_caller]

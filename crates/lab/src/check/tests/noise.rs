@@ -35,7 +35,7 @@ fn failed_check_shows_its_worst_flow_beside_the_pauses_of_its_own_hub() {
     history.add_check("basis = 'brief'; metric = 'voice_delivered_pct'; min = 99");
     history.add_check("basis = 'brief'; metric = 'voice_delivered_pct'; min = 99; over = 'pooled'");
     history.add_check("basis = 'brief'; metric = 'voice_delivered_pct'; min = 50");
-    let report = history.judge(create_options());
+    let report = history.evaluate(create_options());
     assert!(report.checks[2].worst_flow.is_none());
     for check in &report.checks[..2] {
         let timeline = check.worst_flow.as_ref().unwrap();
@@ -58,7 +58,7 @@ fn failed_check_shows_its_worst_flow_beside_the_pauses_of_its_own_hub() {
 fn measured_noise_is_exported_by_role() {
     let directory = tempfile::tempdir().unwrap();
     let report_directory = Some(directory.path().to_owned());
-    create_history().judge(CheckOptions { report_directory, ..create_options() });
+    create_history().evaluate(CheckOptions { report_directory, ..create_options() });
     let text = fs::read_to_string(directory.path().join(NOISE_FILE_NAME)).unwrap();
     let mut rows = Vec::from_iter(text.lines().skip(1));
     rows.sort();

@@ -16,12 +16,12 @@ fn create_history() -> History {
 }
 
 fn evaluate_basis(history: &History, basis: &str) -> Report {
-    history.judge(CheckOptions { basis: Some(basis.to_owned()), ..create_options() })
+    history.evaluate(CheckOptions { basis: Some(basis.to_owned()), ..create_options() })
 }
 
 #[test]
 fn last_line_names_the_first_failed_check() {
-    let report = create_history().judge(create_options());
+    let report = create_history().evaluate(create_options());
     assert_eq!(report.exit_status, 1);
     assert_eq!(
         report.to_string().lines().last().unwrap(),
@@ -30,7 +30,7 @@ fn last_line_names_the_first_failed_check() {
 }
 
 #[test]
-fn basis_selects_the_judged_checks() {
+fn basis_selects_the_evaluated_checks() {
     let history = create_history();
     let statuses =
         ["brief", "target", "typo"].map(|basis| evaluate_basis(&history, basis).exit_status);
@@ -41,13 +41,15 @@ fn basis_selects_the_judged_checks() {
 fn check_without_samples_fails_unless_it_is_not_applicable() {
     let mut history = History::new();
     history.add_check("metric = 'hub_cores'; max = 1");
-    assert_eq!(history.judge(create_options()).exit_status, 0);
+    assert_eq!(history.evaluate(create_options()).exit_status, 0);
     assert_eq!(
-        history.judge(CheckOptions { runner: Runner::Namespaces, ..create_options() }).exit_status,
+        history
+            .evaluate(CheckOptions { runner: Runner::Namespaces, ..create_options() })
+            .exit_status,
         1
     );
     history.add_check("metric = 'payments_failed'; max = 0");
-    assert!(history.judge(create_options()).verdict.contains("no samples"));
+    assert!(history.evaluate(create_options()).verdict.contains("no samples"));
 }
 
 #[test]
@@ -60,7 +62,7 @@ fn inaccurate_harness_voids_the_run() {
         let counts =
             HarnessRecord { packet_count: 1_000_000, dropped_packet_count, ..Default::default() };
         history.records.push(Record::Harness(Box::new(counts)));
-        assert_eq!(history.judge(create_options()).exit_status, expected);
+        assert_eq!(history.evaluate(create_options()).exit_status, expected);
     }
 }
 
@@ -76,7 +78,7 @@ fn late_harness_passes_only_with_full_load_and_no_failure() {
     };
     crate::sim::simulate(create_plan(text), &options, &mut sink, &|_| {}).unwrap();
     history.add_lateness(Duration::from_millis(9));
-    let report = history.judge(create_options());
+    let report = history.evaluate(create_options());
     assert_eq!(report.exit_status, 0, "{report}");
     assert!(report.verdict.contains("although the harness was 9."), "{report}");
 
@@ -85,10 +87,10 @@ fn late_harness_passes_only_with_full_load_and_no_failure() {
         [("interval_ms = 20", "interval_ms = 19"), ("rate_mbit = 1\n", "rate_mbit = 1.05\n")]
     {
         let history = History { scenario: text.replace(field, increased), ..history.clone() };
-        assert_eq!(history.judge(create_options()).exit_status, 2, "{increased}");
+        assert_eq!(history.evaluate(create_options()).exit_status, 2, "{increased}");
     }
     history.add_check("metric = 'voice_delivered_pct'; max = 1");
-    assert_eq!(history.judge(create_options()).exit_status, 2);
+    assert_eq!(history.evaluate(create_options()).exit_status, 2);
 }
 
 #[test]
@@ -104,7 +106,7 @@ fn only_a_field_that_was_not_run_changes_the_status() {
 fn product_must_supply_the_records_that_invariants_need() {
     let mut history = History::new();
     history.open_connection(UPLOAD, 0.0);
-    let report = history.judge(CheckOptions { stack: "coupled".to_owned(), ..create_options() });
+    let report = history.evaluate(CheckOptions { stack: "coupled".to_owned(), ..create_options() });
     assert_eq!((report.exit_status, report.not_run.len()), (2, 2));
 }
 
@@ -126,7 +128,7 @@ fn report_files_hold_the_history_and_keep_text_as_text() {
         r#""test"
 theme = "</script><b>{{data}}\n""#,
     );
-    history.judge(CheckOptions {
+    history.evaluate(CheckOptions {
         report_directory: Some(directory.path().to_owned()),
         ..create_options()
     });

@@ -19,14 +19,14 @@ use crate::report::{
 use crate::scenario::{Check, Service};
 use crate::workload::DATAGRAM_HEADER_BYTES;
 
-/// Shops are judged in groups of this many, which bounds the memory for unmerged results.
+/// Shops are evaluated in groups of this many, which bounds the memory for unmerged results.
 const SHOPS_PER_BATCH: usize = 256;
 /// The HTML report plots the worst shop of each check, and about this many others.
 const PLOTTED_SHOP_COUNT: usize = 32;
 /// The stack whose gateways must report flow logs and policy versions.
 const PRODUCT_STACK: &str = "coupled";
 
-/// The results of the shops that were judged so far.
+/// The results of the shops that were evaluated so far.
 struct Totals {
     findings: Findings,
     /// One per check of the scenario.
@@ -205,7 +205,7 @@ impl CheckTotal {
         {
             Outcome::NotApplicable
         } else if options.basis.as_ref().is_some_and(|basis| *basis != check.basis) {
-            Outcome::NotJudged
+            Outcome::NotSelected
         } else if holds {
             Outcome::Passed
         } else {
