@@ -19,7 +19,7 @@ def package_root(tmp_path_factory):
 
 
 def test_packaged_binary_runs_demo(package_root, tmp_path):
-    """Delay and throughput depend on the machine's load, so the simulator evaluates those checks."""
+    """Delay and throughput depend on the machine's load, so only the simulator checks them."""
     binary = package_root / "usr/bin/nestgate"
     subprocess.run([binary, "demo", "--report-dir", "."], cwd=tmp_path, check=False)
     report = json.loads((tmp_path / "report.json").read_text())
