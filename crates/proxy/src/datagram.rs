@@ -17,7 +17,7 @@ pub(crate) use self::clock::Arrival;
 use self::clock::{ClockHistory, PeerClock};
 use self::queue::{FairQueue, QueuedDatagram};
 pub(crate) use self::receiver::{DatagramReceiver, ReceiptLog};
-use crate::flow::descriptor::{FlowId, FlowProfile};
+use crate::flow_descriptor::{FlowId, FlowProfile};
 use crate::message::{ApplicationHeader, DatagramHeader, DatagramReceipt};
 
 /// The promised limit of 150 ms, less 2 ms for the LAN at both ends.

@@ -1,6 +1,6 @@
 //! Violations of the session protocol.
 
-use crate::flow::descriptor::FlowId;
+use crate::flow_descriptor::FlowId;
 
 /// The peer sent something that a correct implementation never sends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use nestgate_wire::{Attachment, FlowEnd};
 
 use crate::datagram::{ReceivedDatagram, UndeliveredDatagram};
-use crate::flow::descriptor::{FlowId, FlowOpening, FlowSummary};
+use crate::flow_descriptor::{FlowId, FlowOpening, FlowSummary};
 
 /// What a session tells its owner.
 #[derive(Clone, Debug, PartialEq, Eq)]

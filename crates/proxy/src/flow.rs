@@ -1,7 +1,6 @@
 //! Application flows, whose offsets and buffers outlive QUIC connections.
 
 pub(crate) mod budget;
-pub(crate) mod descriptor;
 pub(crate) mod reassembler;
 pub(crate) mod send_buffer;
 pub(crate) mod stream;

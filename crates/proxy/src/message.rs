@@ -4,8 +4,7 @@
 use nestgate_wire::{Attachment, GatewayId, ResetReason};
 use serde::{Deserialize, Serialize};
 
-use crate::flow::descriptor::{FlowId, FlowOpening};
-use crate::flow::table::Owner;
+use crate::flow_descriptor::{FlowId, FlowOpening, Owner};
 
 /// A reliable message. These form the bytes of flow 0, so they arrive once and in order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

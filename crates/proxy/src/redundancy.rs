@@ -9,8 +9,8 @@ use bytes::Bytes;
 use nestgate_wire::{Class, MAX_PATHS, Timestamp, encode_record};
 
 use crate::datagram::REALTIME_AGE_LIMIT;
-use crate::flow::descriptor::FlowId;
 use crate::flow::table::FlowTable;
+use crate::flow_descriptor::FlowId;
 use crate::message::DatagramHeader;
 
 /// The time from an original to each repeat on its path. The next datagram of a call would overtake

@@ -10,7 +10,7 @@ use std::time::Duration;
 use nestgate_wire::{SpareCapacity, Timestamp};
 use rustc_hash::FxHashMap;
 
-use crate::flow::descriptor::FlowId;
+use crate::flow_descriptor::FlowId;
 
 /// The most queued bytes of a class, and of one of its flows.
 const MAX_QUEUE_BYTES: usize = 4 << 20;

@@ -9,9 +9,9 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::handover::StreamState;
 use crate::error::ProtocolError;
-use crate::flow::descriptor::FlowId;
 use crate::flow::reassembler::Reassembler;
 use crate::flow::send_buffer::SendBuffer;
+use crate::flow_descriptor::FlowId;
 
 /// The most unacknowledged bytes of a flow. A sender keeps bytes until they are delivered, so this
 /// also bounds the receiver. It covers 70 Mbit/s while a loss on a 600 ms path is repaired.

@@ -19,7 +19,6 @@ use nestgate_wire::{Class, ClassCounters, FlowEnd, ResetReason, Timestamp, Trans
 use self::abort::PeerAbort;
 use self::coalescing::{Coalescer, UnansweredWrites};
 pub(crate) use self::handover::FlowTableState;
-pub(crate) use self::isolation::Owner;
 use self::isolation::OwnerState;
 use self::round_robin::schedule_flow;
 use self::window::Window;
@@ -27,8 +26,8 @@ use crate::datagram::DatagramReceiver;
 use crate::error::ProtocolError;
 use crate::event::SessionEvent;
 use crate::flow::budget::{Limit, Reservation, get_class_limit};
-use crate::flow::descriptor::{FlowId, FlowOpening, FlowProfile, FlowSummary};
 use crate::flow::stream::{Delivery, Stream};
+use crate::flow_descriptor::{FlowId, FlowOpening, FlowProfile, FlowSummary, Owner};
 use crate::message::ControlMessage;
 use crate::side::Side;
 

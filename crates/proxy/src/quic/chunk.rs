@@ -5,7 +5,7 @@ use bytes::{Buf, Bytes};
 use nestgate_wire::{decode_message, encode_message};
 
 use crate::error::ProtocolError;
-use crate::flow::descriptor::FlowId;
+use crate::flow_descriptor::FlowId;
 
 /// The longest chunk header: three varints.
 const MAX_HEADER: usize = 25;

@@ -8,8 +8,8 @@ use bytes::{Bytes, BytesMut};
 use nestgate_wire::{Timestamp, prefetch_value};
 
 use crate::error::ProtocolError;
-use crate::flow::descriptor::FlowId;
 use crate::flow::reassembler::Reassembler;
+use crate::flow_descriptor::FlowId;
 use crate::message::{Progress, SubflowReceipt};
 use crate::quic::chunk::{ChunkParser, StreamItem};
 use crate::quic::connection::{

@@ -3,8 +3,8 @@
 use bytes::{Buf, Bytes};
 use nestgate_wire::{Timestamp, encode_record};
 
-use crate::flow::descriptor::FlowId;
 use crate::flow::table::FlowTable;
+use crate::flow_descriptor::FlowId;
 use crate::message::DatagramHeader;
 use crate::quic::chunk::{bound_header_length, encode_chunk_header};
 use crate::quic::subflow::{SentChunk, Subflow};

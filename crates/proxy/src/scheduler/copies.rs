@@ -8,7 +8,7 @@ use nestgate_wire::{Class, GatewayId, MAX_PATHS};
 use super::{Content, Scheduler};
 use crate::congestion::pacer::PriorityTraffic;
 use crate::datagram::DatagramFrame;
-use crate::flow::descriptor::FlowId;
+use crate::flow_descriptor::FlowId;
 use crate::packet::InnerPacket;
 use crate::quic::subflow_set::SubflowIndex;
 use crate::redundancy::{CopyQueue, CopyRoute, Payload};

@@ -8,7 +8,7 @@ use super::Session;
 use crate::datagram::Arrival;
 use crate::error::ProtocolError;
 use crate::event::SessionEvent;
-use crate::flow::descriptor::FlowId;
+use crate::flow_descriptor::FlowId;
 use crate::message::{DatagramHeader, Report};
 use crate::quic::subflow_set::SubflowIndex;
 use crate::side::Side;

@@ -9,7 +9,7 @@ use nestgate_wire::{ResetReason, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::FlowTable;
-use crate::flow::descriptor::FlowId;
+use crate::flow_descriptor::FlowId;
 use crate::message::ControlMessage;
 
 /// An application that has written to an aborted stream is reset when it reads nothing for this long.

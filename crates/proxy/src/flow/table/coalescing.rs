@@ -7,7 +7,7 @@ use nestgate_wire::{Class, Timestamp};
 
 use super::round_robin::schedule_flow;
 use super::{Flow, FlowTable};
-use crate::flow::descriptor::FlowId;
+use crate::flow_descriptor::FlowId;
 
 /// A stream is one-way after this many bytes in this many writes without a byte from the far
 /// application. A request or a response of a few writes is thus never deferred.

@@ -5,8 +5,8 @@ use nestgate_wire::{FlowEnd, RecordError, ResetReason, Timestamp, encode_record,
 use super::{Flow, FlowTable};
 use crate::error::ProtocolError;
 use crate::event::SessionEvent;
-use crate::flow::descriptor::FlowId;
 use crate::flow::stream::Delivery;
+use crate::flow_descriptor::FlowId;
 use crate::message::ControlMessage;
 
 impl FlowTable {
@@ -137,7 +137,7 @@ mod tests {
     use nestgate_wire::{FlowTuple, Transport};
 
     use super::*;
-    use crate::flow::descriptor::FlowOpening;
+    use crate::flow_descriptor::FlowOpening;
     use crate::message::ApplicationHeader;
     use crate::side::Side;
 

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use nestgate_wire::{FlowEnd, Timestamp};
 
 use super::{Flow, FlowTable};
-use crate::flow::descriptor::{FlowId, FlowProfile};
+use crate::flow_descriptor::{FlowId, FlowProfile};
 use crate::message::{ApplicationHeader, ControlMessage};
 
 /// A datagram flow ends after this long without a datagram (RFC 4787, REQ-5).

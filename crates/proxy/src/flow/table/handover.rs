@@ -7,8 +7,8 @@ use super::abort::PeerAbort;
 use super::round_robin::schedule_flow;
 use super::window::Window;
 use super::{Flow, FlowId, FlowTable};
-use crate::flow::descriptor::FlowOpening;
 use crate::flow::stream::StreamState;
+use crate::flow_descriptor::FlowOpening;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct FlowTableState {

@@ -4,17 +4,17 @@
 //! then no new flows. Flows are reset only if the gateway exceeds its limit all the same.
 
 use std::cmp::Reverse;
-use std::net::{IpAddr, Ipv4Addr};
+use std::net::Ipv4Addr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use nestgate_wire::{Class, ResetReason, Timestamp};
-use serde::{Deserialize, Serialize};
 
 use super::window::MIN_WINDOW;
 use super::{Flow, FlowTable, MAX_FLOWS};
 use crate::flow::budget::{Limit, Reservation, ResourceBudget, Resources, get_class_limit};
 use crate::flow::stream::FLOW_WINDOW;
+use crate::flow_descriptor::Owner;
 use crate::message::ControlMessage;
 use crate::side::Side;
 
@@ -32,13 +32,6 @@ const REFUSAL_HOLD_TIME: Duration = Duration::from_secs(5);
 /// Only a session with more than this part of the memory limit loses flows. An outage, in which
 /// hundreds of shops each hold a little, then resets nothing.
 const EVICTION_DIVISOR: usize = 8;
-
-/// The flows of one class that one host has opened.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Owner {
-    pub(super) address: IpAddr,
-    pub(super) class: Class,
-}
 
 #[derive(Default)]
 pub(super) struct OwnerState {

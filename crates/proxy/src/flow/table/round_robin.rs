@@ -6,8 +6,8 @@ use std::ops::Range;
 use nestgate_wire::{Class, Timestamp};
 
 use super::{Flow, FlowTable};
-use crate::flow::descriptor::FlowId;
 use crate::flow::send_buffer::takes_first_bytes;
+use crate::flow_descriptor::FlowId;
 
 /// The bytes of a video flow's turn. Frames then arrive whole instead of interleaved, which is earlier
 /// on average and takes the receiver one write each.

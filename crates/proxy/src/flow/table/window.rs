@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use super::FlowTable;
 use crate::event::SessionEvent;
-use crate::flow::descriptor::FlowId;
 use crate::flow::stream::FLOW_WINDOW;
+use crate::flow_descriptor::FlowId;
 
 /// The bytes in the kernel's receive buffer of a new stream: the default of Linux.
 const INITIAL_SOCKET_BUFFER: usize = 128 << 10;

@@ -1,5 +1,7 @@
 //! What identifies and describes a flow.
 
+use std::net::IpAddr;
+
 use nestgate_wire::{Class, FlowTuple, Transport};
 use serde::{Deserialize, Serialize};
 
@@ -51,4 +53,11 @@ pub struct FlowOpening {
     pub tuple: FlowTuple,
     /// The DSCP of its first packet.
     pub dscp: u8,
+}
+
+/// The flows of one class that one host has opened.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Owner {
+    pub(crate) address: IpAddr,
+    pub(crate) class: Class,
 }
