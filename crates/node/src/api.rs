@@ -1,5 +1,6 @@
 //! The interface between a state machine and its driver.
 
+use std::any::Any;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,22 +11,20 @@ use nestgate_policy::{Policy, Roster, SignedPolicy};
 pub use nestgate_proxy::{DEFAULT_MEMORY_LIMIT, ResourceBudget, Resources};
 pub use nestgate_tunnel::Arrival;
 use nestgate_tunnel::{Batch, PathAddress};
-use nestgate_wire::{
-    Class, FlowEnd, FlowTuple, MAX_PATHS, PolicyVersion, ResetReason, Timestamp, Transport,
-};
+use nestgate_wire::{Class, FlowEnd, FlowTuple, GatewayId, PolicyVersion, Timestamp, Transport};
 use serde::{Deserialize, Serialize};
 
-use crate::{EdgeState, HandoverError, Status, UplinkChange, UplinkReading};
+use crate::{DiagnosticMessage, Status, UplinkChange};
 
 /// What every role implements.
 ///
 /// Call order, with `now` never decreasing:
-/// 1. Pass a batch of input to the `handle_*` methods, and to the methods of [`Edge`].
+/// 1. Pass a batch of input to the `handle_*` methods, and to the methods of [`crate::Edge`].
 /// 2. Call [`advance`](Self::advance).
 /// 3. Drain [`poll_event`](Self::poll_event). If handling the events passed more input, go to 2.
 /// 4. Drain [`poll_transmit`](Self::poll_transmit).
 /// 5. Wait for input or for [`poll_timeout`](Self::poll_timeout).
-pub trait Gateway {
+pub trait Gateway: Any {
     /// Takes one UDP payload from a tunnel socket, and decrypts it in place.
     fn handle_packet(&mut self, now: Timestamp, packet: ReceivedPacket<'_>);
 
@@ -36,16 +35,6 @@ pub trait Gateway {
     /// Reports an ICMP port-unreachable error for a packet sent to `remote`. A hub uses it to
     /// distinguish an exited connector from a paused one.
     fn handle_port_unreachable(&mut self, _now: Timestamp, _remote: SocketAddr) {}
-
-    /// At a connector: starts to exchange applications' packets with the other connectors. A driver
-    /// that has a TUN device calls it. Further calls do nothing.
-    fn join_pool(&mut self) {}
-
-    /// At a connector: takes a packet for a shop, and returns true, unless its flow belongs here.
-    /// The driver offers the packets for which it has neither a socket nor a working datagram flow.
-    fn pass_packet(&mut self, _now: Timestamp, _packet: PoolPacket<'_>) -> bool {
-        false
-    }
 
     /// Takes a result or an update from the store or the local disk.
     fn handle_store_event(&mut self, now: Timestamp, event: StoreEvent);
@@ -84,13 +73,6 @@ pub trait Gateway {
     /// driver's timer needs a precision of about 100 us.
     fn poll_timeout(&self) -> Timestamp;
 
-    /// At a shop: takes what the driver has measured on the socket with each index. It keeps video
-    /// and bulk off an uplink that nears its monthly budget, as if the policy denied them.
-    fn set_uplink_readings(&mut self, _now: Timestamp, _readings: [UplinkReading; MAX_PATHS]) {}
-
-    /// At a shop: takes the worst fault of its host, which it reports to its hub.
-    fn set_host_problem(&mut self, _problem: Option<crate::HostProblem>) {}
-
     /// Starts to move work to other gateways. [`Event::Drained`] follows. A connector resets the
     /// streams that are open after `timeout`; hubs and shops have shorter limits of their own.
     fn start_drain(&mut self, now: Timestamp, timeout: Duration);
@@ -101,18 +83,15 @@ pub trait Gateway {
         0
     }
 
-    /// The state machine, if it is a hub.
-    fn as_hub(&mut self) -> Option<&mut crate::Hub> {
-        None
-    }
-
-    /// The state machine, if it is a shop.
-    fn as_shop(&mut self) -> Option<&mut crate::Shop> {
-        None
-    }
-
     /// Takes a snapshot for operators. Its cost grows with the number of peers.
     fn get_status(&self, now: Timestamp) -> Status;
+}
+
+impl dyn Gateway {
+    /// The state machine as a `Role`, for the methods that only this role has.
+    pub fn downcast_mut<Role: Gateway>(&mut self) -> Option<&mut Role> {
+        (self as &mut dyn Any).downcast_mut()
+    }
 }
 
 /// A UDP payload from a tunnel socket.
@@ -137,119 +116,6 @@ impl<'a> ReceivedPacket<'a> {
     pub(crate) fn get_source(&self) -> PathAddress {
         PathAddress { socket: self.socket, remote: self.remote }
     }
-}
-
-/// The application side of a shop or a connector.
-///
-/// Methods that take a closed or unknown [`FlowHandle`] do nothing.
-pub trait Edge: Gateway {
-    /// Makes video and bulk leave in bursts of `batch_time`, which saves CPU time and delays voice
-    /// by up to as much. It is zero at the start.
-    fn set_batch_time(&mut self, _batch_time: Duration) {}
-
-    /// Takes the state of the host's clock, on which the age bound of real-time datagrams rests.
-    /// Without a call, the gateway's clock counts as raw, and nothing is declared.
-    fn set_host_clock(&mut self, _clock: nestgate_wire::HostClock) {}
-
-    /// Replaces the default limits on flows and memory. Call it before any other method.
-    fn set_budget(&mut self, _budget: Arc<ResourceBudget>) {}
-
-    /// Opens a flow from a local application. Data can be written at once, but a driver that can
-    /// delay the application's TCP handshake does so until [`Event::StreamConnected`].
-    fn open_flow(&mut self, now: Timestamp, request: FlowRequest) -> Result<FlowHandle, Refusal>;
-
-    /// Reports that the opener of a stream has retransmitted its SYN. If the far gateway is
-    /// unreachable and another has replaced it, the flow ends with [`ResetReason::PeerLost`].
-    fn check_pending_stream(&mut self, _now: Timestamp, _flow: FlowHandle) {}
-
-    /// Reports that the destination of an [`Event::FlowOpened`] has accepted the connection, with a
-    /// SYN-ACK that had `dscp`.
-    fn confirm_connection(&mut self, _now: Timestamp, _flow: FlowHandle, _dscp: u8) {}
-
-    /// Reports that the local application has reset its connection. The far application gets the
-    /// reset after the bytes that precede it. Unless `is_drained`, the driver still has some of
-    /// those to write, and calls this again afterwards.
-    fn abort_stream(&mut self, now: Timestamp, flow: FlowHandle, _is_drained: bool) {
-        self.reset_flow(now, flow, ResetReason::Application);
-    }
-
-    /// Ends a flow, and discards its undelivered bytes. [`Event::FlowClosed`] follows.
-    fn reset_flow(&mut self, now: Timestamp, flow: FlowHandle, reason: ResetReason);
-
-    /// The class of an open flow, if the gateway has classes.
-    fn get_flow_class(&mut self, _flow: FlowHandle) -> Option<Class> {
-        None
-    }
-
-    /// The bytes of memory that the budget allows for the receive buffer of a stream's socket.
-    fn get_socket_buffer_size(&mut self, _flow: FlowHandle) -> Option<usize> {
-        None
-    }
-
-    /// How many bytes [`write_stream`](Self::write_stream) accepts now. After it has returned 0,
-    /// [`Event::StreamWritable`] announces new capacity.
-    fn poll_write_capacity(&mut self, flow: FlowHandle) -> usize;
-
-    /// Appends application bytes, at most the write capacity.
-    fn write_stream(&mut self, now: Timestamp, flow: FlowHandle, data: &[u8]);
-
-    /// Reports that the next byte to be written is TCP urgent data. The write capacity can become 0.
-    fn mark_urgent(&mut self, _flow: FlowHandle) {}
-
-    /// Marks the end of the local application's bytes (a TCP half-close).
-    fn finish_stream(&mut self, now: Timestamp, flow: FlowHandle);
-
-    /// The received bytes that are next in order.
-    fn peek_stream(&self, flow: FlowHandle) -> StreamView<'_>;
-
-    /// Removes `length` bytes that the driver has written to the application's socket.
-    fn consume_stream(&mut self, flow: FlowHandle, length: usize);
-
-    /// Reports that the first `offset` bytes, and the end of stream if `finished`, are in the
-    /// application host's receive queue. Only this acknowledges bytes to the sender.
-    fn confirm_delivery(&mut self, now: Timestamp, flow: FlowHandle, offset: u64, finished: bool);
-
-    /// Queues a datagram that the kernel received at `received_at`. The driver reports a refusal
-    /// to the sender as an ICMP error.
-    fn send_datagram(
-        &mut self,
-        now: Timestamp,
-        flow: FlowHandle,
-        received_at: Timestamp,
-        traffic_class: u8,
-        payload: &[u8],
-    ) -> Result<(), Refusal>;
-
-    /// Reports what became of an [`Event::Datagram`].
-    fn confirm_datagram(
-        &mut self,
-        now: Timestamp,
-        datagram_id: DatagramId,
-        outcome: DatagramOutcome,
-    );
-
-    /// Queues an IP packet from the TUN device.
-    fn send_ip_packet(&mut self, now: Timestamp, packet: &[u8]) -> Result<(), Refusal>;
-
-    /// Whether a datagram that has no flow must go to [`send_ip_packet`](Self::send_ip_packet),
-    /// because it is a reply to a routed packet or is not real-time.
-    fn is_routed(&mut self, _now: Timestamp, _request: FlowRequest) -> bool {
-        false
-    }
-
-    /// Copies what a new process needs to continue every flow. Call it when no event is queued.
-    /// Afterwards, only one of the two gateways may run.
-    fn export_state(&mut self) -> Result<EdgeState, HandoverError> {
-        Err(HandoverError::Unsupported)
-    }
-
-    /// Continues the flows of `state`, with their handles, in a gateway that has had no input.
-    fn import_state(&mut self, _now: Timestamp, _state: EdgeState) -> Result<(), HandoverError> {
-        Err(HandoverError::Unsupported)
-    }
-
-    /// The state of every open flow, for the flow log.
-    fn iter_flow_records(&self) -> Box<dyn Iterator<Item = FlowRecord> + '_>;
 }
 
 /// Packets for one destination, appended to the driver's buffer.
@@ -282,7 +148,7 @@ pub enum Event {
         /// The DSCP of its first packet.
         dscp: u8,
     },
-    /// The destination has accepted a stream from [`Edge::open_flow`], or the stream's rule has
+    /// The destination has accepted a stream from [`crate::Edge::open_flow`], or the stream's rule has
     /// `early_accept`. The driver completes the application's handshake.
     StreamConnected {
         /// The stream.
@@ -290,7 +156,7 @@ pub enum Event {
         /// The DSCP of the packets to the application.
         dscp: u8,
     },
-    /// [`Edge::peek_stream`] has new bytes or the end of stream.
+    /// [`crate::Edge::peek_stream`] has new bytes or the end of stream.
     StreamReadable(FlowHandle),
     /// A byte that has not arrived yet is TCP urgent data. As in TCP, it replaces an earlier mark.
     StreamUrgent {
@@ -299,9 +165,9 @@ pub enum Event {
         /// The byte's offset.
         offset: u64,
     },
-    /// [`Edge::poll_write_capacity`] is above 0 again.
+    /// [`crate::Edge::poll_write_capacity`] is above 0 again.
     StreamWritable(FlowHandle),
-    /// [`Edge::get_socket_buffer_size`] has changed.
+    /// [`crate::Edge::get_socket_buffer_size`] has changed.
     SocketBufferResized {
         /// The stream.
         flow: FlowHandle,
@@ -313,7 +179,7 @@ pub enum Event {
     /// datagram of a closed UDP flow opens a new flow.
     FlowClosed(Box<FlowRecord>),
     /// A datagram for the application. The driver reads the clock directly before the write, drops
-    /// the datagram if `deadline` has passed, and calls [`Edge::confirm_datagram`] in either case.
+    /// the datagram if `deadline` has passed, and calls [`crate::Edge::confirm_datagram`] in either case.
     Datagram {
         /// The datagram's flow.
         flow: FlowHandle,
@@ -323,7 +189,7 @@ pub enum Event {
         traffic_class: u8,
         /// The UDP payload.
         payload: Bytes,
-        /// The argument for [`Edge::confirm_datagram`].
+        /// The argument for [`crate::Edge::confirm_datagram`].
         datagram_id: DatagramId,
     },
     /// An accepted datagram expired or was lost. The driver reports it like a refusal.
@@ -354,7 +220,7 @@ pub enum Event {
         packet: Vec<u8>,
         /// A time before which no connector had it.
         received_at: Timestamp,
-        /// The argument for [`Gateway::pass_packet`].
+        /// The argument for [`Connector::pass_packet`](crate::Connector::pass_packet).
         hop: PoolHop,
     },
     /// Another connector has not confirmed a UDP packet. The driver reports it like a refusal.
@@ -371,7 +237,7 @@ pub enum Event {
     /// The gateway has begun to acknowledge this version.
     PolicyAcknowledged(PolicyVersion),
     /// At a shop: the driver answers with [`Shop::send_diagnostic`](crate::Shop::send_diagnostic).
-    Diagnostic(crate::DiagnosticRequest),
+    Diagnostic(DiagnosticRequest),
     /// A drain is complete, and the process can exit.
     Drained,
 }
@@ -382,10 +248,10 @@ pub struct Reachability {
     /// Whether it reaches any hub.
     pub has_hub: bool,
     /// The other connectors that it reaches, directly or through a hub.
-    pub connectors: std::collections::BTreeSet<nestgate_wire::GatewayId>,
+    pub connectors: std::collections::BTreeSet<GatewayId>,
 }
 
-/// The argument of [`Gateway::pass_packet`].
+/// The argument of [`Connector::pass_packet`](crate::Connector::pass_packet).
 #[derive(Clone, Copy, Debug)]
 pub struct PoolPacket<'a> {
     /// The IP packet.
@@ -577,4 +443,15 @@ impl From<Batch> for Transmit {
     fn from(Batch { address, length, segment_size }: Batch) -> Self {
         Self { socket: address.socket, destination: address.remote, length, segment_size }
     }
+}
+
+/// An operator's message, which a hub has relayed. The driver authenticates it.
+#[derive(Debug)]
+pub struct DiagnosticRequest {
+    /// That hub.
+    pub hub: GatewayId,
+    /// The message.
+    pub message: DiagnosticMessage,
+    /// The most responses that the path takes at once without delaying voice.
+    pub max_response_count: u8,
 }

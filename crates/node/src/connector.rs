@@ -259,22 +259,6 @@ impl Gateway for Connector {
         }
     }
 
-    fn join_pool(&mut self) {
-        if self.ownership.is_some() {
-            return;
-        }
-        let mut ownership = Ownership::new(pool::Pool::new(&self.identity, &mut self.rng));
-        self.policy.get_policy().into_iter().for_each(|policy| ownership.set_policy(policy));
-        self.ownership = Some(ownership);
-    }
-
-    fn pass_packet(&mut self, now: Timestamp, packet: crate::PoolPacket<'_>) -> bool {
-        self.pass_to_owner(now, packet).unwrap_or_else(|cause| {
-            self.drops.record(cause);
-            true
-        })
-    }
-
     fn handle_store_event(&mut self, now: Timestamp, event: StoreEvent) {
         let is_roster = matches!(event, StoreEvent::RosterChanged(_));
         if let StoreEvent::HostResolved { host, ips } = &event {

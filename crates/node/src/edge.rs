@@ -1,5 +1,6 @@
 //! What shops and connectors share: the table of sessions.
 
+mod api;
 mod calls;
 mod drain;
 mod flows;
@@ -31,8 +32,7 @@ use rand::rngs::StdRng;
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
-pub use self::calls::CallQuality;
-pub(crate) use self::calls::CallRecord;
+pub use self::api::Edge;
 use self::calls::CallTable;
 pub(crate) use self::drain::Drain;
 pub use self::handover::{EdgeState, HandoverError};

@@ -456,10 +456,6 @@ impl Gateway for Hub {
         self.realtime_packet_count
     }
 
-    fn as_hub(&mut self) -> Option<&mut Hub> {
-        Some(self)
-    }
-
     fn get_status(&self, now: Timestamp) -> Status {
         let shops = self.shops.peers.iter().map(|(_, shop)| {
             let query = &shop.state.query;

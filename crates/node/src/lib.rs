@@ -8,6 +8,7 @@ mod authorization;
 mod bare_probe;
 pub mod breakout;
 mod budget_exemption;
+mod call_quality;
 mod connector;
 mod dialer;
 mod edge;
@@ -30,9 +31,9 @@ mod uplinks;
 mod work_queue;
 
 pub use api::*;
+pub use call_quality::CallQuality;
 pub use connector::Connector;
-pub use edge::CallQuality;
-pub use edge::{EdgeState, HandoverError};
+pub use edge::{Edge, EdgeState, HandoverError};
 pub use health::*;
 pub use hub::Hub;
 pub use message::DiagnosticMessage;
@@ -40,7 +41,7 @@ pub use open_retry::OpenRetry;
 pub use packet::{PacketHeaders, PacketKind};
 pub use rendezvous::compute_rank;
 pub use settings::*;
-pub use shop::{DiagnosticRequest, Shop};
+pub use shop::Shop;
 pub use status::*;
 pub use uplinks::{
     StoredUplinks, UplinkChange, UplinkReading, UplinkSettings, UplinkSockets, UplinkUsage,

@@ -43,7 +43,7 @@ pub(crate) enum Message {
     /// Shop to its active hub: what its traffic gets.
     Report(Box<crate::TrafficReport>),
     /// Shop to its active hub, once: a call that has ended.
-    Call(crate::edge::CallRecord),
+    Call(crate::call_quality::CallRecord),
     /// An encrypted packet of a tunnel between two connectors. On its way to the hub it names the
     /// receiving worker, and from the hub the sending one.
     PoolRelay { connector: GatewayId, worker_index: u16, packet: Vec<u8> },
@@ -60,7 +60,7 @@ pub(crate) enum Message {
     /// Connector to a shop's active hub: the recent voice datagrams toward that shop.
     DownstreamVoice { shop: GatewayId, recent: crate::LossCounts },
     /// Connector to a shop's active hub, once: a call toward that shop that has ended.
-    DownstreamCall { shop: GatewayId, call: crate::edge::CallRecord },
+    DownstreamCall { shop: GatewayId, call: crate::call_quality::CallRecord },
     /// Either way between hub and shop: a part of an operator's diagnosis.
     Diagnostic(DiagnosticMessage),
 }
@@ -205,7 +205,15 @@ pub(crate) struct ConnectorReport {
     /// The base RTT between hub and connector.
     pub(crate) rtt_micros: u32,
     /// What is full, if traffic with the connector is being shed.
-    pub(crate) bottleneck: Option<crate::overload::Bottleneck>,
+    pub(crate) bottleneck: Option<Bottleneck>,
+}
+
+/// What limits the traffic of a leg.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Bottleneck {
+    Hub,
+    Leg,
+    Connector,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -12,12 +12,11 @@ use std::time::Duration;
 
 use nestgate_tunnel::Path;
 use nestgate_wire::{Class, DropCause, PathSignal, RateLimits, Timestamp};
-use serde::{Deserialize, Serialize};
 
 use self::queue_filter::QueueFilter;
 use crate::ReceivedPacket;
 use crate::input_wait::{INTERVAL as UPDATE_INTERVAL, InputWait};
-use crate::message::Message;
+use crate::message::{Bottleneck, Message};
 
 /// The standing delay at a limit of `REFERENCE_RATE`. It falls by `TARGET_SLOPE` for each factor e
 /// of the limit, so the legs and directions that share a core converge to equal limits, as in Swift
@@ -78,14 +77,6 @@ const RELEASE_COUNT: u32 = 50;
 /// leg's. They are 32 Mbit/s, a tenth of what a core forwards in voice packets, and 4 Mbit/s.
 const MIN_WORKER_CAPACITY: f64 = 4e6;
 const MIN_LEG_CAPACITY: f64 = 5e5;
-
-/// What limits the traffic of a leg.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Bottleneck {
-    Hub,
-    Leg,
-    Connector,
-}
 
 /// The wait of a worker's video and bulk for CPU time, and its traffic.
 #[derive(Default)]

@@ -31,7 +31,6 @@ use nestgate_wire::{
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
-pub use self::diagnostics::DiagnosticRequest;
 use self::failover::{Failover, Switch};
 use self::hub_health::HubHealth;
 use self::hub_link::HubLink;
@@ -418,14 +417,6 @@ impl Gateway for Shop {
         Some(event)
     }
 
-    fn as_shop(&mut self) -> Option<&mut Shop> {
-        Some(self)
-    }
-
-    fn set_host_problem(&mut self, problem: Option<crate::HostProblem>) {
-        self.reporter.report.host_problem = problem;
-    }
-
     fn poll_transmit(&mut self, now: Timestamp, buffer: &mut Vec<u8>) -> Option<Transmit> {
         self.hubs.links.iter_mut().find_map(|link| link.dialer.poll_transmit(now, buffer))
     }
@@ -441,11 +432,6 @@ impl Gateway for Shop {
     fn poll_timeout(&self) -> Timestamp {
         let timeout = self.sessions.poll_timeout().min(self.control_at);
         self.hubs.links.iter().map(|link| link.dialer.poll_timeout()).fold(timeout, Timestamp::min)
-    }
-
-    fn set_uplink_readings(&mut self, now: Timestamp, readings: [UplinkReading; MAX_PATHS]) {
-        self.uplink_readings = readings;
-        self.control_at = now;
     }
 
     fn start_drain(&mut self, now: Timestamp, timeout: Duration) {

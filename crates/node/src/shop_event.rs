@@ -9,7 +9,7 @@ use nestgate_wire::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::edge::CallRecord;
+use crate::call_quality::CallRecord;
 use crate::health::MAX_LOSS_BURST;
 
 /// The most events that wait for a hub. Beyond it, the oldest is dropped.

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use anyhow::Context;
 use etherparse::IpSlice;
-use nestgate_node::Refusal;
 use nestgate_node::breakout::{Breakout, BreakoutStatus, Direction, Observations};
+use nestgate_node::{Refusal, Shop};
 use nestgate_wire::{MAX_PATHS, Timestamp};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use socket2::Socket;
@@ -159,7 +159,10 @@ fn observe_uplinks(
     gateway: &mut dyn nestgate_node::Gateway,
     pings: [bool; MAX_PATHS],
 ) -> Observations {
-    gateway.as_shop().map(|shop| shop.observe_uplinks(get_time(), pings)).unwrap_or_default()
+    gateway
+        .downcast_mut::<Shop>()
+        .map(|shop| shop.observe_uplinks(get_time(), pings))
+        .unwrap_or_default()
 }
 
 impl State {

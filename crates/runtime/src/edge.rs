@@ -23,7 +23,7 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use mio::Registry;
-use nestgate_node::{Edge, Event, select_worker};
+use nestgate_node::{Connector, Edge, Event, Gateway, select_worker};
 use nestgate_policy::Roster;
 use nestgate_wire::packet::Priority;
 use nestgate_wire::{FlowTuple, ResetReason, Timestamp, Transport};
@@ -311,7 +311,7 @@ impl<G: Edge> Applications<G> for EdgeSockets {
             Event::PolicyApplied { ref policy, .. } => {
                 if let Some(name) = self.connector_name.as_ref().filter(|_| self.tun.is_some()) {
                     self.tcp.source_ports.device_ports = policy.get_source_ports(name);
-                    edge.join_pool();
+                    downcast_connector(edge).into_iter().for_each(Connector::join_pool);
                 }
                 self.tcp.resume_openings(edge);
                 return Some(event);
@@ -400,4 +400,8 @@ impl SocketOptions {
         }
         Ok(socket)
     }
+}
+
+fn downcast_connector(gateway: &mut dyn Gateway) -> Option<&mut Connector> {
+    gateway.downcast_mut()
 }

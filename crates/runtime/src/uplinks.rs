@@ -12,12 +12,13 @@ use serde::de::DeserializeOwned;
 use time::OffsetDateTime;
 use tracing::warn;
 
+use crate::clock::get_time;
 use crate::config::{ShopConfig, UplinkConfig};
 use crate::intercept::BYPASS_MARK;
 use crate::log_queue::LogQueue;
 use crate::tunnel_socket::Binding;
 use crate::usage::{HostCounters, Usage, UsageRecord};
-use crate::worker::{Command, WorkerHandle};
+use crate::worker::WorkerHandle;
 
 const USAGE_FILE_NAME: &str = "usage.json";
 const UPLINKS_FILE_NAME: &str = "uplinks.json";
@@ -112,7 +113,8 @@ impl ShopUplinks {
     /// Call this at least once a second.
     pub(crate) fn report_usage(&mut self, worker: &WorkerHandle) {
         let record = self.update_counts();
-        worker.send_command(Command::SetUplinkReadings(self.usage.get_readings()));
+        let readings = self.usage.get_readings();
+        worker.update_shop(move |shop| shop.set_uplink_readings(get_time(), readings));
         if self.saved.1.elapsed() >= SAVE_INTERVAL || record.is_far_ahead(&self.saved.0) {
             self.save_state(record);
         }

@@ -6,7 +6,7 @@ use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::Duration;
 
 use mio::{Events, Poll, Registry, Token, Waker};
-use nestgate_node::{Event, Gateway, Status, StoreEvent};
+use nestgate_node::{Event, Gateway, Shop, Status, StoreEvent};
 use nestgate_policy::Roster;
 use nestgate_wire::packet::Priority;
 use nestgate_wire::{Role, Timestamp};
@@ -134,9 +134,7 @@ pub(crate) type GatewayCall = Box<dyn FnOnce(&mut dyn Gateway) + Send>;
 pub(crate) enum Command {
     GetStatus(Sender<Status>),
     Call(GatewayCall),
-    SetHostProblem(Option<nestgate_node::HostProblem>),
     SetBindings(Vec<Binding>),
-    SetUplinkReadings([nestgate_node::UplinkReading; nestgate_wire::MAX_PATHS]),
     Drain(Duration),
     Export(ExportRequest),
     Stop,
@@ -161,6 +159,11 @@ impl WorkerHandle {
         if self.sender.send(command).is_ok() {
             self.wake();
         }
+    }
+
+    /// Calls `function` on the worker's thread if that runs a [`Shop`], and does not wait for it.
+    pub(crate) fn update_shop(&self, function: impl FnOnce(&mut Shop) + Send + 'static) {
+        self.send_command(Command::Call(Box::new(|it| _ = it.downcast_mut().map(function))));
     }
 
     pub(crate) fn wake(&self) {
@@ -296,7 +299,6 @@ impl EventLoop {
     ) -> Option<Exit> {
         for command in self.commands.try_iter() {
             match command {
-                Command::SetHostProblem(problem) => gateway.set_host_problem(problem),
                 Command::GetStatus(reply) => {
                     let realtime_residence = residence::get_histogram();
                     let mut status =
@@ -307,9 +309,6 @@ impl EventLoop {
                 }
                 Command::Call(function) => function(gateway),
                 Command::SetBindings(bindings) => self.tunnels.set_bindings(&bindings),
-                Command::SetUplinkReadings(readings) => {
-                    gateway.set_uplink_readings(get_time(), readings)
-                }
                 Command::Drain(timeout) => gateway.start_drain(get_time(), timeout),
                 Command::Export(request) => {
                     if request.export_state(|channel| applications.send_state(gateway, channel)) {

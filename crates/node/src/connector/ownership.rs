@@ -99,6 +99,26 @@ impl Downlink {
 }
 
 impl Connector {
+    /// Starts to exchange applications' packets with the other connectors. A driver that has a TUN
+    /// device calls it. Further calls do nothing.
+    pub fn join_pool(&mut self) {
+        if self.ownership.is_some() {
+            return;
+        }
+        let mut ownership = Ownership::new(Pool::new(&self.identity, &mut self.rng));
+        self.policy.get_policy().into_iter().for_each(|policy| ownership.set_policy(policy));
+        self.ownership = Some(ownership);
+    }
+
+    /// Takes a packet for a shop, and returns true, unless its flow belongs here. The driver offers
+    /// the packets for which it has neither a socket nor a working datagram flow.
+    pub fn pass_packet(&mut self, now: Timestamp, packet: PoolPacket<'_>) -> bool {
+        self.pass_to_owner(now, packet).unwrap_or_else(|cause| {
+            self.drops.record(cause);
+            true
+        })
+    }
+
     /// Returns whether another worker has got the packet.
     pub(super) fn pass_to_owner(
         &mut self,

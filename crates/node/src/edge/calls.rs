@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use nestgate_wire::{Class, FlowTuple, GatewayId, LinkKind, Timestamp};
 use rustc_hash::FxHashMap;
-use serde::{Deserialize, Serialize};
 
 use super::Peer;
 use crate::FlowHandle;
+use crate::call_quality::{CallQuality, CallRecord};
 
 /// A call ends after this long without a datagram. By then every outcome is known.
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
@@ -23,65 +23,6 @@ const MIN_DATAGRAM_COUNT: u32 = 50;
 const MAX_UNREPORTED_CALLS: usize = 4096;
 /// What phones add to the one-way delay: 20 ms of packetization and a 40 ms jitter buffer.
 const TERMINAL_DELAY_MS: f32 = 60.0;
-
-/// What one direction of a call got.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct CallQuality {
-    /// The time from its first datagram to its last.
-    pub duration_s: f32,
-    /// The datagrams that the local application sent.
-    pub datagram_count: u32,
-    /// Of those, the share that was refused, expired or lost.
-    pub loss_pct: f32,
-    /// The mean round-trip time between shop and connector, queues included.
-    pub mean_rtt_ms: f32,
-    /// The greatest sample of that time.
-    pub max_rtt_ms: f32,
-    /// The kinds of uplink that carried it, in order of first use.
-    pub uplinks: Vec<LinkKind>,
-    /// The estimated mean opinion score, from 1 to 4.4.
-    pub mos: f32,
-    /// The same for its worst 5 s.
-    pub min_mos: f32,
-}
-
-/// A call that has ended.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct CallRecord {
-    tuple: FlowTuple,
-    /// The seconds from its last datagram until this record was logged or sent.
-    age_s: u32,
-    quality: CallQuality,
-}
-
-impl CallRecord {
-    /// `direction` is `up` for datagrams from the shop, and `down` for those to it.
-    /// `ago_ms` is the time that the record has waited for a hub.
-    pub(crate) fn write_log_line(&self, shop: &str, direction: &str, ago_ms: Option<u64>) {
-        let quality = &self.quality;
-        let uplinks: Vec<_> = quality.uplinks.iter().map(|kind| kind.as_str()).collect();
-        tracing::info!(
-            shop,
-            direction,
-            source = %self.tuple.source,
-            destination = %self.tuple.destination,
-            ended_ago_s = self.age_s,
-            duration_s = round_to_hundredths(quality.duration_s),
-            loss_pct = round_to_hundredths(quality.loss_pct),
-            mean_rtt_ms = round_to_hundredths(quality.mean_rtt_ms),
-            max_rtt_ms = round_to_hundredths(quality.max_rtt_ms),
-            uplinks = uplinks.join(","),
-            mos = round_to_hundredths(quality.mos),
-            min_mos = round_to_hundredths(quality.min_mos),
-            ago_ms,
-            "call ended"
-        );
-    }
-
-    pub(crate) fn add_age(self, age: Duration) -> Self {
-        Self { age_s: self.age_s.saturating_add(age.as_secs() as u32), ..self }
-    }
-}
 
 /// The calls of one worker.
 #[derive(Default)]
@@ -292,10 +233,6 @@ fn estimate_mos(rtt_ms: f32, loss_pct: f32) -> f32 {
     let loss_impairment = 95.0 * loss_pct / (loss_pct + 25.1);
     let rating = (93.2 - delay_impairment - loss_impairment).max(0.0);
     (1.0 + 0.035 * rating + 7e-6 * rating * (rating - 60.0) * (100.0 - rating)).max(1.0)
-}
-
-fn round_to_hundredths(value: f32) -> f64 {
-    (f64::from(value) * 100.0).round() / 100.0
 }
 
 #[cfg(test)]

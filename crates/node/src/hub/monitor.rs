@@ -8,7 +8,7 @@ use nestgate_wire::{Class, GatewayId, MAX_PATHS, Timestamp};
 
 use super::peers::HubPeer;
 use super::{Hub, ShopState};
-use crate::edge::CallRecord;
+use crate::call_quality::CallRecord;
 use crate::health::{REPORT_INTERVAL, RecentCounts};
 use crate::message::Message;
 use crate::shop_event::EventBatch;

@@ -9,8 +9,7 @@ use super::Shop;
 use super::failover::Switch;
 use super::keepalive::{Activity, Schedule};
 use crate::edge::SESSION_TIMEOUT;
-use crate::message::{Answer, ConnectorState, MAX_WATCHED_CONNECTORS, Message, Query};
-use crate::overload::Bottleneck;
+use crate::message::{Answer, Bottleneck, ConnectorState, MAX_WATCHED_CONNECTORS, Message, Query};
 use crate::shop_event::ShopEvent;
 
 /// The time between runs of the control loop: during a comparison of hubs, while something is

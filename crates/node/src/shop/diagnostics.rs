@@ -6,19 +6,9 @@ use nestgate_policy::VerifyingKey;
 use nestgate_wire::{GatewayId, MAX_PATHS, Timestamp};
 
 use super::Shop;
+use crate::DiagnosticRequest;
 use crate::message::{DiagnosticMessage, Message, compute_part_count};
 use crate::shop_event::ShopEvent;
-
-/// An operator's message, which a hub has relayed. The driver authenticates it.
-#[derive(Debug)]
-pub struct DiagnosticRequest {
-    /// That hub.
-    pub hub: GatewayId,
-    /// The message.
-    pub message: DiagnosticMessage,
-    /// The most responses that the path takes at once without delaying voice.
-    pub max_response_count: u8,
-}
 
 impl Shop {
     /// The operator's current key.

@@ -126,6 +126,11 @@ impl Reporter {
 }
 
 impl Shop {
+    /// Takes the worst fault of the host, which the shop reports to its hub.
+    pub fn set_host_problem(&mut self, problem: Option<crate::HostProblem>) {
+        self.reporter.report.host_problem = problem;
+    }
+
     /// Counts a denied flow or packet. A payment that no service accepts has failed; one that an
     /// access rule denies is that rule's purpose.
     pub(super) fn record_denial(&mut self, key: &FlowKey) -> Refusal {

@@ -8,8 +8,7 @@ use nestgate_wire::{GatewayId, Timestamp};
 use super::Shop;
 use super::hub_link::HubLink;
 use super::rebalance::{LoadHistory, MOVE_DELAY};
-use crate::message::ConnectorState;
-use crate::overload::Bottleneck;
+use crate::message::{Bottleneck, ConnectorState};
 use crate::rendezvous::compute_rank;
 
 /// The number of working connectors per service whose state the shop follows.

@@ -17,6 +17,13 @@ use crate::{Event, UplinkReading};
 const TEST_INTERVAL: Duration = Duration::from_millis(500);
 
 impl Shop {
+    /// Takes what the driver has measured on the socket with each index. It keeps video and bulk
+    /// off an uplink that nears its monthly budget, as if the policy denied them.
+    pub fn set_uplink_readings(&mut self, now: Timestamp, readings: [UplinkReading; MAX_PATHS]) {
+        self.uplink_readings = readings;
+        self.control_at = now;
+    }
+
     /// Starts the change to the uplinks of the policy in force.
     pub(super) fn plan_uplinks(&mut self, now: Timestamp) {
         let policy = self.policy.get_version().and(self.policy.get_policy());

@@ -5,6 +5,8 @@ use std::time::Duration;
 use crate::field::run_call;
 use crate::network::{CONNECTORS, Network, SHOP};
 
+use nestgate_node::Shop;
+
 #[test]
 fn test_load_fills_either_direction_beside_a_call_and_ends_by_itself() {
     for (is_down, rate_mbit) in [(false, 10.0), (true, 10.0), (false, 400.0), (true, 400.0)] {
@@ -21,7 +23,7 @@ fn test_load_fills_either_direction_beside_a_call_and_ends_by_itself() {
         let renew_load = |network: &mut Network| {
             let now = network.now;
             if now.as_micros() % 50_000 < 2000 {
-                let shop = network.get_edge(SHOP).as_shop().unwrap();
+                let shop = network.get_gateway(SHOP).downcast_mut::<Shop>().unwrap();
                 shop.set_test_load(now, 0, is_down, Duration::MAX).unwrap();
             }
         };

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, anyhow};
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
-use nestgate_node::DiagnosticMessage;
+use nestgate_node::{DiagnosticMessage, Hub};
 use nestgate_policy::is_local_ip;
 use nestgate_wire::GatewayId;
 use serde::de::DeserializeOwned;
@@ -133,7 +133,8 @@ fn handle_request(request: &Request, source: &SnapshotSource) -> io::Result<Resp
     let first_worker = &source.workers[0];
     match request.route.as_str() {
         "GET /metrics" => {
-            let roster = first_worker.call_gateway(|gateway| gateway.as_hub()?.get_roster())?;
+            let roster =
+                first_worker.call_gateway(|gateway| gateway.downcast_mut::<Hub>()?.get_roster())?;
             Ok(Response::new(
                 METRICS_TYPE,
                 encode_metrics(&source.collect_snapshot()?, roster.as_deref()),
@@ -145,7 +146,8 @@ fn handle_request(request: &Request, source: &SnapshotSource) -> io::Result<Resp
             let period = get_time("since").unwrap_or(0)..=get_time("until").unwrap_or(u64::MAX);
             let history =
                 read_history(&request.get_parameter("shop").unwrap_or_default(), &period)?;
-            let hub = first_worker.call_gateway(|it| Some(it.as_hub()?.get_name().to_owned()))?;
+            let hub = first_worker
+                .call_gateway(|it| Some(it.downcast_mut::<Hub>()?.get_name().to_owned()))?;
             encode_json(&ShopHistory { hub: hub.unwrap_or_default(), ..history })
         }
         "POST /diagnosis" => match parse_diagnostic(request) {
@@ -172,8 +174,9 @@ fn forward_diagnostic(
 ) -> io::Result<Option<Vec<Vec<u8>>>> {
     for worker in &source.workers {
         let (exchange_id, request) = (request.exchange_id, request.clone());
-        if worker.call_gateway(move |it| Some(it.as_hub()?.relay_diagnostic(shop, request)))?
-            != Some(true)
+        if worker.call_gateway(move |it| {
+            Some(it.downcast_mut::<Hub>()?.relay_diagnostic(shop, request))
+        })? != Some(true)
         {
             continue;
         }
@@ -181,7 +184,7 @@ fn forward_diagnostic(
         while !responses.iter().any(|it| it.is_last) && started_at.elapsed() < RELAY_TIMEOUT {
             thread::sleep(RELAY_POLL_INTERVAL);
             let arrived = worker.call_gateway(move |it| {
-                Some(it.as_hub()?.take_diagnostic_responses(exchange_id))
+                Some(it.downcast_mut::<Hub>()?.take_diagnostic_responses(exchange_id))
             })?;
             responses.extend(arrived.unwrap_or_default());
         }

@@ -193,7 +193,8 @@ impl SnapshotSource {
         &self,
         function: impl FnOnce(&mut Shop) -> T + Send + 'static,
     ) -> anyhow::Result<T> {
-        let result = self.workers[0].call_gateway(|gateway| gateway.as_shop().map(function))?;
+        let result =
+            self.workers[0].call_gateway(|gateway| gateway.downcast_mut::<Shop>().map(function))?;
         result.context("the gateway is no shop")
     }
 }

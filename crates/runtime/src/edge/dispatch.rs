@@ -6,9 +6,9 @@ use std::net::IpAddr;
 use nestgate_node::{Edge, FlowRequest, PacketHeaders, PacketKind, PoolHop, PoolPacket, Refusal};
 use nestgate_wire::{Timestamp, Transport};
 
-use super::EdgeSockets;
 use super::raw::IcmpError;
 use super::udp_packet::fragment_udp_packet;
+use super::{EdgeSockets, downcast_connector};
 use crate::clock::get_time;
 use crate::intercept::TUN_MTU;
 
@@ -119,7 +119,8 @@ impl EdgeSockets {
         let is_stream = self.tcp.is_proxied(headers);
         if self.can_belong_elsewhere(headers, is_stream) {
             let hop = if let Origin::Pool(hop) = origin { hop } else { PoolHop::default() };
-            if edge.pass_packet(now, PoolPacket { bytes: packet, received_at, is_stream, hop }) {
+            let packet = PoolPacket { bytes: packet, received_at, is_stream, hop };
+            if downcast_connector(edge).is_some_and(|it| it.pass_packet(now, packet)) {
                 return Ok(());
             }
         }

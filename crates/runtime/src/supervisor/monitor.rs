@@ -14,7 +14,6 @@ use super::versions::VersionLog;
 use crate::admin::SnapshotSource;
 use crate::firewall::FirewallMonitor;
 use crate::health::{Severity, Subject, find_connectivity_fault, has_working_tunnel};
-use crate::worker::Command;
 
 /// The time between two checks, before and after the gateway is ready.
 const START_CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -106,7 +105,8 @@ impl Monitor {
         let problems = problems.filter(|it| it.subject != Subject::CONNECTIVITY.name).map(|it| {
             HostProblem { subject: it.subject, is_error: it.severity == Severity::Error }
         });
-        worker.send_command(Command::SetHostProblem(problems.max_by_key(|it| it.is_error)));
+        let problem = problems.max_by_key(|it| it.is_error);
+        worker.update_shop(|shop| shop.set_host_problem(problem));
     }
 
     /// A rolling restart proceeds when this holds. A shop has no replacement that would wait for it,

@@ -1,0 +1,128 @@
+//! The interface between a shop or a connector and its applications' sockets.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use nestgate_wire::{Class, ResetReason, Timestamp};
+
+use super::{EdgeState, HandoverError};
+#[cfg(doc)]
+use crate::Event;
+use crate::{
+    DatagramId, DatagramOutcome, FlowHandle, FlowRecord, FlowRequest, Gateway, Refusal,
+    ResourceBudget, StreamView,
+};
+
+/// The application side of a shop or a connector.
+///
+/// Methods that take a closed or unknown [`FlowHandle`] do nothing.
+pub trait Edge: Gateway {
+    /// Makes video and bulk leave in bursts of `batch_time`, which saves CPU time and delays voice
+    /// by up to as much. It is zero at the start.
+    fn set_batch_time(&mut self, _batch_time: Duration) {}
+
+    /// Takes the state of the host's clock, on which the age bound of real-time datagrams rests.
+    /// Without a call, the gateway's clock counts as raw, and nothing is declared.
+    fn set_host_clock(&mut self, _clock: nestgate_wire::HostClock) {}
+
+    /// Replaces the default limits on flows and memory. Call it before any other method.
+    fn set_budget(&mut self, _budget: Arc<ResourceBudget>) {}
+
+    /// Opens a flow from a local application. Data can be written at once, but a driver that can
+    /// delay the application's TCP handshake does so until [`Event::StreamConnected`].
+    fn open_flow(&mut self, now: Timestamp, request: FlowRequest) -> Result<FlowHandle, Refusal>;
+
+    /// Reports that the opener of a stream has retransmitted its SYN. If the far gateway is
+    /// unreachable and another has replaced it, the flow ends with [`ResetReason::PeerLost`].
+    fn check_pending_stream(&mut self, _now: Timestamp, _flow: FlowHandle) {}
+
+    /// Reports that the destination of an [`Event::FlowOpened`] has accepted the connection, with a
+    /// SYN-ACK that had `dscp`.
+    fn confirm_connection(&mut self, _now: Timestamp, _flow: FlowHandle, _dscp: u8) {}
+
+    /// Reports that the local application has reset its connection. The far application gets the
+    /// reset after the bytes that precede it. Unless `is_drained`, the driver still has some of
+    /// those to write, and calls this again afterwards.
+    fn abort_stream(&mut self, now: Timestamp, flow: FlowHandle, _is_drained: bool) {
+        self.reset_flow(now, flow, ResetReason::Application);
+    }
+
+    /// Ends a flow, and discards its undelivered bytes. [`Event::FlowClosed`] follows.
+    fn reset_flow(&mut self, now: Timestamp, flow: FlowHandle, reason: ResetReason);
+
+    /// The class of an open flow, if the gateway has classes.
+    fn get_flow_class(&mut self, _flow: FlowHandle) -> Option<Class> {
+        None
+    }
+
+    /// The bytes of memory that the budget allows for the receive buffer of a stream's socket.
+    fn get_socket_buffer_size(&mut self, _flow: FlowHandle) -> Option<usize> {
+        None
+    }
+
+    /// How many bytes [`write_stream`](Self::write_stream) accepts now. After it has returned 0,
+    /// [`Event::StreamWritable`] announces new capacity.
+    fn poll_write_capacity(&mut self, flow: FlowHandle) -> usize;
+
+    /// Appends application bytes, at most the write capacity.
+    fn write_stream(&mut self, now: Timestamp, flow: FlowHandle, data: &[u8]);
+
+    /// Reports that the next byte to be written is TCP urgent data. The write capacity can become
+    /// 0.
+    fn mark_urgent(&mut self, _flow: FlowHandle) {}
+
+    /// Marks the end of the local application's bytes (a TCP half-close).
+    fn finish_stream(&mut self, now: Timestamp, flow: FlowHandle);
+
+    /// The received bytes that are next in order.
+    fn peek_stream(&self, flow: FlowHandle) -> StreamView<'_>;
+
+    /// Removes `length` bytes that the driver has written to the application's socket.
+    fn consume_stream(&mut self, flow: FlowHandle, length: usize);
+
+    /// Reports that the first `offset` bytes, and the end of stream if `finished`, are in the
+    /// application host's receive queue. Only this acknowledges bytes to the sender.
+    fn confirm_delivery(&mut self, now: Timestamp, flow: FlowHandle, offset: u64, finished: bool);
+
+    /// Queues a datagram that the kernel received at `received_at`. The driver reports a refusal
+    /// to the sender as an ICMP error.
+    fn send_datagram(
+        &mut self,
+        now: Timestamp,
+        flow: FlowHandle,
+        received_at: Timestamp,
+        traffic_class: u8,
+        payload: &[u8],
+    ) -> Result<(), Refusal>;
+
+    /// Reports what became of an [`Event::Datagram`].
+    fn confirm_datagram(
+        &mut self,
+        now: Timestamp,
+        datagram_id: DatagramId,
+        outcome: DatagramOutcome,
+    );
+
+    /// Queues an IP packet from the TUN device.
+    fn send_ip_packet(&mut self, now: Timestamp, packet: &[u8]) -> Result<(), Refusal>;
+
+    /// Whether a datagram that has no flow must go to [`send_ip_packet`](Self::send_ip_packet),
+    /// because it is a reply to a routed packet or is not real-time.
+    fn is_routed(&mut self, _now: Timestamp, _request: FlowRequest) -> bool {
+        false
+    }
+
+    /// Copies what a new process needs to continue every flow. Call it when no event is queued.
+    /// Afterwards, only one of the two gateways may run.
+    fn export_state(&mut self) -> Result<EdgeState, HandoverError> {
+        Err(HandoverError::Unsupported)
+    }
+
+    /// Continues the flows of `state`, with their handles, in a gateway that has had no input.
+    fn import_state(&mut self, _now: Timestamp, _state: EdgeState) -> Result<(), HandoverError> {
+        Err(HandoverError::Unsupported)
+    }
+
+    /// The state of every open flow, for the flow log.
+    fn iter_flow_records(&self) -> Box<dyn Iterator<Item = FlowRecord> + '_>;
+}
