@@ -31,7 +31,6 @@ use crate::event_log::EventLog;
 use crate::handover::inherit_or_open;
 use crate::health::{Health, Problem};
 use crate::standard_error::DROPPED_LINE_COUNT;
-use crate::supervisor::Notification;
 use crate::usage::Usage;
 use crate::worker::{Command, WorkerHandle};
 
@@ -122,6 +121,14 @@ pub(crate) fn send_request(socket_path: &Path, request: &str) -> anyhow::Result<
         .with_context(|| format!("cannot reach a gateway at {}", socket_path.display()))
 }
 
+/// A request that the main thread executes.
+pub(crate) enum AdminRequest {
+    /// A client's stream stays open until the process exits.
+    Drain(Option<UnixStream>),
+    Upgrade(UnixStream),
+    Handover(UnixStream),
+}
+
 /// The listening side. Dropping it removes the socket file.
 pub(crate) struct AdminSocket {
     path: PathBuf,
@@ -148,7 +155,7 @@ impl AdminSocket {
     pub(crate) fn start_serving(
         &self,
         source: SnapshotSource,
-        supervisor: Sender<Notification>,
+        supervisor: Sender<impl From<AdminRequest> + Send + 'static>,
     ) -> io::Result<()> {
         let listener = self.listener.try_clone()?;
         let path = self.path.clone();
@@ -174,23 +181,24 @@ impl Drop for AdminSocket {
 fn serve_client(
     mut stream: UnixStream,
     source: &SnapshotSource,
-    supervisor: &Sender<Notification>,
+    supervisor: &Sender<impl From<AdminRequest>>,
 ) -> io::Result<()> {
     stream.set_read_timeout(Some(TIMEOUT))?;
     stream.set_write_timeout(Some(TIMEOUT))?;
     let mut request = String::new();
     BufReader::new((&stream).take(MAX_REQUEST_LENGTH)).read_line(&mut request)?;
-    let send_notification =
-        |notification| supervisor.send(notification).map_err(|_| io::ErrorKind::BrokenPipe.into());
+    let forward_request = |request: AdminRequest| {
+        supervisor.send(request.into()).map_err(|_| io::ErrorKind::BrokenPipe.into())
+    };
     match request.trim() {
         "status" => stream.write_all(&serde_json::to_vec(&source.collect_snapshot()?)?),
         "drain" => {
-            let notification = Notification::DrainRequested(Some(stream.try_clone()?));
+            let request = AdminRequest::Drain(Some(stream.try_clone()?));
             stream.write_all(b"draining\n")?;
-            send_notification(notification)
+            forward_request(request)
         }
-        "upgrade" => send_notification(Notification::UpgradeRequested(stream)),
-        "handover" => send_notification(Notification::HandoverRequested(stream)),
+        "upgrade" => forward_request(AdminRequest::Upgrade(stream)),
+        "handover" => forward_request(AdminRequest::Handover(stream)),
         _ => stream.write_all(b"expected `status`, `drain` or `upgrade`\n"),
     }
 }

@@ -12,7 +12,7 @@ use nix::sys::timerfd::{self, Expiration, TimerFd, TimerFlags, TimerSetTimeFlags
 use nix::time::{ClockId, clock_gettime};
 
 use crate::config::GatewayConfig;
-use crate::socket::register_source;
+use crate::event_source::register_source;
 
 /// The largest error of the measured wall-clock offset, and the smallest step that is detected
 /// without the kernel's notification, in nanoseconds.

@@ -20,9 +20,9 @@ use crate::config::{
     ConfigFile, ConnectorConfig, ForwardConfig, GatewayConfig, HubConfig, InterceptConfig,
     ShopConfig, StoreConfig, UplinkConfig,
 };
-use crate::firewall::check_chain_policies;
 use crate::health::Problem;
 pub use crate::health::Severity;
+use crate::intercept::firewall::check_chain_policies;
 use crate::intercept::{check_guard, check_uplink_overlaps, run_tool};
 use crate::reverse_path::is_filter_strict;
 use crate::socket::{create_socket, create_tun_device, get_unspecified};

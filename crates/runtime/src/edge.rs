@@ -42,10 +42,11 @@ use crate::clock::{HostClockReader, get_time};
 use crate::config::{ForwardConfig, InterceptConfig};
 use crate::cycle::WakeupModerator;
 use crate::event_log::EventLog;
+use crate::event_source::Source;
 use crate::handover::Channel;
 use crate::intercept::{BYPASS_MARK, ProxyPorts, TUN_NAME_PREFIX, WorkerTarget};
 use crate::socket::{ReceiveBatch, create_socket, get_unspecified, set_transparent};
-use crate::worker::{Applications, Source};
+use crate::worker::Applications;
 
 /// What the application side of one worker is told when it starts.
 pub(crate) struct EdgeSettings<'a> {

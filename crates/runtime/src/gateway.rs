@@ -17,6 +17,7 @@ use self::budget::create_budget;
 use crate::clock::get_time;
 use crate::config::{ConnectorConfig, ForwardConfig, HubConfig, InterceptConfig, ShopConfig};
 use crate::edge::{EdgeSettings, EdgeSockets};
+pub use crate::handover::Start;
 use crate::intercept::{BYPASS_MARK, Interception, RuleInputs};
 use crate::socket::ReceiveRing;
 use crate::supervisor::Supervisor;
@@ -24,15 +25,6 @@ use crate::tunnel_socket::Binding;
 use crate::uplinks::{ShopUplinks, load_uplink_settings};
 use crate::worker::EventLoop;
 use nestgate_control::enrollment::start_enrollment_service;
-
-/// How a shop or a connector starts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Start {
-    /// With no flows. It fails if the gateway is running.
-    Fresh,
-    /// With the sockets and flows of the running process, which then exits.
-    TakeOver,
-}
 
 /// Runs a shop.
 pub fn run_shop<G: Edge>(
@@ -44,7 +36,8 @@ pub fn run_shop<G: Edge>(
     let mut supervisor = Supervisor::new(&config.gateway, None, start)?;
     supervisor.role_config = serde_json::to_value(config)?;
     let uplink_settings = load_uplink_settings(config);
-    let uplinks = supervisor.uplinks.insert(ShopUplinks::start(config, &uplink_settings)?);
+    let mark = config.intercept.as_ref().map(|_| BYPASS_MARK);
+    let uplinks = supervisor.uplinks.insert(ShopUplinks::start(config, &uplink_settings, mark)?);
     let edge = EdgeConfig {
         role: Role::Shop,
         bindings: uplinks.list_bindings(),

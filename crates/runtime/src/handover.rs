@@ -15,7 +15,6 @@ mod channel;
 mod descriptors;
 mod predecessor;
 mod process;
-mod rollback;
 mod successor;
 
 use nestgate_policy::ShopRecord;
@@ -25,14 +24,24 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::channel::Channel;
 pub(crate) use self::descriptors::inherit_or_open;
 pub(crate) use self::predecessor::{ExportRequest, Handover, SuccessorEnd, spawn_successor};
-pub(crate) use self::rollback::{Connectivity, RollbackState, find_program_path};
-pub use self::rollback::{load_config_or_roll_back, upgrade_gateway};
+pub(crate) use self::process::SuccessorProcess;
 pub(crate) use self::successor::Successor;
 
 /// The argument that makes a gateway command the successor of a running process.
 pub const TAKE_OVER_ARGUMENT: &str = "take-over";
+/// The environment variable that carries a [`RollbackState`] through `exec`.
+pub(crate) const ROLLBACK_STATE_VARIABLE: &str = "NESTGATE_ROLLBACK_STATE";
 /// Increases when a release cannot read the state of the previous one.
 const FORMAT_VERSION: u32 = 1;
+
+/// How a shop or a connector starts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Start {
+    /// With no flows. It fails if the gateway is running.
+    Fresh,
+    /// With the sockets and flows of the running process, which then exits.
+    TakeOver,
+}
 
 /// Its descriptors are those of `descriptor_names`, followed by one channel per worker.
 #[derive(Serialize, Deserialize)]

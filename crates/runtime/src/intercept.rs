@@ -5,6 +5,7 @@
 
 mod access;
 mod breakout;
+pub(crate) mod firewall;
 mod guard;
 mod interfaces;
 mod prefixes;

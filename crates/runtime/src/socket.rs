@@ -13,8 +13,6 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::OpenOptionsExt;
 
 use libc::c_int;
-use mio::unix::SourceFd;
-use mio::{Interest, Registry, Token};
 use socket2::{Domain, Protocol, Socket, Type};
 
 pub(crate) use self::batch::{
@@ -66,16 +64,6 @@ pub(crate) fn canonicalize_address(mut address: SocketAddr) -> SocketAddr {
 pub(crate) fn to_ip_address(address: &socket2::SockAddr) -> io::Result<SocketAddr> {
     let address = address.as_socket().ok_or(io::ErrorKind::InvalidData)?;
     Ok(canonicalize_address(address))
-}
-
-/// Adds `source` to an epoll set, edge-triggered. Closing the descriptor removes it.
-pub(crate) fn register_source(
-    registry: &Registry,
-    source: &impl AsRawFd,
-    token: Token,
-    interest: Interest,
-) -> io::Result<()> {
-    registry.register(&mut SourceFd(&source.as_raw_fd()), token, interest)
 }
 
 /// Sets a socket option whose value is an integer.

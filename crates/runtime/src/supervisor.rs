@@ -23,19 +23,19 @@ use nix::sys::signal::{SigSet, Signal};
 use tracing::{info, warn};
 
 use self::monitor::Monitor;
-pub(crate) use self::monitor::notify_service_manager;
 use self::upgrade::Upgrade;
 use self::versions::VersionLog;
-use crate::admin::{AdminSocket, SnapshotSource, send_request, start_http_server};
+use crate::admin::{AdminRequest, AdminSocket, SnapshotSource, send_request, start_http_server};
 use crate::breakout::BreakoutService;
 use crate::config::{GatewayConfig, StoreConfig, generate_seed};
 use crate::diagnostics::start_diagnostic_server;
 use crate::event_log::{EventLog, LogEvent};
-use crate::gateway::Start;
-use crate::handover::{Handover, Successor, SuccessorEnd, find_program_path};
+use crate::handover::{Handover, Start, Successor, SuccessorEnd};
 use crate::health::Health;
 use crate::intercept::{Interception, watch_table_deletions};
 use crate::reverse_path::ReversePathFilter;
+use crate::rollback::find_program_path;
+use crate::service_manager::notify_service_manager;
 use crate::standard_error;
 use crate::uplinks::ShopUplinks;
 use crate::worker::{Applications, Command, EventLoop, WorkerEvent, WorkerHandle};
@@ -57,10 +57,7 @@ pub(crate) enum Notification {
     /// An event on which the interception rules depend.
     RuleEvent(Event),
     UplinksChanged(Box<UplinkChange>),
-    /// An admin client's stream stays open until the process exits.
-    DrainRequested(Option<UnixStream>),
-    UpgradeRequested(UnixStream),
-    HandoverRequested(UnixStream),
+    Admin(AdminRequest),
     SuccessorReady(Handover),
     SuccessorEnded(SuccessorEnd),
     /// Another program may have removed nftables rules.
@@ -68,6 +65,12 @@ pub(crate) enum Notification {
     Interrupted,
     WorkerDrained(usize),
     WorkerFailed(io::Error),
+}
+
+impl From<AdminRequest> for Notification {
+    fn from(request: AdminRequest) -> Self {
+        Self::Admin(request)
+    }
 }
 
 /// What a gateway process has before its workers start.
@@ -311,12 +314,14 @@ impl<'a> Supervisor<'a> {
                     update_rules_at = Some(now);
                 }
                 Notification::TableDamaged => {}
-                Notification::DrainRequested(client) => {
+                Notification::Admin(AdminRequest::Drain(client)) => {
                     self.drain_clients.extend(client);
                     drain_deadline.get_or_insert_with(|| self.start_drain(workers));
                 }
-                Notification::UpgradeRequested(client) => self.start_upgrade(client, is_draining),
-                Notification::HandoverRequested(successor) => {
+                Notification::Admin(AdminRequest::Upgrade(client)) => {
+                    self.start_upgrade(client, is_draining)
+                }
+                Notification::Admin(AdminRequest::Handover(successor)) => {
                     self.offer_handover(successor, workers.len(), is_draining)
                 }
                 Notification::SuccessorReady(handover) => {
@@ -368,7 +373,9 @@ fn start_signal_thread(
     thread::Builder::new().name("signals".to_owned()).spawn(move || {
         while let Ok(signal) = signals.wait() {
             match signal {
-                Signal::SIGTERM => _ = supervisor.send(Notification::DrainRequested(None)),
+                Signal::SIGTERM => {
+                    _ = supervisor.send(Notification::Admin(AdminRequest::Drain(None)))
+                }
                 Signal::SIGINT => _ = supervisor.send(Notification::Interrupted),
                 Signal::SIGHUP => log.reopen_file(),
                 _ => {}

@@ -19,6 +19,7 @@ use self::local_addresses::LocalAddresses;
 use self::receive_queue::{BatchSource, ReceiveQueue, Receiver};
 use crate::clock::{WallClock, get_time};
 use crate::cycle::RECEIVE_BUDGET;
+use crate::event_source::Source;
 use crate::handover::inherit_or_open;
 use crate::socket::{
     Message, ReceiveBatch, ReceiveRing, SEND_BATCH_SIZE, bind_urgent_socket, create_socket,
@@ -26,7 +27,6 @@ use crate::socket::{
 };
 use crate::time_budget::TimeBudget;
 use crate::usage::Meter;
-use crate::worker::Source;
 
 /// Bytes per kernel buffer, which the kernel doubles: 30 ms at 6 Gbit/s. It allocates only what is
 /// queued.

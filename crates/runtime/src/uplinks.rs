@@ -14,11 +14,10 @@ use tracing::warn;
 
 use crate::clock::get_time;
 use crate::config::{ShopConfig, UplinkConfig};
-use crate::intercept::BYPASS_MARK;
 use crate::log_queue::LogQueue;
 use crate::tunnel_socket::Binding;
 use crate::usage::{HostCounters, Usage, UsageRecord};
-use crate::worker::WorkerHandle;
+use crate::worker::{Command, WorkerHandle};
 
 const USAGE_FILE_NAME: &str = "usage.json";
 const UPLINKS_FILE_NAME: &str = "uplinks.json";
@@ -57,7 +56,11 @@ pub(crate) fn load_uplink_interfaces(config: &ShopConfig) -> Vec<Option<String>>
 }
 
 impl ShopUplinks {
-    pub(crate) fn start(config: &ShopConfig, settings: &UplinkSettings) -> io::Result<Self> {
+    pub(crate) fn start(
+        config: &ShopConfig,
+        settings: &UplinkSettings,
+        mark: Option<u32>,
+    ) -> io::Result<Self> {
         let directory = config.gateway.state_directory.clone();
         let record: UsageRecord = load_file(&directory.join(USAGE_FILE_NAME));
         let mut written = (record.clone(), settings.stored.clone());
@@ -71,7 +74,7 @@ impl ShopUplinks {
             usage: Usage::new(record.clone(), sockets.clone()),
             configured: settings.configured.clone(),
             sockets,
-            mark: config.intercept.as_ref().map(|_| BYPASS_MARK),
+            mark,
             stored: settings.stored.clone(),
             writer,
             saved: (record, Instant::now()),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::Duration;
 
-use mio::{Events, Poll, Registry, Token, Waker};
+use mio::{Events, Poll, Registry, Waker};
 use nestgate_node::{Event, Gateway, Shop, Status, StoreEvent};
 use nestgate_policy::Roster;
 use nestgate_wire::packet::Priority;
@@ -13,6 +13,7 @@ use nestgate_wire::{Role, Timestamp};
 
 use crate::clock::{Timer, get_time};
 use crate::cycle::WakeupModerator;
+use crate::event_source::Source;
 use crate::handover::{Channel, ExportRequest};
 use crate::pause::PauseDetector;
 use crate::residence;
@@ -29,48 +30,6 @@ const EVENT_CAPACITY: usize = 4096;
 const SHOP_BATCH_SIZE: usize = 8;
 /// Messages per `recvmmsg` call on a hub or a connector.
 const SERVER_BATCH_SIZE: usize = 32;
-
-/// What an epoll token refers to. The payload is an index.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Source {
-    /// The timer or the command channel.
-    Wakeup,
-    Tunnel(usize),
-    ClockStep,
-    TunDevice,
-    Listener(usize),
-    Stream(usize),
-    Datagram(usize),
-}
-
-impl From<Source> for Token {
-    fn from(source: Source) -> Self {
-        let (kind, index) = match source {
-            Source::Wakeup => (0, 0),
-            Source::Tunnel(index) => (1, index),
-            Source::ClockStep => (2, 0),
-            Source::TunDevice => (3, 0),
-            Source::Listener(index) => (4, index),
-            Source::Stream(index) => (5, index),
-            Source::Datagram(index) => (6, index),
-        };
-        Self(index << 3 | kind)
-    }
-}
-
-impl From<Token> for Source {
-    fn from(Token(token): Token) -> Self {
-        match token & 7 {
-            1 => Self::Tunnel(token >> 3),
-            2 => Self::ClockStep,
-            3 => Self::TunDevice,
-            4 => Self::Listener(token >> 3),
-            5 => Self::Stream(token >> 3),
-            6 => Self::Datagram(token >> 3),
-            _ => Self::Wakeup,
-        }
-    }
-}
 
 /// The sockets toward applications. A hub has none, and uses `()`.
 pub(crate) trait Applications<G> {

@@ -27,12 +27,11 @@ use super::packet_log::open_packet_log;
 use super::raw::RawSockets;
 use super::{Ingress, SocketOptions};
 use crate::clock::{WallClock, get_time};
+use crate::event_source::{Source, register_source};
 use crate::handover::inherit_or_open;
 use crate::socket::{
-    Datagram, ReceiveBatch, create_socket, register_source, send_before, set_buffer_sizes,
-    set_option, to_ip_address,
+    Datagram, ReceiveBatch, create_socket, send_before, set_buffer_sizes, set_option, to_ip_address,
 };
-use crate::worker::Source;
 
 /// Bytes per kernel buffer. It holds the keyframes of many cameras; old datagrams expire anyway.
 const KERNEL_BUFFER_SIZE: i32 = 4 << 20;

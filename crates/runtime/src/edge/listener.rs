@@ -15,9 +15,9 @@ use super::stream::{Streams, configure_stream_socket};
 use super::syn::{Handshake, SynTable};
 use super::{Ingress, SocketOptions};
 use crate::clock::get_time;
+use crate::event_source::{Source, register_source};
 use crate::handover::inherit_or_open;
-use crate::socket::{get_syn_dscp, register_source, set_dscp, set_option, to_ip_address};
-use crate::worker::Source;
+use crate::socket::{get_syn_dscp, set_dscp, set_option, to_ip_address};
 
 /// The most connections that wait in the kernel, for example for the first policy.
 const BACKLOG: i32 = 4096;

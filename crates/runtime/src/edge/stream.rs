@@ -22,9 +22,9 @@ use tracing::debug;
 pub(super) use self::handover::StreamState;
 use crate::clock::get_time;
 use crate::cycle::{STREAM_BUDGET, WakeupModerator};
-use crate::socket::{register_source, set_option, to_ip_address};
+use crate::event_source::{Source, register_source};
+use crate::socket::{set_option, to_ip_address};
 use crate::time_budget::TimeBudget;
-use crate::worker::Source;
 
 /// Bytes per send buffer, which the kernel doubles: 2 Gbit/s at 2 ms of LAN round-trip time.
 const SEND_BUFFER_SIZE: i32 = 512 << 10;

@@ -9,9 +9,9 @@ use mio::{Interest, Registry};
 use nestgate_wire::Timestamp;
 use tracing::{debug, warn};
 
+use crate::event_source::{Source, register_source};
 use crate::handover::inherit_or_open;
-use crate::socket::{TUN_HEADER_LENGTH, create_tun_device, register_source, set_tun_offload};
-use crate::worker::Source;
+use crate::socket::{TUN_HEADER_LENGTH, create_tun_device, set_tun_offload};
 
 /// The flag `VIRTIO_NET_HDR_F_NEEDS_CSUM`.
 const NEEDS_CHECKSUM: u8 = 1;

@@ -19,10 +19,10 @@ use tracing::{error, info};
 
 use super::descriptors::list_open_descriptors;
 use super::process::SuccessorProcess;
-use super::rollback::STATE_VARIABLE;
-use super::{Channel, FORMAT_VERSION, Offer, ProcessState, Step, TAKE_OVER_ARGUMENT};
+use super::{
+    Channel, FORMAT_VERSION, Offer, ProcessState, ROLLBACK_STATE_VARIABLE, Step, TAKE_OVER_ARGUMENT,
+};
 use crate::socket::get_unacknowledged_length;
-use crate::worker::{Command, WorkerHandle};
 
 /// The longest wait for a successor's setup, during which traffic flows.
 pub(super) const SETUP_TIMEOUT: Duration = Duration::from_secs(10);
@@ -97,15 +97,18 @@ impl Handover {
         error!("the handover failed, and this process continues: {error:#}");
     }
 
-    /// Stops `workers` and commits, and returns the successor's process ID. After an error, they continue.
-    pub(crate) fn transfer_state(mut self, workers: &[WorkerHandle]) -> anyhow::Result<i32> {
+    /// Stops the worker with each index by `send_request`, commits, and returns the successor's
+    /// process ID. After an error, the workers continue.
+    pub(crate) fn transfer_state(
+        mut self,
+        send_request: impl Fn(usize, ExportRequest),
+    ) -> anyhow::Result<i32> {
         self.successor.set_timeout(IMPORT_TIMEOUT)?;
         let paused_at = Instant::now();
         let mut commits = Vec::new();
-        for (worker, channel) in workers.iter().zip(&self.channels) {
+        for (index, channel) in self.channels.iter().enumerate() {
             let (sender, commit) = mpsc::channel();
-            worker
-                .send_command(Command::Export(ExportRequest { channel: channel.clone(), commit }));
+            send_request(index, ExportRequest { channel: channel.clone(), commit });
             commits.push(sender);
         }
         let result = self.successor.wait_for_step(Step::Imported);
@@ -176,7 +179,7 @@ pub(crate) fn spawn_successor(
         .arg(program)
         .args(arguments)
         .arg(&flag)
-        .env_remove(STATE_VARIABLE)
+        .env_remove(ROLLBACK_STATE_VARIABLE)
         .stdout(OwnedFd::from(output))
         .process_group(0)
         .spawn()

@@ -13,11 +13,11 @@ use super::TAKE_OVER_ARGUMENT;
 const EXIT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A handle that, unlike a process ID, never refers to another process.
-pub(super) struct SuccessorProcess(OwnedFd);
+pub(crate) struct SuccessorProcess(OwnedFd);
 
 impl SuccessorProcess {
     /// Fails for a process that has exited, is in another PID namespace, or is no successor.
-    pub(super) fn open(process_id: i32) -> io::Result<Self> {
+    pub(crate) fn open(process_id: i32) -> io::Result<Self> {
         let pid = Pid::from_raw(process_id).ok_or(io::ErrorKind::NotFound)?;
         let handle = pidfd_open(pid, PidfdFlags::empty())?;
         let arguments = std::fs::read(format!("/proc/{process_id}/cmdline"))?;
@@ -27,17 +27,17 @@ impl SuccessorProcess {
     }
 
     /// Returns whether the process has exited within `timeout`.
-    pub(super) fn wait_for_exit(&self, timeout: Duration) -> bool {
+    pub(crate) fn wait_for_exit(&self, timeout: Duration) -> bool {
         let timeout = Timespec::try_from(timeout).ok();
         poll(&mut [PollFd::new(&self.0, PollFlags::IN)], timeout.as_ref()) == Ok(1)
     }
 
-    pub(super) fn send_signal(&self, signal: Signal) {
+    pub(crate) fn send_signal(&self, signal: Signal) {
         _ = pidfd_send_signal(&self.0, signal);
     }
 
     /// Returns whether the process has exited, and so has closed its copies of the sockets.
-    pub(super) fn kill_process(&self) -> bool {
+    pub(crate) fn kill_process(&self) -> bool {
         self.send_signal(Signal::KILL);
         self.wait_for_exit(EXIT_TIMEOUT)
     }

@@ -84,7 +84,7 @@ pub(super) fn build_table(inputs: &RuleInputs, plan: &RulePlan) -> String {
             &build_mss_clamp(&inputs.config.routed_tcp_ports),
         ),
     ]);
-    items.extend(crate::firewall::build_counters());
+    items.extend(super::firewall::build_counters());
     wrap_table(&items) + &build_for_families(build_syn_table).concat()
 }
 

@@ -1,19 +1,17 @@
 //! The thread that checks a gateway's health, and tells the service manager when it is ready.
 
-use std::os::linux::net::SocketAddrExt;
-use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use nestgate_node::{HostProblem, Status};
 use nestgate_wire::Role;
-use tracing::warn;
 
 use super::versions::VersionLog;
 use crate::admin::SnapshotSource;
-use crate::firewall::FirewallMonitor;
 use crate::health::{Severity, Subject, find_connectivity_fault, has_working_tunnel};
+use crate::intercept::firewall::FirewallMonitor;
+use crate::service_manager::notify_service_manager;
 
 /// The time between two checks, before and after the gateway is ready.
 const START_CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -120,19 +118,5 @@ impl Monitor {
         workers.iter().all(|worker| worker.policy_version.is_some())
             && (self.policy_applied_at.get_or_insert_with(Instant::now).elapsed() >= PEER_TIMEOUT
                 || workers.iter().all(|worker| has_working_tunnel(worker, peer_role)))
-    }
-}
-
-/// Implements sd_notify(3), for units with `Type=notify`.
-pub(crate) fn notify_service_manager(state: &str) {
-    let Ok(path) = std::env::var("NOTIFY_SOCKET") else { return };
-    let address = match path.strip_prefix('@') {
-        Some(name) => SocketAddr::from_abstract_name(name),
-        None => SocketAddr::from_pathname(&path),
-    };
-    let result = address
-        .and_then(|address| UnixDatagram::unbound()?.send_to_addr(state.as_bytes(), &address));
-    if let Err(error) = result {
-        warn!(%error, path, "cannot notify the service manager");
     }
 }

@@ -12,9 +12,9 @@ use tracing::error;
 
 use super::{Notification, Supervisor, notify_service_manager};
 use crate::admin::SnapshotSource;
-use crate::handover::{
-    Connectivity, Handover, ProcessState, RollbackState, SuccessorEnd, spawn_successor,
-};
+use crate::handover::{Handover, ProcessState, SuccessorEnd, spawn_successor};
+use crate::rollback::{Connectivity, RollbackState};
+use crate::worker::Command;
 
 /// An `upgrade` command that awaits its answer.
 pub(super) struct Upgrade {
@@ -96,8 +96,10 @@ impl Supervisor<'_> {
     ) -> bool {
         let connectivity =
             Connectivity::from_statuses(&source.collect_statuses().unwrap_or_default());
+        let send_request =
+            |index: usize, request| source.workers[index].send_command(Command::Export(request));
         let result =
-            self.check_upgrade(is_draining).and_then(|()| handover.transfer_state(&source.workers));
+            self.check_upgrade(is_draining).and_then(|()| handover.transfer_state(send_request));
         let Ok(successor_id) = result.inspect_err(Handover::log_failure) else { return false };
         self.admin_socket.is_shared = true;
         match &mut self.upgrade {

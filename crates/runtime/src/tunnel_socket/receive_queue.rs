@@ -12,11 +12,9 @@ use socket2::Socket;
 use super::Binding;
 use super::local_addresses::LocalAddresses;
 use crate::clock::{WallClock, get_time};
+use crate::event_source::{Source, register_source};
 use crate::residence;
-use crate::socket::{
-    ReceiveBatch, ReceiveRing, count_dropped_messages, receive_error, register_source,
-};
-use crate::worker::Source;
+use crate::socket::{ReceiveBatch, ReceiveRing, count_dropped_messages, receive_error};
 
 /// The bytes of one batch: about 0.1 ms of work, which still fits the L2 cache.
 const BATCH_LENGTH: usize = 256 << 10;

@@ -7,9 +7,8 @@ use mio::{Events, Interest, Poll, Token};
 use socket2::Type;
 
 use super::*;
-use crate::socket::{
-    Message, ReceiveBatch, create_socket, register_source, send_messages, to_ip_address,
-};
+use crate::event_source::register_source;
+use crate::socket::{Message, ReceiveBatch, create_socket, send_messages, to_ip_address};
 
 const RING_SIZE: usize = RING_SIZES[Priority::Elastic as usize];
 

@@ -8,7 +8,7 @@ use std::io;
 
 use serde_json::Value;
 
-use crate::intercept::{PROXY_MARK, TUN_NAME_PREFIX, run_tool};
+use super::{PROXY_MARK, TUN_NAME_PREFIX, run_tool};
 use crate::netlink::{HEADER_LENGTH, build_attribute, exchange_message, find_attribute};
 use crate::socket::create_netlink_socket;
 

@@ -20,15 +20,12 @@ use nix::sys::signalfd::{SfdFlags, SignalFd};
 use serde::{Deserialize, Serialize};
 use tracing::{error, info};
 
-use super::process::SuccessorProcess;
 use crate::admin::{UPGRADE_CONFIRMATION, fetch_status, request_upgrade};
 use crate::config::ConfigFile;
-use crate::gateway::Start;
+use crate::handover::{ROLLBACK_STATE_VARIABLE, Start, SuccessorProcess};
 use crate::health::{find_connectivity_fault, has_working_tunnel};
-use crate::supervisor::notify_service_manager;
+use crate::service_manager::notify_service_manager;
 
-/// The environment variable that carries a [`RollbackState`] through `exec`.
-pub(super) const STATE_VARIABLE: &str = "NESTGATE_ROLLBACK_STATE";
 /// The time in which a new process must connect. That takes five round trips, or 3 s by satellite.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -76,7 +73,7 @@ impl RollbackState {
         let error = process::Command::new("/proc/self/exe")
             .arg0(arguments.next().unwrap_or_default())
             .args(arguments)
-            .env(STATE_VARIABLE, state)
+            .env(ROLLBACK_STATE_VARIABLE, state)
             .stdin(OwnedFd::from(client))
             .exec();
         notify_service_manager(&format!("MAINPID={}", self.successor_id));
@@ -84,8 +81,8 @@ impl RollbackState {
     }
 
     fn load() -> anyhow::Result<Option<Self>> {
-        let state = env::var(STATE_VARIABLE).ok().map(|text| serde_json::from_str(&text));
-        state.transpose().with_context(|| format!("{STATE_VARIABLE} is invalid"))
+        let state = env::var(ROLLBACK_STATE_VARIABLE).ok().map(|text| serde_json::from_str(&text));
+        state.transpose().with_context(|| format!("{ROLLBACK_STATE_VARIABLE} is invalid"))
     }
 
     /// Returns how this process must start again, or `None` if the upgrade has succeeded.
