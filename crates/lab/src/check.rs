@@ -3,16 +3,10 @@
 //! Records arrive as a stream. Those of one shop are kept in their compact encoding until the run
 //! ends; then each shop is decoded and evaluated by itself, in parallel.
 
-mod conditions;
 mod evaluate;
-mod flow;
 mod invariant;
 mod load;
-mod noise;
-mod run;
-mod shop;
 mod voice_delay;
-mod window;
 
 use std::fs::{self, File};
 use std::io::{self, BufWriter};
@@ -20,15 +14,10 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Instant;
 
-use serde::Serialize;
-
-pub(crate) use self::conditions::to_timestamp;
-pub(crate) use self::flow::{Datagram, FlowHistory, StreamHistory, find_datagrams};
-pub(crate) use self::run::{LinkHistory, RunHistory};
-pub(crate) use self::shop::ShopHistory;
-pub(crate) use self::window::Window;
 use crate::history::{GatewayEvent, HistoryWriter, LinkId, LinkSeries, Record};
 use crate::report::Report;
+pub use crate::report::Runner;
+use crate::run_history::RunHistory;
 use crate::scenario::Plan;
 
 /// The name of the history in the report directory.
@@ -47,18 +36,6 @@ pub struct CheckOptions {
     pub basis: Option<String>,
     /// If set, the history, `report.json` and `report.html` are written there.
     pub report_directory: Option<PathBuf>,
-}
-
-/// What ran the gateways.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Runner {
-    /// State machines in virtual time.
-    Simulator,
-    /// Processes in network namespaces on one machine.
-    Namespaces,
-    /// Processes on several machines.
-    Machines,
 }
 
 /// Takes the records of one run and produces its [`Report`].

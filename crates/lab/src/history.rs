@@ -9,11 +9,12 @@ mod recorder;
 
 use nestgate_node::FlowRecord;
 pub use nestgate_wire::Histogram;
-use nestgate_wire::{FlowTuple, PolicyVersion, Role, Timestamp};
+use nestgate_wire::{FlowTuple, PolicyVersion, Timestamp};
 use serde::{Deserialize, Serialize};
 
 pub use self::file::{HistoryReader, HistoryWriter};
 pub use self::recorder::{HubRecorder, LinkRecorder, list_session_records};
+pub use crate::gateway_index::GatewayIndex;
 use crate::noise::NoiseRecord;
 use crate::scenario::Direction;
 
@@ -325,21 +326,6 @@ pub struct FaultRecord {
     pub hubs: Vec<usize>,
     /// The targets of a connector fault.
     pub connectors: Vec<usize>,
-}
-
-/// Identifies a gateway across restarts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct GatewayIndex {
-    /// Its role.
-    pub role: Role,
-    /// Its index among the gateways of that role.
-    pub index: usize,
-}
-
-impl std::fmt::Display for GatewayIndex {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(formatter, "{} {}", self.role, self.index)
-    }
 }
 
 /// A fact about a gateway process.

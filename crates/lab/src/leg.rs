@@ -8,8 +8,7 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
 use crate::history::GatewayIndex;
-use crate::link::convert_millis;
-use crate::scenario::{Hubs, Plan, derive_seed};
+use crate::scenario::{Hubs, Plan, convert_millis, derive_seed};
 
 /// This exceeds any run, and keeps the times of very rare stalls within a `Timestamp`.
 const MAX_MEAN_MS: f64 = 1e10;

@@ -2,6 +2,7 @@
 
 pub mod check;
 pub mod fuzz;
+mod gateway_index;
 pub mod history;
 mod leg;
 pub mod link;
@@ -10,6 +11,7 @@ pub mod namespace;
 pub mod noise;
 pub mod population;
 pub mod report;
+mod run_history;
 pub mod scenario;
 pub mod sim;
 pub mod topology;

@@ -99,10 +99,5 @@ impl StageResult {
     }
 }
 
-/// Converts non-negative milliseconds.
-pub fn convert_millis(millis: f64) -> Duration {
-    Duration::from_nanos((millis * 1e6).round() as u64)
-}
-
 #[cfg(test)]
 mod tests;

@@ -14,7 +14,7 @@ pub(crate) use self::gateway::{get_cores, get_peak_rss_mb};
 pub(crate) use self::measurement::{Measurement, Value};
 pub(crate) use self::realtime::list_added_rtts;
 pub(crate) use self::worst_interval::{WorstInterval, find_worst_interval};
-use crate::check::{FlowHistory, LinkHistory, RunHistory, ShopHistory, Window};
+use crate::run_history::{FlowHistory, LinkHistory, RunHistory, ShopHistory, Window};
 use crate::scenario::{Aggregation, Check, Direction, FlowPlan, Metric, ShopFilter, UplinkPlan};
 
 /// What one check selects of one shop.

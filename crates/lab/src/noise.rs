@@ -2,21 +2,14 @@
 //!
 //! Both are *holds*. A thread that wants to run during a hold runs at its end, and a packet that is
 //! sent during a hold arrives no earlier than its end. A run on several machines records them with
-//! [`HoldRecorder`], its report exports them as a [`NoiseTrace`], and [`NoiseReplay`] applies a trace
+//! [`HoldRecorder`], its report exports them as a `NoiseTrace`, and `NoiseReplay` applies a trace
 //! to the gateways of any scenario.
-
-mod replay;
-mod trace;
 
 use std::ops::Range;
 use std::time::Duration;
 
 use nestgate_wire::Timestamp;
 use serde::{Deserialize, Serialize};
-
-pub use self::replay::NoiseReplay;
-pub(crate) use self::trace::NoiseTrace;
-use crate::history::Record;
 
 /// Shorter holds are not recorded. Packets between machines wait up to 3 ms for their batch.
 const MIN_HOLD_TIME: Duration = Duration::from_millis(5);
@@ -60,8 +53,8 @@ impl HoldRecorder {
         }
     }
 
-    pub(crate) fn into_record(self, machine: usize, channel: Channel) -> Record {
-        Record::Noise(NoiseRecord { machine, channel, holds: self.holds })
+    pub(crate) fn into_record(self, machine: usize, channel: Channel) -> NoiseRecord {
+        NoiseRecord { machine, channel, holds: self.holds }
     }
 }
 

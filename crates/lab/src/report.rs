@@ -15,8 +15,8 @@ use serde::Serialize;
 
 pub use self::flow_timeline::FlowTimeline;
 pub(crate) use self::timeline::Timeline;
-use crate::check::{RunHistory, Runner};
 use crate::history::{HarnessRecord, InterfaceFrames};
+use crate::run_history::RunHistory;
 use crate::scenario::{Check, FaultKind, Scenario};
 
 /// A run is void if the harness is later than this at p99.
@@ -403,4 +403,16 @@ impl FaultMark {
         });
         marks.collect()
     }
+}
+
+/// What ran the gateways.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Runner {
+    /// State machines in virtual time.
+    Simulator,
+    /// Processes in network namespaces on one machine.
+    Namespaces,
+    /// Processes on several machines.
+    Machines,
 }

@@ -5,12 +5,15 @@ mod curve;
 mod fault;
 mod format;
 mod link;
+mod noise_replay;
+mod noise_trace;
 mod plan;
 mod traffic;
 mod validate;
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 pub use check::{Aggregation, Check, Metric, SettleOn, ShopFilter};
 pub use curve::Curve;
@@ -20,6 +23,8 @@ pub use fault::{
 };
 pub use format::*;
 pub use link::*;
+pub use noise_replay::NoiseReplay;
+pub(crate) use noise_trace::NoiseTrace;
 pub use plan::{FlowPlan, Plan, ShopPlan, UplinkPlan, UpstreamPlan, derive_seed};
 use toml::de::{DeTable, DeValue};
 pub use traffic::*;
@@ -94,3 +99,8 @@ fn find_key_offset(text: &str, key: &str) -> Option<usize> {
 
 #[cfg(test)]
 mod tests;
+
+/// Converts non-negative milliseconds.
+pub fn convert_millis(millis: f64) -> Duration {
+    Duration::from_nanos((millis * 1e6).round() as u64)
+}

@@ -34,9 +34,9 @@ pub(crate) use self::log::create_dispatch;
 pub(crate) use self::network::Packet;
 pub(crate) use self::node::hosted::{HostedShop, ShopAction};
 pub use self::stack::Stack;
-use crate::check::{CheckOptions, Checker, Runner};
+use crate::check::{CheckOptions, Checker};
 use crate::history::Record;
-use crate::report::Report;
+use crate::report::{Report, Runner};
 use crate::scenario::Plan;
 
 /// How to run a simulation.

@@ -6,16 +6,17 @@ use std::time::Instant;
 use nestgate_wire::{LinkKind, Role};
 use rayon::prelude::*;
 
+use super::CheckOptions;
 use super::invariant::{Findings, TITLES};
 use super::load::OfferedLoad;
 use super::voice_delay::VoiceDelayTotals;
-use super::{CheckOptions, RunHistory, Runner, ShopHistory, Window};
 use crate::history::GatewayEvent;
 use crate::metric::{self, Measurement, Value};
 use crate::report::{
     ChangeMark, CheckResult, FaultMark, Figures, FlowTimeline, HarnessSummary, InvariantResult,
-    Outcome, Report, Timeline, Violation,
+    Outcome, Report, Runner, Timeline, Violation,
 };
+use crate::run_history::{RunHistory, ShopHistory, Window};
 use crate::scenario::{Check, Service};
 use crate::workload::DATAGRAM_HEADER_BYTES;
 

@@ -6,7 +6,7 @@ mod stream;
 
 use std::collections::BTreeMap;
 
-use super::{RunHistory, ShopHistory};
+use crate::run_history::{RunHistory, ShopHistory};
 
 /// What each invariant states; the invariant's number is its index plus 1.
 pub(super) const TITLES: [&str; 7] = [

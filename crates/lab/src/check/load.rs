@@ -1,6 +1,6 @@
 //! Compares what the generators offered with what the scenario scheduled.
 
-use super::ShopHistory;
+use crate::run_history::ShopHistory;
 use crate::scenario::{Direction, Service};
 use crate::workload::{BurstSchedule, count_scheduled_datagrams, get_data_direction};
 

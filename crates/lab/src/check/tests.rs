@@ -14,6 +14,7 @@ use nestgate_wire::{FlowTuple, PolicyVersion, Role};
 
 use super::*;
 use crate::history::*;
+use crate::run_history::to_timestamp;
 use crate::scenario::{Direction, Scenario};
 
 /// Two shops. Shop 0 has flows 0 to 3 and uplinks 0 and 1; shop 1 has the next.

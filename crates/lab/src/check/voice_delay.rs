@@ -2,11 +2,11 @@
 
 use nestgate_wire::{Class, Role};
 
-use super::{RunHistory, ShopHistory};
 use crate::history::{GatewayIndex, Histogram};
-use crate::link::convert_millis;
 use crate::metric::list_added_rtts;
 use crate::report::{ControlExcess, DelayQuantiles, VoiceDelay};
+use crate::run_history::{RunHistory, ShopHistory};
+use crate::scenario::convert_millis;
 
 /// Round trips above the base RTT, from the end of warm-up to the end of traffic.
 #[derive(Default)]

@@ -7,8 +7,7 @@ use nestgate_wire::Timestamp;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
-use super::convert_millis;
-use crate::scenario::{Curve, Direction, Plan, Walk};
+use crate::scenario::{Curve, Direction, Plan, Walk, convert_millis};
 
 /// The bytes that may leave per line of a mahimahi trace.
 const TRACE_OPPORTUNITY_BYTES: f64 = 1500.0;

@@ -8,9 +8,8 @@ use nestgate_wire::Timestamp;
 use rand::{Rng, RngExt};
 
 use super::buffer::{Flow, SharedBuffer};
-use super::convert_millis;
 use super::cubic::{Cubic, Feedback, PACKET_BYTES};
-use crate::scenario::{CrossTrafficKind, Curve, Direction, Plan};
+use crate::scenario::{CrossTrafficKind, Curve, Direction, Plan, convert_millis};
 
 /// The round-trip time of Cubic flows on an upstream that no uplink uses.
 const DEFAULT_RTT_MS: f64 = 20.0;

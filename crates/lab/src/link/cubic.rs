@@ -6,8 +6,8 @@ use std::ops::Range;
 
 use nestgate_wire::Timestamp;
 
-use super::{UplinkQueue, convert_millis};
-use crate::scenario::{Direction, Plan};
+use super::UplinkQueue;
+use crate::scenario::{Direction, Plan, convert_millis};
 
 pub(super) const PACKET_BYTES: usize = 1500;
 /// The payload of such a packet, after the IPv4 and TCP headers with timestamps.

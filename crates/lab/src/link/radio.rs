@@ -6,9 +6,8 @@ use nestgate_wire::Timestamp;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
-use super::convert_millis;
 use crate::scenario::{
-    Direction, Grant, Handover, Retransmission, UplinkPlan, Wakeup, derive_seed,
+    Direction, Grant, Handover, Retransmission, UplinkPlan, Wakeup, convert_millis, derive_seed,
 };
 
 /// The packets that leave within this time form one transport block: an LTE subframe.

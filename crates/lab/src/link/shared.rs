@@ -7,9 +7,9 @@ use rand::{RngExt, SeedableRng};
 use super::buffer::{Flow, SharedBuffer};
 use super::cross_traffic::CrossTrafficSources;
 use super::fifo::Fifo;
-use super::{Arrival, Capacity, DropCause, StageResult, convert_millis};
+use super::{Arrival, Capacity, DropCause, StageResult};
 use crate::history::{LinkId, LinkRecorder, Record};
-use crate::scenario::{Curve, Direction, Plan, QueueDiscipline, derive_seed};
+use crate::scenario::{Curve, Direction, Plan, QueueDiscipline, convert_millis, derive_seed};
 
 /// The buffer in front of a hub's rate cap. Scenarios do not set it; this is a switch port's.
 const HUB_BUFFER_MS: f64 = 10.0;

@@ -10,9 +10,11 @@ use rand::{RngExt, SeedableRng};
 use super::fifo::Fifo;
 use super::policer::TokenBucket;
 use super::radio::Radio;
-use super::{Arrival, Capacity, DropCause, StageResult, convert_millis};
+use super::{Arrival, Capacity, DropCause, StageResult};
 use crate::history::{LinkId, LinkRecorder, Record};
-use crate::scenario::{Direction, EcnMode, FaultAction, Plan, UplinkPlan, derive_seed};
+use crate::scenario::{
+    Direction, EcnMode, FaultAction, Plan, UplinkPlan, convert_millis, derive_seed,
+};
 
 /// How much longer a reordered packet takes.
 const REORDER_DELAY: Duration = Duration::from_millis(10);

@@ -3,8 +3,8 @@
 use nestgate_wire::Role;
 
 use super::{Measurement, Selection};
-use crate::check::{RunHistory, Window};
 use crate::history::{GatewayEvent, SessionCounters};
+use crate::run_history::{RunHistory, Window};
 use crate::scenario::FaultAction;
 
 /// The CPU seconds per second of each gateway with `role`.

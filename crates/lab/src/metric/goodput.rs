@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::reliable::get_backlog;
 use super::{Measurement, Selection};
-use crate::check::{FlowHistory, Window, to_timestamp};
+use crate::run_history::{FlowHistory, Window, to_timestamp};
 use crate::scenario::Plan;
 use crate::workload::{BurstSchedule, get_data_direction};
 

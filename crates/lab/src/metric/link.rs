@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use super::measurement::get_quantile;
 use super::{Measurement, Selection, list_directions};
-use crate::check::{RunHistory, Window};
 use crate::history::{Histogram, LinkBin};
+use crate::run_history::{RunHistory, Window};
 use crate::scenario::Check;
 
 pub(super) fn measure_load(selection: &Selection<'_>) -> Option<Measurement> {

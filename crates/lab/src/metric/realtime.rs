@@ -6,7 +6,7 @@ use nestgate_wire::Class;
 
 use super::measurement::get_quantile;
 use super::{Measurement, Selection};
-use crate::check::{Datagram, FlowHistory, ShopHistory, find_datagrams};
+use crate::run_history::{Datagram, FlowHistory, ShopHistory, find_datagrams};
 use crate::scenario::Direction;
 
 /// A change of a call's median delay above this, in milliseconds, counts as a move.

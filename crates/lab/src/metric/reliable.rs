@@ -5,8 +5,8 @@ use std::ops::Range;
 use nestgate_wire::Class;
 
 use super::{Measurement, Selection};
-use crate::check::{FlowHistory, StreamHistory};
 use crate::history::PaymentRecord;
+use crate::run_history::{FlowHistory, StreamHistory};
 use crate::scenario::{FlowPlan, Service};
 use crate::workload::get_data_direction;
 

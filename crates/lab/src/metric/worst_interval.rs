@@ -5,7 +5,7 @@ use std::ops::Range;
 use nestgate_wire::Class;
 
 use super::{Selection, realtime, reliable};
-use crate::check::{Datagram, ShopHistory, find_datagrams};
+use crate::run_history::{Datagram, ShopHistory, find_datagrams};
 use crate::scenario::{Check, Direction, Metric};
 
 /// Delay and loss of datagrams are compared in bins of this many seconds.

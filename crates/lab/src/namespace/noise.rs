@@ -37,7 +37,8 @@ impl NoiseThreads {
             threads.push(thread::spawn(move || {
                 policy.apply();
                 let pauses = measure_pauses(clock, &is_stopped);
-                _ = records.send(vec![pauses.into_record(machine, Channel::Thread(index))]);
+                _ = records
+                    .send(vec![Record::Noise(pauses.into_record(machine, Channel::Thread(index)))]);
             }));
         }
         if !testbed.plan.noise.is_empty() {

@@ -6,7 +6,7 @@ use nestgate_wire::Role;
 use super::*;
 use crate::check::tests::create_plan;
 use crate::history::GatewayIndex;
-use crate::scenario::Plan;
+use crate::scenario::{NoiseReplay, NoiseTrace, Plan};
 use crate::sim::{SimOptions, Stack, evaluate_simulation};
 
 const HEADER: &str = "host,thread,destination,start_ms,length_ms\n";

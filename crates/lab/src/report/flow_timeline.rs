@@ -6,9 +6,9 @@ use nestgate_wire::Role;
 use serde::Serialize;
 
 use super::table::format_number;
-use crate::check::{ShopHistory, Window, find_datagrams};
 use crate::history::{GatewayIndex, HubTraffic};
 use crate::metric::WorstInterval;
+use crate::run_history::{ShopHistory, Window, find_datagrams};
 
 /// The table starts this many seconds before the worst interval, and ends this many after it.
 const LEAD_S: f64 = 2.0;

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use super::{CheckResult, ControlExcess, InvariantResult, Outcome, Report, Violation, VoiceDelay};
-use crate::check::Runner;
+use crate::report::Runner;
 use crate::scenario::{Aggregation, SettleOn, ShopFilter};
 
 /// The terminal shows this many violations of each invariant; the files have more.

@@ -5,9 +5,9 @@ use std::ops::Range;
 use nestgate_wire::Class;
 use serde::Serialize;
 
-use crate::check::{LinkHistory, ShopHistory};
 use crate::history::LinkBin;
 use crate::metric::list_added_rtts;
+use crate::run_history::{LinkHistory, ShopHistory};
 use crate::scenario::Direction;
 
 /// A plot has at most this many points per series.

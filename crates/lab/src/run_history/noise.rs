@@ -7,9 +7,8 @@ use nestgate_wire::{Role, Timestamp};
 
 use super::{RunHistory, ShopHistory, Window, to_timestamp};
 use crate::history::{GatewayIndex, Histogram, HubTraffic};
-use crate::link::convert_millis;
-use crate::noise::{Channel, Hold, NoiseRecord, NoiseTrace, find_holds, normalize_holds};
-use crate::scenario::FaultAction;
+use crate::noise::{Channel, Hold, NoiseRecord, find_holds, normalize_holds};
+use crate::scenario::{FaultAction, NoiseTrace, convert_millis};
 
 /// The exported trace has at most this many machines of each role. Its size grows with their square.
 const MAX_EXPORTED_MACHINE_COUNT: usize = 8;
@@ -25,16 +24,16 @@ pub(crate) struct MeasuredNoise {
 }
 
 impl MeasuredNoise {
-    pub(super) fn add_record(&mut self, NoiseRecord { machine, channel, holds }: &NoiseRecord) {
+    pub(crate) fn add_record(&mut self, NoiseRecord { machine, channel, holds }: &NoiseRecord) {
         self.channels.entry((*machine, *channel)).or_default().extend_from_slice(holds);
     }
 
-    pub(super) fn sort(&mut self) {
+    pub(crate) fn sort(&mut self) {
         self.channels.values_mut().for_each(normalize_holds);
     }
 
     /// Returns the holds that start in `interval`, with times from its start.
-    pub(super) fn export_trace(&self, interval: &Hold) -> NoiseTrace {
+    pub(crate) fn export_trace(&self, interval: &Hold) -> NoiseTrace {
         let mut hosts = BTreeMap::<usize, Vec<GatewayIndex>>::new();
         for role in Role::ALL {
             let machines = self.machines.iter().filter(|(gateway, _)| gateway.role == role);
@@ -128,7 +127,7 @@ impl RunHistory {
 impl ShopHistory<'_> {
     /// Returns the control stream of a simulation: what the replayed delays add to a round trip
     /// from the shop's machine to its hub's and its connector's. Empty without noise.
-    pub(super) fn compute_control_delays(&self) -> Histogram {
+    pub(crate) fn compute_control_delays(&self) -> Histogram {
         let (plan, mut delays) = (&self.run.plan, Histogram::default());
         let bin_s = HubTraffic::BIN_NANOS as f64 / 1e9;
         let window = Window::new(self.run.get_default_interval());

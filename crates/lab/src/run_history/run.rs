@@ -56,7 +56,7 @@ pub(crate) struct LinkHistory {
 }
 
 impl RunHistory {
-    pub(super) fn new(plan: Arc<Plan>) -> Self {
+    pub(crate) fn new(plan: Arc<Plan>) -> Self {
         Self {
             faults: Vec::new(),
             upstreams: vec![Default::default(); plan.upstreams.len()],
@@ -73,7 +73,7 @@ impl RunHistory {
     }
 
     /// Returns `false` if the record names something that the plan does not have.
-    pub(super) fn add_record(&mut self, record: &Record) -> bool {
+    pub(crate) fn add_record(&mut self, record: &Record) -> bool {
         match record {
             Record::Link(
                 series @ LinkSeries { link: LinkId::Upstream { index, direction }, .. },
@@ -146,7 +146,7 @@ impl RunHistory {
         true
     }
 
-    pub(super) fn sort(&mut self) {
+    pub(crate) fn sort(&mut self) {
         self.noise.sort();
         self.faults.sort_by(|a, b| {
             a.interval.start.total_cmp(&b.interval.start).then(a.index.cmp(&b.index))

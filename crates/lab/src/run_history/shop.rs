@@ -33,7 +33,7 @@ pub(crate) struct ShopHistory<'a> {
 
 impl<'a> ShopHistory<'a> {
     /// Decodes the records that the checker encoded into `partition`.
-    pub(super) fn decode(run: &'a RunHistory, index: usize, mut partition: &[u8]) -> Self {
+    pub(crate) fn decode(run: &'a RunHistory, index: usize, mut partition: &[u8]) -> Self {
         let plan = &run.plan.shops[index];
         let is_relevant =
             |fault: &&InjectedFault| fault.action.get_shop().is_none_or(|s| s == index);

@@ -11,13 +11,14 @@ use std::time::Duration;
 use nestgate_wire::{Role, Timestamp};
 use rustc_hash::FxHashMap;
 
-use super::trace::TraceHost;
-use super::{Channel, Hold, NoiseTrace, find_holds, normalize_holds};
-use crate::history::GatewayIndex;
-use crate::scenario::{Plan, ScenarioError, derive_seed, read_text};
+use super::noise_trace::TraceHost;
+use super::{Plan, ScenarioError, derive_seed, read_text};
+use crate::gateway_index::GatewayIndex;
+use crate::noise::{Channel, Hold, find_holds, normalize_holds};
+use crate::scenario::NoiseTrace;
 
 /// A recording of shared virtual machines; `docs/internals/simulator.md` describes it.
-const BUILT_IN_TRACE: &str = include_str!("shared-machines.csv");
+const BUILT_IN_TRACE: &str = include_str!("../noise/shared-machines.csv");
 
 /// The holds of each gateway of a plan. The default value has none.
 #[derive(Debug, Default)]
@@ -50,12 +51,12 @@ impl NoiseReplay {
                 let path = plan.scenario.path.parent().unwrap_or(Path::new("")).join(path);
                 NoiseTrace::parse(&read_text(&path)?, &path)?
             }
-            None => NoiseTrace::parse(BUILT_IN_TRACE, Path::new("shared-machines.csv"))?,
+            None => NoiseTrace::parse(BUILT_IN_TRACE, Path::new("../noise/shared-machines.csv"))?,
         };
         Ok(Self::new(plan, &trace, noise.length_factor))
     }
 
-    pub(super) fn new(plan: &Plan, trace: &NoiseTrace, length_factor: f64) -> Self {
+    pub(crate) fn new(plan: &Plan, trace: &NoiseTrace, length_factor: f64) -> Self {
         let mut replay = Self::default();
         let mut hosts = BTreeSet::new();
         let mut pause_series = FxHashMap::<_, Vec<_>>::default();

@@ -7,10 +7,9 @@ use std::path::Path;
 use nestgate_wire::{Role, Timestamp};
 use serde::Deserialize;
 
-use super::{Channel, Hold, normalize_holds};
-use crate::history::GatewayIndex;
-use crate::link::convert_millis;
-use crate::scenario::ScenarioError;
+use super::{ScenarioError, convert_millis};
+use crate::gateway_index::GatewayIndex;
+use crate::noise::{Channel, Hold, normalize_holds};
 
 /// The latest end of a hold: a week, like every time of a scenario.
 const MAX_TIME_MS: f64 = 604_800_000.0;

@@ -10,12 +10,12 @@ use nestgate_wire::{Class, LinkKind, Timestamp, hash_with_label};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
+use super::noise_replay::NoiseReplay;
 use super::{
     Clock, Curve, CutPeer, CutScope, Declarations, Degradation, Direction, Fault, FaultAction,
     FaultDirection, FaultKind, HubTarget, LinkChange, LinkProfile, Run, Scenario, ScenarioError,
     ScheduledFault, Service, ShopGroup, Traffic, Upstream, UpstreamChange, read_text,
 };
-use crate::noise::NoiseReplay;
 
 /// A scenario with every count expanded and every seed-dependent constant drawn.
 ///

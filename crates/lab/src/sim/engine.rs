@@ -21,8 +21,8 @@ use super::trace::StatusTrace;
 use super::window::WindowRunner;
 use super::{RecordSink, SimOptions};
 use crate::history::GatewayIndex;
-use crate::link::{HubCuts, SharedQueue, convert_millis};
-use crate::scenario::{Direction, Disk, Plan};
+use crate::link::{HubCuts, SharedQueue};
+use crate::scenario::{Direction, Disk, Plan, convert_millis};
 
 /// The delay between a hub and a connector if `app_rtt_ms` is 0.
 const MIN_DATACENTER_DELAY: Duration = Duration::from_micros(1);

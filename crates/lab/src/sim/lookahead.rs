@@ -9,8 +9,7 @@ use std::time::Duration;
 
 use nestgate_wire::Timestamp;
 
-use crate::link::convert_millis;
-use crate::scenario::{Plan, UplinkPlan};
+use crate::scenario::{Plan, UplinkPlan, convert_millis};
 
 /// The bounds of a window. Packets on an uplink with a shorter delay arrive up to the lower bound
 /// late; the store answers up to the upper bound late.

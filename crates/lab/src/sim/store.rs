@@ -10,7 +10,8 @@ use super::StoreModel;
 use super::network::get_endpoint;
 use super::node::{Environment, Input, Node};
 use super::process::ProcessInput;
-use crate::link::{Endpoint, HubCuts, convert_millis};
+use crate::link::{Endpoint, HubCuts};
+use crate::scenario::convert_millis;
 
 /// The time from the loss of a leader to the election of the next: the mean of etcd's randomized
 /// election timeout of 1 to 2 s.

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use super::Findings;
-use crate::check::{Datagram, LinkHistory, ShopHistory};
 use crate::history::Host;
+use crate::run_history::{Datagram, LinkHistory, ShopHistory};
 use crate::scenario::{Direction, FlowPlan};
 
 /// The promised age limit.

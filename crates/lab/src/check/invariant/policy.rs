@@ -5,8 +5,8 @@ use std::ops::Range;
 use nestgate_wire::{Class, PolicyVersion, Role};
 
 use super::Findings;
-use crate::check::{FlowHistory, RunHistory, ShopHistory};
 use crate::history::GatewayEvent;
+use crate::run_history::{FlowHistory, RunHistory, ShopHistory};
 use crate::scenario::Direction;
 
 /// Checks the order of each gateway's applied and acknowledged versions.

@@ -6,8 +6,8 @@ use std::net::SocketAddr;
 use nestgate_wire::{FlowTuple, Role, Timestamp, Transport};
 
 use super::Findings;
-use crate::check::{ShopHistory, StreamHistory, to_timestamp};
 use crate::history::Host;
+use crate::run_history::{ShopHistory, StreamHistory, to_timestamp};
 use crate::scenario::Direction;
 use crate::workload::encode_stream_identity;
 

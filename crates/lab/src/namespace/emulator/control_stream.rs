@@ -15,8 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::packet::Packet;
 use crate::history::Record;
-use crate::link::convert_millis;
-use crate::scenario::Plan;
+use crate::scenario::{Plan, convert_millis};
 use crate::topology::{
     AddressOwner, find_address_owner, get_connector_address, get_hub_address, get_uplink_address,
 };

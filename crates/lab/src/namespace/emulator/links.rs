@@ -16,13 +16,13 @@ use super::packet::{End, Packet, parse_destination};
 use super::transport::NextHop;
 use crate::history::{GatewayIndex, HubRecorder, Record};
 use crate::leg::LegQueue;
-use crate::link::{Arrival, Endpoint, Nat, SharedQueue, UplinkQueue, convert_millis};
+use crate::link::{Arrival, Endpoint, Nat, SharedQueue, UplinkQueue};
 use crate::namespace::machines::placement::Placement;
 use crate::namespace::network::get_link_gateway;
 use crate::namespace::os::clock::ReferenceClock;
 use crate::namespace::shard_map::ShardMap;
 use crate::namespace::{RecordSender, lock};
-use crate::scenario::{Direction, Plan, UplinkPlan, derive_seed};
+use crate::scenario::{Direction, Plan, UplinkPlan, convert_millis, derive_seed};
 use crate::topology::{AddressOwner, find_address_owner, get_uplink_address};
 use crate::workload::contains_marker;
 

@@ -137,7 +137,9 @@ impl Shard {
             accuracy.transit_lost_packet_count = transport.count_lost();
             let channel = Channel::Packets(transport.get_machine());
             let holds = transit_holds.into_iter();
-            links.records.extend(holds.map(|(source, holds)| holds.into_record(source, channel)));
+            links.records.extend(
+                holds.map(|(source, holds)| Record::Noise(holds.into_record(source, channel))),
+            );
         }
         accuracy.log_summary();
         links.records.push(Record::Harness(Box::new(accuracy)));

@@ -20,7 +20,6 @@ use nestgate_wire::{Role, Timestamp};
 use tracing::Dispatch;
 
 use crate::history::{GatewayIndex, HarnessRecord, Record};
-use crate::link::convert_millis;
 use crate::namespace::emulator::{Emulator, Mailboxes};
 use crate::namespace::generator::Activity;
 use crate::namespace::machines::placement::Placement;
@@ -31,7 +30,7 @@ use crate::namespace::os::scheduling::{CoreLayout, get_core_count};
 use crate::namespace::shard_map::{BUCKET_COUNT, ShardMap};
 use crate::namespace::{Options, RecordSender, lock};
 use crate::noise::{Channel, HoldRecorder};
-use crate::scenario::Plan;
+use crate::scenario::{Plan, convert_millis};
 use crate::sim::{self, HostedShop, ShopAction};
 
 /// A shop is visited this many times per upward delay of its fastest uplink. The rest of that delay
@@ -293,7 +292,7 @@ impl HostThread {
         let accuracy = std::mem::take(&mut self.accuracy);
         accuracy.log_summary();
         let (machine, channel) = self.noise_channel;
-        let pauses = std::mem::take(&mut self.pauses).into_record(machine, channel);
+        let pauses = Record::Noise(std::mem::take(&mut self.pauses).into_record(machine, channel));
         self.report(vec![Record::Harness(Box::new(accuracy)), pauses]);
     }
 }
