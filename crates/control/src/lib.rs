@@ -4,6 +4,7 @@
 
 pub mod config;
 pub mod deployment;
+mod durable_file;
 pub mod enrollment;
 pub mod resolver;
 pub mod store;

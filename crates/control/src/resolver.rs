@@ -14,7 +14,7 @@ use anyhow::Context;
 use nestgate_policy::HubAddress;
 use tracing::{debug, info, warn};
 
-use crate::store::replace_file;
+use crate::durable_file::replace_file;
 
 /// The most addresses of each family that are used for one name. Each gets every handshake.
 const MAX_ADDRESSES_PER_FAMILY: usize = 4;

@@ -45,7 +45,7 @@ use serde::de::DeserializeOwned;
 use self::backend::Backend;
 pub(crate) use self::claim::{Claim, TokenRefusal};
 pub use self::client::{StoreHandle, Waker, start_store_client};
-pub use self::disk::{load_stored_policy, replace_file, sync_file};
+pub use self::disk::load_stored_policy;
 pub use self::import::{ImportSummary, ShopImport};
 pub use self::inventory::{EnrollmentToken, Identity, Inventory, InventoryShop};
 pub(crate) use self::inventory_follower::InventoryView;
@@ -57,6 +57,7 @@ pub use self::member::{
 pub use self::policies::{PushOptions, RestoredStore, StaleVersion, get_operator_name};
 pub use self::signed_inventory::load_stored_inventory;
 use crate::config::{GatewayConfig, OperatorConfig, StoreConfig};
+pub use crate::durable_file::{replace_file, sync_file};
 
 const POLICY_KEY: &str = "state/policy";
 const INVENTORY_KEY: &str = "state/inventory";

@@ -6,8 +6,9 @@ use std::process::ExitCode;
 use nestgate_node::{Connector, Hub, Shop};
 use nestgate_runtime::config::{ConfigFile, ConnectorConfig, GatewayConfig, HubConfig, ShopConfig};
 use nestgate_runtime::gateway::{Start, run_connector, run_hub, run_shop};
-use nestgate_runtime::handover::{TAKE_OVER_ARGUMENT, load_config_or_roll_back, upgrade_gateway};
+use nestgate_runtime::handover::TAKE_OVER_ARGUMENT;
 use nestgate_runtime::intercept::{install_guard, remove_leftover_rules};
+use nestgate_runtime::rollback::{load_config_or_roll_back, upgrade_gateway};
 
 use crate::output::print_line;
 

@@ -148,8 +148,8 @@ pub enum Event {
         /// The DSCP of its first packet.
         dscp: u8,
     },
-    /// The destination has accepted a stream from [`crate::Edge::open_flow`], or the stream's rule has
-    /// `early_accept`. The driver completes the application's handshake.
+    /// The destination has accepted a stream from [`crate::Edge::open_flow`], or the stream's rule
+    /// has `early_accept`. The driver completes the application's handshake.
     StreamConnected {
         /// The stream.
         flow: FlowHandle,
@@ -179,7 +179,8 @@ pub enum Event {
     /// datagram of a closed UDP flow opens a new flow.
     FlowClosed(Box<FlowRecord>),
     /// A datagram for the application. The driver reads the clock directly before the write, drops
-    /// the datagram if `deadline` has passed, and calls [`crate::Edge::confirm_datagram`] in either case.
+    /// the datagram if `deadline` has passed, and calls [`crate::Edge::confirm_datagram`] in either
+    /// case.
     Datagram {
         /// The datagram's flow.
         flow: FlowHandle,

@@ -1,5 +1,7 @@
 //! One path of a tunnel: its sequence numbers, measurements, queues and timers.
 
+mod validation;
+
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -7,18 +9,18 @@ use nestgate_wire::frame::{Feedback, Frame, RELAY_HEADER_LENGTH, RelayHeader, To
 use nestgate_wire::packet::{DATA_OVERHEAD, DataHeader, MAX_UDP_PAYLOAD, Packet, Priority};
 use nestgate_wire::{DropCause, PathSignal, Timestamp, prefetch_value};
 
+use self::validation::{CHALLENGE_SIZE, Validation};
 use crate::arrival::{Arrival, OpenGaps};
 use crate::estimator::Estimator;
 use crate::fragment::FragmentBuffer;
 use crate::handshake::SessionKeys;
+use crate::kind::TunnelKind;
 use crate::liveness::{Liveness, State};
 use crate::mtu::MtuSearch;
 use crate::pause::ArrivalFilter;
 use crate::queue::{ClassQueues, FrameClass};
 use crate::receiver::FeedbackCollector;
 use crate::replay::{ReplayWindow, expand_counter};
-use crate::tunnel::{Batch, TunnelKind};
-use crate::validation::{CHALLENGE_SIZE, Validation};
 
 /// A path counts as carrying real-time traffic for this long after such a packet. A silent call
 /// sends one every 400 ms.
@@ -34,6 +36,17 @@ const MAX_BACKBONE_ACK_WAIT: Duration = Duration::from_millis(2);
 
 /// The delay, in seconds, that a busy event loop adds without being overloaded.
 const SCHEDULING_DELAY: f64 = 0.006;
+
+/// Packets for one address, appended to the caller's buffer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Batch {
+    /// Where they go.
+    pub address: PathAddress,
+    /// The number of bytes appended.
+    pub length: usize,
+    /// The size of each packet but the last.
+    pub segment_size: usize,
+}
 
 /// Where a path's packets go.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -9,7 +9,7 @@ use nestgate_wire::frame::{
 use nestgate_wire::packet::{MAX_BATCH_PACKETS, Priority};
 use nestgate_wire::{Class, DropCause, prefetch_value};
 
-use crate::tunnel::TunnelKind;
+use crate::kind::TunnelKind;
 
 /// The most bytes in one queue. Senders pace, so a queue holds the input of one event-loop turn.
 const MAX_QUEUE_BYTES: usize = 4 << 20;

@@ -8,32 +8,10 @@ use nestgate_wire::{DropCause, MAX_PATHS, PathSignal, Role, Timestamp, prefetch_
 
 use crate::arrival::Arrival;
 use crate::handshake::{HandshakeParameters, SessionKeys};
+use crate::kind::TunnelKind;
 use crate::liveness::State;
-use crate::path::{Path, PathAddress};
+use crate::path::{Batch, Path, PathAddress};
 use crate::replay::expand_counter;
-
-/// What a tunnel runs over.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum TunnelKind {
-    /// A shop's uplinks, where bytes are scarce.
-    Uplinks,
-    /// The network between a hub and a connector, where system calls cost more than padding.
-    Backbone,
-    /// The same network, between two connectors. It carries applications' own packets, which no
-    /// inner layer has encrypted.
-    Pool,
-}
-
-/// Packets for one address, appended to the caller's buffer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Batch {
-    /// Where they go.
-    pub address: PathAddress,
-    /// The number of bytes appended.
-    pub length: usize,
-    /// The size of each packet but the last.
-    pub segment_size: usize,
-}
 
 /// What a packet held for the layer above.
 #[derive(Clone, Copy, Debug, PartialEq)]

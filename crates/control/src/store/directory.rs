@@ -10,7 +10,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 
 use super::backend::{Backend, Entry, Watch, WatchScope};
-use super::disk::{get_file_identity, replace_file, sync_parent_directory};
+use super::disk::get_file_identity;
+use crate::durable_file::{replace_file, sync_parent_directory};
 
 /// The start of every file, with the format version. The revision, the file's identity when it was
 /// written and the value follow.

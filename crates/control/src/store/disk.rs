@@ -1,16 +1,16 @@
-//! Durable files, and the gateway's own copy of the policy.
+//! The gateway's own copy of the policy, and the identity of a file.
 
-use std::fs::{self, File, Metadata, Permissions};
+use std::fs::{self, Metadata};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::{MetadataExt, PermissionsExt};
-use std::path::{Path, PathBuf};
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
 use std::time::UNIX_EPOCH;
 
-use anyhow::Context;
 use nestgate_policy::SignedPolicy;
 use nestgate_wire::PolicyVersion;
 
 use crate::config::GatewayConfig;
+use crate::durable_file::{get_parent_directory, replace_file, sync_parent_directory};
 
 /// Reads the policy in the state directory.
 ///
@@ -31,47 +31,6 @@ pub fn load_stored_policy(gateway: &GatewayConfig) -> Option<SignedPolicy> {
             .inspect_err(|error| tracing::warn!("ignoring {}: {error:#}", path.display()))
             .ok(),
     }
-}
-
-/// Replaces the file at `path` with what `write_content` writes, atomically and durably.
-/// Every user can read the file.
-pub fn replace_file(
-    path: &Path,
-    write_content: impl FnOnce(&mut File) -> io::Result<()>,
-) -> anyhow::Result<()> {
-    replace_file_with_mode(path, 0o644, write_content)
-}
-
-pub(super) fn replace_file_with_mode(
-    path: &Path,
-    mode: u32,
-    write_content: impl FnOnce(&mut File) -> io::Result<()>,
-) -> anyhow::Result<()> {
-    let write_and_rename = || {
-        let mut temporary = tempfile::Builder::new()
-            .permissions(Permissions::from_mode(mode))
-            .tempfile_in(get_parent_directory(path))
-            // Without the random file name, the messages of repeated failures are equal.
-            .map_err(|error| error.kind())?;
-        write_content(temporary.as_file_mut())?;
-        temporary.as_file().sync_all()?;
-        temporary.persist(path)?;
-        sync_parent_directory(path)
-    };
-    write_and_rename().with_context(|| format!("cannot write {}", path.display()))
-}
-
-/// Makes the content and the name of the file at `path` durable.
-pub fn sync_file(path: &Path) -> anyhow::Result<()> {
-    File::open(path)
-        .and_then(|file| file.sync_all())
-        .and_then(|()| sync_parent_directory(path))
-        .with_context(|| format!("cannot sync {}", path.display()))
-}
-
-/// Makes the directory entry of `path` durable.
-pub(super) fn sync_parent_directory(path: &Path) -> io::Result<()> {
-    File::open(get_parent_directory(path))?.sync_all()
 }
 
 /// Combines the inode number and the creation time, which a rename keeps and a copy changes.
@@ -109,8 +68,4 @@ impl PolicyFile {
 
 fn get_policy_path(gateway: &GatewayConfig) -> PathBuf {
     gateway.state_directory.join("policy.signed")
-}
-
-fn get_parent_directory(path: &Path) -> &Path {
-    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }

@@ -10,8 +10,7 @@ use nestgate_wire::frame::{CHALLENGE_LENGTH, Token};
 use nestgate_wire::packet::DATA_OVERHEAD;
 use ring::rand::SystemRandom;
 
-use crate::path::PathAddress;
-use crate::tunnel::Batch;
+use super::{Batch, PathAddress};
 
 /// An unvalidated address gets this many bytes for each one received from it (RFC 9000, section 8).
 const AMPLIFICATION_FACTOR: usize = 3;

@@ -11,7 +11,7 @@ use anyhow::{Context, ensure};
 
 use super::{build_client_config, build_peer_config};
 use crate::config::{EtcdConfig, read_text_file};
-use crate::store::disk::replace_file_with_mode;
+use crate::durable_file::replace_file_with_mode;
 
 /// A step of a renewal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
