@@ -1,4 +1,4 @@
-"""The Debian package, unpacked outside the checkout."""
+"""The Debian packages, unpacked outside the checkout."""
 
 import json
 import shutil
@@ -9,17 +9,34 @@ from conftest import NESTGATE, TESTS_DIRECTORY
 
 
 @pytest.fixture(scope="module")
-def package_root(tmp_path_factory):
+def packages(tmp_path_factory):
+    """The paths of the packages nestgate and nestgate-lab."""
     directory = tmp_path_factory.mktemp("package")
     script = TESTS_DIRECTORY.parent / "scripts/build-package"
     command = ["env", "DPKG_DEB_COMPRESSOR_TYPE=none", script, NESTGATE, directory]
-    package = subprocess.check_output(command, text=True).strip()
-    subprocess.check_call(["dpkg-deb", "--extract", package, directory / "root"])
-    return directory / "root"
+    return subprocess.check_output(command, text=True).splitlines()
 
 
-def test_packaged_binary_runs_demo(package_root, tmp_path):
+@pytest.fixture(scope="module")
+def package_root(packages, tmp_path_factory):
+    directory = tmp_path_factory.mktemp("root")
+    subprocess.check_call(["dpkg-deb", "--extract", packages[0], directory])
+    return directory
+
+
+@pytest.mark.parametrize("arguments", ["demo", "lab --help", "lab sim demo.toml --seed 1"])
+def test_gateway_package_names_the_missing_lab(package_root, arguments):
+    command = [package_root / "usr/bin/nestgate", *arguments.split()]
+    result = subprocess.run(command, capture_output=True, text=True)
+    assert result.returncode == 2
+    assert "install the package nestgate-lab" in result.stderr
+
+
+def test_packaged_binary_runs_demo(packages, tmp_path):
     """Delay and throughput depend on the machine's load, so only the simulator checks them."""
+    package_root = tmp_path / "root"
+    for package in packages:
+        subprocess.check_call(["dpkg-deb", "--extract", package, package_root])
     binary = package_root / "usr/bin/nestgate"
     subprocess.run([binary, "demo", "--report-dir", "."], cwd=tmp_path, check=False)
     report = json.loads((tmp_path / "report.json").read_text())
@@ -30,6 +47,8 @@ def test_packaged_binary_runs_demo(package_root, tmp_path):
 
     scenario = package_root / "usr/share/doc/nestgate/examples/scenarios/demo.toml"
     subprocess.check_call([binary, "lab", "sim", scenario])
+    for arguments in [["help", "lab", "run"], ["completions", "bash"]]:
+        assert b"--shop-processes" in subprocess.check_output([binary, *arguments])
 
 
 def test_bash_completes_subcommands(package_root):

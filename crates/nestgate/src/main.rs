@@ -1,76 +1,54 @@
-//! The `nestgate` command line.
-//!
-//! Each group of subcommands is a module with a clap `Command` enumeration and a function
-//! `run_command(Command) -> anyhow::Result<ExitCode>`.
+//! The `nestgate` program. It executes `nestgate-lab` for the lab's commands, so that a gateway
+//! contains neither the lab nor its unauthenticated `uncoupled` stack.
 
-mod gateway;
-mod lab;
-mod logging;
-mod operator;
-mod output;
-mod status;
+use std::ffi::OsString;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{self, ExitCode};
 
-use std::io::Write;
-use std::process::ExitCode;
+use anyhow::{anyhow, ensure};
 
-use clap::{CommandFactory, Parser, Subcommand};
-use nestgate_runtime::standard_error::StandardError;
-
-#[global_allocator]
-static ALLOCATOR: nestgate_runtime::Allocator = nestgate_runtime::Allocator;
-
-/// The exit status for invalid input and for failures that prevent a result. Clap uses it too.
-const ERROR_STATUS: u8 = 2;
-
-/// A multipath gateway cluster with coupled congestion control, and its testbed.
-#[derive(Parser)]
-#[command(name = "nestgate", version)]
-struct Arguments {
-    /// The format of log lines on standard error. NESTGATE_LOG sets the level (default: info).
-    #[arg(long, global = true, value_enum, default_value_t = logging::LogFormat::Text)]
-    log_format: logging::LogFormat,
-    #[command(subcommand)]
-    command: Command,
+#[derive(clap::Subcommand)]
+enum LabCommand {
+    /// Run scenarios on emulated links. Needs the program nestgate-lab.
+    Lab(UnparsedArguments),
+    /// Run a built-in scenario. Needs the program nestgate-lab.
+    Demo(UnparsedArguments),
 }
 
-#[derive(Subcommand)]
-enum Command {
-    /// Print a completion script for a shell.
-    #[command(display_order = 100)]
-    Completions { shell: clap_complete::Shell },
-    #[command(flatten)]
-    Gateway(gateway::Command),
-    #[command(flatten)]
-    Status(status::Command),
-    #[command(flatten)]
-    Operator(operator::Command),
-    #[command(flatten)]
-    Lab(lab::Command),
+#[derive(clap::Args)]
+#[command(disable_help_flag = true)]
+struct UnparsedArguments {
+    #[arg(allow_hyphen_values = true, trailing_var_arg = true, hide = true)]
+    _arguments: Vec<OsString>,
 }
 
 fn main() -> ExitCode {
-    let arguments = Arguments::parse();
-    logging::initialize_logging(arguments.log_format);
-    let result = match arguments.command {
-        Command::Completions { shell } => print_completions(shell),
-        Command::Gateway(command) => gateway::run_command(command),
-        Command::Status(command) => status::run_command(command),
-        Command::Operator(command) => operator::run_command(command),
-        Command::Lab(command) => lab::run_command(command),
-    };
-    let status = result.unwrap_or_else(|error| {
-        _ = StandardError.write_all(format!("error: {error:#}\n").as_bytes());
-        ExitCode::from(ERROR_STATUS)
-    });
-    _ = nestgate_runtime::shop_history::HistoryWriter.flush();
-    _ = StandardError.flush();
-    status
+    // Only `nestgate-lab` can describe the lab's options. Without it, this program describes its own.
+    if std::env::args_os().nth(1).is_some_and(|name| name == "help" || name == "completions")
+        && let Ok(program) = find_lab_program()
+    {
+        execute_program(&program);
+    }
+    nestgate::run_program(|_: LabCommand| Err(execute_program(&find_lab_program()?)))
 }
 
-fn print_completions(shell: clap_complete::Shell) -> anyhow::Result<ExitCode> {
-    // `generate` panics on a write error, so it writes to memory.
-    let mut script = Vec::new();
-    clap_complete::generate(shell, &mut Arguments::command(), "nestgate", &mut script);
-    output::print_line(String::from_utf8(script)?.trim_end())?;
-    Ok(ExitCode::SUCCESS)
+/// Returns this program's path with `-lab` appended, so that a renamed copy never runs the lab and
+/// the gateways of another build.
+fn find_lab_program() -> anyhow::Result<PathBuf> {
+    let mut path = std::env::current_exe()?;
+    path.as_mut_os_string().push("-lab");
+    ensure!(
+        path.exists(),
+        "this command needs {}, which does not exist; install the package nestgate-lab, or copy \
+         target/release/nestgate-lab of the same build there",
+        path.display()
+    );
+    Ok(path)
+}
+
+/// Replaces this process with `program`, with the same arguments. Returns only on failure.
+fn execute_program(program: &Path) -> anyhow::Error {
+    let error = process::Command::new(program).args(std::env::args_os().skip(1)).exec();
+    anyhow!(error).context(format!("cannot execute {}", program.display()))
 }

@@ -7,7 +7,7 @@ use comfy_table::Table;
 use comfy_table::presets::NOTHING;
 
 /// Writes a line to standard output. A reader that has stopped, such as `head`, is no error.
-pub(crate) fn print_line(text: impl std::fmt::Display) -> anyhow::Result<()> {
+pub fn print_line(text: impl std::fmt::Display) -> anyhow::Result<()> {
     match writeln!(std::io::stdout(), "{text}") {
         Err(error) if error.kind() == ErrorKind::BrokenPipe => Ok(()),
         result => result.context("cannot write to standard output"),

@@ -2,9 +2,10 @@
 
 use std::ffi::OsString;
 use std::net::SocketAddr;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
+use anyhow::Context;
 use nestgate_control::deployment::Deployment;
 use nestgate_policy::PortRange;
 use nestgate_runtime::config::{GatewayConfig, InterceptConfig, UplinkConfig};
@@ -74,10 +75,10 @@ impl Stack {
         let config_path = deployment.get_config_path(&get_gateway_name(gateway));
         Ok(match self {
             Self::Coupled | Self::Uncoupled => {
-                let mut command_line = vec![std::env::current_exe()?.into()];
-                if self == Self::Uncoupled {
-                    command_line.extend(["lab".into(), "uncoupled".into()]);
-                }
+                let mut command_line = match self {
+                    Self::Coupled => vec![find_gateway_program()?.into()],
+                    _ => vec![std::env::current_exe()?.into(), "lab".into(), "uncoupled".into()],
+                };
                 command_line.extend([
                     gateway.role.to_string().into(),
                     "--config".into(),
@@ -101,6 +102,15 @@ impl FromStr for Stack {
         let names = Self::NAMES.map(|(_, name)| name).join(", ");
         entry.map(|(stack, _)| *stack).ok_or_else(|| format!("expected one of: {names}"))
     }
+}
+
+/// Returns the path of `nestgate`, which is this program's path without the suffix `-lab`.
+pub(super) fn find_gateway_program() -> anyhow::Result<PathBuf> {
+    let lab_path = std::env::current_exe()?;
+    let name = lab_path.file_name().and_then(|name| name.to_str()?.strip_suffix("-lab"));
+    name.map(|name| lab_path.with_file_name(name)).filter(|path| path.exists()).with_context(|| {
+        format!("{} needs the program nestgate at the same path without -lab", lab_path.display())
+    })
 }
 
 /// Builds the deployment of all machines. Its keys derive from the scenario's seed.

@@ -13,7 +13,7 @@ use nestgate_control::store::{EtcdMember, PushOptions, StaleVersion, Store, crea
 use nestgate_runtime::config::{ConfigFile, OperatorConfig, StoreConfig};
 use nestgate_wire::PolicyVersion;
 
-use super::stack::derive_key_seed;
+use super::stack::{derive_key_seed, find_gateway_program};
 use crate::namespace::os::process::Process;
 use crate::scenario::{Disk, Plan, PolicySpec};
 use crate::topology::{get_hub_inner_address, set_policy_rules};
@@ -93,7 +93,7 @@ impl StoreMember {
         if disk != Disk::Kept && self.member.get_data_directory().exists() {
             std::fs::remove_dir_all(self.member.get_data_directory())?;
         }
-        let mut command = Command::new(std::env::current_exe()?);
+        let mut command = Command::new(find_gateway_program()?);
         command.args(["store", "run"]).arg(self.member.get_directory());
         self.process.start(command)
     }

@@ -1,4 +1,4 @@
-//! `nestgate lab` and `nestgate demo`.
+//! The `nestgate-lab` program, which `nestgate lab` and `nestgate demo` execute with their arguments.
 
 mod run;
 mod sim;
@@ -14,7 +14,7 @@ use nestgate_lab::namespace::{self, Stack, StoreKind};
 use nestgate_lab::scenario::{Connectors, Noise, Plan, Scenario};
 
 #[derive(clap::Subcommand)]
-pub(crate) enum Command {
+enum Command {
     /// Run scenarios on emulated links, or keep a topology running for your own programs.
     #[command(subcommand)]
     Lab(LabCommand),
@@ -23,7 +23,7 @@ pub(crate) enum Command {
 }
 
 #[derive(clap::Subcommand)]
-pub(crate) enum LabCommand {
+enum LabCommand {
     #[command(flatten)]
     Run(Box<run::Command>),
     #[command(flatten)]
@@ -73,7 +73,11 @@ struct GatewayArguments {
     connector_workers: Option<u16>,
 }
 
-pub(crate) fn run_command(command: Command) -> anyhow::Result<ExitCode> {
+fn main() -> ExitCode {
+    nestgate::run_program(run_command)
+}
+
+fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Demo(arguments) => run::run_demo(arguments),
         Command::Lab(LabCommand::Run(command)) => run::run_command(*command),

@@ -4,10 +4,10 @@ use std::ffi::OsString;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
+use nestgate::print_line;
 use nestgate_lab::namespace::{LabDescription, NodeAction, RunningLab, Sandbox, serve_lab};
 
 use super::{GatewayArguments, ScenarioArguments};
-use crate::output::print_line;
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {

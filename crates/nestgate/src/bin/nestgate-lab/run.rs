@@ -6,14 +6,14 @@ use std::process::ExitCode;
 use std::sync::Arc;
 
 use anyhow::Context;
+use nestgate::print_line;
 use nestgate_lab::check::{CheckOptions, Checker, Runner};
 use nestgate_lab::namespace::{self, MachineRecords, Machines, Options, Sandbox};
 use nestgate_lab::scenario::{Plan, Scenario};
 
 use super::{GatewayArguments, ScenarioArguments};
-use crate::output::print_line;
 
-const DEMO_SCENARIO: &str = include_str!("../../../../scenarios/demo.toml");
+const DEMO_SCENARIO: &str = include_str!("../../../../../scenarios/demo.toml");
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {

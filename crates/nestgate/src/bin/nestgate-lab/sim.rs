@@ -6,12 +6,12 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::Context;
+use nestgate::print_line;
 use nestgate_lab::fuzz::{self, Family, FuzzOptions};
 use nestgate_lab::population;
 use nestgate_lab::sim::{self, SimOptions, Stack, StoreModel, TraceOptions};
 
 use super::ScenarioArguments;
-use crate::output::print_line;
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
