@@ -48,6 +48,7 @@ version 1, and "the second release" is 0.1.0, commit `68382b9`.
 | [hub-choice](hub-choice.md) | one state and one rank per hub; when a pausing hub is left | |
 | [overlapping-faults](overlapping-faults.md) | a fuzzer for pairs of faults, and the stalls that it found | |
 | [carriers](carriers.md) | small MTUs, dropped ports and forged source addresses | |
+| [tcp-fallback](tcp-fallback.md) | networks that block UDP: TLS under the tunnel, without a second queue or recovery | |
 | [false-resets](false-resets.md) | held SYNs and firewall rejects under hub faults | |
 | [payment-recovery](payment-recovery.md) | payments and handshakes with short buffers | |
 | [age-bound](age-bound.md) | a datagram's age without synchronized clocks | |

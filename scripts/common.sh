@@ -101,7 +101,7 @@ install_test_dependencies() {
     install_build_dependencies
     install_packages bind9-dnsutils bird2 dnsmasq-base etcd-client etcd-server ethtool faketime ffmpeg \
         iperf3 iputils-ping openssl prometheus rsync sip-tester tcpdump wireguard-go wireguard-tools
-    install_packages chromium curl postgresql rtsp-server-perl
+    install_packages chromium curl openvpn postgresql rtsp-server-perl
     install_python_environment
     cargo nextest --version >/dev/null 2>&1 || cargo install --locked cargo-nextest@0.9.143
 }

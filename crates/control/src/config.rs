@@ -123,6 +123,9 @@ pub struct HubConfig {
     /// The TCP address on which shops enroll; off if absent.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub enrollment_listen: Option<SocketAddr>,
+    /// The TCP addresses for shops whose network blocks UDP; see [`Self::list_tcp_addresses`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tcp_listen: Option<Vec<SocketAddr>>,
     /// Accepted so that stored files still open. It has no effect (`journal/af-xdp.md`).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub xdp_interface: Option<String>,
@@ -130,6 +133,16 @@ pub struct HubConfig {
     pub gateway: GatewayConfig,
     /// The store.
     pub store: StoreConfig,
+}
+
+impl HubConfig {
+    /// Returns `tcp_listen`, or port 443 at the IP address of `listen`, unless that is loopback.
+    pub fn list_tcp_addresses(&self) -> Vec<SocketAddr> {
+        let mut default = self.listen;
+        default.set_port(crate::tcp_fallback::TCP_FALLBACK_PORT);
+        let default = Some(default).filter(|address| !address.ip().is_loopback());
+        self.tcp_listen.clone().unwrap_or_else(|| default.into_iter().collect())
+    }
 }
 
 /// The configuration of `nestgate connector`.

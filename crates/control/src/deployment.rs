@@ -141,6 +141,7 @@ impl Deployment {
             listen,
             workers,
             enrollment_listen: None,
+            tcp_listen: None,
             xdp_interface: None,
             gateway,
             store: self.store.clone(),

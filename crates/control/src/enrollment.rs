@@ -2,12 +2,15 @@
 //!
 //! The device connects over TCP to a hub named in the token, and they exchange the two messages of
 //! Noise IK. The first has the device's public key, signed with the token; the second has the
-//! outcome. Only the hub reads a clock, so the device's can be wrong.
+//! outcome. Only the hub reads a clock, so the device's can be wrong. If the hub's port is
+//! unreachable, the same exchange runs inside TLS on port 443.
 
 mod channel;
 mod service;
 mod token;
 
+use std::collections::VecDeque;
+use std::io::ErrorKind;
 use std::net::TcpStream;
 use std::time::Duration;
 
@@ -17,12 +20,15 @@ use nestgate_wire::SecretKey;
 use serde::{Deserialize, Serialize};
 
 use self::channel::Channel;
-pub use self::service::start_enrollment_service;
+pub use self::service::{EnrollmentService, start_enrollment_service};
 pub use self::token::{Token, issue_token};
 use crate::resolver::resolve_address;
 use crate::store::Claim;
+use crate::tcp_fallback::{Preface, TCP_FALLBACK_PORT, create_client_session};
 
-/// Covers two retransmissions of a SYN over a satellite link.
+/// Exceeds the RTT of a satellite link. A firewall that drops SYNs delays the next address this long.
+const FIRST_CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
+/// For the second attempt at an address. It covers two retransmissions of a SYN over that link.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// Covers the hub's queue of store writes.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -42,26 +48,40 @@ pub struct Enrollment {
 /// succeeds, so a lost response does not waste the token.
 pub fn enroll_device(token: &Token, key: &SecretKey) -> anyhow::Result<Enrollment> {
     let claim = Claim::new(&token::derive_token_key(&token.secret), key.derive_public_key());
-    let mut failures = Vec::new();
+    let (mut attempts, mut failures) = (VecDeque::new(), Vec::new());
     for (hub_key, addresses) in &token.hubs {
         let results = addresses.iter().map(resolve_address);
         let resolved = results
             .filter_map(|result| result.map_err(|error| failures.push(format!("{error:#}"))).ok());
-        for address in &resolved.flatten().collect::<Vec<_>>() {
-            let exchange_messages = || {
-                let stream = TcpStream::connect_timeout(address, CONNECT_TIMEOUT)?;
-                let mut channel = Channel::new(stream, key, Some(hub_key))?;
-                channel.send_message(&claim)?;
-                channel.receive_message(RESPONSE_TIMEOUT).context("no valid response")
-            };
-            match exchange_messages() {
-                Ok(Response::Enrolled(enrollment)) => return Ok(enrollment),
-                Ok(Response::Refused(reason)) => bail!("the hub refused the token: {reason}"),
-                Ok(Response::Unavailable) => {
-                    failures.push(format!("{address}: the hub cannot update the store"));
-                }
-                Err(error) => failures.push(format!("{address}: {error:#}")),
+        for mut address in resolved.flatten() {
+            attempts.push_back((hub_key, address, false, FIRST_CONNECT_TIMEOUT));
+            address.set_port(TCP_FALLBACK_PORT);
+            attempts.push_back((hub_key, address, true, FIRST_CONNECT_TIMEOUT));
+        }
+    }
+    while let Some((hub_key, address, uses_tls, timeout)) = attempts.pop_front() {
+        let stream = TcpStream::connect_timeout(&address, timeout);
+        if timeout < CONNECT_TIMEOUT
+            && stream.as_ref().is_err_and(|it| it.kind() == ErrorKind::TimedOut)
+        {
+            attempts.push_back((hub_key, address, uses_tls, CONNECT_TIMEOUT));
+            continue;
+        }
+        let exchange_messages = || {
+            let stream = stream?;
+            let session =
+                uses_tls.then(|| create_client_session(address.ip(), Preface::Enrollment));
+            let mut channel = Channel::new(stream, session.transpose()?, key, Some(hub_key))?;
+            channel.send_message(&claim)?;
+            channel.receive_message(RESPONSE_TIMEOUT).context("no valid response")
+        };
+        match exchange_messages() {
+            Ok(Response::Enrolled(enrollment)) => return Ok(enrollment),
+            Ok(Response::Refused(reason)) => bail!("the hub refused the token: {reason}"),
+            Ok(Response::Unavailable) => {
+                failures.push(format!("{address}: the hub cannot update the store"));
             }
+            Err(error) => failures.push(format!("{address}: {error:#}")),
         }
     }
     bail!("no hub completed the enrollment ({})", failures.join("; "))

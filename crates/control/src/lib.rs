@@ -8,3 +8,4 @@ mod durable_file;
 pub mod enrollment;
 pub mod resolver;
 pub mod store;
+pub mod tcp_fallback;

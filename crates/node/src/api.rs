@@ -9,8 +9,8 @@ use bytes::Bytes;
 use ipnet::IpNet;
 use nestgate_policy::{Policy, Roster, SignedPolicy};
 pub use nestgate_proxy::{DEFAULT_MEMORY_LIMIT, ResourceBudget, Resources};
-pub use nestgate_tunnel::Arrival;
-use nestgate_tunnel::{Batch, PathAddress};
+use nestgate_tunnel::Batch;
+pub use nestgate_tunnel::{Arrival, PathAddress, PathTransport};
 use nestgate_wire::{Class, FlowEnd, FlowTuple, GatewayId, PolicyVersion, Timestamp, Transport};
 use serde::{Deserialize, Serialize};
 
@@ -69,6 +69,11 @@ pub trait Gateway: Any {
         None
     }
 
+    /// The addresses of the authenticated paths that use TCP. The driver closes other connections.
+    fn list_tcp_addresses(&self) -> Vec<PathAddress> {
+        Vec::new()
+    }
+
     /// When to call [`advance`](Self::advance) if no input arrives. It paces packets, so the
     /// driver's timer needs a precision of about 100 us.
     fn poll_timeout(&self) -> Timestamp;
@@ -101,6 +106,8 @@ pub struct ReceivedPacket<'a> {
     pub socket: usize,
     /// The source address.
     pub remote: SocketAddr,
+    /// What has carried it.
+    pub transport: PathTransport,
     /// When it reached the host.
     pub arrival: Arrival,
     /// The payload.
@@ -110,11 +117,11 @@ pub struct ReceivedPacket<'a> {
 impl<'a> ReceivedPacket<'a> {
     /// A packet that has arrived at `now`, and has overtaken no other.
     pub fn new(now: Timestamp, socket: usize, remote: SocketAddr, bytes: &'a mut [u8]) -> Self {
-        Self { socket, remote, arrival: now.into(), bytes }
+        Self { socket, remote, transport: PathTransport::Udp, arrival: now.into(), bytes }
     }
 
     pub(crate) fn get_source(&self) -> PathAddress {
-        PathAddress { socket: self.socket, remote: self.remote }
+        PathAddress { socket: self.socket, remote: self.remote, transport: self.transport }
     }
 }
 
@@ -125,6 +132,8 @@ pub struct Transmit {
     pub socket: usize,
     /// The remote address.
     pub destination: SocketAddr,
+    /// What carries the packets.
+    pub transport: PathTransport,
     /// The number of bytes appended: at most 64 packets and 65,000 bytes, as UDP GSO requires.
     pub length: usize,
     /// The size of each UDP payload. Only the last one can be shorter.
@@ -442,7 +451,8 @@ impl Transmit {
 
 impl From<Batch> for Transmit {
     fn from(Batch { address, length, segment_size }: Batch) -> Self {
-        Self { socket: address.socket, destination: address.remote, length, segment_size }
+        let PathAddress { socket, remote: destination, transport } = address;
+        Self { socket, destination, transport, length, segment_size }
     }
 }
 

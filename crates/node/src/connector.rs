@@ -67,6 +67,8 @@ impl Connector {
                 worker_index,
                 worker_count,
                 metered_sockets: vec![false],
+                has_tcp_fallback: false,
+                udp_blocked_sockets: Default::default(),
             },
             hubs: LegTable::default(),
             ownership: None,

@@ -2,6 +2,7 @@
 
 mod key_usage;
 mod names;
+mod tcp_fallback;
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -12,12 +13,13 @@ use nestgate_tunnel::{
     has_hardware_aes,
 };
 use nestgate_wire::packet::{Cookie, Packet};
-use nestgate_wire::{DropCause, GatewayId, Role, SecretKey, Timestamp, VersionRange};
+use nestgate_wire::{DropCause, GatewayId, MAX_PATHS, Role, SecretKey, Timestamp, VersionRange};
 use rand::RngExt;
 use rand::rngs::StdRng;
 
 use self::key_usage::KeyUsage;
 use self::names::AddressList;
+use self::tcp_fallback::TcpFallback;
 use crate::{ReceivedPacket, Transmit};
 
 /// A tunnel with no working path for this long gets a handshake, as the hub may have restarted.
@@ -42,6 +44,10 @@ pub(crate) struct LocalIdentity {
     pub(crate) worker_count: u16,
     /// For each socket, whether its bytes are metered.
     pub(crate) metered_sockets: Vec<bool>,
+    /// Whether the driver can carry packets over TCP.
+    pub(crate) has_tcp_fallback: bool,
+    /// For each socket, whether a tunnel uses TCP on it.
+    pub(crate) udp_blocked_sockets: [bool; MAX_PATHS],
 }
 
 pub(crate) struct Dialer {
@@ -70,6 +76,7 @@ pub(crate) struct Dialer {
     key_usage: KeyUsage,
     working_at: Timestamp,
     next_address_at: Timestamp,
+    tcp_fallback: TcpFallback,
 }
 
 impl Dialer {
@@ -102,6 +109,7 @@ impl Dialer {
             key_usage: KeyUsage::new(now, 0),
             working_at: now,
             next_address_at: now,
+            tcp_fallback: TcpFallback::default(),
         }
     }
 
@@ -125,18 +133,17 @@ impl Dialer {
     /// Follows a change of the shop's uplinks. A path is never removed, because its sequence numbers
     /// must not restart under the same keys.
     pub(crate) fn update_paths(&mut self, now: Timestamp, identity: &LocalIdentity) {
-        let Some(tunnel) = &mut self.tunnel else { return };
+        let Some(tunnel) = &self.tunnel else { return };
         let known = tunnel.find_control_path().and_then(|index| tunnel.get_path(index));
         let remote =
             known.map(|path| path.get_address().remote).or(self.addresses.first().copied());
         for socket in 0..identity.metered_sockets.len() {
-            if let Some(remote) =
-                remote.filter(|_| !tunnel.get_path(socket).is_some_and(Path::is_up))
+            if let Some(remote) = remote.filter(|_| !self.get_path(socket).is_some_and(Path::is_up))
             {
-                tunnel.set_path_address(now, socket, PathAddress { socket, remote }).send_ping();
+                self.set_path_remote(now, socket, remote).into_iter().for_each(Path::send_ping);
             }
         }
-        for (socket, path) in tunnel.iter_paths_mut() {
+        for (socket, path) in self.tunnel.iter_mut().flat_map(Tunnel::iter_paths_mut) {
             path.is_metered = identity.metered_sockets.get(socket).is_none_or(|it| *it);
         }
     }
@@ -199,16 +206,22 @@ impl Dialer {
             Packet::Initiation { .. } => Err(DropCause::Malformed),
             Packet::Cookie { cookie, .. } => self.handle_cookie(source, *cookie),
             // The response also arrives on the slower uplinks.
-            Packet::Response { key_index, .. } if self.has_key_index(key_index) => Ok(()),
+            Packet::Response { key_index, message } if self.has_key_index(key_index) => {
+                if message == self.tcp_fallback.response {
+                    self.handle_probe_response(now, source);
+                }
+                Ok(())
+            }
             Packet::Response { message, .. } => {
                 self.handle_response(now, identity, source, message)
             }
             Packet::Data(header) => {
                 let tunnel = self.tunnel.as_mut().ok_or(DropCause::UnknownPeer)?;
-                let is_up = tunnel.get_path(header.path).ok_or(DropCause::NoRoute)?.is_up();
+                let path = tunnel.get_path(header.path).ok_or(DropCause::NoRoute)?;
                 // A failed path adopts whichever of the hub's addresses answers.
                 let source = Some(source).filter(|source| {
-                    !is_up
+                    !path.is_up()
+                        && source.transport == path.get_address().transport
                         && source.socket == header.path
                         && self.addresses.contains(&source.remote)
                 });
@@ -245,16 +258,16 @@ impl Dialer {
             self.working_at = now;
         }
         if self.is_working() && now < self.key_usage.get_rekey_time() {
-            self.handshake = None;
+            self.handshake.take_if(|_| now >= self.tcp_fallback.response_deadline);
             self.retry_interval = MIN_RETRY;
         } else if now >= self.get_initiation_time() {
             self.queue_initiations(now, identity, rng);
         }
-        let Some(tunnel) = &mut self.tunnel else { return false };
-        if now >= self.next_address_at {
+        self.update_transports(now, identity, rng);
+        if self.tunnel.is_some() && now >= self.next_address_at {
             self.next_address_at = now + ADDRESS_INTERVAL;
             for socket in 0..identity.metered_sockets.len() {
-                let Some(failed) = tunnel.get_path(socket).filter(|path| !path.is_up()) else {
+                let Some(failed) = self.get_path(socket).filter(|path| !path.is_up()) else {
                     continue;
                 };
                 let position = self
@@ -263,11 +276,11 @@ impl Dialer {
                     .position(|&address| address == failed.get_address().remote);
                 let next = position.map_or(0, |position| (position + 1) % self.addresses.len());
                 if let Some(&remote) = self.addresses.get(next) {
-                    tunnel.set_path_address(now, socket, PathAddress { socket, remote });
+                    self.set_path_remote(now, socket, remote);
                 }
             }
         }
-        tunnel.handle_timeout(now)
+        self.tunnel.as_mut().is_some_and(|tunnel| tunnel.handle_timeout(now))
     }
 
     pub(crate) fn poll_transmit(
@@ -292,6 +305,17 @@ impl Dialer {
             .as_ref()
             .map_or(Timestamp::MAX, Tunnel::poll_timeout)
             .min(self.get_initiation_time())
+    }
+
+    /// Adds the path on `socket`, or changes its address. Returns `None` without a tunnel.
+    fn set_path_remote(
+        &mut self,
+        now: Timestamp,
+        socket: usize,
+        remote: SocketAddr,
+    ) -> Option<&mut Path> {
+        let address = self.make_address(socket, remote);
+        Some(self.tunnel.as_mut()?.set_path_address(now, socket, address))
     }
 
     fn has_key_index(&self, key_index: u32) -> bool {
@@ -320,6 +344,22 @@ impl Dialer {
             .mul_f32(rng.random_range(1.3..1.7))
             .min(self.get_max_retry().mul_f32(rng.random_range(0.8..1.0)));
         self.retry_at = now + self.retry_interval;
+        self.renew_handshake(now, identity, rng);
+        let use_metered =
+            (self.is_urgent && !self.is_working()) || !identity.metered_sockets.contains(&false);
+        let is_usable = |socket: usize| {
+            let is_only_path =
+                self.tunnel.as_ref().and_then(Tunnel::find_control_path) == Some(socket);
+            use_metered || is_only_path || !identity.metered_sockets[socket]
+        };
+        let sockets = (0..identity.metered_sockets.len()).filter(|&socket| is_usable(socket));
+        let pairs = sockets.flat_map(|socket| self.addresses.iter().map(move |&it| (socket, it)));
+        self.unsent_initiations =
+            pairs.map(|(socket, remote)| self.make_address(socket, remote)).collect();
+    }
+
+    /// Starts a handshake, unless a recent one is pending.
+    fn renew_handshake(&mut self, now: Timestamp, identity: &LocalIdentity, rng: &mut StdRng) {
         if self.handshake.as_ref().is_none_or(|handshake| now - handshake.1 > INITIATION_LIFETIME) {
             let LocalIdentity { role, run_id, worker_index, worker_count, .. } = *identity;
             let parameters = HandshakeParameters {
@@ -335,18 +375,6 @@ impl Dialer {
             self.handshake = Initiator::new(&identity.key, &self.hub_key, parameters)
                 .map(|initiator| (initiator, now));
         }
-        let use_metered =
-            (self.is_urgent && !self.is_working()) || !identity.metered_sockets.contains(&false);
-        let is_usable = |socket: usize| {
-            let is_only_path =
-                self.tunnel.as_ref().and_then(Tunnel::find_control_path) == Some(socket);
-            use_metered || is_only_path || !identity.metered_sockets[socket]
-        };
-        let sockets = (0..identity.metered_sockets.len()).filter(|&socket| is_usable(socket));
-        let addresses = sockets.flat_map(|socket| {
-            self.addresses.iter().map(move |&remote| PathAddress { socket, remote })
-        });
-        self.unsent_initiations = addresses.collect();
     }
 
     /// Repeats the initiation at once if `cookie` is new.
@@ -386,6 +414,11 @@ impl Dialer {
         self.working_at = now + (now - *started_at).min(Duration::from_secs(1));
         self.handshake = None;
         self.next_address_at = self.working_at + ADDRESS_INTERVAL;
+        message.clone_into(&mut self.tcp_fallback.response);
+        self.handle_probe_response(now, source);
+        if !self.tunnel.as_ref().is_some_and(|tunnel| tunnel.is_rekey(&keys)) {
+            self.clear_outages();
+        }
         let tunnel = match &mut self.tunnel {
             Some(tunnel) if tunnel.is_rekey(&keys) => {
                 tunnel.rekey(keys);
@@ -402,13 +435,12 @@ impl Dialer {
             .or(self.addresses.first());
         let remote = *remote.ok_or(DropCause::NoRoute)?;
         for (socket, &is_metered) in identity.metered_sockets.iter().enumerate() {
-            let is_up = tunnel.get_path(socket).is_some_and(Path::is_up);
-            if !is_up {
-                tunnel.set_path_address(now, socket, PathAddress { socket, remote }).is_metered =
-                    is_metered;
+            let is_up = self.get_path(socket).is_some_and(Path::is_up);
+            if !is_up && let Some(path) = self.set_path_remote(now, socket, remote) {
+                path.is_metered = is_metered;
             }
             if let Some(path) =
-                tunnel.get_path_mut(socket).filter(|_| !is_up || socket == source.socket)
+                self.get_path_mut(socket).filter(|_| !is_up || socket == source.socket)
             {
                 path.send_ping();
             }

@@ -79,6 +79,9 @@ pub struct UplinkHealth {
     pub kind: LinkKind,
     /// Whether it works.
     pub is_up: bool,
+    /// What carries its path to the active hub.
+    #[serde(default)]
+    pub transport: nestgate_wire::Transport,
     /// The round-trip time between shop and hub, queues included.
     pub rtt_ms: f64,
     /// The recent packet loss of the worse direction.

@@ -16,7 +16,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use nestgate_tunnel::{HandshakeParameters, Path, Tunnel, TunnelKind};
+use nestgate_tunnel::{HandshakeParameters, Path, PathAddress, Tunnel, TunnelKind};
 use nestgate_wire::packet::{DataHeader, Packet};
 use nestgate_wire::{
     DropCause, DropCounters, GatewayId, MAX_PATHS, PolicyVersion, Role, Timestamp,
@@ -426,6 +426,10 @@ impl Gateway for Hub {
             });
             batch.map(Into::into)
         })
+    }
+
+    fn list_tcp_addresses(&self) -> Vec<PathAddress> {
+        self.shops.peers.iter().flat_map(|(_, shop)| shop.tunnel.iter_tcp_addresses()).collect()
     }
 
     fn poll_timeout(&self) -> Timestamp {

@@ -36,6 +36,7 @@ pub use connector::Connector;
 pub use edge::{Edge, EdgeState, HandoverError};
 pub use health::*;
 pub use hub::Hub;
+pub use hub::acceptor::initiation_queue::get_source_prefix;
 pub use message::DiagnosticMessage;
 pub use open_retry::OpenRetry;
 pub use packet::{PacketHeaders, PacketKind};

@@ -15,6 +15,7 @@ mod rebinding;
 mod reporter;
 mod role;
 mod services;
+mod tcp_fallback;
 mod uplink_plan;
 mod uplinks;
 
@@ -22,7 +23,7 @@ use std::time::Duration;
 
 use nestgate_policy::Policy;
 use nestgate_proxy::Side;
-use nestgate_tunnel::Received;
+use nestgate_tunnel::{PathAddress, Received, Tunnel};
 use nestgate_wire::packet::{Packet, Priority};
 use nestgate_wire::{
     Attachment, DropCause, DropCounters, GatewayId, MAX_PATHS, PathSignal, PathState, Role,
@@ -172,6 +173,8 @@ impl Shop {
                 worker_index: 0,
                 worker_count: 1,
                 metered_sockets,
+                has_tcp_fallback: false,
+                udp_blocked_sockets: Default::default(),
             },
             control_at: now,
             activity: Activity::Idle,
@@ -427,6 +430,11 @@ impl Gateway for Shop {
 
     fn poll_rebind(&mut self) -> Option<usize> {
         self.rebinding.poll_uplink()
+    }
+
+    fn list_tcp_addresses(&self) -> Vec<PathAddress> {
+        let tunnels = self.hubs.links.iter().flat_map(|link| &link.dialer.tunnel);
+        tunnels.flat_map(Tunnel::iter_tcp_addresses).collect()
     }
 
     fn poll_timeout(&self) -> Timestamp {

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use nestgate_wire::{
-    Class, LinkKind, PolicyVersion, Timestamp, decode_record_body, encode_message,
+    Class, LinkKind, PolicyVersion, Timestamp, Transport, decode_record_body, encode_message,
 };
 use serde::{Deserialize, Serialize};
 
@@ -65,6 +65,11 @@ pub(crate) enum ShopEvent {
         version: PolicyVersion,
         cause: String,
     },
+    TransportChanged {
+        uplink: usize,
+        kind: LinkKind,
+        transport: Transport,
+    },
 }
 
 impl ShopEvent {
@@ -114,6 +119,10 @@ impl ShopEvent {
             }
             Self::UplinksRetained { version, cause } => {
                 tracing::warn!(shop, %version, cause, ago_ms, "kept the previous uplinks")
+            }
+            Self::TransportChanged { uplink, kind, transport } => {
+                let kind = kind.as_str();
+                tracing::info!(shop, uplink, kind, %transport, ago_ms, "uplink changed its transport")
             }
             Self::CallEnded(call) => call.write_log_line(shop, "up", ago_ms),
             Self::DiagnosisStarted { operation, user } => {

@@ -3,7 +3,7 @@
 use nestgate_tunnel::Tunnel;
 use nestgate_wire::{
     AgeBoundSource, ClockCredit, Impairment, LinkKind, MAX_PATHS, PathState, PolicyVersion, Role,
-    Timestamp, is_realtime_capable,
+    Timestamp, Transport, is_realtime_capable,
 };
 pub use nestgate_wire::{ClassCounters, DropCounters};
 use serde::{Deserialize, Serialize};
@@ -70,6 +70,9 @@ pub struct PathStatus {
     pub is_metered: bool,
     /// Whether the path works.
     pub state: PathState,
+    /// What carries it.
+    #[serde(default)]
+    pub transport: Transport,
     /// The round-trip time with empty queues.
     pub base_rtt_ms: f64,
     /// The one-way queue delay.
@@ -148,6 +151,7 @@ impl TunnelStatus {
                 kind: uplinks[index].map(|uplink| uplink.kind),
                 is_metered: uplinks[index].is_some_and(|uplink| uplink.metered),
                 state: signal.state,
+                transport: path.get_address().get_protocol(),
                 base_rtt_ms: f64::from(signal.base_rtt) * 1e3,
                 queue_delay_ms: f64::from(signal.queue_delay) * 1e3,
                 queue_budget_ms: f64::from(signal.queue_budget + signal.jitter) * 1e3,

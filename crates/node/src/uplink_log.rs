@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use nestgate_tunnel::Tunnel;
-use nestgate_wire::{MAX_PATHS, PathState, Timestamp};
+use nestgate_wire::{MAX_PATHS, PathState, Timestamp, Transport};
 
 use crate::message::Uplink;
 use crate::shop_event::ShopEvent;
@@ -16,6 +16,7 @@ pub(crate) struct UplinkLog {
     /// When each uplink was first seen. The policy can add one later.
     started_at: [Option<Timestamp>; MAX_PATHS],
     has_worked: [bool; MAX_PATHS],
+    transports: [Transport; MAX_PATHS],
     failed_at: [Option<Timestamp>; MAX_PATHS],
 }
 
@@ -38,6 +39,12 @@ impl UplinkLog {
             let path = tunnel.get_path(uplink);
             let is_up = path.is_some_and(|path| path.is_up());
             self.has_worked[uplink] |= is_up;
+            if let Some(transport) = path.map(|path| path.get_address().get_protocol())
+                && is_up
+                && std::mem::replace(&mut self.transports[uplink], transport) != transport
+            {
+                events.push(ShopEvent::TransportChanged { uplink, kind, transport });
+            }
             if let Some(time) = failed_at.take_if(|_| is_up) {
                 let down_ms = (now - time).as_millis() as u64;
                 events.push(ShopEvent::UplinkRecovered { uplink, kind, down_ms });

@@ -65,8 +65,9 @@ impl ChunkRetransmitter {
             self.next_copy_at = oldest_sent_at + timeout;
             return None;
         }
-        let frame =
-            controller.signal.is_up().then(|| self.copy_next(now - timeout, subflow, flows));
+        // On TCP, a copy would only wait behind its original.
+        let can_overtake = controller.signal.is_up() && !controller.signal.is_reliable;
+        let frame = can_overtake.then(|| self.copy_next(now - timeout, subflow, flows));
         let Some(frame) = frame.flatten() else {
             self.next_copy_at = now + timeout / 8 * (1 << self.round_count.min(MAX_DOUBLINGS));
             self.copied_offset = 0;

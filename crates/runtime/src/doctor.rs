@@ -26,6 +26,7 @@ use crate::intercept::firewall::check_chain_policies;
 use crate::intercept::{check_guard, check_uplink_overlaps, run_tool};
 use crate::reverse_path::is_filter_strict;
 use crate::socket::{create_socket, create_tun_device, get_unspecified};
+use crate::tls_listener::bind_listener;
 use crate::uplinks::load_uplink_settings;
 use nestgate_control::store::Store;
 
@@ -83,6 +84,10 @@ pub fn check_host(config_path: &Path) -> anyhow::Result<Vec<Finding>> {
             let config = HubConfig::load(config_path)?;
             for port in (0..config.workers).map(|index| config.listen.port() + index) {
                 doctor.check_port(Transport::Udp, SocketAddr::new(config.listen.ip(), port));
+            }
+            for address in config.list_tcp_addresses().into_iter().filter(|_| snapshot.is_none()) {
+                let result = bind_listener(address).map(drop);
+                doctor.add_finding(Severity::Warning, &format!("tcp {address}"), result);
             }
             doctor.check_server(&gateway, &config.store, |policy| {
                 let entry = policy.hubs().iter().find(|hub| hub.name == gateway.name);

@@ -227,7 +227,7 @@ impl<G: Edge> Applications<G> for EdgeSockets {
             Source::Listener(index) => self.tcp.listeners.set_ready(index),
             Source::TunDevice => self.tun.iter_mut().for_each(|tun| tun.is_readable = true),
             Source::ClockStep => self.datagrams.handle_clock_step(),
-            Source::Wakeup | Source::Tunnel(_) => {}
+            Source::Wakeup | Source::Tunnel(_) | Source::Tls(_) => {}
         }
     }
 

@@ -17,6 +17,7 @@ pub(crate) enum Source {
     Listener(usize),
     Stream(usize),
     Datagram(usize),
+    Tls(usize),
 }
 
 impl From<Source> for Token {
@@ -29,6 +30,7 @@ impl From<Source> for Token {
             Source::Listener(index) => (4, index),
             Source::Stream(index) => (5, index),
             Source::Datagram(index) => (6, index),
+            Source::Tls(index) => (7, index),
         };
         Self(index << 3 | kind)
     }
@@ -43,6 +45,7 @@ impl From<Token> for Source {
             4 => Self::Listener(token >> 3),
             5 => Self::Stream(token >> 3),
             6 => Self::Datagram(token >> 3),
+            7 => Self::Tls(token >> 3),
             _ => Self::Wakeup,
         }
     }

@@ -21,6 +21,7 @@ pub use crate::handover::Start;
 use crate::intercept::{BYPASS_MARK, Interception, RuleInputs};
 use crate::socket::ReceiveRing;
 use crate::supervisor::Supervisor;
+use crate::tls_listener::start_listener;
 use crate::tunnel_socket::Binding;
 use crate::uplinks::{ShopUplinks, load_uplink_settings};
 use crate::worker::EventLoop;
@@ -52,6 +53,9 @@ pub fn run_shop<G: Edge>(
             ShopSettings { gateway, hubs: config.hubs.clone(), uplinks: uplink_settings.clone() };
         let mut shop = create_shop(get_time(), settings);
         shop.set_budget(budget.clone());
+        if let Some(shop) = (&mut shop as &mut dyn Gateway).downcast_mut::<nestgate_node::Shop>() {
+            shop.enable_tcp_fallback();
+        }
         shop
     })
 }
@@ -73,7 +77,7 @@ pub fn run_hub<G: Gateway>(
         tracing::info!(%error, "receiving without rings, which need CAP_BPF and Linux 6.1");
     }
     let mut rings = rings.into_iter().flatten();
-    start_enrollment_service(config)?;
+    let enrollment = start_enrollment_service(config)?;
     crate::shop_history::start_history(&config.gateway.state_directory)?;
     let open_worker = |index| {
         let binding = Binding {
@@ -90,6 +94,8 @@ pub fn run_hub<G: Gateway>(
         Ok((event_loop, ()))
     };
     let workers = (0..config.workers).map(open_worker).collect::<anyhow::Result<Vec<_>>>()?;
+    let handles = workers.iter().map(|(event_loop, ())| event_loop.get_handle()).collect();
+    start_listener(config.list_tcp_addresses(), handles, enrollment, supervisor.health.clone())?;
     if config.xdp_interface.is_some() {
         tracing::warn!("xdp_interface has no effect; all packets use the UDP socket");
     }

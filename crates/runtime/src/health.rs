@@ -47,8 +47,15 @@ impl Subject {
     pub(crate) const FLOW_LOG: Self = Self { name: "flow_log", severity: Severity::Warning };
     pub(crate) const STATE_DIRECTORY: Self =
         Self { name: "state_directory", severity: Severity::Warning };
-    pub(crate) const ALL: &[Self] =
-        &[Self::CONNECTIVITY, Self::FIREWALL, Self::FLOW_LOG, Self::STATE_DIRECTORY];
+    pub(crate) const TCP_FALLBACK: Self =
+        Self { name: "tcp_fallback", severity: Severity::Warning };
+    pub(crate) const ALL: &[Self] = &[
+        Self::CONNECTIVITY,
+        Self::FIREWALL,
+        Self::FLOW_LOG,
+        Self::STATE_DIRECTORY,
+        Self::TCP_FALLBACK,
+    ];
 }
 
 /// The conditions of one gateway, by subject.
@@ -98,7 +105,7 @@ pub(crate) fn find_connectivity_fault(status: &Status) -> Option<String> {
     let cause = match status.role {
         Role::Shop if !has_hub => {
             "no hub answers on any uplink; check the routes and firewalls toward the hubs' UDP \
-            ports, that the hubs run, and that this shop is enrolled and not revoked"
+            ports or TCP port 443, that the hubs run, and that this shop is enrolled and not revoked"
         }
         _ if status.policy_version.is_none() => {
             "the store has confirmed no policy version; check that it runs and has a policy"

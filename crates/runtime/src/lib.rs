@@ -26,6 +26,7 @@ mod socket;
 pub mod standard_error;
 mod supervisor;
 mod time_budget;
+mod tls_listener;
 mod tunnel_socket;
 mod uplinks;
 mod usage;

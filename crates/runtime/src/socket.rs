@@ -131,6 +131,19 @@ pub(crate) fn count_dropped_messages(socket: &Socket) -> u32 {
     values[libc::SK_MEMINFO_DROPS as usize]
 }
 
+/// The kernel's statistics of a TCP socket.
+#[expect(unsafe_code)]
+pub(crate) fn get_tcp_info(socket: &Socket) -> libc::tcp_info {
+    let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
+    // SAFETY: all zeros is a valid `tcp_info`, and the kernel writes at most `length` bytes to it.
+    unsafe {
+        let mut info: libc::tcp_info = std::mem::zeroed();
+        let value = (&raw mut info).cast();
+        libc::getsockopt(socket.as_raw_fd(), libc::SOL_TCP, libc::TCP_INFO, value, &mut length);
+        info
+    }
+}
+
 /// Whether the next byte to read is TCP urgent data.
 pub(crate) fn is_at_urgent_mark(socket: &Socket) -> bool {
     query_socket(socket, SocketQuery::AtUrgentMark).is_ok_and(|value| value != 0)

@@ -79,6 +79,7 @@ pub(crate) struct Supervisor<'a> {
     store: Option<&'a StoreConfig>,
     pub(crate) settings: GatewaySettings,
     pub(crate) log: EventLog,
+    pub(crate) health: Health,
     pub(crate) interception: Option<Interception>,
     reverse_path_filter: ReversePathFilter,
     /// The whole configuration of a shop or a connector, for the rollback of an upgrade.
@@ -134,6 +135,7 @@ impl<'a> Supervisor<'a> {
             store,
             settings,
             log,
+            health: Health::default(),
             interception: None,
             reverse_path_filter: ReversePathFilter::default(),
             role_config: serde_json::Value::Null,
@@ -205,7 +207,7 @@ impl<'a> Supervisor<'a> {
             workers: handles.clone(),
             usage: self.uplinks.as_ref().map(|it| it.usage.clone()).unwrap_or_default(),
             breakout: self.breakout.clone(),
-            health: Health::default(),
+            health: self.health.clone(),
             log: self.log.clone(),
         };
         if let Some(address) = self.config.metrics_address {

@@ -1,14 +1,15 @@
-//! The UDP sockets of the outer tunnel.
+//! The sockets of the outer tunnel.
 
 mod local_addresses;
 mod receive_queue;
+pub(crate) mod tls;
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 use mio::Registry;
-use nestgate_node::{Gateway, Transmit};
+use nestgate_node::{Gateway, PathTransport, Transmit};
 use nestgate_wire::Timestamp;
 use nestgate_wire::packet::Priority;
 use nix::net::if_::if_nametoindex;
@@ -17,6 +18,8 @@ use tracing::{info, warn};
 
 use self::local_addresses::LocalAddresses;
 use self::receive_queue::{BatchSource, ReceiveQueue, Receiver};
+pub(crate) use self::tls::AcceptedConnection;
+use self::tls::TlsChannels;
 use crate::clock::{WallClock, get_time};
 use crate::cycle::RECEIVE_BUDGET;
 use crate::event_source::Source;
@@ -55,6 +58,7 @@ pub(crate) struct Binding {
 /// The tunnel sockets of one worker. Each binding has one endpoint per address family.
 pub(crate) struct TunnelSockets {
     endpoints: Vec<Endpoint>,
+    pub(crate) tls: TlsChannels,
     receiver: Receiver,
     /// The messages that have found a queue full.
     drop_count: u64,
@@ -95,6 +99,7 @@ impl TunnelSockets {
         let wall_clock = WallClock::new(registry, Source::Wakeup.into())?;
         Ok(Self {
             endpoints: endpoints.collect(),
+            tls: TlsChannels::default(),
             receiver: Receiver { local_addresses: LocalAddresses::default(), wall_clock },
             drop_count: 0,
             buffer: Vec::new(),
@@ -124,10 +129,12 @@ impl TunnelSockets {
     pub(crate) fn has_input(&self) -> bool {
         let mut queues = self.endpoints.iter().flat_map(|endpoint| &endpoint.queues);
         queues.any(|queue| queue.is_readable || queue.has_errors)
+            || Priority::ALL.into_iter().any(|priority| self.tls.is_readable(priority))
     }
 
     pub(crate) fn is_readable(&self, priority: Priority) -> bool {
         self.endpoints.iter().any(|endpoint| endpoint.queues[priority as usize].is_readable)
+            || self.tls.is_readable(priority)
     }
 
     /// Records that every socket without an event was empty in a poll that started at `polled_at`.
@@ -140,7 +147,7 @@ impl TunnelSockets {
     pub(crate) fn count_drops(&mut self) -> u64 {
         let queues = self.endpoints.iter_mut().flat_map(|endpoint| &mut endpoint.queues);
         self.drop_count += queues.map(|queue| u64::from(queue.poll_drop_count())).sum::<u64>();
-        self.drop_count
+        self.drop_count + self.tls.drop_count
     }
 
     /// Passes packets of `priority` to `gateway` for a bounded time, a batch from each socket in turn.
@@ -151,6 +158,7 @@ impl TunnelSockets {
         batch: &mut ReceiveBatch,
         registry: &Registry,
     ) {
+        self.tls.receive_packets(gateway, priority);
         let priority = priority as usize;
         self.endpoints.iter_mut().for_each(|it| it.queues[priority].receive_errors(gateway));
         let mut budget = TimeBudget::new(RECEIVE_BUDGET);
@@ -204,6 +212,7 @@ impl TunnelSockets {
             if (&old.name, &old.interface, old.address) != (&new.name, &new.interface, new.address)
             {
                 endpoint.close();
+                self.tls.close_uplink(endpoint.index / 2);
                 endpoint.binding = new.clone();
                 (endpoint.has_failed, endpoint.is_failure_logged) = (false, false);
             }
@@ -230,6 +239,13 @@ impl TunnelSockets {
         let mut now = get_time();
         while let Some(transmit) = poll_batch(now, &mut self.buffer) {
             let offset = self.buffer.len() - transmit.length;
+            if transmit.transport != PathTransport::Udp {
+                let binding = self.endpoints.get(transmit.socket * 2).map(|it| &it.binding);
+                let uplink = binding.filter(|binding| binding.port == 0 && !binding.is_unused);
+                self.tls.queue_batch(registry, uplink, &transmit, &self.buffer[offset..]);
+                self.buffer.truncate(offset);
+                continue;
+            }
             self.queue.push((offset, transmit));
             if self.queue.len() == SEND_BATCH_SIZE || self.buffer.len() >= FLUSH_THRESHOLD {
                 self.flush(registry);
@@ -239,6 +255,7 @@ impl TunnelSockets {
     }
 
     fn flush(&mut self, registry: &Registry) {
+        self.tls.flush_output();
         let get_source =
             |transmit: &Transmit| self.receiver.local_addresses.get_source(transmit.socket);
         let select_endpoint = |transmit: &Transmit| {
@@ -459,7 +476,13 @@ mod tests {
 
     fn send_batch(sockets: &mut TunnelSockets, registry: &Registry, destinations: &[SocketAddr]) {
         for &destination in destinations {
-            let transmit = Transmit { socket: 0, destination, length: 5, segment_size: 2 };
+            let transmit = Transmit {
+                socket: 0,
+                destination,
+                transport: PathTransport::Udp,
+                length: 5,
+                segment_size: 2,
+            };
             sockets.queue.push((sockets.buffer.len(), transmit));
             sockets.buffer.extend(b"aabbc");
         }

@@ -18,7 +18,7 @@ use crate::handover::{Channel, ExportRequest};
 use crate::pause::PauseDetector;
 use crate::residence;
 use crate::socket::{ReceiveBatch, ReceiveRing, create_deadline_timer};
-use crate::tunnel_socket::{Binding, TunnelSockets};
+use crate::tunnel_socket::{AcceptedConnection, Binding, TunnelSockets};
 use nestgate_control::store::StoreHandle;
 
 /// The period of housekeeping: interface checks, retries and flow log lines.
@@ -94,6 +94,7 @@ pub(crate) enum Command {
     GetStatus(Sender<Status>),
     Call(GatewayCall),
     SetBindings(Vec<Binding>),
+    AddConnection(AcceptedConnection),
     Drain(Duration),
     Export(ExportRequest),
     Stop,
@@ -219,6 +220,7 @@ impl EventLoop {
             if get_time() >= next_tick {
                 next_tick = get_time() + TICK_INTERVAL;
                 self.tunnels.check_interfaces();
+                self.tunnels.tls.run_maintenance(gateway);
                 applications.handle_tick(gateway);
             }
             if is_stopping {
@@ -244,6 +246,7 @@ impl EventLoop {
                 match event.token().into() {
                     Source::Wakeup => {}
                     Source::Tunnel(index) => self.tunnels.set_ready(index, event.is_error()),
+                    Source::Tls(index) => self.tunnels.tls.set_ready(index),
                     source => applications.set_ready(source, event),
                 }
             }
@@ -268,6 +271,9 @@ impl EventLoop {
                 }
                 Command::Call(function) => function(gateway),
                 Command::SetBindings(bindings) => self.tunnels.set_bindings(&bindings),
+                Command::AddConnection(connection) => {
+                    self.tunnels.tls.add_connection(self.poll.registry(), connection)
+                }
                 Command::Drain(timeout) => gateway.start_drain(get_time(), timeout),
                 Command::Export(request) => {
                     if request.export_state(|channel| applications.send_state(gateway, channel)) {

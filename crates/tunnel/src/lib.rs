@@ -3,6 +3,7 @@
 //! It never retransmits, never resequences and has no rate or window. It reports what it measures
 //! as a [`PathSignal`](nestgate_wire::PathSignal), and chooses paths from those signals.
 
+mod address;
 mod arrival;
 mod cipher;
 mod estimator;
@@ -19,11 +20,12 @@ mod replay;
 mod selector;
 mod tunnel;
 
+pub use address::{PathAddress, PathTransport};
 pub use arrival::Arrival;
 pub use cipher::has_hardware_aes;
 pub use handshake::{HandshakeParameters, Initiator, PendingResponse, Responder, SessionKeys};
 pub use kind::TunnelKind;
-pub use path::{Batch, Path, PathAddress};
+pub use path::{Batch, Path};
 pub use pause::MAX_NORMAL_PAUSE;
 pub use selector::{PathRules, PathSelector};
 pub use tunnel::{Received, Tunnel};

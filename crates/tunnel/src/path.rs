@@ -2,14 +2,14 @@
 
 mod validation;
 
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use nestgate_wire::frame::{Feedback, Frame, RELAY_HEADER_LENGTH, RelayHeader, Token};
-use nestgate_wire::packet::{DATA_OVERHEAD, DataHeader, MAX_UDP_PAYLOAD, Packet, Priority};
+use nestgate_wire::packet::{DATA_OVERHEAD, DataHeader, Packet, Priority};
 use nestgate_wire::{DropCause, PathSignal, Timestamp, prefetch_value};
 
 use self::validation::{CHALLENGE_SIZE, Validation};
+use crate::address::PathAddress;
 use crate::arrival::{Arrival, OpenGaps};
 use crate::estimator::Estimator;
 use crate::fragment::FragmentBuffer;
@@ -46,26 +46,6 @@ pub struct Batch {
     pub length: usize,
     /// The size of each packet but the last.
     pub segment_size: usize,
-}
-
-/// Where a path's packets go.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct PathAddress {
-    /// The index of the local socket.
-    pub socket: usize,
-    /// The remote address.
-    pub remote: SocketAddr,
-}
-
-impl PathAddress {
-    /// Bytes of IP and UDP headers.
-    pub(crate) fn get_header_length(&self) -> usize {
-        if self.remote.ip().to_canonical().is_ipv4() { 28 } else { 48 }
-    }
-
-    fn get_max_payload(&self) -> usize {
-        MAX_UDP_PAYLOAD + 28 - self.get_header_length()
-    }
 }
 
 /// The flags of a data packet.
@@ -196,9 +176,14 @@ impl Path {
         self.address
     }
 
+    /// Whether the peer has proved that it receives at the present address, or need not.
+    pub(crate) fn is_validated(&self) -> bool {
+        self.validation.is_none()
+    }
+
     /// The largest IP packet that is known to pass.
     pub fn get_mtu(&self) -> u16 {
-        (self.mtu.get_size() + self.address.get_header_length()) as u16
+        (self.get_packet_size() + self.address.get_header_length()) as u16
     }
 
     /// The average delivery rate, and the rate when the path last had a queue, in bytes per second.
@@ -287,6 +272,7 @@ impl Path {
             state: self.liveness.get_state(now),
             is_suspect: self.is_suspect(),
             is_failure_likely: self.liveness.is_failure_likely(),
+            is_reliable: self.address.is_tcp(),
             follows_pause: self.liveness.follows_pause(now),
             feedback_interval: self.collector.predict_interval(self.estimator.get_average_rate()),
             time_to_probe_rtt: self
@@ -414,7 +400,8 @@ impl Path {
         let packet_count = feedback.packet_count.wrapping_add(lost_probe_count);
         self.estimator.handle_feedback(now, Feedback { packet_count, ..feedback }, delay);
         self.collector.set_base_rtt(self.get_base_rtt());
-        if !self.is_up() {
+        // TCP loses packets only with a connection, which is an outage too.
+        if !self.is_up() || self.address.is_tcp() {
             self.outage_sequence = self.sent_sequence;
         }
         // The first report after an outage can be from before it, or count its packets as unread.
@@ -633,10 +620,15 @@ impl Path {
     }
 
     fn can_probe_mtu(&self) -> bool {
-        self.is_up() && self.validation.is_none()
+        self.is_up() && self.validation.is_none() && !self.address.is_tcp()
+    }
+
+    /// TCP carries packets of any size.
+    fn get_packet_size(&self) -> usize {
+        if self.address.is_tcp() { self.address.get_max_payload() } else { self.mtu.get_size() }
     }
 
     fn get_frame_capacity(&self) -> usize {
-        self.mtu.get_size() - DATA_OVERHEAD
+        self.get_packet_size() - DATA_OVERHEAD
     }
 }

@@ -241,14 +241,15 @@ impl PathSelector {
         let realtime_capable = signals.map(|signal| is_realtime_capable(&signal, signals, credit));
         let mut routes = Routes {
             realtime_capable,
-            repeat_counts: self
-                .qualities
-                .each_ref()
-                .map(|quality| if has_overflowed { 0 } else { quality.get_repeat_count(now) }),
+            repeat_counts: std::array::from_fn(|path| {
+                let is_useless = has_overflowed || signals[path].is_reliable;
+                if is_useless { 0 } else { self.qualities[path].get_repeat_count(now) }
+            }),
             // A metered path pays for repeats only once it has measurable loss.
             repeats_payments: std::array::from_fn(|path| {
                 let quality = &self.qualities[path];
                 !has_overflowed
+                    && !signals[path].is_reliable
                     && quality.should_repeat_payments(now)
                     && (!rules[path].metered || quality.get_repeat_count(now) > 0)
             }),

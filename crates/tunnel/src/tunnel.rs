@@ -6,11 +6,12 @@ use nestgate_wire::frame::{Frame, RELAY_OVERHEAD, RelayHeader};
 use nestgate_wire::packet::{DataHeader, Priority};
 use nestgate_wire::{DropCause, MAX_PATHS, PathSignal, Role, Timestamp, prefetch_value};
 
+use crate::address::PathAddress;
 use crate::arrival::Arrival;
 use crate::handshake::{HandshakeParameters, SessionKeys};
 use crate::kind::TunnelKind;
 use crate::liveness::State;
-use crate::path::{Batch, Path, PathAddress};
+use crate::path::{Batch, Path};
 use crate::replay::expand_counter;
 
 /// What a packet held for the layer above.
@@ -121,6 +122,12 @@ impl Tunnel {
             .iter_mut()
             .enumerate()
             .filter_map(|(index, path)| Some((index, path.as_deref_mut()?)))
+    }
+
+    /// The validated addresses of the paths that use TCP.
+    pub fn iter_tcp_addresses(&self) -> impl Iterator<Item = PathAddress> {
+        let validated = self.iter_paths().filter(|(_, path)| path.is_validated());
+        validated.map(|(_, path)| path.get_address()).filter(PathAddress::is_tcp)
     }
 
     /// The index of the working path with the least base RTT, unmetered if there is one.

@@ -21,6 +21,12 @@ impl Output {
     pub(crate) fn poll_transmit(&mut self, buffer: &mut Vec<u8>) -> Option<Transmit> {
         let (socket, destination, packet) = self.packets.pop_front()?;
         buffer.extend_from_slice(&packet);
-        Some(Transmit { socket, destination, length: packet.len(), segment_size: packet.len() })
+        Some(Transmit {
+            socket,
+            destination,
+            transport: nestgate_node::PathTransport::Udp,
+            length: packet.len(),
+            segment_size: packet.len(),
+        })
     }
 }

@@ -7,11 +7,13 @@ use serde::{Deserialize, Serialize};
 use crate::identifier::named_enum;
 
 named_enum! {
-    /// The transport protocol of a proxied flow.
+    /// The transport protocol of a proxied flow, or of a path.
+    #[derive(Default)]
     Transport[2] {
         /// A reliable byte stream.
         Tcp = "tcp",
         /// Datagrams.
+        #[default]
         Udp = "udp",
     }
 }

@@ -66,6 +66,8 @@ pub struct PathSignal {
     pub follows_pause: bool,
     /// Whether the path has not failed yet, although the peer's pauses do not explain its silence.
     pub is_failure_likely: bool,
+    /// Whether the path runs over TCP, which retransmits lost packets itself.
+    pub is_reliable: bool,
 }
 
 /// The packets of one report.

@@ -32,6 +32,8 @@ pub(super) fn validate_hub(config: &HubConfig) -> Validation {
     let port = config.listen.port();
     let is_in_range = port != 0 && port.checked_add(config.workers - 1).is_some();
     require(is_in_range, "listen", "the port of every worker must be from 1 to 65535")?;
+    let has_ports = config.tcp_listen.iter().flatten().all(|address| address.port() != 0);
+    require(has_ports, "tcp_listen", "the port must not be 0")?;
     validate_store(&config.store)
 }
 

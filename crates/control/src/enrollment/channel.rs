@@ -1,10 +1,10 @@
-//! The Noise IK handshake over TCP. Each message has a 16-bit length, and JSON as its payload.
+//! The Noise IK handshake over TCP or TLS. Each message has a 16-bit length, and JSON as its payload.
 
-use std::io::{Read, Write};
+use std::io::{self, Read, Write};
 use std::net::TcpStream;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use nestgate_wire::SecretKey;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -16,7 +16,8 @@ const MAX_MESSAGE_BYTES: usize = u16::MAX as usize;
 const WRITE_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(super) struct Channel {
-    stream: TcpStream,
+    stream: DeadlineStream,
+    session: Option<rustls::Connection>,
     handshake: snow::HandshakeState,
 }
 
@@ -24,10 +25,11 @@ impl Channel {
     /// The device passes `hub_key` and sends first.
     pub(super) fn new(
         stream: TcpStream,
+        session: Option<rustls::Connection>,
         key: &SecretKey,
         hub_key: Option<&[u8; 32]>,
     ) -> anyhow::Result<Self> {
-        stream.set_write_timeout(Some(WRITE_TIMEOUT))?;
+        stream.set_nodelay(true)?;
         let private_key = key.derive_exchange_key();
         let builder = snow::Builder::new(NOISE_PATTERN.parse()?);
         let builder = builder.prologue(PROLOGUE)?.local_private_key(&private_key)?;
@@ -35,7 +37,7 @@ impl Channel {
             Some(hub_key) => builder.remote_public_key(hub_key)?.build_initiator()?,
             None => builder.build_responder()?,
         };
-        Ok(Self { stream, handshake })
+        Ok(Self { stream: DeadlineStream { stream, deadline: Instant::now() }, session, handshake })
     }
 
     /// The X25519 key that the peer has authenticated with.
@@ -47,7 +49,14 @@ impl Channel {
         let mut buffer = vec![0; MAX_MESSAGE_BYTES];
         let length = self.handshake.write_message(&serde_json::to_vec(message)?, &mut buffer)?;
         let frame = [&(length as u16).to_be_bytes(), &buffer[..length]].concat();
-        Ok(self.stream.write_all(&frame)?)
+        self.stream.deadline = Instant::now() + WRITE_TIMEOUT;
+        let Some(session) = &mut self.session else { return Ok(self.stream.write_all(&frame)?) };
+        session.set_buffer_limit(None);
+        session.writer().write_all(&frame)?;
+        while session.is_handshaking() || session.wants_write() {
+            session.complete_io(&mut self.stream)?;
+        }
+        Ok(())
     }
 
     /// `timeout` covers the whole message, however slowly its bytes arrive.
@@ -55,24 +64,59 @@ impl Channel {
         &mut self,
         timeout: Duration,
     ) -> anyhow::Result<T> {
-        let deadline = Instant::now() + timeout;
+        self.stream.deadline = Instant::now() + timeout;
         let mut length = [0; 2];
-        self.fill_buffer(&mut length, deadline)?;
+        self.fill_buffer(&mut length)?;
         let mut message = vec![0; usize::from(u16::from_be_bytes(length))];
-        self.fill_buffer(&mut message, deadline)?;
+        self.fill_buffer(&mut message)?;
         let mut payload = vec![0; message.len()];
         let length = self.handshake.read_message(&message, &mut payload)?;
         Ok(serde_json::from_slice(&payload[..length])?)
     }
 
-    fn fill_buffer(&mut self, mut buffer: &mut [u8], deadline: Instant) -> anyhow::Result<()> {
+    fn fill_buffer(&mut self, mut buffer: &mut [u8]) -> anyhow::Result<()> {
         while !buffer.is_empty() {
-            let timeout = deadline.checked_duration_since(Instant::now()).context("timeout")?;
-            self.stream.set_read_timeout(Some(timeout))?;
-            let length = self.stream.read(buffer)?;
+            let length = match &mut self.session {
+                None => self.stream.read(buffer)?,
+                Some(session) => {
+                    while session.wants_read() && session.complete_io(&mut self.stream)? != (0, 0) {
+                    }
+                    session.reader().read(buffer)?
+                }
+            };
             ensure!(length > 0, "the peer closed the connection");
             buffer = &mut buffer[length..];
         }
         Ok(())
+    }
+}
+
+/// A stream whose reads and writes fail after `deadline`.
+struct DeadlineStream {
+    stream: TcpStream,
+    deadline: Instant,
+}
+
+impl DeadlineStream {
+    fn get_timeout(&self) -> io::Result<Duration> {
+        Ok(self.deadline.checked_duration_since(Instant::now()).ok_or(io::ErrorKind::TimedOut)?)
+    }
+}
+
+impl Read for DeadlineStream {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.stream.set_read_timeout(Some(self.get_timeout()?))?;
+        self.stream.read(buffer)
+    }
+}
+
+impl Write for DeadlineStream {
+    fn write(&mut self, buffer: &[u8]) -> io::Result<usize> {
+        self.stream.set_write_timeout(Some(self.get_timeout()?))?;
+        self.stream.write(buffer)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.stream.flush()
     }
 }

@@ -24,8 +24,8 @@ const MAX_BOOTSTRAP_HUBS: usize = 32;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Serves `enrollment_listen`, if it is set, until the process exits.
-pub fn start_enrollment_service(config: &HubConfig) -> anyhow::Result<()> {
-    let Some(address) = config.enrollment_listen else { return Ok(()) };
+pub fn start_enrollment_service(config: &HubConfig) -> anyhow::Result<Option<EnrollmentService>> {
+    let Some(address) = config.enrollment_listen else { return Ok(None) };
     let listener = TcpListener::bind(address)
         .with_context(|| format!("cannot bind `enrollment_listen` {address}"))?;
     let service = Arc::new(Service {
@@ -33,11 +33,16 @@ pub fn start_enrollment_service(config: &HubConfig) -> anyhow::Result<()> {
         policy_key: config.gateway.policy_key,
         store: Store::open_as_gateway(&config.store, &config.gateway)?,
         view: Mutex::default(),
+        permits: Arc::default(),
     });
     let builder = thread::Builder::new().name("enrollment".to_owned());
-    builder.spawn(move || accept_connections(&listener, &service))?;
-    Ok(())
+    let (service, own_service) = (EnrollmentService(service.clone()), EnrollmentService(service));
+    builder.spawn(move || accept_connections(&listener, &own_service))?;
+    Ok(Some(service))
 }
+
+/// Serves the connections of one listener.
+pub struct EnrollmentService(Arc<Service>);
 
 struct Service {
     key: SecretKey,
@@ -45,21 +50,31 @@ struct Service {
     store: Store,
     /// The lock limits the service to one core, and keeps its writes from conflicting.
     view: Mutex<Option<InventoryView>>,
+    /// Each connection holds a reference.
+    permits: Arc<()>,
 }
 
-fn accept_connections(listener: &TcpListener, service: &Arc<Service>) {
+fn accept_connections(listener: &TcpListener, service: &EnrollmentService) {
     for stream in listener.incoming() {
         let Ok(stream) = stream else {
             thread::sleep(ACCEPT_RETRY_DELAY);
             continue;
         };
-        // This thread holds one reference, and each connection another.
-        if Arc::strong_count(service) > MAX_CONNECTIONS {
-            continue;
+        service.start_connection(stream, None);
+    }
+}
+
+impl EnrollmentService {
+    /// Serves a blocking `stream` on a new thread, inside `session` if there is one.
+    pub fn start_connection(&self, stream: TcpStream, session: Option<rustls::Connection>) {
+        let permit = self.0.permits.clone();
+        if Arc::strong_count(&permit) > MAX_CONNECTIONS + 1 {
+            return;
         }
-        let service = Arc::clone(service);
+        let service = Arc::clone(&self.0);
         let result = thread::Builder::new().spawn(move || {
-            if let Err(error) = service.serve_connection(stream) {
+            let _permit = permit;
+            if let Err(error) = service.serve_connection(stream, session) {
                 tracing::debug!("an enrollment connection failed: {error:#}");
             }
         });
@@ -70,9 +85,13 @@ fn accept_connections(listener: &TcpListener, service: &Arc<Service>) {
 }
 
 impl Service {
-    fn serve_connection(&self, stream: TcpStream) -> anyhow::Result<()> {
+    fn serve_connection(
+        &self,
+        stream: TcpStream,
+        session: Option<rustls::Connection>,
+    ) -> anyhow::Result<()> {
         let remote = stream.peer_addr()?;
-        let mut channel = Channel::new(stream, &self.key, None)?;
+        let mut channel = Channel::new(stream, session, &self.key, None)?;
         let claim: Claim = channel.receive_message(REQUEST_TIMEOUT)?;
         let is_own_key = channel.get_peer_key() == Some(&claim.device_key.exchange[..]);
         ensure!(is_own_key, "the request has a key other than the handshake's");

@@ -173,7 +173,10 @@ impl Process {
                     let (arrival, bytes) = (Arrival { time, complete_until }, &mut packet.payload);
                     gateway.handle_packet(
                         now,
-                        ReceivedPacket { socket, remote: packet.source, arrival, bytes },
+                        ReceivedPacket {
+                            arrival,
+                            ..ReceivedPacket::new(arrival.time, socket, packet.source, bytes)
+                        },
                     );
                 }
                 ProcessInput::PortUnreachable(remote) => {

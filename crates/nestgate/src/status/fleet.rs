@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use nestgate_node::{Fault, HealthLevel, ShopHealth, UplinkHealth};
 use nestgate_policy::is_same_name;
-use nestgate_wire::{PathState, Role};
+use nestgate_wire::{PathState, Role, Transport};
 use serde::Serialize;
 
 use super::render::{MAX_FAULT_ROWS, format_counts, format_option, render_table};
@@ -185,6 +185,9 @@ pub(super) fn render_shops(sample: &Sample, arguments: &StatusArguments) -> [Str
 pub(super) fn describe_uplink(uplink: &UplinkHealth) -> String {
     let UplinkHealth { kind, rtt_ms, loss_pct, .. } = uplink;
     match uplink.is_up {
+        true if uplink.transport == Transport::Tcp => {
+            format!("{kind} {rtt_ms:.0} ms {loss_pct:.1}% over tcp")
+        }
         true => format!("{kind} {rtt_ms:.0} ms {loss_pct:.1}%"),
         false => format!("{kind} down"),
     }

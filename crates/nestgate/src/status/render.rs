@@ -123,8 +123,7 @@ fn render_paths(snapshots: &[Snapshot], arguments: &StatusArguments) -> [String;
     }
     let omitted_count = if arguments.all { 0 } else { rows.len().saturating_sub(MAX_FAULT_ROWS) };
     rows.truncate(rows.len() - omitted_count);
-    let header =
-        "GATEWAY|PEER|UPLINK|STATE|RTT ms|QUEUE/BUDGET ms|Mbit/s|CAPACITY|LOSS %|MTU|REASON";
+    let header = "GATEWAY|PEER|UPLINK|STATE|RTT ms|QUEUE/BUDGET ms|Mbit/s|CAPACITY|LOSS %|MTU|TRANSPORT|REASON";
     let note =
         (omitted_count > 0).then(|| format!("{omitted_count} more rows; use --all or --peer NAME"));
     [render_table(header, rows), note.unwrap_or_default()]
@@ -164,6 +163,7 @@ fn build_path_row(
         format_option(path.capacity_mbit.map(|capacity| format!("{capacity:.1}"))),
         format!("{:.1}", path.loss_pct),
         path.mtu.to_string(),
+        path.transport.to_string(),
         reason.to_owned(),
     ]
 }

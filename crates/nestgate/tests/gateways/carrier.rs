@@ -82,11 +82,11 @@ fn tunnel_uses_the_address_family_that_works() {
             entry.connector_addresses = vec![build_address("10.4.0.1", port).into()];
         }
     });
-    add_uplink_rule(&cluster, "meta nfproto ipv4 meta l4proto udp drop");
+    add_uplink_rule(&cluster, "meta nfproto ipv4 meta l4proto { tcp, udp } drop");
     cluster.start_all_gateways();
     let (client, server) = cluster.open_stream();
     cluster.hub.run_script("nft delete table inet carrier");
-    add_uplink_rule(&cluster, "meta nfproto ipv6 meta l4proto udp drop");
+    add_uplink_rule(&cluster, "meta nfproto ipv6 meta l4proto { tcp, udp } drop");
     exchange_bytes(&client, &server, 1_000_000);
 }
 
@@ -115,7 +115,7 @@ fn status_names_the_direction_that_has_failed() {
     let cluster = Cluster::start(|_| {});
     cluster.hub.run_script(
         "nft 'table inet carrier { chain up { type filter hook prerouting priority 0;
-            iifname fiber meta l4proto udp drop; }; }'",
+            iifname fiber meta l4proto { tcp, udp } drop; }; }'",
     );
     let (client, server) = cluster.open_stream();
     wait_until("the shop reports that its packets do not arrive", || {

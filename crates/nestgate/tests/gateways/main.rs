@@ -30,6 +30,7 @@ mod routed;
 mod segmentation;
 mod staged_policy;
 mod streams;
+mod tcp_fallback;
 mod tcp_semantics;
 mod underlay;
 mod upgrade;

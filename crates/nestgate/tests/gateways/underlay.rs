@@ -51,6 +51,7 @@ fn shop_changes_source_ports_that_the_carrier_drops() {
     });
     network.internet.run_script(
         "nft 'flush chain inet carrier learn
+            add rule inet carrier learn tcp dport 443 drop
             add rule inet carrier learn iifname { fiber-1, lte-1 } udp sport @ports counter drop'",
     );
     let started_at = Instant::now();

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use nestgate_policy::{PolicyError, Roster};
 use nestgate_proxy::{FlowId, FlowSummary, SessionState};
-use nestgate_wire::{Attachment, PublicKey, Timestamp};
+use nestgate_wire::{Attachment, MAX_PATHS, PublicKey, Timestamp};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +26,9 @@ pub struct EdgeState {
     pub(crate) policy: Option<Bytes>,
     pub(crate) shop_profile: Option<ShopProfile>,
     pub(crate) attachment: Option<Attachment>,
+    /// The uplinks on which a shop uses TCP.
+    #[serde(default)]
+    pub(crate) udp_blocked_uplinks: [bool; MAX_PATHS],
     /// The starts of the packets that a connector has passed on, and that have no receipt yet.
     pub(crate) unconfirmed_quotes: Vec<Vec<u8>>,
     next_handle: u64,
@@ -70,6 +73,7 @@ impl<State> SessionTable<State> {
             policy: policy.export_policy(),
             shop_profile: None,
             attachment: None,
+            udp_blocked_uplinks: Default::default(),
             unconfirmed_quotes: Vec::new(),
             next_handle: self.next_handle,
             peers: peers.collect(),

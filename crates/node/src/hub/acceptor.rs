@@ -1,6 +1,6 @@
 //! The hub's side of the handshake, at a pace that leaves most of the core to forwarding.
 
-mod initiation_queue;
+pub(crate) mod initiation_queue;
 
 use std::collections::VecDeque;
 use std::time::Duration;

@@ -199,6 +199,7 @@ impl HubPeer<GatewayId, ShopState> {
                 index,
                 kind: uplink.kind,
                 is_up: signal.is_up(),
+                transport: path.map(|it| it.get_address().get_protocol()).unwrap_or_default(),
                 rtt_ms: f64::from(signal.base_rtt + signal.queue_delay + signal.return_queue_delay)
                     * 1e3,
                 loss_pct: loss.get_max_pct(),

@@ -46,6 +46,7 @@ impl Shop {
             self.switch_hub(now, &switch);
         }
         self.update_source_ports(now);
+        self.update_blocked_uplinks();
         self.update_standbys(now);
         self.check_sessions(now);
         self.shares.set_connectors(self.sessions.peers.iter().map(|(_, peer)| peer.id));

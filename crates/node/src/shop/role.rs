@@ -55,11 +55,13 @@ impl EdgeRole for Shop {
         let mut state = self.sessions.export_state(&self.policy);
         state.shop_profile.clone_from(&self.profile);
         state.attachment = self.attachment;
+        state.udp_blocked_uplinks = self.identity.udp_blocked_sockets;
         state
     }
 
     /// The first run of the control loop then applies the policy to the sessions.
     fn import_role_state(&mut self, now: Timestamp, mut state: EdgeState) {
+        self.identity.udp_blocked_sockets = state.udp_blocked_uplinks;
         self.profile = state.shop_profile.take();
         if let Some(profile) = &self.profile {
             self.profile_hash = profile.compute_hash();

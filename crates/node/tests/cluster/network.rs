@@ -231,8 +231,10 @@ impl Network {
         if packet.source == SHOP {
             remote.set_port(remote.port() + UPLINK_PORT_STEP * packet.uplink as u16);
         }
-        self.get_gateway(packet.destination)
-            .handle_packet(now, ReceivedPacket { socket, remote, arrival, bytes });
+        self.get_gateway(packet.destination).handle_packet(
+            now,
+            ReceivedPacket { arrival, ..ReceivedPacket::new(now, socket, remote, bytes) },
+        );
     }
 
     pub(crate) fn run_for(&mut self, seconds: f64) {

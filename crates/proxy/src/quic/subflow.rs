@@ -24,7 +24,8 @@ use crate::quic::segment::{SEGMENT_MARKER, SegmentedPacket};
 const MAX_PIECES: usize = 100_000;
 /// During a call, timers wait up to this long for the next voice packet, whose outer packet takes the ACK.
 const VOICE_TIMER_SLACK: Duration = Duration::from_millis(22);
-/// No data depends on the timers of a confirmed elastic connection, so they run this much later.
+/// No data depends on the timers of a confirmed elastic connection, so they run this much later. So
+/// do those on a reliable path, whose transport repairs a loss in that time.
 const ELASTIC_TIMER_SLACK: Duration = Duration::from_millis(400);
 /// Between its timers, a connection is asked for an ACK once in this many received packets.
 const POLL_PACKET_COUNT: u8 = 32;
@@ -71,6 +72,8 @@ pub(crate) struct Subflow {
     is_usable: bool,
     /// Whether a receipt has shown that the peer can use this connection too.
     is_confirmed: bool,
+    /// See [`PathSignal::is_reliable`](nestgate_wire::PathSignal::is_reliable).
+    pub(crate) is_path_reliable: bool,
     /// The packets received, modulo 256.
     received_count: u8,
     timeout: Timestamp,
@@ -148,6 +151,7 @@ impl Subflow {
             needs_poll: true,
             is_usable: false,
             is_confirmed: false,
+            is_path_reliable: false,
             received_count: 0,
             timeout: Timestamp::MAX,
             datagram_sent_at: Timestamp::ZERO,
@@ -332,7 +336,10 @@ impl Subflow {
     /// Discards a priority subflow's RTT estimate if it exceeds `limit`. One ACK from a peer that
     /// was paused inflates the estimate, and with it the timeouts of the next hundred packets.
     pub(crate) fn limit_rtt(&mut self, now: Timestamp, limit: Duration) {
-        if self.kind == ConnectionKind::Priority && self.connection.limit_rtt(now, limit) {
+        if self.kind == ConnectionKind::Priority
+            && !self.is_path_reliable
+            && self.connection.limit_rtt(now, limit)
+        {
             self.send_ping();
         }
     }
@@ -391,7 +398,7 @@ impl Subflow {
     }
 
     pub(crate) fn poll_timeout(&self) -> Timestamp {
-        if self.has_deferrable_control() {
+        if self.has_late_timers() {
             return self.timeout + ELASTIC_TIMER_SLACK;
         }
         let next_voice_at = self.datagram_sent_at + VOICE_TIMER_SLACK;
@@ -421,6 +428,10 @@ impl Subflow {
         }
     }
 
+    fn has_late_timers(&self) -> bool {
+        self.is_confirmed && (self.kind == ConnectionKind::Elastic || self.is_path_reliable)
+    }
+
     fn poll_connection(
         &mut self,
         now: Timestamp,
@@ -431,7 +442,7 @@ impl Subflow {
         if !std::mem::take(&mut self.needs_poll) && !is_timer_due {
             return;
         }
-        if !self.has_deferrable_control() {
+        if !self.has_late_timers() {
             self.connection.handle_timeout(now);
         } else if is_timer_due {
             // A loss timer can lower quinn's MTU, which discards a large queued datagram.

@@ -308,6 +308,7 @@ impl SubflowSet {
                 continue;
             }
             if let Some(subflow) = &mut slot.current {
+                subflow.is_path_reliable = signal.is_reliable;
                 subflow.limit_rtt(now, 2 * rtt + RTT_MARGIN);
                 if subflow.unanswered_since.is_some_and(|since| now - since > timeout) {
                     subflow.send_ping();

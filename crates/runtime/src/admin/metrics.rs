@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicU64;
 
 use nestgate_node::{ClassCounters, PathStatus, Status};
 use nestgate_policy::Roster;
-use nestgate_wire::{Class, Role};
+use nestgate_wire::{Class, Role, Transport};
 use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
@@ -35,11 +35,12 @@ const PATH_MAXIMA: [Definition<PathStatus, f64>; 3] = [
     ("path_queue_delay_seconds", "Largest one-way queue delay", |path| path.queue_delay_ms / 1e3),
     ("path_loss_ratio", "Largest recent packet loss", |path| path.loss_pct / 100.0),
 ];
-const PATH_SUMS: [Definition<PathStatus, f64>; 3] = [
+const PATH_SUMS: [Definition<PathStatus, f64>; 4] = [
     ("path_delivery_bits_per_second", "Rate arriving at peers", |path| path.delivery_mbit * 1e6),
     ("path_capacity_bits_per_second", "Capacity, where it is known", |path| {
         path.capacity_mbit.unwrap_or(0.0) * 1e6
     }),
+    ("tcp_paths", "Paths that use TCP", |path| f64::from(path.transport == Transport::Tcp)),
     ("realtime_paths", "Paths fast enough for voice", |path| f64::from(path.realtime_capable)),
 ];
 
@@ -142,7 +143,8 @@ impl Metrics {
             (labels.iter().cloned().chain([build_label("state", path.state)]).collect(), 1.0)
         });
         self.add_gauge("paths", "Paths of active tunnels", add_values, states);
-        let groups = [(PATH_MAXIMA, f64::max as fn(f64, f64) -> f64), (PATH_SUMS, add_values)];
+        let groups =
+            [(&PATH_MAXIMA[..], f64::max as fn(f64, f64) -> f64), (&PATH_SUMS, add_values)];
         for (definitions, combine) in groups {
             for (name, help, read_value) in definitions {
                 let samples = paths.iter().map(|(labels, path)| (labels.clone(), read_value(path)));

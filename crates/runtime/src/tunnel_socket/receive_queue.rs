@@ -157,7 +157,10 @@ impl ReceiveQueue {
                 .map_or(source.binding_index, |local| local_addresses.assign_socket_index(local));
             let realtime_count = gateway.get_realtime_packet_count();
             for bytes in payload.chunks_mut(received.segment_size) {
-                let packet = ReceivedPacket { socket, remote: received.remote, arrival, bytes };
+                let packet = ReceivedPacket {
+                    arrival,
+                    ..ReceivedPacket::new(now, socket, received.remote, bytes)
+                };
                 gateway.handle_packet(now, packet);
             }
             if gateway.get_realtime_packet_count() != realtime_count {

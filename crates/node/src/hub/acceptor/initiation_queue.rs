@@ -108,7 +108,8 @@ impl SourceLimitedQueue {
         if self.entries.len() >= capacity {
             return false;
         }
-        let count = self.counts.entry(get_source_prefix(&initiation)).or_default();
+        let count =
+            self.counts.entry(get_source_prefix(initiation.source.remote.ip())).or_default();
         if *count == MAX_PER_SOURCE {
             return false;
         }
@@ -119,7 +120,9 @@ impl SourceLimitedQueue {
 
     fn pop(&mut self) -> Option<Initiation> {
         let initiation = self.entries.pop_front()?;
-        if let Entry::Occupied(mut count) = self.counts.entry(get_source_prefix(&initiation)) {
+        if let Entry::Occupied(mut count) =
+            self.counts.entry(get_source_prefix(initiation.source.remote.ip()))
+        {
             *count.get_mut() -= 1;
             if *count.get() == 0 {
                 count.remove();
@@ -129,8 +132,9 @@ impl SourceLimitedQueue {
     }
 }
 
-fn get_source_prefix(initiation: &Initiation) -> IpAddr {
-    match initiation.source.remote.ip() {
+/// What limits per source count as one: an IPv4 address, or an IPv6 /64.
+pub fn get_source_prefix(ip: IpAddr) -> IpAddr {
+    match ip {
         IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
         address @ IpAddr::V4(_) => address,
     }

@@ -152,7 +152,7 @@ fn make_tunnel_ends(now: Timestamp) -> [Tunnel; 2] {
         let mut tunnel = Tunnel::new(TunnelKind::Uplinks, keys);
         for socket in 0..DELAYS.len() {
             let remote = "192.0.2.1:1".parse().unwrap();
-            tunnel.set_path_address(now, socket, PathAddress { socket, remote });
+            tunnel.set_path_address(now, socket, PathAddress::for_udp(socket, remote));
         }
         tunnel
     })

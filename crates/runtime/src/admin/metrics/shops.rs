@@ -1,8 +1,9 @@
 //! The series that a hub exports for each of its active shops, which Prometheus cannot reach
-//! behind NAT: six per shop, and up to six per uplink. It exports one more for each enrolled shop.
+//! behind NAT: six per shop, and up to seven per uplink. It exports one more for each enrolled shop.
 
 use nestgate_node::{HealthLevel, ShopHealth, Status, TrafficReport, UplinkHealth};
 use nestgate_policy::Roster;
+use nestgate_wire::Transport;
 
 use super::{Definition, Labels, Metrics, build_label};
 
@@ -10,8 +11,11 @@ const SHOP_COUNTERS: [Definition<TrafficReport, u64>; 2] = [
     ("shop_failed_payments", "Payment connections that failed", |it| it.failed_payment_count),
     ("shop_voice_datagrams", "Voice datagrams from the shop's LAN", |it| it.voice_datagram_count),
 ];
-const UPLINK_GAUGES: [Definition<UplinkHealth, Option<f64>>; 5] = [
+const UPLINK_GAUGES: [Definition<UplinkHealth, Option<f64>>; 6] = [
     ("shop_uplink_up", "Whether the uplink works", |it| Some(it.is_up.into())),
+    ("shop_uplink_tcp", "Whether the uplink uses TCP", |it| {
+        it.is_up.then_some((it.transport == Transport::Tcp).into())
+    }),
     ("shop_uplink_rtt_seconds", "RTT with queues", |it| it.is_up.then_some(it.rtt_ms / 1e3)),
     ("shop_uplink_loss_ratio", "Recent loss of the worse direction", |it| {
         it.is_up.then_some(it.loss_pct / 100.0)

@@ -1,0 +1,156 @@
+"""Measures a call beside bulk on a link that blocks UDP: nestgate's TCP fallback, and OpenVPN.
+
+Each case has a shop and a link of its own, and all run at once. OpenVPN ends on the hub's host.
+"""
+
+import argparse
+import itertools
+import json
+import statistics
+import subprocess
+import tempfile
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+
+from breakout import VOICE_PROGRAM
+from lab_runner import DEFAULT_BINARY, format_table, format_value
+from lab_topology import Lab, write_quic_certificate
+
+HUB_NODE = "hub-0"
+FIRST_OPENVPN_PORT = 1194
+# The time that nestgate gets for its fallback, and the unmeasured start of the traffic.
+FALLBACK_S = 5
+WARMUP_S = 5
+TUNNELS = {"udp": "nestgate, UDP", "tcp": "nestgate, TCP", "openvpn": "OpenVPN, TCP"}
+DIRECTIONS = {"upload": [], "download": ["--reverse"]}
+SCENARIO = """
+schema = 1
+name = "tcp-fallback"
+seed = {seed}
+run = {{ warmup_s = 1, duration_s = 1, drain_s = 1, settle_s = 1 }}
+hubs = {{ count = 1, sites = 1, rate_mbit = 10000, app_rtt_ms = 0, peer_rtt_ms = 2 }}
+shops = [{{ group = "shops", count = {shop_count}, uplinks = [{{ link = "wan" }}], flows = {{}} }}]
+policy = [{{ version = 1, deny = {{}} }}]
+
+[link.wan]
+kind = "fiber"
+base_rtt_ms = {rtt_ms}
+up = {{ rate_mbit = {rate_mbit}, buffer_ms = {buffer_ms}, loss_pct = {loss_pct} }}
+down = {{ rate_mbit = {rate_mbit}, buffer_ms = {buffer_ms}, loss_pct = {loss_pct} }}
+"""
+UDP_BLOCK = """table inet mall { chain out { type filter hook postrouting priority 0;
+    oifname wan0 meta l4proto udp drop; }; }"""
+
+
+@dataclass
+class Case:
+    index: int
+    tunnel: str
+    direction: str
+
+
+def start_openvpn(lab: Lab, index: int) -> str:
+    """Connects a shop's host to the hub's, and returns the hub's address inside the tunnel."""
+    command = "openssl x509 -in server.pem -noout -fingerprint -sha256"
+    output = subprocess.check_output(command.split(), cwd=lab.directory, text=True)
+    port, hub_ip, shop_ip = FIRST_OPENVPN_PORT + index, f"192.168.{index}.1", f"192.168.{index}.2"
+    common = (
+        f"openvpn --dev tun --port {port} --cert server.pem --key server.key --verb 3"
+        f" --peer-fingerprint {output.strip().split('=')[1]} --data-ciphers AES-256-GCM"
+        " --socket-flags TCP_NODELAY"
+    )
+    server = f"{common} --proto tcp4-server --tls-server --dh none --ifconfig {hub_ip} {shop_ip}"
+    lab.start_server(port, *server.split(), node=HUB_NODE)
+    client = (
+        f"{common} --proto tcp4-client --tls-client --ifconfig {shop_ip} {hub_ip}"
+        f" --remote {lab.nodes[HUB_NODE]['addresses'][0]}"
+    )
+    lab.start_program(f"shop-{index}", *client.split()).wait_for_output("Sequence Completed")
+    return hub_ip
+
+
+def prepare_case(lab: Lab, case: Case) -> tuple[str, str]:
+    """Starts the tunnel and the servers. Returns the clients' node and the servers' address."""
+    client, server, address = f"lan-{case.index}", "connector-0", lab.application_address
+    if case.tunnel == "tcp":
+        lab.run_program(f"shop-{case.index}", "nft", UDP_BLOCK)
+    elif case.tunnel == "openvpn":
+        client, server, address = f"shop-{case.index}", HUB_NODE, start_openvpn(lab, case.index)
+    port = lab.class_ports["voice"] + case.index
+    lab.start_server(port, *VOICE_PROGRAM, "echo", address, port, node=server)
+    port = lab.class_ports["bulk"] + case.index
+    lab.start_server(port, "iperf3", "--server", "--port", port, node=server)
+    return client, address
+
+
+def start_case(
+    lab: Lab, case: Case, node: str, address: str, arguments: argparse.Namespace
+) -> Callable[[], list[float]]:
+    """Returns a function that waits for the case's figures."""
+    timing = "--warmup-s", WARMUP_S, "--duration-s", arguments.duration_s
+    port = lab.class_ports["voice"] + case.index
+    caller = lab.start_program(node, *VOICE_PROGRAM, *timing, "caller", address, port)
+    command = (
+        f"iperf3 --json --client {address} --port {lab.class_ports['bulk'] + case.index}"
+        f" --omit {WARMUP_S} --time {arguments.duration_s} --congestion {arguments.congestion}"
+    )
+    transfer = lab.start_program(node, *command.split(), *DIRECTIONS[case.direction])
+
+    def wait_for_figures() -> list[float]:
+        call = json.loads(caller.wait_for_success())
+        rate = json.loads(transfer.wait_for_success())["end"]["sum_received"]["bits_per_second"]
+        delays_ms = [rtt_ms - arguments.rtt_ms for rtt_ms in call["rtts_ms"]] or [float("inf")] * 2
+        return [
+            rate / 1e4 / arguments.rate_mbit,
+            statistics.median(delays_ms),
+            statistics.quantiles(delays_ms, n=100)[-1],
+            100 * len(call["rtts_ms"]) / call["sent_count"],
+        ]
+
+    return wait_for_figures
+
+
+def run_cases(cases: list[Case], seed: int, arguments: argparse.Namespace) -> list[list[float]]:
+    with tempfile.TemporaryDirectory() as directory:
+        lab = Lab(arguments.binary, Path(directory))
+        scenario = lab.directory / "scenario.toml"
+        scenario.write_text(SCENARIO.format(shop_count=len(cases), seed=seed, **vars(arguments)))
+        write_quic_certificate(lab.directory)
+        try:
+            lab.start_topology(scenario)
+            endpoints = [(case, *prepare_case(lab, case)) for case in cases]
+            time.sleep(FALLBACK_S)
+            waiters = [start_case(lab, *endpoint, arguments) for endpoint in endpoints]
+            return [wait_for_figures() for wait_for_figures in waiters]
+        finally:
+            lab.stop_topology()
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--binary", type=Path, default=DEFAULT_BINARY)
+    parser.add_argument("--tunnels", nargs="+", choices=TUNNELS, default=list(TUNNELS))
+    parser.add_argument("--loss-pct", type=float, default=0, help="in each direction")
+    parser.add_argument("--rate-mbit", type=float, default=20)
+    parser.add_argument("--rtt-ms", type=float, default=20)
+    parser.add_argument("--buffer-ms", type=float, default=200)
+    parser.add_argument("--congestion", default="cubic", help="of the bulk application")
+    parser.add_argument("--duration-s", type=int, default=30)
+    parser.add_argument("--seeds", type=int, nargs="+", default=[1, 2, 3], help="one for each run")
+    arguments = parser.parse_args()
+    pairs = itertools.product(arguments.tunnels, DIRECTIONS)
+    cases = [Case(index, *pair) for index, pair in enumerate(pairs)]
+    runs = [run_cases(cases, seed, arguments) for seed in arguments.seeds]
+    rows = []
+    for case in cases:
+        columns = zip(*(run[case.index] for run in runs), strict=True)
+        cells = [", ".join(map(format_value, column)) for column in columns]
+        rows.append([TUNNELS[case.tunnel], case.direction, *cells])
+    header = ["tunnel", "bulk", "payload (% of the link)", "voice delay added, median (ms)"]
+    print(format_table([*header, "p99 (ms)", "voice delivered (%)"], rows))
+
+
+if __name__ == "__main__":
+    main()
