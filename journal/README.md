@@ -45,6 +45,7 @@ version 1, and "the second release" is 0.1.0, commit `68382b9`.
 | [degraded-hubs](degraded-hubs.md) | hubs that lose packets or freeze | partly: [hub-choice](hub-choice.md) and [overlapping-faults](overlapping-faults.md) |
 | [host-pauses](host-pauses.md) | gateways whose hosts pause | |
 | [idle-shops](idle-shops.md) | the traffic of a shop without payload | |
+| [policy-push](policy-push.md) | the time from a push to the last acknowledgement; deltas | |
 | [hub-choice](hub-choice.md) | one state and one rank per hub; when a pausing hub is left | |
 | [overlapping-faults](overlapping-faults.md) | a fuzzer for pairs of faults, and the stalls that it found | |
 | [carriers](carriers.md) | small MTUs, dropped ports and forged source addresses | |

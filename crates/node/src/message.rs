@@ -31,9 +31,21 @@ pub(crate) enum Message {
     /// Connector to hub: shops should open new flows elsewhere.
     Draining,
     /// Either way between shop and hub: asks for `part_count` parts of a policy from `offset`.
-    PolicyRequest { version: PolicyVersion, offset: u32, part_count: u8 },
-    /// A part of a signed policy of `length` bytes.
-    PolicyPart { version: PolicyVersion, length: u32, offset: u32, bytes: Vec<u8> },
+    /// The sender also accepts a delta from `base_version`.
+    PolicyRequest {
+        version: PolicyVersion,
+        offset: u32,
+        part_count: u8,
+        base_version: Option<PolicyVersion>,
+    },
+    /// A part of a signed policy of `length` bytes, or of its delta from `base_version`.
+    PolicyPart {
+        version: PolicyVersion,
+        length: u32,
+        offset: u32,
+        bytes: Vec<u8>,
+        base_version: Option<PolicyVersion>,
+    },
     /// Connector to hub: asks for [`PoolMembers`](Self::PoolMembers).
     PoolQuery,
     /// Hub to connector: some of the connector workers that it reaches.

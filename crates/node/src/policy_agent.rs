@@ -1,15 +1,19 @@
 //! Obtains, persists and applies policy versions, for every role.
 
+mod delta;
+
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use nestgate_policy::{
-    MAX_SIGNED_POLICY_BYTES, Policy, Roster, SignedPolicy, VersionAction, VersionTracker,
+    MAX_SIGNED_POLICY_BYTES, Policy, PolicyError, Roster, SignedPolicy, VersionAction,
+    VersionTracker,
 };
 use nestgate_tunnel::Tunnel;
 use nestgate_wire::{GatewayId, PolicyVersion, Timestamp};
 
+use self::delta::{apply_delta, compute_delta};
 use crate::message::{MAX_PART_COUNT, Message, compute_part_count, get_control_rtt};
 use crate::{Event, GatewaySettings, StoreEvent, StoreRequest};
 
@@ -34,6 +38,8 @@ pub(crate) struct PolicyAgent {
     next_request_id: u64,
     /// When the latest read began, and whether it is unanswered.
     latest_read: (Timestamp, bool),
+    /// The version before the newest one, and the delta between them. A shop keeps none.
+    delta: Option<(PolicyVersion, Vec<u8>)>,
 }
 
 impl PolicyAgent {
@@ -47,6 +53,7 @@ impl PolicyAgent {
             shop: None,
             next_request_id: 0,
             latest_read: (Timestamp::ZERO, false),
+            delta: None,
         }
     }
 
@@ -211,13 +218,15 @@ impl PolicyAgent {
         let is_outstanding = offered <= download.version && now < download.retry_at;
         if offered > self.get_newest_version() && !is_outstanding {
             if download.version != offered {
-                *download = PolicyDownload { version: offered, ..PolicyDownload::default() };
+                let base_version = self.tracker.get_newest().map(SignedPolicy::version);
+                *download = PolicyDownload::new(offered, base_version);
             }
             let part_count = compute_part_count(tunnel);
             download.requested_end = download.bytes.len() + usize::from(part_count) * PART_LENGTH;
             download.retry_at = now + get_control_rtt(tunnel) + RETRY_MARGIN;
-            let offset = download.bytes.len() as u32;
-            Message::PolicyRequest { version: offered, offset, part_count }.send(tunnel);
+            let (offset, base_version) = (download.bytes.len() as u32, download.base_version);
+            Message::PolicyRequest { version: offered, offset, part_count, base_version }
+                .send(tunnel);
         }
     }
 
@@ -230,35 +239,46 @@ impl PolicyAgent {
         tunnel: &mut Tunnel,
     ) {
         match message {
-            Message::PolicyRequest { version, offset, part_count } => {
+            Message::PolicyRequest { version, offset, part_count, base_version } => {
                 let Some(signed) =
                     self.tracker.get_newest().filter(|signed| signed.version() == version)
                 else {
                     return;
                 };
-                let (length, rest) =
-                    (signed.as_bytes().len() as u32, signed.as_bytes().get(offset as usize..));
+                let (base_version, content) = match &self.delta {
+                    Some((base, delta)) if base_version == Some(*base) => {
+                        (base_version, &delta[..])
+                    }
+                    _ => (None, signed.as_bytes()),
+                };
+                let (length, rest) = (content.len() as u32, content.get(offset as usize..));
                 let parts = rest.unwrap_or_default().chunks(PART_LENGTH);
                 for (index, part) in parts.take(part_count.min(MAX_PART_COUNT).into()).enumerate() {
                     let offset = offset + (index * PART_LENGTH) as u32;
-                    Message::PolicyPart { version, length, offset, bytes: part.to_vec() }
+                    let bytes = part.to_vec();
+                    Message::PolicyPart { version, length, offset, bytes, base_version }
                         .send(tunnel);
                 }
             }
-            Message::PolicyPart { version, length, offset, bytes } => {
-                let is_next =
-                    (version, offset as usize) == (download.version, download.bytes.len());
+            Message::PolicyPart { version, length, offset, bytes, base_version } => {
+                // This peer has no delta.
+                if version == download.version
+                    && download.base_version.take_if(|_| base_version.is_none()).is_some()
+                {
+                    download.bytes.clear();
+                }
+                let is_next = (version, base_version, offset as usize)
+                    == (download.version, download.base_version, download.bytes.len());
                 if !is_next || length as usize > MAX_SIGNED_POLICY_BYTES {
                     return;
                 }
                 download.bytes.extend(bytes);
                 if download.bytes.len() >= length as usize {
-                    match SignedPolicy::from_bytes(std::mem::take(download).bytes) {
-                        Ok(signed) => drop(self.handle_candidate(signed)),
-                        Err(error) => {
-                            tracing::warn!(%error, %version, "received a malformed policy")
-                        }
-                    }
+                    // If the result is invalid, the next request asks for the whole policy.
+                    self.finish_download(std::mem::replace(
+                        download,
+                        PolicyDownload::new(version, None),
+                    ));
                 } else if download.bytes.len() >= download.requested_end {
                     download.retry_at = now;
                     self.request_parts(now, download, version, tunnel);
@@ -268,13 +288,33 @@ impl PolicyAgent {
         }
     }
 
+    fn finish_download(&mut self, download: PolicyDownload) {
+        let bytes = match download.base_version.and(self.tracker.get_newest()) {
+            Some(base) if base.version() >= download.version => return,
+            Some(base) => apply_delta(base.as_bytes(), &download.bytes),
+            None => Some(download.bytes),
+        };
+        match bytes.ok_or(PolicyError::Malformed).and_then(SignedPolicy::from_bytes) {
+            Ok(signed) => drop(self.handle_candidate(signed)),
+            Err(error) => {
+                tracing::warn!(%error, version = %download.version, "received a malformed policy")
+            }
+        }
+    }
+
     /// Returns whether the policy is valid or not newer.
     fn handle_candidate(&mut self, signed: SignedPolicy) -> bool {
         let version = signed.version();
-        self.tracker
-            .handle_candidate(signed)
-            .inspect_err(|error| tracing::warn!(%error, %version, "rejected a policy"))
-            .is_ok()
+        let previous = self.tracker.get_newest().filter(|it| it.version() < version).cloned();
+        if let Err(error) = self.tracker.handle_candidate(signed.clone()) {
+            tracing::warn!(%error, %version, "rejected a policy");
+            return false;
+        }
+        if let Some(base) = previous.filter(|_| self.shop.is_none()) {
+            let delta = compute_delta(base.as_bytes(), signed.as_bytes());
+            self.delta = (delta.len() < signed.as_bytes().len()).then_some((base.version(), delta));
+        }
+        true
     }
 }
 
@@ -282,7 +322,15 @@ impl PolicyAgent {
 #[derive(Default)]
 pub(crate) struct PolicyDownload {
     version: PolicyVersion,
+    /// If present, `bytes` are a delta from this version.
+    base_version: Option<PolicyVersion>,
     bytes: Vec<u8>,
     requested_end: usize,
     retry_at: Timestamp,
+}
+
+impl PolicyDownload {
+    fn new(version: PolicyVersion, base_version: Option<PolicyVersion>) -> Self {
+        Self { version, base_version, ..Self::default() }
+    }
 }
