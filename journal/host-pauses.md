@@ -95,4 +95,5 @@ spill to LTE and satellite. Half of the shops pass there.
 | the search for a hub that reaches a connector, with 24 hubs | 200 ms per hub: 4.4 s, and then 10 s per hub | rounds of 2, 8 and 32 hubs: all are dialled after 0.6 s |
 | dialling when no hub answers | two hubs per 250 ms | twice as many in each round |
 | the restart of a subflow on satellite | 8 RTTs: 4.8 s | 2 s |
-| its replacement | 2.8 s and 8 RTTs | 2 s up to an RTT of 325 ms; 3.1 s on satellite, where the ping and its repetition take that long |
+| its replacement | 2.8 s and 8 RTTs | 2 s, also on satellite; the new handshake then takes 2 RTTs |
+| the replacement of a handshake, whose packets are repeated meanwhile | not measured | 2 s or 5 RTTs: 3 s on satellite |

@@ -39,6 +39,7 @@ struct Pair {
     /// The stream bytes that each end has read.
     read_lengths: [usize; 2],
     batch_times: [Duration; 2],
+    delays: [Duration; DELAYS.len()],
 }
 
 impl Pair {
@@ -66,6 +67,7 @@ impl Pair {
             packet_count: 0,
             read_lengths: [0; 2],
             batch_times: [Duration::ZERO; 2],
+            delays: DELAYS,
         };
         let usable: [bool; MAX_PATHS] = std::array::from_fn(|path| path < DELAYS.len());
         let routes = Routes {
@@ -101,7 +103,7 @@ impl Pair {
                 }
             }
             for (end, session) in self.sessions.iter_mut().enumerate() {
-                for (path, delay) in DELAYS.into_iter().enumerate() {
+                for (path, delay) in self.delays.into_iter().enumerate() {
                     session.handle_signal(now, path, make_signal(2 * delay));
                 }
                 self.read_lengths[end] += read_streams(session);
@@ -114,7 +116,7 @@ impl Pair {
                         self.packet_count += 1;
                         if !is_dropped(end, &packet) {
                             self.in_flight.insert(
-                                (now + DELAYS[packet.path], self.packet_count),
+                                (now + self.delays[packet.path], self.packet_count),
                                 (1 - end, packet.path, packet.class, packet.payload.to_vec()),
                             );
                         }
@@ -257,6 +259,23 @@ fn handshake_that_only_the_shop_completed_is_replaced_after_a_failover() {
     pair.sessions[SHOP].set_attachment(pair.now, Attachment { counter: 1, ..attachment });
     pair.start_transfer(SHOP, Class::Payment, 100);
     pair.run_for(50, |_, _| false);
+    assert_eq!(pair.read_lengths[CONNECTOR], 100);
+}
+
+#[test]
+fn subflow_that_the_connector_has_lost_is_replaced_after_two_seconds_on_satellite() {
+    let mut pair = Pair::new_unconnected();
+    pair.delays.fill(Duration::from_millis(300));
+    let usable = [std::array::from_fn(|path| path == 0); 4];
+    let routes = Routes { control: Some(0), pinned: [Some(0); 4], usable, ..Routes::default() };
+    pair.sessions.iter_mut().for_each(|session| session.set_routes(routes));
+    pair.run_for(5000, |_, _| false);
+    pair.sessions[CONNECTOR].reconnect();
+    pair.start_transfer(SHOP, Class::Payment, 100);
+    pair.run_for(2300, |_, _| false);
+    assert!(!pair.sessions[CONNECTOR].is_connected());
+    // The handshake takes two RTTs, and the payment half of one.
+    pair.run_for(1550, |_, _| false);
     assert_eq!(pair.read_lengths[CONNECTOR], 100);
 }
 

@@ -20,16 +20,15 @@ use crate::side::Side;
 /// priority subflow), and bulk uses that of video (the elastic subflow).
 pub(crate) const SUBFLOW_CLASSES: [Class; 2] = [Class::Payment, Class::Video];
 const SUBFLOW_COUNT: usize = MAX_PATHS * SUBFLOW_CLASSES.len();
-/// On a working path, a subflow gets a ping after this long without an answer, plus two RTTs.
+/// On a working path, a subflow gets a ping after this long without an answer, plus one RTT.
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(700);
 /// A subflow without progress is restarted or replaced after this long. That leaves the repair one
 /// of the 3 s for which a flow may stall.
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(2);
-/// Only these RTTs extend it: those in which a lost packet is repaired and reported, those that the
-/// ping gets before a replacement, and the same during a handshake.
+/// Only these RTTs extend it: those in which a lost packet is repaired and reported, and those of a
+/// handshake that loses a packet in each direction. On satellite, they take 1.8 and 3 s.
 const MIN_STALL_RTTS: u32 = 3;
-const PING_RTTS: u32 = 2;
-const HANDSHAKE_RTTS: u32 = 6;
+const HANDSHAKE_RTTS: u32 = 5;
 /// The connector keeps an incomplete handshake for this many answer timeouts, longer than any shop.
 const CANDIDATE_TIMEOUT_FACTOR: u32 = 16;
 /// While another path can take over, video and bulk wait at most for the longer of these: three probe
@@ -284,9 +283,9 @@ impl SubflowSet {
         for index in SubflowIndex::iter_all() {
             let signal = signals[index.get_path()];
             let rtt = Duration::from_secs_f32(signal.get_rtt());
-            let timeout = ANSWER_TIMEOUT + 2 * rtt;
+            let timeout = ANSWER_TIMEOUT + rtt;
             let is_expired = |since: Timestamp, rtt_count: u32| {
-                signal.is_up() && now - since > REPAIR_TIMEOUT.max(timeout + rtt_count * rtt)
+                signal.is_up() && now - since > REPAIR_TIMEOUT.max(rtt_count * rtt)
             };
             let slot = &mut self.slots[index.0];
             slot.candidate.take_if(|subflow| {
@@ -296,7 +295,7 @@ impl SubflowSet {
                 let is_unanswered = if subflow.get_peer_instance().is_none() {
                     is_expired(subflow.created_at, HANDSHAKE_RTTS)
                 } else {
-                    subflow.unanswered_since.is_some_and(|since| is_expired(since, PING_RTTS))
+                    subflow.unanswered_since.is_some_and(|since| is_expired(since, MIN_STALL_RTTS))
                 };
                 subflow.is_closed() || (is_shop && is_unanswered)
             });
