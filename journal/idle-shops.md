@@ -33,13 +33,31 @@ Without the second report, a lost receipt is not repeated by itself. An end that
 | the hub dies, or loses its shops | 0.79 s | 0.44 s |
 | it loses its connectors | 0.48 s | 0.35 s |
 | it has just restarted | 0.29 s | 0.58 s |
-| all hubs have just restarted | 1.3 s | **8.3 s**, toward the shop |
-| the NAT takes a new port | 0.57 s | **7.8 s**, toward the shop |
+| all hubs have just restarted | 1.3 s | 2.8 s, toward the shop |
+| the NAT takes a new port | 0.57 s | 2.3 s, toward the shop |
 
-The last two are the price. Nothing can reach the shop until it sends, which takes up to 15 s. A shop without a standby therefore stays at one query a second, so
-no single failure of a hub has this effect.
+## Reachability within 3 s
 
-| option for those two | verdict |
+The first design broke the failover promise in the last two rows. Nothing can reach the shop until it sends, and it sent every 15 s:
+`failover/idle-shop-loses-both-hubs` stalled for 13.5 to 15.5 s, and `failover/idle-shop-rebinding` for 7.8 s. They now take 2.66 to 2.79 s and
+1.96 to 2.25 s (six seeds).
+
+The shop pings its active hub after 3 s less the recovery, which is at most 0.6 s and seven RTTs: the ping's timeout, a tunnel, a query, an invitation and a new session.
+That gives 1.98 s at an RTT of 60 ms. A ping and its answer are 141 bytes, or 0.57 kbit/s, so other packets had to go. `idle-metered`, seed 1, the worst of nine:
+
+| change | kbit/s |
 | --- | --- |
-| A ping every 2 s | Not built. By its packet sizes it adds at least 0.5 kbit/s, which exceeds the limit. |
-| A keepalive without an answer every 2.5 s | Not built. It adds 0.19 kbit/s, which the worst shop does not have to spare, and cures only the NAT's case. |
+| The ping. Queries leave every 120 s or with a change to report, and the hub returns one ping in 55 s instead of each. | 1.70 |
+| An idle session on a metered path reports every 60 s. That path raises its MTU only for a large packet. | 1.53 |
+| The hub returns one ping in 115 s, the standby gets one in 18 s, and a dead hub an initiation in 120 s. | 1.496 |
+
+Seeds 2 to 5 have 1.28 to 1.40. The rest is payments, at 2 kB each, and about 0.2 kbit/s for the hub's failure.
+
+| option | verdict |
+| --- | --- |
+| A keepalive without an answer | Not built. It cures only the NAT's case. Toward the standby it would save 0.04 kbit/s, and hide its restart for minutes. |
+| No pings to the standby | Not built. It saves 0.06 kbit/s, and the failure of one hub would then stall for over 2 s instead of 0.44. |
+| An answer without measurements | Not built. It saves 0.08 kbit/s, and needs a new frame. |
+
+Over ten phases of the ping, the longest stall is 2.91, 2.80, 2.72 and 2.97 s at RTTs of 30, 60, 100 and 150 ms. From 200 ms, the interval stays at the
+1 s of every other shop, and the recovery from a double crash exceeds the rest.

@@ -28,8 +28,8 @@ const OUTAGE_BEFORE_HANDSHAKE: Duration = Duration::from_millis(400);
 const MIN_RETRY: Duration = Duration::from_millis(150);
 const MAX_RETRY: Duration = Duration::from_secs(4);
 const MAX_URGENT_RETRY: Duration = Duration::from_millis(600);
-/// The longest time for a quiet shop. Initiations to a dead hub then cost 0.6 MB a day.
-const MAX_QUIET_RETRY: Duration = Duration::from_secs(30);
+/// The longest time for a quiet shop. Initiations to a dead hub then cost 0.2 MB a day.
+const MAX_QUIET_RETRY: Duration = Duration::from_secs(120);
 /// An initiation is repeated unchanged for this long, so that repetitions cost the hub nothing.
 const INITIATION_LIFETIME: Duration = Duration::from_secs(10);
 /// A failed path tries the hub's next address after this long.

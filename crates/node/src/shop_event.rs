@@ -185,6 +185,10 @@ impl EventQueue {
         self.events.push_back((now, event));
     }
 
+    pub(crate) fn is_empty(&self) -> bool {
+        self.events.is_empty()
+    }
+
     /// Removes the oldest event, and returns it with its age.
     pub(crate) fn pop_event(&mut self, now: Timestamp) -> Option<(Duration, ShopEvent)> {
         let (time, event) = self.events.pop_front()?;

@@ -74,6 +74,8 @@ pub struct Session {
     received_at: Timestamp,
     /// See [`Session::is_idle`].
     idle_at: Timestamp,
+    /// Whether the control path is metered.
+    pub is_metered: bool,
     maintenance_at: Timestamp,
     /// Whether a packet or a signal has given the session work that no timer shows.
     needs_turn: bool,
@@ -129,6 +131,7 @@ impl Session {
             attached_at: Timestamp::ZERO,
             received_at: now,
             idle_at: now,
+            is_metered: false,
             maintenance_at: now,
             needs_turn: true,
             incoming: Vec::new(),

@@ -43,6 +43,10 @@ const PAUSE_MEMORY: Duration = Duration::from_secs(600);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// A passive end stops pinging a failed path after this long, until it receives a packet.
 const PASSIVE_RETRY_LIMIT: Duration = Duration::from_secs(5);
+/// The least time between the pings that a passive end returns, each of which costs a third packet.
+/// They are just under one keepalive of an unused uplink, and under two of a metered one.
+const RETURN_PING_INTERVAL: Duration = Duration::from_millis(900);
+const METERED_RETURN_PING_INTERVAL: Duration = Duration::from_secs(115);
 
 /// Each deadline leads to the next state, and progress back to the first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -200,8 +204,12 @@ impl Liveness {
 
     /// Whether the answer to a ping should ask for feedback in turn. That keeps the passive end's
     /// measurements fresh without a timer of its own.
-    pub(crate) fn should_return_ping(&self, now: Timestamp) -> bool {
-        let interval = if self.is_up() { Duration::from_millis(900) } else { 5 * ENTRY_SPACING };
+    pub(crate) fn should_return_ping(&self, now: Timestamp, is_metered: bool) -> bool {
+        let interval = match (self.is_up(), is_metered) {
+            (false, _) => 5 * ENTRY_SPACING,
+            (true, false) => RETURN_PING_INTERVAL,
+            (true, true) => METERED_RETURN_PING_INTERVAL,
+        };
         (self.keepalive.is_none() || !self.is_up())
             && self.sent_at.is_none_or(|at| now - at >= interval)
     }

@@ -88,8 +88,8 @@ pub struct Path {
     outage_sequence: u64,
     /// Whether a queued urgent frame needs feedback. Every elastic one does.
     is_eliciting: bool,
-    /// Whether an inner packet has been queued. Until then the MTU is not raised.
-    has_relayed: bool,
+    /// Whether an inner packet has been queued; on a metered path, one that nearly fills a packet.
+    can_raise_mtu: bool,
     probe_size: Option<usize>,
     realtime_until: Timestamp,
     sent_bytes: u64,
@@ -127,7 +127,7 @@ impl Path {
             reported_packet_count: 0,
             outage_sequence: 0,
             is_eliciting: false,
-            has_relayed: kind != TunnelKind::Uplinks,
+            can_raise_mtu: kind != TunnelKind::Uplinks,
             probe_size: None,
             realtime_until: Timestamp::ZERO,
             sent_bytes: 0,
@@ -253,7 +253,8 @@ impl Path {
         packet: &[u8],
     ) -> Result<(), DropCause> {
         self.record_relay(now, header);
-        if !std::mem::replace(&mut self.has_relayed, true) {
+        let needs_mtu = !self.is_metered || 4 * packet.len() > 3 * self.get_frame_capacity();
+        if needs_mtu && !std::mem::replace(&mut self.can_raise_mtu, true) {
             self.update_check_time();
         }
         let class = FrameClass::for_relay(header);
@@ -378,7 +379,7 @@ impl Path {
 
     pub(crate) fn handle_ping(&mut self, now: Timestamp) {
         self.collector.request_feedback(now);
-        if !self.is_eliciting && self.liveness.should_return_ping(now) {
+        if !self.is_eliciting && self.liveness.should_return_ping(now, self.is_metered) {
             self.send_ping();
         }
     }
@@ -453,7 +454,7 @@ impl Path {
         }
         if self.can_probe_mtu() && self.probe_size.is_none() {
             self.probe_size =
-                self.mtu.poll_probe(now, self.liveness.get_timeout(), self.has_relayed);
+                self.mtu.poll_probe(now, self.liveness.get_timeout(), self.can_raise_mtu);
             if self.probe_size.is_some() {
                 // The ping shows that the path works, also if the probe is too large.
                 self.send_ping();
@@ -611,7 +612,7 @@ impl Path {
 
     fn update_check_time(&mut self) {
         let probe_at = if self.can_probe_mtu() {
-            self.mtu.get_probe_time(self.has_relayed)
+            self.mtu.get_probe_time(self.can_raise_mtu)
         } else {
             Timestamp::MAX
         };

@@ -81,6 +81,8 @@ impl<State> Peer<State> {
             credit,
             rng,
         ));
+        let control = self.session.get_routes().control.and_then(|path| self.uplinks[path]);
+        self.session.is_metered = control.is_some_and(|uplink| uplink.metered);
         self.needs_routes = false;
         self.update_held_packets(now);
     }

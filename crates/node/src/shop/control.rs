@@ -319,7 +319,8 @@ impl Shop {
                 Some(rtt) if is_unanswered || !self.policy.is_confirmed() => {
                     2 * BUSY_INTERVAL + rtt
                 }
-                Some(_) => schedule.get_query_interval(attach_counter.is_some()),
+                Some(_) => schedule
+                    .get_query_interval(attach_counter.is_some() && self.reporter.has_changes()),
                 None if link.query_count == 0 => Duration::ZERO,
                 None => continue,
             };

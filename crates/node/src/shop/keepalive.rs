@@ -17,9 +17,16 @@ const STANDBY_KEEPALIVE: Duration = Duration::from_secs(8);
 /// The same for a metered uplink beside a working unmetered one. They cost 0.6 MB a day.
 const UNUSED_ACTIVE_KEEPALIVE: Duration = Duration::from_secs(60);
 const UNUSED_STANDBY_KEEPALIVE: Duration = Duration::from_secs(300);
-/// An idle shop with only metered uplinks just keeps its NAT mappings, which last 20 s or more.
-const QUIET_KEEPALIVE: Duration = Duration::from_secs(15);
-const QUIET_STANDBY_QUERY_INTERVAL: Duration = Duration::from_secs(120);
+/// An idle shop with only metered uplinks is quiet. After a NAT rebinding or a crash of both hubs,
+/// only its own ping starts the recovery. So it pings its active hub after the 3 s for which a flow
+/// may stall, less that recovery: a fixed time and a number of base RTTs.
+const MAX_STALL: Duration = Duration::from_secs(3);
+const RECOVERY_TIME: Duration = Duration::from_millis(600);
+const RECOVERY_RTTS: u32 = 7;
+/// Toward its standby, it only keeps the NAT mapping, which lasts 20 s or more.
+const QUIET_STANDBY_KEEPALIVE: Duration = Duration::from_secs(18);
+/// The active hub announces its changes, and the shop queries early to report its own.
+const QUIET_QUERY_INTERVAL: Duration = Duration::from_secs(120);
 /// It stays quiet during a shorter activity, such as one payment.
 const MAX_QUIET_ACTIVITY: Duration = Duration::from_secs(3);
 
@@ -76,9 +83,8 @@ impl Schedule {
             path.set_keepalive(match is_active {
                 true if is_unused => UNUSED_ACTIVE_KEEPALIVE,
                 false if is_unused => UNUSED_STANDBY_KEEPALIVE,
-                // The query is the usual keepalive of its path, so the ping must not precede it.
-                true if is_quiet => QUIET_KEEPALIVE + ACTIVE_KEEPALIVE,
-                false if is_quiet => QUIET_KEEPALIVE,
+                true if is_quiet => compute_quiet_keepalive(path.get_base_rtt()),
+                false if is_quiet => QUIET_STANDBY_KEEPALIVE,
                 true if is_control && self.activity == Activity::Busy => CONTROL_PATH_KEEPALIVE,
                 false if control.is_some() => STANDBY_KEEPALIVE,
                 true | false => ACTIVE_KEEPALIVE,
@@ -86,14 +92,14 @@ impl Schedule {
         }
     }
 
-    /// The time between answered queries to the active hub or to another.
-    pub(super) fn get_query_interval(self, is_active: bool) -> Duration {
-        match is_active {
-            true if self.is_quiet => QUIET_KEEPALIVE,
-            false if self.is_quiet => QUIET_STANDBY_QUERY_INTERVAL,
-            true | false => QUERY_INTERVAL,
-        }
+    /// The time between answered queries. `has_report` says whether a change waits for the next one.
+    pub(super) fn get_query_interval(self, has_report: bool) -> Duration {
+        if self.is_quiet && !has_report { QUIET_QUERY_INTERVAL } else { QUERY_INTERVAL }
     }
+}
+
+fn compute_quiet_keepalive(base_rtt: Duration) -> Duration {
+    MAX_STALL.saturating_sub(RECOVERY_TIME + RECOVERY_RTTS * base_rtt).max(ACTIVE_KEEPALIVE)
 }
 
 fn is_control_path_metered(tunnel: &Tunnel) -> Option<bool> {

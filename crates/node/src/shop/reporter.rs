@@ -55,6 +55,11 @@ impl Reporter {
         self.sent_tunnel_id = 0;
     }
 
+    /// Whether the active hub lacks an event or a change of the report.
+    pub(super) fn has_changes(&self) -> bool {
+        self.sent_tunnel_id == 0 || self.report != self.sent_report || !self.events.is_empty()
+    }
+
     pub(super) fn record_closed_flow(&mut self, record: &FlowRecord) {
         let is_unanswered =
             record.opened_locally && record.accepted_bytes > 0 && record.delivered_bytes == 0;
@@ -169,6 +174,9 @@ impl Shop {
         if let Some(tunnel) = &link.dialer.tunnel {
             self.reporter.count_downlinks(now, tunnel);
         }
+        while let Some((_, call)) = self.sessions.calls.poll_unreported(now) {
+            self.reporter.events.push_event(now, ShopEvent::CallEnded(call));
+        }
         if link.queried_at != now {
             return;
         }
@@ -178,9 +186,6 @@ impl Shop {
         });
         let Some(tunnel) = &mut link.dialer.tunnel else { return };
         let reporter = &mut self.reporter;
-        while let Some((_, call)) = self.sessions.calls.poll_unreported(now) {
-            reporter.events.push_event(now, ShopEvent::CallEnded(call));
-        }
         if let Some(answer) = link.answer.as_ref().filter(|_| tunnel.find_control_path().is_some())
         {
             reporter.send_events(now, answer.accepts_events, tunnel);

@@ -20,6 +20,8 @@ const STREAM_REPORT_INTERVAL: Duration = Duration::from_millis(100);
 const DATAGRAM_REPORT_INTERVAL: Duration = Duration::from_millis(300);
 const OPEN_REPORT_INTERVAL: Duration = Duration::from_secs(1);
 const IDLE_REPORT_INTERVAL: Duration = Duration::from_secs(20);
+/// The last on a metered path. Meanwhile, the bound of a datagram's age loosens by up to 30 ms.
+const METERED_IDLE_REPORT_INTERVAL: Duration = Duration::from_secs(60);
 /// A sender counts a datagram as lost after three intervals without its receipt. From this loss of
 /// the reports' direction, that would hit one delivered datagram in 8,000, so reports leave more often.
 const MIN_REPORT_LOSS_PERCENT: u8 = 5;
@@ -36,7 +38,11 @@ const MAX_PEER_BATCH_TIME: Duration = Duration::from_millis(4);
 impl Session {
     /// The longest time between the reports of a peer that has open flows.
     pub fn get_report_interval(&self, now: Timestamp) -> Duration {
-        if self.is_idle(now) { IDLE_REPORT_INTERVAL } else { OPEN_REPORT_INTERVAL }
+        if self.is_idle(now) { self.get_idle_report_interval() } else { OPEN_REPORT_INTERVAL }
+    }
+
+    fn get_idle_report_interval(&self) -> Duration {
+        if self.is_metered { METERED_IDLE_REPORT_INTERVAL } else { IDLE_REPORT_INTERVAL }
     }
 
     pub(super) fn handle_report(
@@ -161,7 +167,7 @@ impl Session {
         {
             OPEN_REPORT_INTERVAL
         } else {
-            IDLE_REPORT_INTERVAL
+            self.get_idle_report_interval()
         };
         let loss_at = self.peer.loss_at.unwrap_or(Timestamp::MAX);
         (reported_at + interval).min(loss_at.max(reported_at + MIN_LOSS_REPORT_INTERVAL))
