@@ -114,6 +114,9 @@ pub(crate) struct DatagramSender {
 pub(crate) struct DatagramState {
     first_sequence: u64,
     unacknowledged: Vec<Option<(Class, UndeliveredDatagram)>>,
+    /// When each entry of `unacknowledged` counts as lost. Release 0.1.0 hands over none.
+    #[serde(default)]
+    receipt_deadlines: Vec<Timestamp>,
     clock: ClockHistory,
 }
 
@@ -160,7 +163,12 @@ impl DatagramSender {
         let queued = Class::ALL.into_iter().zip(&self.queues).flat_map(|(class, queue)| {
             queue.iter().map(move |queued| Some((class, UndeliveredDatagram::new(queued))))
         });
+        let sent_deadlines = (self.unacknowledged.iter())
+            .map(|sent| sent.as_ref().map_or(Timestamp::ZERO, |sent| sent.lost_at));
+        let queued_deadlines =
+            self.queues.iter().flat_map(FairQueue::iter).map(|queued| queued.expires_at);
         DatagramState {
+            receipt_deadlines: sent_deadlines.chain(queued_deadlines).collect(),
             first_sequence: self.first_sequence,
             unacknowledged: sent.chain(queued).collect(),
             clock: self.peer_clock.export_history(),
@@ -169,11 +177,13 @@ impl DatagramSender {
 
     /// Call it before the first datagram.
     pub(crate) fn import_state(&mut self, now: Timestamp, state: DatagramState) {
-        let lost_at = now + RECEIPT_TIMEOUT;
-        let restore = |(class, datagram)| SentDatagram { datagram, class, lost_at };
+        let deadlines =
+            state.receipt_deadlines.into_iter().chain(std::iter::repeat(now + RECEIPT_TIMEOUT));
+        let entries = state.unacknowledged.into_iter().zip(deadlines).map(|(sent, lost_at)| {
+            sent.map(|(class, datagram)| SentDatagram { datagram, class, lost_at })
+        });
         self.first_sequence = state.first_sequence;
-        self.unacknowledged =
-            state.unacknowledged.into_iter().map(|sent| sent.map(restore)).collect();
+        self.unacknowledged = entries.collect();
         self.peer_clock.import_history(state.clock);
     }
 

@@ -1,11 +1,11 @@
 //! The receiving end of datagram flows: order, reassembly and receipts.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::MAX_PAYLOAD;
+use super::{FRAGMENT_LENGTH, MAX_PAYLOAD};
 use crate::message::{ApplicationHeader, DatagramReceipt};
 
 /// The receipts in one report, and the reports that repeat each.
@@ -13,6 +13,8 @@ const MAX_RECEIPTS: usize = 24;
 const RECEIPT_REPEATS: u8 = 3;
 /// The sequence numbers that a flow without order remembers: 1.3 s of a call.
 const MAX_RECENT_SEQUENCES: usize = 64;
+/// The fragments that wait in one flow: those of two largest datagrams. The oldest is dropped first.
+const MAX_FRAGMENT_COUNT: usize = 2 * MAX_PAYLOAD.div_ceil(FRAGMENT_LENGTH);
 
 /// The receiving state of one datagram flow.
 #[derive(Default)]
@@ -24,13 +26,8 @@ pub(crate) struct DatagramReceiver {
     recent_sequences: VecDeque<u64>,
     /// Lower sequence numbers are dropped in any case, because they may have been delivered.
     min_sequence: u64,
-    partial: Option<PartialDatagram>,
-}
-
-struct PartialDatagram {
-    sequence: u64,
-    fragment_count: u8,
-    bytes: Vec<u8>,
+    /// The fragments of incomplete datagrams, by sequence number and index.
+    fragments: BTreeMap<(u64, u8), Vec<u8>>,
 }
 
 impl DatagramReceiver {
@@ -51,20 +48,7 @@ impl DatagramReceiver {
         }
         let payload = match fragment {
             None => payload,
-            Some((index, count)) => {
-                if index == 0 {
-                    self.partial =
-                        Some(PartialDatagram { sequence, fragment_count: 0, bytes: Vec::new() });
-                }
-                let partial = self.partial.as_mut().filter(|partial| {
-                    (partial.sequence, partial.fragment_count) == (sequence, index)
-                        && index < count
-                        && partial.bytes.len() < MAX_PAYLOAD
-                })?;
-                partial.fragment_count += 1;
-                partial.bytes.extend_from_slice(&payload);
-                self.partial.take_if(|partial| partial.fragment_count == count)?.bytes.into()
-            }
+            Some((index, count)) => self.insert_fragment(sequence, index, count, &payload)?,
         };
         self.next_sequence = self.next_sequence.max(sequence.saturating_add(1));
         if realtime {
@@ -78,6 +62,29 @@ impl DatagramReceiver {
             self.recent_sequences.push_back(sequence);
         }
         Some(payload)
+    }
+
+    /// Returns the datagram once all `count` fragments have arrived, in any order.
+    fn insert_fragment(
+        &mut self,
+        sequence: u64,
+        index: u8,
+        count: u8,
+        payload: &[u8],
+    ) -> Option<Bytes> {
+        if index >= count || payload.len() > FRAGMENT_LENGTH {
+            return None;
+        }
+        self.fragments.insert((sequence, index), payload.to_vec());
+        if self.fragments.len() > MAX_FRAGMENT_COUNT {
+            self.fragments.pop_first();
+        }
+        let is_complete =
+            self.fragments.range((sequence, 0)..(sequence, count)).count() == usize::from(count);
+        is_complete.then(|| {
+            let pieces = (0..count).filter_map(|index| self.fragments.remove(&(sequence, index)));
+            Vec::from_iter(pieces).concat().into()
+        })
     }
 }
 

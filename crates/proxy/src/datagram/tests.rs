@@ -44,6 +44,36 @@ fn fragments_are_delivered_once_with_the_deadline_and_traffic_class() {
 }
 
 #[test]
+fn reordered_and_interleaved_fragments_are_reassembled() {
+    let (mut sender, mut receiver) = (make_sender(&[]), DatagramReceiver::default());
+    let payloads = [3000, 3001].map(|length| Vec::from_iter((0..=250).cycle().take(length)));
+    for payload in &payloads {
+        sender.push(FLOW, VOICE, make_time(0), 0, payload).unwrap();
+    }
+    let frames: Vec<_> = std::iter::from_fn(|| pop_decoded(&mut sender, 0)).collect();
+    let arrivals = [2, 5, 0, 0, 3, 1, 2, 4].map(|index| frames[index].clone());
+    let received = arrivals
+        .into_iter()
+        .filter_map(|(header, payload)| receiver.receive(header, payload, true));
+    assert_eq!(Vec::from_iter(received), payloads);
+}
+
+#[test]
+fn upgrades_do_not_postpone_a_refusal() {
+    let mut sender = make_sender(&[100]);
+    pop_decoded(&mut sender, 0).unwrap();
+    for millis in [300, 600, 900] {
+        let state = std::mem::take(&mut sender).export_state();
+        sender.import_state(make_time(millis), state);
+    }
+    assert_eq!(sender.poll_timeout(), make_time(978));
+
+    let released_state = DatagramState { receipt_deadlines: Vec::new(), ..sender.export_state() };
+    sender.import_state(make_time(900), released_state);
+    assert_eq!(sender.poll_timeout(), make_time(900) + RECEIPT_TIMEOUT);
+}
+
+#[test]
 fn overtaken_datagram_is_dropped_only_if_it_is_realtime() {
     for realtime in [false, true] {
         let (mut sender, mut receiver) = (make_sender(&[10, 10]), DatagramReceiver::default());
