@@ -42,6 +42,9 @@ pub struct Enrollment {
     pub hubs: Vec<HubEntry>,
     /// The prefixes of the services that the shop may use.
     pub service_prefixes: Vec<ipnet::IpNet>,
+    /// Prefixes that cover the LANs of all shops. A hub of release 0.1.0 sends none.
+    #[serde(default)]
+    pub shop_ranges: Vec<ipnet::IpNet>,
 }
 
 /// Registers `key` with the first of the token's hubs that answers. Repeating it with the same key

@@ -33,6 +33,7 @@ pub use extension::Extensions;
 pub use keys::{KeyChain, MAX_KEY_ROTATIONS, Signature, SigningKey, VerifyingKey};
 pub use local_access::LocalRule;
 pub use roster::{MAX_PREFIXES_PER_SHOP, MAX_SHOPS, Roster, RosterError, ShopRecord};
+pub use shop_ranges::summarize_prefixes;
 pub use signed::{MAX_SIGNED_POLICY_BYTES, PolicyMetadata, SignedPolicy};
 pub use stage::{CanarySet, Stage};
 pub use syntax::{

@@ -12,7 +12,7 @@ const PRIVATE_BLOCKS: [&str; 5] =
 const MIN_PUBLIC_LENGTHS: [u8; 2] = [16, 32];
 
 /// Covers `prefixes` exactly if few ranges suffice, and otherwise shortens them until few do.
-pub(crate) fn summarize_prefixes(prefixes: &[IpNet]) -> Vec<IpNet> {
+pub fn summarize_prefixes(prefixes: &[IpNet]) -> Vec<IpNet> {
     let blocks: Vec<IpNet> = PRIVATE_BLOCKS.iter().flat_map(|text| text.parse()).collect();
     let mut summary = Vec::new();
     for (family, max_count) in MAX_RANGE_COUNTS.into_iter().enumerate() {

@@ -124,6 +124,7 @@ impl Service {
                 .filter(|(index, _)| policy.is_service_allowed(&shop.group, *index))
                 .flat_map(|(_, service)| service.prefixes.clone())
                 .collect(),
+            shop_ranges: view.iter().flat_map(InventoryView::compute_shop_ranges).collect(),
             name: shop.name,
         })
     }

@@ -81,9 +81,13 @@ impl Inventory {
             other_index: error.other_index.map(|index| indexes[index]),
             ..error
         })?;
-        let prefixes = self.shops.iter().flat_map(|shop| shop.prefixes.iter().map(IpNet::trunc));
-        let prefixes = Vec::from_iter(prefixes);
+        let prefixes = self.list_prefixes();
         Ok(roster.with_ranges(&prefixes).with_inventory_prefixes(&prefixes))
+    }
+
+    /// The prefixes of all shops, pending and revoked ones included.
+    pub(super) fn list_prefixes(&self) -> Vec<IpNet> {
+        self.shops.iter().flat_map(|shop| shop.prefixes.iter().map(IpNet::trunc)).collect()
     }
 
     /// The index of the shop with this name, ignoring letter case.

@@ -16,6 +16,13 @@ pub(crate) struct InventoryView {
     cursor: AnnouncementCursor,
 }
 
+impl InventoryView {
+    /// At most 16 prefixes that cover those of all shops.
+    pub(crate) fn compute_shop_ranges(&self) -> Vec<ipnet::IpNet> {
+        nestgate_policy::summarize_prefixes(&self.enrolled.inventory.list_prefixes())
+    }
+}
+
 /// What [`Store::update_view`] has found.
 pub(super) enum ViewChange {
     None,

@@ -37,7 +37,8 @@ pub(super) fn enroll_shop(arguments: &Arguments) -> anyhow::Result<()> {
     let enrollment = enroll_device(&token, &key)?;
     gateway.name = enrollment.name;
     let mut config = ShopConfig::new(gateway, enrollment.hubs, Vec::new());
-    arguments.shop.configure_shop(&mut config, &enrollment.service_prefixes);
+    let prefixes = [enrollment.service_prefixes, enrollment.shop_ranges].concat();
+    arguments.shop.configure_shop(&mut config, &prefixes);
     config.save(&config_path).context("the key is enrolled; repeat the command to finish")?;
     sync_file(&config_path)?;
     arguments.shop.warn_about_metering();

@@ -39,12 +39,12 @@ impl ShopArguments {
     }
 
     /// Sets the uplinks, the interception and the forwards of `config`.
-    pub(super) fn configure_shop(&self, config: &mut ShopConfig, service_prefixes: &[IpNet]) {
+    pub(super) fn configure_shop(&self, config: &mut ShopConfig, tunnel_prefixes: &[IpNet]) {
         config.uplinks = self.uplink.iter().map(|uplink| uplink.config.clone()).collect();
         config.forwards = self.forward.clone();
         config.intercept = (!self.lan.is_empty()).then(|| InterceptConfig {
             interfaces: self.lan.clone(),
-            prefixes: service_prefixes.to_vec(),
+            prefixes: tunnel_prefixes.to_vec(),
             ..InterceptConfig::default()
         });
     }

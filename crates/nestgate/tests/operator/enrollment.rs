@@ -56,6 +56,18 @@ fn token_enrolls_one_key() {
     fixture.assert_output("enroll first --token-file token", 2, "key is revoked or in use");
 }
 
+/// Until its first contact with a hub, only the configuration keeps that traffic off the uplinks.
+#[test]
+fn enrolled_shop_intercepts_the_other_shops() {
+    let fixture = start_service();
+    issue_token(&fixture, "north");
+    fixture.run_command("enroll first --token-file token --lan lan0");
+    let config = ShopConfig::load(&fixture.get_path("first/config.toml")).unwrap();
+    let prefixes = config.intercept.unwrap().prefixes;
+    let south: ipnet::IpNet = "10.1.1.0/24".parse().unwrap();
+    assert!(prefixes.iter().any(|prefix| prefix.contains(&south)), "{prefixes:?}");
+}
+
 #[test]
 fn expired_replaced_revoked_and_mistyped_tokens_are_refused() {
     let fixture = start_service();
