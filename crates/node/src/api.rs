@@ -233,8 +233,9 @@ pub enum Event {
         /// The argument for [`Connector::pass_packet`](crate::Connector::pass_packet).
         hop: PoolHop,
     },
-    /// Another connector has not confirmed a UDP packet. The driver reports it like a refusal.
-    PassedPacketUnconfirmed {
+    /// A routed packet has found no path in time, or another connector has not confirmed a UDP packet.
+    /// The driver reports it like a refusal.
+    PacketUndelivered {
         /// The start of the IP packet.
         quote: Vec<u8>,
     },

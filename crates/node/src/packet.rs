@@ -1,8 +1,10 @@
 //! The headers of a routed IP packet.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
-use etherparse::{Ipv6ExtensionSlice, LaxIpSlice};
+use etherparse::{
+    Icmpv4Type, Icmpv6Type, Ipv6ExtensionSlice, LaxIpSlice, PacketBuilder, icmpv4, icmpv6,
+};
 use nestgate_policy::Protocol;
 use nestgate_wire::FlowTuple;
 
@@ -11,6 +13,9 @@ const HEADER_LENGTH: usize = 8;
 const TCP_FLAGS_OFFSET: usize = 13;
 const TCP_SYN: u8 = 0x02;
 const TCP_ACK: u8 = 0x10;
+/// The bytes that an ICMP error quotes: IPv6 and UDP headers, and 64 bytes of payload.
+const QUOTE_LENGTH: usize = 112;
+const ERROR_HOP_LIMIT: u8 = 64;
 
 /// What identifies the flow of an IP packet.
 ///
@@ -78,6 +83,30 @@ impl PacketHeaders {
         let is_whole = headers.protocol == Protocol::UDP && headers.fragment.is_none();
         is_whole.then_some((headers, transport.get(HEADER_LENGTH..)?))
     }
+}
+
+/// The "administratively prohibited" error that a firewall at the destination of `packet` would send.
+pub(crate) fn build_prohibited_error(headers: &PacketHeaders, packet: &[u8]) -> Option<Vec<u8>> {
+    if !headers.permits_icmp_error() {
+        return None;
+    }
+    let (mut error, quote) = (Vec::new(), &packet[..packet.len().min(QUOTE_LENGTH)]);
+    let result = match (headers.tuple.destination.ip(), headers.tuple.source.ip()) {
+        (IpAddr::V4(from), IpAddr::V4(to)) => {
+            PacketBuilder::ipv4(from.octets(), to.octets(), ERROR_HOP_LIMIT)
+                .icmpv4(Icmpv4Type::DestinationUnreachable(
+                    icmpv4::DestUnreachableHeader::FilterProhibited,
+                ))
+                .write(&mut error, quote)
+        }
+        (IpAddr::V6(from), IpAddr::V6(to)) => {
+            PacketBuilder::ipv6(from.octets(), to.octets(), ERROR_HOP_LIMIT)
+                .icmpv6(Icmpv6Type::DestinationUnreachable(icmpv6::DestUnreachableCode::Prohibited))
+                .write(&mut error, quote)
+        }
+        _ => return None,
+    };
+    result.ok().map(|()| error)
 }
 
 pub(crate) fn reverse_tuple(tuple: FlowTuple) -> FlowTuple {

@@ -29,6 +29,8 @@ pub enum SessionEvent {
     Undelivered(UndeliveredDatagram),
     /// A routed IP packet has arrived. Its contents are not checked.
     Routed(Bytes),
+    /// A routed IP packet of this end has found no path in time.
+    RoutedExpired(Vec<u8>),
     /// At the connector: the shop has chosen a hub.
     Attached(Attachment),
 }

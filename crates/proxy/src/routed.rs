@@ -37,6 +37,8 @@ pub struct RoutedQueue {
     new_flows: VecDeque<u64>,
     old_flows: VecDeque<u64>,
     byte_count: usize,
+    /// The packets that were accepted and never sent.
+    pub(crate) drop_count: u64,
 }
 
 #[derive(Default)]
@@ -94,6 +96,7 @@ impl RoutedQueue {
             // Dropping many at once keeps the search rare, as in RFC 8290, section 4.1.
             for _ in 0..longest.packets.len().div_ceil(2).min(64) {
                 self.byte_count -= longest.pop_packet().map_or(0, |packet| packet.1.len());
+                self.drop_count += 1;
             }
         }
     }
@@ -123,6 +126,7 @@ impl RoutedQueue {
                     return Some((packet, now - queued_at));
                 }
                 tracing::debug!(sojourn = ?(now - queued_at), "dropped a routed packet");
+                self.drop_count += 1;
                 continue;
             }
             list.pop_front();
@@ -340,6 +344,10 @@ mod tests {
             assert!(sent_counts.iter().all(|count| [0, FRAGMENT_COUNT].contains(count)));
             let whole_count = sent_counts.iter().filter(|count| **count > 0).count();
             assert!((100..130).contains(&whole_count), "IPv{version}: {whole_count} datagrams");
+            assert_eq!(
+                queue.drop_count as usize,
+                (200 - whole_count) * usize::from(FRAGMENT_COUNT)
+            );
         }
     }
 
@@ -350,6 +358,7 @@ mod tests {
             queue.push(Timestamp::ZERO, 1, &[0x45; 1400]);
         }
         assert!(queue.byte_count <= MAX_BYTES);
+        assert_eq!(queue.drop_count as usize + queue.byte_count / 1400, 10_000);
         queue.pop(Timestamp::ZERO, Duration::ZERO);
         queue.push(Timestamp::ZERO, 2, &[0x45; 84]);
         assert_eq!(queue.pop(Timestamp::ZERO, Duration::ZERO).unwrap().len(), 84);

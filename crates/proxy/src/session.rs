@@ -360,6 +360,12 @@ impl Session {
         Ok(())
     }
 
+    /// Counts and reports a routed packet that the owner has held in vain for a path.
+    pub fn expire_routed(&mut self, class: Class, packet: Vec<u8>) {
+        self.routed[class as usize].drop_count += 1;
+        self.flows.events.push_back(SessionEvent::RoutedExpired(packet));
+    }
+
     /// Ends every flow with `reason`, and starts again as a new instance.
     pub fn reset(&mut self, reason: ResetReason) {
         self.subflows.remove_all(&mut self.flows);
@@ -464,6 +470,7 @@ impl Session {
         for (index, total) in totals.iter_mut().enumerate() {
             *total += self.flows.counters[index];
             *total += self.datagrams.outcomes.counters[index];
+            total.routed_packets_dropped += self.routed[index].drop_count;
         }
     }
 

@@ -249,7 +249,7 @@ impl Doctor {
         );
         self.add_finding(Severity::Error, "nftables", result);
         self.add_finding(Severity::Warning, "firewall", check_chain_policies());
-        self.add_finding(Severity::Warning, "TUN device", check_tun_device());
+        self.add_finding(Severity::Error, "TUN device", check_tun_device());
         for (name, precondition) in
             [("net/ipv4/ip_forward", ""), ("net/ipv6/conf/all/forwarding", ACCEPT_RA_ADVICE)]
         {
@@ -299,7 +299,7 @@ fn check_tun_device() -> anyhow::Result<()> {
         create_tun_device("probe%d").map(drop)
     };
     let result = thread::spawn(create_device).join().map_err(|_| anyhow!("the check panicked"))?;
-    result.context("all UDP will be proxied, and ping will not pass")
+    result.context("`[intercept]` needs write access to /dev/net/tun")
 }
 
 fn check_descriptor_limit() -> anyhow::Result<()> {

@@ -138,13 +138,9 @@ impl EdgeSockets {
         let name = format!("{TUN_NAME_PREFIX}{}", self.worker_index);
         // It makes TCP that goes on to another connector several times cheaper (journal/connector-pools.md).
         let has_offload = self.connector_name.is_some() && !self.tcp.has_routed_ports();
-        self.tun = TunDevice::open(&self.registry, &name, has_offload)
-            .inspect_err(|error| {
-                warn!(%error, "cannot create a TUN device: all UDP is proxied, and protocols other than TCP and UDP are rejected");
-            })
-            .ok();
-        let tun_name = self.tun.is_some().then_some(name);
-        if self.tun.is_some() && self.connector_name.is_some() {
+        let tun = TunDevice::open(&self.registry, &name, has_offload);
+        self.tun = Some(tun.with_context(|| format!("cannot create {name} with /dev/net/tun"))?);
+        if self.connector_name.is_some() {
             self.socket_lookup =
                 Some(SocketLookup::open().context("cannot open a sock_diag socket")?);
         }
@@ -153,7 +149,7 @@ impl EdgeSockets {
             warn!(%error, "NFLOG is unavailable: real-time datagrams from a bridge need bridge-nf-call-iptables=0");
         });
         let log_group = log_group.ok().map(|()| ports_v4.udp);
-        Ok(WorkerTarget { ports: [Some(ports_v4), ports_v6.ok()], tun_name, log_group })
+        Ok(WorkerTarget { ports: [Some(ports_v4), ports_v6.ok()], tun_name: name, log_group })
     }
 
     fn open_proxy_ports(&mut self, loopback: IpAddr) -> io::Result<ProxyPorts> {
@@ -305,8 +301,9 @@ impl<G: Edge> Applications<G> for EdgeSockets {
             Event::PassedPacket { packet, received_at, hop } => {
                 self.dispatch_packet(edge, &packet, received_at, Origin::Pool(hop));
             }
-            Event::PassedPacketUnconfirmed { quote } => {
-                let sender = nestgate_node::PacketHeaders::parse(&quote)?.tuple.source.ip();
+            Event::PacketUndelivered { quote } => {
+                let headers = nestgate_node::PacketHeaders::parse(&quote);
+                let sender = headers.filter(|it| it.permits_icmp_error())?.tuple.source.ip();
                 self.raw.report_packet(sender, &quote, raw::IcmpError::HostUnreachable);
             }
             Event::PolicyApplied { ref policy, .. } => {

@@ -78,7 +78,7 @@ const INHERITANCE_TIME: Duration = Duration::from_secs(3);
 pub(crate) struct WorkerTarget {
     /// The TPROXY sockets on the loopback address, indexed by `is_ipv6`.
     pub(crate) ports: [Option<ProxyPorts>; 2],
-    pub(crate) tun_name: Option<String>,
+    pub(crate) tun_name: String,
     /// The NFLOG group for real-time datagrams that arrive on a bridge.
     pub(crate) log_group: Option<u16>,
 }
@@ -127,6 +127,7 @@ pub(crate) struct Interception {
 
 impl Interception {
     pub(crate) fn new(inputs: RuleInputs) -> anyhow::Result<Self> {
+        guard::disable_icmp_host_limit();
         let routing_groups = [
             libc::RTNLGRP_LINK,
             libc::RTNLGRP_IPV4_ROUTE,
@@ -187,7 +188,7 @@ impl Interception {
         // Routes go first: a table without them would send marked packets to the default route.
         let mut devices = Vec::new();
         for worker in &self.inputs.workers {
-            let device = worker.tun_name.as_deref().and_then(|name| if_nametoindex(name).ok());
+            let device = if_nametoindex(worker.tun_name.as_str()).ok();
             device.map_or(Ok(()), |index| routing.enable_tun_device(index, TUN_MTU.into()))?;
             devices.push(device);
         }
@@ -363,7 +364,7 @@ impl RuleInputs {
             add_route(PROXY_TABLE, prefix, DEFAULT_METRIC, LOOPBACK_INDEX);
         }
         for (prefixes, device) in prefixes.iter().zip(devices) {
-            // Local applications need a route even without a TUN device.
+            // Local applications need a route while a deleted TUN device is created again.
             let device = device.unwrap_or(LOOPBACK_INDEX);
             prefixes
                 .iter()

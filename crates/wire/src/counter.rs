@@ -29,6 +29,9 @@ pub struct ClassCounters {
     pub datagrams_expired: u64,
     /// Local datagrams that the far gateway did not report.
     pub datagrams_lost: u64,
+    /// Routed packets that this gateway dropped from its queues: for congestion, age or lack of space.
+    #[serde(default)]
+    pub routed_packets_dropped: u64,
 }
 
 impl AddAssign for ClassCounters {
@@ -44,6 +47,7 @@ impl AddAssign for ClassCounters {
         self.datagrams_refused += other.datagrams_refused;
         self.datagrams_expired += other.datagrams_expired;
         self.datagrams_lost += other.datagrams_lost;
+        self.routed_packets_dropped += other.routed_packets_dropped;
     }
 }
 

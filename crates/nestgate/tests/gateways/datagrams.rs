@@ -111,7 +111,18 @@ fn routed_packets_keep_their_ecn_field_under_a_not_ect_outer_header() {
 fn every_refused_datagram_gets_an_icmp_error() {
     let mut cluster = Cluster::create(|_| {});
     cluster.start_gateway("shop");
-    assert_every_datagram_is_refused(&cluster.lan, DEVICE, SERVER);
+    assert_every_datagram_is_refused(&cluster.lan, DEVICE, SERVER, Duration::ZERO);
+}
+
+/// Promise 3. The kernel refuses them, here at the rate of four calls.
+#[test]
+fn killed_and_stopped_shops_refuse_every_datagram() {
+    for signal in [Signal::SIGKILL, Signal::SIGINT] {
+        let mut cluster = Cluster::start(|_| {});
+        cluster.send_signal("shop", signal);
+        cluster.wait_for_exit("shop");
+        assert_every_datagram_is_refused(&cluster.lan, DEVICE, SERVER, Duration::from_millis(5));
+    }
 }
 
 /// Promise 3. Only the inventory on its disk tells the connector the prefixes of the shops.
@@ -124,7 +135,7 @@ fn connector_that_starts_without_the_store_refuses_every_datagram() {
         cluster.send_signal("connector", signal);
         cluster.wait_for_exit("connector");
         cluster.start_gateway("connector");
-        assert_every_datagram_is_refused(&cluster.server, SERVER, DEVICE);
+        assert_every_datagram_is_refused(&cluster.server, SERVER, DEVICE, Duration::ZERO);
     }
 }
 
@@ -192,7 +203,12 @@ fn datagram_does_not_wait_for_arp() {
     exchange_datagram(&client, &server, 172);
 }
 
-fn assert_every_datagram_is_refused(host: &Namespace, sources: [&str; 2], destinations: [&str; 2]) {
+fn assert_every_datagram_is_refused(
+    host: &Namespace,
+    sources: [&str; 2],
+    destinations: [&str; 2],
+    interval: Duration,
+) {
     for (source, destination) in sources.into_iter().zip(destinations) {
         let client = host.bind_udp(source, 0);
         setsockopt(&client, sockopt::Ipv4RecvErr, &true).unwrap();
@@ -200,6 +216,7 @@ fn assert_every_datagram_is_refused(host: &Namespace, sources: [&str; 2], destin
             setsockopt(&client, sockopt::Ipv6RecvErr, &true).unwrap();
         }
         for _ in 0..100 {
+            thread::sleep(interval);
             client.send_to(b"voice", build_address(destination, VOICE_PORT)).unwrap();
             assert_eq!(client.recv(&mut [0]).unwrap_err().kind(), ErrorKind::HostUnreachable);
         }

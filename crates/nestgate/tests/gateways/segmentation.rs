@@ -1,9 +1,11 @@
 //! Access rules on running gateways, compared with what `explain` says.
 
+use std::io::ErrorKind;
 use std::thread;
 use std::time::Duration;
 
 use nix::sys::signal::Signal;
+use nix::sys::socket::{setsockopt, sockopt};
 
 use crate::cluster::*;
 use crate::network::*;
@@ -70,6 +72,21 @@ fn access_rules_decide_by_segment_direction_and_port_as_explain_says() {
             [is_allowed; 2],
             "{output}"
         );
+    }
+}
+
+/// The sending shop does not know the other shop's segments, so only the connector can refuse.
+#[test]
+fn denied_udp_between_shops_gets_an_icmp_error() {
+    let network = start_network();
+    for port in [SIP_PORT, RTP_PORT] {
+        let client = network.get_device(0, 0).bind_udp(0);
+        setsockopt(&client, sockopt::Ipv4RecvErr, &true).unwrap();
+        for _ in 0..3 {
+            client.send_to(b"denied", build_address(TILLS[1], port)).unwrap();
+            let error = client.recv(&mut [0]).unwrap_err();
+            assert_eq!(error.kind(), ErrorKind::HostUnreachable, "port {port}");
+        }
     }
 }
 

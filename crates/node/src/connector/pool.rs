@@ -313,7 +313,7 @@ impl Pool {
         events: &mut VecDeque<Event>,
     ) {
         while let Some(quote) = self.unconfirmed.poll_lost_quote(now) {
-            events.push_back(Event::PassedPacketUnconfirmed { quote });
+            events.push_back(Event::PacketUndelivered { quote });
         }
         self.inbound.iter_mut().for_each(|inbound| inbound.advance(now, &self.connectors));
         self.has_work |= now >= self.timeout;

@@ -62,7 +62,7 @@ impl EdgeRole for Connector {
             self.handle_store_event(now, StoreEvent::RosterChanged(roster));
         }
         let quotes = state.unconfirmed_quotes.drain(..);
-        self.sessions.events.extend(quotes.map(|quote| Event::PassedPacketUnconfirmed { quote }));
+        self.sessions.events.extend(quotes.map(|quote| Event::PacketUndelivered { quote }));
         self.sessions.import_state(now, state, Downlink::default);
     }
 }

@@ -217,6 +217,7 @@ impl<State> SessionTable<State> {
             SessionEvent::Routed(packet) => {
                 self.accept_ip_packet(index, &packet).then_some(Event::IpPacket(packet))?
             }
+            SessionEvent::RoutedExpired(quote) => Event::PacketUndelivered { quote },
             SessionEvent::Attached(attachment) => {
                 peer.new_attachment = Some(attachment);
                 return None;

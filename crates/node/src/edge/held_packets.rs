@@ -33,18 +33,19 @@ impl HeldPackets {
     }
 
     /// Records that the class has a path, and returns the packets to send.
-    pub(super) fn release_packets(&mut self, now: Timestamp) -> Vec<HeldPacket> {
-        let packets = std::mem::take(&mut self.packets);
-        let is_expired = now >= std::mem::replace(&mut self.expires_at, Timestamp::MAX);
-        if is_expired { Vec::new() } else { packets }
+    pub(super) fn release_packets(&mut self) -> Vec<HeldPacket> {
+        self.expires_at = Timestamp::MAX;
+        std::mem::take(&mut self.packets)
     }
 
     /// Records that the class has no path. `is_denied` says that the policy permits none.
     pub(super) fn record_outage(&mut self, now: Timestamp, is_denied: bool) {
         self.expires_at = self.expires_at.min(if is_denied { now } else { now + HOLD_TIME });
-        if now >= self.expires_at {
-            self.packets = Vec::new();
-        }
+    }
+
+    /// Removes the packets if the outage has lasted too long.
+    pub(super) fn take_expired(&mut self, now: Timestamp) -> Vec<HeldPacket> {
+        if now >= self.expires_at { std::mem::take(&mut self.packets) } else { Vec::new() }
     }
 }
 
@@ -52,22 +53,22 @@ impl HeldPackets {
 mod tests {
     use super::*;
 
-    /// Offers 100 packets 10 ms into an outage. Returns how many are held, and how many are sent.
-    fn run_outage(length_ms: u64, is_denied: bool) -> [usize; 2] {
+    /// Offers 100 packets 10 ms into an outage. Returns how many are held, expire and are sent.
+    fn run_outage(length_ms: u64, is_denied: bool) -> [usize; 3] {
         let make_time = |millis| Timestamp::ZERO + Duration::from_millis(millis);
         let mut queue = HeldPackets::default();
         assert!(!queue.hold_packet(make_time(0), 0, &[]), "held before the first path");
-        queue.release_packets(make_time(0));
+        queue.release_packets();
         queue.record_outage(make_time(0), is_denied);
         let held_count = (0..100).filter(|_| queue.hold_packet(make_time(10), 0, &[])).count();
         queue.record_outage(make_time(length_ms - 1), is_denied);
-        [held_count, queue.release_packets(make_time(length_ms)).len()]
+        [held_count, queue.take_expired(make_time(length_ms)).len(), queue.release_packets().len()]
     }
 
     #[test]
     fn packets_survive_only_a_short_outage_of_a_permitted_class() {
-        assert_eq!(run_outage(1999, false), [64, 64]);
-        assert_eq!(run_outage(2000, false), [64, 0]);
-        assert_eq!(run_outage(100, true), [0, 0]);
+        assert_eq!(run_outage(1999, false), [64, 0, 64]);
+        assert_eq!(run_outage(2000, false), [64, 64, 0]);
+        assert_eq!(run_outage(100, true), [0, 0, 0]);
     }
 }

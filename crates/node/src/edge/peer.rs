@@ -90,11 +90,17 @@ impl<State> Peer<State> {
     fn update_held_packets(&mut self, now: Timestamp) {
         for (class, queue) in Class::ALL.into_iter().zip(&mut self.held_packets) {
             let routes = self.session.get_routes();
-            if routes.pinned[class as usize].is_none() {
+            let has_path = routes.pinned[class as usize].is_some();
+            if !has_path {
                 queue.record_outage(now, !routes.denied[class as usize].contains(&false));
+            }
+            for packet in queue.take_expired(now) {
+                self.session.expire_routed(class, packet.bytes);
+            }
+            if !has_path {
                 continue;
             }
-            for HeldPacket { flow_hash, bytes } in queue.release_packets(now) {
+            for HeldPacket { flow_hash, bytes } in queue.release_packets() {
                 // The only error is the lack of a path.
                 _ = self.session.send_routed(now, class, flow_hash, &bytes);
             }

@@ -4,15 +4,17 @@ use std::collections::HashMap;
 
 use nestgate_policy::{FIRST_USER_PORT, Protocol};
 use nestgate_proxy::{FlowProfile, ROUTED_MTU, Side};
-use nestgate_wire::{FlowTuple, GatewayId, ResetReason, SpareCapacity, Timestamp, Transport};
+use nestgate_wire::{
+    Class, FlowTuple, GatewayId, ResetReason, SpareCapacity, Timestamp, Transport,
+};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::SessionTable;
 use super::tracker::{FlowTracker, FragmentTable, TrackedFlow, TrackingKey};
+use super::{Peer, SessionTable};
 use crate::authorization::FlowKey;
 use crate::message::ShopProfile;
-use crate::packet::{PacketHeaders, PacketKind, reverse_tuple};
+use crate::packet::{PacketHeaders, PacketKind, build_prohibited_error, reverse_tuple};
 use crate::{FlowRequest, Refusal};
 
 /// The state of the routed packets of all sessions.
@@ -160,7 +162,30 @@ impl<State> SessionTable<State> {
         if is_allowed && is_new_at_shop && is_datagram {
             self.close_bypassed_flow(index, headers.tuple);
         }
+        if !is_allowed && shop.is_some() && self.policy.is_some() {
+            self.report_denial(now, index, &headers, packet);
+        }
         is_allowed
+    }
+
+    /// At a connector: answers a packet that the shop could not know to be denied, such as one for
+    /// another shop's segment. The errors share one flow queue of the lowest class that has a path.
+    fn report_denial(
+        &mut self,
+        now: Timestamp,
+        index: usize,
+        headers: &PacketHeaders,
+        packet: &[u8],
+    ) {
+        let Some(error) = build_prohibited_error(headers, packet) else { return };
+        let Peer { shop, session, .. } = &mut self.peers[index];
+        if !shop.prefixes.iter().any(|prefix| prefix.contains(&headers.tuple.source.ip())) {
+            return;
+        }
+        let mut classes = [Class::Bulk, Class::Video, Class::Payment].into_iter();
+        if classes.any(|class| session.send_routed(now, class, 0, &error).is_ok()) {
+            self.work_queue.mark_ready(index);
+        }
     }
 
     /// Closes the datagram flow, if another session has one, whose `reply` the session at `index`

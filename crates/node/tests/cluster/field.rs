@@ -56,12 +56,12 @@ fn routed_flow_that_ignores_congestion_builds_no_queue() {
         (0..4).for_each(|_| _ = network.get_edge(SHOP).send_ip_packet(now, &packet));
     };
     run_call(&mut network, 2, send_packets);
-    (network.max_queue_delay, network.routed_packet_count) = Default::default();
+    (network.max_queue_delay, network.routed_packets) = Default::default();
     let start_bytes = network.sum_flows(CONNECTORS[0], |flow| flow.read_bytes);
     assert!(run_call(&mut network, 10, send_packets) > 0.99);
     assert!(network.max_queue_delay.as_millis() < 30, "{:?}", network.max_queue_delay);
     let stream_bytes = network.sum_flows(CONNECTORS[0], |flow| flow.read_bytes) - start_bytes;
-    let shares = [stream_bytes as f64, network.routed_packet_count as f64 * 1350.0]
+    let shares = [stream_bytes as f64, network.routed_packets.len() as f64 * 1350.0]
         .map(|bytes| bytes / 10.0 / network.link_bytes_per_s);
     assert!(shares[0] > 0.25 && shares[0] + shares[1] > 0.75, "{shares:?}");
 }

@@ -214,13 +214,13 @@ fn connector_refuses_a_shop_that_uses_another_shops_addresses() {
     network.get_edge(SHOP).send_ip_packet(now, &packet).unwrap();
     network.run_for(1.0);
     assert_eq!(network.flows[&(SHOP, flow)].end, Some(FlowEnd::Reset(ResetReason::Denied)));
-    assert_eq!((network.flows.len(), network.routed_packet_count), (1, 0));
+    assert_eq!((network.flows.len(), network.routed_packets.len()), (1, 0));
 
     network.set_roster(CONNECTORS[0], &[(SHOP, NEIGHBOR)]);
     let now = network.now;
     network.get_edge(SHOP).send_ip_packet(now, &packet).unwrap();
     network.run_for(1.0);
-    assert_eq!(network.routed_packet_count, 1);
+    assert_eq!(network.routed_packets.len(), 1);
 }
 
 #[test]

@@ -55,7 +55,8 @@ pub(crate) struct FlowState {
 pub(crate) struct Network {
     pub(crate) now: Timestamp,
     pub(crate) flows: BTreeMap<(usize, FlowHandle), FlowState>,
-    pub(crate) routed_packet_count: usize,
+    /// Each delivered routed packet, with the gateway that delivered it.
+    pub(crate) routed_packets: Vec<(usize, Vec<u8>)>,
     /// The latest packet for each source and destination.
     pub(crate) last_packets: BTreeMap<(usize, usize), Packet>,
     /// The IP bytes for each source and destination.
@@ -135,7 +136,7 @@ impl Network {
         let mut network = Self {
             now,
             flows: BTreeMap::new(),
-            routed_packet_count: 0,
+            routed_packets: Vec::new(),
             last_packets: BTreeMap::new(),
             sent_bytes: BTreeMap::new(),
             shop_source: SHOP,
@@ -381,7 +382,7 @@ impl Network {
                 self.uplink_delays =
                     change.sockets.map(|it| Some(it?.interface.map_or(LINK_DELAY, parse_delay)));
             }
-            Event::IpPacket(_) => self.routed_packet_count += 1,
+            Event::IpPacket(packet) => self.routed_packets.push((index, packet.to_vec())),
             _ => {}
         }
     }

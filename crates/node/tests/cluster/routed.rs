@@ -1,7 +1,7 @@
 //! What a connector enforces by itself, and the start of a datagram flow.
 
 use etherparse::{Icmpv4Type, IpNumber, Ipv4Header, PacketBuilder, icmpv4};
-use nestgate_node::StoreEvent;
+use nestgate_node::{PacketHeaders, StoreEvent};
 use nestgate_policy::{SignedPolicy, SigningKey};
 use nestgate_wire::{PolicyVersion, Transport};
 
@@ -29,7 +29,13 @@ fn connector_enforces_ports_and_access_rules_on_routed_packets() {
         let now = network.now;
         network.get_edge(gateway).send_ip_packet(now, &packet).unwrap();
         network.run_for(0.1);
-        std::mem::take(&mut network.routed_packet_count) == 1
+        let (errors, delivered): (Vec<_>, Vec<_>) =
+            network.routed_packets.drain(..).partition(|(receiver, _)| *receiver == gateway);
+        let expects_error =
+            delivered.is_empty() && PacketHeaders::parse(&packet).unwrap().permits_icmp_error();
+        assert_eq!(errors.len(), usize::from(expects_error));
+        assert!(errors.iter().all(|(_, error)| error.ends_with(&packet)));
+        delivered.len() == 1
     };
     let build_upstream = |source_port, port| build_datagram((DEVICE, source_port), (SERVER, port));
     assert!(is_delivered(SHOP, build_upstream(4000, 53)));
@@ -97,7 +103,7 @@ fn all_fragments_of_a_large_datagram_cross_an_idle_link() {
             }
             network.run_for(3.0);
             assert_eq!(
-                std::mem::take(&mut network.routed_packet_count),
+                std::mem::take(&mut network.routed_packets).len(),
                 usize::from(FRAGMENT_COUNT),
                 "datagram {identification} at {link_bytes_per_s} bytes/s"
             );

@@ -21,7 +21,7 @@ type Sample = (Labels, f64);
 /// The name of a metric, its help text, and the function that reads its value.
 type Definition<T, Value> = (&'static str, &'static str, fn(&T) -> Value);
 
-const CLASS_COUNTERS: [Definition<ClassCounters, f64>; 7] = [
+const CLASS_COUNTERS: [Definition<ClassCounters, f64>; 8] = [
     ("flows_opened", "Flows opened from either side", |c| c.flows_opened as f64),
     ("flows_reset", "Flows that ended with a reset", |c| c.flows_reset as f64),
     ("stream_accepted_bytes", "Bytes taken from applications", |c| c.stream_bytes_accepted as f64),
@@ -29,6 +29,9 @@ const CLASS_COUNTERS: [Definition<ClassCounters, f64>; 7] = [
     ("stream_duplicated_bytes", "Bytes that arrived twice", |c| c.stream_bytes_duplicated as f64),
     ("stream_reinjected_bytes", "Bytes resent after a fault", |c| c.stream_bytes_reinjected as f64),
     ("backpressure_seconds", "Time that streams waited", |c| c.backpressure_micros as f64 / 1e6),
+    ("routed_dropped_packets", "Routed packets dropped from a queue", |c| {
+        c.routed_packets_dropped as f64
+    }),
 ];
 const PATH_MAXIMA: [Definition<PathStatus, f64>; 3] = [
     ("path_base_rtt_seconds", "Largest RTT with empty queues", |path| path.base_rtt_ms / 1e3),

@@ -21,7 +21,7 @@ use crate::uplinks::load_uplink_interfaces;
 /// its stored access rules. It keeps the tables that exist, and does nothing if the gateway runs
 /// or does not block traffic when it is stopped.
 pub fn install_guard(config_path: &Path) -> anyhow::Result<()> {
-    let inputs = load_inputs(config_path)?;
+    let inputs = load_inputs(config_path)?.inspect(|_| disable_icmp_host_limit());
     let Some(inputs) = inputs.filter(|it| it.config.block_when_stopped && !is_gateway_running())
     else {
         return Ok(());
@@ -38,6 +38,18 @@ pub fn install_guard(config_path: &Path) -> anyhow::Result<()> {
         run_transaction(&access.transaction)?;
     }
     Ok(())
+}
+
+/// Lets the kernel refuse every datagram while no gateway runs. By default it sends each host one
+/// ICMP error a second. Its limit for all hosts, `net.ipv4.icmp_msgs_per_sec`, remains.
+///
+/// The gateway's systemd unit cannot write these settings, and the guard's unit can.
+pub(super) fn disable_icmp_host_limit() {
+    for path in ["/proc/sys/net/ipv4/icmp_ratelimit", "/proc/sys/net/ipv6/icmp/ratelimit"] {
+        if let Err(error) = std::fs::write(path, "0") {
+            tracing::debug!(path, %error, "cannot disable the ICMP rate limit");
+        }
+    }
 }
 
 /// Replaces the rules of a running gateway by the guard. The access rules stay.

@@ -189,6 +189,14 @@ pub(super) fn build_guard_table(inputs: &RuleInputs, plan: &RulePlan) -> String 
     let lans = if inputs.role == Role::Shop { &inputs.config.interfaces[..] } else { &[] };
     let mut items = build_guard(plan, lans);
     items.push(build_containment_chain(inputs, plan));
+    // The errors of the unreachable routes have a rate limit that no namespace can change.
+    items.push(build_chain(
+        "refusal",
+        Some("filter hook prerouting priority filter"),
+        &build_for_tunnel_prefixes(&format!(
+            "fib daddr type != local fib daddr oif missing {REJECT}"
+        )),
+    ));
     wrap_table(&items)
 }
 
@@ -232,16 +240,14 @@ fn build_interception(inputs: &RuleInputs) -> Vec<String> {
         let others = inputs.config.interfaces.iter().map(|name| format!(" iifname != {name:?}"));
         rules.push(format!("iifname != \"lo\"{} drop", others.collect::<String>()));
     }
-    if inputs.workers.iter().all(|worker| worker.tun_name.is_some()) {
-        // Other TCP goes to a TUN device: it is routed, or another connector may have its connection.
-        let unmarked_tcp = format!("tcp flags & (syn | ack) != syn meta mark != {PROXY_MARK}");
-        rules.extend([
+    // Other TCP goes to a TUN device: it is routed, or another connector may have its connection.
+    let unmarked_tcp = format!("tcp flags & (syn | ack) != syn meta mark != {PROXY_MARK}");
+    rules.extend([
             format!("{unmarked_tcp} tcp flags & syn == 0 socket transparent 1 meta mark set {PROXY_MARK} accept"),
             format!("{unmarked_tcp} socket transparent 1 goto proxy"),
             format!("{unmarked_tcp} accept"),
-        ]);
-    }
-    rules.push("goto proxy".to_owned());
+        "goto proxy".to_owned(),
+    ]);
     rules
 }
 
@@ -274,22 +280,19 @@ fn build_proxy_rules(inputs: &RuleInputs) -> Vec<String> {
 /// Marks the packets that are proxied: TCP, and the UDP that the policy calls real-time.
 fn build_classification(inputs: &RuleInputs) -> Vec<String> {
     let proxy = format!("meta mark set {PROXY_MARK} return");
-    let has_tun = inputs.workers.iter().all(|worker| worker.tun_name.is_some());
     let mut rules = Vec::new();
-    if let Some(ports) = format_ports(&inputs.config.routed_tcp_ports).filter(|_| has_tun) {
+    if let Some(ports) = format_ports(&inputs.config.routed_tcp_ports) {
         rules.extend(["sport", "dport"].map(|field| format!("tcp {field} {ports} return")));
     }
-    if has_tun {
-        // A worker reads these from its TUN device, and injects them again with `PROXY_MARK`.
-        let divert = format!("meta mark != {PROXY_MARK} meta mark set {SYN_MARK} return");
-        rules.push(format!("tcp flags & (syn | ack | rst) == syn {divert}"));
-        rules.extend(build_for_families(|header| {
-            format!("tcp flags & (syn | rst) == syn {header} dscp != 0 {divert}")
-        }));
-    }
+    // A worker reads these from its TUN device, and injects them again with `PROXY_MARK`.
+    let divert = format!("meta mark != {PROXY_MARK} meta mark set {SYN_MARK} return");
+    rules.push(format!("tcp flags & (syn | ack | rst) == syn {divert}"));
+    rules.extend(build_for_families(|header| {
+        format!("tcp flags & (syn | rst) == syn {header} dscp != 0 {divert}")
+    }));
     rules.extend([format!("meta l4proto tcp {proxy}"), "meta l4proto != udp return".to_owned()]);
     let is_group_known = inputs.role != Role::Shop || inputs.is_policy_in_force;
-    let Some(policy) = inputs.policy.as_ref().filter(|_| has_tun && is_group_known) else {
+    let Some(policy) = inputs.policy.as_ref().filter(|_| is_group_known) else {
         rules.push(proxy);
         return rules;
     };
