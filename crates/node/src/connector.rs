@@ -34,6 +34,8 @@ use crate::{
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
 /// A shop with busy flows reports every second. After this long, it may have lost the session.
 const SILENCE_BEFORE_INVITATION: Duration = Duration::from_secs(2);
+/// The same while it owes a receipt. It then reports five times in this time.
+const OVERDUE_SILENCE: Duration = Duration::from_millis(500);
 
 /// One worker of a connector.
 pub struct Connector {
@@ -218,6 +220,7 @@ impl Connector {
             let peer = &self.sessions.peers[index];
             let silence = now - peer.session.get_receive_time();
             let is_waiting = peer.state.is_routed_packet_unanswered(now, silence)
+                || (silence > OVERDUE_SILENCE && peer.session.is_confirmation_overdue(now))
                 || (silence > SILENCE_BEFORE_INVITATION && has_lost_session(now, peer))
                 || (peer.session.flows.get_flow_count() > 0
                     && silence

@@ -56,6 +56,8 @@ pub(crate) struct Dialer {
     pub(crate) tunnel: Option<Tunnel>,
     /// Whether traffic waits for this hub. Initiations are then frequent, and use metered sockets.
     pub(crate) is_urgent: bool,
+    /// Whether no hub answers on an unmetered socket. Initiations then use the metered ones too.
+    pub(crate) needs_metered: bool,
     /// Whether the shop is idle on a metered uplink, and has two hubs. Initiations are then rare.
     pub(crate) is_quiet: bool,
     kind: TunnelKind,
@@ -93,6 +95,7 @@ impl Dialer {
             name: hub.name.clone(),
             tunnel: None,
             is_urgent: true,
+            needs_metered: false,
             is_quiet: false,
             kind: if role == Role::Shop { TunnelKind::Uplinks } else { TunnelKind::Backbone },
             hub_key: hub.key.exchange,
@@ -345,8 +348,8 @@ impl Dialer {
             .min(self.get_max_retry().mul_f32(rng.random_range(0.8..1.0)));
         self.retry_at = now + self.retry_interval;
         self.renew_handshake(now, identity, rng);
-        let use_metered =
-            (self.is_urgent && !self.is_working()) || !identity.metered_sockets.contains(&false);
+        let use_metered = ((self.is_urgent || self.needs_metered) && !self.is_working())
+            || !identity.metered_sockets.contains(&false);
         let is_usable = |socket: usize| {
             let is_only_path =
                 self.tunnel.as_ref().and_then(Tunnel::find_control_path) == Some(socket);

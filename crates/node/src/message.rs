@@ -295,6 +295,17 @@ impl Message {
             self.send_on(path);
         }
     }
+
+    /// Like [`send`](Self::send), with a copy on a faster metered path. It is for the rare messages
+    /// that traffic waits for.
+    pub(crate) fn send_urgently(&self, tunnel: &mut Tunnel) {
+        self.send(tunnel);
+        let faster =
+            tunnel.find_fastest_path().filter(|&index| tunnel.find_control_path() != Some(index));
+        if let Some(path) = faster.and_then(|index| tunnel.get_path_mut(index)) {
+            self.send_on(path);
+        }
+    }
 }
 
 #[cfg(test)]

@@ -138,6 +138,12 @@ impl Tunnel {
             .map(|(index, _)| index)
     }
 
+    /// The index of the working path with the least base RTT, metered or not.
+    pub fn find_fastest_path(&self) -> Option<usize> {
+        let working = self.iter_paths().filter(|(_, path)| path.is_up());
+        working.min_by_key(|(_, path)| path.get_base_rtt()).map(|(index, _)| index)
+    }
+
     /// Whether `packet` is the first proof that the peer holds `keys`. It leaves `packet` intact.
     ///
     /// `continued` is the tunnel whose sequence numbers the peer continues after a rekey.

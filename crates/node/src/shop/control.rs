@@ -35,7 +35,7 @@ impl Shop {
         self.apply_new_policies(now);
         let active = self.get_active_hub();
         let test_at = self.test_hubs(now);
-        self.hubs.update_links(now, active, &mut self.rng);
+        let dial_at = self.hubs.update_links(now, active, &mut self.rng);
         let peers = self.sessions.peers.iter().map(|(_, peer)| peer);
         let used = peers.filter(|peer| peer.session.flows.get_flow_count() > 0);
         self.hubs.search_connectors(now, used.map(|peer| peer.id), &mut self.rng);
@@ -62,7 +62,7 @@ impl Shop {
             false => IDLE_INTERVAL,
         };
         self.control_at = (now + interval).min(test_at).min(self.failover.get_move_time());
-        self.control_at = self.control_at.min(self.hubs.get_search_time(now));
+        self.control_at = self.control_at.min(self.hubs.get_search_time(now)).min(dial_at);
     }
 
     /// A shop is never idle before it has an active hub.
@@ -325,7 +325,8 @@ impl Shop {
                 None => continue,
             };
             is_waiting |= is_unanswered;
-            if std::mem::take(&mut link.needs_query) || now >= link.queried_at + interval {
+            let is_urgent = std::mem::take(&mut link.needs_query);
+            if is_urgent || now >= link.queried_at + interval {
                 link.query_count += 1;
                 link.queried_at = now;
                 let query = Query {
@@ -338,7 +339,11 @@ impl Shop {
                     nonce: (!self.policy.is_confirmed()).then_some(self.nonce),
                     profile_hash: self.profile_hash,
                 };
-                Message::Query(query).send(tunnel);
+                if is_urgent {
+                    Message::Query(query).send_urgently(tunnel);
+                } else {
+                    Message::Query(query).send(tunnel);
+                }
                 if now < link.reports_impairment_until {
                     Message::ImpairmentReport.send(tunnel);
                 }

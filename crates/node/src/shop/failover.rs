@@ -191,6 +191,10 @@ impl Failover {
             return None;
         };
         let comparison = self.uplinks[uplink].get_or_insert_with(|| Comparison::new(now, rtt));
+        // A comparison that ended before a new hub's first answer would need one more round trip.
+        if links.iter().any(|link| link.answer.is_none() && link.dialer.is_awaiting_feedback(now)) {
+            comparison.ends_at = comparison.ends_at.max(now + COMPARISON_TIMEOUT);
+        }
         let get_answer_time = |link: &HubLink| {
             link.dialer.get_path(uplink).filter(|path| path.is_up())?.get_progress_time()
         };
@@ -234,7 +238,7 @@ impl Failover {
             .dialer
             .tunnel
             .as_ref()
-            .and_then(|tunnel| tunnel.get_path(tunnel.find_control_path()?));
+            .and_then(|tunnel| tunnel.get_path(tunnel.find_fastest_path()?));
         let Some(rtt) = path.map(Path::get_base_rtt).filter(|_| active_reach < connectors.len())
         else {
             self.connectors = None;

@@ -1,10 +1,10 @@
 //! Protects the sessions from a hub that is suspect or impaired: it starts their copies through the
-//! standby, and tests a hub when they lose packets.
+//! standby, and tests a hub when they lose packets or stall.
 
 use std::ops::Range;
 use std::time::Duration;
 
-use nestgate_proxy::HubProbe;
+use nestgate_proxy::{HubProbe, Session};
 use nestgate_tunnel::Path;
 use nestgate_wire::frame::RelayHeader;
 use nestgate_wire::{Class, GatewayId, MAX_PATHS, Timestamp};
@@ -21,6 +21,11 @@ const MIN_TESTED_LOSS: f32 = 0.03;
 /// the loss rises to twice its level in that test plus `LOSS_RISE`.
 const TEST_BACKOFF: Range<Duration> = Duration::from_secs(2)..Duration::from_secs(256);
 const LOSS_RISE: f32 = 0.05;
+/// On a recently overloaded uplink, probes would add to the overload. Only this loss starts a test
+/// there: twice what calls lose on a full upstream.
+const MIN_OVERLOADED_LOSS: f32 = 0.4;
+/// The same as `TEST_BACKOFF`, for the tests that an overdue confirmation starts.
+const STALL_BACKOFF: Range<Duration> = Duration::from_millis(250)..Duration::from_secs(32);
 /// A longer queue, in seconds, explains the loss, and probes would add to it.
 const MAX_QUEUE_DELAY: f32 = 0.040;
 /// An impaired hub is tested again after a random time in this range.
@@ -31,8 +36,8 @@ const REPORT_LIFETIME: Duration = Duration::from_millis(1500);
 #[derive(Default)]
 pub(super) struct HubHealth {
     running: Option<RunningTest>,
-    backoff: Duration,
-    next_test_at: Timestamp,
+    loss_backoff: Backoff,
+    stall_backoff: Backoff,
     /// The greatest loss of a session during the latest test of the active hub.
     tested_loss: f32,
     /// Whether the latest test of the active hub has found loss that is not the hub's.
@@ -42,8 +47,23 @@ pub(super) struct HubHealth {
     lossy_reference: Option<GatewayId>,
     /// Whether the active hub has become suspect during a handshake, which measures no loss.
     has_disturbed_handshake: bool,
-    /// Whether a handshake's confirmation is overdue, which has caused one test.
-    is_confirmation_overdue: bool,
+}
+
+/// An exponential backoff between tests.
+#[derive(Default)]
+struct Backoff {
+    interval: Duration,
+    ends_at: Timestamp,
+}
+
+impl Backoff {
+    /// Starts the next interval. It is the shortest of `range` again after the longest without a test.
+    fn start_interval(&mut self, now: Timestamp, range: Range<Duration>) {
+        let interval =
+            if now < self.ends_at + range.end { 2 * self.interval } else { Duration::ZERO };
+        self.interval = interval.clamp(range.start, range.end);
+        self.ends_at = now + self.interval;
+    }
 }
 
 impl HubHealth {
@@ -82,7 +102,26 @@ impl HubHealth {
 
     /// Waits until the sessions have forgotten the packets that another hub has lost.
     fn postpone_test(&mut self, now: Timestamp) {
-        self.next_test_at = self.next_test_at.max(now + TEST_BACKOFF.start);
+        self.loss_backoff.ends_at = self.loss_backoff.ends_at.max(now + TEST_BACKOFF.start);
+    }
+
+    /// Whether `session` gives a reason to test the active hub. `has_new_reference` tells whether the
+    /// standby differs from a lossy reference.
+    fn is_test_due(&self, now: Timestamp, session: &Session, has_new_reference: bool) -> bool {
+        let mut min_loss = if self.has_disturbed_handshake {
+            0.0
+        } else if now < self.loss_backoff.ends_at && !has_new_reference {
+            2.0 * self.tested_loss + LOSS_RISE
+        } else if now < self.peer_report_expires_at {
+            0.0
+        } else {
+            MIN_TESTED_LOSS
+        };
+        if session.get_routes().is_overloaded {
+            min_loss = min_loss.max(MIN_OVERLOADED_LOSS);
+        }
+        session.get_end_to_end_loss() >= min_loss
+            || (now >= self.stall_backoff.ends_at && session.is_confirmation_overdue(now))
     }
 }
 
@@ -103,11 +142,6 @@ impl Shop {
             || test.is_some_and(|test| {
                 test.get_tested_hub() == active.dialer.hub && test.is_loss_one_sided()
             });
-        let is_overdue =
-            self.sessions.peers.iter().any(|(_, peer)| peer.session.is_confirmation_overdue(now));
-        let health = &mut self.hub_health;
-        health.has_disturbed_handshake |=
-            !std::mem::replace(&mut health.is_confirmation_overdue, is_overdue) && is_overdue;
         for index in self.sessions.list_indexes() {
             let peer = &self.sessions.peers[index];
             let standby = self.hubs.find_standby(active.dialer.hub, peer.id);
@@ -142,6 +176,7 @@ impl Shop {
         let running = self.hub_health.running.take().or_else(|| {
             let planned = self.plan_active_test(now);
             if planned.is_some() {
+                tracing::debug!("testing the active hub");
                 self.hub_health.tested_loss = 0.0;
             }
             planned.or_else(|| self.plan_retest(now))
@@ -188,24 +223,13 @@ impl Shop {
     }
 
     fn plan_active_test(&self, now: Timestamp) -> Option<RunningTest> {
-        let health = &self.hub_health;
-        let min_loss = if health.has_disturbed_handshake {
-            0.0
-        } else if now < health.next_test_at {
-            2.0 * health.tested_loss + LOSS_RISE
-        } else if now < health.peer_report_expires_at {
-            0.0
-        } else {
-            MIN_TESTED_LOSS
-        };
-        let active = self.get_active_hub()?;
-        let peers = self.sessions.peers.iter().map(|(_, peer)| peer);
-        let least_loss = health.lossy_reference.map_or(min_loss, |_| min_loss.min(MIN_TESTED_LOSS));
-        peers.filter(|peer| peer.session.get_end_to_end_loss() >= least_loss).find_map(|peer| {
-            let standby = self.hubs.find_standby(active, peer.id)?;
-            let is_due = peer.session.get_end_to_end_loss() >= min_loss
-                || health.lossy_reference.is_some_and(|reference| reference != standby);
-            is_due.then(|| self.plan_test(now, peer.id, active, standby))?
+        let (health, active) = (&self.hub_health, self.get_active_hub()?);
+        self.sessions.peers.iter().find_map(|(_, peer)| {
+            let find_standby = || self.hubs.find_standby(active, peer.id);
+            let has_new_reference =
+                health.lossy_reference.is_some_and(|hub| find_standby() != Some(hub));
+            let is_due = health.is_test_due(now, &peer.session, has_new_reference);
+            is_due.then(|| self.plan_test(now, peer.id, active, find_standby()?))?
         })
     }
 
@@ -232,9 +256,7 @@ impl Shop {
         reference: GatewayId,
     ) -> Option<RunningTest> {
         let session = &self.sessions.peers[self.sessions.find_index(connector)?].session;
-        // Probes would add to the overload of a shared upstream.
-        let control =
-            session.get_routes().control.filter(|_| !session.get_routes().is_overloaded)?;
+        let control = session.get_routes().control?;
         let reaches_both = |&path: &usize| {
             [tested, reference].into_iter().all(|hub| {
                 let link = self.hubs.find_link(hub);
@@ -271,10 +293,8 @@ impl Shop {
     fn record_verdict(&mut self, now: Timestamp, hub: GatewayId, verdict: Verdict) {
         if self.get_active_hub() == Some(hub) {
             let health = &mut self.hub_health;
-            let is_repeated = now < health.next_test_at + TEST_BACKOFF.end;
-            let backoff = if is_repeated { 2 * health.backoff } else { Duration::ZERO };
-            health.backoff = backoff.clamp(TEST_BACKOFF.start, TEST_BACKOFF.end);
-            health.next_test_at = now + health.backoff;
+            health.loss_backoff.start_interval(now, TEST_BACKOFF);
+            health.stall_backoff.start_interval(now, STALL_BACKOFF);
             health.has_lossy_uplink =
                 verdict == Verdict::Equal && health.tested_loss >= MIN_TESTED_LOSS;
         }

@@ -171,6 +171,9 @@ impl HubLink {
             Some(_) => HubState::Up,
         };
         let was_healthy = self.is_healthy();
+        // The hub's announcements were lost while no path worked.
+        self.needs_query |=
+            self.state == HubState::Down && state != HubState::Down && self.answered_at < now;
         if std::mem::replace(&mut self.state, state) != state {
             tracing::debug!(hub = self.dialer.name, ?state, "a hub has entered a state");
         }

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use nestgate_policy::HubEntry;
+use nestgate_tunnel::Tunnel;
 use nestgate_wire::{GatewayId, Role, Timestamp};
 use rand::rngs::StdRng;
 
@@ -18,6 +19,8 @@ const HEALTHY_HUB_COUNT: usize = 2;
 /// hub, and without one.
 const DIAL_GRACE: Duration = Duration::from_secs(2);
 const URGENT_DIAL_GRACE: Duration = Duration::from_millis(250);
+/// The same at the start, for a hub that has not answered the handshake: over a satellite's RTT.
+const START_DIAL_GRACE: Duration = Duration::from_millis(750);
 /// The same for a hub that has answered before, so that a second failure finds a new standby.
 const REPLACEMENT_DIAL_GRACE: Duration = Duration::from_millis(500);
 /// A tunnel that is no longer needed stays this long, for the packets in flight.
@@ -186,12 +189,13 @@ impl HubPool {
 
     /// Dials hubs in order until two are healthy, and drops the tunnels after those. Only the first
     /// deficient hub is replaced, so that a fault of all hubs causes no storm of handshakes.
+    /// Returns when the next hub is dialled if none answers.
     pub(super) fn update_links(
         &mut self,
         now: Timestamp,
         active: Option<GatewayId>,
         rng: &mut StdRng,
-    ) {
+    ) -> Timestamp {
         update_states(now, &mut self.links);
         if let Some(link) = active.and_then(|hub| self.find_link_mut(hub)) {
             link.needed_at = now;
@@ -201,6 +205,7 @@ impl HubPool {
         let mut usable_count = 0;
         let mut required_count = HEALTHY_HUB_COUNT;
         let mut has_deficient = false;
+        let mut dial_at = Timestamp::MAX;
         for (id, hub) in &self.entries {
             if usable_count == required_count {
                 break;
@@ -212,10 +217,17 @@ impl HubPool {
                 });
             let link = &mut self.links[position];
             link.needed_at = now;
-            let grace =
-                if link.answer.is_some() { grace.min(REPLACEMENT_DIAL_GRACE) } else { grace };
+            let grace = match (&link.answer, &link.dialer.tunnel) {
+                (Some(_), _) => grace.min(REPLACEMENT_DIAL_GRACE),
+                (None, None) if is_urgent => grace.min(START_DIAL_GRACE),
+                (None, _) => grace,
+            };
+            let grace_ends_at = link.get_change_time() + grace;
+            if !link.is_healthy() && now < grace_ends_at {
+                dial_at = dial_at.min(grace_ends_at);
+            }
             let is_replaced = link.is_deficient() && !std::mem::replace(&mut has_deficient, true);
-            if !is_replaced && (link.is_healthy() || now - link.get_change_time() < grace) {
+            if !is_replaced && (link.is_healthy() || now < grace_ends_at) {
                 usable_count += 1;
             } else if is_urgent && link.answer.is_none() {
                 // Each round of new hubs is twice as large as the one that has not answered.
@@ -223,8 +235,15 @@ impl HubPool {
             }
         }
         self.links.retain(|link| now - link.needed_at < LINGER);
-        self.links.iter_mut().for_each(|link| link.dialer.is_urgent = is_urgent);
+        let tunnels = self.links.iter().flat_map(|link| &link.dialer.tunnel);
+        let needs_metered =
+            tunnels.flat_map(Tunnel::iter_paths).all(|(_, path)| path.is_metered || !path.is_up());
+        for link in &mut self.links {
+            link.dialer.is_urgent = is_urgent;
+            link.dialer.needs_metered = needs_metered;
+        }
         self.sort_links();
+        dial_at
     }
 
     fn sort_links(&mut self) {

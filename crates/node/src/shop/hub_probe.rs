@@ -15,8 +15,10 @@ const PAIR_INTERVAL: Duration = Duration::from_millis(9);
 const ECHO_MARGIN: Duration = Duration::from_millis(60);
 /// Each lost probe of the reference excuses this many of the tested hub.
 const LOSS_RATIO: u32 = 5;
-/// Further consecutive losses do not count, so that one pause of the hub is no finding.
+/// Further consecutive losses count only once their run has outlasted `MAX_PAUSE`, so that one pause
+/// of the hub is no finding. Shared hosts hold packets for up to 160 ms.
 const MAX_COUNTED_RUN_LENGTH: u32 = 4;
+const MAX_PAUSE: Duration = Duration::from_millis(250);
 /// The test ends when the reference has lost this many probes: the fault is then elsewhere.
 const MAX_REFERENCE_LOST_COUNT: u32 = 4;
 /// It also ends after this many pairs, and `PAIRS_PER_LOSS` more for each loss of the tested hub.
@@ -63,8 +65,25 @@ pub(super) struct PairedProbe {
     pending: VecDeque<Pair>,
     small: Counts,
     large: Counts,
-    /// The latest consecutive losses of the tested hub.
-    lost_run_length: u32,
+    loss_run: Option<LossRun>,
+}
+
+/// The latest consecutive losses of small probes through the tested hub.
+struct LossRun {
+    started_at: Timestamp,
+    length: u32,
+    counted_length: u32,
+}
+
+impl LossRun {
+    /// Adds a loss at `lost_at`, and returns how many more losses of the run count.
+    fn add_loss(&mut self, lost_at: Timestamp) -> u32 {
+        self.length += 1;
+        if self.length > MAX_COUNTED_RUN_LENGTH && lost_at - self.started_at <= MAX_PAUSE {
+            return 0;
+        }
+        self.length - std::mem::replace(&mut self.counted_length, self.length)
+    }
 }
 
 struct Pair {
@@ -90,7 +109,7 @@ impl PairedProbe {
             pending: VecDeque::new(),
             small: Counts::default(),
             large: Counts::default(),
-            lost_run_length: 0,
+            loss_run: None,
         }
     }
 
@@ -168,10 +187,15 @@ impl PairedProbe {
         while let Some(pair) = self.pending.pop_front_if(|pair| now >= pair.expires_at) {
             let counts = if pair.is_large { &mut self.large } else { &mut self.small };
             counts.pair_count += 1;
-            self.lost_run_length =
-                if pair.is_echoed[TESTED] { 0 } else { self.lost_run_length + 1 };
-            let is_counted = pair.is_large || self.lost_run_length <= MAX_COUNTED_RUN_LENGTH;
-            counts.lost_counts[TESTED] += u32::from(is_counted && !pair.is_echoed[TESTED]);
+            if pair.is_echoed[TESTED] {
+                self.loss_run = None;
+            } else if pair.is_large {
+                counts.lost_counts[TESTED] += 1;
+            } else {
+                let new_run = LossRun { started_at: pair.expires_at, length: 0, counted_length: 0 };
+                counts.lost_counts[TESTED] +=
+                    self.loss_run.get_or_insert(new_run).add_loss(pair.expires_at);
+            }
             counts.lost_counts[REFERENCE] += u32::from(!pair.is_echoed[REFERENCE]);
         }
         let [tested_count, reference_count] = self.small.lost_counts;
@@ -217,6 +241,8 @@ mod tests {
         let (verdict, millis) =
             run_test(|probe| probe.hub == TESTED_HUB && probe.number.is_multiple_of(3));
         assert_eq!((verdict, millis < 600), (Verdict::Impaired(Impairment::HubLossy), true));
+        let (verdict, millis) = run_test(|probe| probe.hub == TESTED_HUB);
+        assert_eq!((verdict, millis < 400), (Verdict::Impaired(Impairment::HubLossy), true));
         let (verdict, millis) = run_test(|probe| probe.hub == TESTED_HUB && probe.is_large);
         let expected = Verdict::Impaired(Impairment::HubDropsLargePackets);
         assert_eq!((verdict, millis < 600), (expected, true));

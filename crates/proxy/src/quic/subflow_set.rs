@@ -178,10 +178,19 @@ impl SubflowSet {
         self.slots[index.0].current.as_ref().is_some_and(|subflow| !subflow.sent_chunks.is_empty())
     }
 
-    /// When the handshake began, if only this end is known to have completed it.
-    pub(crate) fn get_unconfirmed_time(&self, index: SubflowIndex) -> Option<Timestamp> {
+    /// When the peer should have confirmed the subflow's handshake, which takes two RTTs, or else its
+    /// oldest chunk in flight.
+    pub(crate) fn get_confirmation_time(
+        &self,
+        index: SubflowIndex,
+        rtt: Duration,
+    ) -> Option<Timestamp> {
         let subflow = self.slots[index.0].current.as_ref()?;
-        (subflow.is_usable() && !subflow.is_confirmed()).then_some(subflow.created_at)
+        if subflow.is_confirmed() {
+            Some(subflow.sent_chunks.front()?.sent_at + rtt)
+        } else {
+            Some(subflow.created_at + 2 * rtt)
+        }
     }
 
     pub(crate) fn has_subflows(&self, path: usize) -> bool {

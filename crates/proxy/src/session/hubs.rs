@@ -8,7 +8,7 @@ use nestgate_wire::{Class, GatewayId, Timestamp, encode_record};
 
 use super::Session;
 use crate::message::{DatagramHeader, HubProbe, Report};
-use crate::quic::subflow_set::SubflowIndex;
+use crate::quic::subflow_set::{SUBFLOW_CLASSES, SubflowIndex};
 use crate::scheduler::HubMessage;
 use crate::side::Side;
 
@@ -20,8 +20,9 @@ const PEER_SUSPICION_HOLD: Duration = Duration::from_millis(100);
 const MAX_SUSPICION: Duration = Duration::from_secs(1);
 /// An idle session sends its first notice after this long, when a pause of the hub would have ended.
 const IDLE_NOTICE_DELAY: Duration = Duration::from_millis(150);
-/// A handshake is confirmed after two RTTs. This margin covers a busy connector.
-const CONFIRMATION_MARGIN: Duration = Duration::from_millis(500);
+/// A confirmation is overdue after one more RTT and this margin, which covers the peer's wait for its
+/// next report, and a normal pause of the hub or the peer.
+const CONFIRMATION_MARGIN: Duration = Duration::from_millis(300);
 /// The most messages that wait for the scheduler, and echoes that wait for the owner.
 const MAX_PENDING_COUNT: usize = 64;
 /// The padding of a large probe. With all headers and an ACK it just fits the 1,200 bytes of UDP
@@ -113,13 +114,15 @@ impl Session {
         f32::from(self.get_loss_percent().max(self.hubs.peer_loss_percent)) / 100.0
     }
 
-    /// Whether the peer has not confirmed the control path's handshake in time. QUIC counts no loss
-    /// until then.
+    /// Whether the peer has not confirmed a handshake or a chunk of the control path in time. Only its
+    /// answers show a loss, so heavy loss can be measured as none.
     pub fn is_confirmation_overdue(&self, now: Timestamp) -> bool {
-        self.routes.control.is_some_and(|path| {
-            let rtt = Duration::from_secs_f32(self.get_signal(path).get_rtt());
-            let since = self.subflows.get_unconfirmed_time(SubflowIndex::new(path, Class::Payment));
-            since.is_some_and(|since| now - since > 3 * rtt + CONFIRMATION_MARGIN)
+        let Some(path) = self.routes.control else { return false };
+        let rtt = Duration::from_secs_f32(self.get_signal(path).get_rtt());
+        SUBFLOW_CLASSES.into_iter().any(|class| {
+            let expected_at =
+                self.subflows.get_confirmation_time(SubflowIndex::new(path, class), rtt);
+            expected_at.is_some_and(|at| now > at + rtt + CONFIRMATION_MARGIN)
         })
     }
 
