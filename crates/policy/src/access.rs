@@ -5,11 +5,11 @@ use std::net::IpAddr;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
-use crate::classify::{matches_any, matches_group, matches_port, matches_prefix};
+use crate::classify::{matches_any, matches_group, matches_prefix};
+use crate::selector::define_rule;
 use crate::syntax::{deserialize_prefix_selector, deserialize_selector};
 use crate::{
-    Decision, Denial, FlowDescriptor, HostRange, Policy, PortRange, Protocol, ShopRecord,
-    is_same_name,
+    Decision, Denial, FlowDescriptor, HostRange, Policy, Protocol, ShopRecord, is_same_name,
 };
 
 /// Addresses in every shop's LAN, given relative to that shop's own prefixes. An address is in the
@@ -37,41 +37,23 @@ pub struct Segment {
     pub prefixes: Vec<IpNet>,
 }
 
-/// Allows or denies the flows that match all of its fields. Replies follow their flow.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct AccessRule {
-    /// Its name in the output of `nestgate explain`.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub name: Option<String>,
-    /// What happens to a matching flow.
-    pub action: Action,
-    /// Matches the opener: names of segments and services.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    #[serde(deserialize_with = "deserialize_selector")]
-    pub from: Vec<String>,
-    /// Matches the destination: names of segments and services.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    #[serde(deserialize_with = "deserialize_selector")]
-    pub to: Vec<String>,
-    /// Matches the IP protocol.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub protocol: Option<Protocol>,
-    /// Matches the port that the opener connected or sent to.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    #[serde(deserialize_with = "deserialize_selector")]
-    pub ports: Vec<PortRange>,
-    /// Matches the address on the data-centre side.
-    #[serde(default, deserialize_with = "deserialize_prefix_selector")]
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub prefixes: Vec<IpNet>,
-    /// Matches the shop's group.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    #[serde(deserialize_with = "deserialize_selector")]
-    pub groups: Vec<String>,
-    /// Matches whether both ends of the flow are in one shop.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub same_shop: Option<bool>,
+define_rule! {
+    /// Allows or denies the flows that match all of its fields. Replies follow their flow.
+    pub struct AccessRule {
+        /// What happens to a matching flow.
+        pub action: Action,
+        /// Matches the opener: names of segments and services.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        #[serde(deserialize_with = "deserialize_selector")]
+        pub from: Vec<String>,
+        /// Matches the destination: names of segments and services.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        #[serde(deserialize_with = "deserialize_selector")]
+        pub to: Vec<String>,
+        /// Matches whether both ends of the flow are in one shop.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub same_shop: Option<bool>,
+    }
 }
 
 /// The effect of an [`AccessRule`].
@@ -185,12 +167,13 @@ impl Policy {
             // A general allowance must not connect the shops to each other.
             let needs_names = is_between_shops && rule.action == Action::Allow;
             let is_wildcard = |names: &[String]| names.is_empty() && !needs_names;
-            rule.protocol.is_none_or(|protocol| protocol.0 == flow.protocol)
-                && matches_port(&rule.ports, destination)
-                && matches_group(&rule.groups, shop.group)
-                && rule.same_shop != Some(true)
+            rule.matches_selectors(
+                shop.group,
+                Protocol(flow.protocol),
+                flow.service_address,
+                destination,
+            ) && rule.same_shop != Some(true)
                 && (rule.prefixes.is_empty() || !is_between_shops)
-                && matches_prefix(&rule.prefixes, flow.service_address)
                 && (is_wildcard(shop_names)
                     || self.is_in_segments(shop_names, shop, flow.shop_address.ip()))
                 && (is_wildcard(remote_names)

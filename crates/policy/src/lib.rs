@@ -13,6 +13,7 @@ mod extension;
 mod keys;
 mod local_access;
 mod roster;
+mod selector;
 mod shop_ranges;
 mod signed;
 mod stage;
