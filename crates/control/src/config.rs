@@ -126,9 +126,6 @@ pub struct HubConfig {
     /// The TCP addresses for shops whose network blocks UDP; see [`Self::list_tcp_addresses`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub tcp_listen: Option<Vec<SocketAddr>>,
-    /// Accepted so that stored files still open. It has no effect (`journal/af-xdp.md`).
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub xdp_interface: Option<String>,
     /// The settings that every role has.
     pub gateway: GatewayConfig,
     /// The store.

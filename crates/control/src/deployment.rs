@@ -142,7 +142,6 @@ impl Deployment {
             workers,
             enrollment_listen: None,
             tcp_listen: None,
-            xdp_interface: None,
             gateway,
             store: self.store.clone(),
         })

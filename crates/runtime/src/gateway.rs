@@ -96,9 +96,6 @@ pub fn run_hub<G: Gateway>(
     let workers = (0..config.workers).map(open_worker).collect::<anyhow::Result<Vec<_>>>()?;
     let handles = workers.iter().map(|(event_loop, ())| event_loop.get_handle()).collect();
     start_listener(config.list_tcp_addresses(), handles, enrollment, supervisor.health.clone())?;
-    if config.xdp_interface.is_some() {
-        tracing::warn!("xdp_interface has no effect; all packets use the UDP socket");
-    }
     supervisor.run(workers, |gateway, _| create_hub(get_time(), HubSettings { gateway }))
 }
 

@@ -8,6 +8,7 @@ use nestgate_policy::{DocumentError, parse_toml};
 use nestgate_wire::Role;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use toml::de::DeTable;
 
 use super::{
     ConnectorConfig, EtcdConfig, GatewayConfig, HubConfig, OperatorConfig, ShopConfig, StoreConfig,
@@ -19,6 +20,9 @@ pub trait ConfigFile: Serialize + DeserializeOwned {
     /// The role that the file must declare, if it configures a gateway.
     const ROLE: Option<Role>;
 
+    /// The top-level keys that only earlier releases have. [`load`](Self::load) discards them.
+    const OBSOLETE_KEYS: &[&str] = &[];
+
     /// Checks what the types cannot express.
     fn validate(&self) -> Result<(), DocumentError>;
 
@@ -27,7 +31,13 @@ pub trait ConfigFile: Serialize + DeserializeOwned {
 
     /// Reads and validates the file at `path`. An error names the file, line, key and cause.
     fn load(path: &Path) -> anyhow::Result<Self> {
-        let text = read_text_file(path)?;
+        let mut text = read_text_file(path)?;
+        for key in Self::OBSOLETE_KEYS {
+            if let Some(migrated) = remove_key(&text, key) {
+                tracing::warn!("{}: `{key}` is obsolete and has no effect", path.display());
+                text = migrated;
+            }
+        }
         let parse_text = || {
             check_role(&text, Self::ROLE)?;
             let config: Self = parse_toml(&text)?;
@@ -61,6 +71,7 @@ impl ConfigFile for ShopConfig {
 
 impl ConfigFile for HubConfig {
     const ROLE: Option<Role> = Some(Role::Hub);
+    const OBSOLETE_KEYS: &[&str] = &["xdp_interface"];
 
     fn validate(&self) -> Result<(), DocumentError> {
         validate::validate_hub(self)
@@ -126,6 +137,15 @@ pub(super) fn load_gateway_table(path: &Path) -> anyhow::Result<GatewayConfig> {
 #[derive(Deserialize)]
 struct AnyRoleFile {
     gateway: GatewayConfig,
+}
+
+/// Returns the TOML `text` without its top-level `key`, if it has one. Line numbers do not change.
+fn remove_key(text: &str, key: &str) -> Option<String> {
+    let document = DeTable::parse(text).ok()?;
+    let (key, value) = document.get_ref().iter().find(|(name, _)| name.get_ref() == key)?;
+    let (start, end) = (key.span().start, value.span().end);
+    let line_breaks: String = text.get(start..end)?.matches('\n').collect();
+    Some([&text[..start], &line_breaks, &text[end..]].concat())
 }
 
 /// Rejects another role's file, whose other keys would give a misleading error.

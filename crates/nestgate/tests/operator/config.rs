@@ -35,6 +35,25 @@ fn errors_name_the_file_line_key_and_cause() {
 }
 
 #[test]
+fn obsolete_key_is_discarded_and_errors_keep_their_line() {
+    let fixture = Fixture::new("");
+    let (name, path) = ("hub-1/config.toml", fixture.get_path("hub-1/config.toml"));
+    let (original, expected) = (fixture.read_file(name), fixture.load_hub_config("hub-1"));
+    for entry in ["xdp_interface = \"eth0\" # WAN\r\n", "  'xdp_interface'='''\neth0'''\n"] {
+        fixture.write_file(name, format!("{entry}{original}"));
+        assert_eq!(HubConfig::load(&path).unwrap(), expected);
+        fixture.write_file(name, format!("{entry}xdp_queue = 1\n{original}"));
+        let message = format!("{:#}", HubConfig::load(&path).unwrap_err());
+        let line = format!("line {}: ", 1 + entry.lines().count());
+        assert!(message.contains(&line) && message.contains("field `xdp_queue`"), "{message}");
+    }
+    let misplaced = original.replace("[gateway]", "[gateway]\nxdp_interface = \"eth0\"");
+    fixture.write_file(name, misplaced);
+    let message = format!("{:#}", HubConfig::load(&path).unwrap_err());
+    assert!(message.contains("unknown field `xdp_interface`"), "{message}");
+}
+
+#[test]
 fn key_files_are_private_and_stay_out_of_messages() {
     let fixture = Fixture::new("");
     let gateway = fixture.load_hub_config("hub-1").gateway;
