@@ -97,6 +97,7 @@ fn prometheus_scrapes_every_metric_of_the_dashboard_and_evaluates_the_alerts() {
         has_result(&cluster, "count(nestgate_policy_version == 1) == 3")
     });
     wait_until("the shop is healthy", || has_result(&cluster, "nestgate_shop_health == 0"));
+    assert!(has_result(&cluster, r#"absent(ALERTS{alertname!="NestgateShopOffline"})"#));
     // The offline alert is pending between the first scrapes of the standby and of the active hub.
     wait_until("no alert is pending", || has_result(&cluster, "absent(ALERTS)"));
     cluster.shop.run_script("ip link set lte down");
