@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
+use std::ops::ControlFlow;
 
 use nestgate_wire::Timestamp;
 
@@ -67,8 +68,22 @@ impl WorkQueue {
         self.ready.get(position).copied()
     }
 
+    /// Returns the next output of the ready peers. `poll_peer` breaks with the output of the peer
+    /// at an index, or continues with its timer, after which that peer is no longer ready.
+    pub(crate) fn poll_output<Output>(
+        &mut self,
+        mut poll_peer: impl FnMut(usize) -> ControlFlow<Output, Timestamp>,
+    ) -> Option<Output> {
+        loop {
+            match poll_peer(self.get_ready(0)?) {
+                ControlFlow::Break(output) => return Some(output),
+                ControlFlow::Continue(timer) => self.complete_first(timer),
+            }
+        }
+    }
+
     /// Records that the first ready peer needs no work before `timer`.
-    pub(crate) fn complete_first(&mut self, timer: Timestamp) {
+    fn complete_first(&mut self, timer: Timestamp) {
         let Some(index) = self.pop_ready() else { return };
         self.replace_timer(index, timer);
         self.discard_stale_timers();

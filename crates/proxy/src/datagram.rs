@@ -10,7 +10,9 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
-use nestgate_wire::{Class, ClassCounters, SpareCapacity, Timestamp, encode_record};
+use nestgate_wire::{
+    Class, ClassCounters, MAX_REALTIME_AGE, SpareCapacity, Timestamp, encode_record,
+};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::clock::Arrival;
@@ -20,8 +22,9 @@ pub(crate) use self::receiver::{DatagramReceiver, ReceiptLog};
 use crate::flow_descriptor::{FlowId, FlowProfile};
 use crate::message::{ApplicationHeader, DatagramHeader, DatagramReceipt};
 
-/// The promised limit of 150 ms, less 2 ms for the LAN at both ends.
-pub(crate) const REALTIME_AGE_LIMIT: Duration = Duration::from_millis(148);
+/// The promised limit, less 2 ms for the LAN at both ends.
+pub(crate) const REALTIME_AGE_LIMIT: Duration =
+    MAX_REALTIME_AGE.saturating_sub(Duration::from_millis(2));
 /// The age limit of other datagrams, such as DNS queries over a satellite.
 const ORDINARY_AGE_LIMIT: Duration = Duration::from_secs(2);
 /// A datagram leaves only with this much time to spare, for jitter and the receiver's scheduling.

@@ -134,7 +134,7 @@ impl Estimator {
             return_queue_delay: self.return_queue_delay as f32,
             jitter: self.get_jitter() as f32,
             jitter_delay: self.jitter.get_jitter_delay() as f32,
-            serialization_time: self.serialization.get() as f32,
+            serialization_time: self.serialization.get_estimate() as f32,
             queue_budget: queue_budget as f32,
             elastic_budget: elastic_budget as f32,
             carries_realtime,
@@ -164,7 +164,7 @@ impl Estimator {
             self.base_rtt
                 + self.peak_queue_delay
                 + self.return_queue_delay
-                + self.serialization.get()
+                + self.serialization.get_estimate()
         })
     }
 
@@ -248,7 +248,7 @@ impl Estimator {
         let get_excess =
             |range: Option<(f64, f64)>| range.map_or(f64::MAX, |range| range.0 - self.base_forward);
         self.serialization.update(now, get_excess(small), get_excess(large), self.average_rate);
-        let serialization = self.serialization.get();
+        let serialization = self.serialization.get_estimate();
         let large = large
             .map(|(min_delay, max_delay)| (min_delay - serialization, max_delay - serialization));
         let (min_delay, max_delay) = [small, large]
@@ -390,7 +390,7 @@ impl SerializationTime {
         }
     }
 
-    fn get(&self) -> f64 {
+    fn get_estimate(&self) -> f64 {
         let Window { min_small_delay, min_large_delay, max_rate } =
             self.windows[0].merge(self.windows[1]);
         if min_large_delay == f64::MAX {
@@ -433,7 +433,7 @@ mod tests {
             let now = Timestamp::from_nanos(u64::from(received_at + 10_000) * 1000);
             estimator.handle_feedback(now, feedback, 10_000);
         }
-        assert!((estimator.serialization.get() - 0.0012).abs() < 1e-6);
+        assert!((estimator.serialization.get_estimate() - 0.0012).abs() < 1e-6);
     }
 
     #[test]

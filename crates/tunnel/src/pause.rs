@@ -2,16 +2,13 @@
 
 use std::time::Duration;
 
-use nestgate_wire::Timestamp;
+use nestgate_wire::{DRIFT_DIVISOR, Timestamp};
 
 use crate::receiver::MAX_FEEDBACK_DELAY;
 
 /// The longest pause of a healthy host. A silence is no failure until it has exceeded its timeout by
 /// this much.
 pub const MAX_NORMAL_PAUSE: Duration = Duration::from_millis(100);
-/// A delay that is used in place of a later one grows by the time between them divided by this
-/// (500 ppm), so that clock drift cannot take it below the base delay.
-const DRIFT_DIVISOR: u32 = 2000;
 /// The difference of two timestamps wraps after 35 minutes.
 const MAX_REFERENCE_AGE: Duration = Duration::from_secs(30 * 60);
 
@@ -61,6 +58,7 @@ impl ArrivalFilter {
 fn predict_arrival(reference: (u32, Timestamp), sent_micros: u32) -> Timestamp {
     let gap_micros = sent_micros.wrapping_sub(reference.0) as i32;
     let gap = Duration::from_micros(gap_micros.unsigned_abs().into());
+    // The last term keeps clock drift from taking the result below the base delay.
     if gap_micros < 0 { reference.1 - gap } else { reference.1 + gap + gap / DRIFT_DIVISOR }
 }
 

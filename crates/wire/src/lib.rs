@@ -32,7 +32,7 @@ pub use route::{
     compute_age_bound, is_realtime_capable,
 };
 pub use signal::{PROBE_RTT_PERIOD, PacketCounts, PathCondition, PathSignal, PathState};
-pub use time::Timestamp;
+pub use time::{DRIFT_DIVISOR, MAX_REALTIME_AGE, Timestamp};
 pub use version::{PRIORITY_VERSION, VersionRange};
 
 /// Appends `message` to `buffer` in the postcard format.

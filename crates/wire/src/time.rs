@@ -5,6 +5,12 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+/// The longest time from a real-time datagram's sender to its receiver (promise 2).
+pub const MAX_REALTIME_AGE: Duration = Duration::from_millis(150);
+/// Two clocks are assumed to drift apart by at most the elapsed time divided by this: 500 ppm, five
+/// times the tolerance of a common crystal.
+pub const DRIFT_DIVISOR: u32 = 2000;
+
 /// Nanoseconds on one gateway's monotonic clock (`CLOCK_BOOTTIME`), from an arbitrary origin.
 ///
 /// Subtraction saturates at zero.

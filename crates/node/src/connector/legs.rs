@@ -1,5 +1,7 @@
 //! A connector's tunnels to the workers of its hubs.
 
+use std::ops::ControlFlow::{Break, Continue};
+
 use nestgate_policy::HubEntry;
 use nestgate_tunnel::Path;
 use nestgate_wire::packet::Packet;
@@ -183,15 +185,11 @@ impl LegTable {
         now: Timestamp,
         buffer: &mut Vec<u8>,
     ) -> Option<Transmit> {
-        loop {
-            let mut timeout = Timestamp::MAX;
-            if let Some(leg) = self.legs.get_mut(self.work_queue.get_ready(0)?) {
-                match leg.dialer.poll_transmit(now, buffer) {
-                    Some(transmit) => return Some(transmit),
-                    None => timeout = leg.dialer.poll_timeout(),
-                }
-            }
-            self.work_queue.complete_first(timeout);
-        }
+        self.work_queue.poll_output(|index| {
+            let Some(Leg { dialer, .. }) = self.legs.get_mut(index) else {
+                return Continue(Timestamp::MAX);
+            };
+            dialer.poll_transmit(now, buffer).map_or_else(|| Continue(dialer.poll_timeout()), Break)
+        })
     }
 }

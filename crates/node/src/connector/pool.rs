@@ -18,7 +18,7 @@ use nestgate_proxy::ROUTED_MTU;
 use nestgate_tunnel::Received;
 use nestgate_wire::frame::RelayHeader;
 use nestgate_wire::packet::Packet;
-use nestgate_wire::{Class, DropCause, GatewayId, Role, Timestamp, encode_record};
+use nestgate_wire::{Class, DRIFT_DIVISOR, DropCause, GatewayId, Role, Timestamp, encode_record};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use rustc_hash::FxHashMap;
@@ -37,8 +37,6 @@ const KEEPALIVE: Duration = Duration::from_millis(500);
 const MAX_ADDRESSES: usize = 4;
 /// A tunnel that is down for this long, while hubs report its worker, is logged.
 const WARNING_DELAY: Duration = Duration::from_secs(10);
-/// The assumed limit of drift between two clocks is 1 in this (500 ppm).
-const DRIFT_DIVISOR: u32 = 2000;
 
 /// Precedes each part of a passed packet.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,6 +1,7 @@
 //! A hub's tunnels to its shops and connectors.
 
 use std::hash::Hash;
+use std::ops::ControlFlow::{Break, Continue};
 use std::time::Duration;
 
 use nestgate_tunnel::{SessionKeys, Tunnel, TunnelKind};
@@ -124,16 +125,12 @@ impl<Key: Copy + Eq + Hash, State: Default> PeerTable<Key, State> {
         now: Timestamp,
         buffer: &mut Vec<u8>,
     ) -> Option<Transmit> {
-        loop {
-            let mut tunnel =
-                self.peers.get_mut(self.work_queue.get_ready(0)?).map(|peer| &mut peer.tunnel);
-            if let Some(batch) =
-                tunnel.as_mut().and_then(|tunnel| tunnel.poll_transmit(now, buffer))
-            {
-                return Some(batch.into());
-            }
-            self.work_queue
-                .complete_first(tunnel.map_or(Timestamp::MAX, |tunnel| tunnel.poll_timeout()));
-        }
+        self.work_queue.poll_output(|index| {
+            let Some(HubPeer { tunnel, .. }) = self.peers.get_mut(index) else {
+                return Continue(Timestamp::MAX);
+            };
+            let transmit = tunnel.poll_transmit(now, buffer).map(Transmit::from);
+            transmit.map_or_else(|| Continue(tunnel.poll_timeout()), Break)
+        })
     }
 }

@@ -9,13 +9,13 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use nestgate_wire::{AgeBoundSource, ClockCredit, HostClock, PathSignal, Timestamp};
+use nestgate_wire::{AgeBoundSource, ClockCredit, DRIFT_DIVISOR, HostClock, PathSignal, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::message::{ClockDetails, ClockEcho};
 
-/// The assumed limit of the skew: five times the tolerance of a common crystal.
-const MAX_SKEW: f64 = 500e-6;
+/// The assumed limit of the skew.
+const MAX_SKEW: f64 = 1.0 / DRIFT_DIVISOR as f64;
 /// The assumed limit of the difference between the skew and its average over the previous hours.
 /// An AT-cut crystal changes by under 0.5 ppm per kelvin at room temperature.
 const MAX_WANDER: f64 = 10e-6;

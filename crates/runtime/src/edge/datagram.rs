@@ -14,7 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use mio::{Interest, Registry};
 use nestgate_node::{DatagramId, DatagramOutcome, Edge, FlowHandle, FlowRequest, Refusal};
-use nestgate_wire::{FlowTuple, SpareCapacity, Timestamp};
+use nestgate_wire::{FlowTuple, MAX_REALTIME_AGE, SpareCapacity, Timestamp};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 use socket2::{Socket, Type};
@@ -47,8 +47,6 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(1);
 /// only the kernel's rate-limited port-unreachable errors.
 const LINGER_TIME: Duration = Duration::from_secs(3);
 const MAX_LINGERING_SOCKETS: usize = 4096;
-/// The promised limit. A real-time datagram has entered the tunnel no earlier than this before its deadline.
-const AGE_LIMIT: Duration = Duration::from_millis(150);
 
 /// A datagram for a local application.
 pub(super) struct Delivery {
@@ -330,7 +328,7 @@ impl Datagrams {
             };
             self.queue_for_dispatch(
                 &arrival,
-                get_time().min(delivery.deadline - AGE_LIMIT),
+                get_time().min(delivery.deadline - MAX_REALTIME_AGE),
                 Origin::Proxied,
             );
             return edge.confirm_datagram(

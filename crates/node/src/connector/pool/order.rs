@@ -8,12 +8,9 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use nestgate_policy::Protocol;
-use nestgate_wire::Timestamp;
+use nestgate_wire::{MAX_REALTIME_AGE, Timestamp};
 
 use crate::PacketHeaders;
-
-/// The age limit of promise 2. A datagram that is overtaken by more than this expires anyway.
-const AGE_LIMIT: Duration = Duration::from_millis(150);
 
 /// One run of a connector's worker. It numbers the packets of all its tunnels in one sequence.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -27,15 +24,15 @@ type PacketNumbers = HashMap<(SenderRun, IpAddr, IpAddr), u64>;
 
 #[derive(Default)]
 pub(super) struct ReorderDetector {
-    /// An entry lasts one to two times [`AGE_LIMIT`] in these two tables.
+    /// An entry lasts one to two times [`MAX_REALTIME_AGE`] in these two tables.
     current: PacketNumbers,
     previous: PacketNumbers,
     rotated_at: Timestamp,
 }
 
 impl ReorderDetector {
-    /// Returns the age to add to `packet`: [`AGE_LIMIT`] if it is UDP and was overtaken. A real-time
-    /// datagram then expires, and is reported to its sender. A routed one has no age.
+    /// Returns the age to add to `packet`: [`MAX_REALTIME_AGE`] if it is UDP and was overtaken. A
+    /// real-time datagram then expires, and is reported to its sender. A routed one has no age.
     pub(super) fn record_packet(
         &mut self,
         now: Timestamp,
@@ -48,7 +45,7 @@ impl ReorderDetector {
         else {
             return Duration::ZERO;
         };
-        if now - self.rotated_at >= AGE_LIMIT {
+        if now - self.rotated_at >= MAX_REALTIME_AGE {
             self.rotated_at = now;
             std::mem::swap(&mut self.current, &mut self.previous);
             self.current.clear();
@@ -57,6 +54,6 @@ impl ReorderDetector {
         let find_previous = || self.previous.get(&key).copied().unwrap_or(0);
         let max_number = self.current.entry(key).or_insert_with(find_previous);
         *max_number = packet_number.max(*max_number);
-        if packet_number < *max_number { AGE_LIMIT } else { Duration::ZERO }
+        if packet_number < *max_number { MAX_REALTIME_AGE } else { Duration::ZERO }
     }
 }
