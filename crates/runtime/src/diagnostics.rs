@@ -121,7 +121,7 @@ struct Part {
 type Outcome = Result<Vec<u8>, String>;
 
 fn create_noise_builder() -> anyhow::Result<snow::Builder<'static>> {
-    Ok(snow::Builder::new(NOISE_PATTERN.parse()?).prologue(LABEL)?)
+    Ok(nestgate_wire::create_noise_builder(NOISE_PATTERN)?.prologue(LABEL)?)
 }
 
 fn build_signed_message(handshake_hash: &[u8], json: &[u8]) -> Vec<u8> {

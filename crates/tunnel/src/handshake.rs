@@ -167,7 +167,8 @@ impl PendingResponse {
 /// The builder takes ephemeral keys from the system's generator, so no state of this process
 /// reveals earlier ones. The simulator's results depend only on the sizes of packets.
 fn make_builder(private_key: &[u8; 32]) -> Option<Builder<'_>> {
-    Builder::new(NOISE_PATTERN.parse().ok()?)
+    nestgate_wire::create_noise_builder(NOISE_PATTERN)
+        .ok()?
         .prologue(PROLOGUE)
         .ok()?
         .local_private_key(private_key)

@@ -3,13 +3,14 @@
 use std::fmt;
 use std::str::FromStr;
 
+use aws_lc_rs::digest;
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
-use aws_lc_rs::{agreement, digest};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::GatewayId;
+use crate::noise::compute_public_key;
 
 /// The text of a key is malformed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -46,15 +47,8 @@ impl SecretKey {
 
     /// Derives both public keys.
     pub fn derive_public_key(&self) -> PublicKey {
-        let exchange_key = agreement::PrivateKey::from_private_key(
-            &agreement::X25519,
-            &self.derive_exchange_key(),
-        )
-        .ok()
-        .and_then(|private_key| private_key.compute_public_key().ok())
-        .expect("every 32-byte string is an X25519 private key");
-        let mut key = PublicKey { exchange: [0; 32], signing: [0; 32] };
-        key.exchange.copy_from_slice(exchange_key.as_ref());
+        let exchange = compute_public_key(&self.derive_exchange_key());
+        let mut key = PublicKey { exchange, signing: [0; 32] };
         key.signing.copy_from_slice(self.derive_signing_key().public_key().as_ref());
         key
     }

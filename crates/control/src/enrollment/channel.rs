@@ -31,7 +31,7 @@ impl Channel {
     ) -> anyhow::Result<Self> {
         stream.set_nodelay(true)?;
         let private_key = key.derive_exchange_key();
-        let builder = snow::Builder::new(NOISE_PATTERN.parse()?);
+        let builder = nestgate_wire::create_noise_builder(NOISE_PATTERN)?;
         let builder = builder.prologue(PROLOGUE)?.local_private_key(&private_key)?;
         let handshake = match hub_key {
             Some(hub_key) => builder.remote_public_key(hub_key)?.build_initiator()?,
