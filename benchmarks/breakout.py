@@ -6,36 +6,19 @@ The call starts first, and counts from the guests' first packet. A hub's host is
 import argparse
 import json
 import statistics
-import sys
 import tempfile
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
+from call_lab import Uplink, parse_iperf3_mbit, start_call, start_shops
 from lab_runner import DEFAULT_BINARY, format_table, format_value
 from lab_topology import Lab
 
-TESTS_DIRECTORY = Path(__file__).resolve().parent.parent / "tests"
-VOICE_PROGRAM = "chrt", "--fifo", 3, sys.executable, TESTS_DIRECTORY / "applications/voice_probe.py"
 INTERNET_NODE = "hub-0"
 FIRST_GUEST_PORT = 5200
 WARMUP_S = 3
-SCENARIO = """
-schema = 1
-name = "breakout"
-seed = {seed}
-run = {{ warmup_s = 1, duration_s = 1, drain_s = 1, settle_s = 1 }}
-hubs = {{ count = 1, sites = 1, rate_mbit = 10000, app_rtt_ms = 0, peer_rtt_ms = 2 }}
-shops = [{{ group = "shops", count = {shop_count}, uplinks = [{{ link = "wan" }}], flows = {{}} }}]
-policy = [{{ version = 1, deny = {{}} }}]
-
-[link.wan]
-kind = "fiber"
-base_rtt_ms = {rtt_ms}
-up = {{ rate_mbit = {rate_mbit}, buffer_ms = 800, jitter_ms = {jitter_ms} }}
-down = {{ rate_mbit = {rate_mbit}, buffer_ms = 800, jitter_ms = {jitter_ms} }}
-"""
 RULES = """
 [[segment]]
 name = "guests"
@@ -78,8 +61,7 @@ def start_iperf3(
 
     def wait_for_rate() -> float:
         texts = program.wait_for_success().replace("}\n{", "}\0{").split("\0")
-        rates = [json.loads(text)["end"]["sum_received"]["bits_per_second"] for text in texts]
-        return statistics.fmean(rates) / 1e6
+        return statistics.fmean(map(parse_iperf3_mbit, texts))
 
     return wait_for_rate
 
@@ -89,9 +71,7 @@ def start_case(
 ) -> Callable[[], list[str]]:
     """Returns a function that waits for the case's row of the table."""
     lan, duration_s = f"lan-{index}", arguments.duration_s
-    timing = "--warmup-s", WARMUP_S, "--duration-s", duration_s
-    destination = lab.application_address, lab.class_ports["voice"]
-    caller = lab.start_program(lan, *VOICE_PROGRAM, *timing, "caller", *destination)
+    wait_for_call = start_call(lab, lan, arguments.rtt_ms, WARMUP_S, duration_s)
     transfers = [
         (lab.nodes[INTERNET_NODE]["addresses"][0], FIRST_GUEST_PORT, case.guest_options),
         (lab.application_address, lab.class_ports["bulk"], "--reverse" if case.has_bulk else None),
@@ -102,13 +82,12 @@ def start_case(
     ]
 
     def wait_for_row() -> list[str]:
-        call = json.loads(caller.wait_for_success())
-        delays_ms = [rtt_ms - arguments.rtt_ms for rtt_ms in call["rtts_ms"]] or [float("inf")] * 2
+        call = wait_for_call()
         values = [
             *(100 * wait_for_rate() / arguments.rate_mbit for wait_for_rate in waiters),
-            statistics.quantiles(delays_ms, n=100)[-1],
-            max(delays_ms),
-            100 * len(call["rtts_ms"]) / call["sent_count"],
+            call.p99_delay_ms,
+            call.max_delay_ms,
+            call.delivered_pct,
         ]
         return [case.title, *map(format_value, values)]
 
@@ -129,13 +108,10 @@ def push_rules(lab: Lab) -> None:
 
 def run_cases(lab: Lab, arguments: argparse.Namespace) -> list[list[str]]:
     cases = [CASES[index] for index in arguments.cases]
-    scenario = lab.directory / "scenario.toml"
-    scenario.write_text(SCENARIO.format(shop_count=len(cases), **vars(arguments)))
-    lab.start_topology(scenario)
+    uplink = Uplink("fiber", arguments.rate_mbit, arguments.rtt_ms, arguments.jitter_ms)
+    start_shops(lab, len(cases), uplink, arguments.seed)
     if not arguments.plain_nat:
         push_rules(lab)
-    port = lab.class_ports["voice"]
-    lab.start_server(port, *VOICE_PROGRAM, "echo", lab.application_address, port)
     for index in range(len(cases)):
         if arguments.plain_nat:
             lab.run_program(f"shop-{index}", "nft", PLAIN_NAT)
@@ -159,12 +135,8 @@ def main() -> None:
     parser.add_argument("--cases", type=int, nargs="+", default=range(len(CASES)))
     parser.add_argument("--plain-nat", action="store_true", help="use the host's own NAT instead")
     arguments = parser.parse_args()
-    with tempfile.TemporaryDirectory() as directory:
-        lab = Lab(arguments.binary, Path(directory))
-        try:
-            rows = run_cases(lab, arguments)
-        finally:
-            lab.stop_topology()
+    with tempfile.TemporaryDirectory() as directory, Lab(arguments.binary, Path(directory)) as lab:
+        rows = run_cases(lab, arguments)
     header = [
         "guests' traffic",
         "guests (% of the link)",

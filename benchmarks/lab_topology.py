@@ -8,6 +8,7 @@ import time
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Self
 
 TIMEOUT_S = 120
 
@@ -55,6 +56,12 @@ class Lab:
         self.name = f"python-{os.getpid()}"
         self.directory = directory
         self.programs: list[Program] = []
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.stop_topology()
 
     def run_subcommand(self, subcommand: str, *arguments: str) -> str:
         command = [str(self.binary), "lab", subcommand, "--name", self.name, *arguments]

@@ -12,11 +12,10 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
+from call_lab import APPLICATIONS_DIRECTORY, Uplink, parse_iperf3_mbit, start_call, start_shops
 from lab_runner import DEFAULT_BINARY, format_table, format_value
 from lab_topology import Lab, write_quic_certificate
 
-APPLICATIONS_DIRECTORY = Path(__file__).resolve().parent.parent / "tests/applications"
-VOICE_PROGRAM = sys.executable, APPLICATIONS_DIRECTORY / "voice_probe.py"
 QUIC_PROGRAM = sys.executable, APPLICATIONS_DIRECTORY / "quic_digest.py"
 # The lab routes TCP on ports 9000 to 9099 instead of proxying it.
 FIRST_SENDER_PORT = 9000
@@ -27,21 +26,6 @@ DURATION_S = 20
 # The flood's rate, as a multiple of the link's.
 FLOOD_FACTOR = 2
 CONNECTOR = "connector-0"
-SCENARIO = """
-schema = 1
-name = "routed-senders"
-seed = 1
-run = {{ warmup_s = 1, duration_s = 1, drain_s = 1, settle_s = 1 }}
-hubs = {{ count = 1, sites = 1, rate_mbit = 10000, app_rtt_ms = 0, peer_rtt_ms = 2 }}
-shops = [{{ group = "shops", count = {shop_count}, uplinks = [{{ link = "lte" }}], flows = {{}} }}]
-policy = [{{ version = 1, deny = {{}} }}]
-
-[link.lte]
-kind = "lte"
-base_rtt_ms = {rtt_ms}
-up = {{ rate_mbit = {rate_mbit}, buffer_ms = 800 }}
-down = {{ rate_mbit = {rate_mbit}, buffer_ms = 800 }}
-"""
 
 
 @dataclass
@@ -79,12 +63,7 @@ def start_iperf3(lab: Lab, ends: Endpoints, port: int, *options: object) -> Call
     lab.start_server(port, *server, node=ends.receiver)
     client = ["iperf3", "--json", "--client", ends.receiver_address, "--port", port]
     program = lab.start_program(ends.sender, *client, *options)
-
-    def wait_for_rate() -> float:
-        report = json.loads(program.wait_for_success())
-        return float(report["end"]["sum_received"]["bits_per_second"]) / 1e6
-
-    return wait_for_rate
+    return lambda: parse_iperf3_mbit(program.wait_for_success())
 
 
 def start_quic(lab: Lab, ends: Endpoints, port: int, byte_count: int) -> Callable[[], float]:
@@ -125,35 +104,20 @@ def start_case(lab: Lab, index: int, arguments: argparse.Namespace) -> Callable[
     else:
         timing = "--omit", WARMUP_S, "--time", DURATION_S
         wait_for_rate = start_iperf3(lab, ends, port, "--congestion", case.algorithm, *timing)
-    caller = lab.start_program(
-        lan,
-        *("chrt", "--fifo", 3, *VOICE_PROGRAM, "--warmup-s", WARMUP_S, "--duration-s", DURATION_S),
-        *("caller", lab.application_address, lab.class_ports["voice"]),
-    )
+    wait_for_call = start_call(lab, lan, arguments.rtt_ms, WARMUP_S, DURATION_S)
 
     def wait_for_row() -> list[str]:
-        call, rate_mbit = json.loads(caller.wait_for_success()), wait_for_rate()
-        values = [
-            rate_mbit,
-            100 * rate_mbit / share_mbit,
-            statistics.quantiles(call["rtts_ms"], n=100)[-1] - arguments.rtt_ms,
-            100 * len(call["rtts_ms"]) / call["sent_count"],
-        ]
+        call, rate_mbit = wait_for_call(), wait_for_rate()
+        values = [rate_mbit, 100 * rate_mbit / share_mbit, call.p99_delay_ms, call.delivered_pct]
         return [case.title, "yes" if case.has_flood else "no", *map(format_value, values)]
 
     return wait_for_row
 
 
 def run_cases(lab: Lab, arguments: argparse.Namespace) -> list[list[str]]:
-    scenario = lab.directory / "scenario.toml"
-    scenario.write_text(SCENARIO.format(shop_count=len(CASES), **vars(arguments)))
     write_quic_certificate(lab.directory)
-    lab.start_topology(scenario)
+    start_shops(lab, len(CASES), Uplink("lte", arguments.rate_mbit, arguments.rtt_ms))
     set_tcp_ecn(lab, CONNECTOR, True)
-    port = lab.class_ports["voice"]
-    lab.start_server(
-        port, "chrt", "--fifo", 3, *VOICE_PROGRAM, "echo", lab.application_address, port
-    )
     waiters = [start_case(lab, index, arguments) for index in range(len(CASES))]
     return [wait_for_row() for wait_for_row in waiters]
 
@@ -165,12 +129,8 @@ def main() -> None:
     parser.add_argument("--rtt-ms", type=float, default=60)
     parser.add_argument("--direction", choices=["up", "down"], default="up")
     arguments = parser.parse_args()
-    with tempfile.TemporaryDirectory() as directory:
-        lab = Lab(arguments.binary, Path(directory))
-        try:
-            rows = run_cases(lab, arguments)
-        finally:
-            lab.stop_topology()
+    with tempfile.TemporaryDirectory() as directory, Lab(arguments.binary, Path(directory)) as lab:
+        rows = run_cases(lab, arguments)
     header = ["sender", "flood", "goodput (Mbit/s)", "of its share (%)"]
     print(format_table([*header, "voice delay added, p99 (ms)", "voice delivered (%)"], rows))
 

@@ -12,9 +12,6 @@ NESTGATE = os.environ.get("NESTGATE_BINARY", TESTS_DIRECTORY.parent / "target/de
 
 @pytest.fixture
 def lab(tmp_path):
-    lab = Lab(Path(NESTGATE), tmp_path)
-    try:
+    with Lab(Path(NESTGATE), tmp_path) as lab:
         lab.start_topology(TESTS_DIRECTORY / "one-shop.toml")
         yield lab
-    finally:
-        lab.stop_topology()
