@@ -146,6 +146,7 @@ def test_only_the_death_of_its_shop_or_connector_resets_a_flow(record):
             if not record.list_faults(gateways, start, error["time"], ["kill"]):
                 violations.append((error["time"], f"{gateways}: {error}"))
     assert_no_violation(record, violations)
+    assert record.connections
 
 
 def test_datagrams_are_intact_and_in_order(record):
@@ -173,6 +174,7 @@ def test_no_datagram_is_older_than_150_ms(record):
     print(f"\n{len(record.events['datagram_received'])} datagrams,", end=" ")
     print(f"up to {max_age_s * 1000:.1f} ms old")
     assert_no_violation(record, violations)
+    assert max_age_s > 0
 
 
 def test_flows_resume_within_3_s(record):
@@ -197,6 +199,7 @@ def test_flows_resume_within_3_s(record):
         "\nlongest stalls:", *(f"{name} {s:.2f} s;" for name, s in sorted(longest_stalls.items()))
     )
     assert_no_violation(record, violations)
+    assert longest_stalls
 
 
 def list_retransmission_backoffs(record):

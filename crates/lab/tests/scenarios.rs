@@ -2,13 +2,15 @@
 
 #![allow(clippy::unwrap_used)]
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use nestgate_lab::fuzz::{FAULT_PAIR_COUNT, Family, FuzzOptions, run_seeds};
+use nestgate_lab::report::Outcome;
 use nestgate_lab::scenario::{Metric, Plan, Scenario};
 use nestgate_lab::sim::{SimOptions, Stack, StoreModel, evaluate_simulation};
 
+const ROOT_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios");
 /// A larger scenario takes minutes, so it must be listed in `SKIPPED` or `REDUCED`.
 const MAX_SHOP_COUNT: usize = 100;
 /// The scenarios that do not run, with the reason.
@@ -27,6 +29,29 @@ const REDUCED: [(&str, f64); 6] = [
     ("hub-share", 0.1),
     ("thin-senders", 0.1),
 ];
+
+/// Prints what does not run in full. `.config/nextest.toml` shows this output.
+#[test]
+fn every_scenario_is_run_or_listed() {
+    let root = Path::new(ROOT_DIRECTORY);
+    let skipped = SKIPPED.map(|(name, reason)| (name, format!("skipped, because {reason}")));
+    let reduced = REDUCED.map(|(name, fraction)| {
+        (name, format!("reduced to {fraction} of its shops, without hub_peak_to_mean"))
+    });
+    for (name, treatment) in skipped.into_iter().chain(reduced) {
+        Scenario::load(&find_scenario_file(name)).unwrap();
+        println!("{name}: {treatment}");
+    }
+    for directory in list_entries(root).filter(|path| path.is_dir() && !path.ends_with("field")) {
+        let call = format!("run_scenarios({:?})", directory.file_name().unwrap());
+        assert!(include_str!("scenarios.rs").contains(&call), "no test calls {call}");
+    }
+    for path in list_entries(&root.join("field")) {
+        let name = path.file_stem().unwrap().to_str().unwrap().replace('-', "_");
+        let mut words = include_str!("field_cases.rs").split([' ', ',', '"']);
+        assert!(words.any(|word| word == name), "field_cases.rs lacks {name}");
+    }
+}
 
 #[test]
 fn every_acceptance_scenario_passes() {
@@ -89,10 +114,7 @@ fn run_fuzzer(family: Family, seed_count: u64) {
 fn run_scenarios(directory_name: &str) {
     let options =
         SimOptions { store: StoreModel::Etcd, ..SimOptions::new(Stack::find("coupled").unwrap()) };
-    let directory =
-        Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios").join(directory_name);
-    let paths = directory.read_dir().unwrap().map(|entry| entry.unwrap().path());
-    let plans = paths
+    let plans = list_entries(&Path::new(ROOT_DIRECTORY).join(directory_name))
         .filter(|path| path.is_file())
         .map(|path| Scenario::load(&path).unwrap())
         .filter(|scenario| SKIPPED.iter().all(|(name, _)| *name != scenario.name))
@@ -105,6 +127,20 @@ fn run_scenarios(directory_name: &str) {
     });
     assert_eq!(failed.iter().map(|report| &report.verdict[..]).collect::<Vec<_>>(), [""; 0]);
     assert!(!passed.is_empty());
+    for report in passed {
+        let has_check = report.checks.iter().any(|result| result.outcome == Outcome::Passed);
+        assert!(has_check, "no check applies to the simulator: {}", report.verdict);
+    }
+}
+
+fn list_entries(directory: &Path) -> impl Iterator<Item = PathBuf> + use<> {
+    directory.read_dir().unwrap().map(|entry| entry.unwrap().path())
+}
+
+fn find_scenario_file(name: &str) -> PathBuf {
+    let directories = list_entries(Path::new(ROOT_DIRECTORY)).chain([ROOT_DIRECTORY.into()]);
+    let mut paths = directories.map(|directory| directory.join(name).with_extension("toml"));
+    paths.find(|path| path.exists()).unwrap_or_else(|| panic!("no scenario is named {name}"))
 }
 
 fn create_plan(mut scenario: Scenario) -> Plan {
