@@ -102,7 +102,7 @@ def test_bytes_arrive_in_order_exactly_once(record):
     print(f"{sum(event['total'] for event in record.events['close']) / 1e6:.0f} MB compared")
 
 
-def test_acknowledged_bytes_are_delivered_whichever_gateway_dies(record):
+def test_acknowledged_bytes_are_delivered_whichever_gateway_crashes(record):
     violations, sender_roles = [], set()
     for line in list_stream_log_lines(record):
         source, port = get_connection_key(line)
@@ -135,7 +135,7 @@ def test_applications_see_the_address_of_their_peer(record):
     assert {event["peer_address"] for event in accepts} == {*record.shops, SERVER_ADDRESS}
 
 
-def test_only_the_death_of_its_shop_or_connector_resets_a_flow(record):
+def test_only_a_crash_of_its_shop_or_connector_resets_a_flow(record):
     violations = []
     for key, connection in record.connections.items():
         gateways = [connection.shop, *(record.list_connectors(key) or CONNECTORS)]

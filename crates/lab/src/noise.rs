@@ -1,6 +1,6 @@
 //! The noise of real machines: scheduling pauses of their threads, and delays between them.
 //!
-//! Both are *holds*. A thread that wants to run during a hold runs at its end, and a packet that is
+//! Both are *holds*. A thread that is runnable during a hold runs at its end, and a packet that is
 //! sent during a hold arrives no earlier than its end. A run on several machines records them with
 //! [`HoldRecorder`], its report exports them as a `NoiseTrace`, and `NoiseReplay` applies a trace
 //! to the gateways of any scenario.

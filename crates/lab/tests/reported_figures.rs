@@ -214,7 +214,7 @@ fn delay_bytes_and_payments_of_a_clean_link_agree_with_the_record() {
 
 #[test]
 fn outage_keeps_its_length_across_a_change_of_hub_and_is_no_packet_loss() {
-    // In the second case no hub hears of the outage while it lasts.
+    // In the second case no hub gets a report of the outage while it lasts.
     for link in ["link = 'fiber'", ""] {
         let faults = format!(
             "[[fault]]\nat_s = 10\nkind = 'uplink_blackhole'\nfor_s = 26\n{link}\n\

@@ -7,7 +7,7 @@ use nestgate_node::{Connector, Hub, Shop};
 use nestgate_runtime::config::{ConfigFile, ConnectorConfig, GatewayConfig, HubConfig, ShopConfig};
 use nestgate_runtime::gateway::{Start, run_connector, run_hub, run_shop};
 use nestgate_runtime::handover::TAKE_OVER_ARGUMENT;
-use nestgate_runtime::intercept::{install_guard, remove_leftover_rules};
+use nestgate_runtime::intercept::{install_guard, remove_stale_rules};
 use nestgate_runtime::rollback::{load_config_or_roll_back, upgrade_gateway};
 
 use crate::output::print_line;
@@ -88,7 +88,7 @@ pub(crate) fn run_command(command: Command) -> anyhow::Result<ExitCode> {
             Ok(print_line(answer)?)
         }
         Command::Guard { config } => install_guard(&config),
-        Command::Cleanup => remove_leftover_rules(),
+        Command::Cleanup => remove_stale_rules(),
     }?;
     Ok(ExitCode::SUCCESS)
 }

@@ -380,8 +380,8 @@ impl Gateway for Shop {
         self.hub_health.handle_pause(duration);
         for (_, peer) in &mut self.sessions.peers {
             // The hub's latest answer is older than the pause, so a connector's silence excludes it.
-            let heard_at = peer.state.reachable_at.max(peer.session.get_receive_time());
-            peer.state.reachable_at = (heard_at + duration).min(now);
+            let last_contact_at = peer.state.reachable_at.max(peer.session.get_receive_time());
+            peer.state.reachable_at = (last_contact_at + duration).min(now);
         }
     }
 

@@ -121,7 +121,7 @@ impl Policy {
         let address = flow.shop_address.ip();
         let is_forward = flow.opened_by_shop && address.is_unspecified();
         if !is_forward && !shop.prefixes.iter().any(|prefix| prefix.contains(&address)) {
-            return Err(Denial::ForeignAddress);
+            return Err(Denial::NonLocalAddress);
         }
         let access_rule = self.find_access_rule(shop, remote, flow);
         let decision = match remote {

@@ -206,7 +206,7 @@ pub struct Decision {
 pub enum Denial {
     /// The address on the shop's side belongs to another shop, or to none.
     #[error("the address is not in the shop's prefixes")]
-    ForeignAddress,
+    NonLocalAddress,
     /// The flow is between two shops, and no access rule allows that.
     #[error("no access rule allows this flow between two shops")]
     OtherShop,

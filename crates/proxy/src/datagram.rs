@@ -332,7 +332,7 @@ impl DatagramSender {
         self.drop_queued(|queued| queued.expires_at <= now, Outcome::Expired);
     }
 
-    /// Gives every datagram an outcome and forgets the peer's clock, after the peer has restarted.
+    /// Gives every datagram an outcome and discards the peer's clock, after the peer has restarted.
     pub(crate) fn reset(&mut self) {
         self.expire_queued(Timestamp::MAX);
         self.handle_timeout(Timestamp::MAX);

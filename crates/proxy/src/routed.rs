@@ -272,7 +272,7 @@ mod tests {
     }
 
     /// Offers twice the service rate for 400 ms, and returns the packets that leave.
-    fn overload(ecn: u8) -> Vec<Vec<u8>> {
+    fn simulate_overload(ecn: u8) -> Vec<Vec<u8>> {
         let mut packet = vec![7; 1000];
         packet[..2].copy_from_slice(&[0x45, ecn]);
         let (mut queue, mut output) = (RoutedQueue::default(), Vec::new());
@@ -294,11 +294,11 @@ mod tests {
             |packets: Vec<Vec<u8>>| packets.iter().filter(|packet| get_ecn(packet) == CE).count();
         let get_last_index =
             |packets: Vec<Vec<u8>>| u16::from_be_bytes([packets[399][20], packets[399][21]]);
-        assert!(count_marks(overload(ECT_1)) > 390);
-        assert!((2..10).contains(&count_marks(overload(2))));
-        assert_eq!(get_last_index(overload(2)), 399);
-        assert_eq!(count_marks(overload(NOT_ECT)), 0);
-        assert!(get_last_index(overload(NOT_ECT)) > 400);
+        assert!(count_marks(simulate_overload(ECT_1)) > 390);
+        assert!((2..10).contains(&count_marks(simulate_overload(2))));
+        assert_eq!(get_last_index(simulate_overload(2)), 399);
+        assert_eq!(count_marks(simulate_overload(NOT_ECT)), 0);
+        assert!(get_last_index(simulate_overload(NOT_ECT)) > 400);
     }
 
     #[test]

@@ -2,7 +2,7 @@
 //!
 //! Control, voice and payments leave at once on their pinned paths. Video and bulk share the rest
 //! of every path. A slow path takes bytes from further ahead in a flow, so that the pieces arrive in
-//! order, and takes none while the faster paths have room.
+//! order, and takes none while the faster paths have capacity.
 
 mod chunk_writer;
 mod copies;
@@ -384,7 +384,7 @@ fn fill_packet(
         }
         _ => usize::MAX,
     };
-    while writer.has_room()
+    while writer.has_capacity()
         && let Some(id) = flows.find_sendable_flow(class, skip)
     {
         let length = writer.add_chunk(flows, id, skip, max_turn);

@@ -224,7 +224,7 @@ impl Session {
         self.peer.reported_at = None;
         if previous.is_some() {
             self.attached_at = now;
-            self.forget_previous_hub();
+            self.clear_previous_hub();
         }
         if previous.is_some() && !attachment.graceful {
             for path in 0..MAX_PATHS {
@@ -436,7 +436,7 @@ impl Session {
 
     /// Returns the next event.
     pub fn poll_event(&mut self) -> Option<SessionEvent> {
-        // The owner forgets a closed flow, so its datagrams need their outcomes first.
+        // The owner discards a closed flow, so its datagrams need their outcomes first.
         if let Some(SessionEvent::Closed(summary, _)) = self.flows.events.front()
             && summary.opening.transport == Transport::Udp
         {

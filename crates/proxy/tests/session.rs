@@ -309,7 +309,7 @@ fn lost_finished_is_repeated_between_the_probes_of_quic() {
 }
 
 #[test]
-fn slower_path_carries_only_the_backlog_that_the_faster_one_has_no_room_for() {
+fn slower_path_carries_only_the_backlog_that_the_faster_one_has_no_capacity_for() {
     for (length, expects_spill) in [(10_000, false), (120_000, true)] {
         let mut pair = Pair::new();
         let has_spilled = Cell::new(false);

@@ -36,7 +36,7 @@ use crate::worker::{Command, WorkerHandle};
 
 /// The longest wait for a client, a gateway or a worker.
 const TIMEOUT: Duration = Duration::from_secs(5);
-/// It exceeds the time after which a gateway gives up on its successor.
+/// It exceeds the time after which a gateway stops waiting for its successor.
 const UPGRADE_TIMEOUT: Duration = Duration::from_secs(60);
 /// The start of the answer to a successful `upgrade`.
 pub(crate) const UPGRADE_CONFIRMATION: &str = "upgraded";

@@ -99,8 +99,8 @@ pub fn run_hub<G: Gateway>(
     supervisor.run(workers, |gateway, _| create_hub(get_time(), HubSettings { gateway }))
 }
 
-/// Creates a ring for each priority in each of `families`, and gives up `CAP_BPF`. Call this before any thread starts,
-/// because each thread has its own capabilities.
+/// Creates a ring for each priority in each of `families`, and drops `CAP_BPF`. Call this before
+/// any thread starts, because each thread has its own capabilities.
 fn create_rings(families: &[IpAddr]) -> std::io::Result<Vec<ReceiveRing>> {
     let rings = families
         .iter()

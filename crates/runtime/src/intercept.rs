@@ -30,7 +30,7 @@ use tracing::{info, warn};
 
 use self::access::{ACCESS_TABLE, LocalAccess};
 pub(crate) use self::guard::{check_guard, check_uplink_overlaps};
-pub use self::guard::{install_guard, remove_leftover_rules};
+pub use self::guard::{install_guard, remove_stale_rules};
 use self::prefixes::RulePlan;
 use self::routing::{
     DEFAULT_METRIC, LOOPBACK_INDEX, PROXY_TABLE, PUBLISHED_TABLE, Route, RoutingTables, TUN_TABLE,

@@ -44,8 +44,8 @@ impl<T: Send + 'static> LogQueue<T> {
 
     /// Returns `false` if the queue is full. It never blocks.
     pub(crate) fn try_push(&self, item: T) -> bool {
-        let has_room = self.pending_count.fetch_add(1, Ordering::Relaxed) < self.capacity;
-        let is_queued = has_room && self.sender.send(item).is_ok();
+        let has_capacity = self.pending_count.fetch_add(1, Ordering::Relaxed) < self.capacity;
+        let is_queued = has_capacity && self.sender.send(item).is_ok();
         self.pending_count.fetch_sub(usize::from(!is_queued), Ordering::Relaxed);
         is_queued
     }

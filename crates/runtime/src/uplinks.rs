@@ -21,7 +21,7 @@ use crate::worker::{Command, WorkerHandle};
 
 const USAGE_FILE_NAME: &str = "usage.json";
 const UPLINKS_FILE_NAME: &str = "uplinks.json";
-/// The longest time between two saves of the counts. A power loss forgets at most this much.
+/// The longest time between two saves of the counts. A power loss discards at most this much.
 const SAVE_INTERVAL: Duration = Duration::from_secs(60);
 /// One save in progress, and later ones.
 const MAX_PENDING_SAVES: usize = 4;

@@ -2,7 +2,7 @@
 //!
 //! - The outer layer runs one stock QUIC connection per uplink between shop and hub. Each has its
 //!   own Cubic controller and retransmits what the link loses. A greedy scheduler sprays bulk
-//!   packets over all paths that have room in their windows. Payments, voice and video have strict
+//!   packets over all paths whose windows are not full. Payments, voice and video have strict
 //!   priority, and take the one with the lowest RTT.
 //! - The inner layer runs one stock QUIC connection per class between shop and connector, also
 //!   with Cubic. It gets no signal from the outer layer.

@@ -126,8 +126,8 @@ impl Tunnel {
         timeout
     }
 
-    /// Among the paths with room in their windows: the next in rotation for bulk, and the fastest
-    /// for the other classes.
+    /// Among the paths with capacity in their windows: the next in rotation for bulk, and the
+    /// fastest for the other classes.
     fn select_path(&mut self, now: Timestamp, class: Class) -> Option<usize> {
         let path_count = self.paths.len();
         let paths = self.paths.iter_mut().enumerate();

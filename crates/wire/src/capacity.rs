@@ -3,7 +3,7 @@
 use std::collections::{HashMap, VecDeque};
 use std::hash::{BuildHasher, Hash};
 
-/// A collection keeps room for this many entries, so that ordinary bursts cause no allocation.
+/// A collection keeps capacity for this many entries, so that ordinary bursts cause no allocation.
 const MIN_CAPACITY: usize = 64;
 
 /// A collection that never shrinks by itself.

@@ -205,7 +205,7 @@ mod tests {
     }
 
     #[test]
-    fn data_packet_needs_room_for_timestamp_and_tag() {
+    fn data_packet_needs_space_for_timestamp_and_tag() {
         let packet = Packet::Data(DataHeader {
             path: 3,
             key_index: 7,

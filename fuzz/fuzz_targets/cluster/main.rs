@@ -1,4 +1,4 @@
-//! A shop, two hubs and a connector under hostile input: raw packets from strangers, IP packets
+//! A shop, two hubs and a connector under hostile input: raw packets from unknown hosts, IP packets
 //! from the LAN, and corrupted messages from authenticated peers. No gateway may panic or spin.
 
 #![no_main]

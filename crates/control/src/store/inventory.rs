@@ -96,7 +96,7 @@ impl Inventory {
         index.with_context(|| format!("no shop is named {name:?}"))
     }
 
-    /// Changes the identity of the shop at `index`. A key that it loses is revoked for good.
+    /// Changes the identity of the shop at `index`. A key that it loses is revoked permanently.
     pub fn set_identity(&mut self, index: usize, identity: Identity) {
         let previous = std::mem::replace(&mut self.shops[index].identity, identity);
         if let Identity::Enrolled(key) = previous

@@ -77,9 +77,9 @@ impl Cubic {
 
     /// Counts one more packet in flight if the window allows it, and returns whether it did.
     pub(super) fn reserve_packet(&mut self) -> bool {
-        let has_room = f64::from(self.in_flight + 1) <= self.window;
-        self.in_flight += u32::from(has_room);
-        has_room
+        let has_capacity = f64::from(self.in_flight + 1) <= self.window;
+        self.in_flight += u32::from(has_capacity);
+        has_capacity
     }
 
     pub(super) fn handle_feedback(&mut self, now: Timestamp, feedback: Feedback) {

@@ -69,14 +69,14 @@ impl SharedQueue {
     /// per flow. A `now` that is earlier than that of the previous call counts as equal to it.
     pub fn offer(&mut self, now: Timestamp, uplink: usize, size: usize, ecn: u8) -> StageResult {
         self.advance(now);
-        let result = self.decide_passage(uplink, size, ecn);
+        let result = self.process_packet(uplink, size, ecn);
         if let Some(recorder) = &mut self.recorder {
             result.record(recorder, self.now, size);
         }
         result
     }
 
-    fn decide_passage(&mut self, uplink: usize, size: usize, ecn: u8) -> StageResult {
+    fn process_packet(&mut self, uplink: usize, size: usize, ecn: u8) -> StageResult {
         let Some(service) = self.buffer.enqueue(self.now, Flow::Uplink(uplink), size) else {
             return StageResult::reject(DropCause::BufferFull);
         };

@@ -73,7 +73,7 @@ impl UplinkQueue {
 
     /// Decides the outcome of an IP packet of `size` bytes with the ECN bits `ecn`.
     pub fn offer(&mut self, now: Timestamp, size: usize, ecn: u8) -> StageResult {
-        let result = self.decide_passage(now, size, ecn);
+        let result = self.process_packet(now, size, ecn);
         if let Err(cause) = result.result {
             let (socket, direction) = (self.plan.socket, self.direction);
             tracing::trace!(socket, ?direction, size, ?cause, "uplink dropped a packet");
@@ -102,7 +102,7 @@ impl UplinkQueue {
         self.fifo.busy_until - now
     }
 
-    fn decide_passage(&mut self, now: Timestamp, size: usize, ecn: u8) -> StageResult {
+    fn process_packet(&mut self, now: Timestamp, size: usize, ecn: u8) -> StageResult {
         if self.is_blackholed(now) {
             return StageResult::reject(DropCause::Blackhole);
         }

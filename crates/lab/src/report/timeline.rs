@@ -165,8 +165,10 @@ fn plot_goodput(shop: &ShopHistory<'_>, axis: Axis, direction: Direction) -> Cha
         for (calls, bytes) in flows.flat_map(|(_, flow)| flow.list_payload(direction as usize)) {
             // A run of calls is shorter than a step, so it touches at most two points.
             let Some(index) = axis.find_point(calls.start) else { continue };
-            let overhang = (calls.end - (index + 1) as f64 * axis.step) / (calls.end - calls.start);
-            let later_bytes = if overhang > 0.0 { bytes * overhang.min(1.0) } else { 0.0 };
+            let excess_fraction =
+                (calls.end - (index + 1) as f64 * axis.step) / (calls.end - calls.start);
+            let later_bytes =
+                if excess_fraction > 0.0 { bytes * excess_fraction.min(1.0) } else { 0.0 };
             totals[index] += bytes - later_bytes;
             totals[index + 1] += later_bytes;
         }

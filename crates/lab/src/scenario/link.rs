@@ -27,7 +27,7 @@ pub struct LinkProfile {
     pub ecn: EcnMode,
     /// If set, the shop is behind a NAT whose mappings expire after this idle time.
     pub nat_idle_s: Option<f64>,
-    /// The rate that the operator believes.
+    /// The rate that the operator has declared.
     pub nameplate_mbit: Option<Nameplate>,
     /// Whether the shop's configuration marks the uplink as a standby.
     #[serde(default)]
@@ -58,7 +58,7 @@ impl LinkProfile {
     }
 }
 
-/// The rate that the operator believes a link has, in Mbit/s.
+/// The rate that the operator has declared for a link, in Mbit/s.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(untagged, expecting = "expected a number, [up, down] or { up = ..., down = ... }")]
 pub enum Nameplate {

@@ -1,4 +1,4 @@
-//! A CSV trace of what gateways believe about each path, beside the link's true state.
+//! A CSV trace of the gateways' estimates for each path, beside the link's true state.
 
 use std::fs::File;
 use std::time::Duration;

@@ -211,7 +211,7 @@ fn authorize_flow(
     }
     let remote = other_shop.map_or(Remote::Service, |other| Remote::Shop(Some(get_lan(other))));
     policy.authorize(get_lan(shop), remote, flow).map_err(|denial| match denial {
-        Denial::ForeignAddress => {
+        Denial::NonLocalAddress => {
             format!("{} is not in the shop's prefixes", flow.shop_address.ip())
         }
         Denial::NoService if flow.opened_by_shop => {
@@ -289,14 +289,14 @@ fn describe_decision(
         Some(index) => describe_match(index, &policy.document().rules[index].name),
         None => "no rule matches, so `default_class` applies".to_owned(),
     };
-    let carriage = match Protocol(flow.protocol) {
+    let transport_mode = match Protocol(flow.protocol) {
         _ if is_striped(flow, class) => "a reliable stream, striped over the working links",
         Protocol::TCP => "a reliable stream on the best working link",
         _ if realtime => "ordered datagrams, dropped at 150 ms, on the best link fast enough",
         _ => "IP packets or datagrams with no real-time age limit, on one link",
     };
     let description = format!(
-        "{service} (connectors {connectors}){access}\nclass:   {class}: {reason}\nlinks:   {}\npath:    {carriage}",
+        "{service} (connectors {connectors}){access}\nclass:   {class}: {reason}\nlinks:   {}\npath:    {transport_mode}",
         describe_links(policy, &shop.group, class)?
     );
     Ok((decision, description))

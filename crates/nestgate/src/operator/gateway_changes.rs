@@ -28,10 +28,10 @@ pub(super) fn describe_gateway_changes(
     let is_new_key = |key: &PublicKey| old_entries.iter().all(|old| old.key != *key);
     let new_keys: Vec<_> = new_entries.iter().map(|new| new.key).filter(is_new_key).collect();
     let last_versions = find_last_versions(operator, &new_keys)?;
-    let removed = old_entries.iter().filter(|old| old.find_namesake(&new_entries).is_none());
+    let removed = old_entries.iter().filter(|old| old.find_same_name(&new_entries).is_none());
     let removals = removed.map(|old| format!("removes {} {}", old.role, old.name));
     let others = new_entries.iter().filter(|new| !old_entries.contains(new)).map(|new| {
-        let action = match new.find_namesake(&old_entries) {
+        let action = match new.find_same_name(&old_entries) {
             None => "adds",
             Some(old) if old.key != new.key => "replaces the key of",
             Some(_) => "changes the addresses, site or workers of",
@@ -103,7 +103,7 @@ fn select_pool(
 }
 
 impl GatewayEntry<'_> {
-    fn find_namesake<'a>(&self, entries: &'a [Self]) -> Option<&'a Self> {
+    fn find_same_name<'a>(&self, entries: &'a [Self]) -> Option<&'a Self> {
         entries.iter().find(|other| (other.role, other.name) == (self.role, self.name))
     }
 }

@@ -164,7 +164,7 @@ fn traffic_recovers_after_a_shop_restarts_and_after_its_connector_dies() {
     assert_recovery(&network, Instant::now());
 }
 
-/// The second connector's host talks to a shop that prefers the first.
+/// The second connector's host sends to a shop that prefers the first.
 #[test]
 fn application_on_a_connector_reaches_a_shop_after_its_restart() {
     let mut network = Network::start(PoolRoute::Static(0));

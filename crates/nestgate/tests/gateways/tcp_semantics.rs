@@ -226,7 +226,7 @@ fn reserved_ports_fail_no_connection() {
     }
 }
 
-/// Hosts forget a closed socket after 1 s, and gateways send a keepalive probe after 2 s.
+/// Hosts discard a closed socket after 1 s, and gateways send a keepalive probe after 2 s.
 fn start_cluster_with_short_timers() -> Cluster {
     let cluster = Cluster::start(|_| {});
     for namespace in [&cluster.lan, &cluster.shop, &cluster.connector, &cluster.server] {

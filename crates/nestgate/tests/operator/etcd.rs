@@ -89,7 +89,7 @@ fn paused_member_is_skipped_and_a_minority_serves_nothing() {
     fixture.assert_output("policy push policy.toml", 0, "pushed version 2");
     wait_for_version(&running[0], 2);
 
-    // Member 1 has version 1, and may believe that it is the leader.
+    // Member 1 has version 1, and may still act as the leader.
     members[1].send_signal("STOP");
     members[2].send_signal("STOP");
     members[0].send_signal("CONT");

@@ -1,8 +1,8 @@
 //! The rate limit of breakout traffic in one direction of one uplink. Times are seconds, and rates
 //! are bytes per second.
 //!
-//! The senders are strangers, and a download has crossed the bottleneck before it is limited. So
-//! the limit keeps the link below its capacity, and the queue forms in the gateway instead.
+//! The senders are third parties, and a download has crossed the bottleneck before it is limited.
+//! So the limit keeps the link below its capacity, and the queue forms in the gateway instead.
 //! `journal/breakout.md` has the measurements behind the constants.
 
 use std::time::Duration;

@@ -116,7 +116,7 @@ impl Acceptor {
         self.pending.remove(&header.key_index).ok_or(DropCause::UnknownPeer)
     }
 
-    /// Forgets the refusals, as their initiators may have been enrolled since.
+    /// Discards the refusals, as their initiators may have been enrolled since.
     pub(crate) fn clear_refusals(&mut self) {
         self.responses.retain(|_, response| response.is_ok());
     }

@@ -69,7 +69,7 @@ impl ShopMonitor {
         MAX_EVENT_BURST - self.refill_count.div_ceil(UPDATES_PER_EVENT)
     }
 
-    /// Forgets a shop that has moved to another hub, so that its return starts from new baselines.
+    /// Discards a shop that has moved to another hub, so that its return starts from new baselines.
     pub(super) fn clear_state(&mut self) {
         if self.started_at.is_some() {
             *self = Self { next_event_number: self.next_event_number, ..Self::default() };

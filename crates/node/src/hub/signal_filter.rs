@@ -43,8 +43,8 @@ impl SignalFilter {
         self.held_bytes += signal.delivery_rate * signal.sample_interval;
         self.held_packet_count = self.held_packet_count.saturating_add(signal.sample_packets.sent);
         // The next sample is probably as long as this one.
-        let has_room = self.held_interval + signal.sample_interval <= MAX_MERGED_INTERVAL;
-        if is_steady && was_steady && has_room {
+        let has_capacity = self.held_interval + signal.sample_interval <= MAX_MERGED_INTERVAL;
+        if is_steady && was_steady && has_capacity {
             return None;
         }
         let merged = std::mem::replace(self, Self { is_steady, ..Self::default() });

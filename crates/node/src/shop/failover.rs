@@ -25,7 +25,7 @@ const COMPARISON_TIMEOUT: Duration = Duration::from_secs(1);
 /// While the active hub answers on another uplink, it is left only after one has failed for this
 /// long. Random loss rarely hides every answer of so many rounds.
 const LIVE_HUB_MARGIN: Duration = Duration::from_millis(750);
-/// An uplink is as good as another if its base RTT is within this.
+/// An uplink is equivalent to another if its base RTT is within this.
 const RTT_TOLERANCE: Duration = Duration::from_millis(10);
 /// At the start, a more preferred hub gets this long to answer too.
 const START_WAIT: Duration = Duration::from_millis(300);

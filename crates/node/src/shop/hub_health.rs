@@ -100,7 +100,7 @@ impl HubHealth {
         self.postpone_test(now);
     }
 
-    /// Waits until the sessions have forgotten the packets that another hub has lost.
+    /// Waits until the sessions have discarded the packets that another hub has lost.
     fn postpone_test(&mut self, now: Timestamp) {
         self.loss_backoff.ends_at = self.loss_backoff.ends_at.max(now + TEST_BACKOFF.start);
     }

@@ -21,7 +21,7 @@ const REPORT_SKEW: Duration = Duration::from_millis(900);
 /// What a shop knows about a hub, best first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum HubState {
-    /// It works, and has room for more shops.
+    /// It works, and has capacity for more shops.
     Up,
     /// It works, and has recently been full.
     Recovering,
@@ -167,7 +167,7 @@ impl HubLink {
             Some(answer) if !answer.has_connectors => HubState::Down,
             Some(_) if self.get_impairment().is_some() => HubState::Impaired,
             Some(_) if self.load.get_full_time(now).is_some() => HubState::Full,
-            Some(_) if !self.load.has_room(now) => HubState::Recovering,
+            Some(_) if !self.load.has_capacity(now) => HubState::Recovering,
             Some(_) => HubState::Up,
         };
         let was_healthy = self.is_healthy();

@@ -1,4 +1,5 @@
-//! Decides when a shop leaves a full hub or connector for one with room (`journal/overload.md`).
+//! Decides when a shop leaves a full hub or connector for one with capacity
+//! (`journal/overload.md`).
 
 use std::ops::Range;
 use std::time::Duration;
@@ -8,8 +9,8 @@ use nestgate_wire::Timestamp;
 /// A shop moves after a delay in this range, and only if the overload lasts that long. About 5% of
 /// the shops leave per second, and an overload shows as ended within 2 s, so few too many leave.
 pub(super) const MOVE_DELAY: Range<Duration> = Duration::from_secs(2)..Duration::from_secs(20);
-/// A gateway has room if it has not been full for this long. A shop that can fill any gateway by
-/// itself therefore moves at most once in this time.
+/// A gateway has capacity if it has not been full for this long. A shop that can fill any gateway
+/// by itself therefore moves at most once in this time.
 const RECOVERY_TIME: Duration = Duration::from_secs(60);
 
 /// When one hub or connector was full.
@@ -34,7 +35,7 @@ impl LoadHistory {
         self.full_since.map(|start| now - start)
     }
 
-    pub(super) fn has_room(&self, now: Timestamp) -> bool {
+    pub(super) fn has_capacity(&self, now: Timestamp) -> bool {
         self.full_since.is_none() && now >= self.room_at
     }
 }
@@ -45,11 +46,11 @@ mod tests {
 
     #[test]
     fn only_a_lasting_overload_starts_the_recovery_time() {
-        for (full_seconds, expected_room) in [(1, true), (2, false)] {
+        for (full_seconds, expected_has_capacity) in [(1, true), (2, false)] {
             let get_time = |seconds| Timestamp::ZERO + Duration::from_secs(seconds);
             let mut load = LoadHistory::default();
             (0..=3).for_each(|second| load.record_state(get_time(second), second <= full_seconds));
-            assert_eq!(load.has_room(get_time(3)), expected_room);
+            assert_eq!(load.has_capacity(get_time(3)), expected_has_capacity);
         }
     }
 }

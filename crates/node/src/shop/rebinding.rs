@@ -1,6 +1,6 @@
 //! Decides when an uplink's socket gets a new source port.
 //!
-//! A NAT or a carrier can drop one pair of UDP addresses for good. While any hub answers on the
+//! A NAT or a carrier can drop one pair of UDP addresses permanently. While any hub answers on the
 //! uplink, the shop fails over to it. When none does, only a new port helps. The driver still
 //! receives on the previous port, so a change during a stall of the link loses no packet.
 

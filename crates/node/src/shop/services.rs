@@ -28,7 +28,7 @@ struct ServiceConnectors {
     connectors: Vec<(GatewayId, ConnectorEntry)>,
     /// The index of the connector that gets new flows.
     current: usize,
-    /// The next working connector, which gets the flows that the current one has no room for.
+    /// The next working connector, which gets the flows that the current one has no capacity for.
     overflow: Option<usize>,
     /// Until then, only a new flow opens a session with the current connector.
     settled_at: Timestamp,
@@ -60,9 +60,9 @@ impl ServiceConnectors {
     }
 
     fn avoid_full_connector(&mut self, now: Timestamp, working: &[usize]) -> Option<usize> {
-        self.avoided.take_if(|index| self.loads[*index].has_room(now));
+        self.avoided.take_if(|index| self.loads[*index].has_capacity(now));
         if self.loads.get(self.current)?.get_full_time(now) >= Some(self.move_delay)
-            && working.iter().any(|&index| self.loads[index].has_room(now))
+            && working.iter().any(|&index| self.loads[index].has_capacity(now))
         {
             self.avoided = Some(self.current);
         }
@@ -194,7 +194,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn full_connector_is_left_after_the_delay_and_only_for_one_with_room() {
+    fn full_connector_is_left_after_the_delay_and_only_for_one_with_capacity() {
         for (is_other_full, expected) in [(false, [0, 0, 1, 1, 0]), (true, [0; 5])] {
             let mut pool = ServiceConnectors {
                 connectors: Vec::new(),

@@ -114,7 +114,7 @@ impl UplinkPlan {
             .collect()
     }
 
-    /// Whether the policy's uplinks are not yet the shop's for good.
+    /// Whether the policy's uplinks are not yet the shop's permanently.
     pub(super) fn is_pending(&self) -> bool {
         !matches!(self.phase, Phase::Starting | Phase::Settled)
     }

@@ -3,7 +3,7 @@
 use nestgate_wire::{FlowEnd, Transport, VersionRange};
 
 use crate::handshake::send_initiation;
-use crate::network::{CONNECTORS, HUB, Network, SHOP, STRANGER};
+use crate::network::{CONNECTORS, HUB, Network, SHOP, UNENROLLED_SHOP};
 use crate::{create_ip_packet, measure_goodput, start_upload};
 
 /// Sends voice from the shop for `seconds`, and calls `add_load` every 2 ms.
@@ -106,7 +106,7 @@ fn abandoned_handshakes_leave_no_memory_behind() {
     let mut network = start_upload();
     let mut abandon_handshakes = |seeds: std::ops::Range<u32>| {
         for seed in seeds {
-            send_initiation(&mut network, STRANGER, seed, VersionRange::SUPPORTED);
+            send_initiation(&mut network, UNENROLLED_SHOP, seed, VersionRange::SUPPORTED);
             network.run_for(0.002);
         }
         assert!(measure_goodput(&mut network, CONNECTORS[0], 20.0) > 0.8);

@@ -5,7 +5,7 @@ use nestgate_wire::packet::Packet as WirePacket;
 use nestgate_wire::{Role, Transport, VersionRange, hash_with_label};
 
 use crate::network::{
-    CONNECTORS, HUB, NEIGHBOR, Network, Packet, SHOP, STRANGER, create_key, get_address,
+    CONNECTORS, HUB, NEIGHBOR, Network, Packet, SHOP, UNENROLLED_SHOP, create_key, get_address,
 };
 
 /// Sends a valid initiation of the shop from the address of `source`.
@@ -37,10 +37,10 @@ pub(crate) fn send_initiation(
 fn hub_names_its_versions_to_a_shop_without_a_common_one() {
     let mut network = Network::new();
     let mut initiator =
-        send_initiation(&mut network, STRANGER, 1, VersionRange { min: 200, max: 201 });
+        send_initiation(&mut network, UNENROLLED_SHOP, 1, VersionRange { min: 200, max: 201 });
     network.run_for(0.1);
     let Ok(WirePacket::Response { message, .. }) =
-        WirePacket::parse(&network.last_packets[&(HUB, STRANGER)].bytes)
+        WirePacket::parse(&network.last_packets[&(HUB, UNENROLLED_SHOP)].bytes)
     else {
         panic!("expected a response");
     };
@@ -79,11 +79,12 @@ fn shop_connects_within_a_second_during_a_flood_of_initiations() {
                 }
             }
             if index == 40_000 {
-                network.set_roster(HUB, &[(STRANGER, STRANGER)]);
+                network.set_roster(HUB, &[(UNENROLLED_SHOP, UNENROLLED_SHOP)]);
             }
         }
         assert_ne!(cookie, [0; 16]);
-        let result = network.open_flow(STRANGER, Transport::Tcp, "10.0.5.9:4000", "172.16.1.9:80");
+        let result =
+            network.open_flow(UNENROLLED_SHOP, Transport::Tcp, "10.0.5.9:4000", "172.16.1.9:80");
         assert!(result.is_ok(), "{result:?} with is_spoofed = {is_spoofed}");
     }
 }
@@ -96,9 +97,10 @@ fn forged_source_address_neither_diverts_a_download_nor_amplifies_packets() {
     let count_read_bytes = |network: &Network| network.sum_flows(SHOP, |flow| flow.read_bytes);
     let initial_bytes = count_read_bytes(&network);
     network.sent_bytes.clear();
-    network.shop_source = STRANGER;
+    network.shop_source = UNENROLLED_SHOP;
     network.run_for(2.0);
-    let [received, sent] = [(SHOP, HUB), (HUB, STRANGER)].map(|route| network.sent_bytes[&route]);
+    let [received, sent] =
+        [(SHOP, HUB), (HUB, UNENROLLED_SHOP)].map(|route| network.sent_bytes[&route]);
     assert!(sent <= 3 * received, "{sent} bytes for {received}");
     assert!(count_read_bytes(&network) - initial_bytes > 2_000_000);
 }

@@ -16,7 +16,7 @@ use nestgate_node::Refusal;
 use nestgate_wire::packet::Packet as WirePacket;
 use nestgate_wire::{DropCounters, FlowEnd, ResetReason, Transport};
 
-use self::network::{CONNECTORS, HUB, NEIGHBOR, Network, Packet, SHOP, STRANGER};
+use self::network::{CONNECTORS, HUB, NEIGHBOR, Network, Packet, SHOP, UNENROLLED_SHOP};
 
 /// Starts a network in which the shop uploads to the first connector.
 fn start_upload() -> Network {
@@ -73,8 +73,9 @@ fn overloaded_connector_slows_bulk_and_does_not_delay_voice() {
 fn unknown_shop_is_dropped_and_counted() {
     let mut network = start_upload();
     assert!(network.get_drops(HUB).unknown_peer > 0);
-    assert!(!network.last_packets.contains_key(&(HUB, STRANGER)));
-    let result = network.open_flow(STRANGER, Transport::Tcp, "10.0.5.9:4000", "172.16.1.9:80");
+    assert!(!network.last_packets.contains_key(&(HUB, UNENROLLED_SHOP)));
+    let result =
+        network.open_flow(UNENROLLED_SHOP, Transport::Tcp, "10.0.5.9:4000", "172.16.1.9:80");
     assert_eq!(result, Err(Refusal::NotReady));
     assert!(measure_goodput(&mut network, CONNECTORS[0], 2.0) > 0.8);
 }
@@ -86,7 +87,7 @@ fn forged_replayed_and_truncated_packets_are_dropped_and_counted_by_every_role()
         let original = network.last_packets[&route].clone();
         network.run_for(0.5);
         // The copies come from another address, which must not redirect the path.
-        let original = Packet { source: STRANGER, ..original };
+        let original = Packet { source: UNENROLLED_SHOP, ..original };
         let before = network.get_drops(route.1);
         network.deliver_packet(original.clone());
         let expected = DropCounters { replayed: before.replayed + 1, ..before };
@@ -113,7 +114,7 @@ fn forged_replayed_and_truncated_packets_are_dropped_and_counted_by_every_role()
         assert_eq!(truncated_count, bytes.len() as u64, "truncation on {route:?}");
     }
     assert!(measure_goodput(&mut network, CONNECTORS[0], 2.0) > 0.8);
-    assert!(!network.last_packets.keys().any(|route| route.1 == STRANGER));
+    assert!(!network.last_packets.keys().any(|route| route.1 == UNENROLLED_SHOP));
 }
 
 #[test]

@@ -16,12 +16,12 @@ use nestgate_wire::{
     DropCounters, FlowEnd, FlowTuple, LinkKind, PolicyVersion, SecretKey, Timestamp, Transport,
 };
 
-/// The indices of the gateways. The roster lists neither `STRANGER` nor its key.
+/// The indices of the gateways. The roster lists neither `UNENROLLED_SHOP` nor its key.
 pub(crate) const HUB: usize = 0;
 pub(crate) const CONNECTORS: [usize; 2] = [1, 2];
 pub(crate) const SHOP: usize = 3;
 pub(crate) const NEIGHBOR: usize = 4;
-pub(crate) const STRANGER: usize = 5;
+pub(crate) const UNENROLLED_SHOP: usize = 5;
 const LINK_DELAY: Duration = Duration::from_millis(10);
 /// The ports of a shop's sockets are this far apart.
 const UPLINK_PORT_STEP: u16 = 100;
@@ -127,7 +127,7 @@ impl Network {
             let settings = ConnectorSettings { gateway, worker_index: 0, worker_count: 1 };
             edges.push(Box::new(Connector::new(now, settings)));
         }
-        for gateway in [SHOP, NEIGHBOR, STRANGER].map(create_settings) {
+        for gateway in [SHOP, NEIGHBOR, UNENROLLED_SHOP].map(create_settings) {
             let uplink = UplinkConfig::new("wan", LinkKind::Fiber);
             let settings =
                 ShopSettings { gateway, hubs: hubs.clone(), uplinks: vec![uplink].into() };
@@ -240,7 +240,7 @@ impl Network {
 
     pub(crate) fn run_for(&mut self, seconds: f64) {
         let end = self.now + Duration::from_secs_f64(seconds);
-        let mut has_input = [true; STRANGER + 1];
+        let mut has_input = [true; UNENROLLED_SHOP + 1];
         while self.now < end {
             while let Some(entry) = self.in_flight.first_entry().filter(|e| e.key().0 <= self.now) {
                 let packet = entry.remove();

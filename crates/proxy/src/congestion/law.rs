@@ -33,7 +33,7 @@ const INITIAL_WINDOW: f64 = 20_000.0;
 /// Many shops can start together behind a hub or an upstream. So above that window, the rate grows
 /// by at most itself in this time.
 const MIN_DOUBLING_TIME: f64 = 0.16;
-/// That time falls above this rate (12 Mbit/s), which a crowded bottleneck gives to no shop.
+/// That time falls above this rate (12 Mbit/s), which a contended bottleneck gives to no shop.
 const MAX_SHARE_RATE: f64 = 1_500_000.0;
 /// Routed TCP leaves its slow start when packets wait (RFC 9406), so up to the line rate it gets
 /// this gain, which stays ahead of a rate that doubles in each RTT.

@@ -137,13 +137,15 @@ impl Pacer {
 
     /// The number of elastic packets of `packet_size` that may leave now.
     pub(crate) fn get_burst(&self, packet_size: usize) -> usize {
-        let room = self.get_window_room();
-        if self.totals.at < self.shallow.get_elastic_send_time() || self.credit < 0.0 || room <= 0.0
+        let available_bytes = self.get_available_window();
+        if self.totals.at < self.shallow.get_elastic_send_time()
+            || self.credit < 0.0
+            || available_bytes <= 0.0
         {
             return usize::from(self.totals.at >= self.elastic_sent_at + MAX_ELASTIC_GAP);
         }
         let SendLimits { rate, burst_time, .. } = self.limits;
-        let bytes = (self.credit + rate * burst_time).min(room);
+        let bytes = (self.credit + rate * burst_time).min(available_bytes);
         (bytes as usize / packet_size).max(1)
     }
 
@@ -158,7 +160,7 @@ impl Pacer {
     }
 
     fn get_paced_send_time(&self) -> Timestamp {
-        if self.get_window_room() <= 0.0 {
+        if self.get_available_window() <= 0.0 {
             return Timestamp::MAX;
         }
         let batch_at = self.elastic_sent_at + Duration::from_secs_f64(self.get_burst_interval());
@@ -196,7 +198,7 @@ impl Pacer {
         self.credit = credit.max(-max_deficit);
         self.totals.paced_bytes += (self.credit - credit).min(bytes as f64);
         self.totals.sent_bytes += bytes as f64;
-        self.is_window_full = self.get_window_room() <= 0.0;
+        self.is_window_full = self.get_available_window() <= 0.0;
         if self.limits.is_shallow {
             self.shallow.record_packet(self.totals.at, bytes, self.limits.priority_rate);
         }
@@ -236,7 +238,7 @@ impl Pacer {
         self.batch_time.min(MAX_BATCH_BYTES / self.limits.rate)
     }
 
-    fn get_window_room(&self) -> f64 {
+    fn get_available_window(&self) -> f64 {
         self.limits.window - (self.totals.sent_bytes - self.reported.sent_bytes)
     }
 

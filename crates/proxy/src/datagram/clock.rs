@@ -4,7 +4,7 @@
 //! The offset is the peer's raw clock minus the local one, and the skew is its rate of change. A
 //! report proves a lower bound of the offset, which is loose by the report's delay. Its echo proves
 //! an upper bound. An old upper bound and a new lower bound together bound the average skew, so a
-//! good lower bound stays useful after the path that gave it is gone. Times are raw nanoseconds.
+//! tight lower bound stays useful after the path that gave it is gone. Times are raw nanoseconds.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -44,7 +44,7 @@ impl Bound {
     }
 
     /// Stores `self` in `best` if it is a tighter lower bound.
-    fn tighten(self, best: &mut Option<Self>) -> bool {
+    fn update_best_bound(self, best: &mut Option<Self>) -> bool {
         let is_tighter = best.is_none_or(|known| self.offset > known.evaluate(self.at));
         if is_tighter {
             *best = Some(self);
@@ -88,7 +88,7 @@ pub(crate) struct PeerClock {
 }
 
 impl PeerClock {
-    /// Forgets the peer's clock, after the peer has restarted.
+    /// Discards the peer's clock, after the peer has restarted.
     pub(crate) fn reset(&mut self) {
         *self = Self { host: self.host, ..Self::default() };
     }
@@ -137,13 +137,13 @@ impl PeerClock {
         if let Some(details) = details {
             details.echo.into_iter().for_each(|echo| self.record_echo(now, echo));
             if let Some((delay, source)) = self.find_declared_delay(arrival.at, details)
-                && self.make_lower_bound(now, sample + delay).tighten(&mut self.declared)
+                && self.make_lower_bound(now, sample + delay).update_best_bound(&mut self.declared)
             {
                 self.declared_source = source;
             }
         }
         self.discard_disproved_bounds(now, sample);
-        self.make_lower_bound(now, sample).tighten(&mut self.proven);
+        self.make_lower_bound(now, sample).update_best_bound(&mut self.proven);
         let gain = self.get_offset(now).map_or(0, |offset| offset - sample);
         let seconds = gain as f32 / 1e9 - arrival.queue_delay;
         self.credit = ClockCredit {
@@ -349,7 +349,7 @@ mod tests {
     }
 
     #[test]
-    fn good_offset_outlives_its_path_and_a_slewed_clock() {
+    fn best_offset_outlives_its_path_and_a_slewed_clock() {
         for skew_ppm in [-150.0, 0.0, 150.0] {
             let mut pair = Pair::new(skew_ppm);
             pair.run_for(7200.0, [0.010; 2]);

@@ -105,7 +105,7 @@ impl FairQueue {
         self.turns.iter().flat_map(|flow| &self.flows[flow].entries).map(|entry| &entry.datagram)
     }
 
-    /// Returns whether there was room for `datagram`.
+    /// Returns whether there was capacity for `datagram`.
     pub(super) fn push(&mut self, datagram: QueuedDatagram) -> bool {
         if self.queued_bytes > MAX_QUEUE_BYTES {
             return false;
@@ -281,7 +281,7 @@ mod tests {
     }
 
     #[test]
-    fn full_flow_leaves_room_for_another() {
+    fn full_flow_leaves_capacity_for_another() {
         let mut queue = FairQueue::default();
         while queue.push(make_datagram(0, Timestamp::ZERO, 1200)) {}
         assert!(queue.push(make_datagram(1, Timestamp::ZERO, 1200)));

@@ -41,7 +41,7 @@ impl<'a> ChunkWriter<'a> {
         Self { now, subflow, bytes, capacity: FRAME_OFFSET + capacity, is_datagram: true }
     }
 
-    pub(super) fn has_room(&self) -> bool {
+    pub(super) fn has_capacity(&self) -> bool {
         self.bytes.len() + 2 * MIN_CHUNK < self.capacity
     }
 
@@ -59,8 +59,8 @@ impl<'a> ChunkWriter<'a> {
         };
         let start = self.bytes.len();
         let header_length = bound_header_length(flow, send.get_end());
-        let room = self.capacity - start - header_length;
-        let Some(range) = send.take_unsent(skip, room.min(max_length)) else { return 0 };
+        let available_bytes = self.capacity - start - header_length;
+        let Some(range) = send.take_unsent(skip, available_bytes.min(max_length)) else { return 0 };
         let length = (range.end - range.start) as usize;
         self.bytes.reserve(header_length + length);
         encode_chunk_header(flow, range.start, length, &mut self.bytes);

@@ -145,7 +145,7 @@ impl Session {
     }
 
     /// Discards the suspicion and loss that belong to the previous active hub.
-    pub(super) fn forget_previous_hub(&mut self) {
+    pub(super) fn clear_previous_hub(&mut self) {
         let meters = self.hubs.meters.map(|meter| LossMeter { recent_counts: [0.0; 2], ..meter });
         self.hubs = HubState { meters, ..HubState::default() };
     }

@@ -221,7 +221,8 @@ impl Streams {
     pub(super) fn set_ready(&mut self, index: usize, event: &mio::event::Event) {
         let Some(stream) = self.streams.get_mut(index) else { return };
         stream.has_error |= event.is_error();
-        // A host forgets a closed socket after `tcp_fin_timeout`, and answers a probe with a reset.
+        // A host discards a closed socket after `tcp_fin_timeout`, and answers a probe with a
+        // reset.
         if event.is_read_closed() && std::mem::take(&mut stream.has_keepalive) {
             _ = stream.socket.set_keepalive(false);
         }

@@ -60,7 +60,7 @@ pub(super) fn replace_rules_with_guard(inputs: &RuleInputs, plan: &RulePlan) -> 
 
 /// Removes what a stopped shop or connector has left in this network namespace. It fails while a
 /// gateway's TUN device exists, because a running gateway would install the rules again.
-pub fn remove_leftover_rules() -> anyhow::Result<()> {
+pub fn remove_stale_rules() -> anyhow::Result<()> {
     ensure!(!is_gateway_running(), "a gateway is running on {TUN_NAME_PREFIX}0; stop it first");
     remove_all_rules()
 }

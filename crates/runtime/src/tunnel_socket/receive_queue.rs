@@ -145,7 +145,7 @@ impl ReceiveQueue {
         let has_valid_stamps = self.step_count == wall_clock.get_step_count();
         let now = get_time();
         for (received, payload) in batch.iter_mut() {
-            // Too early an arrival would lower the path's base delay for good.
+            // Too early an arrival would lower the path's base delay permanently.
             let stamp = received.wall_nanos.filter(|_| has_valid_stamps);
             let time = stamp.map_or(now, |stamp| wall_clock.convert_stamp(stamp).min(now));
             self.complete_until = time;

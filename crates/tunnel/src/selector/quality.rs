@@ -180,7 +180,7 @@ impl PathQuality {
     }
 
     fn can_repeat(&self, now: Timestamp) -> bool {
-        self.has_room(now) && self.repeats_paused_at.is_none()
+        self.has_capacity(now) && self.repeats_paused_at.is_none()
     }
 
     /// How often a packet is sent again on this path.
@@ -203,7 +203,7 @@ impl PathQuality {
     /// Whether copies here help another path. Where repeats leave gaps, a datagram on this path can
     /// overtake its predecessor on the other, which the receiver must then drop.
     pub(super) fn can_take_copies(&self, now: Timestamp) -> bool {
-        self.has_room(now) && !self.has_heavy_loss(now)
+        self.has_capacity(now) && !self.has_heavy_loss(now)
     }
 
     /// Whether the path has lost over [`HEAVY_LOSS`] within [`COPY_BACKOFF`].
@@ -219,7 +219,7 @@ impl PathQuality {
             && self.delivered_count < RECOVERED_PACKET_COUNT
     }
 
-    fn has_room(&self, now: Timestamp) -> bool {
+    fn has_capacity(&self, now: Timestamp) -> bool {
         now >= self.backoff_until
             && (self.has_backlog || self.congested_fraction < MAX_COPY_FRACTION)
     }

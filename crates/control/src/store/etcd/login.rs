@@ -49,7 +49,7 @@ impl Login {
 
 impl EtcdBackend {
     /// Calls `send` with the last token, and again with a new one if the member refuses. A member
-    /// forgets its tokens when it restarts.
+    /// discards its tokens when it restarts.
     pub(super) fn send_with_token<T>(
         &self,
         endpoint: &str,

@@ -1,6 +1,6 @@
 //! Decides whether a member may vote with the data on its disk, and rebuilds it otherwise.
 //!
-//! Raft assumes that a member never forgets a vote or a log entry, and a disk that was rolled back
+//! Raft assumes that a member never loses a vote or a log entry, and a disk that was rolled back
 //! looks like one that was not. So whenever the other members have a quorum, a starting member
 //! sets its data aside and joins as a learner. See `journal/store.md`.
 

@@ -29,8 +29,8 @@ use crate::workload::contains_marker;
 /// A packet may wait for others to the same machine for a third of the delay that hides its transfer.
 const DELAY_PER_BATCH_INTERVAL: u32 = 3;
 const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(3);
-/// Every hub talks to every connector. This limits a machine to 12,500 datagrams per second for that;
-/// a virtual machine's network collapsed at about 50,000.
+/// Every hub sends to every connector. This limits a machine to 12,500 datagrams per second for
+/// that; a virtual machine's network collapsed at about 50,000.
 const BATCH_INTERVAL_PER_MACHINE: Duration = Duration::from_micros(40);
 
 /// A step on a packet's route. A packet from a shop takes them in this order, and a packet to a

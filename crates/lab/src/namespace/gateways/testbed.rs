@@ -140,7 +140,7 @@ impl Testbed {
         self.emulator.set_outages(&self.outages);
     }
 
-    /// Kills a gateway. A hub loses power, so its host falls silent and its etcd member dies too.
+    /// Kills a gateway. A hub loses power, so its host falls silent and its etcd member stops too.
     pub(crate) fn kill_gateway(&mut self, index: GatewayIndex) {
         self.hosted_shops.apply_action(index, ShopAction::Kill);
         if index.role == Role::Hub {

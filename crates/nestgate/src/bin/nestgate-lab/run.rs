@@ -17,12 +17,12 @@ const DEMO_SCENARIO: &str = include_str!("../../../../../scenarios/demo.toml");
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
-    /// Run a scenario on real gateway processes in network namespaces, and judge it.
+    /// Run a scenario on real gateway processes in network namespaces, and evaluate it.
     ///
     /// The exit status is 0 if every invariant and check holds, 1 if one fails, and 2 for an invalid
     /// file or a void run.
     Run(RunArguments),
-    /// Judge the records that the machines of one run have written.
+    /// Evaluate the records that the machines of one run have written.
     Merge {
         /// Every machine's machine-INDEX.record.
         #[arg(required = true)]
@@ -71,7 +71,7 @@ pub(crate) struct ReportArguments {
     /// Write report.json, report.html, the history and the gateways' logs there.
     #[arg(long, value_name = "DIR")]
     report_dir: Option<PathBuf>,
-    /// Judge only the checks with this basis, and the invariants.
+    /// Evaluate only the checks with this basis, and the invariants.
     #[arg(long, value_name = "NAME")]
     basis: Option<String>,
 }

@@ -21,7 +21,7 @@ pub(crate) enum Command {
     Sim(SimArguments),
     /// Run random scenarios in the simulator, and write each failing one as a scenario file.
     Fuzz(FuzzArguments),
-    /// Simulate random shops on realistic links, and judge their link load and voice delay.
+    /// Simulate random shops on realistic links, and evaluate their link load and voice delay.
     Population(PopulationArguments),
 }
 
@@ -32,7 +32,7 @@ pub(crate) struct SimArguments {
     /// Write report.json, report.html, the history and gateways.log there.
     #[arg(long, value_name = "DIR")]
     report_dir: Option<PathBuf>,
-    /// Judge only the checks with this basis, and the invariants.
+    /// Evaluate only the checks with this basis, and the invariants.
     #[arg(long, value_name = "NAME")]
     basis: Option<String>,
     /// The store: `file` stands outside the hubs' failure domains, `etcd` runs inside them.

@@ -18,7 +18,7 @@ use crate::status::render::format_option;
 /// The most calls, and the most other events, on the page.
 const MAX_ROW_COUNT: usize = 200;
 /// Below this mean opinion score, many listeners are dissatisfied (ITU-T G.107, annex B).
-const MIN_GOOD_MOS: f64 = 3.6;
+const MIN_ACCEPTABLE_MOS: f64 = 3.6;
 
 /// The parameters are `name`, and `since` and `until` as for `nestgate history`.
 pub(super) fn render_shop(view: &FleetView, request: &Request) -> anyhow::Result<Html> {
@@ -114,7 +114,7 @@ fn render_call_row(MergedEvent { event, .. }: &MergedEvent) -> Html {
         Some(Value::String(text)) => text.clone(),
         value => format_option(value),
     };
-    let is_poor = |name| event.fields.get(name).and_then(Value::as_f64) < Some(MIN_GOOD_MOS);
+    let is_poor = |name| event.fields.get(name).and_then(Value::as_f64) < Some(MIN_ACCEPTABLE_MOS);
     let names = [
         "direction",
         "source",

@@ -61,7 +61,8 @@ impl Stream {
     }
 
     pub(super) fn report_failure(&mut self, edge: &mut impl Edge, now: Timestamp) {
-        // A host that has forgotten its closed socket answers the FIN with a reset. Nothing is lost.
+        // A host that has discarded its closed socket answers the FIN with a reset. Nothing is
+        // lost.
         if self.has_read_fin && self.has_written_end && self.confirmed + 1 >= self.written {
             edge.confirm_delivery(now, self.flow, self.written - 1, true);
         } else {
