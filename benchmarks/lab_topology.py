@@ -117,6 +117,11 @@ class Lab:
         wait_until(is_listening, f"{command} does not listen on port {port}")
         return server
 
+    def block_udp(self, shop: str) -> None:
+        """Drops the UDP that `shop` sends on its uplinks, with the nftables table `mall`."""
+        rule = 'type filter hook postrouting priority 0; oifname "wan*" meta l4proto udp drop;'
+        self.run_program(shop, "nft", f"table inet mall {{ chain out {{ {rule} }}; }}")
+
     def kill_busiest_hub(self) -> None:
         """Sends SIGKILL to the hub whose interfaces have received the most bytes."""
 

@@ -6,6 +6,8 @@ Each case has a shop and a link of its own, and all run at once. OpenVPN ends on
 import argparse
 import itertools
 import json
+import math
+import re
 import statistics
 import subprocess
 import tempfile
@@ -21,7 +23,7 @@ from lab_topology import Lab, write_quic_certificate
 HUB_NODE = "hub-0"
 FIRST_OPENVPN_PORT = 1194
 # The time that nestgate gets for its fallback, and the unmeasured start of the traffic.
-FALLBACK_S = 5
+FALLBACK_S = 9
 WARMUP_S = 5
 TUNNELS = {"udp": "nestgate, UDP", "tcp": "nestgate, TCP", "openvpn": "OpenVPN, TCP"}
 DIRECTIONS = {"upload": [], "download": ["--reverse"]}
@@ -40,8 +42,6 @@ base_rtt_ms = {rtt_ms}
 up = {{ rate_mbit = {rate_mbit}, buffer_ms = {buffer_ms}, loss_pct = {loss_pct} }}
 down = {{ rate_mbit = {rate_mbit}, buffer_ms = {buffer_ms}, loss_pct = {loss_pct} }}
 """
-UDP_BLOCK = """table inet mall { chain out { type filter hook postrouting priority 0;
-    oifname wan0 meta l4proto udp drop; }; }"""
 
 
 @dataclass
@@ -74,15 +74,29 @@ def start_openvpn(lab: Lab, index: int) -> str:
 def prepare_case(lab: Lab, case: Case) -> tuple[str, str]:
     """Starts the tunnel and the servers. Returns the clients' node and the servers' address."""
     client, server, address = f"lan-{case.index}", "connector-0", lab.application_address
-    if case.tunnel == "tcp":
-        lab.run_program(f"shop-{case.index}", "nft", UDP_BLOCK)
-    elif case.tunnel == "openvpn":
+    if case.tunnel == "openvpn":
         client, server, address = f"shop-{case.index}", HUB_NODE, start_openvpn(lab, case.index)
     port = lab.class_ports["voice"] + case.index
     lab.start_server(port, *VOICE_PROGRAM, "echo", address, port, node=server)
     port = lab.class_ports["bulk"] + case.index
     lab.start_server(port, "iperf3", "--server", "--port", port, node=server)
     return client, address
+
+
+def start_fallback(lab: Lab, case: Case) -> Callable[[], float]:
+    """Blocks UDP during pings. Returns a function that waits for their longest gap, in seconds."""
+    if case.tunnel != "tcp":
+        return lambda: math.inf
+    options = "-D", "-i0.02", f"-w{FALLBACK_S}", lab.application_address
+    ping = lab.start_program(f"lan-{case.index}", "ping", *options)
+    ping.wait_for_output("icmp_seq")
+    lab.block_udp(f"shop-{case.index}")
+
+    def wait_for_gap() -> float:
+        times = map(float, re.findall(r"\[([\d.]+)\] \d+ bytes from", ping.wait_for_success()))
+        return max(later - earlier for earlier, later in itertools.pairwise([*times, time.time()]))
+
+    return wait_for_gap
 
 
 def start_case(
@@ -121,9 +135,10 @@ def run_cases(cases: list[Case], seed: int, arguments: argparse.Namespace) -> li
         try:
             lab.start_topology(scenario)
             endpoints = [(case, *prepare_case(lab, case)) for case in cases]
-            time.sleep(FALLBACK_S)
+            time.sleep(WARMUP_S)
+            gaps_s = [wait_for_gap() for wait_for_gap in [start_fallback(lab, it) for it in cases]]
             waiters = [start_case(lab, *endpoint, arguments) for endpoint in endpoints]
-            return [wait_for_figures() for wait_for_figures in waiters]
+            return [[*wait(), gap_s] for wait, gap_s in zip(waiters, gaps_s, strict=True)]
         finally:
             lab.stop_topology()
 
@@ -149,7 +164,7 @@ def main() -> None:
         cells = [", ".join(map(format_value, column)) for column in columns]
         rows.append([TUNNELS[case.tunnel], case.direction, *cells])
     header = ["tunnel", "bulk", "payload (% of the link)", "voice delay added, median (ms)"]
-    print(format_table([*header, "p99 (ms)", "voice delivered (%)"], rows))
+    print(format_table([*header, "p99 (ms)", "voice delivered (%)", "fallback (s)"], rows))
 
 
 if __name__ == "__main__":

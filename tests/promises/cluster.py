@@ -92,6 +92,10 @@ class Cluster:
         tunnels = sorted(self.get_status(shop)["tunnels"], key=lambda tunnel: not tunnel["active"])
         return [tunnel["peer"] for tunnel in tunnels]
 
+    def uses_only_tcp(self, shop):
+        paths = [path for tunnel in self.get_status(shop)["tunnels"] for path in tunnel["paths"]]
+        return all((path["transport"], path["state"]) == ("tcp", "up") for path in paths)
+
     def find_connector(self, shop):
         return max(self.get_status(shop)["sessions"], key=lambda s: s["flow_count"])["peer"]
 

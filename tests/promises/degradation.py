@@ -6,7 +6,7 @@ from contextlib import contextmanager
 from conftest import TESTS_DIRECTORY
 from routing import get_connector_address
 
-HUB_PORT = 4500
+HUB_PORTS = "{ udp . 4500, tcp . 443 }"
 
 
 @contextmanager
@@ -30,7 +30,7 @@ def drop_fiber_downlink(cluster, shop, loss_pct=100):
 
 
 def drop_hub_packets(cluster, hub, loss_pct):
-    condition = f"udp dport {HUB_PORT} {format_probability(loss_pct)}"
+    condition = f"meta l4proto . th dport {HUB_PORTS} {format_probability(loss_pct)}"
     return drop_arriving_packets(cluster, hub, condition, kind="lossy hub", nodes=[hub])
 
 
@@ -40,7 +40,8 @@ def format_probability(percentage):
 
 def limit_hub_rate(cluster, hub, rate_mbit):
     """Queues the hub's tunnel packets for up to 0.5 s. Those of its etcd member pass."""
-    chain = f'type filter hook output priority 0; udp sport {HUB_PORT} meta priority set "1:1"'
+    condition = f"meta l4proto . th sport {HUB_PORTS}"
+    chain = f'type filter hook output priority 0; {condition} meta priority set "1:1"'
     script = f"""
         tc qdisc add dev wan0 root handle 1: htb
         tc class add dev wan0 parent 1: classid 1:1 htb rate 1gbit quantum 1500

@@ -16,7 +16,7 @@ from pathlib import Path
 import pytest
 from cluster import Cluster
 from conftest import NESTGATE
-from lab_topology import Lab
+from lab_topology import Lab, wait_until
 from promise_common import PROBE_PORTS, SERVER, Port
 from record import PolicyHistory, Record, get_connection_key, group_events, overlaps_interval
 from schedule import LONG_LIVED_GATEWAYS, inject_each_fault, inject_random_faults, record_run
@@ -57,7 +57,11 @@ def record(tmp_path_factory):
         inject_faults = partial(inject_random_faults, duration_s=60 * SOAK_MINUTES, seed=SOAK_SEED)
     try:
         lab.start_topology(TOPOLOGY_PATH, "--store", "etcd", "--log-dir", lab.directory / "logs")
-        return record_run(Cluster(lab), inject_faults, waits_until_idle=SOAK_MINUTES > 0)
+        cluster = Cluster(lab)
+        for shop in cluster.shops if "NESTGATE_BLOCK_UDP" in os.environ else []:
+            lab.block_udp(shop)
+            wait_until(partial(cluster.uses_only_tcp, shop), f"{shop} does not use TCP")
+        return record_run(cluster, inject_faults, waits_until_idle=SOAK_MINUTES > 0)
     finally:
         lab.stop_topology()
 
