@@ -28,7 +28,7 @@ use crate::worker::{Command, WorkerHandle};
 
 /// The time for the TLS handshake and the preface.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
-/// The time between attempts to bind an address, and between checks of the timeout.
+/// The longest time between checks of that timeout.
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// The least time between two warnings about refused connections.
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
@@ -43,6 +43,7 @@ const NICE_INCREMENT: i32 = 10;
 const LISTENER_TOKEN: Token = Token(0);
 
 /// Serves `addresses` until the process exits. One that cannot be bound is reported to `health`.
+/// It is not tried again, because the hub would take the port of a web server during its restart.
 pub(crate) fn start_listener(
     addresses: Vec<SocketAddr>,
     workers: Vec<WorkerHandle>,
@@ -52,9 +53,22 @@ pub(crate) fn start_listener(
     if addresses.is_empty() {
         return Ok(());
     }
+    let (poll, mut sockets, mut bind_failure) = (Poll::new()?, Vec::new(), None);
+    for address in addresses {
+        match bind_listener(address) {
+            Ok(socket) => register_source(
+                poll.registry(),
+                sockets.push_mut(socket),
+                LISTENER_TOKEN,
+                Interest::READABLE,
+            )?,
+            Err(error) => bind_failure = Some(format!("{error}, and restart the hub")),
+        }
+    }
     let mut listener = Listener {
-        poll: Poll::new()?,
-        sockets: addresses.into_iter().map(|address| (address, None)).collect(),
+        poll,
+        sockets,
+        bind_failure,
         config: create_server_config()?,
         limits: ConnectionLimits::new(getrlimit(Resource::RLIMIT_NOFILE)?.0),
         handshakes: BTreeMap::new(),
@@ -64,7 +78,6 @@ pub(crate) fn start_listener(
         enrollment,
         health,
     };
-    listener.bind_sockets();
     std::thread::Builder::new().name("tls-listener".to_owned()).spawn(move || listener.run())?;
     Ok(())
 }
@@ -96,7 +109,8 @@ pub(crate) fn bind_listener(address: SocketAddr) -> anyhow::Result<Socket> {
 
 struct Listener {
     poll: Poll,
-    sockets: Vec<(SocketAddr, Option<Socket>)>,
+    sockets: Vec<Socket>,
+    bind_failure: Option<String>,
     config: Arc<rustls::ServerConfig>,
     limits: ConnectionLimits,
     /// By their tokens, which increase, so the oldest is first.
@@ -122,7 +136,6 @@ impl Listener {
         // Linux applies this to the calling thread.
         _ = rustix::process::nice(NICE_INCREMENT);
         let mut events = Events::with_capacity(BATCH_SIZE);
-        let mut checked_at = Instant::now();
         loop {
             let timeout = if self.accept_connections() { Duration::ZERO } else { CHECK_INTERVAL };
             // A valid epoll descriptor fails only with EINTR, which leaves `events` empty.
@@ -137,29 +150,15 @@ impl Listener {
             {
                 oldest.remove();
             }
-            if checked_at.elapsed() >= CHECK_INTERVAL {
-                checked_at = Instant::now();
-                self.bind_sockets();
-            }
+            self.health.record_check(Subject::TCP_FALLBACK, self.bind_failure.clone());
         }
-    }
-
-    fn bind_sockets(&mut self) {
-        let mut failure = None;
-        for (address, slot) in self.sockets.iter_mut().filter(|(_, slot)| slot.is_none()) {
-            let result = bind_listener(*address).and_then(|socket| {
-                register_source(self.poll.registry(), &socket, LISTENER_TOKEN, Interest::READABLE)?;
-                Ok(socket)
-            });
-            *slot = result.map_err(|error| failure = Some(error.to_string())).ok();
-        }
-        self.health.record_check(Subject::TCP_FALLBACK, failure);
     }
 
     /// Returns whether more connections may wait. After an error, the next turn tries again.
     fn accept_connections(&mut self) -> bool {
-        let listeners = self.sockets.iter().flat_map(|(_, socket)| socket);
-        let accepted: Vec<_> = listeners
+        let accepted: Vec<_> = self
+            .sockets
+            .iter()
             .flat_map(|listener| std::iter::from_fn(|| listener.accept().ok()).take(BATCH_SIZE))
             .collect();
         let has_more = accepted.len() >= BATCH_SIZE;

@@ -101,7 +101,7 @@ fn each_uplink_falls_back_and_returns_without_a_reset() {
 }
 
 #[test]
-fn flows_on_tcp_survive_a_hub_crash_upgrades_a_policy_push_and_reset_connections() {
+fn flows_on_tcp_survive_a_hub_crash_upgrades_a_policy_push_and_lost_connections() {
     let mut network = Network::create(PoolRoute::Static(0));
     network.add_mall_firewall("fiber-1, lte-1");
     network.start_all_gateways();
@@ -119,15 +119,17 @@ fn flows_on_tcp_survive_a_hub_crash_upgrades_a_policy_push_and_reset_connections
         assert_clean_exit(&mut predecessor);
         network.push_policy("[[rule]]\nports = [4000]\nclass = \"video\"\n");
         network.wait_for_transports([Tcp, Tcp]);
-        // The firewall resets the present connections, and admits new ones.
-        let ports = network.shops[0].run_script(
-            "ss -Htn dport 443 | awk '{ sub(/.*:/, \"\", $4); print $4 }' | paste -sd,",
-        );
-        network.internet.run_script(&format!(
-            "nft 'insert rule inet mall forward tcp sport {{ {} }} reject with tcp reset'",
-            ports.trim()
-        ));
-        network.assert_traffic_passes(0);
+        // The firewall forgets the present connections, and admits new ones.
+        for verdict in ["reject with tcp reset", "drop"] {
+            let ports = network.shops[0].run_script(
+                "ss -Htn dport 443 | awk '{ sub(/.*:/, \"\", $4); print $4 }' | paste -sd,",
+            );
+            network.internet.run_script(&format!(
+                "nft 'insert rule inet mall forward tcp sport {{ {} }} {verdict}'",
+                ports.trim()
+            ));
+            network.assert_traffic_passes(0);
+        }
     });
     println!("stall: {stall:?}");
     assert!(stall < Duration::from_secs(3), "{stall:?}");
@@ -156,7 +158,7 @@ fn device_enrolls_on_port_443_and_counts_the_bytes_of_its_connections() {
 }
 
 #[test]
-fn hub_reports_a_port_that_is_in_use_and_binds_it_later() {
+fn hub_reports_a_port_that_is_in_use_and_leaves_it_to_its_owner() {
     let mut network = Network::create(PoolRoute::Static(0));
     let web_server = network.hubs[0].enter(|| TcpListener::bind((HUB_IP, 443))).unwrap();
     let expected = format!("cannot listen on TCP {HUB_IP}:443");
@@ -167,6 +169,10 @@ fn hub_reports_a_port_that_is_in_use_and_binds_it_later() {
     network.add_mall_firewall("fiber-1");
     network.assert_problem_is_reported("hub-1", &expected);
     drop(web_server);
+    network.assert_traffic_passes(1);
+    network.internet.assert_connection_is_refused(build_address(HUB_IP, 443));
+    network.kill_gateway("hub-1");
+    network.start_gateway("hub-1");
     network.wait_for_transports([Tcp, Udp]);
     assert_eq!(network.fetch_snapshot("hub-1").unwrap().problems, []);
 }

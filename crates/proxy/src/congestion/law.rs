@@ -171,6 +171,10 @@ pub(super) fn compute_window(model: &PathModel, signal: &PathSignal, rate: f64) 
     let extra_time = model.cross_traffic.get_ignored_delay()
         + model.feedback_delay.get_bound()
         + f64::from(lost_report_time);
+    if signal.is_reliable {
+        // TCP holds back the packets behind a lost one for an RTT, which is no queue of the link.
+        return (rate * (2.0 * base_rtt + extra_time)).max(MIN_WINDOW);
+    }
     let min_extra_time = SPIKE_WINDOW_INTERVALS * f64::from(signal.feedback_interval);
     let spike_time = (extra_time - min_extra_time) * model.get_spike_backoff();
     let lateness = if model.carries_realtime { model.feedback_delay.get_lateness() } else { 0.0 };

@@ -3,6 +3,7 @@
 //! A *channel* stands for one [`PathAddress`]. It has one connection per priority, so a payment or a
 //! call never waits for the retransmission of bulk.
 
+mod congestion;
 pub(crate) mod connection;
 mod dial;
 pub(crate) mod limits;
@@ -190,7 +191,7 @@ impl TlsChannels {
                 self.channels[index].slots.iter_mut().flat_map(|it| &mut it.connection)
             {
                 connection.permit.iter_mut().for_each(limits::Permit::mark_authenticated);
-                connection.update_meter();
+                connection.run_maintenance(now);
             }
         }
         self.remove_channels(|channel| now - channel.used_at > UNUSED_TIMEOUT);

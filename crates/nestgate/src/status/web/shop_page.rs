@@ -99,7 +99,8 @@ fn render_uplink_row(uplink: &UplinkHealth) -> Html {
         td { (name) }
         td { (kind) }
         @if uplink.is_up {
-            td.healthy { "up" } td { (format!("{:.1}", uplink.rtt_ms)) } td { (format_option(uplink.loss)) }
+            td.healthy { "up" @if uplink.transport == nestgate_wire::Transport::Tcp { " over tcp" } }
+            td { (format!("{:.1}", uplink.rtt_ms)) } td { (format_option(uplink.loss)) }
         } @else {
             td.level.offline colspan="3" { "down" }
         }

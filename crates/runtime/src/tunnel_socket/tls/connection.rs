@@ -8,6 +8,7 @@ use nestgate_wire::Timestamp;
 use nestgate_wire::packet::{MAX_UDP_PAYLOAD, Priority};
 use socket2::Socket;
 
+use super::congestion::{AlgorithmSelector, DEFAULT_ALGORITHM};
 use super::limits::Permit;
 use crate::clock::get_time;
 use crate::socket::{get_tcp_info, set_option};
@@ -18,9 +19,12 @@ const MAX_KERNEL_UNSENT_BYTES: u32 = 16 << 10;
 /// The most bytes that wait for the kernel. Senders see that wait as queue delay and slow down, so
 /// the queue fills only in a stall: this is 20 ms at 200 Mbit/s.
 const MAX_QUEUED_BYTES: usize = 512 << 10;
-/// A connection ends when its SYN or its data has had no ACK for this long. A new one then gets
-/// through sooner than the next retransmission would.
+/// A connection ends when its SYN or its data has had no ACK for this long.
 const ACK_TIMEOUT: Duration = Duration::from_secs(4);
+/// A shop that knows the RTT waits this long and as many RTTs. A NAT may have lost the mapping, and
+/// only a new connection then keeps the 3 s of a failover.
+const SHOP_ACK_TIMEOUT: Duration = Duration::from_secs(1);
+const SHOP_ACK_TIMEOUT_RTTS: u32 = 4;
 /// Options of Linux 6.15, from `linux/tcp.h`.
 const TCP_RTO_MIN_US: libc::c_int = 45;
 const TCP_DELACK_MAX_US: libc::c_int = 46;
@@ -37,6 +41,10 @@ pub(crate) struct Connection {
     input: Vec<u8>,
     /// The bytes in `session` that the kernel has not taken.
     queued_bytes: usize,
+    /// Present on a connection for video and bulk.
+    algorithm: Option<AlgorithmSelector>,
+    /// Whether such a connection has sent since its latest maintenance.
+    has_sent_elastic: bool,
     /// At a hub, its part of the listener's limits.
     pub(crate) permit: Option<Permit>,
     /// At a shop, the counter of its uplink.
@@ -57,8 +65,7 @@ impl Connection {
         // The packets of a closed connection are stale, so the kernel must not go on sending them.
         socket.set_linger(Some(Duration::ZERO))?;
         // A kernel that lacks one of the following options keeps its default.
-        let algorithm = if priority == Priority::Urgent { "cubic" } else { "bbr" };
-        _ = socket.set_tcp_congestion(algorithm.as_bytes());
+        _ = socket.set_tcp_congestion(DEFAULT_ALGORITHM.as_bytes());
         if priority == Priority::Urgent {
             _ = set_option(&socket, libc::SOL_TCP, TCP_RTO_MIN_US, MIN_URGENT_RTO_MICROS);
             _ = set_option(&socket, libc::SOL_TCP, TCP_DELACK_MAX_US, MAX_URGENT_ACK_DELAY_MICROS);
@@ -70,6 +77,8 @@ impl Connection {
             session,
             input: Vec::new(),
             queued_bytes: 0,
+            algorithm: (priority == Priority::Elastic).then(AlgorithmSelector::default),
+            has_sent_elastic: false,
             permit: None,
             meter: None,
             metered_bytes: 0,
@@ -113,6 +122,7 @@ impl Connection {
             return false;
         }
         self.queued_bytes = queued_bytes;
+        self.has_sent_elastic = self.algorithm.is_some();
         let length = (packet.len() as u16).to_be_bytes();
         // Without a buffer limit, rustls takes all bytes.
         self.session.writer().write_vectored(&[IoSlice::new(&length), IoSlice::new(packet)]).is_ok()
@@ -128,8 +138,30 @@ impl Connection {
         Ok(())
     }
 
+    /// Adapts the socket to its losses and its RTT, and counts its bytes. Call it about once a second.
+    pub(super) fn run_maintenance(&mut self, now: Timestamp) {
+        // A hub makes no system call for its thousands of idle connections.
+        let is_shop = matches!(self.session, rustls::Connection::Client(_));
+        if !std::mem::take(&mut self.has_sent_elastic) && !is_shop {
+            return;
+        }
+        let info = get_tcp_info(&self.socket);
+        let loss_count = info.tcpi_total_retrans.saturating_sub(info.tcpi_dsack_dups);
+        if let Some(name) = self.algorithm.as_mut().and_then(|it| it.record_losses(now, loss_count))
+        {
+            _ = self.socket.set_tcp_congestion(name.as_bytes());
+        }
+        if is_shop && !self.session.is_handshaking() {
+            let rtt = Duration::from_micros(info.tcpi_rtt.into());
+            _ = self
+                .socket
+                .set_tcp_user_timeout(Some(SHOP_ACK_TIMEOUT + SHOP_ACK_TIMEOUT_RTTS * rtt));
+        }
+        self.update_meter();
+    }
+
     /// Adds the IP bytes since the previous call to the meter, with ACKs and retransmissions.
-    pub(super) fn update_meter(&mut self) {
+    fn update_meter(&mut self) {
         let Some(meter) = &self.meter else { return };
         let info = get_tcp_info(&self.socket);
         let is_ipv6 = self.socket.local_addr().is_ok_and(|address| address.is_ipv6());
