@@ -16,7 +16,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
-from breakout import VOICE_PROGRAM
+from call_lab import VOICE_PROGRAM
 from lab_runner import DEFAULT_BINARY, format_table, format_value
 from lab_topology import Lab, write_quic_certificate
 
