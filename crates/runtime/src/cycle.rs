@@ -9,16 +9,19 @@ use nestgate_wire::Timestamp;
 
 use crate::clock::get_time;
 
-/// The time after which an iteration reads no further batch of packets of one priority. Voice waits
-/// this long for bulk.
+/// Payments and voice are served again at the first end of a step after this time. A call passes
+/// four data-centre workers in a round trip, and waits about this long in each.
+const TIME_SLICE: Duration = Duration::from_micros(400);
+/// The time after which an iteration reads no further batch of packets of one priority.
 pub const RECEIVE_BUDGET: Duration = Duration::from_micros(1500);
+/// Video and bulk get that time in this many steps, each about a time slice.
+pub(crate) const RECEIVE_STEP_COUNT: u32 = 3;
 /// While urgent packets are left waiting, this many iterations in a row take no video or bulk. The
 /// next one does, because anybody can send packets that claim to be urgent.
 const MAX_URGENT_ONLY_ITERATIONS: u32 = 7;
 /// The time after which an iteration gives no more turns to the streams of one priority.
 pub const STREAM_BUDGET: Duration = Duration::from_micros(800);
-/// The least time between the iterations of a loaded worker. A call passes four such workers in a
-/// round trip, and waits up to this long in each.
+/// The least time between the iterations of a loaded worker.
 const CYCLE_LENGTH: Ramp =
     Ramp { utilization: 0.25..0.7, time: Duration::from_micros(150)..Duration::from_micros(1500) };
 /// The length of a burst of video or bulk, which queues ahead of voice on a full link. The maximum
@@ -54,6 +57,7 @@ pub struct WakeupModerator {
     average_work: Duration,
     fast_stream_until: Timestamp,
     urgent_only_count: u32,
+    slice_end: Timestamp,
 }
 
 impl WakeupModerator {
@@ -65,6 +69,7 @@ impl WakeupModerator {
             average_work: Duration::ZERO,
             fast_stream_until: Timestamp::ZERO,
             urgent_only_count: 0,
+            slice_end: now,
         }
     }
 
@@ -89,6 +94,15 @@ impl WakeupModerator {
         is_admitted
     }
 
+    /// Records that the urgent input has been served.
+    pub(crate) fn start_time_slice(&mut self, now: Timestamp) {
+        self.slice_end = now + TIME_SLICE;
+    }
+
+    pub(crate) fn is_time_slice_over(&self, now: Timestamp) -> bool {
+        now >= self.slice_end
+    }
+
     /// Records that one stream has filled a whole turn. A long cycle would limit it to one socket
     /// buffer per cycle.
     pub(crate) fn record_fast_stream(&mut self) {
@@ -105,14 +119,14 @@ impl WakeupModerator {
         BATCH_TIME.get_time(self.get_utilization())
     }
 
-    /// Sleeps outside epoll, so that arriving packets cause no wake-up. Returns the time.
-    pub(crate) fn wait_for_end(&self, now: Timestamp) -> Timestamp {
-        let remaining = self.get_sleep_time(now);
-        if remaining.is_zero() {
-            return now;
-        }
-        std::thread::sleep(remaining);
-        get_time()
+    /// Sleeps outside epoll, so that arriving packets cause no wake-up. Returns whether the time
+    /// slice has ended before the cycle.
+    pub(crate) fn sleep_for_time_slice(&self) -> bool {
+        let now = get_time();
+        let (cycle_time, slice_time) = (self.get_sleep_time(now), self.slice_end - now);
+        let is_interrupted = slice_time + TIME_SLICE / 2 < cycle_time;
+        std::thread::sleep(if is_interrupted { slice_time } else { cycle_time });
+        is_interrupted
     }
 
     /// How long a worker that has no work at `now` sleeps before it looks for more.

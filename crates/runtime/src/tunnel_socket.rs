@@ -7,6 +7,7 @@ pub(crate) mod tls;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
+use std::time::Duration;
 
 use mio::Registry;
 use nestgate_node::{Gateway, PathTransport, Transmit};
@@ -21,7 +22,6 @@ use self::receive_queue::{BatchSource, ReceiveQueue, Receiver};
 pub(crate) use self::tls::AcceptedConnection;
 use self::tls::TlsChannels;
 use crate::clock::{WallClock, get_time};
-use crate::cycle::RECEIVE_BUDGET;
 use crate::event_source::Source;
 use crate::handover::inherit_or_open;
 use crate::socket::{
@@ -150,18 +150,19 @@ impl TunnelSockets {
         self.drop_count + self.tls.drop_count
     }
 
-    /// Passes packets of `priority` to `gateway` for a bounded time, a batch from each socket in turn.
+    /// Passes packets of `priority` to `gateway` for `max_time`, a batch from each socket in turn.
     pub(crate) fn receive(
         &mut self,
         gateway: &mut impl Gateway,
         priority: Priority,
+        max_time: Duration,
         batch: &mut ReceiveBatch,
         registry: &Registry,
     ) {
         self.tls.receive_packets(gateway, priority);
         let priority = priority as usize;
         self.endpoints.iter_mut().for_each(|it| it.queues[priority].receive_errors(gateway));
-        let mut budget = TimeBudget::new(RECEIVE_BUDGET);
+        let mut budget = TimeBudget::new(max_time);
         while self.endpoints.iter().any(|endpoint| endpoint.queues[priority].is_readable)
             && budget.start_unit().is_some()
         {
@@ -490,7 +491,7 @@ mod tests {
     }
 
     fn assert_batch_received(receiver: &UdpSocket) {
-        receiver.set_read_timeout(Some(std::time::Duration::from_secs(10))).unwrap();
+        receiver.set_read_timeout(Some(Duration::from_secs(10))).unwrap();
         for expected in ["aa", "bb", "c"] {
             let mut buffer = [0; 8];
             let length = receiver.recv(&mut buffer).unwrap();

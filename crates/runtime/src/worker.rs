@@ -1,5 +1,7 @@
 //! The event loop that drives one state machine. Every role runs it, once per worker thread.
 
+mod time_slices;
+
 use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
@@ -134,6 +136,10 @@ impl WorkerHandle {
 /// The role-independent I/O of one worker.
 pub(crate) struct EventLoop {
     poll: Poll,
+    events: Events,
+    /// Whether a poll between time slices has left work that only the next iteration does.
+    needs_iteration: bool,
+    pauses: PauseDetector,
     timer: Timer,
     cycle: WakeupModerator,
     tunnels: TunnelSockets,
@@ -153,6 +159,9 @@ impl EventLoop {
             cycle: WakeupModerator::new(get_time()),
             tunnels: TunnelSockets::new(poll.registry(), bindings)?,
             poll,
+            events: Events::with_capacity(EVENT_CAPACITY),
+            needs_iteration: false,
+            pauses: PauseDetector::new(get_time()),
             batch: ReceiveBatch::new(batch_size),
             commands,
             handle: WorkerHandle { sender, waker },
@@ -185,9 +194,9 @@ impl EventLoop {
         mut notify: impl FnMut(WorkerEvent),
     ) -> io::Result<()> {
         create_deadline_timer()?;
-        let mut events = Events::with_capacity(EVENT_CAPACITY);
+        let mut sink = EventSink { store, notify: &mut notify };
         let mut next_tick = Timestamp::ZERO;
-        let mut pauses = PauseDetector::new(get_time());
+        self.pauses = PauseDetector::new(get_time());
         loop {
             let exit = self.handle_commands(gateway, applications);
             if exit == Some(Exit::HandedOver) {
@@ -197,26 +206,12 @@ impl EventLoop {
             while let Some(event) = store.poll_event() {
                 if let StoreEvent::RosterChanged(roster) = &event {
                     applications.set_roster(roster.clone());
-                    notify(WorkerEvent::Roster(roster.clone()));
+                    (sink.notify)(WorkerEvent::Roster(roster.clone()));
                 }
                 gateway.handle_store_event(get_time(), event);
             }
             applications.update_host_clock(gateway);
-            for priority in [Priority::Urgent, Priority::Elastic] {
-                pauses.report_pause(get_time(), gateway);
-                self.tunnels.receive(gateway, priority, &mut self.batch, self.poll.registry());
-                // Datagrams reach their applications before any stream is served.
-                handle_events(gateway, applications, store, &mut notify);
-                applications.serve_sockets(gateway, priority, &mut self.batch, &mut self.cycle);
-                if priority == Priority::Urgent {
-                    gateway.advance_urgent(get_time());
-                    self.tunnels.transmit_early(gateway, self.poll.registry());
-                    residence::record_departures();
-                    if !self.cycle.admit_elastic_input(self.tunnels.is_readable(priority)) {
-                        break;
-                    }
-                }
-            }
+            self.serve_input(gateway, applications, &mut sink)?;
             if get_time() >= next_tick {
                 next_tick = get_time() + TICK_INTERVAL;
                 self.tunnels.check_interfaces();
@@ -227,9 +222,9 @@ impl EventLoop {
                 applications.reset_flows(gateway);
             }
             let now = get_time();
-            pauses.report_pause(now, gateway);
+            self.pauses.report_pause(now, gateway);
             gateway.advance(now);
-            while handle_events(gateway, applications, store, &mut notify) {
+            while sink.handle_events(gateway, applications) {
                 gateway.advance(get_time());
             }
             self.tunnels.transmit(gateway, self.poll.registry());
@@ -237,20 +232,11 @@ impl EventLoop {
             if is_stopping {
                 return Ok(());
             }
+            self.wait_for_cycle_end(gateway, applications, &mut sink)?;
             let deadline = gateway.poll_timeout().min(applications.poll_timeout()).min(next_tick);
-            pauses.report_pause(get_time(), gateway);
-            pauses.record_wait(deadline);
-            let polled_at = get_time();
-            self.wait_for_events(&mut events, deadline)?;
-            for event in &events {
-                match event.token().into() {
-                    Source::Wakeup => {}
-                    Source::Tunnel(index) => self.tunnels.set_ready(index, event.is_error()),
-                    Source::Tls(index) => self.tunnels.tls.set_ready(index),
-                    source => applications.set_ready(source, event),
-                }
-            }
-            self.tunnels.record_poll(polled_at);
+            self.pauses.report_pause(get_time(), gateway);
+            self.pauses.record_wait(deadline);
+            self.wait_for_events(applications, deadline)?;
         }
     }
 
@@ -286,47 +272,76 @@ impl EventLoop {
         None
     }
 
-    fn wait_for_events(&mut self, events: &mut Events, deadline: Timestamp) -> io::Result<()> {
-        let mut now = get_time();
-        self.cycle.end_work(now);
-        if deadline > now && !self.tunnels.has_input() {
-            now = self.cycle.wait_for_end(now);
-        }
-        let is_busy = deadline <= now || self.tunnels.has_input();
+    fn wait_for_events<G>(
+        &mut self,
+        applications: &mut impl Applications<G>,
+        deadline: Timestamp,
+    ) -> io::Result<()> {
+        let now = get_time();
+        let is_busy = std::mem::take(&mut self.needs_iteration)
+            || deadline <= now
+            || self.tunnels.has_input();
         if !is_busy {
             self.timer.arm(now, deadline, self.cycle.is_loaded())?;
         }
-        let mut timeout = is_busy.then_some(Duration::ZERO);
+        self.poll_sockets(applications, is_busy.then_some(Duration::ZERO))?;
+        self.cycle.start(get_time());
+        Ok(())
+    }
+
+    /// Marks the sockets that have become ready. Returns whether there was a [`Source::Wakeup`].
+    fn poll_sockets<G>(
+        &mut self,
+        applications: &mut impl Applications<G>,
+        mut timeout: Option<Duration>,
+    ) -> io::Result<bool> {
+        let polled_at = get_time();
         // After a signal, epoll reports EINTR. Poll again, so that a clock step is not missed.
-        while let Err(error) = self.poll.poll(events, timeout) {
+        while let Err(error) = self.poll.poll(&mut self.events, timeout) {
             if error.kind() != io::ErrorKind::Interrupted {
                 return Err(error);
             }
             timeout = Some(Duration::ZERO);
         }
-        self.cycle.start(get_time());
-        Ok(())
+        let mut has_wakeup = false;
+        for event in &self.events {
+            match event.token().into() {
+                Source::Wakeup => has_wakeup = true,
+                Source::Tunnel(index) => self.tunnels.set_ready(index, event.is_error()),
+                Source::Tls(index) => self.tunnels.tls.set_ready(index),
+                source => applications.set_ready(source, event),
+            }
+        }
+        self.tunnels.record_poll(polled_at);
+        Ok(has_wakeup)
     }
 }
 
-/// Drains the events of `gateway`, and returns whether one of them led to new input for it.
-fn handle_events<G: Gateway>(
-    gateway: &mut G,
-    applications: &mut impl Applications<G>,
-    store: &StoreHandle,
-    notify: &mut impl FnMut(WorkerEvent),
-) -> bool {
-    let mut has_input = false;
-    while let Some(event) = gateway.poll_event() {
-        has_input |= matches!(
-            event,
-            Event::Datagram { .. } | Event::FlowOpened { .. } | Event::PassedPacket { .. }
-        );
-        match applications.handle_event(gateway, event) {
-            Some(Event::Store(request)) => store.submit_request(request),
-            Some(event) => notify(WorkerEvent::Event(event)),
-            None => {}
+/// Takes the events that are not for applications.
+struct EventSink<'a> {
+    store: &'a StoreHandle,
+    notify: &'a mut dyn FnMut(WorkerEvent),
+}
+
+impl EventSink<'_> {
+    /// Drains the events of `gateway`, and returns whether one of them led to new input for it.
+    fn handle_events<G: Gateway>(
+        &mut self,
+        gateway: &mut G,
+        applications: &mut impl Applications<G>,
+    ) -> bool {
+        let mut has_input = false;
+        while let Some(event) = gateway.poll_event() {
+            has_input |= matches!(
+                event,
+                Event::Datagram { .. } | Event::FlowOpened { .. } | Event::PassedPacket { .. }
+            );
+            match applications.handle_event(gateway, event) {
+                Some(Event::Store(request)) => self.store.submit_request(request),
+                Some(event) => (self.notify)(WorkerEvent::Event(event)),
+                None => {}
+            }
         }
+        has_input
     }
-    has_input
 }

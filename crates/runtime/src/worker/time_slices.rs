@@ -1,0 +1,93 @@
+//! The order in which a worker serves its sockets. Work on video and bulk, and the sleep between
+//! iterations, are interrupted for payments and voice after each time slice (`journal/priority.md`).
+
+use std::io;
+use std::time::Duration;
+
+use nestgate_node::Gateway;
+use nestgate_wire::packet::Priority;
+
+use super::{Applications, EventLoop, EventSink};
+use crate::clock::get_time;
+use crate::cycle::{RECEIVE_BUDGET, RECEIVE_STEP_COUNT};
+use crate::residence;
+
+impl EventLoop {
+    /// Passes one iteration's input to `gateway`.
+    pub(super) fn serve_input<G: Gateway>(
+        &mut self,
+        gateway: &mut G,
+        applications: &mut impl Applications<G>,
+        sink: &mut EventSink<'_>,
+    ) -> io::Result<()> {
+        self.serve_urgent(gateway, applications, sink);
+        if !self.cycle.admit_elastic_input(self.tunnels.is_readable(Priority::Urgent)) {
+            return Ok(());
+        }
+        for _ in 0..RECEIVE_STEP_COUNT {
+            self.receive_packets(gateway, Priority::Elastic, RECEIVE_BUDGET / RECEIVE_STEP_COUNT);
+            sink.handle_events(gateway, applications);
+            let has_backlog = self.tunnels.is_readable(Priority::Elastic);
+            self.yield_to_urgent(gateway, applications, sink)?;
+            if !has_backlog {
+                break;
+            }
+        }
+        applications.serve_sockets(gateway, Priority::Elastic, &mut self.batch, &mut self.cycle);
+        self.yield_to_urgent(gateway, applications, sink)
+    }
+
+    /// Lets video and bulk collect into batches, if the worker is loaded and has no work left.
+    pub(super) fn wait_for_cycle_end<G: Gateway>(
+        &mut self,
+        gateway: &mut G,
+        applications: &mut impl Applications<G>,
+        sink: &mut EventSink<'_>,
+    ) -> io::Result<()> {
+        let now = get_time();
+        self.cycle.end_work(now);
+        let has_work = gateway.poll_timeout().min(applications.poll_timeout()) <= now
+            || self.tunnels.has_input();
+        while !has_work && self.cycle.sleep_for_time_slice() {
+            self.yield_to_urgent(gateway, applications, sink)?;
+            self.needs_iteration = true;
+        }
+        Ok(())
+    }
+
+    fn yield_to_urgent<G: Gateway>(
+        &mut self,
+        gateway: &mut G,
+        applications: &mut impl Applications<G>,
+        sink: &mut EventSink<'_>,
+    ) -> io::Result<()> {
+        if self.cycle.is_time_slice_over(get_time()) {
+            self.needs_iteration |= self.poll_sockets(applications, Some(Duration::ZERO))?;
+            applications.update_host_clock(gateway);
+            self.serve_urgent(gateway, applications, sink);
+        }
+        Ok(())
+    }
+
+    /// Takes payments and voice from all sockets, and sends them on.
+    fn serve_urgent<G: Gateway>(
+        &mut self,
+        gateway: &mut G,
+        applications: &mut impl Applications<G>,
+        sink: &mut EventSink<'_>,
+    ) {
+        self.receive_packets(gateway, Priority::Urgent, RECEIVE_BUDGET);
+        // Datagrams reach their applications before any stream is served.
+        sink.handle_events(gateway, applications);
+        applications.serve_sockets(gateway, Priority::Urgent, &mut self.batch, &mut self.cycle);
+        gateway.advance_urgent(get_time());
+        self.tunnels.transmit_early(gateway, self.poll.registry());
+        residence::record_departures();
+        self.cycle.start_time_slice(get_time());
+    }
+
+    fn receive_packets(&mut self, gateway: &mut impl Gateway, priority: Priority, time: Duration) {
+        self.pauses.report_pause(get_time(), gateway);
+        self.tunnels.receive(gateway, priority, time, &mut self.batch, self.poll.registry());
+    }
+}
