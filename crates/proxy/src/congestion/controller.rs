@@ -90,6 +90,7 @@ impl PathController {
             self.hidden_queue.record_hub_change(now, &self.signal, &signal);
         }
         self.signal = signal;
+        self.model.was_rate_limited = self.overload.was_limited(now);
         let signal = self.hidden_queue.correct_signal(now, signal);
         self.model.update_delays(&signal, self.estimate, total_rate);
         if !has_sample {
@@ -178,6 +179,7 @@ impl PathController {
             window: law::compute_window(model, &self.signal, rate.max(estimate)),
             probe_rtt_interval: self.probe_rtt_interval.clone(),
             is_shallow,
+            max_batch_time: law::compute_max_batch_time(&self.signal),
             burst_time: if is_shallow { 0.0 } else { law::compute_burst_time(&self.signal) },
         }
     }

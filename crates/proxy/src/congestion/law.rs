@@ -23,6 +23,9 @@ const MAX_PROBE_GROWTH: f64 = 0.6;
 /// Beside real-time traffic, one round of that growth on a full link adds at most this queue delay.
 const STARTUP_OVERSHOOT: f64 = 0.025;
 const PROBE_OVERSHOOT: f64 = 0.016;
+/// This replaces both around a rate limit, where faster growth only takes capacity from other
+/// shops. Both directions together stay under the 15 ms of a full data centre.
+const LIMITED_OVERSHOOT: f64 = 0.006;
 /// The serialization time shows the line rate, up to which `Startup` uses this gain. A shaper can
 /// allow less than the line rate, so `SERIALIZATION_ERROR` also keeps that rate under 30 Mbit/s.
 const MAX_STARTUP_GAIN: f64 = 2.5;
@@ -182,6 +185,12 @@ pub(super) fn compute_window(model: &PathModel, signal: &PathSignal, rate: f64) 
     (rate * window_time.max(base_rtt / 2.0)).max(MIN_WINDOW)
 }
 
+/// The longest burst that saves CPU time. A call waits for it and for the jitter, so they share it.
+pub(super) fn compute_max_batch_time(signal: &PathSignal) -> f64 {
+    let jitter = if signal.carries_realtime { signal.jitter } else { 0.0 };
+    (MAX_BURST_TIME - f64::from(jitter)).max(0.0)
+}
+
 /// The time's worth of elastic traffic that may leave back to back.
 pub(super) fn compute_burst_time(signal: &PathSignal) -> f64 {
     if signal.carries_realtime { REALTIME_BURST_TIME } else { MAX_BURST_TIME }
@@ -217,10 +226,14 @@ pub(super) fn plan_probe_rtt(
 
 fn compute_gain(state: State, model: &PathModel, estimate: f64) -> f64 {
     let limit_growth = |growth: f64, overshoot: f64| {
+        let overshoot = if model.was_rate_limited { LIMITED_OVERSHOOT } else { overshoot };
         let max_growth = overshoot / model.loop_delay;
         if model.carries_realtime { growth.min(max_growth) } else { growth }
     };
     match state {
+        State::Startup if model.was_rate_limited && model.carries_realtime => {
+            1.0 + limit_growth(MAX_STARTUP_GROWTH, STARTUP_OVERSHOOT)
+        }
         State::Startup => {
             let line_rate = PACKET_SIZE / (model.serialization_time + SERIALIZATION_ERROR);
             let doubling_time = MIN_DOUBLING_TIME * (MAX_SHARE_RATE / estimate).min(1.0).powi(2);

@@ -88,6 +88,8 @@ pub(super) struct PathModel {
     pub(super) is_queue_empty: bool,
     pub(super) carries_realtime: bool,
     pub(super) carries_routed: bool,
+    /// Whether the data centre limits the session, or has done so recently.
+    pub(super) was_rate_limited: bool,
     /// From 0 to 1 as delay spikes become frequent.
     pub(super) spike_level: f64,
     /// Whether voice on this path is a copy of another path's.

@@ -49,8 +49,12 @@ impl OverloadBound {
             (self.is_ramping_up || is_bounded) && !is_congested && self.is_restarting(now);
     }
 
+    pub(super) fn was_limited(&self, now: Timestamp) -> bool {
+        self.limited_at.is_some_and(|at| now - at < RESTART_DURATION)
+    }
+
     fn is_restarting(&self, now: Timestamp) -> bool {
-        self.limited_at.is_some_and(|at| at < now && now - at < RESTART_DURATION)
+        self.was_limited(now) && self.limited_at != Some(now)
     }
 }
 
