@@ -11,11 +11,11 @@ use crate::clock::get_time;
 
 /// Payments and voice are served again at the first end of a step after this time. A call passes
 /// four data-centre workers in a round trip, and waits about this long in each.
-const TIME_SLICE: Duration = Duration::from_micros(400);
+const TIME_SLICE: Duration = Duration::from_micros(500);
 /// The time after which an iteration reads no further batch of packets of one priority.
 pub const RECEIVE_BUDGET: Duration = Duration::from_micros(1500);
-/// Video and bulk get that time in this many steps, each about a time slice.
-pub(crate) const RECEIVE_STEP_COUNT: u32 = 3;
+/// Video and bulk get that time in this many steps.
+pub(crate) const RECEIVE_STEP_COUNT: u32 = 2;
 /// While urgent packets are left waiting, this many iterations in a row take no video or bulk. The
 /// next one does, because anybody can send packets that claim to be urgent.
 const MAX_URGENT_ONLY_ITERATIONS: u32 = 7;
