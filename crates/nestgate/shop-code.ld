@@ -413,8 +413,134 @@ SECTIONS { .text.shop : {
   .text
 )
 *-static.o(
-  .text
-  .text.*
+  .text._mi_arena_reserve
+  .text._mi_arenas_free
+  .text._mi_arenas_page_free_prim
+  .text._mi_arenas_page_try_find_abandoned
+  .text._mi_arenas_try_alloc
+  .text._mi_atomic_once_enter
+  .text._mi_atomic_once_release
+  .text._mi_auto_process_init
+  .text._mi_bitmap_forall_setc_ranges
+  .text._mi_fork_child_try_collect
+  .text._mi_heap_ensure_arena_pages
+  .text._mi_heap_init
+  .text._mi_malloc_generic
+  .text._mi_memid_create_static
+  .text._mi_options_post_init
+  .text._mi_os_alloc_aligned
+  .text._mi_os_alloc_with_guards
+  .text._mi_os_get_aligned_hint
+  .text._mi_os_good_alloc_size
+  .text._mi_os_init
+  .text._mi_os_minimal_purge_size
+  .text._mi_os_numa_node_count
+  .text._mi_page_extend_free
+  .text._mi_page_free_collect
+  .text._mi_page_fresh_alloc
+  .text._mi_page_map_init
+  .text._mi_page_map_register
+  .text._mi_page_map_unregister
+  .text._mi_page_retire.part.0
+  .text._mi_page_update_sample_countdown
+  .text._mi_page_usable_size
+  .text._mi_pprof_profiler_init
+  .text._mi_preloading
+  .text._mi_prim_clock_now
+  .text._mi_prim_getenv_by_visit
+  .text._mi_prim_mem_init
+  .text._mi_prim_random_buf
+  .text._mi_process_metadata_init
+  .text._mi_process_seal
+  .text._mi_process_set_callback
+  .text._mi_random_init
+  .text._mi_random_next
+  .text._mi_realloc_copy
+  .text._mi_realloc_copy_align
+  .text._mi_snprintf.constprop.3
+  .text._mi_stats_init
+  .text._mi_subproc
+  .text._mi_subproc_heap_main
+  .text._mi_subproc_main_init
+  .text._mi_theap_collect_retired
+  .text._mi_theap_default_set
+  .text._mi_theap_init
+  .text._mi_theap_realloc_zero
+  .text._mi_thread_init_with_heap
+  .text._mi_verbose_message
+  .text._mi_vsnprintf.part.0
+  .text.chacha_block
+  .text.mi_any_heap_contains
+  .text.mi_arena_alloc_claimed
+  .text.mi_arena_try_alloc_at
+  .text.mi_arena_try_alloc_visit
+  .text.mi_arena_try_purge_visitor
+  .text.mi_arenas_page_alloc_fresh
+  .text.mi_arenas_page_alloc_fresh_ex
+  .text.mi_arenas_page_alloc_from_slices
+  .text.mi_arenas_page_free_direct_ex
+  .text.mi_arenas_page_regular_alloc
+  .text.mi_arenas_try_find_free
+  .text.mi_arenas_try_purge.part.0
+  .text.mi_bbitmap_setN
+  .text.mi_bbitmap_try_clearNC
+  .text.mi_bbitmap_try_find_and_clear_generic
+  .text.mi_bchunk_setN
+  .text.mi_bchunk_try_find_and_clear8
+  .text.mi_bchunk_try_find_and_clear_1
+  .text.mi_bchunk_try_find_and_clear_8
+  .text.mi_bchunk_xsetNC
+  .text.mi_bchunkmap_try_clear
+  .text.mi_bchunks_unsafe_setN
+  .text.mi_bin
+  .text.mi_bitmap_is_xsetN
+  .text.mi_bitmap_popcountN
+  .text.mi_bitmap_setN
+  .text.mi_collect
+  .text.mi_free
+  .text.mi_free_small_nonnull
+  .text.mi_heap_main_init_once
+  .text.mi_lock_acquire
+  .text.mi_lock_release
+  .text.mi_malloc
+  .text.mi_malloc_generic_admin
+  .text.mi_malloc_generic_fallback
+  .text.mi_malloc_generic_from_page
+  .text.mi_manage_os_memory_ex2
+  .text.mi_option_env_warn
+  .text.mi_option_get.part.0
+  .text.mi_option_getenv.constprop.0
+  .text.mi_option_set
+  .text.mi_option_state
+  .text.mi_options_init_from_environ
+  .text.mi_os_prim_alloc_at.constprop.0
+  .text.mi_out_num
+  .text.mi_page_free_direct
+  .text.mi_page_free_list_extend.constprop.0
+  .text.mi_page_map_alloc_submap_at
+  .text.mi_page_map_set_range_prim
+  .text.mi_page_queue_find_free_ex
+  .text.mi_page_queue_push
+  .text.mi_process_init
+  .text.mi_realloc
+  .text.mi_reserve_os_memory_ex2
+  .text.mi_stat_adjust_mt.part.0
+  .text.mi_stat_count_add_mt.part.0.constprop.1
+  .text.mi_stat_counter_add_mt.part.0.constprop.1
+  .text.mi_stat_update_mt.part.0
+  .text.mi_stat_update_mt.part.0.constprop.1
+  .text.mi_stats_add_clear
+  .text.mi_strn_parse
+  .text.mi_subproc_init.isra.0
+  .text.mi_theap_of_page
+  .text.mi_theap_page_update_stats
+  .text.mi_thread_init
+  .text.mi_wmalloc_small
+  .text.mi_wzalloc_small
+  .text.startup.mi_process_attach
+  .text.unix_mmap
+  .text.unix_mmap_prim.constprop.0
+  .text.unix_mmap_prim_aligned.constprop.0
 )
 *-thread_pthread.o(
   .text.aws_lc_0_48_0_CRYPTO_MUTEX_init
@@ -445,10 +571,6 @@ SECTIONS { .text.shop : {
   .text.aws_lc_0_48_0_CRYPTO_get_vm_ube_supported
   .text.do_sysgenid_init
 )
-*-x86_64*.o(
-  .text
-  .text.*
-)
 *.addr2line.*(
   .text.unlikely._RINvNvMs2_NtCslNYArtu3iFV_5alloc7raw_vecINtB8_11RawVecInnerpE7reserve21do_reserve_and_handleNtNtBa_5alloc6GlobalECs4X4t9plMPHF_9addr2line
 )
@@ -460,8 +582,21 @@ SECTIONS { .text.shop : {
   .text.unlikely._ZN3aes16features_vaes5128init_get10init_inner17h*
 )
 *.alloc.*(
-  .text
-  .text.*
+  .text._RNvMNtCslNYArtu3iFV_5alloc6stringNtB2_6String15from_utf8_lossy
+  .text._RNvMNtCslNYArtu3iFV_5alloc6stringNtB2_6String17try_reserve_exact
+  .text._RNvMs_NtNtCslNYArtu3iFV_5alloc3ffi5c_strNtB4_7CString11into_string
+  .text._RNvMs_NtNtCslNYArtu3iFV_5alloc3ffi5c_strNtB4_7CString19__from_vec_unchecked
+  .text._RNvNtCslNYArtu3iFV_5alloc4sync32arcinner_layout_for_value_layout
+  .text._RNvNvNtCslNYArtu3iFV_5alloc3fmt6format12format_inner
+  .text._RNvXs4_NtCslNYArtu3iFV_5alloc6stringNtB5_6StringNtNtCsgEmfK2I1SDS_4core5clone5Clone10clone_from
+  .text._RNvXs4_NtCslNYArtu3iFV_5alloc6stringNtB5_6StringNtNtCsgEmfK2I1SDS_4core5clone5Clone5clone
+  .text._RNvXsZ_NtCslNYArtu3iFV_5alloc6stringNtB5_6StringNtNtCsgEmfK2I1SDS_4core3fmt5Write10write_char
+  .text._RNvXsZ_NtCslNYArtu3iFV_5alloc6stringNtB5_6StringNtNtCsgEmfK2I1SDS_4core3fmt5Write9write_str
+  .text._RNvXs_NvMs_NtNtCslNYArtu3iFV_5alloc3ffi5c_strNtB9_7CString3newRShNtB4_11SpecNewImpl13spec_new_impl
+  .text._RNvXsw_NtNtCslNYArtu3iFV_5alloc3ffi5c_strNtNtNtCsgEmfK2I1SDS_4core3ffi5c_str4CStrNtNtB9_6borrow7ToOwned8to_owned
+  .text.unlikely._RINvNvMs2_NtCslNYArtu3iFV_5alloc7raw_vecINtB8_11RawVecInnerpE7reserve21do_reserve_and_handleNtNtBa_5alloc6GlobalEBa_*
+  .text.unlikely._RNvMs3_NtCslNYArtu3iFV_5alloc7raw_vecINtB5_6RawVechE8grow_oneB7_
+  .text.unlikely._RNvMs4_NtCslNYArtu3iFV_5alloc7raw_vecNtB5_11RawVecInner11finish_growB7_*
 )
 *.aws_lc_rs.*(
   .text._ZN3std4sync4once4Once9call_once28_$u7b$$u7b$closure$u7d$$u7d$17h*
@@ -564,6 +699,7 @@ SECTIONS { .text.shop : {
   .text._ZN12clap_builder6parser6parser6Parser19possible_subcommand17h*
   .text._ZN12clap_builder6parser6parser6Parser5react17h*
   .text._ZN12clap_builder6parser7matches11arg_matches10ArgMatches15try_contains_id17h*
+  .text._ZN12clap_builder6parser7matches11arg_matches10ArgMatches17remove_subcommand17h*
   .text._ZN12clap_builder6parser7matches11matched_arg10MatchedArg13infer_type_id17h*
   .text._ZN12clap_builder6parser7matches11matched_arg10MatchedArg13new_val_group17h*
   .text._ZN12clap_builder6parser7matches11matched_arg10MatchedArg14check_explicit17h*
@@ -638,8 +774,48 @@ SECTIONS { .text.shop : {
   .text.round
 )
 *.core.*(
-  .text
-  .text.*
+  .text._RINvNtNtCsgEmfK2I1SDS_4core3fmt5float32float_to_decimal_common_shortestdEB6_*
+  .text._RNCINvMNtNtCsgEmfK2I1SDS_4core3net6parserNtB5_6Parser11read_numbertE0B9_*
+  .text._RNvMNtNtCsgEmfK2I1SDS_4core3net6parserNtB2_6Parser14read_ipv4_addr*
+  .text._RNvMs2_NtNtCsgEmfK2I1SDS_4core3fmt8buildersNtB5_10DebugTuple5field
+  .text._RNvMs2_NtNtCsgEmfK2I1SDS_4core3fmt8buildersNtB5_10DebugTuple6finish
+  .text._RNvMs3_NtNtCsgEmfK2I1SDS_4core3ffi5c_strNtB5_4CStr19from_bytes_with_nul
+  .text._RNvMs3_NtNtCsgEmfK2I1SDS_4core3ffi5c_strNtB5_4CStr20from_bytes_until_nul
+  .text._RNvMs9_NtNtCsgEmfK2I1SDS_4core3net6parserNtNtB7_11socket_addr10SocketAddr11parse_ascii
+  .text._RNvMsa_NtCsgEmfK2I1SDS_4core3fmtNtB5_9Formatter12pad_integral
+  .text._RNvMsa_NtCsgEmfK2I1SDS_4core3fmtNtB5_9Formatter19pad_formatted_parts
+  .text._RNvMsa_NtCsgEmfK2I1SDS_4core3fmtNtB5_9Formatter21write_formatted_parts
+  .text._RNvMsa_NtCsgEmfK2I1SDS_4core3fmtNtB5_9Formatter25debug_tuple_field1_finish
+  .text._RNvMsa_NtCsgEmfK2I1SDS_4core3fmtNtB5_9Formatter3pad
+  .text._RNvMsa_NtNtNtCsgEmfK2I1SDS_4core3fmt3num3impm4__fmt
+  .text._RNvMsf_NtNtNtCsgEmfK2I1SDS_4core3fmt3num3impy4__fmt
+  .text._RNvMsu_NtNtCsgEmfK2I1SDS_4core3str7patternNtB5_11StrSearcher3new
+  .text._RNvNtCsgEmfK2I1SDS_4core3fmt5write
+  .text._RNvNtNtCsgEmfK2I1SDS_4core3num7flt2dec17digits_to_dec_str
+  .text._RNvNtNtCsgEmfK2I1SDS_4core3str8converts9from_utf8
+  .text._RNvNtNtCsgEmfK2I1SDS_4core5slice6memchr14memchr_aligned
+  .text._RNvNtNtNtCsgEmfK2I1SDS_4core7unicode12unicode_data11conversions8to_lower
+  .text._RNvNtNtNtNtCsgEmfK2I1SDS_4core3num7flt2dec8strategy5grisu19format_shortest_opt
+  .text._RNvNvMsa_NtCsgEmfK2I1SDS_4core3fmtNtB7_9Formatter12pad_integral12write_prefix
+  .text._RNvXNtNtNtCsgEmfK2I1SDS_4core3fmt3num3imphNtB6_7Display3fmt
+  .text._RNvXs1i_NtCsgEmfK2I1SDS_4core3fmtRNtNtNtB8_3net7ip_addr8Ipv4AddrNtB6_7Display3fmtB8_*
+  .text._RNvXs1i_NtCsgEmfK2I1SDS_4core3fmtRNtNtNtB8_3net7ip_addr8Ipv6AddrNtB6_7Display3fmtB8_
+  .text._RNvXs1o_NtCsgEmfK2I1SDS_4core3fmtRtNtB6_8LowerHex3fmtB8_
+  .text._RNvXs2_NtNtCsgEmfK2I1SDS_4core3str5lossyNtB5_10Utf8ChunksNtNtNtNtB9_4iter6traits8iterator8Iterator4next
+  .text._RNvXs3_NtNtNtCsgEmfK2I1SDS_4core3fmt3num3imptNtB9_7Display3fmt
+  .text._RNvXs4_NtNtCsgEmfK2I1SDS_4core3net11socket_addrNtB5_10SocketAddrNtNtB9_3fmt7Display3fmt
+  .text._RNvXs6_NtNtCsgEmfK2I1SDS_4core3fmt5floatdNtB7_5Debug3fmt
+  .text._RNvXs6_NtNtCsgEmfK2I1SDS_4core3net11socket_addrNtB5_12SocketAddrV4NtNtB9_3fmt7Display3fmt
+  .text._RNvXs6_NtNtCsgEmfK2I1SDS_4core3net7ip_addrNtB5_8Ipv4AddrNtNtB9_3fmt7Display3fmt
+  .text._RNvXs7_NtCsgEmfK2I1SDS_4core3fmtNtB5_9ArgumentsNtB5_5Debug3fmt
+  .text._RNvXs8_NtNtCsgEmfK2I1SDS_4core3net11socket_addrNtB5_12SocketAddrV6NtNtB9_3fmt7Display3fmt
+  .text._RNvXs8_NtNtNtCsgEmfK2I1SDS_4core3fmt3num3impmNtB9_7Display3fmt
+  .text._RNvXs9_NtNtNtCsgEmfK2I1SDS_4core3fmt3num3implNtB9_7Display3fmt
+  .text._RNvXsd_NtNtNtCsgEmfK2I1SDS_4core3fmt3num3impyNtB9_7Display3fmt
+  .text._RNvXsg_NtCsgEmfK2I1SDS_4core3fmtbNtB5_7Display3fmt
+  .text._RNvXsh_NtCsgEmfK2I1SDS_4core3fmteNtB5_5Debug3fmt
+  .text._RNvXsj_NtNtCsgEmfK2I1SDS_4core3net7ip_addrNtB5_8Ipv6AddrNtNtB9_3fmt7Display3fmt
+  .text._RNvXsu_NtNtCsgEmfK2I1SDS_4core3fmt3nummNtB7_8LowerHex3fmt
 )
 *.core_detect.*(
   .text._RNvNtNtNtCsgEmfK2I1SDS_4core9core_arch3x865xsave7__xgetbv
@@ -742,15 +918,25 @@ SECTIONS { .text.shop : {
 *.nestgate.*(
   .text._RNvMNtNtNtCsjrHSEGnQ3l9_3std4sync4mpmc5wakerNtB2_5Waker10disconnect
   .text._RNvMs0_NtNtNtCsjrHSEGnQ3l9_3std4sync4mpmc5wakerNtB5_9SyncWaker6notify
-  .text._RNvMs5_NtNtCsjrHSEGnQ3l9_3std2io5errorNtB5_5Error4kind
+  .text._RNvMs5_NtNtCsjrHSEGnQ3l9_3std2io5errorNtB5_5Error4kind*
   .text._RNvXsZ_NtCslNYArtu3iFV_5alloc6stringNtB5_6StringNtNtCsgEmfK2I1SDS_4core3fmt5Write9write_str
   .text._ZN100_$LT$$RF$mut$u20$serde_json..ser..Serializer$LT$W$C$F$GT$$u20$as$u20$serde_core..ser..Serializer$GT$11collect_str17h*
+  .text._ZN102_$LT$core..iter..adapters..map..Map$LT$I$C$F$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4fold17h*
   .text._ZN102_$LT$core..iter..adapters..map..Map$LT$I$C$F$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
+  .text._ZN103_$LT$nestgate_runtime..edge..EdgeSockets$u20$as$u20$nestgate_runtime..worker..Applications$LT$G$GT$$GT$11handle_tick17h*
+  .text._ZN103_$LT$nestgate_runtime..edge..EdgeSockets$u20$as$u20$nestgate_runtime..worker..Applications$LT$G$GT$$GT$12handle_event17h*
+  .text._ZN103_$LT$nestgate_runtime..edge..EdgeSockets$u20$as$u20$nestgate_runtime..worker..Applications$LT$G$GT$$GT$12poll_timeout17h*
+  .text._ZN103_$LT$nestgate_runtime..edge..EdgeSockets$u20$as$u20$nestgate_runtime..worker..Applications$LT$G$GT$$GT$13serve_sockets17h*
+  .text._ZN103_$LT$nestgate_runtime..edge..EdgeSockets$u20$as$u20$nestgate_runtime..worker..Applications$LT$G$GT$$GT$9set_ready17h*
+  .text._ZN103_$LT$nestgate_runtime..event_source..Source$u20$as$u20$core..convert..From$LT$mio..token..Token$GT$$GT$4from17h*
+  .text._ZN104_$LT$core..iter..adapters..cloned..Cloned$LT$I$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4fold17h*
   .text._ZN108_$LT$alloc..collections..btree..map..Iter$LT$K$C$V$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
+  .text._ZN10serde_core3ser10Serializer11collect_seq17h*
   .text._ZN10serde_core3ser12SerializeMap15serialize_entry17h*
-  .text._ZN10serde_core3ser5impls75_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$std..path..PathBuf$GT$9serialize17h*
+  .text._ZN10serde_core3ser5impls72_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$std..path..Path$GT$9serialize17h*
+  .text._ZN10serde_json3ser6to_vec17h*
   .text._ZN10serde_json5value8to_value17h*
-  .text._ZN112_$LT$std..collections..hash..map..HashMap$LT$K$C$V$C$S$GT$$u20$as$u20$nestgate_wire..capacity..SpareCapacity$GT$22release_spare_capacity17h*
+  .text._ZN111_$LT$alloc..vec..Vec$LT$T$GT$$u20$as$u20$alloc..vec..spec_from_iter_nested..SpecFromIterNested$LT$T$C$I$GT$$GT$9from_iter17h*
   .text._ZN113_$LT$tracing_subscriber..layer..layered..Layered$LT$L$C$S$GT$$u20$as$u20$tracing_core..subscriber..Subscriber$GT$12downcast_raw17h*
   .text._ZN113_$LT$tracing_subscriber..layer..layered..Layered$LT$L$C$S$GT$$u20$as$u20$tracing_core..subscriber..Subscriber$GT$13event_enabled17h*
   .text._ZN113_$LT$tracing_subscriber..layer..layered..Layered$LT$L$C$S$GT$$u20$as$u20$tracing_core..subscriber..Subscriber$GT$14max_level_hint17h*
@@ -764,94 +950,216 @@ SECTIONS { .text.shop : {
   .text._ZN115_$LT$core..iter..adapters..filter_map..FilterMap$LT$I$C$F$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$9size_hint17h*
   .text._ZN124_$LT$tracing_subscriber..fmt..fmt_layer..Layer$LT$S$C$N$C$E$C$W$GT$$u20$as$u20$tracing_subscriber..layer..Layer$LT$S$GT$$GT$12downcast_raw17h*
   .text._ZN124_$LT$tracing_subscriber..fmt..fmt_layer..Layer$LT$S$C$N$C$E$C$W$GT$$u20$as$u20$tracing_subscriber..layer..Layer$LT$S$GT$$GT$8on_event17h*
+  .text._ZN12clap_builder4util9any_value8AnyValue13downcast_into17h*
   .text._ZN12clap_builder4util9any_value8AnyValue3new17h*
-  .text._ZN12clap_builder6parser7matches11arg_matches10ArgMatches10remove_one17h*
+  .text._ZN12clap_builder6parser5error12MatchesError6unwrap17h*
+  .text._ZN12clap_builder6parser7matches11arg_matches10ArgMatches14try_remove_one17h*
   .text._ZN12clap_builder6parser7matches11arg_matches20unwrap_downcast_into17h*
+  .text._ZN12clap_builder7builder12value_parser11ValueParser3new17h*
   .text._ZN12clap_builder7builder3arg3Arg12value_parser17h*
-  .text._ZN12clap_builder7builder3arg3Arg18conflicts_with_all17h*
   .text._ZN12clap_builder7builder7command7Command10long_about17h*
   .text._ZN12clap_builder7builder9arg_group8ArgGroup4args17h*
+  .text._ZN12tracing_core10dispatcher8Dispatch3new17h*
+  .text._ZN12tracing_core5field8FieldSet5field17h*
+  .text._ZN130_$LT$tracing_subscriber..filter..layer_filters..Filtered$LT$L$C$F$C$S$GT$$u20$as$u20$tracing_subscriber..layer..Layer$LT$S$GT$$GT$13event_enabled17h*
+  .text._ZN130_$LT$tracing_subscriber..filter..layer_filters..Filtered$LT$L$C$F$C$S$GT$$u20$as$u20$tracing_subscriber..layer..Layer$LT$S$GT$$GT$17register_callsite17h*
+  .text._ZN130_$LT$tracing_subscriber..filter..layer_filters..Filtered$LT$L$C$F$C$S$GT$$u20$as$u20$tracing_subscriber..layer..Layer$LT$S$GT$$GT$7enabled17h*
   .text._ZN135_$LT$clap_builder..builder..value_parser..EnumValueParser$LT$E$GT$$u20$as$u20$clap_builder..builder..value_parser..TypedValueParser$GT$9parse_ref17h*
+  .text._ZN13nestgate_node4edge25SessionTable$LT$State$GT$10pass_input17h*
   .text._ZN13nestgate_node4edge25SessionTable$LT$State$GT$16schedule_session17h*
+  .text._ZN13nestgate_node4edge25SessionTable$LT$State$GT$6update17h*
+  .text._ZN13nestgate_node4edge5calls9CallTable15record_datagram17h*
   .text._ZN13nestgate_node4edge5flows64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$11bind_handle17h*
+  .text._ZN13nestgate_node4edge5flows64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$11peek_stream17h*
+  .text._ZN13nestgate_node4edge5flows64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$11update_flow17h*
   .text._ZN13nestgate_node4edge5flows64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$13find_flow_mut17h*
   .text._ZN13nestgate_node4edge5flows64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$13handle_events17h*
+  .text._ZN13nestgate_node4edge5flows64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$13send_datagram17h*
+  .text._ZN13nestgate_node4edge5flows64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$17pass_confirmation17h*
   .text._ZN13nestgate_node4edge5flows64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$9authorize17h*
-  .text._ZN13nestgate_node4edge9interface59_$LT$impl$u20$nestgate_node..api..Edge$u20$for$u20$Role$GT$11peek_stream17h*
-  .text._ZN13nestgate_node4edge9interface59_$LT$impl$u20$nestgate_node..api..Edge$u20$for$u20$Role$GT$13send_datagram17h*
-  .text._ZN13nestgate_node4edge9interface59_$LT$impl$u20$nestgate_node..api..Edge$u20$for$u20$Role$GT$16confirm_datagram17h*
-  .text._ZN13nestgate_node4edge9interface59_$LT$impl$u20$nestgate_node..api..Edge$u20$for$u20$Role$GT$16confirm_delivery17h*
-  .text._ZN13nestgate_node4edge9interface59_$LT$impl$u20$nestgate_node..api..Edge$u20$for$u20$Role$GT$17iter_flow_records17h*
-  .text._ZN13nestgate_node4edge9interface59_$LT$impl$u20$nestgate_node..api..Edge$u20$for$u20$Role$GT$9open_flow17h*
+  .text._ZN13nestgate_node4edge5flows64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$9open_flow17h*
+  .text._ZN13nestgate_node4edge9interface65_$LT$impl$u20$nestgate_node..edge..api..Edge$u20$for$u20$Role$GT$14consume_stream17h*
+  .text._ZN13nestgate_node4edge9interface65_$LT$impl$u20$nestgate_node..edge..api..Edge$u20$for$u20$Role$GT$14get_flow_class17h*
+  .text._ZN13nestgate_node4edge9interface65_$LT$impl$u20$nestgate_node..edge..api..Edge$u20$for$u20$Role$GT$17iter_flow_records17h*
+  .text._ZN13nestgate_node4edge9interface65_$LT$impl$u20$nestgate_node..edge..api..Edge$u20$for$u20$Role$GT$19poll_write_capacity17h*
+  .text._ZN13nestgate_node4edge9interface65_$LT$impl$u20$nestgate_node..edge..api..Edge$u20$for$u20$Role$GT$22get_socket_buffer_size17h*
+  .text._ZN13nestgate_node4edge9interface65_$LT$impl$u20$nestgate_node..edge..api..Edge$u20$for$u20$Role$GT$9open_flow17h*
+  .text._ZN13nestgate_node6status1_86_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_node..status..Status$GT$9serialize17h*
+  .text._ZN13nestgate_node6status1_90_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_node..status..PathStatus$GT$9serialize17h*
+  .text._ZN13nestgate_node6status1_92_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_node..status..TunnelStatus$GT$9serialize17h*
+  .text._ZN13nestgate_node6status1_93_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_node..status..SessionStatus$GT$9serialize17h*
+  .text._ZN13nestgate_node7uplinks1_92_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_node..uplinks..UplinkUsage$GT$9serialize17h*
+  .text._ZN13nestgate_wire10identifier1_88_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_wire..identifier..Role$GT$9serialize17h*
+  .text._ZN13nestgate_wire10identifier1_92_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_wire..identifier..LinkKind$GT$9serialize17h*
+  .text._ZN13nestgate_wire4flow1_87_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_wire..flow..Transport$GT$9serialize17h*
+  .text._ZN13nestgate_wire5route1_89_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_wire..route..Impairment$GT$9serialize17h*
+  .text._ZN13nestgate_wire5route1_93_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_wire..route..AgeBoundSource$GT$9serialize17h*
+  .text._ZN13nestgate_wire6signal1_89_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_wire..signal..PathState$GT$9serialize17h*
+  .text._ZN13nestgate_wire7counter1_93_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_wire..counter..DropCounters$GT$9serialize17h*
+  .text._ZN13nestgate_wire7counter1_94_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_wire..counter..ClassCounters$GT$9serialize17h*
+  .text._ZN13nestgate_wire9histogram1_92_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_wire..histogram..Histogram$GT$9serialize17h*
   .text._ZN140_$LT$alloc..collections..vec_deque..VecDeque$LT$T$C$A$GT$$u20$as$u20$alloc..collections..vec_deque..spec_extend..SpecExtend$LT$T$C$I$GT$$GT$11spec_extend17h*
-  .text._ZN158_$LT$clap_builder..builder..value_parser.._infer_ValueParser_for$LT$Parse$GT$$u20$as$u20$clap_builder..builder..value_parser..impl_prelude.._impls_FromStr$GT$12value_parser17h*
+  .text._ZN15nestgate_policy4keys1_92_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_policy..keys..VerifyingKey$GT$9serialize17h*
+  .text._ZN15nestgate_policy6syntax10parse_toml17h*
+  .text._ZN15nestgate_policy6syntax15serialize_range17h*
+  .text._ZN15nestgate_policy6uplink1_94_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_policy..uplink..UplinkConfig$GT$9serialize17h*
+  .text._ZN15nestgate_policy7address1_93_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_policy..address..HubAddress$GT$9serialize17h*
+  .text._ZN15nestgate_policy8document1_92_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_policy..document..HubEntry$GT$9serialize17h*
   .text._ZN16nestgate_control6config1_93_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_control..config..ShopConfig$GT$9serialize17h*
+  .text._ZN16nestgate_control6config1_96_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_control..config..GatewayConfig$GT$9serialize17h*
+  .text._ZN16nestgate_control6config1_98_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_control..config..InterceptConfig$GT$9serialize17h*
   .text._ZN16nestgate_control6config4file10ConfigFile4load17h*
+  .text._ZN16nestgate_runtime10supervisor10Supervisor11run_workers17h*
   .text._ZN16nestgate_runtime10supervisor10Supervisor11run_workers28_$u7b$$u7b$closure$u7d$$u7d$28_$u7b$$u7b$closure$u7d$$u7d$17h*
+  .text._ZN16nestgate_runtime10supervisor10Supervisor3run17h*
+  .text._ZN16nestgate_runtime13tunnel_socket13TunnelSockets13queue_batches17h*
+  .text._ZN16nestgate_runtime13tunnel_socket13TunnelSockets7receive17h*
+  .text._ZN16nestgate_runtime13tunnel_socket13TunnelSockets8transmit17h*
+  .text._ZN16nestgate_runtime13tunnel_socket13TunnelSockets9set_ready17h*
+  .text._ZN16nestgate_runtime13tunnel_socket13receive_queue12ReceiveQueue13receive_batch17h*
+  .text._ZN16nestgate_runtime13tunnel_socket13receive_queue12ReceiveQueue14receive_errors17h*
+  .text._ZN16nestgate_runtime13tunnel_socket3tls10connection10Connection15receive_packets17h*
+  .text._ZN16nestgate_runtime13tunnel_socket3tls11TlsChannels15receive_packets17h*
+  .text._ZN16nestgate_runtime13tunnel_socket3tls11TlsChannels15remove_channels17h*
+  .text._ZN16nestgate_runtime13tunnel_socket3tls11TlsChannels15run_maintenance17h*
+  .text._ZN16nestgate_runtime4edge11EdgeSockets20close_moved_forwards17h*
   .text._ZN16nestgate_runtime4edge3syn8SynTable12remove_entry17h*
+  .text._ZN16nestgate_runtime4edge3syn8SynTable14remove_expired17h*
   .text._ZN16nestgate_runtime4edge3syn8SynTable15resume_openings17h*
+  .text._ZN16nestgate_runtime4edge3syn8SynTable4hold17h*
   .text._ZN16nestgate_runtime4edge3syn8SynTable9open_flow17h*
+  .text._ZN16nestgate_runtime4edge3tcp8TcpProxy10close_flow17h*
+  .text._ZN16nestgate_runtime4edge3tcp8TcpProxy11handle_tick17h*
+  .text._ZN16nestgate_runtime4edge3tcp8TcpProxy13divert_packet17h*
+  .text._ZN16nestgate_runtime4edge6stream7Streams11serve_queue17h*
   .text._ZN16nestgate_runtime4edge6stream7Streams12serve_stream17h*
+  .text._ZN16nestgate_runtime4edge6stream7Streams12serve_urgent17h*
+  .text._ZN16nestgate_runtime4edge6stream7Streams13serve_elastic17h*
+  .text._ZN16nestgate_runtime4edge6stream8transfer56_$LT$impl$u20$nestgate_runtime..edge..stream..Stream$GT$16confirm_delivery17h*
+  .text._ZN16nestgate_runtime4edge6stream8transfer56_$LT$impl$u20$nestgate_runtime..edge..stream..Stream$GT$20write_to_application17h*
+  .text._ZN16nestgate_runtime4edge6stream8transfer56_$LT$impl$u20$nestgate_runtime..edge..stream..Stream$GT$21read_from_application17h*
+  .text._ZN16nestgate_runtime4edge6stream8transfer56_$LT$impl$u20$nestgate_runtime..edge..stream..Stream$GT$8transfer17h*
+  .text._ZN16nestgate_runtime4edge8datagram7receive61_$LT$impl$u20$nestgate_runtime..edge..datagram..Datagrams$GT$11read_socket17h*
+  .text._ZN16nestgate_runtime4edge8datagram7receive61_$LT$impl$u20$nestgate_runtime..edge..datagram..Datagrams$GT$12send_arrival17h*
+  .text._ZN16nestgate_runtime4edge8datagram9Datagrams21open_transparent_flow17h*
+  .text._ZN16nestgate_runtime4edge8datagram9Datagrams5serve17h*
   .text._ZN16nestgate_runtime4edge8datagram9Datagrams7deliver17h*
+  .text._ZN16nestgate_runtime4edge8dispatch53_$LT$impl$u20$nestgate_runtime..edge..EdgeSockets$GT$12carry_packet17h*
   .text._ZN16nestgate_runtime4edge8dispatch53_$LT$impl$u20$nestgate_runtime..edge..EdgeSockets$GT$15dispatch_packet17h*
+  .text._ZN16nestgate_runtime4edge8dispatch53_$LT$impl$u20$nestgate_runtime..edge..EdgeSockets$GT$15read_tun_device17h*
   .text._ZN16nestgate_runtime4edge8dispatch53_$LT$impl$u20$nestgate_runtime..edge..EdgeSockets$GT$18dispatch_datagrams17h*
+  .text._ZN16nestgate_runtime4edge8flow_log7FlowLog20record_changed_flows17h*
+  .text._ZN16nestgate_runtime4edge8listener9Listeners5serve17h*
+  .text._ZN16nestgate_runtime5admin11AdminSocket13start_serving17h*
+  .text._ZN16nestgate_runtime5admin12serve_client17h*
+  .text._ZN16nestgate_runtime5admin17serve_connections17h*
+  .text._ZN16nestgate_runtime5admin1_90_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_runtime..admin..Snapshot$GT$9serialize17h*
   .text._ZN16nestgate_runtime5pause13PauseDetector12report_pause17h*
   .text._ZN16nestgate_runtime6worker13handle_events17h*
+  .text._ZN16nestgate_runtime6worker9EventLoop15handle_commands17h*
   .text._ZN16nestgate_runtime6worker9EventLoop3run17h*
+  .text._ZN16nestgate_runtime7gateway8run_shop17h*
+  .text._ZN16nestgate_runtime8rollback24load_config_or_roll_back17h*
   .text._ZN16nestgate_runtime9event_log8EventLog13record_events17h*
   .text._ZN16nestgate_runtime9log_queue17LogQueue$LT$T$GT$8try_push17h*
   .text._ZN171_$LT$$LT$$RF$mut$u20$serde_json..ser..Serializer$LT$W$C$F$GT$$u20$as$u20$serde_core..ser..Serializer$GT$..collect_str..Adapter$LT$W$C$F$GT$$u20$as$u20$core..fmt..Write$GT$9write_str17h*
+  .text._ZN182_$LT$serde_core..de..impls..$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$alloc..vec..Vec$LT$T$GT$$GT$..deserialize..VecVisitor$LT$T$GT$$u20$as$u20$serde_core..de..Visitor$GT$9visit_seq17h*
+  .text._ZN18tracing_subscriber3fmt6format4json182_$LT$impl$u20$tracing_subscriber..fmt..format..FormatEvent$LT$S$C$N$GT$$u20$for$u20$tracing_subscriber..fmt..format..Format$LT$tracing_subscriber..fmt..format..json..Json$C$T$GT$$GT$12format_event17h*
+  .text._ZN18tracing_subscriber4util17SubscriberInitExt4init17h*
+  .text._ZN18tracing_subscriber4util17SubscriberInitExt8try_init17h*
   .text._ZN18tracing_subscriber5layer5Layer13event_enabled17h*
   .text._ZN18tracing_subscriber5layer5Layer17register_callsite17h*
   .text._ZN18tracing_subscriber5layer5Layer20on_register_dispatch17h*
+  .text._ZN18tracing_subscriber5layer5Layer5boxed17h*
   .text._ZN18tracing_subscriber5layer5Layer7enabled17h*
   .text._ZN18tracing_subscriber5layer5Layer8on_layer17h*
+  .text._ZN18tracing_subscriber5layer7layered24Layered$LT$A$C$B$C$S$GT$13pick_interest17h*
+  .text._ZN18tracing_subscriber5layer7layered24Layered$LT$A$C$B$C$S$GT$15pick_level_hint17h*
+  .text._ZN18tracing_subscriber6filter13layer_filters11FilterState10did_enable17h*
+  .text._ZN18tracing_subscriber6filter3env7builder7Builder12with_env_var17h*
+  .text._ZN18tracing_subscriber6filter3env9EnvFilter7enabled17h*
   .text._ZN195_$LT$nestgate_control..config.._..$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$nestgate_control..config..ShopConfig$GT$..deserialize..__FieldVisitor$u20$as$u20$serde_core..de..Visitor$GT$9visit_str17h*
   .text._ZN195_$LT$nestgate_policy..uplink.._..$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$nestgate_policy..uplink..UplinkConfig$GT$..deserialize..__FieldVisitor$u20$as$u20$serde_core..de..Visitor$GT$9visit_str17h*
   .text._ZN200_$LT$nestgate_control..config.._..$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$nestgate_control..config..InterceptConfig$GT$..deserialize..__FieldVisitor$u20$as$u20$serde_core..de..Visitor$GT$9visit_str17h*
   .text._ZN36_$LT$T$u20$as$u20$core..any..Any$GT$7type_id17h*
+  .text._ZN3std2io10read_until17h*
+  .text._ZN3std2io16append_to_string17h*
   .text._ZN3std2io5Write9write_all17h*
   .text._ZN3std2rt10lang_start28_$u7b$$u7b$closure$u7d$$u7d$17h*
   .text._ZN3std3sys9backtrace28__rust_begin_short_backtrace17h*
   .text._ZN3std4sync4mpmc15Sender$LT$T$GT$4send17h*
+  .text._ZN3std4sync4mpmc17Receiver$LT$T$GT$8try_recv17h*
   .text._ZN3std4sync4mpmc4list13Slot$LT$T$GT$10wait_write17h*
+  .text._ZN3std4sync4mpmc4list14Block$LT$T$GT$7destroy17h*
   .text._ZN3std4sync4mpmc4list14Block$LT$T$GT$9wait_next17h*
+  .text._ZN3std4sync4mpmc4list16Channel$LT$T$GT$10start_recv17h*
+  .text._ZN3std4sync4mpmc4list16Channel$LT$T$GT$10start_send17h*
+  .text._ZN3std4sync4mpmc4list16Channel$LT$T$GT$18disconnect_senders17h*
+  .text._ZN3std4sync4mpmc4list16Channel$LT$T$GT$4read17h*
+  .text._ZN3std4sync4mpmc4list16Channel$LT$T$GT$4send17h*
+  .text._ZN3std4sync4mpmc4list16Channel$LT$T$GT$8try_recv17h*
+  .text._ZN3std4sync4mpmc7counter15Sender$LT$C$GT$7release17h*
   .text._ZN3std4sync4once4Once15call_once_force28_$u7b$$u7b$closure$u7d$$u7d$17h*
+  .text._ZN3std6thread5local17LocalKey$LT$T$GT$4with17h*
+  .text._ZN3std6thread6scoped47_$LT$impl$u20$std..thread..builder..Builder$GT$12spawn_scoped17h*
+  .text._ZN3std6thread6scoped5scope17h*
+  .text._ZN3std6thread7builder7Builder15spawn_unchecked17h*
+  .text._ZN3std6thread9lifecycle15spawn_unchecked17h*
   .text._ZN44_$LT$$RF$T$u20$as$u20$core..fmt..Display$GT$3fmt17h*
+  .text._ZN4core3ops8function5impls79_$LT$impl$u20$core..ops..function..FnMut$LT$A$GT$$u20$for$u20$$RF$mut$u20$F$GT$8call_mut17h*
   .text._ZN4core3ops8function6FnOnce40call_once$u7b$$u7b$vtable.shim$u7d$$u7d$17h*
+  .text._ZN4core3ops8function6FnOnce9call_once17h*
   .text._ZN4core3ptr107drop_in_place$LT$core..option..Option$LT$alloc..vec..Vec$LT$nestgate_policy..document..HubEntry$GT$$GT$$GT$17h*
   .text._ZN4core3ptr109drop_in_place$LT$core..option..Option$LT$alloc..vec..Vec$LT$nestgate_policy..uplink..UplinkConfig$GT$$GT$$GT$17h*
   .text._ZN4core3ptr118drop_in_place$LT$alloc..boxed..Box$LT$dyn$u20$core..error..Error$u2b$core..marker..Sync$u2b$core..marker..Send$GT$$GT$17h*
   .text._ZN4core3ptr121drop_in_place$LT$std..sync..poison..mutex..MutexGuard$LT$nestgate_control..store..inventory_patch..InventoryCache$GT$$GT$17h*
-  .text._ZN4core3ptr127drop_in_place$LT$core..option..Option$LT$alloc..vec..into_iter..IntoIter$LT$clap_builder..util..any_value..AnyValue$GT$$GT$$GT$17h*
-  .text._ZN4core3ptr135drop_in_place$LT$alloc..vec..into_iter..IntoIter$LT$$LP$nestgate_wire..flow..FlowTuple$C$nestgate_runtime..edge..syn..Entry$RP$$GT$$GT$17h*
   .text._ZN4core3ptr168drop_in_place$LT$core..iter..adapters..flatten..Flatten$LT$alloc..vec..into_iter..IntoIter$LT$alloc..vec..Vec$LT$clap_builder..util..any_value..AnyValue$GT$$GT$$GT$$GT$17h*
   .text._ZN4core3ptr196drop_in_place$LT$hashbrown..scopeguard..ScopeGuard$LT$hashbrown..raw..RawTableInner$C$hashbrown..raw..RawTableInner..prepare_resize$LT$alloc..alloc..Global$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$$GT$17h*
   .text._ZN4core3ptr201drop_in_place$LT$core..option..Option$LT$$LP$serde_spanned..spanned..Spanned$LT$alloc..borrow..Cow$LT$str$GT$$GT$$C$serde_spanned..spanned..Spanned$LT$toml..de..parser..devalue..DeValue$GT$$RP$$GT$$GT$17h*
   .text._ZN4core3ptr42drop_in_place$LT$std..io..error..Error$GT$17h*
   .text._ZN4core3ptr45drop_in_place$LT$serde_json..value..Value$GT$17h*
   .text._ZN4core3ptr46drop_in_place$LT$nestgate_node..api..Event$GT$17h*
+  .text._ZN4core3ptr50drop_in_place$LT$nestgate_node..status..Status$GT$17h*
   .text._ZN4core3ptr50drop_in_place$LT$std..sync..mpmc..waker..Waker$GT$17h*
+  .text._ZN4core3ptr54drop_in_place$LT$nestgate_runtime..admin..Snapshot$GT$17h*
+  .text._ZN4core3ptr56drop_in_place$LT$nestgate_node..status..TunnelStatus$GT$17h*
+  .text._ZN4core3ptr57drop_in_place$LT$nestgate_node..status..SessionStatus$GT$17h*
   .text._ZN4core3ptr60drop_in_place$LT$clap_builder..builder..command..Command$GT$17h*
   .text._ZN4core3ptr70drop_in_place$LT$std..thread..lifecycle..JoinInner$LT$$LP$$RP$$GT$$GT$17h*
+  .text._ZN4core3ptr73drop_in_place$LT$alloc..vec..Vec$LT$nestgate_node..status..Status$GT$$GT$17h*
   .text._ZN4core3ptr75drop_in_place$LT$clap_builder..parser..matches..arg_matches..ArgMatches$GT$17h*
+  .text._ZN4core3ptr77drop_in_place$LT$alloc..vec..Vec$LT$nestgate_runtime..health..Problem$GT$$GT$17h*
+  .text._ZN4core3ptr79drop_in_place$LT$alloc..vec..Vec$LT$nestgate_node..status..TunnelStatus$GT$$GT$17h*
   .text._ZN4core3ptr79drop_in_place$LT$core..option..Option$LT$nestgate_node..api..FlowRecord$GT$$GT$17h*
+  .text._ZN4core3ptr80drop_in_place$LT$alloc..vec..Vec$LT$nestgate_node..status..SessionStatus$GT$$GT$17h*
   .text._ZN4core3ptr80drop_in_place$LT$alloc..vec..Vec$LT$nestgate_runtime..event_log..LogLine$GT$$GT$17h*
-  .text._ZN4core3ptr81drop_in_place$LT$std..sync..mpsc..Sender$LT$nestgate_node..status..Status$GT$$GT$17h*
   .text._ZN4core3ptr87drop_in_place$LT$core..option..Option$LT$nestgate_runtime..uplinks..ShopUplinks$GT$$GT$17h*
   .text._ZN4core3ptr93drop_in_place$LT$core..option..Option$LT$alloc..vec..Vec$LT$alloc..string..String$GT$$GT$$GT$17h*
   .text._ZN4core3ptr97drop_in_place$LT$core..option..Option$LT$clap_builder..builder..value_parser..ValueParser$GT$$GT$17h*
   .text._ZN4core4hash11BuildHasher8hash_one17h*
-  .text._ZN4core4iter8adapters7flatten17and_then_or_clear17h*
+  .text._ZN4slab13Slab$LT$T$GT$6retain17h*
+  .text._ZN4toml2de8from_str17h*
   .text._ZN52_$LT$$RF$T$u20$as$u20$tracing_core..field..Value$GT$6record17h*
   .text._ZN52_$LT$Q$u20$as$u20$hashbrown..Equivalent$LT$K$GT$$GT$10equivalent17h*
+  .text._ZN56_$LT$std..io..Take$LT$T$GT$$u20$as$u20$std..io..Read$GT$8read_buf17h*
+  .text._ZN5alloc11collections11binary_heap23BinaryHeap$LT$T$C$A$GT$19sift_down_to_bottom17h*
   .text._ZN5alloc11collections11binary_heap23BinaryHeap$LT$T$C$A$GT$3pop17h*
   .text._ZN5alloc11collections11binary_heap23BinaryHeap$LT$T$C$A$GT$4push17h*
   .text._ZN5alloc11collections11binary_heap23BinaryHeap$LT$T$C$A$GT$7sift_up17h*
+  .text._ZN5alloc11collections5btree8navigate39LazyLeafRange$LT$BorrowType$C$K$C$V$GT$10init_front17h*
+  .text._ZN5alloc11collections9vec_deque21VecDeque$LT$T$C$A$GT$10retain_mut17h*
   .text._ZN5alloc11collections9vec_deque21VecDeque$LT$T$C$A$GT$13push_back_mut17h*
+  .text._ZN5alloc11collections9vec_deque21VecDeque$LT$T$C$A$GT$19write_iter_wrapping17h*
+  .text._ZN5alloc11collections9vec_deque21VecDeque$LT$T$C$A$GT$7reserve17h*
+  .text._ZN5alloc3vec16Vec$LT$T$C$A$GT$10retain_mut17h*
+  .text._ZN5alloc3vec16Vec$LT$T$C$A$GT$14extend_trusted17h*
+  .text._ZN5alloc3vec16Vec$LT$T$C$A$GT$16extend_desugared17h*
   .text._ZN5alloc5boxed16Box$LT$T$C$A$GT$13new_zeroed_in17h*
   .text._ZN5alloc7raw_vec19RawVec$LT$T$C$A$GT$8grow_one17h*
+  .text._ZN5ipnet11ipnet_serde76_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$ipnet..ipnet..IpNet$GT$9serialize17h*
   .text._ZN67_$LT$alloc..vec..Vec$LT$T$C$A$GT$$u20$as$u20$core..clone..Clone$GT$5clone17h*
+  .text._ZN6anyhow7context92_$LT$impl$u20$anyhow..Context$LT$T$C$E$GT$$u20$for$u20$core..result..Result$LT$T$C$E$GT$$GT$12with_context17h*
+  .text._ZN70_$LT$alloc..vec..Vec$LT$T$C$A$GT$$u20$as$u20$core..ops..drop..Drop$GT$4drop17h*
   .text._ZN71_$LT$core..hash..sip..Hasher$LT$S$GT$$u20$as$u20$core..hash..Hasher$GT$5write17h*
   .text._ZN71_$LT$core..net..socket_addr..SocketAddr$u20$as$u20$core..hash..Hash$GT$4hash17h*
   .text._ZN71_$LT$std..sync..mpmc..Sender$LT$T$GT$$u20$as$u20$core..clone..Clone$GT$5clone17h*
@@ -859,45 +1167,80 @@ SECTIONS { .text.shop : {
   .text._ZN73_$LT$P$u20$as$u20$clap_builder..builder..value_parser..AnyValueParser$GT$15possible_values17h*
   .text._ZN73_$LT$P$u20$as$u20$clap_builder..builder..value_parser..AnyValueParser$GT$7type_id17h*
   .text._ZN73_$LT$P$u20$as$u20$clap_builder..builder..value_parser..AnyValueParser$GT$9clone_any17h*
-  .text._ZN76_$LT$nestgate_wire..key..PublicKey$u20$as$u20$serde_core..ser..Serialize$GT$9serialize17h*
+  .text._ZN74_$LT$nestgate..UnparsedArguments$u20$as$u20$clap_builder..derive..Args$GT$12augment_args17h*
+  .text._ZN74_$LT$std..sync..mpmc..Sender$LT$T$GT$$u20$as$u20$core..ops..drop..Drop$GT$4drop17h*
   .text._ZN76_$LT$tracing_subscriber..fmt..format..Writer$u20$as$u20$core..fmt..Write$GT$9write_str17h*
-  .text._ZN78_$LT$nestgate..lab..GatewayArguments$u20$as$u20$clap_builder..derive..Args$GT$12augment_args17h*
-  .text._ZN78_$LT$nestgate_runtime..admin..SnapshotSource$u20$as$u20$core..clone..Clone$GT$5clone17h*
+  .text._ZN79_$LT$nestgate..gateway..Command$u20$as$u20$clap_builder..derive..Subcommand$GT$14has_subcommand17h*
   .text._ZN79_$LT$tracing_core..field..DisplayValue$LT$T$GT$$u20$as$u20$core..fmt..Debug$GT$3fmt17h*
-  .text._ZN86_$LT$core..marker..PhantomData$LT$T$GT$$u20$as$u20$serde_core..de..DeserializeSeed$GT$11deserialize17h*
+  .text._ZN81_$LT$std..sync..mpmc..list..Channel$LT$T$GT$$u20$as$u20$core..ops..drop..Drop$GT$4drop17h*
+  .text._ZN82_$LT$serde_json..value..ser..Serializer$u20$as$u20$serde_core..ser..Serializer$GT$11collect_str17h*
+  .text._ZN83_$LT$nestgate..gateway..Command$u20$as$u20$clap_builder..derive..FromArgMatches$GT$20from_arg_matches_mut17h*
+  .text._ZN85_$LT$std..io..buffered..bufreader..BufReader$LT$R$GT$$u20$as$u20$std..io..BufRead$GT$8fill_buf17h*
+  .text._ZN85_$LT$toml..de..deserializer..Deserializer$u20$as$u20$serde_core..de..Deserializer$GT$18deserialize_struct17h*
+  .text._ZN86_$LT$alloc..vec..into_iter..IntoIter$LT$T$C$A$GT$$u20$as$u20$core..ops..drop..Drop$GT$4drop17h*
   .text._ZN86_$LT$serde_json..value..ser..SerializeMap$u20$as$u20$serde_core..ser..SerializeMap$GT$13serialize_key17h*
+  .text._ZN86_$LT$serde_json..value..ser..SerializeMap$u20$as$u20$serde_core..ser..SerializeMap$GT$15serialize_value17h*
+  .text._ZN86_$LT$serde_json..value..ser..SerializeVec$u20$as$u20$serde_core..ser..SerializeSeq$GT$17serialize_element17h*
+  .text._ZN86_$LT$tracing_serde..SerdeMapVisitor$LT$S$GT$$u20$as$u20$tracing_core..field..Visit$GT$10record_f6417h*
   .text._ZN86_$LT$tracing_serde..SerdeMapVisitor$LT$S$GT$$u20$as$u20$tracing_core..field..Visit$GT$10record_str17h*
   .text._ZN86_$LT$tracing_serde..SerdeMapVisitor$LT$S$GT$$u20$as$u20$tracing_core..field..Visit$GT$10record_u6417h*
   .text._ZN86_$LT$tracing_serde..SerdeMapVisitor$LT$S$GT$$u20$as$u20$tracing_core..field..Visit$GT$11record_bool17h*
   .text._ZN86_$LT$tracing_serde..SerdeMapVisitor$LT$S$GT$$u20$as$u20$tracing_core..field..Visit$GT$12record_debug17h*
   .text._ZN88_$LT$nestgate..operator..policy..Command$u20$as$u20$clap_builder..derive..Subcommand$GT$19augment_subcommands17h*
   .text._ZN89_$LT$nestgate..gateway..EdgeArguments$u20$as$u20$clap_builder..derive..FromArgMatches$GT$20from_arg_matches_mut17h*
+  .text._ZN89_$LT$nestgate..operator..init..NewGateway$u20$as$u20$clap_builder..derive..Subcommand$GT$19augment_subcommands17h*
   .text._ZN89_$LT$serde_json..value..ser..SerializeMap$u20$as$u20$serde_core..ser..SerializeStruct$GT$15serialize_field17h*
   .text._ZN89_$LT$tracing_core..field..DisplayValue$LT$T$GT$$u20$as$u20$tracing_core..field..Value$GT$6record17h*
+  .text._ZN8nestgate4main17h*
   .text._ZN8nestgate7gateway11run_command17h*
+  .text._ZN8nestgate7logging18initialize_logging17h*
+  .text._ZN91_$LT$toml..de..deserializer..array..ArraySeqAccess$u20$as$u20$serde_core..de..SeqAccess$GT$17next_element_seed17h*
+  .text._ZN91_$LT$toml..de..deserializer..table..TableMapAccess$u20$as$u20$serde_core..de..MapAccess$GT$13next_key_seed17h*
+  .text._ZN91_$LT$toml..de..deserializer..table..TableMapAccess$u20$as$u20$serde_core..de..MapAccess$GT$15next_value_seed17h*
   .text._ZN92_$LT$nestgate..gateway..GatewayArguments$u20$as$u20$clap_builder..derive..FromArgMatches$GT$20from_arg_matches_mut17h*
-  .text._ZN92_$LT$std..sync..mpsc..TryIter$LT$T$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
+  .text._ZN93_$LT$tracing_subscriber..fmt..fmt_layer..Layer$LT$S$GT$$u20$as$u20$core..default..Default$GT$7default17h*
+  .text._ZN94_$LT$nestgate..Arguments$LT$LabCommand$GT$$u20$as$u20$clap_builder..derive..CommandFactory$GT$7command17h*
+  .text._ZN97_$LT$toml..de..deserializer..table..TableDeserializer$u20$as$u20$serde_core..de..Deserializer$GT$15deserialize_any17h*
+  .text._ZN97_$LT$toml..de..deserializer..value..ValueDeserializer$u20$as$u20$serde_core..de..Deserializer$GT$15deserialize_any17h*
+  .text._ZN97_$LT$toml..de..deserializer..value..ValueDeserializer$u20$as$u20$serde_core..de..Deserializer$GT$18deserialize_option17h*
+  .text._ZN97_$LT$toml..de..deserializer..value..ValueDeserializer$u20$as$u20$serde_core..de..Deserializer$GT$18deserialize_struct17h*
+  .text._ZN99_$LT$serde_core..de..value..CowStrDeserializer$LT$E$GT$$u20$as$u20$serde_core..de..Deserializer$GT$15deserialize_any17h*
   .text._ZN9hashbrown3map28HashMap$LT$K$C$V$C$S$C$A$GT$6insert17h*
   .text._ZN9hashbrown3map28HashMap$LT$K$C$V$C$S$C$A$GT$6remove17h*
+  .text._ZN9hashbrown3map28HashMap$LT$K$C$V$C$S$C$A$GT$6retain17h*
   .text._ZN9hashbrown3map28HashMap$LT$K$C$V$C$S$C$A$GT$7get_mut17h*
+  .text._ZN9hashbrown3raw21RawIterRange$LT$T$GT$9next_impl17h*
+  .text._ZN9hashbrown3raw21RawTable$LT$T$C$A$GT$12remove_entry17h*
   .text._ZN9hashbrown3raw21RawTable$LT$T$C$A$GT$6remove17h*
+  .text._ZN9hashbrown3raw21RawTable$LT$T$C$A$GT$9shrink_to17h*
+  .text._ZN9hashbrown3raw25RawExtractIf$LT$T$C$A$GT$4next17h*
   .text.main
-  .text.unlikely._ZN3std4sync4once4Once15call_once_force28_$u7b$$u7b$closure$u7d$$u7d$17h*
+  .text.unlikely._ZN100_$LT$nestgate..operator..acknowledgements..StatusArguments$u20$as$u20$clap_builder..derive..Args$GT$12augment_args17h*
   .text.unlikely._ZN3std4sync9once_lock17OnceLock$LT$T$GT$10initialize17h*
-  .text.unlikely._ZN75_$LT$nestgate..lab..Command$u20$as$u20$clap_builder..derive..Subcommand$GT$19augment_subcommands17h*
-  .text.unlikely._ZN76_$LT$nestgate..Arguments$u20$as$u20$clap_builder..derive..CommandFactory$GT$7command17h*
   .text.unlikely._ZN78_$LT$nestgate..status..Command$u20$as$u20$clap_builder..derive..Subcommand$GT$19augment_subcommands17h*
+  .text.unlikely._ZN79_$LT$nestgate..gateway..Command$u20$as$u20$clap_builder..derive..Subcommand$GT$19augment_subcommands17h*
   .text.unlikely._ZN79_$LT$nestgate..gateway..EdgeArguments$u20$as$u20$clap_builder..derive..Args$GT$12augment_args17h*
-  .text.unlikely._ZN79_$LT$nestgate..lab..ScenarioArguments$u20$as$u20$clap_builder..derive..Args$GT$12augment_args17h*
-  .text.unlikely._ZN79_$LT$nestgate..lab..topology..LabName$u20$as$u20$clap_builder..derive..Args$GT$12augment_args17h*
-  .text.unlikely._ZN80_$LT$nestgate..lab..sim..Command$u20$as$u20$clap_builder..derive..Subcommand$GT$19augment_subcommands17h*
   .text.unlikely._ZN80_$LT$nestgate..logging..LogFormat$u20$as$u20$clap_builder..derive..ValueEnum$GT$17to_possible_value17h*
   .text.unlikely._ZN80_$LT$nestgate..operator..Command$u20$as$u20$clap_builder..derive..Subcommand$GT$19augment_subcommands17h*
+  .text.unlikely._ZN80_$LT$nestgate..status..StatusArguments$u20$as$u20$clap_builder..derive..Args$GT$12augment_args17h*
   .text.unlikely._ZN82_$LT$nestgate..gateway..GatewayArguments$u20$as$u20$clap_builder..derive..Args$GT$12augment_args17h*
-  .text.unlikely._ZN82_$LT$nestgate..lab..run..ReportArguments$u20$as$u20$clap_builder..derive..Args$GT$12augment_args17h*
+  .text.unlikely._ZN82_$LT$nestgate..status..web..WebArguments$u20$as$u20$clap_builder..derive..Args$GT$12augment_args17h*
+  .text.unlikely._ZN83_$LT$nestgate..operator..shops..Arguments$u20$as$u20$clap_builder..derive..Args$GT$12augment_args17h*
   .text.unlikely._ZN84_$LT$nestgate..operator..OperatorArguments$u20$as$u20$clap_builder..derive..Args$GT$12augment_args17h*
+  .text.unlikely._ZN84_$LT$nestgate..operator..enroll..Arguments$u20$as$u20$clap_builder..derive..Args$GT$12augment_args17h*
+  .text.unlikely._ZN84_$LT$nestgate..operator..policy..Arguments$u20$as$u20$clap_builder..derive..Args$GT$12augment_args17h*
+  .text.unlikely._ZN85_$LT$nestgate..operator..explain..Arguments$u20$as$u20$clap_builder..derive..Args$GT$12augment_args17h*
   .text.unlikely._ZN85_$LT$nestgate..status..sampler..GroupFilter$u20$as$u20$clap_builder..derive..Args$GT$12augment_args17h*
-  .text.unlikely._ZN8nestgate4main17h*
+  .text.unlikely._ZN86_$LT$nestgate..operator..diagnose..Arguments$u20$as$u20$clap_builder..derive..Args$GT$12augment_args17h*
+  .text.unlikely._ZN86_$LT$nestgate..operator..init..InitArguments$u20$as$u20$clap_builder..derive..Args$GT$12augment_args17h*
+  .text.unlikely._ZN87_$LT$nestgate..operator..shops..Command$u20$as$u20$clap_builder..derive..Subcommand$GT$19augment_subcommands17h*
+  .text.unlikely._ZN87_$LT$nestgate..operator..store..Command$u20$as$u20$clap_builder..derive..Subcommand$GT$19augment_subcommands17h*
+  .text.unlikely._ZN90_$LT$nestgate..operator..diagnose..Command$u20$as$u20$clap_builder..derive..Subcommand$GT$19augment_subcommands17h*
+  .text.unlikely._ZN90_$LT$nestgate..status..history..HistoryArguments$u20$as$u20$clap_builder..derive..Args$GT$12augment_args17h*
+  .text.unlikely._ZN91_$LT$nestgate..operator..init..ProvisionArguments$u20$as$u20$clap_builder..derive..Args$GT$12augment_args17h*
+  .text.unlikely._ZN92_$LT$nestgate..operator..rollout..RolloutArguments$u20$as$u20$clap_builder..derive..Args$GT$12augment_args17h*
+  .text.unlikely._ZN93_$LT$nestgate..operator..diagnose..CaptureArguments$u20$as$u20$clap_builder..derive..Args$GT$12augment_args17h*
+  .text.unlikely._ZN96_$LT$nestgate..operator..diagnose..ThroughputArguments$u20$as$u20$clap_builder..derive..Args$GT$12augment_args17h*
   .text.unlikely._ZN96_$LT$nestgate..operator..shop_arguments..ShopArguments$u20$as$u20$clap_builder..derive..Args$GT$12augment_args17h*
   .text.unlikely._ZN9hashbrown3raw21RawTable$LT$T$C$A$GT$14reserve_rehash17h*
 )
@@ -905,20 +1248,26 @@ SECTIONS { .text.shop : {
   .text._RNvMNtNtNtCsjrHSEGnQ3l9_3std4sync4mpmc5wakerNtB2_5Waker10disconnect*
   .text._RNvMs0_NtNtNtCsjrHSEGnQ3l9_3std4sync4mpmc5wakerNtB5_9SyncWaker6notify*
   .text._RNvMs5_NtNtCsjrHSEGnQ3l9_3std2io5errorNtB5_5Error4kind
+  .text._ZN101_$LT$nestgate_control..tcp_fallback..AnyCertificate$u20$as$u20$rustls..verify..ServerCertVerifier$GT$24supported_verify_schemes17h*
   .text._ZN102_$LT$core..iter..adapters..map..Map$LT$I$C$F$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4fold17h*
   .text._ZN103_$LT$alloc..vec..into_iter..IntoIter$LT$T$C$A$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4fold17h*
   .text._ZN108_$LT$alloc..collections..btree..map..Iter$LT$K$C$V$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
+  .text._ZN10serde_core3ser12SerializeMap15serialize_entry17h*
+  .text._ZN10serde_json3ser18format_escaped_str17h*
+  .text._ZN10serde_json3ser27format_escaped_str_contents17h*
   .text._ZN10serde_json5value8to_value17h*
   .text._ZN111_$LT$alloc..vec..Vec$LT$T$GT$$u20$as$u20$alloc..vec..spec_from_iter_nested..SpecFromIterNested$LT$T$C$I$GT$$GT$9from_iter17h*
   .text._ZN113_$LT$core..ops..try_trait..Wrapped$LT$T$C$A$C$F$GT$$u20$as$u20$core..ops..function..FnMut$LT$$LP$A$C$$RP$$GT$$GT$8call_mut17h*
   .text._ZN137_$LT$alloc..collections..btree..dedup_sorted_iter..DedupSortedIter$LT$K$C$V$C$I$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
   .text._ZN15nestgate_policy4keys1_93_$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$nestgate_policy..keys..VerifyingKey$GT$11deserialize17h*
   .text._ZN15nestgate_policy6syntax10parse_toml17h*
+  .text._ZN16nestgate_control12durable_file21sync_parent_directory17h*
+  .text._ZN16nestgate_control12durable_file22replace_file_with_mode17h*
+  .text._ZN16nestgate_control12tcp_fallback15create_provider17h*
+  .text._ZN16nestgate_control12tcp_fallback21create_client_session17h*
   .text._ZN16nestgate_control5store16signed_inventory19load_inventory_copy17h*
   .text._ZN16nestgate_control5store16signed_inventory21load_stored_inventory17h*
   .text._ZN16nestgate_control5store4disk18load_stored_policy17h*
-  .text._ZN16nestgate_control5store4disk21sync_parent_directory17h*
-  .text._ZN16nestgate_control5store4disk22replace_file_with_mode17h*
   .text._ZN16nestgate_control5store6client11StoreHandle14submit_request17h*
   .text._ZN16nestgate_control5store6client18start_store_client17h*
   .text._ZN16nestgate_control5store6client6Client10send_event17h*
@@ -938,6 +1287,7 @@ SECTIONS { .text.shop : {
   .text._ZN198_$LT$nestgate_control..config.._..$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$nestgate_control..config..GatewayConfig$GT$..deserialize..__FieldVisitor$u20$as$u20$serde_core..de..Visitor$GT$9visit_str17h*
   .text._ZN3std2io19default_read_to_end16small_probe_read17h*
   .text._ZN3std2io19default_read_to_end17h*
+  .text._ZN3std2io4Read16is_read_vectored17h*
   .text._ZN3std2io5Write9write_all17h*
   .text._ZN3std3sys9backtrace28__rust_begin_short_backtrace17h*
   .text._ZN3std4sync4mpmc12sync_channel17h*
@@ -966,9 +1316,11 @@ SECTIONS { .text.shop : {
   .text._ZN4core3ptr42drop_in_place$LT$std..io..error..Error$GT$17h*
   .text._ZN4core3ptr58drop_in_place$LT$nestgate_policy..signed..SignedPolicy$GT$17h*
   .text._ZN4core3ptr60drop_in_place$LT$nestgate_control..config..GatewayConfig$GT$17h*
+  .text._ZN4core3ptr67drop_in_place$LT$nestgate_control..tcp_fallback..AnyCertificate$GT$17h*
   .text._ZN4core3ptr73drop_in_place$LT$std..thread..join_handle..JoinHandle$LT$$LP$$RP$$GT$$GT$17h*
   .text._ZN4core3ptr93drop_in_place$LT$std..sync..poison..mutex..MutexGuard$LT$std..sync..mpmc..zero..Inner$GT$$GT$17h*
   .text._ZN4core3ptr94drop_in_place$LT$core..result..Result$LT$alloc..string..String$C$std..io..error..Error$GT$$GT$17h*
+  .text._ZN4core5error5Error5cause17h*
   .text._ZN4toml2de8from_str17h*
   .text._ZN56_$LT$std..io..Take$LT$T$GT$$u20$as$u20$std..io..Read$GT$4read17h*
   .text._ZN56_$LT$std..io..Take$LT$T$GT$$u20$as$u20$std..io..Read$GT$8read_buf17h*
@@ -985,6 +1337,7 @@ SECTIONS { .text.shop : {
   .text._ZN5alloc4sync16Arc$LT$T$C$A$GT$9drop_slow17h*
   .text._ZN5alloc5boxed16Box$LT$T$C$A$GT$13new_uninit_in17h*
   .text._ZN5alloc5boxed16Box$LT$T$C$A$GT$13new_zeroed_in17h*
+  .text._ZN5alloc5boxed22Box$LT$$u5b$T$u5d$$GT$16new_uninit_slice17h*
   .text._ZN67_$LT$alloc..vec..Vec$LT$T$C$A$GT$$u20$as$u20$core..clone..Clone$GT$5clone17h*
   .text._ZN6anyhow7context92_$LT$impl$u20$anyhow..Context$LT$T$C$E$GT$$u20$for$u20$core..result..Result$LT$T$C$E$GT$$GT$12with_context17h*
   .text._ZN76_$LT$std..sync..mpmc..Receiver$LT$T$GT$$u20$as$u20$core..ops..drop..Drop$GT$4drop17h*
@@ -1013,8 +1366,160 @@ SECTIONS { .text.shop : {
   .text._ZN99_$LT$serde_core..de..value..CowStrDeserializer$LT$E$GT$$u20$as$u20$serde_core..de..Deserializer$GT$15deserialize_any17h*
 )
 *.nestgate_node.*(
-  .text
-  .text.*
+  .text._RNvMNtCsgEmfK2I1SDS_4core4timeNtB2_8Duration13from_secs_f64
+  .text._RNvXs2_NtNtCsjrHSEGnQ3l9_3std4hash6randomNtB5_13DefaultHasherNtNtCsgEmfK2I1SDS_4core4hash6Hasher5write
+  .text._ZN102_$LT$core..iter..adapters..map..Map$LT$I$C$F$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
+  .text._ZN107_$LT$alloc..collections..vec_deque..VecDeque$LT$T$GT$$u20$as$u20$nestgate_wire..capacity..SpareCapacity$GT$22release_spare_capacity17h*
+  .text._ZN108_$LT$core..iter..adapters..filter..Filter$LT$I$C$P$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
+  .text._ZN10serde_core2de5impls79_$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$alloc..string..String$GT$11deserialize17h*
+  .text._ZN10serde_core2de9SeqAccess12next_element17h*
+  .text._ZN10serde_core3ser5impls86_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$core..option..Option$LT$T$GT$$GT$9serialize17h*
+  .text._ZN111_$LT$$RF$mut$u20$postcard..ser..serializer..Serializer$LT$F$GT$$u20$as$u20$serde_core..ser..SerializeStruct$GT$15serialize_field17h*
+  .text._ZN111_$LT$alloc..vec..Vec$LT$T$GT$$u20$as$u20$alloc..vec..spec_from_iter_nested..SpecFromIterNested$LT$T$C$I$GT$$GT$9from_iter17h*
+  .text._ZN112_$LT$std..collections..hash..map..HashMap$LT$K$C$V$C$S$GT$$u20$as$u20$nestgate_wire..capacity..SpareCapacity$GT$22release_spare_capacity17h*
+  .text._ZN114_$LT$core..iter..adapters..flatten..FlatMap$LT$I$C$U$C$F$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
+  .text._ZN114_$LT$core..iter..adapters..flatten..FlatMap$LT$I$C$U$C$F$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$9size_hint17h*
+  .text._ZN13nestgate_node10shop_event10EventQueue10push_event17h*
+  .text._ZN13nestgate_node10shop_event9ShopEvent14write_log_line17h*
+  .text._ZN13nestgate_node10uplink_log9UplinkLog12list_changes17h*
+  .text._ZN13nestgate_node10work_queue9WorkQueue10mark_ready17h*
+  .text._ZN13nestgate_node10work_queue9WorkQueue13expire_timers17h*
+  .text._ZN13nestgate_node10work_queue9WorkQueue13replace_timer17h*
+  .text._ZN13nestgate_node10work_queue9WorkQueue9set_timer17h*
+  .text._ZN13nestgate_node12call_quality10CallRecord14write_log_line17h*
+  .text._ZN13nestgate_node12call_quality1_96_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_node..call_quality..CallRecord$GT$9serialize17h*
+  .text._ZN13nestgate_node12policy_agent11PolicyAgent11poll_policy17h*
+  .text._ZN13nestgate_node12policy_agent11PolicyAgent13request_parts17h*
+  .text._ZN13nestgate_node12policy_agent11PolicyAgent15announce_policy17h*
+  .text._ZN13nestgate_node12policy_agent11PolicyAgent15handle_transfer17h*
+  .text._ZN13nestgate_node12policy_agent11PolicyAgent16handle_candidate17h*
+  .text._ZN13nestgate_node12policy_agent11PolicyAgent18handle_store_event17h*
+  .text._ZN13nestgate_node12policy_agent11PolicyAgent3new17h*
+  .text._ZN13nestgate_node13authorization15make_path_rules17h*
+  .text._ZN13nestgate_node13authorization7FlowKey6decide17h*
+  .text._ZN13nestgate_node13authorization7FlowKey9authorize17h*
+  .text._ZN13nestgate_node16budget_exemption22apply_budget_exemption17h*
+  .text._ZN13nestgate_node4edge11refusal_log10RefusalLog7advance17h*
+  .text._ZN13nestgate_node4edge25SessionTable$LT$State$GT$11run_session17h*
+  .text._ZN13nestgate_node4edge25SessionTable$LT$State$GT$12apply_policy17h*
+  .text._ZN13nestgate_node4edge25SessionTable$LT$State$GT$12list_indexes17h*
+  .text._ZN13nestgate_node4edge25SessionTable$LT$State$GT$6insert17h*
+  .text._ZN13nestgate_node4edge4peer17Peer$LT$State$GT$13update_routes17h*
+  .text._ZN13nestgate_node4edge5calls4Call13record_sample17h*
+  .text._ZN13nestgate_node4edge5calls4Call15compute_quality17h*
+  .text._ZN13nestgate_node4edge5calls9CallTable11get_quality17h*
+  .text._ZN13nestgate_node4edge5calls9CallTable11remove_flow17h*
+  .text._ZN13nestgate_node4edge5calls9CallTable14handle_timeout17h*
+  .text._ZN13nestgate_node4edge5calls9CallTable8add_flow17h*
+  .text._ZN13nestgate_node4edge5calls9VoiceFlow8end_call17h*
+  .text._ZN13nestgate_node4edge5flows64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$13handle_events17h*
+  .text._ZN13nestgate_node4edge6routed11RoutedState14remove_expired17h*
+  .text._ZN13nestgate_node4edge6routed64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$14resolve_packet17h*
+  .text._ZN13nestgate_node4shop10hub_health43_$LT$impl$u20$nestgate_node..shop..Shop$GT$16plan_active_test17h*
+  .text._ZN13nestgate_node4shop11uplink_plan10UplinkPlan20list_metered_sockets17h*
+  .text._ZN13nestgate_node4shop4Shop12open_session17h*
+  .text._ZN13nestgate_node4shop4Shop12run_sessions17h*
+  .text._ZN13nestgate_node4shop4Shop15refresh_signals17h*
+  .text._ZN13nestgate_node4shop4Shop3new17h*
+  .text._ZN13nestgate_node4shop4role96_$LT$impl$u20$nestgate_node..edge..interface..EdgeRole$u20$for$u20$nestgate_node..shop..Shop$GT$12find_session17h*
+  .text._ZN13nestgate_node4shop4role96_$LT$impl$u20$nestgate_node..edge..interface..EdgeRole$u20$for$u20$nestgate_node..shop..Shop$GT$14resolve_packet17h*
+  .text._ZN13nestgate_node4shop7control43_$LT$impl$u20$nestgate_node..shop..Shop$GT$10switch_hub17h*
+  .text._ZN13nestgate_node4shop7control43_$LT$impl$u20$nestgate_node..shop..Shop$GT$12apply_policy17h*
+  .text._ZN13nestgate_node4shop7control43_$LT$impl$u20$nestgate_node..shop..Shop$GT$16run_control_loop17h*
+  .text._ZN13nestgate_node4shop7uplinks16describe_uplinks17h*
+  .text._ZN13nestgate_node4shop7uplinks43_$LT$impl$u20$nestgate_node..shop..Shop$GT$14update_uplinks17h*
+  .text._ZN13nestgate_node4shop8failover10Comparison7advance17h*
+  .text._ZN13nestgate_node4shop8failover9find_best28_$u7b$$u7b$closure$u7d$$u7d$17h*
+  .text._ZN13nestgate_node4shop8hub_pool7HubPool12find_standby17h*
+  .text._ZN13nestgate_node4shop8hub_pool7HubPool15set_policy_hubs17h*
+  .text._ZN13nestgate_node4shop8services17ServiceConnectors16select_connector17h*
+  .text._ZN13nestgate_node6dialer12tcp_fallback47_$LT$impl$u20$nestgate_node..dialer..Dialer$GT$21handle_probe_response17h*
+  .text._ZN13nestgate_node6dialer5names11AddressList14list_addresses17h*
+  .text._ZN13nestgate_node6dialer5names11AddressList9set_entry17h*
+  .text._ZN13nestgate_node6dialer5names47_$LT$impl$u20$nestgate_node..dialer..Dialer$GT$15request_lookups17h*
+  .text._ZN13nestgate_node6dialer6Dialer10is_working17h*
+  .text._ZN13nestgate_node6dialer6Dialer12is_recipient17h*
+  .text._ZN13nestgate_node6dialer6Dialer13poll_transmit17h*
+  .text._ZN13nestgate_node6dialer6Dialer14handle_timeout17h*
+  .text._ZN13nestgate_node6dialer6Dialer15handle_response17h*
+  .text._ZN13nestgate_node6dialer6Dialer15renew_handshake17h*
+  .text._ZN13nestgate_node6dialer6Dialer19get_initiation_time17h*
+  .text._ZN13nestgate_node6dialer6Dialer3new17h*
+  .text._ZN13nestgate_node6health1_90_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_node..health..LossCounts$GT$9serialize17h*
+  .text._ZN13nestgate_node6packet13PacketHeaders14parse_datagram17h*
+  .text._ZN13nestgate_node6packet13PacketHeaders5parse17h*
+  .text._ZN13nestgate_node6packet13parse_headers17h*
+  .text._ZN13nestgate_node6status12TunnelStatus3new17h*
+  .text._ZN13nestgate_node7message11ShopProfile12compute_hash17h*
+  .text._ZN13nestgate_node7message1_87_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_node..message..Uplink$GT$9serialize17h*
+  .text._ZN13nestgate_node7message1_88_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_node..message..Message$GT$9serialize17h*
+  .text._ZN13nestgate_node7message1_92_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_node..message..ShopProfile$GT$9serialize17h*
+  .text._ZN13nestgate_node7message7Message5parse17h*
+  .text._ZN13nestgate_node7message7Message7send_on17h*
+  .text._ZN13nestgate_node7uplinks11UplinkUsage13list_by_index17h*
+  .text._ZN13nestgate_node7uplinks14UplinkSettings20list_initial_sockets17h*
+  .text._ZN13nestgate_wire6record13encode_record17h*
+  .text._ZN13postcard_core2de15try_take_varint17h*
+  .text._ZN140_$LT$alloc..collections..vec_deque..VecDeque$LT$T$C$A$GT$$u20$as$u20$alloc..collections..vec_deque..spec_extend..SpecExtend$LT$T$C$I$GT$$GT$11spec_extend17h*
+  .text._ZN14nestgate_proxy4quic7subflow7Subflow12emit_packets17h*
+  .text._ZN14nestgate_proxy9scheduler12emit_payload17h*
+  .text._ZN14nestgate_proxy9scheduler21Scheduler$LT$Emit$GT$15send_unreliable17h*
+  .text._ZN14nestgate_proxy9scheduler21Scheduler$LT$Emit$GT$5flush17h*
+  .text._ZN14nestgate_proxy9scheduler21Scheduler$LT$Emit$GT$5flush28_$u7b$$u7b$closure$u7d$$u7d$17h*
+  .text._ZN14nestgate_proxy9scheduler6copies66_$LT$impl$u20$nestgate_proxy..scheduler..Scheduler$LT$Emit$GT$$GT$17send_class_copies17h*
+  .text._ZN14nestgate_proxy9scheduler7elastic66_$LT$impl$u20$nestgate_proxy..scheduler..Scheduler$LT$Emit$GT$$GT$12compute_skip17h*
+  .text._ZN14nestgate_proxy9scheduler7elastic66_$LT$impl$u20$nestgate_proxy..scheduler..Scheduler$LT$Emit$GT$$GT$20measure_faster_paths17h*
+  .text._ZN15nestgate_tunnel6tunnel15deliver_payload17h*
+  .text._ZN15nestgate_tunnel6tunnel6Tunnel13handle_packet17h*
+  .text._ZN15nestgate_tunnel6tunnel6Tunnel13handle_packet28_$u7b$$u7b$closure$u7d$$u7d$17h*
+  .text._ZN183_$LT$nestgate_node..message.._..$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$nestgate_node..message..Message$GT$..deserialize..__Visitor$u20$as$u20$serde_core..de..Visitor$GT$10visit_enum17h*
+  .text._ZN4core3ptr46drop_in_place$LT$nestgate_node..api..Event$GT$17h*
+  .text._ZN4core3ptr51drop_in_place$LT$nestgate_node..api..StoreEvent$GT$17h*
+  .text._ZN4core3ptr51drop_in_place$LT$nestgate_node..message..Answer$GT$17h*
+  .text._ZN4core3ptr52drop_in_place$LT$nestgate_node..message..Message$GT$17h*
+  .text._ZN4core3ptr56drop_in_place$LT$nestgate_policy..document..HubEntry$GT$17h*
+  .text._ZN4core3ptr57drop_in_place$LT$nestgate_node..health..TrafficReport$GT$17h*
+  .text._ZN4core3ptr57drop_in_place$LT$nestgate_node..shop_event..ShopEvent$GT$17h*
+  .text._ZN4core3ptr57drop_in_place$LT$snow..handshakestate..HandshakeState$GT$17h*
+  .text._ZN4core3ptr80drop_in_place$LT$alloc..vec..Vec$LT$nestgate_policy..uplink..UplinkEntry$GT$$GT$17h*
+  .text._ZN4core3ptr86drop_in_place$LT$core..option..Option$LT$nestgate_node..uplinks..StoredUplinks$GT$$GT$17h*
+  .text._ZN4core4hash11BuildHasher8hash_one17h*
+  .text._ZN4core4iter8adapters7flatten17and_then_or_clear17h*
+  .text._ZN4core4iter8adapters7flatten26FlattenCompat$LT$I$C$U$GT$13iter_try_fold17h*
+  .text._ZN4core5slice4sort6shared9smallsort25insertion_sort_shift_left17h*
+  .text._ZN4core6option15Option$LT$T$GT$6filter17h*
+  .text._ZN52_$LT$$RF$T$u20$as$u20$tracing_core..field..Value$GT$6record17h*
+  .text._ZN5alloc11collections11binary_heap23BinaryHeap$LT$T$C$A$GT$3pop17h*
+  .text._ZN5alloc11collections9vec_deque21VecDeque$LT$T$C$A$GT$4grow17h*
+  .text._ZN5alloc3str17join_generic_copy17h*
+  .text._ZN63_$LT$A$u20$as$u20$core..slice..cmp..SlicePartialEq$LT$B$GT$$GT$17equal_same_length17h*
+  .text._ZN71_$LT$core..net..socket_addr..SocketAddr$u20$as$u20$core..hash..Hash$GT$4hash17h*
+  .text._ZN73_$LT$nestgate_node..shop..Shop$u20$as$u20$nestgate_node..api..Gateway$GT$10get_status17h*
+  .text._ZN73_$LT$nestgate_node..shop..Shop$u20$as$u20$nestgate_node..api..Gateway$GT$10poll_event17h*
+  .text._ZN73_$LT$nestgate_node..shop..Shop$u20$as$u20$nestgate_node..api..Gateway$GT$12handle_pause17h*
+  .text._ZN73_$LT$nestgate_node..shop..Shop$u20$as$u20$nestgate_node..api..Gateway$GT$12poll_timeout17h*
+  .text._ZN73_$LT$nestgate_node..shop..Shop$u20$as$u20$nestgate_node..api..Gateway$GT$13handle_packet17h*
+  .text._ZN73_$LT$nestgate_node..shop..Shop$u20$as$u20$nestgate_node..api..Gateway$GT$18handle_store_event17h*
+  .text._ZN73_$LT$nestgate_node..shop..Shop$u20$as$u20$nestgate_node..api..Gateway$GT$18list_tcp_addresses17h*
+  .text._ZN73_$LT$nestgate_node..shop..Shop$u20$as$u20$nestgate_node..api..Gateway$GT$7advance17h*
+  .text._ZN74_$LT$nestgate_policy..document..HubEntry$u20$as$u20$core..clone..Clone$GT$5clone17h*
+  .text._ZN75_$LT$nestgate_node..health..TrafficReport$u20$as$u20$core..clone..Clone$GT$5clone17h*
+  .text._ZN76_$LT$core..option..Option$LT$T$GT$$u20$as$u20$tracing_core..field..Value$GT$6record17h*
+  .text._ZN76_$LT$nestgate_node..message..ShopProfile$u20$as$u20$core..cmp..PartialEq$GT$2eq17h*
+  .text._ZN77_$LT$nestgate_node..health..TrafficReport$u20$as$u20$core..cmp..PartialEq$GT$2eq17h*
+  .text._ZN78_$LT$nestgate_policy..uplink..UplinkConfig$u20$as$u20$core..cmp..PartialEq$GT$2eq17h*
+  .text._ZN79_$LT$tracing_core..field..DisplayValue$LT$T$GT$$u20$as$u20$core..fmt..Debug$GT$3fmt17h*
+  .text._ZN87_$LT$T$u20$as$u20$alloc..slice..$LT$impl$u20$$u5b$T$u5d$$GT$..to_vec_in..ConvertVec$GT$6to_vec17h*
+  .text._ZN89_$LT$tracing_core..field..DisplayValue$LT$T$GT$$u20$as$u20$tracing_core..field..Value$GT$6record17h*
+  .text._ZN8chacha203rng91_$LT$impl$u20$rand_core..block..Generator$u20$for$u20$chacha20..ChaChaCore$LT$R$C$V$GT$$GT$8generate17h*
+  .text._ZN8chacha208backends4avx29rng_inner17h*
+  .text._ZN9hashbrown3map28HashMap$LT$K$C$V$C$S$C$A$GT$6insert17h*
+  .text._ZN9hashbrown3raw13RawTableInner22fallible_with_capacity17h*
+  .text.unlikely._ZN5alloc11collections9vec_deque21VecDeque$LT$T$C$A$GT$4grow17h*
+  .text.unlikely._ZN5alloc7raw_vec19RawVec$LT$T$C$A$GT$8grow_one17h*
+  .text.unlikely._ZN5alloc7raw_vec20RawVecInner$LT$A$GT$11finish_grow17h*
+  .text.unlikely._ZN5alloc7raw_vec20RawVecInner$LT$A$GT$7reserve21do_reserve_and_handle17h*
+  .text.unlikely._ZN9hashbrown3raw21RawTable$LT$T$C$A$GT$14reserve_rehash17h*
 )
 *.nestgate_policy.*(
   .text._RNvNtCslNYArtu3iFV_5alloc3fmt6format
@@ -1134,8 +1639,167 @@ SECTIONS { .text.shop : {
   .text.unlikely._ZN9hashbrown3raw21RawTable$LT$T$C$A$GT$14reserve_rehash17h*
 )
 *.nestgate_proxy.*(
-  .text
-  .text.*
+  .text._RNvMNtCsgEmfK2I1SDS_4core4timeNtB2_8Duration13from_secs_f64*
+  .text._ZN10serde_core2de9SeqAccess12next_element17h*
+  .text._ZN10serde_core3ser5impls85_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$core..net..ip_addr..Ipv4Addr$GT$9serialize17h*
+  .text._ZN10serde_core3ser5impls86_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$core..option..Option$LT$T$GT$$GT$9serialize17h*
+  .text._ZN110_$LT$nestgate_proxy..quic..connection..config..NoController$u20$as$u20$quinn_proto..congestion..Controller$GT$14initial_window17h*
+  .text._ZN110_$LT$nestgate_proxy..quic..connection..config..NoController$u20$as$u20$quinn_proto..congestion..Controller$GT$19on_congestion_event17h*
+  .text._ZN111_$LT$$RF$mut$u20$postcard..ser..serializer..Serializer$LT$F$GT$$u20$as$u20$serde_core..ser..SerializeStruct$GT$15serialize_field17h*
+  .text._ZN115_$LT$core..iter..adapters..filter_map..FilterMap$LT$I$C$F$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
+  .text._ZN117_$LT$nestgate_proxy..quic..connection..config..NoController$u20$as$u20$quinn_proto..congestion..ControllerFactory$GT$5build17h*
+  .text._ZN11quinn_proto10congestion10Controller11on_end_acks17h*
+  .text._ZN11quinn_proto10congestion10Controller6on_ack17h*
+  .text._ZN11quinn_proto10congestion10Controller7on_sent17h*
+  .text._ZN124_$LT$rustls..client..handy..AlwaysResolvesClientRawPublicKeys$u20$as$u20$rustls..client..client_conn..ResolvesClientCert$GT$20only_raw_public_keys17h*
+  .text._ZN124_$LT$rustls..client..handy..AlwaysResolvesClientRawPublicKeys$u20$as$u20$rustls..client..client_conn..ResolvesClientCert$GT$7resolve17h*
+  .text._ZN125_$LT$quinn_proto..cid_generator..RandomConnectionIdGenerator$u20$as$u20$quinn_proto..cid_generator..ConnectionIdGenerator$GT$12cid_lifetime17h*
+  .text._ZN125_$LT$quinn_proto..cid_generator..RandomConnectionIdGenerator$u20$as$u20$quinn_proto..cid_generator..ConnectionIdGenerator$GT$7cid_len17h*
+  .text._ZN13nestgate_wire14decode_message17h*
+  .text._ZN13nestgate_wire6record13encode_record17h*
+  .text._ZN13postcard_core2de15try_take_varint17h*
+  .text._ZN14nestgate_proxy10congestion10controller14PathController15get_send_limits17h*
+  .text._ZN14nestgate_proxy10congestion3law12compute_rate17h*
+  .text._ZN14nestgate_proxy10congestion5pacer5Pacer11record_sent17h*
+  .text._ZN14nestgate_proxy10congestion5pacer5Pacer13get_send_time17h*
+  .text._ZN14nestgate_proxy10congestion5pacer5Pacer15record_reported17h*
+  .text._ZN14nestgate_proxy10congestion5pacer5Pacer6refill17h*
+  .text._ZN14nestgate_proxy10congestion5pacer5Pacer9get_burst17h*
+  .text._ZN14nestgate_proxy10redundancy8Original8take_due17h*
+  .text._ZN14nestgate_proxy10redundancy9CopyQueue4push17h*
+  .text._ZN14nestgate_proxy13retransmitter18ChunkRetransmitter9poll_copy17h*
+  .text._ZN14nestgate_proxy4flow11send_buffer10SendBuffer10copy_range17h*
+  .text._ZN14nestgate_proxy4flow11send_buffer10SendBuffer11acknowledge17h*
+  .text._ZN14nestgate_proxy4flow11send_buffer10SendBuffer11mark_unsent17h*
+  .text._ZN14nestgate_proxy4flow11send_buffer10SendBuffer6append17h*
+  .text._ZN14nestgate_proxy4flow5table10coalescing56_$LT$impl$u20$nestgate_proxy..flow..table..FlowTable$GT$16release_deferred17h*
+  .text._ZN14nestgate_proxy4flow5table11round_robin56_$LT$impl$u20$nestgate_proxy..flow..table..FlowTable$GT$18find_sendable_flow17h*
+  .text._ZN14nestgate_proxy4flow5table6window56_$LT$impl$u20$nestgate_proxy..flow..table..FlowTable$GT$11wake_writer17h*
+  .text._ZN14nestgate_proxy4flow5table6window56_$LT$impl$u20$nestgate_proxy..flow..table..FlowTable$GT$12apply_window17h*
+  .text._ZN14nestgate_proxy4flow5table6window56_$LT$impl$u20$nestgate_proxy..flow..table..FlowTable$GT$19poll_write_capacity17h*
+  .text._ZN14nestgate_proxy4flow5table6window56_$LT$impl$u20$nestgate_proxy..flow..table..FlowTable$GT$22get_socket_buffer_size17h*
+  .text._ZN14nestgate_proxy4flow5table7control56_$LT$impl$u20$nestgate_proxy..flow..table..FlowTable$GT$12send_control17h*
+  .text._ZN14nestgate_proxy4flow5table7control56_$LT$impl$u20$nestgate_proxy..flow..table..FlowTable$GT$17announce_delivery17h*
+  .text._ZN14nestgate_proxy4flow5table9FlowTable11accept_flow17h*
+  .text._ZN14nestgate_proxy4flow5table9FlowTable11peek_stream17h*
+  .text._ZN14nestgate_proxy4flow5table9FlowTable11remove_flow17h*
+  .text._ZN14nestgate_proxy4flow5table9FlowTable11set_profile17h*
+  .text._ZN14nestgate_proxy4flow5table9FlowTable12write_stream17h*
+  .text._ZN14nestgate_proxy4flow5table9FlowTable13finish_stream17h*
+  .text._ZN14nestgate_proxy4flow5table9FlowTable13receive_chunk17h*
+  .text._ZN14nestgate_proxy4flow5table9FlowTable14consume_stream17h*
+  .text._ZN14nestgate_proxy4flow5table9FlowTable14get_stream_mut17h*
+  .text._ZN14nestgate_proxy4flow5table9FlowTable15run_maintenance17h*
+  .text._ZN14nestgate_proxy4flow5table9FlowTable16confirm_delivery17h*
+  .text._ZN14nestgate_proxy4flow5table9FlowTable9get_class17h*
+  .text._ZN14nestgate_proxy4flow5table9FlowTable9open_flow17h*
+  .text._ZN14nestgate_proxy4flow5table9isolation56_$LT$impl$u20$nestgate_proxy..flow..table..FlowTable$GT$10set_budget17h*
+  .text._ZN14nestgate_proxy4flow5table9isolation56_$LT$impl$u20$nestgate_proxy..flow..table..FlowTable$GT$13measure_usage17h*
+  .text._ZN14nestgate_proxy4flow5table9isolation56_$LT$impl$u20$nestgate_proxy..flow..table..FlowTable$GT$14enforce_limits17h*
+  .text._ZN14nestgate_proxy4flow6stream6Stream7receive17h*
+  .text._ZN14nestgate_proxy4flow6stream6Stream7receive28_$u7b$$u7b$closure$u7d$$u7d$17h*
+  .text._ZN14nestgate_proxy4quic10connection14QuicConnection11poll_packet17h*
+  .text._ZN14nestgate_proxy4quic10connection14QuicConnection14handle_timeout17h*
+  .text._ZN14nestgate_proxy4quic10connection6config20make_endpoint_config6CONFIG28_$u7b$$u7b$closure$u7d$$u7d$28_$u7b$$u7b$closure$u7d$$u7d$17h*
+  .text._ZN14nestgate_proxy4quic10connection6config21make_transport_config17h*
+  .text._ZN14nestgate_proxy4quic11subflow_set10SubflowSet10get_usable17h*
+  .text._ZN14nestgate_proxy4quic11subflow_set10SubflowSet11resume_path17h*
+  .text._ZN14nestgate_proxy4quic11subflow_set10SubflowSet13adjust_routes17h*
+  .text._ZN14nestgate_proxy4quic11subflow_set10SubflowSet13make_settings17h*
+  .text._ZN14nestgate_proxy4quic11subflow_set10SubflowSet15run_maintenance17h*
+  .text._ZN14nestgate_proxy4quic11subflow_set10SubflowSet16find_alternative17h*
+  .text._ZN14nestgate_proxy4quic11subflow_set10SubflowSet9iter_slot17h*
+  .text._ZN14nestgate_proxy4quic18handshake_repeater17HandshakeRepeater11poll_packet17h*
+  .text._ZN14nestgate_proxy4quic18handshake_repeater17HandshakeRepeater15record_datagram17h*
+  .text._ZN14nestgate_proxy4quic3tls11Credentials3new17h*
+  .text._ZN14nestgate_proxy4quic3tls17encode_public_key17h*
+  .text._ZN14nestgate_proxy4quic7segment13SegmentJoiner6insert17h*
+  .text._ZN14nestgate_proxy4quic7segment15SegmentedPacket3new17h*
+  .text._ZN14nestgate_proxy4quic7subflow7Subflow11open_stream17h*
+  .text._ZN14nestgate_proxy4quic7subflow7Subflow11read_stream28_$u7b$$u7b$closure$u7d$$u7d$28_$u7b$$u7b$closure$u7d$$u7d$17h*
+  .text._ZN14nestgate_proxy4quic7subflow7Subflow13send_datagram17h*
+  .text._ZN14nestgate_proxy4quic7subflow7Subflow3new17h*
+  .text._ZN14nestgate_proxy4quic8recovery10ProbeTimer8back_off17h*
+  .text._ZN14nestgate_proxy4quic8recovery15ReceivedPackets15count_lost_gaps17h*
+  .text._ZN14nestgate_proxy7session12queue_budget50_$LT$impl$u20$nestgate_proxy..session..Session$GT$21measure_packet_queues17h*
+  .text._ZN14nestgate_proxy7session12queue_budget50_$LT$impl$u20$nestgate_proxy..session..Session$GT$22release_spare_capacity17h*
+  .text._ZN14nestgate_proxy7session14early_datagram50_$LT$impl$u20$nestgate_proxy..session..Session$GT$15handle_datagram17h*
+  .text._ZN14nestgate_proxy7session4hubs50_$LT$impl$u20$nestgate_proxy..session..Session$GT$12measure_loss17h*
+  .text._ZN14nestgate_proxy7session4hubs50_$LT$impl$u20$nestgate_proxy..session..Session$GT$16update_hub_state17h*
+  .text._ZN14nestgate_proxy7session4hubs50_$LT$impl$u20$nestgate_proxy..session..Session$GT$19get_end_to_end_loss17h*
+  .text._ZN14nestgate_proxy7session4hubs50_$LT$impl$u20$nestgate_proxy..session..Session$GT$23is_confirmation_overdue17h*
+  .text._ZN14nestgate_proxy7session4turn50_$LT$impl$u20$nestgate_proxy..session..Session$GT$13get_turn_time17h*
+  .text._ZN14nestgate_proxy7session4turn50_$LT$impl$u20$nestgate_proxy..session..Session$GT$15has_urgent_data17h*
+  .text._ZN14nestgate_proxy7session6report50_$LT$impl$u20$nestgate_proxy..session..Session$GT$11send_report17h*
+  .text._ZN14nestgate_proxy7session7Session10poll_event17h*
+  .text._ZN14nestgate_proxy7session7Session10set_routes17h*
+  .text._ZN14nestgate_proxy7session7Session12add_counters17h*
+  .text._ZN14nestgate_proxy7session7Session12is_connected17h*
+  .text._ZN14nestgate_proxy7session7Session13handle_packet17h*
+  .text._ZN14nestgate_proxy7session7Session13handle_signal17h*
+  .text._ZN14nestgate_proxy7session7Session13send_datagram17h*
+  .text._ZN14nestgate_proxy7session7Session14set_attachment17h*
+  .text._ZN14nestgate_proxy7session7Session16confirm_datagram17h*
+  .text._ZN14nestgate_proxy7session7Session19has_elastic_backlog17h*
+  .text._ZN14nestgate_proxy7session7Session3new17h*
+  .text._ZN14nestgate_proxy7session8activity50_$LT$impl$u20$nestgate_proxy..session..Session$GT$15update_activity17h*
+  .text._ZN14nestgate_proxy7session8activity50_$LT$impl$u20$nestgate_proxy..session..Session$GT$21has_unconfirmed_bytes17h*
+  .text._ZN14nestgate_proxy7session9age_bound50_$LT$impl$u20$nestgate_proxy..session..Session$GT$17update_age_bounds17h*
+  .text._ZN14nestgate_proxy7session9age_bound50_$LT$impl$u20$nestgate_proxy..session..Session$GT$20get_age_bound_source17h*
+  .text._ZN14nestgate_proxy8datagram14DatagramSender13expire_queued17h*
+  .text._ZN14nestgate_proxy8datagram14DatagramSender14handle_timeout17h*
+  .text._ZN14nestgate_proxy8datagram14DatagramSender7resolve17h*
+  .text._ZN14nestgate_proxy8datagram14DatagramSender9pop_frame17h*
+  .text._ZN14nestgate_proxy8datagram14DatagramSender9pop_frame28_$u7b$$u7b$closure$u7d$$u7d$17h*
+  .text._ZN14nestgate_proxy9scheduler10PathSender19update_class_shares17h*
+  .text._ZN14nestgate_proxy9scheduler11fill_packet17h*
+  .text._ZN14nestgate_proxy9scheduler12chunk_writer11ChunkWriter12for_datagram17h*
+  .text._ZN14nestgate_proxy9scheduler12chunk_writer11ChunkWriter6finish17h*
+  .text._ZN14nestgate_proxy9scheduler12chunk_writer11ChunkWriter9add_chunk17h*
+  .text._ZN14nestgate_proxy9scheduler15session_limiter14SessionLimiter11record_sent17h*
+  .text._ZN14nestgate_proxy9scheduler15session_limiter14SessionLimiter14is_single_path17h*
+  .text._ZN3std4sync4once4Once15call_once_force28_$u7b$$u7b$closure$u7d$$u7d$17h*
+  .text._ZN44_$LT$$RF$T$u20$as$u20$core..fmt..Display$GT$3fmt17h*
+  .text._ZN4core3ops8function6FnOnce9call_once17h*
+  .text._ZN4core3ptr106drop_in_place$LT$alloc..collections..vec_deque..VecDeque$LT$nestgate_proxy..datagram..queue..Entry$GT$$GT$17h*
+  .text._ZN4core3ptr112drop_in_place$LT$core..option..Option$LT$alloc..boxed..Box$LT$nestgate_proxy..quic..subflow..Subflow$GT$$GT$$GT$17h*
+  .text._ZN4core3ptr57drop_in_place$LT$nestgate_proxy..flow..stream..Stream$GT$17h*
+  .text._ZN4core3ptr65drop_in_place$LT$nestgate_proxy..quic..segment..PartialPacket$GT$17h*
+  .text._ZN4core3ptr67drop_in_place$LT$nestgate_proxy..flow..reassembler..Reassembler$GT$17h*
+  .text._ZN4core3ptr79drop_in_place$LT$alloc..boxed..Box$LT$nestgate_proxy..flow..table..Flow$GT$$GT$17h*
+  .text._ZN4core4iter6traits8iterator8Iterator8try_fold17h*
+  .text._ZN5alloc11collections5btree3map25BTreeMap$LT$K$C$V$C$A$GT$3get17h*
+  .text._ZN5alloc11collections5btree3map25BTreeMap$LT$K$C$V$C$A$GT$5range17h*
+  .text._ZN5alloc11collections5btree3map25BTreeMap$LT$K$C$V$C$A$GT$6insert17h*
+  .text._ZN5alloc11collections5btree3map25BTreeMap$LT$K$C$V$C$A$GT$6remove17h*
+  .text._ZN5alloc11collections5btree3map5entry22Entry$LT$K$C$V$C$A$GT$10or_default17h*
+  .text._ZN5alloc11collections5btree3map5entry28VacantEntry$LT$K$C$V$C$A$GT$12insert_entry17h*
+  .text._ZN5alloc11collections5btree3map5entry30OccupiedEntry$LT$K$C$V$C$A$GT$9remove_kv17h*
+  .text._ZN5alloc11collections5btree4node29BalancingContext$LT$K$C$V$GT$15bulk_steal_left17h*
+  .text._ZN5alloc11collections5btree4node29BalancingContext$LT$K$C$V$GT$16bulk_steal_right17h*
+  .text._ZN5alloc11collections5btree4node29BalancingContext$LT$K$C$V$GT$25merge_tracking_child_edge17h*
+  .text._ZN5alloc11collections5btree6remove259_$LT$impl$u20$alloc..collections..btree..node..Handle$LT$alloc..collections..btree..node..NodeRef$LT$alloc..collections..btree..node..marker..Mut$C$K$C$V$C$alloc..collections..btree..node..marker..Leaf$GT$$C$alloc..collections..btree..node..marker..KV$GT$$GT$14remove_leaf_kv17h*
+  .text._ZN5alloc11collections5btree6search91_$LT$impl$u20$alloc..collections..btree..node..NodeRef$LT$BorrowType$C$K$C$V$C$Type$GT$$GT$14find_key_index17h*
+  .text._ZN5alloc11collections9vec_deque21VecDeque$LT$T$C$A$GT$10insert_mut17h*
+  .text._ZN5alloc11collections9vec_deque21VecDeque$LT$T$C$A$GT$4grow17h*
+  .text._ZN5alloc11collections9vec_deque21VecDeque$LT$T$C$A$GT$8contains17h*
+  .text._ZN5alloc11collections9vec_deque21VecDeque$LT$T$C$A$GT$9wrap_copy17h*
+  .text._ZN5alloc4sync16Arc$LT$T$C$A$GT$9drop_slow17h*
+  .text._ZN5bytes5bytes11static_drop17h*
+  .text._ZN61_$LT$$u5b$V$u5d$$u20$as$u20$alloc..slice..Concat$LT$T$GT$$GT$6concat17h*
+  .text._ZN6rustls6verify18ServerCertVerifier18root_hint_subjects17h*
+  .text._ZN74_$LT$quinn_proto..varint..VarInt$u20$as$u20$quinn_proto..coding..Codec$GT$6decode17h*
+  .text._ZN8chacha203rng91_$LT$impl$u20$rand_core..block..Generator$u20$for$u20$chacha20..ChaChaCore$LT$R$C$V$GT$$GT$8generate17h*
+  .text._ZN8chacha208backends4avx29rng_inner17h*
+  .text._ZN91_$LT$nestgate_proxy..quic..tls..PinnedKey$u20$as$u20$rustls..verify..ClientCertVerifier$GT$22verify_tls13_signature17h*
+  .text._ZN91_$LT$nestgate_proxy..quic..tls..PinnedKey$u20$as$u20$rustls..verify..ClientCertVerifier$GT$24supported_verify_schemes17h*
+  .text._ZN91_$LT$nestgate_proxy..quic..tls..PinnedKey$u20$as$u20$rustls..verify..ServerCertVerifier$GT$18verify_server_cert17h*
+  .text._ZN9hashbrown3raw13RawTableInner22fallible_with_capacity17h*
+  .text.unlikely._ZN5alloc11collections9vec_deque21VecDeque$LT$T$C$A$GT$4grow17h*
+  .text.unlikely._ZN5alloc7raw_vec19RawVec$LT$T$C$A$GT$8grow_one17h*
+  .text.unlikely._ZN5alloc7raw_vec20RawVecInner$LT$A$GT$11finish_grow17h*
+  .text.unlikely._ZN5alloc7raw_vec20RawVecInner$LT$A$GT$7reserve21do_reserve_and_handle17h*
+  .text.unlikely._ZN9hashbrown3raw21RawTable$LT$T$C$A$GT$14reserve_rehash17h*
 )
 *.nestgate_runtime.*(
   .text._RNvMNtCsgEmfK2I1SDS_4core4timeNtB2_8Duration13from_secs_f64
@@ -1143,6 +1807,7 @@ SECTIONS { .text.shop : {
   .text._RNvMs0_NtNtNtCsjrHSEGnQ3l9_3std4sync4mpmc5wakerNtB5_9SyncWaker6notify
   .text._RNvMs0_NtNtNtCsjrHSEGnQ3l9_3std4sync4mpmc5wakerNtB5_9SyncWaker8register
   .text._RNvMs5_NtNtCsjrHSEGnQ3l9_3std2io5errorNtB5_5Error4kind*
+  .text._RNvNtCslNYArtu3iFV_5alloc5boxed14box_new_uninit
   .text._RNvXsZ_NtCslNYArtu3iFV_5alloc6stringNtB5_6StringNtNtCsgEmfK2I1SDS_4core3fmt5Write9write_str
   .text._RNvXs_NtNtCsgEmfK2I1SDS_4core3str7patternNtB4_12CharSearcherNtB4_8Searcher10next_match
   .text._RNvXsq_NtCslNYArtu3iFV_5alloc6stringNtB5_6StringNtNtCsgEmfK2I1SDS_4core3fmt7Display3fmt
@@ -1157,20 +1822,15 @@ SECTIONS { .text.shop : {
   .text._ZN10etherparse3net11ipv4_header10Ipv4Header26write_ipv4_header_internal17h*
   .text._ZN10serde_core3ser12SerializeMap15serialize_entry17h*
   .text._ZN10serde_json3ser27format_escaped_str_contents17h*
-  .text._ZN10serde_json3ser6to_vec17h*
   .text._ZN114_$LT$alloc..collections..btree..set..Difference$LT$T$C$A$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
   .text._ZN114_$LT$core..iter..adapters..flatten..FlatMap$LT$I$C$U$C$F$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
   .text._ZN115_$LT$core..iter..adapters..filter_map..FilterMap$LT$I$C$F$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
   .text._ZN115_$LT$core..panic..unwind_safe..AssertUnwindSafe$LT$F$GT$$u20$as$u20$core..ops..function..FnOnce$LT$$LP$$RP$$GT$$GT$9call_once17h*
-  .text._ZN13nestgate_node6status1_92_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_node..status..TunnelStatus$GT$9serialize17h*
-  .text._ZN13nestgate_node7uplinks1_92_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_node..uplinks..UplinkUsage$GT$9serialize17h*
   .text._ZN13nestgate_wire10identifier1_89_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_wire..identifier..Class$GT$9serialize17h*
-  .text._ZN13nestgate_wire10identifier1_92_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_wire..identifier..LinkKind$GT$9serialize17h*
   .text._ZN16nestgate_runtime10supervisor10Supervisor17supervise_workers17h*
   .text._ZN16nestgate_runtime10supervisor10Supervisor3new17h*
   .text._ZN16nestgate_runtime10supervisor5rules16announce_version17h*
-  .text._ZN16nestgate_runtime10supervisor6memory20start_release_thread28_$u7b$$u7b$closure$u7d$$u7d$17h*
-  .text._ZN16nestgate_runtime10supervisor7monitor22notify_service_manager17h*
+  .text._ZN16nestgate_runtime10supervisor6memory19start_memory_thread28_$u7b$$u7b$closure$u7d$$u7d$17h*
   .text._ZN16nestgate_runtime10supervisor7monitor7Monitor5start17h*
   .text._ZN16nestgate_runtime10supervisor7monitor7Monitor5start28_$u7b$$u7b$closure$u7d$$u7d$17h*
   .text._ZN16nestgate_runtime10supervisor8versions10VersionLog14forward_notice17h*
@@ -1182,10 +1842,19 @@ SECTIONS { .text.shop : {
   .text._ZN16nestgate_runtime13tunnel_socket13TunnelSockets11record_poll17h*
   .text._ZN16nestgate_runtime13tunnel_socket13TunnelSockets16check_interfaces17h*
   .text._ZN16nestgate_runtime13tunnel_socket13TunnelSockets5flush17h*
+  .text._ZN16nestgate_runtime13tunnel_socket3tls10connection10Connection12update_meter17h*
+  .text._ZN16nestgate_runtime13tunnel_socket3tls10connection10Connection3new17h*
+  .text._ZN16nestgate_runtime13tunnel_socket3tls10connection12read_records17h*
+  .text._ZN16nestgate_runtime13tunnel_socket3tls11TlsChannels11queue_batch17h*
+  .text._ZN16nestgate_runtime13tunnel_socket3tls11TlsChannels14insert_channel17h*
+  .text._ZN16nestgate_runtime13tunnel_socket3tls11TlsChannels16close_connection17h*
+  .text._ZN16nestgate_runtime13tunnel_socket3tls11TlsChannels18install_connection17h*
+  .text._ZN16nestgate_runtime13tunnel_socket3tls11TlsChannels9set_ready17h*
   .text._ZN16nestgate_runtime13tunnel_socket7Binding13count_packets17h*
   .text._ZN16nestgate_runtime13tunnel_socket8Endpoint13create_socket17h*
   .text._ZN16nestgate_runtime13tunnel_socket8Endpoint4open17h*
   .text._ZN16nestgate_runtime14standard_error19start_writer_thread17h*
+  .text._ZN16nestgate_runtime15service_manager22notify_service_manager17h*
   .text._ZN16nestgate_runtime4edge10tcp_packet11parse_tuple17h*
   .text._ZN16nestgate_runtime4edge10tcp_packet9TcpPacket5parse17h*
   .text._ZN16nestgate_runtime4edge10udp_packet16build_udp_packet17h*
@@ -1232,7 +1901,6 @@ SECTIONS { .text.shop : {
   .text._ZN16nestgate_runtime4edge8neighbor9Neighbors11is_resolved17h*
   .text._ZN16nestgate_runtime4edge8neighbor9Neighbors11query_route17h*
   .text._ZN16nestgate_runtime4edge8neighbor9Neighbors12query_kernel17h*
-  .text._ZN16nestgate_runtime5admin11AdminSocket13start_serving17h*
   .text._ZN16nestgate_runtime5admin14SnapshotSource16collect_snapshot17h*
   .text._ZN16nestgate_runtime5admin14SnapshotSource16collect_statuses17h*
   .text._ZN16nestgate_runtime5admin7address10check_peer17h*
@@ -1279,9 +1947,7 @@ SECTIONS { .text.shop : {
   .text._ZN16nestgate_runtime7uplinks11ShopUplinks5start17h*
   .text._ZN16nestgate_runtime7uplinks15list_interfaces17h*
   .text._ZN16nestgate_runtime7uplinks20load_uplink_settings17h*
-  .text._ZN16nestgate_runtime8firewall15FirewallMonitor3new17h*
-  .text._ZN16nestgate_runtime8firewall4Hook15list_conditions17h*
-  .text._ZN16nestgate_runtime8handover8rollback13RollbackState4load17h*
+  .text._ZN16nestgate_runtime8rollback13RollbackState4load17h*
   .text._ZN16nestgate_runtime9event_log8EventLog13record_events17h*
   .text._ZN16nestgate_runtime9intercept10RuleInputs12save_profile17h*
   .text._ZN16nestgate_runtime9intercept10RuleInputs4load17h*
@@ -1290,6 +1956,7 @@ SECTIONS { .text.shop : {
   .text._ZN16nestgate_runtime9intercept15is_table_absent17h*
   .text._ZN16nestgate_runtime9intercept15run_transaction17h*
   .text._ZN16nestgate_runtime9intercept21watch_table_deletions28_$u7b$$u7b$closure$u7d$$u7d$17h*
+  .text._ZN16nestgate_runtime9intercept5guard23disable_icmp_host_limit17h*
   .text._ZN16nestgate_runtime9intercept6access11LocalAccess11set_routing17h*
   .text._ZN16nestgate_runtime9intercept6access11LocalAccess3new17h*
   .text._ZN16nestgate_runtime9intercept6access11LocalAccess9allow_all17h*
@@ -1312,6 +1979,8 @@ SECTIONS { .text.shop : {
   .text._ZN16nestgate_runtime9intercept7ruleset6Family15format_prefixes17h*
   .text._ZN16nestgate_runtime9intercept7ruleset6Family9build_set17h*
   .text._ZN16nestgate_runtime9intercept8breakout13enable_device17h*
+  .text._ZN16nestgate_runtime9intercept8firewall15FirewallMonitor3new17h*
+  .text._ZN16nestgate_runtime9intercept8firewall4Hook15list_conditions17h*
   .text._ZN16nestgate_runtime9intercept8prefixes17subtract_prefixes17h*
   .text._ZN16nestgate_runtime9intercept8prefixes57_$LT$impl$u20$nestgate_runtime..intercept..RuleInputs$GT$10build_plan17h*
   .text._ZN16nestgate_runtime9intercept8prefixes57_$LT$impl$u20$nestgate_runtime..intercept..RuleInputs$GT$17detect_interfaces17h*
@@ -1344,6 +2013,8 @@ SECTIONS { .text.shop : {
   .text._ZN4core3ops8function5FnMut8call_mut17h*
   .text._ZN4core3ops8function6FnOnce40call_once$u7b$$u7b$vtable.shim$u7d$$u7d$17h*
   .text._ZN4core3ops8function6FnOnce9call_once17h*
+  .text._ZN4core3ptr106drop_in_place$LT$alloc..boxed..Box$LT$nestgate_runtime..tunnel_socket..tls..connection..Connection$GT$$GT$17h*
+  .text._ZN4core3ptr108drop_in_place$LT$rustls..conn..ConnectionCommon$LT$rustls..client..client_conn..ClientConnectionData$GT$$GT$17h*
   .text._ZN4core3ptr112drop_in_place$LT$alloc..collections..btree..set..BTreeSet$LT$nestgate_runtime..intercept..routing..Route$GT$$GT$17h*
   .text._ZN4core3ptr114drop_in_place$LT$alloc..collections..btree..set..BTreeSet$LT$nestgate_runtime..intercept..routing..LanRule$GT$$GT$17h*
   .text._ZN4core3ptr123drop_in_place$LT$netlink_packet_core..payload..NetlinkPayload$LT$netlink_packet_route..message..RouteNetlinkMessage$GT$$GT$17h*
@@ -1355,24 +2026,24 @@ SECTIONS { .text.shop : {
   .text._ZN4core3ptr42drop_in_place$LT$std..process..Command$GT$17h*
   .text._ZN4core3ptr45drop_in_place$LT$serde_json..error..Error$GT$17h*
   .text._ZN4core3ptr46drop_in_place$LT$nestgate_node..api..Event$GT$17h*
-  .text._ZN4core3ptr484drop_in_place$LT$core..iter..adapters..flatten..FlatMap$LT$core..array..iter..IntoIter$LT$nestgate_runtime..firewall..Hook$C$2_usize$GT$$C$core..iter..adapters..map..Map$LT$core..iter..adapters..enumerate..Enumerate$LT$alloc..vec..into_iter..IntoIter$LT$alloc..string..String$GT$$GT$$C$nestgate_runtime..firewall..FirewallMonitor..new..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$$C$nestgate_runtime..firewall..FirewallMonitor..new..$u7b$$u7b$closure$u7d$$u7d$$GT$$GT$17h*
   .text._ZN4core3ptr50drop_in_place$LT$std..sync..mpmc..waker..Waker$GT$17h*
+  .text._ZN4core3ptr517drop_in_place$LT$core..iter..adapters..flatten..FlatMap$LT$core..array..iter..IntoIter$LT$nestgate_runtime..intercept..firewall..Hook$C$2_usize$GT$$C$core..iter..adapters..map..Map$LT$core..iter..adapters..enumerate..Enumerate$LT$alloc..vec..into_iter..IntoIter$LT$alloc..string..String$GT$$GT$$C$nestgate_runtime..intercept..firewall..FirewallMonitor..new..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$$C$nestgate_runtime..intercept..firewall..FirewallMonitor..new..$u7b$$u7b$closure$u7d$$u7d$$GT$$GT$17h*
+  .text._ZN4core3ptr51drop_in_place$LT$rustls..vecbuf..ChunkVecBuffer$GT$17h*
   .text._ZN4core3ptr52drop_in_place$LT$nestgate_policy..document..Rule$GT$17h*
-  .text._ZN4core3ptr54drop_in_place$LT$nestgate_runtime..admin..Snapshot$GT$17h*
+  .text._ZN4core3ptr54drop_in_place$LT$rustls..common_state..CommonState$GT$17h*
   .text._ZN4core3ptr68drop_in_place$LT$nestgate_runtime..intercept..prefixes..RulePlan$GT$17h*
   .text._ZN4core3ptr69drop_in_place$LT$nestgate_runtime..intercept..access..LocalAccess$GT$17h*
   .text._ZN4core3ptr71drop_in_place$LT$netlink_packet_route..message..RouteNetlinkMessage$GT$17h*
   .text._ZN4core3ptr72drop_in_place$LT$nestgate_runtime..intercept..interfaces..Interfaces$GT$17h*
-  .text._ZN4core3ptr73drop_in_place$LT$alloc..vec..Vec$LT$nestgate_node..status..Status$GT$$GT$17h*
   .text._ZN4core3ptr73drop_in_place$LT$netlink_packet_route..link..attribute..LinkAttribute$GT$17h*
   .text._ZN4core3ptr75drop_in_place$LT$netlink_packet_route..route..attribute..RouteAttribute$GT$17h*
-  .text._ZN4core3ptr79drop_in_place$LT$alloc..vec..Vec$LT$nestgate_node..status..TunnelStatus$GT$$GT$17h*
   .text._ZN4core3ptr79drop_in_place$LT$netlink_packet_route..neighbour..message..NeighbourMessage$GT$17h*
-  .text._ZN4core3ptr80drop_in_place$LT$alloc..vec..Vec$LT$nestgate_node..status..SessionStatus$GT$$GT$17h*
+  .text._ZN4core3ptr81drop_in_place$LT$core..result..Result$LT$$LP$$RP$$C$std..io..error..Error$GT$$GT$17h*
   .text._ZN4core3ptr84drop_in_place$LT$alloc..vec..Vec$LT$nestgate_runtime..tunnel_socket..Binding$GT$$GT$17h*
   .text._ZN4core3ptr96drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$alloc..string..String$C$u64$GT$$GT$17h*
   .text._ZN4core3str21_$LT$impl$u20$str$GT$12trim_matches17h*
   .text._ZN4core3str7pattern14TwoWaySearcher4next17h*
+  .text._ZN4core4hash11BuildHasher8hash_one17h*
   .text._ZN4core4iter6traits8iterator8Iterator8try_fold17h*
   .text._ZN4core4iter8adapters7flatten17and_then_or_clear17h*
   .text._ZN4core5array25try_from_trusted_iterator17h*
@@ -1390,6 +2061,9 @@ SECTIONS { .text.shop : {
   .text._ZN61_$LT$$u5b$V$u5d$$u20$as$u20$alloc..slice..Concat$LT$T$GT$$GT$6concat17h*
   .text._ZN62_$LT$$LP$X$C$W$C$V$C$U$C$T$RP$$u20$as$u20$core..fmt..Debug$GT$3fmt17h*
   .text._ZN67_$LT$alloc..vec..Vec$LT$T$C$A$GT$$u20$as$u20$core..clone..Clone$GT$5clone17h*
+  .text._ZN6rustls4conn10connection57_$LT$impl$u20$rustls..conn..ConnectionCommon$LT$T$GT$$GT$14send_plaintext17h*
+  .text._ZN71_$LT$core..hash..sip..Hasher$LT$S$GT$$u20$as$u20$core..hash..Hasher$GT$5write17h*
+  .text._ZN71_$LT$core..net..socket_addr..SocketAddr$u20$as$u20$core..hash..Hash$GT$4hash17h*
   .text._ZN79_$LT$tracing_core..field..DisplayValue$LT$T$GT$$u20$as$u20$core..fmt..Debug$GT$3fmt17h*
   .text._ZN80_$LT$nestgate_control..config..InterceptConfig$u20$as$u20$core..clone..Clone$GT$5clone17h*
   .text._ZN80_$LT$nestgate_runtime..shop_history..HistoryWriter$u20$as$u20$std..io..Write$GT$5write17h*
@@ -1398,6 +2072,7 @@ SECTIONS { .text.shop : {
   .text._ZN89_$LT$nestgate_runtime..intercept..access..LocalAccess$u20$as$u20$core..cmp..PartialEq$GT$2eq17h*
   .text._ZN89_$LT$std..sync..mpsc..Iter$LT$T$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
   .text._ZN89_$LT$tracing_core..field..DisplayValue$LT$T$GT$$u20$as$u20$tracing_core..field..Value$GT$6record17h*
+  .text._ZN8chacha208backends4avx29rng_inner17h*
   .text._ZN8tempfile7Builder11tempfile_in17h*
   .text._ZN91_$LT$nestgate_runtime..allocator..Allocator$u20$as$u20$core..alloc..global..GlobalAlloc$GT$12alloc_zeroed17h*
   .text._ZN91_$LT$nestgate_runtime..allocator..Allocator$u20$as$u20$core..alloc..global..GlobalAlloc$GT$5alloc17h*
@@ -1407,6 +2082,7 @@ SECTIONS { .text.shop : {
   .text._ZN96_$LT$alloc..collections..btree..map..BTreeMap$LT$K$C$V$C$A$GT$$u20$as$u20$core..clone..Clone$GT$5clone13clone_subtree17h*
   .text._ZN98_$LT$alloc..vec..Vec$LT$T$GT$$u20$as$u20$alloc..vec..spec_from_iter..SpecFromIter$LT$T$C$I$GT$$GT$9from_iter17h*
   .text._ZN99_$LT$$RF$alloc..collections..btree..set..BTreeSet$LT$T$C$A$GT$$u20$as$u20$core..ops..arith..Sub$GT$3sub17h*
+  .text._ZN99_$LT$rustls..conn..ConnectionCommon$LT$T$GT$$u20$as$u20$rustls..conn..connection..PlaintextSink$GT$14write_vectored17h*
   .text._ZN9hashbrown11rustc_entry62_$LT$impl$u20$hashbrown..map..HashMap$LT$K$C$V$C$S$C$A$GT$$GT$11rustc_entry17h*
   .text._ZN9hashbrown3map28HashMap$LT$K$C$V$C$S$C$A$GT$7get_mut17h*
   .text._ZN9hashbrown3raw13RawTableInner22fallible_with_capacity17h*
@@ -1423,12 +2099,83 @@ SECTIONS { .text.shop : {
   .text.unlikely._ZN9hashbrown3raw21RawTable$LT$T$C$A$GT$14reserve_rehash17h*
 )
 *.nestgate_tunnel.*(
-  .text
-  .text.*
+  .text._RNvMNtCsgEmfK2I1SDS_4core4timeNtB2_8Duration13from_secs_f64*
+  .text._RNvNtCslNYArtu3iFV_5alloc5boxed14box_new_uninit
+  .text._ZN10serde_core2de9SeqAccess12next_element17h*
+  .text._ZN13nestgate_wire14decode_message17h*
+  .text._ZN15nestgate_tunnel4path4Path10get_signal17h*
+  .text._ZN15nestgate_tunnel4path4Path10send_relay17h*
+  .text._ZN15nestgate_tunnel4path4Path11handle_ping17h*
+  .text._ZN15nestgate_tunnel4path4Path12send_message17h*
+  .text._ZN15nestgate_tunnel4path4Path13poll_transmit17h*
+  .text._ZN15nestgate_tunnel4path4Path13record_packet17h*
+  .text._ZN15nestgate_tunnel4path4Path13record_source17h*
+  .text._ZN15nestgate_tunnel4path4Path13set_keepalive17h*
+  .text._ZN15nestgate_tunnel4path4Path15handle_feedback17h*
+  .text._ZN15nestgate_tunnel4path4Path15push_signalling17h*
+  .text._ZN15nestgate_tunnel4path4Path18get_sampled_signal17h*
+  .text._ZN15nestgate_tunnel4path4Path26get_incoming_packet_counts17h*
+  .text._ZN15nestgate_tunnel4path4Path7get_mtu17h*
+  .text._ZN15nestgate_tunnel4path4Path9send_ping17h*
+  .text._ZN15nestgate_tunnel5queue11ClassQueues4push17h*
+  .text._ZN15nestgate_tunnel6cipher9PacketKey3new17h*
+  .text._ZN15nestgate_tunnel6cipher9PacketKey4open17h*
+  .text._ZN15nestgate_tunnel6cipher9PacketKey4seal17h*
+  .text._ZN15nestgate_tunnel6tunnel6Tunnel12handle_pause17h*
+  .text._ZN15nestgate_tunnel6tunnel6Tunnel12poll_timeout17h*
+  .text._ZN15nestgate_tunnel6tunnel6Tunnel13count_packets17h*
+  .text._ZN15nestgate_tunnel6tunnel6Tunnel13follow_source17h*
+  .text._ZN15nestgate_tunnel6tunnel6Tunnel13poll_transmit17h*
+  .text._ZN15nestgate_tunnel6tunnel6Tunnel14handle_timeout17h*
+  .text._ZN15nestgate_tunnel6tunnel6Tunnel14handle_timeout28_$u7b$$u7b$closure$u7d$$u7d$17h*
+  .text._ZN15nestgate_tunnel6tunnel6Tunnel16set_path_address17h*
+  .text._ZN15nestgate_tunnel6tunnel6Tunnel17find_control_path17h*
+  .text._ZN15nestgate_tunnel6tunnel6Tunnel17find_fastest_path17h*
+  .text._ZN15nestgate_tunnel8fragment14FragmentBuffer6insert17h*
+  .text._ZN15nestgate_tunnel8liveness8Liveness12get_deadline17h*
+  .text._ZN15nestgate_tunnel8liveness8Liveness13get_ping_time17h*
+  .text._ZN15nestgate_tunnel8liveness8Liveness16get_failure_time17h*
+  .text._ZN15nestgate_tunnel8selector12PathSelector13record_signal17h*
+  .text._ZN15nestgate_tunnel8selector12PathSelector13select_routes17h*
+  .text._ZN15nestgate_tunnel8selector12PathSelector9is_damped17h*
+  .text._ZN15nestgate_tunnel9handshake15read_parameters17h*
+  .text._ZN15nestgate_tunnel9handshake9Initiator15handle_response17h*
+  .text._ZN15nestgate_tunnel9handshake9Initiator3new17h*
+  .text._ZN4core3ptr159drop_in_place$LT$core..iter..adapters..flatten..Flatten$LT$alloc..vec..into_iter..IntoIter$LT$core..option..Option$LT$alloc..vec..Vec$LT$u8$GT$$GT$$GT$$GT$$GT$17h*
+  .text._ZN5alloc11collections9vec_deque21VecDeque$LT$T$C$A$GT$8truncate17h*
+  .text._ZN5alloc11collections9vec_deque21VecDeque$LT$T$C$A$GT$9wrap_copy17h*
+  .text._ZN8chacha203rng91_$LT$impl$u20$rand_core..block..Generator$u20$for$u20$chacha20..ChaChaCore$LT$R$C$V$GT$$GT$8generate17h*
+  .text._ZN8chacha208backends4avx29rng_inner17h*
+  .text.unlikely._ZN15nestgate_tunnel9handshake16write_parameters17h*
+  .text.unlikely._ZN3std3sys12thread_local6native4lazy20Storage$LT$T$C$D$GT$16get_or_init_slow17h*
+  .text.unlikely._ZN5alloc11collections9vec_deque21VecDeque$LT$T$C$A$GT$4grow17h*
+  .text.unlikely._ZN5alloc7raw_vec19RawVec$LT$T$C$A$GT$8grow_one17h*
+  .text.unlikely._ZN5alloc7raw_vec20RawVecInner$LT$A$GT$11finish_grow17h*
+  .text.unlikely._ZN5alloc7raw_vec20RawVecInner$LT$A$GT$7reserve21do_reserve_and_handle17h*
 )
 *.nestgate_wire.*(
-  .text
-  .text.*
+  .text._ZN10serde_core2de9SeqAccess12next_element17h*
+  .text._ZN111_$LT$$RF$mut$u20$postcard..ser..serializer..Serializer$LT$F$GT$$u20$as$u20$serde_core..ser..SerializeStruct$GT$15serialize_field17h*
+  .text._ZN13nestgate_wire14decode_message17h*
+  .text._ZN13nestgate_wire3key15hash_with_label17h*
+  .text._ZN13nestgate_wire3key9SecretKey17derive_public_key17h*
+  .text._ZN13nestgate_wire3key9SecretKey18derive_signing_key17h*
+  .text._ZN13nestgate_wire5frame5Frame5parse17h*
+  .text._ZN13nestgate_wire5frame5Frame6encode17h*
+  .text._ZN13nestgate_wire5route17compute_age_bound17h*
+  .text._ZN13nestgate_wire5route19is_realtime_capable17h*
+  .text._ZN13nestgate_wire6packet6Packet5parse17h*
+  .text._ZN13nestgate_wire6packet6Packet6encode17h*
+  .text._ZN13nestgate_wire9histogram9Histogram11record_many17h*
+  .text._ZN4core3str21_$LT$impl$u20$str$GT$12trim_matches17h*
+  .text._ZN68_$LT$nestgate_wire..key..PublicKey$u20$as$u20$core..fmt..Display$GT$3fmt17h*
+  .text._ZN6base646engine6Engine6decode5inner17h*
+  .text._ZN6base646engine6Engine6encode5inner17h*
+  .text._ZN76_$LT$nestgate_wire..key..PublicKey$u20$as$u20$core..str..traits..FromStr$GT$8from_str17h*
+  .text._ZN76_$LT$nestgate_wire..key..SecretKey$u20$as$u20$core..str..traits..FromStr$GT$8from_str17h*
+  .text.unlikely._ZN5alloc7raw_vec19RawVec$LT$T$C$A$GT$8grow_one17h*
+  .text.unlikely._ZN5alloc7raw_vec20RawVecInner$LT$A$GT$11finish_grow17h*
+  .text.unlikely._ZN5alloc7raw_vec20RawVecInner$LT$A$GT$7reserve21do_reserve_and_handle17h*
 )
 *.netlink_packet_core.*(
   .text._ZN19netlink_packet_core3nla12NlasIterator3new17h*
@@ -1500,6 +2247,7 @@ SECTIONS { .text.shop : {
 )
 *.nix.*(
   .text._ZN3nix3net3if_14if_indextoname17h*
+  .text._ZN3nix3sys4time102_$LT$impl$u20$core..convert..From$LT$nix..sys..time..TimeSpec$GT$$u20$for$u20$core..time..Duration$GT$4from17h*
   .text._ZN3nix3sys5timer5Timer3new17h*
   .text._ZN3nix3sys5timer5Timer3set17h*
   .text._ZN3nix3sys6signal6SigSet12thread_block17h*
@@ -1513,6 +2261,7 @@ SECTIONS { .text.shop : {
   .text._ZN3nix3sys8resource9getrlimit17h*
   .text._ZN3nix3sys8resource9setrlimit17h*
   .text._ZN3nix4time13clock_gettime17h*
+  .text._ZN3nix4time7ClockId3now17h*
 )
 *.nu_ansi_term.*(
   .text._ZN65_$LT$nu_ansi_term..ansi..Prefix$u20$as$u20$core..fmt..Display$GT$3fmt17h*
@@ -1532,8 +2281,152 @@ SECTIONS { .text.shop : {
   .text.unlikely._ZN7polyval7backend10intrinsics15intrinsics_impl5clmul8init_get10init_inner17h*
 )
 *.quinn_proto.*(
-  .text
-  .text.*
+  .text._RNvXsC_NtNtCsgEmfK2I1SDS_4core5slice3cmpmNtB5_13SliceContains14slice_contains
+  .text._ZN100_$LT$quinn_proto..token_memory_cache..TokenMemoryCache$u20$as$u20$quinn_proto..token..TokenStore$GT$4take17h*
+  .text._ZN11quinn_proto10connection10Connection11read_crypto17h*
+  .text._ZN11quinn_proto10connection10Connection11update_keys17h*
+  .text._ZN11quinn_proto10connection10Connection12handle_event17h*
+  .text._ZN11quinn_proto10connection10Connection12poll_timeout17h*
+  .text._ZN11quinn_proto10connection10Connection12write_crypto17h*
+  .text._ZN11quinn_proto10connection10Connection13can_send_1rtt17h*
+  .text._ZN11quinn_proto10connection10Connection13discard_space17h*
+  .text._ZN11quinn_proto10connection10Connection13handle_decode17h*
+  .text._ZN11quinn_proto10connection10Connection13poll_transmit17h*
+  .text._ZN11quinn_proto10connection10Connection14handle_timeout17h*
+  .text._ZN11quinn_proto10connection10Connection15on_ack_received17h*
+  .text._ZN11quinn_proto10connection10Connection15on_packet_acked17h*
+  .text._ZN11quinn_proto10connection10Connection15populate_packet17h*
+  .text._ZN11quinn_proto10connection10Connection15process_payload17h*
+  .text._ZN11quinn_proto10connection10Connection15set_peer_params17h*
+  .text._ZN11quinn_proto10connection10Connection16force_key_update17h*
+  .text._ZN11quinn_proto10connection10Connection16handle_coalesced17h*
+  .text._ZN11quinn_proto10connection10Connection16issue_first_cids17h*
+  .text._ZN11quinn_proto10connection10Connection17on_path_validated17h*
+  .text._ZN11quinn_proto10connection10Connection17try_populate_acks17h*
+  .text._ZN11quinn_proto10connection10Connection18handle_peer_params17h*
+  .text._ZN11quinn_proto10connection10Connection18pto_time_and_space17h*
+  .text._ZN11quinn_proto10connection10Connection19detect_lost_packets17h*
+  .text._ZN11quinn_proto10connection10Connection20poll_endpoint_events17h*
+  .text._ZN11quinn_proto10connection10Connection21predict_1rtt_overhead17h*
+  .text._ZN11quinn_proto10connection10Connection21process_early_payload17h*
+  .text._ZN11quinn_proto10connection10Connection21set_key_discard_timer17h*
+  .text._ZN11quinn_proto10connection10Connection23on_packet_authenticated17h*
+  .text._ZN11quinn_proto10connection10Connection24process_decrypted_packet17h*
+  .text._ZN11quinn_proto10connection10Connection24set_loss_detection_timer17h*
+  .text._ZN11quinn_proto10connection10Connection3pto17h*
+  .text._ZN11quinn_proto10connection10Connection4poll17h*
+  .text._ZN11quinn_proto10connection10Connection9init_0rtt17h*
+  .text._ZN11quinn_proto10connection14packet_builder13PacketBuilder16finish_and_track17h*
+  .text._ZN11quinn_proto10connection14packet_builder13PacketBuilder3new17h*
+  .text._ZN11quinn_proto10connection14packet_builder13PacketBuilder6finish17h*
+  .text._ZN11quinn_proto10connection5paths8PathData3new17h*
+  .text._ZN11quinn_proto10connection5stats10FrameStats6record17h*
+  .text._ZN11quinn_proto10connection6spaces11Retransmits8is_empty17h*
+  .text._ZN11quinn_proto10connection7streams10RecvStream4read17h*
+  .text._ZN11quinn_proto10connection7streams10RecvStream4stop17h*
+  .text._ZN11quinn_proto10connection7streams10SendStream12write_chunks17h*
+  .text._ZN11quinn_proto10connection7streams10SendStream5reset17h*
+  .text._ZN11quinn_proto10connection7streams4recv4Recv18credit_consumed_by17h*
+  .text._ZN11quinn_proto10connection7streams4recv6Chunks14finalize_inner17h*
+  .text._ZN11quinn_proto10connection7streams4recv6Chunks4next17h*
+  .text._ZN11quinn_proto10connection7streams4recv6Chunks8finalize17h*
+  .text._ZN11quinn_proto10connection7streams5state12StreamsState12stream_freed17h*
+  .text._ZN11quinn_proto10connection7streams5state12StreamsState15on_stream_frame17h*
+  .text._ZN11quinn_proto10connection7streams5state12StreamsState17stream_recv_freed17h*
+  .text._ZN11quinn_proto10connection7streams5state12StreamsState19validate_receive_id17h*
+  .text._ZN11quinn_proto10connection7streams5state12StreamsState6insert17h*
+  .text._ZN11quinn_proto10connection7streams7Streams4open17h*
+  .text._ZN11quinn_proto10connection9assembler9Assembler10defragment17h*
+  .text._ZN11quinn_proto10connection9assembler9Assembler4read17h*
+  .text._ZN11quinn_proto10connection9assembler9Assembler6insert17h*
+  .text._ZN11quinn_proto10connection9cid_state8CidState14track_lifetime17h*
+  .text._ZN11quinn_proto10connection9datagrams9Datagrams4recv17h*
+  .text._ZN11quinn_proto10connection9datagrams9Datagrams4send17h*
+  .text._ZN11quinn_proto10connection9datagrams9Datagrams8max_size17h*
+  .text._ZN11quinn_proto20transport_parameters19TransportParameters3new17h*
+  .text._ZN11quinn_proto5frame15scan_ack_blocks17h*
+  .text._ZN11quinn_proto5frame4Iter8take_len17h*
+  .text._ZN11quinn_proto6config12ClientConfig3new17h*
+  .text._ZN11quinn_proto6config12ClientConfig3new28_$u7b$$u7b$closure$u7d$$u7d$17h*
+  .text._ZN11quinn_proto6config14EndpointConfig3new17h*
+  .text._ZN11quinn_proto6crypto6rustls117_$LT$impl$u20$quinn_proto..crypto..PacketKey$u20$for$u20$alloc..boxed..Box$LT$dyn$u20$rustls..quic..PacketKey$GT$$GT$21confidentiality_limit17h*
+  .text._ZN11quinn_proto6crypto6rustls117_$LT$impl$u20$quinn_proto..crypto..PacketKey$u20$for$u20$alloc..boxed..Box$LT$dyn$u20$rustls..quic..PacketKey$GT$$GT$7decrypt17h*
+  .text._ZN11quinn_proto6crypto6rustls117_$LT$impl$u20$quinn_proto..crypto..PacketKey$u20$for$u20$alloc..boxed..Box$LT$dyn$u20$rustls..quic..PacketKey$GT$$GT$7encrypt17h*
+  .text._ZN11quinn_proto6crypto6rustls117_$LT$impl$u20$quinn_proto..crypto..PacketKey$u20$for$u20$alloc..boxed..Box$LT$dyn$u20$rustls..quic..PacketKey$GT$$GT$7tag_len17h*
+  .text._ZN11quinn_proto6crypto6rustls127_$LT$impl$u20$quinn_proto..crypto..HeaderKey$u20$for$u20$alloc..boxed..Box$LT$dyn$u20$rustls..quic..HeaderProtectionKey$GT$$GT$11sample_size17h*
+  .text._ZN11quinn_proto6crypto6rustls127_$LT$impl$u20$quinn_proto..crypto..HeaderKey$u20$for$u20$alloc..boxed..Box$LT$dyn$u20$rustls..quic..HeaderProtectionKey$GT$$GT$7decrypt17h*
+  .text._ZN11quinn_proto6crypto6rustls127_$LT$impl$u20$quinn_proto..crypto..HeaderKey$u20$for$u20$alloc..boxed..Box$LT$dyn$u20$rustls..quic..HeaderProtectionKey$GT$$GT$7encrypt17h*
+  .text._ZN11quinn_proto6crypto6rustls12initial_keys17h*
+  .text._ZN11quinn_proto6crypto6rustls6to_vec17h*
+  .text._ZN11quinn_proto6packet12PacketNumber6encode17h*
+  .text._ZN11quinn_proto6packet13PartialDecode14decrypt_header17h*
+  .text._ZN11quinn_proto6packet13PartialDecode3new17h*
+  .text._ZN11quinn_proto6packet13PartialDecode6finish17h*
+  .text._ZN11quinn_proto6packet6Header6encode17h*
+  .text._ZN11quinn_proto8endpoint8Endpoint14add_connection17h*
+  .text._ZN11quinn_proto8endpoint8Endpoint3new17h*
+  .text._ZN11quinn_proto8endpoint8Endpoint6handle17h*
+  .text._ZN11quinn_proto8endpoint8Endpoint7connect17h*
+  .text._ZN11quinn_proto8endpoint8Endpoint7new_cid17h*
+  .text._ZN11quinn_proto9range_set15array_range_set13ArrayRangeSet6insert17h*
+  .text._ZN11quinn_proto9range_set15array_range_set13ArrayRangeSet6remove17h*
+  .text._ZN11quinn_proto9range_set15btree_range_set8RangeSet4pred17h*
+  .text._ZN11quinn_proto9range_set15btree_range_set8RangeSet4succ17h*
+  .text._ZN11quinn_proto9range_set15btree_range_set8RangeSet6insert17h*
+  .text._ZN125_$LT$quinn_proto..cid_generator..RandomConnectionIdGenerator$u20$as$u20$quinn_proto..cid_generator..ConnectionIdGenerator$GT$12generate_cid17h*
+  .text._ZN137_$LT$quinn_proto..crypto..rustls..QuicClientConfig$u20$as$u20$core..convert..TryFrom$LT$rustls..client..client_conn..ClientConfig$GT$$GT$8try_from17h*
+  .text._ZN36_$LT$T$u20$as$u20$core..any..Any$GT$7type_id17h*
+  .text._ZN4core3ptr109drop_in_place$LT$tinyvec..tinyvec..TinyVec$LT$$u5b$core..ops..range..Range$LT$u64$GT$$u3b$$u20$2$u5d$$GT$$GT$17h*
+  .text._ZN4core3ptr46drop_in_place$LT$quinn_proto..crypto..Keys$GT$17h*
+  .text._ZN4core3ptr51drop_in_place$LT$quinn_proto..connection..State$GT$17h*
+  .text._ZN4core3ptr65drop_in_place$LT$quinn_proto..connection..spaces..Retransmits$GT$17h*
+  .text._ZN4core3ptr70drop_in_place$LT$quinn_proto..range_set..btree_range_set..RangeSet$GT$17h*
+  .text._ZN4core3ptr77drop_in_place$LT$alloc..boxed..Box$LT$dyn$u20$rustls..quic..PacketKey$GT$$GT$17h*
+  .text._ZN4core3ptr87drop_in_place$LT$alloc..collections..vec_deque..VecDeque$LT$bytes..bytes..Bytes$GT$$GT$17h*
+  .text._ZN4core4hash11BuildHasher8hash_one17h*
+  .text._ZN4core4iter6traits8iterator8Iterator8try_fold17h*
+  .text._ZN5alloc11collections11binary_heap20PeekMut$LT$T$C$A$GT$3pop17h*
+  .text._ZN5alloc11collections5btree3map25BTreeMap$LT$K$C$V$C$A$GT$5range17h*
+  .text._ZN5alloc11collections5btree3map25BTreeMap$LT$K$C$V$C$A$GT$6insert17h*
+  .text._ZN5alloc11collections5btree3map25BTreeMap$LT$K$C$V$C$A$GT$6remove17h*
+  .text._ZN5alloc11collections5btree3map25IntoIter$LT$K$C$V$C$A$GT$10dying_next17h*
+  .text._ZN5alloc11collections5btree4node29BalancingContext$LT$K$C$V$GT$15bulk_steal_left17h*
+  .text._ZN5alloc11collections5btree4node29BalancingContext$LT$K$C$V$GT$16bulk_steal_right17h*
+  .text._ZN5alloc11collections5btree4node29BalancingContext$LT$K$C$V$GT$25merge_tracking_child_edge17h*
+  .text._ZN5alloc11collections5btree6remove259_$LT$impl$u20$alloc..collections..btree..node..Handle$LT$alloc..collections..btree..node..NodeRef$LT$alloc..collections..btree..node..marker..Mut$C$K$C$V$C$alloc..collections..btree..node..marker..Leaf$GT$$C$alloc..collections..btree..node..marker..KV$GT$$GT$14remove_leaf_kv17h*
+  .text._ZN5alloc11collections9vec_deque21VecDeque$LT$T$C$A$GT$13push_back_mut17h*
+  .text._ZN5alloc4sync16Arc$LT$T$C$A$GT$9drop_slow17h*
+  .text._ZN5bytes5bytes11static_drop17h*
+  .text._ZN5bytes5bytes12static_clone17h*
+  .text._ZN71_$LT$core..hash..sip..Hasher$LT$S$GT$$u20$as$u20$core..hash..Hasher$GT$5write17h*
+  .text._ZN71_$LT$core..net..socket_addr..SocketAddr$u20$as$u20$core..hash..Hash$GT$4hash17h*
+  .text._ZN74_$LT$quinn_proto..varint..VarInt$u20$as$u20$quinn_proto..coding..Codec$GT$6decode17h*
+  .text._ZN74_$LT$quinn_proto..varint..VarInt$u20$as$u20$quinn_proto..coding..Codec$GT$6encode17h*
+  .text._ZN78_$LT$quinn_proto..config..EndpointConfig$u20$as$u20$core..default..Default$GT$7default17h*
+  .text._ZN7tinyvec7tinyvec16TinyVec$LT$A$GT$6insert17h*
+  .text._ZN83_$LT$quinn_proto..frame..Iter$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
+  .text._ZN88_$LT$quinn_proto..crypto..rustls..TlsSession$u20$as$u20$quinn_proto..crypto..Session$GT$12early_crypto17h*
+  .text._ZN88_$LT$quinn_proto..crypto..rustls..TlsSession$u20$as$u20$quinn_proto..crypto..Session$GT$12initial_keys17h*
+  .text._ZN88_$LT$quinn_proto..crypto..rustls..TlsSession$u20$as$u20$quinn_proto..crypto..Session$GT$14handshake_data17h*
+  .text._ZN88_$LT$quinn_proto..crypto..rustls..TlsSession$u20$as$u20$quinn_proto..crypto..Session$GT$14is_handshaking17h*
+  .text._ZN88_$LT$quinn_proto..crypto..rustls..TlsSession$u20$as$u20$quinn_proto..crypto..Session$GT$14next_1rtt_keys17h*
+  .text._ZN88_$LT$quinn_proto..crypto..rustls..TlsSession$u20$as$u20$quinn_proto..crypto..Session$GT$14read_handshake17h*
+  .text._ZN88_$LT$quinn_proto..crypto..rustls..TlsSession$u20$as$u20$quinn_proto..crypto..Session$GT$15write_handshake17h*
+  .text._ZN88_$LT$quinn_proto..crypto..rustls..TlsSession$u20$as$u20$quinn_proto..crypto..Session$GT$20transport_parameters17h*
+  .text._ZN88_$LT$quinn_proto..crypto..rustls..TlsSession$u20$as$u20$quinn_proto..crypto..Session$GT$22export_keying_material17h*
+  .text._ZN8chacha203rng91_$LT$impl$u20$rand_core..block..Generator$u20$for$u20$chacha20..ChaChaCore$LT$R$C$V$GT$$GT$8generate17h*
+  .text._ZN8chacha208backends4avx29rng_inner17h*
+  .text._ZN90_$LT$quinn_proto..config..transport..TransportConfig$u20$as$u20$core..default..Default$GT$7default17h*
+  .text._ZN90_$LT$quinn_proto..range_set..btree_range_set..Replace$u20$as$u20$core..ops..drop..Drop$GT$4drop17h*
+  .text._ZN99_$LT$quinn_proto..crypto..rustls..QuicClientConfig$u20$as$u20$quinn_proto..crypto..ClientConfig$GT$13start_session17h*
+  .text._ZN9hashbrown3map28HashMap$LT$K$C$V$C$S$C$A$GT$6insert17h*
+  .text._ZN9hashbrown3raw13RawTableInner22fallible_with_capacity17h*
+  .text.unlikely._ZN5alloc11collections9vec_deque21VecDeque$LT$T$C$A$GT$4grow17h*
+  .text.unlikely._ZN5alloc7raw_vec19RawVec$LT$T$C$A$GT$8grow_one17h*
+  .text.unlikely._ZN5alloc7raw_vec20RawVecInner$LT$A$GT$11finish_grow17h*
+  .text.unlikely._ZN5alloc7raw_vec20RawVecInner$LT$A$GT$7reserve21do_reserve_and_handle17h*
+  .text.unlikely._ZN7tinyvec7tinyvec16TinyVec$LT$A$GT$4push22drain_to_heap_and_push17h*
+  .text.unlikely._ZN9hashbrown3raw21RawTable$LT$T$C$A$GT$14reserve_rehash17h*
 )
 *.rand.*(
   .text._ZN4rand4rngs6thread3rng17h*
@@ -1544,6 +2437,9 @@ SECTIONS { .text.shop : {
   .text._ZN3std6thread5local17LocalKey$LT$T$GT$4with17h*
   .text._ZN9hashbrown3raw13RawTableInner17new_uninitialized17h*
   .text.unlikely._ZN3std3sys12thread_local6native4lazy20Storage$LT$T$C$D$GT$16get_or_init_slow17h*
+)
+*.regex_syntax.*(
+  .text._ZN67_$LT$alloc..vec..Vec$LT$T$C$A$GT$$u20$as$u20$core..clone..Clone$GT$5clone17h*
 )
 *.ring.*(
   .text._ZN4ring4aead7aes_gcm4open17h*
@@ -1557,6 +2453,12 @@ SECTIONS { .text.shop : {
 *.rustc_demangle.*(
   .text._RNvXs1g_NtCsgEmfK2I1SDS_4core3fmtReNtB6_5Debug3fmtCsgY6Mt91CT9J_14rustc_demangle
   .text._RNvXs1i_NtCsgEmfK2I1SDS_4core3fmtReNtB6_7Display3fmtCsgY6Mt91CT9J_14rustc_demangle
+)
+*.rustix.*(
+  .text.unlikely._ZN6rustix7backend5param4auxv14init_auxv_impl17h*
+  .text.unlikely._ZN6rustix7backend5param4auxv18init_from_aux_iter17h*
+  .text.unlikely._ZN6rustix7backend5param4auxv19pr_get_auxv_dynamic17h*
+  .text.unlikely._ZN6rustix7backend5param4auxv9init_auxv17h*
 )
 *.rustls.*(
   .text._RNvNtCslNYArtu3iFV_5alloc5boxed14box_new_uninit
@@ -1575,11 +2477,13 @@ SECTIONS { .text.shop : {
   .text._ZN110_$LT$rustls..crypto..aws_lc_rs..tls13..Aes128GcmAead$u20$as$u20$rustls..crypto..cipher..Tls13AeadAlgorithm$GT$7key_len17h*
   .text._ZN110_$LT$rustls..crypto..aws_lc_rs..tls13..Aes128GcmAead$u20$as$u20$rustls..crypto..cipher..Tls13AeadAlgorithm$GT$9decrypter17h*
   .text._ZN110_$LT$rustls..crypto..aws_lc_rs..tls13..Aes128GcmAead$u20$as$u20$rustls..crypto..cipher..Tls13AeadAlgorithm$GT$9encrypter17h*
+  .text._ZN112_$LT$rustls..client..handy..FailResolveClientCert$u20$as$u20$rustls..client..client_conn..ResolvesClientCert$GT$9has_certs17h*
   .text._ZN113_$LT$rustls..client..handy..NoClientSessionStorage$u20$as$u20$rustls..client..client_conn..ClientSessionStore$GT$11set_kx_hint17h*
   .text._ZN113_$LT$rustls..client..handy..NoClientSessionStorage$u20$as$u20$rustls..client..client_conn..ClientSessionStore$GT$13tls12_session17h*
   .text._ZN113_$LT$rustls..client..handy..NoClientSessionStorage$u20$as$u20$rustls..client..client_conn..ClientSessionStore$GT$17take_tls13_ticket17h*
   .text._ZN113_$LT$rustls..client..handy..NoClientSessionStorage$u20$as$u20$rustls..client..client_conn..ClientSessionStore$GT$20remove_tls12_session17h*
   .text._ZN113_$LT$rustls..client..handy..NoClientSessionStorage$u20$as$u20$rustls..client..client_conn..ClientSessionStore$GT$7kx_hint17h*
+  .text._ZN113_$LT$rustls..msgs..message..PlainMessage$u20$as$u20$core..convert..From$LT$rustls..msgs..message..Message$GT$$GT$4from17h*
   .text._ZN118_$LT$rustls..client..client_conn..PostQuantumAndClassical$u20$as$u20$rustls..client..client_conn..KeyShareSelector$GT$17select_key_shares17h*
   .text._ZN132_$LT$rustls..msgs..handshake..ServerNamePayload$u20$as$u20$core..convert..From$LT$$RF$rustls_pki_types..server_name..DnsName$GT$$GT$4from17h*
   .text._ZN142_$LT$rustls..client..hs..ExpectServerHello$u20$as$u20$rustls..common_state..State$LT$rustls..client..client_conn..ClientConnectionData$GT$$GT$6handle17h*
@@ -1601,11 +2505,14 @@ SECTIONS { .text.shop : {
   .text._ZN4core3ptr41drop_in_place$LT$rustls..error..Error$GT$17h*
   .text._ZN4core3ptr42drop_in_place$LT$rustls..quic..Secrets$GT$17h*
   .text._ZN4core3ptr51drop_in_place$LT$rustls..msgs..message..Message$GT$17h*
+  .text._ZN4core3ptr57drop_in_place$LT$rustls..client..hs..ClientHelloInput$GT$17h*
+  .text._ZN4core3ptr58drop_in_place$LT$rustls..client..hs..ExpectServerHello$GT$17h*
   .text._ZN4core3ptr61drop_in_place$LT$rustls..crypto..aws_lc_rs..hash..Context$GT$17h*
   .text._ZN4core3ptr62drop_in_place$LT$rustls..msgs..handshake..ClientExtensions$GT$17h*
   .text._ZN4core3ptr62drop_in_place$LT$rustls..msgs..handshake..HandshakePayload$GT$17h*
   .text._ZN4core3ptr62drop_in_place$LT$rustls..msgs..handshake..ServerExtensions$GT$17h*
   .text._ZN4core3ptr63drop_in_place$LT$rustls..client..common..ClientHelloDetails$GT$17h*
+  .text._ZN4core3ptr63drop_in_place$LT$rustls..crypto..aws_lc_rs..kx..KeyExchange$GT$17h*
   .text._ZN4core3ptr63drop_in_place$LT$rustls..crypto..aws_lc_rs..quic..PacketKey$GT$17h*
   .text._ZN4core3ptr66drop_in_place$LT$rustls..tls13..key_schedule..KeyScheduleEarly$GT$17h*
   .text._ZN4core3ptr71drop_in_place$LT$rustls..crypto..aws_lc_rs..sign..Ed25519SigningKey$GT$17h*
@@ -1615,21 +2522,30 @@ SECTIONS { .text.shop : {
   .text._ZN4core3ptr74drop_in_place$LT$rustls..crypto..aws_lc_rs..tls12..GcmMessageEncrypter$GT$17h*
   .text._ZN4core3ptr74drop_in_place$LT$rustls..msgs..handshake..CertificateRequestExtensions$GT$17h*
   .text._ZN4core3ptr75drop_in_place$LT$rustls..client..handy..cache..ClientSessionMemoryCache$GT$17h*
+  .text._ZN4core3ptr77drop_in_place$LT$rustls..client..hs..ExpectServerHelloOrHelloRetryRequest$GT$17h*
   .text._ZN4core3ptr90drop_in_place$LT$core..option..Option$LT$rustls..msgs..handshake..CertificateChain$GT$$GT$17h*
   .text._ZN4core3ptr94drop_in_place$LT$core..option..Option$LT$rustls..msgs..handshake..EncryptedClientHello$GT$$GT$17h*
+  .text._ZN5alloc11collections9vec_deque21VecDeque$LT$T$C$A$GT$4grow17h*
   .text._ZN5alloc4sync16Arc$LT$T$C$A$GT$9drop_slow17h*
   .text._ZN67_$LT$alloc..vec..Vec$LT$T$C$A$GT$$u20$as$u20$core..clone..Clone$GT$5clone17h*
   .text._ZN69_$LT$rustls..key_log..NoKeyLog$u20$as$u20$rustls..key_log..KeyLog$GT$8will_log17h*
+  .text._ZN6rustls12common_state11CommonState16buffer_plaintext17h*
   .text._ZN6rustls12common_state11CommonState16current_io_state17h*
+  .text._ZN6rustls12common_state11CommonState17queue_tls_message17h*
   .text._ZN6rustls12common_state11CommonState22start_outgoing_traffic17h*
   .text._ZN6rustls12common_state11CommonState23check_aligned_handshake17h*
   .text._ZN6rustls12common_state11CommonState8send_msg17h*
   .text._ZN6rustls12common_state24HandshakeFlight$LT$_$GT$3add17h*
+  .text._ZN6rustls4conn10connection10Connection8read_tls17h*
+  .text._ZN6rustls4conn26ConnectionCore$LT$Data$GT$19process_new_packets17h*
   .text._ZN6rustls4msgs4base7Payload8into_vec17h*
   .text._ZN6rustls4msgs5codec10ListLength4read17h*
   .text._ZN6rustls4msgs7message14MessagePayload3new17h*
   .text._ZN6rustls4msgs7message14MessagePayload6encode17h*
+  .text._ZN6rustls4msgs7message8outbound14OutboundChunks11copy_to_vec17h*
+  .text._ZN6rustls4msgs7message8outbound21OutboundOpaqueMessage6encode17h*
   .text._ZN6rustls4msgs7message8outbound26read_opaque_message_header17h*
+  .text._ZN6rustls4msgs8deframer7buffers17DeframerVecBuffer4read17h*
   .text._ZN6rustls4msgs8deframer9handshake17HandshakeDeframer13input_message17h*
   .text._ZN6rustls4msgs8deframer9handshake17HandshakeDeframer8coalesce17h*
   .text._ZN6rustls4msgs9handshake16CertificateChain10into_owned17h*
@@ -1665,6 +2581,7 @@ SECTIONS { .text.shop : {
   .text._ZN6rustls5tls1312key_schedule26hkdf_expand_label_aead_key17h*
   .text._ZN6rustls6client11client_conn103_$LT$impl$u20$rustls..conn..ConnectionCore$LT$rustls..client..client_conn..ClientConnectionData$GT$$GT$10for_client17h*
   .text._ZN6rustls6client11client_conn10Resumption8disabled17h*
+  .text._ZN6rustls6client11client_conn10connection16ClientConnection3new17h*
   .text._ZN6rustls6client11client_conn12ClientConfig10check_quic17h*
   .text._ZN6rustls6client11client_conn12ClientConfig17find_cipher_suite17h*
   .text._ZN6rustls6client11client_conn12ClientConfig21builder_with_provider17h*
@@ -1675,6 +2592,7 @@ SECTIONS { .text.shop : {
   .text._ZN6rustls6client5tls1322emit_certificate_tls1317h*
   .text._ZN6rustls6client6common17ClientAuthDetails7resolve17h*
   .text._ZN6rustls6client6common18ClientHelloDetails34server_sent_unsolicited_extensions17h*
+  .text._ZN6rustls6client7builder140_$LT$impl$u20$rustls..builder..ConfigBuilder$LT$rustls..client..client_conn..ClientConfig$C$rustls..client..builder..WantsClientCert$GT$$GT$19with_no_client_auth17h*
   .text._ZN6rustls6client7builder140_$LT$impl$u20$rustls..builder..ConfigBuilder$LT$rustls..client..client_conn..ClientConfig$C$rustls..client..builder..WantsClientCert$GT$$GT$25with_client_cert_resolver17h*
   .text._ZN6rustls6crypto14CryptoProvider4fips17h*
   .text._ZN6rustls6crypto16SupportedKxGroup18usable_for_version17h*
@@ -1684,6 +2602,7 @@ SECTIONS { .text.shop : {
   .text._ZN6rustls6crypto9aws_lc_rs4sign14any_eddsa_type17h*
   .text._ZN6rustls6crypto9aws_lc_rs5tls1313AeadAlgorithm9decrypter17h*
   .text._ZN6rustls6crypto9aws_lc_rs5tls1313AeadAlgorithm9encrypter17h*
+  .text._ZN6rustls6webpki6verify25WebPkiSupportedAlgorithms17supported_schemes17h*
   .text._ZN6rustls6webpki6verify35verify_tls13_signature_with_raw_key17h*
   .text._ZN6rustls7hash_hs13HandshakeHash11add_message17h*
   .text._ZN6rustls7hash_hs19HandshakeHashBuffer10start_hash17h*
@@ -1773,6 +2692,7 @@ SECTIONS { .text.shop : {
   .text._ZN5alloc11collections5btree4node210Handle$LT$alloc..collections..btree..node..NodeRef$LT$alloc..collections..btree..node..marker..Mut$C$K$C$V$C$alloc..collections..btree..node..marker..Leaf$GT$$C$alloc..collections..btree..node..marker..Edge$GT$16insert_recursing17h*
   .text._ZN5alloc11collections5btree4node210Handle$LT$alloc..collections..btree..node..NodeRef$LT$alloc..collections..btree..node..marker..Mut$C$K$C$V$C$alloc..collections..btree..node..marker..Leaf$GT$$C$alloc..collections..btree..node..marker..Edge$GT$6insert17h*
   .text._ZN5alloc11collections5btree6search91_$LT$impl$u20$alloc..collections..btree..node..NodeRef$LT$BorrowType$C$K$C$V$C$Type$GT$$GT$14find_key_index17h*
+  .text._ZN5alloc3vec16Vec$LT$T$C$A$GT$17extend_from_slice17h*
   .text._ZN5alloc5boxed16Box$LT$T$C$A$GT$13new_uninit_in17h*
   .text._ZN82_$LT$serde_json..value..ser..Serializer$u20$as$u20$serde_core..ser..Serializer$GT$13serialize_seq17h*
   .text.unlikely._ZN10serde_json5error5Error6syntax17h*
@@ -1840,6 +2760,10 @@ SECTIONS { .text.shop : {
   .text._ZN7socket23sys41_$LT$impl$u20$socket2..socket..Socket$GT$11bind_device17h*
   .text._ZN7socket23sys41_$LT$impl$u20$socket2..socket..Socket$GT$13attach_filter17h*
   .text._ZN7socket23sys41_$LT$impl$u20$socket2..socket..Socket$GT$14set_reuse_port17h*
+  .text._ZN7socket23sys41_$LT$impl$u20$socket2..socket..Socket$GT$18set_tcp_congestion17h*
+  .text._ZN7socket23sys41_$LT$impl$u20$socket2..socket..Socket$GT$20set_tcp_user_timeout17h*
+  .text._ZN7socket23sys41_$LT$impl$u20$socket2..socket..Socket$GT$21set_tcp_notsent_lowat17h*
+  .text._ZN7socket23sys41_$LT$impl$u20$socket2..socket..Socket$GT$28set_tcp_thin_linear_timeouts17h*
   .text._ZN7socket23sys41_$LT$impl$u20$socket2..socket..Socket$GT$7accept417h*
   .text._ZN7socket23sys41_$LT$impl$u20$socket2..socket..Socket$GT$8set_mark17h*
   .text._ZN7socket26socket6Socket10local_addr17h*
@@ -1859,12 +2783,117 @@ SECTIONS { .text.shop : {
   .text._ZN7socket26socket6Socket4send17h*
   .text._ZN7socket26socket6Socket6listen17h*
   .text._ZN7socket26socket6Socket6ttl_v417h*
+  .text._ZN7socket26socket6Socket7connect17h*
   .text._ZN7socket26socket6Socket7send_to17h*
   .text._ZN7socket26socket6Socket8shutdown17h*
 )
 *.std.*(
-  .text
-  .text.*
+  .text._RINvMs_NtNtNtCslNYArtu3iFV_5alloc11collections5btree6removeINtNtB7_4node6HandleINtBY_7NodeRefNtNtBY_6marker3MutjNtNtNtNtNtNtCsjrHSEGnQ3l9_3std3sys3pal4unix14stack_overflow11thread_info10ThreadInfoNtB1v_4LeafENtB1v_2KVE14remove_leaf_kvNCNvMs7_NtNtB7_3map5entryINtB3S_13OccupiedEntryjB1M_E9remove_kv0NtNtBb_5alloc6GlobalEB1Y_
+  .text._RINvNtCsgEmfK2I1SDS_4core3ptr13drop_in_placeNtNtNtCsjrHSEGnQ3l9_3std2io5error5ErrorEBM_*
+  .text._RINvNtCsgEmfK2I1SDS_4core3ptr13drop_in_placeSINtNtCslNYArtu3iFV_5alloc5boxed3BoxDINtNtNtB4_3ops8function6FnOnceuEp6OutputuNtNtB4_6marker4SendEL_EECsjrHSEGnQ3l9_3std
+  .text._RINvNtCsjrHSEGnQ3l9_3std2io19default_read_to_endNtNtB4_2fs4FileEB4_
+  .text._RINvNtNtNtNtCsjrHSEGnQ3l9_3std3sys12thread_local6native5eager7destroyINtNtCsgEmfK2I1SDS_4core4cell4CellNtNtNtBa_6thread9spawnhook10SpawnHooksEEBa_
+  .text._RINvNvNtCsjrHSEGnQ3l9_3std2io19default_read_to_end16small_probe_readNtNtB6_2fs4FileEB6_
+  .text._RINvNvNtCsjrHSEGnQ3l9_3std2io19default_read_to_end16small_probe_readRNtNtNtNtB6_3sys2fd4unix8FileDescEB6_
+  .text._RNCNvNtNtNtCsjrHSEGnQ3l9_3std3sys3env4unix6getenv0B9_*
+  .text._RNvMNtCsjrHSEGnQ3l9_3std4timeNtB2_7Instant7elapsed
+  .text._RNvMNtNtCsjrHSEGnQ3l9_3std3net3tcpNtB2_9TcpStream16set_read_timeout
+  .text._RNvMNtNtCsjrHSEGnQ3l9_3std3net3tcpNtB2_9TcpStream17set_write_timeout
+  .text._RNvMNtNtNtCsjrHSEGnQ3l9_3std3sys2fd4unixNtB2_8FileDesc11read_to_end
+  .text._RNvMNtNtNtNtCsjrHSEGnQ3l9_3std3sys3pal4unix4timeNtB2_8Timespec12sub_timespec*
+  .text._RNvMNtNtNtNtCsjrHSEGnQ3l9_3std3sys3pal4unix4timeNtB2_8Timespec3now*
+  .text._RNvMNtNtNtNtCsjrHSEGnQ3l9_3std3sys7process4unix4unixNtNtB4_6common7Command5spawn*
+  .text._RNvMNtNtNtNtNtCsjrHSEGnQ3l9_3std3sys3net10connection6socket4unixNtB2_6Socket3new
+  .text._RNvMs0_NtNtCsjrHSEGnQ3l9_3std3ffi6os_strNtB5_8OsString17into_boxed_os_str
+  .text._RNvMs0_NtNtNtCsjrHSEGnQ3l9_3std3sys6thread4unixNtB5_6Thread3new
+  .text._RNvMs0_NtNtNtNtCsjrHSEGnQ3l9_3std2os4unix3net6streamNtB5_10UnixStream12connect_addr
+  .text._RNvMs0_NtNtNtNtCsjrHSEGnQ3l9_3std2os4unix3net6streamNtB5_10UnixStream9try_clone
+  .text._RNvMs0_NtNtNtNtCsjrHSEGnQ3l9_3std3sys7process4unix6commonNtB5_5Stdio14to_child_stdio
+  .text._RNvMs16_NtCsjrHSEGnQ3l9_3std4pathNtB6_4Path13__strip_prefix
+  .text._RNvMs16_NtCsjrHSEGnQ3l9_3std4pathNtB6_4Path5__join
+  .text._RNvMs16_NtCsjrHSEGnQ3l9_3std4pathNtB6_4Path6is_dir
+  .text._RNvMs16_NtCsjrHSEGnQ3l9_3std4pathNtB6_4Path6parent
+  .text._RNvMs16_NtCsjrHSEGnQ3l9_3std4pathNtB6_4Path9file_name
+  .text._RNvMs2_NtCsjrHSEGnQ3l9_3std2fsNtB5_4File8sync_all
+  .text._RNvMs8_NtCsjrHSEGnQ3l9_3std4pathNtB5_10Components25parse_next_component_back
+  .text._RNvMs8_NtCsjrHSEGnQ3l9_3std4pathNtB5_10Components7as_path
+  .text._RNvMsF_NtCsjrHSEGnQ3l9_3std2fsNtB5_10DirBuilder7__create
+  .text._RNvMsY_NtCsjrHSEGnQ3l9_3std7processNtB5_5Child16wait_with_output
+  .text._RNvMs_NtNtCsjrHSEGnQ3l9_3std6thread6threadNtB4_6Thread12park_timeout
+  .text._RNvMs_NtNtCsjrHSEGnQ3l9_3std6thread6threadNtB4_6Thread3new
+  .text._RNvMs_NtNtCsjrHSEGnQ3l9_3std6thread6threadNtB4_6Thread4park
+  .text._RNvMs_NtNtCsjrHSEGnQ3l9_3std6thread9spawnhookNtB4_15ChildSpawnHooks3run
+  .text._RNvMs_NtNtNtCsjrHSEGnQ3l9_3std2os2fd5ownedNtB4_7OwnedFd9try_clone
+  .text._RNvMs_NtNtNtNtCsjrHSEGnQ3l9_3std3sys7process4unix4unixNtB4_7Process4wait*
+  .text._RNvMs_NtNtNtNtCsjrHSEGnQ3l9_3std3sys7process4unix6commonNtB4_7Command11capture_env
+  .text._RNvMs_NtNtNtNtCsjrHSEGnQ3l9_3std3sys7process4unix6commonNtB4_7Command3arg
+  .text._RNvMs_NtNtNtNtCsjrHSEGnQ3l9_3std3sys7process4unix6commonNtB4_7Command3new
+  .text._RNvMs_NtNtNtNtCsjrHSEGnQ3l9_3std3sys7process4unix6commonNtB4_7Command8setup_io
+  .text._RNvMsi_NtNtNtCsjrHSEGnQ3l9_3std3sys2fs4unixNtB5_4File6open_c*
+  .text._RNvMsk_NtCsjrHSEGnQ3l9_3std7processNtB5_7Command5spawn
+  .text._RNvMsl_NtCsjrHSEGnQ3l9_3std2fsNtB5_11OpenOptions5__open
+  .text._RNvMsn_NtCslNYArtu3iFV_5alloc4syncINtB5_3ArcNtNtNtCsjrHSEGnQ3l9_3std6thread6thread5InnerNtNtBM_5alloc6SystemE9drop_slowBM_
+  .text._RNvNtCsjrHSEGnQ3l9_3std2rt19lang_start_internal
+  .text._RNvNtCsjrHSEGnQ3l9_3std3env11current_exe
+  .text._RNvNtCsjrHSEGnQ3l9_3std3env4__var
+  .text._RNvNtCsjrHSEGnQ3l9_3std3env7__var_os
+  .text._RNvNtCsjrHSEGnQ3l9_3std3env7args_os
+  .text._RNvNtCsjrHSEGnQ3l9_3std9panicking8set_hook
+  .text._RNvNtNtCsjrHSEGnQ3l9_3std3sys2fs12canonicalize
+  .text._RNvNtNtCsjrHSEGnQ3l9_3std3sys2fs15set_permissions
+  .text._RNvNtNtCsjrHSEGnQ3l9_3std3sys2fs16symlink_metadata
+  .text._RNvNtNtCsjrHSEGnQ3l9_3std3sys2fs8metadata
+  .text._RNvNtNtCsjrHSEGnQ3l9_3std6thread7current18current_or_unnamed
+  .text._RNvNtNtCsjrHSEGnQ3l9_3std6thread9functions5sleep
+  .text._RNvNtNtCsjrHSEGnQ3l9_3std6thread9spawnhook15run_spawn_hooks
+  .text._RNvNtNtNtCsjrHSEGnQ3l9_3std3sys2fs4unix12canonicalize*
+  .text._RNvNtNtNtCsjrHSEGnQ3l9_3std3sys2fs4unix8readlink*
+  .text._RNvNtNtNtCsjrHSEGnQ3l9_3std3sys2fs4unix9try_statx*
+  .text._RNvNtNtNtCsjrHSEGnQ3l9_3std3sys4path4unix8absolute
+  .text._RNvNtNtNtCsjrHSEGnQ3l9_3std3sys6random5linux19hashmap_random_keys
+  .text._RNvNtNtNtCsjrHSEGnQ3l9_3std3sys6random5linux9getrandom*
+  .text._RNvNtNtNtNtCsjrHSEGnQ3l9_3std2os4unix3net4addr11sockaddr_un
+  .text._RNvNtNtNtNtCsjrHSEGnQ3l9_3std3sys12thread_local11destructors10linux_like8register
+  .text._RNvNtNtNtNtCsjrHSEGnQ3l9_3std3sys12thread_local5guard3key6enable*
+  .text._RNvNtNtNtNtCsjrHSEGnQ3l9_3std3sys2io5error4unix17decode_error_kind*
+  .text._RNvNtNtNtNtCsjrHSEGnQ3l9_3std3sys3pal4unix2os13glibc_version
+  .text._RNvNtNtNtNtCsjrHSEGnQ3l9_3std3sys7process4unix6common11read_output
+  .text._RNvNtNtNtNtNtCsjrHSEGnQ3l9_3std3sys3pal4unix14stack_overflow11thread_info16set_current_info
+  .text._RNvNtNtNtNtNtCsjrHSEGnQ3l9_3std3sys3pal4unix14stack_overflow3imp12drop_handler
+  .text._RNvNtNtNtNtNtCsjrHSEGnQ3l9_3std3sys3pal4unix14stack_overflow3imp12make_handler
+  .text._RNvNvMs0_NtNtNtCsjrHSEGnQ3l9_3std3sys6thread4unixNtB7_6Thread3new12thread_start*
+  .text._RNvNvNtCsjrHSEGnQ3l9_3std2fs14read_to_string5inner
+  .text._RNvNvNtCsjrHSEGnQ3l9_3std2fs4read5inner
+  .text._RNvNvNtCsjrHSEGnQ3l9_3std2fs5write5inner
+  .text._RNvNvNtNtNtNtCsjrHSEGnQ3l9_3std3sys12thread_local5guard3key6enable3run
+  .text._RNvNvNtNtNtNtCsjrHSEGnQ3l9_3std3sys4args4unix3imp15ARGV_INIT_ARRAY12init_wrapper
+  .text._RNvXNtNtCsjrHSEGnQ3l9_3std6thread9spawnhookNtB2_10SpawnHooksNtNtNtCsgEmfK2I1SDS_4core3ops4drop4Drop4drop
+  .text._RNvXNtNtNtCsjrHSEGnQ3l9_3std2os4unix2fsNtNtB8_2fs4FileNtB2_7FileExt7read_at
+  .text._RNvXNtNtNtCsjrHSEGnQ3l9_3std6thread6thread18thread_name_stringNtB2_16ThreadNameStringINtNtCsgEmfK2I1SDS_4core7convert4FromNtNtCslNYArtu3iFV_5alloc6string6StringE4from
+  .text._RNvXs1Y_NtCsjrHSEGnQ3l9_3std4pathNtB6_9ComponentNtNtCsgEmfK2I1SDS_4core3cmp9PartialEq2eq
+  .text._RNvXs2_NtNtNtNtCsjrHSEGnQ3l9_3std2os4unix3net6streamRNtB5_10UnixStreamNtNtBd_2io4Read8read_buf
+  .text._RNvXs3_NtCsjrHSEGnQ3l9_3std7processNtB5_10ChildStdinNtNtB7_2io5Write5write
+  .text._RNvXs3_NtNtNtNtCsjrHSEGnQ3l9_3std2os4unix3net6streamNtB5_10UnixStreamNtNtBd_2io5Write5write
+  .text._RNvXs3_NtNtNtNtNtCsjrHSEGnQ3l9_3std3sys7process4unix6common13cstring_arrayNtB5_12CStringArrayNtNtNtCsgEmfK2I1SDS_4core3ops4drop4Drop4drop
+  .text._RNvXs7_NtNtNtNtCsjrHSEGnQ3l9_3std2os4unix3net8listenerNtB5_8IncomingNtNtNtNtCsgEmfK2I1SDS_4core4iter6traits8iterator8Iterator4next
+  .text._RNvXs8_NtCsjrHSEGnQ3l9_3std2fsRNtB5_4FileNtNtB7_2io5Write5write
+  .text._RNvXs_NtCsjrHSEGnQ3l9_3std4timeNtB4_7InstantINtNtNtCsgEmfK2I1SDS_4core3ops5arith3AddNtNtBN_4time8DurationE3add
+  .text._RNvXs_NtNtCsgEmfK2I1SDS_4core3str7patternNtB4_12CharSearcherNtB4_8Searcher10next_match
+  .text._RNvXsa_NtCsjrHSEGnQ3l9_3std2fsNtB5_4FileNtNtB7_2io4Read4read
+  .text._RNvXsa_NtCsjrHSEGnQ3l9_3std2fsNtB5_4FileNtNtB7_2io4Read8read_buf
+  .text._RNvXsb_NtCsjrHSEGnQ3l9_3std2fsNtB5_4FileNtNtB7_2io5Write5write
+  .text._RNvXsd_NtCsjrHSEGnQ3l9_3std2fsINtNtCslNYArtu3iFV_5alloc4sync3ArcNtB5_4FileENtNtB7_2io4Read13read_vectored
+  .text._RNvXse_NtCsjrHSEGnQ3l9_3std2fsINtNtCslNYArtu3iFV_5alloc4sync3ArcNtB5_4FileENtNtB7_2io5Write5write
+  .text._RNvXsi_NtCsjrHSEGnQ3l9_3std4pathNtB5_10ComponentsNtNtNtNtCsgEmfK2I1SDS_4core4iter6traits8iterator8Iterator4next
+  .text._RNvXsj_NtCsjrHSEGnQ3l9_3std4pathNtB5_10ComponentsNtNtNtNtCsgEmfK2I1SDS_4core4iter6traits12double_ended19DoubleEndedIterator9next_back
+  .text._RNvXsp_NtNtCsjrHSEGnQ3l9_3std2io5stdioRNtB5_6StderrNtB7_5Write5write
+  .text.unlikely._RINvNvMs2_NtCslNYArtu3iFV_5alloc7raw_vecINtB8_11RawVecInnerpE7reserve21do_reserve_and_handleNtNtBa_5alloc6GlobalECsjrHSEGnQ3l9_3std*
+  .text.unlikely._RNvMNtNtNtCsjrHSEGnQ3l9_3std4sync4mpmc7contextNtB2_7Context3new
+  .text.unlikely._RNvMs0_NtNtNtNtCsjrHSEGnQ3l9_3std3sys4sync4once5futexNtB5_4Once4call
+  .text.unlikely._RNvMs3_NtCslNYArtu3iFV_5alloc7raw_vecINtB5_6RawVecINtNtB7_3vec3VechEE8grow_oneCsjrHSEGnQ3l9_3std
+  .text.unlikely._RNvMs3_NtCslNYArtu3iFV_5alloc7raw_vecINtB5_6RawVecPaE8grow_oneCsjrHSEGnQ3l9_3std
+  .text.unlikely._RNvMs4_NtCslNYArtu3iFV_5alloc7raw_vecNtB5_11RawVecInner11finish_growCsjrHSEGnQ3l9_3std*
+  .text.unlikely._RNvNtNtCsjrHSEGnQ3l9_3std6thread7current12init_current*
 )
 *.std_detect.*(
   .text._RNvNtNtNtCsgEmfK2I1SDS_4core9core_arch3x865xsave7__xgetbv
@@ -1988,8 +3017,11 @@ SECTIONS { .text.shop : {
   .text._ZN12tracing_core5event5Event8dispatch17h*
   .text._ZN12tracing_core5field8ValueSet6record17h*
   .text._ZN12tracing_core8callsite17register_dispatch17h*
+  .text._ZN50_$LT$f64$u20$as$u20$tracing_core..field..Value$GT$6record17h*
+  .text._ZN50_$LT$u32$u20$as$u20$tracing_core..field..Value$GT$6record17h*
   .text._ZN50_$LT$u64$u20$as$u20$tracing_core..field..Value$GT$6record17h*
   .text._ZN67_$LT$core..fmt..Arguments$u20$as$u20$tracing_core..field..Value$GT$6record17h*
+  .text._ZN68_$LT$alloc..string..String$u20$as$u20$tracing_core..field..Value$GT$6record17h*
   .text.unlikely._ZN12tracing_core8callsite15DefaultCallsite8register17h*
   .text.unlikely._ZN5alloc7raw_vec19RawVec$LT$T$C$A$GT$8grow_one17h*
   .text.unlikely._ZN5alloc7raw_vec20RawVecInner$LT$A$GT$11finish_grow17h*
@@ -2022,6 +3054,7 @@ SECTIONS { .text.shop : {
   .text._ZN12sharded_slab5shard18Array$LT$T$C$C$GT$3new17h*
   .text._ZN12thread_local20ThreadLocal$LT$T$GT$3get17h*
   .text._ZN12tracing_core5field5Field4name17h*
+  .text._ZN12tracing_core5field5Visit10record_f6417h*
   .text._ZN12tracing_core5field5Visit10record_u6417h*
   .text._ZN12tracing_core5field5Visit11record_bool17h*
   .text._ZN166_$LT$tracing_subscriber..fmt..format..Format$LT$tracing_subscriber..fmt..format..Full$C$T$GT$$u20$as$u20$tracing_subscriber..fmt..format..FormatEvent$LT$S$C$N$GT$$GT$12format_event17h*
@@ -2043,6 +3076,7 @@ SECTIONS { .text.shop : {
   .text._ZN4core3ptr72drop_in_place$LT$nu_ansi_term..display..AnsiGenericString$LT$str$GT$$GT$17h*
   .text._ZN4core3ptr74drop_in_place$LT$tracing_subscriber..filter..env..directive..Directive$GT$17h*
   .text._ZN4core3ptr97drop_in_place$LT$alloc..vec..Vec$LT$tracing_subscriber..filter..env..directive..Directive$GT$$GT$17h*
+  .text._ZN4core3str21_$LT$impl$u20$str$GT$12trim_matches17h*
   .text._ZN4core5slice29_$LT$impl$u20$$u5b$T$u5d$$GT$13binary_search17h*
   .text._ZN50_$LT$$RF$mut$u20$W$u20$as$u20$core..fmt..Write$GT$10write_char17h*
   .text._ZN50_$LT$$RF$mut$u20$W$u20$as$u20$core..fmt..Write$GT$9write_fmt17h*
@@ -2072,7 +3106,12 @@ SECTIONS { .text.shop : {
   .text._ZN4core3ptr60drop_in_place$LT$$u5b$std..sync..mpmc..waker..Entry$u5d$$GT$17h*
   .text._ZN5alloc3vec16Vec$LT$T$C$A$GT$6remove17h*
   .text._ZN5alloc7raw_vec19RawVec$LT$T$C$A$GT$8grow_one17h*
+  .text._ZN6rustls4conn10connection57_$LT$impl$u20$rustls..conn..ConnectionCommon$LT$T$GT$$GT$11check_error17h*
+  .text._ZN6rustls4conn10connection57_$LT$impl$u20$rustls..conn..ConnectionCommon$LT$T$GT$$GT$14send_plaintext17h*
+  .text._ZN6rustls4conn26ConnectionCore$LT$Data$GT$26maybe_refresh_traffic_keys17h*
+  .text._ZN6rustls7builder55ConfigBuilder$LT$S$C$rustls..builder..WantsVersions$GT$22with_protocol_versions17h*
   .text._ZN79_$LT$alloc..vec..drain..Drain$LT$T$C$A$GT$$u20$as$u20$core..ops..drop..Drop$GT$4drop17h*
+  .text._ZN99_$LT$rustls..conn..ConnectionCommon$LT$T$GT$$u20$as$u20$rustls..conn..connection..PlaintextSink$GT$5write17h*
   .text.unlikely._ZN3std3sys12thread_local6native4lazy20Storage$LT$T$C$D$GT$16get_or_init_slow17h*
 )
 *.webpki.*(
@@ -2096,8 +3135,25 @@ SECTIONS { .text.shop : {
 *pthread_atfork.oS(
   .text
 )
+*.alloc.*(.text .text.*)
+*.core.*(.text .text.*)
+*.std.*(.text .text.*)
+*.nestgate_node.*(.text .text.*)
+*.nestgate_proxy.*(.text .text.*)
+*.nestgate_tunnel.*(.text .text.*)
+*.nestgate_wire.*(.text .text.*)
+*.quinn_proto.*(.text .text.*)
+*-static.o(.text .text.*)
+*-x86_64*.o(.text .text.*)
+*(.text.*nestgate_control*)
+*(.text.*nestgate_node*)
+*(.text.*nestgate_policy*)
+*(.text.*nestgate_proxy*)
+*(.text.*nestgate_runtime*)
+*(.text.*nestgate_tunnel*)
+*(.text.*nestgate_wire*)
 } } INSERT AFTER .text;
 SECTIONS { .rodata.other : {
-*.nestgate_lab.*(.rodata.[!sc]*) *.unicode_normalization.*(.rodata.[!sc]*)
+*.unicode_normalization.*(.rodata.[!sc]*)
 *.encoding_rs.*(.rodata.*4data*) *-bcm.o(.rodata.*comp*) *_alt.o(.rodata)
 } } INSERT AFTER .eh_frame;
