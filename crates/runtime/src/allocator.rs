@@ -18,15 +18,18 @@ pub(crate) fn select_system_allocator() {
     USES_SYSTEM.store(true, Ordering::Relaxed);
 }
 
-/// Asks for transparent huge pages in mimalloc's first arena, which holds 1 GiB. A hub or connector
-/// touches another shop's state with each packet, so small pages miss the TLB (`journal/capacity.md`).
-/// The build disables them, because they would double a shop's memory.
-pub(crate) fn enable_huge_pages() {
-    let block = Box::new(0u8);
-    let Some(arena) = find_mapping(std::ptr::from_ref(&*block).addr()) else { return };
-    _ = nix::sys::prctl::set_thp_disable(false);
-    // SAFETY: the advice changes no content of the mapping. A kernel without huge pages rejects it.
-    unsafe { libc::madvise(arena.start as *mut _, arena.len(), libc::MADV_HUGEPAGE) };
+/// Allows or forbids new transparent huge pages in mimalloc's first arena, which holds 1 GiB.
+/// mimalloc forbids them at the start, and a shop never gets them.
+pub(crate) fn set_huge_pages(is_enabled: bool) {
+    if is_system_selected() {
+        return;
+    }
+    _ = nix::sys::prctl::set_thp_disable(!is_enabled);
+    let block = std::hint::black_box(Box::new(0u8));
+    if is_enabled && let Some(arena) = find_mapping(std::ptr::from_ref(&*block).addr()) {
+        // SAFETY: the advice changes no content of the mapping. A kernel without huge pages rejects it.
+        unsafe { libc::madvise(arena.start as *mut _, arena.len(), libc::MADV_HUGEPAGE) };
+    }
 }
 
 /// The addresses of the mapping that contains `address`.
@@ -37,12 +40,11 @@ fn find_mapping(address: usize) -> Option<Range<usize>> {
     })
 }
 
-/// Stops mimalloc from returning free pages to the kernel. It does that on whichever thread allocates
-/// next, which stalled the lab's hosted shops for 0.1 s after each overload. Call it before any
-/// thread starts.
-pub fn disable_page_purging() {
-    // SAFETY: the function stores one integer. The value -1 turns purging off.
-    unsafe { mimalloc::sys::mi_option_set(mimalloc::sys::mi_option_purge_delay, -1) };
+/// Leaves mimalloc's free pages resident until `release_free_pages`. By default, whichever thread
+/// allocates next returns them to the kernel, which took up to 0.1 s after an overload.
+pub fn disable_automatic_purging() {
+    // A negative delay would disable `release_free_pages` too.
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, libc::c_long::MAX);
 }
 
 /// Returns the free pages of both allocators to the kernel.

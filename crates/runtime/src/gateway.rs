@@ -65,7 +65,6 @@ pub fn run_hub<G: Gateway>(
     config: &HubConfig,
     create_hub: impl Fn(Timestamp, HubSettings) -> G + Sync,
 ) -> anyhow::Result<()> {
-    crate::allocator::enable_huge_pages();
     let address = config.listen.ip();
     let mut families = vec![address];
     if address.is_ipv6() && address.is_unspecified() {
@@ -122,7 +121,6 @@ pub fn run_connector<G: Edge>(
     start: Start,
     create_connector: impl Fn(Timestamp, ConnectorSettings) -> G + Sync,
 ) -> anyhow::Result<()> {
-    crate::allocator::enable_huge_pages();
     let mut supervisor = Supervisor::new(&config.gateway, Some(&config.store), start)?;
     supervisor.role_config = serde_json::to_value(config)?;
     // The default depends on the available cores, and a successor needs its predecessor's count.

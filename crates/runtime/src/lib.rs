@@ -34,7 +34,7 @@ mod worker;
 
 pub use nestgate_control::config;
 
-pub use self::allocator::{Allocator, disable_page_purging};
+pub use self::allocator::{Allocator, disable_automatic_purging};
 pub use self::clock::get_time;
 pub use self::cycle::{RECEIVE_BUDGET, STREAM_BUDGET, WakeupModerator};
 pub use self::pause::PauseDetector;

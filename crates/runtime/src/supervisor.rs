@@ -129,7 +129,7 @@ impl<'a> Supervisor<'a> {
         let admin_socket = AdminSocket::bind(config.get_admin_socket(), successor.is_some())?;
         let log = config.flow_log.clone().map(EventLog::start).transpose()?.unwrap_or_default();
         start_signal_thread(signals, sender.clone(), log.clone())?;
-        memory::start_release_thread()?;
+        memory::start_memory_thread()?;
         Ok(Self {
             config,
             store,

@@ -1,12 +1,17 @@
-//! The thread that returns freed memory to the kernel (`journal/memory.md`).
+//! The thread that returns freed memory to the kernel, and decides on huge pages (`journal/memory.md`).
 //!
-//! mimalloc does that only during later allocations, so a gateway that idles after a burst would
-//! keep the burst's pages.
+//! mimalloc would return it during later allocations. That stalls a worker, and a gateway that idles
+//! after a burst would keep the burst's pages.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::time::{Duration, Instant};
 use std::{io, thread};
+
+use nix::time::ClockId;
+
+use crate::allocator;
+use crate::clock::read_clock;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// Growth by this many pages (4 MiB at 4 KiB each) between two polls is a burst. Every poll of the
@@ -15,26 +20,55 @@ const BURST_PAGE_COUNT: usize = 1024;
 const BURST_DURATION: Duration = Duration::from_secs(3);
 /// The time between releases otherwise. Each costs the workers a page fault per page that they reuse.
 const RELEASE_INTERVAL: Duration = Duration::from_secs(5);
+/// A smaller heap gains under 1% from huge pages, which add about 20 MB to it.
+const MIN_HUGE_HEAP_BYTES: usize = 32 << 20;
+/// The CPU load in cores below which the gain of huge pages, about 3%, is not worth their memory.
+const MIN_HUGE_LOAD: f32 = 0.25;
 
-pub(super) fn start_release_thread() -> io::Result<()> {
+pub(super) fn start_memory_thread() -> io::Result<()> {
+    allocator::disable_automatic_purging();
     let statistics = File::open("/proc/self/statm").ok();
     let (mut previous_count, mut burst_at, mut released_at) = (0, Instant::now(), Instant::now());
-    let release_memory = move || loop {
+    let (mut previous_cpu_time, mut has_huge_pages) = (read_cpu_time(), false);
+    let manage_memory = move || loop {
         thread::sleep(POLL_INTERVAL);
-        let page_count = statistics.as_ref().and_then(count_resident_pages).unwrap_or(0);
+        let page_count = statistics.as_ref().and_then(count_anonymous_pages).unwrap_or(0);
         if page_count > std::mem::replace(&mut previous_count, page_count) + BURST_PAGE_COUNT {
             burst_at = Instant::now();
         }
+        let cpu_time = read_cpu_time();
+        let used_time =
+            cpu_time.saturating_sub(std::mem::replace(&mut previous_cpu_time, cpu_time));
+        let heap_bytes = page_count * rustix::param::page_size();
+        if needs_huge_pages(heap_bytes, used_time.div_duration_f32(POLL_INTERVAL)) != has_huge_pages
+        {
+            has_huge_pages = !has_huge_pages;
+            allocator::set_huge_pages(has_huge_pages);
+        }
         if burst_at.elapsed() < BURST_DURATION || released_at.elapsed() >= RELEASE_INTERVAL {
-            crate::allocator::release_free_pages();
+            allocator::release_free_pages();
             released_at = Instant::now();
         }
     };
-    thread::Builder::new().name("memory".to_owned()).spawn(release_memory).map(drop)
+    thread::Builder::new().name("memory".to_owned()).spawn(manage_memory).map(drop)
 }
 
-fn count_resident_pages(statistics: &File) -> Option<usize> {
+/// A busy gateway touches another shop's state with each packet, so small pages miss the TLB. But to
+/// form a huge page, the kernel fills the holes that a release has left, and mimalloc does not
+/// release those again. `load` is in cores.
+fn needs_huge_pages(heap_bytes: usize, load: f32) -> bool {
+    heap_bytes >= MIN_HUGE_HEAP_BYTES && load >= MIN_HUGE_LOAD
+}
+
+fn read_cpu_time() -> Duration {
+    Duration::from_nanos(read_clock(ClockId::CLOCK_PROCESS_CPUTIME_ID) as u64)
+}
+
+/// The resident pages, without those of files and of the receive rings.
+fn count_anonymous_pages(statistics: &File) -> Option<usize> {
     let mut text = [0; 64];
     let length = statistics.read_at(&mut text, 0).ok()?;
-    str::from_utf8(&text[..length]).ok()?.split(' ').nth(1)?.parse().ok()
+    let mut counts = str::from_utf8(&text[..length]).ok()?.split(' ').map(str::parse::<usize>);
+    let (resident_count, shared_count) = (counts.nth(1)?.ok()?, counts.next()?.ok()?);
+    resident_count.checked_sub(shared_count)
 }

@@ -115,7 +115,7 @@ fn run_plan(
     let Some(sandbox) = Sandbox::enter()? else {
         return namespace::run_self_in_sandbox().map(ExitCode::from);
     };
-    nestgate_runtime::disable_page_purging();
+    nestgate_runtime::disable_automatic_purging();
     let log_directory = report.report_dir.as_ref().map(|directory| directory.join("logs"));
     let options = Options { log_directory, ..options };
     if let (Some(_), Some(directory)) = (&options.machines, &report.report_dir) {
