@@ -14,7 +14,7 @@ version 1, and "the second release" is 0.1.0, commit `68382b9`.
 | [handshake-hardening](handshake-hardening.md) | floods, copied disks, dropped ports and firewall rejects | partly: [carriers](carriers.md) changes a dropped port sooner |
 | [correctness-review](correctness-review.md) | a review for wrong answers: what it fixed and left | |
 | [design-review](design-review.md) | a review of the first release's code | partly: [handshake-hardening](handshake-hardening.md) and [af-xdp](af-xdp.md) change what it left |
-| [design-work-list](design-work-list.md) | the items of the second design review that were not followed | |
+| [design-work-list](design-work-list.md) | import cycles, cryptography providers, and the items of later design reviews that were not followed | |
 
 ## Congestion control
 
@@ -52,6 +52,7 @@ version 1, and "the second release" is 0.1.0, commit `68382b9`.
 | [tcp-fallback](tcp-fallback.md) | networks that block UDP: TLS under the tunnel, without a second queue or recovery | |
 | [false-resets](false-resets.md) | held SYNs and firewall rejects under hub faults | |
 | [payment-recovery](payment-recovery.md) | payments and handshakes with short buffers | |
+| [recovery-mechanisms](recovery-mechanisms.md) | what each recovery mechanism gains, measured by switching it off | |
 | [age-bound](age-bound.md) | a datagram's age without synchronized clocks | |
 | [realtime-overload](realtime-overload.md) | real-time flows above the link's rate | |
 | [write-deadline](write-deadline.md) | a pause between the age check and the write | |
