@@ -23,3 +23,4 @@ mod spike_filter;
 mod state;
 #[cfg(test)]
 mod tests;
+mod undo;
