@@ -23,4 +23,3 @@ mod spike_filter;
 mod state;
 #[cfg(test)]
 mod tests;
-mod undo;

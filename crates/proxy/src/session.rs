@@ -34,7 +34,7 @@ use crate::message::{ApplicationHeader, DatagramHeader};
 use crate::packet::InnerPacket;
 use crate::quic::chunk::{StreamItem, split_chunk};
 use crate::quic::subflow::Incoming;
-use crate::quic::subflow_set::{SubflowIndex, SubflowSet};
+use crate::quic::subflow_set::{SUBFLOW_CLASSES, SubflowIndex, SubflowSet};
 use crate::quic::tls::Credentials;
 use crate::routed::RoutedQueue;
 use crate::scheduler::{Copies, PathSender, Scheduler, SessionLimiter};
@@ -42,8 +42,6 @@ use crate::side::Side;
 
 /// The time between checks of subflows and idle flows.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
-/// A hub has fallen silent after this long without a signal: three feedback intervals.
-const MIN_HUB_SILENCE: Duration = Duration::from_millis(75);
 /// A path counts as carrying routed flows for this long after a large routed packet.
 const ROUTED_HOLD: Duration = Duration::from_secs(1);
 /// The number of earlier instances of the peer that are refused.
@@ -230,15 +228,14 @@ impl Session {
         }
         if previous.is_some() && !attachment.graceful {
             for path in 0..MAX_PATHS {
-                let PathSender { controller, pacer, .. } = &mut self.paths[path];
-                // A hub that fell silent has relayed the packets that it reported. Their repetition
-                // would delay the lost ones. One that still reports may have dropped any packet.
-                let min_age =
-                    Duration::from_secs_f32(controller.signal.get_rtt()) + MIN_HUB_SILENCE;
-                let relayed_until =
-                    Some(pacer.get_reported_time()).filter(|&at| now - at > min_age);
-                self.subflows.reinject_unrelayed_chunks(path, relayed_until, &mut self.flows);
-                pacer.record_reported(now);
+                for class in SUBFLOW_CLASSES {
+                    self.subflows.reinject_chunks(
+                        SubflowIndex::new(path, class),
+                        &mut self.flows,
+                        |_| true,
+                    );
+                }
+                self.paths[path].pacer.record_reported(now);
                 self.subflows.resume_path(now, path, &mut self.flows);
             }
             self.maintenance_at = now;

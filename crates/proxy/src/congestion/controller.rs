@@ -12,7 +12,6 @@ use super::model::PathModel;
 use super::overload_bound::OverloadBound;
 use super::pacer::{SendLimits, SendSample};
 use super::state::State;
-use super::undo::EstimateUndo;
 
 /// A smaller rise of the base RTT, in seconds, hides no queue that matters.
 const MIN_BASE_RTT_RISE: f32 = 0.001;
@@ -26,7 +25,6 @@ pub(crate) struct PathController {
     model: PathModel,
     hidden_queue: HiddenQueue,
     state: State,
-    undo: EstimateUndo,
     loss: LossBound,
     overload: OverloadBound,
     /// The present or next interval of `State::ProbeRtt`; empty if none is planned.
@@ -43,7 +41,6 @@ impl Default for PathController {
             model: PathModel::new(law::INITIAL_RATE),
             hidden_queue: HiddenQueue::default(),
             state: State::Startup,
-            undo: EstimateUndo::default(),
             loss: LossBound::default(),
             overload: OverloadBound::default(),
             probe_rtt_interval: Range::default(),
@@ -124,11 +121,7 @@ impl PathController {
             &self.probe_rtt_interval,
             has_congestion_loss,
         );
-        let next = law::compute_estimate(self.state, &self.model, self.estimate);
-        let sent_at = now - std::time::Duration::from_secs_f32(signal.feedback_age);
-        let is_queue_empty = self.state == State::ProbeUp;
-        let next = self.undo.correct_estimate(now, sent_at, is_queue_empty, [self.estimate, next]);
-        self.set_estimate(now, next);
+        self.set_estimate(now, law::compute_estimate(self.state, &self.model, self.estimate));
         if !self.probe_rtt_interval.contains(&now) {
             self.probe_rtt_interval =
                 law::plan_probe_rtt(now, self.state, &self.model, &signal, self.estimate);

@@ -154,11 +154,6 @@ impl Pacer {
         self.get_paced_send_time().min(self.elastic_sent_at + MAX_ELASTIC_GAP)
     }
 
-    /// When the newest reported packet left.
-    pub(crate) fn get_reported_time(&self) -> Timestamp {
-        self.reported.at
-    }
-
     /// Records that video or bulk has had a turn.
     pub(crate) fn record_elastic_turn(&mut self) {
         self.elastic_sent_at = self.totals.at;

@@ -256,22 +256,6 @@ impl SubflowSet {
         }
     }
 
-    /// Returns the chunks of `path` to their flows after a failover. Video and bulk that left until
-    /// `relayed_until` stay in flight, for the next receipt to resolve.
-    pub(crate) fn reinject_unrelayed_chunks(
-        &mut self,
-        path: usize,
-        relayed_until: Option<Timestamp>,
-        flows: &mut FlowTable,
-    ) {
-        self.reinject_chunks(SubflowIndex::new(path, Class::Payment), flows, |_| true);
-        if let Some(subflow) = &mut self.slots[SubflowIndex::new(path, Class::Video).0].current {
-            subflow.sent_chunks = subflow.withdraw_chunks();
-            let count = subflow.sent_chunks.partition_point(|it| Some(it.sent_at) <= relayed_until);
-            reinject(subflow.sent_chunks.split_off(count), flows);
-        }
-    }
-
     /// Restarts loss recovery on a path that works again, or runs through another hub. The shop
     /// replaces incomplete handshakes: their timers have backed off, and the connector may have
     /// discarded its half.
