@@ -10,7 +10,7 @@ mod login;
 use std::io::{BufRead, BufReader};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use base64::Engine;
@@ -88,11 +88,13 @@ impl EtcdBackend {
         request: &Value,
         timeout: Duration,
     ) -> anyhow::Result<Value> {
+        let start = Instant::now();
         self.try_members(|endpoint| {
             let mut body = self.send_with_token(endpoint, |token| {
                 self.post_request(endpoint, method, request, token, timeout, TRANSFER_TIMEOUT)
             })?;
             let bytes = body.with_config().limit(MAX_RESPONSE_BYTES).read_to_vec()?;
+            tracing::trace!(method, length = bytes.len(), duration = ?start.elapsed(), "etcd answered");
             let response: Value = serde_json::from_slice(&bytes)?;
             self.cluster_id
                 .store(get_integer(&response["header"]["cluster_id"]), Ordering::Relaxed);
