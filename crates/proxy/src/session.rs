@@ -176,6 +176,13 @@ impl Session {
             })
     }
 
+    /// Says which paths have a wired uplink.
+    pub fn set_wired_paths(&mut self, is_wired: [bool; MAX_PATHS]) {
+        for (path, is_wired) in self.paths.iter_mut().zip(is_wired) {
+            path.controller.is_wired = is_wired;
+        }
+    }
+
     /// The latest signal of a path.
     pub fn get_signal(&self, path: usize) -> &PathSignal {
         &self.paths[path].controller.signal

@@ -3,7 +3,8 @@
 use nestgate_proxy::{FlowId, FlowSummary, SegmentJoiner, Session};
 use nestgate_tunnel::{PathRules, PathSelector};
 use nestgate_wire::{
-    Attachment, Class, ClassCounters, FlowEnd, GatewayId, MAX_PATHS, PathSignal, Timestamp,
+    Attachment, Class, ClassCounters, FlowEnd, GatewayId, LinkKind, MAX_PATHS, PathSignal,
+    Timestamp,
 };
 use rand::rngs::StdRng;
 use rustc_hash::FxHashMap;
@@ -83,6 +84,9 @@ impl<State> Peer<State> {
         ));
         let control = self.session.get_routes().control.and_then(|path| self.uplinks[path]);
         self.session.is_metered = control.is_some_and(|uplink| uplink.metered);
+        self.session.set_wired_paths(
+            self.uplinks.map(|it| it.is_some_and(|it| it.kind == LinkKind::Fiber)),
+        );
         self.needs_routes = false;
         self.update_held_packets(now);
     }

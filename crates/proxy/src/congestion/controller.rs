@@ -11,6 +11,7 @@ use super::loss::LossBound;
 use super::model::PathModel;
 use super::overload_bound::OverloadBound;
 use super::pacer::{SendLimits, SendSample};
+use super::spike_floor::SpikeFloor;
 use super::state::State;
 
 /// A smaller rise of the base RTT, in seconds, hides no queue that matters.
@@ -25,6 +26,9 @@ pub(crate) struct PathController {
     model: PathModel,
     hidden_queue: HiddenQueue,
     state: State,
+    spike_floor: SpikeFloor,
+    /// Whether the uplink has no radio, whose delay spikes are real changes of its capacity.
+    pub(crate) is_wired: bool,
     loss: LossBound,
     overload: OverloadBound,
     /// The present or next interval of `State::ProbeRtt`; empty if none is planned.
@@ -41,6 +45,8 @@ impl Default for PathController {
             model: PathModel::new(law::INITIAL_RATE),
             hidden_queue: HiddenQueue::default(),
             state: State::Startup,
+            spike_floor: SpikeFloor::default(),
+            is_wired: false,
             loss: LossBound::default(),
             overload: OverloadBound::default(),
             probe_rtt_interval: Range::default(),
@@ -121,7 +127,10 @@ impl PathController {
             &self.probe_rtt_interval,
             has_congestion_loss,
         );
-        self.set_estimate(now, law::compute_estimate(self.state, &self.model, self.estimate));
+        let estimate = law::compute_estimate(self.state, &self.model, self.estimate);
+        let interval = f64::from(signal.sample_interval);
+        let bounded = self.spike_floor.limit_estimate(&self.model, interval, estimate);
+        self.set_estimate(now, if self.is_wired { bounded } else { estimate });
         if !self.probe_rtt_interval.contains(&now) {
             self.probe_rtt_interval =
                 law::plan_probe_rtt(now, self.state, &self.model, &signal, self.estimate);
