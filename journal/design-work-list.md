@@ -21,7 +21,7 @@ The removal of each recovery mechanism is in [recovery-mechanisms](recovery-mech
 
 ### Import cycles and the `Gateway` trait
 
-The review listed pairs of modules. With re-exports resolved, the cycles were larger: 16 modules in `node`, and 14 in `runtime`. In `node` the main
+The review listed pairs of modules. With re-exports resolved, the cycles were larger: 15 modules in `node`, and 14 in `runtime`. In `node` the main
 cause was `Gateway::as_hub` and `as_shop`, by which the trait named its implementations. A driver now downcasts, and four methods of a single role have moved
 to that role. `poll_rebind` and `handle_port_unreachable` stay in the trait, because the socket code that all roles share calls them.
 

@@ -2,7 +2,7 @@
 //!
 //! [`model`] filters the outer layer's signals and decides nothing. [`state`] has the states and
 //! their one transition function, and [`law`] derives the rate and window from state and model.
-//! [`loss`] and [`overload`] only set upper bounds. [`controller`] connects these parts, and
+//! [`loss`] and [`overload_bound`] only set upper bounds. [`controller`] connects these parts, and
 //! [`pacer`] enforces the result.
 //!
 //! Unless a type says otherwise, times are seconds, sizes bytes and rates bytes per second. A round

@@ -40,11 +40,11 @@ use self::tun::TunDevice;
 use self::udp_packet::Reassembler;
 use crate::clock::{HostClockReader, get_time};
 use crate::config::{ForwardConfig, InterceptConfig};
-use crate::cycle::WakeupModerator;
 use crate::event_log::EventLog;
 use crate::event_source::Source;
 use crate::handover::Channel;
 use crate::intercept::{BYPASS_MARK, ProxyPorts, TUN_NAME_PREFIX, WorkerTarget};
+use crate::moderator::WakeupModerator;
 use crate::socket::{ReceiveBatch, create_socket, get_unspecified, set_transparent};
 use crate::worker::Applications;
 
@@ -232,14 +232,14 @@ impl<G: Edge> Applications<G> for EdgeSockets {
         edge: &mut G,
         priority: Priority,
         batch: &mut ReceiveBatch,
-        cycle: &mut WakeupModerator,
+        moderator: &mut WakeupModerator,
     ) {
         if priority == Priority::Urgent {
-            edge.set_batch_time(cycle.get_batch_time());
+            edge.set_batch_time(moderator.get_batch_time());
             self.datagrams.serve(edge, &self.raw, batch);
             self.dispatch_datagrams(edge);
         }
-        self.tcp.serve(edge, priority, cycle);
+        self.tcp.serve(edge, priority, moderator);
         if priority == Priority::Elastic {
             self.read_tun_device(edge);
         }

@@ -29,7 +29,7 @@ pub(crate) use self::successor::Successor;
 
 /// The argument that makes a gateway command the successor of a running process.
 pub const TAKE_OVER_ARGUMENT: &str = "take-over";
-/// The environment variable that carries a [`RollbackState`] through `exec`.
+/// The environment variable that carries a `RollbackState` through `exec`.
 pub(crate) const ROLLBACK_STATE_VARIABLE: &str = "NESTGATE_ROLLBACK_STATE";
 /// Increases when a release cannot read the state of the previous one.
 const FORMAT_VERSION: u32 = 1;

@@ -14,9 +14,9 @@ use nestgate_wire::packet::Priority;
 use nestgate_wire::{Role, Timestamp};
 
 use crate::clock::{Timer, get_time};
-use crate::cycle::WakeupModerator;
 use crate::event_source::Source;
 use crate::handover::{Channel, ExportRequest};
+use crate::moderator::WakeupModerator;
 use crate::pause::PauseDetector;
 use crate::residence;
 use crate::socket::{ReceiveBatch, ReceiveRing, create_deadline_timer};
@@ -141,7 +141,7 @@ pub(crate) struct EventLoop {
     needs_iteration: bool,
     pauses: PauseDetector,
     timer: Timer,
-    cycle: WakeupModerator,
+    moderator: WakeupModerator,
     tunnels: TunnelSockets,
     batch: ReceiveBatch,
     commands: Receiver<Command>,
@@ -156,7 +156,7 @@ impl EventLoop {
         let (sender, commands) = mpsc::channel();
         Ok(Self {
             timer: Timer::new(poll.registry(), Source::Wakeup.into())?,
-            cycle: WakeupModerator::new(get_time()),
+            moderator: WakeupModerator::new(get_time()),
             tunnels: TunnelSockets::new(poll.registry(), bindings)?,
             poll,
             events: Events::with_capacity(EVENT_CAPACITY),
@@ -282,10 +282,10 @@ impl EventLoop {
             || deadline <= now
             || self.tunnels.has_input();
         if !is_busy {
-            self.timer.arm(now, deadline, self.cycle.is_loaded())?;
+            self.timer.arm(now, deadline, self.moderator.is_loaded())?;
         }
         self.poll_sockets(applications, is_busy.then_some(Duration::ZERO))?;
-        self.cycle.start(get_time());
+        self.moderator.start(get_time());
         Ok(())
     }
 

@@ -61,7 +61,7 @@ pub(super) struct Process {
     /// It runs on the gateway's clock, from the first turn.
     pauses: Option<PauseDetector>,
     /// The runtime's own batching rules.
-    cycle: WakeupModerator,
+    moderator: WakeupModerator,
     cycle_end: Timestamp,
     /// Indexed by [`Priority`]. Input other than packets is urgent.
     queues: [InputQueue; 2],
@@ -81,7 +81,7 @@ impl Process {
             timeout: now,
             cpu: CpuMeter::new(cpu_speed),
             pauses: None,
-            cycle: WakeupModerator::new(now),
+            moderator: WakeupModerator::new(now),
             cycle_end: now,
             queues: Default::default(),
         }
@@ -90,7 +90,7 @@ impl Process {
     /// Makes the process run at `now`, after the reference clock has got a new origin.
     pub(super) fn reset_timers(&mut self, now: Timestamp) {
         self.timeout = now;
-        self.cycle = WakeupModerator::new(now);
+        self.moderator = WakeupModerator::new(now);
         self.cycle_end = now;
     }
 
@@ -106,12 +106,12 @@ impl Process {
         let is_busy = self.has_input() || self.timeout <= work_end;
         self.cpu.add_work(Work::Wakeup, u64::from(!is_busy));
         work_end += self.cpu.take_time();
-        self.cycle.start(now);
-        self.cycle.end_work(work_end);
-        self.cycle_end =
-            work_end + if is_busy { Duration::ZERO } else { self.cycle.get_sleep_time(work_end) };
+        self.moderator.start(now);
+        self.moderator.end_work(work_end);
+        self.cycle_end = work_end
+            + if is_busy { Duration::ZERO } else { self.moderator.get_sleep_time(work_end) };
         if let Some(edge) = self.machine.get_edge() {
-            edge.set_batch_time(self.cycle.get_batch_time());
+            edge.set_batch_time(self.moderator.get_batch_time());
         }
     }
 
@@ -160,7 +160,7 @@ impl Process {
             std::iter::repeat_n(index, inputs.count())
         });
         let has_urgent_backlog = urgent.len() < self.queues[Priority::Urgent as usize].inputs.len();
-        let elastic = self.cycle.admit_elastic_input(has_urgent_backlog).then_some(elastic);
+        let elastic = self.moderator.admit_elastic_input(has_urgent_backlog).then_some(elastic);
         for index in urgent.chain(elastic.into_iter().flatten()) {
             let Some((time, input)) = self.queues[index].inputs.pop_front() else { break };
             match input {

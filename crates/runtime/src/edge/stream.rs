@@ -21,8 +21,8 @@ use tracing::debug;
 
 pub(super) use self::handover::StreamState;
 use crate::clock::get_time;
-use crate::cycle::{STREAM_BUDGET, WakeupModerator};
 use crate::event_source::{Source, register_source};
+use crate::moderator::{STREAM_BUDGET, WakeupModerator};
 use crate::socket::{set_option, to_ip_address};
 use crate::time_budget::TimeBudget;
 
@@ -273,7 +273,7 @@ impl Streams {
     }
 
     /// Gives turns to payments and new streams, for at most [`STREAM_BUDGET`].
-    pub(super) fn serve_urgent(&mut self, edge: &mut impl Edge, cycle: &mut WakeupModerator) {
+    pub(super) fn serve_urgent(&mut self, edge: &mut impl Edge, moderator: &mut WakeupModerator) {
         let start = get_time();
         while let Some(&Reverse((time, index))) = self.timers.peek()
             && time <= start
@@ -286,14 +286,14 @@ impl Streams {
                 self.schedule_stream(index);
             }
         }
-        self.serve_queue(edge, cycle, |streams| streams.urgent.pop_front());
+        self.serve_queue(edge, moderator, |streams| streams.urgent.pop_front());
     }
 
     /// Gives turns to the other streams, for at most [`STREAM_BUDGET`].
-    pub(super) fn serve_elastic(&mut self, edge: &mut impl Edge, cycle: &mut WakeupModerator) {
+    pub(super) fn serve_elastic(&mut self, edge: &mut impl Edge, moderator: &mut WakeupModerator) {
         // One backlogged stream joins each iteration, so that short flows cannot starve it.
         self.ready.extend(self.backlogged.pop_front());
-        self.serve_queue(edge, cycle, |streams| {
+        self.serve_queue(edge, moderator, |streams| {
             streams.ready.pop_front().or_else(|| streams.backlogged.pop_front())
         });
     }
@@ -301,14 +301,14 @@ impl Streams {
     fn serve_queue(
         &mut self,
         edge: &mut impl Edge,
-        cycle: &mut WakeupModerator,
+        moderator: &mut WakeupModerator,
         pop_index: impl Fn(&mut Self) -> Option<usize>,
     ) {
         let mut budget = TimeBudget::new(STREAM_BUDGET);
         while let Some(now) = budget.start_unit()
             && let Some(index) = pop_index(self)
         {
-            self.serve_stream(edge, now, index, cycle);
+            self.serve_stream(edge, now, index, moderator);
         }
     }
 
@@ -327,7 +327,7 @@ impl Streams {
         edge: &mut impl Edge,
         now: Timestamp,
         index: usize,
-        cycle: &mut WakeupModerator,
+        moderator: &mut WakeupModerator,
     ) {
         let Some(stream) = self.streams.get_mut(index) else { return };
         if stream.class.is_none() {
@@ -357,9 +357,9 @@ impl Streams {
         if stream.unanswered_length > unanswered_length {
             let length = stream.unanswered_length - unanswered_length;
             if length >= TURN_SIZE {
-                cycle.record_fast_stream();
+                moderator.record_fast_stream();
             }
-            stream.plan_next_read(now, length, cycle.is_loaded());
+            stream.plan_next_read(now, length, moderator.is_loaded());
         }
         let confirm_at = (stream.confirmed < stream.written).then(|| now + stream.confirm_interval);
         let read_at =

@@ -20,7 +20,7 @@ use super::tcp_packet::TcpPacket;
 use super::tun::TunDevice;
 use crate::clock::get_time;
 use crate::config::InterceptConfig;
-use crate::cycle::WakeupModerator;
+use crate::moderator::WakeupModerator;
 use crate::socket::{create_socket, set_dscp};
 
 pub(super) struct TcpProxy {
@@ -53,14 +53,14 @@ impl TcpProxy {
         &mut self,
         edge: &mut impl Edge,
         priority: Priority,
-        cycle: &mut WakeupModerator,
+        moderator: &mut WakeupModerator,
     ) {
         match priority {
             Priority::Urgent => {
                 self.listeners.serve(edge, &mut self.streams, &mut self.syns);
-                self.streams.serve_urgent(edge, cycle);
+                self.streams.serve_urgent(edge, moderator);
             }
-            Priority::Elastic => self.streams.serve_elastic(edge, cycle),
+            Priority::Elastic => self.streams.serve_elastic(edge, moderator),
         }
     }
 

@@ -23,8 +23,8 @@ use tracing::debug;
 use self::connection::Connection;
 use super::Binding;
 use crate::clock::get_time;
-use crate::cycle::RECEIVE_BUDGET;
 use crate::event_source::{Source, register_source};
+use crate::moderator::RECEIVE_BUDGET;
 use crate::time_budget::TimeBudget;
 
 /// A channel is closed when no authenticated path has used it for this long. At a shop, sending a

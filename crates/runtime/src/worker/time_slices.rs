@@ -9,7 +9,7 @@ use nestgate_wire::packet::Priority;
 
 use super::{Applications, EventLoop, EventSink};
 use crate::clock::get_time;
-use crate::cycle::{RECEIVE_BUDGET, RECEIVE_STEP_COUNT};
+use crate::moderator::{RECEIVE_BUDGET, RECEIVE_STEP_COUNT};
 use crate::residence;
 
 impl EventLoop {
@@ -21,7 +21,7 @@ impl EventLoop {
         sink: &mut EventSink<'_>,
     ) -> io::Result<()> {
         self.serve_urgent(gateway, applications, sink);
-        if !self.cycle.admit_elastic_input(self.tunnels.is_readable(Priority::Urgent)) {
+        if !self.moderator.admit_elastic_input(self.tunnels.is_readable(Priority::Urgent)) {
             return Ok(());
         }
         for _ in 0..RECEIVE_STEP_COUNT {
@@ -33,7 +33,12 @@ impl EventLoop {
                 break;
             }
         }
-        applications.serve_sockets(gateway, Priority::Elastic, &mut self.batch, &mut self.cycle);
+        applications.serve_sockets(
+            gateway,
+            Priority::Elastic,
+            &mut self.batch,
+            &mut self.moderator,
+        );
         self.yield_to_urgent(gateway, applications, sink)
     }
 
@@ -45,10 +50,10 @@ impl EventLoop {
         sink: &mut EventSink<'_>,
     ) -> io::Result<()> {
         let now = get_time();
-        self.cycle.end_work(now);
+        self.moderator.end_work(now);
         let has_work = gateway.poll_timeout().min(applications.poll_timeout()) <= now
             || self.tunnels.has_input();
-        while !has_work && self.cycle.sleep_for_time_slice() {
+        while !has_work && self.moderator.sleep_for_time_slice() {
             self.yield_to_urgent(gateway, applications, sink)?;
             self.needs_iteration = true;
         }
@@ -61,7 +66,7 @@ impl EventLoop {
         applications: &mut impl Applications<G>,
         sink: &mut EventSink<'_>,
     ) -> io::Result<()> {
-        if self.cycle.is_time_slice_over(get_time()) {
+        if self.moderator.is_time_slice_over(get_time()) {
             self.needs_iteration |= self.poll_sockets(applications, Some(Duration::ZERO))?;
             applications.update_host_clock(gateway);
             self.serve_urgent(gateway, applications, sink);
@@ -79,11 +84,11 @@ impl EventLoop {
         self.receive_packets(gateway, Priority::Urgent, RECEIVE_BUDGET);
         // Datagrams reach their applications before any stream is served.
         sink.handle_events(gateway, applications);
-        applications.serve_sockets(gateway, Priority::Urgent, &mut self.batch, &mut self.cycle);
+        applications.serve_sockets(gateway, Priority::Urgent, &mut self.batch, &mut self.moderator);
         gateway.advance_urgent(get_time());
         self.tunnels.transmit_early(gateway, self.poll.registry());
         residence::record_departures();
-        self.cycle.start_time_slice(get_time());
+        self.moderator.start_time_slice(get_time());
     }
 
     fn receive_packets(&mut self, gateway: &mut impl Gateway, priority: Priority, time: Duration) {

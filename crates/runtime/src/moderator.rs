@@ -165,25 +165,25 @@ mod tests {
             [(20, 150..151, 0..1), (55, 1030..1070, 1900..2100), (90, 1500..1501, 4000..4001)]
         {
             let mut now = Timestamp::ZERO + Duration::from_secs(1);
-            let mut cycle = WakeupModerator::new(now);
+            let mut moderator = WakeupModerator::new(now);
             for _ in 0..1000 {
-                cycle.end_work(now + Duration::from_micros(work_micros));
+                moderator.end_work(now + Duration::from_micros(work_micros));
                 now += Duration::from_micros(100);
-                cycle.start(now);
+                moderator.start(now);
             }
-            let (length, batch_time) = (cycle.get_length(), cycle.get_batch_time());
+            let (length, batch_time) = (moderator.get_length(), moderator.get_batch_time());
             assert!(expected_cycle.contains(&length.as_micros()), "{work_micros}: {length:?}");
             assert!(expected_batch.contains(&batch_time.as_micros()), "{batch_time:?}");
-            cycle.record_fast_stream();
-            assert_eq!(cycle.get_length(), CYCLE_LENGTH.time.start);
+            moderator.record_fast_stream();
+            assert_eq!(moderator.get_length(), CYCLE_LENGTH.time.start);
         }
     }
 
     #[test]
     fn urgent_backlog_leaves_elastic_input_one_iteration_in_eight() {
-        let mut cycle = WakeupModerator::new(Timestamp::ZERO);
+        let mut moderator = WakeupModerator::new(Timestamp::ZERO);
         for (has_urgent_backlog, expected_count) in [(true, 10), (false, 80)] {
-            let admitted = (0..80).filter(|_| cycle.admit_elastic_input(has_urgent_backlog));
+            let admitted = (0..80).filter(|_| moderator.admit_elastic_input(has_urgent_backlog));
             assert_eq!(admitted.count(), expected_count);
         }
     }
