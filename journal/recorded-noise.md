@@ -17,7 +17,7 @@ A replayed hold does not respond to the load, whereas a real one may be a queue 
 
 The first recording at its own length gave stalls of under 1 s. With every hold five times as long, nine `fleet-wide` shops stalled for up to 9.5 s, and the timeline showed the pattern that real runs then showed too:
 
-1. Dense holds of 25 to 45 ms read as a queue. The fiber's estimate falls from 32 to 0.6 Mbit/s within a second, while the link is empty. **This is not fixed.**
+1. Dense holds of 25 to 45 ms read as a queue. The fiber's estimate falls from 32 to 0.6 Mbit/s within a second, while the link is empty. It now has [a lower bound](#the-collapse-of-the-estimate).
 2. The scheduler then leaves one flow without a byte for seconds, although the shop's other flows go on. That had four causes.
 
 Stalls are simulated, in seconds, and each row's "before" has the rows above it.
@@ -33,6 +33,23 @@ Stalls are simulated, in seconds, and each row's "before" has the rows above it.
 The second row was first taken for the cause of a real stall of 4.3 s. It changed nothing in a replay of that run's noise, and the third row fits that stall better.
 For the last row, a first attempt only kept the order of the flows that a slower path skips. It gave 1.4, 2.8 and 3.1 s, and was not committed.
 On five seeds of the five-fold noise, the release has 1.9 to 9.5 s, with three seeds over 3 s, and 903f1e6 has 1.5 to 2.3 s.
+
+## The collapse of the estimate
+
+Each hold lowers the estimate by a factor: one of 100 ms took it from 31 to 8 Mbit/s. Regrowth takes 0.8 s, so dense holds multiply.
+The figures are from one simulated flagship of `fleet-wide`, with a recording of 16 machines at three times its length. Its worst machine paused for 19% of the time even without that factor.
+
+| design | seeds | longest stall: mean; worst, s | MB on LTE | voice in `real-lte`, ms |
+| --- | --- | --- | --- | --- |
+| before | 8 | 1.27; 2.61 | 19 | 25.6 |
+| Undo a reduction if packets from before it find the queue empty, as RFC 4015 does (2cb5649, reverted) | 8 | 1.19; 1.65 | 19 | 28.6 |
+| before | 16 | 1.30; 3.00 | 21 | 25.2 |
+| With frequent spikes, keep 40% of the last minute's peak | 16 | 0.88; 1.31 | 15 | 28.6 |
+| The same with 25% | 16 | 0.93; 1.61 | 16 | 26.2 |
+
+The undo seldom applies where holds follow each other, and the estimate still fell to 0.3 Mbit/s. The bound of 25% also added 2 and 3 ms to calls on the T-Mobile and Verizon traces, because
+a radio's spikes are real changes of its capacity. **Choice:** 25%, on wired uplinks only. With the controller's other changes for pauses, that gives 0.91; 1.17 s.
+The mean payload stays at 31 of 38.6 Mbit/s, and the worst seed's fell from 18 to 12: the bound prevents the stalls, and does not fill such a path.
 
 ## Priority inversion in a full connector
 
@@ -64,7 +81,7 @@ That of 10,500 shops takes 22 minutes on 8 cores and 38 GB, and was not repeated
 
 ## Open
 
-- The estimate's fall under dense holds. It keeps the longest stall near 3 s, and leaves flagships on LTE and satellite beside an empty fiber.
+- Dense holds still leave flagships on LTE and satellite beside a partly empty fiber.
 - The push of a policy took 1.3 s with 60 hubs and 2.6 s with 90 before any hub had it. It reads the inventory and makes its requests to etcd one after another, on a loaded hub's machine. That was not profiled.
 - One payment on fiber stalled for 0.63 s without a pause or a hold to explain it.
 - In the two runs at de42502, shops left a hub 760 and 943 times because it "loses packets or stalls". Whether each was right was not checked.
