@@ -49,15 +49,23 @@ impl ShopImport {
     /// unless it resembles a missing one and is not in `ignored_columns`. Every error names its line.
     pub fn parse(text: &str, ignored_columns: &[String]) -> anyhow::Result<Self> {
         let text = text.replace("\r\n", "\n").replace('\r', "\n");
-        let table = DELIMITERS.into_iter().find_map(|delimiter| {
-            let mut records = read_records(&text, delimiter);
-            let header = records.find(|(_, cells)| {
-                let has_column =
-                    |column| cells.iter().any(|cell| find_column(cell) == Some(column));
-                has_column(Column::Name) && has_column(Column::Prefixes)
-            })?;
-            Some((delimiter, header, records))
-        });
+        let find_table = |accepts_similar: bool| {
+            DELIMITERS.into_iter().find_map(|delimiter| {
+                let mut records = read_records(&text, delimiter);
+                let header = records.find(|(_, cells)| {
+                    let get_column = |cell: &String| {
+                        let similar = accepts_similar.then(|| find_similar_header(cell, cells));
+                        find_column(similar.flatten().unwrap_or(cell))
+                    };
+                    let has_column =
+                        |column| cells.iter().any(|cell| get_column(cell) == Some(column));
+                    has_column(Column::Name) && has_column(Column::Prefixes)
+                })?;
+                Some((delimiter, header, records))
+            })
+        };
+        // In the second case, `parse_header` names the misspelt column.
+        let table = find_table(false).or_else(|| find_table(true));
         let (delimiter, (header_line, header), records) =
             table.context("no row is a header with the columns `name` and `prefixes`")?;
         check_quotes(&text, delimiter)?;

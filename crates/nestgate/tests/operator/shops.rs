@@ -77,6 +77,8 @@ fn invalid_row_is_named_and_nothing_is_imported() {
         let message = format!("line 1: unknown column {header:?}: rename it to {expected:?}");
         fixture.assert_output("shops import similar.csv", 2, &message);
     }
+    fixture.write_file("similar.csv", "Nmae,prefixes\nx,10.2.0.0/24\n");
+    fixture.assert_output("shops import similar.csv", 2, "\"Nmae\": rename it to \"name\"");
     let text = "name,group,Group manager,Remarks,prefixes\nx,a,Kim,new,10.2.0.0/24\n";
     fixture.write_file("remarks.csv", text);
     fixture.assert_output("shops import remarks.csv --dry-run", 0, "the column \"Remarks\"");
