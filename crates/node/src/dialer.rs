@@ -143,7 +143,8 @@ impl Dialer {
         for socket in 0..identity.metered_sockets.len() {
             if let Some(remote) = remote.filter(|_| !self.get_path(socket).is_some_and(Path::is_up))
             {
-                self.set_path_remote(now, socket, remote).into_iter().for_each(Path::send_ping);
+                let path = self.set_path_remote(now, socket, remote);
+                path.into_iter().for_each(|path| path.restart_pings(now));
             }
         }
         for (socket, path) in self.tunnel.iter_mut().flat_map(Tunnel::iter_paths_mut) {

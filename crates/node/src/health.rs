@@ -14,6 +14,8 @@ pub(crate) const MAX_LOSS_BURST: Duration = Duration::from_millis(500);
 /// The time constant of recent counts: long enough for a scrape to see a burst of loss, and for an
 /// idle uplink's two packets a second to show 7% of loss.
 const DECAY_TIME: Duration = Duration::from_secs(30);
+/// A peer sends at most this many pings in [`MAX_LOSS_BURST`] while it gets no answer.
+const MAX_BURST_PINGS: u64 = 24;
 /// The time between a shop's reports. Each shares the packet of a query.
 pub(crate) const REPORT_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -172,6 +174,8 @@ pub(crate) struct RecentCounts {
     previous: Option<(LossCounts, Timestamp)>,
     sent: f64,
     lost: f64,
+    /// Whether the path had been silent for [`MAX_LOSS_BURST`] at the previous totals.
+    was_silent: bool,
 }
 
 impl RecentCounts {
@@ -187,7 +191,13 @@ impl RecentCounts {
     /// are no random loss.
     pub(crate) fn record_path(&mut self, now: Timestamp, path: &nestgate_tunnel::Path) -> bool {
         if path.is_up() {
-            self.record_totals(now, LossCounts::from_path(path));
+            let totals = LossCounts::from_path(path);
+            let is_silent = path.get_receive_time().is_none_or(|time| now - time > MAX_LOSS_BURST);
+            // The passive end of an idle path learns of an outage only from the gap that it leaves.
+            if std::mem::replace(&mut self.was_silent, is_silent) {
+                self.previous.take_if(|(it, _)| totals.lost > it.lost + MAX_BURST_PINGS);
+            }
+            self.record_totals(now, totals);
         } else if path.get_progress_time().is_none_or(|time| now - time > MAX_LOSS_BURST) {
             self.skip_interval();
             return false;

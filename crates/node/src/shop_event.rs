@@ -60,6 +60,7 @@ pub(crate) enum ShopEvent {
         kind: LinkKind,
         metered: bool,
         enabled: bool,
+        name: String,
     },
     UplinksRetained {
         version: PolicyVersion,
@@ -113,9 +114,18 @@ impl ShopEvent {
                 shop, uplink, kind = kind.as_str(), %lowest_class, ago_ms,
                 "the monthly budget changed the permitted classes"
             ),
-            Self::UplinkConfigured { uplink, kind, metered, enabled } => {
+            Self::UplinkConfigured { uplink, kind, metered, enabled, name } => {
                 let kind = kind.as_str();
-                tracing::info!(shop, uplink, kind, metered, enabled, ago_ms, "uplink configured")
+                tracing::info!(
+                    shop,
+                    uplink,
+                    name,
+                    kind,
+                    metered,
+                    enabled,
+                    ago_ms,
+                    "uplink configured"
+                )
             }
             Self::UplinksRetained { version, cause } => {
                 tracing::warn!(shop, %version, cause, ago_ms, "kept the previous uplinks")

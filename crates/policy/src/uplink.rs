@@ -145,6 +145,15 @@ impl UplinkOverrides {
         uplinks
     }
 
+    /// The name in an entry that is meant for this very shop, and configures none of its uplinks.
+    pub fn find_unknown_name(&self, configured: &[UplinkConfig]) -> Option<&str> {
+        let added = self.0.iter().filter_map(|entry| entry.kind.and(entry.name.as_deref()));
+        let known = added.chain(configured.iter().map(|uplink| uplink.name.as_str()));
+        let entries = self.0.iter().filter(|it| !it.shops.is_empty() && it.enabled != Some(false));
+        let mut names = entries.filter_map(|entry| entry.name.as_deref());
+        names.find(|name| !known.clone().any(|other| is_same_name(name, other)))
+    }
+
     /// Applies the kind, metering and budget to an uplink that stays although it should be removed
     /// or bound elsewhere. An entry with another binding describes another link.
     pub fn update_retained_uplink(&self, uplink: &mut UplinkConfig) {

@@ -282,6 +282,11 @@ impl Liveness {
         }
     }
 
+    /// Starts the backoff of a failed path's pings again.
+    pub(crate) fn reset_backoff(&mut self, now: Timestamp) {
+        self.failed_at = now;
+    }
+
     /// When the next ping is due.
     pub(crate) fn get_ping_time(&self) -> Timestamp {
         let Some(sent_at) = self.sent_at else { return Timestamp::ZERO };

@@ -227,6 +227,13 @@ impl Path {
         self.queues.count_bytes()
     }
 
+    /// Pings a failed path as often as a new one, because it may have another link now.
+    pub fn restart_pings(&mut self, now: Timestamp) {
+        self.liveness.reset_backoff(now);
+        self.update_check_time();
+        self.send_ping();
+    }
+
     /// Queues a ping.
     pub fn send_ping(&mut self) {
         self.push_signalling(&Frame::Ping);

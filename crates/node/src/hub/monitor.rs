@@ -245,7 +245,9 @@ impl HubPeer<GatewayId, ShopState> {
             (fault, counts.iter().any(exceeds_limit))
         };
         let voice = &monitor.get_voice_counts()[..];
-        let uplinks: [_; MAX_PATHS] = std::array::from_fn(|index| monitor.get_uplink_counts(index));
+        let uplinks: [_; MAX_PATHS] = std::array::from_fn(|index| {
+            query.uplinks[index].map(|_| monitor.get_uplink_counts(index)).unwrap_or_default()
+        });
         let (_, do_calls_fail) = check_loss(Fault::CallsFail, voice, VOICE_FAILURE_LIMIT);
         let do_payments_fail =
             report.is_some_and(|it| it.consecutive_payment_failures >= PAYMENT_FAILURE_LIMIT);

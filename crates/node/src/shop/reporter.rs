@@ -123,6 +123,11 @@ impl Reporter {
         }
     }
 
+    /// Discards the loss of the uplink that has had `index`.
+    pub(super) fn clear_downlink(&mut self, index: usize) {
+        self.downlinks[index] = RecentCounts::default();
+    }
+
     fn record_failed_payment(&mut self) {
         self.report.failed_payment_count += 1;
         self.report.consecutive_payment_failures =

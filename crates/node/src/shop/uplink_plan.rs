@@ -104,6 +104,11 @@ impl UplinkPlan {
         self.slots.each_ref().map(|slot| slot.get_open_uplink().filter(|_| !slot.is_control_only))
     }
 
+    /// The name of the uplink whose socket has `index`; empty if there is none.
+    pub(super) fn get_uplink_name(&self, index: usize) -> &str {
+        self.slots[index].uplink.as_ref().map_or("", |uplink| &uplink.name)
+    }
+
     /// For each index up to the last on which hubs are dialled. One without an uplink counts as
     /// metered, so that nothing prefers it.
     pub(super) fn list_metered_sockets(&self) -> Vec<bool> {
@@ -199,7 +204,10 @@ impl UplinkPlan {
                     failed.map(|(index, it)| format!("{} {}", it.name, describe_failure(index)));
                 Vec::from_iter(failures).join(", ")
             }
-            _ => return None,
+            _ => {
+                let name = self.overrides.find_unknown_name(&self.configured)?;
+                return Some(format!("the policy names the uplink {name}, which it does not have"));
+            }
         };
         let retained =
             self.list_uplinks().into_iter().flatten().filter(|uplink| !is_target(uplink));

@@ -36,10 +36,12 @@ impl Shop {
     }
 
     pub(super) fn update_uplinks(&mut self, now: Timestamp) {
+        let denies_payments = self.list_payment_denials();
         let progress_times = std::array::from_fn(|index| {
             let links = self.hubs.links.iter().filter(|link| reports_removed_uplinks(link));
             let paths = links.filter_map(|link| link.dialer.get_path(index));
-            paths.filter(|path| path.is_up()).filter_map(Path::get_progress_time).max()
+            let paths = paths.filter(|path| path.is_up() && !denies_payments[index]);
+            paths.filter_map(Path::get_progress_time).max()
         });
         self.uplink_plan.advance(now, progress_times);
         if self.uplink_plan.is_testing_uplinks() {
@@ -58,6 +60,8 @@ impl Shop {
         let problem = self.uplink_plan.describe_problem(now, |index| {
             if self.uplink_readings[index].is_interface_absent {
                 "has no interface"
+            } else if denies_payments[index] {
+                "may not carry payments"
             } else if self
                 .hubs
                 .links
@@ -75,6 +79,15 @@ impl Shop {
                 self.record_event(now, ShopEvent::UplinksRetained { version, cause });
             }
         }
+    }
+
+    /// For each index: whether link rules keep payments off its uplink, and permit another one.
+    fn list_payment_denials(&self) -> [bool; MAX_PATHS] {
+        let permissions = self.uplink_plan.list_uplinks().map(|uplink| {
+            let (policy, profile) = self.policy.get_policy().zip(self.profile.as_ref())?;
+            Some(policy.get_link_preference(&profile.group, Class::Payment, uplink?.kind).is_some())
+        });
+        permissions.map(|it| it == Some(false) && permissions.contains(&Some(true)))
     }
 
     fn ping_paths(&mut self, is_selected: impl Fn(usize) -> bool) {
@@ -100,15 +113,19 @@ impl Shop {
                 && get_metering(old) != get_metering(new)
             {
                 let enabled = new.is_some();
+                let name = self.uplink_plan.get_uplink_name(uplink).to_owned();
                 self.record_event(
                     now,
-                    ShopEvent::UplinkConfigured { uplink, kind, metered, enabled },
+                    ShopEvent::UplinkConfigured { uplink, kind, metered, enabled, name },
                 );
             }
             if let Some(Uplink { kind, lowest_class, .. }) = new
                 && lowest_class != old.map_or(Class::Bulk, |old| old.lowest_class)
             {
                 self.record_event(now, ShopEvent::BudgetChanged { uplink, kind, lowest_class });
+            }
+            if old.is_none() {
+                self.reporter.clear_downlink(uplink);
             }
             if new.is_none() {
                 self.uplink_readings[uplink] = UplinkReading::default();

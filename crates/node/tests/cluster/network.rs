@@ -195,6 +195,10 @@ impl Network {
         self.edges[index - 1].as_mut()
     }
 
+    pub(crate) fn drop_uplink_packets(&mut self, uplink: usize) {
+        self.in_flight.retain(|_, packet| packet.uplink != uplink);
+    }
+
     pub(crate) fn get_gateway(&mut self, index: usize) -> &mut dyn Gateway {
         if index == HUB { &mut self.hub } else { self.get_edge(index) }
     }

@@ -4,9 +4,11 @@ use std::time::Duration;
 
 use nestgate_node::StoreEvent;
 use nestgate_policy::{SignedPolicy, SigningKey};
-use nestgate_wire::{PolicyVersion, Transport};
+use nestgate_wire::{PathState, PolicyVersion, Transport};
 
 use crate::network::{CONNECTORS, HUB, Network, SHOP};
+
+const MODEM: &str = "[[uplink]]\nname = 'modem'\nkind = 'lte'\ninterface = 'ms30'\nmetered = true";
 
 /// From the fourth change on, an uplink gets the path of an earlier one.
 #[test]
@@ -59,6 +61,44 @@ fn idle_shop_notices_that_its_new_metered_uplink_has_failed() {
     network.uplink_delays = Default::default();
     network.run_for(4.0);
     assert!(network.uplink_delays.contains(&Some(Duration::from_millis(10))));
+}
+
+#[test]
+fn uplink_stays_if_its_replacement_may_not_carry_payments() {
+    for (link_rule, is_retained) in [("", false), ("[[link_rule]]\ndeny = ['lte']", true)] {
+        let mut network = Network::new();
+        let removal = "[[uplink]]\nname = 'wan'\nenabled = false";
+        push_entry(&mut network, 2, &format!("{MODEM}\n{removal}\n{link_rule}"));
+        network.run_for(30.0);
+        assert_eq!(network.uplink_delays[0].is_some(), is_retained, "{link_rule}");
+    }
+}
+
+/// A real socket opens a moment after the change, so the first ping is lost.
+#[test]
+fn modem_on_the_path_of_an_earlier_one_starts_at_once_and_shows_no_loss() {
+    let mut network = Network::new();
+    for version in (2..14).step_by(2) {
+        push_entry(&mut network, version, MODEM);
+        while network.uplink_delays.iter().flatten().count() < 2 {
+            network.run_for(0.001);
+        }
+        let delays = network.uplink_delays;
+        network.uplink_delays[1..].fill(None);
+        network.drop_uplink_packets(delays.iter().rposition(Option::is_some).unwrap());
+        network.run_for(0.6);
+        network.uplink_delays = delays;
+        network.run_for(1.5);
+        let now = network.now;
+        let tunnels = network.get_gateway(HUB).get_status(now).tunnels;
+        let mut healths = tunnels.into_iter().filter_map(|tunnel| tunnel.health);
+        let modem = healths.find_map(|health| health.uplinks.into_iter().nth(1)).unwrap();
+        assert!(modem.is_up && modem.loss_pct == 0.0, "version {version}: {modem:?}");
+        let paths = &network.get_gateway(SHOP).get_status(now).tunnels[0].paths;
+        assert_eq!(paths.iter().filter(|path| path.state == PathState::Up).count(), 2);
+        push_entry(&mut network, version + 1, "");
+        network.run_for(40.0);
+    }
 }
 
 /// Replaces the `[[uplink]]` tables of the hub's policy.

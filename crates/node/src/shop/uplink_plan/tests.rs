@@ -145,3 +145,17 @@ fn no_sequence_of_pushes_and_restarts_cuts_the_shop_off() {
         }
     }
 }
+
+#[test]
+fn unknown_name_is_reported_only_in_an_entry_for_this_shop() {
+    for (entry, is_reported) in [
+        ("shops = ['shop'], name = 'x', metered = true", true),
+        ("shops = ['shop'], name = 'A', metered = true", false),
+        ("shops = ['shop'], name = 'x', enabled = false", false),
+        ("name = 'x', metered = true", false),
+    ] {
+        let mut bench = Bench::start(None);
+        bench.push_entries(&format!("{{ {entry} }}"));
+        assert_eq!(bench.describe_problem().contains("the uplink "), is_reported, "{entry}");
+    }
+}
