@@ -16,7 +16,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
-from call_lab import VOICE_PROGRAM
+from call_lab import VOICE_PROGRAM, parse_iperf3_mbit
 from lab_runner import DEFAULT_BINARY, format_table, format_value
 from lab_topology import Lab, write_quic_certificate
 
@@ -87,8 +87,9 @@ def start_fallback(lab: Lab, case: Case) -> Callable[[], float]:
     """Blocks UDP during pings. Returns a function that waits for their longest gap, in seconds."""
     if case.tunnel != "tcp":
         return lambda: math.inf
-    options = "-D", "-i0.02", f"-w{FALLBACK_S}", lab.application_address
-    ping = lab.start_program(f"lan-{case.index}", "ping", *options)
+    # With a deadline of its own, ping would exit at the gateway's first ICMP error.
+    command = f"timeout --preserve-status --signal INT {FALLBACK_S} ping -D -i0.02"
+    ping = lab.start_program(f"lan-{case.index}", *command.split(), lab.application_address)
     ping.wait_for_output("icmp_seq")
     lab.block_udp(f"shop-{case.index}")
 
@@ -114,10 +115,9 @@ def start_case(
 
     def wait_for_figures() -> list[float]:
         call = json.loads(caller.wait_for_success())
-        rate = json.loads(transfer.wait_for_success())["end"]["sum_received"]["bits_per_second"]
         delays_ms = [rtt_ms - arguments.rtt_ms for rtt_ms in call["rtts_ms"]] or [float("inf")] * 2
         return [
-            rate / 1e4 / arguments.rate_mbit,
+            100 * parse_iperf3_mbit(transfer.wait_for_success()) / arguments.rate_mbit,
             statistics.median(delays_ms),
             statistics.quantiles(delays_ms, n=100)[-1],
             100 * len(call["rtts_ms"]) / call["sent_count"],
