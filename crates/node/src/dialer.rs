@@ -143,6 +143,7 @@ impl Dialer {
         for socket in 0..identity.metered_sockets.len() {
             if let Some(remote) = remote.filter(|_| !self.get_path(socket).is_some_and(Path::is_up))
             {
+                self.reset_transport(socket);
                 let path = self.set_path_remote(now, socket, remote);
                 path.into_iter().for_each(|path| path.restart_pings(now));
             }

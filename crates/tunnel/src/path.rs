@@ -34,6 +34,10 @@ const MAX_ACK_WAIT: Duration = Duration::from_millis(20);
 /// The same between hub and connector: the interval between a busy path's reports.
 const MAX_BACKBONE_ACK_WAIT: Duration = Duration::from_millis(2);
 
+/// On TCP, packets that are missing after such a silence count as lost at once, with their outage.
+/// Otherwise they would pass for late ones, and then for the loss of a working path.
+const MIN_TCP_OUTAGE: Duration = Duration::from_millis(300);
+
 /// The delay, in seconds, that a busy event loop adds without being overloaded.
 const SCHEDULING_DELAY: f64 = 0.006;
 
@@ -370,7 +374,9 @@ impl Path {
         let delay = (arrived_at.as_micros() as u32).wrapping_sub(sent_micros);
         let highest = self.get_highest_received();
         self.replay[priority as usize].insert(sequence);
-        self.gaps.record_packet(highest, sequence, arrival);
+        let ends_outage = self.address.is_tcp()
+            && self.get_receive_time().is_none_or(|time| now - time > MIN_TCP_OUTAGE);
+        self.gaps.record_packet(highest, sequence, if ends_outage { now.into() } else { arrival });
         self.received_packet_count += 1;
         let newest = (sequence > highest).then_some(sequence as u32);
         self.collector.record_packet(arrived_at, newest, delay, size);

@@ -78,9 +78,13 @@ fn each_uplink_falls_back_and_returns_without_a_reset() {
     network.start_all_gateways();
     let stall = network.run_under_load(|network| {
         network.wait_for_transports([Udp, Udp]);
+        // A path that fails within 2 s of its start would probe TCP without the usual delay.
+        thread::sleep(Duration::from_secs(2));
         network.add_mall_firewall("fiber-1, lte-1");
         network.wait_for_transports([Tcp, Tcp]);
-        network.wait_for_row("shop-1", &["over tcp, lte"]);
+        thread::sleep(Duration::from_secs(2));
+        let (_, status) = network.run_fleet_command("status --fleet operator.toml --all");
+        assert!(status.contains(" 0.0% over tcp, lte"), "the outage counts as loss: {status}");
         let (_, status) = network.run_fleet_command("status --config shop-1/config.toml");
         assert_eq!(status.matches(" tcp").count(), 4, "{status}");
         network.internet.run_script(

@@ -14,14 +14,15 @@ use super::{Dialer, LocalIdentity};
 
 /// The least time between two checks of a dialer's paths.
 const CHECK_INTERVAL: Duration = Duration::from_millis(20);
-/// A failed path probes after this long. It exceeds a satellite's RTT, and a change of source port.
+/// A failed path probes after this long, less the base RTT that its failure took to show. It exceeds
+/// a satellite's RTT, and a change of source port.
 const PROBE_DELAY: Duration = Duration::from_millis(900);
 /// A path that fails again within this time continues its outage. Some firewalls pass the first
 /// packets from each source port.
 const MIN_RECOVERY_TIME: Duration = Duration::from_secs(2);
-/// After a response over TCP, a ping over UDP gets one base RTT and this long. The end of an outage
-/// of the whole link thus leaves the path on UDP.
-const UDP_ANSWER_MARGIN: Duration = Duration::from_millis(100);
+/// After a response over TCP, a ping over UDP gets this long, so that the end of an outage of the
+/// whole link leaves the path on UDP. On a slow link, the earlier pings, 250 ms apart, serve instead.
+const UDP_ANSWER_TIMEOUT: Duration = Duration::from_millis(300);
 /// The time between probes is the age of the outage, or of the use of TCP, divided by this.
 const AGE_DIVISOR: u32 = 4;
 /// Its maximum on a failed path, on a working one, and on a metered one for which no traffic waits.
@@ -66,6 +67,7 @@ struct TransportSelector {
 #[derive(Clone, Copy)]
 struct PathConditions {
     is_up: bool,
+    base_rtt: Duration,
     /// Whether another tunnel needs TCP on this uplink.
     is_udp_blocked: bool,
     /// Whether the uplink is metered, and no traffic waits for the hub.
@@ -84,7 +86,13 @@ impl TransportSelector {
             let since = self.outage.map_or(now, |(since, _)| since);
             self.outage = Some((since, now));
             let is_expected = conditions.is_udp_blocked && !self.uses_tcp;
-            let delay = if is_expected { Duration::ZERO } else { PROBE_DELAY };
+            let delay = if is_expected {
+                Duration::ZERO
+            } else if self.uses_tcp {
+                PROBE_DELAY
+            } else {
+                PROBE_DELAY.saturating_sub(conditions.base_rtt)
+            };
             (since, delay, PROBE_DELAY, MAX_FAILED_INTERVAL)
         };
         let max_interval = if conditions.saves_bytes { MAX_METERED_INTERVAL } else { max_interval };
@@ -132,6 +140,7 @@ impl Dialer {
         for (socket, &is_metered) in identity.metered_sockets.iter().enumerate() {
             let conditions = PathConditions {
                 is_up: self.get_path(socket).is_some_and(Path::is_up),
+                base_rtt: self.get_path(socket).map(Path::get_base_rtt).unwrap_or_default(),
                 is_udp_blocked: identity.udp_blocked_sockets[socket],
                 saves_bytes: is_metered && !self.is_urgent,
             };
@@ -155,7 +164,6 @@ impl Dialer {
     pub(super) fn handle_probe_response(&mut self, now: Timestamp, source: PathAddress) {
         let PathAddress { socket, remote, .. } = source;
         let is_up = self.get_path(socket).is_some_and(Path::is_up);
-        let rtt = self.get_path(socket).map(Path::get_base_rtt).unwrap_or_default();
         let Some(selector) = self.tcp_fallback.selectors.get_mut(socket) else { return };
         if source.is_tcp() == selector.uses_tcp
             || selector.probed_at.is_none()
@@ -163,12 +171,17 @@ impl Dialer {
         {
             return;
         }
-        if selector.uses_tcp || rtt.is_zero() {
+        if selector.uses_tcp || self.tunnel.is_none() {
             self.switch_transport(now, socket, remote);
         } else if !is_up {
-            selector.pending_switch.get_or_insert((now + rtt + UDP_ANSWER_MARGIN, remote));
+            selector.pending_switch.get_or_insert((now + UDP_ANSWER_TIMEOUT, remote));
             self.get_path_mut(socket).into_iter().for_each(Path::send_ping);
         }
+    }
+
+    /// Starts the path on `socket` on UDP, because it may belong to another uplink now.
+    pub(super) fn reset_transport(&mut self, socket: usize) {
+        self.tcp_fallback.selectors[socket] = TransportSelector::default();
     }
 
     /// Gives each path of a new tunnel the time for its first feedback.
@@ -196,8 +209,12 @@ mod tests {
 
     use super::*;
 
-    const DOWN: PathConditions =
-        PathConditions { is_up: false, is_udp_blocked: false, saves_bytes: false };
+    const DOWN: PathConditions = PathConditions {
+        is_up: false,
+        base_rtt: Duration::ZERO,
+        is_udp_blocked: false,
+        saves_bytes: false,
+    };
     const UP: PathConditions = PathConditions { is_up: true, ..DOWN };
 
     fn make_time(millis: u64) -> Timestamp {
@@ -221,6 +238,10 @@ mod tests {
         };
         assert_eq!(list(|_| UP), [0; 0]);
         assert_eq!(list(|at| if at % 3000 < 800 { DOWN } else { UP }), [0; 0]);
+        assert_eq!(
+            list(|_| PathConditions { base_rtt: Duration::from_millis(600), ..DOWN })[0],
+            300
+        );
         assert_eq!(list(|_| DOWN), [900, 1800, 2700, 3600]);
         assert_eq!(list(|at| if at % 1000 < 300 { DOWN } else { UP }), [1000, 2000, 3000]);
         assert_eq!(list(|_| PathConditions { is_udp_blocked: true, ..DOWN })[0], 0);
