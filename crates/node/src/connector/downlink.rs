@@ -1,5 +1,7 @@
 //! Which hub a connector uses to reach each shop. The attach counter fences every earlier one.
 
+use std::time::Duration;
+
 use nestgate_policy::ShopRecord;
 use nestgate_tunnel::Received;
 use nestgate_wire::frame::RelayHeader;
@@ -11,6 +13,9 @@ use crate::edge::{Peer, SessionTable};
 use crate::message::{DownlinkSignal, Message, ShopProfile};
 use crate::overload::LegLimiter;
 use crate::policy_agent::PolicyAgent;
+
+/// A hub signals all uplinks of a shop with each query, and so twice in this time after a restart.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(2500);
 
 /// How a shop is reached.
 #[derive(Default)]
@@ -29,6 +34,20 @@ pub(crate) struct Downlink {
     /// The latest signal of each path with the leg that it came from. A signal can arrive before
     /// the attachment that it belongs to.
     signals: [Option<(usize, DownlinkSignal)>; MAX_PATHS],
+    /// When each path ends unless it has a signal. A shop that restarts can number its uplinks
+    /// differently, and no hub then knows the previous paths.
+    expiry_times: [Option<Timestamp>; MAX_PATHS],
+}
+
+impl Downlink {
+    /// Takes the counter of a new attachment.
+    fn set_expiry_times(&mut self, now: Timestamp, counter: u32) {
+        let has_restarted = Some(counter) <= self.attach_counter;
+        self.expiry_times = self.signals.map(|latest| {
+            let is_stale = latest?.1.attach_counter != counter || has_restarted;
+            is_stale.then_some(now + CONFIRMATION_TIMEOUT)
+        });
+    }
 }
 
 /// Passes what one leg receives to the sessions.
@@ -93,6 +112,7 @@ impl LegReceiver<'_> {
         if let Some(attachment) = peer.new_attachment.take() {
             // A shop sends a new attachment only through the hub that it names.
             tracing::debug!(shop = peer.name, ?attachment, "shop attached");
+            peer.state.set_expiry_times(now, attachment.counter);
             peer.state.leg = Some(leg);
             peer.state.attach_counter = Some(attachment.counter);
             peer.state.handshake_leg = None;
@@ -127,7 +147,9 @@ impl LegReceiver<'_> {
         if is_newest || is_current || is_next {
             peer.state.signals[path] = Some((leg, signal));
         }
-        if peer.uplinks[path].replace(signal.uplink) != Some(signal.uplink) {
+        peer.state.expiry_times[path] = None;
+        let has_removal = is_current && remove_expired_paths(now, peer);
+        if peer.uplinks[path].replace(signal.uplink) != Some(signal.uplink) || has_removal {
             self.sessions.apply_policy(now, index);
         }
         if is_current {
@@ -164,6 +186,19 @@ pub(super) fn insert_session(
         ShopProfile::from_record(record),
         Downlink::default(),
     )
+}
+
+/// Returns whether there were any.
+fn remove_expired_paths(now: Timestamp, peer: &mut Peer<Downlink>) -> bool {
+    let mut has_removal = false;
+    for path in 0..MAX_PATHS {
+        if peer.state.expiry_times[path].take_if(|time| now >= *time).is_some() {
+            (peer.state.signals[path], peer.uplinks[path]) = (None, None);
+            peer.handle_signal(now, path, PathSignal::default());
+            has_removal = true;
+        }
+    }
+    has_removal
 }
 
 /// Gives a session the latest signals of its leg again, without their rate samples.

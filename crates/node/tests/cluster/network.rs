@@ -163,6 +163,17 @@ impl Network {
         network
     }
 
+    /// Replaces `SHOP` by a new process whose file has `uplinks`.
+    pub(crate) fn restart_shop(&mut self, uplinks: Vec<UplinkConfig>) {
+        let policy_key = SigningKey::from_seed([9; 32]).derive_verifying_key();
+        let hubs = self.policy.verify(&policy_key).unwrap().hubs().to_vec();
+        let (name, key) = (format!("gateway-{SHOP}"), create_key(SHOP));
+        let gateway = GatewaySettings { name, key, policy_key, stored_policy: None, seed: [7; 32] };
+        let settings = ShopSettings { gateway, hubs, uplinks: uplinks.into() };
+        self.edges[SHOP - 1] = Box::new(Shop::new(self.now, settings));
+        self.flows.retain(|(gateway, _), _| *gateway != SHOP);
+    }
+
     /// Gives `gateway` a roster. Each entry has a shop and the third octet of its prefix.
     pub(crate) fn set_roster(&mut self, gateway: usize, shops: &[(usize, usize)]) {
         let records = shops.iter().map(|&(shop, octet)| ShopRecord {

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use nestgate_node::StoreEvent;
-use nestgate_policy::{SignedPolicy, SigningKey};
-use nestgate_wire::{PathState, PolicyVersion, Transport};
+use nestgate_node::{StoreEvent, UplinkHealth};
+use nestgate_policy::{SignedPolicy, SigningKey, UplinkConfig};
+use nestgate_wire::{LinkKind, PathState, PolicyVersion, Transport};
 
 use crate::network::{CONNECTORS, HUB, Network, SHOP};
 
@@ -90,15 +90,51 @@ fn modem_on_the_path_of_an_earlier_one_starts_at_once_and_shows_no_loss() {
         network.uplink_delays = delays;
         network.run_for(1.5);
         let now = network.now;
-        let tunnels = network.get_gateway(HUB).get_status(now).tunnels;
-        let mut healths = tunnels.into_iter().filter_map(|tunnel| tunnel.health);
-        let modem = healths.find_map(|health| health.uplinks.into_iter().nth(1)).unwrap();
+        let modem = get_modem_health(&mut network);
         assert!(modem.is_up && modem.loss_pct == 0.0, "version {version}: {modem:?}");
         let paths = &network.get_gateway(SHOP).get_status(now).tunnels[0].paths;
         assert_eq!(paths.iter().filter(|path| path.state == PathState::Up).count(), 2);
         push_entry(&mut network, version + 1, "");
         network.run_for(40.0);
     }
+}
+
+#[test]
+fn outage_of_an_idle_modem_is_not_shown_as_loss() {
+    let mut network = Network::new();
+    push_entry(&mut network, 2, MODEM);
+    network.run_for(10.0);
+    let delay = network.uplink_delays[1].take();
+    network.run_for(70.0);
+    network.uplink_delays[1] = delay;
+    network.run_for(15.0);
+    let modem = get_modem_health(&mut network);
+    assert!(modem.is_up && modem.loss_pct == 0.0, "{modem:?}");
+}
+
+#[test]
+fn connector_uses_the_metered_uplink_after_a_restart_with_fewer_paths() {
+    let mut network = Network::new();
+    let second_fiber = "[[uplink]]\nname = 'second'\nkind = 'fiber'\ninterface = 'ms10'";
+    push_entry(&mut network, 2, &format!("{MODEM}\n{second_fiber}"));
+    network.run_for(5.0);
+    push_entry(&mut network, 3, MODEM);
+    network.restart_shop(vec![UplinkConfig::new("wan", LinkKind::Fiber)]);
+    network.run_for(5.0);
+    network.open_flow(CONNECTORS[0], Transport::Tcp, "172.16.1.9:4000", "10.0.3.9:80").unwrap();
+    network.run_for(1.0);
+    network.uplink_delays[0] = None;
+    network.run_for(1.0);
+    let previous_count = network.sum_flows(SHOP, |flow| flow.read_bytes);
+    network.run_for(1.0);
+    assert!(network.sum_flows(SHOP, |flow| flow.read_bytes) > previous_count);
+}
+
+fn get_modem_health(network: &mut Network) -> UplinkHealth {
+    let now = network.now;
+    let tunnels = network.get_gateway(HUB).get_status(now).tunnels;
+    let mut healths = tunnels.into_iter().filter_map(|tunnel| tunnel.health);
+    healths.find_map(|health| health.uplinks.into_iter().nth(1)).unwrap()
 }
 
 /// Replaces the `[[uplink]]` tables of the hub's policy.
