@@ -14,6 +14,8 @@ fn hub_on_a_wildcard_address_answers_from_the_dialled_one() {
     let mut cluster = Cluster::create(|deployment| {
         for (hub, wildcard) in deployment.hubs.iter_mut().zip(["0.0.0.0", "::"]) {
             hub.listen.set_ip(wildcard.parse().unwrap());
+            // The TCP fallback would hide a UDP answer from the wrong address.
+            hub.tcp_listen = Some(Vec::new());
         }
         deployment.hubs[1].listen.set_port(4600);
         let address = &mut deployment.policy.hubs[1].addresses[0];
@@ -66,6 +68,11 @@ fn shop_changes_source_ports_that_the_carrier_drops() {
 #[test]
 fn uplinks_with_a_small_mtu_carry_streams() {
     let network = Network::start(PoolRoute::Static(0));
+    // The TCP fallback would hide a failure of the UDP paths.
+    network.internet.run_script(
+        "nft 'table inet carrier { chain forward { type filter hook forward priority 0;
+            tcp dport 443 drop; }; }'",
+    );
     for mtu in [1200, 576, 296] {
         let (client, server) = network.open_stream(0, 0);
         let set_mtu = |names| format!("for name in {names}; do ip link set $name mtu {mtu}; done");
