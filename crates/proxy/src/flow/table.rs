@@ -93,6 +93,8 @@ pub struct FlowTable {
     video_turn_bytes: usize,
     /// The unsent bytes that each class needs to keep its slow paths busy.
     pub(crate) read_ahead: [usize; 4],
+    /// Whether each class is confined to one path, so that its flows need no backlog for another.
+    pub(crate) is_single_path: [bool; 4],
     /// The flows with deliveries that the peer has not been told, and their bytes.
     unannounced: Vec<FlowId>,
     pub(crate) unannounced_bytes: u64,
@@ -123,6 +125,7 @@ impl FlowTable {
             coalescer: Coalescer::default(),
             video_turn_bytes: 0,
             read_ahead: [0; 4],
+            is_single_path: [false; 4],
             unannounced: Vec::new(),
             unannounced_bytes: 0,
             buffered_bytes: 0,

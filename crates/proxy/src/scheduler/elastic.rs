@@ -138,8 +138,10 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
     pub(super) fn update_read_ahead(&mut self) {
         for class in [Class::Video, Class::Bulk] {
             if self.flows.get_scheduled_count(class) > 0 {
+                let is_single_path = self.get_only_path(class).is_some();
+                self.flows.is_single_path[class as usize] = is_single_path;
                 let leads = (0..MAX_PATHS)
-                    .filter(|&path| self.can_use(path, class))
+                    .filter(|&path| !is_single_path && self.can_use(path, class))
                     .map(|path| self.measure_faster_paths(path, class).lead_bytes);
                 let total_rate: f64 =
                     self.paths.iter().map(|path| path.controller.get_coupled_rate()).sum();

@@ -17,7 +17,7 @@ const ONE_WAY_WRITE_COUNT: u8 = 32;
 /// two intervals between a camera's frames.
 const BATCHES_PER_RELEASE: u32 = 40;
 /// This many unsent bytes fill the largest packet, so they leave at once.
-const MAX_DEFERRED_LENGTH: usize = 60 << 10;
+pub(super) const MAX_DEFERRED_LENGTH: usize = 60 << 10;
 
 /// What the local application has written since the far one last sent a byte.
 #[derive(Default)]

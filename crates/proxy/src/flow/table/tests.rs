@@ -120,6 +120,14 @@ fn closed_flow_frees_its_share_at_once() {
 }
 
 #[test]
+fn class_on_one_path_reads_less_ahead() {
+    let mut table = FlowTable::new(Side::Shop);
+    table.is_single_path[Class::Bulk as usize] = true;
+    let ids = [Class::Bulk, Class::Video].map(|class| open_stream(&mut table, 1, class).unwrap());
+    assert_eq!(ids.map(|id| table.poll_write_capacity(id)), [76 << 10, 128 << 10]);
+}
+
+#[test]
 fn window_grows_only_with_deliveries() {
     let mut pair = Pair::new();
     pair.tables[SHOP].read_ahead = [100 << 20; 4];

@@ -27,6 +27,8 @@ const WINDOW_GAIN: f32 = 2.0;
 const DELIVERY_AVERAGE_TIME: Duration = Duration::from_secs(2);
 /// The unsent bytes that a flow may hold beyond what the scheduler needs for slow paths.
 const MIN_READ_AHEAD: usize = 128 << 10;
+/// The same for a class on one path. A blocked writer has then filled the largest packet.
+const SINGLE_PATH_READ_AHEAD: usize = super::coalescing::MAX_DEFERRED_LENGTH + MIN_WRITE;
 /// A blocked writer is woken when it can write this much.
 const MIN_WRITE: usize = 16 << 10;
 
@@ -127,8 +129,9 @@ impl FlowTable {
     fn get_write_capacity(&self, id: FlowId) -> usize {
         let Some(flow) = self.flows.get(&id).filter(|flow| !flow.window.is_held) else { return 0 };
         let (class, send) = (flow.profile.class as usize, &flow.stream.send);
-        let read_ahead =
-            MIN_READ_AHEAD + self.read_ahead[class] / self.schedules[class].len().max(1);
+        let minimum =
+            if self.is_single_path[class] { SINGLE_PATH_READ_AHEAD } else { MIN_READ_AHEAD };
+        let read_ahead = minimum + self.read_ahead[class] / self.schedules[class].len().max(1);
         let capacity = flow
             .window
             .get_size()
