@@ -19,10 +19,19 @@ pub(crate) struct ArrivalFilter {
     resumed_at: Timestamp,
     /// The most that the latest pause can have delayed a packet.
     max_wait: Duration,
-    /// The sender's timestamp in microseconds and the arrival time of the newest packet.
-    newest: Option<(u32, Timestamp)>,
-    /// `newest` at the start of the latest pause.
-    reference: Option<(u32, Timestamp)>,
+    newest: Option<PacketTimes>,
+    /// The packet with the greatest delay in the present report interval, and in the previous one.
+    slowest: [Option<PacketTimes>; 2],
+    interval_end: Timestamp,
+    /// The slower of those two at the start of the latest pause.
+    reference: Option<PacketTimes>,
+}
+
+#[derive(Clone, Copy)]
+struct PacketTimes {
+    /// The sender's timestamp.
+    sent_micros: u32,
+    arrived_at: Timestamp,
 }
 
 impl ArrivalFilter {
@@ -30,36 +39,65 @@ impl ArrivalFilter {
         self.resumed_at = now;
         // `duration` counts from a timer. A path that receives has one every `MAX_FEEDBACK_DELAY`.
         self.max_wait = duration + MAX_FEEDBACK_DELAY;
-        self.reference = self.newest;
+        self.reference = self.slowest.into_iter().flatten().reduce(PacketTimes::select_slower);
     }
 
     /// When a packet with the timestamp `sent_micros` arrives, if it has the delay of the newest one.
     pub(crate) fn predict_arrival(&self, sent_micros: u32) -> Option<Timestamp> {
-        Some(predict_arrival(self.newest?, sent_micros))
+        Some(self.newest?.predict_arrival(sent_micros))
     }
 
     /// Returns the arrival time of a packet with the timestamp `sent_micros`. If it was due before
-    /// the end of a pause, it gets the delay of the last packet before that pause, as far as the
-    /// pause explains more. Packets may come in any order, because urgent ones are read first.
-    pub(crate) fn correct_arrival(&mut self, sent_micros: u32, mut at: Timestamp) -> Timestamp {
-        if let Some(reference) = self.reference.filter(|it| at - it.1 < MAX_REFERENCE_AGE)
-            && let due_at = predict_arrival(reference, sent_micros)
-            && (reference.1..self.resumed_at).contains(&due_at)
+    /// the end of a pause, its delay is limited to the greatest one shortly before that pause, as far
+    /// as the pause explains more. A lower limit would hide jitter from the sender, which would then
+    /// take later jitter for a queue. Packets may come in any order, as urgent ones are read first.
+    pub(crate) fn correct_arrival(&mut self, sent_micros: u32, at: Timestamp) -> Timestamp {
+        let mut packet = PacketTimes { sent_micros, arrived_at: at };
+        if let Some(reference) = self.reference.filter(|it| at - it.arrived_at < MAX_REFERENCE_AGE)
+            && let due_at = reference.predict_arrival(sent_micros)
+            && (reference.arrived_at..self.resumed_at.min(at)).contains(&due_at)
         {
-            at = due_at.clamp(at - self.max_wait, at);
+            packet.arrived_at = due_at.max(at - self.max_wait);
+        } else {
+            self.record_uncorrected_packet(packet);
         }
-        if self.newest.is_none_or(|(_, newest_at)| at >= newest_at) {
-            self.newest = Some((sent_micros, at));
+        if self.newest.is_none_or(|newest| packet.arrived_at >= newest.arrived_at) {
+            self.newest = Some(packet);
         }
-        at
+        packet.arrived_at
+    }
+
+    fn record_uncorrected_packet(&mut self, packet: PacketTimes) {
+        if packet.arrived_at >= self.interval_end {
+            self.interval_end = packet.arrived_at + MAX_FEEDBACK_DELAY;
+            self.slowest = [None, self.slowest[0]];
+        }
+        self.slowest[0] = Some(self.slowest[0].map_or(packet, |it| it.select_slower(packet)));
     }
 }
 
-fn predict_arrival(reference: (u32, Timestamp), sent_micros: u32) -> Timestamp {
-    let gap_micros = sent_micros.wrapping_sub(reference.0) as i32;
-    let gap = Duration::from_micros(gap_micros.unsigned_abs().into());
-    // The last term keeps clock drift from taking the result below the base delay.
-    if gap_micros < 0 { reference.1 - gap } else { reference.1 + gap + gap / DRIFT_DIVISOR }
+impl PacketTimes {
+    /// When a packet with the timestamp `sent_micros` arrives, if it has the delay of this one.
+    fn predict_arrival(self, sent_micros: u32) -> Timestamp {
+        let gap_micros = sent_micros.wrapping_sub(self.sent_micros) as i32;
+        let gap = Duration::from_micros(gap_micros.unsigned_abs().into());
+        if gap_micros < 0 {
+            self.arrived_at - gap
+        } else {
+            // The last term keeps clock drift from taking the result below the base delay.
+            self.arrived_at + gap + gap / DRIFT_DIVISOR
+        }
+    }
+
+    fn select_slower(self, other: Self) -> Self {
+        let get_delay_micros =
+            |packet: Self| (packet.arrived_at.as_micros() as u32).wrapping_sub(packet.sent_micros);
+        if get_delay_micros(other).wrapping_sub(get_delay_micros(self)) as i32 >= 0 {
+            other
+        } else {
+            self
+        }
+    }
 }
 
 #[cfg(test)]
@@ -84,6 +122,17 @@ mod tests {
             (arrived_at - make_time(sent_millis)).as_millis()
         };
         [80, 140, 160, 100, 120, 180].map(measure_delay).to_vec()
+    }
+
+    #[test]
+    fn pause_does_not_hide_jitter() {
+        let make_time = |millis| Timestamp::ZERO + Duration::from_millis(millis);
+        let mut filter = ArrivalFilter::default();
+        filter.correct_arrival(60_000, make_time(90));
+        filter.correct_arrival(80_000, make_time(91));
+        filter.record_pause(make_time(160), Duration::from_millis(50));
+        assert_eq!(filter.correct_arrival(90_000, make_time(115)), make_time(115));
+        assert_eq!(filter.correct_arrival(100_000, make_time(160)).as_micros() / 1000, 130);
     }
 
     #[test]
