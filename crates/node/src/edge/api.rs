@@ -55,6 +55,11 @@ pub trait Edge: Gateway {
         None
     }
 
+    /// Whether a stream is video or bulk that awaits no response, so that its bytes may wait for more.
+    fn is_stream_one_way(&mut self, _flow: FlowHandle) -> bool {
+        false
+    }
+
     /// The bytes of memory that the budget allows for the receive buffer of a stream's socket.
     fn get_socket_buffer_size(&mut self, _flow: FlowHandle) -> Option<usize> {
         None

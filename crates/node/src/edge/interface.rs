@@ -104,6 +104,10 @@ impl<Role: EdgeRole> Edge for Role {
         self.get_sessions_mut().find_flow_mut(flow).and_then(|(flows, id)| flows.get_class(id))
     }
 
+    fn is_stream_one_way(&mut self, flow: FlowHandle) -> bool {
+        self.get_sessions_mut().find_flow_mut(flow).is_some_and(|(flows, id)| flows.is_one_way(id))
+    }
+
     fn poll_write_capacity(&mut self, flow: FlowHandle) -> usize {
         self.get_sessions_mut()
             .find_flow_mut(flow)

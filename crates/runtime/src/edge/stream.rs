@@ -40,8 +40,6 @@ const MAX_SLOW_RATE: f32 = 500_000.0;
 const RATE_AVERAGE_TIME: Duration = Duration::from_millis(200);
 /// A read of under two packets suggests an interactive stream, which never waits.
 const MIN_SLOW_READ: usize = 2800;
-/// A stream is one-way after this many bytes without an answer, which no payment reaches.
-const ONE_WAY_LENGTH: usize = 256 << 10;
 /// The most SYN-ACKs whose DSCP is kept for a connection's first turn. Stray ones fill the table.
 const MAX_SYN_ACKS: usize = 4096;
 
@@ -130,8 +128,8 @@ struct Stream {
     /// Sequence numbers written and confirmed. As in TCP, the end of stream counts as one.
     written: u64,
     confirmed: u64,
-    /// The bytes read since the last write.
-    unanswered_length: usize,
+    /// The bytes read in the present turn.
+    read_length: usize,
     /// A decaying sum of the bytes read, as of `read_at`.
     recent_length: f32,
     read_at: Timestamp,
@@ -192,7 +190,7 @@ impl Streams {
             has_written_end: false,
             written: 0,
             confirmed: 0,
-            unanswered_length: 0,
+            read_length: 0,
             recent_length: 0.0,
             read_at: Timestamp::ZERO,
             next_read_at: Timestamp::ZERO,
@@ -336,7 +334,6 @@ impl Streams {
                 set_tcp_receive_buffer(&stream.socket, size);
             }
         }
-        let unanswered_length = stream.unanswered_length;
         let flow = stream.flow;
         if stream.state == State::Connecting && (stream.is_writable || stream.has_error) {
             if let Err(error) = stream.complete_connect() {
@@ -354,12 +351,15 @@ impl Streams {
                 return self.close(flow, None);
             }
         }
-        if stream.unanswered_length > unanswered_length {
-            let length = stream.unanswered_length - unanswered_length;
+        if let length @ 1.. = std::mem::take(&mut stream.read_length) {
             if length >= TURN_SIZE {
                 moderator.record_fast_stream();
             }
-            stream.plan_next_read(now, length, moderator.is_loaded());
+            stream.plan_next_read(
+                now,
+                length,
+                moderator.is_loaded() && edge.is_stream_one_way(flow),
+            );
         }
         let confirm_at = (stream.confirmed < stream.written).then(|| now + stream.confirm_interval);
         let read_at =
@@ -399,18 +399,13 @@ fn take_syn_ack_dscp(dscps: &mut FxHashMap<FlowTuple, u8>, socket: &Socket) -> O
 }
 
 impl Stream {
-    /// Postpones the next read if the one of `length` bytes at `now` shows a slow one-way stream.
-    fn plan_next_read(&mut self, now: Timestamp, length: usize, is_loaded: bool) {
+    /// Postpones the next read if it `may_wait`, and the one of `length` bytes shows a slow stream.
+    fn plan_next_read(&mut self, now: Timestamp, length: usize, may_wait: bool) {
         let pause = now - std::mem::replace(&mut self.read_at, now);
         self.recent_length =
             self.recent_length * (-pause.div_duration_f32(RATE_AVERAGE_TIME)).exp() + length as f32;
         let is_slow = self.recent_length < MAX_SLOW_RATE * RATE_AVERAGE_TIME.as_secs_f32();
-        if is_loaded
-            && is_slow
-            && !self.is_readable
-            && length >= MIN_SLOW_READ
-            && self.unanswered_length >= ONE_WAY_LENGTH
-        {
+        if may_wait && is_slow && !self.is_readable && length >= MIN_SLOW_READ {
             let factor = if self.class == Some(Class::Bulk) { 2 } else { 1 };
             self.next_read_at = now + factor * SLOW_READ_INTERVAL;
         }

@@ -43,9 +43,7 @@ impl Coalescer {
         unanswered.count = unanswered.count.saturating_add(1);
         let unsent_length = flow.stream.send.get_unsent_length();
         let is_deferred = !self.peer_batch_time.is_zero()
-            && matches!(flow.profile.class, Class::Video | Class::Bulk)
-            && unanswered.length > ONE_WAY_LENGTH
-            && unanswered.count > ONE_WAY_WRITE_COUNT
+            && flow.is_one_way()
             && unsent_length < MAX_DEFERRED_LENGTH;
         // A flow with earlier unsent bytes is already scheduled or deferred.
         if is_deferred && unsent_length == length {
@@ -55,7 +53,20 @@ impl Coalescer {
     }
 }
 
+impl Flow {
+    fn is_one_way(&self) -> bool {
+        matches!(self.profile.class, Class::Video | Class::Bulk)
+            && self.unanswered.length > ONE_WAY_LENGTH
+            && self.unanswered.count > ONE_WAY_WRITE_COUNT
+    }
+}
+
 impl FlowTable {
+    /// Whether `id` is video or bulk that awaits no response, so that its bytes may wait for more.
+    pub fn is_one_way(&self, id: FlowId) -> bool {
+        self.flows.get(&id).is_some_and(|flow| flow.is_one_way())
+    }
+
     /// Schedules the deferred streams if they are due, and returns when to call again.
     pub(crate) fn release_deferred(&mut self, now: Timestamp) -> Timestamp {
         let Coalescer { peer_batch_time, deferred, released_at } = &mut self.coalescer;

@@ -108,7 +108,6 @@ impl Stream {
 
     fn add_written(&mut self, length: usize) {
         self.written += length as u64;
-        self.unanswered_length = 0;
         self.next_read_at = Timestamp::ZERO;
         self.confirm_interval = CONFIRM_INTERVALS[0];
     }
@@ -164,7 +163,7 @@ impl Stream {
                     edge.write_stream(now, self.flow, &buffer[..length]);
                     budget -= length;
                     self.is_mark_reported = false;
-                    self.unanswered_length = self.unanswered_length.saturating_add(length);
+                    self.read_length += length;
                     // A short read has emptied the socket, and epoll reports further data.
                     self.is_readable = length == capacity || self.needs_full_drain;
                 }
