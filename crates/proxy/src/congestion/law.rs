@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use nestgate_wire::{PathSignal, Timestamp};
 
-use super::model::{PACKET_SIZE, PathModel};
+use super::external_delay::{RESPONSE_ROUNDS, TARGET_TOLERANCE};
+use super::model::{EMPTY_FRACTION, MIN_WINDOW, PACKET_SIZE, PathModel};
 use super::state::State;
 
 /// 1 Mbit/s at the start, and never under two packets in 240 ms.
@@ -17,18 +18,16 @@ pub(super) const MIN_RATE: f64 = 12_500.0;
 /// Payments and voice each get at least 512 kbit/s: four calls.
 pub(super) const MIN_PRIORITY_RATE: f64 = 64_000.0;
 
-/// The greatest growth per round in `Startup` and in `ProbeUp`.
-const MAX_STARTUP_GROWTH: f64 = 1.0;
-const MAX_PROBE_GROWTH: f64 = 0.6;
+/// The greatest growth per round: the rate doubles, as in the slow start of TCP.
+const MAX_GROWTH: f64 = 1.0;
 /// Beside real-time traffic, one round of that growth on a full link adds at most this queue delay.
 const STARTUP_OVERSHOOT: f64 = 0.025;
 const PROBE_OVERSHOOT: f64 = 0.016;
 /// This replaces both around a rate limit, where faster growth only takes capacity from other
 /// shops. Both directions together stay under the 15 ms of a full data centre.
 const LIMITED_OVERSHOOT: f64 = 0.006;
-/// The serialization time shows the line rate, up to which `Startup` uses this gain. A shaper can
+/// The serialization time shows the line rate, up to which `Startup` has no such limit. A shaper can
 /// allow less than the line rate, so `SERIALIZATION_ERROR` also keeps that rate under 30 Mbit/s.
-const MAX_STARTUP_GAIN: f64 = 2.5;
 const SERIALIZATION_ERROR: f64 = 0.0004;
 /// Up to that rate, the first round sends this much per base RTT. It exceeds the ten packets of
 /// RFC 6928, because a round is longer than an RTT.
@@ -41,11 +40,8 @@ const MAX_SHARE_RATE: f64 = 1_500_000.0;
 /// Routed TCP leaves its slow start when packets wait (RFC 9406), so up to the line rate it gets
 /// this gain, which stays ahead of a rate that doubles in each RTT.
 const ROUTED_STARTUP_GAIN: f64 = 8.0;
-/// The first round of `ProbeUp` adds this fraction of the target to the queue of a full link.
-const FIRST_STEP_FRACTION: f64 = 0.3;
-/// The step stays the same for this many rounds, until its effect shows. It then grows by
-/// `STEP_GROWTH` per round.
-const FIRST_STEP_ROUNDS: f64 = 3.0;
+/// The first step of `ProbeUp` takes the queue of a full link to the threshold of an empty one. After
+/// `RESPONSE_ROUNDS`, the step grows by this factor per round.
 const STEP_GROWTH: f64 = 1.55;
 /// A queue error is corrected over this many rounds. A delayed first-order loop is stable above
 /// 2/pi, and free of overshoot above e.
@@ -63,8 +59,6 @@ const OVERLOAD_DELAY: f64 = 0.018;
 const PRIORITY_HEADROOM: f64 = 0.012;
 const MAX_PRIORITY_GAIN: f64 = 1.25;
 
-/// With a smaller window, one unreported packet would stop the sender (RFC 9002).
-const MIN_WINDOW: f64 = 2.0 * PACKET_SIZE;
 /// A path that loses more than this fraction of its packets also loses reports, too rarely for the
 /// feedback delay's bound. Each would stop the sender, so the window covers one more report.
 const REPORT_LOSS: f32 = 0.01;
@@ -83,9 +77,8 @@ const SPIKE_BACKOFF_RISE: f64 = 0.8;
 /// the rate returns with the capacity.
 const SPIKE_STEP_BOOST: f64 = 8.0;
 
-/// `ProbeRtt` lasts this many times the target plus `PROBE_RTT_PHASE_ERROR`, which is the usual
-/// difference between the senders' starts.
-const PROBE_RTT_TARGETS: f64 = 1.25;
+/// `ProbeRtt` lasts as long as the sender's own queue can be, plus this usual difference between the
+/// senders' starts.
 const PROBE_RTT_PHASE_ERROR: f64 = 0.005;
 const MAX_PROBE_RTT_DURATION: f64 = 0.3;
 /// A new path may have been measured only behind the first packets of many other senders. In its
@@ -99,7 +92,7 @@ const REALTIME_BURST_TIME: f64 = 0.0004;
 
 /// The estimate after the model's latest sample.
 pub(super) fn compute_estimate(state: State, model: &PathModel, estimate: f64) -> f64 {
-    if let Some(detection) = model.cross_traffic.get_detection() {
+    if let Some(detection) = model.external_delay.get_detection() {
         return detection.reference_rate.max(get_rate_floor(state));
     }
     let sample = model.sample;
@@ -122,6 +115,8 @@ pub(super) fn compute_estimate(state: State, model: &PathModel, estimate: f64) -
                 .max(estimate)
                 .max(unpaced_rate)
         }
+        // While a host is paused the link idles, and the burst after the pause queues at any rate.
+        State::Steady if sample.follows_pause && excess_delay < OVERLOAD_DELAY => estimate,
         State::Steady | State::Competing { .. } => {
             let has_queued_burst = sample.send_rate > 0.0 && excess_delay > model.target_delay;
             // A long queue lengthens the loop delay, but leaves no doubt about the rate.
@@ -171,7 +166,7 @@ pub(super) fn is_priority_queue(model: &PathModel) -> bool {
 pub(super) fn compute_window(model: &PathModel, signal: &PathSignal, rate: f64) -> f64 {
     let base_rtt = f64::from(signal.base_rtt);
     let lost_report_time = if signal.loss > REPORT_LOSS { signal.feedback_interval } else { 0.0 };
-    let extra_time = model.cross_traffic.get_ignored_delay()
+    let extra_time = model.external_delay.get_ignored_delay()
         + model.feedback_delay.get_bound()
         + f64::from(lost_report_time);
     if signal.is_reliable {
@@ -205,12 +200,12 @@ pub(super) fn plan_probe_rtt(
     } else {
         model.target_delay
     };
-    let kept_delay = own_delay + model.cross_traffic.get_ignored_delay();
+    let kept_delay = own_delay + model.external_delay.get_ignored_delay();
     let hidden_delay = if is_new_path { INITIAL_PROBE_RTT_BYTES / estimate } else { 0.0 };
     let duration = if state == State::Startup {
         0.0
     } else {
-        (PROBE_RTT_TARGETS * kept_delay + PROBE_RTT_PHASE_ERROR)
+        (TARGET_TOLERANCE * kept_delay + PROBE_RTT_PHASE_ERROR)
             .max(hidden_delay)
             .min(MAX_PROBE_RTT_DURATION)
     };
@@ -226,15 +221,15 @@ fn compute_gain(state: State, model: &PathModel, estimate: f64) -> f64 {
     };
     match state {
         State::Startup if model.was_rate_limited && model.carries_realtime => {
-            1.0 + limit_growth(MAX_STARTUP_GROWTH, STARTUP_OVERSHOOT)
+            1.0 + limit_growth(MAX_GROWTH, STARTUP_OVERSHOOT)
         }
         State::Startup => {
             let line_rate = PACKET_SIZE / (model.serialization_time + SERIALIZATION_ERROR);
             let doubling_time = MIN_DOUBLING_TIME * (MAX_SHARE_RATE / estimate).min(1.0).powi(2);
             let gain = (line_rate / estimate)
-                .max(1.0 + limit_growth(MAX_STARTUP_GROWTH, STARTUP_OVERSHOOT))
+                .max(1.0 + limit_growth(MAX_GROWTH, STARTUP_OVERSHOOT))
                 .min(1.0 + model.loop_delay / doubling_time)
-                .min(MAX_STARTUP_GAIN);
+                .min(1.0 + MAX_GROWTH);
             let routed_rate =
                 if model.carries_routed { ROUTED_STARTUP_GAIN * estimate } else { 0.0 };
             let initial_rate =
@@ -243,10 +238,10 @@ fn compute_gain(state: State, model: &PathModel, estimate: f64) -> f64 {
         }
         State::ProbeUp => {
             let boost = 1.0 + SPIKE_STEP_BOOST * (model.spike_level - model.get_spike_backoff());
-            let first_step = boost * FIRST_STEP_FRACTION * model.target_delay / model.loop_delay;
+            let first_step = boost * EMPTY_FRACTION * model.target_delay / model.loop_delay;
             let step =
-                first_step * STEP_GROWTH.powf((model.empty_rounds - FIRST_STEP_ROUNDS).max(0.0));
-            1.0 + limit_growth(step.min(MAX_PROBE_GROWTH), PROBE_OVERSHOOT)
+                first_step * STEP_GROWTH.powf((model.empty_rounds - RESPONSE_ROUNDS).max(0.0));
+            1.0 + limit_growth(step.min(MAX_GROWTH), PROBE_OVERSHOOT)
         }
         State::ProbeRtt { is_refilling: false, .. } => {
             compute_correction(model, model.target_delay).min(1.0)
