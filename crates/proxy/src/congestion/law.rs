@@ -29,9 +29,9 @@ const LIMITED_OVERSHOOT: f64 = 0.006;
 /// The serialization time shows the line rate, up to which `Startup` has no such limit. A shaper can
 /// allow less than the line rate, so `SERIALIZATION_ERROR` also keeps that rate under 30 Mbit/s.
 const SERIALIZATION_ERROR: f64 = 0.0004;
-/// Up to that rate, the sender starts with this much per base RTT (RFC 6928), and may grow to twice
-/// as much per round.
-const INITIAL_WINDOW: f64 = 14_600.0;
+/// Up to that rate, the first round sends this much per base RTT. It exceeds the ten packets of
+/// RFC 6928, because a round is longer than an RTT.
+const INITIAL_WINDOW: f64 = 20_000.0;
 /// Many shops can start together behind a hub or an upstream. So above that window, the rate grows
 /// by at most itself in this time.
 const MIN_DOUBLING_TIME: f64 = 0.16;
@@ -226,11 +226,9 @@ fn compute_gain(state: State, model: &PathModel, estimate: f64) -> f64 {
         State::Startup => {
             let line_rate = PACKET_SIZE / (model.serialization_time + SERIALIZATION_ERROR);
             let doubling_time = MIN_DOUBLING_TIME * (MAX_SHARE_RATE / estimate).min(1.0).powi(2);
-            let max_gain = (1.0 + model.loop_delay / doubling_time)
-                .max(2.0 * INITIAL_WINDOW / model.loop_delay / estimate);
             let gain = (line_rate / estimate)
                 .max(1.0 + limit_growth(MAX_GROWTH, STARTUP_OVERSHOOT))
-                .min(max_gain)
+                .min(1.0 + model.loop_delay / doubling_time)
                 .min(1.0 + MAX_GROWTH);
             let routed_rate =
                 if model.carries_routed { ROUTED_STARTUP_GAIN * estimate } else { 0.0 };
