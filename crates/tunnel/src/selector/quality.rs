@@ -150,8 +150,10 @@ impl PathQuality {
     }
 
     fn check_heavy_loss(&mut self, now: Timestamp, loss: f32) {
-        // One burst takes `loss` that high on a path with few packets.
-        let is_heavy = loss > HEAVY_LOSS && self.average_loss > HEAVY_LOSS / 3.0;
+        // One burst takes `loss` that high on a path with few packets, and it then falls slowly.
+        // So the loss must also last, and include the latest report.
+        let is_heavy =
+            loss > HEAVY_LOSS && self.average_loss > HEAVY_LOSS / 3.0 && self.delivered_count == 0;
         if is_heavy {
             self.heavy_loss_until = now + COPY_BACKOFF;
         } else if now >= self.heavy_loss_until {

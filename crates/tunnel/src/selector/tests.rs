@@ -106,6 +106,16 @@ fn bulk_avoids_heavy_loss_only_until_it_ends() {
 }
 
 #[test]
+fn bulk_does_not_avoid_a_path_whose_heavy_loss_has_already_ended() {
+    let routes = Sender::new().run_for(2, |millis, signals| {
+        let counts =
+            PacketCounts { sent: u16::from(millis % 50 == 0), lost: u16::from(millis == 0) };
+        (signals[0].loss, signals[0].sample_packets) = (0.5, counts);
+    });
+    assert!(routes.usable[Class::Bulk as usize][0]);
+}
+
+#[test]
 fn stalls_cause_copies_except_on_a_metered_or_denied_path() {
     let mut sender = Sender::new();
     assert_eq!(sender.run_for(2, add_fiber_spikes).copy_paths, [None; 2]);
