@@ -26,17 +26,15 @@ const PROBE_OVERSHOOT: f64 = 0.016;
 /// This replaces both around a rate limit, where faster growth only takes capacity from other
 /// shops. Both directions together stay under the 15 ms of a full data centre.
 const LIMITED_OVERSHOOT: f64 = 0.006;
-/// The serialization time shows the line rate, up to which `Startup` has no such limit. A shaper can
-/// allow less than the line rate, so `SERIALIZATION_ERROR` also keeps that rate under 30 Mbit/s.
+/// Under the line rate, only a shaper can queue packets. `Startup` then risks this delay, and grows
+/// by at least `MIN_LINE_RATE_GROWTH`.
+const LINE_RATE_OVERSHOOT: f64 = 0.03;
+const MIN_LINE_RATE_GROWTH: f64 = 0.4;
+/// The serialization time shows the line rate. Its error keeps that rate under 30 Mbit/s.
 const SERIALIZATION_ERROR: f64 = 0.0004;
 /// Up to that rate, the first round sends this much per base RTT. It exceeds the ten packets of
 /// RFC 6928, because a round is longer than an RTT.
 const INITIAL_WINDOW: f64 = 20_000.0;
-/// Many shops can start together behind a hub or an upstream. So above that window, the rate grows
-/// by at most itself in this time.
-const MIN_DOUBLING_TIME: f64 = 0.16;
-/// That time falls above this rate (12 Mbit/s), which a contended bottleneck gives to no shop.
-const MAX_SHARE_RATE: f64 = 1_500_000.0;
 /// Routed TCP leaves its slow start when packets wait (RFC 9406), so up to the line rate it gets
 /// this gain, which stays ahead of a rate that doubles in each RTT.
 const ROUTED_STARTUP_GAIN: f64 = 8.0;
@@ -225,11 +223,10 @@ fn compute_gain(state: State, model: &PathModel, estimate: f64) -> f64 {
         }
         State::Startup => {
             let line_rate = PACKET_SIZE / (model.serialization_time + SERIALIZATION_ERROR);
-            let doubling_time = MIN_DOUBLING_TIME * (MAX_SHARE_RATE / estimate).min(1.0).powi(2);
+            let line_growth =
+                limit_growth(MAX_GROWTH, LINE_RATE_OVERSHOOT).max(MIN_LINE_RATE_GROWTH);
             let gain = (line_rate / estimate)
-                .max(1.0 + limit_growth(MAX_GROWTH, STARTUP_OVERSHOOT))
-                .min(1.0 + model.loop_delay / doubling_time)
-                .min(1.0 + MAX_GROWTH);
+                .clamp(1.0 + limit_growth(MAX_GROWTH, STARTUP_OVERSHOOT), 1.0 + line_growth);
             let routed_rate =
                 if model.carries_routed { ROUTED_STARTUP_GAIN * estimate } else { 0.0 };
             let initial_rate =
