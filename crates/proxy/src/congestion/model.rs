@@ -63,6 +63,8 @@ pub(super) struct RateSample {
     pub(super) pacing_limited_fraction: f64,
     /// See [`PathSignal::follows_pause`].
     pub(super) follows_pause: bool,
+    /// The fraction of the packets that arrived.
+    pub(super) delivered_fraction: f64,
 }
 
 impl RateSample {
@@ -203,6 +205,9 @@ impl PathModel {
             rounds,
             pacing_limited_fraction: sent.pacing_limited_fraction,
             follows_pause: signal.follows_pause,
+            delivered_fraction: 1.0
+                - f64::from(signal.sample_packets.lost)
+                    / f64::from(signal.sample_packets.sent.max(1)),
         };
         self.feedback_delay.record_sample(
             now,
