@@ -404,14 +404,14 @@ impl ExternalDelay {
             && sample.target_delay < sample.elastic_target_delay
             && sample.line_load < MAX_LINE_LOAD
             && delay > own_level;
-        let is_at_level = delay > min_level && (self.is_shared || is_starving);
-        let change = if is_at_level { 1 } else { -1 };
+        let change = if delay > min_level && (self.is_shared || is_starving) { 1 } else { -1 };
         self.shared_round_count =
             self.shared_round_count.saturating_add_signed(change).min(SHARED_QUEUE_ROUNDS);
         let awaits_refill = self.response.was_shared
             && !self.response.is_pending
             && (now - self.response.ended_at).as_secs_f64() < sample.get_response_timeout();
-        if is_at_level && awaits_refill {
+        // While this sender yields, the others take its share and stay a little under their level.
+        if awaits_refill && is_starving && delay > min_level / TARGET_TOLERANCE {
             self.shared_round_count = SHARED_QUEUE_ROUNDS;
         }
         let is_detected = !self.is_shared && self.shared_round_count == SHARED_QUEUE_ROUNDS;
