@@ -22,7 +22,8 @@ version 1, and "the second release" is 0.1.0, commit `68382b9`.
 | --- | --- | --- |
 | [controller-state-machine](controller-state-machine.md) | the present controller: three rate laws, and its constants | |
 | [feedback-window](feedback-window.md) | a measured window, shares beside a call, and each mechanism removed alone | partly: [route-or-queue](route-or-queue.md) |
-| [route-or-queue](route-or-queue.md) | a longer route, foreign traffic or noise; the first download; two recorded links | |
+| [route-or-queue](route-or-queue.md) | a longer route, foreign traffic or noise; the first download; two recorded links | partly: [fewer-constants](fewer-constants.md) |
+| [fewer-constants](fewer-constants.md) | one estimator of external delay, mechanisms removed alone, policers and the first download | |
 | [congestion-signals](congestion-signals.md) | marks against explicit feedback | |
 | [controller-alternatives](controller-alternatives.md) | rate rules, estimators and coupling | partly: [controller-state-machine](controller-state-machine.md) |
 | [rate-controller](rate-controller.md) | the first controller and its constants | yes: [controller-state-machine](controller-state-machine.md) |
@@ -43,7 +44,8 @@ version 1, and "the second release" is 0.1.0, commit `68382b9`.
 | [rare-loss](rare-loss.md) | payments at 0.1% loss, and outages that passed for loss | |
 | [failover](failover.md) | who detects a hub's failure, and what is resent | partly: "Copies through the standby" replaces the stall of 191 ms, and [host-pauses](host-pauses.md) changes the timeouts |
 | [degraded-hubs](degraded-hubs.md) | hubs that lose packets or freeze | partly: [hub-choice](hub-choice.md) and [overlapping-faults](overlapping-faults.md) |
-| [host-pauses](host-pauses.md) | gateways whose hosts pause | |
+| [host-pauses](host-pauses.md) | gateways whose hosts pause | partly: [busy-hosts](busy-hosts.md) |
+| [busy-hosts](busy-hosts.md) | links that stayed half empty while hosts paused | |
 | [idle-shops](idle-shops.md) | the traffic of a shop without payload | |
 | [policy-push](policy-push.md) | the time from a push to the last acknowledgement; deltas | |
 | [hub-choice](hub-choice.md) | one state and one rank per hub; when a pausing hub is left | |
