@@ -29,8 +29,8 @@ const COVERED_JITTER: f64 = 0.007;
 /// The queue counts as empty until it has exceeded this fraction of the target for this many packets.
 pub(super) const EMPTY_FRACTION: f64 = 0.33;
 const FILTER_PACKETS: f64 = 3.0;
-/// Jitter leaves up to this much noise in the standing queue. That replaces a lower threshold, and
-/// must then last for twice as many packets.
+/// Jitter leaves up to this much noise in the standing queue. That replaces a lower threshold, up
+/// to the target, and must then last for twice as many packets.
 const QUEUE_NOISE: f64 = 0.002;
 /// A queue at the target divides `empty_rounds` by e this many times per round.
 const EMPTY_ROUNDS_DECAY: f64 = 0.35;
@@ -250,17 +250,13 @@ impl PathModel {
             .record_sample(interval, if is_own_queue { self.get_excess_delay() } else { 0.0 });
     }
 
-    /// The queue delay that proves nothing. On an unsteady link, it is more often the start of a spike.
-    fn get_queue_noise(&self) -> f64 {
-        QUEUE_NOISE.min(self.jitter) / (1.0 + self.get_spike_backoff())
-    }
-
     /// Returns whether the link shows spare capacity.
     fn filter_empty_queue(&mut self, signal: &PathSignal) -> bool {
         let threshold = EMPTY_FRACTION * self.target_delay;
-        let noise = self.get_queue_noise();
+        // On an unsteady link, a short queue is more often the start of a spike than noise.
+        let noise = QUEUE_NOISE.min(self.jitter) / (1.0 + self.get_spike_backoff());
         let (threshold, max_packet_count) = if threshold < noise {
-            (noise, 2.0 * FILTER_PACKETS)
+            (noise.min(self.target_delay), 2.0 * FILTER_PACKETS)
         } else {
             (threshold, FILTER_PACKETS)
         };
@@ -280,8 +276,8 @@ impl PathModel {
         if !self.is_queue_empty {
             self.bottleneck_rate +=
                 (estimate - self.bottleneck_rate) * rounds / BOTTLENECK_RATE_ROUNDS;
-            let level = self.queue_delay / self.target_delay.max(self.get_queue_noise());
-            self.empty_rounds *= (-EMPTY_ROUNDS_DECAY * rounds * level).exp();
+            self.empty_rounds *=
+                (-EMPTY_ROUNDS_DECAY * rounds * self.queue_delay / self.target_delay).exp();
         } else if (previous_estimate..estimate).contains(&self.bottleneck_rate) {
             // After a stall has lowered the estimate, large steps would overshoot the known capacity.
             self.empty_rounds *= KNOWN_CAPACITY_FACTOR;
