@@ -29,7 +29,7 @@ There is one of each now, and 16 constants instead of 27. The estimator still na
 | the loss bound's least round; its threshold for random loss | 10% loss: 76 to 69; 70% goodput | yes |
 | its least cut and its end; the least margin of the window | none | yes: a value of zero could never grow again |
 
-`proxy/congestion/` has 107 constants instead of 131, so the aim of under 100 is missed.
+`proxy/congestion/` lost 25 of its 131 constants. Work on overload and on held packets added seven, so it has 113, and the aim of under 100 is missed.
 
 The one-way stream had two definitions, in the delayed read and in the coalescer. The flow table now has the only one. Both effects stay: one saves the sender's reads and the other the receiver's packets,
 and each was measured alone (`connector-cost.md`, rows E and K). CPU time was not measured again.
@@ -41,7 +41,10 @@ and each was measured alone (`connector-cost.md`, rows E and K). CPU time was no
 | After `ProbeRtt`, a shop with a call waits for the others to rebuild their queue. Its own yielding kept that queue just under the threshold, and it lost half of its share | the threshold is lower by the tolerance during that wait | share in the closed-loop test, on five phases: 39 to 46% before, 48 to 49% after |
 | `Startup` counted the packets that a policer dropped, and reached 45 Mbit/s on one of about 2 | its samples exclude lost packets | with the next row, four shops that had 7 to 16% load have 99.6% on average |
 | The average of that loss crossed the threshold of heavy loss a second after the loss had ended | heavy loss needs a loss in the latest report | by itself, it fixes seed 1433 but not 2085 |
-| A fast shop's target of 0.8 ms was under its LTE's noise, which kept resetting the growth | noise bounds the target in that rule | seed 246: from 50% to over 85% load |
+
+One fix lost. A fast shop's target of 0.8 ms can be under its LTE's noise, which keeps resetting the growth. The commit "Keep noise above a call's target from stopping the growth" let the threshold of an
+empty queue exceed the target, and took seed 246 from 50% to over 85% load. But shops then grew whatever their target was, and only targets equalize shares. `base-delay-behind-a-queue` failed its
+own seed, and 2 or 3 of 21 instead of none. A longer `ProbeRtt` passed that seed but still failed two others. The commit is reverted.
 
 ## The first download
 
@@ -50,10 +53,10 @@ Mean completion time in `traps/downloads` in ms, over three seeds. A quarter of 
 | start | fiber | LTE | verdict |
 | --- | --- | --- | --- |
 | before | 272 | 1,245 | |
-| the window of RFC 6928 (TRIAL) | 286 | 1,234 | reverted |
+| the window of RFC 6928 (the commit "Start a path with the window of RFC 6928") | 286 | 1,234 | reverted |
 | no limit on the doubling time | 261 | 1,228 | it queues 63 ms beside a call, against a limit of 50 |
 | under the line rate, a round may queue 40 ms, and grows by at least 50% | 261 | 1,247 | 54 ms |
-| 30 ms, and at least 40% (**chosen**) | DLF | DLL | at most 49 ms on 11 rates at an RTT of 60 ms |
+| 30 ms, and at least 40% (**chosen**) | 261 | 1,273 | at most 49 ms on 11 rates at an RTT of 60 ms |
 
 The limit on the doubling time had protected hubs and connectors from shops that start together. Since urgent packets bypass bulk and the limiter no longer winds up, `overload-connector` (four seeds), `overload-hub` and
 `overload-move` have the same figures without it. TCP stays faster for a small first file, because it doubles whatever that does to a call.
