@@ -406,6 +406,9 @@ SECTIONS { .text.shop : {
   .text.aws_lc_0_48_0_CRYPTO_refcount_dec_and_test_zero
   .text.aws_lc_0_48_0_CRYPTO_refcount_inc
 )
+*-sha256-x86_64-elf.o(
+  .text
+)
 *-sha256-x86_64.o(
   .text
 )
@@ -573,13 +576,6 @@ SECTIONS { .text.shop : {
 )
 *.addr2line.*(
   .text.unlikely._RINvNvMs2_NtCslNYArtu3iFV_5alloc7raw_vecINtB8_11RawVecInnerpE7reserve21do_reserve_and_handleNtNtBa_5alloc6GlobalECs4X4t9plMPHF_9addr2line
-)
-*.aes.*(
-  .text._RNvNtNtNtCsgEmfK2I1SDS_4core9core_arch3x865xsave7__xgetbv*
-  .text._ZN53_$LT$aes..Token$u20$as$u20$core..default..Default$GT$7default17h*
-  .text.unlikely._ZN3aes12features_aes8init_get10init_inner17h*
-  .text.unlikely._ZN3aes16features_vaes2568init_get10init_inner17h*
-  .text.unlikely._ZN3aes16features_vaes5128init_get10init_inner17h*
 )
 *.alloc.*(
   .text._RNvMNtCslNYArtu3iFV_5alloc6stringNtB2_6String15from_utf8_lossy
@@ -821,25 +817,6 @@ SECTIONS { .text.shop : {
   .text._RNvNtNtNtCsgEmfK2I1SDS_4core9core_arch3x865xsave7__xgetbv
   .text.unlikely._ZN11core_detect5cache21detect_and_initialize17h*
 )
-*.curve25519_dalek.*(
-  .text._RNvNtNtNtCsgEmfK2I1SDS_4core9core_arch3x865xsave7__xgetbv
-  .text._ZN107_$LT$$RF$curve25519_dalek..backend..serial..u64..field..FieldElement51$u20$as$u20$core..ops..arith..Mul$GT$3mul17h*
-  .text._ZN129_$LT$$RF$curve25519_dalek..edwards..EdwardsPoint$u20$as$u20$core..ops..arith..Mul$LT$$RF$curve25519_dalek..scalar..Scalar$GT$$GT$3mul17h*
-  .text._ZN135_$LT$$RF$curve25519_dalek..montgomery..MontgomeryPoint$u20$as$u20$core..ops..arith..Mul$LT$$RF$curve25519_dalek..scalar..Scalar$GT$$GT$3mul17h*
-  .text._ZN16curve25519_dalek10montgomery15MontgomeryPoint16mul_base_clamped17h*
-  .text._ZN16curve25519_dalek10montgomery15ProjectivePoint9as_affine17h*
-  .text._ZN16curve25519_dalek10montgomery27differential_add_and_double17h*
-  .text._ZN16curve25519_dalek5field79_$LT$impl$u20$curve25519_dalek..backend..serial..u64..field..FieldElement51$GT$8pow2250117h*
-  .text._ZN16curve25519_dalek6scalar6Scalar11as_radix_1617h*
-  .text._ZN16curve25519_dalek7backend6serial3u645field14FieldElement515pow2k17h*
-  .text._ZN16curve25519_dalek7backend6vector10scalar_mul13variable_base9spec_avx23mul9_impl_mul17h*
-  .text._ZN16curve25519_dalek7edwards12EdwardsPoint13to_montgomery17h*
-  .text._ZN221_$LT$$RF$curve25519_dalek..backend..vector..avx2..field..FieldElement2625x4$u20$as$u20$$LT$$RF$curve25519_dalek..backend..vector..avx2..field..FieldElement2625x4$u20$as$u20$core..ops..arith..Mul$GT$..mul..__Impl_mul__$GT$9_impl_mul17h*
-  .text._ZN404_$LT$curve25519_dalek..window..LookupTable$LT$curve25519_dalek..backend..vector..avx2..edwards..CachedPoint$GT$$u20$as$u20$curve25519_dalek..backend..vector..avx2..edwards..$LT$impl$u20$core..convert..From$LT$$RF$curve25519_dalek..edwards..EdwardsPoint$GT$$u20$for$u20$curve25519_dalek..window..LookupTable$LT$curve25519_dalek..backend..vector..avx2..edwards..CachedPoint$GT$$GT$..from..__Impl_from__$GT$10_impl_from17h*
-  .text._ZN6subtle9black_box17h*
-  .text._ZN98_$LT$core..iter..adapters..rev..Rev$LT$I$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$3nth17h*
-  .text.unlikely._ZN16curve25519_dalek7backend20get_selected_backend10cpuid_avx28init_get10init_inner17h*
-)
 *.encoding_rs.*(
   .text._ZN11encoding_rs5ascii8is_ascii17h*
   .text._ZN11encoding_rs5utf_816utf8_valid_up_to17h*
@@ -865,6 +842,7 @@ SECTIONS { .text.shop : {
   .text._ZN8fastrand10global_rng11random_seed17h*
 )
 *.getrandom.*(
+  .text._ZN9getrandom3imp15getrandom_inner17h*
   .text.unlikely._ZN9getrandom8backends27linux_android_with_fallback4init17h*
 )
 *.gimli.*(
@@ -928,7 +906,6 @@ SECTIONS { .text.shop : {
   .text._ZN103_$LT$nestgate_runtime..edge..EdgeSockets$u20$as$u20$nestgate_runtime..worker..Applications$LT$G$GT$$GT$12poll_timeout17h*
   .text._ZN103_$LT$nestgate_runtime..edge..EdgeSockets$u20$as$u20$nestgate_runtime..worker..Applications$LT$G$GT$$GT$13serve_sockets17h*
   .text._ZN103_$LT$nestgate_runtime..edge..EdgeSockets$u20$as$u20$nestgate_runtime..worker..Applications$LT$G$GT$$GT$9set_ready17h*
-  .text._ZN103_$LT$nestgate_runtime..event_source..Source$u20$as$u20$core..convert..From$LT$mio..token..Token$GT$$GT$4from17h*
   .text._ZN104_$LT$core..iter..adapters..cloned..Cloned$LT$I$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4fold17h*
   .text._ZN108_$LT$alloc..collections..btree..map..Iter$LT$K$C$V$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
   .text._ZN10serde_core3ser10Serializer11collect_seq17h*
@@ -1011,11 +988,11 @@ SECTIONS { .text.shop : {
   .text._ZN16nestgate_control6config4file10ConfigFile4load17h*
   .text._ZN16nestgate_runtime10supervisor10Supervisor11run_workers17h*
   .text._ZN16nestgate_runtime10supervisor10Supervisor11run_workers28_$u7b$$u7b$closure$u7d$$u7d$28_$u7b$$u7b$closure$u7d$$u7d$17h*
+  .text._ZN16nestgate_runtime10supervisor10Supervisor11run_workers28_$u7b$$u7b$closure$u7d$$u7d$28_$u7b$$u7b$closure$u7d$$u7d$28_$u7b$$u7b$closure$u7d$$u7d$28_$u7b$$u7b$closure$u7d$$u7d$17h*
   .text._ZN16nestgate_runtime10supervisor10Supervisor3run17h*
   .text._ZN16nestgate_runtime13tunnel_socket13TunnelSockets13queue_batches17h*
   .text._ZN16nestgate_runtime13tunnel_socket13TunnelSockets7receive17h*
   .text._ZN16nestgate_runtime13tunnel_socket13TunnelSockets8transmit17h*
-  .text._ZN16nestgate_runtime13tunnel_socket13TunnelSockets9set_ready17h*
   .text._ZN16nestgate_runtime13tunnel_socket13receive_queue12ReceiveQueue13receive_batch17h*
   .text._ZN16nestgate_runtime13tunnel_socket13receive_queue12ReceiveQueue14receive_errors17h*
   .text._ZN16nestgate_runtime13tunnel_socket3tls10connection10Connection15receive_packets17h*
@@ -1055,9 +1032,16 @@ SECTIONS { .text.shop : {
   .text._ZN16nestgate_runtime5admin17serve_connections17h*
   .text._ZN16nestgate_runtime5admin1_90_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_runtime..admin..Snapshot$GT$9serialize17h*
   .text._ZN16nestgate_runtime5pause13PauseDetector12report_pause17h*
-  .text._ZN16nestgate_runtime6worker13handle_events17h*
+  .text._ZN16nestgate_runtime6worker11time_slices53_$LT$impl$u20$nestgate_runtime..worker..EventLoop$GT$11serve_input17h*
+  .text._ZN16nestgate_runtime6worker11time_slices53_$LT$impl$u20$nestgate_runtime..worker..EventLoop$GT$12serve_urgent17h*
+  .text._ZN16nestgate_runtime6worker11time_slices53_$LT$impl$u20$nestgate_runtime..worker..EventLoop$GT$15receive_packets17h*
+  .text._ZN16nestgate_runtime6worker11time_slices53_$LT$impl$u20$nestgate_runtime..worker..EventLoop$GT$15yield_to_urgent17h*
+  .text._ZN16nestgate_runtime6worker11time_slices53_$LT$impl$u20$nestgate_runtime..worker..EventLoop$GT$18wait_for_cycle_end17h*
+  .text._ZN16nestgate_runtime6worker9EventLoop12poll_sockets17h*
   .text._ZN16nestgate_runtime6worker9EventLoop15handle_commands17h*
+  .text._ZN16nestgate_runtime6worker9EventLoop15wait_for_events17h*
   .text._ZN16nestgate_runtime6worker9EventLoop3run17h*
+  .text._ZN16nestgate_runtime6worker9EventSink13handle_events17h*
   .text._ZN16nestgate_runtime7gateway8run_shop17h*
   .text._ZN16nestgate_runtime8rollback24load_config_or_roll_back17h*
   .text._ZN16nestgate_runtime9event_log8EventLog13record_events17h*
@@ -1416,6 +1400,7 @@ SECTIONS { .text.shop : {
   .text._ZN13nestgate_node4edge6routed11RoutedState14remove_expired17h*
   .text._ZN13nestgate_node4edge6routed64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$14resolve_packet17h*
   .text._ZN13nestgate_node4shop10hub_health43_$LT$impl$u20$nestgate_node..shop..Shop$GT$16plan_active_test17h*
+  .text._ZN13nestgate_node4shop10hub_health43_$LT$impl$u20$nestgate_node..shop..Shop$GT$9plan_test17h*
   .text._ZN13nestgate_node4shop11uplink_plan10UplinkPlan20list_metered_sockets17h*
   .text._ZN13nestgate_node4shop4Shop12open_session17h*
   .text._ZN13nestgate_node4shop4Shop12run_sessions17h*
@@ -1666,6 +1651,7 @@ SECTIONS { .text.shop : {
   .text._ZN14nestgate_proxy10congestion5pacer5Pacer6refill17h*
   .text._ZN14nestgate_proxy10congestion5pacer5Pacer9get_burst17h*
   .text._ZN14nestgate_proxy10redundancy8Original8take_due17h*
+  .text._ZN14nestgate_proxy10redundancy9CopyQueue16take_last_repeat17h*
   .text._ZN14nestgate_proxy10redundancy9CopyQueue4push17h*
   .text._ZN14nestgate_proxy13retransmitter18ChunkRetransmitter9poll_copy17h*
   .text._ZN14nestgate_proxy4flow11send_buffer10SendBuffer10copy_range17h*
@@ -1724,8 +1710,10 @@ SECTIONS { .text.shop : {
   .text._ZN14nestgate_proxy7session12queue_budget50_$LT$impl$u20$nestgate_proxy..session..Session$GT$21measure_packet_queues17h*
   .text._ZN14nestgate_proxy7session12queue_budget50_$LT$impl$u20$nestgate_proxy..session..Session$GT$22release_spare_capacity17h*
   .text._ZN14nestgate_proxy7session14early_datagram50_$LT$impl$u20$nestgate_proxy..session..Session$GT$15handle_datagram17h*
+  .text._ZN14nestgate_proxy7session4hubs50_$LT$impl$u20$nestgate_proxy..session..Session$GT$10send_probe17h*
   .text._ZN14nestgate_proxy7session4hubs50_$LT$impl$u20$nestgate_proxy..session..Session$GT$12measure_loss17h*
   .text._ZN14nestgate_proxy7session4hubs50_$LT$impl$u20$nestgate_proxy..session..Session$GT$16update_hub_state17h*
+  .text._ZN14nestgate_proxy7session4hubs50_$LT$impl$u20$nestgate_proxy..session..Session$GT$17queue_hub_message17h*
   .text._ZN14nestgate_proxy7session4hubs50_$LT$impl$u20$nestgate_proxy..session..Session$GT$19get_end_to_end_loss17h*
   .text._ZN14nestgate_proxy7session4hubs50_$LT$impl$u20$nestgate_proxy..session..Session$GT$23is_confirmation_overdue17h*
   .text._ZN14nestgate_proxy7session4turn50_$LT$impl$u20$nestgate_proxy..session..Session$GT$13get_turn_time17h*
@@ -1842,6 +1830,7 @@ SECTIONS { .text.shop : {
   .text._ZN16nestgate_runtime13tunnel_socket13TunnelSockets11record_poll17h*
   .text._ZN16nestgate_runtime13tunnel_socket13TunnelSockets16check_interfaces17h*
   .text._ZN16nestgate_runtime13tunnel_socket13TunnelSockets5flush17h*
+  .text._ZN16nestgate_runtime13tunnel_socket13TunnelSockets9has_input17h*
   .text._ZN16nestgate_runtime13tunnel_socket3tls10connection10Connection12update_meter17h*
   .text._ZN16nestgate_runtime13tunnel_socket3tls10connection10Connection3new17h*
   .text._ZN16nestgate_runtime13tunnel_socket3tls10connection12read_records17h*
@@ -1910,10 +1899,12 @@ SECTIONS { .text.shop : {
   .text._ZN16nestgate_runtime5clock12create_timer17h*
   .text._ZN16nestgate_runtime5clock14measure_offset17h*
   .text._ZN16nestgate_runtime5clock15HostClockReader10poll_clock17h*
+  .text._ZN16nestgate_runtime5clock5Timer3arm17h*
   .text._ZN16nestgate_runtime5clock8get_time17h*
   .text._ZN16nestgate_runtime5clock9WallClock11detect_step17h*
   .text._ZN16nestgate_runtime5cycle15WakeupModerator14get_batch_time17h*
   .text._ZN16nestgate_runtime5cycle15WakeupModerator14get_sleep_time17h*
+  .text._ZN16nestgate_runtime5cycle15WakeupModerator20sleep_for_time_slice17h*
   .text._ZN16nestgate_runtime5cycle15WakeupModerator5start17h*
   .text._ZN16nestgate_runtime5cycle15WakeupModerator8end_work17h*
   .text._ZN16nestgate_runtime5cycle15WakeupModerator9is_loaded17h*
@@ -1933,7 +1924,6 @@ SECTIONS { .text.shop : {
   .text._ZN16nestgate_runtime6worker12WorkerHandle12send_command17h*
   .text._ZN16nestgate_runtime6worker12WorkerHandle4wake17h*
   .text._ZN16nestgate_runtime6worker9EventLoop10get_handle17h*
-  .text._ZN16nestgate_runtime6worker9EventLoop15wait_for_events17h*
   .text._ZN16nestgate_runtime6worker9EventLoop3new17h*
   .text._ZN16nestgate_runtime7gateway10EdgeConfig12open_workers17h*
   .text._ZN16nestgate_runtime7gateway6budget13create_budget17h*
@@ -2162,17 +2152,27 @@ SECTIONS { .text.shop : {
   .text._ZN13nestgate_wire3key9SecretKey18derive_signing_key17h*
   .text._ZN13nestgate_wire5frame5Frame5parse17h*
   .text._ZN13nestgate_wire5frame5Frame6encode17h*
+  .text._ZN13nestgate_wire5noise18compute_public_key17h*
   .text._ZN13nestgate_wire5route17compute_age_bound17h*
   .text._ZN13nestgate_wire5route19is_realtime_capable17h*
   .text._ZN13nestgate_wire6packet6Packet5parse17h*
   .text._ZN13nestgate_wire6packet6Packet6encode17h*
   .text._ZN13nestgate_wire9histogram9Histogram11record_many17h*
   .text._ZN4core3str21_$LT$impl$u20$str$GT$12trim_matches17h*
+  .text._ZN4snow5types2Dh6dh_len17h*
+  .text._ZN65_$LT$nestgate_wire..noise..KeyPair$u20$as$u20$snow..types..Dh$GT$2dh17h*
+  .text._ZN65_$LT$nestgate_wire..noise..KeyPair$u20$as$u20$snow..types..Dh$GT$3set17h*
+  .text._ZN65_$LT$nestgate_wire..noise..KeyPair$u20$as$u20$snow..types..Dh$GT$6pubkey17h*
+  .text._ZN65_$LT$nestgate_wire..noise..KeyPair$u20$as$u20$snow..types..Dh$GT$8generate17h*
   .text._ZN68_$LT$nestgate_wire..key..PublicKey$u20$as$u20$core..fmt..Display$GT$3fmt17h*
   .text._ZN6base646engine6Engine6decode5inner17h*
   .text._ZN6base646engine6Engine6encode5inner17h*
   .text._ZN76_$LT$nestgate_wire..key..PublicKey$u20$as$u20$core..str..traits..FromStr$GT$8from_str17h*
   .text._ZN76_$LT$nestgate_wire..key..SecretKey$u20$as$u20$core..str..traits..FromStr$GT$8from_str17h*
+  .text._ZN82_$LT$nestgate_wire..noise..Resolver$u20$as$u20$snow..resolvers..CryptoResolver$GT$10resolve_dh17h*
+  .text._ZN82_$LT$nestgate_wire..noise..Resolver$u20$as$u20$snow..resolvers..CryptoResolver$GT$11resolve_rng17h*
+  .text._ZN82_$LT$nestgate_wire..noise..Resolver$u20$as$u20$snow..resolvers..CryptoResolver$GT$12resolve_hash17h*
+  .text._ZN82_$LT$nestgate_wire..noise..Resolver$u20$as$u20$snow..resolvers..CryptoResolver$GT$14resolve_cipher17h*
   .text.unlikely._ZN5alloc7raw_vec19RawVec$LT$T$C$A$GT$8grow_one17h*
   .text.unlikely._ZN5alloc7raw_vec20RawVecInner$LT$A$GT$11finish_grow17h*
   .text.unlikely._ZN5alloc7raw_vec20RawVecInner$LT$A$GT$7reserve21do_reserve_and_handle17h*
@@ -2247,7 +2247,6 @@ SECTIONS { .text.shop : {
 )
 *.nix.*(
   .text._ZN3nix3net3if_14if_indextoname17h*
-  .text._ZN3nix3sys4time102_$LT$impl$u20$core..convert..From$LT$nix..sys..time..TimeSpec$GT$$u20$for$u20$core..time..Duration$GT$4from17h*
   .text._ZN3nix3sys5timer5Timer3new17h*
   .text._ZN3nix3sys5timer5Timer3set17h*
   .text._ZN3nix3sys6signal6SigSet12thread_block17h*
@@ -2261,7 +2260,6 @@ SECTIONS { .text.shop : {
   .text._ZN3nix3sys8resource9getrlimit17h*
   .text._ZN3nix3sys8resource9setrlimit17h*
   .text._ZN3nix4time13clock_gettime17h*
-  .text._ZN3nix4time7ClockId3now17h*
 )
 *.nu_ansi_term.*(
   .text._ZN65_$LT$nu_ansi_term..ansi..Prefix$u20$as$u20$core..fmt..Display$GT$3fmt17h*
@@ -2271,14 +2269,6 @@ SECTIONS { .text.shop : {
 *.once_cell.*(
   .text._ZN63_$LT$once_cell..imp..Guard$u20$as$u20$core..ops..drop..Drop$GT$4drop17h*
   .text._ZN9once_cell3imp18initialize_or_wait17h*
-)
-*.polyval.*(
-  .text._RNvNtNtNtCsgEmfK2I1SDS_4core9core_arch3x865xsave7__xgetbv*
-  .text._ZN7polyval7Polyval3new17h*
-  .text._ZN7polyval7backend10intrinsics15intrinsics_impl10expand_key17h*
-  .text._ZN7polyval7backend10intrinsics15intrinsics_impl10proc_block17h*
-  .text._ZN7polyval7backend10intrinsics5State10proc_block17h*
-  .text.unlikely._ZN7polyval7backend10intrinsics15intrinsics_impl5clmul8init_get10init_inner17h*
 )
 *.quinn_proto.*(
   .text._RNvXsC_NtNtCsgEmfK2I1SDS_4core5slice3cmpmNtB5_13SliceContains14slice_contains
@@ -2435,11 +2425,7 @@ SECTIONS { .text.shop : {
 )
 *.regex_automata.*(
   .text._ZN3std6thread5local17LocalKey$LT$T$GT$4with17h*
-  .text._ZN9hashbrown3raw13RawTableInner17new_uninitialized17h*
   .text.unlikely._ZN3std3sys12thread_local6native4lazy20Storage$LT$T$C$D$GT$16get_or_init_slow17h*
-)
-*.regex_syntax.*(
-  .text._ZN67_$LT$alloc..vec..Vec$LT$T$C$A$GT$$u20$as$u20$core..clone..Clone$GT$5clone17h*
 )
 *.ring.*(
   .text._ZN4ring4aead7aes_gcm4open17h*
@@ -2448,6 +2434,10 @@ SECTIONS { .text.shop : {
   .text._ZN4ring4aead9algorithm12aes_gcm_seal17h*
   .text._ZN4ring4aead9algorithm16aes_gcm_init_25617h*
   .text._ZN4ring4aead9algorithm9Algorithm11open_within17h*
+  .text._ZN4ring6digest12BlockContext10try_finish17h*
+  .text._ZN4ring6digest7Context6finish17h*
+  .text._ZN4ring6digest7Context6update17h*
+  .text._ZN4ring6digest8dynstate23sha256_block_data_order17h*
   .text.unlikely._ZN4ring8polyfill9once_cell4race16OnceNonZeroUsize4init17h*
 )
 *.rustc_demangle.*(
@@ -2692,25 +2682,15 @@ SECTIONS { .text.shop : {
   .text._ZN5alloc11collections5btree4node210Handle$LT$alloc..collections..btree..node..NodeRef$LT$alloc..collections..btree..node..marker..Mut$C$K$C$V$C$alloc..collections..btree..node..marker..Leaf$GT$$C$alloc..collections..btree..node..marker..Edge$GT$16insert_recursing17h*
   .text._ZN5alloc11collections5btree4node210Handle$LT$alloc..collections..btree..node..NodeRef$LT$alloc..collections..btree..node..marker..Mut$C$K$C$V$C$alloc..collections..btree..node..marker..Leaf$GT$$C$alloc..collections..btree..node..marker..Edge$GT$6insert17h*
   .text._ZN5alloc11collections5btree6search91_$LT$impl$u20$alloc..collections..btree..node..NodeRef$LT$BorrowType$C$K$C$V$C$Type$GT$$GT$14find_key_index17h*
-  .text._ZN5alloc3vec16Vec$LT$T$C$A$GT$17extend_from_slice17h*
   .text._ZN5alloc5boxed16Box$LT$T$C$A$GT$13new_uninit_in17h*
   .text._ZN82_$LT$serde_json..value..ser..Serializer$u20$as$u20$serde_core..ser..Serializer$GT$13serialize_seq17h*
   .text.unlikely._ZN10serde_json5error5Error6syntax17h*
-)
-*.sha2.*(
-  .text._ZN4sha26sha25611compress25617h*
-  .text._ZN4sha26sha2567x86_sha8compress17h*
-  .text.unlikely._ZN4sha26sha25611shani_cpuid8init_get10init_inner17h*
 )
 *.simdutf8.*(
   .text._ZN8simdutf814implementation7helpers48memcpy_unaligned_nonoverlapping_inline_opt_lt_6417h*
 )
 *.snow.*(
   .text._ZN133_$LT$snow..params..patterns..HandshakeTokens$u20$as$u20$core..convert..TryFrom$LT$$RF$snow..params..patterns..HandshakeChoice$GT$$GT$8try_from17h*
-  .text._ZN14universal_hash13UniversalHash13update_padded17h*
-  .text._ZN3aes8backends11x86_vaes51212Aes$LT$_$GT$7encrypt17h*
-  .text._ZN3aes8backends7x86_aes19Aes$LT$15_usize$GT$3new17h*
-  .text._ZN4core3ptr57drop_in_place$LT$snow..resolvers..default..HashSHA256$GT$17h*
   .text._ZN4core3str4iter22SplitInternal$LT$P$GT$4next17h*
   .text._ZN4snow14handshakestate14HandshakeState12read_message17h*
   .text._ZN4snow14handshakestate14HandshakeState13write_message17h*
@@ -2719,7 +2699,6 @@ SECTIONS { .text.shop : {
   .text._ZN4snow14symmetricstate14SymmetricState20decrypt_and_mix_hash17h*
   .text._ZN4snow14symmetricstate14SymmetricState20encrypt_and_mix_hash17h*
   .text._ZN4snow14symmetricstate14SymmetricState5split17h*
-  .text._ZN4snow5types2Dh6dh_len17h*
   .text._ZN4snow5types4Hash4hkdf17h*
   .text._ZN4snow5types4Hash4hmac17h*
   .text._ZN4snow7builder7Builder11resolve_kem17h*
@@ -2727,33 +2706,22 @@ SECTIONS { .text.shop : {
   .text._ZN4snow7builder7Builder17remote_public_key17h*
   .text._ZN4snow7builder7Builder5build17h*
   .text._ZN4snow7builder7Builder8prologue17h*
-  .text._ZN54_$LT$aes..Aes256$u20$as$u20$crypto_common..KeyInit$GT$3new17h*
-  .text._ZN69_$LT$snow..resolvers..default..Dh25519$u20$as$u20$snow..types..Dh$GT$2dh17h*
-  .text._ZN69_$LT$snow..resolvers..default..Dh25519$u20$as$u20$snow..types..Dh$GT$3set17h*
-  .text._ZN69_$LT$snow..resolvers..default..Dh25519$u20$as$u20$snow..types..Dh$GT$6pubkey17h*
-  .text._ZN69_$LT$snow..resolvers..default..Dh25519$u20$as$u20$snow..types..Dh$GT$8generate17h*
-  .text._ZN6cipher6stream8core_api16StreamCipherCore27try_apply_keystream_partial17h*
+  .text._ZN70_$LT$snow..resolvers..ring..RingRng$u20$as$u20$snow..types..Random$GT$14try_fill_bytes17h*
   .text._ZN71_$LT$snow..params..HashChoice$u20$as$u20$core..str..traits..FromStr$GT$8from_str17h*
-  .text._ZN71_$LT$snow..resolvers..default..OsRng$u20$as$u20$snow..types..Random$GT$14try_fill_bytes17h*
+  .text._ZN71_$LT$snow..resolvers..ring..HashSHA256$u20$as$u20$snow..types..Hash$GT$5input17h*
+  .text._ZN71_$LT$snow..resolvers..ring..HashSHA256$u20$as$u20$snow..types..Hash$GT$5reset17h*
+  .text._ZN71_$LT$snow..resolvers..ring..HashSHA256$u20$as$u20$snow..types..Hash$GT$6result17h*
+  .text._ZN71_$LT$snow..resolvers..ring..HashSHA256$u20$as$u20$snow..types..Hash$GT$8hash_len17h*
   .text._ZN72_$LT$snow..params..NoiseParams$u20$as$u20$core..str..traits..FromStr$GT$8from_str17h*
   .text._ZN73_$LT$snow..params..CipherChoice$u20$as$u20$core..str..traits..FromStr$GT$8from_str17h*
-  .text._ZN74_$LT$snow..resolvers..default..HashSHA256$u20$as$u20$snow..types..Hash$GT$5input17h*
-  .text._ZN74_$LT$snow..resolvers..default..HashSHA256$u20$as$u20$snow..types..Hash$GT$5reset17h*
-  .text._ZN74_$LT$snow..resolvers..default..HashSHA256$u20$as$u20$snow..types..Hash$GT$6result17h*
-  .text._ZN74_$LT$snow..resolvers..default..HashSHA256$u20$as$u20$snow..types..Hash$GT$8hash_len17h*
-  .text._ZN78_$LT$snow..resolvers..default..CipherAesGcm$u20$as$u20$snow..types..Cipher$GT$3set17h*
-  .text._ZN78_$LT$snow..resolvers..default..CipherAesGcm$u20$as$u20$snow..types..Cipher$GT$4name17h*
-  .text._ZN78_$LT$snow..resolvers..default..CipherAesGcm$u20$as$u20$snow..types..Cipher$GT$7decrypt17h*
-  .text._ZN78_$LT$snow..resolvers..default..CipherAesGcm$u20$as$u20$snow..types..Cipher$GT$7encrypt17h*
-  .text._ZN7aes_gcm39AesGcm$LT$Aes$C$NonceSize$C$TagSize$GT$11compute_tag17h*
-  .text._ZN7aes_gcm39AesGcm$LT$Aes$C$NonceSize$C$TagSize$GT$8init_ctr17h*
+  .text._ZN75_$LT$snow..resolvers..ring..CipherAESGCM$u20$as$u20$snow..types..Cipher$GT$3set17h*
+  .text._ZN75_$LT$snow..resolvers..ring..CipherAESGCM$u20$as$u20$snow..types..Cipher$GT$4name17h*
+  .text._ZN75_$LT$snow..resolvers..ring..CipherAESGCM$u20$as$u20$snow..types..Cipher$GT$7decrypt17h*
+  .text._ZN75_$LT$snow..resolvers..ring..CipherAESGCM$u20$as$u20$snow..types..Cipher$GT$7encrypt17h*
   .text._ZN87_$LT$snow..params..patterns..HandshakePattern$u20$as$u20$core..str..traits..FromStr$GT$8from_str17h*
+  .text._ZN87_$LT$snow..resolvers..ring..RingResolver$u20$as$u20$snow..resolvers..CryptoResolver$GT$12resolve_hash17h*
+  .text._ZN87_$LT$snow..resolvers..ring..RingResolver$u20$as$u20$snow..resolvers..CryptoResolver$GT$14resolve_cipher17h*
   .text._ZN92_$LT$snow..params..patterns..HandshakeModifierList$u20$as$u20$core..str..traits..FromStr$GT$8from_str17h*
-  .text._ZN93_$LT$snow..resolvers..default..DefaultResolver$u20$as$u20$snow..resolvers..CryptoResolver$GT$10resolve_dh17h*
-  .text._ZN93_$LT$snow..resolvers..default..DefaultResolver$u20$as$u20$snow..resolvers..CryptoResolver$GT$11resolve_rng17h*
-  .text._ZN93_$LT$snow..resolvers..default..DefaultResolver$u20$as$u20$snow..resolvers..CryptoResolver$GT$12resolve_hash17h*
-  .text._ZN93_$LT$snow..resolvers..default..DefaultResolver$u20$as$u20$snow..resolvers..CryptoResolver$GT$14resolve_cipher17h*
-  .text._ZN99_$LT$aes_gcm..AesGcm$LT$Aes$C$NonceSize$C$TagSize$GT$$u20$as$u20$core..convert..From$LT$Aes$GT$$GT$4from17h*
 )
 *.socket2.*(
   .text._ZN61_$LT$$RF$socket2..socket..Socket$u20$as$u20$std..io..Read$GT$4read17h*
@@ -2889,6 +2857,7 @@ SECTIONS { .text.shop : {
   .text._RNvXsp_NtNtCsjrHSEGnQ3l9_3std2io5stdioRNtB5_6StderrNtB7_5Write5write
   .text.unlikely._RINvNvMs2_NtCslNYArtu3iFV_5alloc7raw_vecINtB8_11RawVecInnerpE7reserve21do_reserve_and_handleNtNtBa_5alloc6GlobalECsjrHSEGnQ3l9_3std*
   .text.unlikely._RNvMNtNtNtCsjrHSEGnQ3l9_3std4sync4mpmc7contextNtB2_7Context3new
+  .text.unlikely._RNvMNtNtNtNtCsjrHSEGnQ3l9_3std3sys4sync5mutex5futexNtB2_5Mutex14lock_contended
   .text.unlikely._RNvMs0_NtNtNtNtCsjrHSEGnQ3l9_3std3sys4sync4once5futexNtB5_4Once4call
   .text.unlikely._RNvMs3_NtCslNYArtu3iFV_5alloc7raw_vecINtB5_6RawVecINtNtB7_3vec3VechEE8grow_oneCsjrHSEGnQ3l9_3std
   .text.unlikely._RNvMs3_NtCslNYArtu3iFV_5alloc7raw_vecINtB5_6RawVecPaE8grow_oneCsjrHSEGnQ3l9_3std
@@ -2907,6 +2876,7 @@ SECTIONS { .text.shop : {
 *.toml.*(
   .text._RNvXsZ_NtCslNYArtu3iFV_5alloc6stringNtB5_6StringNtNtCsgEmfK2I1SDS_4core3fmt5Write9write_str*
   .text._ZN116_$LT$alloc..collections..btree..map..IntoIter$LT$K$C$V$C$A$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
+  .text._ZN132_$LT$alloc..vec..Vec$LT$T$C$A$GT$$u20$as$u20$alloc..vec..spec_extend..SpecExtend$LT$$RF$T$C$core..slice..iter..Iter$LT$T$GT$$GT$$GT$11spec_extend17h*
   .text._ZN136_$LT$$LT$toml..value..Value$u20$as$u20$serde_core..de..Deserialize$GT$..deserialize..ValueVisitor$u20$as$u20$serde_core..de..Visitor$GT$9visit_str17h*
   .text._ZN4core3fmt5Write9write_fmt17h*
   .text._ZN4core3ptr112drop_in_place$LT$alloc..vec..Vec$LT$serde_spanned..spanned..Spanned$LT$alloc..borrow..Cow$LT$str$GT$$GT$$GT$$GT$17h*
@@ -3076,7 +3046,6 @@ SECTIONS { .text.shop : {
   .text._ZN4core3ptr72drop_in_place$LT$nu_ansi_term..display..AnsiGenericString$LT$str$GT$$GT$17h*
   .text._ZN4core3ptr74drop_in_place$LT$tracing_subscriber..filter..env..directive..Directive$GT$17h*
   .text._ZN4core3ptr97drop_in_place$LT$alloc..vec..Vec$LT$tracing_subscriber..filter..env..directive..Directive$GT$$GT$17h*
-  .text._ZN4core3str21_$LT$impl$u20$str$GT$12trim_matches17h*
   .text._ZN4core5slice29_$LT$impl$u20$$u5b$T$u5d$$GT$13binary_search17h*
   .text._ZN50_$LT$$RF$mut$u20$W$u20$as$u20$core..fmt..Write$GT$10write_char17h*
   .text._ZN50_$LT$$RF$mut$u20$W$u20$as$u20$core..fmt..Write$GT$9write_fmt17h*
@@ -3104,6 +3073,7 @@ SECTIONS { .text.shop : {
 *.ureq.*(
   .text._ZN3std4sync6poison5mutex14Mutex$LT$T$GT$4lock17h*
   .text._ZN4core3ptr60drop_in_place$LT$$u5b$std..sync..mpmc..waker..Entry$u5d$$GT$17h*
+  .text._ZN5alloc3vec16Vec$LT$T$C$A$GT$11extend_with17h*
   .text._ZN5alloc3vec16Vec$LT$T$C$A$GT$6remove17h*
   .text._ZN5alloc7raw_vec19RawVec$LT$T$C$A$GT$8grow_one17h*
   .text._ZN6rustls4conn10connection57_$LT$impl$u20$rustls..conn..ConnectionCommon$LT$T$GT$$GT$11check_error17h*
