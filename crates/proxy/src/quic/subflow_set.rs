@@ -258,16 +258,14 @@ impl SubflowSet {
 
     /// Restarts loss recovery on a path that works again, or runs through another hub. The shop
     /// replaces incomplete handshakes: their timers have backed off, and the connector may have
-    /// discarded its half. A recent one that lacks only the confirmation continues.
+    /// discarded its half.
     pub(crate) fn resume_path(&mut self, now: Timestamp, path: usize, flows: &mut FlowTable) {
         let is_shop = self.credentials.side == Side::Shop;
         for class in SUBFLOW_CLASSES {
             let slot = &mut self.slots[SubflowIndex::new(path, class).0];
-            if let Some(removed) = slot.current.take_if(|subflow| {
-                let is_completing =
-                    subflow.is_usable() && now - subflow.created_at < REPAIR_TIMEOUT;
-                is_shop && !subflow.is_handshake_confirmed() && !is_completing
-            }) {
+            if let Some(removed) =
+                slot.current.take_if(|subflow| is_shop && !subflow.is_handshake_confirmed())
+            {
                 reinject(removed.sent_chunks, flows);
                 slot.next_connect_at = now;
             }
