@@ -57,8 +57,22 @@ which does not depend on the other copies.
   then moved the route, and 6 of 12 runs of two tests lost a routed datagram. The first worker now drops what another has.
 - Three tests first counted the connector's own delivery to the new service as a leak.
 
+## Losses that had no error
+
+| loss | change | rejected |
+| --- | --- | --- |
+| A connector denies routed UDP between two shops. | It sends an ICMP error as a routed packet of the lowest class, so shops of 0.1.0 accept it, and it is paced. | A new session message: the priority subflow is not paced, so a denied flood would have delayed calls. |
+| A killed gateway's kernel refused one datagram a second per host. | `nestgate guard`, whose unit can write `/proc/sys`, disables the per-host limit. The total of 1,000 a second remains. | Clearing `icmp_ratemask`, which also removes the total limit on the uplinks. |
+| The same for a stopped gateway. The setting did not help: `ip_error` limits the errors of an unreachable route separately. | The guard rejects in prerouting what has no route. | |
+| Routed packets that were held for 2 s found no path. | They draw a host-unreachable error. | |
+| One reordered fragment lost a real-time datagram. | Reassembly in any order, with two largest datagrams per flow. | |
+| Each upgrade restarted the wait for a receipt. | The handover carries the deadlines in a new field. | Refusing all at the import, which would also refuse delivered datagrams. |
+
+Drops from the routed queues are the congestion signal, so they are only counted. Two leaks of the rule were closed with these: `enroll` omitted
+the other shops' ranges, and a gateway without a TUN device accepted connections before the server did. It now does not start.
+
 ## Left as it is
 
-- UDP that a connector denies between two shops draws no error. It is denied traffic, and the connector would have to originate a packet in the session.
-- A killed gateway's kernel refuses only a few datagrams a second. The limit is a host-wide setting that the unit cannot write.
+- A killed process cannot refuse what it had accepted, and a paused one never sees what overflowed its socket.
+- An `[intercept]` table that was written without `prefixes` knows no service until the first policy.
 - The shops' ranges are at most 12 and 4. They now widen until they cover all public prefixes, which can block foreign addresses; before, some were not covered.

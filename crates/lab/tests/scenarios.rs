@@ -85,28 +85,36 @@ fn every_overload_scenario_passes() {
 
 #[test]
 fn fixed_fuzz_seeds_pass() {
-    run_fuzzer(Family::Mixed, 300);
+    run_fuzzer(Family::Mixed, 0..300);
 }
 
 #[test]
 fn every_pair_of_overlapping_faults_passes() {
-    run_fuzzer(Family::Overlap, FAULT_PAIR_COUNT);
+    run_fuzzer(Family::Overlap, 0..FAULT_PAIR_COUNT);
+}
+
+/// `journal/overlapping-faults.md` has the cause of each.
+#[test]
+fn seeds_with_an_earlier_stall_pass() {
+    for seed in [1359, 2667, 8813, 14647, 14973, 17579, 17985] {
+        run_fuzzer(Family::Overlap, seed..seed + 1);
+    }
 }
 
 /// `nestgate lab fuzz --seed N --count 1` reduces a seed that fails here.
-fn run_fuzzer(family: Family, seed_count: u64) {
+fn run_fuzzer(family: Family, seeds: std::ops::Range<u64>) {
     let directory = tempfile::tempdir().unwrap();
     let options = FuzzOptions {
         stack: Stack::find("coupled").unwrap(),
         families: vec![family],
-        seeds: 0..seed_count,
+        seeds: seeds.clone(),
         job_count: std::thread::available_parallelism().unwrap().get(),
         minimize: false,
         output_directory: directory.path().to_owned(),
     };
     let mut results = Vec::new();
     run_seeds(&options, |failure| results.push(failure)).unwrap();
-    assert_eq!(results.len() as u64, seed_count);
+    assert_eq!(results.len(), seeds.count());
     let verdicts: Vec<_> = results.into_iter().flatten().map(|failure| failure.verdict).collect();
     assert_eq!(verdicts, [""; 0]);
 }

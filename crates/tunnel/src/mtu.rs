@@ -19,6 +19,8 @@ const MIN_HALF_SIZE: usize =
 /// size up to `BASE_SIZE` is in use, loss is the likelier cause, so more leave in the same time.
 const MAX_PROBES: u8 = 3;
 const MAX_BASE_PROBES: u8 = 5;
+/// If so many large packets in a row are unreported, the size is suspect before its first probe.
+const MIN_SUSPECT_COUNT: u32 = 32;
 /// The search ends when its bounds are this close.
 const RESOLUTION: usize = 8;
 /// The time until a path below the maximum is searched again. Below `BASE_SIZE` it starts at the
@@ -30,7 +32,7 @@ pub(crate) struct MtuSearch {
     floor: usize,
     ceiling: usize,
     confirmed: usize,
-    /// Whether a probe of `confirmed` or of its predecessor is overdue.
+    /// Whether a probe of `confirmed` or of its predecessor is overdue, or many packets are.
     is_suspect: bool,
     /// The smallest size that is known to be too large.
     too_large: usize,
@@ -70,6 +72,8 @@ impl Probe {
 struct UnconfirmedPackets {
     max_size: usize,
     first_sent_at: Timestamp,
+    /// Those sent since a packet of nearly that size was reported.
+    sent_count: u32,
 }
 
 impl MtuSearch {
@@ -152,10 +156,13 @@ impl MtuSearch {
     /// Records a sent packet that is no probe.
     pub(crate) fn record_sent(&mut self, now: Timestamp, size: usize) {
         if size > self.floor {
-            let unconfirmed = self
-                .unconfirmed
-                .get_or_insert(UnconfirmedPackets { max_size: size, first_sent_at: now });
+            let unconfirmed = self.unconfirmed.get_or_insert(UnconfirmedPackets {
+                max_size: size,
+                first_sent_at: now,
+                sent_count: 0,
+            });
             unconfirmed.max_size = unconfirmed.max_size.max(size);
+            unconfirmed.sent_count = unconfirmed.sent_count.saturating_add(1);
         }
     }
 
@@ -173,14 +180,21 @@ impl MtuSearch {
         }
         self.missing_size.take_if(|size| max_size >= *size);
         self.unconfirmed.take_if(|unconfirmed| max_size >= unconfirmed.max_size);
+        if let Some(unconfirmed) =
+            self.unconfirmed.as_mut().filter(|it| 4 * max_size > 3 * it.max_size)
+        {
+            unconfirmed.sent_count = 0;
+        }
         let missing = self.unconfirmed.take_if(|it| now - it.first_sent_at > timeout * 5 / 4);
         // A packet from before a fall of the MTU says nothing about the present size.
-        if let Some(size) = missing.map(|it| it.max_size).filter(|&size| size <= self.confirmed)
+        if let Some(UnconfirmedPackets { max_size: size, sent_count, .. }) = missing
+            && size <= self.confirmed
             && (self.missing_size.replace(size).is_some() || 4 * size > 3 * self.confirmed)
             && self.probe.is_none_or(|probe| probe.size > self.confirmed)
         {
             self.probe = Some(Probe::for_present_size(self.confirmed));
             self.next_probe_at = now;
+            self.is_suspect |= sent_count >= MIN_SUSPECT_COUNT;
         }
     }
 
@@ -266,6 +280,19 @@ mod tests {
         });
         search.handle_feedback(Timestamp::ZERO + 2 * TIMEOUT, BASE_SIZE, TIMEOUT);
         assert_eq!((sizes, search.get_size()), ([BASE_SIZE, SAFE_SIZE], BASE_SIZE));
+    }
+
+    #[test]
+    fn many_unreported_packets_lower_the_size_before_a_probe_is_overdue() {
+        for (sent_count, reported_size, expected) in
+            [(31, 100, BASE_SIZE), (32, 100, SAFE_SIZE), (32, 1100, BASE_SIZE)]
+        {
+            let mut search = MtuSearch::new(BASE_SIZE, true);
+            search.handle_feedback(Timestamp::ZERO, BASE_SIZE, TIMEOUT);
+            (0..sent_count).for_each(|_| search.record_sent(Timestamp::ZERO, BASE_SIZE));
+            search.handle_feedback(Timestamp::ZERO + 2 * TIMEOUT, reported_size, TIMEOUT);
+            assert_eq!(search.get_size(), expected);
+        }
     }
 
     #[test]

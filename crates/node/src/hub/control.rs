@@ -26,6 +26,10 @@ impl Hub {
             Message::Query(query) if query.number > shop.state.query.number => {
                 self.handle_query(now, index, path, query)
             }
+            // The path that delivered the first copy may not work toward the shop.
+            Message::Query(query) if query.number == shop.state.query.number => {
+                self.send_answer(now, index, path)
+            }
             Message::ImpairmentReport => self.handle_impairment_report(now, index),
             Message::Report(report) => shop.handle_report(now, *report),
             Message::Events(batch) => shop.handle_events(&batch),
@@ -201,14 +205,16 @@ impl Hub {
             query.connectors.iter().filter(|watched| watched.1).map(|watched| watched.0),
         );
         state.query = query;
-        let answer = self.make_answer(now, index);
-        self.shops.peers[index]
-            .tunnel
-            .get_path_mut(path)
-            .into_iter()
-            .for_each(|path| answer.send_on(path));
+        self.send_answer(now, index, path);
         self.send_all_signals(now, index);
         self.forward_impairment_report(now, index);
+    }
+
+    fn send_answer(&mut self, now: Timestamp, index: usize, path: usize) {
+        let answer = self.make_answer(now, index);
+        if let Some(path) = self.shops.peers[index].tunnel.get_path_mut(path) {
+            answer.send_on(path);
+        }
     }
 
     fn make_answer(&mut self, now: Timestamp, index: usize) -> Message {

@@ -7,6 +7,7 @@ use nestgate_wire::{Attachment, GatewayId, ResetReason, Timestamp, Transport};
 
 use super::Shop;
 use super::failover::Switch;
+use super::hub_link::HubState;
 use super::keepalive::{Activity, Schedule};
 use crate::edge::SESSION_TIMEOUT;
 use crate::message::{Answer, Bottleneck, ConnectorState, MAX_WATCHED_CONNECTORS, Message, Query};
@@ -202,6 +203,7 @@ impl Shop {
             self.describe_switch()
         };
         self.hub_health.handle_hub_change(now);
+        let intact_connectors = self.list_intact_connectors(hub);
         let counter = self.attachment.map_or(0, |previous| previous.counter + 1);
         let attachment = *self.attachment.insert(Attachment { counter, hub, graceful });
         self.hubs.links.iter_mut().for_each(|link| link.needs_query = true);
@@ -218,7 +220,8 @@ impl Shop {
         }
         for index in self.sessions.list_indexes() {
             self.sessions.update(index, |peer| {
-                peer.session.set_attachment(now, attachment);
+                let graceful = graceful || intact_connectors.contains(&peer.id);
+                peer.session.set_attachment(now, Attachment { graceful, ..attachment });
                 peer.state.is_hub_suspect = false;
                 if !graceful {
                     peer.reset_routes();
@@ -226,6 +229,19 @@ impl Shop {
             });
         }
         self.refresh_signals(now);
+    }
+
+    /// The connectors that the active hub still reaches, if the shop moves to `next_hub` only for the
+    /// sake of another. Their sessions have lost no packet, so they repeat no handshake or chunk.
+    fn list_intact_connectors(&self, next_hub: GatewayId) -> Vec<GatewayId> {
+        let active = self.get_active_hub().filter(|&hub| hub != next_hub);
+        let link = active.and_then(|hub| self.hubs.find_link(hub)).filter(|link| {
+            link.get_state() <= HubState::Full && !self.suspect_paths.contains(&true)
+        });
+        let connectors = self.sessions.peers.iter().map(|(_, peer)| peer.id);
+        let (reached, unreached): (Vec<_>, Vec<_>) =
+            connectors.partition(|&connector| link.is_some_and(|link| link.can_reach(connector)));
+        if unreached.is_empty() { Vec::new() } else { reached }
     }
 
     /// Opens the sessions that services need, and ends those whose connectors are gone.

@@ -9,7 +9,7 @@ use nestgate_proxy::HubProbe;
 use nestgate_wire::{GatewayId, Impairment, Timestamp};
 
 /// The time between two pairs of probes, plus a 32nd of the RTT. They take under 160 kbit/s,
-/// and twice that while only the tested hub loses them.
+/// and up to four times that while only the tested hub loses them.
 const PAIR_INTERVAL: Duration = Duration::from_millis(9);
 /// A probe is lost if its echo takes this much longer than 5/4 of the RTT.
 const ECHO_MARGIN: Duration = Duration::from_millis(60);
@@ -41,10 +41,10 @@ pub(super) struct LossThresholds {
 
 impl LossThresholds {
     /// With equal hubs on a lossy uplink, chance gives `small_count` in about one test of 1,000.
-    /// `large_count` pairs outlast the outer layer's adaptation to a smaller MTU.
-    pub(super) const INDEPENDENT: Self = Self { small_count: 10, large_count: 8 };
+    /// `large_count` pairs outlast the adaptation of an uplink to a smaller MTU.
+    pub(super) const INDEPENDENT: Self = Self { small_count: 10, large_count: 6 };
     /// Half of that, after another shop has found the same hub impaired.
-    pub(super) const CONFIRMING: Self = Self { small_count: 5, large_count: 4 };
+    pub(super) const CONFIRMING: Self = Self { small_count: 5, large_count: 3 };
 }
 
 /// What a test has shown.
@@ -152,7 +152,11 @@ impl PairedProbe {
         if now < self.next_pair_at {
             return None;
         }
-        let speedup = if matches!(self.small.lost_counts, [(1..), 0]) { 2 } else { 1 };
+        let speedup = match self.small.lost_counts {
+            [1, 0] => 2,
+            [(2..), 0] => 4,
+            _ => 1,
+        };
         self.next_pair_at = now + (PAIR_INTERVAL + rtt / 32) / speedup;
         let is_large = now >= self.next_large_at
             && self.large.pair_count < LossThresholds::INDEPENDENT.large_count;
