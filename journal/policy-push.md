@@ -18,3 +18,17 @@ calls. The simulator reproduces that with eight shops and no noise: 1,834 ms for
 
 A hub computes one delta per version, by rsync's block matching. A line diff is quadratic at worst, and would run in a worker that relays calls. The signature covers
 the result. A shop that skipped a version, a hub that has just started and a released peer use the whole policy, and so does the request after an invalid result.
+
+## From the operator to the hubs
+
+`NESTGATE_LOG=nestgate_control::store::etcd=trace` prints the time of each request. With 4,200 shops on several machines, one void run each:
+
+| step, ms | `fleet-thin` | seed 7 | `fleet-wide` |
+| --- | --- | --- | --- |
+| connection, login and first read | 172 | 239 | 468 |
+| the inventory: two reads, 650 kB | 375 | 353 | 621 |
+| the current policy, its copy in the history, and the commit | 237 | 358 | 599 |
+| until the last shop has acknowledged, in all | 1,364 | 1,620 | 3,033 |
+| the same before the deltas, on other machines | 1,780 | 1,780 | 5,150 |
+
+No request timed out. The push is a chain of round trips, each of them tens of milliseconds on that network. A copy of the inventory's base on the operator's disk would save 0.3 to 0.5 s, and is not built.

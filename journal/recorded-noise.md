@@ -75,14 +75,21 @@ One run each, on several machines, and all void. None reset a flow or lost a byt
 | `fleet-thin` | 418542e | 24; 2, 3 | 8.61 | 2.7 s; 0 | 29 ms | |
 | `fleet-thin`, seed 7 | 418542e | 24; 2, 3 | 8.61 | 2.8 s; 0 | 33 ms | |
 | `fleet-wide` | 418542e | 90; 2, 2 | 39.7 | 2.5 s; 0 | 37 ms | policy in 5.2 s |
+| `fleet-thin` | 26babe5 | 24; 2, 3 | 8.52 | 4.8 s; 19 | 45 ms | a shop machine ran up to 0.84 s late; 170 late streams |
+| `fleet-thin`, seed 7 | 26babe5 | 24; 2, 3 | 8.56 | 4.6 s; 7 | 34 ms | the same machines |
+| `fleet-wide` | 60a2c36 | 90; 2, 2 | 31.3 | 118 s; 584 | 86 ms | 1,000 cores instead of 1,536; 862 late streams; payments failed in 5 shops |
 
-The machines differ between the runs, so the rows do not isolate the changes. The simulation of 4,200 shops was repeated at 418542e: its longest stall fell from 2.5 to 1.9 s, and the rest stayed.
-That of 10,500 shops takes 22 minutes on 8 cores and 38 GB, and was not repeated.
+The machines differ between the runs, so the rows do not isolate the changes.
+The last three are worse than those at 418542e, and so were their machines: the harness was 26, 23 and 68 ms late instead of 16, 18 and 24. No run compared the two builds on the same machines, so
+a regression is not excluded. The simulation of 4,200 shops shows none (2.0 s against 1.9), but it precedes the last changes of the controller.
+
+The smaller machines of `fleet-wide` were a wrong guess. A fifteenth of it, with hubs of 4 cores and connectors of 6, had delivered 99% of its target with stalls of 1.7 s. At full size, every hub has fifteen times as many legs.
 
 ## Open
 
 - Dense holds still leave flagships on LTE and satellite beside a partly empty fiber.
-- The push of a policy took 1.3 s with 60 hubs and 2.6 s with 90 before any hub had it. It reads the inventory and makes its requests to etcd one after another, on a loaded hub's machine. That was not profiled.
-- One payment on fiber stalled for 0.63 s without a pause or a hold to explain it.
+- Shops stay with a connector whose packets are 0.2 to 1.6 s late. Their calls expire, and one download got no byte for 118 s although its shop received other packets. The limit that starved it is not identified.
+- A camera stalls for over 3 s where its shop's machine keeps running 0.1 to 0.5 s late. The lower bound of the estimate does not prevent that.
+- At 418542e, one payment on fiber stalled for 0.63 s without a pause or a hold to explain it. Twenty simulated runs with noise, 0.3% loss and a site failure gave at most 0.21 s.
 - In the two runs at de42502, shops left a hub 760 and 943 times because it "loses packets or stalls". Whether each was right was not checked.
 - Eleven machines are 1 to 7 ms late at p99 with the traffic of `fleet-thin`, and ninety are 16 to 21 ms late at the same load per machine. The number of pairs of machines is the suspect.
