@@ -73,7 +73,7 @@ def find_cycle(graph: dict[str, set[str]]) -> list[str]:
 def test_crate_has_no_import_cycle(crate: str) -> None:
     if crate == "policy":
         pytest.skip("each module defines a section of the document, and its methods of `Policy`")
-    root_files = (CRATES_DIRECTORY / crate / "src" / name for name in ("main.rs", "lib.rs"))
+    root_files = (CRATES_DIRECTORY / crate / "src" / name for name in ("lib.rs", "main.rs"))
     graph = build_import_graph(next(filter(Path.exists, root_files)))
     assert any(graph.values()), "no import was found"
     assert not (cycle := find_cycle(graph)), " imports ".join(cycle)
