@@ -71,5 +71,15 @@ pub(crate) fn find_holds<'a>(holds: &'a [Hold], interval: &Hold) -> &'a [Hold] {
     &holds[..holds.partition_point(|hold| hold.start < interval.end)]
 }
 
+/// Returns the part of `interval` that the normalized `holds` cover. They may overlap.
+pub(crate) fn sum_held_time(holds: &[Hold], interval: &Hold) -> Duration {
+    let mut counted_until = interval.start;
+    let measure_new_part = |hold: &Hold| {
+        let end = hold.end.min(interval.end);
+        end - hold.start.max(std::mem::replace(&mut counted_until, end))
+    };
+    find_holds(holds, interval).iter().map(measure_new_part).sum()
+}
+
 #[cfg(test)]
 mod tests;

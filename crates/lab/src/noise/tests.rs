@@ -122,3 +122,10 @@ fn simulator_applies_each_hold_to_its_direction_and_the_report_shows_it() {
         }
     }
 }
+
+#[test]
+fn overlapping_holds_count_once_and_only_within_the_interval() {
+    let [interval, holds @ ..] = [(10, 100), (0, 30), (20, 40), (90, 200)]
+        .map(|(start, end)| Timestamp::from_nanos(start)..Timestamp::from_nanos(end));
+    assert_eq!(sum_held_time(&holds, &interval), Duration::from_nanos(40));
+}

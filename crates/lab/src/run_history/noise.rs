@@ -7,7 +7,7 @@ use nestgate_wire::{Role, Timestamp};
 
 use super::{RunHistory, ShopHistory, Window, to_timestamp};
 use crate::history::{GatewayIndex, Histogram, HubTraffic};
-use crate::noise::{Channel, Hold, NoiseRecord, find_holds, normalize_holds};
+use crate::noise::{Channel, Hold, NoiseRecord, find_holds, normalize_holds, sum_held_time};
 use crate::scenario::{FaultAction, NoiseTrace, convert_millis};
 
 /// The exported trace has at most this many machines of each role. Its size grows with their square.
@@ -117,9 +117,11 @@ impl RunHistory {
     pub(crate) fn get_paused_pct(&self, gateway: GatewayIndex) -> f64 {
         let range = self.plan.to_timestamp(0.0)..self.plan.get_stop_time();
         let replayed = self.plan.noise.list_pauses(gateway, &range);
-        let totals = self.noise.list_threads(gateway).chain([replayed.as_slice()]).map(|holds| {
-            find_holds(holds, &range).iter().map(|hold| (hold.end - hold.start).as_secs_f64()).sum()
-        });
+        let totals = self
+            .noise
+            .list_threads(gateway)
+            .chain([replayed.as_slice()])
+            .map(|holds| sum_held_time(holds, &range).as_secs_f64());
         100.0 * totals.fold(0.0, f64::max) / (range.end - range.start).as_secs_f64()
     }
 }
