@@ -45,3 +45,9 @@ The two general rules also act without pauses. Together they raised the missed c
 The last row would let a host that pauses all the time keep 30 ms more queue on a shared upstream. The rejected rows were switches in a scratch build, and are not in history.
 
 A pause under 10 ms is still noise to the controller.
+
+## Results in namespaces
+
+The gains above are simulated, and real processes did not confirm them: no two runs had the same noise, and old and new builds did not alternate. With the machine paused for up to 1.1% of the time, `realtime-overload` passed three seeds
+and `carrier-throttle` two. `lossy-links` missed its goodput by about a point on two. With pauses of 16 to 54%, load still collapsed, to 1 to 3% at 25 to 40 ms of jitter. `radio-jitter` had 22 to 63% there with pauses of 2.5 to 5%.
+In all of those void runs the link emulator was 12 ms late or more, which is real delay to a gateway, and which the simulator's replay lacks.

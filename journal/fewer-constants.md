@@ -42,7 +42,7 @@ and each was measured alone (`connector-cost.md`, rows E and K). CPU time was no
 | `Startup` counted the packets that a policer dropped, and reached 45 Mbit/s on one of about 2 | its samples exclude lost packets | with the next row, four shops that had 7 to 16% load have 99.6% on average |
 | The average of that loss crossed the threshold of heavy loss a second after the loss had ended | heavy loss needs a loss in the latest report | by itself, it fixes seed 1433 but not 2085 |
 
-One fix lost. A fast shop's target of 0.8 ms can be under its LTE's noise, which keeps resetting the growth. The commit "Keep noise above a call's target from stopping the growth" let the threshold of an
+One fix lost. A fast shop's target of 0.8 ms can be under its LTE's noise, which keeps resetting the growth. `7e02360` let the threshold of an
 empty queue exceed the target, and took seed 246 from 50% to over 85% load. But shops then grew whatever their target was, and only targets equalize shares. `base-delay-behind-a-queue` failed its
 own seed, and 2 or 3 of 21 instead of none. A longer `ProbeRtt` passed that seed but still failed two others. The commit is reverted.
 
@@ -53,7 +53,7 @@ Mean completion time in `traps/downloads` in ms, over three seeds. A quarter of 
 | start | fiber | LTE | verdict |
 | --- | --- | --- | --- |
 | before | 272 | 1,245 | |
-| the window of RFC 6928 (the commit "Start a path with the window of RFC 6928") | 286 | 1,234 | reverted |
+| the window of RFC 6928 (`4b3f97c`) | 286 | 1,234 | reverted |
 | no limit on the doubling time | 261 | 1,228 | it queues 63 ms beside a call, against a limit of 50 |
 | under the line rate, a round may queue 40 ms, and grows by at least 50% | 261 | 1,247 | 54 ms |
 | 30 ms, and at least 40% (**chosen**) | 261 | 1,273 | at most 49 ms on 11 rates at an RTT of 60 ms |
@@ -72,3 +72,11 @@ The allowance of 2 ms for noise had cost one link 2 to 7 ms. Medians of the call
 | none | 55.9, 50 | 23.4, 53 | 24.8, 43 |
 
 Eight other settings of the window, the damped rise, the copy's weight and the filters all lay on or behind this curve. On the driving downlinks, none gives 25 ms at 50%.
+
+## Results
+
+The population's seeds from 500,000 were run once: 99.8% meet the load and 99.6% the call's limit. Both shops that miss the load have policed fiber, so that fault is rarer but not gone.
+Of the six scenarios for difficult links, 29 of 30 runs pass on seeds 1 to 5; `lossy-links` has 49.6 ms for payments on seed 5.
+
+`traps/thin-senders` was run at full size only afterwards, and fails: its fairness index is 0.76, against 0.9. The faster `Startup` is the suspect, because late shops then first measure behind a queue.
+A tenth of the scenario has 0.991 before that change and 0.980 on the final build, on three seeds.
