@@ -63,3 +63,17 @@ On 30 other seeds, 25 of 952 departures take over 1 s. One took 2.7 s, because i
 over 1 s, and the longest 1.15 s. No shop moved twice, and none left the healthy hub.
 
 False switches were counted with 30 shops on one uplink each (up to 30% loss, bursts or jitter), in 50 runs of 120 s: 259 before, and 268 after.
+
+## Faster tests
+
+Departures that take over 1 s, from `benchmarks/measure_hub_departure.py`:
+
+| build | seeds 41 to 70 | seeds 101 to 130, not used for tuning |
+| --- | --- | --- |
+| `f490a2a` | 9 of 925, up to 1.11 s | 30 of 872, up to 2.09 s |
+| `aa057c5` | 14 of 931, up to 2.12 s | |
+| four times the probe rate from the second one-sided loss | 10 of 931; those of the loss faults fell from 5 to 1 | |
+| and six large pairs instead of eight (`60a2c36`) | 2 of 952, up to 1.21 s | 13 of 895, up to 2.03 s |
+
+Eight large pairs took about as long as the tunnels' adaptation to the small MTU. If the busy shops adapted first, they stayed and reported nothing, and the quiet ones found
+the fault late. The remaining departures of over 1.1 s are at shops with only payments.

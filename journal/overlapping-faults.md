@@ -43,21 +43,40 @@ because a connector that restarts with 350 shops is slow through every hub, and 
 `e750855` also let the test run within 30 s of a buffer's overflow, which cured seed 1359. The probes then added to the overload of a shared
 upstream, and calls in `traps/split-calls` lost up to 10% instead of 3%. `ad1bdc8` restored the rule. Testing while the uplink's own loss is low was not tried.
 
+## The last 18 seeds
+
+On `418542e`, 18 of seeds 0 to 19,999 stalled: ten with a hub that loses 60%, and eight at an RTT of 250 ms or more. The changes of one commit were measured together.
+`aa057c5` left three failures, and has all rows but the last three, which are in `60a2c36`.
+
+| cause | change | seeds | stall before (s) |
+| --- | --- | --- | --- |
+| No test ran within 30 s of a buffer's overflow. | 40% loss or an overdue confirmation starts one there. | 1359, 2667, 6519, 14973 | 4.8 to over 10 |
+| Only the peer's answers show a loss, so a loss of 84% per round trip was measured as 0. | Any overdue handshake or chunk starts a test, with a backoff of its own. | 8813, 17985 | 7.6 to over 10 |
+| A run of lost probes counted as four, so the worst hubs took longest: 2.7 s on a satellite. | A run of over 250 ms counts in full. | 1173 | 4.6 |
+| A new standby was dialled only on unmetered uplinks, even if all were down. | It is then dialled on the metered ones. | 14647 | 5.1 |
+| A connector invited a restarted shop after 2 s of silence. | After 0.5 s if a receipt is overdue. | 13601, 18021 | 3.2 |
+| A starting shop gave two silent hubs 2 s. | 0.75 s. | 17579 | 3.9 |
+| Queries took the satellite, because LTE was metered. | Those that follow a change take both. | 6455, 19896 | 3.1 to 3.2 |
+| A comparison ended just before a new hub's first answer, and began again. | The handshake extends it. | 3924 | 3.1 |
+| After a fall of the MTU, packets stayed large for one more timeout. | 32 unreported packets lower the size at once. | 5578 | 3.5 |
+| A hub answered only the first copy of a query, on a path that was cut toward the shop. | It answers each copy. | 6519 | 4.5 |
+| A move for the sake of one connector restarted the handshakes with the other. | The move is graceful for sessions that the previous hub still served. | 13601 | 3.6 |
+
+For the last row, `4826e34` first kept every nearly complete handshake. One whose Finished was lost with the hub then waited for its timers,
+which `handshake_that_only_the_shop_completed_is_replaced_after_a_failover` caught.
+
 ## What remains
 
-On `418542e`, 18 of seeds 0 to 19,999 fail. Each is a stall; none breaks an invariant or resets a flow.
+On `60a2c36`, 4 of seeds 0 to 19,999 fail. None breaks an invariant or resets a flow. Seeds this close to the limit change with every build: 18924 stalled for 3.4 s on an earlier one.
 
 | seeds | stall (s) | cause |
 | --- | --- | --- |
-| 1359, 2667, 14973 | 4.7 to over 10 | A hub loses 60%, and the rule above prevents its test. |
-| 8813, 17985 | over 10 | A hub loses 60% on its leg during a handshake, and no test gives a verdict. Not traced. |
-| 1173, 6519, 12704, 14647, 18021 | 3.3 to 7.8 | A hub loses 60% beside a second fault. Finding that takes several round trips more than finding a dead hub. |
-| 3741, 3924, 5578, 6455, 13601, 17579, 19395, 19896 | 3.0 to 4.0 | The shop's best uplink has an RTT of 250 ms or more, and the two recoveries take their round trips one after the other. In six, that uplink is metered, so the shop uses its satellite. |
+| 3741, 19395 | 3.19, 3.06 | A carrier drops the shop's ports while the connector is upgraded, so the hub's announcement is lost, and the next query takes the satellite. |
+| 10757 | 3.05 | Of a restarted shop's hubs, one loses 60% and the other lacks a connector. The shop returns to the lossy one before it takes a third. |
+| 18344 | 3.16 | A restarted shop connects to its second connector 2 s after its first. Not traced further. |
 
-The `mixed` family passed seeds 0 to 3,499 on `a4f1caa`, and 3,500 to 5,999 on `f16ea8c`. Two of its seeds fail on `418542e`:
+A query whenever a path recovers cured the first row in a run of all 20,000 seeds. It was left out because `lossy-links` then had a payment p99 of 48 ms against its 45.
+That was probably chance: removing any one of three unrelated changes gave 26 to 38 ms, and on eight other seeds the figure was 24 to 37 ms with the change, and 25 to 41 ms on
+three earlier builds. The scenario's tail needs work first.
 
-- Seed 55: a connector has an open flow to a shop that restarts, and prefers another connector. The session is idle, so the invitation and
-  the flow's reset wait 21 s. An invitation for unconfirmed bytes changed nothing. Since cured: the connector also invites a shop
-  whose hub has sent no signal for 2 s.
-- Seed 880: one undelivered datagram is not refused. Each upgrade of its shop restarts the 830 ms wait for its receipt, five upgrades follow each other
-  within a second, and the shop is killed 20 ms before the last wait ends. The handover does not carry that deadline.
+The `mixed` family passes seeds 0 to 2,999 on `60a2c36`. Of seeds 0 to 5,999 shortly after `aa057c5`, only 1974 failed: the controller's startup overloaded a satellite with an MTU of 576 for 6 s.
