@@ -83,3 +83,17 @@ rose from 112 to 129 MB at 175 shops to 182 to 209 at 250, and the hub's from 42
 - **1,050 calls on three cores are missed.** 550 took 2.07 cores, where `68382b9` took 2.18 for 450. With 700 the run did not drain; the hub shares its core with all interrupts there.
 - **Twice the best peer is not shown.** wireguard-go carried 60 shops on two cores and failed at 80. Shaped MPTCP carried 50 on 1.08 busy cores, and at 80 the lab was 0.6 s late. gotatun ran only
   with the NAPI threads, where it delivered 45% of 130 shops and used two of its four cores.
+
+## With time slices
+
+`39fac53` against `68382b9`, alternately, with release builds. Cells are as above. The host withheld 53 s of CPU time during the second round of `39fac53` and the peers.
+
+| shops | `68382b9` | `39fac53` |
+| --- | --- | --- |
+| 225 | 100, 21, 2.95; 100, 18, 2.93; 100, 15, 2.49 | |
+| 265 | 85, 32, 3.15\*; 73, 31, 3.09\*; 100, 15, 2.80 | 110, 15, 3.44\*; 64, 24, 3.24\*; 108, 15, 3.17 |
+| 305 | third series: 98, 37, 3.33\* | 99.8, 15, 3.42; not run; 98.7, 14, 3.13 |
+| 345 | | first series: 74, 17, 3.51\* |
+
+Voice now stays near 15 ms beyond the capacity. On one core, shaped MPTCP carried 52 shops in all three series, two of them void, and wireguard-go 40. gotatun gave no result.
+The two-core runs above had understated both peers per core.

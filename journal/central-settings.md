@@ -51,3 +51,15 @@ A shop of `68382b9` acknowledged every version of that run. After a crash, other
 The socket's count lacks link headers, ARP, other programs and the time between two runs. On an idle uplink the 14-byte Ethernet header alone is over 10%,
 by arithmetic. The kernel's counters have all of it. The saved record holds the boot identifier, the interface index and the last reading, so
 a crash of the process loses nothing, and a reboot or a replugged modem counts from zero.
+
+## Faults that a trial from the manual found
+
+| symptom | cause | fix |
+| --- | --- | --- |
+| no failover to metered LTE after a restart | The shop numbered its uplinks anew. No hub knew the previous path, so the connector kept it as working and unmetered. | After an attachment, a path ends unless it has a signal within 2.5 s. |
+| no payments after fiber was removed | A link rule denied the remaining uplink, which still reached a hub. | Only an uplink that may carry payments proves a change. |
+| a new modem started 7 to 17 s late | It inherited the ping backoff of its path, and its first ping preceded the socket. | The backoff restarts. |
+| 90% loss on a clean link | The passive end of an idle path saw an outage only as a gap in sequence numbers. | A long gap after a silence counts as an outage. |
+
+Still open: a modem swap that is repeated after a rollback shows 100% loss for 30 s, so a staged push rolls back again. Its gap is probably shorter than that rule needs.
+A shop's return to its preferred hub also aborts a running throughput test.

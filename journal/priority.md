@@ -69,15 +69,35 @@ Linux charges a control group's quota at a timer tick, or when the thread sleeps
 the thread's CPU clock makes the kernel charge it at once, so the loop does that every 0.2 ms. In one run each, downloads added 92 ms to a call at `68382b9`,
 34 ms with A and B, and 27 ms with the reads. Goodput was 171, 184 and 156 Mbit/s.
 
-The target of 15 ms is missed. A shop that uses its whole quota stops for 11.5 ms of each period, and a round trip passes it twice. Less than 23 ms needs idle
+The target of 15 ms is missed. A shop that uses its whole quota stops for 11.5 ms of each period, and a round trip passes it twice. Much less than 23 ms needs idle
 time in every period, and so a lower rate. A receive budget of 0.2 ms gave 26 ms.
+
+## Time slices
+
+With one urgent phase per iteration, a full connector still held a call for 6 ms, and a worker that was 70% busy slept for up to 1.5 ms with voice waiting. `1a96705` polls
+for urgent input between the steps of an iteration, and during the sleep. One run each, with a connector at 2 and 4 times its capacity:
+
+| slice; steps of the receive budget | inside the connector | worst shop with fiber | goodput, Gbit/s |
+| --- | --- | --- | --- |
+| none | 6.0 ms | 12.6 ms | 2.36; 2.55 |
+| 0.6 ms; 2, but not during the sleep | 4.1 | 16.8 | 2.12; 2.27 |
+| 0.5 ms; 2, and bursts of 1.6 ms instead of 4 | 2.1 | 7.7 | 2.28; 2.58 |
+| 0.4 ms; 3 | 1.8 | 6.6 | 2.54; 2.51 |
+
+The worst shops then all had only LTE. Simulated with an **unlimited** hub, they still had 21 to 24 ms, nearly all from the first 2 s of the load: `Startup` may overshoot by 25 ms
+in each direction. Around a rate limit, that is now 6 ms (`af7998d`), which by itself lowered the simulated worst shop from 17 to 28 ms to 15 to 23. It cannot help before the first limit.
+
+That commit also shortened the bursts beside a call by the path's jitter. With it and slices of 0.4 ms, `hub-share` met 15 ms in two of three runs (14.0, 14.1 and 22.6, against 18 to 27), but
+the full hub carried 2.7 to 3.0 Gbit/s instead of 3.1 to 3.35. `49823b5` restored the bursts and chose 0.5 ms and two steps, on the guess that the bursts were the cost. **That guess looks wrong:** on
+another guest, the final code still carried 2.7 to 3.0, with 21 to 24 ms, where `68382b9` carried 2.5 to 3.5 with 42 to 57 ms. So the slices probably cost a full hub about 10%, for smaller batches
+of voice on its four legs. They stay, because delay ranks above capacity. Next to try: the short bursts again, and slices only on connectors and shops.
+
+On the shop with a quota, the slices lowered the added delay from 27 to 33 ms to 21 to 23, in three alternating runs.
 
 ## What remains
 
-[The manual](../docs/overload.md#real-sockets) has the final figures. The target of 15 ms in the worst shop is missed at a hub and at a connector.
+[The manual](../docs/overload.md#real-sockets) has the final figures, from `60a2c36`.
 
-- Under overload, a call spends 2.2 ms in the hub per direction, and the median shop is 6 ms above its control stream. The worst shops are at 28 to 30 ms, and in most runs
-  they have only LTE. The likely cause is their own link's queue when a limit rises, which was not traced.
-- A full connector holds a call for 5.5 to 6.5 ms at p99. Its budgets add up to 2.9 ms, and encrypting and sending the turn's bulk has no budget.
-- The last comparison ran on a host that withheld up to 540 s of CPU time per round. Five of its six runs of `hub-share` were void, at 108 to 141 ms for `68382b9` and
-  50 and 191 ms for the new code.
+- In two of three runs of a full hub, two shops with fiber had 34 ms, and one put over 1 Mbit/s on LTE. Three runs from before the controller changes of `c626a8a` had at most 14 ms and 210 kbit/s. The cause is not traced.
+- `radio-jitter` added 36 to 51 ms to voice in the same series, against 30. Earlier runs on a busy machine had 25 to 26, with less load.
+- `single-flow` shows 32 to 51 ms if the gateways have real-time priority, and 5 ms without. The kernel suspends a saturated real-time thread for 50 ms.
