@@ -78,5 +78,6 @@ Eight other settings of the window, the damped rise, the copy's weight and the f
 The population's seeds from 500,000 were run once: 99.8% meet the load and 99.6% the call's limit. Both shops that miss the load have policed fiber, so that fault is rarer but not gone.
 Of the six scenarios for difficult links, 29 of 30 runs pass on seeds 1 to 5; `lossy-links` has 49.6 ms for payments on seed 5.
 
-`traps/thin-senders` was run at full size only afterwards, and fails: its fairness index is 0.76, against 0.9. The faster `Startup` is the suspect, because late shops then first measure behind a queue.
-A tenth of the scenario has 0.991 before that change and 0.980 on the final build, on three seeds.
+`traps/thin-senders` was run at full size only afterwards, and fails: its fairness index is 0.76, against 0.9. It had 0.89 before, and 0.68 just after the merge, so the merge made it worse (one run each).
+The faster `Startup` was the first suspect, but the index is 0.39 without it. The untested suspect is the smaller rate cut before a long delay counts (`PROBE_EXCESS_ROUNDS`, 0.4 instead of 1).
+A tenth of the scenario has 0.98 to 0.99 before and after, so it was no substitute for the full size.
