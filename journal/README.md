@@ -70,7 +70,7 @@ version 1, and "the second release" is 0.1.0, commit `68382b9`.
 | [fail-closed](fail-closed.md) | uplink routes, the guard, rules within a shop, and undoing an upgrade | |
 | [breakout](breakout.md) | guests' internet traffic beside a call | |
 | [isolation](isolation.md) | shares of flows and memory | |
-| [memory](memory.md) | returning the memory of a burst | |
+| [memory](memory.md) | returning the memory of a burst; huge pages and purging | |
 | [upgrades](upgrades.md) | replacing a process without a reset | |
 | [host-faults](host-faults.md) | logs, disks and firewalls | |
 
