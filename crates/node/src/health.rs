@@ -184,7 +184,10 @@ impl RecentCounts {
         let factor = (-(now - time).div_duration_f64(DECAY_TIME)).exp();
         self.sent = self.sent * factor + totals.sent.saturating_sub(previous.sent) as f64;
         // A reordered packet counts as lost until it arrives, so `lost` can decrease.
-        self.lost = (self.lost * factor + totals.lost as f64 - previous.lost as f64).max(0.0);
+        let increase = totals.lost as f64 - previous.lost as f64;
+        // A gap counts as lost only when it closes, so a larger one predates the first totals.
+        let increase = if increase > self.sent.ceil() { 0.0 } else { increase };
+        self.lost = (self.lost * factor + increase).max(0.0);
     }
 
     /// Counts the packets that arrive on `path`. Returns `false` during an outage, whose packets
@@ -320,5 +323,14 @@ mod tests {
         assert_eq!(recent.get_counts(), LossCounts { sent: 200, lost: 20 });
         recent.record_totals(Timestamp::ZERO + DECAY_TIME * 5, LossCounts { sent: 850, lost: 570 });
         assert_eq!(recent.get_counts().lost, 0);
+    }
+
+    #[test]
+    fn gap_from_before_the_first_totals_is_no_loss() {
+        let mut recent = RecentCounts::default();
+        for (sent, lost) in [(60, 0), (62, 0), (63, 55), (70, 56)] {
+            recent.record_totals(Timestamp::ZERO, LossCounts { sent, lost });
+        }
+        assert_eq!(recent.get_counts(), LossCounts { sent: 10, lost: 1 });
     }
 }
