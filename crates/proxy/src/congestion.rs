@@ -9,14 +9,16 @@
 //! is one loop delay. `journal/controller-state-machine.md` has the origin of the constants.
 
 pub(crate) mod controller;
-mod external_delay;
+mod cross_traffic;
 mod feedback_delay;
+mod hidden_queue;
 mod law;
 mod loss;
 mod model;
 mod overload_bound;
 pub(crate) mod pacer;
 mod shallow_buffer;
+mod sharing;
 mod spike_filter;
 mod spike_floor;
 mod state;

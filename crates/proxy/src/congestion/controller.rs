@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use nestgate_wire::{PathSignal, Timestamp};
 
+use super::hidden_queue::HiddenQueue;
 use super::law;
 use super::loss::LossBound;
 use super::model::PathModel;
@@ -13,6 +14,9 @@ use super::pacer::{SendLimits, SendSample};
 use super::spike_floor::SpikeFloor;
 use super::state::State;
 
+/// A smaller rise of the base RTT, in seconds, hides no queue that matters.
+const MIN_BASE_RTT_RISE: f32 = 0.001;
+
 /// The controller of one path.
 pub(crate) struct PathController {
     /// The latest signal.
@@ -20,6 +24,7 @@ pub(crate) struct PathController {
     /// This sender's share of the path's capacity. Only `set_estimate` writes it.
     estimate: f64,
     model: PathModel,
+    hidden_queue: HiddenQueue,
     state: State,
     spike_floor: SpikeFloor,
     /// Whether the uplink has no radio, whose delay spikes are real changes of its capacity.
@@ -38,6 +43,7 @@ impl Default for PathController {
             signal: PathSignal::default(),
             estimate: law::INITIAL_RATE,
             model: PathModel::new(law::INITIAL_RATE),
+            hidden_queue: HiddenQueue::default(),
             state: State::Startup,
             spike_floor: SpikeFloor::default(),
             is_wired: false,
@@ -86,17 +92,12 @@ impl PathController {
     ) {
         let has_sample = signal.sample_interval > 0.0 && self.signal.is_up() && signal.is_up();
         // On one path, the base RTT rises only with a sample.
-        if !has_sample && signal.base_rtt > self.signal.base_rtt {
-            self.model.external_delay.record_hub_change(
-                now,
-                &self.signal,
-                &signal,
-                self.model.loop_delay,
-            );
+        if !has_sample && signal.base_rtt > self.signal.base_rtt + MIN_BASE_RTT_RISE {
+            self.hidden_queue.record_hub_change(now, &self.signal, &signal);
         }
         self.signal = signal;
         self.model.was_rate_limited = self.overload.was_limited(now);
-        let signal = self.model.external_delay.correct_signal(now, signal);
+        let signal = self.hidden_queue.correct_signal(now, signal);
         self.model.update_delays(&signal, self.estimate, total_rate);
         if !has_sample {
             return;
@@ -109,9 +110,9 @@ impl PathController {
         let has_congestion_loss = self.loss.is_congested(now);
         let has_rate_floor = matches!(self.state, State::Competing { .. });
         if std::mem::take(&mut self.has_priority_backlog) && law::is_priority_queue(&self.model) {
-            self.model.external_delay.cancel_probe();
+            self.model.cross_traffic.cancel_probe();
         } else {
-            self.model.update_external_delay(
+            self.model.test_cross_traffic(
                 now,
                 &signal,
                 self.estimate,
@@ -142,7 +143,7 @@ impl PathController {
             jitter = signal.jitter,
             queue = self.model.queue_delay,
             target = self.model.target_delay,
-            ignored = self.model.external_delay.get_ignored_delay(),
+            ignored = self.model.cross_traffic.get_ignored_delay(),
             estimate = self.estimate,
             sample = self.model.sample.rate,
             interval = signal.sample_interval,

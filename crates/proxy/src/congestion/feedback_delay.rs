@@ -13,6 +13,8 @@ const SAMPLE_WEIGHT: f64 = 0.03;
 const BOUND_DEVIATIONS: f64 = 3.0;
 /// The bound exceeds the mean by at least the queue that other shops build after `ProbeRtt`.
 const MIN_MARGIN: f64 = 0.004;
+/// A sample counts for at most the bound plus this, so that one outage does not raise the bound.
+const MAX_EXCESS: f64 = 0.002;
 
 pub(super) struct FeedbackDelay {
     mean: f64,
@@ -56,8 +58,7 @@ impl FeedbackDelay {
         self.sampled_at = now;
         self.report_delay = f64::from(signal.feedback_age - signal.base_rtt) - cross_traffic_delay;
         if !is_app_limited {
-            // The upper limit keeps one outage from raising the bound.
-            let error = delay.clamp(0.0, self.get_bound()) - self.mean;
+            let error = delay.clamp(0.0, self.get_bound() + MAX_EXCESS) - self.mean;
             self.mean += SAMPLE_WEIGHT * error;
             self.deviation += SAMPLE_WEIGHT * (error.abs() - self.deviation);
         }

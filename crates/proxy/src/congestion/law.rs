@@ -8,8 +8,7 @@ use std::time::Duration;
 
 use nestgate_wire::{PathSignal, Timestamp};
 
-use super::external_delay::{RESPONSE_ROUNDS, TARGET_TOLERANCE};
-use super::model::{EMPTY_FRACTION, MIN_WINDOW, PACKET_SIZE, PathModel};
+use super::model::{PACKET_SIZE, PathModel};
 use super::state::State;
 
 /// 1 Mbit/s at the start, and never under two packets in 240 ms.
@@ -18,28 +17,35 @@ pub(super) const MIN_RATE: f64 = 12_500.0;
 /// Payments and voice each get at least 512 kbit/s: four calls.
 pub(super) const MIN_PRIORITY_RATE: f64 = 64_000.0;
 
-/// The greatest growth per round: the rate doubles, as in the slow start of TCP.
-const MAX_GROWTH: f64 = 1.0;
+/// The greatest growth per round in `Startup` and in `ProbeUp`.
+const MAX_STARTUP_GROWTH: f64 = 1.0;
+const MAX_PROBE_GROWTH: f64 = 0.6;
 /// Beside real-time traffic, one round of that growth on a full link adds at most this queue delay.
 const STARTUP_OVERSHOOT: f64 = 0.025;
 const PROBE_OVERSHOOT: f64 = 0.016;
 /// This replaces both around a rate limit, where faster growth only takes capacity from other
 /// shops. Both directions together stay under the 15 ms of a full data centre.
 const LIMITED_OVERSHOOT: f64 = 0.006;
-/// Under the line rate, only a shaper can queue packets. `Startup` then risks this delay, and grows
-/// by at least `MIN_LINE_RATE_GROWTH`.
-const LINE_RATE_OVERSHOOT: f64 = 0.03;
-const MIN_LINE_RATE_GROWTH: f64 = 0.4;
-/// The serialization time shows the line rate. Its error keeps that rate under 30 Mbit/s.
+/// The serialization time shows the line rate, up to which `Startup` uses this gain. A shaper can
+/// allow less than the line rate, so `SERIALIZATION_ERROR` also keeps that rate under 30 Mbit/s.
+const MAX_STARTUP_GAIN: f64 = 2.5;
 const SERIALIZATION_ERROR: f64 = 0.0004;
 /// Up to that rate, the first round sends this much per base RTT. It exceeds the ten packets of
 /// RFC 6928, because a round is longer than an RTT.
 const INITIAL_WINDOW: f64 = 20_000.0;
+/// Many shops can start together behind a hub or an upstream. So above that window, the rate grows
+/// by at most itself in this time.
+const MIN_DOUBLING_TIME: f64 = 0.16;
+/// That time falls above this rate (12 Mbit/s), which a contended bottleneck gives to no shop.
+const MAX_SHARE_RATE: f64 = 1_500_000.0;
 /// Routed TCP leaves its slow start when packets wait (RFC 9406), so up to the line rate it gets
 /// this gain, which stays ahead of a rate that doubles in each RTT.
 const ROUTED_STARTUP_GAIN: f64 = 8.0;
-/// The first step of `ProbeUp` takes the queue of a full link to the threshold of an empty one. After
-/// `RESPONSE_ROUNDS`, the step grows by this factor per round.
+/// The first round of `ProbeUp` adds this fraction of the target to the queue of a full link.
+const FIRST_STEP_FRACTION: f64 = 0.3;
+/// The step stays the same for this many rounds, until its effect shows. It then grows by
+/// `STEP_GROWTH` per round.
+const FIRST_STEP_ROUNDS: f64 = 3.0;
 const STEP_GROWTH: f64 = 1.55;
 /// A queue error is corrected over this many rounds. A delayed first-order loop is stable above
 /// 2/pi, and free of overshoot above e.
@@ -57,6 +63,8 @@ const OVERLOAD_DELAY: f64 = 0.018;
 const PRIORITY_HEADROOM: f64 = 0.012;
 const MAX_PRIORITY_GAIN: f64 = 1.25;
 
+/// With a smaller window, one unreported packet would stop the sender (RFC 9002).
+const MIN_WINDOW: f64 = 2.0 * PACKET_SIZE;
 /// A path that loses more than this fraction of its packets also loses reports, too rarely for the
 /// feedback delay's bound. Each would stop the sender, so the window covers one more report.
 const REPORT_LOSS: f32 = 0.01;
@@ -75,8 +83,9 @@ const SPIKE_BACKOFF_RISE: f64 = 0.8;
 /// the rate returns with the capacity.
 const SPIKE_STEP_BOOST: f64 = 8.0;
 
-/// `ProbeRtt` lasts as long as the sender's own queue can be, plus this usual difference between the
-/// senders' starts.
+/// `ProbeRtt` lasts this many times the target plus `PROBE_RTT_PHASE_ERROR`, which is the usual
+/// difference between the senders' starts.
+const PROBE_RTT_TARGETS: f64 = 1.25;
 const PROBE_RTT_PHASE_ERROR: f64 = 0.005;
 const MAX_PROBE_RTT_DURATION: f64 = 0.3;
 /// A new path may have been measured only behind the first packets of many other senders. In its
@@ -90,7 +99,7 @@ const REALTIME_BURST_TIME: f64 = 0.0004;
 
 /// The estimate after the model's latest sample.
 pub(super) fn compute_estimate(state: State, model: &PathModel, estimate: f64) -> f64 {
-    if let Some(detection) = model.external_delay.get_detection() {
+    if let Some(detection) = model.cross_traffic.get_detection() {
         return detection.reference_rate.max(get_rate_floor(state));
     }
     let sample = model.sample;
@@ -109,14 +118,10 @@ pub(super) fn compute_estimate(state: State, model: &PathModel, estimate: f64) -
             };
             // Voice and payments are not paced, so only the delivery rate shows them.
             let unpaced_rate = if sample.is_app_limited() { model.delivery_rate } else { 0.0 };
-            // A policer drops the excess, and the loss bound needs several reports to act.
-            let fraction = if state == State::Startup { sample.delivered_fraction } else { 1.0 };
-            follow(fraction * sample.rate.min(sample.send_rate), sample_rounds * weight)
+            follow(sample.rate.min(sample.send_rate), sample_rounds * weight)
                 .max(estimate)
                 .max(unpaced_rate)
         }
-        // While a host is paused the link idles, and the burst after the pause queues at any rate.
-        State::Steady if sample.follows_pause && excess_delay < OVERLOAD_DELAY => estimate,
         State::Steady | State::Competing { .. } => {
             let has_queued_burst = sample.send_rate > 0.0 && excess_delay > model.target_delay;
             // A long queue lengthens the loop delay, but leaves no doubt about the rate.
@@ -166,7 +171,7 @@ pub(super) fn is_priority_queue(model: &PathModel) -> bool {
 pub(super) fn compute_window(model: &PathModel, signal: &PathSignal, rate: f64) -> f64 {
     let base_rtt = f64::from(signal.base_rtt);
     let lost_report_time = if signal.loss > REPORT_LOSS { signal.feedback_interval } else { 0.0 };
-    let extra_time = model.external_delay.get_ignored_delay()
+    let extra_time = model.cross_traffic.get_ignored_delay()
         + model.feedback_delay.get_bound()
         + f64::from(lost_report_time);
     if signal.is_reliable {
@@ -200,12 +205,12 @@ pub(super) fn plan_probe_rtt(
     } else {
         model.target_delay
     };
-    let kept_delay = own_delay + model.external_delay.get_ignored_delay();
+    let kept_delay = own_delay + model.cross_traffic.get_ignored_delay();
     let hidden_delay = if is_new_path { INITIAL_PROBE_RTT_BYTES / estimate } else { 0.0 };
     let duration = if state == State::Startup {
         0.0
     } else {
-        (TARGET_TOLERANCE * kept_delay + PROBE_RTT_PHASE_ERROR)
+        (PROBE_RTT_TARGETS * kept_delay + PROBE_RTT_PHASE_ERROR)
             .max(hidden_delay)
             .min(MAX_PROBE_RTT_DURATION)
     };
@@ -221,14 +226,15 @@ fn compute_gain(state: State, model: &PathModel, estimate: f64) -> f64 {
     };
     match state {
         State::Startup if model.was_rate_limited && model.carries_realtime => {
-            1.0 + limit_growth(MAX_GROWTH, STARTUP_OVERSHOOT)
+            1.0 + limit_growth(MAX_STARTUP_GROWTH, STARTUP_OVERSHOOT)
         }
         State::Startup => {
             let line_rate = PACKET_SIZE / (model.serialization_time + SERIALIZATION_ERROR);
-            let line_growth =
-                limit_growth(MAX_GROWTH, LINE_RATE_OVERSHOOT).max(MIN_LINE_RATE_GROWTH);
+            let doubling_time = MIN_DOUBLING_TIME * (MAX_SHARE_RATE / estimate).min(1.0).powi(2);
             let gain = (line_rate / estimate)
-                .clamp(1.0 + limit_growth(MAX_GROWTH, STARTUP_OVERSHOOT), 1.0 + line_growth);
+                .max(1.0 + limit_growth(MAX_STARTUP_GROWTH, STARTUP_OVERSHOOT))
+                .min(1.0 + model.loop_delay / doubling_time)
+                .min(MAX_STARTUP_GAIN);
             let routed_rate =
                 if model.carries_routed { ROUTED_STARTUP_GAIN * estimate } else { 0.0 };
             let initial_rate =
@@ -237,10 +243,10 @@ fn compute_gain(state: State, model: &PathModel, estimate: f64) -> f64 {
         }
         State::ProbeUp => {
             let boost = 1.0 + SPIKE_STEP_BOOST * (model.spike_level - model.get_spike_backoff());
-            let first_step = boost * EMPTY_FRACTION * model.target_delay / model.loop_delay;
+            let first_step = boost * FIRST_STEP_FRACTION * model.target_delay / model.loop_delay;
             let step =
-                first_step * STEP_GROWTH.powf((model.empty_rounds - RESPONSE_ROUNDS).max(0.0));
-            1.0 + limit_growth(step.min(MAX_GROWTH), PROBE_OVERSHOOT)
+                first_step * STEP_GROWTH.powf((model.empty_rounds - FIRST_STEP_ROUNDS).max(0.0));
+            1.0 + limit_growth(step.min(MAX_PROBE_GROWTH), PROBE_OVERSHOOT)
         }
         State::ProbeRtt { is_refilling: false, .. } => {
             compute_correction(model, model.target_delay).min(1.0)

@@ -32,6 +32,8 @@ const MIN_ROUND_TIME: f64 = 0.06;
 /// The number of packets that the random loss averages. Greater loss is never taken as random.
 const AVERAGE_PACKETS: f64 = 250.0;
 const MAX_RANDOM_LOSS: f64 = 0.25;
+/// Loss behind a longer queue needs no bound, because the delay already lowers the rate.
+const MAX_SHALLOW_QUEUE: f64 = 0.030;
 /// The buffer counts as shallow for this long after congestion loss.
 const SHALLOW_BUFFER_DURATION: Duration = Duration::from_secs(15);
 
@@ -92,8 +94,7 @@ impl LossBound {
                 model.sample.rounds * (model.loop_delay / MIN_ROUND_TIME).min(1.0);
         }
         self.bound.take_if(|bound| bound.compute_factor() > MAX_BOUND_FACTOR);
-        // Loss behind a long queue needs no bound, because the delay already lowers the rate.
-        if self.is_congested(now) || model.has_long_queue() {
+        if self.is_congested(now) || model.get_excess_delay() > MAX_SHALLOW_QUEUE {
             return;
         }
         // Packets that others have overtaken count as lost until they arrive. A report of them has
@@ -101,7 +102,7 @@ impl LossBound {
         let spread = f64::from(signal.peak_queue_delay - signal.queue_delay - signal.jitter);
         if model.queue_delay > model.target_delay
             && spread > model.target_delay
-            && model.external_delay.get_ignored_delay() < model.target_delay
+            && model.cross_traffic.get_ignored_delay() < model.target_delay
         {
             self.excess = ExcessLoss::default();
             return;

@@ -4,10 +4,11 @@ use std::ops::Range;
 
 use nestgate_wire::{PathSignal, Timestamp};
 
-use super::external_delay::{ExternalDelay, MAX_LINE_LOAD, QueueSample};
+use super::cross_traffic::{CrossTrafficDetector, QueueSample};
 use super::feedback_delay::FeedbackDelay;
 use super::pacer::SendSample;
-use super::spike_filter::{DelaySpikeFilter, SPIKE_DELAY};
+use super::sharing::MAX_LINE_LOAD;
+use super::spike_filter::DelaySpikeFilter;
 
 pub(super) const PACKET_SIZE: f64 = 1500.0;
 /// The fairness term of the target is `FAIRNESS_DELAY x ln(1 + FAIRNESS_RATE / total rate)`: the
@@ -19,19 +20,21 @@ const FAIRNESS_RATE: f64 = 450_000.0;
 const OWN_LINK_FAIRNESS_FRACTION: f64 = 0.4;
 const REALTIME_FAIRNESS_FRACTION: f64 = 0.65;
 const MAX_REALTIME_FAIRNESS_DELAY: f64 = 0.004;
-/// With a smaller window, one unreported packet would stop the sender (RFC 9002). The loop delay is
-/// at least the time to send it.
-pub(super) const MIN_WINDOW: f64 = 2.0 * PACKET_SIZE;
+/// The loop delay is at least the time of this many packets.
+const MIN_LOOP_PACKETS: f64 = 2.0;
 /// The removal of jitter leaves an error of this fraction of it. The queue budget covers the error
 /// of `COVERED_JITTER`, and the target includes the rest.
 const JITTER_MARGIN: f64 = 0.15;
 const COVERED_JITTER: f64 = 0.007;
 /// The queue counts as empty until it has exceeded this fraction of the target for this many packets.
-pub(super) const EMPTY_FRACTION: f64 = 0.33;
+const EMPTY_FRACTION: f64 = 0.33;
 const FILTER_PACKETS: f64 = 3.0;
 /// Jitter leaves up to this much noise in the standing queue. That replaces a lower threshold, up
-/// to the target, and must then last for twice as many packets.
+/// to `MAX_EMPTY_FRACTION` of the target, and must then last for twice as many packets.
 const QUEUE_NOISE: f64 = 0.002;
+const MAX_EMPTY_FRACTION: f64 = 0.75;
+/// A greater fall between two reports is no noise: it exceeds one retransmission of LTE.
+const MAX_NOISE_FALL: f64 = 0.01;
 /// A queue at the target divides `empty_rounds` by e this many times per round.
 const EMPTY_ROUNDS_DECAY: f64 = 0.35;
 /// The evidence from which the step of `ProbeUp` no longer grows.
@@ -61,10 +64,6 @@ pub(super) struct RateSample {
     /// The time that the report covers, in rounds; at most 1.
     pub(super) rounds: f64,
     pub(super) pacing_limited_fraction: f64,
-    /// See [`PathSignal::follows_pause`].
-    pub(super) follows_pause: bool,
-    /// The fraction of the packets that arrived.
-    pub(super) delivered_fraction: f64,
 }
 
 impl RateSample {
@@ -105,7 +104,7 @@ pub(super) struct PathModel {
     long_term_rate: f64,
     /// `long_term_rate` before the present long queue appeared.
     pub(super) uncontended_rate: f64,
-    pub(super) external_delay: ExternalDelay,
+    pub(super) cross_traffic: CrossTrafficDetector,
     pub(super) first_sample_at: Option<Timestamp>,
     min_elastic_target_delay: f64,
     line_load: f64,
@@ -129,15 +128,10 @@ impl PathModel {
         (self.queue_delay - self.target_delay).max(0.0)
     }
 
-    /// Whether the queue is too long for noise.
-    pub(super) fn has_long_queue(&self) -> bool {
-        self.get_excess_delay() > MAX_NOISE_DELAY
-    }
-
-    /// Whether a long queue shows a full path, even while no traffic waits for the pacer. A lone
+    /// Whether the queue is too long for noise, even while no traffic waits for the pacer. A lone
     /// packet does not count, because it may have waited for a radio to wake up.
     pub(super) fn is_overloaded(&self) -> bool {
-        self.has_long_queue()
+        self.get_excess_delay() > MAX_NOISE_DELAY
             && self.sample.rounds < 1.0
             && self.queued_packet_count > FILTER_PACKETS
     }
@@ -155,13 +149,13 @@ impl PathModel {
         self.carries_realtime = signal.carries_realtime;
         self.serialization_time = f64::from(signal.serialization_time);
         self.spike_level =
-            if self.external_delay.is_queue_shared() { 0.0 } else { self.spike_filter.get_level() };
-        self.loop_delay =
-            f64::from(signal.get_rtt() + signal.feedback_interval).max(MIN_WINDOW / estimate);
+            if self.cross_traffic.is_queue_shared() { 0.0 } else { self.spike_filter.get_level() };
+        self.loop_delay = f64::from(signal.get_rtt() + signal.feedback_interval)
+            .max(MIN_LOOP_PACKETS * PACKET_SIZE / estimate);
 
         let standing_delay = f64::from(signal.get_standing_delay());
-        self.external_delay.limit_ignored_delay(standing_delay + self.jitter);
-        self.queue_delay = (standing_delay - self.external_delay.get_ignored_delay()).max(0.0);
+        self.cross_traffic.limit_ignored_delay(standing_delay + self.jitter);
+        self.queue_delay = (standing_delay - self.cross_traffic.get_ignored_delay()).max(0.0);
 
         let shop_rate = total_rate.max(estimate) / f64::from(signal.weight).max(0.01);
         self.line_load = estimate * self.serialization_time / PACKET_SIZE;
@@ -170,7 +164,7 @@ impl PathModel {
         let fairness_delay = compute_fairness_delay(shop_rate);
         self.min_elastic_target_delay = f64::from(signal.elastic_budget) + margin;
         self.elastic_target_delay = self.min_elastic_target_delay + fairness_delay;
-        self.target_delay = if self.external_delay.is_queue_shared() || !signal.carries_realtime {
+        self.target_delay = if self.cross_traffic.is_queue_shared() || !signal.carries_realtime {
             self.elastic_target_delay
         } else {
             f64::from(signal.queue_budget)
@@ -204,16 +198,12 @@ impl PathModel {
             rate: sent.rate,
             rounds,
             pacing_limited_fraction: sent.pacing_limited_fraction,
-            follows_pause: signal.follows_pause,
-            delivered_fraction: 1.0
-                - f64::from(signal.sample_packets.lost)
-                    / f64::from(signal.sample_packets.sent.max(1)),
         };
         self.feedback_delay.record_sample(
             now,
             signal,
             self.sample.is_app_limited(),
-            self.external_delay.get_ignored_delay(),
+            self.cross_traffic.get_ignored_delay(),
         );
         // A burst starts at an empty queue, so only its last packets show that it was too fast.
         let burst_delay = compute_spread(signal) - self.target_delay;
@@ -227,7 +217,7 @@ impl PathModel {
             let queue_gain = f64::from(signal.get_standing_delay()) - self.previous_standing_delay;
             self.sample.rate *= (1.0 - queue_gain / interval).max(0.0);
             // A long queue can also drain while the sender is stopped, which shows no greater capacity.
-            if queue_gain < -SPIKE_DELAY {
+            if queue_gain < -MAX_NOISE_FALL {
                 let max_rate = f64::from(signal.delivery_rate).max(sent.rate);
                 self.sample.rate = self.sample.rate.min(max_rate);
             }
@@ -243,8 +233,8 @@ impl PathModel {
         self.is_queue_empty = self.filter_empty_queue(signal) && !is_burst_queued;
 
         // Yielding shortens only the sender's own queue. The first one is the overshoot of `Startup`.
-        let is_own_queue = !self.external_delay.is_queue_shared()
-            && self.external_delay.get_ignored_delay() < self.elastic_target_delay
+        let is_own_queue = !self.cross_traffic.is_queue_shared()
+            && self.cross_traffic.get_ignored_delay() < self.elastic_target_delay
             && self.bottleneck_rate > estimate / 2.0;
         self.spike_filter
             .record_sample(interval, if is_own_queue { self.get_excess_delay() } else { 0.0 });
@@ -253,10 +243,9 @@ impl PathModel {
     /// Returns whether the link shows spare capacity.
     fn filter_empty_queue(&mut self, signal: &PathSignal) -> bool {
         let threshold = EMPTY_FRACTION * self.target_delay;
-        // On an unsteady link, a short queue is more often the start of a spike than noise.
-        let noise = QUEUE_NOISE.min(self.jitter) / (1.0 + self.get_spike_backoff());
+        let noise = QUEUE_NOISE.min(self.jitter);
         let (threshold, max_packet_count) = if threshold < noise {
-            (noise.min(self.target_delay), 2.0 * FILTER_PACKETS)
+            (noise.min(MAX_EMPTY_FRACTION * self.target_delay), 2.0 * FILTER_PACKETS)
         } else {
             (threshold, FILTER_PACKETS)
         };
@@ -286,8 +275,8 @@ impl PathModel {
         }
     }
 
-    /// Passes the latest sample to `external_delay`. `probe_rtt_interval` is the planned `ProbeRtt`.
-    pub(super) fn update_external_delay(
+    /// Passes the latest sample to `cross_traffic`. `probe_rtt_interval` is the planned `ProbeRtt`.
+    pub(super) fn test_cross_traffic(
         &mut self,
         now: Timestamp,
         signal: &PathSignal,
@@ -297,7 +286,7 @@ impl PathModel {
         probe_rtt_interval: &Range<Timestamp>,
     ) {
         if !probe_rtt_interval.is_empty() && now >= probe_rtt_interval.start {
-            self.external_delay.record_probe_rtt(probe_rtt_interval.end);
+            self.cross_traffic.record_probe_rtt(probe_rtt_interval.end);
         }
         let sample = QueueSample {
             standing_delay: self.previous_standing_delay,
@@ -316,7 +305,7 @@ impl PathModel {
             has_congestion_loss,
             has_rate_floor,
         };
-        self.external_delay.record_sample(now, &sample);
+        self.cross_traffic.record_sample(now, &sample);
     }
 }
 

@@ -12,6 +12,9 @@ use crate::congestion::shallow_buffer::ShallowBuffer;
 const MAX_CREDIT_TIME: f64 = 0.001;
 /// The batch time makes a burst no longer than this: 16 packets. Longer ones save little CPU time.
 const MAX_BATCH_BYTES: f64 = 24_000.0;
+/// Payments and voice never wait for elastic traffic, so they can overdraw the credit. Elastic
+/// traffic waits for at most this many bytes of credit.
+const MAX_TOKEN_DEFICIT: f64 = 80_000.0;
 /// The burst of payments, and that of voice, which leaves without pacing.
 const PRIORITY_BURST: f64 = 16_000.0;
 /// Elastic traffic may send one packet after this long without one, also if voice takes the whole
@@ -190,9 +193,9 @@ impl Pacer {
 
     /// Records a packet of any class.
     pub(crate) fn record_sent(&mut self, bytes: usize) {
+        let max_deficit = MAX_TOKEN_DEFICIT.min(self.limits.window);
         let credit = self.credit - bytes as f64;
-        // Payments and voice can overdraw the credit. Elastic traffic repays at most one window.
-        self.credit = credit.max(-self.limits.window);
+        self.credit = credit.max(-max_deficit);
         self.totals.paced_bytes += (self.credit - credit).min(bytes as f64);
         self.totals.sent_bytes += bytes as f64;
         self.is_window_full = self.get_available_window() <= 0.0;

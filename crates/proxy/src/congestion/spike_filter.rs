@@ -1,14 +1,16 @@
 //! Measures how often a link's delay has spikes, as it does where the capacity changes within one
 //! round. Elastic traffic must then leave room for real-time traffic.
 
-/// A queue that exceeds the target by this much is a spike. One retransmission of LTE takes less.
-pub(super) const SPIKE_DELAY: f64 = 0.01;
+/// A queue that exceeds the target by this much is a spike.
+const SPIKE_DELAY: f64 = 0.01;
 /// The level settles where spikes take this fraction of the time: the promise is a 99th percentile.
 const SPIKE_FRACTION: f64 = 0.01;
 /// Without spikes the level falls from 1 to 0 in this time.
 const DECAY_TIME: f64 = 50.0;
 /// A longer spike is a single change of the link, and no sign that it is unsteady.
 const MAX_SPIKE_TIME: f64 = 0.06;
+/// A report counts for at most this long: twice the feedback interval of a busy path.
+const MAX_INTERVAL: f64 = 0.05;
 
 #[derive(Default)]
 pub(super) struct DelaySpikeFilter {
@@ -25,7 +27,7 @@ impl DelaySpikeFilter {
 
     /// Takes a report that covers `interval`, and whose queue was `excess_delay` above the target.
     pub(super) fn record_sample(&mut self, interval: f64, excess_delay: f64) {
-        let interval = interval.min(MAX_SPIKE_TIME);
+        let interval = interval.min(MAX_INTERVAL);
         let is_spike = excess_delay > SPIKE_DELAY;
         self.spike_time = if is_spike { self.spike_time + interval } else { 0.0 };
         let is_counted = is_spike && self.spike_time <= MAX_SPIKE_TIME;

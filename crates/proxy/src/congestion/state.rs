@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use nestgate_wire::Timestamp;
 
-use super::external_delay::{QueueOwner, RATE_FLOOR_FRACTION};
+use super::cross_traffic::QueueOwner;
 use super::model::PathModel;
 
 /// `Startup` ends when the queue exceeds the target by this fraction of the jitter.
@@ -18,12 +18,16 @@ const PROBE_RTT_HOLD: Duration = Duration::from_millis(200);
 /// all senders see the empty queue at once.
 const MAX_REFILL_ROUNDS: f64 = 6.0;
 const MAX_REFILL_TIME: Duration = Duration::from_millis(700);
-/// After this many rounds with an empty queue, `ProbeRtt` would show nothing new, and an ignored delay
-/// is a longer route: cross traffic varies its queue.
-const EMPTY_QUEUE_ROUNDS: f64 = 6.0;
-/// The queue of cross traffic is tested again after this long. The interval has no random part, so that shops
+/// After this many rounds with an empty queue, `ProbeRtt` would show nothing new.
+const EMPTY_QUEUE_ROUNDS: f64 = 4.5;
+/// Beside cross traffic, the sender keeps this fraction of its earlier rate. That rate does not
+/// grow with the delay, so the queue drains when the cross traffic ends.
+const RATE_FLOOR_FRACTION: f64 = 0.5;
+/// The queue is then tested again after this long. The interval has no random part, so that shops
 /// that one event has misled all yield together.
 const COMPETING_DURATION: Duration = Duration::from_secs(12);
+/// Cross traffic varies its queue. A delay that is constant for this many rounds is a longer route.
+const CONSTANT_DELAY_ROUNDS: f64 = 8.0;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum State {
@@ -52,14 +56,14 @@ impl State {
         probe_rtt_interval: &Range<Timestamp>,
         has_congestion_loss: bool,
     ) -> Self {
-        if let Some(detection) = model.external_delay.get_detection()
+        if let Some(detection) = model.cross_traffic.get_detection()
             && detection.owner == QueueOwner::CrossTraffic
         {
             let rate_floor = RATE_FLOOR_FRACTION * model.uncontended_rate;
             return Self::Competing { rate_floor, until: now + COMPETING_DURATION };
         }
         let is_above_target = model.queue_delay > model.target_delay;
-        let total_delay = model.queue_delay + model.external_delay.get_ignored_delay();
+        let total_delay = model.queue_delay + model.cross_traffic.get_ignored_delay();
         let is_path_full = has_congestion_loss
             || model.is_overloaded()
             || (model.get_excess_delay() > STARTUP_JITTER_MARGIN * model.jitter
@@ -73,7 +77,7 @@ impl State {
             Self::Competing { until, .. }
                 if now < until
                     && total_delay > model.target_delay
-                    && model.empty_rounds < EMPTY_QUEUE_ROUNDS =>
+                    && model.empty_rounds < CONSTANT_DELAY_ROUNDS =>
             {
                 self
             }

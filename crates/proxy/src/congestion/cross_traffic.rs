@@ -1,27 +1,22 @@
-//! Estimates the part of the queue delay that does not respond to this sender, and its owner: shops
-//! with a higher target, cross traffic that fills a buffer, or a longer route. Yielding to it would
-//! starve the sender and shorten no queue.
-//!
-//! Two tests give the evidence. The rate law lowers the rate while the queue is above the target,
-//! which drains the sender's own queue. `ProbeRtt` drains that of all shops.
+//! Detects queue delay that does not respond to this sender: the queue of shops with a higher
+//! target, cross traffic that fills a buffer, or a longer route. Yielding to it would starve the
+//! sender and shorten no queue.
 
-use std::time::Duration;
+use nestgate_wire::Timestamp;
 
-use nestgate_wire::{PathSignal, Timestamp};
+use super::sharing::SharedQueueDetector;
 
-/// The rate law keeps a sender's own queue under this many times its target.
-pub(super) const TARGET_TOLERANCE: f64 = 1.35;
-/// A change of the sender's rate has its full effect on the signal after this many rounds.
-pub(super) const RESPONSE_ROUNDS: f64 = 3.0;
-/// A queue that other senders share, or whose link still loses capacity, takes this much longer.
-const RESPONSE_TIME: f64 = 0.7;
 /// The queue responds if it falls to this fraction of its peak.
 const RESPONSE_FRACTION: f64 = 0.8;
-/// A response is due once the excess delays of the rounds, each divided by the loop delay, sum to
-/// this. The rate law has by then cut the rate by a quarter.
-const PROBE_EXCESS_ROUNDS: f64 = 0.4;
-/// A short queue then counts as a longer route at once. A slow fall of the capacity looks the same,
-/// so the rate returns by at most this factor.
+/// It is not the sender's own if it has not done so `PROBE_TIME` and `PROBE_ROUNDS` after the
+/// excess delays of the rounds have summed to `PROBE_EXCESS_ROUNDS`. The rate law has by then cut
+/// the rate faster than a link loses capacity.
+const PROBE_TIME: f64 = 0.8;
+const PROBE_ROUNDS: f64 = 2.0;
+const PROBE_EXCESS_ROUNDS: f64 = 1.0;
+/// A short queue counts as a longer route from this sum. A slow fall of the capacity looks the
+/// same, so the rate then returns by at most `MAX_ROUTE_GAIN`.
+const ROUTE_EXCESS_ROUNDS: f64 = 0.4;
 const MAX_ROUTE_GAIN: f64 = 1.12;
 /// A longer route adds at most this many times as much delay in one direction as in the other.
 const MAX_ROUTE_ASYMMETRY: f64 = 4.0;
@@ -30,21 +25,22 @@ const MIN_ROUTE_FRACTION: f64 = 0.92;
 /// The mean delay of a round errs by this fraction of the jitter. Without that allowance, the ignored
 /// delay would sink to the lowest mean, and the rest would pass for a queue.
 const ROUND_JITTER_FRACTION: f64 = 0.25;
+/// Other shops keep a queue of at most this many times the target of a shop without a call.
+const MAX_SHARED_TARGETS: f64 = 1.4;
 /// `ProbeRtt` has emptied the queue if it falls to this fraction within `RESPONSE_ROUNDS`.
 const EMPTIED_FRACTION: f64 = 0.4;
-/// Shops keep a queue of up to this many times the one that the latest `ProbeRtt` emptied.
+const RESPONSE_ROUNDS: f64 = 3.0;
+/// If it has not, the remainder is a change of the route. It could also be the share of senders
+/// that did not pause, and would then grow with `ProbeRtt`. So a long remainder counts only if the
+/// queue exceeded this many targets, or has cut the rate to `STARVED_FRACTION`.
+const MIN_RESIDUAL_TARGETS: f64 = 1.3;
+const STARVED_FRACTION: f64 = 0.6;
+/// A queue up to this many times the one that the latest `ProbeRtt` emptied is not cross traffic.
 const MAX_EMPTIED_FACTOR: f64 = 2.0;
-/// A sender yields to external delay down to this fraction of its earlier rate. That rate does not
-/// grow with the delay, so the queue drains when cross traffic ends.
-pub(super) const RATE_FLOOR_FRACTION: f64 = 0.5;
-/// The queue is that of shops without a call after this many more rounds at their level than under it.
-const SHARED_QUEUE_ROUNDS: u8 = 6;
-/// Above this fraction of the line rate, the queue is that of the shop's own link.
-pub(super) const MAX_LINE_LOAD: f64 = 0.5;
-/// Many slow shops keep a queue of up to `MAX_SHARED_DELAY`. Under `MAX_SLOW_SHOP_RATE` (2 Mbit/s),
-/// they have too few packets to see that `ProbeRtt` empties it.
-const MAX_SHARED_DELAY: f64 = 0.045;
-const MAX_SLOW_SHOP_RATE: f64 = 250_000.0;
+/// Nor is one under `MAX_CROWDED_DELAY` for a sender under `MAX_CROWDED_RATE` (2 Mbit/s). Many slow
+/// shops keep such a queue, and they have too few packets to see all that `ProbeRtt` does.
+const MAX_CROWDED_DELAY: f64 = 0.045;
+const MAX_CROWDED_RATE: f64 = 250_000.0;
 
 /// What the model knows at one sample.
 pub(super) struct QueueSample {
@@ -70,13 +66,6 @@ pub(super) struct QueueSample {
     pub(super) has_rate_floor: bool,
 }
 
-impl QueueSample {
-    /// The time after which a queue that has not responded never will.
-    fn get_response_timeout(&self) -> f64 {
-        RESPONSE_TIME + RESPONSE_ROUNDS * self.loop_delay
-    }
-}
-
 /// Who keeps a queue that does not respond.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum QueueOwner {
@@ -97,21 +86,17 @@ pub(super) struct Detection {
 }
 
 #[derive(Default)]
-pub(super) struct ExternalDelay {
+pub(super) struct CrossTrafficDetector {
     ignored_delay: f64,
     /// Whether cross traffic causes `ignored_delay`.
     is_cross_traffic: bool,
     /// Present from the detection of a long delay until the delay is short again.
     long_delay: Option<LongDelay>,
-    /// Whether shops without a call keep the queue, so that the sender takes their target.
-    is_shared: bool,
-    /// The rounds at their level less those under it, from 0 to `SHARED_QUEUE_ROUNDS`.
-    shared_round_count: u8,
-    hidden_queue: HiddenQueue,
+    sharing: SharedQueueDetector,
     round: Round,
     probe: Option<Probe>,
     detection: Option<Detection>,
-    response: ProbeRttResponse,
+    probe_rtt_interval: ProbeRttResponse,
     /// The values of the previous sample.
     base_rtt: f64,
     standing_delay: f64,
@@ -128,17 +113,6 @@ struct LongDelay {
     has_fallen: bool,
 }
 
-/// The standing queue at a change of hub. The path to the new hub is first measured behind it, so it
-/// passes for base delay until the next `ProbeRtt`.
-#[derive(Default)]
-struct HiddenQueue {
-    /// The base RTT of the new path if the queue has stayed as it was.
-    assumed_base_rtt: f32,
-    /// A greater rise of the base RTT is a longer route.
-    max_delay: f32,
-    expires_at: Timestamp,
-}
-
 /// The queue delay before the latest `ProbeRtt`, and the minimum just after it.
 #[derive(Default)]
 struct ProbeRttResponse {
@@ -149,8 +123,6 @@ struct ProbeRttResponse {
     delay_sum: f64,
     sample_count: f64,
     is_pending: bool,
-    /// Whether the queue was shared before. The sender leaves it to the other shops to rebuild it.
-    was_shared: bool,
 }
 
 /// A period in which the queue is above the target, so that the rate falls.
@@ -179,14 +151,14 @@ struct Round {
     sample_count: f64,
 }
 
-impl ExternalDelay {
+impl CrossTrafficDetector {
     /// The part of the standing queue delay that the sender does not cause.
     pub(super) fn get_ignored_delay(&self) -> f64 {
         self.ignored_delay
     }
 
     pub(super) fn is_queue_shared(&self) -> bool {
-        self.is_shared
+        self.sharing.is_shared()
     }
 
     /// What the latest sample has proved.
@@ -202,56 +174,20 @@ impl ExternalDelay {
     pub(super) fn cancel_probe(&mut self) {
         self.probe = None;
         self.detection = None;
-        self.response.is_pending = false;
+        self.probe_rtt_interval.is_pending = false;
     }
 
     /// Records that all gateways pause until `probe_rtt_end`.
     pub(super) fn record_probe_rtt(&mut self, probe_rtt_end: Timestamp) {
         let delay = self.standing_delay;
-        self.response = ProbeRttResponse {
+        self.probe_rtt_interval = ProbeRttResponse {
             ended_at: probe_rtt_end,
             delay_before: delay,
             min_delay_after: delay,
             is_pending: true,
-            was_shared: std::mem::take(&mut self.is_shared)
-                || (self.response.was_shared && self.response.ended_at == probe_rtt_end),
             ..ProbeRttResponse::default()
         };
-        if self.response.was_shared {
-            self.shared_round_count = 0;
-        }
-    }
-
-    /// Takes the first `signal` of another hub, and the `previous` one.
-    pub(super) fn record_hub_change(
-        &mut self,
-        now: Timestamp,
-        previous: &PathSignal,
-        signal: &PathSignal,
-        loop_delay: f64,
-    ) {
-        let max_delay = previous.get_standing_delay().min(MAX_SHARED_DELAY as f32);
-        let duration = f64::from(signal.time_to_probe_rtt) + RESPONSE_ROUNDS * loop_delay;
-        self.hidden_queue = HiddenQueue {
-            assumed_base_rtt: previous.base_rtt.max(signal.base_rtt - max_delay),
-            max_delay,
-            expires_at: now + Duration::from_secs_f64(duration),
-        };
-    }
-
-    /// Returns `signal` with the hidden queue moved from its base RTT to its queue delays.
-    pub(super) fn correct_signal(&self, now: Timestamp, signal: PathSignal) -> PathSignal {
-        let HiddenQueue { assumed_base_rtt, max_delay, expires_at } = self.hidden_queue;
-        let hidden_delay = (signal.base_rtt - assumed_base_rtt).min(max_delay);
-        if now >= expires_at || hidden_delay <= 0.0 {
-            return signal;
-        }
-        PathSignal {
-            base_rtt: signal.base_rtt - hidden_delay,
-            queue_delay: signal.queue_delay + hidden_delay,
-            peak_queue_delay: signal.peak_queue_delay + hidden_delay,
-            ..signal
-        }
+        self.sharing.record_probe_rtt(probe_rtt_end);
     }
 
     pub(super) fn record_sample(&mut self, now: Timestamp, sample: &QueueSample) {
@@ -263,9 +199,9 @@ impl ExternalDelay {
         }
         let base_rtt_rise =
             sample.base_rtt - std::mem::replace(&mut self.base_rtt, sample.base_rtt);
-        if self.response.is_pending {
+        if self.probe_rtt_interval.is_pending {
             // A fall of the base RTT reveals queue that was hidden before the pause.
-            self.response.delay_before -= base_rtt_rise.min(0.0);
+            self.probe_rtt_interval.delay_before -= base_rtt_rise.min(0.0);
             self.measure_probe_rtt_response(now, sample);
         }
         let owner = if base_rtt_rise > sample.target_delay {
@@ -282,35 +218,35 @@ impl ExternalDelay {
     }
 
     fn measure_probe_rtt_response(&mut self, now: Timestamp, sample: &QueueSample) {
-        let response = &mut self.response;
-        response.min_delay_after = response.min_delay_after.min(sample.standing_delay);
-        response.is_pending =
-            (now - response.ended_at).as_secs_f64() < RESPONSE_ROUNDS * sample.loop_delay;
-        if (now - response.ended_at).as_secs_f64() > sample.loop_delay {
-            response.delay_sum += sample.standing_delay;
-            response.sample_count += 1.0;
+        let probe_rtt_interval = &mut self.probe_rtt_interval;
+        probe_rtt_interval.min_delay_after =
+            probe_rtt_interval.min_delay_after.min(sample.standing_delay);
+        probe_rtt_interval.is_pending =
+            (now - probe_rtt_interval.ended_at).as_secs_f64() < RESPONSE_ROUNDS * sample.loop_delay;
+        if (now - probe_rtt_interval.ended_at).as_secs_f64() > sample.loop_delay {
+            probe_rtt_interval.delay_sum += sample.standing_delay;
+            probe_rtt_interval.sample_count += 1.0;
         }
-        // What remains is a change of the route. It could also be the share of senders that did not
-        // pause, and would then grow each time. So a long remainder counts only if it costs rate.
-        let is_yielding = response.delay_before
-            > self.ignored_delay + TARGET_TOLERANCE * sample.target_delay
-            || sample.rate < RATE_FLOOR_FRACTION * sample.uncontended_rate;
+        let is_yielding = probe_rtt_interval.delay_before
+            > self.ignored_delay + MIN_RESIDUAL_TARGETS * sample.target_delay
+            || sample.rate < STARVED_FRACTION * sample.uncontended_rate;
         let max_residual_delay = if is_yielding {
-            self.ignored_delay + MAX_SHARED_DELAY
+            self.ignored_delay + MAX_CROWDED_DELAY
         } else {
             sample.min_elastic_target_delay
         };
         // `ProbeRtt` drains only the length of the target, and a slow sender can miss its effect.
-        let is_partial = sample.uncontended_rate < MAX_SLOW_SHOP_RATE
-            || response.delay_before > TARGET_TOLERANCE * sample.elastic_target_delay;
-        let min_residual_delay =
-            response.delay_before * if is_partial { RESPONSE_FRACTION } else { EMPTIED_FRACTION };
-        if !response.is_pending
-            && (min_residual_delay..max_residual_delay).contains(&response.min_delay_after)
+        let is_partial = sample.uncontended_rate < MAX_CROWDED_RATE
+            || probe_rtt_interval.delay_before > MAX_SHARED_TARGETS * sample.elastic_target_delay;
+        let min_residual_delay = probe_rtt_interval.delay_before
+            * if is_partial { RESPONSE_FRACTION } else { EMPTIED_FRACTION };
+        if !probe_rtt_interval.is_pending
+            && (min_residual_delay..max_residual_delay)
+                .contains(&probe_rtt_interval.min_delay_after)
         {
             // Noise lowers the minimum, and the refill raises the mean.
-            let mean_delay = response.delay_sum / response.sample_count;
-            self.ignored_delay = mean_delay.min(2.0 * response.min_delay_after);
+            let mean_delay = probe_rtt_interval.delay_sum / probe_rtt_interval.sample_count;
+            self.ignored_delay = mean_delay.min(2.0 * probe_rtt_interval.min_delay_after);
         }
     }
 
@@ -330,14 +266,14 @@ impl ExternalDelay {
 
         let total_delay = self.ignored_delay + delay;
         self.limit_ignored_delay(total_delay.max(0.0) + ROUND_JITTER_FRACTION * sample.jitter);
-        let is_short = total_delay < TARGET_TOLERANCE * sample.elastic_target_delay;
+        let is_short = total_delay < MAX_SHARED_TARGETS * sample.elastic_target_delay;
         self.is_cross_traffic &= !is_short;
         self.long_delay.take_if(|_| is_short);
         if let Some(long_delay) = &mut self.long_delay {
             long_delay.record_round(self.ignored_delay, total_delay + sample.jitter);
         }
         let is_kept_by_shops = !self.is_cross_traffic && self.is_kept_by_shops(total_delay, sample);
-        if self.detect_shared_queue(now, delay, is_short || is_kept_by_shops, sample) {
+        if self.sharing.record_round(now, delay, is_short || is_kept_by_shops, sample) {
             return Some(QueueOwner::OtherShops);
         }
         if delay < sample.target_delay || sample.has_rate_floor {
@@ -351,11 +287,11 @@ impl ExternalDelay {
             !self.is_cross_traffic && self.long_delay.is_some_and(|long| long.has_fallen);
         if !is_sawtooth {
             let is_small_rise =
-                !self.is_cross_traffic && delay < TARGET_TOLERANCE * sample.elastic_target_delay;
+                !self.is_cross_traffic && delay < MAX_SHARED_TARGETS * sample.elastic_target_delay;
             let has_probe_ended = if is_small_rise {
-                probe.excess_rounds > PROBE_EXCESS_ROUNDS
+                probe.excess_rounds > ROUTE_EXCESS_ROUNDS
             } else {
-                probe.reduced_time >= sample.get_response_timeout()
+                probe.reduced_time >= PROBE_TIME + PROBE_ROUNDS * sample.loop_delay
             };
             if !has_probe_ended {
                 return None;
@@ -388,44 +324,12 @@ impl ExternalDelay {
         if self.is_cross_traffic { QueueOwner::CrossTraffic } else { QueueOwner::Route }
     }
 
-    /// Takes the mean queue `delay` of a round. `is_plausible` is whether shops can keep so long a
-    /// queue. Returns whether it has just proved to be that of shops without a call.
-    fn detect_shared_queue(
-        &mut self,
-        now: Timestamp,
-        delay: f64,
-        is_plausible: bool,
-        sample: &QueueSample,
-    ) -> bool {
-        let min_level = sample.min_elastic_target_delay;
-        // Without the upper limit, the high target of a starved sender would hide those shops.
-        let own_level = TARGET_TOLERANCE * sample.target_delay.min(min_level);
-        let is_starving = is_plausible
-            && sample.target_delay < sample.elastic_target_delay
-            && sample.line_load < MAX_LINE_LOAD
-            && delay > own_level;
-        let change = if delay > min_level && (self.is_shared || is_starving) { 1 } else { -1 };
-        self.shared_round_count =
-            self.shared_round_count.saturating_add_signed(change).min(SHARED_QUEUE_ROUNDS);
-        let awaits_refill = self.response.was_shared
-            && !self.response.is_pending
-            && (now - self.response.ended_at).as_secs_f64() < sample.get_response_timeout();
-        // While this sender yields, the others take its share and stay a little under their level.
-        if awaits_refill && is_starving && delay > min_level / TARGET_TOLERANCE {
-            self.shared_round_count = SHARED_QUEUE_ROUNDS;
-        }
-        let is_detected = !self.is_shared && self.shared_round_count == SHARED_QUEUE_ROUNDS;
-        // A sender that alone kept the higher target would take the others' shares.
-        self.is_shared = is_detected || (self.is_shared && self.shared_round_count > 0);
-        is_detected
-    }
-
     fn is_kept_by_shops(&self, delay: f64, sample: &QueueSample) -> bool {
-        let ProbeRttResponse { delay_before, min_delay_after, .. } = self.response;
+        let ProbeRttResponse { delay_before, min_delay_after, .. } = self.probe_rtt_interval;
         let was_emptied = min_delay_after < EMPTIED_FRACTION * delay_before;
         let rate = self.probe.as_ref().map_or(0.0, |probe| probe.reference_rate).max(sample.rate);
         (was_emptied && delay < MAX_EMPTIED_FACTOR * delay_before)
-            || (rate < MAX_SLOW_SHOP_RATE && delay < MAX_SHARED_DELAY)
+            || (rate < MAX_CROWDED_RATE && delay < MAX_CROWDED_DELAY)
     }
 }
 
@@ -458,22 +362,5 @@ impl Probe {
         }
         self.peak_delay = self.peak_delay.max(delay);
         self.excess_rounds += excess_delay / sample.loop_delay;
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn hidden_queue_counts_until_probe_rtt_and_a_longer_route_does_not() {
-        let previous = PathSignal { base_rtt: 0.02, queue_delay: 0.015, ..PathSignal::default() };
-        let signal = PathSignal { base_rtt: 0.04, time_to_probe_rtt: 1.0, ..PathSignal::default() };
-        let mut delay = ExternalDelay::default();
-        delay.record_hub_change(Timestamp::ZERO, &previous, &signal, 0.05);
-        assert!((delay.correct_signal(Timestamp::ZERO, signal).queue_delay - 0.015).abs() < 1e-6);
-        let longer = delay.correct_signal(Timestamp::ZERO, PathSignal { base_rtt: 0.05, ..signal });
-        assert_eq!(longer.queue_delay, 0.015);
-        assert_eq!(delay.correct_signal(Timestamp::ZERO + Duration::from_secs(2), signal), signal);
     }
 }
