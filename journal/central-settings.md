@@ -60,6 +60,6 @@ a crash of the process loses nothing, and a reboot or a replugged modem counts f
 | no payments after fiber was removed | A link rule denied the remaining uplink, which still reached a hub. | Only an uplink that may carry payments proves a change. |
 | a new modem started 7 to 17 s late | It inherited the ping backoff of its path, and its first ping preceded the socket. | The backoff restarts. |
 | 90% loss on a clean link | The passive end of an idle path saw an outage only as a gap in sequence numbers. | A long gap after a silence counts as an outage. |
+| 100% loss when a swap was repeated | A gap counts as lost only when it closes, which was after the first totals. | More loss than all counted packets is left out. |
 
-Still open: a modem swap that is repeated after a rollback shows 100% loss for 30 s, so a staged push rolls back again. Its gap is probably shorter than that rule needs.
-A shop's return to its preferred hub also aborts a running throughput test.
+Still open: a shop's return to its preferred hub aborts a running throughput test.

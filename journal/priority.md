@@ -96,7 +96,8 @@ On the shop with a quota, the slices lowered the added delay from 27 to 33 ms to
 
 ## What remains
 
-[The manual](../docs/overload.md#real-sockets) has the final figures, from `60a2c36`.
+[The manual](../docs/overload.md#real-sockets) has the final figures, from `60a2c36`, whose controller was [reverted](fewer-constants.md#reverted) afterwards.
+Six runs of `hub-faults` on it were void, with the lab 6 to 36 ms late; none had a reset or a stall of 3 s.
 
 - In two of three runs of a full hub, two shops with fiber had 34 ms, and one put over 1 Mbit/s on LTE. Three runs from before the controller changes of `c626a8a` had at most 14 ms and 210 kbit/s. The cause is not traced.
 - `radio-jitter` added 36 to 51 ms to voice in the same series, against 30. Earlier runs on a busy machine had 25 to 26, with less load.
