@@ -198,7 +198,11 @@ impl RecentCounts {
             let is_silent = path.get_receive_time().is_none_or(|time| now - time > MAX_LOSS_BURST);
             // The passive end of an idle path learns of an outage only from the gap that it leaves.
             if std::mem::replace(&mut self.was_silent, is_silent) {
-                self.previous.take_if(|(it, _)| totals.lost > it.lost + MAX_BURST_PINGS);
+                self.previous.take_if(|(it, _)| {
+                    // A transfer that starts on a lossy link loses a minority of its packets.
+                    let half_count = totals.sent.saturating_sub(it.sent) / 2;
+                    totals.lost > it.lost + MAX_BURST_PINGS.max(half_count)
+                });
             }
             self.record_totals(now, totals);
         } else if path.get_progress_time().is_none_or(|time| now - time > MAX_LOSS_BURST) {
