@@ -1,6 +1,6 @@
 //! Checks of what passes between two hosts of a [`Network`].
 
-use std::io::{Read, Write};
+use std::io::{ErrorKind, Read, Write};
 use std::net::{TcpListener, TcpStream, UdpSocket};
 use std::process::Command;
 use std::time::{Duration, Instant};
@@ -124,7 +124,12 @@ pub(crate) fn can_send(sender: &UdpSocket, receiver: &UdpSocket, length: usize) 
     // The tag tells this datagram from that of an earlier probe which has timed out.
     let tag = &sender_address.port().to_be_bytes()[..length.min(2)];
     let payload = [tag, &build_payload(length - tag.len())].concat();
-    sender.send_to(&payload, receiver.local_addr().unwrap()).unwrap();
+    if let Err(error) = sender.send_to(&payload, receiver.local_addr().unwrap()) {
+        // On a gateway's host, a rule that drops the datagram or an unreachable route fails the call.
+        let refusals = [ErrorKind::PermissionDenied, ErrorKind::HostUnreachable];
+        assert!(refusals.contains(&error.kind()), "cannot send from {sender_address}: {error}");
+        return false;
+    }
     receiver.set_read_timeout(Some(PROBE_TIMEOUT)).unwrap();
     let mut buffer = vec![0; length + 1];
     while let Ok((received_length, source)) = receiver.recv_from(&mut buffer) {
