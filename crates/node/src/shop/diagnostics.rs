@@ -10,6 +10,10 @@ use crate::DiagnosticRequest;
 use crate::message::{DiagnosticMessage, Message, compute_part_count};
 use crate::shop_event::ShopEvent;
 
+/// A throughput test reads one tunnel's counters, so the shop keeps its hub for this long after each
+/// call of [`Shop::set_test_load`]. It covers the round trip between the test's two directions.
+const TEST_HOLD: Duration = Duration::from_secs(2);
+
 impl Shop {
     /// The operator's current key.
     pub fn get_policy_key(&self) -> VerifyingKey {
@@ -38,6 +42,7 @@ impl Shop {
         is_down: bool,
         duration: Duration,
     ) -> Option<u64> {
+        self.failover.postpone_moves(now + TEST_HOLD);
         let mut peers = self.sessions.peers.iter().filter(|_| uplink < MAX_PATHS);
         let (index, _) = peers.find(|(_, peer)| peer.session.is_connected())?;
         self.sessions.update(index, |peer| {

@@ -51,6 +51,8 @@ pub(super) struct Failover {
     connectors: Option<Comparison>,
     /// The hub of a voluntary move, and its time.
     planned: Option<(GatewayId, Timestamp)>,
+    /// See [`Self::postpone_moves`].
+    postponed_until: Timestamp,
 }
 
 /// Simultaneous probes of every hub.
@@ -128,6 +130,11 @@ impl Failover {
             comparison.ends_at += duration;
             comparison.answered_at.iter_mut().for_each(|at| *at += duration);
         }
+    }
+
+    /// Keeps the active hub until `time`, unless it fails, drains or is impaired.
+    pub(super) fn postpone_moves(&mut self, time: Timestamp) {
+        self.postponed_until = time;
     }
 
     /// When a voluntary move is due.
@@ -294,9 +301,12 @@ impl Failover {
         };
         let target = links[best].dialer.hub;
         self.planned.take_if(|&mut (hub, at)| hub != target || at > now + delays.end);
-        let (hub, at) =
-            *self.planned.get_or_insert_with(|| (target, now + rng.random_range(delays)));
-        (now >= at).then_some(Switch { hub, graceful: active_link.get_impairment().is_none() })
+        let (_, at) = self.planned.get_or_insert_with(|| (target, now + rng.random_range(delays)));
+        if worst_state == HubState::Up {
+            *at = self.postponed_until.max(*at);
+        }
+        let graceful = active_link.get_impairment().is_none();
+        (now >= *at).then_some(Switch { hub: target, graceful })
     }
 }
 

@@ -217,6 +217,17 @@ fn impaired_hub_is_left_only_for_a_better_one_and_regained_slowly() {
 }
 
 #[test]
+fn postponement_delays_a_return_but_not_the_move_from_an_impaired_hub() {
+    let mut fixture = Fixture::new();
+    fixture.active = 1;
+    fixture.failover.postpone_moves(fixture.now + Duration::from_secs(60));
+    assert_eq!(fixture.run_until_switch(61_000, |_, _| false), Some((60_000, true)));
+    fixture.failover.postpone_moves(fixture.now + Duration::from_secs(60));
+    fixture.get_answer(0).is_stalling = true;
+    assert!(fixture.run_until_switch(102, |_, _| false).is_some());
+}
+
+#[test]
 fn pausing_hub_is_left_only_after_a_newer_answer_of_a_much_quieter_one() {
     for (standby_count, expects_switch) in [(0, true), (1, true), (3, false)] {
         let mut fixture = Fixture::new();
