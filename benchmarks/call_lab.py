@@ -23,8 +23,8 @@ policy = [{{ version = 1, deny = {{}} }}]
 [link.wan]
 kind = "{kind}"
 base_rtt_ms = {rtt_ms}
-up = {{ rate_mbit = {rate_mbit}, buffer_ms = 800, jitter_ms = {jitter_ms} }}
-down = {{ rate_mbit = {rate_mbit}, buffer_ms = 800, jitter_ms = {jitter_ms} }}
+up = {{ rate_mbit = {rate_mbit}, {impairments} }}
+down = {{ rate_mbit = {rate_mbit}, {impairments} }}
 """
 
 
@@ -34,6 +34,8 @@ class Uplink:
     rate_mbit: float
     rtt_ms: float
     jitter_ms: float = 0
+    buffer_ms: float = 800
+    loss_pct: float = 0
 
 
 @dataclass
@@ -45,11 +47,19 @@ class CallResult:
     delivered_pct: float
 
 
+def start_topology(lab: Lab, shop_count: int, uplink: Uplink, seed: int) -> None:
+    fields = vars(uplink)
+    impairments = ", ".join(f"{it} = {fields[it]}" for it in ("jitter_ms", "buffer_ms", "loss_pct"))
+    scenario = lab.directory / "scenario.toml"
+    scenario.write_text(
+        SCENARIO.format(shop_count=shop_count, seed=seed, impairments=impairments, **fields)
+    )
+    lab.start_topology(scenario)
+
+
 def start_shops(lab: Lab, shop_count: int, uplink: Uplink, seed: int = 1) -> None:
     """Starts the topology, and the server that echoes calls."""
-    scenario = lab.directory / "scenario.toml"
-    scenario.write_text(SCENARIO.format(shop_count=shop_count, seed=seed, **vars(uplink)))
-    lab.start_topology(scenario)
+    start_topology(lab, shop_count, uplink, seed)
     port = lab.class_ports["voice"]
     lab.start_server(port, *VOICE_PROGRAM, "echo", lab.application_address, port)
 

@@ -16,7 +16,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
-from call_lab import VOICE_PROGRAM, parse_iperf3_mbit
+from call_lab import VOICE_PROGRAM, Uplink, parse_iperf3_mbit, start_topology
 from lab_runner import DEFAULT_BINARY, format_table, format_value
 from lab_topology import Lab, write_quic_certificate
 
@@ -27,21 +27,6 @@ FALLBACK_S = 9
 WARMUP_S = 5
 TUNNELS = {"udp": "nestgate, UDP", "tcp": "nestgate, TCP", "openvpn": "OpenVPN, TCP"}
 DIRECTIONS = {"upload": [], "download": ["--reverse"]}
-SCENARIO = """
-schema = 1
-name = "tcp-fallback"
-seed = {seed}
-run = {{ warmup_s = 1, duration_s = 1, drain_s = 1, settle_s = 1 }}
-hubs = {{ count = 1, sites = 1, rate_mbit = 10000, app_rtt_ms = 0, peer_rtt_ms = 2 }}
-shops = [{{ group = "shops", count = {shop_count}, uplinks = [{{ link = "wan" }}], flows = {{}} }}]
-policy = [{{ version = 1, deny = {{}} }}]
-
-[link.wan]
-kind = "fiber"
-base_rtt_ms = {rtt_ms}
-up = {{ rate_mbit = {rate_mbit}, buffer_ms = {buffer_ms}, loss_pct = {loss_pct} }}
-down = {{ rate_mbit = {rate_mbit}, buffer_ms = {buffer_ms}, loss_pct = {loss_pct} }}
-"""
 
 
 @dataclass
@@ -129,11 +114,16 @@ def start_case(
 def run_cases(cases: list[Case], seed: int, arguments: argparse.Namespace) -> list[list[float]]:
     with tempfile.TemporaryDirectory() as directory:
         lab = Lab(arguments.binary, Path(directory))
-        scenario = lab.directory / "scenario.toml"
-        scenario.write_text(SCENARIO.format(shop_count=len(cases), seed=seed, **vars(arguments)))
+        uplink = Uplink(
+            "fiber",
+            arguments.rate_mbit,
+            arguments.rtt_ms,
+            buffer_ms=arguments.buffer_ms,
+            loss_pct=arguments.loss_pct,
+        )
         write_quic_certificate(lab.directory)
         try:
-            lab.start_topology(scenario)
+            start_topology(lab, len(cases), uplink, seed)
             endpoints = [(case, *prepare_case(lab, case)) for case in cases]
             time.sleep(WARMUP_S)
             gaps_s = [wait_for_gap() for wait_for_gap in [start_fallback(lab, it) for it in cases]]
