@@ -10,6 +10,7 @@ use nix::sys::signal::Signal;
 
 use crate::cluster::*;
 use crate::network::*;
+use crate::pauses::run_probe;
 use crate::probes::*;
 
 /// The device of [`DEVICES`] is a guest.
@@ -199,7 +200,7 @@ fn start_network(configure: impl FnOnce(&Network)) -> Network {
 
 fn receive_source(socket: &UdpSocket) -> Option<IpAddr> {
     socket.set_read_timeout(Some(PROBE_TIMEOUT)).unwrap();
-    socket.recv_from(&mut [0; 8]).ok().map(|(_, source)| source.ip())
+    run_probe(|| socket.recv_from(&mut [0; 8])).ok().map(|(_, source)| source.ip())
 }
 
 impl Network {

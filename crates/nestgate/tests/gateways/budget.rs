@@ -26,7 +26,6 @@ fn shedding_shows_in_the_fleet_status_and_spares_name_and_time_services() {
             assert!(!till.can_query(server, 2049), "bulk is not shed");
         }
         network.wait_for_row("shop-1", &["degraded", "an uplink sheds traffic for its budget"]);
-        let (_, history) = network.run_fleet_command("history shop-1");
-        assert!(history.contains(&format!("lowest_class={lowest_class}")), "{history}");
+        network.wait_for_history(&format!("lowest_class={lowest_class}"));
     }
 }

@@ -117,7 +117,7 @@ fn shop_that_loses_all_hubs_restores_its_uplink_and_keeps_the_new_rules() {
     );
     assert!(network.run_nestgate("policy status").contains("shop-1 (acknowledged: 2)"));
     assert!(!network.read_log("shop-1").contains("is in force but unacknowledged"));
-    assert!(network.run_fleet_command("history shop-1").1.contains("kept the previous uplinks"));
+    network.wait_for_history("kept the previous uplinks");
 
     network.run_nestgate("policy rollback 2");
     network.run_nestgate("policy status --wait 60s");

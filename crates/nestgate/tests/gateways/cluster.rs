@@ -19,6 +19,7 @@ use nestgate_runtime::event_log::{LogEvent, LogLine};
 use nestgate_wire::{Class, LinkKind};
 use nix::sched::{CloneFlags, setns, unshare};
 use nix::sys::signal::{Signal, kill};
+use nix::sys::wait::{WaitPidFlag, WaitStatus, waitpid};
 use nix::unistd::Pid;
 use tempfile::TempDir;
 
@@ -139,8 +140,13 @@ pub(crate) trait GatewayProcesses {
         Pid::from_raw(self.get_process(name).id() as i32)
     }
 
+    /// After `SIGSTOP`, it waits until every thread has stopped.
     fn send_signal(&self, name: &str, signal: Signal) {
         kill(self.get_pid(name), signal).unwrap();
+        if signal == Signal::SIGSTOP {
+            let status = waitpid(self.get_pid(name), Some(WaitPidFlag::WUNTRACED));
+            assert!(matches!(status, Ok(WaitStatus::Stopped(..))), "{name}: {status:?}");
+        }
     }
 
     fn wait_for_exit(&mut self, name: &str) -> ExitStatus {

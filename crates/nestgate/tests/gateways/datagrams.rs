@@ -180,7 +180,6 @@ fn datagram_expires_in_a_paused_gateway() {
     let (client, server) = open_call(&cluster);
     for name in ["shop", "connector"] {
         cluster.send_signal(name, Signal::SIGSTOP);
-        thread::sleep(PAUSE / 6);
         client.send(b"stale").unwrap();
         thread::sleep(PAUSE);
         cluster.send_signal(name, Signal::SIGCONT);

@@ -83,7 +83,7 @@ fn throughput_test_finds_each_rate_and_bounds_its_use_of_a_metered_uplink() {
             assert!(lte_bytes < 3e6 && (0.9..1.05).contains(&ratio), "{lte_bytes} bytes: {output}");
         }
     }
-    network.assert_fleet_output("history shop-1", 0, "operation=\"throughput of fiber\"");
+    network.wait_for_history("operation=\"throughput of fiber\"");
     network.assert_fleet_output(
         "diagnose shop-1 throughput --uplink dsl",
         2,

@@ -178,11 +178,14 @@ fn connector_keeps_packets_for_pending_and_revoked_shops_off_its_default_route()
     let path = network.get_directory().join("shops.csv");
     let mut inventory = fs::File::options().append(true).open(path).unwrap();
     writeln!(inventory, "pending,default,10.128.9.0/24,").unwrap();
+    let is_published = || {
+        let routes = network.connectors[0].run_script("ip route list table all");
+        routes.lines().any(|line| line.contains("10.128.2.0") && line.contains("table 28265"))
+    };
+    wait_until("the connector publishes the third shop's route", is_published);
     network.run_nestgate("shops import shops.csv");
     network.run_nestgate("shops revoke shop-3");
-    wait_until("the connector has the inventory", || {
-        !network.connectors[0].run_script("ip route list table 28265").contains("10.128.2.0")
-    });
+    wait_until("the connector has the inventory", || !is_published());
     send_secrets(&network.servers[0], &["10.128.9.2", DEVICES[2][0]]);
     network.assert_no_clear_text();
 }
@@ -236,7 +239,7 @@ impl Network {
         // The update that restores the rule ends before the next one starts.
         self.shops[0].run_script("nft flush ruleset");
         wait_until("the table is restored", || {
-            self.shops[0].list_rules("ruleset").contains("dscp")
+            self.shops[0].list_rules("ruleset").contains(POLICY_RULE)
         });
     }
 

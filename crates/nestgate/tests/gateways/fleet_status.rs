@@ -9,6 +9,7 @@ use serde_json::Value;
 
 use crate::cluster::*;
 use crate::network::*;
+use crate::probes::{DELIVERY_TIMEOUT, transfer_datagram};
 
 const RTP_PORT: u16 = 12_000;
 const STATUS_COMMAND: &str = "status --fleet operator.toml";
@@ -27,6 +28,15 @@ impl Network {
         wait_until(&format!("{shop} shows {expected:?}"), || {
             let (_, output) = self.run_fleet_command(&format!("{STATUS_COMMAND} --worst 3"));
             has_line(&output, &[&[shop], expected].concat())
+        });
+    }
+
+    /// Waits until a hub has an event of the first shop that contains `expected`.
+    #[track_caller]
+    pub(crate) fn wait_for_history(&self, expected: &str) {
+        wait_until(&format!("the history has {expected:?}"), || {
+            let (status, history) = self.run_fleet_command("history shop-1");
+            status == 0 && history.contains(expected)
         });
     }
 
@@ -185,8 +195,7 @@ fn voice_loss_toward_a_shop_is_what_its_phone_sees() {
     let network = Network::start(PoolRoute::Static(0));
     let phone = network.lans[0].bind_udp(DEVICES[0][0], RTP_PORT);
     let server = network.servers[0].bind_udp(SERVERS[0][0], RTP_PORT);
-    phone.send_to(&[0; 172], server.local_addr().unwrap()).unwrap();
-    server.recv(&mut [0; 172]).unwrap();
+    transfer_datagram(&phone, &server, 172, DELIVERY_TIMEOUT).unwrap();
     phone.set_nonblocking(true).unwrap();
     // Only the call's packets are this long.
     network.internet.run_script(

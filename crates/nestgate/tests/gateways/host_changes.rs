@@ -35,8 +35,7 @@ fn lan_on_a_bridge_works_with_bridge_netfilter_and_source_validation_by_mark() {
     let (phone, server) =
         (network.get_device(0, 0).bind_udp(0), network.get_server(0).bind_udp(RTP_PORT));
     network.send_signal("shop-1", Signal::SIGSTOP);
-    thread::sleep(Duration::from_millis(50));
-    phone.send_to(b"stale", server.local_addr().unwrap()).unwrap();
+    phone.send_to(STALE_PAYLOAD, server.local_addr().unwrap()).unwrap();
     thread::sleep(Duration::from_millis(200));
     network.send_signal("shop-1", Signal::SIGCONT);
     wait_until("a new datagram is the first to arrive", || can_send(&phone, &server, 3000));

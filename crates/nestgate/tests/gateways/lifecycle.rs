@@ -48,7 +48,7 @@ fn tunnel_traffic_never_leaves_in_clear_and_rules_are_repaired() {
     assert_eq!(list_rules(&cluster), running_rules);
     cluster.shop.run_script("nft flush ruleset");
     assert!(!has_leaked(&cluster));
-    wait_until("the table is restored", || !cluster.shop.run_script("nft list tables").is_empty());
+    wait_until("the table is restored", || !cluster.shop.list_rules("tables").is_empty());
     let (client, server) = cluster.open_stream();
     exchange_bytes(&client, &server, 1000);
 
@@ -251,9 +251,9 @@ fn fallback_route_carries_only_payments_until_the_store_returns() {
     assert_eq!(cluster.get_shop_status().policy_version, None);
     let other_listener = cluster.server.listen_tcp(SERVER[0]);
     cluster.lan.assert_connection_is_refused(other_listener.local_addr().unwrap());
-    assert!(
-        cluster.shop.run_script("nft list set inet nestgate tunnel_ip").contains("10.9.0.0/24")
-    );
+    wait_until("the shop intercepts the whole service", || {
+        cluster.shop.list_rules("set inet nestgate tunnel_ip").contains("10.9.0.0/24")
+    });
 
     fs::rename(&moved_store, &store).unwrap();
     wait_until("a version is confirmed", || cluster.get_shop_status().policy_version.is_some());

@@ -22,6 +22,7 @@ mod lifecycle;
 mod local_access;
 mod monitoring;
 mod network;
+mod pauses;
 mod pools;
 mod previous_release;
 mod priority;

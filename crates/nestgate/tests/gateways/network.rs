@@ -11,7 +11,7 @@
 //! `hub-1` has an IPv4 address and `hub-2` an IPv6 address.
 
 use std::fs::{self, File};
-use std::net::{TcpStream, UdpSocket};
+use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 use std::thread;
@@ -24,6 +24,7 @@ use nix::sys::signal::Signal;
 use tempfile::TempDir;
 
 use crate::cluster::*;
+use crate::probes::{DELIVERY_TIMEOUT, transfer_datagram};
 
 pub(crate) const HUB_NAMES: [&str; 2] = ["hub-1", "hub-2"];
 pub(crate) const CONNECTOR_NAMES: [&str; 2] = ["connector-1", "connector-2"];
@@ -44,6 +45,8 @@ pub(crate) const SHOP_RANGES: [&str; 2] = ["10.128.0.0/9", "fd80::/48"];
 const WORKER_COUNT: u16 = 2;
 /// The MTU of the gateways' TUN devices, which the twin's wide-area routes have too.
 pub(crate) const TUNNEL_MTU: u16 = 1400;
+/// A part of the nftables rules that exists only while a policy is in force.
+pub(crate) const POLICY_RULE: &str = "udp dport @replies_ip ";
 
 /// The router's route to [`SHOP_RANGES`].
 #[derive(Clone, Copy, Debug)]
@@ -262,6 +265,10 @@ impl Network {
         CONNECTOR_NAMES.into_iter().for_each(|name| self.wait_until_ready(name));
         SHOP_NAMES.into_iter().for_each(|name| self.start_gateway(name));
         SHOP_NAMES.into_iter().for_each(|name| self.wait_until_ready(name));
+        // A shop installs its rules in several steps, and acknowledges the policy after the last.
+        for name in SHOP_NAMES {
+            wait_until("the policy is acknowledged", || self.has_acknowledged(name));
+        }
     }
 
     /// Starts a gateway, and waits until its admin socket answers.
@@ -315,7 +322,7 @@ impl Network {
         });
         wait_until(&format!("{name} has the policy's rules"), || {
             let rules = self.get_namespace(name).list_rules("ruleset");
-            rules.contains("dscp") && (shop.is_some() || rules.contains("fd80:"))
+            rules.contains(POLICY_RULE) && (shop.is_some() || rules.contains("fd80:"))
         });
     }
 
@@ -358,15 +365,8 @@ impl Network {
             exchange_bytes(&client, &server, 100_000);
             let device = self.lans[shop].bind_udp(DEVICES[shop][family], 0);
             let server = self.servers[0].bind_udp(SERVERS[0][family], 0);
-            let send_datagram = |sender: &UdpSocket, receiver: &UdpSocket| {
-                sender.send_to(b"query", receiver.local_addr().unwrap()).unwrap();
-                assert_eq!(
-                    receiver.recv_from(&mut [0; 8]).unwrap(),
-                    (5, sender.local_addr().unwrap())
-                );
-            };
-            send_datagram(&device, &server);
-            send_datagram(&server, &device);
+            transfer_datagram(&device, &server, 5, DELIVERY_TIMEOUT).unwrap();
+            transfer_datagram(&server, &device, 5, DELIVERY_TIMEOUT).unwrap();
         }
     }
 }

@@ -125,8 +125,7 @@ fn reply_expires_in_a_paused_connector_that_does_not_own_its_flow() {
         (network.get_device(0, 0).bind_udp(0), network.get_server(0).bind_udp(RTP_PORT));
     assert!(can_send(&phone, &server, 172) && can_send(&server, &phone, 3000));
     network.send_signal("connector-2", Signal::SIGSTOP);
-    thread::sleep(Duration::from_millis(50));
-    server.send_to(b"stale", phone.local_addr().unwrap()).unwrap();
+    server.send_to(STALE_PAYLOAD, phone.local_addr().unwrap()).unwrap();
     thread::sleep(Duration::from_millis(200));
     network.send_signal("connector-2", Signal::SIGCONT);
     wait_until("a new datagram is the first to arrive", || can_send(&server, &phone, 172));

@@ -1,14 +1,16 @@
 //! Checks of what passes between two hosts of a [`Network`].
 
-use std::io::{ErrorKind, Read, Write};
+use std::io::{self, ErrorKind, Read, Write};
 use std::net::{TcpListener, TcpStream, UdpSocket};
 use std::process::Command;
+use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::{Duration, Instant};
 
 use socket2::{Domain, Socket, Type};
 
 use crate::cluster::*;
 use crate::network::*;
+use crate::pauses::run_probe;
 
 /// The default policy makes UDP to the first port real-time voice, and routes the other two.
 pub(crate) const RTP_PORT: u16 = 12_000;
@@ -16,6 +18,10 @@ pub(crate) const SIP_PORT: u16 = 5060;
 pub(crate) const DNS_PORT: u16 = 53;
 /// How long one attempt waits for its answer.
 pub(crate) const PROBE_TIMEOUT: Duration = Duration::from_millis(300);
+/// The same for a datagram that must arrive, and may have to wait for a failover.
+pub(crate) const DELIVERY_TIMEOUT: Duration = Duration::from_secs(3);
+/// The payload of a datagram that has exceeded the age limit, and must not arrive.
+pub(crate) const STALE_PAYLOAD: &[u8] = b"stale";
 
 #[derive(Clone, Copy)]
 pub(crate) struct Host<'a> {
@@ -68,7 +74,8 @@ impl Host<'_> {
 
     pub(crate) fn can_ping(self, other: Self) -> bool {
         let timeout = format!("-W{}", PROBE_TIMEOUT.as_secs_f32());
-        self.namespace.run_program("ping", &["-c1", &timeout, other.ip]).status.success()
+        let run_ping = || self.namespace.run_program("ping", &["-c1", &timeout, other.ip]).status;
+        run_probe(|| run_ping().success().then_some(()).ok_or(())).is_ok()
     }
 
     /// Whether a datagram from a new socket to `port`, and its answer, pass.
@@ -84,7 +91,9 @@ impl Host<'_> {
         let create_socket = || Socket::new(Domain::for_address(address), Type::STREAM, None);
         let client = self.namespace.enter(create_socket).unwrap();
         client.bind(&build_address(self.ip, 0).into()).unwrap();
-        if client.connect_timeout(&address.into(), PROBE_TIMEOUT).is_err() {
+        // After this timeout, another `connect` waits for the same handshake.
+        client.set_write_timeout(Some(PROBE_TIMEOUT)).unwrap();
+        if run_probe(|| client.connect(&address.into())).is_err() {
             return false;
         }
         let client = TcpStream::from(client);
@@ -120,30 +129,44 @@ impl Host<'_> {
 /// Whether one datagram arrives. If so, it must be intact and have the sender's address and port.
 #[track_caller]
 pub(crate) fn can_send(sender: &UdpSocket, receiver: &UdpSocket, length: usize) -> bool {
+    transfer_datagram(sender, receiver, length, PROBE_TIMEOUT).is_ok()
+}
+
+/// Like [`can_send`], with another `timeout`.
+#[track_caller]
+pub(crate) fn transfer_datagram(
+    sender: &UdpSocket,
+    receiver: &UdpSocket,
+    length: usize,
+    timeout: Duration,
+) -> io::Result<()> {
+    static PROBE_COUNT: AtomicU16 = AtomicU16::new(1);
     let sender_address = sender.local_addr().unwrap();
-    // The tag tells this datagram from that of an earlier probe which has timed out.
-    let tag = &sender_address.port().to_be_bytes()[..length.min(2)];
-    let payload = [tag, &build_payload(length - tag.len())].concat();
-    if let Err(error) = sender.send_to(&payload, receiver.local_addr().unwrap()) {
-        // On a gateway's host, a rule that drops the datagram or an unreachable route fails the call.
-        let refusals = [ErrorKind::PermissionDenied, ErrorKind::HostUnreachable];
-        assert!(refusals.contains(&error.kind()), "cannot send from {sender_address}: {error}");
-        return false;
-    }
-    receiver.set_read_timeout(Some(PROBE_TIMEOUT)).unwrap();
-    let mut buffer = vec![0; length + 1];
-    while let Ok((received_length, source)) = receiver.recv_from(&mut buffer) {
-        if buffer.starts_with(tag) {
-            assert!(buffer[..received_length] == payload, "the datagram has changed");
-            assert_eq!(source, sender_address);
-            return true;
+    receiver.set_read_timeout(Some(timeout)).unwrap();
+    run_probe(|| {
+        // The tag tells this datagram from that of an earlier probe which has timed out.
+        let tag = PROBE_COUNT.fetch_add(1, Ordering::Relaxed).to_be_bytes();
+        let payload = [&tag[..], &build_payload(length - tag.len())].concat();
+        sender.send_to(&payload, receiver.local_addr().unwrap()).inspect_err(|error| {
+            // On a gateway's host, a rule that drops the datagram or an unreachable route fails the call.
+            let refusals = [ErrorKind::PermissionDenied, ErrorKind::HostUnreachable];
+            assert!(refusals.contains(&error.kind()), "cannot send from {sender_address}: {error}");
+        })?;
+        let mut buffer = vec![0; length + 1];
+        loop {
+            let (received_length, source) = receiver.recv_from(&mut buffer)?;
+            let received = &buffer[..received_length];
+            assert!(received != STALE_PAYLOAD, "a datagram has arrived after its age limit");
+            if received.starts_with(&tag) {
+                assert!(received == payload, "the datagram has changed");
+                assert_eq!(source, sender_address);
+                return Ok(());
+            }
         }
-    }
-    false
+    })
 }
 
 fn allocate_rtp_port() -> u16 {
-    use std::sync::atomic::{AtomicU16, Ordering};
     static COUNT: AtomicU16 = AtomicU16::new(0);
     RTP_PORT + 1000 + COUNT.fetch_add(1, Ordering::Relaxed) % 5000
 }

@@ -12,6 +12,7 @@ use nix::sys::socket::{ControlMessageOwned, MsgFlags, recvmsg, setsockopt, socko
 
 use crate::cluster::*;
 use crate::network::*;
+use crate::pauses::run_probe;
 use crate::probes::*;
 
 #[test]
@@ -54,9 +55,11 @@ fn policy_push_changes_the_rules_and_keeps_the_replies_of_a_call_in_their_flow()
     network.replace_text("policy.toml", SERVICE_PREFIXES[0], "10.0.0.0/15");
     network.replace_text("policy.toml", "10000-20000", "10000-19999");
     network.extend_policy(&format_denial("bulk"));
-    let list_rules = || network.shops[0].list_rules("ruleset");
-    wait_until("the rules change", || list_rules().contains("19999"));
-    let rules = list_rules();
+    let mut rules = String::new();
+    wait_until("the rules change", || {
+        rules = network.shops[0].list_rules("ruleset");
+        rules.contains("19999")
+    });
     assert!(rules.contains("10.0.0.0/15") && !rules.contains("10000-20000"), "{rules}");
     assert!(can_send(&phone, &server, 172));
 }
@@ -225,12 +228,25 @@ fn transfer_traffic_class(sender: &UdpSocket, receiver: &UdpSocket, traffic_clas
         setsockopt(sender, sockopt::Ipv6TClass, &traffic_class).unwrap();
         setsockopt(receiver, sockopt::Ipv6RecvTClass, &true).unwrap();
     }
-    sender.send_to(b"voice", destination).unwrap();
-    let (mut payload, mut control) = ([0; 8], nix::cmsg_space!(i32));
-    let mut slices = [IoSliceMut::new(&mut payload)];
-    let message =
-        recvmsg::<()>(receiver.as_raw_fd(), &mut slices, Some(&mut control), MsgFlags::empty());
-    match message.unwrap().cmsgs().unwrap().next() {
+    receiver.set_read_timeout(Some(DELIVERY_TIMEOUT)).unwrap();
+    let control_message = run_probe(|| {
+        sender.send_to(b"voice", destination).unwrap();
+        let (mut payload, mut control) = ([0; 8], nix::cmsg_space!(i32));
+        loop {
+            let mut slices = [IoSliceMut::new(&mut payload)];
+            let message = recvmsg::<()>(
+                receiver.as_raw_fd(),
+                &mut slices,
+                Some(&mut control),
+                MsgFlags::empty(),
+            )?;
+            // A longer datagram belongs to an earlier probe that has timed out.
+            if message.bytes == b"voice".len() {
+                return message.cmsgs().map(|mut messages| messages.next());
+            }
+        }
+    });
+    match control_message.unwrap() {
         Some(ControlMessageOwned::Ipv4Tos(value)) => value.into(),
         Some(ControlMessageOwned::Ipv6TClass(value)) => value,
         other => panic!("unexpected control message: {other:?}"),

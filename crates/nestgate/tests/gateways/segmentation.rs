@@ -121,8 +121,7 @@ fn shops_call_each_other_inside_the_tunnels() {
     let [caller, callee] = [0, 1].map(|shop| network.get_device(shop, 0).bind_udp(RTP_PORT));
     assert!(can_send(&caller, &callee, 172));
     network.send_signal("connector-1", Signal::SIGSTOP);
-    thread::sleep(Duration::from_millis(10));
-    caller.send_to(b"stale", callee.local_addr().unwrap()).unwrap();
+    caller.send_to(STALE_PAYLOAD, callee.local_addr().unwrap()).unwrap();
     thread::sleep(Duration::from_millis(200));
     network.send_signal("connector-1", Signal::SIGCONT);
     wait_until("a new datagram is the first to arrive", || can_send(&caller, &callee, 172));

@@ -9,6 +9,7 @@ use nestgate_wire::Class;
 
 use crate::cluster::*;
 use crate::network::*;
+use crate::probes::{DELIVERY_TIMEOUT, transfer_datagram};
 
 /// Whether a connection from `client` to `ip` and `port` in `server` carries a byte back.
 fn can_connect(client: &Namespace, server: &Namespace, ip: &str, port: u16) -> bool {
@@ -111,15 +112,14 @@ fn candidate_changes_only_the_datagrams_of_canaries_and_a_denial_rolls_it_back()
     network.run_nestgate("policy status --wait 30s");
     for connector in &network.connectors {
         wait_until("the candidate's rule exists", || {
-            connector.run_script("nft list ruleset").contains("7777")
+            connector.list_rules("ruleset").contains("7777")
         });
     }
     let server = network.servers[0].bind_udp(SERVERS[0][0], 5555);
     for (shop, expected_flow_count) in [(1, 0), (2, 1)] {
         let device = network.lans[shop].bind_udp(DEVICES[shop][0], 7777);
         for (sender, receiver) in [(&server, &device), (&device, &server)] {
-            sender.send_to(b"1", receiver.local_addr().unwrap()).unwrap();
-            assert_eq!(receiver.recv_from(&mut [0]).unwrap().1, sender.local_addr().unwrap());
+            transfer_datagram(sender, receiver, 2, DELIVERY_TIMEOUT).unwrap();
         }
         let voice = network.fetch_statuses(SHOP_NAMES[shop])[0].classes[Class::Voice as usize];
         assert_eq!(voice.flows_opened, expected_flow_count);

@@ -94,14 +94,15 @@ fn each_uplink_falls_back_and_returns_without_a_reset() {
     });
     println!("stall: {stall:?}");
     assert!(stall < Duration::from_secs(5), "{stall:?}");
-    let metrics = network.internet.run_script(&format!(
+    wait_until("the metrics have each transport", || {
+        let metrics = network.internet.run_script(&format!(
         "curl -sS --noproxy '*' --oauth2-bearer $(cat {}/metrics.token) \
-            {HUB_IP}:9464/metrics [2001:db8:18:2::2]:9464/metrics | grep ^nestgate_shop_uplink_tcp.*shop-1",
+            {HUB_IP}:9464/metrics [2001:db8:18:2::2]:9464/metrics | sed -n /^nestgate_shop_uplink_tcp.*shop-1/p",
         network.get_directory().display()
     ));
-    assert!(metrics.contains("\"fiber\"} 0") && metrics.contains("\"lte\"} 1"), "{metrics}");
-    let (_, history) = network.run_fleet_command("history shop-1");
-    assert!(history.contains("transport=tcp"), "{history}");
+        metrics.contains("\"fiber\"} 0") && metrics.contains("\"lte\"} 1")
+    });
+    network.wait_for_history("transport=tcp");
 }
 
 #[test]
