@@ -8,14 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::UplinkUsage;
 
-/// A failure of an uplink that ends within this time is a burst of loss. It counts in the uplink's
-/// loss, and only the shop logs it.
-pub(crate) const MAX_LOSS_BURST: Duration = Duration::from_millis(500);
 /// The time constant of recent counts: long enough for a scrape to see a burst of loss, and for an
 /// idle uplink's two packets a second to show 7% of loss.
 const DECAY_TIME: Duration = Duration::from_secs(30);
-/// A peer sends at most this many pings in [`MAX_LOSS_BURST`] while it gets no answer.
-const MAX_BURST_PINGS: u64 = 24;
 /// The time between a shop's reports. Each shares the packet of a query.
 pub(crate) const REPORT_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -174,8 +169,6 @@ pub(crate) struct RecentCounts {
     previous: Option<(LossCounts, Timestamp)>,
     sent: f64,
     lost: f64,
-    /// Whether the path had been silent for [`MAX_LOSS_BURST`] at the previous totals.
-    was_silent: bool,
 }
 
 impl RecentCounts {
@@ -185,31 +178,7 @@ impl RecentCounts {
         self.sent = self.sent * factor + totals.sent.saturating_sub(previous.sent) as f64;
         // A reordered packet counts as lost until it arrives, so `lost` can decrease.
         let increase = totals.lost as f64 - previous.lost as f64;
-        // A gap counts as lost only when it closes, so a larger one predates the first totals.
-        let increase = if increase > self.sent.ceil() { 0.0 } else { increase };
         self.lost = (self.lost * factor + increase).max(0.0);
-    }
-
-    /// Counts the packets that arrive on `path`. Returns `false` during an outage, whose packets
-    /// are no random loss.
-    pub(crate) fn record_path(&mut self, now: Timestamp, path: &nestgate_tunnel::Path) -> bool {
-        if path.is_up() {
-            let totals = LossCounts::from_path(path);
-            let is_silent = path.get_receive_time().is_none_or(|time| now - time > MAX_LOSS_BURST);
-            // The passive end of an idle path learns of an outage only from the gap that it leaves.
-            if std::mem::replace(&mut self.was_silent, is_silent) {
-                self.previous.take_if(|(it, _)| {
-                    // A transfer that starts on a lossy link loses a minority of its packets.
-                    let half_count = totals.sent.saturating_sub(it.sent) / 2;
-                    totals.lost > it.lost + MAX_BURST_PINGS.max(half_count)
-                });
-            }
-            self.record_totals(now, totals);
-        } else if path.get_progress_time().is_none_or(|time| now - time > MAX_LOSS_BURST) {
-            self.skip_interval();
-            return false;
-        }
-        true
     }
 
     /// Leaves out the increases until the next totals.
@@ -327,14 +296,5 @@ mod tests {
         assert_eq!(recent.get_counts(), LossCounts { sent: 200, lost: 20 });
         recent.record_totals(Timestamp::ZERO + DECAY_TIME * 5, LossCounts { sent: 850, lost: 570 });
         assert_eq!(recent.get_counts().lost, 0);
-    }
-
-    #[test]
-    fn gap_from_before_the_first_totals_is_no_loss() {
-        let mut recent = RecentCounts::default();
-        for (sent, lost) in [(60, 0), (62, 0), (63, 55), (70, 56)] {
-            recent.record_totals(Timestamp::ZERO, LossCounts { sent, lost });
-        }
-        assert_eq!(recent.get_counts(), LossCounts { sent: 10, lost: 1 });
     }
 }

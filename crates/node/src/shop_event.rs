@@ -4,13 +4,13 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use nestgate_tunnel::MAX_LOSS_BURST;
 use nestgate_wire::{
     Class, LinkKind, PolicyVersion, Timestamp, Transport, decode_record_body, encode_message,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::call_quality::CallRecord;
-use crate::health::MAX_LOSS_BURST;
 
 /// The most events that wait for a hub. Beyond it, the oldest is dropped.
 const MAX_PENDING_EVENTS: usize = 256;

@@ -25,7 +25,7 @@ pub use arrival::Arrival;
 pub use cipher::has_hardware_aes;
 pub use handshake::{HandshakeParameters, Initiator, PendingResponse, Responder, SessionKeys};
 pub use kind::TunnelKind;
-pub use path::{Batch, Path};
+pub use path::{Batch, MAX_LOSS_BURST, Path};
 pub use pause::MAX_NORMAL_PAUSE;
 pub use selector::{PathRules, PathSelector};
 pub use tunnel::{Received, Tunnel};

@@ -34,9 +34,10 @@ const MAX_ACK_WAIT: Duration = Duration::from_millis(20);
 /// The same between hub and connector: the interval between a busy path's reports.
 const MAX_BACKBONE_ACK_WAIT: Duration = Duration::from_millis(2);
 
-/// On TCP, packets that are missing after such a silence count as lost at once, with their outage.
-/// Otherwise they would pass for late ones, and then for the loss of a working path.
-const MIN_TCP_OUTAGE: Duration = Duration::from_millis(300);
+/// A failure that ends within this time is a burst of loss. A longer one is an outage.
+pub const MAX_LOSS_BURST: Duration = Duration::from_millis(500);
+/// A peer sends at most this many pings in [`MAX_LOSS_BURST`] while it gets no answer.
+const MAX_BURST_PINGS: u64 = 24;
 
 /// The delay, in seconds, that a busy event loop adds without being overloaded.
 const SCHEDULING_DELAY: f64 = 0.006;
@@ -99,6 +100,9 @@ pub struct Path {
     sent_bytes: u64,
     received_bytes: u64,
     received_packet_count: u64,
+    /// The incoming packets that outages have lost, and the sequence number that ended the latest.
+    outage_packet_count: u64,
+    resumed_sequence: u64,
 }
 
 impl Path {
@@ -137,6 +141,8 @@ impl Path {
             sent_bytes: 0,
             received_bytes: 0,
             received_packet_count: 0,
+            outage_packet_count: 0,
+            resumed_sequence: 0,
         }
     }
 
@@ -201,9 +207,11 @@ impl Path {
     }
 
     /// The packets that the peer has sent, up to the newest that arrived, and those received.
+    /// Neither count has the packets that an outage lost.
     pub fn get_incoming_packet_counts(&self) -> (u64, u64) {
         let unread_count = u64::from(self.gaps.count_missing_packets());
-        (self.get_highest_received(), self.received_packet_count + unread_count)
+        let sent_count = self.get_highest_received() - self.outage_packet_count;
+        (sent_count, self.received_packet_count + unread_count)
     }
 
     /// Makes this the active end, which pings the path when it has been idle for `interval`.
@@ -374,9 +382,16 @@ impl Path {
         let delay = (arrived_at.as_micros() as u32).wrapping_sub(sent_micros);
         let highest = self.get_highest_received();
         self.replay[priority as usize].insert(sequence);
-        let ends_outage = self.address.is_tcp()
-            && self.get_receive_time().is_none_or(|time| now - time > MIN_TCP_OUTAGE);
-        self.gaps.record_packet(highest, sequence, if ends_outage { now.into() } else { arrival });
+        if sequence > highest + 1 && self.is_outage_gap(now, sequence - highest - 1) {
+            let unread_count = std::mem::take(&mut self.gaps).count_missing_packets();
+            self.outage_packet_count += u64::from(unread_count) + sequence - highest - 1;
+            self.resumed_sequence = sequence;
+        } else {
+            if sequence < highest && sequence < self.resumed_sequence {
+                self.outage_packet_count = self.outage_packet_count.saturating_sub(1);
+            }
+            self.gaps.record_packet(highest, sequence, arrival);
+        }
         self.received_packet_count += 1;
         let newest = (sequence > highest).then_some(sequence as u32);
         self.collector.record_packet(arrived_at, newest, delay, size);
@@ -388,6 +403,17 @@ impl Path {
         self.liveness.record_received(now);
         self.received_bytes += (size + self.address.get_header_length()) as u64;
         (arrived_at, delay)
+    }
+
+    /// Whether an outage has lost the `missing_count` packets before the one that is read at `now`.
+    fn is_outage_gap(&self, now: Timestamp, missing_count: u64) -> bool {
+        let is_old = |time: Option<Timestamp>| time.is_none_or(|it| now - it > MAX_LOSS_BURST);
+        if !self.is_up() {
+            return is_old(self.get_progress_time());
+        }
+        // The passive end of an idle path learns of an outage only from its gap. TCP has no other loss.
+        is_old(self.get_receive_time())
+            && (missing_count > MAX_BURST_PINGS || self.address.is_tcp())
     }
 
     pub(crate) fn handle_ping(&mut self, now: Timestamp) {

@@ -163,7 +163,11 @@ impl HubPeer<GatewayId, ShopState> {
             let [up, down] = &mut monitor.uplinks[index];
             if self.state.query.uplinks[index].is_none() {
                 (*up, *down) = Default::default();
-            } else if !up.record_path(now, path) {
+                continue;
+            }
+            up.record_totals(now, LossCounts::from_path(path));
+            // The counts of a shop of an earlier release include the packets of an outage.
+            if !path.is_up() {
                 down.skip_interval();
             }
         }

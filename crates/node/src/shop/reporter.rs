@@ -119,7 +119,7 @@ impl Reporter {
             self.downlinks.iter_mut().for_each(RecentCounts::skip_interval);
         }
         for (index, path) in tunnel.iter_paths() {
-            self.downlinks[index].record_path(now, path);
+            self.downlinks[index].record_totals(now, LossCounts::from_path(path));
         }
     }
 
