@@ -133,6 +133,7 @@ fn wrong_interface_is_reported_and_its_staged_push_is_rolled_back() {
     let entry = "[[uplink]]\nname = 'fiber'\ninterface = 'eth9'";
     let (status, output) = network.push_uplinks(entry, "--shop shop-1 --watch 60s");
     assert!(status == 1 && output.contains("rolled back"), "{output}");
+    assert!(output.contains("fiber has no interface"), "{output}");
     network.push_uplinks(entry, "--shop shop-1 --hold");
     network.wait_for_row("shop-1", &["fiber has no interface; it uses the previous fiber"]);
     echo_bytes(&client, &server, 1_000_000);

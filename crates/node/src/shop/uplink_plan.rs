@@ -186,24 +186,30 @@ impl UplinkPlan {
         })
     }
 
-    /// Why the shop does not use the policy's uplinks. `describe_failure` takes an index.
+    /// Why the shop does not use the policy's uplinks. Both functions take an index.
     pub(super) fn describe_problem(
         &self,
         now: Timestamp,
+        is_interface_absent: impl Fn(usize) -> bool,
         describe_failure: impl Fn(usize) -> &'static str,
     ) -> Option<String> {
         let is_target = |uplink| contains_links(&self.target, [uplink]);
+        let find_failure = |(index, uplink): (usize, &UplinkConfig)| {
+            let Phase::Waiting { started_at, .. } = self.phase else { return None };
+            let failure = match is_interface_absent(index) {
+                true => "has no interface",
+                false => (now - started_at >= REPORT_DELAY).then(|| describe_failure(index))?,
+            };
+            Some(format!("{} {failure}", uplink.name))
+        };
+        let targets = self.iter_uplinks().filter(|(_, uplink)| is_target(uplink));
+        let failures: Vec<_> = targets.filter_map(find_failure).collect();
         let cause = match &self.phase {
             Phase::Rejected(message) => format!("the policy's uplinks are invalid: {message}"),
             Phase::Waiting { is_restored: true, .. } => {
                 "it lost all hubs after the change to the policy's uplinks".to_owned()
             }
-            Phase::Waiting { started_at, .. } if now - *started_at >= REPORT_DELAY => {
-                let failed = self.iter_uplinks().filter(|(_, uplink)| is_target(uplink));
-                let failures =
-                    failed.map(|(index, it)| format!("{} {}", it.name, describe_failure(index)));
-                Vec::from_iter(failures).join(", ")
-            }
+            _ if !failures.is_empty() => failures.join(", "),
             _ => {
                 let name = self.overrides.find_unknown_name(&self.configured)?;
                 return Some(format!("the policy names the uplink {name}, which it does not have"));

@@ -57,10 +57,9 @@ impl Shop {
             self.sessions.events.push_back(Event::UplinksChanged(Box::new(change)));
         }
         self.apply_uplinks(now);
-        let problem = self.uplink_plan.describe_problem(now, |index| {
-            if self.uplink_readings[index].is_interface_absent {
-                "has no interface"
-            } else if denies_payments[index] {
+        let is_absent = |index: usize| self.uplink_readings[index].is_interface_absent;
+        let problem = self.uplink_plan.describe_problem(now, is_absent, |index| {
+            if denies_payments[index] {
                 "may not carry payments"
             } else if self
                 .hubs

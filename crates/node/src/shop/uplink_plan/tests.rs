@@ -51,7 +51,7 @@ impl Bench {
     }
 
     fn describe_problem(&self) -> String {
-        self.plan.describe_problem(self.now, |_| "fails").unwrap_or_default()
+        self.plan.describe_problem(self.now, |_| false, |_| "fails").unwrap_or_default()
     }
 }
 
