@@ -216,10 +216,10 @@ fn compute_checksum(responder_key: &[u8; 32], message: &[u8]) -> Checksum {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use super::*;
 
-    const PARAMETERS: HandshakeParameters = HandshakeParameters {
+    pub(crate) const PARAMETERS: HandshakeParameters = HandshakeParameters {
         versions: VersionRange { min: 2, max: 3 },
         role: Role::Shop,
         run_id: u64::MAX,

@@ -1,5 +1,7 @@
 //! One path of a tunnel: its sequence numbers, measurements, queues and timers.
 
+#[cfg(test)]
+mod tests;
 mod validation;
 
 use std::time::Duration;

@@ -1,0 +1,27 @@
+use super::*;
+use crate::cipher::PacketKey;
+use crate::handshake::tests::PARAMETERS;
+
+#[test]
+fn only_a_long_gap_after_a_silence_is_left_out_of_the_loss() {
+    let [send, receive] = [(); 2].map(|()| PacketKey::new(&[0; 32], false));
+    let keys =
+        SessionKeys { local: PARAMETERS, remote: PARAMETERS, send, receive, marks_priority: true };
+    let address = PathAddress::for_udp(0, "192.0.2.1:1".parse().unwrap());
+    let mut now = Timestamp::ZERO;
+    let mut path = Path::new(now, 0, TunnelKind::Uplinks, address, &keys);
+    for (description, silence_ms, sequence, expected_lost_count) in [
+        ("packets before the path works", 0, 10, 0),
+        ("a lost keepalive", 2000, 12, 1),
+        ("a burst of loss", 400, 113, 101),
+        ("an outage", 600, 1000, 101),
+        ("a late packet of the outage", 1, 999, 101),
+        ("a loss after the outage", 1, 1002, 102),
+    ] {
+        now += Duration::from_millis(silence_ms);
+        path.record_packet(now, now.into(), (Priority::Urgent, sequence), 0, 100);
+        path.liveness.record_progress(now, 0, 0.02, 0.0);
+        let (sent_count, received_count) = path.get_incoming_packet_counts();
+        assert_eq!(sent_count - received_count, expected_lost_count, "{description}");
+    }
+}
