@@ -22,6 +22,7 @@ use socket2::{Domain, Protocol, Socket, Type};
 
 use crate::cluster::*;
 use crate::network::*;
+use crate::pauses::run_probe;
 
 const DEFAULT_SEQUENCE_COUNT: u64 = 200;
 const MAX_STEP_COUNT: usize = 14;
@@ -215,14 +216,11 @@ fn compare_conversations<C: Conversation>(
     create_conversation: impl Fn(usize) -> C,
 ) -> Result<(), String> {
     let trace = record_trace(create_conversation(0), rng.clone(), QUIET_TIME);
-    replay_trace(create_conversation(1), &trace).or_else(|description| {
+    let replay = |trace: &Trace<C>| run_probe(|| replay_trace(create_conversation(1), trace));
+    replay(&trace).or_else(|description| {
         // nestgate gets a second attempt only if the routers' first trace was incomplete.
         let slow_trace = record_trace(create_conversation(0), rng.clone(), LONG_QUIET_TIME);
-        if slow_trace == trace {
-            Err(description)
-        } else {
-            replay_trace(create_conversation(1), &slow_trace)
-        }
+        if slow_trace == trace { Err(description) } else { replay(&slow_trace) }
     })
 }
 

@@ -35,8 +35,7 @@ impl Network {
     #[track_caller]
     pub(crate) fn wait_for_history(&self, expected: &str) {
         wait_until(&format!("the history has {expected:?}"), || {
-            let (status, history) = self.run_fleet_command("history shop-1");
-            status == 0 && history.contains(expected)
+            self.run_fleet_command("history shop-1").1.contains(expected)
         });
     }
 

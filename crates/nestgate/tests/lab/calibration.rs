@@ -13,14 +13,14 @@ const HUB: &str = "198.18.0.1";
 fn iperf3_measures_the_rate_and_ping_the_buffer() {
     let lab = start_links("rate");
     // A TCP segment with timestamps has 1,448 bytes of payload in 1,500.
-    let report = run_iperf3(&lab, "shop-0", "--reverse --time 4 --omit 1");
-    let mbit = report["end"]["sum_received"]["bits_per_second"].as_f64().expect("a rate") / 1e6;
+    let report = run_iperf3(&lab, "shop-0", "--reverse --time 4 --length 8K --interval 0.2");
+    let mbit = compute_median_mbit(&report);
     assert_within("the IP rate down, in Mbit/s", mbit * 1500.0 / 1448.0, 46.0..51.0);
 
     let mut ping = lab.create_node_command("shop-0", &format!("ping -c 150 -i 0.02 {HUB}"));
     let ping = ping.stdout(Stdio::piped()).spawn().expect("ping starts");
-    let report = run_iperf3(&lab, "shop-0", "--udp --bitrate 30M --length 1472 --time 4");
-    let mbit = report["end"]["sum_received"]["bits_per_second"].as_f64().expect("a rate") / 1e6;
+    let options = "--udp --bitrate 30M --length 1472 --time 4 --get-server-output";
+    let mbit = compute_median_mbit(&run_iperf3(&lab, "shop-0", options)["server_output_json"]);
     assert_within("the IP rate up, in Mbit/s", mbit * 1500.0 / 1472.0, 18.5..20.5);
     let times = parse_ping_times(&ping.wait_with_output().expect("ping ends").stdout);
     assert_within("the median RTT with a full buffer", times[times.len() / 2], 115.0..126.0);
@@ -29,19 +29,19 @@ fn iperf3_measures_the_rate_and_ping_the_buffer() {
 #[test]
 fn ping_measures_the_delay_and_the_loss() {
     let lab = start_links("delay");
-    let times = run_ping(&lab, "shop-0", "-c 50 -i 0.01");
+    let times = run_ping(&lab, "shop-0", 50, "-i 0.01");
     assert_eq!(times.len(), 50);
     assert_within("the least RTT", times[0], 20.0..21.5);
     // The bounds are 4 standard deviations around 5%.
-    let reply_count = run_ping(&lab, "shop-1", "-c 2000 -i 0.002").len();
+    let reply_count = run_ping(&lab, "shop-1", 2000, "-i 0.002").len();
     assert_within("the loss in percent", 100.0 - reply_count as f64 / 20.0, 3.0..7.0);
 }
 
 #[test]
 fn nat_translates_tcp_udp_and_icmp_and_the_mtu_drops_silently() {
     let lab = start_links("nat");
-    assert_eq!(run_ping(&lab, "shop-2", "-c 3 -i 0.01 -s 1372").len(), 3);
-    assert!(run_ping(&lab, "shop-2", "-c 3 -i 0.01 -s 1373").is_empty());
+    assert_eq!(run_ping(&lab, "shop-2", 3, "-i 0.01 -s 1372").len(), 3);
+    assert!(run_ping(&lab, "shop-2", 3, "-i 0.01 -s 1373").is_empty());
     read_stdout(&mut lab.create_node_command("shop-2", "ip link set wan0 mtu 1400"));
     for options in ["", "--udp --length 1300"] {
         let report = run_iperf3(&lab, "shop-2", &format!("--time 1 --get-server-output {options}"));
@@ -56,7 +56,7 @@ fn cut_drops_packets_until_it_is_healed() {
     let lab = start_links("cut");
     for (action, reply_count) in [("cut", 0), ("heal", 3)] {
         read_stdout(lab.create_command("fault").args([action, "hub-0"]));
-        assert_eq!(run_ping(&lab, "shop-0", "-c 3 -i 0.01").len(), reply_count, "after {action}");
+        assert_eq!(run_ping(&lab, "shop-0", 3, "-i 0.01").len(), reply_count, "after {action}");
     }
 }
 
@@ -77,7 +77,8 @@ fn start_links(test_name: &str) -> Lab {
 }
 
 fn run_iperf3(lab: &Lab, node: &str, options: &str) -> Value {
-    let mut server = lab.create_node_command("hub-0", "iperf3 --server --one-off --json");
+    let mut server =
+        lab.create_node_command("hub-0", "iperf3 --server --one-off --json --interval 0.2");
     let mut server = server.stdout(Stdio::null()).spawn().expect("iperf3 starts");
     wait_until("iperf3 listens", || {
         read_stdout(&mut lab.create_node_command("hub-0", "ss -Hltn")).contains(":5201")
@@ -88,9 +89,27 @@ fn run_iperf3(lab: &Lab, node: &str, options: &str) -> Value {
     serde_json::from_str(&report).expect("iperf3 prints JSON")
 }
 
-fn run_ping(lab: &Lab, node: &str, options: &str) -> Vec<f64> {
-    let mut ping = lab.create_node_command(node, &format!("ping -W 1 {options} {HUB}"));
-    parse_ping_times(&ping.output().expect("ping starts").stdout)
+/// Unlike the mean rate, the median of the intervals does not depend on a pause of the machine.
+fn compute_median_mbit(report: &Value) -> f64 {
+    let intervals = report["intervals"].as_array().expect("a list of intervals").iter();
+    let mut rates: Vec<_> =
+        intervals.map(|it| it["sum"]["bits_per_second"].as_f64().expect("a rate")).collect();
+    rates.sort_by(f64::total_cmp);
+    rates[rates.len() / 2] / 1e6
+}
+
+/// Returns the round-trip times of `count` requests. ping waits only two RTTs for its last reply,
+/// so further requests follow, which do not count.
+fn run_ping(lab: &Lab, node: &str, count: usize, options: &str) -> Vec<f64> {
+    let command = format!("ping -W 0.5 -c {} {options} {HUB}", count + 50);
+    let output = lab.create_node_command(node, &command).output().expect("ping starts").stdout;
+    let parse_sequence =
+        |line: &str| line.split_once("icmp_seq=")?.1.split(' ').next()?.parse().ok();
+    let text = String::from_utf8_lossy(&output);
+    let lines = text
+        .split_inclusive('\n')
+        .filter(|line| parse_sequence(line).is_some_and(|it: usize| it <= count));
+    parse_ping_times(lines.collect::<String>().as_bytes())
 }
 
 /// Returns the round-trip times in milliseconds, in increasing order.
