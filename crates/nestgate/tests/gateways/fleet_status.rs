@@ -25,10 +25,12 @@ impl Network {
     /// Waits until the row of `shop` contains every text in `expected`.
     #[track_caller]
     pub(crate) fn wait_for_row(&self, shop: &str, expected: &[&str]) {
-        wait_until(&format!("{shop} shows {expected:?}"), || {
-            let (_, output) = self.run_fleet_command(&format!("{STATUS_COMMAND} --worst 3"));
-            has_line(&output, &[&[shop], expected].concat())
-        });
+        wait_until(&format!("{shop} shows {expected:?}"), || self.has_row(shop, expected));
+    }
+
+    fn has_row(&self, shop: &str, expected: &[&str]) -> bool {
+        let (_, output) = self.run_fleet_command(&format!("{STATUS_COMMAND} --worst 3"));
+        has_line(&output, &[&[shop], expected].concat())
     }
 
     /// Waits until a hub has an event of the first shop that contains `expected`.
@@ -39,11 +41,11 @@ impl Network {
         });
     }
 
-    /// Drops 7% of the packets that a shop sends on its fiber.
-    fn add_fiber_loss(&self, shop_number: usize) {
+    /// Drops 7% of the packets that a shop sends.
+    fn add_uplink_loss(&self, shop_number: usize) {
         self.internet.run_script(&format!(
             "nft 'table inet loss {{ chain forward {{ type filter hook forward priority 0;
-            iifname fiber-{shop_number} numgen random mod 100 < 7 drop; }}; }}'"
+            iifname {{ fiber-{shop_number}, lte-{shop_number} }} numgen random mod 100 < 7 drop; }}; }}'"
         ));
     }
 
@@ -78,10 +80,13 @@ fn failing_payments_and_loss_rank_a_shop_as_worst_and_a_dead_shop_stays_listed()
         network.lans[1].enter(|| TcpStream::connect(address)).unwrap_err();
     }
     network.wait_for_row("shop-2", &["failing", "payments fail"]);
-    network.add_fiber_loss(3);
-    let (client, server) = network.open_stream(2, 0);
-    exchange_bytes(&client, &server, 1_000_000);
-    network.wait_for_row("shop-3", &["degraded", "an uplink loses packets"]);
+    network.add_uplink_loss(3);
+    // A hub counts loss from its first sample of a shop, which one short transfer can precede.
+    wait_until("shop-3 shows its loss", || {
+        let (client, server) = network.open_stream(2, 0);
+        exchange_bytes(&client, &server, 200_000);
+        network.has_row("shop-3", &["degraded", "an uplink loses packets"])
+    });
     let (_, output) = network.run_fleet_command(&format!("{STATUS_COMMAND} --worst 2 --json"));
     let shops: Vec<Value> = serde_json::from_str(&output).unwrap();
     assert_eq!(shops.iter().map(|shop| &shop["name"]).collect::<Vec<_>>(), ["shop-2", "shop-3"]);

@@ -13,7 +13,11 @@ const HUB: &str = "198.18.0.1";
 fn iperf3_measures_the_rate_and_ping_the_buffer() {
     let lab = start_links("rate");
     // A TCP segment with timestamps has 1,448 bytes of payload in 1,500.
-    let report = run_iperf3(&lab, "shop-0", "--reverse --time 4 --length 8K --interval 0.2");
+    let report = run_iperf3(
+        &lab,
+        "shop-0",
+        "--reverse --congestion cubic --time 4 --length 8K --interval 0.2",
+    );
     let mbit = compute_median_mbit(&report);
     assert_within("the IP rate down, in Mbit/s", mbit * 1500.0 / 1448.0, 46.0..51.0);
 
