@@ -126,6 +126,7 @@ version 1, and "the second release" is 0.1.0, commit `68382b9`.
 | [second-release-checks](second-release-checks.md) | the comparison with the first release, and the open faults of the last checks | yes: earlier code; its faults are traced in [false-resets](false-resets.md) and [differential-test](differential-test.md) |
 | [fleet](fleet.md) | the earlier runs on several machines, void ones included | partly: [recorded-noise](recorded-noise.md) |
 | [recorded-noise](recorded-noise.md) | replayed pauses and delays, the stalls over 3 s, and the latest runs of 4,200 shops | |
+| [status-tls](status-tls.md) | a certificate for the status port that is derived from its token | |
 | [baseline](baseline.md) | early builds against the first working one, `94d74b4` | yes: earlier code |
 | [acceptance](acceptance.md) | every acceptance run of the first release | yes: earlier code |
 | [first-release-results](first-release-results.md) | the first release's figures and its comparison with other tunnels | yes: earlier code |

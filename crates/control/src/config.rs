@@ -203,7 +203,8 @@ pub struct GatewayConfig {
     /// The TCP address that serves Prometheus metrics and the status over HTTP; off if absent.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub metrics_address: Option<SocketAddr>,
-    /// The bearer token that clients of `metrics_address` need. Only loopback may omit it.
+    /// The bearer token that clients of `metrics_address` need. Only loopback may omit it. One
+    /// that starts with `ngtls1-` makes the port use TLS.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub metrics_token_file: Option<PathBuf>,
     /// The JSON-lines log of flows and policy versions; off if absent.

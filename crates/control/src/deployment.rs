@@ -25,6 +25,7 @@ use crate::config::{
     ShopConfig, StoreConfig, UplinkConfig, create_directory, generate_seed, read_key_file,
     write_private_file,
 };
+use crate::status_tls::{StatusCertificate, TLS_TOKEN_PREFIX};
 use crate::store::{PushOptions, Store, find_gateway_credentials};
 
 /// The name of the configuration file in a gateway's directory.
@@ -77,7 +78,9 @@ impl Deployment {
             directory: directory.to_owned(),
             seed,
             metrics_token: Some(
-                SecretKey::from_seed(hash_with_label(b"nestgate metrics token", &seed)).to_base64(),
+                TLS_TOKEN_PREFIX.to_owned()
+                    + &SecretKey::from_seed(hash_with_label(b"nestgate metrics token", &seed))
+                        .to_base64(),
             ),
             policy_key: signing_key.derive_verifying_key(),
             signing_key,
@@ -243,6 +246,9 @@ impl Deployment {
         let key_path = self.directory.join(&operator.signing_key_file);
         write_private_file(&key_path, &self.signing_key.to_base64())?;
         self.write_metrics_token(&self.directory)?;
+        if let Some(certificate) = StatusCertificate::from_token(self.metrics_token.as_deref())? {
+            fs::write(self.directory.join("metrics.pem"), certificate.to_pem())?;
+        }
         operator.save(&self.get_operator_config_path())?;
         fs::write(self.directory.join("policy.toml"), self.policy.to_toml())?;
         self.write_gateway_files()

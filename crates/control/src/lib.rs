@@ -3,9 +3,11 @@
 //! Nothing here touches a tunnel packet.
 
 pub mod config;
+pub mod deadline_stream;
 pub mod deployment;
 mod durable_file;
 pub mod enrollment;
 pub mod resolver;
+pub mod status_tls;
 pub mod store;
 pub mod tcp_fallback;

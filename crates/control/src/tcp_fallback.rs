@@ -101,7 +101,13 @@ pub fn create_client_session(ip: IpAddr, preface: Preface) -> io::Result<rustls:
 pub fn create_server_config() -> anyhow::Result<Arc<ServerConfig>> {
     let (key, mut parameters) = (rcgen::KeyPair::generate()?, rcgen::CertificateParams::default());
     parameters.distinguished_name.push(rcgen::DnType::CommonName, "nestgate");
-    let certificate = parameters.self_signed(&key)?;
+    build_server_config(parameters.self_signed(&key)?, &key)
+}
+
+pub(crate) fn build_server_config(
+    certificate: rcgen::Certificate,
+    key: &rcgen::KeyPair,
+) -> anyhow::Result<Arc<ServerConfig>> {
     let key = PrivatePkcs8KeyDer::from(key.serialize_der());
     let mut config = ServerConfig::builder_with_provider(create_provider())
         .with_protocol_versions(&[&rustls::version::TLS13])?
@@ -112,7 +118,7 @@ pub fn create_server_config() -> anyhow::Result<Arc<ServerConfig>> {
     Ok(Arc::new(config))
 }
 
-fn create_provider() -> Arc<CryptoProvider> {
+pub(crate) fn create_provider() -> Arc<CryptoProvider> {
     let kx_groups = vec![aws_lc_rs::kx_group::X25519];
     Arc::new(CryptoProvider { kx_groups, ..aws_lc_rs::default_provider() })
 }

@@ -1,6 +1,6 @@
 //! The Noise IK handshake over TCP or TLS. Each message has a 16-bit length, and JSON as its payload.
 
-use std::io::{self, Read, Write};
+use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::time::{Duration, Instant};
 
@@ -8,6 +8,8 @@ use anyhow::ensure;
 use nestgate_wire::SecretKey;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+
+use crate::deadline_stream::DeadlineStream;
 
 const NOISE_PATTERN: &str = "Noise_IK_25519_AESGCM_SHA256";
 /// Versions the protocol, and separates it from the tunnel's handshake, which uses the same keys.
@@ -88,35 +90,5 @@ impl Channel {
             buffer = &mut buffer[length..];
         }
         Ok(())
-    }
-}
-
-/// A stream whose reads and writes fail after `deadline`.
-struct DeadlineStream {
-    stream: TcpStream,
-    deadline: Instant,
-}
-
-impl DeadlineStream {
-    fn get_timeout(&self) -> io::Result<Duration> {
-        Ok(self.deadline.checked_duration_since(Instant::now()).ok_or(io::ErrorKind::TimedOut)?)
-    }
-}
-
-impl Read for DeadlineStream {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        self.stream.set_read_timeout(Some(self.get_timeout()?))?;
-        self.stream.read(buffer)
-    }
-}
-
-impl Write for DeadlineStream {
-    fn write(&mut self, buffer: &[u8]) -> io::Result<usize> {
-        self.stream.set_write_timeout(Some(self.get_timeout()?))?;
-        self.stream.write(buffer)
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        self.stream.flush()
     }
 }

@@ -29,7 +29,7 @@ pub(crate) struct InitArguments {
     /// A hub's UDP address, with an IP address or a DNS name. Repeatable; hubs alternate between two sites.
     #[arg(long, value_name = "HOST:PORT", default_values = ["127.0.0.1:7000", "127.0.0.1:7100"])]
     hub: Vec<HubAddress>,
-    /// A hub's address in the data centre, for connectors and for its unencrypted status. Give one
+    /// A hub's address in the data centre, for connectors and for its status. Give one
     /// for each --hub, in the same order.
     #[arg(long, value_name = "IP")]
     private_ip: Vec<IpAddr>,
@@ -72,7 +72,7 @@ enum NewGateway {
         /// Its UDP address. Repeatable.
         #[arg(long, required = true, value_name = "HOST:PORT")]
         address: Vec<HubAddress>,
-        /// Its address in the data centre, for connectors and for its unencrypted status.
+        /// Its address in the data centre, for connectors and for its status.
         #[arg(long, value_name = "IP")]
         private_ip: Option<IpAddr>,
         /// Its failure domain.

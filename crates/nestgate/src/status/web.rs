@@ -57,7 +57,7 @@ pub(super) fn serve_pages(arguments: &WebArguments) -> anyhow::Result<ExitCode> 
     };
     let view = Arc::new(RwLock::new(create_view(&sampler, None)));
     let served_view = view.clone();
-    start_server(Arc::new(listener), Some(token), THREAD_COUNT, move |request| {
+    start_server(Arc::new(listener), Some(token), None, THREAD_COUNT, move |request| {
         let view = served_view.read().unwrap_or_else(PoisonError::into_inner).clone();
         Ok(handle_request(request, &view))
     })?;

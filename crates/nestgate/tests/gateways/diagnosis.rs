@@ -40,7 +40,7 @@ fn status_needs_the_current_key_and_any_one_hub_but_no_connector() {
 
     network.assert_fleet_output("diagnose shop-9 status", 2, "no enrolled shop is named");
     network.replace_text("metrics.token", "\n", "x\n");
-    network.assert_fleet_output("diagnose shop-1 status", 2, "401 Unauthorized");
+    network.assert_fleet_output("diagnose shop-1 status", 2, "it may have another token");
 }
 
 #[test]

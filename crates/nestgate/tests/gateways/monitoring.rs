@@ -9,27 +9,28 @@ use serde_json::{Value, json};
 
 use crate::cluster::*;
 
-const TOKEN: &str = "0123456789abcdef";
+/// A token of release 0.1.0, which needs no TLS.
+const PLAIN_TOKEN: &str = "0123456789abcdef";
 const MONITORING_DIRECTORY: &str =
     concat!(env!("CARGO_MANIFEST_DIR"), "/../../packaging/monitoring");
 
 /// Starts a cluster whose hubs and connector serve HTTP on port 9464.
-fn start_monitored_cluster() -> Cluster {
+fn start_monitored_cluster(token_file: &str) -> Cluster {
     let mut cluster = Cluster::create(|Deployment { hubs, connectors, .. }| {
         let hubs = hubs.iter_mut().map(|hub| (hub.listen.ip(), &mut hub.gateway));
         for (ip, gateway) in hubs.chain([([10, 4, 0, 2].into(), &mut connectors[0].gateway)]) {
             gateway.metrics_address = Some((ip, 9464).into());
-            gateway.metrics_token_file = Some("../token".into());
+            gateway.metrics_token_file = Some(format!("../{token_file}").into());
         }
     });
-    write_private_file(&cluster.directory.path().join("token"), TOKEN).unwrap();
+    write_private_file(&cluster.directory.path().join("token"), PLAIN_TOKEN).unwrap();
     cluster.start_all_gateways();
     cluster
 }
 
 #[test]
 fn status_shows_one_gateway_or_the_fleet_and_needs_the_token() {
-    let cluster = start_monitored_cluster();
+    let cluster = start_monitored_cluster("token");
     let directory = cluster.directory.path().display();
     let run_status = |options: &str| {
         let script = format!("cd {directory}; {NESTGATE} status {options} 2>&1 || echo exit $?");
@@ -63,22 +64,48 @@ fn status_shows_one_gateway_or_the_fleet_and_needs_the_token() {
     let snapshots: Value = serde_json::from_str(output.lines().next().unwrap()).unwrap();
     assert_eq!(snapshots[1]["workers"][1]["policy_version"], 1);
 
-    write_private_file(&cluster.directory.path().join("wrong"), &TOKEN.to_uppercase()).unwrap();
-    for options in ["--fleet operator.toml", "--fleet operator.toml --token-file wrong"] {
+    write_private_file(&cluster.directory.path().join("wrong"), &PLAIN_TOKEN.to_uppercase())
+        .unwrap();
+    for (options, expected) in [
+        ("--remote 10.5.0.1:9464", "401 Unauthorized"),
+        ("--fleet operator.toml --token-file wrong", "401 Unauthorized"),
+        // The operator's own token needs TLS, so these hubs must not get it.
+        ("--fleet operator.toml", "it may have another token"),
+    ] {
         let output = run_status(options);
-        assert!(output.contains("401 Unauthorized") && output.ends_with("exit 2\n"), "{output}");
+        assert!(output.contains(expected) && output.ends_with("exit 2\n"), "{output}");
+    }
+}
+
+#[test]
+fn token_of_a_new_deployment_works_only_over_tls() {
+    let cluster = start_monitored_cluster("metrics.token");
+    let directory = cluster.directory.path().display();
+    let curl = "curl -sS --noproxy '*' --cacert metrics.pem --connect-to ::10.5.0.1:9464 \
+        -o /dev/null -w 'code %{http_code}'";
+    let bearer = "--oauth2-bearer $(cat metrics.token)";
+    for (command, expected) in [
+        (format!("{curl} {bearer} https://nestgate/status"), "code 200"),
+        (format!("{curl} https://nestgate/status"), "code 401"),
+        (format!("{curl} {bearer} http://nestgate/status"), "code 000"),
+        (format!("{NESTGATE} status --remote 10.5.0.1:9464"), "pass its token with --token-file"),
+    ] {
+        let output = cluster.hub.run_script(&format!("cd {directory}; {command} 2>&1 || true"));
+        assert!(output.contains(expected), "{command}: {output}");
     }
 }
 
 #[test]
 fn prometheus_scrapes_every_metric_of_the_dashboard_and_evaluates_the_alerts() {
-    let mut cluster = start_monitored_cluster();
+    let mut cluster = start_monitored_cluster("metrics.token");
     let config = json!({
         "global": { "scrape_interval": "1s", "evaluation_interval": "1s" },
         "rule_files": [format!("{MONITORING_DIRECTORY}/alerts.yml")],
         "scrape_configs": [{
             "job_name": "nestgate",
-            "authorization": { "credentials_file": "token" },
+            "authorization": { "credentials_file": "metrics.token" },
+            "scheme": "https",
+            "tls_config": { "ca_file": "metrics.pem", "server_name": "nestgate" },
             "static_configs": [{ "targets": ["10.5.0.1:9464", "[fd05::1]:9464", "10.4.0.2:9464"] }],
         }],
     });

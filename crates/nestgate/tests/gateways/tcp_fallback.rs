@@ -96,10 +96,12 @@ fn each_uplink_falls_back_and_returns_without_a_reset() {
     assert!(stall < Duration::from_secs(5), "{stall:?}");
     wait_until("the metrics have each transport", || {
         let metrics = network.internet.run_script(&format!(
-        "curl -sS --noproxy '*' --oauth2-bearer $(cat {}/metrics.token) \
-            {HUB_IP}:9464/metrics [2001:db8:18:2::2]:9464/metrics | sed -n /^nestgate_shop_uplink_tcp.*shop-1/p",
-        network.get_directory().display()
-    ));
+            "cd {}; for hub in {HUB_IP} '[2001:db8:18:2::2]'; do
+                curl -sS --noproxy '*' --oauth2-bearer $(cat metrics.token) --cacert metrics.pem \
+                    --connect-to \"::$hub:9464\" https://nestgate/metrics
+            done | sed -n /^nestgate_shop_uplink_tcp.*shop-1/p",
+            network.get_directory().display()
+        ));
         metrics.contains("\"fiber\"} 0") && metrics.contains("\"lte\"} 1")
     });
     network.wait_for_history("transport=tcp");

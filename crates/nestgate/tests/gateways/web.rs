@@ -7,6 +7,7 @@ use std::process::Command;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use nestgate_control::status_tls::StatusCertificate;
 use nestgate_runtime::admin::http::{Response, start_server};
 use nestgate_runtime::config::GatewayConfig;
 use nestgate_wire::SecretKey;
@@ -175,7 +176,9 @@ fn pages_are_timed_with_10000_shops() {
         let listener =
             network.hubs[hub].enter(|| TcpListener::bind(config.metrics_address.unwrap()));
         let answer = move |_: &_| Ok(Response::new("application/json", body.clone()));
-        start_server(Arc::new(listener.unwrap()), None, 1, answer).unwrap();
+        let certificate = StatusCertificate::from_token(Some(&network.read_token())).unwrap();
+        let tls_config = certificate.map(|it| it.into_server_config().unwrap());
+        start_server(Arc::new(listener.unwrap()), None, tls_config, 1, answer).unwrap();
     }
     wait_for_rows(
         browser,

@@ -140,10 +140,13 @@ fn fleet_commands_are_timed() {
                 format!("Authorization: Bearer {}", fixture.read_file("metrics.token").trim());
             let urls = (1..=HUB_COUNT).map(|number| {
                 let config = fixture.load_hub_config(&format!("hub-{number}"));
-                format!("http://{}/metrics", config.gateway.metrics_address.unwrap())
+                format!("https://{}/metrics", config.gateway.metrics_address.unwrap())
             });
             let mut command = std::process::Command::new("curl");
-            let output = command.args(["--noproxy", "*", "--header", &header]).args(urls).output();
+            let output = command
+                .args(["--insecure", "--noproxy", "*", "--header", &header])
+                .args(urls)
+                .output();
             let text = String::from_utf8(output.unwrap().stdout).unwrap();
             assert!(text.matches("nestgate_shop_health{").count() >= *SHOP_COUNT);
         });

@@ -1,7 +1,7 @@
 //! A minimal HTTP server for requests without a body, which checks a token.
 
 use std::io::{self, Read, Write};
-use std::net::{TcpListener, TcpStream};
+use std::net::TcpListener;
 use std::path::Path;
 use std::sync::Arc;
 use std::thread;
@@ -10,6 +10,8 @@ use std::time::{Duration, Instant};
 use anyhow::ensure;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
+use nestgate_control::deadline_stream::DeadlineStream;
+use rustls::{ServerConfig, ServerConnection};
 use subtle::ConstantTimeEq;
 
 use super::{TIMEOUT, serve_connections};
@@ -93,22 +95,31 @@ pub fn read_token(path: &Path) -> anyhow::Result<String> {
 pub fn start_server(
     listener: Arc<TcpListener>,
     token: Option<String>,
+    tls_config: Option<Arc<ServerConfig>>,
     thread_count: usize,
     handle_request: impl Fn(&Request) -> io::Result<Response> + Send + Sync + 'static,
 ) -> io::Result<()> {
     let is_wildcard = listener.local_addr()?.ip().is_unspecified();
-    let shared = Arc::new((listener, token, handle_request));
+    let shared = Arc::new((listener, token, tls_config, handle_request));
     for _ in 0..thread_count {
         let shared = shared.clone();
         thread::Builder::new().name("http".to_owned()).spawn(move || {
-            let (listener, token, handle_request) = &*shared;
-            serve_connections(listener.incoming(), |mut stream| {
-                // A wildcard address includes the public ones, and HTTP is not encrypted.
+            let (listener, token, tls_config, handle_request) = &*shared;
+            serve_connections(listener.incoming(), |stream| {
+                // A wildcard address includes the public ones, where nobody should reach the status.
                 let ends = [stream.local_addr()?, stream.peer_addr()?];
                 if is_wildcard && !ends.iter().all(|end| nestgate_policy::is_local_ip(end.ip())) {
                     return Ok(());
                 }
-                let request = read_request(&mut stream)?;
+                stream.set_nodelay(true)?;
+                let stream =
+                    &mut DeadlineStream { stream, deadline: Instant::now() + REQUEST_TIMEOUT };
+                let session = tls_config.clone().map(ServerConnection::new).transpose();
+                let mut session = session.map_err(io::Error::other)?;
+                let request = match &mut session {
+                    Some(session) => read_request(&mut rustls::Stream::new(session, stream))?,
+                    None => read_request(stream)?,
+                };
                 let response = match token.as_ref().is_none_or(|token| request.has_token(token)) {
                     true => handle_request(&request)?,
                     false => Response::from_error(
@@ -116,29 +127,32 @@ pub fn start_server(
                         "expected the token of metrics_token_file",
                     ),
                 };
-                write_response(&mut stream, &response)
+                stream.deadline = Instant::now() + TIMEOUT;
+                match &mut session {
+                    Some(session) => {
+                        write_response(&mut rustls::Stream::new(session, stream), &response)
+                    }
+                    None => write_response(stream, &response),
+                }
             });
         })?;
     }
     Ok(())
 }
 
-fn write_response(stream: &mut TcpStream, response: &Response) -> io::Result<()> {
+fn write_response(stream: &mut dyn Write, response: &Response) -> io::Result<()> {
     let Response { status, content_type, body } = response;
     let head = format!(
         "HTTP/1.1 {status}\r\nContent-Type: {content_type}\r\nContent-Length: {}\r\n{COMMON_HEADERS}\r\n",
         body.len()
     );
-    stream.set_write_timeout(Some(TIMEOUT))?;
-    stream.write_all(&[head.as_bytes(), body].concat())
+    stream.write_all(&[head.as_bytes(), body].concat())?;
+    stream.flush()
 }
 
-fn read_request(stream: &mut TcpStream) -> io::Result<Request> {
-    let deadline = Instant::now() + REQUEST_TIMEOUT;
+fn read_request(stream: &mut dyn Read) -> io::Result<Request> {
     let (mut buffer, mut length) = ([0; MAX_REQUEST_LENGTH], 0);
     loop {
-        // A timeout of zero is an error, which ends a request that takes too long.
-        stream.set_read_timeout(Some(deadline.saturating_duration_since(Instant::now())))?;
         match stream.read(&mut buffer[length..])? {
             0 => return Err(io::ErrorKind::UnexpectedEof.into()),
             read_length => length += read_length,

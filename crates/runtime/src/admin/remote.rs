@@ -2,6 +2,7 @@
 
 use std::fmt::Display;
 use std::io;
+use std::io::ErrorKind::{InvalidData, UnexpectedEof};
 use std::net::{SocketAddr, TcpListener, ToSocketAddrs};
 use std::ops::RangeInclusive;
 use std::path::Path;
@@ -11,11 +12,14 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, anyhow};
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
+use nestgate_control::status_tls::{SERVER_NAME, StatusCertificate};
 use nestgate_node::{DiagnosticMessage, Hub};
 use nestgate_policy::is_local_ip;
 use nestgate_wire::GatewayId;
 use serde::de::DeserializeOwned;
-use ureq::http::Method;
+use ureq::http::{Method, Uri};
+use ureq::unversioned::resolver::{ResolvedSocketAddrs, Resolver};
+use ureq::unversioned::transport::{DefaultConnector, NextTimeout};
 
 use super::http::{REQUEST_TIMEOUT, Request, Response, read_token, start_server};
 use super::metrics::encode_metrics;
@@ -79,13 +83,19 @@ fn send_request<T: DeserializeOwned>(
     token: Option<&str>,
 ) -> anyhow::Result<T> {
     let config = ureq::Agent::config_builder().proxy(None).max_redirects(0);
-    let config =
-        config.timeout_connect(Some(REQUEST_TIMEOUT)).timeout_recv_response(Some(RESPONSE_TIMEOUT));
-    let agent = config.timeout_global(Some(TIMEOUT)).build().new_agent();
+    // The handshakes of TCP and TLS take one round trip each.
+    let config = config.timeout_connect(Some(2 * REQUEST_TIMEOUT));
+    let config = config.timeout_recv_response(Some(RESPONSE_TIMEOUT)).timeout_global(Some(TIMEOUT));
+    let (scheme, config) = match StatusCertificate::from_token(token)? {
+        Some(certificate) => ("https", config.tls_config(certificate.into_client_config())),
+        None => ("http", config),
+    };
     let (host, path) = target.split_at(target.find('/').unwrap_or(target.len()));
-    let target = format!("{}{path}", select_address(host)?);
+    let resolver = FixedResolver(select_address(host)?);
+    let agent = ureq::Agent::with_parts(config.build(), DefaultConnector::new(), resolver);
     // A gateway of an earlier release does not expect a question mark after `/status`.
-    let mut url = format!("http://{target}{}", if parameters.is_empty() { "" } else { "?" });
+    let separator = if parameters.is_empty() { "" } else { "?" };
+    let mut url = format!("{scheme}://{SERVER_NAME}{path}{separator}");
     url += &form_urlencoded::Serializer::new(String::new()).extend_pairs(parameters).finish();
     let mut request = ureq::http::Request::builder().method(method).uri(url);
     if let Some(token) = token {
@@ -96,10 +106,35 @@ fn send_request<T: DeserializeOwned>(
             anyhow!("401 Unauthorized; pass its token with --token-file")
         }
         ureq::Error::StatusCode(404) => anyhow!("404 Not Found; upgrade that gateway"),
+        ureq::Error::Io(error)
+            if scheme == "https" && matches!(error.kind(), InvalidData | UnexpectedEof) =>
+        {
+            anyhow!("it may have another token; pass that with --token-file ({error})")
+        }
+        ureq::Error::Protocol(error) if scheme == "http" => {
+            anyhow!("it may need TLS; pass its token with --token-file ({error})")
+        }
         error => error.into(),
     })?;
     let bytes = response.body_mut().with_config().limit(MAX_RESPONSE_LENGTH).read_to_vec()?;
     Ok(serde_json::from_slice(&bytes)?)
+}
+
+/// Resolves [`SERVER_NAME`] to the address of one gateway.
+#[derive(Debug)]
+struct FixedResolver(SocketAddr);
+
+impl Resolver for FixedResolver {
+    fn resolve(
+        &self,
+        _: &Uri,
+        _: &ureq::config::Config,
+        _: NextTimeout,
+    ) -> Result<ResolvedSocketAddrs, ureq::Error> {
+        let mut addresses = self.empty();
+        addresses.push(self.0);
+        Ok(addresses)
+    }
 }
 
 /// A hub's name is usually its public one, to which the token must not be sent.
@@ -110,8 +145,7 @@ fn select_address(host: &str) -> anyhow::Result<SocketAddr> {
     let mut addresses: Vec<_> = host.to_socket_addrs()?.collect();
     addresses.sort_by_key(SocketAddr::is_ipv6);
     addresses.into_iter().find(|address| is_local_ip(address.ip())).context(
-        "the name has no private address, and HTTP is not encrypted; give the hub \
-        `connector_addresses` on a private network",
+        "the name has no private address; give the hub `connector_addresses` on a private network",
     )
 }
 
@@ -121,10 +155,12 @@ pub(crate) fn start_http_server(
     source: &SnapshotSource,
 ) -> anyhow::Result<()> {
     let token = token_file.map(read_token).transpose()?;
+    let certificate = StatusCertificate::from_token(token.as_deref())?;
+    let tls_config = certificate.map(StatusCertificate::into_server_config).transpose()?;
     let listener = inherit_or_open(format!("HTTP {address}"), || TcpListener::bind(address))
         .with_context(|| format!("cannot listen on metrics_address {address}"))?;
     let source = source.clone();
-    Ok(start_server(listener, token, THREAD_COUNT, move |request| {
+    Ok(start_server(listener, token, tls_config, THREAD_COUNT, move |request| {
         handle_request(request, &source)
     })?)
 }
