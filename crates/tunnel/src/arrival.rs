@@ -44,7 +44,7 @@ struct Gap {
 impl OpenGaps {
     /// Records a new `sequence` on a path whose highest one was `highest`.
     pub(crate) fn record_packet(&mut self, highest: u64, sequence: u64, arrival: Arrival) {
-        while self.gaps.pop_front_if(|gap| gap.found_at < arrival.complete_until).is_some() {}
+        while self.pop_lost_gap(arrival).is_some() {}
         if sequence < highest {
             let position = self.gaps.partition_point(|gap| gap.sequences.end <= sequence);
             if let Some(gap) = self.gaps.get_mut(position)
@@ -63,6 +63,13 @@ impl OpenGaps {
             let sequences = highest + 1..sequence;
             self.gaps.push_back(Gap { sequences, missing_count, found_at: arrival.time });
         }
+    }
+
+    /// Removes the oldest gap if its packets would have been read before `arrival`. Returns their
+    /// count, and the sequence number after the gap.
+    pub(crate) fn pop_lost_gap(&mut self, arrival: Arrival) -> Option<(u32, u64)> {
+        let gap = self.gaps.pop_front_if(|gap| gap.found_at < arrival.complete_until)?;
+        Some((gap.missing_count, gap.sequences.end))
     }
 
     pub(crate) fn is_empty(&self) -> bool {

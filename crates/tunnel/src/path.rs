@@ -384,6 +384,13 @@ impl Path {
         let delay = (arrived_at.as_micros() as u32).wrapping_sub(sent_micros);
         let highest = self.get_highest_received();
         self.replay[priority as usize].insert(sequence);
+        // TCP loses packets only while one of its two connections is absent, which is an outage.
+        while self.address.is_tcp()
+            && let Some((lost_count, end_sequence)) = self.gaps.pop_lost_gap(arrival)
+        {
+            self.outage_packet_count += u64::from(lost_count);
+            self.resumed_sequence = end_sequence;
+        }
         if sequence > highest + 1 && self.is_outage_gap(now, sequence - highest - 1) {
             let unread_count = std::mem::take(&mut self.gaps).count_missing_packets();
             self.outage_packet_count += u64::from(unread_count) + sequence - highest - 1;

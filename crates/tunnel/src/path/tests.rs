@@ -1,9 +1,11 @@
 use super::*;
+use crate::address::PathTransport;
 use crate::cipher::PacketKey;
 use crate::handshake::tests::PARAMETERS;
 
 #[test]
-fn only_a_long_gap_after_a_silence_is_left_out_of_the_loss() {
+fn outages_are_left_out_of_the_loss() {
+    const FIRST_TCP_SEQUENCE: u64 = 1100;
     let [send, receive] = [(); 2].map(|()| PacketKey::new(&[0; 32], false));
     let keys =
         SessionKeys { local: PARAMETERS, remote: PARAMETERS, send, receive, marks_priority: true };
@@ -17,9 +19,17 @@ fn only_a_long_gap_after_a_silence_is_left_out_of_the_loss() {
         ("an outage", 600, 1000, 101),
         ("a late packet of the outage", 1, 999, 101),
         ("a loss after the outage", 1, 1002, 102),
+        ("a gap on TCP", 1, FIRST_TCP_SEQUENCE, 102),
+        ("the expiry of that gap", 10, FIRST_TCP_SEQUENCE + 1, 102),
+        ("a late packet of that gap", 1, FIRST_TCP_SEQUENCE - 1, 102),
     ] {
         now += Duration::from_millis(silence_ms);
-        path.record_packet(now, now.into(), (Priority::Urgent, sequence), 0, 100);
+        let mut arrival = Arrival::from(now);
+        if sequence == FIRST_TCP_SEQUENCE {
+            path.address.transport = PathTransport::Tls { worker_index: 0 };
+            arrival.complete_until = Timestamp::ZERO;
+        }
+        path.record_packet(now, arrival, (Priority::Urgent, sequence), 0, 100);
         path.liveness.record_progress(now, 0, 0.02, 0.0);
         let (sent_count, received_count) = path.get_incoming_packet_counts();
         assert_eq!(sent_count - received_count, expected_lost_count, "{description}");
