@@ -87,9 +87,11 @@ fn failing_payments_and_loss_rank_a_shop_as_worst_and_a_dead_shop_stays_listed()
         exchange_bytes(&client, &server, 200_000);
         network.has_row("shop-3", &["degraded", "an uplink loses packets"])
     });
-    let (_, output) = network.run_fleet_command(&format!("{STATUS_COMMAND} --worst 2 --json"));
-    let shops: Vec<Value> = serde_json::from_str(&output).unwrap();
-    assert_eq!(shops.iter().map(|shop| &shop["name"]).collect::<Vec<_>>(), ["shop-2", "shop-3"]);
+    wait_until("shops 2 and 3 are the worst", || {
+        let (_, output) = network.run_fleet_command(&format!("{STATUS_COMMAND} --worst 2 --json"));
+        let shops: Vec<Value> = serde_json::from_str(&output).unwrap();
+        shops.iter().map(|shop| &shop["name"]).eq(["shop-2", "shop-3"])
+    });
 
     // This server accepts a connection, and never answers. That degrades shop-1 after 10 s, so it
     // must follow the ranking.
