@@ -216,7 +216,10 @@ fn compute_checksum(responder_key: &[u8; 32], message: &[u8]) -> Checksum {
 }
 
 #[cfg(test)]
-pub(crate) mod tests {
+pub(crate) use self::tests::PARAMETERS;
+
+#[cfg(test)]
+mod tests {
     use super::*;
 
     pub(crate) const PARAMETERS: HandshakeParameters = HandshakeParameters {

@@ -1,7 +1,7 @@
 use super::*;
 use crate::address::PathTransport;
 use crate::cipher::PacketKey;
-use crate::handshake::tests::PARAMETERS;
+use crate::handshake::PARAMETERS;
 
 #[test]
 fn outages_are_left_out_of_the_loss() {
