@@ -71,8 +71,23 @@ which does not depend on the other copies.
 Drops from the routed queues are the congestion signal, so they are only counted. Two leaks of the rule were closed with these: `enroll` omitted
 the other shops' ranges, and a gateway without a TUN device accepted connections before the server did. It now does not start.
 
+## Before the first policy
+
+An `[intercept]` table without `prefixes` knew no service until the first policy, and the host forwarded everything in clear. So did every connector of `init` before its first inventory.
+
+| option | result |
+| --- | --- |
+| require `prefixes` | files of 0.1.0 would not open, and a list goes out of date |
+| refuse private ranges only | a service can have public addresses |
+| reject in nftables what leaves on an uplink | a flush opens it, and unnamed uplinks are unknown at boot |
+| **one routing rule, `not iif lo prohibit`, while the disk has no policy** | chosen; it needs no interface name, and also holds for the unknown access rules between LANs |
+
+It applies with `prefixes` too, because a shop that loses its disk has only those of its enrollment. It stays under `[fallback]`, which names only payments; a second rule lets the TUN device's packets reach the LAN.
+
 ## Left as it is
 
 - A killed process cannot refuse what it had accepted, and a paused one never sees what overflowed its socket.
-- An `[intercept]` table that was written without `prefixes` knows no service until the first policy.
+- Before the first policy, only `prefixes` guard the applications of the gateway's own host. It needs DNS, NTP and the operator's SSH, which nothing distinguishes from a service.
+- `memory_limit_mb` is soft in an outage of many shops, but nothing is lost. Each open stream can still fill a window of 32 KiB and a socket buffer of 128 KiB or more.
+  Reserving those would admit 4,700 flows by default, a smaller buffer drops segments ([isolation](isolation.md)), and a reset breaks promise 1.
 - The shops' ranges are at most 12 and 4. They now widen until they cover all public prefixes, which can block foreign addresses; before, some were not covered.

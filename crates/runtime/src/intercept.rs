@@ -177,12 +177,16 @@ impl Interception {
             return Ok(PolicyVersion(0));
         }
         let routing = RoutingTables::open()?;
+        let blocks_forwarding = self.inputs.needs_forwarding_block();
+        if blocks_forwarding {
+            routing.set_forwarding_block(true)?;
+        }
         let routes = routing.list_routes()?;
         let plan = self.inputs.build_plan(&routes);
         let is_first = self.installed_plan.is_none();
         if is_first && version.is_none() && plan.prefixes.iter().all(Vec::is_empty) {
             // Keep the guard that an earlier process left until the prefixes are known.
-            return Ok(PolicyVersion(0));
+            return routing.set_forwarding_block(blocks_forwarding).map(|()| PolicyVersion(0));
         }
         let plan = self.installed_plan.insert(plan);
         // Routes go first: a table without them would send marked packets to the default route.
@@ -221,6 +225,9 @@ impl Interception {
                 let device_routes = breakout::enable_device(&routing, plan)?;
                 self.update_access_rules(&routing, access, device_routes)?;
             }
+        }
+        if !blocks_forwarding {
+            routing.set_forwarding_block(false)?;
         }
         Ok(version.unwrap_or_default())
     }
@@ -340,6 +347,16 @@ impl RuleInputs {
     /// The version of the policy in force.
     pub(crate) fn get_version(&self) -> Option<PolicyVersion> {
         self.policy.as_ref().filter(|_| self.is_policy_in_force).map(|policy| policy.version())
+    }
+
+    /// Whether any destination may belong in the tunnel, because a shop has no signed policy or a
+    /// connector no inventory, not even on its disk.
+    fn needs_forwarding_block(&self) -> bool {
+        let has_destinations = match self.role {
+            Role::Shop => self.policy.as_ref().is_some_and(|policy| policy.version().0 > 0),
+            Role::Connector | Role::Hub => self.roster.is_some(),
+        };
+        self.config.block_when_stopped && !has_destinations
     }
 
     fn has_family(&self, is_ipv6: bool) -> bool {

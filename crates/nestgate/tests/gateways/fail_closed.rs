@@ -1,14 +1,16 @@
 //! No tunnel traffic leaves in clear, whatever the host's routes and firewall reloads do.
 
 use std::fs;
-use std::io::{Read, Write};
+use std::io::{ErrorKind, Read, Write};
 use std::net::TcpStream;
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::UnixStream;
 use std::time::{Duration, Instant};
 
+use nestgate_runtime::config::{ConfigFile, ShopConfig};
 use nestgate_wire::PathState;
 use nix::sys::signal::Signal;
+use nix::sys::socket::{setsockopt, sockopt};
 use serde_json::Value;
 
 use crate::cluster::*;
@@ -172,6 +174,53 @@ fn start_with_an_empty_disk_keeps_the_prefixes_of_the_previous_run() {
 }
 
 #[test]
+fn gateway_without_prefixes_forwards_nothing_until_its_first_policy() {
+    let mut network = Network::create(PoolRoute::Static(0));
+    network.observe_clear_text();
+    let path = network.get_config_path("shop-1");
+    let mut config = ShopConfig::load(&path).unwrap();
+    config.intercept.as_mut().unwrap().prefixes.clear();
+    fs::remove_file(&path).unwrap();
+    config.save(&path).unwrap();
+    let assert_nothing_leaks = |network: &Network| {
+        network.shops[0].run_script("nft flush ruleset");
+        send_secrets(&network.lans[0], &SERVERS[0]);
+        network.assert_no_clear_text();
+    };
+    assert!(network.run_doctor("shop-1").1.contains("does not know yet leaves in clear"));
+    network.start_gateway("shop-1");
+    assert_nothing_leaks(&network);
+    network.stop_gateway("shop-1");
+    assert_nothing_leaks(&network);
+    network.reboot_shop();
+    assert_nothing_leaks(&network);
+    assert!(!network.run_doctor("shop-1").1.contains("in clear"));
+    let config = network.get_config_path("connector-1");
+    network.connectors[0].run_script(&format!("{NESTGATE} guard --config {}", config.display()));
+    send_secrets(&network.servers[0], &DEVICES[0]);
+    network.assert_no_clear_text();
+
+    network.start_all_gateways();
+    network.assert_traffic_passes(0);
+    send_secrets(&network.lans[0], &[NEW_SERVER]);
+    assert!(network.count_clear_packets() > 0, "other addresses must follow the host's routes");
+}
+
+#[test]
+fn intercepting_gateway_does_not_start_without_a_tun_device() {
+    let network = Network::create(PoolRoute::Static(0));
+    for (role, name) in [("shop", "shop-1"), ("connector", "connector-1")] {
+        let output = network.get_namespace(name).run_script(&format!(
+            "unshare --mount sh -c 'mount -t tmpfs none /dev/net &&
+                timeout 10 {NESTGATE} {role} --config {} 2>&1; echo status $?'",
+            network.get_config_path(name).display()
+        ));
+        assert!(output.contains("cannot create nestgate0 with /dev/net/tun"), "{output}");
+        assert!(output.ends_with("status 2\n"), "{output}");
+    }
+}
+
+#[test]
 fn connector_keeps_packets_for_pending_and_revoked_shops_off_its_default_route() {
     let network = Network::start(PoolRoute::Static(0));
     network.observe_clear_text();
@@ -188,6 +237,25 @@ fn connector_keeps_packets_for_pending_and_revoked_shops_off_its_default_route()
     wait_until("the connector has the inventory", || !is_published());
     send_secrets(&network.servers[0], &["10.128.9.2", DEVICES[2][0]]);
     network.assert_no_clear_text();
+}
+
+#[test]
+fn held_packet_that_finds_no_path_draws_an_icmp_error() {
+    let mut network = Network::start(PoolRoute::Static(0));
+    network.assert_traffic_passes(0);
+    HUB_NAMES.into_iter().for_each(|name| network.kill_gateway(name));
+    let socket = network.lans[0].bind_udp(DEVICES[0][0], 0);
+    setsockopt(&socket, sockopt::Ipv4RecvErr, &true).unwrap();
+    wait_until("the shop has no path", || {
+        let tunnels = network.fetch_statuses("shop-1").remove(0).tunnels;
+        let mut paths = tunnels.iter().filter(|it| it.active).flat_map(|it| &it.paths);
+        paths.all(|path| path.state != PathState::Up)
+    });
+    socket.send_to(b"query", build_address(SERVERS[0][0], 53)).unwrap();
+    assert_eq!(socket.recv(&mut [0]).unwrap_err().kind(), ErrorKind::HostUnreachable);
+    // A packet that is refused at once is not counted here.
+    let classes = network.fetch_statuses("shop-1").remove(0).classes;
+    assert_eq!(classes.iter().map(|it| it.routed_packets_dropped).sum::<u64>(), 1);
 }
 
 /// Sends a datagram and a SYN to each of `destinations`.

@@ -57,6 +57,8 @@ pub(crate) struct Network {
     pub(crate) flows: BTreeMap<(usize, FlowHandle), FlowState>,
     /// Each delivered routed packet, with the gateway that delivered it.
     pub(crate) routed_packets: Vec<(usize, Vec<u8>)>,
+    /// The quote of each ICMP host-unreachable error, with the gateway that sends it.
+    pub(crate) undelivered_packets: Vec<(usize, Vec<u8>)>,
     /// The latest packet for each source and destination.
     pub(crate) last_packets: BTreeMap<(usize, usize), Packet>,
     /// The IP bytes for each source and destination.
@@ -137,6 +139,7 @@ impl Network {
             now,
             flows: BTreeMap::new(),
             routed_packets: Vec::new(),
+            undelivered_packets: Vec::new(),
             last_packets: BTreeMap::new(),
             sent_bytes: BTreeMap::new(),
             shop_source: SHOP,
@@ -397,6 +400,7 @@ impl Network {
                 self.uplink_delays =
                     change.sockets.map(|it| Some(it?.interface.map_or(LINK_DELAY, parse_delay)));
             }
+            Event::PacketUndelivered { quote } => self.undelivered_packets.push((index, quote)),
             Event::IpPacket(packet) => self.routed_packets.push((index, packet.to_vec())),
             _ => {}
         }

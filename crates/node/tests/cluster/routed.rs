@@ -66,6 +66,35 @@ fn first_datagram_of_a_flow_arrives_whatever_its_length() {
     }
 }
 
+#[test]
+fn held_packet_is_delivered_after_a_short_outage_and_refused_in_a_long_one() {
+    let (device, server) = ((DEVICE, 4000), (SERVER, 53));
+    let (query, response) = (build_datagram(device, server), build_datagram(server, device));
+    for (sender, receiver, packet) in
+        [(SHOP, CONNECTORS[0], query), (CONNECTORS[0], SHOP, response)]
+    {
+        for is_short in [true, false] {
+            let mut network = Network::new();
+            // The transfer makes both ends notice the outage.
+            network.open_flow(SHOP, Transport::Tcp, "10.0.3.9:1", "172.16.1.9:80").unwrap();
+            network.run_for(0.2);
+            let delays = std::mem::take(&mut network.uplink_delays);
+            network.run_for(0.8);
+            let now = network.now;
+            network.get_edge(sender).send_ip_packet(now, &packet).unwrap();
+            if is_short {
+                network.uplink_delays = delays;
+            }
+            network.run_for(2.0);
+            let expected = match is_short {
+                true => (vec![(receiver, packet.clone())], Vec::new()),
+                false => (Vec::new(), vec![(sender, packet.clone())]),
+            };
+            assert_eq!((network.routed_packets, network.undelivered_packets), expected);
+        }
+    }
+}
+
 fn build_datagram(source: ([u8; 4], u16), destination: ([u8; 4], u16)) -> Vec<u8> {
     let mut packet = Vec::new();
     let builder = PacketBuilder::ipv4(source.0, destination.0, 64).udp(source.1, destination.1);

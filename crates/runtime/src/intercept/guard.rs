@@ -27,6 +27,9 @@ pub fn install_guard(config_path: &Path) -> anyhow::Result<()> {
         return Ok(());
     };
     let routing = RoutingTables::open()?;
+    if inputs.needs_forwarding_block() {
+        routing.set_forwarding_block(true)?;
+    }
     let plan = inputs.build_plan(&routing.list_routes()?);
     routing.set_guard(&plan.prefixes.concat())?;
     if is_table_absent(MAIN_NFTABLES_TABLE).context("cannot list the nftables tables")? {
@@ -69,6 +72,7 @@ pub(super) fn remove_all_rules() -> anyhow::Result<()> {
     let routing = RoutingTables::open()?;
     LocalAccess::allow_all().set_routing(&routing, Default::default())?;
     run_transaction(&[DELETE_TABLE, DELETE_ACCESS_TABLE].concat())?;
+    routing.set_forwarding_block(false)?;
     routing.set_guard(&[])
 }
 
@@ -98,6 +102,9 @@ pub(crate) fn check_guard(config_path: &Path) -> anyhow::Result<()> {
     let unguarded = routing.find_unguarded_prefix(&routes, &prefixes)?;
     let state = match (unguarded, is_table_absent(MAIN_NFTABLES_TABLE)?) {
         (Some(prefix), true) => format!("traffic to {prefix} leaves in clear"),
+        _ if inputs.needs_forwarding_block() && !routing.has_forwarding_block()? => {
+            "traffic to destinations that the gateway does not know yet leaves in clear".to_owned()
+        }
         (Some(prefix), false) => format!("only nftables keeps traffic to {prefix} in the tunnel"),
         (None, true) if !prefixes.is_empty() => {
             "only its unreachable routes guard the gateway's traffic".to_owned()

@@ -15,7 +15,7 @@ use netlink_packet_route::route::{
 use netlink_packet_route::rule::{RuleAction, RuleAttribute, RuleFlags, RuleMessage};
 use netlink_packet_route::{AddressFamily, RouteNetlinkMessage};
 
-use super::{BREAKOUT_REPLY_MARK, BYPASS_MARK, BYPASS_MASK, PROXY_MARK};
+use super::{BREAKOUT_REPLY_MARK, BYPASS_MARK, BYPASS_MASK, PROXY_MARK, TUN_NAME_PREFIX};
 use crate::netlink::{HEADER_LENGTH, RouteSocket};
 
 /// Delivers packets with [`PROXY_MARK`] locally. It has no default route, because with
@@ -46,6 +46,8 @@ const PROXY_PRIORITY: u32 = 90;
 const TUN_PRIORITY: u32 = 91;
 const BARRIER_PRIORITY: u32 = 92;
 const BREAKOUT_PRIORITY: u32 = 93;
+const DELIVERY_PRIORITY: u32 = 94;
+const FORWARDING_BLOCK_PRIORITY: u32 = 95;
 /// Indexed by `is_ipv6`.
 const FAMILIES: [AddressFamily; 2] = [AddressFamily::Inet, AddressFamily::Inet6];
 
@@ -232,6 +234,20 @@ impl RoutingTables {
         Ok(())
     }
 
+    /// While `is_blocked`, the host forwards only packets to and from the tunnel.
+    pub(super) fn set_forwarding_block(&self, is_blocked: bool) -> anyhow::Result<()> {
+        let mut rules = FAMILIES.into_iter().flat_map(build_forwarding_block);
+        rules.try_for_each(|it| if is_blocked { self.add_rule(it) } else { self.delete_rule(it) })
+    }
+
+    pub(super) fn has_forwarding_block(&self) -> anyhow::Result<bool> {
+        let priority = RuleAttribute::Priority(FORWARDING_BLOCK_PRIORITY);
+        let is_block = |rule: &RuleMessage| {
+            rule.header.action == RuleAction::Prohibit && rule.attributes.contains(&priority)
+        };
+        Ok(self.list_rules()?.iter().any(is_block))
+    }
+
     /// Makes the kernel hold exactly the rules in `expected`.
     pub(super) fn set_lan_rules(&self, expected: &BTreeSet<LanRule>) -> anyhow::Result<()> {
         let present = self.list_rules()?.into_iter().filter_map(LanRule::parse_message).collect();
@@ -319,6 +335,27 @@ fn build_rules(family: AddressFamily) -> [RuleMessage; 2] {
         build_rule(PROXY_PRIORITY, PROXY_TABLE, RuleFlags::empty(), PROXY_MARK, u32::MAX),
         build_rule(TUN_PRIORITY, TUN_TABLE, RuleFlags::Invert, BYPASS_MARK, BYPASS_MASK),
     ]
+}
+
+fn build_forwarding_block(family: AddressFamily) -> [RuleMessage; 2] {
+    let build_rule = |priority, interface_name, action| {
+        let mut rule = RuleMessage::default();
+        rule.header.family = family;
+        rule.header.action = action;
+        rule.attributes = vec![
+            RuleAttribute::Priority(priority),
+            RuleAttribute::IifName(interface_name),
+            RuleAttribute::Protocol(RouteProtocol::Kernel),
+        ];
+        rule
+    };
+    let mut delivery =
+        build_rule(DELIVERY_PRIORITY, format!("{TUN_NAME_PREFIX}0"), RuleAction::ToTable);
+    delivery.attributes.push(RuleAttribute::Table(MAIN_TABLE));
+    // The input interface of the host's own packets is `lo`.
+    let mut block = build_rule(FORWARDING_BLOCK_PRIORITY, "lo".to_owned(), RuleAction::Prohibit);
+    block.header.flags = RuleFlags::Invert;
+    [delivery, block]
 }
 
 fn find_unspecified(family: AddressFamily) -> Option<IpAddr> {
