@@ -9,6 +9,7 @@ use super::Shop;
 use super::failover::Switch;
 use super::hub_link::HubState;
 use super::keepalive::{Activity, Schedule};
+use super::services::iter_preferred_connectors;
 use crate::edge::SESSION_TIMEOUT;
 use crate::message::{Answer, Bottleneck, ConnectorState, MAX_WATCHED_CONNECTORS, Message, Query};
 use crate::shop_event::ShopEvent;
@@ -308,7 +309,12 @@ impl Shop {
     fn send_queries(&mut self, now: Timestamp) -> bool {
         let mut connectors: Vec<_> =
             self.sessions.peers.iter().map(|(_, peer)| (peer.id, true)).collect();
-        for watched in self.services.iter_watched() {
+        // A handshake waits for the hub's report, so asking early saves a starting shop one RTT.
+        let unconfirmed =
+            self.policy.get_newest_policy().filter(|_| self.policy.get_policy().is_none());
+        let expected =
+            unconfirmed.into_iter().flat_map(|it| iter_preferred_connectors(self.id, it));
+        for watched in self.services.iter_watched().chain(expected) {
             if connectors.iter().all(|known| known.0 != watched) {
                 connectors.push((watched, false));
             }

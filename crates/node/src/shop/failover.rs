@@ -27,7 +27,7 @@ const COMPARISON_TIMEOUT: Duration = Duration::from_secs(1);
 const LIVE_HUB_MARGIN: Duration = Duration::from_millis(750);
 /// An uplink is equivalent to another if its base RTT is within this.
 const RTT_TOLERANCE: Duration = Duration::from_millis(10);
-/// At the start, a more preferred hub gets this long to answer too.
+/// At the start, a more preferred hub may take this much longer to answer than another.
 const START_WAIT: Duration = Duration::from_millis(300);
 /// Shops leave a draining hub within this time, and return to a preferred one within this range.
 const DRAIN_SPREAD: Duration = Duration::from_secs(2);
@@ -252,9 +252,13 @@ impl Failover {
             return None;
         };
         let comparison = self.connectors.get_or_insert_with(|| Comparison::new(now, rtt));
+        let reaches_more =
+            |link: &HubLink| link.is_healthy() && link.count_reached(connectors) > active_reach;
+        // An impaired hub must not win by answering first.
+        let best_rank = find_best(links, active, connectors, reaches_more)
+            .map(|best| links[best].compute_rank(connectors));
         let is_candidate = |link: &HubLink| {
-            link.is_healthy()
-                && link.count_reached(connectors) > active_reach
+            Some(link.compute_rank(connectors)) == best_rank
                 && link.answered_at >= comparison.started_at + rtt
         };
         let best = find_best(links, active, connectors, is_candidate);
@@ -323,7 +327,11 @@ fn send_probes(links: &mut [HubLink], active: usize, uplink: usize) {
 
 fn choose_first_hub(now: Timestamp, links: &[HubLink]) -> Option<GatewayId> {
     let position = links.iter().position(HubLink::is_healthy)?;
-    (position == 0 || now - links[position].get_change_time() >= START_WAIT)
+    let is_awaited = |link: &HubLink| {
+        link.answer.is_none() && link.dialled_at + START_WAIT > links[position].dialled_at
+    };
+    (!links[..position].iter().any(is_awaited)
+        || now - links[position].get_change_time() >= START_WAIT)
         .then_some(links[position].dialer.hub)
 }
 

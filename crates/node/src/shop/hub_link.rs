@@ -4,7 +4,8 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 use nestgate_policy::HubEntry;
-use nestgate_wire::{GatewayId, Impairment, Role, Timestamp};
+use nestgate_tunnel::Path;
+use nestgate_wire::{GatewayId, Impairment, MAX_PATHS, Role, Timestamp};
 use rand::rngs::StdRng;
 
 use super::rebalance::LoadHistory;
@@ -45,6 +46,7 @@ pub(super) struct HubLink {
     pub(super) remote_tunnel_id: u64,
     /// Identifies the hub's worker and its run.
     pub(super) remote_run_id: Option<u64>,
+    pub(super) dialled_at: Timestamp,
     pub(super) answered_at: Timestamp,
     pub(super) query_count: u32,
     pub(super) queried_at: Timestamp,
@@ -59,6 +61,8 @@ pub(super) struct HubLink {
     pub(super) needed_at: Timestamp,
     state: HubState,
     changed_at: Timestamp,
+    /// Whether each path was up at the latest update; `None` if it has never been.
+    working_paths: [Option<bool>; MAX_PATHS],
     /// Since when the hub reports enough stalls for a comparison, and the result of that.
     stalling_since: Option<Timestamp>,
     stalls_more: bool,
@@ -80,11 +84,13 @@ impl HubLink {
             answer: None,
             remote_tunnel_id: 0,
             remote_run_id: None,
+            dialled_at: now,
             answered_at: now,
             query_count: 0,
             queried_at: now,
             needs_query: true,
             changed_at: now,
+            working_paths: [None; MAX_PATHS],
             impairment_record: None,
             is_lossy_reference: false,
             reports_impairment_until: Timestamp::ZERO,
@@ -159,6 +165,15 @@ impl HubLink {
         self.answer.as_ref().map_or(0, |answer| answer.stall_count)
     }
 
+    /// Asks again when a path recovers, because the hub may have announced a change on that one.
+    fn query_after_outage(&mut self, now: Timestamp) {
+        for (index, was_up) in self.working_paths.iter_mut().enumerate() {
+            let is_up = self.dialer.get_path(index).is_some_and(Path::is_up);
+            self.needs_query |= is_up && *was_up == Some(false) && self.answered_at < now;
+            *was_up = (is_up || was_up.is_some()).then_some(is_up);
+        }
+    }
+
     fn update_state(&mut self, now: Timestamp) {
         let state = match &self.answer {
             None => HubState::Connecting,
@@ -171,9 +186,7 @@ impl HubLink {
             Some(_) => HubState::Up,
         };
         let was_healthy = self.is_healthy();
-        // The hub's announcements were lost while no path worked.
-        self.needs_query |=
-            self.state == HubState::Down && state != HubState::Down && self.answered_at < now;
+        self.query_after_outage(now);
         if std::mem::replace(&mut self.state, state) != state {
             tracing::debug!(hub = self.dialer.name, ?state, "a hub has entered a state");
         }

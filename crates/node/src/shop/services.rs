@@ -187,6 +187,17 @@ impl Services {
     }
 }
 
+/// The connector that `shop` prefers for each service of `policy`.
+pub(super) fn iter_preferred_connectors(
+    shop: GatewayId,
+    policy: &Policy,
+) -> impl Iterator<Item = GatewayId> {
+    policy.services().iter().filter_map(move |service| {
+        let members = policy.connectors().iter().filter(|it| service.connectors.contains(&it.name));
+        members.map(|entry| entry.key.derive_id()).min_by_key(|id| compute_rank(shop, *id))
+    })
+}
+
 #[cfg(test)]
 mod tests {
     use nestgate_wire::{PolicyVersion, SecretKey};
