@@ -46,9 +46,14 @@ until `policy push --after-restore N`. etcd derives that identifier from the pee
 token, so `store restore` sets the token to the snapshot's hash: equal on all members, and necessarily
 different from the token inside the snapshot.
 
-A rollback of whole disks keeps every identity. The second check covers part of that: a hub or
-connector whose own disk is above the store's version treats the store as restored. If the store and
-that disk are both old, nothing can tell; the manual says so.
+A rollback of whole disks keeps every identity. At first only a hub or connector whose own disk was above
+the store's version refused it. One with an old disk accepted the store, and a push reused a number: it
+reported success, and the running gateways ignored it. Now the operator keeps a copy too, and whoever has a
+later version writes it to the store, where every start and every command reads it.
+
+The acknowledgement tables would have served as that proof without a new key, but they are unsigned, so one
+stolen hub could have blocked all pushes. A running gateway reads the proof only until its first success,
+and when the store falls below its disk, so the store's steady load is unchanged. If every disk is old, nothing can tell.
 
 The cost is that a copied directory store needs one push before it serves.
 

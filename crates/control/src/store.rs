@@ -13,6 +13,7 @@
 //! | `enrollments/~REVISION-NONCE` | in etcd, a copy of a recent enrollment | hubs |
 //! | `state/enrollment` | nothing; a write tells watchers about an enrollment | hubs |
 //! | `acknowledgements/HASH` | the versions that one hub or connector reports | that gateway |
+//! | `acknowledgements/newest-policy` | a signed policy that proves a rollback of the store | any client |
 
 mod backend;
 mod claim;
@@ -27,6 +28,7 @@ mod inventory_follower;
 mod inventory_patch;
 mod member;
 mod policies;
+mod rollback;
 mod signed_inventory;
 #[cfg(test)]
 mod tests;
@@ -66,6 +68,7 @@ const BASE_PREFIX: &str = "inventory/";
 const CLAIM_PREFIX: &str = "enrollments/";
 const ACKNOWLEDGEMENT_PREFIX: &str = "acknowledgements/";
 const INVENTORY_COPY_NAME: &str = "inventory.signed";
+const POLICY_COPY_NAME: &str = "policy.signed";
 /// The first byte of an encoded inventory or acknowledgement table.
 const RECORD_FORMAT: u8 = 1;
 /// How often a compare-and-swap is tried. Each failure means that another writer succeeded.

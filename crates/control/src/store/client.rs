@@ -4,7 +4,7 @@
 //! store outage cannot delay a write to the disk. A shop has only the first.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -97,6 +97,7 @@ pub fn start_store_client(
         queues: Arc::downgrade(&queues),
         resolver: Resolver::new(&gateway.state_directory),
         disk_version: AtomicU64::new(file.get_version().0),
+        has_read_policy: AtomicBool::new(false),
     });
     client.spawn_thread("store-disk", move |client| client.serve_writes(file, &write_queue))?;
     if let Some(config) = store {
@@ -139,6 +140,8 @@ struct Client {
     queues: Weak<RequestQueues>,
     resolver: Arc<Resolver>,
     disk_version: AtomicU64,
+    /// Whether the store has passed the full check for a rollback. `disk_version` then suffices.
+    has_read_policy: AtomicBool,
 }
 
 impl Client {
@@ -248,8 +251,15 @@ impl Client {
     fn read_policy(&self, store: &Store) -> anyhow::Result<SignedPolicy> {
         // Only committed versions reach the disk, so a later read of an intact store is no lower.
         let disk_version = self.disk_version.load(Ordering::SeqCst);
+        if self.has_read_policy.load(Ordering::SeqCst) {
+            let policy = store.read_policy_entry()?;
+            if policy.version().0 >= disk_version {
+                return Ok(policy);
+            }
+        }
         let policy = store.read_policy()?;
         ensure!(policy.version().0 >= disk_version, RestoredStore(policy.version()));
+        self.has_read_policy.store(true, Ordering::SeqCst);
         Ok(policy)
     }
 

@@ -67,5 +67,5 @@ impl PolicyFile {
 }
 
 fn get_policy_path(gateway: &GatewayConfig) -> PathBuf {
-    gateway.state_directory.join("policy.signed")
+    gateway.state_directory.join(super::POLICY_COPY_NAME)
 }

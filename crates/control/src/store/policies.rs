@@ -49,6 +49,14 @@ pub struct RestoredStore(pub PolicyVersion);
 impl Store {
     /// The current policy, unverified. It fails with [`RestoredStore`] after a restore.
     pub fn read_policy(&self) -> anyhow::Result<SignedPolicy> {
+        let copies = self.read_policy_copies()?;
+        let policy = self.read_policy_entry()?;
+        ensure!(self.detect_rollback(copies, &policy).is_none(), RestoredStore(policy.version()));
+        Ok(policy)
+    }
+
+    /// Like [`read_policy`](Self::read_policy) in one request, but it detects no rollback of disks.
+    pub(super) fn read_policy_entry(&self) -> anyhow::Result<SignedPolicy> {
         let entry = self.backend.read(POLICY_KEY)?;
         let entry = entry.context("the store has no policy; run `nestgate policy push`")?;
         let policy = decode_policy(&entry)?;
@@ -107,12 +115,15 @@ impl Store {
         let policy = sign_text(PolicyVersion(1), &key_chain).verify(&key.derive_verifying_key())?;
         state.inventory.check_against_policy(&policy)?;
         let first_key = key_chain.list_retired_keys().first().copied().unwrap_or(self.policy_key);
-        let version = retry_swap(POLICY_KEY, || {
+        let signed = retry_swap(POLICY_KEY, || {
+            let copies = self.read_policy_copies()?;
             let entry = self.backend.read(POLICY_KEY)?;
             let mut current = options.after_restore.unwrap_or_default();
             if let Some(entry) = &entry {
                 let previous = decode_policy(entry)?;
-                let is_blocked = entry.is_restored && options.after_restore.is_none();
+                let lost_version = self.detect_rollback(copies, &previous);
+                let is_restored = entry.is_restored || lost_version.is_some();
+                let is_blocked = is_restored && options.after_restore.is_none();
                 ensure!(!is_blocked, RestoredStore(previous.version()));
                 previous.verify(&first_key).context("the store's current policy")?;
                 let signer = key_chain.find_signer(previous.find_signer(&first_key));
@@ -120,7 +131,7 @@ impl Store {
                 // Only committed versions enter the history, so concurrent writes are identical.
                 self.backend
                     .write(&format!("{HISTORY_PREFIX}{}", previous.version()), &entry.value)?;
-                current = current.max(previous.version());
+                current = current.max(lost_version.unwrap_or(previous.version()));
             }
             let version = options.version.unwrap_or(PolicyVersion(current.0.saturating_add(1)));
             ensure!(version > current, StaleVersion { requested: version, current });
@@ -129,12 +140,13 @@ impl Store {
             Ok(self
                 .backend
                 .compare_and_swap(POLICY_KEY, revision, signed.as_bytes())?
-                .then_some(version))
+                .then_some(signed))
         })?;
+        self.save_policy_copy(&signed);
         if let Err(error) = self.prune_history() {
             tracing::debug!("old versions remain until the next push: {error:#}");
         }
-        Ok(version)
+        Ok(signed.version())
     }
 
     /// The current policy, unverified, even in a restored store.

@@ -177,16 +177,44 @@ fn restored_directory_serves_nothing_until_the_next_push() {
     wait_for_version(&handles[0], 6);
 }
 
-#[test]
-fn store_below_the_local_disk_serves_nothing() {
+/// Returns a deployment whose store has lost version 2. The operator and `hub-1` have that version.
+fn create_rolled_back_fixture() -> Fixture {
     let fixture = Fixture::new("");
     // A hard link keeps the file's identity, as a snapshot of the whole file system does.
     fs::hard_link(fixture.get_path("store/state/policy"), fixture.get_path("snapshot")).unwrap();
     fixture.run_command("policy push policy.toml");
     persist_version(&fixture, 2);
     fs::rename(fixture.get_path("snapshot"), fixture.get_path("store/state/policy")).unwrap();
-    fixture.assert_output("policy status", 0, "current version: 1");
+    fixture
+}
+
+#[test]
+fn store_below_one_gateways_disk_serves_no_client() {
+    let fixture = create_rolled_back_fixture();
+    fs::remove_file(fixture.get_path("policy.signed")).unwrap();
     assert_nothing_is_served(&fixture.start_client("hub-1", 1)[0]);
+    assert_nothing_is_served(&fixture.start_client("hub-2", 1)[0]);
+    fixture.assert_output("policy push policy.toml", 2, "restored from a backup at version 1");
+}
+
+#[test]
+fn operator_reuses_no_version_that_a_rollback_has_lost() {
+    let fixture = create_rolled_back_fixture();
+    fixture.assert_output("policy push policy.toml", 2, "restored from a backup at version 1");
+    let handles = fixture.start_client("hub-2", 1);
+    assert_nothing_is_served(&handles[0]);
+    fixture.assert_output("policy push policy.toml --after-restore 1", 0, "pushed version 3");
+    wait_for_version(&handles[0], 3);
+}
+
+#[test]
+fn proof_of_a_rollback_needs_the_operators_signature() {
+    let (fixture, other) = (Fixture::new(""), create_rolled_back_fixture());
+    other.assert_output("policy status", 2, "restored from a backup");
+    let path = "store/acknowledgements/newest-policy";
+    fs::create_dir_all(fixture.get_path("store/acknowledgements")).unwrap();
+    fs::copy(other.get_path(path), fixture.get_path(path)).unwrap();
+    fixture.assert_output("policy status", 0, "current version: 1");
 }
 
 #[test]
