@@ -10,6 +10,8 @@ use crate::message::Message;
 
 /// The hub loses packets, so it repeats an impairment report with each answer of this time.
 const REPEAT_DURATION: Duration = Duration::from_secs(1);
+/// It also multiplies its announcements: with 20% loss, two would miss one shop in 25.
+const ANNOUNCEMENT_FACTOR: u8 = 2;
 /// The least time between two forwarded impairment reports. The tests that one starts end within it.
 const MIN_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -21,6 +23,9 @@ impl Hub {
             tracing::warn!(shop, "a shop loses more packets here than at another hub");
             self.impairment_reported_at = Some(now);
             self.schedule_announcements(now, |_, _| true);
+            for (_, shop) in &mut self.shops.peers {
+                shop.state.announcement_count *= ANNOUNCEMENT_FACTOR;
+            }
         }
     }
 

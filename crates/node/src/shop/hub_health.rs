@@ -12,7 +12,7 @@ use rand::RngExt;
 
 use super::Shop;
 use super::hub_link::ImpairmentRecord;
-use super::hub_probe::{LossThresholds, PairedProbe, Verdict};
+use super::hub_probe::{PairedProbe, Verdict};
 use crate::bare_probe::encode_probe;
 
 /// The loss of a session from which the active hub is tested.
@@ -82,12 +82,8 @@ impl HubHealth {
         }
     }
 
-    fn get_loss_thresholds(&self, now: Timestamp) -> LossThresholds {
-        if now < self.peer_report_expires_at && !self.has_lossy_uplink {
-            LossThresholds::CONFIRMING
-        } else {
-            LossThresholds::INDEPENDENT
-        }
+    fn can_confirm_report(&self, now: Timestamp) -> bool {
+        now < self.peer_report_expires_at && !self.has_lossy_uplink
     }
 
     /// Ends the test and the backoff of the previous active hub.
@@ -185,6 +181,7 @@ impl Shop {
             return Timestamp::MAX;
         };
         let Some(index) = self.sessions.find_index(connector) else { return Timestamp::MAX };
+        test.is_confirming = self.hub_health.can_confirm_report(now);
         let mut bare_probes = Vec::new();
         let loss = self.sessions.update(index, |peer| {
             while let Some(echo) = peer.session.poll_echo() {
@@ -203,7 +200,7 @@ impl Shop {
             self.send_bare_probe(now, connector, path, probe);
         }
         self.hub_health.tested_loss = self.hub_health.tested_loss.max(loss);
-        if let Some(verdict) = test.poll_verdict(now, self.hub_health.get_loss_thresholds(now)) {
+        if let Some(verdict) = test.poll_verdict(now) {
             self.record_reference(&test, verdict);
             self.record_verdict(now, test.get_tested_hub(), verdict);
             return Timestamp::MAX;

@@ -33,7 +33,7 @@ const REFERENCE: usize = 1;
 
 /// The losses from which the tested hub counts as impaired.
 #[derive(Clone, Copy)]
-pub(super) struct LossThresholds {
+struct LossThresholds {
     /// Small probes, beyond those that `LOSS_RATIO` excuses.
     small_count: u32,
     large_count: u32,
@@ -42,9 +42,9 @@ pub(super) struct LossThresholds {
 impl LossThresholds {
     /// With equal hubs on a lossy uplink, chance gives `small_count` in about one test of 1,000.
     /// `large_count` pairs outlast the adaptation of an uplink to a smaller MTU.
-    pub(super) const INDEPENDENT: Self = Self { small_count: 10, large_count: 6 };
+    const INDEPENDENT: Self = Self { small_count: 10, large_count: 6 };
     /// Half of that, after another shop has found the same hub impaired.
-    pub(super) const CONFIRMING: Self = Self { small_count: 5, large_count: 3 };
+    const CONFIRMING: Self = Self { small_count: 5, large_count: 3 };
 }
 
 /// What a test has shown.
@@ -66,6 +66,8 @@ pub(super) struct PairedProbe {
     small: Counts,
     large: Counts,
     loss_run: Option<LossRun>,
+    /// Whether another shop has just found the tested hub impaired.
+    pub(super) is_confirming: bool,
 }
 
 /// The latest consecutive losses of small probes through the tested hub.
@@ -110,6 +112,7 @@ impl PairedProbe {
             small: Counts::default(),
             large: Counts::default(),
             loss_run: None,
+            is_confirming: false,
         }
     }
 
@@ -152,7 +155,8 @@ impl PairedProbe {
         if now < self.next_pair_at {
             return None;
         }
-        let speedup = match self.small.lost_counts {
+        let [tested_count, reference_count] = self.small.lost_counts;
+        let speedup = match [tested_count + u32::from(self.is_confirming), reference_count] {
             [1, 0] => 2,
             [(2..), 0] => 4,
             _ => 1,
@@ -183,11 +187,12 @@ impl PairedProbe {
     }
 
     /// Returns the verdict, once there is one.
-    pub(super) fn poll_verdict(
-        &mut self,
-        now: Timestamp,
-        thresholds: LossThresholds,
-    ) -> Option<Verdict> {
+    pub(super) fn poll_verdict(&mut self, now: Timestamp) -> Option<Verdict> {
+        let thresholds = if self.is_confirming {
+            LossThresholds::CONFIRMING
+        } else {
+            LossThresholds::INDEPENDENT
+        };
         while let Some(pair) = self.pending.pop_front_if(|pair| now >= pair.expires_at) {
             let counts = if pair.is_large { &mut self.large } else { &mut self.small };
             counts.pair_count += 1;
@@ -234,7 +239,7 @@ mod tests {
             pair.into_iter()
                 .filter(|&probe| !is_lost(probe))
                 .for_each(|echo| test.handle_echo(echo));
-            if let Some(verdict) = test.poll_verdict(now, LossThresholds::INDEPENDENT) {
+            if let Some(verdict) = test.poll_verdict(now) {
                 return (verdict, now.as_micros() / 1000);
             }
         }
