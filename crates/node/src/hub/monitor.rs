@@ -41,6 +41,8 @@ const MAX_SENTENCE_LENGTH: usize = 256;
 #[derive(Default)]
 pub(super) struct ShopMonitor {
     report: Option<TrafficReport>,
+    /// Since when its reports have lacked a connector. A connector's pause causes one such report.
+    connector_lost_at: Option<Timestamp>,
     /// Used only for a shop of an earlier release, which sends no events.
     usage: Vec<UplinkUsage>,
     uplink_log: UplinkLog,
@@ -142,6 +144,8 @@ impl HubPeer<GatewayId, ShopState> {
         for (index, _) in self.tunnel.iter_paths().filter(|(_, path)| path.is_up()) {
             self.state.monitor.uplinks[index][1].record_totals(now, report.downlinks[index]);
         }
+        let lost_at = &mut self.state.monitor.connector_lost_at;
+        *lost_at = (!report.has_connectors).then(|| lost_at.unwrap_or(now));
         self.state.monitor.report = Some(report);
     }
 
@@ -258,7 +262,10 @@ impl HubPeer<GatewayId, ShopState> {
         let checks = [
             (Fault::KeyConflict, self.key_conflict_at.is_some()),
             (Fault::NoPolicy, query.nonce.is_some()),
-            (Fault::NoConnector, report.is_some_and(|report| !report.has_connectors)),
+            (
+                Fault::NoConnector,
+                monitor.connector_lost_at.is_some_and(|at| now - at >= MIN_OUTAGE),
+            ),
             (Fault::HostError, host_problem.is_some_and(|problem| problem.is_error)),
             (Fault::PaymentsFail, do_payments_fail),
             (Fault::CallsFail, do_calls_fail),
