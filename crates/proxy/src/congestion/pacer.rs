@@ -176,10 +176,14 @@ impl Pacer {
         }
     }
 
+    /// When `traffic` is within its rate.
+    pub(crate) fn get_priority_credit_time(&self, traffic: PriorityTraffic) -> Timestamp {
+        self.get_refill_time(self.priority_credits[traffic as usize], self.limits.priority_rate)
+    }
+
     /// When `traffic` may leave.
     pub(crate) fn get_priority_send_time(&self, traffic: PriorityTraffic) -> Timestamp {
-        let credit = self.priority_credits[traffic as usize];
-        let send_at = self.get_refill_time(credit, self.limits.priority_rate);
+        let send_at = self.get_priority_credit_time(traffic);
         match traffic {
             PriorityTraffic::Payments => send_at.max(self.shallow.get_payment_send_time()),
             PriorityTraffic::Voice => send_at,

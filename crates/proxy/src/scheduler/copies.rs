@@ -124,7 +124,8 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
         }
     }
 
-    /// Copies count against the rate of their class. Those that exceed it are skipped.
+    /// Copies count against the rate of their class. Those that exceed it are skipped. They do not
+    /// wait for a shallow buffer, which is never empty beside a transfer.
     fn send_class_copies(&mut self, class: Class, path: usize, route: CopyRoute) {
         let Some(subflow) = self.subflows.get_usable(SubflowIndex::new(path, class)) else {
             return;
@@ -132,7 +133,7 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
         let is_voice = class == Class::Voice;
         let traffic = if is_voice { PriorityTraffic::Voice } else { PriorityTraffic::Payments };
         self.paths[path].pacer.refill(self.now);
-        let has_credit = self.paths[path].pacer.get_priority_send_time(traffic) <= self.now;
+        let has_credit = self.paths[path].pacer.get_priority_credit_time(traffic) <= self.now;
         let mut has_frames = false;
         let queue = &mut self.copies.queues[class as usize];
         let next_at = queue.poll_copies(self.now, class, route, self.flows, |frame| {
