@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use nestgate_wire::{PathSignal, Timestamp};
 
-use super::model::{PACKET_SIZE, PathModel};
+use super::model::{JITTER_MARGIN, PACKET_SIZE, PathModel};
 use super::state::State;
 
 /// 1 Mbit/s at the start, and never under two packets in 240 ms.
@@ -23,8 +23,8 @@ const MAX_PROBE_GROWTH: f64 = 0.6;
 /// Beside real-time traffic, one round of that growth on a full link adds at most this queue delay.
 const STARTUP_OVERSHOOT: f64 = 0.025;
 const PROBE_OVERSHOOT: f64 = 0.016;
-/// This replaces both around a rate limit, where faster growth only takes capacity from other
-/// shops. Both directions together stay under the 15 ms of a full data centre.
+/// This applies where faster growth gains little: near a known line rate in `Startup`, and around a
+/// rate limit. Both directions together stay under the 15 ms of a full data centre.
 const LIMITED_OVERSHOOT: f64 = 0.006;
 /// The serialization time shows the line rate, up to which `Startup` uses this gain. A shaper can
 /// allow less than the line rate, so `SERIALIZATION_ERROR` also keeps that rate under 30 Mbit/s.
@@ -231,8 +231,12 @@ fn compute_gain(state: State, model: &PathModel, estimate: f64) -> f64 {
         State::Startup => {
             let line_rate = PACKET_SIZE / (model.serialization_time + SERIALIZATION_ERROR);
             let doubling_time = MIN_DOUBLING_TIME * (MAX_SHARE_RATE / estimate).min(1.0).powi(2);
+            // If the serialization time exceeds its error, `line_rate` is over half of the capacity.
+            let is_line_rate_known =
+                model.serialization_time > SERIALIZATION_ERROR.max(JITTER_MARGIN * model.jitter);
+            let overshoot = if is_line_rate_known { LIMITED_OVERSHOOT } else { STARTUP_OVERSHOOT };
             let gain = (line_rate / estimate)
-                .max(1.0 + limit_growth(MAX_STARTUP_GROWTH, STARTUP_OVERSHOOT))
+                .max(1.0 + limit_growth(MAX_STARTUP_GROWTH, overshoot))
                 .min(1.0 + model.loop_delay / doubling_time)
                 .min(MAX_STARTUP_GAIN);
             let routed_rate =

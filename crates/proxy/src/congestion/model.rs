@@ -24,7 +24,7 @@ const MAX_REALTIME_FAIRNESS_DELAY: f64 = 0.004;
 const MIN_LOOP_PACKETS: f64 = 2.0;
 /// The removal of jitter leaves an error of this fraction of it. The queue budget covers the error
 /// of `COVERED_JITTER`, and the target includes the rest.
-const JITTER_MARGIN: f64 = 0.15;
+pub(super) const JITTER_MARGIN: f64 = 0.15;
 const COVERED_JITTER: f64 = 0.007;
 /// The queue counts as empty until it has exceeded this fraction of the target for this many packets.
 const EMPTY_FRACTION: f64 = 0.33;
