@@ -122,6 +122,14 @@ pub(super) fn compute_estimate(state: State, model: &PathModel, estimate: f64) -
                 .max(estimate)
                 .max(unpaced_rate)
         }
+        // While a host is paused the link idles, and the burst after the pause queues at any rate.
+        State::Steady
+            if sample.follows_pause
+                && !sample.is_app_limited()
+                && excess_delay < OVERLOAD_DELAY =>
+        {
+            estimate
+        }
         State::Steady | State::Competing { .. } => {
             let has_queued_burst = sample.send_rate > 0.0 && excess_delay > model.target_delay;
             // A long queue lengthens the loop delay, but leaves no doubt about the rate.

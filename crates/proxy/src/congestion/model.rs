@@ -64,6 +64,8 @@ pub(super) struct RateSample {
     /// The time that the report covers, in rounds; at most 1.
     pub(super) rounds: f64,
     pub(super) pacing_limited_fraction: f64,
+    /// See [`PathSignal::follows_pause`].
+    pub(super) follows_pause: bool,
 }
 
 impl RateSample {
@@ -198,6 +200,7 @@ impl PathModel {
             rate: sent.rate,
             rounds,
             pacing_limited_fraction: sent.pacing_limited_fraction,
+            follows_pause: signal.follows_pause,
         };
         self.feedback_delay.record_sample(
             now,

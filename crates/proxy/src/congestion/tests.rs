@@ -61,6 +61,19 @@ fn queue_of_a_60_ms_gap_is_gone_after_120_ms() {
 }
 
 #[test]
+fn pauses_of_the_host_cost_only_their_own_time() {
+    let mut link = create_full_link();
+    let measure_load = |_| {
+        link.pause_senders(0.015);
+        // The receiver's pause ends a little later, which its correction does not cover.
+        link.interrupt_service(0.008);
+        link.run(0.025).loads[0]
+    };
+    let mean_load = (0..100).map(measure_load).sum::<f64>() / 100.0;
+    assert!(mean_load > 0.93, "{mean_load}");
+}
+
+#[test]
 fn random_loss_does_not_lower_the_rate() {
     for random_loss in [0.01, 0.05] {
         let mut link = create_full_link();

@@ -48,6 +48,8 @@ struct Sender {
     has_call: bool,
     in_flight: VecDeque<Packet>,
     last_reported_at: Timestamp,
+    /// Until then, reports cover the packets that a pause of the host has held back.
+    pause_effect_until: Timestamp,
 }
 
 struct Packet {
@@ -83,6 +85,15 @@ impl Bottleneck {
     /// Stops the link for `duration`, as a handover does.
     pub(super) fn interrupt_service(&mut self, duration: f64) {
         self.busy_until = self.busy_until.max(self.now) + Duration::from_secs_f64(duration);
+    }
+
+    /// Stops the senders for `duration`, while the link goes on.
+    pub(super) fn pause_senders(&mut self, duration: f64) {
+        self.now += Duration::from_secs_f64(duration);
+        for sender in &mut self.senders {
+            sender.pause_effect_until =
+                self.now + Duration::from_secs_f64(self.base_rtt + duration) + FEEDBACK_INTERVAL;
+        }
     }
 
     pub(super) fn run(&mut self, duration: f64) -> Statistics {
@@ -164,6 +175,7 @@ impl Sender {
             time_to_probe_rtt: (-now.as_secs_f64()).rem_euclid(PROBE_RTT_PERIOD.as_secs_f64())
                 as f32,
             weight: 1.0,
+            follows_pause: now < self.pause_effect_until,
             ..PathSignal::default()
         };
         let sent = self.pacer.record_reported(newest.sent_at);
