@@ -158,7 +158,12 @@ impl JitterFilter {
         }) else {
             return;
         };
-        let bias = (group.max_delay - sample.base_delay) * PEAK_BIAS_PACKETS / group.packet_count;
+        // A path that has always been busy has not shown its base delay, which hides up to half of
+        // the amplitude. The rises between many packets do not depend on the base delay.
+        let has_many_packets = group.packet_count >= MIN_GROUP_PACKETS;
+        let min_amplitude = if has_many_packets { self.amplitude_bound } else { 0.0 };
+        let amplitude = (group.max_delay - sample.base_delay).max(min_amplitude);
+        let bias = amplitude * PEAK_BIAS_PACKETS / group.packet_count;
         let peak = group.max_delay + bias;
         let average_peak =
             self.average_peak.map_or(peak, |average| average + (peak - average) / PEAK_GROUPS);
