@@ -118,7 +118,9 @@ pub(super) fn compute_estimate(state: State, model: &PathModel, estimate: f64) -
             };
             // Voice and payments are not paced, so only the delivery rate shows them.
             let unpaced_rate = if sample.is_app_limited() { model.delivery_rate } else { 0.0 };
-            follow(sample.rate.min(sample.send_rate), sample_rounds * weight)
+            // A policer drops the excess, and the loss bound needs several reports to act.
+            let fraction = if state == State::Startup { sample.delivered_fraction } else { 1.0 };
+            follow(fraction * sample.rate.min(sample.send_rate), sample_rounds * weight)
                 .max(estimate)
                 .max(unpaced_rate)
         }

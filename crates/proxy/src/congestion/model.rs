@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use nestgate_wire::{PathSignal, Timestamp};
+use nestgate_wire::{PacketCounts, PathSignal, Timestamp};
 
 use super::cross_traffic::{CrossTrafficDetector, QueueSample};
 use super::feedback_delay::FeedbackDelay;
@@ -64,6 +64,8 @@ pub(super) struct RateSample {
     /// The time that the report covers, in rounds; at most 1.
     pub(super) rounds: f64,
     pub(super) pacing_limited_fraction: f64,
+    /// The fraction of the packets that arrived.
+    pub(super) delivered_fraction: f64,
     /// See [`PathSignal::follows_pause`].
     pub(super) follows_pause: bool,
 }
@@ -195,11 +197,14 @@ impl PathModel {
             self.uncontended_rate = self.long_term_rate;
         }
 
+        let PacketCounts { sent: sent_count, lost: lost_count } = signal.sample_packets;
         self.sample = RateSample {
             send_rate: sent.rate,
             rate: sent.rate,
             rounds,
             pacing_limited_fraction: sent.pacing_limited_fraction,
+            delivered_fraction: 1.0
+                - (f64::from(lost_count) / f64::from(sent_count.max(1))).min(1.0),
             follows_pause: signal.follows_pause,
         };
         self.feedback_delay.record_sample(
