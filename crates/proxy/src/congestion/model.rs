@@ -224,6 +224,10 @@ impl PathModel {
             // this is exact for one packet per report, and under jitter.
             let queue_gain = f64::from(signal.get_standing_delay()) - self.previous_standing_delay;
             self.sample.rate *= (1.0 - queue_gain / interval).max(0.0);
+            // The queue of a full buffer gains nothing, because the excess is dropped.
+            if self.get_excess_delay() > MAX_NOISE_DELAY {
+                self.sample.rate *= self.sample.delivered_fraction;
+            }
             // A long queue can also drain while the sender is stopped, which shows no greater capacity.
             if queue_gain < -MAX_NOISE_FALL {
                 let max_rate = f64::from(signal.delivery_rate).max(sent.rate);
