@@ -52,7 +52,7 @@ const BOTTLENECK_RATE_ROUNDS: f64 = 8.0;
 const LONG_TERM_RATE_ROUNDS: f64 = 64.0;
 /// A path that carries copies of voice backs off by this fraction, because its spikes matter only
 /// during those of the first path (`journal/redundancy.md`).
-const COPY_SPIKE_WEIGHT: f64 = 0.65;
+const COPY_SPIKE_WEIGHT: f64 = 0.8;
 
 /// What the latest report says about the rate.
 #[derive(Clone, Copy, Debug, Default)]
