@@ -42,6 +42,11 @@ pub(crate) fn read_clock(clock: ClockId) -> i64 {
     to_nanos(clock_gettime(clock).expect("Linux supports this clock"))
 }
 
+/// The CPU time that all threads of this process have used.
+pub(crate) fn read_cpu_time() -> Duration {
+    Duration::from_nanos(read_clock(ClockId::CLOCK_PROCESS_CPUTIME_ID) as u64)
+}
+
 /// `CLOCK_TAI` minus `CLOCK_REALTIME`, in nanoseconds. It is a whole number of seconds.
 pub(crate) fn measure_tai_offset() -> i64 {
     const SECOND: i64 = 1_000_000_000;

@@ -4,6 +4,7 @@ pub mod admin;
 mod allocator;
 mod breakout;
 mod clock;
+mod cpu_quota;
 pub mod diagnostics;
 pub mod doctor;
 mod edge;

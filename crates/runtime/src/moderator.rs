@@ -58,6 +58,8 @@ pub struct WakeupModerator {
     fast_stream_until: Timestamp,
     urgent_only_count: u32,
     slice_end: Timestamp,
+    /// The fraction of a core that the CPU quota leaves to the worker.
+    core_fraction: f64,
 }
 
 impl WakeupModerator {
@@ -70,6 +72,7 @@ impl WakeupModerator {
             fast_stream_until: Timestamp::ZERO,
             urgent_only_count: 0,
             slice_end: now,
+            core_fraction: 1.0,
         }
     }
 
@@ -92,6 +95,16 @@ impl WakeupModerator {
             !has_urgent_backlog || self.urgent_only_count == MAX_URGENT_ONLY_ITERATIONS;
         self.urgent_only_count = if is_admitted { 0 } else { self.urgent_only_count + 1 };
         is_admitted
+    }
+
+    /// Takes the process's CPU quota, in cores.
+    pub(crate) fn set_cpu_quota(&mut self, core_count: Option<f64>) {
+        self.core_fraction = core_count.map_or(1.0, |count| count.min(1.0));
+    }
+
+    /// Shortens `budget` so that the work and the following wait for the quota take that long.
+    pub(crate) fn scale_budget(&self, budget: Duration) -> Duration {
+        budget.mul_f64(self.core_fraction)
     }
 
     /// Records that the urgent input has been served.
@@ -147,7 +160,7 @@ impl WakeupModerator {
     }
 
     fn get_utilization(&self) -> f64 {
-        self.average_work.div_duration_f64(self.average_length.max(MIN_SLEEP))
+        self.average_work.div_duration_f64(self.average_length.max(MIN_SLEEP)) / self.core_fraction
     }
 }
 

@@ -130,6 +130,7 @@ impl<'a> Supervisor<'a> {
         let log = config.flow_log.clone().map(EventLog::start).transpose()?.unwrap_or_default();
         start_signal_thread(signals, sender.clone(), log.clone())?;
         memory::start_memory_thread()?;
+        crate::cpu_quota::start_quota_thread()?;
         Ok(Self {
             config,
             store,

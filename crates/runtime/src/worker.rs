@@ -14,6 +14,7 @@ use nestgate_wire::packet::Priority;
 use nestgate_wire::{Role, Timestamp};
 
 use crate::clock::{Timer, get_time};
+use crate::cpu_quota::QuotaPacer;
 use crate::event_source::Source;
 use crate::handover::{Channel, ExportRequest};
 use crate::moderator::WakeupModerator;
@@ -142,6 +143,7 @@ pub(crate) struct EventLoop {
     pauses: PauseDetector,
     timer: Timer,
     moderator: WakeupModerator,
+    quota: QuotaPacer,
     tunnels: TunnelSockets,
     batch: ReceiveBatch,
     commands: Receiver<Command>,
@@ -157,6 +159,7 @@ impl EventLoop {
         Ok(Self {
             timer: Timer::new(poll.registry(), Source::Wakeup.into())?,
             moderator: WakeupModerator::new(get_time()),
+            quota: QuotaPacer::default(),
             tunnels: TunnelSockets::new(poll.registry(), bindings)?,
             poll,
             events: Events::with_capacity(EVENT_CAPACITY),

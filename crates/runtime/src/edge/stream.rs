@@ -302,7 +302,7 @@ impl Streams {
         moderator: &mut WakeupModerator,
         pop_index: impl Fn(&mut Self) -> Option<usize>,
     ) {
-        let mut budget = TimeBudget::new(STREAM_BUDGET);
+        let mut budget = TimeBudget::new(moderator.scale_budget(STREAM_BUDGET));
         while let Some(now) = budget.start_unit()
             && let Some(index) = pop_index(self)
         {

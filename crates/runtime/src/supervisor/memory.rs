@@ -8,10 +8,8 @@ use std::os::unix::fs::FileExt;
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use nix::time::ClockId;
-
 use crate::allocator;
-use crate::clock::read_clock;
+use crate::clock::read_cpu_time;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// Growth by this many pages (4 MiB at 4 KiB each) between two polls is a burst. Every poll of the
@@ -58,10 +56,6 @@ pub(super) fn start_memory_thread() -> io::Result<()> {
 /// release those again. `load` is in cores.
 fn needs_huge_pages(heap_bytes: usize, load: f32) -> bool {
     heap_bytes >= MIN_HUGE_HEAP_BYTES && load >= MIN_HUGE_LOAD
-}
-
-fn read_cpu_time() -> Duration {
-    Duration::from_nanos(read_clock(ClockId::CLOCK_PROCESS_CPUTIME_ID) as u64)
 }
 
 /// The resident pages, without those of files and of the receive rings.

@@ -8,9 +8,13 @@ use nestgate_node::Gateway;
 use nestgate_wire::packet::Priority;
 
 use super::{Applications, EventLoop, EventSink};
-use crate::clock::get_time;
+use crate::clock::{get_time, read_cpu_time};
+use crate::cpu_quota::get_cpu_quota;
 use crate::moderator::{RECEIVE_BUDGET, RECEIVE_STEP_COUNT};
 use crate::residence;
+
+/// The longest sleep of a worker that waits for its CPU quota. A wake-up takes about 1% of it.
+const QUOTA_SLEEP: Duration = Duration::from_millis(4);
 
 impl EventLoop {
     /// Passes one iteration's input to `gateway`.
@@ -24,8 +28,9 @@ impl EventLoop {
         if !self.moderator.admit_elastic_input(self.tunnels.is_readable(Priority::Urgent)) {
             return Ok(());
         }
+        let step_time = self.moderator.scale_budget(RECEIVE_BUDGET) / RECEIVE_STEP_COUNT;
         for _ in 0..RECEIVE_STEP_COUNT {
-            self.receive_packets(gateway, Priority::Elastic, RECEIVE_BUDGET / RECEIVE_STEP_COUNT);
+            self.receive_packets(gateway, Priority::Elastic, step_time);
             sink.handle_events(gateway, applications);
             let has_backlog = self.tunnels.is_readable(Priority::Elastic);
             self.yield_to_urgent(gateway, applications, sink)?;
@@ -57,6 +62,25 @@ impl EventLoop {
             self.yield_to_urgent(gateway, applications, sink)?;
             self.needs_iteration = true;
         }
+        self.wait_for_quota(gateway, applications, sink)
+    }
+
+    fn wait_for_quota<G: Gateway>(
+        &mut self,
+        gateway: &mut G,
+        applications: &mut impl Applications<G>,
+        sink: &mut EventSink<'_>,
+    ) -> io::Result<()> {
+        let core_count = get_cpu_quota();
+        self.moderator.set_cpu_quota(core_count);
+        let Some(core_count) = core_count else { return Ok(()) };
+        let end = self.quota.record_work(get_time(), read_cpu_time(), core_count);
+        while end - get_time() > QUOTA_SLEEP {
+            std::thread::sleep(QUOTA_SLEEP);
+            self.yield_to_urgent(gateway, applications, sink)?;
+            self.needs_iteration = true;
+        }
+        std::thread::sleep(end - get_time());
         Ok(())
     }
 
