@@ -188,6 +188,7 @@ impl PathController {
             window: law::compute_window(model, &self.signal, rate.max(estimate)),
             probe_rtt_interval: self.probe_rtt_interval.clone(),
             is_shallow,
+            max_batch_time: law::compute_max_batch_time(&self.signal),
             burst_time: if is_shallow { 0.0 } else { law::compute_burst_time(&self.signal) },
         }
     }

@@ -195,6 +195,12 @@ pub(super) fn compute_window(model: &PathModel, signal: &PathSignal, rate: f64) 
     (rate * window_time.max(base_rtt / 2.0)).max(MIN_WINDOW)
 }
 
+/// The longest burst that saves CPU time. A call waits for it and for the jitter, so they share it.
+pub(super) fn compute_max_batch_time(signal: &PathSignal) -> f64 {
+    let jitter = if signal.carries_realtime { signal.jitter } else { 0.0 };
+    (MAX_BURST_TIME - f64::from(jitter)).max(0.0)
+}
+
 /// The time's worth of elastic traffic that may leave back to back.
 pub(super) fn compute_burst_time(signal: &PathSignal) -> f64 {
     if signal.carries_realtime { REALTIME_BURST_TIME } else { MAX_BURST_TIME }

@@ -35,6 +35,8 @@ pub(crate) struct SendLimits {
     pub(crate) window: f64,
     /// The time's worth of elastic traffic that leaves back to back.
     pub(crate) burst_time: f64,
+    /// The upper limit of [`Pacer::batch_time`].
+    pub(crate) max_batch_time: f64,
     /// A period in which no credit accrues.
     pub(crate) probe_rtt_interval: Range<Timestamp>,
     /// Whether the link's buffer may hold only one packet, so that payments leave one by one.
@@ -119,7 +121,7 @@ impl Pacer {
         if elapsed > 0.0 {
             // One stall of an idle host earns no burst, which would queue the voice behind it.
             let credit_time = if was_waiting_for_timer {
-                2.0 * self.batch_time
+                2.0 * self.get_batch_time()
             } else {
                 self.get_burst_interval()
             };
@@ -239,7 +241,11 @@ impl Pacer {
 
     /// The least time between two bursts that the timer starts.
     fn get_burst_interval(&self) -> f64 {
-        self.batch_time.min(MAX_BATCH_BYTES / self.limits.rate)
+        self.get_batch_time().min(MAX_BATCH_BYTES / self.limits.rate)
+    }
+
+    fn get_batch_time(&self) -> f64 {
+        self.batch_time.min(self.limits.max_batch_time)
     }
 
     fn get_available_window(&self) -> f64 {
@@ -294,7 +300,8 @@ mod tests {
     fn count_packets_and_bursts(batch_time: f64, lateness: Duration) -> (usize, usize) {
         let mut pacer = Pacer { has_backlog: true, batch_time, ..Pacer::default() };
         let mut now = Timestamp::ZERO;
-        let limits = SendLimits { rate: 1.5e6, window: 1e9, ..SendLimits::default() };
+        let limits =
+            SendLimits { rate: 1.5e6, window: 1e9, max_batch_time: 1.0, ..SendLimits::default() };
         pacer.set_limits(now, limits);
         let (mut packet_count, mut burst_count) = (0, 0);
         while now < Timestamp::ZERO + Duration::from_secs(2) {
