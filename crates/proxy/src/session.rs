@@ -424,7 +424,9 @@ impl Session {
         let scheduler = Scheduler {
             now,
             lowest_priority,
-            batch_time: batch_time.max(self.session_limiter.get_batch_time(now)).as_secs_f64(),
+            batch_time: batch_time
+                .max(self.session_limiter.get_batch_time(now, self.subflows.credentials.side))
+                .as_secs_f64(),
             routes: &self.adjusted_routes,
             paths: &mut self.paths,
             subflows: &mut self.subflows,

@@ -282,7 +282,7 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
             // Those packets leave between the segments.
             rate = sender.shares.get_class_rate(class, rate);
         }
-        if let Some(limit) = self.session_limiter.get_rate(self.now, class) {
+        if let Some(limit) = self.session_limiter.get_packet_rate(self.now, class) {
             rate = rate.min(limit);
         }
         let batch_time = self.batch_time.max(self.flows.coalescer.peer_batch_time.as_secs_f64());

@@ -4,12 +4,20 @@ use std::time::Duration;
 
 use nestgate_wire::{Class, RateLimits, Timestamp};
 
+use crate::side::Side;
+
 /// Limits end unless they are renewed within this time, which exceeds a satellite's round trip.
 const LIFETIME: Duration = Duration::from_secs(1);
 /// A sender that wakes late may catch up on this much time.
 const MAX_CREDIT: Duration = Duration::from_millis(10);
-/// A hub sends a burst with one system call, so a limited session sends bursts of this length.
+/// A hub sends a burst with one system call, so a limited connector sends bursts of this length.
+/// A shop's burst would only delay its calls, because the uplink separates the packets again.
 const LIMITED_BATCH_TIME: Duration = Duration::from_millis(4);
+/// Under a limit below `FULL_PACKET_RATE`, in bytes per second, packets are sized for up to this
+/// multiple of it. Smaller packets would cost more CPU time per byte, and so lower the limit further.
+/// At that rate, a busy data centre gets packets of 16 segments.
+const MAX_PACKET_RATE_FACTOR: f64 = 4.0;
+const FULL_PACKET_RATE: f64 = 375e3;
 /// Below this bulk limit, in bytes per second, the data centre's queue also slows video.
 const LOW_BULK_RATE: f64 = 64e3;
 
@@ -39,9 +47,19 @@ impl SessionLimiter {
             || self.get_rate(now, Class::Bulk).is_some_and(|rate| rate < LOW_BULK_RATE)
     }
 
-    /// Returns the least length of a burst.
-    pub(crate) fn get_batch_time(&self, now: Timestamp) -> Duration {
-        if now < self.expires_at { LIMITED_BATCH_TIME } else { Duration::ZERO }
+    /// Returns the highest rate for which the packets of `class` are sized.
+    pub(super) fn get_packet_rate(&self, now: Timestamp, class: Class) -> Option<f64> {
+        let limit = self.get_rate(now, class)?;
+        Some(FULL_PACKET_RATE.clamp(limit, MAX_PACKET_RATE_FACTOR * limit))
+    }
+
+    /// Returns the least length of a burst that `side` sends.
+    pub(crate) fn get_batch_time(&self, now: Timestamp, side: Side) -> Duration {
+        if side == Side::Connector && now < self.expires_at {
+            LIMITED_BATCH_TIME
+        } else {
+            Duration::ZERO
+        }
     }
 
     pub(super) fn get_send_time(&self, class: Class) -> Timestamp {
