@@ -69,8 +69,22 @@ Linux charges a control group's quota at a timer tick, or when the thread sleeps
 the thread's CPU clock makes the kernel charge it at once, so the loop does that every 0.2 ms. In one run each, downloads added 92 ms to a call at `68382b9`,
 34 ms with A and B, and 27 ms with the reads. Goodput was 171, 184 and 156 Mbit/s.
 
-The target of 15 ms is missed. A shop that uses its whole quota stops for 11.5 ms of each period, and a round trip passes it twice. Much less than 23 ms needs idle
-time in every period, and so a lower rate. A receive budget of 0.2 ms gave 26 ms.
+A shop that uses its whole quota at once still stops for 11.5 ms of each period, and a round trip passes it twice. A receive budget of 0.2 ms alone gave 26 ms.
+
+`ee48b9d` reads the quota, scales the budgets of an iteration by it, and sleeps after each until the quota has covered its work. Three seeds each, with the six
+variants side by side on five cores each:
+
+| 8% of a core | period | delay added to the call, ms | goodput, Mbit/s |
+| --- | --- | --- | --- |
+| no pacing | 12.5 ms | 24 to 27 | 146 to 172 |
+| paced to 95% of the quota | 12.5 ms | 9.9 to 10.1 | 108 to 113 |
+| **paced to the whole quota** | 12.5 ms | 10.3 to 11.3 | 117 to 119 |
+| the same with twice the budgets | 12.5 ms | 12.3 to 15.2 | 123 to 143 |
+| no pacing | 100 ms, the default of systemd and Kubernetes | 143 to 158 | 162 to 182 |
+| paced to 95% | 100 ms | 7.0 to 7.5 | 103 to 114 |
+
+Pacing costs a quarter to a third of the goodput, for more wake-ups and smaller batches. Delay ranks above it. Not tried: doing all bulk work at the *end* of each period,
+which would keep the batches, but needs the phase of the kernel's timer.
 
 ## Time slices
 
@@ -89,10 +103,35 @@ in each direction. Around a rate limit, that is now 6 ms (`af7998d`), which by i
 
 That commit also shortened the bursts beside a call by the path's jitter. With it and slices of 0.4 ms, `hub-share` met 15 ms in two of three runs (14.0, 14.1 and 22.6, against 18 to 27), but
 the full hub carried 2.7 to 3.0 Gbit/s instead of 3.1 to 3.35. `49823b5` restored the bursts and chose 0.5 ms and two steps, on the guess that the bursts were the cost. **That guess looks wrong:** on
-another guest, the final code still carried 2.7 to 3.0, with 21 to 24 ms, where `68382b9` carried 2.5 to 3.5 with 42 to 57 ms. So the slices probably cost a full hub about 10%, for smaller batches
-of voice on its four legs. They stay, because delay ranks above capacity. Next to try: the short bursts again, and slices only on connectors and shops.
+another guest, the final code still carried 2.7 to 3.0, with 21 to 24 ms, where `68382b9` carried 2.5 to 3.5 with 42 to 57 ms. The next section separates the two.
 
 On the shop with a quota, the slices lowered the added delay from 27 to 33 ms to 21 to 23, in three alternating runs.
+
+## Bursts under a limit
+
+One binary switched each change by an environment variable. Cells are the worst shop's added voice delay in `hub-share` on one hub worker, and the payload. Each series had its own guest.
+
+| series | variant | voice, ms | Gbit/s |
+| --- | --- | --- | --- |
+| 1: 9 s of traffic | as above | 60, 17, 24 | 2.20, 2.14, 2.31 |
+| | J: bursts shortened by the jitter (`44239a9`) | 15.1, 13.8, 14.9 | 2.24, 2.55, 2.91 |
+| | J, and slices of 1 ms on the hub | 16.1, 14.0, 15.4 | 2.21, 2.95, 2.71 |
+| | no slices on the hub, without J | 21.7, 16.1, 17.8 | 2.78, 3.75, 3.65 |
+| 2: the same; one round of three was valid | J, no slices on the hub | 19.3, 18.2 | 3.05, 3.33 |
+| | also U: a limited shop sends no bursts | 14.8 | 2.92 |
+| | also K: packets shrink less with the limit | 14.7 | 3.14 |
+| | J and U, with rings of a quarter of the size | 18.9 | 1.97 |
+| | J, U and K with slices | 12.2; 16.4 in the previous round | 3.23; 2.47 |
+| 3: the file's 20 s | **J, U and K with slices** (`1b3e788`) | void, 12.3, 12.3 | void, 2.98, 2.84 |
+| | no slices on the hub | 16.0, 17.8, 15.2 | 2.63, 2.63, 3.04 |
+| | no slices, and a receive budget of 1 ms | 13.7, 14.3, 13.3 | 2.44, 2.46, 3.16 |
+
+- **U** follows from the topology: a shop's burst reaches the hub one packet at a time, so it saved nothing and delayed the call by up to 4 ms.
+- **K** has one run by itself, in which the hub received 8% fewer batches. That is within the noise.
+- Series 1 suggested that slices cost a hub 25%, and series 3 shows no cost. The payload of equal runs differs by that much, so the cost is unknown. The slices
+  stay in all roles, because only they leave a margin to 15 ms.
+- In the simulator, J, U and K together lowered the worst shop of `overload-hub` to 11 ms and of `overload-connector` to 12, on three seeds.
+- A profile of the full hub has no dominant function: 19% is encryption and decryption, 9% copies, and no other symbol exceeds 2%.
 
 ## What remains
 
