@@ -24,6 +24,7 @@ use nix::sys::signal::Signal;
 use tempfile::TempDir;
 
 use crate::cluster::*;
+use crate::pauses::start_pause_monitors;
 use crate::probes::{DELIVERY_TIMEOUT, transfer_datagram};
 
 pub(crate) const HUB_NAMES: [&str; 2] = ["hub-1", "hub-2"];
@@ -125,6 +126,7 @@ impl Network {
     }
 
     fn create_hosts(route: PoolRoute) -> Self {
+        start_pause_monitors();
         let create_namespace = |_| Namespace::create();
         let network = Self {
             lans: std::array::from_fn(create_namespace),

@@ -8,11 +8,13 @@ use std::time::{Duration, Instant};
 use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
 use nix::unistd::Pid;
 
-use crate::cluster::TIMEOUT;
-
+/// How long [`run_probe`] tries to get a valid result.
+const TIMEOUT: Duration = Duration::from_secs(120);
 const SLEEP_INTERVAL: Duration = Duration::from_millis(20);
 /// With less pause than this, a gateway has at least 50 ms of a datagram's age limit for itself.
 const MIN_TOTAL_PAUSE: Duration = Duration::from_millis(100);
+/// For this long after a pause, its queues and the failover that it causes can lose a datagram.
+const RECOVERY_TIME: Duration = Duration::from_millis(300);
 
 static CORES: LazyLock<Vec<&Mutex<CoreRecord>>> = LazyLock::new(|| {
     let cores = sched_getaffinity(Pid::this()).unwrap();
@@ -31,21 +33,26 @@ impl CoreRecord {
     }
 }
 
+/// Starts one thread per core that measures its pauses, unless those run already.
+pub(crate) fn start_pause_monitors() {
+    LazyLock::force(&CORES);
+}
+
 /// Returns the result of `probe`. A failure during pauses of [`MIN_TOTAL_PAUSE`] shows neither that
 /// traffic passes nor that it is blocked, so only then is `probe` called again.
 #[track_caller]
 pub(crate) fn run_probe<T, E>(mut probe: impl FnMut() -> Result<T, E>) -> Result<T, E> {
-    LazyLock::force(&CORES);
-    let deadline = Instant::now() + 4 * TIMEOUT;
+    let deadline = Instant::now() + TIMEOUT;
     loop {
         let started_at = Instant::now();
         let result = probe();
-        let pause = sum_pauses(started_at);
+        let pause = sum_pauses(started_at - RECOVERY_TIME);
         if result.is_ok() || pause < MIN_TOTAL_PAUSE {
             return result;
         }
         println!("a probe is invalid, because the machine paused for {pause:?}");
         assert!(started_at < deadline, "the machine has paused during every probe");
+        thread::sleep(RECOVERY_TIME);
     }
 }
 
