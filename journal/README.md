@@ -127,6 +127,7 @@ version 1, and "the second release" is 0.1.0, commit `68382b9`.
 | [fleet](fleet.md) | the earlier runs on several machines, void ones included | partly: [recorded-noise](recorded-noise.md) |
 | [recorded-noise](recorded-noise.md) | replayed pauses and delays, the stalls over 3 s, and the latest runs of 4,200 shops | |
 | [status-tls](status-tls.md) | a certificate for the status port that is derived from its token | |
+| [test-stability](test-stability.md) | the causes of intermittent failures of the tests with real gateways | |
 | [baseline](baseline.md) | early builds against the first working one, `94d74b4` | yes: earlier code |
 | [acceptance](acceptance.md) | every acceptance run of the first release | yes: earlier code |
 | [first-release-results](first-release-results.md) | the first release's figures and its comparison with other tunnels | yes: earlier code |
