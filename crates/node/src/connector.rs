@@ -88,6 +88,7 @@ impl Connector {
         &mut self,
         now: Timestamp,
         received: ReceivedPacket<'_>,
+        realtime_admission: Result<(), DropCause>,
     ) -> Result<(), DropCause> {
         let packet = Packet::parse(received.bytes)?;
         let Some((index, leg)) = self.hubs.find_recipient(&packet) else {
@@ -99,6 +100,7 @@ impl Connector {
             leg: index,
             hub: leg.dialer.hub,
             condition: leg.condition,
+            realtime_admission,
             limiter: &mut leg.limiter,
             sessions: &mut self.sessions,
             policy: &self.policy,
@@ -259,7 +261,7 @@ fn has_lost_session(now: Timestamp, peer: &Peer<Downlink>) -> bool {
 impl Gateway for Connector {
     fn handle_packet(&mut self, now: Timestamp, packet: ReceivedPacket<'_>) {
         let admission = self.worker_delay.admit_packet(now, &packet);
-        if let Err(cause) = admission.and_then(|()| self.receive_packet(now, packet)) {
+        if let Err(cause) = self.receive_packet(now, packet, admission) {
             self.drops.record(cause);
         }
     }

@@ -24,6 +24,8 @@ pub(crate) struct InputWait {
     started_at: Timestamp,
     /// When the latest elastic packet was read.
     read_at: Timestamp,
+    /// The wait of that packet.
+    latest_wait: Duration,
     /// When the first of the latest urgent packets with a long wait was read, and the last.
     urgent_backlog: Option<(Timestamp, Timestamp)>,
 }
@@ -41,6 +43,7 @@ impl InputWait {
         // A packet that found the queue empty has waited for a pause, and not for other packets.
         let was_empty = packet.arrival.time > std::mem::replace(&mut self.read_at, now);
         let wait = if was_empty { Duration::ZERO } else { now - packet.arrival.time };
+        self.latest_wait = wait;
         self.min_wait = Some(self.min_wait.map_or(wait, |min_wait| min_wait.min(wait)));
         Ok(())
     }
@@ -58,7 +61,9 @@ impl InputWait {
     pub(crate) fn poll_interval(&mut self, now: Timestamp) -> Option<Duration> {
         let length = Some(now - self.started_at).filter(|&length| length >= INTERVAL)?;
         self.started_at = now;
-        self.previous_min_wait = self.min_wait.take().unwrap_or_default();
+        // Urgent packets or a pause can take a whole interval, so one without a read shows no empty queue.
+        let unread_wait = Some(self.latest_wait).filter(|&wait| now - self.read_at < wait);
+        self.previous_min_wait = self.min_wait.take().or(unread_wait).unwrap_or_default();
         Some(length)
     }
 
@@ -91,6 +96,19 @@ mod tests {
             });
             assert_eq!(drops.count(), expected, "{packet_count} packets after {wait_ms} ms");
         }
+    }
+
+    #[test]
+    fn interval_without_a_read_keeps_the_latest_wait_for_as_long_as_that_wait() {
+        let (mut input_wait, start) = (InputWait::default(), Timestamp::ZERO + INTERVAL * 3);
+        let (remote, bytes) = ("192.0.2.1:1".parse().unwrap(), &mut [0x20]);
+        let packet = ReceivedPacket::new(Timestamp::ZERO, 0, remote, bytes);
+        input_wait.admit_packet(start, &packet).unwrap();
+        let waits = [0, 1, 2, 3].map(|index| {
+            input_wait.poll_interval(start + INTERVAL * index).unwrap();
+            input_wait.get_standing_wait().as_millis()
+        });
+        assert_eq!(waits, [60, 60, 60, 0]);
     }
 
     #[test]

@@ -5,6 +5,7 @@
 //! whose packets it sends into that leg. `journal/overload.md` has the measurements behind the
 //! constants. Rates are bytes per second, and delays are seconds.
 
+mod onset_filter;
 mod queue_filter;
 
 use std::num::NonZero;
@@ -13,6 +14,7 @@ use std::time::Duration;
 use nestgate_tunnel::Path;
 use nestgate_wire::{Class, DropCause, PathSignal, RateLimits, Timestamp};
 
+use self::onset_filter::OnsetFilter;
 use self::queue_filter::QueueFilter;
 use crate::ReceivedPacket;
 use crate::input_wait::{INTERVAL as UPDATE_INTERVAL, InputWait};
@@ -71,12 +73,18 @@ const MAX_BINDING_HEADROOM: f64 = 1.5;
 const BULK_ONSET_COUNT: u32 = 2;
 const VIDEO_ONSET_COUNT: u32 = 10;
 const BASELINE_DELAY_COUNT: u32 = 50;
+/// The far worker's report lasts as long as the wait that it names, up to this.
+const MAX_PEER_DELAY_LIFETIME: Duration = Duration::from_millis(500);
 /// A limit ends after this many consecutive idle updates.
 const RELEASE_COUNT: u32 = 50;
 /// A worker whose whole traffic is below these rates cannot be the cause of its own delay, or of a
 /// leg's. They are 32 Mbit/s, a tenth of what a core forwards in voice packets, and 4 Mbit/s.
 const MIN_WORKER_CAPACITY: f64 = 4e6;
 const MIN_LEG_CAPACITY: f64 = 5e5;
+/// A worker is saturated from the first delay, at which senders repeat their packets, and soon after
+/// that from the second. Both limits then stay at their minimum (`journal/slow-connectors.md`).
+const SATURATION_DELAY: f64 = 0.2;
+const RECURRING_SATURATION_DELAY: f64 = 0.05;
 
 /// The wait of a worker's video and bulk for CPU time, and its traffic.
 #[derive(Default)]
@@ -85,6 +93,8 @@ pub(crate) struct WorkerDelay {
     /// The worker's traffic in both directions: the bytes of this interval, and the moving average.
     byte_count: usize,
     rate: f64,
+    /// A worker with a lasting backlog is full at any rate, as on a host that withholds its CPU time.
+    backlog: OnsetFilter,
 }
 
 /// The measurements of one update interval that all legs of a worker share.
@@ -115,11 +125,11 @@ impl WorkerDelay {
     pub(crate) fn poll_sample(&mut self, now: Timestamp) -> Option<WorkerSample> {
         let interval = self.input_wait.poll_interval(now)?.as_secs_f64();
         update_rate(&mut self.rate, &mut self.byte_count, interval);
-        let delay = if self.rate > MIN_WORKER_CAPACITY {
-            self.input_wait.get_standing_wait().mul_f64(WORKER_WEIGHT)
-        } else {
-            Duration::ZERO
-        };
+        let delay = self.input_wait.get_standing_wait().mul_f64(WORKER_WEIGHT);
+        let has_backlog = delay.as_secs_f64() > TARGET_DELAY;
+        let is_loaded =
+            self.backlog.record_sample(now, has_backlog) || self.rate > MIN_WORKER_CAPACITY;
+        let delay = if is_loaded { delay } else { Duration::ZERO };
         Some(WorkerSample { interval, delay, rate: self.rate })
     }
 }
@@ -135,6 +145,9 @@ pub(crate) struct LegLimiter {
     /// The part of the delay that shedding did not remove.
     baseline_delay: f64,
     previous_delay: f64,
+    /// Whether the previous update sent the far worker a delay above `IDLE_DELAY`.
+    has_reported_delay: bool,
+    saturation: OnsetFilter,
     /// The bulk bytes that were dropped in this interval.
     dropped_byte_count: usize,
     /// The least queue delay that a packet of this interval found on the leg.
@@ -199,8 +212,9 @@ impl LegLimiter {
 
     pub(crate) fn set_peer_delay(&mut self, now: Timestamp, delay_micros: u32) {
         self.peer_delay = Duration::from_micros(delay_micros.into());
-        // The next message can be late by a turn of the far worker.
-        self.peer_delay_expires_at = now + UPDATE_INTERVAL * 2;
+        // The next message can be late by a turn or a pause of the far worker, whose queue remains.
+        let wait = self.peer_delay.div_f64(WORKER_WEIGHT);
+        self.peer_delay_expires_at = now + wait.clamp(UPDATE_INTERVAL * 2, MAX_PEER_DELAY_LIFETIME);
     }
 
     /// Returns `None` while nothing is limited.
@@ -223,7 +237,9 @@ impl LegLimiter {
 
     /// Ends an interval, and tells the far worker the own delay.
     pub(crate) fn update(&mut self, now: Timestamp, sample: WorkerSample, path: &mut Path) {
-        if sample.delay.as_secs_f64() > IDLE_DELAY && path.is_up() {
+        let has_delay = sample.delay.as_secs_f64() > IDLE_DELAY;
+        let had_delay = std::mem::replace(&mut self.has_reported_delay, has_delay);
+        if (has_delay || had_delay) && path.is_up() {
             Message::InputDelay { micros: sample.delay.as_micros() as u32 }.send_on(path);
         }
         if path.is_suspect() {
@@ -249,7 +265,13 @@ impl LegLimiter {
         for (mean, delay) in self.mean_delays.iter_mut().zip(delays) {
             *mean += (delay - *mean) / 32.0;
         }
-        self.update_limits(sample.interval, own_delay.max(leg_delay).max(peer_delay));
+        let worker_delay = own_delay.max(peer_delay);
+        self.update_limits(sample.interval, worker_delay.max(leg_delay));
+        let is_recurring = self.saturation.is_recurring(now);
+        let max_delay = if is_recurring { RECURRING_SATURATION_DELAY } else { SATURATION_DELAY };
+        if self.saturation.record_sample(now, worker_delay >= max_delay) {
+            self.set_minimum_limits();
+        }
         tracing::trace!(
             ?delays,
             self.bulk.rate,
@@ -257,6 +279,19 @@ impl LegLimiter {
             self.video.limit,
             "updated the rate limits"
         );
+    }
+
+    /// Overrides the controller, which would raise a limit whenever a long queue shrinks, or accept
+    /// that queue as baseline.
+    fn set_minimum_limits(&mut self) {
+        for (class, min_rate) in
+            [(&mut self.video, MIN_VIDEO_RATE), (&mut self.bulk, MIN_BULK_RATE)]
+        {
+            class.limit = Some(min_rate);
+            class.full_rate = class.rate;
+        }
+        self.baseline_delay = 0.0;
+        self.congested_count = 0;
     }
 
     fn update_limits(&mut self, interval: f64, delay: f64) {

@@ -56,6 +56,9 @@ pub(super) struct LegReceiver<'a> {
     pub(super) leg: usize,
     pub(super) hub: GatewayId,
     pub(super) condition: LegCondition,
+    /// An error if the packet is from a standing urgent queue. Only its real-time datagrams are then
+    /// dropped: the loss of payments, handshakes and feedback would cause more packets.
+    pub(super) realtime_admission: Result<(), DropCause>,
     pub(super) limiter: &'a mut LegLimiter,
     pub(super) sessions: &'a mut SessionTable<Downlink>,
     pub(super) policy: &'a PolicyAgent,
@@ -89,6 +92,9 @@ impl LegReceiver<'_> {
     }
 
     fn handle_relay(&mut self, header: RelayHeader, packet: &[u8]) -> Result<(), DropCause> {
+        if header.realtime {
+            self.realtime_admission?;
+        }
         if let Some(number) = parse_probe(packet) {
             self.probes.push((header, number));
             return Ok(());
