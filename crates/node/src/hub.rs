@@ -6,6 +6,7 @@ mod control;
 mod diagnostics;
 mod exit;
 mod impairment;
+mod lateness;
 mod monitor;
 pub(crate) mod peers;
 mod relay;
@@ -72,6 +73,7 @@ pub struct Hub {
     read_at: Timestamp,
     announcement_at: Timestamp,
     maintenance_at: Timestamp,
+    lateness_sample_at: Timestamp,
     drain_started_at: Option<Timestamp>,
     /// During a drain: when a shop last had this hub as its active one.
     active_at: Option<Timestamp>,
@@ -123,6 +125,7 @@ struct ConnectorKey {
 #[derive(Default)]
 struct LegState {
     limiter: LegLimiter,
+    lateness: lateness::Lateness,
     /// What shops have been told.
     state: ConnectorState,
     is_draining: bool,
@@ -148,6 +151,7 @@ impl Hub {
             read_at: now,
             announcement_at: Timestamp::MAX,
             maintenance_at: now,
+            lateness_sample_at: now,
             drain_started_at: None,
             active_at: None,
             stalls: StallDetector::default(),
@@ -387,6 +391,7 @@ impl Gateway for Hub {
             self.run_maintenance(now);
         }
         self.update_rate_limits(now);
+        self.update_lateness(now);
         for index in self.shops.handle_timeouts(now) {
             self.send_all_signals(now, index);
         }

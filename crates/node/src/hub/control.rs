@@ -5,8 +5,8 @@ use nestgate_wire::{GatewayId, PolicyVersion, Timestamp};
 
 use super::{Confirmation, Hub, LEG_KEEPALIVE};
 use crate::message::{
-    Answer, ConnectorReport, ConnectorState, MAX_POOL_MEMBERS, Message, PoolMember, Query,
-    ShopProfile,
+    Answer, Bottleneck, ConnectorReport, ConnectorState, MAX_POOL_MEMBERS, Message, PoolMember,
+    Query, ShopProfile,
 };
 use crate::{Event, StoreRequest, select_worker};
 
@@ -232,7 +232,11 @@ impl Hub {
                 id,
                 state: if is_suspect { ConnectorState::Silent } else { leg.state.state },
                 run_id: leg.tunnel.get_handshake_parameters().1.run_id as u32,
-                bottleneck: leg.state.limiter.get_bottleneck(),
+                bottleneck: if leg.state.lateness.is_slow {
+                    Some(Bottleneck::Connector)
+                } else {
+                    leg.state.limiter.get_bottleneck()
+                },
                 rtt_micros: path.get_base_rtt().as_micros() as u32,
             })
         });

@@ -90,9 +90,15 @@ impl Shop {
 }
 
 impl Services {
-    /// Keeps the current connectors, because a more preferred one may be down.
+    /// Keeps the current connectors, because a more preferred one may be down or full.
     pub(super) fn set_policy(&mut self, shop: GatewayId, policy: &Policy, group: &str) {
         let previous: Vec<_> = self.iter_current().collect();
+        let avoided: Vec<_> =
+            self.pools.iter().filter_map(|pool| Some(pool.connectors[pool.avoided?].0)).collect();
+        let find_load = |id: GatewayId| {
+            let mut loads = self.pools.iter().flat_map(|it| it.connectors.iter().zip(&it.loads));
+            loads.find(|(connector, _)| connector.0 == id).map(|(_, load)| load.clone())
+        };
         let pools = policy.services().iter().enumerate().map(|(index, service)| {
             let is_member = |entry: &&ConnectorEntry| service.connectors.contains(&entry.name);
             let members = policy
@@ -110,9 +116,9 @@ impl Services {
             let move_delay =
                 MOVE_DELAY.start + (MOVE_DELAY.end - MOVE_DELAY.start).mul_f64(fraction);
             ServiceConnectors {
-                loads: vec![LoadHistory::default(); connectors.len()],
+                loads: connectors.iter().map(|it| find_load(it.0).unwrap_or_default()).collect(),
                 move_delay,
-                avoided: None,
+                avoided: connectors.iter().position(|(id, _)| avoided.contains(id)),
                 connectors,
                 current,
                 overflow: None,
@@ -243,15 +249,18 @@ mod tests {
     }
 
     #[test]
-    fn new_policy_keeps_the_connector_that_replaced_a_failed_one() {
+    fn new_policy_keeps_the_connector_that_replaced_a_failed_or_full_one() {
         let policy =
             create_policy("{ name = 'cards', connectors = ['a', 'b'], prefixes = ['10.0.0.0/8'] }");
         let mut services = Services::default();
         services.set_policy(GatewayId(7), &policy, "default");
         services.pools[0].current = 1;
+        services.pools[0].avoided = Some(0);
+        services.pools[0].loads[0].record_state(Timestamp::ZERO, true);
         let expected = services.get_current(0);
         services.set_policy(GatewayId(7), &policy, "default");
         assert_eq!(services.get_current(0), expected);
+        assert_eq!(services.pools[0].avoid_full_connector(Timestamp::ZERO, &[0, 1]), Some(1));
     }
 
     #[test]
