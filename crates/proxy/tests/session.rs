@@ -263,7 +263,7 @@ fn handshake_that_only_the_shop_completed_is_replaced_after_a_failover() {
 }
 
 #[test]
-fn subflow_that_the_connector_has_lost_is_replaced_after_two_seconds_on_satellite() {
+fn subflow_that_the_connector_has_lost_is_replaced_within_three_seconds_on_satellite() {
     let mut pair = Pair::new_unconnected();
     pair.delays.fill(Duration::from_millis(300));
     let usable = [std::array::from_fn(|path| path == 0); 4];
@@ -272,7 +272,7 @@ fn subflow_that_the_connector_has_lost_is_replaced_after_two_seconds_on_satellit
     pair.run_for(5000, |_, _| false);
     pair.sessions[CONNECTOR].reconnect();
     pair.start_transfer(SHOP, Class::Payment, 100);
-    pair.run_for(2300, |_, _| false);
+    pair.run_for(1400, |_, _| false);
     assert!(!pair.sessions[CONNECTOR].is_connected());
     // The handshake takes two RTTs, and the payment half of one.
     pair.run_for(1550, |_, _| false);

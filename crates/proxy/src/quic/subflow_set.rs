@@ -29,6 +29,10 @@ const REPAIR_TIMEOUT: Duration = Duration::from_secs(2);
 /// handshake that loses a packet in each direction. On satellite, they take 1.8 and 3 s.
 const MIN_STALL_RTTS: u32 = 3;
 const HANDSHAKE_RTTS: u32 = 5;
+/// A replacement delivers this many RTTs after its handshake starts. On a long path, it therefore starts
+/// before `REPAIR_TIMEOUT`, beside the unanswered subflow, so that it delivers by `REPLACEMENT_DEADLINE`.
+const REPLACEMENT_RTTS: f32 = 2.5;
+const REPLACEMENT_DEADLINE: Duration = Duration::from_millis(2900);
 /// The connector keeps an incomplete handshake for this many answer timeouts, longer than any shop.
 const CANDIDATE_TIMEOUT_FACTOR: u32 = 16;
 /// While another path can take over, video and bulk wait at most for the longer of these: three probe
@@ -77,7 +81,7 @@ impl SubflowIndex {
 #[derive(Default)]
 struct Slot {
     current: Option<Box<Subflow>>,
-    /// At the connector: a handshake that replaces `current` when it completes.
+    /// A handshake that replaces `current` when it completes.
     candidate: Option<Box<Subflow>>,
     next_generation: u8,
     /// The shop starts no handshake before this.
@@ -263,6 +267,7 @@ impl SubflowSet {
         let is_shop = self.credentials.side == Side::Shop;
         for class in SUBFLOW_CLASSES {
             let slot = &mut self.slots[SubflowIndex::new(path, class).0];
+            slot.candidate.take_if(|_| is_shop);
             if let Some(removed) =
                 slot.current.take_if(|subflow| is_shop && !subflow.is_handshake_confirmed())
             {
@@ -310,6 +315,7 @@ impl SubflowSet {
             });
             if let Some(removed) = removed {
                 reinject(removed.sent_chunks, flows);
+                slot.current = slot.candidate.take_if(|_| is_shop);
             }
             if !signal.is_up() {
                 slot.planned_connect_at = None;
@@ -320,6 +326,14 @@ impl SubflowSet {
                 subflow.limit_rtt(now, 2 * rtt + RTT_MARGIN);
                 if subflow.unanswered_since.is_some_and(|since| now - since > timeout) {
                     subflow.send_ping();
+                }
+                let is_needed = is_shop && slot.candidate.is_none() && !signal.is_suspect;
+                match compute_replacement_time(subflow, rtt).filter(|_| is_needed) {
+                    Some(time) if now < time => next_connect_at = next_connect_at.min(time),
+                    Some(_) => {
+                        self.slots[index.0].candidate = self.start_handshake(now, index, signal)
+                    }
+                    None => {}
                 }
             } else if is_shop && now >= slot.next_connect_at {
                 let connect_at = *slot.planned_connect_at.get_or_insert_with(|| {
@@ -332,10 +346,7 @@ impl SubflowSet {
                 }
                 slot.next_connect_at = now + timeout;
                 slot.planned_connect_at = None;
-                slot.next_generation = slot.next_generation.wrapping_add(1) % SEGMENT_MARKER;
-                let generation = slot.next_generation;
-                self.slots[index.0].current =
-                    Subflow::connect(now, &self.make_settings(index, generation, signal));
+                self.slots[index.0].current = self.start_handshake(now, index, signal);
             }
         }
         next_connect_at
@@ -438,6 +449,18 @@ impl SubflowSet {
         has_restarted
     }
 
+    fn start_handshake(
+        &mut self,
+        now: Timestamp,
+        index: SubflowIndex,
+        signal: &PathSignal,
+    ) -> Option<Box<Subflow>> {
+        let slot = &mut self.slots[index.0];
+        slot.next_generation = slot.next_generation.wrapping_add(1) % SEGMENT_MARKER;
+        let generation = slot.next_generation;
+        Subflow::connect(now, &self.make_settings(index, generation, signal))
+    }
+
     fn is_ready(&self, now: Timestamp, path: usize, class: Class) -> bool {
         let index = SubflowIndex::new(path, class);
         self.is_usable(index) && now >= self.slots[index.0].suspended_until
@@ -480,6 +503,13 @@ impl SubflowSet {
         };
         SubflowSettings { connection, local_instance: self.local_instance, generation }
     }
+}
+
+/// When the shop starts the handshake that replaces `subflow`, if its chunks have no answer.
+fn compute_replacement_time(subflow: &Subflow, rtt: Duration) -> Option<Timestamp> {
+    let since = subflow.unanswered_since?.max(subflow.sent_chunks.front()?.sent_at);
+    let wait = REPLACEMENT_DEADLINE.saturating_sub(rtt.mul_f32(REPLACEMENT_RTTS));
+    Some(since + wait.max(ANSWER_TIMEOUT + rtt))
 }
 
 /// How long reports may confirm no chunk of a subflow before its chunks are withdrawn.
