@@ -77,3 +77,18 @@ Departures that take over 1 s, from `benchmarks/measure_hub_departure.py`:
 
 Eight large pairs took about as long as the tunnels' adaptation to the small MTU. If the busy shops adapted first, they stayed and reported nothing, and the quiet ones found
 the fault late. The remaining departures of over 1.1 s are at shops with only payments.
+
+## Confirming sooner
+
+The 14 late departures of seeds 101 to 130 had three causes. In five, the hub's only shop had just payments, and its test began up to 1.3 s after the fault. In one, a shop's test began 0.54 s after the
+forwarded report, which fits the loss of both copies. In most others, the first finding took 0.7 to 0.8 s and the next shop's confirmation 0.27 s.
+
+| build | seeds 101 to 130 | seeds 201 to 260 |
+| --- | --- | --- |
+| before | 14 of 895 | 4 of 1,885 |
+| four copies of the report instead of two | | 3 of 1,885 |
+| and the report counts as one loss for the probe rate (`a780e2b`) | 8 of 895 | 0 of 1,885 |
+
+The lone quiet shop remains, at up to 2.03 s. Only constant probes would find that fault sooner.
+
+Both ranges guided these changes. On `54828a8`, seeds 101 to 130 have 7 of 895, and the unused seeds 301 to 360 have 13 of 1,897, up to 2.06 s; eight of those are the size limit.

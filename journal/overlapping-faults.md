@@ -65,18 +65,38 @@ On `418542e`, 18 of seeds 0 to 19,999 stalled: ten with a hub that loses 60%, an
 For the last row, `4826e34` first kept every nearly complete handshake. One whose Finished was lost with the hub then waited for its timers,
 which `handshake_that_only_the_shop_completed_is_replaced_after_a_failover` caught.
 
+## The last four seeds
+
+On `60a2c36`, seeds 3741, 10757, 18344 and 19395 stalled for up to 3.19 s. After the revert of the rate controller, on `42a6254`, they were 1173, 10757, 18924 and 19395.
+Seeds this close to the limit change with every build, so one sweep ran with the limit lowered by 350 ms. It listed 19 seeds, of which ten restart the shop.
+The changes are in `0cf7457`.
+
+| cause | change | seeds | stall before, after (s) |
+| --- | --- | --- | --- |
+| The hub announced a connector's upgrade on a path that had failed. The shop asked again only after a failure of all paths. | It asks whenever a path recovers. | 19395, 3741 | 3.06, 2.69 |
+| A hub that was known to be lossy answered a comparison just before a healthy one. | The shop waits for a hub of the best rank. | 10757 | 3.02, under 2.65 |
+| A starting shop named its connectors only once its policy was confirmed, and its handshake waited for the hub's report. | The first query names those of the stored policy. | 1173; 6455 | 3.03, 2.62; 2.84, 2.47 |
+| It gave a preferred hub 300 ms that had already answered, or had been silent for longer. | It waits only for a hub that can still be that close. | 2891, with the row above | 2.80, 2.48 |
+
+The first change had been left out once, because `lossy-links` then had a payment p99 of 48 ms against its 45. That was chance, and the scenario passes with it now.
+Seed 18344 no longer failed on `42a6254`, so it was not traced; it has 2.56 s.
+
+Shops whose two hubs fail together at an RTT of over 350 ms are the next closest, at 2.75 to 2.85 s. They dial a third hub 250 to 500 ms after the second has failed.
+Dialling at once was not tried: every short outage of an uplink would then cost handshakes.
+
+That left seed 18924, at 3.43 s. A probe raised one session's rate to twice the link's, and the buffer overflowed for 2.5 s, which lost another session's handshake and its copies.
+It passes since the controller's changes up to `c7ab398`.
+
 ## What remains
 
-On `60a2c36`, 4 of seeds 0 to 19,999 fail. None breaks an invariant or resets a flow. Seeds this close to the limit change with every build: 18924 stalled for 3.4 s on an earlier one.
+On `54828a8`, seeds 0 to 19,999 of `overlap` and 0 to 2,999 of `mixed` pass. The first range guided the changes above, so seeds 20,000 to 39,999 ran once afterwards, and 4 fail.
+None breaks an invariant or resets a flow needlessly. Each has a lossy hub, and only LTE of 300 ms or more beside a satellite.
 
-| seeds | stall (s) | cause |
+| seed | stall, limit (s) | what the log shows |
 | --- | --- | --- |
-| 3741, 19395 | 3.19, 3.06 | A carrier drops the shop's ports while the connector is upgraded, so the hub's announcement is lost, and the next query takes the satellite. |
-| 10757 | 3.05 | Of a restarted shop's hubs, one loses 60% and the other lacks a connector. The shop returns to the lossy one before it takes a third. |
-| 18344 | 3.16 | A restarted shop connects to its second connector 2 s after its first. Not traced further. |
+| 23493 | 3.54, 3 | A hub loses 20% during a connector's upgrade. The test takes 1.6 s; LTE is metered, so control traffic uses the satellite. |
+| 28897 | 4.13, 3 | The same during a connector's restart, and the first test ends without a finding. |
+| 28713 | 4.55, 4.53 | A restarted shop leaves a lossy hub for a standby that lacks its faster uplink, and moves again. |
+| 34077 | 3.28, 3 | Two hubs lose 60%, and it takes three tests to blame the active one. |
 
-A query whenever a path recovers cured the first row in a run of all 20,000 seeds. It was left out because `lossy-links` then had a payment p99 of 48 ms against its 45.
-That was probably chance: removing any one of three unrelated changes gave 26 to 38 ms, and on eight other seeds the figure was 24 to 37 ms with the change, and 25 to 41 ms on
-three earlier builds. The scenario's tail needs work first.
-
-The `mixed` family passes seeds 0 to 2,999 on `60a2c36`. Of seeds 0 to 5,999 shortly after `aa057c5`, only 1974 failed: the controller's startup overloaded a satellite with an MTU of 576 for 6 s.
+The probe rate falls with the RTT, so a test on the fastest uplink, even a metered one, is the next thing to try.
