@@ -37,7 +37,7 @@ that stops while its path works, and a connector that has lost one connection of
 `crates/proxy/tests/session.rs` injects both, and one test fails without each:
 
 - `chunks_of_a_stalled_subflow_move_to_another_path`
-- `subflow_that_the_connector_has_lost_is_replaced_after_two_seconds_on_satellite`
+- `subflow_that_the_connector_has_lost_is_replaced_within_three_seconds_on_satellite`
 
 ## A wrong first reading
 
