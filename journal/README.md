@@ -124,8 +124,9 @@ version 1, and "the second release" is 0.1.0, commit `68382b9`.
 | --- | --- | --- |
 | [final-measurements](final-measurements.md) | the second release against the first, with every failed and void run | yes: earlier code |
 | [second-release-checks](second-release-checks.md) | the comparison with the first release, and the open faults of the last checks | yes: earlier code; its faults are traced in [false-resets](false-resets.md) and [differential-test](differential-test.md) |
-| [fleet](fleet.md) | the earlier runs on several machines, void ones included | partly: [recorded-noise](recorded-noise.md) |
-| [recorded-noise](recorded-noise.md) | replayed pauses and delays, the stalls over 3 s, and the latest runs of 4,200 shops | |
+| [fleet](fleet.md) | the runs on several machines, void ones included | |
+| [slow-connectors](slow-connectors.md) | starvation on a connector without CPU time, and how shops leave a slow one | |
+| [recorded-noise](recorded-noise.md) | replayed pauses and delays, the stalls over 3 s, and the list of runs of 4,200 shops | |
 | [status-tls](status-tls.md) | a certificate for the status port that is derived from its token | |
 | [test-stability](test-stability.md) | the causes of intermittent failures of the tests with real gateways | |
 | [baseline](baseline.md) | early builds against the first working one, `94d74b4` | yes: earlier code |

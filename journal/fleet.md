@@ -339,3 +339,69 @@ The datagram at 154 ms reached a shop whose machine lost 1.4 cores to its host; 
 `failover-storm` ran to its end, but its records were not collected, and `fleet-wide` on 6 and 10 hubs never started: the script gave all runs one port, and idle machines joined the wrong one.
 
 So the final code has no `fleet-thin`, `fleet-wide` or `failover-storm` at full size on several machines, and no series of hub counts. The 38 s stall remains untraced.
+
+## The last runs of 4,200 shops
+
+`fleet-thin` ran at 26babe5 and `fleet-wide` at 60a2c36, with a controller that was reverted afterwards. All are void. [recorded-noise.md](recorded-noise.md#all-runs-at-full-size) lists the runs before them.
+
+Each column is one run. Each hub and each connector had a virtual machine with shared AMD EPYC cores and a user-space
+network. The machines were not selected, and their speeds differ by up to a factor of two. Shop machines had
+[hosted shops](../docs/internals/lab.md#hosted-shops), with one shop process per machine on average. The warm-up was 15 s
+instead of the files' 60. Each run has 120 s of traffic, in which it kills the busiest hub, restarts it, pushes a
+policy, and kills a third of the hubs. Misses are bold.
+
+| | limit | `fleet-thin` | `fleet-thin`, seed 7 | `fleet-wide` |
+| --- | --- | --- | --- | --- |
+| hubs; connectors; shop machines | | 24; 24; 42 | 24; 24; 42 | 90; 60; 42 |
+| cores of each | | 8; 8; 4 | 8; 8; 4 | 4 (one has 8); 5; 8 |
+| workers of a hub; of a connector | | 2; 3 | 2; 3 | 2; 2 |
+| flow resets; streams with lost bytes | 0 | 0; 0 | 0; 0 | 0; 0 |
+| streams that completed only after the 10 s drain ([invariant](../docs/internals/checks.md#invariants) 2) | 0 | **170** | 0 | **862** |
+| the other six invariants | hold | hold | hold | hold |
+| shops with a failed payment | 0 | 0 | 0 | **5** |
+| payload, Gbit/s | 8.4; 40 | 8.52 | 8.56 | **31.3** |
+| longest stall; shops over the limit | 3 s | **4.8 s**; 19 | **4.6 s**; 7 | **118 s**; 584 |
+| the same for payments and voice on fiber | 0.3 s | **1.63 s**; 152 | **1.26 s**; 87 | **41 s**; 830 |
+| policy acknowledged by every shop | 2 s | 1.36 s | 1.62 s | **3.03 s** |
+| voice above its [control stream](../docs/internals/checks.md#sources-of-voice-delay): median shop; 99% of the shops | 30 ms | 14; **45 ms** | 13; **34 ms** | 33; **86 ms** |
+| the same in the worst shop; the longest pause of its machine | | 61; 11 ms | 45; 827 ms | 111; 32 ms |
+| added round trip at p99, pooled: voice; the control stream | | 90; 72 ms | 80; 62 ms | 135; 135 ms |
+| added voice round trip at p99, worst shop | 30 ms | **177 ms** | **159 ms** | **218 ms** |
+| voice delivered, worst shop; shops under the limit | 99% | **86.2%**; 121 | **93.5%**; 102 | **16.0%**; 915 |
+| voice inside a shop; a hub; a connector at p99, ms | | 5; 7; 14 | 3; 7; 10 | 6; 21; 84 |
+| harness lateness at p99 | 2 ms | **26 ms** | **23 ms** | **68 ms** |
+
+The report traces only the worst flow of each check:
+
+| miss | what the report and the logs show |
+| --- | --- |
+| stalls and lost voice in `fleet-thin` | In each worst flow, the shop's machine ran up to 0.3 to 0.8 s late, for seconds on end. The shop's rate on fiber fell to a tenth, and a camera waited. |
+| stalls, lost voice and failed payments in `fleet-wide` | Every worst flow used one connector, whose machine paused for up to 0.2 s and got its packets 0.1 to 1.6 s late throughout. Shops did not leave it, and its rate limits [probably lapsed](slow-connectors.md). |
+| payload of `fleet-wide` | Hubs and connectors had fewer cores than the [8 that the lab needs](../docs/internals/lab.md#running-the-fleet). The payload was short before the first fault, and fell further with the site. |
+| voice above its control stream | The probes enter no gateway and no link's queue. Voice waits for paused workers, and for packets of 6 ms on a 2 Mbit/s link. The shares are not measured. |
+| policy in `fleet-wide` | The push's six consecutive requests to etcd took 1.7 s on that network. |
+
+Per 1,000 shops, hubs and connectors took 5.0 and 10.4 cores in `fleet-thin`, and 11.5 and 16.0 in `fleet-wide`.
+
+### No regression since 418542e in the simulator
+
+At 418542e, `fleet-thin` had stalled for 2.8 s. Both builds ran a reduced `fleet-thin` on six hubs, with its faults in 40 s, on seeds 1 to 6. Cells have the range of the longest video stall, in seconds.
+
+| noise | shops | 418542e | 54828a8 |
+| --- | --- | --- | --- |
+| a recording of 16 machines, at twice its length | 38 | 1.1 to 1.4 | 0.8 to 1.3 |
+| generated after the two worst flows: shops pause for 20 to 400 ms, and their packets are held for 15 to 120 ms | 13 | 1.4 to 2.3 | 1.3 to 2.5 |
+| the same at 1.6 times its length | 13 | 3.8 to 9.8 | 2.9 to 4.3 |
+
+So a shop that is paused most of the time, for up to 0.6 s at once or more, reproduces stalls of that length in both builds, and they are longer in the older one. The real machines paused for up to 0.84 s.
+In the real timelines, the rate on each uplink was little above the call and its copy. That is not fixed. The runs' own recordings were not kept, and the two builds never shared real machines.
+
+## A quarter of the fleet at 54828a8
+
+[The manual](../docs/sizing.md#the-fleet) has both runs. They took 19 core-hours, and the full size did not fit the remaining machine time. Hubs had 6 cores instead of 8 for that reason.
+
+| miss | cause |
+| --- | --- |
+| harness 19 ms late | One way between machines took 26 ms at p99. |
+| voice 121 ms in the worst shop | The control stream had 92 and 104 ms in its worst shop. Both worst calls used hub 3 after the site failure; its packets were held for 15 to 133 ms on both sides. |
+| voice 46 and 48 ms above its control stream | Voice spent 14 to 15 ms in a hub at p99, twice per round trip, against 7 ms on hubs of 8 cores. The smaller machines are the suspect; no run compared them. |

@@ -32,3 +32,6 @@ the result. A shop that skipped a version, a hub that has just started and a rel
 | the same before the deltas, on other machines | 1,780 | 1,780 | 5,150 |
 
 No request timed out. The push is a chain of round trips, each of them tens of milliseconds on that network. A copy of the inventory's base on the operator's disk would save 0.3 to 0.5 s, and is not built.
+
+The chain was not shortened. The reads of the inventory depend on each other, and the second read of the policy belongs to the compare-and-swap and its check for a rollback.
+Joining the history's write and the commit would save one request, and needs a transaction of several keys in both stores.

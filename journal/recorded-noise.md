@@ -65,7 +65,7 @@ In namespaces, the probes do not meet replayed delays.
 
 ## All runs at full size
 
-One run each, on several machines, and all void. None reset a flow or lost a byte. [The manual](../docs/sizing.md#the-fleet) has the last three in full.
+One run each, on several machines, and all void. None reset a flow or lost a byte. [fleet.md](fleet.md#the-last-runs-of-4200-shops) has the last three in full.
 
 | scenario | commit | hubs; workers of a hub, a connector | Gbit/s | longest stall; shops over 3 s | voice above control, 99% of shops | also |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -88,7 +88,7 @@ The smaller machines of `fleet-wide` were a wrong guess. A fifteenth of it, with
 ## Open
 
 - Dense holds still leave flagships on LTE and satellite beside a partly empty fiber.
-- Shops stay with a connector whose packets are 0.2 to 1.6 s late. Their calls expire, and one download got no byte for 118 s although its shop received other packets. The limit that starved it is not identified.
+- Shops stay with a connector whose packets are 0.2 to 1.6 s late. Their calls expire, and one download got no byte for 118 s although its shop received other packets. [slow-connectors.md](slow-connectors.md) has the later repair.
 - A camera stalls for over 3 s where its shop's machine keeps running 0.1 to 0.5 s late. The lower bound of the estimate does not prevent that.
 - At 418542e, one payment on fiber stalled for 0.63 s without a pause or a hold to explain it. Twenty simulated runs with noise, 0.3% loss and a site failure gave at most 0.21 s.
 - In the two runs at de42502, shops left a hub 760 and 943 times because it "loses packets or stalls". Whether each was right was not checked.
