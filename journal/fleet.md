@@ -403,5 +403,5 @@ In the real timelines, the rate on each uplink was little above the call and its
 | miss | cause |
 | --- | --- |
 | harness 19 ms late | One way between machines took 26 ms at p99. |
-| voice 121 ms in the worst shop | The control stream had 92 and 104 ms in its worst shop. Both worst calls used hub 3 after the site failure; its packets were held for 15 to 133 ms on both sides. |
+| voice 121 ms in the worst shop | The control stream had 92 and 104 ms in its worst shop. Both worst calls used hub 3 after the site failure; its packets were held for 26 to 133 ms. |
 | voice 46 and 48 ms above its control stream | Voice spent 14 to 15 ms in a hub at p99, twice per round trip, against 7 ms on hubs of 8 cores. The smaller machines are the suspect; no run compared them. |

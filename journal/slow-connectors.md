@@ -66,4 +66,4 @@ The test allows 2.95 s. A handshake that loses a packet, or an RTT over about 0.
 
 - Where calls take nearly all of a worker, video and bulk still stall for over 3 s, as in the last three rows.
 - Open connections and calls stay with a slow connector, and its published routes still attract its shops' replies.
-- With 1,050 real shops, the two noisiest hubs called several connectors slow, and the others one at most. Whether each was right, and how many shops moved, was not checked.
+- With 1,050 real shops, two of six hubs called several connectors slow, and the others one at most. Whether each was right, and how many shops moved, was not checked.
