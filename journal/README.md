@@ -23,7 +23,8 @@ version 1, and "the second release" is 0.1.0, commit `68382b9`.
 | [controller-state-machine](controller-state-machine.md) | the present controller: three rate laws, and its constants | |
 | [feedback-window](feedback-window.md) | a measured window, shares beside a call, and each mechanism removed alone | partly: [route-or-queue](route-or-queue.md) |
 | [route-or-queue](route-or-queue.md) | a longer route, foreign traffic or noise; the first download; two recorded links | partly: [fewer-constants](fewer-constants.md) |
-| [fewer-constants](fewer-constants.md) | one estimator of external delay, mechanisms removed alone, policers and the first download | |
+| [fewer-constants](fewer-constants.md) | one estimator of external delay, mechanisms removed alone, policers and the first download | reverted; see [single-changes](single-changes.md) |
+| [single-changes](single-changes.md) | payments on lossy LTE, the overshoot of `Startup`, paused hosts, a hidden base delay | |
 | [congestion-signals](congestion-signals.md) | marks against explicit feedback | |
 | [controller-alternatives](controller-alternatives.md) | rate rules, estimators and coupling | partly: [controller-state-machine](controller-state-machine.md) |
 | [rate-controller](rate-controller.md) | the first controller and its constants | yes: [controller-state-machine](controller-state-machine.md) |

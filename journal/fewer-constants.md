@@ -87,4 +87,4 @@ A tenth of the scenario has 0.98 to 0.99 before and after, so it was no substitu
 The controller changes from `57ec021` to `706b801` are reverted, among them the rule of [busy hosts](busy-hosts.md) that samples after a pause do not lower the estimate. Beside the
 failover changes of `60a2c36`, `shared-bottleneck` had a fairness of 0.935 against 0.95, and a path stayed at its minimum rate after its uplink was replaced by one of 600 ms. Both pass
 after the revert. The full `thin-senders` had fallen from 0.89 to 0.76, and real runs of `radio-jitter` added 36 to 51 ms to voice, where `68382b9` adds 25. Neither was measured again.
-Which change caused which fault is not known, so bring them back one at a time. The corrected arrival times (`0c8a651`) and the one definition of a one-way stream stay.
+Which change caused which fault is not known, so [single-changes](single-changes.md) tries them one at a time. The corrected arrival times (`0c8a651`) and the one definition of a one-way stream stay.
