@@ -92,6 +92,7 @@ Medians of the call's p99 in ms, and of the load in percent. All three sets have
 | a tenth of it | 12.4, 53 | 21.8, 52 | 24.8, 44 | 56.8, 50 |
 | a weight of 0.8 for the path with copies (**chosen**) | 14.0, 55 | 24.9, 56 | 28.9, 50 | 58.8, 55 |
 
+On `54828a8` the chosen row reads 14.3, 25.8 and 31.8 ms. So a median moves by 3 ms between builds, the gain on the driving traces is within that noise, and the commit's "under 30 ms on all three sets" did not hold.
 The weight costs a single link nothing. No setting gives 25 ms at 50% on the downlinks.
 
 ## Not restored
@@ -102,3 +103,25 @@ The weight costs a single link nothing. No setting gives 25 ms at 50% on the dow
 
 The full `thin-senders` had a fairness of 0.84 before, and has 0.93 at `c7ab398` on its own seed and on seed 1. Its call rose from 25 to 29 ms. Neither was traced to one change.
 Seed 1974 of the fuzzer's `mixed` family passes before and after. `traps/shared-bottleneck` had over 0.999 on eight seeds before, so nothing was changed for it.
+
+## Results on `54828a8`
+
+The six scenarios for difficult links pass on simulated seeds 1 to 5, and the population on its unused seeds from 600,000. In namespaces, without link-time optimization:
+
+| scenario | result |
+| --- | --- |
+| `realtime-overload`, `carrier-throttle` | three seeds each pass on five cores. Five earlier runs were void, with the machine paused for 17 to 46% of the time, and had 14 to 50% goodput |
+| `crash-in-brownout` | its one run passes on 13 cores: 61 ms |
+| `radio-jitter` | **fails** on every seed |
+
+| `radio-jitter` | cores | call at up to 10 ms of jitter, ms (limit 30) | voice inside a shop at p99, ms | paused |
+| --- | --- | --- | --- | --- |
+| `54828a8`, three runs, one void | 8 | 59 to 70 | 14 to 24 | 1.4 to 3.2% |
+| `54828a8`, four runs | 13 | 49 to 55 | 19 to 23 | 1.7 to 2.3% |
+| release 0.1.0, development profile, one run | 13 | 57 | 21 | not reported |
+
+That release had 25 ms when it was measured, and fails here as the present code does. So the miss is probably no regression, and the 36 to 51 ms that counted against the reverted controller prove nothing about it.
+The excess is time inside the shops' processes. They use 4.5 cores for 650 Mbit/s, 28% of all gateways' samples are in context switches, and no function of theirs stands out. The machine's pauses
+of up to 42 ms take over 1% of the time, which alone can set a 99th percentile. Pauses and waits for a core were not separated. On five cores, voice waits 80 ms inside a shop, so the scenario needs more.
+
+The comparison with other tunnels and the link sweeps were not repeated.
