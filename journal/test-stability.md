@@ -3,7 +3,7 @@
 ## Problem
 
 The tests with real gateways failed now and then, each time in another place. A real-time thread per core measured
-pauses of the virtual machine of 40 to 120 ms every few minutes, and one of 766 ms in 80 minutes.
+pauses of the virtual machine of 40 to 200 ms every few minutes, and two of 0.8 and 1.0 s in 90 minutes.
 
 ## Method
 
