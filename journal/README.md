@@ -124,7 +124,7 @@ version 1, and "the second release" is 0.1.0, commit `68382b9`.
 | entry | subject | superseded |
 | --- | --- | --- |
 | [final-measurements](final-measurements.md) | the second release against the first, with every failed and void run | yes: earlier code |
-| [second-release-checks](second-release-checks.md) | the comparison with the first release, and the open faults of the last checks | yes: earlier code; its faults are traced in [false-resets](false-resets.md) and [differential-test](differential-test.md) |
+| [second-release-checks](second-release-checks.md) | the comparison with the first release, its open faults, and the final promise check | all but the final check: earlier code; its faults are traced in [false-resets](false-resets.md) and [differential-test](differential-test.md) |
 | [fleet](fleet.md) | the runs on several machines, void ones included | |
 | [slow-connectors](slow-connectors.md) | starvation on a connector without CPU time, and how shops leave a slow one | |
 | [recorded-noise](recorded-noise.md) | replayed pauses and delays, the stalls over 3 s, and the list of runs of 4,200 shops | |
