@@ -97,3 +97,15 @@ rose from 112 to 129 MB at 175 shops to 182 to 209 at 250, and the hub's from 42
 
 Voice now stays near 15 ms beyond the capacity. On one core, shaped MPTCP carried 52 shops in all three series, two of them void, and wireguard-go 40. gotatun gave no result.
 The two-core runs above had understated both peers per core.
+
+## The final code
+
+`54828a8` against `68382b9`, in the same way. The series of `54828a8` started at 265 shops.
+
+| shops | `68382b9` | `54828a8` |
+| --- | --- | --- |
+| 265 | 100, 15, 2.69; 107, 22, 3.14; 100, 15, 2.87 | 107, 12, 2.91; 109, 13, 3.29\*; 105, 13, 3.13 |
+| 305 | 100, 17, 3.12; 87, 27, 3.19\*; 87, 41, 3.41\* | 77, 13, 3.30\*; 94, 14, 3.40; 93, 15, 3.45 |
+| 345 | first series: 73, 25, 3.27\* | |
+
+**This series shows no gain in capacity**, where the two earlier ones showed 18 and 33%. The savings on small packets about pay for the priorities.

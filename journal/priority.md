@@ -135,9 +135,13 @@ One binary switched each change by an environment variable. Cells are the worst 
 
 ## What remains
 
-[The manual](../docs/overload.md#real-sockets) has the final figures, from `60a2c36`, whose controller was [reverted](fewer-constants.md#reverted) afterwards.
-Six runs of `hub-faults` on it were void, with the lab 6 to 36 ms late; none had a reset or a stall of 3 s.
+[The manual](../docs/overload.md#real-sockets) has the figures of `54828a8`, except for the real leg (`60a2c36`) and the simulated table (`1b3e788` without the seven controller changes before it). Of nine runs each of `hub-share` and of the full hub,
+one was void. The worst shops of `hub-share` had 12.4, 12.8, 12.8, 13.4, 14.2, 19.9, 20.9 and 22.7 ms; in two of the last three, one or two shops exceeded 15 ms.
 
-- In two of three runs of a full hub, two shops with fiber had 34 ms, and one put over 1 Mbit/s on LTE. Three runs from before the controller changes of `c626a8a` had at most 14 ms and 210 kbit/s. The cause is not traced.
-- `radio-jitter` added 36 to 51 ms to voice in the same series, against 30. Earlier runs on a busy machine had 25 to 26, with less load.
+- A full hub carries about 10% less of `hub-share` than `68382b9`, and 68 to 88% of its peak under overload. Two queues per socket and packets of one priority cost system calls; their shares are not measured.
+- On a full hub, all calls together gain 11 ms, and the worst shop 19 to 28. Where a report named that shop, it had only LTE and satellite.
+- On a full connector, most shops with fiber put over 100 kbit/s on LTE in two of three runs. The simulator does not show it, and the cause is not traced.
+- The LAN side of a shop has one socket for real-time UDP of all classes, so a flood that exceeds the CPU [breaks promise 3](second-release-checks.md). It needs a socket per priority.
+  Whether the pacing under a quota makes that worse is unknown: the only comparison was between a development build and a release build.
+- `radio-jitter` had 27 to 28 ms on 22 idle cores, and 36 to 55 on 8 to 13, so those failures probably came from the machine.
 - `single-flow` shows 32 to 51 ms if the gateways have real-time priority, and 5 ms without. The kernel suspends a saturated real-time thread for 50 ms.
