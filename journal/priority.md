@@ -142,6 +142,5 @@ one was void. The worst shops of `hub-share` had 12.4, 12.8, 12.8, 13.4, 14.2, 1
 - On a full hub, all calls together gain 11 ms, and the worst shop 19 to 28. Where a report named that shop, it had only LTE and satellite.
 - On a full connector, most shops with fiber put over 100 kbit/s on LTE in two of three runs. The simulator does not show it, and the cause is not traced.
 - The LAN side of a shop has one socket for real-time UDP of all classes, so a flood that exceeds the CPU [breaks promise 3](second-release-checks.md). It needs a socket per priority.
-  Whether the pacing under a quota makes that worse is unknown: the only comparison was between a development build and a release build.
 - `radio-jitter` had 27 to 28 ms on 22 idle cores, and 36 to 55 on 8 to 13, so those failures probably came from the machine.
 - `single-flow` shows 32 to 51 ms if the gateways have real-time priority, and 5 ms without. The kernel suspends a saturated real-time thread for 50 ms.

@@ -71,8 +71,10 @@ a core. The flood is `promise_flood.py`: 30 Mbit/s of video and bulk UDP to 10,0
 | the same, in a short run | 5 ms | yes | 19 | new payments, 7.5 s; call, 9.5 s | **66**, and 187 refused late |
 | `42a6254`, release, in that short run | 5 ms | yes | 37 | new payments, 5.0 s; call, 2.6 s | 0 |
 
-The stalls therefore precede the pacing under a quota. The builds' profiles differ, so the runs do not show whether the
-silent drops do. An overflow of the shop's socket buffer is the best guess; it was not traced.
+Two further short runs of each commit's release build, on an idle machine, agreed with each other: the call stalled for
+10.1 to 10.2 s, new payments for 6 to 13 s, and the check of refusals failed. The fault therefore precedes the pacing under
+a quota, which cannot help here: the kernel stops the shop in every period, so urgent work alone exceeds the quota. An
+overflow of the shop's socket buffer is the best guess for the drops; it was not traced.
 
 ### The other failures
 
@@ -112,3 +114,5 @@ No existing scenario, seed or file under `tests/` changed. These are in `crates/
 | `fleet_status` | It drops packets on both uplinks instead of fiber alone, and repeats transfers until the loss shows. |
 | `calibration` | It takes the median interval instead of the mean rate, which hides short stalls of the emulator. |
 | `budget`, `central_settings`, `diagnosis`, `fleet_status`, `lifecycle`, `tcp_fallback` | Immediate assertions on history, ranking, rules and metrics became waits. |
+
+Since `3f66e44`, the differential test repeats a sequence after a pause only if its UDP datagrams arrived intact and in order.
