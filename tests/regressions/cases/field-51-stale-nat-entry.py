@@ -1,0 +1,80 @@
+"""The shop's host masquerades the LAN, and UDP flows with fixed ports start before the gateway's
+first start.
+
+Expected: once the gateway runs, they are answered like new flows. Failure: the real-time flow
+gets no answer.
+With CONTROL=1, the host does not masquerade.
+"""
+
+import contextlib
+import time
+
+from harness.case import IS_CONTROL, report_verdict
+from harness.nodes import run_shell
+from harness.single_shop import (
+    LAN_ADDRESS,
+    SERVER_ADDRESS,
+    build_single_shop,
+    start_single_shop,
+    wait_until_connected,
+)
+from harness.sockets import open_socket, start_socket_thread
+
+PORTS = {"RTP": 16384, "SIP": 5060, "routed UDP": 4500}
+
+
+def start_udp_echo(port):
+    def echo_datagrams(server):
+        while True:
+            server.sendto(*server.recvfrom(2000))
+
+    start_socket_thread(echo_datagrams, open_socket("app", bind=(SERVER_ADDRESS, port)))
+
+
+def start_flow(source_port, port):
+    """Sends 50 datagrams a second. The returned list fills with the answers' arrival times."""
+    client, arrival_times = open_socket("lan", bind=(LAN_ADDRESS, source_port)), []
+
+    def send_datagrams():
+        while True:
+            with contextlib.suppress(OSError):
+                client.sendto(bytes(172), (SERVER_ADDRESS, port))
+            time.sleep(0.02)
+
+    def receive_answers():
+        while True:
+            if client.recvfrom(2000)[1] == (SERVER_ADDRESS, port):
+                arrival_times.append(time.monotonic())
+
+    start_socket_thread(send_datagrams), start_socket_thread(receive_answers)
+    return arrival_times
+
+
+build_single_shop()
+if IS_CONTROL != "1":
+    run_shell(
+        "shop",
+        "nft 'add table ip nat; add chain ip nat postrouting { type nat hook postrouting priority"
+        " srcnat; }; add rule ip nat postrouting oifname wan0 masquerade'",
+    )
+for port in PORTS.values():
+    start_udp_echo(port)
+old_flows = {name: start_flow(port, port) for name, port in PORTS.items()}
+time.sleep(2)
+start_single_shop()
+wait_until_connected()
+new_flows = {name: start_flow(port + 2, port) for name, port in PORTS.items()}
+time.sleep(5)
+start_time = time.monotonic()
+time.sleep(10)
+old_counts, new_counts = (
+    {name: sum(time_s > start_time for time_s in times) for name, times in flows.items()}
+    for flows in (old_flows, new_flows)
+)
+print(f"control, flows that start after the gateway: {new_counts}")
+assert min(new_counts.values()) >= 450, "set-up failed: new flows are not answered"
+report_verdict(
+    min(old_counts.values()) >= 450,
+    "answers in 10 s to flows that start before the gateway: expected at least 450 each, got"
+    f" {old_counts}",
+)

@@ -1,0 +1,1 @@
+"""Namespaces, gateways and clients for the regression cases. Each case is a process of its own."""
