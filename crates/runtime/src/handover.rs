@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::channel::Channel;
 pub(crate) use self::descriptors::inherit_or_open;
 pub(crate) use self::predecessor::{ExportRequest, Handover, SuccessorEnd, spawn_successor};
-pub(crate) use self::process::SuccessorProcess;
+pub(crate) use self::process::{SuccessorProcess, WatcherProcess};
 pub(crate) use self::successor::Successor;
 
 /// The argument that makes a gateway command the successor of a running process.

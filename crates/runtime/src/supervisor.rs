@@ -30,7 +30,7 @@ use crate::breakout::BreakoutService;
 use crate::config::{GatewayConfig, StoreConfig, generate_seed};
 use crate::diagnostics::start_diagnostic_server;
 use crate::event_log::{EventLog, LogEvent};
-use crate::handover::{Handover, Start, Successor, SuccessorEnd};
+use crate::handover::{Handover, Start, Successor, SuccessorEnd, WatcherProcess};
 use crate::health::Health;
 use crate::intercept::{Interception, watch_table_deletions};
 use crate::reverse_path::ReversePathFilter;
@@ -96,6 +96,7 @@ pub(crate) struct Supervisor<'a> {
     /// The executable's path at the start, where a package installs the next release.
     program: Option<PathBuf>,
     upgrade: Option<Upgrade>,
+    watcher: Option<Arc<WatcherProcess>>,
 }
 
 impl<'a> Supervisor<'a> {
@@ -147,6 +148,7 @@ impl<'a> Supervisor<'a> {
             notifications,
             drain_clients: Vec::new(),
             roster: successor.as_ref().and_then(|successor| successor.roster.clone()),
+            watcher: successor.as_ref().and_then(|successor| successor.watcher.clone()),
             successor,
             program: find_program_path(),
             upgrade: None,

@@ -1,5 +1,7 @@
 //! The event loop that drives one state machine. Every role runs it, once per worker thread.
 
+#[cfg(test)]
+mod tests;
 mod time_slices;
 
 use std::io;
@@ -201,7 +203,7 @@ impl EventLoop {
         let mut next_tick = Timestamp::ZERO;
         self.pauses = PauseDetector::new(get_time());
         loop {
-            let exit = self.handle_commands(gateway, applications);
+            let exit = self.handle_commands(gateway, applications, &mut sink);
             if exit == Some(Exit::HandedOver) {
                 return Ok(());
             }
@@ -247,6 +249,7 @@ impl EventLoop {
         &mut self,
         gateway: &mut G,
         applications: &mut impl Applications<G>,
+        sink: &mut EventSink<'_>,
     ) -> Option<Exit> {
         for command in self.commands.try_iter() {
             match command {
@@ -265,6 +268,8 @@ impl EventLoop {
                 }
                 Command::Drain(timeout) => gateway.start_drain(get_time(), timeout),
                 Command::Export(request) => {
+                    // The exported state has no events, and a time slice can end with some queued.
+                    sink.handle_events(gateway, applications);
                     if request.export_state(|channel| applications.send_state(gateway, channel)) {
                         return Some(Exit::HandedOver);
                     }

@@ -28,9 +28,13 @@ pub(crate) fn inherit_or_open<T: AsFd + From<OwnedFd> + Send + Sync + 'static>(
     Ok(value)
 }
 
-pub(super) fn list_open_descriptors() -> (Vec<String>, Vec<Arc<Descriptor>>) {
+/// Includes the unclaimed descriptors, which the previous configuration needs in a rollback.
+pub(super) fn list_open_descriptors() -> io::Result<(Vec<String>, Vec<Arc<Descriptor>>)> {
     let registry = lock_registry();
-    registry.open.iter().filter_map(|(name, weak)| Some((name.clone(), weak.upgrade()?))).unzip()
+    let open = registry.open.iter().filter_map(|(name, it)| Some((name.clone(), it.upgrade()?)));
+    let unclaimed = (registry.inherited.iter())
+        .map(|(name, it)| Ok((name.clone(), Arc::new(it.try_clone()?) as Arc<Descriptor>)));
+    open.map(Ok).chain(unclaimed).collect()
 }
 
 /// Replaces the inherited descriptors, and closes those that nothing has claimed.

@@ -18,7 +18,7 @@ use socket2::SockRef;
 use tracing::{error, info};
 
 use super::descriptors::list_open_descriptors;
-use super::process::SuccessorProcess;
+use super::process::{SuccessorProcess, WATCHER_DESCRIPTOR_NAME, open_own_process};
 use super::{
     Channel, FORMAT_VERSION, Offer, ProcessState, ROLLBACK_STATE_VARIABLE, Step, TAKE_OVER_ARGUMENT,
 };
@@ -42,6 +42,13 @@ pub(crate) struct ExportRequest {
 }
 
 impl ExportRequest {
+    #[cfg(test)]
+    pub(crate) fn create_committed() -> Self {
+        let (sender, commit) = mpsc::channel();
+        sender.send(()).unwrap();
+        Self { channel: Arc::new(Channel(UnixStream::pair().unwrap().0)), commit }
+    }
+
     /// Returns whether the successor has taken over. The worker must then use no socket again.
     pub(crate) fn export_state(
         self,
@@ -68,11 +75,13 @@ pub(crate) struct Handover {
 
 impl Handover {
     /// Offers the gateway to the process at the other end of `stream`. Another thread calls
-    /// `handle_ready` if that process completes its setup.
+    /// `handle_ready` if that process completes its setup. With `is_watched`, this process will
+    /// watch that one after the commit.
     pub(crate) fn start(
         stream: UnixStream,
         state: ProcessState,
         worker_count: usize,
+        is_watched: bool,
         handle_ready: impl FnOnce(Self) + Send + 'static,
     ) -> anyhow::Result<()> {
         let process_id = getsockopt(&stream, sockopt::PeerCredentials)?.pid();
@@ -81,11 +90,12 @@ impl Handover {
             Self { successor: Channel(stream), process_id, process, channels: Vec::new() };
         handover.successor.set_timeout(SETUP_TIMEOUT)?;
         thread::Builder::new().name("handover".to_owned()).spawn(move || {
-            let result =
-                send_offer(&handover.successor, state, worker_count).and_then(|channels| {
+            let result = send_offer(&handover.successor, state, worker_count, is_watched).and_then(
+                |channels| {
                     handover.channels = channels;
                     handover.successor.wait_for_step(Step::Ready)
-                });
+                },
+            );
             if result.inspect_err(Self::log_failure).is_ok() {
                 handle_ready(handover);
             }
@@ -198,8 +208,13 @@ fn send_offer(
     successor: &Channel,
     process: ProcessState,
     worker_count: usize,
+    is_watched: bool,
 ) -> anyhow::Result<Vec<Arc<Channel>>> {
-    let (descriptor_names, open_descriptors) = list_open_descriptors();
+    let (mut descriptor_names, mut open_descriptors) = list_open_descriptors()?;
+    if is_watched {
+        descriptor_names.push(WATCHER_DESCRIPTOR_NAME.to_owned());
+        open_descriptors.push(Arc::new(open_own_process()?));
+    }
     let offer = Offer {
         format_version: FORMAT_VERSION,
         process,

@@ -1,16 +1,47 @@
-//! Watches and kills the process of a successor.
+//! Handles to the other process of a handover.
 
 use std::io;
 use std::os::fd::OwnedFd;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
+use rustix::process::{Pid, PidfdFlags, Signal, getpid, pidfd_open, pidfd_send_signal};
 
 use super::TAKE_OVER_ARGUMENT;
 
 /// The longest wait for the exit of a killed process. Closing 100,000 sockets takes about a second.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(5);
+/// A watcher that has neither exited nor rolled back after this long hangs.
+const WATCH_TIMEOUT: Duration = Duration::from_secs(30);
+/// The name under which a predecessor that will watch its successor offers its own process.
+pub(super) const WATCHER_DESCRIPTOR_NAME: &str = "watcher";
+
+/// The predecessor of this process, which can undo the upgrade until it exits.
+pub(crate) struct WatcherProcess {
+    handle: OwnedFd,
+    deadline: Instant,
+}
+
+impl WatcherProcess {
+    pub(super) fn new(handle: OwnedFd) -> Self {
+        Self { handle, deadline: Instant::now() + WATCH_TIMEOUT }
+    }
+
+    /// Returns whether the upgrade has become final within `timeout`.
+    pub(crate) fn wait_for_confirmation(&self, timeout: Duration) -> bool {
+        let remaining = self.deadline.saturating_duration_since(Instant::now());
+        wait_for_exit(&self.handle, timeout.min(remaining)) || remaining <= timeout
+    }
+}
+
+pub(super) fn open_own_process() -> io::Result<OwnedFd> {
+    Ok(pidfd_open(getpid(), PidfdFlags::empty())?)
+}
+
+fn wait_for_exit(process: &OwnedFd, timeout: Duration) -> bool {
+    let timeout = Timespec::try_from(timeout).ok();
+    poll(&mut [PollFd::new(process, PollFlags::IN)], timeout.as_ref()) == Ok(1)
+}
 
 /// A handle that, unlike a process ID, never refers to another process.
 pub(crate) struct SuccessorProcess(OwnedFd);
@@ -28,8 +59,7 @@ impl SuccessorProcess {
 
     /// Returns whether the process has exited within `timeout`.
     pub(crate) fn wait_for_exit(&self, timeout: Duration) -> bool {
-        let timeout = Timespec::try_from(timeout).ok();
-        poll(&mut [PollFd::new(&self.0, PollFlags::IN)], timeout.as_ref()) == Ok(1)
+        wait_for_exit(&self.0, timeout)
     }
 
     pub(crate) fn send_signal(&self, signal: Signal) {

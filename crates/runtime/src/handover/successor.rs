@@ -13,10 +13,12 @@ use nix::fcntl::{FcntlArg, fcntl};
 
 use super::descriptors::set_inherited_descriptors;
 use super::predecessor::SETUP_TIMEOUT;
+use super::process::{WATCHER_DESCRIPTOR_NAME, WatcherProcess};
 use super::{Channel, FORMAT_VERSION, Offer, Step};
 
 /// Workers claim their tunnel sockets with the first packet. Descriptors that are still unclaimed
-/// after this long belong to settings that have changed.
+/// after this long belong to settings that have changed. They stay open while a rollback is
+/// possible: a hub takes a closed tunnel socket for the connector's exit.
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A handover that the predecessor has offered.
@@ -24,6 +26,7 @@ pub(crate) struct Successor {
     pub(crate) roster: Option<Arc<Roster>>,
     pub(crate) installed_table: String,
     pub(crate) rule_version: Option<PolicyVersion>,
+    pub(crate) watcher: Option<Arc<WatcherProcess>>,
     predecessor: Channel,
     worker_channels: Vec<Channel>,
     /// For each worker, the results of its setup and its import, and the sender of its commit.
@@ -53,10 +56,12 @@ impl Successor {
         let highest = FcntlArg::F_DUPFD_CLOEXEC(offer.open_descriptor_count.try_into()?);
         _ = fcntl(&predecessor.0, highest).and_then(nix::unistd::close);
         let mut descriptors = descriptors.into_iter();
-        set_inherited_descriptors(
-            offer.descriptor_names.into_iter().zip(&mut descriptors).collect(),
-        );
+        let mut inherited: Vec<_> =
+            offer.descriptor_names.into_iter().zip(&mut descriptors).collect();
+        let watcher = inherited.extract_if(.., |(name, _)| name == WATCHER_DESCRIPTOR_NAME).last();
+        set_inherited_descriptors(inherited);
         Ok(Self {
+            watcher: watcher.map(|(_, handle)| Arc::new(WatcherProcess::new(handle))),
             installed_table: offer.process.installed_table,
             rule_version: offer.process.rule_version,
             roster: offer
@@ -94,8 +99,10 @@ impl Successor {
 
     /// Stops the old workers, and starts the new ones when all have their state.
     pub(crate) fn take_over(self) -> anyhow::Result<()> {
-        thread::Builder::new().name("descriptors".to_owned()).spawn(|| {
+        let watcher = self.watcher.clone();
+        thread::Builder::new().name("descriptors".to_owned()).spawn(move || {
             thread::sleep(CLAIM_TIMEOUT);
+            watcher.inspect(|watcher| _ = watcher.wait_for_confirmation(Duration::MAX));
             set_inherited_descriptors(Vec::new());
         })?;
         let wait_for_workers = || self.imports.iter().try_for_each(|(result, _)| result.recv()?);

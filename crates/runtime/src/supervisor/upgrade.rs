@@ -2,6 +2,7 @@
 
 use std::io::Write;
 use std::os::unix::net::UnixStream;
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use nestgate_wire::Role;
@@ -16,6 +17,9 @@ use crate::handover::{Handover, ProcessState, SuccessorEnd, spawn_successor};
 use crate::rollback::{Connectivity, RollbackState};
 use crate::worker::Command;
 
+/// A watcher exits just after it has answered its `upgrade` command, which the next may follow at once.
+const WATCHER_EXIT_TIMEOUT: Duration = Duration::from_millis(500);
+
 /// An `upgrade` command that awaits its answer.
 pub(super) struct Upgrade {
     pub(super) client: UnixStream,
@@ -28,7 +32,10 @@ impl Supervisor<'_> {
     /// Starts a successor, which then requests the handover.
     pub(super) fn start_upgrade(&mut self, mut client: UnixStream, is_draining: bool) {
         let result = self.check_upgrade(is_draining).and_then(|()| {
-            ensure!(self.upgrade.is_none(), "another upgrade is in progress");
+            let is_confirmed =
+                self.watcher.iter().all(|it| it.wait_for_confirmation(WATCHER_EXIT_TIMEOUT));
+            ensure!(self.upgrade.is_none() && is_confirmed, "another upgrade is in progress");
+            self.watcher = None;
             let program = self.program.as_ref().context("the program's path is unknown")?;
             let sender = self.sender.clone();
             spawn_successor(program, move |end| _ = sender.send(Notification::SuccessorEnded(end)))
@@ -80,10 +87,11 @@ impl Supervisor<'_> {
             rule_version: self.interception.as_ref().and_then(|it| it.inputs.get_version()),
         };
         let sender = self.sender.clone();
+        let is_watched = self.upgrade.is_some();
         let notify = move |handover| _ = sender.send(Notification::SuccessorReady(handover));
         let result = self
             .check_upgrade(is_draining)
-            .and_then(|()| Handover::start(successor, process, worker_count, notify));
+            .and_then(|()| Handover::start(successor, process, worker_count, is_watched, notify));
         _ = result.inspect_err(Handover::log_failure);
     }
 
