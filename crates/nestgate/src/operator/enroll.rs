@@ -32,7 +32,7 @@ pub(super) fn enroll_shop(arguments: &Arguments) -> anyhow::Result<()> {
     let token = read_text_file(&arguments.token_file)?.parse::<Token>();
     let token = token.with_context(|| arguments.token_file.display().to_string())?;
     let mut gateway = GatewayConfig::new(Role::Shop, "", token.policy_key);
-    create_directory(&arguments.directory)?;
+    create_directory(&arguments.directory.join(&gateway.state_directory))?;
     let key = load_or_create_key(&arguments.directory.join(&gateway.key_file))?;
     let enrollment = enroll_device(&token, &key)?;
     gateway.name = enrollment.name;
