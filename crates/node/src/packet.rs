@@ -3,7 +3,8 @@
 use std::net::{IpAddr, SocketAddr};
 
 use etherparse::{
-    Icmpv4Type, Icmpv6Type, Ipv6ExtensionSlice, LaxIpSlice, PacketBuilder, icmpv4, icmpv6,
+    Icmpv4Type, Icmpv6Slice, Icmpv6Type, Ipv6ExtensionSlice, LaxIpSlice, PacketBuilder, UdpSlice,
+    icmpv4, icmpv6,
 };
 use nestgate_policy::Protocol;
 use nestgate_wire::FlowTuple;
@@ -16,6 +17,7 @@ const TCP_ACK: u8 = 0x10;
 /// The bytes that an ICMP error quotes: IPv6 and UDP headers, and 64 bytes of payload.
 const QUOTE_LENGTH: usize = 112;
 const ERROR_HOP_LIMIT: u8 = 64;
+const MIN_IPV6_MTU: u32 = 1280;
 
 /// What identifies the flow of an IP packet.
 ///
@@ -77,11 +79,37 @@ impl PacketHeaders {
             && !self.tuple.destination.ip().is_multicast()
     }
 
-    /// The headers and the payload of `packet`, if it is a whole UDP datagram.
+    /// The headers and the payload of `packet`, if it is a whole UDP datagram with a valid checksum.
     pub fn parse_datagram(packet: &[u8]) -> Option<(Self, &[u8])> {
         let (headers, transport) = parse_headers(packet)?;
-        let is_whole = headers.protocol == Protocol::UDP && headers.fragment.is_none();
-        is_whole.then_some((headers, transport.get(HEADER_LENGTH..)?))
+        if headers.protocol != Protocol::UDP || headers.fragment.is_some() {
+            return None;
+        }
+        let udp = UdpSlice::from_slice(transport).ok()?;
+        let (header, payload) = (udp.to_header(), udp.payload());
+        let expected_checksum = match (headers.tuple.source.ip(), headers.tuple.destination.ip()) {
+            (IpAddr::V4(_), _) if header.checksum == 0 => Ok(0),
+            (IpAddr::V4(from), IpAddr::V4(to)) => {
+                header.calc_checksum_ipv4_raw(from.octets(), to.octets(), payload)
+            }
+            (IpAddr::V6(from), IpAddr::V6(to)) => {
+                header.calc_checksum_ipv6_raw(from.octets(), to.octets(), payload)
+            }
+            _ => return None,
+        };
+        (expected_checksum == Ok(header.checksum)).then_some((headers, payload))
+    }
+
+    /// The MTU in `packet`, which has these headers, if it is an IPv6 packet-too-big error about UDP.
+    pub fn parse_datagram_mtu(&self, packet: &[u8]) -> Option<u16> {
+        let is_candidate = self.kind == PacketKind::Error
+            && self.protocol == Protocol::UDP
+            && self.tuple.source.is_ipv6();
+        let (_, transport) = is_candidate.then(|| parse_headers(packet))??;
+        match Icmpv6Slice::from_slice(transport).ok()?.icmp_type() {
+            Icmpv6Type::PacketTooBig { mtu } => mtu.max(MIN_IPV6_MTU).try_into().ok(),
+            _ => None,
+        }
     }
 }
 

@@ -6,7 +6,6 @@ mod flow_log;
 mod handover;
 mod listener;
 mod neighbor;
-mod packet_log;
 pub(crate) mod raw;
 mod socket_lookup;
 mod source_port;
@@ -144,12 +143,7 @@ impl EdgeSockets {
             self.socket_lookup =
                 Some(SocketLookup::open().context("cannot open a sock_diag socket")?);
         }
-        // No other worker or process has this port, so none has the group.
-        let log_group = self.datagrams.open_log_group(&self.registry, ports_v4.udp).inspect_err(|error| {
-            warn!(%error, "NFLOG is unavailable: real-time datagrams from a bridge need bridge-nf-call-iptables=0");
-        });
-        let log_group = log_group.ok().map(|()| ports_v4.udp);
-        Ok(WorkerTarget { ports: [Some(ports_v4), ports_v6.ok()], tun_name: name, log_group })
+        Ok(WorkerTarget { ports: [Some(ports_v4), ports_v6.ok()], tun_name: name })
     }
 
     fn open_proxy_ports(&mut self, loopback: IpAddr) -> io::Result<ProxyPorts> {
@@ -222,6 +216,7 @@ impl<G: Edge> Applications<G> for EdgeSockets {
             Source::Datagram(index) => self.datagrams.set_ready(index),
             Source::Listener(index) => self.tcp.listeners.set_ready(index),
             Source::TunDevice => self.tun.iter_mut().for_each(|tun| tun.is_readable = true),
+            Source::NetworkChange => self.datagrams.neighbors.handle_changes(get_time()),
             Source::ClockStep => self.datagrams.handle_clock_step(),
             Source::Wakeup | Source::Tunnel(_) | Source::Tls(_) => {}
         }

@@ -13,6 +13,8 @@ pub(crate) enum Source {
     Wakeup,
     Tunnel(usize),
     ClockStep,
+    /// A notification about a link, a route or a neighbor.
+    NetworkChange,
     TunDevice,
     Listener(usize),
     Stream(usize),
@@ -26,6 +28,7 @@ impl From<Source> for Token {
             Source::Wakeup => (0, 0),
             Source::Tunnel(index) => (1, index),
             Source::ClockStep => (2, 0),
+            Source::NetworkChange => (2, 1),
             Source::TunDevice => (3, 0),
             Source::Listener(index) => (4, index),
             Source::Stream(index) => (5, index),
@@ -40,7 +43,8 @@ impl From<Token> for Source {
     fn from(Token(token): Token) -> Self {
         match token & 7 {
             1 => Self::Tunnel(token >> 3),
-            2 => Self::ClockStep,
+            2 if token >> 3 == 0 => Self::ClockStep,
+            2 => Self::NetworkChange,
             3 => Self::TunDevice,
             4 => Self::Listener(token >> 3),
             5 => Self::Stream(token >> 3),

@@ -63,6 +63,9 @@ const ACCESS_MARK: u32 = 0x6e67_0005;
 const BREAKOUT_REPLY_MARK: u32 = 0x6e67_0006;
 /// This plus the index of an uplink marks the breakout traffic that leaves on it.
 pub(crate) const BREAKOUT_MARK: u32 = 0x6e67_0008;
+/// The UDP length of a packet with [`PROXY_MARK`] that only adds its flow to the kernel's set of
+/// real-time flows. It is below the header's length, so no socket could receive the packet.
+pub(crate) const FLOW_RECORD_LENGTH: u16 = 1;
 /// The TUN device of breakout traffic.
 pub(crate) const BREAKOUT_DEVICE: &str = "nestgate-out";
 /// A TUN device's name is this prefix followed by its worker's index.
@@ -79,8 +82,6 @@ pub(crate) struct WorkerTarget {
     /// The TPROXY sockets on the loopback address, indexed by `is_ipv6`.
     pub(crate) ports: [Option<ProxyPorts>; 2],
     pub(crate) tun_name: String,
-    /// The NFLOG group for real-time datagrams that arrive on a bridge.
-    pub(crate) log_group: Option<u16>,
 }
 
 #[derive(Clone, Copy)]

@@ -24,6 +24,15 @@ impl RouteSocket {
         create_netlink_socket(libc::NETLINK_ROUTE).map(Self)
     }
 
+    /// The `IFF_` flags of an interface. The library would reject some attributes of newer kernels.
+    pub(crate) fn get_link_flags(&self, interface_index: u32) -> io::Result<u32> {
+        // An `ifinfomsg` has the index at offset 4, and the flags at offset 8.
+        let request = [0, interface_index, 0, 0].map(u32::to_ne_bytes);
+        let mut answer = [0; HEADER_LENGTH + 16];
+        exchange_message(&self.0, libc::RTM_GETLINK, 0, request.as_flattened(), &mut answer)?;
+        Ok(u32::from_ne_bytes(answer.as_chunks().0[HEADER_LENGTH / 4 + 2]))
+    }
+
     /// Sends `request`, and passes each answer to `handle_answer`.
     pub(crate) fn send_request(
         &self,
@@ -66,13 +75,17 @@ impl Monitor {
         Ok(Self(socket))
     }
 
+    pub(crate) fn get_socket(&self) -> &Socket {
+        &self.0
+    }
+
     pub(crate) fn wait_for_notification(&self) {
         _ = poll(&mut [PollFd::new(&self.0, PollFlags::IN)], None);
     }
 
     /// Empties the queue. Returns whether it had overflowed, or `is_relevant` holds for the type and
     /// the bytes of a message.
-    pub(crate) fn take_changes(&self, is_relevant: impl Fn(u16, &[u8]) -> bool) -> bool {
+    pub(crate) fn take_changes(&self, mut is_relevant: impl FnMut(u16, &[u8]) -> bool) -> bool {
         let (mut buffer, mut has_changed) = ([0; BUFFER_SIZE], false);
         loop {
             has_changed |= match (&self.0).read(&mut buffer) {

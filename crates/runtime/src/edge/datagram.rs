@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use etherparse::{Ipv6Header, UdpHeader};
 use mio::{Interest, Registry};
 use nestgate_node::{DatagramId, DatagramOutcome, Edge, FlowHandle, FlowRequest, Refusal};
 use nestgate_wire::{FlowTuple, MAX_REALTIME_AGE, SpareCapacity, Timestamp};
@@ -23,7 +24,6 @@ use tracing::debug;
 pub(super) use self::handover::DatagramFlowState;
 use super::dispatch::Origin;
 use super::neighbor::Neighbors;
-use super::packet_log::open_packet_log;
 use super::raw::RawSockets;
 use super::{Ingress, SocketOptions};
 use crate::clock::{WallClock, get_time};
@@ -61,8 +61,6 @@ pub(super) struct Delivery {
 pub(super) struct Arrival<'a> {
     /// The addresses in its headers.
     pub(super) tuple: FlowTuple,
-    /// The kernel's `CLOCK_REALTIME` stamp.
-    pub(super) wall_nanos: Option<i64>,
     pub(super) traffic_class: u8,
     pub(super) payload: &'a [u8],
 }
@@ -129,6 +127,8 @@ struct Flow {
     /// flows after its route has moved to another connector, and must stay in order.
     superseded_until: Timestamp,
     has_siblings: bool,
+    /// The smallest MTU that a router toward the application has reported in IPv6.
+    path_mtu: Option<u16>,
 }
 
 /// How datagrams are written to the application. The payload is a socket index.
@@ -153,7 +153,7 @@ impl Datagrams {
             pending: VecDeque::new(),
             step_count: wall_clock.get_step_count(),
             wall_clock,
-            neighbors: Neighbors::open(options.get_mark())?,
+            neighbors: Neighbors::open(registry, options.get_mark())?,
             held: VecDeque::new(),
             retry_at: Timestamp::ZERO,
             lingering: VecDeque::new(),
@@ -177,16 +177,19 @@ impl Datagrams {
         Ok((self.insert_socket(registry, socket, Some(ingress))?, port))
     }
 
-    /// Receives the datagrams that a rule logs to `group`.
-    pub(super) fn open_log_group(&mut self, registry: &Registry, group: u16) -> io::Result<()> {
-        let socket = inherit_or_open(format!("NFLOG {group}"), || open_packet_log(group))?;
-        set_buffer_sizes(&socket, KERNEL_BUFFER_SIZE)?;
-        self.insert_socket(registry, socket, Some(Ingress::Transparent)).map(drop)
-    }
-
     /// The flow for a datagram that a local application has sent with `tuple`.
     pub(super) fn find_flow(&self, tuple: FlowTuple) -> Option<FlowHandle> {
         self.handles.get(&tuple.into())?.first().copied()
+    }
+
+    /// Takes the `mtu` of a packet-too-big error about datagrams to the source of `tuple`. The
+    /// kernel only forwards such an error, because it is addressed to the preserved source.
+    pub(super) fn reduce_path_mtu(&mut self, tuple: FlowTuple, mtu: u16) {
+        for handle in self.handles.get(&tuple.into()).into_iter().flatten() {
+            self.flows.entry(*handle).and_modify(|flow| {
+                flow.path_mtu = Some(flow.path_mtu.map_or(mtu, |known| known.min(mtu)));
+            });
+        }
     }
 
     /// Opens the flow of an intercepted datagram.
@@ -320,12 +323,8 @@ impl Datagrams {
         if let Route::Transit = flow.route {
             let Addresses { application: destination, gateway: source } = flow.addresses;
             let Delivery { traffic_class, ref payload, .. } = delivery;
-            let arrival = Arrival {
-                tuple: FlowTuple { source, destination },
-                wall_nanos: None,
-                traffic_class,
-                payload,
-            };
+            let arrival =
+                Arrival { tuple: FlowTuple { source, destination }, traffic_class, payload };
             self.queue_for_dispatch(
                 &arrival,
                 get_time().min(delivery.deadline - MAX_REALTIME_AGE),
@@ -338,8 +337,9 @@ impl Datagrams {
             );
         }
         // The kernel would keep the datagram for up to 3 s while it resolves the next hop.
+        let Addresses { application, gateway } = flow.addresses;
         let is_sendable = flow.held_count == 0
-            && self.neighbors.is_resolved(get_time(), flow.addresses.application.ip());
+            && self.neighbors.is_resolved(get_time(), gateway.ip(), application.ip());
         let deadline = delivery.deadline - WRITE_ALLOWANCE;
         let outcome = if delivery.deadline < flow.superseded_until {
             DatagramOutcome::Expired
@@ -416,7 +416,14 @@ impl Datagrams {
         let superseded_until = Timestamp::ZERO;
         self.flows.insert(
             handle,
-            Flow { addresses, route, held_count: 0, superseded_until, has_siblings },
+            Flow {
+                addresses,
+                route,
+                held_count: 0,
+                superseded_until,
+                has_siblings,
+                path_mtu: None,
+            },
         );
     }
 }
@@ -443,9 +450,15 @@ fn write_datagram(
     let Addresses { application, gateway } = flow.addresses;
     let datagram =
         Datagram { destination: Some(application), traffic_class, payload, ..Datagram::default() };
+    let packet_length = Ipv6Header::LEN + UdpHeader::LEN + payload.len();
+    let exceeded_mtu = flow.path_mtu.filter(|mtu| packet_length > usize::from(*mtu));
     // An ICMP error for an earlier datagram fails one write on a connected socket.
     for _ in 0..2 {
         let result = match flow.route {
+            Route::Raw if let Some(mtu) = exceeded_mtu => {
+                let tuple = FlowTuple { source: gateway, destination: application };
+                raw.send_fragments(tuple, traffic_class, payload, mtu, deadline)
+            }
             Route::Raw | Route::Transit => {
                 raw.send_datagram(gateway, application, traffic_class, payload, deadline)
             }

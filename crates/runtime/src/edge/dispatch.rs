@@ -74,6 +74,13 @@ impl EdgeSockets {
         origin: Origin,
     ) {
         let Some(headers) = PacketHeaders::parse(packet) else { return };
+        // In a flow's tuple, this source stands for the client of a forward.
+        if headers.tuple.source.ip().is_unspecified() {
+            return;
+        }
+        if let Some(mtu) = headers.parse_datagram_mtu(packet) {
+            self.datagrams.reduce_path_mtu(headers.tuple, mtu);
+        }
         // The sender could not know whether a datagram flow here needs it whole.
         if matches!(origin, Origin::Pool(_)) && headers.is_udp_fragment() {
             if let Some(packet) = self.reassembler.add_fragment(&headers, packet) {

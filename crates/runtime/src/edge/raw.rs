@@ -7,13 +7,16 @@ use etherparse::{
     Icmpv4Header, Icmpv4Type, Icmpv6Header, Icmpv6Type, IpNumber, IpSlice, Ipv4Header, Ipv6Header,
     UdpHeader, icmpv4, icmpv6,
 };
-use nestgate_wire::Timestamp;
+use nestgate_wire::{FlowTuple, Timestamp};
 use socket2::{Protocol, SockFilter, Socket, Type};
 use tracing::{debug, warn};
 
 use super::SocketOptions;
+use super::udp_packet::{build_udp_packet, fragment_udp_packet};
 use crate::intercept::{PROXY_MARK, REPLY_MARK};
-use crate::socket::{Datagram, create_socket, send_before, set_buffer_sizes, set_transparent};
+use crate::socket::{
+    Datagram, create_socket, send_before, set_buffer_sizes, set_option, set_transparent,
+};
 
 /// The most bytes of a packet that an ICMP error quotes; it then fits in 576 bytes (RFC 1812).
 const MAX_QUOTE_LENGTH: usize = 520;
@@ -39,6 +42,8 @@ pub(crate) struct RawSockets {
     udp: [Option<Socket>; 2],
     icmp: [Option<Socket>; 2],
     injection: [Option<Socket>; 2],
+    /// Sends IPv6 fragments. `IPV6_MTU` has no effect on a packet that fits its interface.
+    fragments: Option<Socket>,
 }
 
 impl RawSockets {
@@ -50,12 +55,17 @@ impl RawSockets {
         let icmp = [icmp_v4.ok(), open_raw_socket(v6, Protocol::ICMPV6, options.get_mark()).ok()];
         let mut udp = [None, None];
         let mut injection = [None, None];
+        let mut fragments = None;
         if options.is_intercepting {
+            fragments = open_udp_socket(v6, libc::IPPROTO_RAW.into()).ok();
             let open = |family| open_raw_socket(family, libc::IPPROTO_RAW.into(), Some(PROXY_MARK));
             injection = [Some(open(v4)?), open(v6).ok()];
-            udp = [Some(open_udp_socket(v4)?), open_udp_socket(v6).ok()];
+            udp = [
+                Some(open_udp_socket(v4, Protocol::UDP)?),
+                open_udp_socket(v6, Protocol::UDP).ok(),
+            ];
         }
-        Ok(Self { udp, icmp, injection })
+        Ok(Self { udp, icmp, injection, fragments })
     }
 
     /// Opens only the sockets of [`report_packet`](Self::report_packet).
@@ -71,6 +81,29 @@ impl RawSockets {
         if let Err(error) = socket.send_to(packet, &SocketAddr::new(destination, 0).into()) {
             debug!(%destination, %error, "cannot inject a packet");
         }
+    }
+
+    /// Like [`send_datagram`](Self::send_datagram), in IPv6 fragments of at most `mtu` bytes.
+    pub(super) fn send_fragments(
+        &self,
+        tuple: FlowTuple,
+        traffic_class: u8,
+        payload: &[u8],
+        mtu: u16,
+        deadline: Timestamp,
+    ) -> io::Result<()> {
+        let socket = self.fragments.as_ref().ok_or(io::ErrorKind::Unsupported)?;
+        let packet = build_udp_packet(tuple, traffic_class, payload);
+        let fragments = packet.and_then(|packet| fragment_udp_packet(&packet, mtu.into()));
+        fragments.ok_or(io::ErrorKind::InvalidInput)?.iter().try_for_each(|fragment| {
+            let datagram = Datagram {
+                source: Some(tuple.source.ip()),
+                destination: Some(SocketAddr::new(tuple.destination.ip(), 0)),
+                payload: fragment,
+                ..Datagram::default()
+            };
+            send_before(socket, datagram, deadline)
+        })
     }
 
     /// Sends a datagram from `source`, which need not be local. No port is bound, so it cannot
@@ -170,9 +203,13 @@ pub(crate) fn open_raw_socket(
     Ok(socket)
 }
 
-fn open_udp_socket(loopback: IpAddr) -> io::Result<Socket> {
-    let socket = open_raw_socket(loopback, Protocol::UDP, Some(REPLY_MARK))?;
+fn open_udp_socket(loopback: IpAddr, protocol: Protocol) -> io::Result<Socket> {
+    let socket = open_raw_socket(loopback, protocol, Some(REPLY_MARK))?;
     set_transparent(&socket, loopback)?;
+    if loopback.is_ipv4() {
+        // A packet-too-big error would go to the preserved source, which has not set DF here.
+        set_option(&socket, libc::SOL_IP, libc::IP_MTU_DISCOVER, libc::IP_PMTUDISC_DONT)?;
+    }
     // The kernel would clone every received UDP packet for an unbound raw socket.
     socket.bind(&SocketAddr::new(loopback, 0).into())?;
     Ok(socket)

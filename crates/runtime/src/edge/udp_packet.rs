@@ -43,7 +43,11 @@ impl Reassembler {
         let mut tuple = headers.tuple;
         tuple.source.set_port(udp.source_port());
         tuple.destination.set_port(udp.destination_port());
-        build_udp_packet(tuple, headers.traffic_class, udp.payload())
+        let mut packet = build_udp_packet(tuple, headers.traffic_class, udp.payload())?;
+        // The sender's checksum stays, because nothing has verified it yet.
+        let payload_offset = packet.len() - udp.payload().len();
+        packet[payload_offset - 2..payload_offset].copy_from_slice(&udp.checksum().to_be_bytes());
+        Some(packet)
     }
 }
 
@@ -113,4 +117,36 @@ pub(super) fn fragment_udp_packet(packet: &[u8], mtu: usize) -> Option<Vec<Vec<u
         Some(fragment)
     });
     fragments.collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn reassemble_packet(packet: &[u8]) -> Vec<u8> {
+        let mut reassembler = Reassembler::new();
+        let add_fragment = |fragment: Vec<u8>| {
+            reassembler.add_fragment(&PacketHeaders::parse(&fragment).unwrap(), &fragment)
+        };
+        fragment_udp_packet(packet, 1280).unwrap().into_iter().find_map(add_fragment).unwrap()
+    }
+
+    #[test]
+    fn corrupt_or_truncated_packet_is_no_datagram() {
+        for addresses in [["10.0.0.1:1", "10.0.0.2:2"], ["[fd00::1]:1", "[fd00::2]:2"]] {
+            let [source, destination] = addresses.map(|address| address.parse().unwrap());
+            let payload = [7; 3000];
+            let intact = build_udp_packet(FlowTuple { source, destination }, 0, &payload).unwrap();
+            let mut corrupt = intact.clone();
+            corrupt[100] ^= 1;
+            let is_datagram = |packet: &[u8]| {
+                PacketHeaders::parse_datagram(packet)
+                    .inspect(|it| assert_eq!(it.1, payload))
+                    .is_some()
+            };
+            assert!(is_datagram(&intact) && is_datagram(&reassemble_packet(&intact)));
+            assert!(!is_datagram(&corrupt) && !is_datagram(&reassemble_packet(&corrupt)));
+            assert!(!is_datagram(&intact[..2000]));
+        }
+    }
 }

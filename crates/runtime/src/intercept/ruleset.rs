@@ -9,15 +9,15 @@ use nestgate_wire::Role;
 
 use super::prefixes::RulePlan;
 use super::{
-    BYPASS_MARK, BYPASS_MASK, PROXY_MARK, REPLY_MARK, RuleInputs, SYN_MARK, TRANSIT_MARK, TUN_MTU,
-    TUN_NAME_PREFIX,
+    BYPASS_MARK, BYPASS_MASK, FLOW_RECORD_LENGTH, PROXY_MARK, REPLY_MARK, RuleInputs, SYN_MARK,
+    TRANSIT_MARK, TUN_MTU, TUN_NAME_PREFIX,
 };
 
 /// Deletes the tables if they exist. What follows in a file is applied in the same transaction.
 pub(super) const DELETE_TABLE: &str = "table inet nestgate\ndelete table inet nestgate
 table ip nestgate_syn\ndelete table ip nestgate_syn
 table ip6 nestgate_syn\ndelete table ip6 nestgate_syn\n";
-/// The most datagram flows with a preserved source whose answers are recognized.
+/// The most datagram flows in each of the sets `replies` and `realtime`.
 const MAX_REPLY_FLOWS: usize = 262_144;
 const REJECT: &str = "reject with icmpx host-unreachable";
 /// What the host needs to keep an uplink whose subnet lies within an intercepted prefix.
@@ -46,9 +46,11 @@ pub(super) fn build_table(inputs: &RuleInputs, plan: &RulePlan) -> String {
     let shop_prefixes: Vec<_> = shops.flat_map(|shop| shop.prefixes.clone()).collect();
     for family @ Family { header, address_type, .. } in &FAMILIES {
         let key = format!("{address_type} . inet_service");
-        items.push(format!(
-            "set replies_{header} {{ type {key} . {key}; flags dynamic, timeout; timeout 5m; size {MAX_REPLY_FLOWS}; }}"
-        ));
+        items.extend([("replies", "5m"), ("realtime", "2m")].map(|(name, timeout)| {
+            format!(
+                "set {name}_{header} {{ type {key} . {key}; flags dynamic, timeout; timeout {timeout}; size {MAX_REPLY_FLOWS}; }}"
+            )
+        }));
         items.push(family.build_set("shops", &shop_prefixes));
         for (index, list) in plan.prefixes.iter().enumerate().skip(1) {
             items.push(family.build_set(&format!("worker{index}"), list));
@@ -69,6 +71,7 @@ pub(super) fn build_table(inputs: &RuleInputs, plan: &RulePlan) -> String {
     ];
     items.extend([
         build_containment_chain(inputs, plan),
+        build_chain("realtime", None, &build_realtime_rules()),
         build_chain("classify", None, &build_classification(inputs)),
         build_chain("proxy", None, &build_proxy_rules(inputs)),
         build_chain("intercept", None, &build_interception(inputs)),
@@ -85,7 +88,7 @@ pub(super) fn build_table(inputs: &RuleInputs, plan: &RulePlan) -> String {
         ),
     ]);
     items.extend(super::firewall::build_counters());
-    wrap_table(&items) + &build_for_families(build_syn_table).concat()
+    wrap_table(&items) + &FAMILIES.each_ref().map(build_syn_table).concat()
 }
 
 /// The transaction that turns `previous` into `next`, both results of [`build_table`].
@@ -119,11 +122,22 @@ pub(super) fn build_update(previous: &str, next: &str) -> String {
 
 /// Moves packets with [`SYN_MARK`] to the TUN device of their destination. Forwarding cannot do so:
 /// it drops a packet that matches a local socket, even one in `TIME_WAIT`. `inet` has no `dup`.
-fn build_syn_table(header: &str) -> String {
+///
+/// With `bridge-nf-call-iptables=1`, prerouting runs inside a bridge, and the IP layer then discards
+/// the socket that TPROXY has selected. Such a datagram passes prerouting again on the loopback
+/// device. In the input hook, the kernel has already dropped frames for other hosts and martians.
+fn build_syn_table(Family { header, loopback, .. }: &Family) -> String {
     let rule = format!("meta mark {SYN_MARK} dup to {header} daddr drop");
-    let chain =
+    let prerouting =
         build_chain("prerouting", Some("filter hook prerouting priority mangle + 1"), &[rule]);
-    format!("table {header} nestgate_syn {{\n{chain}\n}}\n")
+    let datagram = format!("meta mark {PROXY_MARK} meta l4proto udp iif != \"lo\"");
+    let loopback = loopback.trim_matches(['[', ']']);
+    let rules = [
+        format!("{datagram} socket transparent 1 accept"),
+        format!("{datagram} dup to {loopback} device \"lo\" drop"),
+    ];
+    let input = build_chain("input", Some("filter hook input priority mangle"), &rules);
+    format!("table {header} nestgate_syn {{\n{prerouting}\n{input}\n}}\n")
 }
 
 /// Fits the segments of routed TCP into the tunnel. Proxied TCP keeps the MSS of its LAN.
@@ -260,9 +274,6 @@ fn build_proxy_rules(inputs: &RuleInputs) -> Vec<String> {
     for (index, worker) in inputs.workers.iter().enumerate().rev() {
         for (Family { header, loopback, .. }, ports) in FAMILIES.iter().zip(worker.ports) {
             let set = if index == 0 { "tunnel".to_owned() } else { format!("worker{index}") };
-            rules.extend(worker.log_group.map(|group| {
-                format!("meta iifkind \"bridge\" {header} daddr @{set}_{header} meta l4proto udp log group {group} drop")
-            }));
             for (protocol, port) in
                 ports.iter().flat_map(|ports| [("tcp", ports.tcp), ("udp", ports.udp)])
             {
@@ -275,6 +286,21 @@ fn build_proxy_rules(inputs: &RuleInputs) -> Vec<String> {
     // No socket took the packet, so the gateway has crashed.
     rules.extend(["meta l4proto tcp reject with tcp reset".to_owned(), REJECT.to_owned()]);
     rules
+}
+
+/// Marks a datagram, and records its flow so that later datagrams follow whatever their DSCP is.
+/// They then share one socket, which keeps their order and their arrival times.
+fn build_realtime_rules() -> Vec<String> {
+    let mut rules = build_for_families(|header| {
+        format!("update @realtime_{header} {{ {} }}", format_flow_key(header))
+    });
+    rules.push(format!("udp length {FLOW_RECORD_LENGTH} drop"));
+    rules.push(format!("meta mark set {PROXY_MARK}"));
+    rules
+}
+
+fn format_flow_key(header: &str) -> String {
+    format!("{header} saddr . udp sport . {header} daddr . udp dport")
 }
 
 /// Marks the packets that are proxied: TCP, and the UDP that the policy calls real-time.
@@ -291,24 +317,32 @@ fn build_classification(inputs: &RuleInputs) -> Vec<String> {
         format!("tcp flags & (syn | rst) == syn {header} dscp != 0 {divert}")
     }));
     rules.extend([format!("meta l4proto tcp {proxy}"), "meta l4proto != udp return".to_owned()]);
+    rules.push(format!("meta mark {PROXY_MARK} udp length {FLOW_RECORD_LENGTH} goto realtime"));
     let is_group_known = inputs.role != Role::Shop || inputs.is_policy_in_force;
     let Some(policy) = inputs.policy.as_ref().filter(|_| is_group_known) else {
         rules.push(proxy);
         return rules;
     };
-    rules.extend(build_for_families(|header| {
-        format!("{header} saddr . udp sport . {header} daddr . udp dport @replies_{header} {proxy}")
-    }));
+    for (set, verdict) in [("replies", &*proxy), ("realtime", "goto realtime")] {
+        rules.extend(build_for_families(|header| {
+            format!("{} @{set}_{header} {verdict}", format_flow_key(header))
+        }));
+    }
     let default_rule = Rule::new(policy.document().default_class);
+    let candidate_default = policy.get_candidate().map(|it| Rule::new(it.document().default_class));
     // While a version is staged, a connector proxies what either text calls real-time. The worker
     // routes the datagrams that their shop's text does not.
     let candidate_rules = policy.get_candidate().into_iter().flat_map(|candidate| {
         let rules = candidate.document().rules.iter().chain(candidate.iter_reverse_rules());
-        rules.filter(|rule| rule.is_realtime())
+        rules.chain(&candidate_default).filter(|rule| rule.is_realtime())
     });
     let stable_rules = policy.document().rules.iter().chain(policy.iter_reverse_rules());
     for rule in candidate_rules.chain(stable_rules).chain([&default_rule]) {
-        let verdict = if rule.is_realtime() { &proxy } else { "return" };
+        let verdict = match (rule.is_realtime(), rule.dscp.is_empty()) {
+            (true, true) => &proxy,
+            (true, false) => "goto realtime",
+            (false, _) => "return",
+        };
         let conditions = FAMILIES.iter().filter_map(|family| family.translate_rule(inputs, rule));
         rules.extend(conditions.map(|condition| format!("{condition} {verdict}")));
     }

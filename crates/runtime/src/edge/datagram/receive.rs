@@ -7,7 +7,6 @@ use super::{Arrival, Datagrams, PendingDatagram, Route};
 use crate::clock::get_time;
 use crate::edge::Ingress;
 use crate::edge::dispatch::Origin;
-use crate::edge::packet_log::parse_logged_datagram;
 use crate::edge::raw::RawSockets;
 use crate::edge::udp_packet::build_udp_packet;
 use crate::socket::ReceiveBatch;
@@ -32,18 +31,14 @@ impl Datagrams {
         }
         let now = get_time();
         for (received, payload) in batch.iter_mut() {
-            let arrival = match received.local {
-                Some(destination) => Some(Arrival {
-                    tuple: FlowTuple { source: received.remote, destination },
-                    wall_nanos: received.wall_nanos,
-                    traffic_class: received.traffic_class,
-                    payload,
-                }),
-                None => parse_logged_datagram(payload),
+            let Some(destination) = received.local else { continue };
+            let arrival = Arrival {
+                tuple: FlowTuple { source: received.remote, destination },
+                traffic_class: received.traffic_class,
+                payload,
             };
-            let Some(arrival) = arrival else { continue };
             // A datagram that was queued across a clock step has an unknown age, so it expires.
-            let stamp = arrival.wall_nanos.filter(|_| has_valid_stamps);
+            let stamp = received.wall_nanos.filter(|_| has_valid_stamps);
             let received_at = stamp
                 .map_or(Timestamp::ZERO, |stamp| self.wall_clock.convert_stamp(stamp).min(now));
             if self.send_arrival(edge, now, index, &arrival, received_at).is_err() {
