@@ -228,6 +228,11 @@ impl<State> SessionTable<State> {
     fn handle_opening(&mut self, index: usize, id: FlowId, opening: FlowOpening) -> Option<Event> {
         // After an outage, an opening can arrive together with its timeout.
         self.peers[index].session.flows.get_class(id)?;
+        // The opener still holds its SYN, and tries another gateway.
+        if self.is_draining {
+            self.peers[index].session.flows.reset_flow(id, ResetReason::Shutdown);
+            return None;
+        }
         let profile = self.authorize(index, &FlowKey::from_opening(&opening), false);
         let peer = &mut self.peers[index];
         let result = profile.ok_or(RefusalCause::Denied).and_then(|profile| {

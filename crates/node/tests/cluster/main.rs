@@ -248,6 +248,22 @@ fn draining_connector_keeps_its_streams_until_the_given_timeout() {
     assert_eq!(Vec::from_iter(network.flows.values().map(|flow| flow.end)), [expected; 2]);
 }
 
+#[test]
+fn draining_gateway_refuses_an_opening_that_is_in_flight() {
+    let (device, server) = ("10.0.3.9:4000", "172.16.1.9:80");
+    for (opener, acceptor, source, destination) in
+        [(SHOP, CONNECTORS[0], device, server), (CONNECTORS[0], SHOP, server, device)]
+    {
+        let mut network = start_upload();
+        let flow = network.open_flow(opener, Transport::Tcp, source, destination).unwrap();
+        let now = network.now;
+        network.get_gateway(acceptor).start_drain(now, Duration::from_secs(30));
+        network.run_for(1.0);
+        assert_eq!(network.flows[&(opener, flow)].end, Some(FlowEnd::Reset(ResetReason::Shutdown)));
+        assert_eq!(network.sum_flows(acceptor, |_| 1), 1, "only the upload reaches an application");
+    }
+}
+
 /// The shop queries its hub once a second. The exit is announced at every phase of that, also
 /// while a query is in flight.
 #[test]

@@ -42,6 +42,10 @@ impl FlowTable {
                 self.check_flow_count()?;
                 self.highest_remote_id = id.0;
                 let flow = self.flows.entry(id).or_insert_with(|| Flow::new(now));
+                if flow.is_aborted {
+                    self.reset_flow(id, ResetReason::LimitReached);
+                    return Ok(());
+                }
                 flow.opening = Some(opening);
                 self.events.push_back(SessionEvent::Opened(id, opening));
                 if !flow.stream.readable.is_empty() {
@@ -72,7 +76,7 @@ impl FlowTable {
                 self.remove_if_complete(id);
             }
             ControlMessage::Close(id, reason) => {
-                if reason == Some(ResetReason::LimitReached)
+                if matches!(reason, Some(ResetReason::LimitReached | ResetReason::Shutdown))
                     && self.is_local(id)
                     && let Some(class) = self.get_class(id)
                 {
