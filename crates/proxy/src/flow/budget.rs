@@ -3,8 +3,8 @@
 //! Shares are dynamic thresholds (Choudhury and Hahne): an owner may grow only while it holds less
 //! than what is still free. However many owners try to take everything, some is left for a new one.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use nestgate_wire::Class;
 
@@ -28,6 +28,8 @@ pub struct ResourceBudget {
     limit: Resources,
     flow_count: AtomicUsize,
     memory: AtomicUsize,
+    /// The memory of the largest owner of each session that is large enough to lose flows.
+    evictable_memories: Mutex<Vec<usize>>,
 }
 
 /// The limit that refuses a flow.
@@ -46,12 +48,19 @@ pub enum Limit {
 pub(crate) struct Reservation {
     pub(crate) budget: Arc<ResourceBudget>,
     usage: Resources,
+    /// Its element of [`ResourceBudget::evictable_memories`].
+    evictable_memory: Option<usize>,
 }
 
 impl ResourceBudget {
     /// Creates a budget of which nothing is used.
     pub fn new(limit: Resources) -> Self {
-        Self { limit, flow_count: AtomicUsize::new(0), memory: AtomicUsize::new(0) }
+        Self {
+            limit,
+            flow_count: AtomicUsize::new(0),
+            memory: AtomicUsize::new(0),
+            evictable_memories: Mutex::default(),
+        }
     }
 
     /// What all sessions hold.
@@ -65,6 +74,10 @@ impl ResourceBudget {
     pub(crate) fn get_limit(&self) -> Resources {
         self.limit
     }
+
+    fn lock_evictable_memories(&self) -> MutexGuard<'_, Vec<usize>> {
+        self.evictable_memories.lock().unwrap_or_else(PoisonError::into_inner)
+    }
 }
 
 impl Default for ResourceBudget {
@@ -75,7 +88,7 @@ impl Default for ResourceBudget {
 
 impl Reservation {
     pub(crate) fn new(budget: Arc<ResourceBudget>) -> Self {
-        Self { budget, usage: Resources::default() }
+        Self { budget, usage: Resources::default(), evictable_memory: None }
     }
 
     pub(crate) fn get_usage(&self) -> Resources {
@@ -91,11 +104,30 @@ impl Reservation {
             memory.fetch_add(usage.memory.wrapping_sub(previous.memory), Ordering::Relaxed);
         }
     }
+
+    /// Publishes the memory of the session's largest owner, or `None` if the session loses no flows.
+    pub(crate) fn set_evictable_memory(&mut self, memory: Option<usize>) {
+        let previous = std::mem::replace(&mut self.evictable_memory, memory);
+        if previous != memory {
+            let mut memories = self.budget.lock_evictable_memories();
+            if let Some(index) = memories.iter().position(|it| Some(*it) == previous) {
+                memories.swap_remove(index);
+            }
+            memories.extend(memory);
+        }
+    }
+
+    /// Whether this session has the largest evictable owner of the gateway.
+    pub(crate) fn has_largest_owner(&self) -> bool {
+        self.evictable_memory
+            .is_some_and(|own| self.budget.lock_evictable_memories().iter().all(|it| *it <= own))
+    }
 }
 
 impl Drop for Reservation {
     fn drop(&mut self) {
         self.set_usage(Resources::default());
+        self.set_evictable_memory(None);
     }
 }
 

@@ -46,7 +46,8 @@ struct Flow {
     is_admitted: bool,
     /// Whether the local opener waits for [`SessionEvent::Connected`].
     is_connecting: bool,
-    /// Whether the local application has reset its connection.
+    /// Whether the local application has reset its connection. Without an `opening`: whether the
+    /// flow's data was evicted, so that its opening must be refused.
     is_aborted: bool,
     peer_abort: Option<PeerAbort>,
     stream: Stream,
@@ -105,7 +106,7 @@ pub struct FlowTable {
     queued_packet_bytes: usize,
     reservation: Reservation,
     owners: BTreeMap<Owner, OwnerState>,
-    /// When the peer last refused a flow of each class because of a limit.
+    /// When the peer last refused a flow of each class because of a limit or a drain.
     refused_at: [Option<Timestamp>; 4],
     /// When the session last ran. It dates the start of backpressure.
     pub(crate) advanced_at: Timestamp,
@@ -324,6 +325,9 @@ impl FlowTable {
         }
         let length = data.len();
         let Some(flow) = self.flows.get_mut(&id) else { return Ok(()) };
+        if flow.is_aborted && flow.opening.is_none() {
+            return Ok(());
+        }
         flow.unanswered = UnansweredWrites::default();
         let received_offset = flow.stream.get_received_offset();
         let new_count = flow.stream.receive(id, offset, data)?;

@@ -14,7 +14,7 @@ use super::window::MIN_WINDOW;
 use super::{Flow, FlowTable, MAX_FLOWS};
 use crate::flow::budget::{Limit, Reservation, ResourceBudget, Resources, get_class_limit};
 use crate::flow::stream::FLOW_WINDOW;
-use crate::flow_descriptor::Owner;
+use crate::flow_descriptor::{FlowId, Owner};
 use crate::message::ControlMessage;
 use crate::side::Side;
 
@@ -70,7 +70,7 @@ impl FlowTable {
         self.reservation = Reservation::new(budget);
     }
 
-    /// Whether the peer has recently refused a flow of `class` because of a limit.
+    /// Whether the peer has recently refused a flow of `class` because of a limit or a drain.
     pub fn is_peer_full(&self, now: Timestamp, class: Class) -> bool {
         self.refused_at[class as usize].is_some_and(|time| now - time < REFUSAL_HOLD_TIME)
     }
@@ -179,15 +179,19 @@ impl FlowTable {
         }
         self.owners.retain(|_, state| state.usage.memory > 0);
         self.reservation.set_usage(session_usage);
+        let limit = self.reservation.budget.get_limit().memory;
+        let largest_memory = self.owners.values().map(|state| state.usage.memory).max();
+        let is_evictable = session_usage.memory > limit / EVICTION_DIVISOR;
+        self.reservation.set_evictable_memory(largest_memory.filter(|_| is_evictable));
         self.measured_bytes = self.buffered_bytes;
     }
 
     /// Resets the largest flows of the largest owner while the gateway is above its memory limit.
-    /// Returns whether it reset any.
+    /// Returns whether it reset any. If another session has that owner, its next measurement does so.
     fn evict_flows(&mut self) -> bool {
         let limit = self.reservation.budget.get_limit().memory;
         let mut excess = self.reservation.budget.get_usage().memory.saturating_sub(limit);
-        if excess == 0 || self.reservation.get_usage().memory <= limit / EVICTION_DIVISOR {
+        if excess == 0 || !self.reservation.has_largest_owner() {
             return false;
         }
         let largest = self.owners.iter().max_by_key(|(_, state)| state.usage.memory);
@@ -196,13 +200,24 @@ impl FlowTable {
         let mut flows: Vec<_> = flows.map(|(&id, flow)| (Reverse(flow.get_memory()), id)).collect();
         flows.sort_unstable();
         for (Reverse(memory), id) in flows {
-            self.reset_flow(id, ResetReason::LimitReached);
+            self.evict_flow(id);
             excess = excess.saturating_sub(memory);
             if excess == 0 {
                 break;
             }
         }
         true
+    }
+
+    fn evict_flow(&mut self, id: FlowId) {
+        match self.flows.get_mut(&id).filter(|flow| flow.opening.is_none()) {
+            // Without the entry, the opening would create a flow that the peer has already closed.
+            Some(flow) => {
+                flow.is_aborted = true;
+                self.buffered_bytes -= std::mem::take(&mut flow.stream).get_held_length();
+            }
+            None => self.reset_flow(id, ResetReason::LimitReached),
+        }
     }
 }
 

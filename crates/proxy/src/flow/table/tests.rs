@@ -219,3 +219,38 @@ fn flow_that_a_slower_path_skips_keeps_its_turn() {
     assert_eq!(table.find_sendable_flow(Class::Video, 2000), Some(long));
     assert_eq!(table.find_sendable_flow(Class::Video, 0), Some(short));
 }
+
+/// Gives the connector's `table` the opening of flow `id`, as if a shop had sent it.
+fn receive_opening(table: &mut FlowTable, id: FlowId) {
+    let source = ([192, 0, 2, 1], 1).into();
+    let tuple = FlowTuple { source, destination: source };
+    let opening = FlowOpening { transport: Transport::Tcp, tuple, dscp: 0 };
+    let mut bytes = Vec::new();
+    nestgate_wire::encode_record(&ControlMessage::Open(id, opening), &mut bytes);
+    let offset = table.control.get_received_offset();
+    table.receive_chunk(Timestamp::ZERO, FlowId::CONTROL, offset, bytes.into()).unwrap();
+}
+
+#[test]
+fn eviction_resets_the_largest_owner_of_all_sessions() {
+    let budget = create_budget(100, 4 << 20);
+    let mut tables = [(); 2].map(|()| FlowTable::new(Side::Connector));
+    for (table, length) in tables.iter_mut().zip([7 << 19, 1 << 20]) {
+        table.set_budget(budget.clone());
+        receive_opening(table, FlowId(2));
+        table.receive_chunk(Timestamp::ZERO, FlowId(2), 0, vec![0; length].into()).unwrap();
+        table.run_maintenance(Timestamp::ZERO);
+    }
+    tables[0].run_maintenance(Timestamp::ZERO);
+    assert_eq!(tables.each_ref().map(FlowTable::get_flow_count), [0, 1]);
+}
+
+#[test]
+fn flow_that_is_evicted_before_its_opening_is_refused() {
+    let mut table = FlowTable::new(Side::Connector);
+    table.set_budget(create_budget(100, 1 << 20));
+    table.receive_chunk(Timestamp::ZERO, FlowId(2), 0, vec![0; 3 << 20].into()).unwrap();
+    assert_eq!(table.buffered_bytes, 0);
+    receive_opening(&mut table, FlowId(2));
+    assert_eq!((table.get_flow_count(), table.events.len()), (0, 0));
+}
