@@ -208,6 +208,9 @@ impl Interception {
         routing.set_routes(TUNNEL_TABLES, &routes, &expected)?;
         for is_ipv6 in [false, true].into_iter().filter(|it| self.inputs.has_family(*it)) {
             routing.add_rules(is_ipv6)?;
+            if self.inputs.role == Role::Connector {
+                routing.add_transit_rules(is_ipv6)?;
+            }
         }
         let table = build_table(&self.inputs, plan);
         let is_outdated = self.inherited_version.take().is_some_and(|it| Some(it) != version);

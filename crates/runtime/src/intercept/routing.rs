@@ -13,7 +13,7 @@ use netlink_packet_route::route::{
     RouteAddress, RouteAttribute, RouteFlags, RouteMessage, RouteProtocol, RouteScope, RouteType,
 };
 use netlink_packet_route::rule::{RuleAction, RuleAttribute, RuleFlags, RuleMessage};
-use netlink_packet_route::{AddressFamily, RouteNetlinkMessage};
+use netlink_packet_route::{AddressFamily, IpProtocol, RouteNetlinkMessage};
 
 use super::{BREAKOUT_REPLY_MARK, BYPASS_MARK, BYPASS_MASK, PROXY_MARK, TUN_NAME_PREFIX};
 use crate::netlink::{HEADER_LENGTH, RouteSocket};
@@ -218,6 +218,12 @@ impl RoutingTables {
         build_rules(FAMILIES[usize::from(is_ipv6)]).into_iter().try_for_each(|it| self.add_rule(it))
     }
 
+    /// Adds the routing rules that only a connector has, if they are missing.
+    pub(super) fn add_transit_rules(&self, is_ipv6: bool) -> anyhow::Result<()> {
+        let rules = build_transit_rules(FAMILIES[usize::from(is_ipv6)]);
+        rules.into_iter().try_for_each(|it| self.add_rule(it))
+    }
+
     /// Leaves only the rules and the routes that make `prefixes` unreachable.
     pub(super) fn set_guard(&self, prefixes: &[IpNet]) -> anyhow::Result<()> {
         let routes = prefixes.iter().copied().map(Route::for_guard).collect();
@@ -228,6 +234,7 @@ impl RoutingTables {
             if prefixes.iter().any(|prefix| family == prefix.addr().into()) {
                 self.add_rule(tun_rule)?;
             } else {
+                build_transit_rules(family).into_iter().try_for_each(|it| self.delete_rule(it))?;
                 self.delete_rule(tun_rule)?;
             }
         }
@@ -262,7 +269,10 @@ impl RoutingTables {
         prefixes: &[IpNet],
     ) -> anyhow::Result<Option<IpNet>> {
         let mut rules = self.list_rules()?;
-        rules.retain(|rule| rule.attributes.contains(&RuleAttribute::Table(TUN_TABLE)));
+        rules.retain(|rule| {
+            rule.attributes.contains(&RuleAttribute::Table(TUN_TABLE))
+                && rule.header.flags.contains(RuleFlags::Invert)
+        });
         let guards = routes.iter().filter(|route| **route == Route::for_guard(route.prefix));
         let guards = IpNet::aggregate(&guards.map(|route| route.prefix).collect());
         let is_guarded = |prefix: &IpNet| {
@@ -316,25 +326,45 @@ pub(super) fn is_main_table_change(kind: u16, message: &[u8]) -> bool {
         && message.get(HEADER_LENGTH + 4) == Some(&libc::RT_TABLE_MAIN)
 }
 
+fn build_mark_rule(
+    family: AddressFamily,
+    priority: u32,
+    table: u32,
+    mark: u32,
+    mask: u32,
+) -> RuleMessage {
+    let mut rule = RuleMessage::default();
+    rule.header.family = family;
+    rule.header.action = RuleAction::ToTable;
+    rule.attributes = vec![
+        RuleAttribute::Priority(priority),
+        RuleAttribute::Table(table),
+        RuleAttribute::FwMark(mark),
+        RuleAttribute::FwMask(mask),
+        RuleAttribute::Protocol(RouteProtocol::Kernel),
+    ];
+    rule
+}
+
 fn build_rules(family: AddressFamily) -> [RuleMessage; 2] {
-    let build_rule = |priority, table, flags, mark, mask| {
-        let mut rule = RuleMessage::default();
-        rule.header.family = family;
-        rule.header.action = RuleAction::ToTable;
-        rule.header.flags = flags;
-        rule.attributes = vec![
-            RuleAttribute::Priority(priority),
-            RuleAttribute::Table(table),
-            RuleAttribute::FwMark(mark),
-            RuleAttribute::FwMask(mask),
-            RuleAttribute::Protocol(RouteProtocol::Kernel),
-        ];
-        rule
+    let mut tun_rule = build_mark_rule(family, TUN_PRIORITY, TUN_TABLE, BYPASS_MARK, BYPASS_MASK);
+    tun_rule.header.flags = RuleFlags::Invert;
+    [build_mark_rule(family, PROXY_PRIORITY, PROXY_TABLE, PROXY_MARK, u32::MAX), tun_rule]
+}
+
+/// A connector's own TCP and ICMP sockets have [`BYPASS_MARK`], and between two shops they send to a
+/// shop's address. These rules lead those packets into the tunnel, with or without the nftables table.
+fn build_transit_rules(family: AddressFamily) -> [RuleMessage; 2] {
+    let icmp = if family == AddressFamily::Inet {
+        IpProtocol::Icmp
+    } else {
+        IpProtocol::from(libc::IPPROTO_ICMPV6 as u8)
     };
-    [
-        build_rule(PROXY_PRIORITY, PROXY_TABLE, RuleFlags::empty(), PROXY_MARK, u32::MAX),
-        build_rule(TUN_PRIORITY, TUN_TABLE, RuleFlags::Invert, BYPASS_MARK, BYPASS_MASK),
-    ]
+    [IpProtocol::Tcp, icmp].map(|protocol| {
+        let mut rule = build_mark_rule(family, TUN_PRIORITY, TUN_TABLE, BYPASS_MARK, u32::MAX);
+        rule.attributes.push(RuleAttribute::IpProtocol(protocol));
+        rule
+    })
 }
 
 fn build_forwarding_block(family: AddressFamily) -> [RuleMessage; 2] {
