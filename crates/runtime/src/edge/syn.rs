@@ -158,6 +158,33 @@ impl SynTable {
         self.answers.push(Answer::Icmp { sender: tuple.source.ip(), syn: entry.packet, error });
     }
 
+    /// Whether the far gateway's flow with `tuple` may connect. If its destination is connecting to
+    /// its source too, both gateways keep the flow with the lower source address. That flow's socket
+    /// then completes a simultaneous open with the application, if it `keeps_source_port`.
+    pub(super) fn resolve_simultaneous_open(
+        &mut self,
+        edge: &mut impl Edge,
+        tuple: FlowTuple,
+        keeps_source_port: bool,
+    ) -> bool {
+        let reverse = FlowTuple { source: tuple.destination, destination: tuple.source };
+        let Some(entry) = self.entries.get_mut(&reverse) else { return true };
+        match entry.state {
+            State::AwaitingPolicy | State::Done => true,
+            State::Connecting(flow) if tuple.source < tuple.destination => {
+                entry.set_state(State::Done);
+                if !keeps_source_port {
+                    // The application's next SYN opens a connection of its own.
+                    self.entries.remove(&reverse);
+                }
+                self.tuples.remove(&flow);
+                edge.reset_flow(get_time(), flow, ResetReason::ConnectTimeout);
+                true
+            }
+            State::Connecting(_) | State::Released { .. } => false,
+        }
+    }
+
     pub(super) fn resume_openings(&mut self, edge: &mut impl Edge) {
         let waiting = self.entries.extract_if(|_, entry| entry.state == State::AwaitingPolicy);
         for (tuple, entry) in waiting.collect::<Vec<_>>() {

@@ -120,6 +120,11 @@ impl TcpProxy {
         tuple: FlowTuple,
         dscp: u8,
     ) {
+        let keeps_source_port = self.options.is_source_preserved(tuple)
+            && self.source_ports.device_ports.contains(&tuple.source.port());
+        if !self.syns.resolve_simultaneous_open(edge, tuple, keeps_source_port) {
+            return edge.reset_flow(get_time(), flow, ResetReason::ConnectTimeout);
+        }
         let family = tuple.destination.ip();
         let create_stream_socket = || -> io::Result<Socket> {
             let socket = create_socket(family, Type::STREAM, None, self.options.get_mark())?;
