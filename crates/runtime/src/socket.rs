@@ -149,8 +149,14 @@ pub(crate) fn is_at_urgent_mark(socket: &Socket) -> bool {
     query_socket(socket, SocketQuery::AtUrgentMark).is_ok_and(|value| value != 0)
 }
 
-/// `SIOCOUTQ` and `SIOCATMARK`, from `linux/sockios.h`.
+/// Whether a TCP socket's receive queue has no bytes.
+pub(crate) fn is_receive_queue_empty(socket: &Socket) -> bool {
+    query_socket(socket, SocketQuery::UnreadLength).is_ok_and(|length| length == 0)
+}
+
+/// `SIOCINQ`, `SIOCOUTQ` and `SIOCATMARK`, from `linux/sockios.h`.
 enum SocketQuery {
+    UnreadLength = libc::FIONREAD as isize,
     UnacknowledgedLength = libc::TIOCOUTQ as isize,
     AtUrgentMark = 0x8905,
 }

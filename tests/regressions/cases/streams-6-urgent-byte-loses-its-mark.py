@@ -29,17 +29,19 @@ SIOCATMARK = 0x8905
 ADDRESS, CONNECTION_COUNT, MESSAGE_COUNT = (SERVER_ADDRESS, 25000), 20, 200
 
 
-def read_ordinary_bytes(connection):
-    """Reads to the end of stream, and discards the urgent bytes."""
+def count_unmarked_bytes(connection, message_count):
+    """Reads to the end of stream, and counts the urgent bytes that were not at their marks."""
+    marks = set()
     ordinary_bytes = b""
     while True:
         has_urgent_data = select.select([connection], [], [connection], 5)[2]
         if has_urgent_data and any(fcntl.ioctl(connection, SIOCATMARK, bytes(4))):
-            connection.recv(1, socket.MSG_OOB)
+            marks.add((len(ordinary_bytes), connection.recv(1, socket.MSG_OOB)))
         elif data := connection.recv(65536):
             ordinary_bytes += data
         else:
-            return ordinary_bytes
+            expected_marks = {(4 * index + 3, b"!") for index in range(message_count)}
+            return max(ordinary_bytes.count(b"!"), len(expected_marks - marks))
 
 
 def send_messages(connection, count, max_gap):
@@ -72,15 +74,15 @@ lost_at_accept = 0
 for _ in range(CONNECTION_COUNT):
     start_socket_thread(lambda: send_messages(listener.accept()[0], 1, 0))
     with connect_client() as client:
-        lost_at_accept += read_ordinary_bytes(client).count(b"!")
+        lost_at_accept += count_unmarked_bytes(client, 1)
 
 client = connect_client()
 server = listener.accept()[0]
 time.sleep(0.5)
 start_socket_thread(send_messages, client, MESSAGE_COUNT, 100e-6)
-lost_later = read_ordinary_bytes(server).count(b"!")
+lost_later = count_unmarked_bytes(server, MESSAGE_COUNT)
 report_verdict(
     lost_at_accept + lost_later == 0,
-    f"urgent bytes that arrived as ordinary data: {lost_at_accept} of {CONNECTION_COUNT} after"
+    f"urgent bytes that were not at their marks: {lost_at_accept} of {CONNECTION_COUNT} after"
     f" accept(), {lost_later} of {MESSAGE_COUNT} on an open connection",
 )

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::EdgeSockets;
 use super::datagram::DatagramFlowState;
-use super::stream::StreamState;
+use super::stream::{StreamState, UrgentOffsets};
 use super::syn::SynTable;
 use crate::clock::get_time;
 use crate::handover::Channel;
@@ -15,6 +15,8 @@ use crate::handover::Channel;
 struct WorkerState {
     edge: EdgeState,
     streams: Vec<StreamState>,
+    #[serde(default)]
+    urgent_offsets: UrgentOffsets,
     syns: SynTable,
     datagram_flows: Vec<DatagramFlowState>,
 }
@@ -32,6 +34,7 @@ impl EdgeSockets {
         let state = WorkerState {
             edge: edge.export_state()?,
             streams: self.tcp.streams.export_state(&mut sockets),
+            urgent_offsets: self.tcp.streams.urgent_offsets.clone(),
             syns: self.tcp.syns.clone(),
             datagram_flows: self.datagrams.export_state(&mut sockets),
         };
@@ -48,6 +51,7 @@ impl EdgeSockets {
         state.edge.roster.clone_from(&self.roster);
         edge.import_state(get_time(), state.edge)?;
         self.tcp.syns = state.syns;
+        self.tcp.streams.urgent_offsets = state.urgent_offsets;
         self.tcp.streams.import_state(state.streams, &mut sockets)?;
         Ok(self.datagrams.import_state(&self.registry, state.datagram_flows, sockets)?)
     }

@@ -42,6 +42,8 @@ const RATE_AVERAGE_TIME: Duration = Duration::from_millis(200);
 const MIN_SLOW_READ: usize = 2800;
 /// The most SYN-ACKs whose DSCP is kept for a connection's first turn. Stray ones fill the table.
 const MAX_SYN_ACKS: usize = 4096;
+/// The most unwritten urgent bytes of a flow. As in TCP, a further one replaces the latest.
+const MAX_URGENT_OFFSETS: usize = 256;
 
 /// Sets the options of an application connection. Accepted sockets inherit their listener's.
 pub(super) fn configure_stream_socket(socket: &Socket) -> io::Result<()> {
@@ -74,6 +76,10 @@ pub(super) fn classify_connect_error(error: &io::Error) -> ResetReason {
     }
 }
 
+/// For each flow, the offsets of the unwritten bytes that are TCP urgent data, in ascending order.
+/// They can arrive before the flow has its socket.
+pub(super) type UrgentOffsets = FxHashMap<FlowHandle, VecDeque<u64>>;
+
 /// All streams of a worker. The queues can hold stale indexes; a spurious turn is harmless.
 pub(super) struct Streams {
     registry: Registry,
@@ -86,6 +92,7 @@ pub(super) struct Streams {
     /// Streams that used up their last turn.
     backlogged: VecDeque<usize>,
     timers: BinaryHeap<Reverse<(Timestamp, usize)>>,
+    pub(super) urgent_offsets: UrgentOffsets,
     /// The DSCPs of the SYN-ACKs that had one, by their source and destination.
     syn_ack_dscps: FxHashMap<FlowTuple, u8>,
     buffer: Vec<u8>,
@@ -115,12 +122,12 @@ struct Stream {
     has_error: bool,
     /// Whether a short read can leave input behind: an end of stream, or data after an urgent mark.
     needs_full_drain: bool,
-    /// Whether the receive queue has urgent data, and whether the flow knows that it is next.
-    has_urgent_input: bool,
+    /// Whether epoll has reported input without urgent data since the last read.
+    is_input_ordinary: bool,
+    /// Whether the flow knows that the next byte to read is urgent.
     is_mark_reported: bool,
-    /// The value of `written` at which the next byte is sent as urgent data.
-    urgent_offset: Option<u64>,
-    has_keepalive: bool,
+    /// Whether the application's FIN or reset has arrived.
+    is_input_closed: bool,
     /// Whether `read` has returned the end of stream or an error.
     has_read_end: bool,
     has_read_fin: bool,
@@ -150,6 +157,7 @@ impl Streams {
             ready: VecDeque::new(),
             backlogged: VecDeque::new(),
             timers: BinaryHeap::new(),
+            urgent_offsets: UrgentOffsets::default(),
             syn_ack_dscps: FxHashMap::default(),
             buffer: vec![0; TURN_SIZE],
         }
@@ -181,10 +189,9 @@ impl Streams {
             is_writable: is_connected,
             has_error: false,
             needs_full_drain: false,
-            has_urgent_input: false,
+            is_input_ordinary: false,
             is_mark_reported: false,
-            urgent_offset: None,
-            has_keepalive: true,
+            is_input_closed: false,
             has_read_end: false,
             has_read_fin: false,
             has_written_end: false,
@@ -203,6 +210,7 @@ impl Streams {
 
     /// Closes a flow's connection: normally after [`FlowEnd::Finished`], otherwise with a reset.
     pub(super) fn close(&mut self, flow: FlowHandle, end: Option<FlowEnd>) {
+        self.urgent_offsets.remove(&flow);
         let Some(index) = self.indexes.remove(&flow) else { return };
         let stream = self.streams.remove(index);
         // After a failed upgrade, the new process can still hold the socket. epoll would then report
@@ -221,7 +229,7 @@ impl Streams {
         stream.has_error |= event.is_error();
         // A host discards a closed socket after `tcp_fin_timeout`, and answers a probe with a
         // reset.
-        if event.is_read_closed() && std::mem::take(&mut stream.has_keepalive) {
+        if event.is_read_closed() && !std::mem::replace(&mut stream.is_input_closed, true) {
             _ = stream.socket.set_keepalive(false);
         }
         stream.is_readable |= event.is_readable() || event.is_read_closed();
@@ -231,7 +239,7 @@ impl Streams {
             && stream.is_writable
             && !stream.has_error
             && !stream.needs_full_drain;
-        stream.has_urgent_input |= event.is_priority();
+        stream.is_input_ordinary = event.is_readable() && !event.is_priority();
         stream.is_writable |= event.is_writable();
         if !is_waiting {
             self.schedule_stream(index);
@@ -245,9 +253,9 @@ impl Streams {
     }
 
     pub(super) fn set_urgent_offset(&mut self, flow: FlowHandle, offset: u64) {
-        if let Some(&index) = self.indexes.get(&flow) {
-            self.streams[index].urgent_offset = Some(offset);
-        }
+        let offsets = self.urgent_offsets.entry(flow).or_default();
+        offsets.truncate(MAX_URGENT_OFFSETS - 1);
+        offsets.push_back(offset);
     }
 
     pub(super) fn record_syn_ack(&mut self, tuple: FlowTuple, dscp: u8) {
@@ -344,7 +352,11 @@ impl Streams {
             let dscp = take_syn_ack_dscp(&mut self.syn_ack_dscps, &stream.socket);
             edge.confirm_connection(now, flow, dscp.unwrap_or(0));
         }
-        stream.is_queued = stream.transfer(edge, now, &mut self.buffer);
+        let urgent_offset = self.urgent_offsets.get_mut(&flow).and_then(|offsets| {
+            while offsets.pop_front_if(|offset| *offset < stream.written).is_some() {}
+            offsets.front().copied()
+        });
+        stream.is_queued = stream.transfer(edge, now, urgent_offset, &mut self.buffer);
         if let State::Failed { .. } = stream.state {
             stream.report_failure(edge, now);
             if stream.has_read_end {

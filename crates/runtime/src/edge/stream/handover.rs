@@ -20,6 +20,7 @@ pub(in crate::edge) struct StreamState {
     has_read_fin: bool,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     has_written_end: bool,
+    /// The first of its [`UrgentOffsets`](super::UrgentOffsets).
     #[serde(skip_serializing_if = "Option::is_none")]
     urgent_offset: Option<u64>,
     written: u64,
@@ -40,7 +41,7 @@ impl Streams {
             has_read_end: stream.has_read_end,
             has_read_fin: stream.has_read_fin,
             has_written_end: stream.has_written_end,
-            urgent_offset: stream.urgent_offset,
+            urgent_offset: self.urgent_offsets.get(&stream.flow).and_then(|it| it.front().copied()),
             written: stream.written,
             confirmed: stream.confirmed,
         });
@@ -62,7 +63,9 @@ impl Streams {
             stream.has_read_end = state.has_read_end;
             stream.has_read_fin = state.has_read_fin;
             stream.has_written_end = state.has_written_end;
-            stream.urgent_offset = state.urgent_offset;
+            if let Some(offset) = state.urgent_offset {
+                self.urgent_offsets.entry(state.flow).or_insert([offset].into());
+            }
             stream.written = state.written;
             stream.confirmed = state.confirmed;
         }

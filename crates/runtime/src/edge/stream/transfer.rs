@@ -8,7 +8,7 @@ use nestgate_wire::Timestamp;
 use tracing::debug;
 
 use super::{CONFIRM_INTERVALS, State, Stream, TURN_SIZE};
-use crate::socket::{get_unacknowledged_length, is_at_urgent_mark};
+use crate::socket::{get_unacknowledged_length, is_at_urgent_mark, is_receive_queue_empty};
 
 impl Stream {
     pub(super) fn complete_connect(&mut self) -> io::Result<()> {
@@ -25,11 +25,13 @@ impl Stream {
         Ok(())
     }
 
-    /// Takes one turn. Returns whether another turn could make progress.
+    /// Takes one turn. Returns whether another turn could make progress. The byte at
+    /// `urgent_offset` is written as urgent data.
     pub(super) fn transfer(
         &mut self,
         edge: &mut impl Edge,
         now: Timestamp,
+        urgent_offset: Option<u64>,
         buffer: &mut [u8],
     ) -> bool {
         let mut has_more_output = false;
@@ -38,7 +40,7 @@ impl Stream {
             State::Established if self.has_error => {
                 self.state = State::Failed { is_end_reliable: true };
             }
-            State::Established => match self.write_to_application(edge) {
+            State::Established => match self.write_to_application(edge, urgent_offset) {
                 Ok(has_more) => has_more_output = has_more,
                 Err(error) => self.record_error(&error),
             },
@@ -47,6 +49,7 @@ impl Stream {
         if self.state != State::Established {
             self.is_readable = true;
             self.needs_full_drain = true;
+            self.is_input_closed = true;
         }
         self.confirm_delivery(edge, now);
         self.read_from_application(edge, now, buffer) || has_more_output
@@ -70,7 +73,11 @@ impl Stream {
         }
     }
 
-    fn write_to_application(&mut self, edge: &mut impl Edge) -> io::Result<bool> {
+    fn write_to_application(
+        &mut self,
+        edge: &mut impl Edge,
+        urgent_offset: Option<u64>,
+    ) -> io::Result<bool> {
         if self.has_written_end {
             return Ok(false);
         }
@@ -79,7 +86,7 @@ impl Stream {
         let (is_finished, remaining) = (view.finished, first.len() + second.len());
         if remaining > 0 && self.is_writable {
             let (max_length, flags) =
-                match self.urgent_offset.and_then(|offset| offset.checked_sub(self.written)) {
+                match urgent_offset.and_then(|offset| offset.checked_sub(self.written)) {
                     Some(0) => (1, libc::MSG_OOB),
                     distance => (distance.unwrap_or(u64::MAX).min(TURN_SIZE as u64) as usize, 0),
                 };
@@ -141,9 +148,15 @@ impl Stream {
             if budget == 0 {
                 return true;
             }
-            if self.has_urgent_input && is_at_urgent_mark(&self.socket) {
-                self.has_urgent_input = false;
-                if !std::mem::replace(&mut self.is_mark_reported, true) {
+            // A read stops before an urgent byte, unless that is its first. The first byte must
+            // therefore be in the queue before the test for the mark.
+            if !self.is_input_ordinary && !self.is_mark_reported {
+                if !self.is_input_closed && is_receive_queue_empty(&self.socket) {
+                    self.is_readable = false;
+                    break;
+                }
+                if is_at_urgent_mark(&self.socket) {
+                    self.is_mark_reported = true;
                     edge.mark_urgent(self.flow);
                 }
             }
@@ -163,6 +176,7 @@ impl Stream {
                     edge.write_stream(now, self.flow, &buffer[..length]);
                     budget -= length;
                     self.is_mark_reported = false;
+                    self.is_input_ordinary = false;
                     self.read_length += length;
                     // A short read has emptied the socket, and epoll reports further data.
                     self.is_readable = length == capacity || self.needs_full_drain;
