@@ -29,6 +29,8 @@ pub(crate) struct Downlink {
     pub(super) depends_on_standby: bool,
     /// The attach counter that the shop has authenticated.
     attach_counter: Option<u32>,
+    /// The hub of that attachment.
+    hub: Option<GatewayId>,
     /// The leg that has relayed a handshake since the latest attachment.
     handshake_leg: Option<usize>,
     /// The latest signal of each path with the leg that it came from. A signal can arrive before
@@ -121,6 +123,7 @@ impl LegReceiver<'_> {
             peer.state.set_expiry_times(now, attachment.counter);
             peer.state.leg = Some(leg);
             peer.state.attach_counter = Some(attachment.counter);
+            peer.state.hub = Some(attachment.hub);
             peer.state.handshake_leg = None;
             peer.session.set_handshake_hub(None);
             if !attachment.graceful {
@@ -168,6 +171,11 @@ impl LegReceiver<'_> {
 
     fn find_session(&mut self, shop: GatewayId) -> Result<usize, DropCause> {
         if let Some(index) = self.sessions.find_index(shop) {
+            // A policy can remove a leg and add it again, while the shop has no reason to attach anew.
+            let state = &mut self.sessions.peers[index].state;
+            if state.leg.is_none() && state.hub == Some(self.hub) {
+                state.leg = Some(self.leg);
+            }
             return Ok(index);
         }
         let record = self

@@ -80,26 +80,29 @@ impl LegTable {
     ) {
         self.legs.retain(|index, leg| {
             let entry = hubs.iter().find(|hub| {
-                hub.key.derive_id() == leg.dialer.hub && hub.workers == leg.worker_count
+                hub.key.derive_id() == leg.dialer.hub && leg.worker_index < hub.workers
             });
             match entry {
-                Some(hub) => leg.dialer.update_entry(Role::Connector, hub, leg.worker_index),
+                Some(hub) => {
+                    leg.worker_count = hub.workers;
+                    leg.dialer.update_entry(Role::Connector, hub, leg.worker_index);
+                }
                 None => handle_removal(index),
             }
             entry.is_some()
         });
         for hub in hubs {
-            if self.legs.iter().all(|(_, leg)| leg.dialer.hub != hub.key.derive_id()) {
-                for worker_index in 0..hub.workers {
-                    self.work_queue.mark_ready(self.legs.insert(Leg {
-                        dialer: Dialer::new(now, Role::Connector, hub, worker_index, rng),
-                        worker_index,
-                        worker_count: hub.workers,
-                        condition: LegCondition::default(),
-                        limiter: LegLimiter::default(),
-                        is_unused: false,
-                    }));
-                }
+            let id = hub.key.derive_id();
+            let leg_count = self.legs.iter().filter(|(_, leg)| leg.dialer.hub == id).count();
+            for worker_index in leg_count as u16..hub.workers {
+                self.work_queue.mark_ready(self.legs.insert(Leg {
+                    dialer: Dialer::new(now, Role::Connector, hub, worker_index, rng),
+                    worker_index,
+                    worker_count: hub.workers,
+                    condition: LegCondition::default(),
+                    limiter: LegLimiter::default(),
+                    is_unused: false,
+                }));
             }
         }
     }
@@ -124,11 +127,18 @@ impl LegTable {
         Some((index, &mut self.legs[index]))
     }
 
-    /// The index of the leg to the worker of `hub` that serves `shop`.
+    /// The index of the leg to the worker of `hub` that serves `shop`. A shop whose worker does not
+    /// answer uses worker 0.
     pub(super) fn find_leg(&self, hub: GatewayId, shop: GatewayId) -> Option<usize> {
         let mut legs = self.legs.iter().filter(|(_, leg)| leg.dialer.hub == hub);
-        legs.find(|(_, leg)| leg.worker_index == select_worker(shop, leg.worker_count))
-            .map(|(index, _)| index)
+        let (index, selected) = legs
+            .clone()
+            .find(|(_, leg)| leg.worker_index == select_worker(shop, leg.worker_count))?;
+        if selected.condition.is_up {
+            return Some(index);
+        }
+        let first = legs.find(|(_, leg)| leg.worker_index == 0 && leg.condition.is_up);
+        Some(first.map_or(index, |(index, _)| index))
     }
 
     /// Takes the index of each session's leg.
