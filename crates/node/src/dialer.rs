@@ -1,5 +1,6 @@
 //! The tunnel from a shop or a connector to one hub worker, and the handshakes that keep it alive.
 
+mod fallback;
 mod key_usage;
 mod names;
 mod tcp_fallback;
@@ -17,6 +18,7 @@ use nestgate_wire::{DropCause, GatewayId, MAX_PATHS, Role, SecretKey, Timestamp,
 use rand::RngExt;
 use rand::rngs::StdRng;
 
+use self::fallback::Fallback;
 use self::key_usage::KeyUsage;
 use self::names::AddressList;
 use self::tcp_fallback::TcpFallback;
@@ -79,6 +81,7 @@ pub(crate) struct Dialer {
     working_at: Timestamp,
     next_address_at: Timestamp,
     tcp_fallback: TcpFallback,
+    fallback: Fallback,
 }
 
 impl Dialer {
@@ -90,6 +93,7 @@ impl Dialer {
         rng: &mut StdRng,
     ) -> Self {
         let mut names = AddressList::default();
+        names.set_entry(role, hub, worker_index);
         Self {
             hub: hub.key.derive_id(),
             name: hub.name.clone(),
@@ -100,7 +104,7 @@ impl Dialer {
             kind: if role == Role::Shop { TunnelKind::Uplinks } else { TunnelKind::Backbone },
             hub_key: hub.key.exchange,
             worker_index,
-            addresses: names.set_entry(role, hub, worker_index),
+            addresses: names.list_addresses(false),
             names,
             tunnel_id: rng.random(),
             handshake: None,
@@ -113,6 +117,7 @@ impl Dialer {
             working_at: now,
             next_address_at: now,
             tcp_fallback: TcpFallback::default(),
+            fallback: Fallback::new(worker_index),
         }
     }
 
@@ -123,14 +128,12 @@ impl Dialer {
 
     /// Takes the hub's entry in a newer policy. Working paths keep their addresses.
     pub(crate) fn update_entry(&mut self, role: Role, hub: &HubEntry, worker_index: u16) {
-        self.addresses = self.names.set_entry(role, hub, worker_index);
+        self.names.set_entry(role, hub, worker_index);
         self.name.clone_from(&hub.name);
-        if std::mem::replace(&mut self.worker_index, worker_index) != worker_index {
-            // Only the previous worker has the keys, so a path that failed could not recover.
-            self.key_usage.request_rekey();
-            // The change loses the packets in flight. A shop that has just started has none yet.
-            self.retry_at = Timestamp::ZERO;
+        if self.fallback.selected_worker != worker_index {
+            self.fallback = Fallback::new(worker_index);
         }
+        self.apply_target();
     }
 
     /// Follows a change of the shop's uplinks. A path is never removed, because its sequence numbers
@@ -172,6 +175,7 @@ impl Dialer {
 
     /// Tries the new source port of `socket` at once, if traffic waits for this hub.
     pub(crate) fn handle_new_port(&mut self, now: Timestamp, socket: usize) {
+        self.record_port_change(now, socket);
         if self.is_urgent {
             self.retry_at = self.retry_at.min(now);
             self.get_path_mut(socket).into_iter().for_each(Path::send_ping);
@@ -215,6 +219,10 @@ impl Dialer {
                 if message == self.tcp_fallback.response {
                     self.handle_probe_response(now, source);
                 }
+                Ok(())
+            }
+            Packet::Response { .. } if self.is_probed_address(source) => {
+                self.handle_target_response(now);
                 Ok(())
             }
             Packet::Response { message, .. } => {
@@ -262,6 +270,7 @@ impl Dialer {
         if self.is_working() {
             self.working_at = now;
         }
+        self.update_target(now, identity, rng);
         if self.is_working() && now < self.key_usage.get_rekey_time() {
             self.handshake.take_if(|_| now >= self.tcp_fallback.response_deadline);
             self.retry_interval = MIN_RETRY;
@@ -350,6 +359,15 @@ impl Dialer {
             .min(self.get_max_retry().mul_f32(rng.random_range(0.8..1.0)));
         self.retry_at = now + self.retry_interval;
         self.renew_handshake(now, identity, rng);
+        let sockets = self.list_initiation_sockets(identity).into_iter();
+        let pairs = sockets.flat_map(|socket| self.addresses.iter().map(move |&it| (socket, it)));
+        let addresses: Vec<_> =
+            pairs.map(|(socket, remote)| self.make_address(socket, remote)).collect();
+        self.unsent_initiations.retain(|address| !addresses.contains(address));
+        self.unsent_initiations.extend(addresses);
+    }
+
+    fn list_initiation_sockets(&self, identity: &LocalIdentity) -> Vec<usize> {
         let use_metered = ((self.is_urgent || self.needs_metered) && !self.is_working())
             || !identity.metered_sockets.contains(&false);
         let is_usable = |socket: usize| {
@@ -357,10 +375,7 @@ impl Dialer {
                 self.tunnel.as_ref().and_then(Tunnel::find_control_path) == Some(socket);
             use_metered || is_only_path || !identity.metered_sockets[socket]
         };
-        let sockets = (0..identity.metered_sockets.len()).filter(|&socket| is_usable(socket));
-        let pairs = sockets.flat_map(|socket| self.addresses.iter().map(move |&it| (socket, it)));
-        self.unsent_initiations =
-            pairs.map(|(socket, remote)| self.make_address(socket, remote)).collect();
+        (0..identity.metered_sockets.len()).filter(|&socket| is_usable(socket)).collect()
     }
 
     /// Starts a handshake, unless a recent one is pending.
@@ -384,7 +399,7 @@ impl Dialer {
 
     /// Repeats the initiation at once if `cookie` is new.
     fn handle_cookie(&mut self, source: PathAddress, cookie: Cookie) -> Result<(), DropCause> {
-        if !self.addresses.contains(&source.remote) {
+        if !self.addresses.contains(&source.remote) && !self.is_probed_address(source) {
             return Err(DropCause::UnknownPeer);
         }
         if !self.cookies.contains(&(source, cookie)) {
@@ -415,6 +430,7 @@ impl Dialer {
             return Err(DropCause::Malformed);
         }
         self.incompatible_versions = None;
+        self.fallback.switch_at = None;
         // The first feedback takes no longer than the handshake took.
         self.working_at = now + (now - *started_at).min(Duration::from_secs(1));
         self.handshake = None;

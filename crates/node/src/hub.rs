@@ -95,6 +95,8 @@ struct ShopState {
     answer_count: u32,
     /// The unsolicited answers that are still to be sent.
     announcement_count: u8,
+    /// Whether the shop has sent no query since the latest announcement.
+    has_unconfirmed_announcement: bool,
     confirmation: Option<Confirmation>,
     download: PolicyDownload,
     shares: PathShares,
@@ -304,9 +306,14 @@ impl Hub {
                 state.query.attach_counter.is_some() && now - state.received_at < DRAIN_TIMEOUT;
             if now - state.received_at > SHOP_TIMEOUT {
                 self.shops.remove(index);
-            } else if state.query.attach_counter.is_some() {
+                continue;
+            }
+            let is_active = state.query.is_hub_active();
+            if state.query.attach_counter.is_some() {
                 self.ping_silent_paths(now, index);
                 self.repeat_announcement(now, index);
+            }
+            if is_active {
                 self.shops.peers[index].update_health(now);
             } else {
                 self.shops.peers[index].state.monitor.clear_state();
@@ -472,7 +479,7 @@ impl Gateway for Hub {
                 now,
                 &shop.name,
                 Role::Shop,
-                query.attach_counter.is_some(),
+                query.is_hub_active(),
                 Some(&shop.tunnel),
                 &query.uplinks,
             );

@@ -128,10 +128,11 @@ pub(crate) struct PoolMember {
 pub(crate) struct Query {
     /// Increases with each query to this hub.
     pub(crate) number: u32,
-    /// The attach counter, if this hub is the active one.
+    /// The attach counter, if this hub is the active one or a secondary one.
     pub(crate) attach_counter: Option<u32>,
     pub(crate) uplinks: [Option<Uplink>; MAX_PATHS],
-    /// The connectors to report on, and whether the shop has a session with each.
+    /// The connectors to report on, and whether a session with each uses this hub, or would after a
+    /// change of hub.
     pub(crate) connectors: Vec<(GatewayId, bool)>,
     /// The newest policy that the shop holds, and the one that it has applied.
     pub(crate) newest_version: PolicyVersion,
@@ -140,6 +141,8 @@ pub(crate) struct Query {
     pub(crate) nonce: Option<u64>,
     /// The hash of the profile that the shop knows.
     pub(crate) profile_hash: u32,
+    /// Whether this hub carries only the sessions whose connectors the active hub does not reach.
+    pub(crate) is_secondary: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -164,6 +167,18 @@ pub(crate) struct Answer {
     pub(crate) accepts_events: bool,
     /// The hub's pauses that delay calls, in about the last 5 s.
     pub(crate) stall_count: u8,
+}
+
+impl Query {
+    pub(crate) fn is_hub_active(&self) -> bool {
+        self.attach_counter.is_some() && !self.is_secondary
+    }
+}
+
+impl Answer {
+    pub(crate) fn can_reach(&self, connector: GatewayId) -> bool {
+        self.connectors.iter().any(|report| report.id == connector && report.state.is_reachable())
+    }
 }
 
 /// What the roster says about a shop.

@@ -14,6 +14,7 @@ mod rebalance;
 mod rebinding;
 mod reporter;
 mod role;
+mod secondary;
 mod services;
 mod tcp_fallback;
 mod uplink_plan;
@@ -89,6 +90,8 @@ pub struct Shop {
     rebinding: Rebinding,
     hub_health: HubHealth,
     attachment: Option<Attachment>,
+    /// The counter of the latest attachment, to the active hub or to a secondary one.
+    attach_counter: u32,
     services: Services,
     reporter: Reporter,
     shares: PathShares,
@@ -105,7 +108,7 @@ pub struct Shop {
     rng: StdRng,
 }
 
-/// What the active hub has said about the connector of a session.
+/// The hub of a session, and what that hub has said about its connector.
 pub(crate) struct ConnectorView {
     run_id: Option<u32>,
     /// The base RTT between hub and connector, in seconds.
@@ -113,11 +116,25 @@ pub(crate) struct ConnectorView {
     reachable_at: Timestamp,
     /// What the session was last told about the active hub.
     is_hub_suspect: bool,
+    /// When the session last had a flow or payload.
+    used_at: Option<Timestamp>,
+    /// Present while the session does not use the active hub.
+    secondary: Option<Attachment>,
+    /// Since when the session has a reason to move to a secondary hub, or back.
+    move_due_since: Option<Timestamp>,
 }
 
 impl ConnectorView {
     fn new(now: Timestamp) -> Self {
-        Self { run_id: None, leg_rtt: 0.0, reachable_at: now, is_hub_suspect: false }
+        Self {
+            run_id: None,
+            leg_rtt: 0.0,
+            reachable_at: now,
+            is_hub_suspect: false,
+            used_at: None,
+            secondary: None,
+            move_due_since: None,
+        }
     }
 
     /// Extends a signal of an uplink to the whole way to the connector. The leg's queue is
@@ -162,6 +179,7 @@ impl Shop {
             rebinding: Rebinding::default(),
             hub_health: HubHealth::default(),
             attachment: None,
+            attach_counter: 0,
             services: Services::default(),
             reporter: Reporter::default(),
             shares: PathShares::default(),
@@ -241,10 +259,10 @@ impl Shop {
 
     /// Tells the sessions about every path whose state differs from what they know.
     fn refresh_signals(&mut self, now: Timestamp) {
-        let link = self.get_active_hub().and_then(|hub| self.hubs.find_link(hub));
         for index in self.sessions.list_indexes() {
             for path in 0..MAX_PATHS {
                 let peer = &self.sessions.peers[index];
+                let link = self.find_session_link(peer);
                 let is_reachable = link.is_some_and(|link| link.can_reach(peer.id))
                     || peer.session.is_hub_suspect(now);
                 let signal = link
@@ -266,15 +284,17 @@ impl Shop {
 
     fn run_sessions(&mut self, now: Timestamp, lowest_priority: Priority) {
         let active = self.get_active_hub();
-        self.sessions.advance(now, lowest_priority, |connector, _, packet| {
-            self.shares.record_packet(
+        self.sessions.advance(now, lowest_priority, |connector, view, packet| {
+            let secondary = view.get_hub(None).and_then(|hub| self.hubs.find_link_mut(hub));
+            secondary.map_or(&mut self.shares, |link| &mut link.secondary_shares).record_packet(
                 now,
                 connector,
                 packet.path,
                 packet.class,
                 packet.payload.len(),
             );
-            let link = packet.hub.or(active).and_then(|hub| self.hubs.find_link_mut(hub));
+            let link =
+                packet.hub.or(view.get_hub(active)).and_then(|hub| self.hubs.find_link_mut(hub));
             let path = link.and_then(|link| link.dialer.get_path_mut(packet.path));
             relay_packet(now, path, connector, packet, &mut self.drops);
         });
@@ -334,20 +354,22 @@ impl Shop {
             link.query_count = 0;
             self.control_at = now;
         }
-        if let Some((path, signal)) = signal.filter(|_| is_active) {
-            for (connector, signal) in self.shares.divide_signal(now, path, signal) {
-                if let Some(index) =
-                    self.sessions.find_index(connector).filter(|_| link.can_reach(connector))
-                {
+        if let Some((path, signal)) = signal {
+            let shares = if is_active { &mut self.shares } else { &mut link.secondary_shares };
+            for (connector, signal) in shares.divide_signal(now, path, signal) {
+                let is_reachable = link.answer.as_ref().is_some_and(|it| it.can_reach(connector));
+                if let Some(index) = self.sessions.find_index(connector).filter(|_| is_reachable) {
                     self.sessions.pass_input(now, index, |peer| {
                         peer.handle_signal(now, path, peer.state.add_leg(signal))
                     });
                 }
             }
         }
-        if let Some(hub) = self.get_active_hub().filter(|_| is_active && has_new_worker) {
-            // A connector keeps sending through the worker that relayed the last attachment.
+        // A connector keeps sending through the worker that relayed the last attachment.
+        if has_new_worker && is_active {
             self.switch_hub(now, &Switch { hub, graceful: false });
+        } else if has_new_worker {
+            self.renew_secondary_attachments(now, hub);
         }
         for message in messages {
             self.handle_message(now, position, message);
@@ -452,9 +474,7 @@ impl Gateway for Shop {
     }
 
     fn get_status(&self, now: Timestamp) -> Status {
-        let active = self.get_active_hub();
-        let active_name =
-            active.and_then(|hub| self.hubs.find_link(hub)).map(|link| link.dialer.name.clone());
+        let get_hub_name = |peer| Some(self.find_session_link(peer)?.dialer.name.clone());
         let tunnels = self.hubs.links.iter().map(|link| self.get_tunnel_status(now, link));
         Status {
             name: self.policy.get_name().to_owned(),
@@ -466,7 +486,7 @@ impl Gateway for Shop {
                 .sessions
                 .peers
                 .iter()
-                .map(|(_, peer)| peer.get_status(active_name.clone()))
+                .map(|(_, peer)| peer.get_status(get_hub_name(peer)))
                 .collect(),
             classes: self.sessions.sum_counters(),
             drops: self.drops,

@@ -12,33 +12,49 @@ use crate::{Event, StoreRequest};
 
 /// The time between lookups while the hub does not answer. A working tunnel needs none.
 const LOOKUP_INTERVAL: Duration = Duration::from_secs(2);
+/// The same while only the fallback answers.
+const FALLBACK_LOOKUP_INTERVAL: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(super) struct AddressList {
     configured: Vec<HubAddress>,
+    /// The addresses of the [fallback](super::fallback) that `configured` lacks.
+    fallback: Vec<HubAddress>,
     resolved: BTreeMap<String, Vec<IpAddr>>,
     lookup_at: Timestamp,
 }
 
 impl AddressList {
-    /// Takes the hub's entry, and returns the addresses to dial.
-    pub(super) fn set_entry(
-        &mut self,
-        role: Role,
-        hub: &HubEntry,
-        worker_index: u16,
-    ) -> Vec<SocketAddr> {
+    pub(super) fn set_entry(&mut self, role: Role, hub: &HubEntry, worker_index: u16) {
         let addresses =
             if role == Role::Shop { &hub.addresses } else { hub.get_connector_addresses() };
         let add_worker =
             |address: &HubAddress| address.with_port(address.get_port().wrapping_add(worker_index));
         self.configured = addresses.iter().map(add_worker).collect();
-        self.resolved.retain(|host, _| addresses.iter().any(|it| it.get_host_name() == Some(host)));
-        self.list_addresses()
+        let hosts: Vec<_> = self.iter_hosts().map(str::to_owned).collect();
+        self.resolved.retain(|host, _| hosts.contains(host));
     }
 
-    fn list_addresses(&self) -> Vec<SocketAddr> {
-        let addresses = self.configured.iter().flat_map(|address| {
+    pub(super) fn set_fallback(&mut self, addresses: Vec<HubAddress>) {
+        self.fallback.clear();
+        for address in addresses {
+            if !self.configured.contains(&address) && !self.fallback.contains(&address) {
+                self.fallback.push(address);
+            }
+        }
+    }
+
+    pub(super) fn has_fallback(&self) -> bool {
+        !self.fallback.is_empty()
+    }
+
+    fn iter_hosts(&self) -> impl Iterator<Item = &str> {
+        self.configured.iter().chain(&self.fallback).filter_map(HubAddress::get_host_name)
+    }
+
+    pub(super) fn list_addresses(&self, is_fallback: bool) -> Vec<SocketAddr> {
+        let addresses = if is_fallback { &self.fallback } else { &self.configured };
+        let addresses = addresses.iter().flat_map(|address| {
             let ips = address.get_host_name().and_then(|host| self.resolved.get(host));
             let resolved =
                 ips.into_iter().flatten().map(|ip| SocketAddr::new(*ip, address.get_port()));
@@ -51,9 +67,11 @@ impl AddressList {
 impl Dialer {
     /// Asks the driver to resolve the hub's names, if that is due.
     pub(crate) fn request_lookups(&mut self, now: Timestamp, events: &mut VecDeque<Event>) {
-        if now >= self.names.lookup_at && !self.is_working() {
-            self.names.lookup_at = now + LOOKUP_INTERVAL;
-            let hosts = self.names.configured.iter().filter_map(HubAddress::get_host_name);
+        let is_working = self.is_working();
+        if now >= self.names.lookup_at && (!is_working || self.fallback.used_since.is_some()) {
+            let interval = if is_working { FALLBACK_LOOKUP_INTERVAL } else { LOOKUP_INTERVAL };
+            self.names.lookup_at = now + interval;
+            let hosts = self.names.iter_hosts();
             events
                 .extend(hosts.map(|host| Event::Store(StoreRequest::ResolveHost(host.to_owned()))));
         }
@@ -61,12 +79,12 @@ impl Dialer {
 
     /// Takes the result of any dialer's lookup, and returns whether this hub's addresses changed.
     pub(crate) fn handle_lookup(&mut self, now: Timestamp, host: &str, ips: &[IpAddr]) -> bool {
-        let is_own = self.names.configured.iter().any(|it| it.get_host_name() == Some(host));
+        let is_own = self.names.iter_hosts().any(|it| it == host);
         if !is_own || self.names.resolved.get(host).is_some_and(|known| known == ips) {
             return false;
         }
         self.names.resolved.insert(host.to_owned(), ips.to_vec());
-        self.addresses = self.names.list_addresses();
+        self.apply_target();
         self.retry_at = now;
         true
     }

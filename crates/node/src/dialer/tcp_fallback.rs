@@ -36,7 +36,12 @@ const MAX_HOLD_DOWN: Duration = Duration::from_secs(2048);
 const HOLD_DOWN_FACTOR: u32 = 4;
 const FLAP_WINDOW: Duration = Duration::from_secs(30);
 /// A probe's response is accepted for this long: three RTTs of a satellite, and two lost SYNs.
-const RESPONSE_TIMEOUT: Duration = Duration::from_secs(5);
+pub(super) const RESPONSE_TIMEOUT: Duration = Duration::from_secs(5);
+/// UDP counts as blocked after this many source ports in a row have each worked, but for less than
+/// `MIN_PORT_LIFETIME` plus `PORT_LIFETIME_RTTS` base RTTs.
+const MAX_SHORT_LIVED_PORTS: u8 = 2;
+const MIN_PORT_LIFETIME: Duration = Duration::from_secs(2);
+const PORT_LIFETIME_RTTS: u32 = 6;
 
 /// The state of one dialer.
 #[derive(Default)]
@@ -61,6 +66,9 @@ struct TransportSelector {
     probed_at: Option<Timestamp>,
     /// When the path moves to TCP unless it recovers, and the address that has answered.
     pending_switch: Option<(Timestamp, SocketAddr)>,
+    /// When the uplink got its source port, and until when a change of it counts as early.
+    port_times: Option<(Timestamp, Timestamp)>,
+    short_lived_port_count: u8,
 }
 
 /// What decides how soon a path probes.
@@ -75,6 +83,29 @@ struct PathConditions {
 }
 
 impl TransportSelector {
+    /// `progress_at` is when the hub last confirmed a packet.
+    fn record_port_change(
+        &mut self,
+        now: Timestamp,
+        progress_at: Option<Timestamp>,
+        base_rtt: Duration,
+    ) {
+        let times = (now, now + MIN_PORT_LIFETIME + PORT_LIFETIME_RTTS * base_rtt);
+        self.short_lived_port_count = match self.port_times.replace(times) {
+            Some((opened_at, early_until)) if now < early_until => {
+                self.short_lived_port_count.saturating_add((progress_at > Some(opened_at)).into())
+            }
+            _ => 0,
+        };
+    }
+
+    /// Whether only the first packets from each source port pass, so that the path is mostly up.
+    fn has_short_lived_ports(&self, now: Timestamp) -> bool {
+        !self.uses_tcp
+            && self.short_lived_port_count >= MAX_SHORT_LIVED_PORTS
+            && self.port_times.is_some_and(|(_, early_until)| now < early_until)
+    }
+
     /// Returns whether to probe the other transport now.
     fn poll_probe(&mut self, now: Timestamp, conditions: PathConditions) -> bool {
         let (since, delay, min_interval, max_interval) = if conditions.is_up {
@@ -139,7 +170,7 @@ impl Dialer {
         self.tcp_fallback.check_at = now + CHECK_INTERVAL;
         for (socket, &is_metered) in identity.metered_sockets.iter().enumerate() {
             let conditions = PathConditions {
-                is_up: self.get_path(socket).is_some_and(Path::is_up),
+                is_up: self.is_transport_working(now, socket),
                 base_rtt: self.get_path(socket).map(Path::get_base_rtt).unwrap_or_default(),
                 is_udp_blocked: identity.udp_blocked_sockets[socket],
                 saves_bytes: is_metered && !self.is_urgent,
@@ -163,7 +194,7 @@ impl Dialer {
     /// Takes the `source` of a valid response.
     pub(super) fn handle_probe_response(&mut self, now: Timestamp, source: PathAddress) {
         let PathAddress { socket, remote, .. } = source;
-        let is_up = self.get_path(socket).is_some_and(Path::is_up);
+        let is_up = self.is_transport_working(now, socket);
         let Some(selector) = self.tcp_fallback.selectors.get_mut(socket) else { return };
         if source.is_tcp() == selector.uses_tcp
             || selector.probed_at.is_none()
@@ -177,6 +208,19 @@ impl Dialer {
             selector.pending_switch.get_or_insert((now + UDP_ANSWER_TIMEOUT, remote));
             self.get_path_mut(socket).into_iter().for_each(Path::send_ping);
         }
+    }
+
+    pub(super) fn record_port_change(&mut self, now: Timestamp, socket: usize) {
+        let path = self.get_path(socket);
+        let (progress_at, base_rtt) =
+            (path.and_then(Path::get_progress_time), path.map(Path::get_base_rtt));
+        let selector = &mut self.tcp_fallback.selectors[socket];
+        selector.record_port_change(now, progress_at, base_rtt.unwrap_or_default());
+    }
+
+    fn is_transport_working(&self, now: Timestamp, socket: usize) -> bool {
+        self.get_path(socket).is_some_and(Path::is_up)
+            && !self.tcp_fallback.selectors[socket].has_short_lived_ports(now)
     }
 
     /// Starts the path on `socket` on UDP, because it may belong to another uplink now.
@@ -245,6 +289,24 @@ mod tests {
         assert_eq!(list(|_| DOWN), [900, 1800, 2700, 3600]);
         assert_eq!(list(|at| if at % 1000 < 300 { DOWN } else { UP }), [1000, 2000, 3000]);
         assert_eq!(list(|_| PathConditions { is_udp_blocked: true, ..DOWN })[0], 0);
+    }
+
+    #[test]
+    fn udp_counts_as_blocked_only_if_successive_ports_work_briefly() {
+        for (lifetime_ms, has_progress, expected) in
+            [(600, true, true), (600, false, false), (5000, true, false)]
+        {
+            let mut selector = TransportSelector::default();
+            let states = [0, 1, 2].map(|number| {
+                let now = make_time(1000 + number * lifetime_ms);
+                let progress_at =
+                    if has_progress { now - Duration::from_millis(200) } else { make_time(0) };
+                selector.record_port_change(now, Some(progress_at), Duration::from_millis(20));
+                selector.has_short_lived_ports(now)
+            });
+            assert_eq!(states, [false, false, expected]);
+            assert!(!selector.has_short_lived_ports(make_time(4000 + 2 * lifetime_ms)));
+        }
     }
 
     #[test]

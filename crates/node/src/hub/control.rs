@@ -119,16 +119,18 @@ impl Hub {
             if shop.state.query.attach_counter.is_some() && is_selected(shop.key, &shop.state.query)
             {
                 shop.state.announcement_count = ANNOUNCEMENT_COUNT;
+                shop.state.has_unconfirmed_announcement = true;
                 self.announcement_at = now;
             }
         }
     }
 
-    /// Repeats the announcement of a policy or a drain to an active shop that has not reacted. The
+    /// Repeats an announcement to an active shop that has not reacted. The
     /// next query of an idle one would come too late.
     pub(super) fn repeat_announcement(&mut self, now: Timestamp, index: usize) {
         let shop = &mut self.shops.peers[index];
         let is_outdated = self.drain_started_at.is_some()
+            || shop.state.has_unconfirmed_announcement
             || shop.state.query.newest_version < self.policy.get_newest_version();
         if is_outdated && shop.tunnel.find_control_path().is_some() {
             shop.state.announcement_count = shop.state.announcement_count.max(1);
@@ -205,6 +207,7 @@ impl Hub {
             query.connectors.iter().filter(|watched| watched.1).map(|watched| watched.0),
         );
         state.query = query;
+        state.has_unconfirmed_announcement = false;
         self.send_answer(now, index, path);
         self.send_all_signals(now, index);
         self.forward_impairment_report(now, index);

@@ -243,10 +243,12 @@ impl HubPeer<GatewayId, ShopState> {
         }
         let report = monitor.report.as_ref();
         let host_problem = report.and_then(|report| report.host_problem.as_ref());
-        // A logged fault ends at half its limit, so that a ratio near the limit does not flap.
+        // A logged fault ends below its limit, so that a ratio near the limit does not flap. Half of
+        // the limit for failing calls would let one bad window mark a merely lossy shop for good.
         let check_loss = |fault, counts: &[LossCounts], limit: f64| {
             let is_logged = monitor.logged_faults.iter().flatten().any(|logged| *logged == fault);
-            let scale = if is_logged { 0.5 } else { 1.0 };
+            let end_scale = if fault == Fault::CallsFail { 0.75 } else { 0.5 };
+            let scale = if is_logged { end_scale } else { 1.0 };
             let exceeds_limit = |it: &LossCounts| {
                 it.lost as f64 >= MIN_LOST_COUNT * scale && it.get_loss_ratio() >= limit * scale
             };

@@ -2,16 +2,20 @@
 
 use std::time::Duration;
 
-use nestgate_tunnel::{Path, Tunnel};
-use nestgate_wire::{Attachment, GatewayId, ResetReason, Timestamp, Transport};
+use nestgate_tunnel::Path;
+use nestgate_wire::{Attachment, GatewayId, MAX_PATHS, ResetReason, Timestamp, Transport};
 
 use super::Shop;
 use super::failover::Switch;
-use super::hub_link::HubState;
+use super::hub_link::{HubState, SessionConnector};
 use super::keepalive::{Activity, Schedule};
+use super::secondary::set_attachment;
 use super::services::iter_preferred_connectors;
+use crate::authorization::make_path_rules;
 use crate::edge::SESSION_TIMEOUT;
-use crate::message::{Answer, Bottleneck, ConnectorState, MAX_WATCHED_CONNECTORS, Message, Query};
+use crate::message::{
+    Answer, Bottleneck, ConnectorReport, ConnectorState, MAX_WATCHED_CONNECTORS, Message, Query,
+};
 use crate::shop_event::ShopEvent;
 
 /// The time between runs of the control loop: during a comparison of hubs, while something is
@@ -38,20 +42,21 @@ impl Shop {
         let active = self.get_active_hub();
         let test_at = self.test_hubs(now);
         let dial_at = self.hubs.update_links(now, active, &mut self.rng);
-        let peers = self.sessions.peers.iter().map(|(_, peer)| peer);
-        let used = peers.filter(|peer| peer.session.flows.get_flow_count() > 0);
-        self.hubs.search_connectors(now, used.map(|peer| peer.id), &mut self.rng);
-        let connectors: Vec<_> = self.sessions.peers.iter().map(|(_, peer)| peer.id).collect();
+        let connectors = self.list_session_connectors(now);
+        self.search_needed_connectors(now);
+        self.failover.permitted_classes = self.list_permitted_classes();
         if let Some(switch) =
             self.failover.select_hub(now, &mut self.hubs, active, &connectors, &mut self.rng)
         {
             self.switch_hub(now, &switch);
         }
+        self.update_secondary_hubs(now, &connectors);
         self.update_source_ports(now);
         self.update_blocked_uplinks();
         self.update_standbys(now);
         self.check_sessions(now);
-        self.shares.set_connectors(self.sessions.peers.iter().map(|(_, peer)| peer.id));
+        let peers = self.sessions.peers.iter().filter(|(_, peer)| peer.state.secondary.is_none());
+        self.shares.set_connectors(peers.map(|(_, peer)| peer.id));
         self.drain.advance(now, &mut self.sessions);
         let is_waiting = self.send_queries(now);
         self.report_health(now);
@@ -65,6 +70,23 @@ impl Shop {
         };
         self.control_at = (now + interval).min(test_at).min(self.failover.get_move_time());
         self.control_at = self.control_at.min(self.hubs.get_search_time(now)).min(dial_at);
+    }
+
+    fn search_needed_connectors(&mut self, now: Timestamp) {
+        let peers = self.sessions.peers.iter().map(|(_, peer)| peer);
+        let connectors: Vec<_> = (peers.filter(|peer| self.is_session_needed(now, peer)))
+            .map(|peer| SessionConnector { id: peer.id, is_used: peer.state.is_used(now) })
+            .collect();
+        let is_quiet = self.hubs.links.iter().any(|link| link.dialer.is_quiet);
+        self.hubs.search_connectors(now, &connectors, is_quiet, &mut self.rng);
+    }
+
+    fn list_permitted_classes(&self) -> [[bool; 4]; MAX_PATHS] {
+        let Some((policy, profile)) = self.policy.get_policy().zip(self.profile.as_ref()) else {
+            return Default::default();
+        };
+        let rules = make_path_rules(policy, &profile.group, &self.uplinks);
+        rules.map(|rules| rules.preferences.map(|preference| preference.is_some()))
     }
 
     /// A shop is never idle before it has an active hub.
@@ -148,10 +170,17 @@ impl Shop {
         }
         let mut bottlenecks = answer.connectors.iter().filter_map(|report| report.bottleneck);
         link.load.record_state(now, bottlenecks.any(|cause| cause != Bottleneck::Connector));
+        // The hub repeats the announcement of a connector's state until the next query.
+        link.needs_query |= link.answer.as_ref().is_some_and(|known| {
+            let get_state = |report: &ConnectorReport| (report.id, report.state);
+            let [old, new] = [known, &answer].map(|it| it.connectors.iter().map(get_state));
+            known.query_number == answer.query_number && !old.eq(new)
+        });
         link.answer = Some(answer);
         link.answered_at = now;
         if is_active && is_decisive && self.attachment.is_some() {
-            link.needs_query |= self.services.update(now, link);
+            let links = &mut self.hubs.links;
+            links[position].needs_query |= self.services.update(now, &links[position], links);
         }
         if let Some(profile) = profile {
             self.profile_hash = profile.compute_hash();
@@ -198,35 +227,35 @@ impl Shop {
     }
 
     pub(super) fn switch_hub(&mut self, now: Timestamp, &Switch { hub, graceful }: &Switch) {
-        let cause = if self.get_active_hub() == Some(hub) {
-            "the hub has restarted, or another of its workers answers"
-        } else {
-            self.describe_switch()
+        let cause = match self.get_active_hub() == Some(hub) {
+            true if graceful => "a session has left its secondary hub",
+            true => "the hub has restarted, or another of its workers answers",
+            false => self.describe_switch(),
         };
         self.hub_health.handle_hub_change(now);
         let intact_connectors = self.list_intact_connectors(hub);
-        let counter = self.attachment.map_or(0, |previous| previous.counter + 1);
+        self.attach_counter += u32::from(self.attachment.is_some());
+        let counter = self.attach_counter;
         let attachment = *self.attachment.insert(Attachment { counter, hub, graceful });
         self.hubs.links.iter_mut().for_each(|link| link.needs_query = true);
         if let Some(link) = self.hubs.find_link_mut(hub) {
             let (hub, cause) = (link.dialer.name.clone(), cause.to_owned());
             let event = ShopEvent::HubChanged { hub, graceful, cause, attach_counter: counter };
             self.reporter.events.record_event(now, self.policy.get_name(), event);
-            // A standby's paths are pinged rarely, so one may have failed unnoticed.
-            link.dialer
-                .tunnel
-                .iter_mut()
-                .flat_map(Tunnel::iter_paths_mut)
-                .for_each(|(_, path)| path.send_ping());
+            link.ping_paths();
         }
         for index in self.sessions.list_indexes() {
+            let peer = &self.sessions.peers[index];
+            let graceful = match peer.state.secondary {
+                None => graceful || intact_connectors.contains(&peer.id),
+                Some(_) if !self.is_return_due(now, index, hub) => continue,
+                Some(_) => self
+                    .find_session_link(peer)
+                    .is_some_and(|link| link.dialer.is_working() && link.can_reach(peer.id)),
+            };
             self.sessions.update(index, |peer| {
-                let graceful = graceful || intact_connectors.contains(&peer.id);
-                peer.session.set_attachment(now, Attachment { graceful, ..attachment });
-                peer.state.is_hub_suspect = false;
-                if !graceful {
-                    peer.reset_routes();
-                }
+                peer.state.secondary = None;
+                set_attachment(now, peer, Attachment { graceful, ..attachment });
             });
         }
         self.refresh_signals(now);
@@ -251,21 +280,27 @@ impl Shop {
         for connector in self.services.iter_settled(now).collect::<Vec<_>>() {
             self.open_session(now, connector);
         }
-        let link = self
-            .get_active_hub()
-            .and_then(|hub| self.hubs.find_link(hub))
-            .filter(|link| link.dialer.is_working());
-        let has_connectors =
-            link.and_then(|link| link.answer.as_ref()).is_some_and(|answer| answer.has_connectors);
+        let active = self.get_active_hub();
         for index in self.sessions.list_indexes() {
             let peer = &mut self.sessions.peers[index];
-            let report = link.and_then(|link| link.find_report(peer.id)).copied();
+            let link = peer.state.get_hub(active).and_then(|hub| self.hubs.find_link_mut(hub));
+            let link = link.filter(|link| link.dialer.is_working());
+            let answer = link.as_ref().and_then(|link| link.answer.as_ref());
+            let has_connectors = answer.is_some_and(|answer| answer.has_connectors);
+            let report = link.as_ref().and_then(|link| link.find_report(peer.id)).copied();
             let state = report.map_or(ConnectorState::Silent, |report| report.state);
             let is_replaced = !current.contains(&peer.id);
             if state.is_reachable() || !has_connectors {
                 peer.state.reachable_at = now;
             }
-            let silence = now - peer.state.reachable_at.max(peer.session.get_receive_time());
+            let contact_at = peer.state.reachable_at.max(peer.session.get_receive_time());
+            let (silence, timeout_at) = (now - contact_at, contact_at + CONNECTOR_TIMEOUT);
+            // A quiet shop's latest answer can be older than the connector's return.
+            let has_timed_out = is_replaced
+                && link.is_some_and(|link| {
+                    link.needs_query |= link.queried_at < timeout_at && timeout_at < now;
+                    link.answered_at > timeout_at
+                });
             // A session that has seen no run yet waits for a restart only if it has no successor.
             let has_exited = report.is_some_and(|report| {
                 report.state == ConnectorState::Exited
@@ -284,9 +319,7 @@ impl Shop {
                 self.sessions.remove(index, ResetReason::PeerLost);
             } else if self.services.find_connector(peer.id).is_none() {
                 self.sessions.remove(index, ResetReason::Denied);
-            } else if (is_replaced && silence > CONNECTOR_TIMEOUT)
-                || now - peer.session.get_receive_time() > SESSION_TIMEOUT
-            {
+            } else if has_timed_out || now - peer.session.get_receive_time() > SESSION_TIMEOUT {
                 self.sessions.remove(index, ResetReason::PeerTimeout);
             } else if is_replaced && (is_leaving || silence > DATAGRAM_MOVE_DELAY) {
                 self.sessions.reset_flows(index, Some(Transport::Udp), ResetReason::PeerTimeout);
@@ -307,8 +340,11 @@ impl Shop {
 
     /// Sets keepalives and sends the queries that are due. Returns whether an answer is awaited.
     fn send_queries(&mut self, now: Timestamp) -> bool {
+        let active = self.get_active_hub();
+        let peers = self.sessions.peers.iter();
+        // Each watched connector, with the hub of its session.
         let mut connectors: Vec<_> =
-            self.sessions.peers.iter().map(|(_, peer)| (peer.id, true)).collect();
+            peers.map(|(_, peer)| (peer.id, Some(peer.state.get_hub(active)))).collect();
         // A handshake waits for the hub's report, so asking early saves a starting shop one RTT.
         let unconfirmed =
             self.policy.get_newest_policy().filter(|_| self.policy.get_policy().is_none());
@@ -316,20 +352,17 @@ impl Shop {
             unconfirmed.into_iter().flat_map(|it| iter_preferred_connectors(self.id, it));
         for watched in self.services.iter_watched().chain(expected) {
             if connectors.iter().all(|known| known.0 != watched) {
-                connectors.push((watched, false));
+                connectors.push((watched, None));
             }
         }
         connectors.truncate(MAX_WATCHED_CONNECTORS);
         let mut is_waiting = false;
-        let schedule =
-            Schedule::new(self.activity, now - self.idle_at, &self.hubs, self.get_active_hub());
+        let schedule = Schedule::new(self.activity, now - self.idle_at, &self.hubs, active);
         for link in &mut self.hubs.links {
             link.dialer.is_quiet = schedule.is_quiet();
             let Some(tunnel) = &mut link.dialer.tunnel else { continue };
-            let attach_counter = self
-                .attachment
-                .filter(|attachment| attachment.hub == link.dialer.hub)
-                .map(|attachment| attachment.counter);
+            let attachment = self.attachment.filter(|it| it.hub == link.dialer.hub);
+            let attach_counter = attachment.map(|it| it.counter).or(link.secondary_counter);
             schedule.set_keepalives(tunnel, attach_counter.is_some());
             let control = tunnel.find_control_path().and_then(|index| tunnel.get_path(index));
             let rtt = control.map(Path::get_base_rtt);
@@ -341,8 +374,9 @@ impl Shop {
                 Some(rtt) if is_unanswered || !self.policy.is_confirmed() => {
                     2 * BUSY_INTERVAL + rtt
                 }
-                Some(_) => schedule
-                    .get_query_interval(attach_counter.is_some() && self.reporter.has_changes()),
+                Some(_) => {
+                    schedule.get_query_interval(attachment.is_some() && self.reporter.has_changes())
+                }
                 None if link.query_count == 0 => Duration::ZERO,
                 None => continue,
             };
@@ -351,15 +385,17 @@ impl Shop {
             if is_urgent || now >= link.queried_at + interval {
                 link.query_count += 1;
                 link.queried_at = now;
+                let hub = if attach_counter.is_some() { Some(link.dialer.hub) } else { active };
                 let query = Query {
                     number: link.query_count,
                     attach_counter,
                     uplinks: self.uplinks,
-                    connectors: connectors.clone(),
+                    connectors: connectors.iter().map(|&(id, it)| (id, it == Some(hub))).collect(),
                     newest_version: self.policy.get_newest_version(),
                     acknowledged_version: self.policy.get_acknowledged_version(),
                     nonce: (!self.policy.is_confirmed()).then_some(self.nonce),
                     profile_hash: self.profile_hash,
+                    is_secondary: attachment.is_none() && attach_counter.is_some(),
                 };
                 if is_urgent {
                     Message::Query(query).send_urgently(tunnel);

@@ -13,7 +13,7 @@ use nestgate_wire::{GatewayId, MAX_PATHS, Timestamp};
 use rand::RngExt;
 use rand::rngs::StdRng;
 
-use super::hub_link::{HubLink, HubState};
+use super::hub_link::{HubLink, HubState, SessionConnector};
 use super::hub_pool::HubPool;
 
 /// The time between two rounds of a comparison, and the time by which the active hub's answer may
@@ -53,6 +53,8 @@ pub(super) struct Failover {
     planned: Option<(GatewayId, Timestamp)>,
     /// See [`Self::postpone_moves`].
     postponed_until: Timestamp,
+    /// For each uplink and class: whether link rules and the budget permit it.
+    pub(super) permitted_classes: [[bool; 4]; MAX_PATHS],
 }
 
 /// Simultaneous probes of every hub.
@@ -148,7 +150,7 @@ impl Failover {
         now: Timestamp,
         pool: &mut HubPool,
         active: Option<GatewayId>,
-        connectors: &[GatewayId],
+        connectors: &[SessionConnector],
         rng: &mut StdRng,
     ) -> Option<Switch> {
         let links = &mut pool.links[..];
@@ -169,7 +171,7 @@ impl Failover {
         links: &mut [HubLink],
         active: usize,
         uplink: usize,
-        connectors: &[GatewayId],
+        connectors: &[SessionConnector],
     ) -> Option<GatewayId> {
         let active_dialer = &links[active].dialer;
         let rtts =
@@ -189,8 +191,14 @@ impl Failover {
                 other == uplink
                     || path.get_progress_time() >= answered_at.map(|at| at + path.get_base_rtt())
             };
+            let [needed, permitted] = [uplink, other].map(|it| self.permitted_classes[it]);
+            let has_all_classes = needed.iter().zip(permitted).all(|(needed, it)| it || !needed);
             active_dialer.get_path(other).is_some_and(|path| {
-                !path.is_suspect() && is_fast(path) && is_cost_equal(path) && is_recent(path)
+                has_all_classes
+                    && !path.is_suspect()
+                    && is_fast(path)
+                    && is_cost_equal(path)
+                    && is_recent(path)
             })
         };
         let Some(rtt) = rtt.filter(|_| !(0..MAX_PATHS).any(is_usable)) else {
@@ -237,17 +245,12 @@ impl Failover {
         now: Timestamp,
         links: &mut [HubLink],
         active: usize,
-        connectors: &[GatewayId],
+        connectors: &[SessionConnector],
     ) -> Option<GatewayId> {
         let active_link = &links[active];
         let active_reach = active_link.count_reached(connectors);
-        let path = active_link
-            .dialer
-            .tunnel
-            .as_ref()
-            .and_then(|tunnel| tunnel.get_path(tunnel.find_fastest_path()?));
-        let Some(rtt) = path.map(Path::get_base_rtt).filter(|_| active_reach < connectors.len())
-        else {
+        let has_unreached = connectors.iter().any(|it| !active_link.can_reach(it.id));
+        let Some(rtt) = active_link.get_fastest_rtt().filter(|_| has_unreached) else {
             self.connectors = None;
             return None;
         };
@@ -276,7 +279,7 @@ impl Failover {
         now: Timestamp,
         links: &[HubLink],
         active: usize,
-        connectors: &[GatewayId],
+        connectors: &[SessionConnector],
         rng: &mut StdRng,
     ) -> Option<Switch> {
         let active_link = &links[active];
@@ -339,7 +342,7 @@ fn choose_first_hub(now: Timestamp, links: &[HubLink]) -> Option<GatewayId> {
 fn find_best(
     links: &[HubLink],
     active: usize,
-    connectors: &[GatewayId],
+    connectors: &[SessionConnector],
     is_candidate: impl Fn(&HubLink) -> bool,
 ) -> Option<usize> {
     let candidates =

@@ -140,6 +140,9 @@ impl Shop {
             });
         for index in self.sessions.list_indexes() {
             let peer = &self.sessions.peers[index];
+            if peer.state.secondary.is_some() {
+                continue;
+            }
             let standby = self.hubs.find_standby(active.dialer.hub, peer.id);
             let is_silent = self.failover.is_active_hub_suspect(now)
                 && !peer.session.get_routes().is_overloaded;
@@ -201,6 +204,10 @@ impl Shop {
         }
         self.hub_health.tested_loss = self.hub_health.tested_loss.max(loss);
         if let Some(verdict) = test.poll_verdict(now) {
+            // The loss of a leg is no impairment: the hub reports it, and carries other sessions.
+            if !self.can_test_hub(test.get_tested_hub(), connector) {
+                return Timestamp::MAX;
+            }
             self.record_reference(&test, verdict);
             self.record_verdict(now, test.get_tested_hub(), verdict);
             return Timestamp::MAX;
@@ -217,6 +224,10 @@ impl Shop {
         {
             self.drops.record(cause);
         }
+    }
+
+    fn can_test_hub(&self, hub: GatewayId, connector: GatewayId) -> bool {
+        self.hubs.find_link(hub).is_some_and(|link| link.can_reach(connector))
     }
 
     fn plan_active_test(&self, now: Timestamp) -> Option<RunningTest> {
@@ -237,8 +248,7 @@ impl Shop {
                 && link.impairment_record.is_some_and(|record| now >= record.retest_at)
         })?;
         let tested = link.dialer.hub;
-        let connectors = self.sessions.peers.iter().map(|(_, peer)| peer.id);
-        connectors.filter(|&connector| link.can_reach(connector)).find_map(|connector| {
+        self.sessions.peers.iter().map(|(_, peer)| peer.id).find_map(|connector| {
             let reference =
                 if tested == active { self.hubs.find_standby(active, connector)? } else { active };
             self.plan_test(now, connector, tested, reference)
@@ -252,7 +262,13 @@ impl Shop {
         tested: GatewayId,
         reference: GatewayId,
     ) -> Option<RunningTest> {
-        let session = &self.sessions.peers[self.sessions.find_index(connector)?].session;
+        let peer = &self.sessions.peers[self.sessions.find_index(connector)?];
+        if peer.state.secondary.is_some()
+            || ![tested, reference].into_iter().all(|hub| self.can_test_hub(hub, connector))
+        {
+            return None;
+        }
+        let session = &peer.session;
         let control = session.get_routes().control?;
         let reaches_both = |&path: &usize| {
             [tested, reference].into_iter().all(|hub| {

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 use nestgate_policy::HubEntry;
-use nestgate_tunnel::Path;
+use nestgate_tunnel::{Path, Tunnel};
 use nestgate_wire::{GatewayId, Impairment, MAX_PATHS, Role, Timestamp};
 use rand::rngs::StdRng;
 
@@ -12,6 +12,7 @@ use super::rebalance::LoadHistory;
 use crate::dialer::Dialer;
 use crate::message::{Answer, ConnectorReport, MIN_STALL_COUNT};
 use crate::select_worker;
+use crate::shares::PathShares;
 
 /// A hub is impaired if it reports this many times the stalls of another, until half of that remains.
 /// Hubs that pause at random and at equal rates rarely differ so much.
@@ -38,6 +39,21 @@ pub(super) enum HubState {
     Down,
 }
 
+/// The connector of a session.
+#[derive(Clone, Copy)]
+pub(super) struct SessionConnector {
+    pub(super) id: GatewayId,
+    /// Whether the session has recently had a flow or payload.
+    pub(super) is_used: bool,
+}
+
+/// The number of connectors that a hub reaches. One of a used session outweighs all others.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct ReachCount {
+    used: usize,
+    total: usize,
+}
+
 /// The tunnel to one hub, and what that hub has said.
 pub(super) struct HubLink {
     pub(super) dialer: Dialer,
@@ -59,6 +75,9 @@ pub(super) struct HubLink {
     pub(super) load: LoadHistory,
     /// When the pool last had a use for this link.
     pub(super) needed_at: Timestamp,
+    /// If this is a secondary hub: the latest counter of its sessions' attachments, and their shares.
+    pub(super) secondary_counter: Option<u32>,
+    pub(super) secondary_shares: PathShares,
     state: HubState,
     changed_at: Timestamp,
     /// Whether each path was up at the latest update; `None` if it has never been.
@@ -100,6 +119,8 @@ impl HubLink {
             stalls_more: false,
             lacks_connector_since: None,
             needed_at: now,
+            secondary_counter: None,
+            secondary_shares: PathShares::default(),
         }
     }
 
@@ -129,8 +150,8 @@ impl HubLink {
     /// left slowly, and its standby must not change with every burst.
     pub(super) fn compute_rank(
         &self,
-        connectors: &[GatewayId],
-    ) -> (Reverse<usize>, HubState, bool) {
+        connectors: &[SessionConnector],
+    ) -> (Reverse<ReachCount>, HubState, bool) {
         (
             Reverse(self.count_reached(connectors)),
             self.state.max(HubState::Full),
@@ -145,8 +166,21 @@ impl HubLink {
             || self.lacks_connector_since.is_some_and(|at| self.answered_at >= at + REPORT_SKEW)
     }
 
-    pub(super) fn count_reached(&self, connectors: &[GatewayId]) -> usize {
-        connectors.iter().filter(|&&connector| self.can_reach(connector)).count()
+    pub(super) fn count_reached(&self, connectors: &[SessionConnector]) -> ReachCount {
+        let reached = connectors.iter().filter(|connector| self.can_reach(connector.id));
+        ReachCount { used: reached.clone().filter(|it| it.is_used).count(), total: reached.count() }
+    }
+
+    /// The base RTT of the fastest working path.
+    pub(super) fn get_fastest_rtt(&self) -> Option<Duration> {
+        let tunnel = self.dialer.tunnel.as_ref()?;
+        tunnel.get_path(tunnel.find_fastest_path()?).map(Path::get_base_rtt)
+    }
+
+    /// Call this when traffic moves to the hub: a path that is pinged rarely may have failed unnoticed.
+    pub(super) fn ping_paths(&mut self) {
+        let paths = self.dialer.tunnel.iter_mut().flat_map(Tunnel::iter_paths_mut);
+        paths.for_each(|(_, path)| path.send_ping());
     }
 
     pub(super) fn find_report(&self, connector: GatewayId) -> Option<&ConnectorReport> {
@@ -158,7 +192,7 @@ impl HubLink {
     }
 
     pub(super) fn can_reach(&self, connector: GatewayId) -> bool {
-        self.find_report(connector).is_some_and(|report| report.state.is_reachable())
+        self.answer.as_ref().is_some_and(|answer| answer.can_reach(connector))
     }
 
     fn get_stall_count(&self) -> u8 {

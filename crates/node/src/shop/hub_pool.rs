@@ -3,12 +3,12 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use nestgate_policy::HubEntry;
+use nestgate_policy::{HubAddress, HubEntry};
 use nestgate_tunnel::Tunnel;
 use nestgate_wire::{GatewayId, Role, Timestamp};
 use rand::rngs::StdRng;
 
-use super::hub_link::{HubLink, update_states};
+use super::hub_link::{HubLink, SessionConnector, update_states};
 use crate::message::{ConnectorReport, ConnectorState};
 use crate::rendezvous::compute_rank;
 use crate::select_worker;
@@ -33,6 +33,8 @@ const FIRST_ROUND_SIZE: usize = 2;
 const ROUND_GROWTH: usize = 4;
 /// The next pass starts when the search has lasted twice as long, with a pause in this range.
 const SEARCH_BACKOFF: Range<Duration> = Duration::from_secs(4)..Duration::from_secs(120);
+/// The longest pause of a quiet shop that only prepares for a service's next flow.
+const MAX_QUIET_SEARCH_BACKOFF: Duration = Duration::from_secs(3600);
 /// A connector that rejects packets has usually exited, which a hub confirms within this time.
 const REJECTION_WAIT: Duration = Duration::from_secs(1);
 
@@ -54,6 +56,8 @@ struct Search {
     /// The index in `entries` of the next hub.
     next_index: usize,
     round_size: usize,
+    /// Whether traffic waits for the connector.
+    is_used: bool,
 }
 
 impl HubPool {
@@ -82,6 +86,7 @@ impl HubPool {
         for link in &mut self.links {
             if let Some((_, hub)) = self.entries.iter().find(|entry| entry.0 == link.dialer.hub) {
                 link.dialer.update_entry(Role::Shop, hub, select_worker(self.shop, hub.workers));
+                link.dialer.set_fallback_addresses(list_fallback_addresses(hub, &self.configured));
             }
         }
         self.sort_links();
@@ -96,7 +101,7 @@ impl HubPool {
     pub(super) fn keep_link(&mut self, now: Timestamp, hub: &HubEntry, rng: &mut StdRng) {
         match self.find_link_mut(hub.key.derive_id()) {
             Some(link) => link.needed_at = now,
-            None => self.links.push(HubLink::new(now, self.shop, hub, rng)),
+            None => self.links.push(create_link(now, self.shop, hub, &self.configured, rng)),
         }
     }
 
@@ -126,7 +131,7 @@ impl HubPool {
         let others = self.links.iter().filter(|link| link.dialer.hub != active);
         others
             .filter(|link| link.is_healthy() && link.can_reach(connector))
-            .min_by_key(|link| link.compute_rank(&[connector]))
+            .min_by_key(|link| link.compute_rank(&[]))
             .map(|link| link.dialer.hub)
     }
 
@@ -141,20 +146,25 @@ impl HubPool {
     pub(super) fn search_connectors(
         &mut self,
         now: Timestamp,
-        mut connectors: impl Iterator<Item = GatewayId>,
+        connectors: &[SessionConnector],
+        is_quiet: bool,
         rng: &mut StdRng,
     ) {
-        let is_unreached = |&connector: &GatewayId| {
-            let mut states = self.iter_reports(connector).map(|report| report.state).peekable();
-            states.peek().is_some()
+        let is_unreached = |connector: &&SessionConnector| {
+            let mut states = self.iter_reports(connector.id).map(|report| report.state).peekable();
+            // A hub has no report on a connector that it has not heard since its start.
+            (states.peek().is_some()
+                || (connector.is_used && self.links.iter().any(HubLink::is_healthy)))
                 && states.all(|state| {
                     matches!(state, ConnectorState::Silent | ConnectorState::Rejecting)
                 })
         };
-        let Some(connector) = connectors.find(is_unreached) else {
+        let unreached = connectors.iter().filter(is_unreached).min_by_key(|it| !it.is_used);
+        let Some(&SessionConnector { id: connector, is_used }) = unreached else {
             self.search = None;
             return;
         };
+        self.search.take_if(|search| !std::mem::replace(&mut search.is_used, is_used) && is_used);
         let is_rejecting =
             self.iter_reports(connector).any(|report| report.state == ConnectorState::Rejecting);
         let search = self.search.get_or_insert(Search {
@@ -162,6 +172,7 @@ impl HubPool {
             next_dial_at: now + SEARCH_INTERVAL,
             next_index: 0,
             round_size: FIRST_ROUND_SIZE,
+            is_used,
         });
         if now < search.next_dial_at || (is_rejecting && now - search.started_at < REJECTION_WAIT) {
             return;
@@ -172,15 +183,17 @@ impl HubPool {
         {
             search.next_index += 1;
             if self.links.iter().all(|link| link.dialer.hub != *id) {
-                self.links.push(HubLink::new(now, self.shop, hub, rng));
+                self.links.push(create_link(now, self.shop, hub, &self.configured, rng));
             }
         }
         if search.next_index < self.entries.len() {
             search.next_dial_at = now + SEARCH_INTERVAL;
             search.round_size *= ROUND_GROWTH;
         } else {
+            let max_pause =
+                if is_quiet && !is_used { MAX_QUIET_SEARCH_BACKOFF } else { SEARCH_BACKOFF.end };
             search.next_dial_at =
-                now + (now - search.started_at).clamp(SEARCH_BACKOFF.start, SEARCH_BACKOFF.end);
+                now + (now - search.started_at).clamp(SEARCH_BACKOFF.start, max_pause);
             search.next_index = 0;
             search.round_size = FIRST_ROUND_SIZE;
         }
@@ -212,7 +225,7 @@ impl HubPool {
             }
             let position =
                 self.links.iter().position(|link| link.dialer.hub == *id).unwrap_or_else(|| {
-                    self.links.push(HubLink::new(now, self.shop, hub, rng));
+                    self.links.push(create_link(now, self.shop, hub, &self.configured, rng));
                     self.links.len() - 1
                 });
             let link = &mut self.links[position];
@@ -251,4 +264,22 @@ impl HubPool {
             |link: &HubLink| self.entries.iter().position(|entry| entry.0 == link.dialer.hub);
         self.links.sort_by_key(|link| find_position(link).unwrap_or(usize::MAX));
     }
+}
+
+fn create_link(
+    now: Timestamp,
+    shop: GatewayId,
+    hub: &HubEntry,
+    configured: &[HubEntry],
+    rng: &mut StdRng,
+) -> HubLink {
+    let mut link = HubLink::new(now, shop, hub, rng);
+    link.dialer.set_fallback_addresses(list_fallback_addresses(hub, configured));
+    link
+}
+
+/// The addresses of worker 0 of `hub`, by its entry and by the shop's file.
+fn list_fallback_addresses(hub: &HubEntry, configured: &[HubEntry]) -> Vec<HubAddress> {
+    let entries = std::iter::once(hub).chain(configured.iter().filter(|it| it.key == hub.key));
+    entries.flat_map(|entry| entry.addresses.clone()).collect()
 }

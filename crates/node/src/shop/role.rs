@@ -45,16 +45,20 @@ impl EdgeRole for Shop {
         // Only the connector that carried the opener's packets knows that a reply is one.
         let has_path =
             |index: &usize| self.sessions.peers[*index].session.get_routes().control.is_some();
-        match packet.peer.and_then(|id| self.sessions.find_index(id)).filter(has_path) {
-            Some(index) => Ok((index, packet)),
-            None => Ok((self.find_session(now, &packet.key)?, packet)),
-        }
+        let index = match packet.peer.and_then(|id| self.sessions.find_index(id)).filter(has_path) {
+            Some(index) => index,
+            None => self.find_session(now, &packet.key)?,
+        };
+        // A packet that finds no path does not end the session's idle state.
+        self.sessions.peers[index].state.used_at = Some(now);
+        Ok((index, packet))
     }
 
     fn export_role_state(&mut self) -> EdgeState {
         let mut state = self.sessions.export_state(&self.policy);
         state.shop_profile.clone_from(&self.profile);
-        state.attachment = self.attachment;
+        state.attachment =
+            self.attachment.map(|it| Attachment { counter: self.attach_counter, ..it });
         state.udp_blocked_uplinks = self.identity.udp_blocked_sockets;
         state
     }
@@ -75,6 +79,7 @@ impl EdgeRole for Shop {
             graceful: false,
             ..attachment
         });
+        self.attach_counter = self.attachment.map_or(0, |attachment| attachment.counter);
         self.sessions.import_state(now, state, || ConnectorView::new(now));
         for (_, peer) in &mut self.sessions.peers {
             peer.uplinks = self.uplinks;

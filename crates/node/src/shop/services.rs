@@ -59,6 +59,18 @@ impl ServiceConnectors {
         self.avoid_full_connector(now, working)
     }
 
+    /// Replaces the current connector if no hub reaches it, and one of `links` reaches another.
+    fn select_remote_connector(&mut self, links: &[HubLink]) {
+        let is_up = |&index: &usize| {
+            let healthy = links.iter().filter(|link| link.is_healthy());
+            let mut reports =
+                healthy.filter_map(|link| link.find_report(self.connectors.get(index)?.0));
+            reports.any(|report| report.state == ConnectorState::Up)
+        };
+        let mut indexes = std::iter::once(self.current).chain(0..self.connectors.len());
+        self.current = indexes.find(is_up).unwrap_or(self.current);
+    }
+
     fn avoid_full_connector(&mut self, now: Timestamp, working: &[usize]) -> Option<usize> {
         self.avoided.take_if(|index| self.loads[*index].has_capacity(now));
         if self.loads.get(self.current)?.get_full_time(now) >= Some(self.move_delay)
@@ -130,9 +142,9 @@ impl Services {
         self.pools = pools.collect();
     }
 
-    /// Follows the active hub's answer. If it reaches no connector of a service, nothing changes.
-    /// Returns whether more connectors must be watched.
-    pub(super) fn update(&mut self, now: Timestamp, link: &HubLink) -> bool {
+    /// Follows the answer of the active hub's `link`. If that reaches no connector of a service, the
+    /// other `links` decide. Returns whether more connectors must be watched.
+    pub(super) fn update(&mut self, now: Timestamp, link: &HubLink, links: &[HubLink]) -> bool {
         let mut has_grown = false;
         for pool in &mut self.pools {
             let get_state =
@@ -147,6 +159,8 @@ impl Services {
                 }
                 pool.current = first;
                 pool.overflow = working.get(1).copied();
+            } else {
+                pool.select_remote_connector(links);
             }
             let watched_count =
                 working.get(WATCHED_PER_SERVICE - 1).map_or(pool.connectors.len(), |last| last + 1);

@@ -13,7 +13,9 @@ use crate::message::{Answer, ConnectorReport, ConnectorState};
 use crate::shop::hub_link::update_states;
 
 const CONNECTOR: GatewayId = GatewayId(9);
+const USED_CONNECTOR: SessionConnector = SessionConnector { id: CONNECTOR, is_used: true };
 const FIBER: usize = 0;
+const LTE: usize = 1;
 /// The one-way delay of each uplink.
 const DELAYS: [Duration; 2] = [Duration::from_millis(10), Duration::from_millis(30)];
 
@@ -29,6 +31,7 @@ struct Fixture {
     pool: HubPool,
     /// The index of the active hub in the pool, where 0 is the preferred one.
     active: usize,
+    connectors: Vec<SessionConnector>,
     hub_tunnels: Vec<Tunnel>,
     in_flight: BTreeMap<Timestamp, Vec<InFlight>>,
     rng: StdRng,
@@ -57,7 +60,9 @@ impl Fixture {
             hub_tunnels.push(hub_end);
         }
         let (failover, in_flight) = Default::default();
-        let mut fixture = Self { now, failover, pool, active: 0, hub_tunnels, in_flight, rng };
+        let connectors = vec![USED_CONNECTOR];
+        let mut fixture =
+            Self { now, failover, pool, active: 0, connectors, hub_tunnels, in_flight, rng };
         assert_eq!(fixture.run_until_switch(1000, |_, _| false), None);
         fixture
     }
@@ -77,9 +82,9 @@ impl Fixture {
             self.now += Duration::from_millis(1);
             self.exchange_packets(&is_dropped);
             let active = Some(self.pool.links[self.active].dialer.hub);
-            let Self { now, failover, pool, rng, .. } = self;
+            let Self { now, failover, pool, connectors, rng, .. } = self;
             update_states(*now, &mut pool.links);
-            let switch = failover.select_hub(*now, pool, active, &[CONNECTOR], rng)?;
+            let switch = failover.select_hub(*now, pool, active, connectors, rng)?;
             self.active = 1 - self.active;
             assert_eq!(switch.hub, self.pool.links[self.active].dialer.hub);
             Some((millis, switch.graceful))
@@ -204,6 +209,33 @@ fn silent_connector_moves_the_shop_only_if_the_standby_reaches_it() {
 }
 
 #[test]
+fn used_session_outweighs_unused_ones() {
+    for (reaching_hub, expects_switch) in [(0, false), (1, true)] {
+        let mut fixture = Fixture::new();
+        for id in [GatewayId(10), GatewayId(11)] {
+            fixture.connectors.push(SessionConnector { id, is_used: false });
+            let report = ConnectorReport { id, state: ConnectorState::Up, ..Default::default() };
+            fixture.get_answer(1 - reaching_hub).connectors.push(report);
+        }
+        fixture.get_answer(1 - reaching_hub).connectors[0].state = ConnectorState::Silent;
+        assert_eq!(fixture.run_until_switch(200, |_, _| false), None, "the answer is old");
+        fixture.pool.links[1].answered_at = fixture.now;
+        assert_eq!(fixture.run_until_switch(100, |_, _| false).is_some(), expects_switch);
+    }
+}
+
+#[test]
+fn hub_that_fails_on_lte_is_left_only_if_a_class_may_not_use_fiber() {
+    for is_payment_permitted in [true, false] {
+        let mut fixture = Fixture::new();
+        fixture.failover.permitted_classes[FIBER] = [is_payment_permitted, true, true, true];
+        fixture.failover.permitted_classes[LTE] = [true; 4];
+        let switch = fixture.run_until_switch(2000, |hub, uplink| (hub, uplink) == (0, LTE));
+        assert_eq!(switch.is_none(), is_payment_permitted, "{switch:?}");
+    }
+}
+
+#[test]
 fn impaired_hub_is_left_only_for_a_better_one_and_regained_slowly() {
     let mut fixture = Fixture::new();
     (0..2).for_each(|hub| fixture.get_answer(hub).is_stalling = true);
@@ -257,7 +289,7 @@ fn further_hubs_are_dialled_only_while_all_find_a_connector_silent() {
         let (mut times, mut hubs) = (Vec::new(), BTreeSet::new());
         for millis in (0..10_000).step_by(100) {
             let now = now + Duration::from_millis(millis);
-            pool.search_connectors(now, [CONNECTOR].into_iter(), &mut rng);
+            pool.search_connectors(now, &[USED_CONNECTOR], false, &mut rng);
             for link in pool.links.extract_if(.., |link| link.answer.is_none()) {
                 times.push(millis);
                 hubs.insert(link.dialer.hub);
