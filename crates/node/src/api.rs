@@ -213,6 +213,9 @@ pub enum Event {
     },
     /// A routed IP packet for the TUN device.
     IpPacket(Bytes),
+    /// The far gateway routes the datagrams of a real-time flow. The driver opens this flow, as if
+    /// its application had sent a datagram, so that they use it.
+    DatagramFlowNeeded(FlowRequest),
     /// Work for the store or the local disk.
     Store(StoreRequest),
     /// This policy is in force from now on, for queued packets too. Flows that were refused with
@@ -377,6 +380,9 @@ pub enum Refusal {
     /// The gateway is draining.
     #[error("the gateway is draining")]
     Draining,
+    /// The packet is not routed, because it is a real-time datagram. The driver opens its flow.
+    #[error("a real-time datagram needs a datagram flow")]
+    NeedsFlow,
     /// The driver answers a routed packet with an ICMP packet-too-big error.
     #[error("the packet exceeds the tunnel MTU of {mtu} bytes")]
     TooBig {

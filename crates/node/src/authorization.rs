@@ -11,27 +11,41 @@ use crate::message::{ShopProfile, Uplink};
 use crate::packet::PacketHeaders;
 
 /// The fields of a flow or a routed packet that the policy reads.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct FlowKey {
     pub(crate) protocol: Protocol,
     pub(crate) tuple: FlowTuple,
-    /// The opener's DSCP.
+    /// The DSCP of the packet that gave the flow its class.
     pub(crate) dscp: u8,
     /// Whether the destination of `tuple` opened the flow.
     pub(crate) is_reply: bool,
+    /// Whether the flow has the class that it would have if its other end had opened it.
+    pub(crate) is_class_reversed: bool,
 }
 
 impl FlowKey {
     pub(crate) fn from_opening(opening: &FlowOpening) -> Self {
         let protocol =
             if opening.transport == Transport::Tcp { Protocol::TCP } else { Protocol::UDP };
-        Self { protocol, tuple: opening.tuple, dscp: opening.dscp, is_reply: false }
+        Self {
+            protocol,
+            tuple: opening.tuple,
+            dscp: opening.dscp,
+            is_reply: false,
+            is_class_reversed: false,
+        }
     }
 
     /// The key of a packet whose sender is the opener.
     pub(crate) fn from_packet(headers: &PacketHeaders) -> Self {
         let PacketHeaders { protocol, tuple, traffic_class, .. } = *headers;
-        Self { protocol, tuple, dscp: traffic_class >> 2, is_reply: false }
+        Self {
+            protocol,
+            tuple,
+            dscp: traffic_class >> 2,
+            is_reply: false,
+            is_class_reversed: false,
+        }
     }
 
     pub(crate) fn into_reply(self, opener_dscp: u8) -> Self {
@@ -63,6 +77,24 @@ impl FlowKey {
 
     /// The policy's decision, if it allows the flow. A shop has no `roster`.
     pub(crate) fn decide(
+        &self,
+        policy: &Policy,
+        shop: &ShopProfile,
+        roster: Option<&Roster>,
+        is_from_shop: bool,
+    ) -> Option<Decision> {
+        let decide = |key: &Self| key.decide_for_opener(policy, shop, roster, is_from_shop);
+        let mut decision = decide(self)?;
+        if self.is_class_reversed
+            && let Some(Decision { class, realtime, rule, .. }) =
+                decide(&Self { is_reply: !self.is_reply, ..*self })
+        {
+            decision = Decision { class, realtime, rule, ..decision };
+        }
+        Some(decision)
+    }
+
+    fn decide_for_opener(
         &self,
         policy: &Policy,
         shop: &ShopProfile,

@@ -2,6 +2,7 @@
 
 mod api;
 mod calls;
+mod datagram_flows;
 mod drain;
 mod flows;
 mod handover;
@@ -42,7 +43,7 @@ pub(crate) use self::refusal_log::{RefusalCause, RefusalLog};
 pub(crate) use self::routed::RoutedPacket;
 use self::routed::RoutedState;
 pub(crate) use self::tracker::FragmentTable;
-use crate::authorization::{FlowKey, make_path_rules};
+use crate::authorization::make_path_rules;
 use crate::message::ShopProfile;
 use crate::work_queue::WorkQueue;
 use crate::{Event, FlowHandle};
@@ -237,11 +238,7 @@ impl<State> SessionTable<State> {
         let peer = &mut self.peers[index];
         peer.rules = make_path_rules(&policy, &peer.shop.group, &peer.uplinks);
         for summary in peer.session.flows.iter_summaries().collect::<Vec<_>>() {
-            let profile = self.authorize(
-                index,
-                &FlowKey::from_opening(&summary.opening),
-                summary.opened_locally,
-            );
+            let profile = self.authorize_open_flow(now, index, &summary);
             let flows = &mut self.peers[index].session.flows;
             match profile {
                 Some(profile) => flows.set_profile(summary.flow, profile),

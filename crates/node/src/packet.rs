@@ -113,28 +113,51 @@ impl PacketHeaders {
     }
 }
 
-/// The "administratively prohibited" error that a firewall at the destination of `packet` would send.
-pub(crate) fn build_prohibited_error(headers: &PacketHeaders, packet: &[u8]) -> Option<Vec<u8>> {
+/// Why the destination of a packet is unreachable.
+#[derive(Clone, Copy)]
+pub(crate) enum UnreachableCode {
+    Host,
+    Prohibited,
+}
+
+/// The error that a router or a firewall at the destination of `packet` would send.
+pub(crate) fn build_unreachable_error(
+    headers: &PacketHeaders,
+    packet: &[u8],
+    code: UnreachableCode,
+) -> Option<Vec<u8>> {
     if !headers.permits_icmp_error() {
         return None;
     }
     let (mut error, quote) = (Vec::new(), &packet[..packet.len().min(QUOTE_LENGTH)]);
+    let (code_v4, code_v6) = match code {
+        UnreachableCode::Host => {
+            (icmpv4::DestUnreachableHeader::Host, icmpv6::DestUnreachableCode::Address)
+        }
+        UnreachableCode::Prohibited => (
+            icmpv4::DestUnreachableHeader::FilterProhibited,
+            icmpv6::DestUnreachableCode::Prohibited,
+        ),
+    };
     let result = match (headers.tuple.destination.ip(), headers.tuple.source.ip()) {
         (IpAddr::V4(from), IpAddr::V4(to)) => {
             PacketBuilder::ipv4(from.octets(), to.octets(), ERROR_HOP_LIMIT)
-                .icmpv4(Icmpv4Type::DestinationUnreachable(
-                    icmpv4::DestUnreachableHeader::FilterProhibited,
-                ))
+                .icmpv4(Icmpv4Type::DestinationUnreachable(code_v4))
                 .write(&mut error, quote)
         }
         (IpAddr::V6(from), IpAddr::V6(to)) => {
             PacketBuilder::ipv6(from.octets(), to.octets(), ERROR_HOP_LIMIT)
-                .icmpv6(Icmpv6Type::DestinationUnreachable(icmpv6::DestUnreachableCode::Prohibited))
+                .icmpv6(Icmpv6Type::DestinationUnreachable(code_v6))
                 .write(&mut error, quote)
         }
         _ => return None,
     };
     result.ok().map(|()| error)
+}
+
+/// The source in the IP header. The [`PacketHeaders`] of an ICMP error have that of its flow.
+pub(crate) fn parse_source_address(packet: &[u8]) -> Option<IpAddr> {
+    Some(parse_headers(packet)?.0.tuple.source.ip())
 }
 
 pub(crate) fn reverse_tuple(tuple: FlowTuple) -> FlowTuple {

@@ -1,5 +1,6 @@
 //! The application side of shops and connectors.
 
+mod backlog_barrier;
 mod datagram;
 mod dispatch;
 mod flow_log;
@@ -292,6 +293,7 @@ impl<G: Edge> Applications<G> for EdgeSockets {
             Event::DatagramUndelivered { flow, length, payload_prefix } => {
                 self.datagrams.report_loss(&self.raw, flow, length, &payload_prefix);
             }
+            Event::DatagramFlowNeeded(request) => self.open_requested_flow(edge, request),
             Event::IpPacket(packet) => self.deliver_packet(edge, &packet),
             Event::PassedPacket { packet, received_at, hop } => {
                 self.dispatch_packet(edge, &packet, received_at, Origin::Pool(hop));

@@ -112,7 +112,7 @@ pub trait Edge: Gateway {
     fn send_ip_packet(&mut self, now: Timestamp, packet: &[u8]) -> Result<(), Refusal>;
 
     /// Whether a datagram that has no flow must go to [`send_ip_packet`](Self::send_ip_packet),
-    /// because it is a reply to a routed packet or is not real-time.
+    /// because it is not real-time.
     fn is_routed(&mut self, _now: Timestamp, _request: FlowRequest) -> bool {
         false
     }

@@ -18,14 +18,17 @@ impl<State> SessionTable<State> {
         if self.is_draining {
             return Err(Refusal::Draining);
         }
-        let profile =
-            self.authorize(index, &FlowKey::from_opening(&opening), true).ok_or(Refusal::Denied)?;
+        let (key, profile) =
+            self.authorize_opening(now, index, &opening, true).ok_or(Refusal::Denied)?;
+        // With this DSCP, a far gateway that does not know the flow gives it the same class.
+        let opening = FlowOpening { dscp: key.dscp, ..opening };
         let id = self.peers[index].session.flows.open_flow(now, opening, profile);
         let id = id.map_err(|limit| {
             let peer = Some(&*self.peers[index].name);
             self.refusals.record_refusal(RefusalCause::Limit(limit), peer, &opening);
             Refusal::LimitReached
         })?;
+        self.track_opening(now, index, &opening, &key, true);
         let handle = self.register_flow(index, id, &opening, profile.class);
         self.schedule_session(index);
         Ok(handle)
@@ -141,7 +144,7 @@ impl<State> SessionTable<State> {
         self.flows.insert(handle, (index, id));
         self.peers[index].handles.insert(id, handle);
         if opening.transport == Transport::Udp {
-            self.routed.datagram_flows.insert(opening.tuple, opening.dscp);
+            self.routed.add_open_flow(opening.tuple);
         }
         if class == Class::Voice && opening.transport == Transport::Udp {
             let is_shop = self.side == Side::Shop;
@@ -183,8 +186,9 @@ impl<State> SessionTable<State> {
                 let handle = peer.handles.remove(&summary.flow)?;
                 self.flows.remove(&handle);
                 if summary.opening.transport == Transport::Udp {
-                    self.routed.datagram_flows.remove(&summary.opening.tuple);
+                    self.release_datagram_flow(index, &summary, end);
                 }
+                let peer = &self.peers[index];
                 if let FlowEnd::Reset(reason) = end {
                     tracing::debug!(peer = peer.name, flow = handle.0, %reason, "flow reset");
                 }
@@ -233,14 +237,16 @@ impl<State> SessionTable<State> {
             self.peers[index].session.flows.reset_flow(id, ResetReason::Shutdown);
             return None;
         }
-        let profile = self.authorize(index, &FlowKey::from_opening(&opening), false);
+        let now = self.peers[index].session.get_receive_time();
+        let authorized = self.authorize_opening(now, index, &opening, false);
         let peer = &mut self.peers[index];
-        let result = profile.ok_or(RefusalCause::Denied).and_then(|profile| {
+        let result = authorized.ok_or(RefusalCause::Denied).and_then(|(key, profile)| {
             peer.session.flows.accept_flow(id, profile).map_err(RefusalCause::Limit)?;
-            Ok(profile)
+            Ok((key, profile))
         });
         match result {
-            Ok(profile) => {
+            Ok((key, profile)) => {
+                self.track_opening(now, index, &opening, &key, false);
                 let (transport, tuple) = (opening.transport, opening.tuple);
                 Some(Event::FlowOpened {
                     flow: self.register_flow(index, id, &opening, profile.class),
@@ -251,8 +257,11 @@ impl<State> SessionTable<State> {
                 })
             }
             Err(cause) => {
-                let reason =
-                    if profile.is_some() { ResetReason::LimitReached } else { ResetReason::Denied };
+                let reason = if authorized.is_some() {
+                    ResetReason::LimitReached
+                } else {
+                    ResetReason::Denied
+                };
                 self.refusals.record_refusal(cause, Some(&peer.name), &opening);
                 peer.session.flows.reset_flow(id, reason);
                 None

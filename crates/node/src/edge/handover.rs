@@ -89,14 +89,15 @@ impl<State> SessionTable<State> {
         create_peer_state: impl Fn() -> State,
     ) {
         self.next_handle = state.next_handle;
-        self.routed = state.routed;
+        self.routed = state.routed.without_open_flows();
         for PeerState { name, key, shop, handles, session } in state.peers {
             let index = self.insert(now, &name, key, shop, create_peer_state());
             self.peers[index].session.import_state(now, session);
             let summaries: Vec<_> = self.peers[index].session.flows.iter_summaries().collect();
-            for FlowSummary { flow, opening, class, .. } in summaries {
+            for summary @ FlowSummary { flow, opening, class, .. } in summaries {
                 if let Some(&handle) = handles.get(&flow) {
                     self.bind_handle(handle, index, flow, &opening, class);
+                    self.track_imported_flow(now, index, &summary);
                 }
             }
         }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use nestgate_proxy::{DatagramRefusal, FlowOpening};
 use nestgate_wire::{Class, HostClock, ResetReason, Timestamp};
 
+use super::datagram_flows::is_tracked_opening;
 use super::{RefusalCause, RoutedPacket, SessionTable};
 use crate::authorization::FlowKey;
 use crate::policy_agent::PolicyAgent;
@@ -56,10 +57,39 @@ impl From<FlowRequest> for FlowOpening {
     }
 }
 
+/// Like [`EdgeRole::resolve_packet`], and records a denial in the packet's tracked flow.
+fn resolve_local_packet(
+    role: &mut impl EdgeRole,
+    now: Timestamp,
+    headers: &PacketHeaders,
+) -> Result<(usize, RoutedPacket), Refusal> {
+    let result = role.resolve_packet(now, headers);
+    if let Err(Refusal::Denied) = result {
+        role.get_sessions_mut().record_local_denial(now, headers);
+    }
+    result
+}
+
+/// Returns the index of the session for a new flow. A datagram flow can continue a tracked one.
+fn select_session(
+    role: &mut impl EdgeRole,
+    now: Timestamp,
+    request: FlowRequest,
+) -> Result<usize, Refusal> {
+    let opening = request.into();
+    if is_tracked_opening(&opening)
+        && let (index, RoutedPacket { peer: Some(_), .. }) =
+            resolve_local_packet(role, now, &request.into())?
+    {
+        return Ok(index);
+    }
+    role.find_session(now, &FlowKey::from_opening(&opening))
+}
+
 impl<Role: EdgeRole> Edge for Role {
     fn open_flow(&mut self, now: Timestamp, request: FlowRequest) -> Result<FlowHandle, Refusal> {
         let opening = request.into();
-        let index = self.find_session(now, &FlowKey::from_opening(&opening));
+        let index = select_session(self, now, request);
         let flow = index.and_then(|index| self.get_sessions_mut().open_flow(now, index, opening));
         if flow == Err(Refusal::Denied) {
             let cause = RefusalCause::Denied;
@@ -171,7 +201,7 @@ impl<Role: EdgeRole> Edge for Role {
 
     fn send_ip_packet(&mut self, now: Timestamp, packet: &[u8]) -> Result<(), Refusal> {
         let headers = self.get_sessions_mut().parse_local_packet(packet);
-        let (index, routed) = self.resolve_packet(now, &headers.ok_or(Refusal::Denied)?)?;
+        let (index, routed) = resolve_local_packet(self, now, &headers.ok_or(Refusal::Denied)?)?;
         self.get_sessions_mut().send_ip_packet(now, index, &routed, packet)
     }
 

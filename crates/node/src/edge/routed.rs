@@ -1,20 +1,22 @@
 //! Authorizes and classifies routed packets, by the flows that they belong to.
 
 use std::collections::HashMap;
+use std::collections::hash_map::Entry;
 
-use nestgate_policy::{FIRST_USER_PORT, Protocol};
+use nestgate_policy::{Decision, FIRST_USER_PORT, Policy, Protocol};
 use nestgate_proxy::{FlowProfile, ROUTED_MTU, Side};
-use nestgate_wire::{
-    Class, FlowTuple, GatewayId, ResetReason, SpareCapacity, Timestamp, Transport,
-};
+use nestgate_wire::{Class, FlowTuple, GatewayId, SpareCapacity, Timestamp};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+use super::SessionTable;
 use super::tracker::{FlowTracker, FragmentTable, TrackedFlow, TrackingKey};
-use super::{Peer, SessionTable};
 use crate::authorization::FlowKey;
 use crate::message::ShopProfile;
-use crate::packet::{PacketHeaders, PacketKind, build_prohibited_error, reverse_tuple};
+use crate::packet::{
+    PacketHeaders, PacketKind, UnreachableCode, build_unreachable_error, parse_source_address,
+    reverse_tuple,
+};
 use crate::{FlowRequest, Refusal};
 
 /// The state of the routed packets of all sessions.
@@ -23,8 +25,8 @@ pub(super) struct RoutedState {
     /// A connector has one per shop. A shop has one for all its connectors, under `None`.
     trackers: FxHashMap<Option<GatewayId>, FlowTracker>,
     fragments: FragmentTable,
-    /// The opener's DSCP in each proxied datagram flow. ICMP errors about those flows are routed.
-    pub(super) datagram_flows: HashMap<FlowTuple, u8>,
+    /// The number of open datagram flows with each tuple. A flow between two shops has two.
+    datagram_flows: HashMap<FlowTuple, u8>,
 }
 
 impl RoutedState {
@@ -33,19 +35,59 @@ impl RoutedState {
     }
 
     pub(super) fn remove_expired(&mut self, now: Timestamp) {
-        self.trackers.values_mut().for_each(|tracker| tracker.remove_expired(now));
+        let mut trackers = std::mem::take(&mut self.trackers);
+        trackers.values_mut().for_each(|it| it.remove_expired(now, |it| self.has_open_flow(it)));
+        self.trackers = trackers;
         self.datagram_flows.release_spare_capacity();
+    }
+
+    /// Keeps what outlives the datagram flows, which an import adds again.
+    pub(super) fn without_open_flows(self) -> Self {
+        Self { datagram_flows: HashMap::new(), ..self }
+    }
+
+    pub(super) fn add_open_flow(&mut self, tuple: FlowTuple) {
+        let flow_count = self.datagram_flows.entry(tuple).or_default();
+        *flow_count = flow_count.saturating_add(1);
+    }
+
+    pub(super) fn remove_open_flow(&mut self, tuple: FlowTuple) {
+        if let Entry::Occupied(mut entry) = self.datagram_flows.entry(tuple) {
+            *entry.get_mut() -= 1;
+            if *entry.get() == 0 {
+                entry.remove();
+            }
+        }
+    }
+
+    /// Whether either end of `tuple` has opened a datagram flow to the other.
+    pub(super) fn has_open_flow(&self, tuple: FlowTuple) -> bool {
+        [tuple, reverse_tuple(tuple)].iter().any(|tuple| self.datagram_flows.contains_key(tuple))
+    }
+
+    pub(super) fn get_tracker(&mut self, shop: Option<GatewayId>) -> &mut FlowTracker {
+        self.trackers.entry(shop).or_default()
+    }
+
+    pub(super) fn find_flow(
+        &self,
+        now: Timestamp,
+        shop: Option<GatewayId>,
+        key: &TrackingKey,
+    ) -> Option<TrackedFlow> {
+        self.trackers.get(&shop)?.find_flow(now, key)
     }
 }
 
 /// A packet that the policy allows.
 pub(crate) struct RoutedPacket {
     pub(crate) key: FlowKey,
-    /// For a reply: the gateway from which the opener's packets came.
+    /// The gateway that should get it, because that one knows its flow.
     pub(crate) peer: Option<GatewayId>,
-    /// Whether it belongs in a proxied flow, because it opens a real-time one.
+    /// Whether it is a real-time datagram, which belongs in a proxied flow.
     pub(crate) is_realtime: bool,
     kind: PacketKind,
+    flow: Option<TrackedFlow>,
 }
 
 impl From<FlowRequest> for PacketHeaders {
@@ -73,11 +115,11 @@ impl<State> SessionTable<State> {
         shop: GatewayId,
         headers: &PacketHeaders,
     ) -> bool {
-        self.find_tracked_flow(now, Some(shop), headers, false).is_some()
+        self.find_tracked_flow(now, Some(shop), headers, false).is_some_and(|it| !it.is_proxied)
     }
 
-    /// Decides whether a packet is the opener's or a reply; `None` if the policy allows neither.
-    /// `shop` is `None` at a shop.
+    /// Decides whether a packet is the opener's or a reply; `None` if the policy denies its flow.
+    /// A tracked flow never changes its opener. `shop` is `None` at a shop.
     pub(crate) fn resolve_packet(
         &self,
         now: Timestamp,
@@ -91,34 +133,54 @@ impl<State> SessionTable<State> {
         if is_own_address != is_from_shop || source.is_unspecified() {
             return None;
         }
-        let decide = |key: FlowKey, peer| {
-            let policy = self.select_policy(shop)?;
-            let decision = key.decide(policy, profile, self.roster.as_deref(), is_from_shop)?;
-            let is_realtime = decision.realtime && !key.is_reply;
-            Some((RoutedPacket { key, peer, is_realtime, kind: headers.kind }, decision.rule))
-        };
-        let key = FlowKey::from_packet(headers);
+        let policy = self.select_policy(shop)?;
+        let decide =
+            |key: FlowKey| key.decide(policy, profile, self.roster.as_deref(), is_from_shop);
+        let (sender_key, kind) = (FlowKey::from_packet(headers), headers.kind);
         let flow = self.find_tracked_flow(now, shop, headers, is_from_shop);
-        let reply = match (headers.kind, flow) {
-            (PacketKind::Opening, _) => None,
-            (_, Some(flow)) if flow.opened_by_shop != is_from_shop => {
-                decide(key.into_reply(flow.dscp), Some(flow.peer))
-            }
-            (PacketKind::Error, None) => {
-                let opening = self.routed.datagram_flows.get(&reverse_tuple(headers.tuple));
-                opening.and_then(|dscp| decide(key.into_reply(*dscp), None))
-            }
-            _ => None,
-        };
-        let Some((reply, rule)) = reply else { return Some(decide(key, None)?.0) };
-        // Either end of an RTP stream can send first, and perhaps only one direction has a rule.
-        if rule.is_none()
-            && headers.tuple.source.port() >= FIRST_USER_PORT
-            && let Some((opening, Some(_))) = decide(key, None)
+        let flow = flow.filter(|_| kind != PacketKind::Opening);
+        let mut key = flow.map_or(sender_key, |flow| flow.build_key(sender_key, is_from_shop));
+        let mut decision = decide(key)?;
+        // The decision that the flow would have if this packet had been its first.
+        let needs_alternative = key != sender_key && kind == PacketKind::Data;
+        let alternative = needs_alternative.then(|| decide(sender_key)).flatten();
+        if let Some(alternative) = alternative
+            && is_promotion(policy, &key, &decision, &alternative)
         {
-            return Some(opening);
+            key = FlowKey { dscp: sender_key.dscp, is_class_reversed: key.is_reply, ..key };
+            decision = alternative;
         }
-        Some(reply)
+        let is_realtime = decision.realtime && kind == PacketKind::Data;
+        // Any connector can take over a datagram flow, unless only a reply is allowed.
+        let needs_peer = |flow: &TrackedFlow| match is_realtime {
+            true => !flow.is_proxied || (key.is_reply && alternative.is_none()),
+            false => key.is_reply,
+        };
+        let peer = flow.filter(needs_peer).map(|flow| flow.peer);
+        Some(RoutedPacket { key, peer, is_realtime, kind, flow })
+    }
+
+    /// Keeps a denied flow tracked while its opener sends, so that replies cannot reopen it.
+    pub(super) fn refresh_denied_flow(
+        &mut self,
+        now: Timestamp,
+        shop: Option<GatewayId>,
+        headers: &PacketHeaders,
+        is_from_shop: bool,
+    ) {
+        let flow = self.find_tracked_flow(now, shop, headers, is_from_shop);
+        if let Some(flow) = flow.filter(|flow| flow.opened_by_shop == is_from_shop) {
+            let key = TrackingKey::new(headers.protocol, headers.tuple, is_from_shop);
+            self.routed.get_tracker(shop).record_flow(key, TrackedFlow { used_at: now, ..flow });
+        }
+    }
+
+    /// Like [`refresh_denied_flow`](Self::refresh_denied_flow), for a local application's packet.
+    pub(super) fn record_local_denial(&mut self, now: Timestamp, headers: &PacketHeaders) {
+        let address = headers.tuple.destination.ip();
+        let record = self.roster.as_ref().and_then(|roster| roster.find_by_address(address));
+        let shop = record.map(|record| record.key.derive_id());
+        self.refresh_denied_flow(now, shop, headers, self.is_from_shop(true));
     }
 
     /// Queues a local application's packet in the session at `index`.
@@ -129,6 +191,9 @@ impl<State> SessionTable<State> {
         routed: &RoutedPacket,
         packet: &[u8],
     ) -> Result<(), Refusal> {
+        if routed.is_realtime {
+            return Err(Refusal::NeedsFlow);
+        }
         let FlowProfile { class, realtime, .. } =
             self.admit_packet(now, index, routed, true).ok_or(Refusal::Denied)?;
         if packet.len() > ROUTED_MTU {
@@ -151,56 +216,55 @@ impl<State> SessionTable<State> {
         let Some(headers) = self.routed.fragments.parse_packet(Some(peer.id), packet) else {
             return false;
         };
-        let is_new_at_shop = shop.is_none()
-            && self
-                .find_tracked_flow(now, None, &headers, false)
-                .is_none_or(|flow| flow.peer != peer.id);
+        if headers.kind == PacketKind::Error && self.has_other_shop_source(index, packet) {
+            return false;
+        }
         let routed = self.resolve_packet(now, shop, &peer.shop, &headers, shop.is_some());
+        if let Some(RoutedPacket { key, is_realtime: true, flow: Some(flow), .. }) = routed
+            && self.authorize(index, &key, false).is_some()
+            && self.handle_bypassing_datagram(now, index, &key, flow)
+        {
+            self.send_error(now, index, &headers, packet, UnreachableCode::Host);
+            return false;
+        }
         let is_allowed =
             routed.is_some_and(|it| self.admit_packet(now, index, &it, false).is_some());
-        let is_datagram = headers.protocol == Protocol::UDP && headers.kind == PacketKind::Data;
-        if is_allowed && is_new_at_shop && is_datagram {
-            self.close_bypassed_flow(index, headers.tuple);
-        }
-        if !is_allowed && shop.is_some() && self.policy.is_some() {
-            self.report_denial(now, index, &headers, packet);
+        if !is_allowed {
+            self.refresh_denied_flow(now, shop, &headers, shop.is_some());
+            // A shop cannot know that some packets are denied, such as one for another shop's segment.
+            let source = headers.tuple.source.ip();
+            let is_own_address =
+                self.peers[index].shop.prefixes.iter().any(|it| it.contains(&source));
+            if shop.is_some() && is_own_address && self.policy.is_some() {
+                self.send_error(now, index, &headers, packet, UnreachableCode::Prohibited);
+            }
         }
         is_allowed
     }
 
-    /// At a connector: answers a packet that the shop could not know to be denied, such as one for
-    /// another shop's segment. The errors share one flow queue of the lowest class that has a path.
-    fn report_denial(
+    /// At a connector: whether `packet` has the source address of a shop other than the session's. A
+    /// router in a shop can send errors from an address that is in no shop's prefixes.
+    fn has_other_shop_source(&self, index: usize, packet: &[u8]) -> bool {
+        let owner =
+            parse_source_address(packet).and_then(|it| self.roster.as_ref()?.find_by_address(it));
+        owner.is_some_and(|record| record.key != self.peers[index].session.get_peer_key())
+    }
+
+    /// Answers a packet of the far gateway. The errors share one flow queue of the lowest class that
+    /// has a path.
+    fn send_error(
         &mut self,
         now: Timestamp,
         index: usize,
         headers: &PacketHeaders,
         packet: &[u8],
+        code: UnreachableCode,
     ) {
-        let Some(error) = build_prohibited_error(headers, packet) else { return };
-        let Peer { shop, session, .. } = &mut self.peers[index];
-        if !shop.prefixes.iter().any(|prefix| prefix.contains(&headers.tuple.source.ip())) {
-            return;
-        }
+        let Some(error) = build_unreachable_error(headers, packet, code) else { return };
+        let session = &mut self.peers[index].session;
         let mut classes = [Class::Bulk, Class::Video, Class::Payment].into_iter();
         if classes.any(|class| session.send_routed(now, class, 0, &error).is_ok()) {
             self.work_queue.mark_ready(index);
-        }
-    }
-
-    /// Closes the datagram flow, if another session has one, whose `reply` the session at `index`
-    /// has routed. That connector has returned and gets the replies, so the flow must move to it.
-    fn close_bypassed_flow(&mut self, index: usize, reply: FlowTuple) {
-        let tuple = reverse_tuple(reply);
-        for other in self.list_indexes().into_iter().filter(|other| *other != index) {
-            let bypassed = self.peers[other].session.flows.iter_summaries().find(|summary| {
-                summary.opening.transport == Transport::Udp && summary.opening.tuple == tuple
-            });
-            if let Some(summary) = bypassed {
-                self.update(other, |peer| {
-                    peer.session.flows.reset_flow(summary.flow, ResetReason::PeerTimeout)
-                });
-            }
         }
     }
 
@@ -209,22 +273,46 @@ impl<State> SessionTable<State> {
         &mut self,
         now: Timestamp,
         index: usize,
-        &RoutedPacket { key, kind, .. }: &RoutedPacket,
+        &RoutedPacket { key, kind, flow: previous, .. }: &RoutedPacket,
         is_local: bool,
     ) -> Option<FlowProfile> {
         let profile = self.authorize(index, &key, is_local)?;
         if kind != PacketKind::Error {
-            let is_from_shop = is_local == (self.side == Side::Shop);
-            let flow = TrackedFlow {
-                opened_by_shop: is_from_shop != key.is_reply,
-                dscp: key.dscp,
-                peer: self.peers[index].id,
-                used_at: now,
-            };
-            let tracker = self.routed.trackers.entry(self.get_shop_id(index)).or_default();
-            tracker.record_flow(TrackingKey::new(key.protocol, key.tuple, is_from_shop), flow);
+            let mut flow =
+                TrackedFlow::new(now, self.peers[index].id, &key, self.is_from_shop(is_local));
+            flow.is_proxied =
+                previous.is_some_and(|it| it.is_proxied) && self.routed.has_open_flow(key.tuple);
+            self.record_flow(index, &key, is_local, flow);
         }
         Some(profile)
+    }
+
+    /// Stores `flow` as the flow of the packets with `key` in the session at `index`.
+    pub(super) fn record_flow(
+        &mut self,
+        index: usize,
+        key: &FlowKey,
+        is_local: bool,
+        flow: TrackedFlow,
+    ) {
+        let key = TrackingKey::new(key.protocol, key.tuple, self.is_from_shop(is_local));
+        self.routed.get_tracker(self.get_shop_id(index)).record_flow(key, flow);
+    }
+
+    /// The decision about `key` for the shop of the session at `index`, through any connector.
+    pub(super) fn decide_flow(
+        &self,
+        index: usize,
+        key: &FlowKey,
+        is_local: bool,
+    ) -> Option<Decision> {
+        let policy = self.select_policy(self.get_shop_id(index))?;
+        let roster = self.roster.as_deref();
+        key.decide(policy, &self.peers[index].shop, roster, self.is_from_shop(is_local))
+    }
+
+    pub(super) fn is_from_shop(&self, is_local: bool) -> bool {
+        is_local == (self.side == Side::Shop)
     }
 
     fn find_tracked_flow(
@@ -235,6 +323,41 @@ impl<State> SessionTable<State> {
         is_from_shop: bool,
     ) -> Option<TrackedFlow> {
         let key = TrackingKey::new(headers.protocol, headers.tuple, is_from_shop);
-        self.routed.trackers.get(&shop)?.find_flow(now, &key)
+        self.routed.find_flow(now, shop, &key)
     }
+}
+
+/// Whether a flow with the decision `current` takes the class `alternative`, which its packet with
+/// `key` would have as a first packet.
+///
+/// Which packet of a call a gateway sees first is chance, as after a restart. Perhaps only one
+/// direction has a rule, or only some packets have the DSCP. A real-time flow stays real-time.
+fn is_promotion(
+    policy: &Policy,
+    key: &FlowKey,
+    current: &Decision,
+    alternative: &Decision,
+) -> bool {
+    let becomes_realtime = alternative.realtime && !current.realtime;
+    if !key.is_reply {
+        return becomes_realtime;
+    }
+    let Some(rule) = alternative.rule.map(|index| &policy.document().rules[index]) else {
+        return false;
+    };
+    // A client's port can lie in a rule's range by chance, so ports override no other rule.
+    let overrides_current = match current.rule {
+        None => alternative.realtime || !current.realtime,
+        Some(_) => {
+            becomes_realtime
+                && !rule.dscp.is_empty()
+                && is_earlier_rule(alternative.rule, current.rule)
+        }
+    };
+    overrides_current && key.tuple.source.port() >= FIRST_USER_PORT
+}
+
+/// Compares indexes of rules. `None` is the default class, which follows all rules.
+pub(super) fn is_earlier_rule(rule: Option<usize>, other: Option<usize>) -> bool {
+    rule.is_some_and(|rule| other.is_none_or(|other| rule < other))
 }

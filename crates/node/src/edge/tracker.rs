@@ -1,4 +1,4 @@
-//! Connection tracking for routed packets: which side opened a flow, and which flow a fragment
+//! Connection tracking for routed packets and datagram flows: which side opened a flow, and which flow a fragment
 //! belongs to. The keys come from the network, so the tables use the standard keyed hasher.
 
 use std::cmp::Reverse;
@@ -10,9 +10,10 @@ use nestgate_policy::Protocol;
 use nestgate_wire::{FlowTuple, GatewayId, SpareCapacity, Timestamp};
 use serde::{Deserialize, Serialize};
 
+use crate::authorization::FlowKey;
 use crate::packet::PacketHeaders;
 
-/// The most routed flows of one shop, which take about 3 MB.
+/// The most tracked flows of one shop, which take about 3 MB.
 const MAX_ENTRIES: usize = 16_384;
 /// A full table loses this many entries at once, so that the search for them is rare.
 const EVICTION_COUNT: usize = MAX_ENTRIES / 4;
@@ -33,8 +34,17 @@ pub(super) struct TrackingKey {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct TrackedFlow {
     pub(super) opened_by_shop: bool,
-    /// The DSCP of the opener's latest packet.
+    /// The DSCP of the packet that gave the flow its class.
     pub(super) dscp: u8,
+    /// See [`FlowKey::is_class_reversed`].
+    #[serde(default)]
+    pub(super) is_class_reversed: bool,
+    /// Whether a datagram flow carries it, or has carried its latest datagram.
+    #[serde(default)]
+    pub(super) is_proxied: bool,
+    /// Until then, real-time datagrams that the far gateway has routed are refused.
+    #[serde(default)]
+    pub(super) refuses_routed_until: Timestamp,
     /// The far gateway of the latest packet.
     pub(super) peer: GatewayId,
     pub(super) used_at: Timestamp,
@@ -61,21 +71,54 @@ impl TrackingKey {
     }
 }
 
+impl TrackedFlow {
+    /// The flow of a packet with `key`.
+    pub(super) fn new(now: Timestamp, peer: GatewayId, key: &FlowKey, is_from_shop: bool) -> Self {
+        Self {
+            opened_by_shop: is_from_shop != key.is_reply,
+            dscp: key.dscp,
+            is_class_reversed: key.is_class_reversed,
+            is_proxied: false,
+            refuses_routed_until: Timestamp::ZERO,
+            peer,
+            used_at: now,
+        }
+    }
+
+    /// The key of a packet of this flow that has the protocol and the addresses of `key`.
+    pub(super) fn build_key(&self, key: FlowKey, is_from_shop: bool) -> FlowKey {
+        let Self { opened_by_shop, dscp, is_class_reversed, .. } = *self;
+        FlowKey { dscp, is_reply: opened_by_shop != is_from_shop, is_class_reversed, ..key }
+    }
+}
+
 impl FlowTracker {
     pub(super) fn find_flow(&self, now: Timestamp, key: &TrackingKey) -> Option<TrackedFlow> {
         self.entries.get(key).copied().filter(|flow| key.is_alive(now, flow))
     }
 
-    pub(super) fn remove_expired(&mut self, now: Timestamp) {
+    /// A flow counts as used while `is_open` says that its addresses have a datagram flow.
+    pub(super) fn remove_expired(&mut self, now: Timestamp, is_open: impl Fn(FlowTuple) -> bool) {
         if now >= self.sweep_at {
             self.sweep_at = now + IDLE_TIMEOUT / 4;
-            self.entries.retain(|key, flow| key.is_alive(now, flow));
+            self.entries.retain(|key, flow| {
+                let tuple = FlowTuple { source: key.shop_address, destination: key.remote_address };
+                if flow.is_proxied && is_open(tuple) {
+                    flow.used_at = now;
+                }
+                key.is_alive(now, flow)
+            });
             self.entries.release_spare_capacity();
         }
     }
 
+    pub(super) fn remove_proxied_flow(&mut self, key: &TrackingKey) {
+        if self.entries.get(key).is_some_and(|flow| flow.is_proxied) {
+            self.entries.remove(key);
+        }
+    }
+
     pub(super) fn record_flow(&mut self, key: TrackingKey, flow: TrackedFlow) {
-        self.remove_expired(flow.used_at);
         self.entries.insert(key, flow);
         if self.entries.len() > MAX_ENTRIES {
             self.evict_flows();
@@ -145,6 +188,9 @@ impl FragmentTable {
 
 #[cfg(test)]
 mod tests {
+    use nestgate_proxy::FlowOpening;
+    use nestgate_wire::Transport;
+
     use super::*;
 
     fn build_key(device: u8, port: u16) -> TrackingKey {
@@ -155,7 +201,10 @@ mod tests {
 
     fn build_flow(seconds: u64) -> TrackedFlow {
         let used_at = Timestamp::ZERO + Duration::from_secs(seconds);
-        TrackedFlow { opened_by_shop: true, dscp: 0, peer: GatewayId(1), used_at }
+        let address = ([10, 1, 0, 2], 5060).into();
+        let tuple = FlowTuple { source: address, destination: address };
+        let opening = FlowOpening { transport: Transport::Udp, tuple, dscp: 0 };
+        TrackedFlow::new(used_at, GatewayId(1), &FlowKey::from_opening(&opening), true)
     }
 
     #[test]

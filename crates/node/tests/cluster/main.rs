@@ -8,6 +8,7 @@ mod network;
 mod routed;
 mod staged;
 mod test_load;
+mod tracked_flows;
 mod uplinks;
 
 use std::time::Duration;

@@ -401,6 +401,10 @@ impl Network {
                     change.sockets.map(|it| Some(it?.interface.map_or(LINK_DELAY, parse_delay)));
             }
             Event::PacketUndelivered { quote } => self.undelivered_packets.push((index, quote)),
+            Event::DatagramFlowNeeded(request) => {
+                let flow = self.get_edge(index).open_flow(now, request).unwrap();
+                self.flows.insert((index, flow), FlowState::default());
+            }
             Event::IpPacket(packet) => self.routed_packets.push((index, packet.to_vec())),
             _ => {}
         }

@@ -17,11 +17,13 @@ use mio::{Interest, Registry};
 use nestgate_node::{DatagramId, DatagramOutcome, Edge, FlowHandle, FlowRequest, Refusal};
 use nestgate_wire::{FlowTuple, MAX_REALTIME_AGE, SpareCapacity, Timestamp};
 use rustc_hash::FxHashMap;
+use rustix::thread::sched_getcpu;
 use slab::Slab;
 use socket2::{Socket, Type};
 use tracing::debug;
 
 pub(super) use self::handover::DatagramFlowState;
+use super::backlog_barrier::BacklogBarrier;
 use super::dispatch::Origin;
 use super::neighbor::Neighbors;
 use super::raw::RawSockets;
@@ -87,7 +89,8 @@ pub(super) struct Datagrams {
     /// The step count for which all sockets were last marked readable.
     step_count: u64,
     pub(super) neighbors: Neighbors,
-    /// Datagrams whose next hop has no link-layer address yet, in their order.
+    barrier: BacklogBarrier,
+    /// Datagrams that wait for their next hop's link-layer address or for `barrier`, in their order.
     held: VecDeque<Delivery>,
     retry_at: Timestamp,
     /// The connected sockets of closed flows, with the times at which they are closed.
@@ -127,6 +130,8 @@ struct Flow {
     /// flows after its route has moved to another connector, and must stay in order.
     superseded_until: Timestamp,
     has_siblings: bool,
+    /// When the latest datagram that a socket has received for it arrived.
+    received_at: Timestamp,
     /// The smallest MTU that a router toward the application has reported in IPv6.
     path_mtu: Option<u16>,
 }
@@ -154,6 +159,7 @@ impl Datagrams {
             step_count: wall_clock.get_step_count(),
             wall_clock,
             neighbors: Neighbors::open(registry, options.get_mark())?,
+            barrier: BacklogBarrier::open(),
             held: VecDeque::new(),
             retry_at: Timestamp::ZERO,
             lingering: VecDeque::new(),
@@ -180,6 +186,16 @@ impl Datagrams {
     /// The flow for a datagram that a local application has sent with `tuple`.
     pub(super) fn find_flow(&self, tuple: FlowTuple) -> Option<FlowHandle> {
         self.handles.get(&tuple.into())?.first().copied()
+    }
+
+    /// Records that a socket has received a datagram of `flow` at `received_at`.
+    pub(super) fn record_arrival(&mut self, flow: FlowHandle, received_at: Timestamp) {
+        self.flows.entry(flow).and_modify(|flow| flow.received_at = received_at);
+    }
+
+    /// Whether a datagram that has arrived after `time` follows all that a socket has received.
+    pub(super) fn is_in_order(&self, flow: FlowHandle, time: Timestamp) -> bool {
+        self.flows.get(&flow).is_none_or(|flow| flow.received_at <= time)
     }
 
     /// Takes the `mtu` of a packet-too-big error about datagrams to the source of `tuple`. The
@@ -339,7 +355,8 @@ impl Datagrams {
         // The kernel would keep the datagram for up to 3 s while it resolves the next hop.
         let Addresses { application, gateway } = flow.addresses;
         let is_sendable = flow.held_count == 0
-            && self.neighbors.is_resolved(get_time(), gateway.ip(), application.ip());
+            && self.neighbors.is_resolved(get_time(), gateway.ip(), application.ip())
+            && self.barrier.admit_write(get_time(), sched_getcpu());
         let deadline = delivery.deadline - WRITE_ALLOWANCE;
         let outcome = if delivery.deadline < flow.superseded_until {
             DatagramOutcome::Expired
@@ -422,6 +439,7 @@ impl Datagrams {
                 held_count: 0,
                 superseded_until,
                 has_siblings,
+                received_at: Timestamp::ZERO,
                 path_mtu: None,
             },
         );

@@ -4,7 +4,9 @@
 use std::net::IpAddr;
 
 use nestgate_node::{Edge, FlowRequest, PacketHeaders, PacketKind, PoolHop, PoolPacket, Refusal};
+use nestgate_policy::Protocol;
 use nestgate_wire::{Timestamp, Transport};
+use tracing::debug;
 
 use super::raw::IcmpError;
 use super::udp_packet::fragment_udp_packet;
@@ -110,6 +112,10 @@ impl EdgeSockets {
         origin: Origin,
     ) -> Result<(), Refusal> {
         let (now, PacketHeaders { tuple, traffic_class, .. }) = (get_time(), *headers);
+        let is_datagram = headers.protocol == Protocol::UDP && headers.kind == PacketKind::Data;
+        if origin == Origin::Routed && is_datagram && self.datagrams.find_flow(tuple).is_some() {
+            return self.carry_unmarked_datagram(edge, headers, packet, received_at);
+        }
         let payload = match origin {
             Origin::Routed => None,
             _ => PacketHeaders::parse_datagram(packet).map(|(_, payload)| payload),
@@ -140,11 +146,19 @@ impl EdgeSockets {
             }
             return Ok(());
         }
-        let Some(payload) = payload else { return edge.send_ip_packet(now, packet) };
+        let Some(payload) = payload else {
+            return match edge.send_ip_packet(now, packet) {
+                Err(Refusal::NeedsFlow) if origin == Origin::Routed => {
+                    self.carry_unmarked_datagram(edge, headers, packet, received_at)
+                }
+                result => result,
+            };
+        };
         let request = FlowRequest { transport: Transport::Udp, tuple, dscp: traffic_class >> 2 };
         if self.tun.is_none() || !edge.is_routed(now, request) {
             let is_from_shop = self.is_shop_address(tuple.source.ip());
             let flow = self.datagrams.open_transparent_flow(edge, request, is_from_shop)?;
+            self.datagrams.record_arrival(flow, received_at);
             return edge.send_datagram(get_time(), flow, received_at, traffic_class, payload);
         }
         if packet.len() <= TUN_MTU.into() {
@@ -152,6 +166,40 @@ impl EdgeSockets {
         }
         let fragments = fragment_udp_packet(packet, TUN_MTU.into()).ok_or(Refusal::Denied)?;
         fragments.iter().try_for_each(|fragment| edge.send_ip_packet(now, fragment))
+    }
+
+    /// Carries a datagram of a real-time flow that the kernel has routed, because its rules do not
+    /// know the flow. It has arrived after `received_at`, and a socket can have received later ones.
+    fn carry_unmarked_datagram(
+        &mut self,
+        edge: &mut impl Edge,
+        headers: &PacketHeaders,
+        packet: &[u8],
+        received_at: Timestamp,
+    ) -> Result<(), Refusal> {
+        let tuple = headers.tuple;
+        if headers.permits_icmp_error() && !self.is_shop_address(tuple.source.ip()) {
+            self.raw.record_realtime_flow(tuple);
+        }
+        let flow = self.datagrams.find_flow(tuple);
+        let is_in_order = flow.is_none_or(|flow| self.datagrams.is_in_order(flow, received_at));
+        if !is_in_order || PacketHeaders::parse_datagram(packet).is_none() {
+            return Err(Refusal::NoPath);
+        }
+        self.carry_packet(edge, headers, packet, received_at, Origin::Proxied)
+    }
+
+    /// Handles [`Event::DatagramFlowNeeded`](nestgate_node::Event::DatagramFlowNeeded). Such a flow
+    /// writes with the far application's address, so it needs `preserve_source`.
+    pub(super) fn open_requested_flow(&mut self, edge: &mut impl Edge, request: FlowRequest) {
+        let tuple = request.tuple;
+        if !self.options.preserves_source || self.datagrams.find_flow(tuple).is_some() {
+            return;
+        }
+        let is_from_shop = self.is_shop_address(tuple.source.ip());
+        if let Err(refusal) = self.datagrams.open_transparent_flow(edge, request, is_from_shop) {
+            debug!(source = %tuple.source, %refusal, "cannot open a datagram flow");
+        }
     }
 
     /// An application on a connector's own host can be unreachable from the other connectors.

@@ -13,7 +13,7 @@ use tracing::{debug, warn};
 
 use super::SocketOptions;
 use super::udp_packet::{build_udp_packet, fragment_udp_packet};
-use crate::intercept::{PROXY_MARK, REPLY_MARK};
+use crate::intercept::{FLOW_RECORD_LENGTH, PROXY_MARK, REPLY_MARK};
 use crate::socket::{
     Datagram, create_socket, send_before, set_buffer_sizes, set_option, set_transparent,
 };
@@ -81,6 +81,17 @@ impl RawSockets {
         if let Err(error) = socket.send_to(packet, &SocketAddr::new(destination, 0).into()) {
             debug!(%destination, %error, "cannot inject a packet");
         }
+    }
+
+    /// Makes the kernel pass the later datagrams with `tuple` to the TPROXY socket.
+    pub(super) fn record_realtime_flow(&self, tuple: FlowTuple) {
+        let Some(mut packet) = build_quoted_headers(tuple.source, tuple.destination, 0) else {
+            return;
+        };
+        // The UDP header ends with its length and its checksum.
+        let offset = packet.len() - 4;
+        packet[offset..offset + 2].copy_from_slice(&FLOW_RECORD_LENGTH.to_be_bytes());
+        self.inject_packet(&packet);
     }
 
     /// Like [`send_datagram`](Self::send_datagram), in IPv6 fragments of at most `mtu` bytes.

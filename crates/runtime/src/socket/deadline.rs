@@ -20,6 +20,7 @@ use nix::sys::socket::{SockaddrLike, SockaddrStorage};
 use nix::sys::timer::{Expiration, Timer, TimerSetTimeFlags};
 use nix::time::ClockId;
 use nix::unistd::gettid;
+use rustix::thread::sched_getcpu;
 use socket2::Socket;
 
 use super::batch::{ControlBuffer, write_control_message, write_source_address};
@@ -36,6 +37,8 @@ thread_local! {
     static VECTORS: [AtomicUsize; 4] = const { [const { AtomicUsize::new(0) }; 4] };
     static TIMER: RefCell<Option<Timer>> = const { RefCell::new(None) };
     static EXPIRES_AT: Cell<Timestamp> = const { Cell::new(Timestamp::ZERO) };
+    /// The core that the timer was armed on, and so expires on.
+    static TIMER_CORE: Cell<usize> = const { Cell::new(usize::MAX) };
 }
 
 /// The argument of [`send_before`].
@@ -92,7 +95,9 @@ fn send_with_hook(
             return Err(io::ErrorKind::TimedOut.into());
         }
         // A timer that is pending for an earlier deadline serves too, so most calls arm none.
-        if EXPIRES_AT.get() <= now || EXPIRES_AT.get() > deadline {
+        // On another core it would be late if a hypervisor holds that core.
+        let is_on_other_core = TIMER_CORE.get() != sched_getcpu();
+        if EXPIRES_AT.get() <= now || EXPIRES_AT.get() > deadline || is_on_other_core {
             arm_timer(deadline)?;
             continue;
         }
@@ -108,6 +113,7 @@ fn send_with_hook(
 
 fn arm_timer(expires_at: Timestamp) -> io::Result<()> {
     create_deadline_timer()?;
+    TIMER_CORE.set(sched_getcpu());
     let expiration = Expiration::OneShot(to_boot_time(expires_at).into());
     TIMER.with_borrow_mut(|timer| {
         let timer = timer.as_mut().expect("the timer is created above");
@@ -170,6 +176,8 @@ mod tests {
     use std::thread;
     use std::time::Duration;
 
+    use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+
     use super::*;
 
     const LONG_TIMEOUT: Duration = Duration::from_secs(60);
@@ -204,6 +212,22 @@ mod tests {
         let (results, payloads) = send_with_pauses(&[LONG_TIMEOUT, short_timeout, LONG_TIMEOUT]);
         assert_eq!(results, [Ok(()), Err(io::ErrorKind::TimedOut), Ok(())]);
         assert_eq!(payloads, [b"#\0", b"#\x02"]);
+    }
+
+    #[test]
+    fn timer_follows_the_thread_to_another_core() {
+        let receiver = UdpSocket::bind("127.0.0.1:0").unwrap();
+        let socket = Socket::from(UdpSocket::bind("127.0.0.1:0").unwrap());
+        let datagram = Datagram { destination: receiver.local_addr().ok(), ..Datagram::default() };
+        let permitted_cores = sched_getaffinity(None).unwrap();
+        for core in (0..CpuSet::MAX_CPU).filter(|core| permitted_cores.is_set(*core)).take(2) {
+            let mut cores = CpuSet::new();
+            cores.set(core);
+            sched_setaffinity(None, &cores).unwrap();
+            let deadline = get_time() + LONG_TIMEOUT;
+            send_before(&socket, datagram, deadline).unwrap();
+            assert_eq!((TIMER_CORE.get(), EXPIRES_AT.get()), (core, deadline));
+        }
     }
 
     #[test]

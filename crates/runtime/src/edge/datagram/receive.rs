@@ -82,6 +82,7 @@ impl Datagrams {
                 flow
             }
         };
+        self.record_arrival(flow, received_at);
         match (edge.send_datagram(now, flow, received_at, traffic_class, payload), ingress) {
             (Err(Refusal::NoPath), Some(Ingress::Transparent)) => {
                 self.queue_for_dispatch(arrival, received_at, Origin::Refused);
