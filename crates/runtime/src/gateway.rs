@@ -15,10 +15,10 @@ use rustix::thread::{CapabilitySet, capabilities, set_capabilities};
 
 use self::budget::create_budget;
 use crate::clock::get_time;
-use crate::config::{ConnectorConfig, ForwardConfig, HubConfig, InterceptConfig, ShopConfig};
+use crate::config::{ConnectorConfig, ForwardConfig, HubConfig, ShopConfig};
 use crate::edge::{EdgeSettings, EdgeSockets};
 pub use crate::handover::Start;
-use crate::intercept::{BYPASS_MARK, Interception, RuleInputs};
+use crate::intercept::{BYPASS_MARK, GuardConfig, Interception, RuleInputs};
 use crate::socket::ReceiveRing;
 use crate::supervisor::Supervisor;
 use crate::tls_listener::start_listener;
@@ -42,7 +42,7 @@ pub fn run_shop<G: Edge>(
     let edge = EdgeConfig {
         role: Role::Shop,
         bindings: uplinks.list_bindings(),
-        intercept: config.intercept.as_ref(),
+        guard: GuardConfig::for_shop(config),
         forwards: &config.forwards,
         worker_count: 1,
     };
@@ -132,7 +132,7 @@ pub fn run_connector<G: Edge>(
     let edge = EdgeConfig {
         role: Role::Connector,
         bindings: vec![binding],
-        intercept: config.intercept.as_ref(),
+        guard: GuardConfig::for_connector(config),
         forwards: &config.forwards,
         worker_count,
     };
@@ -150,7 +150,7 @@ pub fn run_connector<G: Edge>(
 struct EdgeConfig<'a> {
     role: Role,
     bindings: Vec<Binding>,
-    intercept: Option<&'a InterceptConfig>,
+    guard: GuardConfig,
     forwards: &'a [ForwardConfig],
     worker_count: u16,
 }
@@ -160,7 +160,8 @@ impl EdgeConfig<'_> {
         mut self,
         supervisor: &mut Supervisor<'_>,
     ) -> anyhow::Result<Vec<(EventLoop, EdgeSockets)>> {
-        let Self { role, intercept, forwards, worker_count, .. } = self;
+        let Self { role, forwards, worker_count, .. } = self;
+        let intercept = self.guard.intercept.as_ref();
         self.bindings.iter_mut().for_each(|binding| binding.mark = intercept.map(|_| BYPASS_MARK));
         let mut workers = Vec::new();
         for worker_index in 0..worker_count {
@@ -184,13 +185,12 @@ impl EdgeConfig<'_> {
             let targets = workers.iter_mut().map(|(_, sockets)| sockets.open_interception());
             let uplinks = supervisor.list_uplink_interfaces();
             // Until the store answers, the worker must refuse each datagram: the kernel refuses few.
-            let stored = RuleInputs::load(supervisor.config, config.clone(), uplinks);
-            supervisor.interception = Some(Interception::new(RuleInputs {
-                workers: targets.collect::<anyhow::Result<_>>()?,
-                roster: supervisor.roster.clone().or(stored.roster),
-                ..stored
-            })?);
+            let inputs = RuleInputs::load(supervisor.config, config.clone(), uplinks);
+            let mut inputs = inputs.with_workers(targets.collect::<anyhow::Result<_>>()?);
+            inputs.roster = supervisor.roster.clone().or(inputs.roster);
+            supervisor.interception = Some(Interception::new(inputs)?);
         }
+        self.guard.save_copy();
         Ok(workers)
     }
 }

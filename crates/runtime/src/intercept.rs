@@ -7,15 +7,19 @@ mod access;
 mod breakout;
 pub(crate) mod firewall;
 mod guard;
+mod guard_config;
 mod interfaces;
+mod lan;
+mod lan_rule;
 mod prefixes;
 mod routing;
 mod ruleset;
+mod state_file;
 mod stored_profile;
+mod table_monitor;
 
 use std::collections::BTreeSet;
-use std::io::{self, Write};
-use std::path::PathBuf;
+use std::io::Write;
 use std::process::{Command, Stdio};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -26,23 +30,26 @@ use nestgate_node::{Event, Reachability, ShopAddresses, compute_rank};
 use nestgate_policy::{Policy, Roster};
 use nestgate_wire::{GatewayId, PolicyVersion, Role};
 use nix::net::if_::if_nametoindex;
-use tracing::{info, warn};
+use tracing::{error, info, warn};
 
-use self::access::{ACCESS_TABLE, LocalAccess};
+use self::access::LocalAccess;
 pub(crate) use self::guard::{check_guard, check_uplink_overlaps};
 pub use self::guard::{install_guard, remove_stale_rules};
+pub(crate) use self::guard_config::GuardConfig;
+use self::lan::LanInstaller;
 use self::prefixes::RulePlan;
 use self::routing::{
     DEFAULT_METRIC, LOOPBACK_INDEX, PROXY_TABLE, PUBLISHED_TABLE, Route, RoutingTables, TUN_TABLE,
-    TUNNEL_TABLES,
+    TUNNEL_TABLES, find_first_error,
 };
-use self::ruleset::{build_table, build_update};
-use self::stored_profile::StoredProfile;
+use self::ruleset::{build_guard_table, build_table, build_update};
+use self::state_file::StateFile;
+use self::stored_profile::{StoredProfile, open_profile_file};
+pub(crate) use self::table_monitor::watch_table_deletions;
+use self::table_monitor::{TableMonitor, is_table_absent};
 use crate::config::{GatewayConfig, InterceptConfig};
 use crate::handover::Successor;
-use crate::netlink::{Monitor, build_attribute, exchange_message};
-use crate::reverse_path::ReversePathFilter;
-use crate::socket::create_netlink_socket;
+use crate::netlink::Monitor;
 use nestgate_control::store::{load_stored_inventory, load_stored_policy};
 
 /// Marks the gateway's own packets, which use the host's ordinary routes.
@@ -57,8 +64,10 @@ pub(crate) const PROXY_MARK: u32 = 0x6e67_0002;
 const SYN_MARK: u32 = 0x6e67_0003;
 /// Marks the packets that a connector's own sockets send from one shop to another.
 const TRANSIT_MARK: u32 = 0x6e67_0004;
-/// Marks the packets between a shop's LANs that its access rules will decide on.
-const ACCESS_MARK: u32 = 0x6e67_0005;
+/// Marks the packets between a shop's LANs that its access rules will decide on. The bits outside
+/// the mask are the lowest ones of the policy version.
+const ACCESS_MARK: u32 = 0x6e68_0000;
+const ACCESS_MARK_MASK: u32 = 0xffff_0000;
 /// Marks the replies to breakout traffic, after their address is translated back.
 const BREAKOUT_REPLY_MARK: u32 = 0x6e67_0006;
 /// This plus the index of an uplink marks the breakout traffic that leaves on it.
@@ -94,7 +103,8 @@ pub(crate) struct ProxyPorts {
 pub(crate) struct RuleInputs {
     pub(crate) role: Role,
     pub(crate) name: String,
-    pub(crate) state_directory: PathBuf,
+    /// Has `shop_addresses` and `group`.
+    profile_file: StateFile,
     pub(crate) config: InterceptConfig,
     /// The `interface` of each of a shop's uplinks. Traffic from those is never intercepted.
     pub(crate) uplink_interfaces: Vec<Option<String>>,
@@ -116,14 +126,14 @@ pub(crate) struct Interception {
     pub(crate) installed_table: String,
     /// `None` before the rules are installed.
     installed_plan: Option<RulePlan>,
-    /// `None` while the kernel's access rules are unknown.
-    installed_access: Option<LocalAccess>,
+    /// The last transaction of the access table; `None` while the kernel's table is unknown.
+    installed_access: Option<String>,
     /// The version of an inherited `installed_table`, until the first update.
     inherited_version: Option<PolicyVersion>,
     /// The end of [`INHERITANCE_TIME`], or the start of a process that has no predecessor.
     inherited_until: Instant,
     routing_monitor: Monitor,
-    table_monitor: Monitor,
+    table_monitor: TableMonitor,
 }
 
 impl Interception {
@@ -146,20 +156,33 @@ impl Interception {
             inherited_version: None,
             inherited_until: Instant::now(),
             routing_monitor: Monitor::open(libc::NETLINK_ROUTE, routing_mask)?,
-            table_monitor: open_table_monitor()?,
+            table_monitor: TableMonitor::open()?,
         })
     }
 
     /// Checks that the kernel accepts this process's rules, and takes those of its predecessor as
     /// installed. Installing the same table again could reorder datagrams.
     pub(crate) fn inherit_rules(&mut self, successor: &Successor) -> anyhow::Result<()> {
-        let plan = self.inputs.build_plan(&RoutingTables::open()?.list_routes()?);
+        let routing = RoutingTables::open()?;
+        let plan = self.inputs.load_plan(&routing, &routing.list_routes()?);
         let access = LocalAccess::new(&self.inputs, &plan);
         let transaction = build_table(&self.inputs, &plan) + &access.transaction;
         run_tool("nft", &["--check", "-f", "-"], &transaction)?;
         self.installed_table.clone_from(&successor.installed_table);
         self.inherited_version = successor.rule_version;
         self.inherited_until = Instant::now() + INHERITANCE_TIME;
+        Ok(())
+    }
+
+    /// Installs the rules of a process that has no predecessor. It fails only if the host accepts no
+    /// rules at all: the gateway must run to get the correction of a stored policy or inventory.
+    pub(crate) fn install_first_rules(&mut self) -> anyhow::Result<()> {
+        let Err(error) = self.update_rules() else { return Ok(()) };
+        let empty_table = build_guard_table(&self.inputs, &RulePlan::default());
+        if run_tool("nft", &["--check", "-f", "-"], &empty_table).is_err() {
+            return Err(error);
+        }
+        error!("{error:#}; retrying");
         Ok(())
     }
 
@@ -178,19 +201,37 @@ impl Interception {
             return Ok(PolicyVersion(0));
         }
         let routing = RoutingTables::open()?;
-        let blocks_forwarding = self.inputs.needs_forwarding_block();
-        if blocks_forwarding {
-            routing.set_forwarding_block(true)?;
-        }
         let routes = routing.list_routes()?;
-        let plan = self.inputs.build_plan(&routes);
+        let plan = self.inputs.load_plan(&routing, &routes);
+        // What closes comes before the tunnel's rules, and what opens comes after them.
+        let is_closing = match self.inputs.role {
+            Role::Shop => version.is_none(),
+            Role::Connector | Role::Hub => self.inputs.needs_forwarding_block(),
+        };
+        let closing = if is_closing { self.update_lan_rules(&routing, &plan) } else { Ok(()) };
         let is_first = self.installed_plan.is_none();
         if is_first && version.is_none() && plan.prefixes.iter().all(Vec::is_empty) {
             // Keep the guard that an earlier process left until the prefixes are known.
-            return routing.set_forwarding_block(blocks_forwarding).map(|()| PolicyVersion(0));
+            return closing.map(|()| PolicyVersion(0));
         }
-        let plan = self.installed_plan.insert(plan);
-        // Routes go first: a table without them would send marked packets to the default route.
+        // Routes go first, because the table marks packets for them. Each is a barrier of its own, so
+        // the failure of one does not skip the other.
+        let results =
+            [closing, self.update_routes(&routing, &routes, &plan), self.update_table(&plan)];
+        let mut result = find_first_error(results);
+        if result.is_ok() && !is_closing {
+            result = self.update_lan_rules(&routing, &plan);
+        }
+        self.installed_plan = Some(plan);
+        result.map(|()| version.unwrap_or_default())
+    }
+
+    fn update_routes(
+        &self,
+        routing: &RoutingTables,
+        routes: &BTreeSet<Route>,
+        plan: &RulePlan,
+    ) -> anyhow::Result<()> {
         let mut devices = Vec::new();
         for worker in &self.inputs.workers {
             let device = if_nametoindex(worker.tun_name.as_str()).ok();
@@ -199,64 +240,45 @@ impl Interception {
         }
         let mut expected = self.inputs.build_routes(&plan.prefixes, &devices);
         let inherited = routes.iter().filter(|route| route.table == PUBLISHED_TABLE);
-        let is_unsettled = is_inheriting || self.inputs.reachability.is_none();
+        let is_unsettled =
+            self.get_inheritance_end().is_some() || self.inputs.reachability.is_none();
         if is_unsettled && inherited.clone().next().is_some() {
             // This process replaces another, whose routes must not flap.
             expected.retain(|route| route.table != PUBLISHED_TABLE);
             expected.extend(inherited);
         }
-        routing.set_routes(TUNNEL_TABLES, &routes, &expected)?;
+        let result = routing.set_routes(TUNNEL_TABLES, routes, &expected);
         for is_ipv6 in [false, true].into_iter().filter(|it| self.inputs.has_family(*it)) {
             routing.add_rules(is_ipv6)?;
             if self.inputs.role == Role::Connector {
                 routing.add_transit_rules(is_ipv6)?;
             }
         }
-        let table = build_table(&self.inputs, plan);
+        result
+    }
+
+    fn update_table(&mut self, plan: &RulePlan) -> anyhow::Result<()> {
+        let (table, version) = (build_table(&self.inputs, plan), self.inputs.get_version());
         let is_outdated = self.inherited_version.take().is_some_and(|it| Some(it) != version);
         if table != self.installed_table || is_outdated {
             // After a failure the kernel's table is unknown, so the next attempt replaces it.
             let previous = std::mem::take(&mut self.installed_table);
-            run_transaction(&build_update(&previous, &table))?;
-            self.table_monitor.take_changes(|_, _| false);
+            self.table_monitor.run_transaction(&build_update(&previous, &table))?;
             info!(prefix_count = plan.prefixes.concat().len(), "installed the interception rules");
             self.installed_table = table;
         }
-        // An earlier process's access rules can be newer than the policy on the disk.
-        if self.inputs.role == Role::Shop && (version.is_some() || is_table_absent(ACCESS_TABLE)?) {
-            let access = LocalAccess::new(&self.inputs, plan);
-            if version.is_some() || access != LocalAccess::allow_all() {
-                let device_routes = breakout::enable_device(&routing, plan)?;
-                self.update_access_rules(&routing, access, device_routes)?;
-            }
-        }
-        if !blocks_forwarding {
-            routing.set_forwarding_block(false)?;
-        }
-        Ok(version.unwrap_or_default())
+        Ok(())
     }
 
-    fn update_access_rules(
-        &mut self,
-        routing: &RoutingTables,
-        access: LocalAccess,
-        device_routes: BTreeSet<Route>,
-    ) -> anyhow::Result<()> {
-        // A barrier without its marking rule would refuse allowed packets.
-        let has_rules = access != LocalAccess::allow_all();
-        if !has_rules {
-            access.set_routing(routing, BTreeSet::new())?;
+    fn update_lan_rules(&mut self, routing: &RoutingTables, plan: &RulePlan) -> anyhow::Result<()> {
+        let Self { inputs, installed_access: installed_table, table_monitor, .. } = self;
+        let run_transaction = |transaction: &str| table_monitor.run_transaction(transaction);
+        let mut installer =
+            LanInstaller { inputs, plan, routing, installed_table, run_transaction };
+        match inputs.get_version().filter(|_| inputs.role == Role::Shop) {
+            Some(version) => installer.install_confirmed_rules(version),
+            None => installer.install_unconfirmed_rules(),
         }
-        let is_installed = self.installed_access.take().is_some_and(|it| it == access);
-        if !is_installed && (has_rules || !is_table_absent(ACCESS_TABLE)?) {
-            run_transaction(&access.transaction)?;
-            self.table_monitor.take_changes(|_, _| false);
-        }
-        let access = self.installed_access.insert(access);
-        let mut filter = ReversePathFilter::default();
-        let lans = access.routing_rules.iter().flat_map(|rule| &rule.interface_name);
-        lans.for_each(|lan| filter.validate_by_mark(lan));
-        access.set_routing(routing, device_routes)
     }
 
     /// The interfaces that lead to a shop's uplinks, also if no `[[uplink]]` names them.
@@ -267,10 +289,7 @@ impl Interception {
     /// Whether [`update_rules`](Self::update_rules) is due, because the host's links, routes or
     /// routing rules have changed, or another program has removed a part of the nftables table.
     pub(crate) fn detect_host_changes(&mut self) -> bool {
-        // The second check finds a removal whose notification was discarded with the installation's.
-        let is_damaged = !self.installed_table.is_empty()
-            && (self.table_monitor.take_changes(is_table_deletion)
-                || is_table_absent(MAIN_NFTABLES_TABLE).unwrap_or(false));
+        let is_damaged = self.table_monitor.take_damage();
         if is_damaged {
             warn!("another program changed the nftables table; installing it again");
             self.installed_table.clear();
@@ -283,17 +302,21 @@ impl Interception {
         self.routing_monitor.take_changes(is_relevant) || is_damaged
     }
 
-    /// Removes the rules, except for the guard if `block_when_stopped` is set.
+    /// Removes the rules, except for a shop's access rules, and for the guard if `block_when_stopped` is set.
     pub(crate) fn remove_rules(self) -> anyhow::Result<()> {
         match &self.installed_plan {
             None => Ok(()),
-            Some(_) if !self.inputs.config.block_when_stopped => guard::remove_all_rules(),
+            Some(_) if !self.inputs.config.block_when_stopped => guard::remove_tunnel_rules(),
             Some(plan) => guard::replace_rules_with_guard(&self.inputs, plan),
         }
     }
 }
 
 impl RuleInputs {
+    pub(crate) fn with_workers(self, workers: Vec<WorkerTarget>) -> Self {
+        Self { workers, ..self }
+    }
+
     /// The inputs that the state directory of `gateway` has, with no workers.
     pub(crate) fn load(
         gateway: &GatewayConfig,
@@ -307,11 +330,12 @@ impl RuleInputs {
             policy = policy.map(|policy| policy.select_for_shop(shop).clone());
         }
         let roster = load_stored_inventory(gateway).and_then(|it| it.build_roster().ok());
-        let StoredProfile { addresses, group } = StoredProfile::load(&gateway.state_directory);
+        let profile_file = open_profile_file(&gateway.state_directory);
+        let StoredProfile { addresses, group } = profile_file.load_value().unwrap_or_default();
         Self {
             role: gateway.role,
             name: gateway.name.clone(),
-            state_directory: gateway.state_directory.clone(),
+            profile_file,
             config,
             uplink_interfaces,
             workers: Vec::new(),
@@ -353,14 +377,21 @@ impl RuleInputs {
         self.policy.as_ref().filter(|_| self.is_policy_in_force).map(|policy| policy.version())
     }
 
-    /// Whether any destination may belong in the tunnel, because a shop has no signed policy or a
-    /// connector no inventory, not even on its disk.
+    /// Whether the disk has what the guard needs of a shop's inventory entry.
+    pub(crate) fn poll_profile_saved(&self) -> bool {
+        self.profile_file.poll_saved()
+    }
+
+    /// Whether the host must forward nothing outside the tunnel, because any destination may belong in
+    /// it or be denied: while a shop has no confirmed version, or a connector no inventory on its disk.
     fn needs_forwarding_block(&self) -> bool {
-        let has_destinations = match self.role {
-            Role::Shop => self.policy.as_ref().is_some_and(|policy| policy.version().0 > 0),
-            Role::Connector | Role::Hub => self.roster.is_some(),
-        };
-        self.config.block_when_stopped && !has_destinations
+        let has_breakout = self.policy.as_ref().is_some_and(|policy| policy.has_breakout());
+        match self.role {
+            Role::Shop => {
+                !self.is_policy_in_force && (self.config.block_when_stopped || has_breakout)
+            }
+            Role::Connector | Role::Hub => self.config.block_when_stopped && self.roster.is_none(),
+        }
     }
 
     fn has_family(&self, is_ipv6: bool) -> bool {
@@ -369,7 +400,7 @@ impl RuleInputs {
 
     fn save_profile(&self) {
         let (addresses, group) = (self.shop_addresses.clone(), self.group.clone());
-        StoredProfile { addresses, group }.save(&self.state_directory);
+        self.profile_file.save_value(&StoredProfile { addresses, group });
     }
 
     /// `prefixes` and `devices`, the indexes of the TUN devices, have one element per worker.
@@ -442,48 +473,6 @@ fn compute_metric(preferred: &[&GatewayId], reachability: Option<&Reachability>)
     let live_count = preferred.iter().filter(|id| reachability.connectors.contains(id)).count();
     // A frozen connector keeps its routes, so the one that takes its position must undercut them.
     STEP * (1 + live_count as u32) - u32::from(live_count < preferred.len())
-}
-
-fn open_table_monitor() -> anyhow::Result<Monitor> {
-    Monitor::open(libc::NETLINK_NETFILTER, 1 << (libc::NFNLGRP_NFTABLES - 1))
-        .context("cannot subscribe to changes of nftables")
-}
-
-/// Starts a thread that calls `handle_deletion` as soon as a part of the gateway's tables is deleted.
-pub(crate) fn watch_table_deletions(
-    handle_deletion: impl Fn() + Send + 'static,
-) -> anyhow::Result<()> {
-    let monitor = open_table_monitor()?;
-    std::thread::Builder::new().name("nftables".to_owned()).spawn(move || {
-        loop {
-            monitor.wait_for_notification();
-            if monitor.take_changes(is_table_deletion) {
-                handle_deletion();
-            }
-        }
-    })?;
-    Ok(())
-}
-
-/// Whether a notification of type `kind` says that a part of the gateway's tables was deleted.
-fn is_table_deletion(kind: u16, message: &[u8]) -> bool {
-    const DELETIONS: [i32; 3] =
-        [libc::NFT_MSG_DELTABLE, libc::NFT_MSG_DELRULE, libc::NFT_MSG_DELSETELEM];
-    DELETIONS.contains(&(kind & 0xff).into())
-        && message.windows(MAIN_NFTABLES_TABLE.len()).any(|it| it == MAIN_NFTABLES_TABLE.as_bytes())
-}
-
-/// Asks the kernel directly, because running `nft` this often would cost milliseconds of CPU time.
-fn is_table_absent(name: &str) -> io::Result<bool> {
-    const NFTA_TABLE_NAME: u16 = 1;
-    let kind = (libc::NFNL_SUBSYS_NFTABLES << 8 | libc::NFT_MSG_GETTABLE) as u16;
-    let name = build_attribute(NFTA_TABLE_NAME, format!("{name}\0").as_bytes());
-    let request = [vec![libc::NFPROTO_INET as u8, 0, 0, 0], name];
-    let socket = create_netlink_socket(libc::NETLINK_NETFILTER)?;
-    match exchange_message(&socket, kind, 0, &request.concat(), &mut [0; 64]) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(true),
-        result => result.map(|_| false),
-    }
 }
 
 fn run_transaction(transaction: &str) -> anyhow::Result<()> {

@@ -194,7 +194,7 @@ impl<'a> Supervisor<'a> {
         successor.as_ref().map_or(Ok(()), |_| self.check_interfaces())?;
         match (&mut self.interception, &successor) {
             (Some(rules), Some(successor)) => rules.inherit_rules(successor)?,
-            (Some(rules), None) => drop(rules.update_rules()?),
+            (Some(rules), None) => rules.install_first_rules()?,
             (None, _) => {}
         }
         let handles: Vec<_> =

@@ -110,8 +110,17 @@ fn denied_flow_between_lans_passes_in_no_state_of_the_gateway() {
     assert_access(&network, "stopped", true);
     network.shops[0].run_script("nft flush ruleset");
     assert_access(&network, "stopped, after a flush", false);
+    let config = network.get_config_path("shop-1");
+    network.shops[0].run_script(&format!("{NESTGATE} guard --config {}", config.display()));
+    assert_access(&network, "stopped, after the guard's repair", true);
     network.reboot_shop();
-    assert_access(&network, "after a boot", true);
+    assert_access(&network, "after a boot", false);
+    let printer = guests.bind_udp(PRINTERS[0], PRINTER_PORT);
+    assert!(!can_send(&network.get_device(0, 0).bind_udp(0), &printer, 100), "unconfirmed");
+    drop(printer);
+    network.start_gateway("shop-1");
+    assert_access(&network, "after a boot and a confirmation", true);
+    network.stop_gateway("shop-1");
     network.shops[0].run_script(&format!("{NESTGATE} cleanup"));
     assert!(Host { namespace: &guests, ip: GUESTS[0] }.can_ping(network.get_device(0, 0)));
 }

@@ -1,29 +1,29 @@
 //! Applies the policy to what a shop's kernel routes: between its own LANs, and to the internet.
 //!
 //! The rules have a table of their own, which stays when the gateway stops. Routing rules refuse
-//! the packets that this table has not marked, so its removal opens nothing.
-
-use std::collections::BTreeSet;
+//! the packets that this table has not marked with the confirmed version, so neither its removal nor
+//! its replacement by a saved copy opens anything.
 
 use ipnet::IpNet;
 use nestgate_policy::{Action, LocalRule, ShopLan};
 
+use super::lan::{LanRouting, compute_access_mark};
+use super::lan_rule::{BARRIER_PRIORITY, LanAction, LanRule, list_default_prefixes};
 use super::prefixes::RulePlan;
-use super::routing::{LAN_TABLES, LanRule, Route, RoutingTables};
 use super::ruleset::{FAMILIES, Family, build_chain, format_list, format_names, format_ports};
-use super::{ACCESS_MARK, RuleInputs, breakout};
+use super::{RuleInputs, TUN_NAME_PREFIX, breakout};
 
 pub(super) const ACCESS_TABLE: &str = "nestgate_access";
 pub(super) const DELETE_ACCESS_TABLE: &str =
     "table inet nestgate_access\ndelete table inet nestgate_access\n";
+const FORWARD_CHAIN: &str = "filter hook forward priority filter";
 
 /// What the kernel needs for the access rules of one shop.
 #[derive(Clone, PartialEq, Eq)]
 pub(super) struct LocalAccess {
     /// An nftables transaction. It keeps the hooks of an existing table, so no packet misses them.
     pub(super) transaction: String,
-    pub(super) routing_rules: BTreeSet<LanRule>,
-    routes: BTreeSet<Route>,
+    pub(super) routing: LanRouting,
 }
 
 /// The nftables expressions for the fields of a flow. `{}` stands for `ip` or `ip6`.
@@ -54,13 +54,13 @@ impl LocalAccess {
     /// No table, rules or routes. The kernel then needs no connection tracking either.
     pub(super) fn allow_all() -> Self {
         let transaction = DELETE_ACCESS_TABLE.to_owned();
-        Self { transaction, routing_rules: BTreeSet::new(), routes: BTreeSet::new() }
+        Self { transaction, routing: LanRouting::default() }
     }
 
     pub(super) fn new(inputs: &RuleInputs, plan: &RulePlan) -> Self {
         let lan_names = &plan.lan_names;
         let prefixes = &inputs.shop_addresses.own_prefixes;
-        let Some(policy) = inputs.policy.as_ref().filter(|_| !prefixes.is_empty()) else {
+        let Some(policy) = inputs.policy.as_ref() else {
             return Self::allow_all();
         };
         let group = inputs.group.as_deref().unwrap_or_default();
@@ -72,9 +72,12 @@ impl LocalAccess {
             return Self::allow_all();
         }
         let (mut validation, mut marking, mut selection) = (Vec::new(), Vec::new(), Vec::new());
-        // With `bridge-nf-call-iptables`, frames within one bridge pass the forward hook too.
-        selection.extend(lan_names.iter().map(|name| {
-            format!("iifname {name:?} oifname {name:?} meta iifkind \"bridge\" accept")
+        let mark = format!("meta mark 0 meta mark set {}", compute_access_mark(policy.version()));
+        // With `bridge-nf-call-iptables`, frames within one bridge pass the forward hook too. Only
+        // those for the bridge's own address are routed.
+        selection.extend(plan.bridge_addresses.iter().map(|(name, address)| {
+            let address = address.map(|byte| format!("{byte:02x}")).join(":");
+            format!("iifname {name:?} oifname {name:?} ether daddr != {address} accept")
         }));
         for family @ Family { header, .. } in &FAMILIES {
             let Some(own) = family.format_prefixes(prefixes) else { continue };
@@ -85,7 +88,10 @@ impl LocalAccess {
                 "{header} saddr {own} iifname {lans} fib saddr . iif oif missing drop"
             ));
             let condition = format!("{header} daddr {own} iifname {lans}");
-            marking.push(format!("{condition} meta mark 0 meta mark set {ACCESS_MARK}"));
+            marking.push(format!("{condition} {mark}"));
+            // The reverse-path filter looks up the opposite direction, which meets the barrier too.
+            let reverse = format!("{header} saddr {own} iifname {lans} {mark}");
+            marking.extend((!rules.is_empty()).then_some(reverse));
             selection.push(format!("{condition} goto decide"));
         }
         let decision = [
@@ -96,7 +102,7 @@ impl LocalAccess {
         let mut chains = [
             ("validation", Some("filter hook prerouting priority raw"), validation),
             ("marking", Some("filter hook prerouting priority dstnat + 10"), marking),
-            ("selection", Some("filter hook forward priority filter"), selection),
+            ("selection", Some(FORWARD_CHAIN), selection),
             ("decide", None, decision.map(str::to_owned).into()),
             (TRACKED_FIELDS.chain, None, TRACKED_FIELDS.build_rules(&rules, prefixes)),
             (UNTRACKED_FIELDS.chain, None, UNTRACKED_FIELDS.build_rules(&rules, prefixes)),
@@ -105,30 +111,63 @@ impl LocalAccess {
             chains[2..].iter_mut().for_each(|(.., rules)| rules.clear());
         }
         let mut chains = chains.map(|(name, kind, rules)| build_chain(name, kind, &rules)).to_vec();
-        let barriers = lan_names.iter().filter(|_| !rules.is_empty()).flat_map(|name| {
-            IpNet::aggregate(prefixes).into_iter().map(|prefix| LanRule::for_barrier(name, prefix))
-        });
-        let (mut routing_rules, mut routes) = (BTreeSet::from_iter(barriers), BTreeSet::new());
         if policy.has_breakout() {
-            chains.push(breakout::build_chains());
-            routing_rules.extend(breakout::list_rules(plan));
-            routes.extend(breakout::list_guard_routes(plan));
+            chains.push(breakout::build_chains(inputs, plan));
         }
-        let (table, chains) = (format!("table inet {ACCESS_TABLE}"), chains.join("\n"));
-        let transaction = format!("{table}\nflush {table}\n{table} {{\n{chains}\n}}\n");
-        Self { transaction, routing_rules, routes }
+        let routing = build_routing(inputs, plan, !rules.is_empty(), policy.has_breakout());
+        Self { transaction: build_transaction(&chains), routing }
     }
+}
 
-    /// Installs everything but the nftables table. `device_routes` lead to the breakout thread.
-    pub(super) fn set_routing(
-        &self,
-        routing: &RoutingTables,
-        mut device_routes: BTreeSet<Route>,
-    ) -> anyhow::Result<()> {
-        device_routes.extend(&self.routes);
-        routing.set_routes(LAN_TABLES, &routing.list_routes()?, &device_routes)?;
-        routing.set_lan_rules(&self.routing_rules)
+fn build_routing(
+    inputs: &RuleInputs,
+    plan: &RulePlan,
+    has_rules: bool,
+    has_breakout: bool,
+) -> LanRouting {
+    let mut routing = LanRouting::default();
+    for prefix in IpNet::aggregate(&inputs.shop_addresses.own_prefixes).iter().filter(|_| has_rules)
+    {
+        let barrier = LanRule::new(BARRIER_PRIORITY, *prefix, LanAction::Prohibit).with_mark(0);
+        routing.rules.extend(plan.lan_names.iter().map(|it| barrier.clone().with_interface(it)));
     }
+    if has_breakout {
+        breakout::add_routing(plan, &mut routing);
+    }
+    // The rules above name interfaces, so one that appears later forwards nothing until they name it.
+    if has_breakout || (has_rules && inputs.config.interfaces.is_empty()) {
+        routing.add_forwarding_block();
+        let everything = list_default_prefixes();
+        for name in plan.inner_names.union(&plan.lan_names) {
+            routing.add_exemption(name, &everything);
+        }
+        let reachable = if has_breakout { &plan.host_prefixes[..] } else { &everything };
+        plan.uplink_names.iter().for_each(|name| routing.add_exemption(name, reachable));
+    }
+    routing
+}
+
+/// The transaction for a shop without a confirmed version. It refuses all forwarded packets outside
+/// the tunnel or, given `prefixes`, those between them.
+pub(super) fn build_blocking_table(prefixes: Option<&[IpNet]>) -> String {
+    let conditions = match prefixes {
+        None => {
+            vec![format!("iifname != \"{TUN_NAME_PREFIX}*\" oifname != \"{TUN_NAME_PREFIX}*\"")]
+        }
+        Some(prefixes) => Vec::from_iter(FAMILIES.iter().filter_map(|family| {
+            let (header, own) = (family.header, family.format_prefixes(prefixes)?);
+            Some(format!("{header} saddr {own} {header} daddr {own}"))
+        })),
+    };
+    // These can be bridged frames. The routing rules refuse those that are routed.
+    let mut rules = vec!["meta iifkind \"bridge\" meta oifkind \"bridge\" accept".to_owned()];
+    rules.extend(conditions.iter().map(|it| format!("{it} reject with icmpx admin-prohibited")));
+    build_transaction(&[build_chain("selection", Some(FORWARD_CHAIN), &rules)])
+}
+
+fn build_transaction(chains: &[String]) -> String {
+    let (table, chains) = (format!("table inet {ACCESS_TABLE}"), chains.join("\n"));
+    format!("{table}\nflush {table}\n{table} {{\n{chains}\n}}\n")
 }
 
 impl FlowFields {

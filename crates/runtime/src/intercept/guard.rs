@@ -5,42 +5,67 @@
 
 use std::path::Path;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{bail, ensure};
 use nestgate_wire::Role;
 use nix::net::if_::if_nametoindex;
 
-use super::access::{ACCESS_TABLE, DELETE_ACCESS_TABLE, LocalAccess};
+use super::access::{ACCESS_TABLE, DELETE_ACCESS_TABLE};
+use super::lan::{LanInstaller, LanRouting, find_confirmed_mark};
+use super::lan_rule::FORWARDING_BLOCK_PRIORITY;
 use super::prefixes::RulePlan;
-use super::routing::RoutingTables;
+use super::routing::{RoutingTables, find_first_error};
 use super::ruleset::{DELETE_TABLE, build_guard_table};
-use super::{MAIN_NFTABLES_TABLE, RuleInputs, TUN_NAME_PREFIX, is_table_absent, run_transaction};
-use crate::config::{ConfigFile, ConnectorConfig, GatewayConfig, ShopConfig};
-use crate::uplinks::load_uplink_interfaces;
+use super::{
+    GuardConfig, MAIN_NFTABLES_TABLE, RuleInputs, TUN_NAME_PREFIX, is_table_absent, run_transaction,
+};
 
-/// Rejects the tunnel traffic of the gateway at `config_path` until that gateway starts, and applies
-/// its stored access rules. It keeps the tables that exist, and does nothing if the gateway runs
-/// or does not block traffic when it is stopped.
+/// Rejects the tunnel traffic of the gateway at `config_path` until that gateway starts. A shop whose
+/// kernel has no confirmed version forwards nothing else either. It does nothing if a gateway runs.
+///
+/// If the file is invalid, it uses the settings of the gateway's last start, and then fails.
 pub fn install_guard(config_path: &Path) -> anyhow::Result<()> {
-    let inputs = load_inputs(config_path)?.inspect(|_| disable_icmp_host_limit());
-    let Some(inputs) = inputs.filter(|it| it.config.block_when_stopped && !is_gateway_running())
-    else {
-        return Ok(());
+    let error = match GuardConfig::load(config_path) {
+        Ok(config) => return install_rules(config),
+        Err(error) => error,
     };
+    let outcome = if let Some(config) = GuardConfig::load_copy(config_path) {
+        install_rules(config)?;
+        "the guard uses the settings of the gateway's last start"
+    } else if config_path.try_exists().unwrap_or(true) && block_forwarding()? {
+        "the host forwards nothing until the gateway starts or `nestgate cleanup` runs"
+    } else {
+        return Err(error);
+    };
+    bail!("{error:#}; {outcome}")
+}
+
+fn install_rules(config: GuardConfig) -> anyhow::Result<()> {
+    let inputs = config.load_inputs().inspect(|_| disable_icmp_host_limit());
+    let Some(inputs) = &inputs.filter(|_| !is_gateway_running()) else { return Ok(()) };
+    let routing = &RoutingTables::open()?;
+    let plan = &inputs.load_plan(routing, &routing.list_routes()?);
+    let installed_table = &mut None;
+    let mut installer = LanInstaller { inputs, plan, routing, installed_table, run_transaction };
+    // The plan has the prefixes of the kernel's routes too. An existing table can be a saved copy.
+    find_first_error([
+        if inputs.config.block_when_stopped {
+            replace_rules_with_guard(inputs, plan)
+        } else {
+            Ok(())
+        },
+        installer.install_unconfirmed_rules(),
+    ])
+}
+
+/// Returns `false` if a gateway runs or has left its guard, so that no block is needed.
+fn block_forwarding() -> anyhow::Result<bool> {
     let routing = RoutingTables::open()?;
-    if inputs.needs_forwarding_block() {
-        routing.set_forwarding_block(true)?;
+    if is_gateway_running() || routing.list_routes()?.iter().any(|route| route.is_own()) {
+        return Ok(false);
     }
-    let plan = inputs.build_plan(&routing.list_routes()?);
-    routing.set_guard(&plan.prefixes.concat())?;
-    if is_table_absent(MAIN_NFTABLES_TABLE).context("cannot list the nftables tables")? {
-        run_transaction(&build_guard_table(&inputs, &plan))?;
-    }
-    let access = LocalAccess::new(&inputs, &plan);
-    if access != LocalAccess::allow_all() && is_table_absent(ACCESS_TABLE)? {
-        access.set_routing(&routing, Default::default())?;
-        run_transaction(&access.transaction)?;
-    }
-    Ok(())
+    let mut block = LanRouting::default();
+    block.add_forwarding_block();
+    routing.set_lan_rules(&block.rules).map(|()| true)
 }
 
 /// Lets the kernel refuse every datagram while no gateway runs. By default it sends each host one
@@ -68,11 +93,19 @@ pub fn remove_stale_rules() -> anyhow::Result<()> {
     remove_all_rules()
 }
 
-pub(super) fn remove_all_rules() -> anyhow::Result<()> {
+/// Removes the rules of the tunnel's traffic. A shop's access rules stay, if it has any.
+pub(super) fn remove_tunnel_rules() -> anyhow::Result<()> {
+    if is_table_absent(ACCESS_TABLE)? {
+        return remove_all_rules();
+    }
+    run_transaction(DELETE_TABLE)?;
+    RoutingTables::open()?.set_guard(&[])
+}
+
+fn remove_all_rules() -> anyhow::Result<()> {
     let routing = RoutingTables::open()?;
-    LocalAccess::allow_all().set_routing(&routing, Default::default())?;
+    LanRouting::default().install(&routing)?;
     run_transaction(&[DELETE_TABLE, DELETE_ACCESS_TABLE].concat())?;
-    routing.set_forwarding_block(false)?;
     routing.set_guard(&[])
 }
 
@@ -100,9 +133,12 @@ pub(crate) fn check_guard(config_path: &Path) -> anyhow::Result<()> {
     let routes = routing.list_routes()?;
     let prefixes = inputs.build_plan(&routes).prefixes.concat();
     let unguarded = routing.find_unguarded_prefix(&routes, &prefixes)?;
+    let rules = routing.list_lan_rules()?;
+    let has_block = rules.iter().any(|rule| rule.priority == FORWARDING_BLOCK_PRIORITY);
+    let is_confirmed = inputs.role == Role::Shop && find_confirmed_mark(&rules).is_some();
     let state = match (unguarded, is_table_absent(MAIN_NFTABLES_TABLE)?) {
         (Some(prefix), true) => format!("traffic to {prefix} leaves in clear"),
-        _ if inputs.needs_forwarding_block() && !routing.has_forwarding_block()? => {
+        _ if inputs.needs_forwarding_block() && !has_block && !is_confirmed => {
             "traffic to destinations that the gateway does not know yet leaves in clear".to_owned()
         }
         (Some(prefix), false) => format!("only nftables keeps traffic to {prefix} in the tunnel"),
@@ -116,14 +152,7 @@ pub(crate) fn check_guard(config_path: &Path) -> anyhow::Result<()> {
 
 /// Returns `None` for a gateway without `[intercept]`.
 fn load_inputs(config_path: &Path) -> anyhow::Result<Option<RuleInputs>> {
-    let gateway = GatewayConfig::load(config_path)?;
-    let (config, uplink_interfaces) = match gateway.role {
-        Role::Shop => ShopConfig::load(config_path)
-            .map(|it| (it.intercept.clone(), load_uplink_interfaces(&it)))?,
-        Role::Connector => (ConnectorConfig::load(config_path)?.intercept, Vec::new()),
-        Role::Hub => return Ok(None),
-    };
-    Ok(config.map(|config| RuleInputs::load(&gateway, config, uplink_interfaces)))
+    Ok(GuardConfig::load(config_path)?.load_inputs())
 }
 
 fn is_gateway_running() -> bool {

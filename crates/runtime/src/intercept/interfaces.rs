@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 
 use nix::net::if_::{if_indextoname, if_nametoindex};
 
+use super::lan_rule::MAX_DEFAULT_PREFIX_LENGTH;
 use super::routing::{LOOPBACK_INDEX, MAIN_TABLE, Route};
 
 /// The roles of the host's interfaces at one moment. All sets hold interface indexes.
@@ -31,9 +32,8 @@ impl Interfaces {
         let mut uplinks: BTreeSet<_> =
             uplink_names.iter().flatten().filter_map(find_index).collect();
         let lans = &lan_names.iter().filter_map(find_index).collect::<BTreeSet<_>>() - &uplinks;
-        // Two /1 routes are the usual replacement of a default route.
         let defaults = routes.iter().filter(|route| {
-            route.prefix.prefix_len() <= 1
+            route.prefix.prefix_len() <= MAX_DEFAULT_PREFIX_LENGTH
                 && route.interface_index != LOOPBACK_INDEX
                 && !route.is_own()
         });

@@ -1,14 +1,16 @@
 //! Which destinations a gateway intercepts, given the host's routes.
 
-use std::collections::BTreeSet;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ipnet::IpNet;
 use nestgate_node::select_worker;
 use nestgate_wire::Role;
 
-use super::RuleInputs;
 use super::interfaces::{Interfaces, find_interface_name};
-use super::routing::{LOOPBACK_INDEX, MAIN_TABLE, PROXY_TABLE, Route, TUN_TABLE};
+use super::lan_rule::MAX_DEFAULT_PREFIX_LENGTH;
+use super::routing::{LOOPBACK_INDEX, MAIN_TABLE, PROXY_TABLE, Route, RoutingTables, TUN_TABLE};
+use super::{RuleInputs, TUN_NAME_PREFIX};
 
 /// The destinations and interfaces that the rules name.
 #[derive(Default)]
@@ -20,11 +22,32 @@ pub(super) struct RulePlan {
     /// A shop's own prefixes, and those of all its local routes.
     pub(super) lan_prefixes: Vec<IpNet>,
     pub(super) uplink_names: BTreeSet<String>,
-    /// The interfaces that `[intercept]` lists, and the others that lead to a shop's own prefixes.
+    /// The interfaces that `[intercept]` lists, and the others that lead to a shop's own prefixes. If
+    /// it lists none, all of `inner_names`.
     pub(super) lan_names: BTreeSet<String>,
+    /// The Ethernet address of each bridge in `lan_names`.
+    pub(super) bridge_addresses: BTreeMap<String, [u8; 6]>,
+    /// The interfaces that have a route, and are neither an uplink nor the gateway's own.
+    pub(super) inner_names: BTreeSet<String>,
+    /// A shop's own prefixes, and those of the routes through `inner_names`.
+    pub(super) inner_prefixes: Vec<IpNet>,
+    /// The part of `inner_prefixes` that belongs to no LAN, such as the subnet of the host's containers.
+    pub(super) host_prefixes: Vec<IpNet>,
+    /// The `local_prefixes` that neither a default route nor another table leads to within the shop.
+    pub(super) contained_prefixes: Vec<IpNet>,
+    /// The parts of `contained_prefixes` whose best route leads to an uplink, and is no default route.
+    pub(super) claimed_prefixes: Vec<IpNet>,
 }
 
 impl RuleInputs {
+    /// The plan for the kernel's `routes` and its present links.
+    pub(super) fn load_plan(&self, routing: &RoutingTables, routes: &BTreeSet<Route>) -> RulePlan {
+        let mut plan = self.build_plan(routes);
+        let find_bridge = |name: &String| Some((name.clone(), routing.find_bridge_address(name)?));
+        plan.bridge_addresses = plan.lan_names.iter().filter_map(find_bridge).collect();
+        plan
+    }
+
     pub(super) fn build_plan(&self, routes: &BTreeSet<Route>) -> RulePlan {
         let mut prefixes = self.config.prefixes.clone();
         if self.role == Role::Shop {
@@ -96,22 +119,99 @@ impl RuleInputs {
             prefixes.extend(subtract_prefixes(*prefix, &excluded));
             local_prefixes.extend(excluded);
         }
-        let own_routes = local_routes.iter().filter(|route| {
-            route.interface_index != LOOPBACK_INDEX
-                && own_prefixes.iter().any(|own| own.contains(&route.prefix))
-        });
-        let lan_names = own_routes.filter_map(|route| find_interface_name(route.interface_index));
         let lan_prefixes = local_routes.iter().map(|it| it.prefix).filter(|it| it.prefix_len() > 1);
         let lan_prefixes = lan_prefixes.chain(own_prefixes.iter().copied()).collect();
         let uplink_names = self.uplink_interfaces.iter().flatten().cloned();
-        RulePlan {
+        let mut plan = RulePlan {
             prefixes: vec![IpNet::aggregate(&prefixes)],
             local_prefixes: IpNet::aggregate(&local_prefixes),
             lan_prefixes: IpNet::aggregate(&lan_prefixes),
             uplink_names: uplink_names.chain(interfaces.list_uplink_names()).collect(),
-            lan_names: lan_names.chain(self.config.interfaces.iter().cloned()).collect(),
-        }
+            ..RulePlan::default()
+        };
+        self.add_inner_routes(&mut plan, &interfaces, routes);
+        plan.claimed_prefixes =
+            list_claimed_prefixes(&plan.contained_prefixes, &interfaces, routes);
+        plan
     }
+
+    /// Fills the fields of `plan` that depend on the routes through other interfaces than the uplinks.
+    fn add_inner_routes(
+        &self,
+        plan: &mut RulePlan,
+        interfaces: &Interfaces,
+        routes: &BTreeSet<Route>,
+    ) {
+        let own_prefixes = &self.shop_addresses.own_prefixes;
+        let find_name = |route: &Route| {
+            let index = route.interface_index;
+            let is_inner =
+                !route.is_own() && index != LOOPBACK_INDEX && !interfaces.is_uplink(index);
+            is_inner
+                .then(|| find_interface_name(index))?
+                .filter(|it| !it.starts_with(TUN_NAME_PREFIX))
+        };
+        let routes = routes.iter().filter(|route| route.table != u32::from(libc::RT_TABLE_LOCAL));
+        let routes: Vec<_> = routes.filter_map(|route| Some((route, find_name(route)?))).collect();
+        let is_lan = |route: &Route| {
+            self.config.interfaces.is_empty()
+                || own_prefixes.iter().any(|it| it.contains(&route.prefix))
+        };
+        let lan_names = routes.iter().filter(|(route, _)| is_lan(route)).map(|(_, name)| name);
+        plan.lan_names = lan_names.chain(&self.config.interfaces).cloned().collect();
+        plan.inner_names = routes.iter().map(|(_, name)| name.clone()).collect();
+
+        let list_prefixes = |is_lan| {
+            let routes = routes.iter().filter(|(_, name)| plan.lan_names.contains(name) == is_lan);
+            let prefixes = routes.map(|(route, _)| route.prefix);
+            Vec::from_iter(prefixes.filter(|it| it.prefix_len() > MAX_DEFAULT_PREFIX_LENGTH))
+        };
+        let lan_prefixes = [list_prefixes(true), own_prefixes.clone()].concat();
+        let other_prefixes = list_prefixes(false);
+        let host_prefixes =
+            other_prefixes.iter().flat_map(|it| subtract_prefixes(*it, &lan_prefixes));
+        plan.host_prefixes = IpNet::aggregate(&host_prefixes.collect());
+        plan.inner_prefixes = IpNet::aggregate(&[lan_prefixes, other_prefixes].concat());
+
+        let is_contained = |prefix: &&IpNet| {
+            routes.iter().all(|(route, _)| {
+                is_specific_route(route) || find_overlap(route.prefix, **prefix).is_none()
+            })
+        };
+        plan.contained_prefixes =
+            plan.local_prefixes.iter().filter(is_contained).copied().collect();
+    }
+}
+
+/// The parts of `prefixes` whose best route in the main table leads to an uplink, and is no default route.
+fn list_claimed_prefixes(
+    prefixes: &[IpNet],
+    interfaces: &Interfaces,
+    routes: &BTreeSet<Route>,
+) -> Vec<IpNet> {
+    let (uplink_routes, other_routes): (Vec<&Route>, Vec<_>) = routes
+        .iter()
+        .filter(|route| is_specific_route(route))
+        .partition(|route| interfaces.is_uplink(route.interface_index));
+    let compute_rank = |route: &Route| (route.prefix.prefix_len(), Reverse(route.metric));
+    let list_claims = |route: &&Route| {
+        // Of two equal routes, the kernel uses the older one, which is usually the LAN's.
+        let better = other_routes.iter().filter(|other| compute_rank(other) >= compute_rank(route));
+        let better: Vec<_> = better.map(|other| other.prefix).collect();
+        let overlaps = prefixes.iter().filter_map(|prefix| find_overlap(*prefix, route.prefix));
+        Vec::from_iter(overlaps.flat_map(|overlap| subtract_prefixes(overlap, &better)))
+    };
+    IpNet::aggregate(&uplink_routes.iter().flat_map(list_claims).collect())
+}
+
+/// Whether `route` is in the main table, and is no default route.
+fn is_specific_route(route: &Route) -> bool {
+    route.table == MAIN_TABLE && route.prefix.prefix_len() > MAX_DEFAULT_PREFIX_LENGTH
+}
+
+/// The addresses that are in both prefixes.
+fn find_overlap(first: IpNet, second: IpNet) -> Option<IpNet> {
+    [(first, second), (second, first)].into_iter().find(|it| it.0.contains(&it.1)).map(|it| it.1)
 }
 
 /// A prefix of worker 0 that equals or lies within another worker's would take that one's route.

@@ -8,14 +8,15 @@ use std::ops::RangeInclusive;
 use anyhow::Context;
 use ipnet::IpNet;
 use netlink_packet_core::{NLM_F_ACK, NLM_F_CREATE, NLM_F_DUMP, NLM_F_EXCL, NLM_F_REPLACE};
-use netlink_packet_route::link::{LinkAttribute, LinkFlags, LinkMessage};
+use netlink_packet_route::link::{InfoKind, LinkAttribute, LinkFlags, LinkInfo, LinkMessage};
 use netlink_packet_route::route::{
     RouteAddress, RouteAttribute, RouteFlags, RouteMessage, RouteProtocol, RouteScope, RouteType,
 };
 use netlink_packet_route::rule::{RuleAction, RuleAttribute, RuleFlags, RuleMessage};
 use netlink_packet_route::{AddressFamily, IpProtocol, RouteNetlinkMessage};
 
-use super::{BREAKOUT_REPLY_MARK, BYPASS_MARK, BYPASS_MASK, PROXY_MARK, TUN_NAME_PREFIX};
+use super::lan_rule::LanRule;
+use super::{BYPASS_MARK, BYPASS_MASK, PROXY_MARK};
 use crate::netlink::{HEADER_LENGTH, RouteSocket};
 
 /// Delivers packets with [`PROXY_MARK`] locally. It has no default route, because with
@@ -30,9 +31,15 @@ pub(super) const PUBLISHED_TABLE: u32 = 28265;
 pub(super) const BREAKOUT_TABLE: u32 = 28266;
 /// Takes the replies to that traffic.
 pub(super) const BREAKOUT_REPLY_TABLE: u32 = 28267;
+/// Has an unreachable route for each local address of a shop to which an uplink has the best route.
+pub(super) const CLAIM_TABLE: u32 = 28268;
+/// Has only unreachable routes. A rule with that action would also fail the lookup of a next hop.
+pub(super) const UNROUTED_TABLE: u32 = 28269;
+/// Refuses all destinations that are not within the shop.
+pub(super) const ICMP_ERROR_TABLE: u32 = 28270;
 /// The tables of the tunnel's traffic, and those that [`LanRule`]s refer to.
 pub(super) const TUNNEL_TABLES: RangeInclusive<u32> = PROXY_TABLE..=PUBLISHED_TABLE;
-pub(super) const LAN_TABLES: RangeInclusive<u32> = BREAKOUT_TABLE..=BREAKOUT_REPLY_TABLE;
+pub(super) const LAN_TABLES: RangeInclusive<u32> = BREAKOUT_TABLE..=ICMP_ERROR_TABLE;
 pub(super) const MAIN_TABLE: u32 = libc::RT_TABLE_MAIN as u32;
 /// The metric that the kernel gives an IPv6 route by default.
 pub(super) const DEFAULT_METRIC: u32 = 1024;
@@ -41,13 +48,9 @@ pub(super) const LOOPBACK_INDEX: u32 = 1;
 const NO_INTERFACE: u32 = 0;
 /// That of a throw route, which continues the lookup with the next rule.
 const THROW: u32 = u32::MAX;
-/// The priorities of the routing rules.
+/// The priorities of the routing rules of the tunnel's traffic.
 const PROXY_PRIORITY: u32 = 90;
 const TUN_PRIORITY: u32 = 91;
-const BARRIER_PRIORITY: u32 = 92;
-const BREAKOUT_PRIORITY: u32 = 93;
-const DELIVERY_PRIORITY: u32 = 94;
-const FORWARDING_BLOCK_PRIORITY: u32 = 95;
 /// Indexed by `is_ipv6`.
 const FAMILIES: [AddressFamily; 2] = [AddressFamily::Inet, AddressFamily::Inet6];
 
@@ -77,72 +80,6 @@ impl Route {
     }
 }
 
-/// A routing rule that depends on a shop's LANs.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct LanRule {
-    priority: u32,
-    pub(super) interface_name: Option<String>,
-    destination: IpNet,
-}
-
-impl LanRule {
-    /// Refuses unmarked packets from `lan` to `destination`.
-    pub(super) fn for_barrier(lan: &str, destination: IpNet) -> Self {
-        Self { priority: BARRIER_PRIORITY, interface_name: Some(lan.to_owned()), destination }
-    }
-
-    pub(super) fn for_breakout(lan: &str, destination: IpNet) -> Self {
-        Self { priority: BREAKOUT_PRIORITY, ..Self::for_barrier(lan, destination) }
-    }
-
-    pub(super) fn for_breakout_reply(destination: IpNet) -> Self {
-        Self { priority: BREAKOUT_PRIORITY, interface_name: None, destination }
-    }
-
-    fn build_message(&self) -> RuleMessage {
-        let mut rule = RuleMessage::default();
-        rule.header.family = self.destination.addr().into();
-        rule.header.dst_len = self.destination.prefix_len();
-        let match_mark = |mark| [RuleAttribute::FwMark(mark), RuleAttribute::FwMask(u32::MAX)];
-        rule.header.action = RuleAction::ToTable;
-        let attributes = &mut rule.attributes;
-        attributes.push(RuleAttribute::Priority(self.priority));
-        attributes.push(RuleAttribute::Protocol(RouteProtocol::Kernel));
-        attributes.extend(self.interface_name.clone().map(RuleAttribute::IifName));
-        if self.priority == BARRIER_PRIORITY {
-            rule.header.action = RuleAction::Prohibit;
-            attributes.push(RuleAttribute::Destination(self.destination.addr()));
-            attributes.extend(match_mark(0));
-        } else if self.interface_name.is_some() {
-            attributes.push(RuleAttribute::Table(BREAKOUT_TABLE));
-        } else {
-            attributes.push(RuleAttribute::Table(BREAKOUT_REPLY_TABLE));
-            attributes.extend(match_mark(BREAKOUT_REPLY_MARK));
-        }
-        rule
-    }
-
-    fn parse_message(rule: RuleMessage) -> Option<Self> {
-        let is_own = rule.attributes.contains(&RuleAttribute::Protocol(RouteProtocol::Kernel));
-        let mut address = find_unspecified(rule.header.family)?;
-        let (mut priority, mut interface_name) = (0, None);
-        for attribute in rule.attributes {
-            match attribute {
-                RuleAttribute::Priority(value) => priority = value,
-                RuleAttribute::IifName(name) => interface_name = Some(name),
-                RuleAttribute::Destination(value) => address = value,
-                _ => {}
-            }
-        }
-        let destination = IpNet::new(address, rule.header.dst_len).ok()?;
-        (is_own && [BARRIER_PRIORITY, BREAKOUT_PRIORITY].contains(&priority)).then_some(Self {
-            priority,
-            interface_name,
-            destination,
-        })
-    }
-}
-
 pub(super) struct RoutingTables(RouteSocket);
 
 impl RoutingTables {
@@ -162,26 +99,23 @@ impl RoutingTables {
         result.context("cannot list the routes").map(|()| routes)
     }
 
-    /// Makes `tables` hold exactly `expected`, given the kernel's `present` routes.
+    /// Makes `tables` hold exactly `expected`, given the kernel's `present` routes. After an error,
+    /// it still adds the other routes, and deletes none.
     pub(super) fn set_routes(
         &self,
         tables: RangeInclusive<u32>,
         present: &BTreeSet<Route>,
         expected: &BTreeSet<Route>,
     ) -> anyhow::Result<()> {
-        for route in expected.difference(present) {
+        let add_route = |route: &Route| {
             let request = RouteNetlinkMessage::NewRoute(build_route(route));
-            // On a host without IPv6, no IPv6 packet needs to be refused.
+            // The host or the device has no IPv6, so it forwards no such packet.
             let no_ipv6 = [libc::EOPNOTSUPP, libc::EAFNOSUPPORT, libc::EACCES];
-            let is_optional = route.prefix.addr().is_ipv6()
-                && (route.interface_index == NO_INTERFACE || LAN_TABLES.contains(&route.table));
-            self.send_change(
-                request,
-                NLM_F_CREATE | NLM_F_REPLACE,
-                if is_optional { &no_ipv6 } else { &[] },
-            )
-            .with_context(|| format!("cannot add {route:?}"))?;
-        }
+            let ignored_errors = if route.prefix.addr().is_ipv6() { &no_ipv6[..] } else { &[] };
+            self.send_change(request, NLM_F_CREATE | NLM_F_REPLACE, ignored_errors)
+                .with_context(|| format!("cannot add {route:?}"))
+        };
+        find_first_error(expected.difference(present).map(add_route))?;
         for route in present.difference(expected).filter(|route| tables.contains(&route.table)) {
             self.send_change(RouteNetlinkMessage::DelRoute(build_route(route)), 0, &[libc::ESRCH])
                 .with_context(|| format!("cannot delete {route:?}"))?;
@@ -200,17 +134,38 @@ impl RoutingTables {
     }
 
     pub(super) fn find_mtu(&self, interface_name: &str) -> Option<u32> {
-        let (mut link, mut mtu) = (LinkMessage::default(), None);
+        self.list_link_attributes(interface_name).into_iter().find_map(
+            |attribute| match attribute {
+                LinkAttribute::Mtu(mtu) => Some(mtu),
+                _ => None,
+            },
+        )
+    }
+
+    /// Returns the Ethernet address of `interface_name`, if that is a bridge.
+    pub(super) fn find_bridge_address(&self, interface_name: &str) -> Option<[u8; 6]> {
+        let attributes = self.list_link_attributes(interface_name);
+        let is_bridge = |attribute: &LinkAttribute| match attribute {
+            LinkAttribute::LinkInfo(items) => items.contains(&LinkInfo::Kind(InfoKind::Bridge)),
+            _ => false,
+        };
+        let address = attributes.iter().find_map(|attribute| match attribute {
+            LinkAttribute::Address(bytes) => bytes[..].try_into().ok(),
+            _ => None,
+        });
+        address.filter(|_| attributes.iter().any(is_bridge))
+    }
+
+    /// Returns none if the interface does not exist.
+    fn list_link_attributes(&self, interface_name: &str) -> Vec<LinkAttribute> {
+        let (mut link, mut attributes) = (LinkMessage::default(), Vec::new());
         link.attributes.push(LinkAttribute::IfName(interface_name.to_owned()));
-        let result = self.0.send_request(RouteNetlinkMessage::GetLink(link), 0, |answer| {
-            let RouteNetlinkMessage::NewLink(link) = answer else { return };
-            for attribute in link.attributes {
-                if let LinkAttribute::Mtu(value) = attribute {
-                    mtu = Some(value);
-                }
+        _ = self.0.send_request(RouteNetlinkMessage::GetLink(link), 0, |answer| {
+            if let RouteNetlinkMessage::NewLink(link) = answer {
+                attributes = link.attributes;
             }
         });
-        result.ok().and(mtu)
+        attributes
     }
 
     /// Adds the routing rules of a running gateway that are missing.
@@ -241,25 +196,19 @@ impl RoutingTables {
         Ok(())
     }
 
-    /// While `is_blocked`, the host forwards only packets to and from the tunnel.
-    pub(super) fn set_forwarding_block(&self, is_blocked: bool) -> anyhow::Result<()> {
-        let mut rules = FAMILIES.into_iter().flat_map(build_forwarding_block);
-        rules.try_for_each(|it| if is_blocked { self.add_rule(it) } else { self.delete_rule(it) })
+    pub(super) fn list_lan_rules(&self) -> anyhow::Result<BTreeSet<LanRule>> {
+        Ok(self.list_rules()?.into_iter().filter_map(LanRule::parse_message).collect())
     }
 
-    pub(super) fn has_forwarding_block(&self) -> anyhow::Result<bool> {
-        let priority = RuleAttribute::Priority(FORWARDING_BLOCK_PRIORITY);
-        let is_block = |rule: &RuleMessage| {
-            rule.header.action == RuleAction::Prohibit && rule.attributes.contains(&priority)
-        };
-        Ok(self.list_rules()?.iter().any(is_block))
-    }
-
-    /// Makes the kernel hold exactly the rules in `expected`.
+    /// Makes the kernel hold exactly the rules in `expected`. An exemption precedes the rule that it
+    /// exempts from, so it is added first and deleted last. After an error, no rule is deleted.
     pub(super) fn set_lan_rules(&self, expected: &BTreeSet<LanRule>) -> anyhow::Result<()> {
-        let present = self.list_rules()?.into_iter().filter_map(LanRule::parse_message).collect();
-        expected.difference(&present).try_for_each(|it| self.add_rule(it.build_message()))?;
-        present.difference(expected).try_for_each(|it| self.delete_rule(it.build_message()))
+        let present = self.list_lan_rules()?;
+        find_first_error(
+            expected.difference(&present).map(|it| self.add_rule(it.build_message())),
+        )?;
+        let mut unexpected = present.iter().rev().filter(|rule| !expected.contains(rule));
+        unexpected.try_for_each(|it| self.delete_rule(it.build_message()))
     }
 
     /// Returns one of `prefixes` that would follow the main table, given the kernel's `routes`.
@@ -367,28 +316,14 @@ fn build_transit_rules(family: AddressFamily) -> [RuleMessage; 2] {
     })
 }
 
-fn build_forwarding_block(family: AddressFamily) -> [RuleMessage; 2] {
-    let build_rule = |priority, interface_name, action| {
-        let mut rule = RuleMessage::default();
-        rule.header.family = family;
-        rule.header.action = action;
-        rule.attributes = vec![
-            RuleAttribute::Priority(priority),
-            RuleAttribute::IifName(interface_name),
-            RuleAttribute::Protocol(RouteProtocol::Kernel),
-        ];
-        rule
-    };
-    let mut delivery =
-        build_rule(DELIVERY_PRIORITY, format!("{TUN_NAME_PREFIX}0"), RuleAction::ToTable);
-    delivery.attributes.push(RuleAttribute::Table(MAIN_TABLE));
-    // The input interface of the host's own packets is `lo`.
-    let mut block = build_rule(FORWARDING_BLOCK_PRIORITY, "lo".to_owned(), RuleAction::Prohibit);
-    block.header.flags = RuleFlags::Invert;
-    [delivery, block]
+/// Consumes all of `results`, also those after an error.
+pub(super) fn find_first_error(
+    results: impl IntoIterator<Item = anyhow::Result<()>>,
+) -> anyhow::Result<()> {
+    Vec::from_iter(results).into_iter().collect()
 }
 
-fn find_unspecified(family: AddressFamily) -> Option<IpAddr> {
+pub(super) fn find_unspecified(family: AddressFamily) -> Option<IpAddr> {
     match family {
         AddressFamily::Inet => Some(Ipv4Addr::UNSPECIFIED.into()),
         AddressFamily::Inet6 => Some(Ipv6Addr::UNSPECIFIED.into()),

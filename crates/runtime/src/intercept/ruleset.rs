@@ -41,7 +41,7 @@ pub(super) const FAMILIES: [Family; 2] = [
 
 /// The table of a running gateway.
 pub(super) fn build_table(inputs: &RuleInputs, plan: &RulePlan) -> String {
-    let mut items = build_guard(plan, &[]);
+    let mut items = build_guard(inputs, plan, &[]);
     let shops = inputs.roster.iter().flat_map(|roster| roster.iter());
     let shop_prefixes: Vec<_> = shops.flat_map(|shop| shop.prefixes.clone()).collect();
     for family @ Family { header, address_type, .. } in &FAMILIES {
@@ -65,7 +65,6 @@ pub(super) fn build_table(inputs: &RuleInputs, plan: &RulePlan) -> String {
         remember_replies,
         build_connector_output(inputs),
         LINK_MAINTENANCE.map(str::to_owned).into(),
-        build_containment(plan),
         vec![format!("meta mark & {BYPASS_MASK} == {BYPASS_MARK} accept")],
         build_for_tunnel_prefixes("fib daddr type != local jump classify"),
     ];
@@ -183,6 +182,31 @@ fn build_containment(plan: &RulePlan) -> Vec<String> {
     FAMILIES.iter().filter_map(build_rule).collect()
 }
 
+/// Until a version is confirmed, keeps the host's own applications off the uplinks if they have a LAN
+/// address, as those that use the tunnel must. DNS, DHCP, NTP and accepted connections pass.
+fn build_host_block(inputs: &RuleInputs, plan: &RulePlan) -> Vec<String> {
+    let uplinks = format_names(&plan.uplink_names).filter(|_| inputs.needs_forwarding_block());
+    let build_rules = |uplinks| {
+        ["tcp flags & (syn | ack) == syn tcp dport != { 53, 853 }", "udp dport != { 53, 67, 123, 547 }"].map(|packets| {
+            format!("oifname {uplinks} meta mark & {BYPASS_MASK} != {BYPASS_MARK} {packets} fib saddr . oif type != local {REJECT}")
+        })
+    };
+    uplinks.iter().flat_map(build_rules).collect()
+}
+
+/// Drops tunnel traffic whose source a shop does not route to its input interface. A refusal would
+/// quote the payload on another link.
+fn build_source_check(inputs: &RuleInputs) -> Vec<String> {
+    let build_rule = |family @ Family { header, .. }: &Family| {
+        let own = family.format_prefixes(&inputs.shop_addresses.own_prefixes);
+        let is_foreign = own.map(|own| format!("{header} saddr != {own}")).unwrap_or_default();
+        format!(
+            "{header} daddr @tunnel_{header} {is_foreign} fib daddr type != local fib saddr . iif oif missing drop"
+        )
+    };
+    FAMILIES.iter().filter(|_| inputs.role == Role::Shop).map(build_rule).collect()
+}
+
 /// Also drops what comes from an uplink with the address of a service or a shop, because the
 /// uplinks' reverse-path filter is loose.
 fn build_containment_chain(inputs: &RuleInputs, plan: &RulePlan) -> String {
@@ -201,20 +225,16 @@ fn build_containment_chain(inputs: &RuleInputs, plan: &RulePlan) -> String {
 pub(super) fn build_guard_table(inputs: &RuleInputs, plan: &RulePlan) -> String {
     // No process follows a stopped shop's routes, and a service's prefix can cover its LAN.
     let lans = if inputs.role == Role::Shop { &inputs.config.interfaces[..] } else { &[] };
-    let mut items = build_guard(plan, lans);
+    let mut items = build_guard(inputs, plan, lans);
     items.push(build_containment_chain(inputs, plan));
     // The errors of the unreachable routes have a rate limit that no namespace can change.
-    items.push(build_chain(
-        "refusal",
-        Some("filter hook prerouting priority filter"),
-        &build_for_tunnel_prefixes(&format!(
-            "fib daddr type != local fib daddr oif missing {REJECT}"
-        )),
-    ));
+    let refusal = format!("fib daddr type != local fib daddr oif missing {REJECT}");
+    let rules = [build_source_check(inputs), build_for_tunnel_prefixes(&refusal)].concat();
+    items.push(build_chain("refusal", Some("filter hook prerouting priority filter"), &rules));
     wrap_table(&items)
 }
 
-fn build_guard(plan: &RulePlan, lan_interfaces: &[String]) -> Vec<String> {
+fn build_guard(inputs: &RuleInputs, plan: &RulePlan, lan_interfaces: &[String]) -> Vec<String> {
     let all_prefixes = plan.prefixes.concat();
     let mut items = Vec::from(FAMILIES.map(|family| family.build_set("tunnel", &all_prefixes)));
     let mut guard =
@@ -232,6 +252,9 @@ fn build_guard(plan: &RulePlan, lan_interfaces: &[String]) -> Vec<String> {
         let kind = format!("filter hook {hook} priority filter");
         let exceptions = LINK_MAINTENANCE.iter().filter(|_| hook == "output");
         let mut rules = Vec::from_iter(exceptions.map(ToString::to_string));
+        if hook == "output" {
+            rules.extend([build_containment(plan), build_host_block(inputs, plan)].concat());
+        }
         rules.extend(build_for_tunnel_prefixes("goto guard"));
         items.push(build_chain(&format!("guard_{hook}"), Some(&kind), &rules));
     }
@@ -254,6 +277,7 @@ fn build_interception(inputs: &RuleInputs) -> Vec<String> {
         let others = inputs.config.interfaces.iter().map(|name| format!(" iifname != {name:?}"));
         rules.push(format!("iifname != \"lo\"{} drop", others.collect::<String>()));
     }
+    rules.extend(build_source_check(inputs));
     // Other TCP goes to a TUN device: it is routed, or another connector may have its connection.
     let unmarked_tcp = format!("tcp flags & (syn | ack) != syn meta mark != {PROXY_MARK}");
     rules.extend([

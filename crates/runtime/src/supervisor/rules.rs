@@ -18,12 +18,28 @@ impl Supervisor<'_> {
     /// Makes the workers acknowledge no version until the kernel's rules have it. Call it before they start.
     pub(super) fn gate_acknowledgements(&self, workers: &[WorkerHandle], versions: &VersionLog) {
         if self.interception.is_some() {
-            announce_version(PolicyVersion(0), workers, versions);
+            versions.set_rule_version(PolicyVersion(0));
+            announce_version(workers, versions);
         }
     }
 
-    /// Updates the rules if `due_at` has passed or the host has changed. Returns when that is due next.
+    /// Updates the rules, and lets the workers acknowledge their version once the disk has all that
+    /// the guard needs. Returns when an update is due next.
     pub(super) fn maintain_rules(
+        &mut self,
+        due_at: Option<Instant>,
+        workers: &[WorkerHandle],
+        versions: &VersionLog,
+    ) -> Option<Instant> {
+        let due_at = self.update_due_rules(due_at, workers, versions);
+        if self.interception.as_ref()?.inputs.poll_profile_saved() {
+            announce_version(workers, versions);
+        }
+        due_at
+    }
+
+    /// Updates the rules if `due_at` has passed or the host has changed. Returns when that is due next.
+    fn update_due_rules(
         &mut self,
         due_at: Option<Instant>,
         workers: &[WorkerHandle],
@@ -45,7 +61,7 @@ impl Supervisor<'_> {
         });
         match interception.update_rules().and_then(|version| breakout.map(|()| version)) {
             Ok(version) => {
-                announce_version(version, workers, versions);
+                versions.set_rule_version(version);
                 inheritance_end
             }
             Err(error) => {
@@ -56,8 +72,8 @@ impl Supervisor<'_> {
     }
 }
 
-fn announce_version(version: PolicyVersion, workers: &[WorkerHandle], versions: &VersionLog) {
-    if versions.set_rule_version(version) {
+fn announce_version(workers: &[WorkerHandle], versions: &VersionLog) {
+    if let Some(version) = versions.take_new_rule_version() {
         for worker in workers {
             worker.send_command(Command::Call(Box::new(move |gateway| {
                 gateway.handle_store_event(get_time(), StoreEvent::RulesInstalled(version))

@@ -19,6 +19,8 @@ pub(super) struct VersionLog {
     acknowledged: Mutex<Vec<PolicyVersion>>,
     /// The version of the kernel's rules; `None` if the gateway installs none.
     rule_version: Mutex<Option<PolicyVersion>>,
+    /// The last result of [`take_new_rule_version`](Self::take_new_rule_version).
+    announced_rule_version: Mutex<Option<PolicyVersion>>,
     are_uplinks_pending: AtomicBool,
 }
 
@@ -31,14 +33,20 @@ impl VersionLog {
             applied: create_versions(),
             acknowledged: create_versions(),
             rule_version,
+            announced_rule_version: Mutex::new(None),
             are_uplinks_pending: false.into(),
         }
     }
 
-    /// Returns whether `version` is higher than the previous one.
-    pub(super) fn set_rule_version(&self, version: PolicyVersion) -> bool {
-        let mut current = self.rule_version.lock().expect("no holder of this lock panics");
-        current.replace(version) < Some(version)
+    pub(super) fn set_rule_version(&self, version: PolicyVersion) {
+        *self.rule_version.lock().expect("no holder of this lock panics") = Some(version);
+    }
+
+    /// Returns the version of the kernel's rules, if it is higher than at the last call.
+    pub(super) fn take_new_rule_version(&self) -> Option<PolicyVersion> {
+        let [current, mut announced] = [&self.rule_version, &self.announced_rule_version]
+            .map(|version| version.lock().expect("no holder of this lock panics"));
+        current.filter(|version| announced.replace(*version) < Some(*version))
     }
 
     /// Whether the kernel's rules are older than `version`.

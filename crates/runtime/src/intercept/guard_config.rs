@@ -1,0 +1,84 @@
+//! The settings that the guard needs. A gateway saves them when it starts, so that a later error in
+//! its configuration file does not leave the next boot unguarded.
+
+use std::path::{Path, PathBuf};
+
+use nestgate_wire::Role;
+use serde::{Deserialize, Serialize};
+
+use super::RuleInputs;
+use super::state_file::StateFile;
+use crate::config::{ConfigFile, ConnectorConfig, GatewayConfig, InterceptConfig, ShopConfig};
+use crate::uplinks::load_uplink_interfaces;
+
+const FILE_NAME: &str = "guard.json";
+/// The systemd units set it to a directory that does not depend on the configuration file.
+const DIRECTORY_VARIABLE: &str = "STATE_DIRECTORY";
+/// The `state_directory` that `init` and `enroll` write.
+const DEFAULT_DIRECTORY: &str = "state";
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct GuardConfig {
+    gateway: GatewayConfig,
+    /// Its `prefixes` include those of `[fallback]`.
+    pub(crate) intercept: Option<InterceptConfig>,
+    /// The `interface` of each of a shop's uplinks.
+    uplink_interfaces: Vec<Option<String>>,
+}
+
+impl GuardConfig {
+    pub(crate) fn for_shop(config: &ShopConfig) -> Self {
+        let mut intercept = config.intercept.clone();
+        if let Some((intercept, fallback)) = intercept.as_mut().zip(config.fallback.as_ref()) {
+            intercept.prefixes.extend(&fallback.prefixes);
+        }
+        let uplink_interfaces = load_uplink_interfaces(config);
+        Self { gateway: config.gateway.clone(), intercept, uplink_interfaces }
+    }
+
+    pub(crate) fn for_connector(config: &ConnectorConfig) -> Self {
+        let (gateway, intercept) = (config.gateway.clone(), config.intercept.clone());
+        Self { gateway, intercept, uplink_interfaces: Vec::new() }
+    }
+
+    pub(super) fn load(config_path: &Path) -> anyhow::Result<Self> {
+        let gateway = GatewayConfig::load(config_path)?;
+        Ok(match gateway.role {
+            Role::Shop => Self::for_shop(&ShopConfig::load(config_path)?),
+            Role::Connector => Self::for_connector(&ConnectorConfig::load(config_path)?),
+            Role::Hub => Self { gateway, intercept: None, uplink_interfaces: Vec::new() },
+        })
+    }
+
+    /// The settings with which the gateway of `config_path` last started.
+    pub(super) fn load_copy(config_path: &Path) -> Option<Self> {
+        let directories = [
+            find_unit_directory(),
+            GatewayConfig::load(config_path).ok().map(|gateway| gateway.state_directory),
+            Some(config_path.with_file_name(DEFAULT_DIRECTORY)),
+        ];
+        let mut directories = directories.into_iter().flatten();
+        directories.find_map(|directory| StateFile::new(directory.join(FILE_NAME)).load_value())
+    }
+
+    /// Returns `None` for a gateway without `[intercept]`.
+    pub(super) fn load_inputs(self) -> Option<RuleInputs> {
+        Some(RuleInputs::load(&self.gateway, self.intercept?, self.uplink_interfaces))
+    }
+
+    pub(crate) fn save_copy(&self) {
+        let mut copy = self.clone();
+        for path in [&mut copy.gateway.state_directory, &mut copy.gateway.key_file] {
+            *path = std::path::absolute(&path).unwrap_or_else(|_| path.clone());
+        }
+        // Without a unit, nothing runs the guard for a gateway that intercepts nothing.
+        let own_directory = copy.intercept.as_ref().map(|_| copy.gateway.state_directory.clone());
+        if let Some(directory) = find_unit_directory().or(own_directory) {
+            StateFile::new(directory.join(FILE_NAME)).save_value(&copy);
+        }
+    }
+}
+
+fn find_unit_directory() -> Option<PathBuf> {
+    std::env::split_paths(&std::env::var_os(DIRECTORY_VARIABLE)?).next()
+}

@@ -1,0 +1,116 @@
+//! Detects that another program has removed a part of the gateway's nftables tables.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::io;
+
+use anyhow::Context;
+
+use super::{MAIN_NFTABLES_TABLE, run_transaction};
+use crate::netlink::{HEADER_LENGTH, Monitor, build_attribute, exchange_message, find_attribute};
+use crate::socket::create_netlink_socket;
+
+/// The end of `nfgenmsg`, which follows the netlink header.
+const ATTRIBUTES_START: usize = HEADER_LENGTH + 4;
+/// The attribute with the name of the table, in the messages about a table and all of its parts.
+const NFTA_TABLE_NAME: u16 = 1;
+const NFTA_GEN_ID: u16 = 1;
+
+pub(super) struct TableMonitor {
+    monitor: Monitor,
+    is_damaged: bool,
+}
+
+impl TableMonitor {
+    pub(super) fn open() -> anyhow::Result<Self> {
+        Ok(Self { monitor: open_monitor()?, is_damaged: false })
+    }
+
+    /// Runs `transaction`, and tells its notifications from those of other programs.
+    pub(super) fn run_transaction(&mut self, transaction: &str) -> anyhow::Result<()> {
+        let first_generation = read_generation()?;
+        self.is_damaged |= self.monitor.take_changes(is_table_deletion);
+        run_transaction(transaction)?;
+        let senders = RefCell::new(BTreeSet::new());
+        let has_overflowed = self.monitor.take_changes(|_, message| {
+            // The last field of the header identifies the socket that has requested the change.
+            let sender = message[HEADER_LENGTH - 4..HEADER_LENGTH].to_vec();
+            senders.borrow_mut().extend(is_about_own_table(message).then_some(sender));
+            false
+        });
+        let has_other_transaction = read_generation()?.wrapping_sub(first_generation) > 1;
+        self.is_damaged |= has_other_transaction && (has_overflowed || senders.borrow().len() > 1);
+        Ok(())
+    }
+
+    /// Whether another program may have removed something since the last call.
+    pub(super) fn take_damage(&mut self) -> bool {
+        self.monitor.take_changes(is_table_deletion) | std::mem::take(&mut self.is_damaged)
+    }
+}
+
+/// Starts threads that call `handle_change` as soon as a part of the gateway's tables is deleted, or
+/// an interface or one of its addresses changes, because the rules name interfaces.
+pub(crate) fn watch_table_deletions(
+    handle_change: impl Fn() + Clone + Send + 'static,
+) -> anyhow::Result<()> {
+    let groups = [libc::RTNLGRP_LINK, libc::RTNLGRP_IPV4_IFADDR, libc::RTNLGRP_IPV6_IFADDR];
+    let links = Monitor::open(libc::NETLINK_ROUTE, groups.map(|it| 1 << (it - 1)).iter().sum())?;
+    let start_thread = |name: &str, monitor: Monitor, is_relevant: fn(u16, &[u8]) -> bool| {
+        let handle_change = handle_change.clone();
+        std::thread::Builder::new().name(name.to_owned()).spawn(move || {
+            loop {
+                monitor.wait_for_notification();
+                if monitor.take_changes(is_relevant) {
+                    handle_change();
+                }
+            }
+        })
+    };
+    start_thread("nftables", open_monitor()?, is_table_deletion)?;
+    start_thread("links", links, |_, _| true)?;
+    Ok(())
+}
+
+/// Asks the kernel directly, because running `nft` this often would cost milliseconds of CPU time.
+pub(super) fn is_table_absent(name: &str) -> io::Result<bool> {
+    let name = build_attribute(NFTA_TABLE_NAME, format!("{name}\0").as_bytes());
+    match send_request(libc::NFT_MSG_GETTABLE, &name) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(true),
+        result => result.map(|_| false),
+    }
+}
+
+fn open_monitor() -> anyhow::Result<Monitor> {
+    Monitor::open(libc::NETLINK_NETFILTER, 1 << (libc::NFNLGRP_NFTABLES - 1))
+        .context("cannot subscribe to changes of nftables")
+}
+
+/// Whether a notification of type `kind` says that a part of the gateway's tables was deleted.
+fn is_table_deletion(kind: u16, message: &[u8]) -> bool {
+    const DELETIONS: [i32; 3] =
+        [libc::NFT_MSG_DELTABLE, libc::NFT_MSG_DELRULE, libc::NFT_MSG_DELSETELEM];
+    DELETIONS.contains(&(kind & 0xff).into()) && is_about_own_table(message)
+}
+
+fn is_about_own_table(message: &[u8]) -> bool {
+    let name = message.get(ATTRIBUTES_START..).and_then(|it| find_attribute(it, NFTA_TABLE_NAME));
+    name.is_some_and(|name| name.starts_with(MAIN_NFTABLES_TABLE.as_bytes()))
+}
+
+/// The number that each transaction in this network namespace increases by one.
+fn read_generation() -> anyhow::Result<u32> {
+    let attributes = send_request(libc::NFT_MSG_GETGEN, &[]);
+    let attributes = attributes.context("cannot read the generation of the nftables ruleset")?;
+    let bytes = find_attribute(&attributes, NFTA_GEN_ID).and_then(|value| value.first_chunk());
+    Ok(u32::from_be_bytes(*bytes.context("the kernel's answer has no NFTA_GEN_ID")?))
+}
+
+/// Returns the attributes in the first bytes of the answer.
+fn send_request(kind: libc::c_int, attributes: &[u8]) -> io::Result<Vec<u8>> {
+    let kind = (libc::NFNL_SUBSYS_NFTABLES << 8 | kind) as u16;
+    let request = [&[libc::NFPROTO_INET as u8, 0, 0, 0], attributes].concat();
+    let (socket, mut answer) = (create_netlink_socket(libc::NETLINK_NETFILTER)?, [0; 64]);
+    let length = exchange_message(&socket, kind, 0, &request, &mut answer)?;
+    Ok(answer.get(ATTRIBUTES_START..length).unwrap_or_default().to_vec())
+}
