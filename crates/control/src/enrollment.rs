@@ -75,8 +75,8 @@ pub fn enroll_device(token: &Token, key: &SecretKey) -> anyhow::Result<Enrollmen
             let session =
                 uses_tls.then(|| create_client_session(address.ip(), Preface::Enrollment));
             let mut channel = Channel::new(stream, session.transpose()?, key, Some(hub_key))?;
-            channel.send_message(&claim)?;
-            channel.receive_message(RESPONSE_TIMEOUT).context("no valid response")
+            channel.send_request(&claim)?;
+            channel.receive_response(RESPONSE_TIMEOUT).context("no valid response")
         };
         match exchange_messages() {
             Ok(Response::Enrolled(enrollment)) => return Ok(enrollment),

@@ -14,6 +14,8 @@
 //! | `state/enrollment` | nothing; a write tells watchers about an enrollment | hubs |
 //! | `acknowledgements/HASH` | the versions that one hub or connector reports | that gateway |
 //! | `acknowledgements/newest-policy` | a signed policy that proves a rollback of the store | any client |
+//! | `acknowledgements/newest-inventory` | a signed inventory that the store has lost | any client |
+//! | `receipts/REVISION-NONCE` | in etcd, nothing; it shows that a recent commit took place | operator |
 
 mod backend;
 mod claim;
@@ -24,6 +26,7 @@ mod enrolled_inventory;
 mod etcd;
 mod import;
 mod inventory;
+mod inventory_copy;
 mod inventory_follower;
 mod inventory_patch;
 mod member;
@@ -50,6 +53,7 @@ pub use self::client::{StoreHandle, Waker, start_store_client};
 pub use self::disk::load_stored_policy;
 pub use self::import::{ImportSummary, ShopImport};
 pub use self::inventory::{EnrollmentToken, Identity, Inventory, InventoryShop};
+pub use self::inventory_copy::load_stored_inventory;
 pub(crate) use self::inventory_follower::InventoryView;
 use self::inventory_patch::InventoryCache;
 pub(crate) use self::member::find_gateway_credentials;
@@ -57,7 +61,6 @@ pub use self::member::{
     EtcdMember, RenewalStep, create_etcd_cluster, install_etcd_credentials, renew_etcd_credentials,
 };
 pub use self::policies::{PushOptions, RestoredStore, StaleVersion, get_operator_name};
-pub use self::signed_inventory::load_stored_inventory;
 use crate::config::{GatewayConfig, OperatorConfig, StoreConfig};
 pub use crate::durable_file::{replace_file, sync_file};
 

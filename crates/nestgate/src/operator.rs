@@ -79,11 +79,24 @@ impl Operator {
     fn read_signing_key(&self) -> anyhow::Result<SigningKey> {
         let key_file = &self.config.signing_key_file;
         let key: SigningKey = read_key_file(key_file)?;
-        let public_key = key.derive_verifying_key();
-        let is_matching =
-            public_key == self.config.policy_key || public_key == self.read_current_key()?;
+        let (public_key, current_key) = (key.derive_verifying_key(), self.read_current_key()?);
+        // An interrupted rotation has retired the key, and left its successor beside it.
+        let next_file = self.get_next_key_file();
+        if public_key != current_key && next_file.exists() {
+            let next_key: SigningKey = read_key_file(&next_file)?;
+            if next_key.derive_verifying_key() == current_key {
+                return Ok(next_key);
+            }
+        }
+        let is_matching = public_key == self.config.policy_key || public_key == current_key;
         ensure!(is_matching, "{} is not the secret key of `policy_key`", key_file.display());
         Ok(key)
+    }
+
+    /// Where `policy rotate-key` keeps the new key until it has finished.
+    fn get_next_key_file(&self) -> PathBuf {
+        let key_file = &self.config.signing_key_file;
+        key_file.canonicalize().unwrap_or_else(|_| key_file.clone()).with_added_extension("next")
     }
 
     /// `policy_key`, or its last successor.

@@ -33,7 +33,7 @@ processes += [start_on_host(name) for name in [*DATA_CENTRE_GATEWAYS, "shop-1"]]
 start_echo_server("host", ("127.0.0.1", 8080))
 run_setup("policy status --wait 20s")
 
-# A snapshot of the file systems: a member's identity file is not touched.
+# A file copy and --trust-disk stand for a snapshot of the file system, which no member recognizes.
 directories = [f"{RUN_DIRECTORY}/d/etcd/member-{number}/data/etcd" for number in (1, 2, 3)]
 directories += [f"{RUN_DIRECTORY}/d/{name}/state" for name in DATA_CENTRE_GATEWAYS]
 for process in processes:
@@ -59,7 +59,7 @@ for directory in directories:
     Path(directory + ".snapshot").rename(directory)
 shutil.rmtree(f"{RUN_DIRECTORY}/d/shop-1/state")
 Path(f"{RUN_DIRECTORY}/d/shop-1/state").mkdir()
-start_members()
+start_members("--trust-disk")
 if IS_CONTROL:
     run_on_host("policy status")
 for name in DATA_CENTRE_GATEWAYS:

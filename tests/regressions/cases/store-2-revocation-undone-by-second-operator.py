@@ -44,7 +44,7 @@ for gateway in "hub-1", "hub-2", "connector-1", "shop-1":
 start_echo_server("host", ("127.0.0.1", 8080))
 assert wait_until(is_shop_served, 20) is not None, "set-up failed: no tunnel"
 
-# A snapshot of the file system: the member's identity file is not touched.
+# A file copy and --trust-disk stand for a snapshot of the file system, which no member recognizes.
 data_directories = [f"{RUN_DIRECTORY}/d/etcd/member-{number}/data/etcd" for number in (1, 2, 3)]
 for member in members:
     member.send_signal(signal.SIGSTOP)
@@ -62,7 +62,7 @@ stop_members(members)
 for directory in [] if IS_CONTROL else data_directories:
     shutil.rmtree(directory)
     Path(directory + ".snapshot").rename(directory)
-start_members()
+start_members("--trust-disk")
 assert wait_until(is_shop_served, 5) is None, (
     "set-up failed: the rollback alone undid the revocation"
 )

@@ -1,6 +1,6 @@
 //! Loads and saves configuration files.
 
-use std::fs;
+use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
@@ -14,6 +14,7 @@ use super::{
     ConnectorConfig, EtcdConfig, GatewayConfig, HubConfig, OperatorConfig, ShopConfig, StoreConfig,
     read_text_file, validate,
 };
+use crate::durable_file::replace_file;
 
 /// A type that is the whole content of a configuration file.
 pub trait ConfigFile: Serialize + DeserializeOwned {
@@ -49,11 +50,11 @@ pub trait ConfigFile: Serialize + DeserializeOwned {
         Ok(config)
     }
 
-    /// Validates the configuration and writes it to `path`.
+    /// Validates the configuration and writes it to `path`, atomically and durably.
     fn save(&self, path: &Path) -> anyhow::Result<()> {
         self.validate().with_context(|| path.display().to_string())?;
-        fs::write(path, toml::to_string(self)?)
-            .with_context(|| format!("cannot write {}", path.display()))
+        let text = toml::to_string(self)?;
+        replace_file(path, |file| file.write_all(text.as_bytes()))
     }
 }
 

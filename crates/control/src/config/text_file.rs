@@ -2,11 +2,13 @@
 
 use std::fs::{self, File};
 use std::io::{Read, Write};
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::str::FromStr;
 
 use anyhow::{Context, anyhow, ensure};
+
+use crate::durable_file::create_file;
 
 /// The largest text file: an inventory of 20,000 shops with 1 kB per row fits.
 const MAX_TEXT_FILE_BYTES: u64 = 32 << 20;
@@ -41,15 +43,9 @@ pub fn read_key_file<K: FromStr<Err: std::fmt::Display>>(path: &Path) -> anyhow:
     text.parse().map_err(|error| anyhow!("{path}: {error}"))
 }
 
-/// Creates a file that only its owner can read. It never replaces an existing file.
+/// Creates a file that only its owner can read, atomically and durably. It never replaces an existing file.
 pub fn write_private_file(path: &Path, content: &str) -> anyhow::Result<()> {
-    File::options()
-        .write(true)
-        .create_new(true)
-        .mode(0o600)
-        .open(path)
-        .and_then(|mut file| writeln!(file, "{}", content.trim_end()))
-        .with_context(|| format!("cannot create {}", path.display()))
+    create_file(path, 0o600, |file| writeln!(file, "{}", content.trim_end()))
 }
 
 /// Returns 32 bytes from a cryptographic generator.

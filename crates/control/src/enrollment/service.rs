@@ -18,7 +18,7 @@ use crate::store::{Claim, InventoryView, Store, TokenRefusal};
 const MAX_CONNECTIONS: usize = 64;
 /// A device sends its request as soon as it has connected.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
-/// The most hubs in a response, which must fit one Noise message.
+/// The most hubs in a response, and so in a shop's configuration.
 const MAX_BOOTSTRAP_HUBS: usize = 32;
 /// The pause after a failed `accept`, such as for lack of descriptors.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -92,7 +92,7 @@ impl Service {
     ) -> anyhow::Result<()> {
         let remote = stream.peer_addr()?;
         let mut channel = Channel::new(stream, session, &self.key, None)?;
-        let claim: Claim = channel.receive_message(REQUEST_TIMEOUT)?;
+        let claim: Claim = channel.receive_request(REQUEST_TIMEOUT)?;
         let is_own_key = channel.get_peer_key() == Some(&claim.device_key.exchange[..]);
         ensure!(is_own_key, "the request has a key other than the handshake's");
         let response = match self.enroll_shop(&claim) {
@@ -106,11 +106,13 @@ impl Service {
                 refusal.map_or(Response::Unavailable, |cause| Response::Refused(cause.to_string()))
             }
         };
-        channel.send_message(&response)
+        channel.send_response(&response)
     }
 
     fn enroll_shop(&self, claim: &Claim) -> anyhow::Result<Enrollment> {
         let mut view = self.view.lock().unwrap_or_else(PoisonError::into_inner);
+        // A read of the inventory can reveal a restore.
+        self.store.refresh_view(&mut view)?;
         // A restored store fails here: it may have tokens that were used or revoked since.
         let policy = self.store.read_policy()?.verify(&self.policy_key)?;
         let hub_keys = policy.hubs().iter().map(|hub| hub.key);

@@ -16,6 +16,19 @@ pub(super) struct Entry {
 #[error("a value in the store has a format that this release cannot read")]
 pub(super) struct MalformedValue;
 
+/// The revision that a key must have for a commit to take place; `None` means absent.
+#[derive(Clone)]
+pub(super) struct Precondition {
+    pub(super) key: String,
+    pub(super) revision: Option<u64>,
+}
+
+impl Precondition {
+    pub(super) fn new(key: &str, revision: Option<u64>) -> Self {
+        Self { key: key.to_owned(), revision }
+    }
+}
+
 /// Blocks until a key under `state/` may have changed since the watch started. It may return early.
 pub(super) type Watch = Box<dyn FnOnce()>;
 
@@ -51,8 +64,12 @@ pub(super) struct Announcements {
 pub(super) trait Backend: Send + Sync {
     fn read(&self, key: &str) -> anyhow::Result<Option<Entry>>;
 
-    /// Reads a key that gateways write. A malformed value is returned as an empty one.
+    /// Like [`read`](Self::read), but a malformed value is returned as an empty one.
     fn read_untrusted(&self, key: &str) -> anyhow::Result<Option<Entry>> {
+        match self.read(key) {
+            Err(error) if error.is::<MalformedValue>() => {}
+            result => return result,
+        }
         // The revision is read first, so that a swap fails if the value has changed since.
         let Some(revision) = self.read_revision(key)? else { return Ok(None) };
         match self.read(key) {
@@ -94,13 +111,29 @@ pub(super) trait Backend: Send + Sync {
         self.compare_and_swap(key, revision, value)
     }
 
-    /// Writes only if the key's revision is `expected`, where `None` means absent.
+    /// Writes only if the key's revision is `expected`, where `None` means absent. It may return
+    /// `false` for a write that took place, if another writer has replaced the value since.
     fn compare_and_swap(
         &self,
         key: &str,
         expected: Option<u64>,
         value: &[u8],
     ) -> anyhow::Result<bool>;
+
+    /// With the operator's credentials: writes only if every precondition holds, and returns
+    /// whether it did. One of them must be about `key`.
+    fn commit_value(
+        &self,
+        key: &str,
+        value: &[u8],
+        preconditions: &[Precondition],
+    ) -> anyhow::Result<bool>;
+
+    /// Makes the entry of `key` count as restored, if `precondition` holds. Only a backend whose
+    /// keys can be restored one by one needs that.
+    fn mark_restored(&self, _key: &str, _precondition: &Precondition) -> anyhow::Result<()> {
+        Ok(())
+    }
 
     /// Deletes the keys that start with `prefix`, and whose name sorts before `end`.
     fn delete_range(&self, prefix: &str, end: &str) -> anyhow::Result<()>;

@@ -3,12 +3,13 @@
 //! The inventory has the public half of each token's key. A device signs its own key with the
 //! secret half, and a hub stores that claim. The hub never learns the secret, so it can forge none.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use nestgate_policy::{Signature, SigningKey, VerifyingKey};
 use nestgate_wire::{GatewayId, PublicKey};
 use serde::{Deserialize, Serialize};
 
+use super::backend::Precondition;
 use super::enrolled_inventory::EnrolledInventory;
 use super::{
     CLAIM_PREFIX, ENROLLMENT_KEY, EnrollmentToken, Identity, Inventory, InventoryShop,
@@ -19,6 +20,8 @@ const CLAIM_LABEL: &[u8] = b"nestgate enrollment claim v1";
 /// A claim stays in the store this long after its token's expiry, which allows for wrong clocks.
 const CLAIM_RETENTION_SECONDS: u64 = 24 * 3600;
 const ANNOUNCEMENT_FORMAT: u8 = 0x80;
+/// The most claims that one commit compares. etcd permits 128 comparisons in a transaction.
+const MAX_COMPARED_CLAIMS: usize = 64;
 
 /// Verified claims, by their token's public key.
 pub(super) type Claims = BTreeMap<[u8; 32], Claim>;
@@ -126,6 +129,36 @@ impl Store {
             inventory.iter_unused_tokens().filter_map(read_claim).collect()
         })?;
         Ok(entries.iter().filter_map(|entry| decode_record(&entry.value).ok()).collect())
+    }
+
+    /// Returns what must hold for a change from `previous` to `next` to lose no enrollment, or `None`
+    /// if a device has used a token that the change removes.
+    ///
+    /// A hub confirms an enrollment only if it finds the token after it has written the claim and
+    /// its announcement. So either the commit or the enrollment fails.
+    pub(super) fn read_claim_preconditions(
+        &self,
+        previous: &Inventory,
+        next: &Inventory,
+    ) -> anyhow::Result<Option<Vec<Precondition>>> {
+        let mut removed: HashMap<_, _> =
+            previous.iter_unused_tokens().map(|token| (token.public_key, token)).collect();
+        for token in next.iter_unused_tokens() {
+            removed.remove(&token.public_key);
+        }
+        let keys = match removed.len() {
+            0 => return Ok(Some(Vec::new())),
+            1..=MAX_COMPARED_CLAIMS => removed.values().map(build_key).collect(),
+            _ => vec![ENROLLMENT_KEY.to_owned()],
+        };
+        let read_precondition =
+            |key: String| Ok(Precondition { revision: self.backend.read_revision(&key)?, key });
+        let preconditions =
+            keys.into_iter().map(read_precondition).collect::<anyhow::Result<_>>()?;
+        let claims = self.read_claims(previous)?;
+        let is_used =
+            claims.iter().any(|it| removed.contains_key(&it.token_key) && it.is_authentic());
+        Ok((!is_used).then_some(preconditions))
     }
 
     /// Call this directly after a commit of the inventory, which includes every earlier claim.

@@ -4,9 +4,9 @@
 //! store outage cannot delay a write to the disk. A shop has only the first.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, Mutex, PoisonError, Weak};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -17,6 +17,7 @@ use nestgate_wire::PolicyVersion;
 use super::backend::WatchScope;
 use super::disk::PolicyFile;
 use super::inventory_follower::ViewChange;
+use super::rollback::PROOF_KEY;
 use super::{Acknowledgements, RestoredStore, Store, merge_acknowledgements};
 use crate::config::{GatewayConfig, StoreConfig};
 use crate::resolver::Resolver;
@@ -97,7 +98,7 @@ pub fn start_store_client(
         queues: Arc::downgrade(&queues),
         resolver: Resolver::new(&gateway.state_directory),
         disk_version: AtomicU64::new(file.get_version().0),
-        has_read_policy: AtomicBool::new(false),
+        checked_policy: Mutex::default(),
     });
     client.spawn_thread("store-disk", move |client| client.serve_writes(file, &write_queue))?;
     if let Some(config) = store {
@@ -112,7 +113,10 @@ pub fn start_store_client(
         let (copies, copy_queue) = mpsc::sync_channel(1);
         let copier = Arc::clone(&store);
         client.spawn_thread("store-copy", move |_| {
-            copy_queue.iter().for_each(|()| copier.save_newest_inventory());
+            // The copy matters only if the store is rolled back or tampered with later.
+            for error in copy_queue.iter().filter_map(|()| copier.save_newest_inventory().err()) {
+                tracing::warn!("{error:#}");
+            }
         })?;
         client.spawn_thread("store-watch", move |client| client.watch_store(&store, &copies))?;
     }
@@ -140,8 +144,8 @@ struct Client {
     queues: Weak<RequestQueues>,
     resolver: Arc<Resolver>,
     disk_version: AtomicU64,
-    /// Whether the store has passed the full check for a rollback. `disk_version` then suffices.
-    has_read_policy: AtomicBool,
+    /// The policy that last passed the full check for a rollback, and the proof's revision then.
+    checked_policy: Mutex<Option<(SignedPolicy, Option<u64>)>>,
 }
 
 impl Client {
@@ -251,15 +255,28 @@ impl Client {
     fn read_policy(&self, store: &Store) -> anyhow::Result<SignedPolicy> {
         // Only committed versions reach the disk, so a later read of an intact store is no lower.
         let disk_version = self.disk_version.load(Ordering::SeqCst);
-        if self.has_read_policy.load(Ordering::SeqCst) {
-            let policy = store.read_policy_entry()?;
-            if policy.version().0 >= disk_version {
-                return Ok(policy);
-            }
+        let proof_revision = store.backend.read_revision(PROOF_KEY)?;
+        let lock_checked = || self.checked_policy.lock().unwrap_or_else(PoisonError::into_inner);
+        let checked = lock_checked().clone();
+        if let Some((policy, revision)) = checked
+            && revision == proof_revision
+            && policy.version().0 >= disk_version
+            && store.has_policy(&policy)?
+        {
+            return Ok(policy);
         }
-        let policy = store.read_policy()?;
+        let state = store.read_policy_state()?;
+        // A shop that starts without the store applies the newest version that the hubs have.
+        let is_running = lock_checked().is_some();
+        if let Some(lost) = &state.lost
+            && is_running
+            && lost.version().0 > disk_version
+        {
+            self.broadcast_event(&StoreEvent::PolicyChanged(lost.clone()));
+        }
+        let policy = state.into_policy()?;
         ensure!(policy.version().0 >= disk_version, RestoredStore(policy.version()));
-        self.has_read_policy.store(true, Ordering::SeqCst);
+        *lock_checked() = Some((policy.clone(), proof_revision));
         Ok(policy)
     }
 

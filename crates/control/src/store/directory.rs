@@ -1,17 +1,17 @@
 //! The store as a directory: one file per key, replaced by rename.
 //!
-//! Only a compare-and-swap takes the lock, so a paused reader blocks nobody.
+//! Only conditional writes and announcements take the lock, so a paused reader blocks nobody.
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 
-use super::backend::{Backend, Entry, Watch, WatchScope};
+use super::backend::{Backend, Entry, MalformedValue, Precondition, Watch, WatchScope};
 use super::disk::get_file_identity;
-use crate::durable_file::{replace_file, sync_parent_directory};
+use crate::durable_file::{acquire_lock, create_subdirectory, replace_file, sync_parent_directory};
 
 /// The start of every file, with the format version. The revision, the file's identity when it was
 /// written and the value follow.
@@ -20,9 +20,6 @@ const MAGIC: &[u8; 8] = b"NGSTORE\x01";
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// A watch ends after this long, so that its thread can exit with the gateway's workers.
 const WATCH_DURATION: Duration = Duration::from_secs(1);
-/// Far above the duration of two fsync calls: only a paused writer holds the lock this long.
-const LOCK_TIMEOUT: Duration = Duration::from_secs(20);
-const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(2);
 
 pub(super) struct DirectoryBackend {
     root: PathBuf,
@@ -33,28 +30,48 @@ impl DirectoryBackend {
         Self { root: root.to_owned() }
     }
 
-    /// Reads the header and at most `value_limit` bytes of the value.
-    fn read_file(&self, path: &Path, value_limit: u64) -> anyhow::Result<Option<Entry>> {
+    /// Reads the header and at most `value_limit` bytes of the value. The inner error is the revision
+    /// of a file that has no valid header.
+    fn read_file(
+        &self,
+        path: &Path,
+        value_limit: u64,
+    ) -> anyhow::Result<Option<Result<Entry, u64>>> {
         let read_entry = || {
             let mut file = File::open(path)?;
+            let own_identity = get_file_identity(&file.metadata()?);
             let mut header = [[0; 8]; 3];
-            file.read_exact(header.as_flattened_mut())?;
+            let is_complete = match file.read_exact(header.as_flattened_mut()) {
+                Err(error) if error.kind() == ErrorKind::UnexpectedEof => false,
+                result => result.map(|()| true)?,
+            };
             let [magic, revision, identity] = header;
-            if magic != *MAGIC {
-                return Err(io::Error::new(
-                    ErrorKind::InvalidData,
-                    "not a store file of this release",
-                ));
+            if !is_complete || magic != *MAGIC {
+                return Ok(Err(u64::from_be_bytes(own_identity)));
             }
-            let is_restored = identity != get_file_identity(&file.metadata()?);
             let mut value = Vec::new();
             file.take(value_limit).read_to_end(&mut value)?;
-            Ok(Entry { value, revision: u64::from_be_bytes(revision), is_restored })
+            let is_restored = identity != own_identity;
+            io::Result::Ok(Ok(Entry { value, revision: u64::from_be_bytes(revision), is_restored }))
         };
         match read_entry() {
             Err(error) if error.kind() == ErrorKind::NotFound => self.check_root().map(|()| None),
             result => result.map(Some).with_context(|| format!("cannot read {}", path.display())),
         }
+    }
+
+    fn write_file(&self, key: &str, value: &[u8], is_restored: bool) -> anyhow::Result<()> {
+        self.check_root()?;
+        let path = self.root.join(key);
+        if let Some(directory) = path.parent().filter(|directory| !directory.exists()) {
+            create_subdirectory(directory)?;
+        }
+        replace_file(&path, |file| {
+            let identity = if is_restored { [0; 8] } else { get_file_identity(&file.metadata()?) };
+            // A random revision cannot recur after a restore, as a counter would.
+            file.write_all([*MAGIC, rand::random(), identity].as_flattened())?;
+            file.write_all(value)
+        })
     }
 
     /// The files of the keys that start with `prefix`, without the temporary ones of writers.
@@ -74,24 +91,16 @@ impl DirectoryBackend {
         Ok(())
     }
 
-    fn acquire_lock(&self) -> anyhow::Result<File> {
-        let root = self.root.display();
-        let directory = File::open(&self.root).with_context(|| format!("cannot open {root}"))?;
-        let deadline = Instant::now() + LOCK_TIMEOUT;
-        while Instant::now() < deadline {
-            match directory.try_lock() {
-                Err(TryLockError::WouldBlock) => std::thread::sleep(LOCK_RETRY_INTERVAL),
-                result => return Ok(result.map(|()| directory)?),
-            }
-        }
-        bail!("another process has held the lock on {root} for {LOCK_TIMEOUT:?}")
+    fn is_satisfied(&self, precondition: &Precondition) -> anyhow::Result<bool> {
+        Ok(self.read_revision(&precondition.key)? == precondition.revision)
     }
 }
 
 impl Backend for DirectoryBackend {
     fn read(&self, key: &str) -> anyhow::Result<Option<Entry>> {
         let path = self.root.join(key);
-        let entry = self.read_file(&path, u64::MAX)?;
+        let entry = self.read_file(&path, u64::MAX)?.transpose().or(Err(MalformedValue));
+        let entry = entry.with_context(|| format!("cannot read {}", path.display()))?;
         if entry.is_some() {
             // A rename is visible before its writer has synced it. Without this, a gateway could
             // acknowledge a version that a power loss then removes from the store.
@@ -101,17 +110,14 @@ impl Backend for DirectoryBackend {
     }
 
     fn read_revision(&self, key: &str) -> anyhow::Result<Option<u64>> {
-        Ok(self.read_file(&self.root.join(key), 0)?.map(|entry| entry.revision))
+        let file = self.read_file(&self.root.join(key), 0)?;
+        Ok(file.map(|file| file.map_or_else(|revision| revision, |entry| entry.revision)))
     }
 
     fn read_prefix(&self, prefix: &str) -> anyhow::Result<Vec<Entry>> {
         let paths = self.list_files(prefix)?;
-        let is_malformed = |error: &anyhow::Error| {
-            let kind = error.downcast_ref().map(io::Error::kind);
-            matches!(kind, Some(ErrorKind::InvalidData | ErrorKind::UnexpectedEof))
-        };
-        let results = paths.iter().filter_map(|path| self.read_file(path, u64::MAX).transpose());
-        results.filter(|result| !result.as_ref().is_err_and(is_malformed)).collect()
+        let read_entry = |path: &PathBuf| Ok(self.read_file(path, u64::MAX)?.and_then(Result::ok));
+        paths.iter().map(read_entry).filter_map(Result::transpose).collect()
     }
 
     fn list_names(&self, prefix: &str) -> anyhow::Result<Vec<String>> {
@@ -124,19 +130,7 @@ impl Backend for DirectoryBackend {
     }
 
     fn write(&self, key: &str, value: &[u8]) -> anyhow::Result<()> {
-        self.check_root()?;
-        let path = self.root.join(key);
-        if let Some(directory) = path.parent().filter(|directory| !directory.exists()) {
-            fs::create_dir_all(directory)
-                .and_then(|()| sync_parent_directory(directory))
-                .with_context(|| format!("cannot create {}", directory.display()))?;
-        }
-        replace_file(&path, |file| {
-            // A random revision cannot recur after a restore, as a counter would.
-            let header = [*MAGIC, rand::random(), get_file_identity(&file.metadata()?)];
-            file.write_all(header.as_flattened())?;
-            file.write_all(value)
-        })
+        self.write_file(key, value, false)
     }
 
     /// No write outlasts its call, and a gateway that is paused must not hold the lock.
@@ -150,11 +144,41 @@ impl Backend for DirectoryBackend {
         expected: Option<u64>,
         value: &[u8],
     ) -> anyhow::Result<bool> {
-        let _lock = self.acquire_lock()?;
-        if self.read_revision(key)? != expected {
-            return Ok(false);
+        self.commit_value(key, value, &[Precondition::new(key, expected)])
+    }
+
+    fn commit_value(
+        &self,
+        key: &str,
+        value: &[u8],
+        preconditions: &[Precondition],
+    ) -> anyhow::Result<bool> {
+        let _lock = acquire_lock(&self.root)?;
+        for precondition in preconditions {
+            if !self.is_satisfied(precondition)? {
+                return Ok(false);
+            }
         }
         self.write(key, value).map(|()| true)
+    }
+
+    fn mark_restored(&self, key: &str, precondition: &Precondition) -> anyhow::Result<()> {
+        if self.read_untrusted(key)?.is_none_or(|entry| entry.is_restored) {
+            return Ok(());
+        }
+        let _lock = acquire_lock(&self.root)?;
+        match self.read_untrusted(key)? {
+            Some(entry) if self.is_satisfied(precondition)? => {
+                self.write_file(key, &entry.value, true)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// The key can be the precondition of a commit.
+    fn write_announcement(&self, _record: &[u8]) -> anyhow::Result<()> {
+        let _lock = acquire_lock(&self.root)?;
+        self.write(super::ENROLLMENT_KEY, &[])
     }
 
     fn delete_range(&self, prefix: &str, end: &str) -> anyhow::Result<()> {

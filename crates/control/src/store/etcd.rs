@@ -6,6 +6,7 @@
 mod announcements;
 mod credentials;
 mod login;
+mod swap;
 
 use std::io::{BufRead, BufReader};
 use std::sync::Mutex;
@@ -22,7 +23,8 @@ use self::credentials::CredentialFiles;
 pub(super) use self::login::{Login, OPERATOR_USER};
 use super::INVENTORY_KEY;
 use super::backend::{
-    AnnouncementCursor, Announcements, Backend, Entry, MalformedValue, Watch, WatchScope,
+    AnnouncementCursor, Announcements, Backend, Entry, MalformedValue, Precondition, Watch,
+    WatchScope,
 };
 use crate::config::EtcdConfig;
 
@@ -212,21 +214,16 @@ impl Backend for EtcdBackend {
         expected: Option<u64>,
         value: &[u8],
     ) -> anyhow::Result<bool> {
-        let (key, value) = (encode_key(key), self.encode_value(value));
-        // etcd compares an absent key as revision 0.
-        let cluster_id = self.cluster_id.load(Ordering::Relaxed);
-        let revision = expected.map_or(0, |revision| (revision ^ cluster_id) as i64).to_string();
-        let request = json!({
-            "compare": [{ "key": key, "target": "MOD", "result": "EQUAL", "mod_revision": revision }],
-            "success": [{ "request_put": { "key": key, "value": value } }],
-            "failure": [{ "request_range": { "key": key } }],
-        });
-        let response = self
-            .call_method("kv/txn", &request)
-            .context("the write may or may not be committed")?;
-        // An attempt that timed out may have been committed. The nonce identifies it.
-        let current_value = &response["responses"][0]["response_range"]["kvs"][0]["value"];
-        Ok(response["succeeded"] == true || *current_value == value)
+        self.swap_value(key, expected, value)
+    }
+
+    fn commit_value(
+        &self,
+        key: &str,
+        value: &[u8],
+        preconditions: &[Precondition],
+    ) -> anyhow::Result<bool> {
+        self.swap_value_with_receipt(key, value, preconditions)
     }
 
     fn delete_range(&self, prefix: &str, end: &str) -> anyhow::Result<()> {

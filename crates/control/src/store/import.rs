@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, HashMap};
 
 use anyhow::{Context, anyhow, bail, ensure};
 use ipnet::IpNet;
-use nestgate_policy::{MAX_SHOPS, normalize_name, parse_prefix, validate_name};
+use nestgate_policy::{MAX_SHOPS, RosterError, normalize_name, parse_prefix, validate_name};
 use nestgate_wire::PublicKey;
 
 use super::{Identity, Inventory, InventoryShop};
@@ -124,6 +124,15 @@ impl ShopImport {
         })?;
         summary.new_groups = list_groups(inventory).difference(&old_groups).cloned().collect();
         Ok(summary)
+    }
+
+    /// Adds the line to an error about a shop that the file lists.
+    pub fn locate_error(&self, error: anyhow::Error) -> anyhow::Error {
+        let name = error.downcast_ref::<RosterError>().map(|error| normalize_name(&error.name));
+        match self.rows.iter().find(|row| Some(normalize_name(&row.name)) == name) {
+            Some(row) => error.context(format!("line {}", row.line)),
+            None => error,
+        }
     }
 }
 

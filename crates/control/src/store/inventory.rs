@@ -129,13 +129,16 @@ impl Inventory {
         let gateways = hubs.chain(policy.connectors().iter().map(|entry| (&entry.name, entry.key)));
         let (names, ids): (BTreeSet<_>, BTreeSet<_>) =
             gateways.map(|(name, key)| (normalize_name(name), key.derive_id())).unzip();
-        for shop in &self.shops {
-            if names.contains(&normalize_name(&shop.name)) {
-                bail!("shop {:?} has the name of a hub or a connector", shop.name);
-            }
-            if matches!(shop.identity, Identity::Enrolled(key) if ids.contains(&key.derive_id())) {
-                bail!("shop {:?} has the key or key identifier of a hub or a connector", shop.name);
-            }
+        for (index, shop) in self.shops.iter().enumerate() {
+            let message = if names.contains(&normalize_name(&shop.name)) {
+                "has the name of a hub or a connector"
+            } else if shop.get_key().is_some_and(|key| ids.contains(&key.derive_id())) {
+                "has the key or key identifier of a hub or a connector"
+            } else {
+                continue;
+            };
+            let (name, message) = (shop.name.clone(), message.to_owned());
+            bail!(RosterError { index, other_index: None, name, message });
         }
         Ok(())
     }

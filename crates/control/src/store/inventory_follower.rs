@@ -32,6 +32,11 @@ pub(super) enum ViewChange {
 }
 
 impl Store {
+    /// Like [`update_view`](Self::update_view), for a caller that needs no result.
+    pub(crate) fn refresh_view(&self, view: &mut Option<InventoryView>) -> anyhow::Result<()> {
+        self.update_view(view).map(drop)
+    }
+
     /// Makes `view` include the inventory and the announced claims that the store had when the call
     /// began.
     pub(super) fn update_view<'a>(

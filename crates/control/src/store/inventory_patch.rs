@@ -8,6 +8,7 @@ use anyhow::anyhow;
 use nestgate_wire::PublicKey;
 use serde::{Deserialize, Serialize};
 
+use super::backend::Precondition;
 use super::signed_inventory::{InventorySignature, VerifiedInventory};
 use super::{
     BASE_PREFIX, INVENTORY_KEY, Inventory, InventoryShop, Store, decode_record, encode_record,
@@ -36,6 +37,8 @@ pub(super) struct InventoryCache {
     base_key: String,
     base: Arc<Inventory>,
     pub(super) verified: Option<Arc<VerifiedInventory>>,
+    /// The identity of the copy on the disk, when it was last read or written.
+    pub(super) copy_identity: Option<[u8; 8]>,
 }
 
 /// The inventory as the store has it at one revision, unverified.
@@ -44,6 +47,8 @@ pub(super) struct StoredInventory {
     pub(super) content: anyhow::Result<(Inventory, Option<InventorySignature>)>,
     /// The revision of the patch; `None` before the first write.
     pub(super) revision: Option<u64>,
+    /// Whether the patch was copied into the store.
+    pub(super) is_restored: bool,
     patch: Patch,
     base: Arc<Inventory>,
 }
@@ -56,12 +61,14 @@ impl Store {
     ) -> anyhow::Result<StoredInventory> {
         let mut missing_key = String::new();
         loop {
-            let entry = self.backend.read(INVENTORY_KEY)?;
+            let entry = self.backend.read_untrusted(INVENTORY_KEY)?;
             let revision = entry.as_ref().map(|entry| entry.revision);
+            let is_restored = entry.as_ref().is_some_and(|entry| entry.is_restored);
             let build_result = |content| {
                 Ok(StoredInventory {
                     content,
                     revision,
+                    is_restored,
                     patch: Patch::default(),
                     base: Arc::default(),
                 })
@@ -73,8 +80,8 @@ impl Store {
             };
             let base_key = patch.get_base_key();
             if cache.base_key != base_key {
-                cache.base = match self.backend.read(&base_key)?.map(|it| decode_record(&it.value))
-                {
+                let base = self.backend.read_untrusted(&base_key)?;
+                cache.base = match base.map(|it| decode_record(&it.value)) {
                     Some(Ok(base)) => Arc::new(base),
                     Some(Err(error)) => return build_result(Err(error)),
                     None if patch.generation == 0 => Arc::default(),
@@ -91,16 +98,19 @@ impl Store {
             }
             let signature = (!rest.is_empty()).then(|| decode_record(rest)).transpose();
             let content = signature.map(|signature| (patch.apply_to(&cache.base), signature));
-            return Ok(StoredInventory { content, revision, patch, base: Arc::clone(&cache.base) });
+            let base = Arc::clone(&cache.base);
+            return Ok(StoredInventory { content, revision, is_restored, patch, base });
         }
     }
 
-    /// Commits `inventory` if the store is still at `state`, and returns whether it did.
+    /// Commits `inventory` if the store is still at `state` and `preconditions` hold, and returns
+    /// whether it did.
     pub(super) fn swap_inventory(
         &self,
         state: &StoredInventory,
         inventory: &Inventory,
         signature: &InventorySignature,
+        mut preconditions: Vec<Precondition>,
     ) -> anyhow::Result<bool> {
         let Patch { generation, nonce, .. } = state.patch;
         let shops = inventory.shops.iter().enumerate();
@@ -114,6 +124,7 @@ impl Store {
                 .collect(),
         };
         let needs_base = patch.shops.len().max(patch.revoked_keys.len()) > MAX_PATCH_LENGTH
+            || state.content.is_err()
             || patch.apply_to(&state.base) != *inventory;
         if needs_base {
             patch = Patch {
@@ -124,7 +135,8 @@ impl Store {
             self.backend.write(&patch.get_base_key(), &encode_record(inventory)?)?;
         }
         let value = [encode_record(&patch)?, encode_record(signature)?].concat();
-        let is_committed = self.backend.compare_and_swap(INVENTORY_KEY, state.revision, &value)?;
+        preconditions.push(Precondition::new(INVENTORY_KEY, state.revision));
+        let is_committed = self.backend.commit_value(INVENTORY_KEY, &value, &preconditions)?;
         if is_committed && needs_base {
             // No later patch can name an earlier generation.
             let end = format_generation(patch.generation);

@@ -4,9 +4,10 @@ use anyhow::{Context, ensure};
 use nestgate_policy::{KeyChain, PolicyMetadata, SignedPolicy, SigningKey, Stage};
 use nestgate_wire::PolicyVersion;
 
-use super::backend::Entry;
+use super::backend::{Entry, Precondition};
 use super::{POLICY_KEY, Store, get_unix_time, retry_swap};
 
+const NO_POLICY_MESSAGE: &str = "the store has no policy; run `nestgate policy push`";
 const HISTORY_PREFIX: &str = "history/";
 /// The most superseded versions that are kept. Of the largest size, they take an eighth of etcd's
 /// default quota.
@@ -28,6 +29,27 @@ pub struct PushOptions {
     pub stage: Option<Stage>,
 }
 
+impl PushOptions {
+    /// Signs `text` as a push with these options does.
+    pub fn sign_policy(
+        &self,
+        key: &SigningKey,
+        key_chain: &KeyChain,
+        version: PolicyVersion,
+        text: &str,
+    ) -> SignedPolicy {
+        let metadata = PolicyMetadata {
+            key_chain: key_chain.clone(),
+            pushed_at: get_unix_time().as_secs(),
+            description: self.description.clone(),
+            stage: self.stage.clone(),
+            pushed_by: get_operator_name(),
+            ..PolicyMetadata::default()
+        };
+        SignedPolicy::sign_with_metadata(key, version, text, Some(metadata))
+    }
+}
+
 /// A push named a version that is not above the current one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("version {requested} is stale: version {current} is already committed")]
@@ -46,22 +68,78 @@ pub struct StaleVersion {
 )]
 pub struct RestoredStore(pub PolicyVersion);
 
+/// The result of one read of the policy and its copies.
+pub(super) struct PolicyState {
+    /// `None` in an empty store.
+    revision: Option<u64>,
+    /// Unverified; `None` also if it cannot be decoded.
+    stored: Option<SignedPolicy>,
+    is_restored: bool,
+    /// A verified copy that is newer than `stored`.
+    pub(super) lost: Option<SignedPolicy>,
+}
+
+impl PolicyState {
+    /// Fails with [`RestoredStore`] if the store may lack a committed version.
+    fn check_integrity(&self) -> anyhow::Result<()> {
+        let version = self.stored.as_ref().map(SignedPolicy::version);
+        let error = anyhow::Error::new(RestoredStore(version.unwrap_or_default()));
+        match (version, self.lost.as_ref().map(SignedPolicy::version)) {
+            (None, _) if self.revision.is_some() => {
+                Err(error.context("the store's policy is damaged, or from a later release"))
+            }
+            (Some(version), Some(lost)) if version >= lost => {
+                Err(error.context("rejected a policy that has the signature of a retired key"))
+            }
+            (_, Some(lost)) => Err(error.context(format!("the store has lost version {lost}"))),
+            (_, None) if self.is_restored => Err(error),
+            (_, None) => Ok(()),
+        }
+    }
+
+    pub(super) fn into_policy(self) -> anyhow::Result<SignedPolicy> {
+        self.check_integrity()?;
+        self.stored.context(NO_POLICY_MESSAGE)
+    }
+}
+
 impl Store {
     /// The current policy, unverified. It fails with [`RestoredStore`] after a restore.
     pub fn read_policy(&self) -> anyhow::Result<SignedPolicy> {
-        let copies = self.read_policy_copies()?;
-        let policy = self.read_policy_entry()?;
-        ensure!(self.detect_rollback(copies, &policy).is_none(), RestoredStore(policy.version()));
-        Ok(policy)
+        self.read_policy_state()?.into_policy()
     }
 
-    /// Like [`read_policy`](Self::read_policy) in one request, but it detects no rollback of disks.
-    pub(super) fn read_policy_entry(&self) -> anyhow::Result<SignedPolicy> {
-        let entry = self.backend.read(POLICY_KEY)?;
-        let entry = entry.context("the store has no policy; run `nestgate policy push`")?;
-        let policy = decode_policy(&entry)?;
-        ensure!(!entry.is_restored, RestoredStore(policy.version()));
-        Ok(policy)
+    /// The newest policy of the store and the copies, unverified, even after a restore.
+    pub fn read_newest_policy(&self) -> anyhow::Result<SignedPolicy> {
+        let state = self.read_policy_state()?;
+        state.lost.or(state.stored).context(NO_POLICY_MESSAGE)
+    }
+
+    pub(super) fn read_policy_state(&self) -> anyhow::Result<PolicyState> {
+        let copies = self.read_policy_copies()?;
+        let entry = self.backend.read_untrusted(POLICY_KEY)?;
+        let stored = entry.as_ref().and_then(|entry| decode_policy(entry).ok());
+        Ok(PolicyState {
+            revision: entry.as_ref().map(|entry| entry.revision),
+            is_restored: entry.is_some_and(|entry| entry.is_restored),
+            lost: self.detect_rollback(copies, stored.as_ref()),
+            stored,
+        })
+    }
+
+    /// Whether the store's entry is `policy`, and no restored one.
+    pub(super) fn has_policy(&self, policy: &SignedPolicy) -> anyhow::Result<bool> {
+        let entry = self.backend.read_untrusted(POLICY_KEY)?;
+        Ok(entry.is_some_and(|entry| !entry.is_restored && entry.value == policy.as_bytes()))
+    }
+
+    /// A superseded policy, unverified, even in a restored store; `None` if it is absent or damaged.
+    pub fn find_superseded_policy(
+        &self,
+        version: PolicyVersion,
+    ) -> anyhow::Result<Option<SignedPolicy>> {
+        let entry = self.backend.read_untrusted(&format!("{HISTORY_PREFIX}{version}"))?;
+        Ok(entry.and_then(|entry| decode_policy(&entry).ok()))
     }
 
     /// The current or a superseded policy, unverified.
@@ -97,50 +175,49 @@ impl Store {
         text: &str,
         options: PushOptions,
     ) -> anyhow::Result<PolicyVersion> {
-        let sign_text = |version, key_chain: &KeyChain| {
-            let metadata = PolicyMetadata {
-                key_chain: key_chain.clone(),
-                pushed_at: get_unix_time().as_secs(),
-                description: options.description.clone(),
-                stage: options.stage.clone(),
-                pushed_by: get_operator_name(),
-                ..PolicyMetadata::default()
-            };
-            SignedPolicy::sign_with_metadata(key, version, text, Some(metadata))
-        };
+        self.push_checked_policy(key, text, options, |_| Ok(()))
+    }
+
+    /// Like [`push_policy`](Self::push_policy), but it commits nothing unless `check` accepts the
+    /// version that the push replaces, unverified. `check` runs again if another push intervenes.
+    pub fn push_checked_policy(
+        &self,
+        key: &SigningKey,
+        text: &str,
+        options: PushOptions,
+        mut check: impl FnMut(&SignedPolicy) -> anyhow::Result<()>,
+    ) -> anyhow::Result<PolicyVersion> {
         // Gateways require a signed inventory as soon as the policy has metadata.
         let state =
             self.commit_inventory(key, None, options.after_restore.is_some(), |_| Ok(()))?;
         let key_chain = state.get_key_chain();
-        let policy = sign_text(PolicyVersion(1), &key_chain).verify(&key.derive_verifying_key())?;
+        let sign_text = |version| options.sign_policy(key, &key_chain, version, text);
+        let policy = sign_text(PolicyVersion(1)).verify(&key.derive_verifying_key())?;
         state.inventory.check_against_policy(&policy)?;
         let first_key = key_chain.list_retired_keys().first().copied().unwrap_or(self.policy_key);
         let signed = retry_swap(POLICY_KEY, || {
-            let copies = self.read_policy_copies()?;
-            let entry = self.backend.read(POLICY_KEY)?;
+            let state = self.read_policy_state()?;
+            if options.after_restore.is_none() {
+                state.check_integrity()?;
+            }
             let mut current = options.after_restore.unwrap_or_default();
-            if let Some(entry) = &entry {
-                let previous = decode_policy(entry)?;
-                let lost_version = self.detect_rollback(copies, &previous);
-                let is_restored = entry.is_restored || lost_version.is_some();
-                let is_blocked = is_restored && options.after_restore.is_none();
-                ensure!(!is_blocked, RestoredStore(previous.version()));
+            for previous in state.stored.iter().chain(&state.lost) {
                 previous.verify(&first_key).context("the store's current policy")?;
                 let signer = key_chain.find_signer(previous.find_signer(&first_key));
                 ensure!(signer == key.derive_verifying_key(), "the policy key is now {signer}");
                 // Only committed versions enter the history, so concurrent writes are identical.
-                self.backend
-                    .write(&format!("{HISTORY_PREFIX}{}", previous.version()), &entry.value)?;
-                current = current.max(lost_version.unwrap_or(previous.version()));
+                let history_key = format!("{HISTORY_PREFIX}{}", previous.version());
+                self.backend.write(&history_key, previous.as_bytes())?;
+                current = current.max(previous.version());
             }
             let version = options.version.unwrap_or(PolicyVersion(current.0.saturating_add(1)));
             ensure!(version > current, StaleVersion { requested: version, current });
-            let revision = entry.map(|entry| entry.revision);
-            let signed = sign_text(version, &key_chain);
-            Ok(self
-                .backend
-                .compare_and_swap(POLICY_KEY, revision, signed.as_bytes())?
-                .then_some(signed))
+            state.lost.as_ref().or(state.stored.as_ref()).map(&mut check).transpose()?;
+            let signed = sign_text(version);
+            let preconditions = [Precondition::new(POLICY_KEY, state.revision)];
+            let is_committed =
+                self.backend.commit_value(POLICY_KEY, signed.as_bytes(), &preconditions)?;
+            Ok(is_committed.then_some(signed))
         })?;
         self.save_policy_copy(&signed);
         if let Err(error) = self.prune_history() {
@@ -149,9 +226,9 @@ impl Store {
         Ok(signed.version())
     }
 
-    /// The current policy, unverified, even in a restored store.
+    /// The current policy, unverified, even in a restored store; `None` if it is absent or damaged.
     pub(super) fn find_policy(&self) -> anyhow::Result<Option<SignedPolicy>> {
-        self.backend.read(POLICY_KEY)?.as_ref().map(decode_policy).transpose()
+        Ok(self.backend.read_untrusted(POLICY_KEY)?.and_then(|entry| decode_policy(&entry).ok()))
     }
 
     fn prune_history(&self) -> anyhow::Result<()> {

@@ -9,14 +9,14 @@ use std::io::Write;
 use std::path::PathBuf;
 
 use nestgate_policy::SignedPolicy;
-use nestgate_wire::PolicyVersion;
 
 use super::{POLICY_COPY_NAME, Store, replace_file};
+use crate::durable_file::{acquire_lock, get_parent_directory};
 
 /// Gateways can write only a few prefixes.
-const PROOF_KEY: &str = "acknowledgements/newest-policy";
+pub(super) const PROOF_KEY: &str = "acknowledgements/newest-policy";
 /// Precedes the proof. It is no `RECORD_FORMAT`, so readers of acknowledgements skip the value.
-const PROOF_HEADER: &[u8] = &[0];
+pub(super) const PROOF_HEADER: &[u8] = &[0];
 
 /// Unverified policies. They must be read before the store's current one, which can only increase.
 pub(super) struct PolicyCopies {
@@ -33,33 +33,45 @@ impl Store {
         Ok(PolicyCopies { local, proof })
     }
 
-    /// Returns the highest committed version above `current`, the store's policy, if `copies` has one.
+    /// Returns the newest of `copies`, if it is newer than `current`, the store's policy.
     pub(super) fn detect_rollback(
         &self,
         copies: PolicyCopies,
-        current: &SignedPolicy,
-    ) -> Option<PolicyVersion> {
-        let key = current.find_signer(&self.policy_key);
-        let [local, proof] = [copies.local, copies.proof].map(|copy| {
-            copy.filter(|it| it.version() > current.version() && it.verify(&key).is_ok())
-        });
-        let proven_version = proof.map(|proof| proof.version());
-        let Some(local) = local.filter(|it| Some(it.version()) > proven_version) else {
-            return proven_version;
+        current: Option<&SignedPolicy>,
+    ) -> Option<SignedPolicy> {
+        let proof = copies.proof.filter(|proof| self.is_newer_policy(proof, current));
+        let newest = proof.as_ref().or(current);
+        let Some(local) = copies.local.filter(|local| self.is_newer_policy(local, newest)) else {
+            return proof;
         };
         let value = [PROOF_HEADER, local.as_bytes()].concat();
         if let Err(error) = self.backend.write(PROOF_KEY, &value) {
             tracing::debug!("cannot write {PROOF_KEY}: {error:#}");
         }
-        Some(local.version())
+        Some(local)
     }
 
-    /// Keeps a policy that this operator has committed.
+    /// Keeps a policy that this operator has committed, unless a concurrent push has kept a newer one.
     pub(super) fn save_policy_copy(&self, policy: &SignedPolicy) {
         let path = self.get_policy_copy_path();
-        if let Err(error) = replace_file(&path, |file| file.write_all(policy.as_bytes())) {
+        let save_policy = || {
+            let _lock = acquire_lock(get_parent_directory(&path))?;
+            let saved = fs::read(&path).ok().and_then(|bytes| SignedPolicy::from_bytes(bytes).ok());
+            if saved.is_some_and(|saved| self.is_newer_policy(&saved, Some(policy))) {
+                return Ok(());
+            }
+            replace_file(&path, |file| file.write_all(policy.as_bytes()))
+        };
+        if let Err(error) = save_policy() {
             tracing::warn!("cannot keep a copy of version {}: {error:#}", policy.version());
         }
+    }
+
+    /// Whether `copy` is authentic, and has a higher version than `other` or a successor of its key.
+    fn is_newer_policy(&self, copy: &SignedPolicy, other: Option<&SignedPolicy>) -> bool {
+        let key = other.map_or(self.policy_key, |other| other.find_signer(&self.policy_key));
+        let is_higher = other.is_none_or(|other| copy.version() > other.version());
+        (is_higher || copy.find_signer(&key) != key) && copy.verify(&key).is_ok()
     }
 
     /// On a gateway, this is the policy in its state directory.

@@ -1,26 +1,24 @@
 //! Signs and verifies the inventory, so that write access to the store changes no shop.
 //!
-//! Each client keeps a copy of the newest inventory that it has verified. It uses that copy while
-//! the store has a forged or an older one.
+//! A client uses its own copy, or another client's, while the store has a forged or an older
+//! inventory. It never forgets a revocation, even if a newer inventory lacks it.
 
-use std::io::Write;
-use std::path::Path;
+use std::collections::BTreeSet;
 use std::sync::{Arc, MutexGuard, PoisonError};
 
 use anyhow::{Context, ensure};
 use nestgate_policy::{KeyChain, Signature, SigningKey, VerifyingKey};
-use nestgate_wire::hash_with_label;
+use nestgate_wire::{PublicKey, hash_with_label};
 use serde::{Deserialize, Serialize};
 use tracing::{debug, warn};
 
+use super::backend::Precondition;
 use super::claim::{Claim, Claims, merge_claims};
 use super::enrolled_inventory::EnrolledInventory;
 use super::inventory_patch::{InventoryCache, StoredInventory};
 use super::{
-    INVENTORY_COPY_NAME, INVENTORY_KEY, Inventory, Store, decode_record, encode_record,
-    get_unix_time, replace_file, retry_swap,
+    INVENTORY_KEY, Identity, Inventory, POLICY_KEY, Store, encode_record, get_unix_time, retry_swap,
 };
-use crate::config::GatewayConfig;
 
 const INVENTORY_LABEL: &[u8] = b"nestgate inventory v1";
 
@@ -61,16 +59,57 @@ pub(super) struct VerifiedInventory {
     /// `None` in an empty store, and in one that only the first release has written.
     signature: Option<InventorySignature>,
     pub(super) claims: Claims,
+    /// The revoked keys that `inventory` lacks, because it derives from a store that was rolled back.
+    #[serde(skip)]
+    pub(super) lost_revocations: BTreeSet<PublicKey>,
 }
 
 impl VerifiedInventory {
+    fn new(inventory: Inventory, signature: Option<InventorySignature>) -> Self {
+        Self { inventory, signature, claims: Claims::new(), lost_revocations: BTreeSet::new() }
+    }
+
     /// The inventory with its enrollments.
     pub(super) fn build_inventory(&self) -> Inventory {
         self.apply_claims().inventory
     }
 
     pub(super) fn apply_claims(&self) -> EnrolledInventory {
-        EnrolledInventory::new(self.inventory.clone(), &self.claims)
+        let mut inventory = self.inventory.clone();
+        inventory.revoked_keys.extend(&self.lost_revocations);
+        for shop in &mut inventory.shops {
+            if shop.get_key().is_some_and(|key| self.lost_revocations.contains(&key)) {
+                shop.identity = Identity::Revoked;
+            }
+        }
+        EnrolledInventory::new(inventory, &self.claims)
+    }
+
+    /// Whether `key`, or a successor of it, has signed the inventory.
+    pub(super) fn is_signed_by(&self, key: VerifyingKey) -> bool {
+        self.signature.as_ref().is_some_and(|it| it.verify_inventory(key, &self.inventory).is_ok())
+    }
+
+    /// Both inventories must be verified, from `policy_key` or a successor of it.
+    pub(super) fn is_newer_than(&self, other: &Self, policy_key: VerifyingKey) -> bool {
+        let other_signer = other.find_signer(policy_key);
+        self.find_signer(other_signer) != other_signer
+            || (self.find_signer(policy_key) == other_signer
+                && self.get_sequence() > other.get_sequence())
+    }
+
+    fn find_signer(&self, key: VerifyingKey) -> VerifyingKey {
+        self.signature.as_ref().map_or(key, |it| it.key_chain.find_signer(key))
+    }
+
+    /// Adds those of `revoked_keys` that this inventory lacks, and returns whether there are any.
+    fn add_revocations(&mut self, revoked_keys: &BTreeSet<PublicKey>) -> bool {
+        let mut lost = revoked_keys - &self.inventory.revoked_keys;
+        if !lost.is_empty() {
+            lost = &lost - &self.build_inventory().revoked_keys;
+            self.lost_revocations.extend(&lost);
+        }
+        !lost.is_empty()
     }
 
     pub(super) fn get_key_chain(&self) -> KeyChain {
@@ -87,8 +126,10 @@ pub(super) struct InventoryState {
     pub(super) verified: Arc<VerifiedInventory>,
     stored: StoredInventory,
     stored_claims: Vec<Claim>,
-    /// Whether `verified` is the local copy, because the store's inventory was rejected.
+    /// Whether `verified` is a copy, because the store's inventory was rejected.
     is_rejected: bool,
+    /// Whether the store has a valid proof.
+    has_proof: bool,
 }
 
 impl Store {
@@ -112,9 +153,14 @@ impl Store {
         let mut output = None;
         self.commit_inventory(key, None, false, |inventory| {
             output = Some(modify(inventory)?);
-            inventory.validate(self.find_policy()?.as_ref())
+            self.validate_inventory(inventory)
         })?;
         Ok(output.expect("a commit calls `modify`"))
+    }
+
+    /// Makes the checks that [`update_inventory`](Self::update_inventory) makes before a commit.
+    pub fn validate_inventory(&self, inventory: &Inventory) -> anyhow::Result<()> {
+        inventory.validate(self.find_policy()?.as_ref())
     }
 
     /// Retires `key`, and signs the inventory with `next_key`. A push with `next_key` must follow.
@@ -132,7 +178,7 @@ impl Store {
     ) -> anyhow::Result<Arc<VerifiedInventory>> {
         self.backend.restrict_gateways()?;
         retry_swap(INVENTORY_KEY, || {
-            let InventoryState { verified, stored, is_rejected, .. } =
+            let InventoryState { verified, stored, is_rejected, has_proof, .. } =
                 self.read_inventory_state()?;
             let mut key_chain = verified.get_key_chain();
             let signer = key_chain.find_signer(self.policy_key);
@@ -140,7 +186,14 @@ impl Store {
                 signer == key.derive_verifying_key(),
                 "`signing_key_file` is not the secret half of the current policy key, {signer}"
             );
-            let mut inventory = verified.build_inventory();
+            let first_key = key_chain.list_retired_keys().first().copied();
+            // The store of another deployment has an invalid inventory too.
+            if is_rejected && let Some(policy) = self.find_policy()? {
+                let first_key = first_key.unwrap_or(self.policy_key);
+                policy.verify(&first_key).context("the store's current policy")?;
+            }
+            let previous_inventory = verified.build_inventory();
+            let mut inventory = previous_inventory.clone();
             modify(&mut inventory)?;
             let is_signed = verified.signature.is_some();
             if is_signed && !is_rejected && !is_forced && inventory == verified.inventory {
@@ -154,7 +207,9 @@ impl Store {
             let sequence = previous.saturating_add(1).max(get_unix_time().as_millis() as u64);
             let signature =
                 InventorySignature::new(next_key.unwrap_or(key), key_chain, sequence, &inventory)?;
-            if !self.swap_inventory(&stored, &inventory, &signature)? {
+            let preconditions = self.read_claim_preconditions(&previous_inventory, &inventory)?;
+            let Some(preconditions) = preconditions else { return Ok(None) };
+            if !self.swap_inventory(&stored, &inventory, &signature, preconditions)? {
                 return Ok(None);
             }
             if !is_signed && stored.revision.is_some() {
@@ -165,38 +220,109 @@ impl Store {
             if let Err(error) = self.delete_old_claims() {
                 debug!("old enrollments remain until the next change: {error:#}");
             }
-            let verified = Arc::new(VerifiedInventory {
-                inventory,
-                signature: Some(signature),
-                claims: Claims::new(),
-            });
+            if has_proof && let Err(error) = self.delete_inventory_proof() {
+                debug!("the proof of a rollback remains until the next change: {error:#}");
+            }
+            let verified = Arc::new(VerifiedInventory::new(inventory, Some(signature)));
             self.lock_cache().verified = Some(Arc::clone(&verified));
-            self.save_newest_inventory();
+            // The copy matters only if the store is rolled back or tampered with later.
+            if let Err(error) = self.save_newest_inventory() {
+                warn!("{error:#}");
+            }
             Ok(Some(verified))
         })
     }
 
     pub(super) fn read_inventory_state(&self) -> anyhow::Result<InventoryState> {
-        let mut cache = self.lock_cache();
-        let load_copy = || load_inventory_copy(&self.inventory_copy_path, self.policy_key);
-        let known = cache.verified.clone().or_else(load_copy);
-        let stored = self.read_stored_inventory(&mut cache)?;
-        let (mut verified, is_rejected) =
+        let state = retry_swap(INVENTORY_KEY, || self.try_read_state(&mut self.lock_cache()))?;
+        // An operator who changes no shop needs the key chain and the revocations after a restore too.
+        if self.is_operator
+            && let Err(error) = self.save_newest_inventory()
+        {
+            debug!("{error:#}");
+        }
+        Ok(state)
+    }
+
+    /// Returns `None` if the operator has changed the inventory during the read.
+    fn try_read_state(&self, cache: &mut InventoryCache) -> anyhow::Result<Option<InventoryState>> {
+        // The copies are read first, so an intact store has no older inventory than they have.
+        let known = self.load_known_inventory(cache);
+        let proof = self.read_inventory_proof()?;
+        let stored = self.read_stored_inventory(cache)?;
+        // The inventories whose revocations count, besides the newest one.
+        let mut others = Vec::new();
+        let (mut verified, mut is_rejected) =
             match (self.verify_stored(&stored, known.as_deref()), &known) {
+                (Ok(older), Some(known)) if known.is_newer_than(&older, self.policy_key) => {
+                    others.push(older);
+                    (self.use_known_inventory(known, "it is an older one"), true)
+                }
                 (Ok(verified), _) => (verified, false),
                 (Err(error), Some(known)) => {
-                    let path = self.inventory_copy_path.display();
-                    warn!("using {path}, because the store's inventory is invalid: {error:#}");
-                    (VerifiedInventory::clone(known), true)
+                    (self.use_known_inventory(known, &format!("{error:#}")), true)
                 }
                 (Err(error), None) => return Err(error.context("the store's inventory is invalid")),
             };
+        if stored.is_restored && !is_rejected && verified.signature.is_some() {
+            // A restore can skip the file of the policy, which decides whether the store serves.
+            let precondition = Precondition::new(INVENTORY_KEY, stored.revision);
+            self.backend.mark_restored(POLICY_KEY, &precondition)?;
+        }
+        let stored_signature = verified.signature.clone().filter(|_| !is_rejected);
+        let proof = proof.filter(|it| it.is_signed_by(verified.find_signer(self.policy_key)));
+        let mut proven_claims = Vec::new();
+        if let Some(proof) = &proof {
+            let mut other =
+                VerifiedInventory::new(proof.inventory.clone(), proof.signature.clone());
+            if proof.is_newer_than(&verified, self.policy_key) {
+                warn!("using another client's inventory, because the store has an older one");
+                std::mem::swap(&mut verified, &mut other);
+                proven_claims.extend(proof.claims.values());
+                is_rejected = true;
+            }
+            others.push(other);
+        }
         let stored_claims = self.read_claims(&verified.inventory)?;
-        let known_claims = known.map(|known| known.claims.clone()).unwrap_or_default();
-        verified.claims = merge_claims(&verified.inventory, &known_claims, &stored_claims);
+        let known_claims = known.as_ref().map(|known| known.claims.clone()).unwrap_or_default();
+        let new_claims = [&stored_claims[..], &proven_claims].concat();
+        verified.claims = merge_claims(&verified.inventory, &known_claims, &new_claims);
+        // A claim that came after its token's removal must revoke no key.
+        if verified.claims.keys().any(|token_key| !known_claims.contains_key(token_key))
+            && self.backend.read_revision(INVENTORY_KEY)? != stored.revision
+        {
+            return Ok(None);
+        }
+        for other in others {
+            verified.add_revocations(&other.inventory.revoked_keys);
+        }
+        if let Some(known) = known.filter(|known| known.signature != stored_signature) {
+            let has_lost_keys = verified.add_revocations(&known.inventory.revoked_keys);
+            let is_newest = known.signature == verified.signature;
+            let is_proven = proof.as_ref().is_some_and(|it| it.signature == known.signature);
+            if (has_lost_keys || is_newest)
+                && !is_proven
+                && let Err(error) = self.write_inventory_proof(&known)
+            {
+                debug!("cannot write the proof of a rollback: {error:#}");
+            }
+        }
+        if let Some(known) = &cache.verified {
+            verified.add_revocations(&known.lost_revocations);
+            if known.signature != verified.signature && !known.claims.is_empty() {
+                verified.add_revocations(&known.build_inventory().revoked_keys);
+            }
+        }
         let verified = Arc::new(verified);
         cache.verified = verified.signature.is_some().then(|| Arc::clone(&verified));
-        Ok(InventoryState { verified, stored, stored_claims, is_rejected })
+        let has_proof = proof.is_some();
+        Ok(Some(InventoryState { verified, stored, stored_claims, is_rejected, has_proof }))
+    }
+
+    fn use_known_inventory(&self, known: &VerifiedInventory, cause: &str) -> VerifiedInventory {
+        let path = self.inventory_copy_path.display();
+        warn!("using {path}, because the store's inventory is invalid: {cause}");
+        known.clone()
     }
 
     /// Writes the claims that this client has verified, and that the store has lost since.
@@ -213,16 +339,6 @@ impl Store {
         if has_written { self.announce_claims() } else { Ok(()) }
     }
 
-    /// A failure is only logged: the copy matters only if the store is tampered with later.
-    pub(super) fn save_newest_inventory(&self) {
-        let Some(verified) = self.lock_cache().verified.clone() else { return };
-        let save_bytes =
-            |bytes: Vec<u8>| replace_file(&self.inventory_copy_path, |file| file.write_all(&bytes));
-        if let Err(error) = encode_record(&*verified).and_then(save_bytes) {
-            warn!("{error:#}");
-        }
-    }
-
     pub(super) fn lock_cache(&self) -> MutexGuard<'_, InventoryCache> {
         self.inventory_cache.lock().unwrap_or_else(PoisonError::into_inner)
     }
@@ -236,13 +352,8 @@ impl Store {
             stored.content.as_ref().map_err(|error| anyhow::anyhow!("{error:#}"))?;
         let mut inventory = inventory.clone();
         if let Some(signature) = signature {
-            let key = known.map_or(self.policy_key, |known| {
-                known.get_key_chain().find_signer(self.policy_key)
-            });
+            let key = known.map_or(self.policy_key, |known| known.find_signer(self.policy_key));
             signature.verify_inventory(key, &inventory)?;
-            let has_next_key = signature.key_chain.find_signer(key) != key;
-            let known_sequence = known.map_or(0, VerifiedInventory::get_sequence);
-            ensure!(has_next_key || signature.sequence >= known_sequence, "it is an older one");
         } else {
             let is_permitted =
                 known.is_none() && (stored.revision.is_none() || self.is_unmigrated()?);
@@ -250,7 +361,7 @@ impl Store {
             // The first release stored a hash of each token's secret, which verifies no claim.
             inventory.shops.iter_mut().for_each(|shop| shop.token = None);
         }
-        Ok(VerifiedInventory { inventory, signature: signature.clone(), claims: Claims::new() })
+        Ok(VerifiedInventory::new(inventory, signature.clone()))
     }
 
     /// Whether the last push was by the first release, which signed no inventory. That release
@@ -260,19 +371,6 @@ impl Store {
         policy.verify(&self.policy_key).context("the store's current policy")?;
         Ok(policy.get_metadata().is_none())
     }
-}
-
-/// Reads the inventory in the state directory of a hub or a connector, without the store.
-pub fn load_stored_inventory(gateway: &GatewayConfig) -> Option<Inventory> {
-    let path = gateway.state_directory.join(INVENTORY_COPY_NAME);
-    Some(load_inventory_copy(&path, gateway.policy_key)?.build_inventory())
-}
-
-/// An unreadable or forged copy counts as absent.
-fn load_inventory_copy(path: &Path, policy_key: VerifyingKey) -> Option<Arc<VerifiedInventory>> {
-    let copy: VerifiedInventory = decode_record(&std::fs::read(path).ok()?).ok()?;
-    copy.signature.as_ref()?.verify_inventory(policy_key, &copy.inventory).ok()?;
-    Some(Arc::new(copy))
 }
 
 fn build_message(

@@ -1,12 +1,14 @@
 //! Interleavings of two writers that a real store produces only by chance.
 
+use std::fs;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use nestgate_policy::SigningKey;
-use nestgate_wire::SecretKey;
+use nestgate_wire::{PublicKey, SecretKey};
 use tempfile::TempDir;
 
-use super::backend::{Entry, Watch, WatchScope};
+use super::backend::{Entry, Precondition, Watch, WatchScope};
 use super::directory::DirectoryBackend;
 use super::*;
 
@@ -59,6 +61,17 @@ where
         (self.apply_write)(&self.inner, write)
     }
 
+    fn commit_value(
+        &self,
+        key: &str,
+        value: &[u8],
+        preconditions: &[Precondition],
+    ) -> anyhow::Result<bool> {
+        let (key, value, preconditions) = (key.to_owned(), value.to_vec(), preconditions.to_vec());
+        let write: Write = Box::new(move |inner| inner.commit_value(&key, &value, &preconditions));
+        (self.apply_write)(&self.inner, write)
+    }
+
     fn delete_range(&self, prefix: &str, end: &str) -> anyhow::Result<()> {
         self.inner.delete_range(prefix, end)
     }
@@ -102,6 +115,122 @@ fn delayed_write_does_not_lower_an_acknowledged_version() {
     // A paused etcd member resumes, and executes the attempt that had timed out.
     delayed_writes.lock().unwrap()[0](&DirectoryBackend::new(directory.path())).unwrap();
     assert_eq!(store.read_acknowledgements().unwrap(), tables[1]);
+}
+
+/// Commits an inventory of `shop_count` enrolled shops with unused tokens, and returns the tokens' keys.
+fn commit_shops(operator: &Store, shop_count: u8) -> Vec<SigningKey> {
+    let token_keys: Vec<_> = (0..shop_count).map(|it| SigningKey::from_seed([it; 32])).collect();
+    let build_shop = |(index, token_key): (u8, &SigningKey)| InventoryShop {
+        name: format!("shop-{index}"),
+        group: "default".to_owned(),
+        prefixes: Vec::new(),
+        identity: Identity::Enrolled(create_device_key(index)),
+        token: Some(EnrollmentToken {
+            public_key: token_key.derive_verifying_key().to_bytes(),
+            expires_at: u64::MAX,
+            is_used: false,
+        }),
+    };
+    change_inventory(operator, |it| it.shops = (0..).zip(&token_keys).map(build_shop).collect());
+    token_keys
+}
+
+fn create_device_key(seed: u8) -> PublicKey {
+    SecretKey::from_seed([seed; 32]).derive_public_key()
+}
+
+fn change_inventory(operator: &Store, modify: impl Fn(&mut Inventory)) {
+    let modify = |inventory: &mut Inventory| {
+        modify(inventory);
+        Ok(())
+    };
+    operator.update_inventory(&create_policy_key(), modify).unwrap();
+}
+
+/// Returns a function that returns the inventory to its present state, with the file's identity.
+fn take_snapshot(directory: &TempDir) -> impl FnOnce() {
+    let [path, snapshot] = [INVENTORY_KEY, "snapshot"].map(|name| directory.path().join(name));
+    fs::hard_link(&path, &snapshot).unwrap();
+    move || fs::rename(snapshot, path).unwrap()
+}
+
+fn list_identities(client: &Store) -> Vec<Identity> {
+    client.read_inventory().unwrap().shops.iter().map(|shop| shop.identity).collect()
+}
+
+#[test]
+fn commit_that_removes_tokens_keeps_an_enrollment_made_after_its_read() {
+    for shop_count in [1, 100] {
+        let directory = TempDir::new().unwrap();
+        let token_keys = commit_shops(&open_store(&directory, "operator"), shop_count);
+        let claim = Mutex::new(Some(Claim::new(&token_keys[0], create_device_key(200))));
+        let hub = open_store(&directory, "other-hub");
+        let write_count = AtomicUsize::new(0);
+        // The write before the commit of many shops is that of a new base.
+        let commit_index = usize::from(shop_count > 1);
+        let operator = open_intercepted_store(&directory, move |inner, write| {
+            if write_count.fetch_add(1, Ordering::Relaxed) == commit_index {
+                hub.record_claim(&mut None, &claim.lock().unwrap().take().unwrap(), &[])?;
+            }
+            write(inner)
+        });
+        change_inventory(&operator, |it| it.shops.iter_mut().for_each(|shop| shop.token = None));
+        let inventory = open_store(&directory, "new-hub").read_inventory().unwrap();
+        assert_eq!(inventory.shops[0].get_key(), Some(create_device_key(200)));
+        assert!(inventory.revoked_keys.contains(&create_device_key(0)));
+    }
+}
+
+#[test]
+fn second_operator_starts_from_the_inventory_that_a_hub_has_kept() {
+    let directory = TempDir::new().unwrap();
+    let [first, second, hub] = ["first", "second", "hub"].map(|it| open_store(&directory, it));
+    commit_shops(&first, 2);
+    second.read_inventory().unwrap();
+    let roll_back = take_snapshot(&directory);
+    change_inventory(&first, |inventory| inventory.revoke_shop(0));
+    let expected = hub.read_inventory().unwrap().shops.swap_remove(0);
+    roll_back();
+    hub.read_inventory().unwrap();
+    change_inventory(&second, |inventory| inventory.revoke_shop(1));
+    let inventory = open_store(&directory, "new-hub").read_inventory().unwrap();
+    assert_eq!(inventory.shops[0], expected);
+    assert_eq!(inventory.revoked_keys.len(), 2);
+}
+
+#[test]
+fn revocation_outlasts_a_newer_inventory_from_a_rolled_back_store() {
+    let directory = TempDir::new().unwrap();
+    let [first, second, hub] = ["first", "second", "hub"].map(|it| open_store(&directory, it));
+    commit_shops(&first, 2);
+    let roll_back = take_snapshot(&directory);
+    change_inventory(&first, |inventory| inventory.revoke_shop(0));
+    hub.read_inventory().unwrap();
+    roll_back();
+    change_inventory(&second, |inventory| inventory.revoke_shop(1));
+
+    let expected = [Identity::Revoked; 2];
+    assert_eq!(list_identities(&hub), expected);
+    assert_eq!(list_identities(&open_store(&directory, "new-hub")), expected);
+    hub.save_newest_inventory().unwrap();
+    hub.delete_inventory_proof().unwrap();
+    assert_eq!(list_identities(&open_store(&directory, "hub")), expected);
+    // The first operator's next commit signs both revocations.
+    change_inventory(&first, |_| ());
+    assert_eq!(list_identities(&open_store(&directory, "another-hub")), expected);
+}
+
+#[test]
+fn proof_with_another_signature_revokes_nothing() {
+    let [directory, other_directory] = [(); 2].map(|()| TempDir::new().unwrap());
+    let (hub, other_key) = (open_store(&directory, "hub"), SigningKey::from_seed([9; 32]));
+    commit_shops(&open_store(&directory, "operator"), 1);
+    let policy_key = other_key.derive_verifying_key();
+    let other = Store { policy_key, ..open_store(&other_directory, "operator") };
+    let revoke_key = |it: &mut Inventory| Ok(it.revoked_keys.insert(create_device_key(0)));
+    other.update_inventory(&other_key, revoke_key).unwrap();
+    hub.write_inventory_proof(&other.read_inventory_state().unwrap().verified).unwrap();
+    assert_eq!(list_identities(&hub), [Identity::Enrolled(create_device_key(0))]);
 }
 
 #[test]

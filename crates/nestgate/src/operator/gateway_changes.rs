@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use anyhow::{Context, ensure};
-use nestgate_policy::{HubEntry, Policy, Service};
+use nestgate_policy::{HubEntry, Policy, PolicyError, Service};
 use nestgate_wire::{PolicyVersion, PublicKey, Role};
 use toml_edit::{Array, DocumentMut, Item};
 
@@ -132,9 +132,11 @@ fn find_last_versions(
     let mut last_versions = HashMap::new();
     for version in if keys.is_empty() { Vec::new() } else { operator.store.list_history()? } {
         // A damaged version in the history must not block the push that replaces a gateway.
-        let signed = operator.store.read_policy_version(version);
-        let Ok(policy) = signed.and_then(|signed| operator.verify_policy(&signed)) else {
-            continue;
+        let signed = operator.store.find_superseded_policy(version)?;
+        let policy = match signed.map(|signed| operator.verify_policy(&signed)) {
+            Some(Ok(policy)) => policy,
+            Some(Err(error)) if !error.is::<PolicyError>() => return Err(error),
+            _ => continue,
         };
         for entry in list_gateways(&policy).iter().filter(|entry| keys.contains(&entry.key)) {
             last_versions.entry(entry.key).or_insert(version);

@@ -84,6 +84,17 @@ enum Command {
 }
 
 pub(super) fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let is_rotation = matches!(arguments.command, Command::RotateKey);
+    match dispatch_command(arguments) {
+        Err(error) if error.is::<StaleVersion>() && !is_rotation => {
+            eprintln!("refused: {error:#}");
+            Ok(ExitCode::FAILURE)
+        }
+        result => result,
+    }
+}
+
+fn dispatch_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let open_operator = || Operator::open(&arguments.operator);
     match arguments.command {
         Command::Validate { file } => validate_file(&file),
@@ -200,25 +211,19 @@ fn push_policy(
     force: bool,
 ) -> anyhow::Result<ExitCode> {
     let key = operator.read_signing_key()?;
-    // An empty or restored store has no current policy. The push itself reports other failures.
     let mut changes = Vec::new();
-    if let Ok(current) = operator.read_policy() {
-        changes = describe_gateway_changes(operator, &current, policy)?;
+    let version = operator.store.push_checked_policy(&key, text, options, |current| {
+        let current = operator.verify_policy(current)?;
         ensure!(
             force || has_common_hub(&current, policy),
             "no hub of version {} keeps its key and an address, so shops could not fetch this \
              policy; replace the hubs in two pushes, or pass --force",
             current.version()
         );
-    }
-    match operator.store.push_policy(&key, text, options) {
-        Ok(version) => print_line(format_args!("pushed version {version}"))?,
-        Err(error) if error.is::<StaleVersion>() => {
-            eprintln!("refused: {error}");
-            return Ok(ExitCode::FAILURE);
-        }
-        Err(error) => return Err(error),
-    }
+        changes = describe_gateway_changes(operator, &current, policy)?;
+        Ok(())
+    })?;
+    print_line(format_args!("pushed version {version}"))?;
     changes.iter().try_for_each(|change| print_line(format_args!("  {change}")))?;
     warn_about_denied_classes(policy);
     warn_about_unknown_names(operator, policy);

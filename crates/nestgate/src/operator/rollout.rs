@@ -5,8 +5,8 @@ use std::collections::{HashMap, HashSet};
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, ensure};
-use nestgate_control::store::PushOptions;
+use anyhow::{Context, bail, ensure};
+use nestgate_control::store::{PushOptions, StaleVersion};
 use nestgate_node::HealthLevel;
 use nestgate_policy::{CanarySet, SignedPolicy, Stage};
 use nestgate_wire::PolicyVersion;
@@ -94,6 +94,9 @@ pub(super) fn stage_policy(
         format!("staged for {} of {} shops", canary_names.len(), sampler.fleet.roster.iter().len());
     let push_stage = || {
         let current = operator.store.read_policy()?;
+        if let Some(requested) = version.filter(|version| *version <= current.version()) {
+            bail!(StaleVersion { requested, current: current.version() });
+        }
         ensure!(
             version.is_none_or(|version| version == get_next_version(&current)),
             "a staged push takes the number after the current version, {}",

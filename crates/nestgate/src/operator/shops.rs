@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::Context;
 use nestgate_control::config::read_text_file;
 use nestgate_control::enrollment::issue_token;
-use nestgate_control::store::{Identity, ImportSummary, ShopImport};
+use nestgate_control::store::{Identity, ImportSummary, Inventory, ShopImport};
 use serde_json::json;
 
 use super::{Operator, OperatorArguments};
@@ -91,13 +91,18 @@ fn import_shops(
     for header in &import.skipped_headers {
         eprintln!("notice: ignoring the column {header:?}");
     }
+    let store = &operator.store;
+    let merge_rows = |inventory: &mut Inventory| {
+        let summary = import.merge_into(inventory)?;
+        store.validate_inventory(inventory).map_err(|error| import.locate_error(error))?;
+        anyhow::Ok(summary)
+    };
+    let merge_rows =
+        |inventory: &mut Inventory| merge_rows(inventory).with_context(describe_failure);
     let ImportSummary { added, updated, unchanged, revoked, new_groups } = if dry_run {
-        import.merge_into(&mut operator.store.read_inventory()?).with_context(describe_failure)?
+        merge_rows(&mut store.read_inventory()?)?
     } else {
-        let store = &operator.store;
-        store.update_inventory(&operator.read_signing_key()?, |shops| {
-            import.merge_into(shops).with_context(describe_failure)
-        })?
+        store.update_inventory(&operator.read_signing_key()?, merge_rows)?
     };
     if revoked > 0 {
         eprintln!("warning: listed shops that remain revoked: {revoked}");
@@ -142,7 +147,8 @@ fn list_shops(operator: &Operator, json: bool) -> anyhow::Result<()> {
 
 /// Issues a token for the shop named `name`, or for every pending shop.
 fn issue_tokens(operator: &Operator, name: Option<&str>, lifetime: Duration) -> anyhow::Result<()> {
-    let policy = operator.read_policy()?;
+    // Tokens must be replaced before a restored store serves enrollments again.
+    let policy = operator.verify_policy(&operator.store.read_newest_policy()?)?;
     let policy_key = operator.read_current_key()?;
     let rows = operator.store.update_inventory(&operator.read_signing_key()?, |inventory| {
         let indexes = match name {
