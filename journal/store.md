@@ -52,8 +52,8 @@ reported success, and the running gateways ignored it. Now the operator keeps a 
 later version writes it to the store, where every start and every command reads it.
 
 The acknowledgement tables would have served as that proof without a new key, but they are unsigned, so one
-stolen hub could have blocked all pushes. A running gateway reads the proof only until its first success,
-and when the store falls below its disk, so the store's steady load is unchanged. If every disk is old, nothing can tell.
+stolen hub could have blocked all pushes. A running gateway first read the proof only until its first success,
+to save load, which [was a bug](bug-running-hub-ignores-rollback.md). If every disk is old, nothing can tell.
 
 The cost is that a copied directory store needs one push before it serves.
 
@@ -62,7 +62,7 @@ The cost is that a copied directory store needs one push before it serves.
 - A swap that times out may have been committed, and its retry on another member then fails the
   comparison. Reading the value back is not enough: Ed25519 is deterministic, so two pushes of the same
   text produce the same bytes and would both claim the number. Each etcd value has a nonce. If a third
-  writer gets in before the retry, the push is committed twice, under two numbers.
+  writer got in before the retry, the push was committed twice, until [receipts](bug-push-committed-twice.md).
 - A restored etcd cluster reuses revision numbers, so a running hub could take a later revocation
   for the inventory that it already had. The cluster identifier is mixed into the revision.
 - A rename is visible before the directory is synced, so a gateway could acknowledge a version that
@@ -89,7 +89,8 @@ committed version. The first design refused only an empty disk, and left an old 
 | **always rejoin as a learner when the others have a quorum; otherwise check the inode** | chosen: it does not need to detect anything in the common case |
 
 The cost is a transfer of the database at each restart, and two voters instead of three until the promotion.
-`old_copy_and_lagging_member_cannot_form_a_majority` builds the unsafe election.
+`old_copy_and_lagging_member_cannot_form_a_majority` builds the unsafe election. The two voters turned out to lose
+the store with one disk, so [a barrier](bug-restart-leaves-two-voters.md) has replaced the rejoin for original data.
 
 ## A shop that starts while the store is down
 

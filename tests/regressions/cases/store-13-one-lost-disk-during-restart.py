@@ -8,6 +8,7 @@ quorum for ever. `store backup` of member 3 needs a quorum too, so only an older
 CONTROL=1 lets the power fail 20 s after member 1 has logged "the member votes".
 """
 
+import re
 import shutil
 import time
 from pathlib import Path
@@ -21,7 +22,7 @@ ETCD_OPTIONS = "--etcd 127.0.0.1:2379 --etcd 127.0.0.1:2389 --etcd 127.0.0.1:239
 
 def count_log_lines(text):
     with Path(f"{RUN_DIRECTORY}/host.log").open() as log:
-        return log.read().count(text)
+        return len(re.findall(text, log.read()))
 
 
 def wait_for_log_line(text, previous_count):
@@ -39,7 +40,10 @@ wait_for_log_line("the member votes", 2)
 members[0].terminate()
 members[0].wait()
 members[0] = start_process("host", BINARY, "store", "run", "d/etcd/member-1")
-wait_for_log_line(*(("the member votes", 3) if IS_CONTROL else ("joining as a learner", 0)))
+if IS_CONTROL:
+    wait_for_log_line("the member votes", 3)
+else:
+    wait_for_log_line("joining as a learner|catching up with the data", 0)
 time.sleep(20 if IS_CONTROL else 0)
 for member in members:
     member.kill()

@@ -296,6 +296,6 @@ fn get_revision(pair: &Value, cluster_id: u64) -> u64 {
     get_integer(&pair["mod_revision"]) ^ cluster_id
 }
 
-fn get_integer(value: &Value) -> u64 {
+pub(super) fn get_integer(value: &Value) -> u64 {
     value.as_str().and_then(|text| text.parse().ok()).unwrap_or(0)
 }

@@ -4,9 +4,10 @@ use std::collections::{BTreeSet, HashMap};
 
 use anyhow::{Context, anyhow, bail, ensure};
 use ipnet::IpNet;
-use nestgate_policy::{MAX_SHOPS, RosterError, normalize_name, parse_prefix, validate_name};
+use nestgate_policy::{MAX_SHOPS, normalize_name, parse_prefix, validate_name};
 use nestgate_wire::PublicKey;
 
+use super::inventory::GatewayConflict;
 use super::{Identity, Inventory, InventoryShop};
 
 /// The group of a new shop from a file with no `group` column.
@@ -128,7 +129,7 @@ impl ShopImport {
 
     /// Adds the line to an error about a shop that the file lists.
     pub fn locate_error(&self, error: anyhow::Error) -> anyhow::Error {
-        let name = error.downcast_ref::<RosterError>().map(|error| normalize_name(&error.name));
+        let name = error.downcast_ref::<GatewayConflict>().map(|error| normalize_name(&error.name));
         match self.rows.iter().find(|row| Some(normalize_name(&row.name)) == name) {
             Some(row) => error.context(format!("line {}", row.line)),
             None => error,

@@ -56,6 +56,14 @@ pub struct EnrollmentToken {
     pub is_used: bool,
 }
 
+/// A shop shares `attribute` with a gateway in the policy.
+#[derive(Debug, thiserror::Error)]
+#[error("shop {name:?} has the {attribute} of a hub or a connector")]
+pub(super) struct GatewayConflict {
+    pub(super) name: String,
+    attribute: &'static str,
+}
+
 impl Inventory {
     /// Validates the inventory and lists its enrolled shops. An error has an index in `shops`.
     pub fn build_roster(&self) -> Result<Roster, RosterError> {
@@ -129,16 +137,15 @@ impl Inventory {
         let gateways = hubs.chain(policy.connectors().iter().map(|entry| (&entry.name, entry.key)));
         let (names, ids): (BTreeSet<_>, BTreeSet<_>) =
             gateways.map(|(name, key)| (normalize_name(name), key.derive_id())).unzip();
-        for (index, shop) in self.shops.iter().enumerate() {
-            let message = if names.contains(&normalize_name(&shop.name)) {
-                "has the name of a hub or a connector"
+        for shop in &self.shops {
+            let attribute = if names.contains(&normalize_name(&shop.name)) {
+                "name"
             } else if shop.get_key().is_some_and(|key| ids.contains(&key.derive_id())) {
-                "has the key or key identifier of a hub or a connector"
+                "key or key identifier"
             } else {
                 continue;
             };
-            let (name, message) = (shop.name.clone(), message.to_owned());
-            bail!(RosterError { index, other_index: None, name, message });
+            bail!(GatewayConflict { name: shop.name.clone(), attribute });
         }
         Ok(())
     }

@@ -64,7 +64,7 @@ impl Store {
 
     /// Also makes the running gateways read the proof.
     pub(super) fn write_inventory_proof(&self, proof: &VerifiedInventory) -> anyhow::Result<()> {
-        self.backend.write(PROOF_KEY, &[PROOF_HEADER, &encode_record(proof)?].concat())?;
+        self.write_proof(PROOF_KEY, &encode_record(proof)?)?;
         self.announce_claims()
     }
 

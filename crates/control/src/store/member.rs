@@ -4,6 +4,7 @@
 //! the disk that can be lost.
 
 mod certificate;
+mod identity;
 mod program;
 mod recovery;
 mod renewal;
@@ -19,6 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use self::certificate::Authority;
 use self::program::{EtcdVersion, run_program};
+pub use self::recovery::StartOptions;
 pub use self::renewal::{RenewalStep, install_etcd_credentials};
 use super::etcd::{Login, OPERATOR_USER};
 use crate::config::{CONFIG_SCHEMA, EtcdConfig, create_directory, generate_seed, read_text_file};

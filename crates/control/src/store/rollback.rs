@@ -7,16 +7,19 @@
 use std::fs;
 use std::io::Write;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use nestgate_policy::SignedPolicy;
 
-use super::{POLICY_COPY_NAME, Store, replace_file};
+use super::{INVENTORY_KEY, POLICY_COPY_NAME, POLICY_KEY, Store, replace_file};
 use crate::durable_file::{acquire_lock, get_parent_directory};
 
 /// Gateways can write only a few prefixes.
 pub(super) const PROOF_KEY: &str = "acknowledgements/newest-policy";
 /// Precedes the proof. It is no `RECORD_FORMAT`, so readers of acknowledgements skip the value.
 pub(super) const PROOF_HEADER: &[u8] = &[0];
+/// Above the time that the deletion of a directory store takes. A new file would make it fail.
+const DELETION_DURATION: Duration = Duration::from_secs(1);
 
 /// Unverified policies. They must be read before the store's current one, which can only increase.
 pub(super) struct PolicyCopies {
@@ -44,11 +47,18 @@ impl Store {
         let Some(local) = copies.local.filter(|local| self.is_newer_policy(local, newest)) else {
             return proof;
         };
-        let value = [PROOF_HEADER, local.as_bytes()].concat();
-        if let Err(error) = self.backend.write(PROOF_KEY, &value) {
+        if let Err(error) = self.write_proof(PROOF_KEY, local.as_bytes()) {
             tracing::debug!("cannot write {PROOF_KEY}: {error:#}");
         }
         Some(local)
+    }
+
+    pub(super) fn write_proof(&self, key: &str, signed: &[u8]) -> anyhow::Result<()> {
+        let is_absent = |key| self.backend.read_revision(key).is_ok_and(|it| it.is_none());
+        if !self.is_operator && (is_absent(POLICY_KEY) || is_absent(INVENTORY_KEY)) {
+            std::thread::sleep(DELETION_DURATION);
+        }
+        self.backend.write(key, &[PROOF_HEADER, signed].concat())
     }
 
     /// Keeps a policy that this operator has committed, unless a concurrent push has kept a newer one.

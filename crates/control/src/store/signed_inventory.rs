@@ -234,9 +234,11 @@ impl Store {
     }
 
     pub(super) fn read_inventory_state(&self) -> anyhow::Result<InventoryState> {
+        let known = self.load_known_inventory(&mut self.lock_cache());
         let state = retry_swap(INVENTORY_KEY, || self.try_read_state(&mut self.lock_cache()))?;
         // An operator who changes no shop needs the key chain and the revocations after a restore too.
         if self.is_operator
+            && known.is_none_or(|known| known.signature != state.verified.signature)
             && let Err(error) = self.save_newest_inventory()
         {
             debug!("{error:#}");

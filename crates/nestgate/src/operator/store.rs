@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::Context;
 use nestgate_control::config::{ConfigFile, OperatorConfig, StoreConfig};
 use nestgate_control::store::{
-    EtcdMember, RenewalStep, install_etcd_credentials, renew_etcd_credentials,
+    EtcdMember, RenewalStep, StartOptions, install_etcd_credentials, renew_etcd_credentials,
 };
 
 use super::OperatorArguments;
@@ -21,8 +21,8 @@ const PROMOTION_RETRY_DELAY: Duration = Duration::from_millis(250);
 pub(crate) enum Command {
     /// Run an etcd member from a directory that `nestgate init --etcd` wrote.
     ///
-    /// If the other members have a quorum, it catches up as a learner before it votes. If not, it
-    /// starts with its data, or waits for them if that is absent or a copy.
+    /// If the other members have a quorum, they commit without it first, so that old data does no
+    /// harm. If not, it starts with its data, or waits for them if that is absent or a copy.
     Run {
         member: PathBuf,
         /// Allow a start with no data. Pass it only at the cluster's first start.
@@ -70,10 +70,8 @@ pub(super) fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Run { member: directory, new_cluster, trust_disk } => {
             let member = EtcdMember::load(&directory)?;
-            if trust_disk {
-                member.record_identity()?;
-            }
-            let mut etcd = member.prepare_start(new_cluster)?;
+            let options = StartOptions { is_new_cluster: new_cluster, is_disk_trusted: trust_disk };
+            let mut etcd = member.prepare_start(options)?;
             // This process becomes etcd, so that signals and the service manager reach it directly.
             let mut promoter = process::Command::new(std::env::current_exe()?);
             promoter.args(["store", "promote"]).arg(directory).arg(process::id().to_string());

@@ -1,11 +1,12 @@
 //! The store on real etcd members. It needs `etcd` and `etcdctl` in `PATH`.
 
 use std::fs;
-use std::net::SocketAddr;
+use std::io::{Read, Write};
+use std::net::{Shutdown, SocketAddr, TcpStream};
 use std::process::Command;
 
 use nestgate_control::config::{ConfigFile, ConnectorConfig};
-use nestgate_control::store::{EtcdMember, load_stored_inventory};
+use nestgate_control::store::{EtcdMember, StartOptions, load_stored_inventory};
 
 use crate::fixture::{
     Fixture, Process, allocate_address, assert_nothing_is_served, wait_for_event, wait_for_version,
@@ -129,7 +130,6 @@ fn member_with_a_lost_or_rolled_back_disk_catches_up_before_it_votes() {
     fixture.assert_output("policy push policy.toml", 0, "pushed version 2");
     for is_lost in [false, true] {
         members[0].kill();
-        // The identity file stays, as it does when a whole disk is rolled back.
         fs::remove_dir_all(fixture.get_path("etcd/member-1/data/etcd")).unwrap();
         if !is_lost {
             copy_files(&fixture, "old-data/etcd", "etcd/member-1/data/etcd");
@@ -160,6 +160,97 @@ fn old_copy_and_lagging_member_cannot_form_a_majority() {
     let _member = start_member(&fixture, 3);
     wait_for_quorum(&fixture);
     fixture.assert_output("policy status", 0, "current version: 2");
+}
+
+/// Waits until etcd itself listens. `store run` also binds the port briefly, and resets connections.
+fn wait_for_listener(fixture: &Fixture, number: usize) {
+    let mut address = get_member_address(fixture, number);
+    address.set_port(address.port() + 1);
+    let exchange_bytes = || {
+        let mut stream = TcpStream::connect(address)?;
+        stream.write_all(b"no TLS record")?;
+        stream.shutdown(Shutdown::Write)?;
+        stream.read_to_end(&mut Vec::new())
+    };
+    wait_until("etcd listens", || exchange_bytes().is_ok());
+}
+
+/// Starts member 1 as after the rollback of a snapshot, which no file's metadata reveals.
+fn start_first_member_from_snapshot(fixture: &Fixture) -> Process {
+    fs::remove_dir_all(fixture.get_path("etcd/member-1/data")).unwrap();
+    copy_files(fixture, "old-data", "etcd/member-1/data");
+    fixture.start_process("store run etcd/member-1 --trust-disk")
+}
+
+#[test]
+fn rolled_back_snapshot_elects_no_member_that_lacks_a_confirmed_push() {
+    let (fixture, mut members) = start_cluster(3);
+    members[2].kill();
+    wait_for_quorum(&fixture);
+    members[0].send_signal("STOP");
+    copy_files(&fixture, "etcd/member-1/data", "old-data");
+    members[0].send_signal("CONT");
+    wait_for_quorum(&fixture);
+    fixture.assert_output("policy push policy.toml", 0, "pushed version 2");
+    members[0].kill();
+
+    // Only member 2 has version 2. It fails as soon as member 1 takes part in Raft.
+    members[2] = start_member(&fixture, 3);
+    wait_for_listener(&fixture, 3);
+    let previous_count = count_promotions(&fixture);
+    members[0] = start_first_member_from_snapshot(&fixture);
+    wait_for_listener(&fixture, 1);
+    members[1].kill();
+    let has_version_2 = |number: usize| {
+        let log = fixture.get_path(&format!("etcd/member-{number}/data/etcd/member/wal"));
+        let mut command = Command::new("grep");
+        command.args(["-rqa", "/nestgate/history/1"]).arg(log).status().unwrap().success()
+    };
+    assert!(has_version_2(3), "members 1 and 3 are a majority without version 2");
+    members[1] = start_member(&fixture, 2);
+    wait_until("a member votes", || count_promotions(&fixture) > previous_count);
+    wait_for_quorum(&fixture);
+    fixture.assert_output("policy status", 0, "current version: 2");
+}
+
+#[test]
+fn member_with_a_rolled_back_snapshot_recovers_unaided() {
+    let (fixture, mut members) = start_cluster(3);
+    copy_data_of_first_member(&fixture, &mut members);
+    // The second round also has the identifier of a removed member, if the first has rejoined.
+    for version in [2, 3] {
+        fixture.assert_output("policy push policy.toml", 0, &format!("pushed version {version}"));
+        members[0].kill();
+        let expected = count_promotions(&fixture) + 1;
+        members[0] = start_first_member_from_snapshot(&fixture);
+        wait_until("the member votes", || count_promotions(&fixture) == expected);
+    }
+    members[1].kill();
+    wait_for_quorum(&fixture);
+    fixture.assert_output("policy push policy.toml", 0, "pushed version 4");
+}
+
+#[test]
+fn disk_that_is_lost_during_another_members_restart_loses_nothing() {
+    let (fixture, mut members) = start_cluster(3);
+    members[0].kill();
+    members[0] = start_member(&fixture, 1);
+    wait_for_listener(&fixture, 1);
+    drop(members);
+    fs::remove_dir_all(fixture.get_path("etcd/member-2/data")).unwrap();
+    let _members = [1, 2, 3].map(|number| start_member(&fixture, number));
+    wait_until("the store serves", || fixture.is_successful("policy show 1"));
+}
+
+#[test]
+fn promotion_of_a_learner_outlasts_a_power_failure() {
+    let (fixture, mut members) = start_cluster(3);
+    members[0].kill();
+    fs::remove_dir_all(fixture.get_path("etcd/member-1/data")).unwrap();
+    restart_first_member(&fixture, &mut members);
+    drop(members);
+    let _members = [1, 3].map(|number| start_member(&fixture, number));
+    wait_until("the store serves", || fixture.is_successful("policy show 1"));
 }
 
 #[test]
@@ -199,7 +290,7 @@ pub(crate) fn run_etcdctl(
     let mut command = Command::new("etcdctl");
     command.current_dir(fixture.get_path(directory)).args(arguments.split(' '));
     command.args(["--cacert=etcd-ca.pem", "--cert=etcd.pem", "--key=etcd.key", "--endpoints"]);
-    command.arg(get_first_member_address(fixture).to_string());
+    command.arg(get_member_address(fixture, 1).to_string());
     if let Ok(login) = fs::read_to_string(fixture.get_path(directory).join("etcd.login")) {
         command.env("ETCDCTL_USER", login.trim());
     }
@@ -210,8 +301,9 @@ pub(crate) fn run_etcdctl(
     output.status.success().then_some(()).ok_or(String::from_utf8(output.stderr).unwrap())
 }
 
-fn get_first_member_address(fixture: &Fixture) -> SocketAddr {
-    fixture.read_file("etcd/member-1/member.toml").split('"').nth(1).unwrap().parse().unwrap()
+fn get_member_address(fixture: &Fixture, number: usize) -> SocketAddr {
+    let text = fixture.read_file(&format!("etcd/member-{number}/member.toml"));
+    text.split('"').nth(1).unwrap().parse().unwrap()
 }
 
 #[test]
@@ -236,7 +328,7 @@ fn hub_credentials_change_neither_the_state_nor_the_cluster() {
     fs::remove_file(fixture.get_path("hub-1/etcd.login")).unwrap();
     run_etcdctl(&fixture, "hub-1", "get /nestgate/state/policy").unwrap_err();
 
-    let address = get_first_member_address(&fixture);
+    let address = get_member_address(&fixture, 1);
     let can_reach_peer_port = |name: &str| {
         let mut command = Command::new("openssl");
         command.args([
@@ -266,9 +358,12 @@ fn member_that_cannot_start_keeps_its_data_and_blocks_no_other() {
     assert!(data.join("etcd/member/wal").exists());
 
     // The member is added as a learner, and its host fails before etcd starts.
-    EtcdMember::load(&fixture.get_path("etcd/member-2")).unwrap().prepare_start(false).unwrap();
+    fs::remove_file(data.join("identity")).unwrap();
+    let member = EtcdMember::load(&fixture.get_path("etcd/member-2")).unwrap();
+    member.prepare_start(StartOptions::default()).unwrap();
     assert!(data.join("etcd.previous/member/wal").exists());
     members[0].kill();
+    fs::remove_dir_all(fixture.get_path("etcd/member-1/data")).unwrap();
     restart_first_member(&fixture, &mut members);
     members[1] = start_member(&fixture, 2);
     wait_until("member 2 votes", || count_promotions(&fixture) == 7);

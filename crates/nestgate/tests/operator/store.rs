@@ -177,6 +177,47 @@ fn restored_directory_serves_nothing_until_the_next_push() {
     wait_for_version(&handles[0], 6);
 }
 
+#[test]
+fn revocation_does_not_make_a_partly_restored_directory_serve() {
+    let fixture = Fixture::new("--shops 2");
+    copy_files(&fixture, "store/state/inventory", "backup");
+    fs::rename(fixture.get_path("backup"), fixture.get_path("store/state/inventory")).unwrap();
+    fixture.run_command("shops revoke shop-1");
+    let handles = fixture.start_client("hub-1", 1);
+    assert_nothing_is_served(&handles[0]);
+    fixture.assert_output("policy push policy.toml", 2, "restored from a backup at version 1");
+    fixture.assert_output("policy push policy.toml --after-restore 1", 0, "pushed version 2");
+    wait_for_event(&handles[0], |event| has_shop_count(event, 1));
+}
+
+#[test]
+fn damaged_or_absent_policy_is_replaced_only_above_the_lost_version() {
+    let fixture = Fixture::new("");
+    let other = Fixture::new("--hub 127.0.0.9:7000");
+    fixture.write_file("other.toml", other.read_file("policy.toml"));
+    for version in [2, 3] {
+        match version {
+            2 => fixture.write_file("store/state/policy", ""),
+            _ => fs::remove_file(fixture.get_path("store/state/policy")).unwrap(),
+        }
+        fixture.assert_output("policy push policy.toml", 2, "--after-restore");
+        fixture.assert_output("policy push other.toml --after-restore 0", 2, "no hub of version");
+        let expected = format!("pushed version {version}");
+        fixture.assert_output("policy push policy.toml --after-restore 0", 0, &expected);
+    }
+    fixture.write_file("store/acknowledgements/newest-policy", "damaged");
+    fixture.assert_output("policy status", 0, "current version: 3");
+}
+
+#[test]
+fn operator_of_another_deployment_changes_no_inventory() {
+    let (fixture, other) = (Fixture::new(""), Fixture::new(""));
+    fs::remove_dir_all(other.get_path("store")).unwrap();
+    std::os::unix::fs::symlink(fixture.get_path("store"), other.get_path("store")).unwrap();
+    other.assert_output("shops revoke shop-1", 2, "the store's current policy");
+    wait_for_event(&fixture.start_client("hub-1", 1)[0], |event| has_shop_count(event, 1));
+}
+
 /// Returns a deployment whose store has lost version 2. The operator and `hub-1` have that version.
 fn create_rolled_back_fixture() -> Fixture {
     let fixture = Fixture::new("");

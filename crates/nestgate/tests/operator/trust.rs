@@ -2,10 +2,11 @@
 
 use std::fs;
 
+use nestgate_control::config::write_private_file;
 use nestgate_control::store::Store;
 
 use crate::cluster::{Cluster, ECHO_TIMEOUT, exchange_echo};
-use crate::fixture::{Fixture, wait_for_event, wait_until};
+use crate::fixture::{Fixture, assert_nothing_is_served, wait_for_event, wait_until};
 use crate::store::{copy_files, has_shop_count};
 
 const INVENTORY_FILE: &str = "store/state/inventory";
@@ -120,6 +121,43 @@ fn altered_or_deleted_enrollment_changes_no_key() {
 }
 
 #[test]
+fn hub_that_has_lost_its_disk_learns_from_another_that_a_key_is_retired() {
+    let (fixture, retired) = (Fixture::new(""), Fixture::create_empty());
+    copy_files(&fixture, "", retired.get_path("").to_str().unwrap());
+    fixture.run_command("policy rotate-key");
+    let _hub = fixture.start_gateway("hub-1");
+    wait_until("hub-1 has stored the rotation", || {
+        let names = ["hub-1/state/policy.signed", "hub-1/state/inventory.signed"];
+        names.iter().all(|name| fixture.get_path(name).exists())
+    });
+    retired.run_command("policy push policy.toml --after-restore 9");
+    for name in [INVENTORY_FILE, "store/state/policy"] {
+        fs::rename(retired.get_path(name), fixture.get_path(name)).unwrap();
+    }
+    wait_until("hub-1 has written its proof", || {
+        fixture.get_path("store/acknowledgements/newest-policy").exists()
+    });
+    assert_nothing_is_served(&fixture.start_client("hub-2", 1)[0]);
+}
+
+#[test]
+fn commands_work_during_an_interrupted_rotation_and_no_retired_key_returns() {
+    let fixture = Fixture::new("");
+    let first_key = fixture.read_signing_key();
+    let next_file = fixture.get_path("policy.key.next");
+    let next_key = nestgate_policy::SigningKey::from_seed([9; 32]);
+    write_private_file(&next_file, &next_key.to_base64()).unwrap();
+    fixture.open_store().rotate_key(&first_key, &next_key).unwrap();
+    fixture.run_command("shops revoke shop-1");
+    fixture.run_command("policy push policy.toml");
+    fixture.assert_output("policy rotate-key", 0, &next_key.derive_verifying_key().to_string());
+
+    write_private_file(&next_file, &first_key.to_base64()).unwrap();
+    fixture.run_command("policy rotate-key");
+    assert_ne!(fixture.read_signing_key().to_base64(), first_key.to_base64());
+}
+
+#[test]
 fn key_is_rotated_without_changing_a_gateway_and_the_old_one_is_refused() {
     let cluster = Cluster::new("--shops 2");
     let fixture = &cluster.fixture;
@@ -131,11 +169,7 @@ fn key_is_rotated_without_changing_a_gateway_and_the_old_one_is_refused() {
     fixture.assert_output("policy rotate-key", 0, "pushed version 2");
     // The second rotation is interrupted after it has retired the key.
     let next_key = nestgate_policy::SigningKey::from_seed([9; 32]);
-    nestgate_control::config::write_private_file(
-        &fixture.get_path("policy.key.next"),
-        &next_key.to_base64(),
-    )
-    .unwrap();
+    write_private_file(&fixture.get_path("policy.key.next"), &next_key.to_base64()).unwrap();
     fixture.open_store().rotate_key(&fixture.read_signing_key(), &next_key).unwrap();
     fixture.assert_output("policy rotate-key", 0, &next_key.derive_verifying_key().to_string());
     wait_until("the running gateways acknowledge", || {

@@ -1,10 +1,13 @@
 //! Runs etcd's programs, whose names and flags depend on the release.
 
 use std::fmt;
-use std::process::Command;
+use std::os::unix::process::CommandExt;
+use std::process::{Child, Command, ExitStatus};
 use std::str::FromStr;
 
 use anyhow::{Context, ensure};
+use nix::sys::prctl;
+use nix::sys::signal::Signal;
 
 /// The first release with learners.
 const MIN_VERSION: EtcdVersion = EtcdVersion([3, 4, 0]);
@@ -68,6 +71,30 @@ impl fmt::Display for EtcdVersion {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let [major, minor, patch] = self.0;
         write!(formatter, "{major}.{minor}.{patch}")
+    }
+}
+
+/// A child process that is killed on drop, and when the thread that started it exits.
+pub(super) struct ChildProcess(Child);
+
+impl ChildProcess {
+    pub(super) fn spawn(mut command: Command) -> anyhow::Result<Self> {
+        #[expect(unsafe_code)]
+        // SAFETY: `prctl` is async-signal-safe, and the closure does not allocate.
+        unsafe {
+            command.pre_exec(|| Ok(prctl::set_pdeathsig(Signal::SIGKILL)?));
+        }
+        command.spawn().map(Self).context("cannot run etcd")
+    }
+
+    pub(super) fn poll_exit(&mut self) -> anyhow::Result<Option<ExitStatus>> {
+        Ok(self.0.try_wait()?)
+    }
+}
+
+impl Drop for ChildProcess {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
     }
 }
 

@@ -1,10 +1,12 @@
 //! Decides whether a member may vote with the data on its disk, and rebuilds it otherwise.
 //!
 //! Raft assumes that a member never loses a vote or a log entry, and a disk that was rolled back
-//! looks like one that was not. So whenever the other members have a quorum, a starting member
-//! sets its data aside and joins as a learner. See `journal/store.md`.
+//! looks like one that was not. So whenever the other members have a quorum, they first commit an
+//! entry without the starting member. Every majority then includes a member that has all committed
+//! entries, whatever this one has lost. It stays a voter, so a restart costs no redundancy. Only if
+//! its data is absent, a copy or unusable does it rejoin as a learner. See `journal/store.md`.
 
-use std::fs;
+use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
@@ -15,13 +17,13 @@ use anyhow::{Context, ensure};
 use serde_json::{Value, json};
 use tracing::{info, warn};
 
-use super::program::{EtcdVersion, run_program};
+use super::program::{ChildProcess, EtcdVersion, run_program};
 use super::{EtcdMember, build_client_config, format_peer_url, get_peer_address};
 use crate::config::create_directory;
+use crate::durable_file::acquire_lock_within;
+use crate::store::POLICY_KEY;
 use crate::store::backend::Backend;
-use crate::store::disk::get_file_identity;
-use crate::store::etcd::EtcdBackend;
-use crate::store::{POLICY_KEY, replace_file};
+use crate::store::etcd::{EtcdBackend, get_integer};
 
 /// The pause between attempts to reach the other members.
 const RETRY_DELAY: Duration = Duration::from_millis(250);
@@ -33,6 +35,23 @@ const ELECTION_TIMEOUT: Duration = Duration::from_secs(10);
 /// above etcd's start, or if it is not promoted within the second.
 const LEARNER_START_TIMEOUT: Duration = Duration::from_secs(5);
 const LEARNER_TIMEOUT: Duration = Duration::from_secs(300);
+/// How long a member gets to catch up with its own data while the others have a quorum.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(30);
+/// Far above the time that a killed process takes to release its lock.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
+/// etcd allocates two log files of 64 MB.
+const LOG_BYTES: u64 = 128_000_000;
+/// It never exists. Its deletion is an entry in Raft's log, which even a full store accepts.
+const BARRIER_KEY: &str = "members/barrier";
+
+/// What the operator has asserted about a member's data.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct StartOptions {
+    /// Permits a start with no data.
+    pub is_new_cluster: bool,
+    /// Accepts a copy of the data as the original.
+    pub is_disk_trusted: bool,
+}
 
 /// The identifier of the learner that this member waits for, and when the wait began.
 type LearnerWait = Option<(Value, Instant)>;
@@ -40,24 +59,26 @@ type LearnerWait = Option<(Value, Instant)>;
 impl EtcdMember {
     /// Blocks until this stopped member can start safely, and returns the command that runs it.
     /// While it runs, [`promote`](Self::promote) must be called until it succeeds.
-    ///
-    /// `is_new_cluster` permits a start with no data.
-    pub fn prepare_start(&self, is_new_cluster: bool) -> anyhow::Result<Command> {
+    pub fn prepare_start(&self, options: StartOptions) -> anyhow::Result<Command> {
+        let lock = acquire_lock_within(&self.directory, LOCK_TIMEOUT).context("the member runs")?;
         let address = self.addresses[self.index];
         ensure!(!probe_address(address).is_listening(), "{address} is in use: the member runs");
         let version =
             self.check_installation().context("the member cannot start; its data is unchanged")?;
-        let is_first_start = !self.has_data()? && is_new_cluster;
-        let joined_cluster = if is_first_start { None } else { self.wait_for_cluster(version)? };
+        let is_first_start = !self.has_data()? && options.is_new_cluster;
+        let joined_cluster =
+            if is_first_start { None } else { self.wait_for_cluster(version, options, &lock)? };
         self.record_identity()?;
-        Ok(match joined_cluster {
+        let mut command = match joined_cluster {
             Some(initial_cluster) => self.build_command(version, "existing", &initial_cluster),
-            // etcd ignores both arguments once it has a write-ahead log.
-            None => self.build_command(version, "new", &self.format_initial_cluster()),
-        })
+            None => self.build_restart_command(version),
+        };
+        // etcd holds the lock until it exits.
+        command.stdin(lock);
+        Ok(command)
     }
 
-    /// Makes this member a voter if it is a learner. It fails until the learner has caught up.
+    /// Makes this member a voter if it is a learner. It fails until the member has caught up.
     pub fn promote(&self) -> anyhow::Result<()> {
         let peers = self.connect_to_peers()?;
         let members = list_members(&peers)?;
@@ -65,26 +86,23 @@ impl EtcdMember {
         if member["isLearner"] == true {
             peers.call_method("cluster/member/promote", &json!({ "ID": member["ID"] }))?;
         }
+        // Members store that the promotion is committed only together with the next entry.
+        self.connect_to_member(self.addresses[self.index])?.delete(BARRIER_KEY)?;
         delete_directory(&self.get_previous_directory())?;
         info!("the member votes");
         Ok(())
     }
 
-    /// Marks the data as the original, by a file that holds its own inode number and creation time.
-    pub fn record_identity(&self) -> anyhow::Result<()> {
-        create_directory(&self.get_data_directory())?;
-        replace_file(&self.get_identity_path(), |file| {
-            file.write_all(&get_file_identity(&file.metadata()?))
-        })
+    /// etcd ignores the initial cluster and its state once it has a write-ahead log.
+    fn build_restart_command(&self, version: EtcdVersion) -> Command {
+        self.build_command(version, "new", &self.format_initial_cluster())
     }
 
     /// Checks what etcd needs to start: its program, flags, credentials, ports and directory.
     fn check_installation(&self) -> anyhow::Result<EtcdVersion> {
         let version = EtcdVersion::read_installed()?;
         // etcd parses every flag before it acts on `--version`.
-        run_program(
-            self.build_command(version, "new", &self.format_initial_cluster()).arg("--version"),
-        )?;
+        run_program(self.build_restart_command(version).arg("--version"))?;
         self.connect_to_peers()?;
         match self.find_peer_credentials() {
             Some(credentials) => drop(EtcdBackend::new(&credentials)?),
@@ -105,10 +123,16 @@ impl EtcdMember {
     }
 
     /// Returns the initial cluster after a rejoin, or `None` if the member keeps its data.
-    fn wait_for_cluster(&self, version: EtcdVersion) -> anyhow::Result<Option<String>> {
+    fn wait_for_cluster(
+        &self,
+        version: EtcdVersion,
+        options: StartOptions,
+        lock: &File,
+    ) -> anyhow::Result<Option<String>> {
         let peer_addresses = self.list_peer_addresses();
         if peer_addresses.is_empty() {
-            self.check_data().context("restore a backup, or see `nestgate store run --help`")?;
+            self.check_data(options)
+                .context("restore a backup, or see `nestgate store run --help`")?;
             return Ok(None);
         }
         let peers = self.connect_to_peers()?;
@@ -116,6 +140,7 @@ impl EtcdMember {
         let mut election_start = None;
         let mut learner_wait = None;
         let mut last_message = String::new();
+        let mut is_data_usable = self.check_data(options).is_ok();
         loop {
             let probes: Vec<_> = peer_addresses.iter().copied().map(probe_address).collect();
             let listening_count = probes.iter().filter(|probe| probe.is_listening()).count();
@@ -128,13 +153,28 @@ impl EtcdMember {
                 && election_start.get_or_insert_with(Instant::now).elapsed() < ELECTION_TIMEOUT;
             let result = if has_quorum {
                 self.check_peer_versions(version)?;
-                self.rejoin_as_learner(&peers, &mut learner_wait).map(Some)
+                match self.commit_barrier(&peers) {
+                    Err(error) => Err(error),
+                    Ok(true) if is_data_usable => {
+                        if self.catch_up_with_data(version, &peers, lock)? {
+                            return Ok(None);
+                        }
+                        is_data_usable = false;
+                        continue;
+                    }
+                    Ok(is_voter) => {
+                        if is_voter {
+                            self.check_free_space(&peers)?;
+                        }
+                        self.rejoin_as_learner(&peers, &mut learner_wait).map(Some)
+                    }
+                }
             } else if is_electing {
                 Err(anyhow::anyhow!("the other members have no leader"))
             } else if probes.iter().all(|probe| *probe == Probe::Unreachable) {
                 Err(anyhow::anyhow!("no other member's host is reachable"))
             } else {
-                self.check_data().map(|()| None).context("the other members have no quorum")
+                self.check_data(options).map(|()| None).context("the other members have no quorum")
             };
             match result.map_err(|error| format!("{error:#}")) {
                 Ok(initial_cluster) => return Ok(initial_cluster),
@@ -148,6 +188,58 @@ impl EtcdMember {
         }
     }
 
+    /// Makes the other members commit an entry without this one, and returns whether it is a voter.
+    fn commit_barrier(&self, peers: &EtcdBackend) -> anyhow::Result<bool> {
+        peers.delete(BARRIER_KEY)?;
+        Ok(self.find_own_entry(&list_members(peers)?).is_some_and(|it| it["isLearner"] != true))
+    }
+
+    /// Runs etcd until it has caught up, and returns whether it did. etcd exits if its data is
+    /// damaged, is that of a removed member, or lacks entries that the leader has had acknowledged.
+    fn catch_up_with_data(
+        &self,
+        version: EtcdVersion,
+        peers: &EtcdBackend,
+        lock: &File,
+    ) -> anyhow::Result<bool> {
+        info!("catching up with the data on the disk");
+        let member = self.connect_to_member(self.addresses[self.index])?;
+        let mut command = self.build_restart_command(version);
+        command.stdin(lock.try_clone()?);
+        let mut etcd = ChildProcess::spawn(command)?;
+        let mut deadline = Instant::now() + CATCH_UP_TIMEOUT;
+        while Instant::now() < deadline {
+            std::thread::sleep(RETRY_DELAY);
+            if let Some(status) = etcd.poll_exit()? {
+                warn!("etcd cannot use the data on the disk ({status})");
+                return Ok(false);
+            }
+            if member.read_revision(POLICY_KEY).is_ok() {
+                return Ok(true);
+            }
+            if peers.read_revision(POLICY_KEY).is_err() {
+                deadline = Instant::now() + CATCH_UP_TIMEOUT;
+            }
+        }
+        warn!("etcd has not caught up with the data on the disk in {CATCH_UP_TIMEOUT:?}");
+        Ok(false)
+    }
+
+    /// A learner needs a log, and a snapshot beside its database, while the old data is kept.
+    fn check_free_space(&self, peers: &EtcdBackend) -> anyhow::Result<()> {
+        let status = peers.call_method("maintenance/status", &json!({})).unwrap_or_default();
+        let required = LOG_BYTES + 2 * get_integer(&status["dbSize"]);
+        let directory = self.get_data_directory();
+        let statistics = nix::sys::statvfs::statvfs(&directory)?;
+        let available = statistics.blocks_available() * statistics.fragment_size();
+        ensure!(
+            available >= required,
+            "{} has {available} free bytes, and a learner needs {required}; its data is unchanged",
+            directory.display()
+        );
+        Ok(())
+    }
+
     /// Fails if this user cannot read the data, as after a restore by another user.
     fn has_data(&self) -> anyhow::Result<bool> {
         let path = self.get_etcd_directory().join("member/wal");
@@ -155,11 +247,10 @@ impl EtcdMember {
     }
 
     /// Fails if the data is absent, or is a copy.
-    fn check_data(&self) -> anyhow::Result<()> {
-        let (directory, path) = (self.get_data_directory(), self.get_identity_path());
+    fn check_data(&self, options: StartOptions) -> anyhow::Result<()> {
+        let directory = self.get_data_directory();
         ensure!(self.has_data()?, "{} has no data", directory.display());
-        let identity = fs::metadata(&path).map(|metadata| get_file_identity(&metadata).to_vec());
-        let is_original = identity.is_ok_and(|it| fs::read(&path).is_ok_and(|bytes| bytes == it));
+        let is_original = options.is_disk_trusted || self.is_data_original();
         ensure!(is_original, "{} is a copy, and may be out of date", directory.display());
         Ok(())
     }
@@ -168,8 +259,7 @@ impl EtcdMember {
     /// refuses a member below that.
     fn check_peer_versions(&self, version: EtcdVersion) -> anyhow::Result<()> {
         let read_version = |address: &SocketAddr| {
-            let peer =
-                EtcdBackend::new(&build_client_config(&self.directory, [*address].iter())).ok()?;
+            let peer = self.connect_to_member(*address).ok()?;
             peer.call_method("maintenance/status", &json!({})).ok()?["version"]
                 .as_str()?
                 .parse()
@@ -245,6 +335,10 @@ impl EtcdMember {
         EtcdBackend::new(&build_client_config(&self.directory, addresses.iter()))
     }
 
+    fn connect_to_member(&self, address: SocketAddr) -> anyhow::Result<EtcdBackend> {
+        EtcdBackend::new(&build_client_config(&self.directory, [address].iter()))
+    }
+
     fn list_peer_addresses(&self) -> Vec<SocketAddr> {
         let mut addresses = self.addresses.clone();
         addresses.remove(self.index);
@@ -257,10 +351,6 @@ impl EtcdMember {
 
     fn get_previous_directory(&self) -> PathBuf {
         self.get_data_directory().join("etcd.previous")
-    }
-
-    fn get_identity_path(&self) -> PathBuf {
-        self.get_data_directory().join("identity")
     }
 }
 

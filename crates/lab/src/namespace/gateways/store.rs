@@ -9,7 +9,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use nestgate_control::deployment::Deployment;
-use nestgate_control::store::{EtcdMember, PushOptions, StaleVersion, Store, create_etcd_cluster};
+use nestgate_control::store::{
+    EtcdMember, PushOptions, StaleVersion, StartOptions, Store, create_etcd_cluster,
+};
 use nestgate_runtime::config::{ConfigFile, OperatorConfig, StoreConfig};
 use nestgate_wire::PolicyVersion;
 
@@ -82,7 +84,8 @@ fn count_members(hub_count: usize) -> usize {
 impl StoreMember {
     /// Starts a member of a new cluster.
     pub(crate) fn start(member: EtcdMember, process: Process) -> anyhow::Result<Self> {
-        let command = process.namespace.run(|| member.prepare_start(true))?;
+        let options = StartOptions { is_new_cluster: true, ..StartOptions::default() };
+        let command = process.namespace.run(|| member.prepare_start(options))?;
         process.start(command).context("--store etcd needs etcd")?;
         Ok(Self { process, member })
     }
