@@ -21,6 +21,8 @@ pub(crate) struct FlowKey {
     pub(crate) is_reply: bool,
     /// Whether the flow has the class that it would have if its other end had opened it.
     pub(crate) is_class_reversed: bool,
+    /// See [`FlowOpening::opener_group`]. Only a shop uses it.
+    pub(crate) opener_group: Option<u64>,
 }
 
 impl FlowKey {
@@ -31,6 +33,7 @@ impl FlowKey {
             protocol,
             tuple: opening.tuple,
             dscp: opening.dscp,
+            opener_group: opening.opener_group,
             is_reply: false,
             is_class_reversed: false,
         }
@@ -43,6 +46,7 @@ impl FlowKey {
             protocol,
             tuple,
             dscp: traffic_class >> 2,
+            opener_group: None,
             is_reply: false,
             is_class_reversed: false,
         }
@@ -114,7 +118,9 @@ impl FlowKey {
         // The ranges can include a service's addresses. The connector knows which it is.
         authorize(Remote::Service).or_else(|| {
             let is_in_ranges = shop.shop_ranges.iter().any(|range| range.contains(&address));
-            is_in_ranges.then(|| authorize(Remote::Shop(None)))?
+            let decision = is_in_ranges.then(|| authorize(Remote::Shop(None)))??;
+            let group_hash = self.opener_group.filter(|_| !flow.opened_by_shop);
+            Some(group_hash.map_or(decision, |it| policy.apply_opener_group(it, &flow, decision)))
         })
     }
 

@@ -10,6 +10,7 @@ use crate::selector::define_rule;
 use crate::syntax::{deserialize_prefix_selector, deserialize_selector};
 use crate::{
     Decision, Denial, FlowDescriptor, HostRange, Policy, Protocol, ShopRecord, is_same_name,
+    normalize_name,
 };
 
 /// Addresses in every shop's LAN, given relative to that shop's own prefixes. An address is in the
@@ -126,10 +127,11 @@ impl Policy {
         let access_rule = self.find_access_rule(shop, remote, flow);
         let decision = match remote {
             Remote::Service => self.classify(shop.group, flow)?,
-            Remote::Shop(_) => {
+            Remote::Shop(other) => {
                 let service = access_rule.and(self.select_transit_service(shop.group));
                 let service = service.ok_or(Denial::OtherShop)?;
-                Decision { is_between_shops: true, ..self.select_class(shop.group, flow, service) }
+                let opener = other.filter(|_| !flow.opened_by_shop).unwrap_or(shop);
+                self.classify_between_shops(opener.group, flow, service)
             }
         };
         match access_rule {
@@ -138,6 +140,34 @@ impl Policy {
             }
             _ => Ok(Decision { access_rule, ..decision }),
         }
+    }
+
+    /// `decision` with the class that `flow` has if the shop that opened it is in the group with
+    /// [`hash_group`] `group_hash`. The destination shop knows no more than that about the opener.
+    pub fn apply_opener_group(
+        &self,
+        group_hash: u64,
+        flow: &FlowDescriptor,
+        decision: Decision,
+    ) -> Decision {
+        let mut groups = self.document().rules.iter().flat_map(|rule| &rule.groups);
+        let group = groups.find(|group| hash_group(group) == group_hash).map_or("", String::as_str);
+        let access_rule = decision.access_rule;
+        Decision { access_rule, ..self.classify_between_shops(group, flow, decision.service) }
+    }
+
+    /// Both hops of a flow between two shops have the class that it has in the opener's shop.
+    fn classify_between_shops(
+        &self,
+        opener_group: &str,
+        flow: &FlowDescriptor,
+        service: usize,
+    ) -> Decision {
+        let mut flow = *flow;
+        if !std::mem::replace(&mut flow.opened_by_shop, true) {
+            std::mem::swap(&mut flow.shop_address, &mut flow.service_address);
+        }
+        Decision { is_between_shops: true, ..self.select_class(opener_group, &flow, service) }
     }
 
     /// The service whose connectors carry the flows between a shop in `group` and other shops.
@@ -211,6 +241,12 @@ impl Policy {
     ) -> bool {
         self.iter_segments(shop, address).any(|segment| contains_name(names, segment))
     }
+}
+
+/// Identifies a group in a message.
+pub fn hash_group(group: &str) -> u64 {
+    let hash = nestgate_wire::hash_with_label(b"nestgate group", normalize_name(group).as_bytes());
+    u64::from_le_bytes(std::array::from_fn(|index| hash[index]))
 }
 
 pub(crate) fn contains_name(names: &[String], name: &str) -> bool {

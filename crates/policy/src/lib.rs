@@ -22,7 +22,7 @@ mod tracker;
 mod uplink;
 mod validate;
 
-pub use access::{AccessRule, Action, Remote, Segment, ShopLan};
+pub use access::{AccessRule, Action, Remote, Segment, ShopLan, hash_group};
 pub use address::{HubAddress, is_local_ip};
 pub use breakout::BreakoutRule;
 pub use classify::{Decision, Denial, FlowDescriptor, Policy};

@@ -155,3 +155,30 @@ breakout = [
         assert!(error.to_string().contains(expected), "{error}");
     }
 }
+
+#[test]
+fn both_hops_between_shops_have_the_class_of_the_opener() {
+    let roster = build_roster();
+    let [caller, callee]: [std::net::SocketAddr; 2] =
+        ["10.200.0.10:1", "10.128.1.84:5060"].map(|text| text.parse().unwrap());
+    let [caller_lan, callee_lan] =
+        [caller, callee].map(|address| roster.find_by_address(address.ip()).unwrap().into());
+    let second_hop = FlowDescriptor {
+        protocol: Protocol::UDP.0,
+        shop_address: callee,
+        service_address: caller,
+        dscp: 0,
+        opened_by_shop: false,
+    };
+    for selector in
+        ["opened_by = 'shop'", "shop_prefixes = ['10.200.0.0/27']", "groups = ['Large']"]
+    {
+        let text = format!("{RULES}\nrule = [{{ class = 'voice', {selector} }}]");
+        let policy = parse_policy(&text).unwrap();
+        let [at_connector, at_shop] = [Some(caller_lan), None]
+            .map(|other| policy.authorize(callee_lan, Remote::Shop(other), &second_hop).unwrap());
+        let group_hash = nestgate_policy::hash_group("large");
+        assert!(at_connector.realtime, "{selector}");
+        assert_eq!(policy.apply_opener_group(group_hash, &second_hop, at_shop), at_connector);
+    }
+}

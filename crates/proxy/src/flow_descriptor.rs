@@ -53,6 +53,9 @@ pub struct FlowOpening {
     pub tuple: FlowTuple,
     /// The DSCP of its first packet.
     pub dscp: u8,
+    /// If another shop has opened it: the hash of that shop's group, which the class depends on.
+    #[serde(default)]
+    pub opener_group: Option<u64>,
 }
 
 /// The flows of one class that one host has opened.

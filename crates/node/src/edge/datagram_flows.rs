@@ -36,7 +36,7 @@ impl<State> SessionTable<State> {
     ) -> Option<(FlowKey, FlowProfile)> {
         let mut key = FlowKey::from_opening(opening);
         if is_tracked_opening(opening) {
-            let FlowOpening { transport, tuple, dscp } = *opening;
+            let FlowOpening { transport, tuple, dscp, opener_group } = *opening;
             let headers = PacketHeaders::from(FlowRequest { transport, tuple, dscp });
             let (shop, is_from_shop) = (self.get_shop_id(index), self.is_from_shop(is_local));
             let profile = &self.peers[index].shop;
@@ -45,8 +45,8 @@ impl<State> SessionTable<State> {
                 self.refresh_denied_flow(now, shop, &headers, is_from_shop);
                 return None;
             };
-            key = packet.key;
-            if !is_local && !packet.is_realtime {
+            key = FlowKey { opener_group, ..packet.key };
+            if !is_local && !self.decide_flow(index, &key, false)?.realtime {
                 key = self.find_realtime_key(index, FlowKey { dscp, ..key }).unwrap_or(key);
             }
         }

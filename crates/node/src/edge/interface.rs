@@ -53,7 +53,7 @@ impl From<DatagramRefusal> for Refusal {
 
 impl From<FlowRequest> for FlowOpening {
     fn from(FlowRequest { transport, tuple, dscp }: FlowRequest) -> Self {
-        Self { transport, tuple, dscp }
+        Self { transport, tuple, dscp, opener_group: None }
     }
 }
 
@@ -88,7 +88,10 @@ fn select_session(
 
 impl<Role: EdgeRole> Edge for Role {
     fn open_flow(&mut self, now: Timestamp, request: FlowRequest) -> Result<FlowHandle, Refusal> {
-        let opening = request.into();
+        let roster = self.get_sessions().roster.as_ref();
+        let opener = roster.and_then(|roster| roster.find_by_address(request.tuple.source.ip()));
+        let opener_group = opener.map(|shop| nestgate_policy::hash_group(&shop.group));
+        let opening = FlowOpening { opener_group, ..request.into() };
         let index = select_session(self, now, request);
         let flow = index.and_then(|index| self.get_sessions_mut().open_flow(now, index, opening));
         if flow == Err(Refusal::Denied) {

@@ -74,7 +74,7 @@ fn create_profile(class: Class) -> FlowProfile {
 fn open_stream(table: &mut FlowTable, device: u8, class: Class) -> Result<FlowId, Limit> {
     let source = ([192, 0, 2, device], 1).into();
     let tuple = FlowTuple { source, destination: source };
-    let opening = FlowOpening { transport: Transport::Tcp, tuple, dscp: 0 };
+    let opening = FlowOpening { transport: Transport::Tcp, tuple, dscp: 0, opener_group: None };
     table.open_flow(table.advanced_at, opening, create_profile(class))
 }
 
@@ -224,7 +224,7 @@ fn flow_that_a_slower_path_skips_keeps_its_turn() {
 fn receive_opening(table: &mut FlowTable, id: FlowId) {
     let source = ([192, 0, 2, 1], 1).into();
     let tuple = FlowTuple { source, destination: source };
-    let opening = FlowOpening { transport: Transport::Tcp, tuple, dscp: 0 };
+    let opening = FlowOpening { transport: Transport::Tcp, tuple, dscp: 0, opener_group: None };
     let mut bytes = Vec::new();
     nestgate_wire::encode_record(&ControlMessage::Open(id, opening), &mut bytes);
     let offset = table.control.get_received_offset();
