@@ -34,6 +34,9 @@ const MAX_TRANSIT_TIME: Duration = Duration::from_millis(128);
 /// A datagram with no receipt this long after its age limit is reported as lost. It covers two
 /// reports and a return delay of 230 ms, and gives a real-time sender its error within about 1 s.
 const RECEIPT_TIMEOUT: Duration = Duration::from_millis(830);
+/// The longest wait for a receipt from the departure, so that every sender has its error within 2 s.
+/// It covers three reports and a satellite's RTT.
+const MAX_RECEIPT_WAIT: Duration = Duration::from_millis(1750);
 /// The payload bytes of a fragment: with all headers it fits a 1,280-byte IPv4 path.
 const FRAGMENT_LENGTH: usize = 1150;
 /// The largest payload that is sent whole.
@@ -262,7 +265,7 @@ impl DatagramSender {
         self.unacknowledged.push_back(Some(SentDatagram {
             datagram: UndeliveredDatagram::new(&queued),
             class,
-            lost_at: expires_at + RECEIPT_TIMEOUT,
+            lost_at: (expires_at + RECEIPT_TIMEOUT).min(now + MAX_RECEIPT_WAIT),
         }));
         let deadline = self.peer_clock.translate(expires_at)? >> DEADLINE_SHIFT;
         let encode_frame = |fragment, payload: &[u8]| {

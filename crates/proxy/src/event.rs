@@ -29,7 +29,7 @@ pub enum SessionEvent {
     Undelivered(UndeliveredDatagram),
     /// A routed IP packet has arrived. Its contents are not checked.
     Routed(Bytes),
-    /// A routed IP packet of this end has found no path in time.
+    /// A routed IP packet of this end has found no path in time, or has no receipt.
     RoutedExpired(Vec<u8>),
     /// At the connector: the shop has chosen a hub.
     Attached(Attachment),

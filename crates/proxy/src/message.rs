@@ -54,8 +54,10 @@ pub(crate) enum DatagramHeader {
     Report(Report),
     /// An application's datagram, or a fragment of it, follows.
     Application(ApplicationHeader),
-    /// A routed IP packet follows.
-    Routed,
+    /// A routed IP packet follows. A `number` other than 0 asks for a receipt.
+    Routed {
+        number: u32,
+    },
     /// A copy of the bytes of `flow` from `offset` follows. A subflow's stream holds them too.
     Chunk {
         flow: FlowId,
@@ -134,6 +136,8 @@ pub(crate) struct Report {
     pub(crate) loss_percent: u8,
     /// The sender's batch time in microseconds. Above zero, it asks for fewer and larger packets.
     pub(crate) batch_micros: u16,
+    /// The numbers of the latest routed packets that have arrived; `None` if the sender confirms none.
+    pub(crate) routed: Option<Vec<DatagramReceipt>>,
 }
 
 /// What tightens the receiver's bound of the clock offset. Times are microseconds.

@@ -3,11 +3,15 @@
 //! The controller decides how much routed traffic may leave in all. These queues tell each flow's
 //! own endpoints, by marks or drops, how fast that flow may be.
 
+mod confirmation;
+
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use nestgate_wire::{SpareCapacity, Timestamp};
 use rustc_hash::FxHashMap;
+
+pub(crate) use self::confirmation::{UnconfirmedPackets, is_udp};
 
 /// The largest routed IP packet. It fits one QUIC DATAGRAM frame on a 1,500-byte path.
 pub const ROUTED_MTU: usize = 1400;
@@ -37,7 +41,9 @@ pub struct RoutedQueue {
     new_flows: VecDeque<u64>,
     old_flows: VecDeque<u64>,
     byte_count: usize,
-    /// The packets that were accepted and never sent.
+    /// Until then, the queue can hold packets that have waited for a working path.
+    stalled_until: Timestamp,
+    /// The packets that were accepted and never sent, or never confirmed.
     pub(crate) drop_count: u64,
 }
 
@@ -81,6 +87,52 @@ impl RoutedQueue {
         if self.byte_count > MAX_BYTES {
             self.shorten_longest_flow();
         }
+    }
+
+    /// Removes the packets for which `is_selected` holds, given the time at which they were queued.
+    pub fn extract_packets(
+        &mut self,
+        mut is_selected: impl FnMut(Timestamp, &[u8]) -> bool,
+    ) -> Vec<Vec<u8>> {
+        let mut extracted = Vec::new();
+        for bucket in self.new_flows.iter().chain(&self.old_flows) {
+            let Some(flow) = self.flows.get_mut(bucket) else { continue };
+            flow.packets.retain_mut(|(queued_at, packet)| {
+                if !is_selected(*queued_at, packet) {
+                    return true;
+                }
+                flow.byte_count -= packet.len();
+                self.byte_count -= packet.len();
+                extracted.push(std::mem::take(packet));
+                false
+            });
+        }
+        extracted
+    }
+
+    /// Removes the packets that are too old for lack of a working path, not by congestion.
+    pub(crate) fn extract_stalled_packets(
+        &mut self,
+        now: Timestamp,
+        has_path: bool,
+    ) -> Vec<Vec<u8>> {
+        if self.is_empty() {
+            return Vec::new();
+        }
+        if !has_path {
+            self.stalled_until = now + MAX_SOJOURN;
+        }
+        let is_expired = |queued_at| now - queued_at > MAX_SOJOURN;
+        let has_expired =
+            |flow: &FlowQueue| flow.packets.front().is_some_and(|it| is_expired(it.0));
+        if now >= self.stalled_until || !self.flows.values().any(has_expired) {
+            return Vec::new();
+        }
+        self.extract_packets(|queued_at, _| is_expired(queued_at))
+    }
+
+    pub(crate) fn iter_packets(&self) -> impl Iterator<Item = &[u8]> {
+        self.flows.values().flat_map(|flow| flow.packets.iter().map(|(_, packet)| &packet[..]))
     }
 
     pub(crate) fn get_queued_bytes(&self) -> usize {

@@ -32,7 +32,7 @@ use crate::quic::connection::MAX_QUIC_PACKET;
 use crate::quic::segment::SegmentedPacket;
 use crate::quic::subflow_set::{SubflowIndex, SubflowSet};
 use crate::retransmitter::ChunkRetransmitter;
-use crate::routed::RoutedQueue;
+use crate::routed::{RoutedQueue, UnconfirmedPackets};
 
 /// Where video or bulk is slow, its flows share each packet, with this many bytes or more each.
 const MIN_TURN: usize = 96;
@@ -102,6 +102,7 @@ pub(crate) struct Scheduler<'a, Emit> {
     pub(crate) flows: &'a mut FlowTable,
     pub(crate) datagrams: &'a mut DatagramSender,
     pub(crate) routed: &'a mut [RoutedQueue; 4],
+    pub(crate) unconfirmed_routed: &'a mut UnconfirmedPackets,
     pub(crate) copies: &'a mut Copies,
     /// The hub of the packets that leave next, if that need not be the active one.
     pub(crate) hub: Option<GatewayId>,
@@ -277,11 +278,17 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
             return None;
         }
         let rtt = Duration::from_secs_f32(self.paths[path].controller.signal.base_rtt);
+        // The receipts return on the control path.
+        let receipt_rtt = [path, self.routes.control.unwrap_or(path)]
+            .map(|path| Duration::from_secs_f32(self.paths[path].controller.signal.get_rtt()));
+        let receipt_rtt = receipt_rtt[0].max(receipt_rtt[1]);
         let mut bytes = 0;
         for _ in 0..burst {
             let Some(packet) = self.routed[class as usize].pop(self.now, rtt) else { break };
-            let mut frame = Vec::with_capacity(packet.len() + 2);
-            encode_record(&DatagramHeader::Routed, &mut frame);
+            let mut frame = Vec::with_capacity(packet.len() + 5);
+            let number =
+                self.unconfirmed_routed.record_packet(self.now, class, receipt_rtt, &packet);
+            encode_record(&DatagramHeader::Routed { number }, &mut frame);
             frame.extend(packet);
             let subflow = self.subflows.get_usable(SubflowIndex::new(path, class))?;
             subflow.send_datagram(self.now, frame.into(), false);

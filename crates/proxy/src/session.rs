@@ -7,6 +7,7 @@ mod handover;
 mod hubs;
 mod queue_budget;
 mod report;
+mod routed;
 mod test_load;
 mod turn;
 
@@ -36,7 +37,7 @@ use crate::quic::chunk::{StreamItem, split_chunk};
 use crate::quic::subflow::Incoming;
 use crate::quic::subflow_set::{SUBFLOW_CLASSES, SubflowIndex, SubflowSet};
 use crate::quic::tls::Credentials;
-use crate::routed::RoutedQueue;
+use crate::routed::{RoutedQueue, UnconfirmedPackets};
 use crate::scheduler::{Copies, PathSender, Scheduler, SessionLimiter};
 use crate::side::Side;
 
@@ -60,6 +61,7 @@ pub struct Session {
     adjusted_routes: Routes,
     datagrams: DatagramSender,
     routed: [RoutedQueue; 4],
+    unconfirmed_routed: UnconfirmedPackets,
     routed_until: [Timestamp; MAX_PATHS],
     copies: Copies,
     hubs: HubState,
@@ -87,6 +89,7 @@ pub struct Session {
 struct PeerState {
     instance: Option<u64>,
     receipts: ReceiptLog,
+    routed_receipts: ReceiptLog,
     early_datagrams: Vec<(ApplicationHeader, Bytes)>,
     /// Stream bytes received since the last report.
     unreported_bytes: u64,
@@ -120,6 +123,7 @@ impl Session {
             adjusted_routes: Routes::default(),
             datagrams: DatagramSender::default(),
             routed: Default::default(),
+            unconfirmed_routed: UnconfirmedPackets::default(),
             routed_until: Default::default(),
             copies: Copies::default(),
             hubs: HubState::default(),
@@ -367,7 +371,7 @@ impl Session {
         Ok(())
     }
 
-    /// Counts and reports a routed packet that the owner has held in vain for a path.
+    /// Counts and reports a routed packet that has found no path, or has no receipt.
     pub fn expire_routed(&mut self, class: Class, packet: Vec<u8>) {
         self.routed[class as usize].drop_count += 1;
         self.flows.events.push_back(SessionEvent::RoutedExpired(packet));
@@ -412,6 +416,7 @@ impl Session {
         if now >= self.datagrams.poll_timeout() {
             self.datagrams.handle_timeout(now);
         }
+        self.expire_routed_packets(now);
         self.flows.advanced_at = now;
         self.update_activity(now);
         self.measure_loss(now);
@@ -420,7 +425,8 @@ impl Session {
             .min(self.send_report(now, batch_time))
             .min(self.maintenance_at)
             .min(self.flows.release_deferred(now))
-            .min(self.datagrams.poll_timeout());
+            .min(self.datagrams.poll_timeout())
+            .min(self.unconfirmed_routed.poll_timeout());
         let scheduler = Scheduler {
             now,
             lowest_priority,
@@ -433,6 +439,7 @@ impl Session {
             flows: &mut self.flows,
             datagrams: &mut self.datagrams,
             routed: &mut self.routed,
+            unconfirmed_routed: &mut self.unconfirmed_routed,
             copies: &mut self.copies,
             hub: None,
             session_limiter: &mut self.session_limiter,
@@ -594,7 +601,10 @@ impl Session {
                         path.into(),
                         Duration::from_millis(duration_ms.into()),
                     ),
-                    DatagramHeader::Routed => {
+                    DatagramHeader::Routed { number } => {
+                        if number != 0 {
+                            self.peer.routed_receipts.record(number.into(), false);
+                        }
                         self.flows.events.push_back(SessionEvent::Routed(payload))
                     }
                 }

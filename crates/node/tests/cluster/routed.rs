@@ -1,5 +1,7 @@
 //! What a connector enforces by itself, and the start of a datagram flow.
 
+use std::collections::BTreeSet;
+
 use etherparse::{Icmpv4Type, IpNumber, Ipv4Header, PacketBuilder, icmpv4};
 use nestgate_node::{PacketHeaders, StoreEvent};
 use nestgate_policy::{SignedPolicy, SigningKey};
@@ -93,6 +95,48 @@ fn held_packet_is_delivered_after_a_short_outage_and_refused_in_a_long_one() {
             assert_eq!((network.routed_packets, network.undelivered_packets), expected);
         }
     }
+}
+
+/// An outage is noticed only after some time, and the packets of that time leave or stay queued.
+#[test]
+fn every_routed_datagram_around_an_outage_is_delivered_or_refused() {
+    for (sender, source, destination) in [(SHOP, DEVICE, SERVER), (CONNECTORS[0], SERVER, DEVICE)] {
+        let mut network = Network::new();
+        let mut accepted = BTreeSet::new();
+        for port in 1..300 {
+            if port == 100 {
+                assert_eq!(network.undelivered_packets, []);
+                network.uplink_delays = Default::default();
+            }
+            let (now, packet) = (network.now, build_datagram((source, port), (destination, 53)));
+            accepted.extend(network.get_edge(sender).send_ip_packet(now, &packet).map(|()| packet));
+            network.run_for(0.02);
+        }
+        network.run_for(2.0);
+        let outcomes = network.routed_packets.into_iter().chain(network.undelivered_packets);
+        assert_eq!(BTreeSet::from_iter(outcomes.map(|(_, packet)| packet)), accepted);
+    }
+}
+
+/// Only the priority subflow has no large packets.
+#[test]
+fn largest_routed_packet_has_room_for_its_number_in_the_priority_subflow() {
+    let mut network = Network::new();
+    let text =
+        format!("{}[[rule]]\nports = [53]\nclass = 'payment'", network.policy.get_text().unwrap());
+    let policy = SignedPolicy::sign(&SigningKey::from_seed([9; 32]), PolicyVersion(2), &text);
+    let now = network.now;
+    network.get_gateway(CONNECTORS[0]).handle_store_event(now, StoreEvent::PolicyChanged(policy));
+    network.run_for(0.1);
+    let mut packet = Vec::new();
+    PacketBuilder::ipv4(SERVER, DEVICE, 64).udp(4000, 53).write(&mut packet, &[0; 1372]).unwrap();
+    let now = network.now;
+    network.get_edge(CONNECTORS[0]).send_ip_packet(now, &packet).unwrap();
+    network.run_for(3.0);
+    assert_eq!(
+        (network.routed_packets, network.undelivered_packets),
+        (vec![(SHOP, packet)], vec![])
+    );
 }
 
 fn build_datagram(source: ([u8; 4], u16), destination: ([u8; 4], u16)) -> Vec<u8> {

@@ -1,6 +1,7 @@
 //! Continues a session in a new process. Flows are kept; subflows start again.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use nestgate_wire::{Class, GatewayId, PublicKey, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -11,6 +12,7 @@ use crate::datagram::{DatagramState, ReceiptLog};
 use crate::flow::table::FlowTableState;
 use crate::quic::segment::SEGMENT_MARKER;
 use crate::quic::subflow_set::SubflowIndex;
+use crate::routed::UnconfirmedPackets;
 
 /// The bits of an instance that count the processes that have held its flows.
 const PROCESS_MASK: u64 = 0xff;
@@ -32,6 +34,11 @@ pub struct SessionState {
     datagrams: DatagramState,
     /// Without them, the peer would report the latest delivered datagrams as lost.
     receipts: ReceiptLog,
+    #[serde(default)]
+    routed_receipts: ReceiptLog,
+    /// It includes the queued packets, which the new process does not get.
+    #[serde(default)]
+    unconfirmed_routed: UnconfirmedPackets,
 }
 
 impl Session {
@@ -40,7 +47,15 @@ impl Session {
         for index in SubflowIndex::iter_all() {
             self.subflows.reinject_chunks(index, &mut self.flows, |_| true);
         }
+        let mut unconfirmed_routed = self.unconfirmed_routed.clone();
+        for (class, queue) in Class::ALL.into_iter().zip(&self.routed) {
+            for packet in queue.iter_packets() {
+                unconfirmed_routed.record_packet(Timestamp::ZERO, class, Duration::ZERO, packet);
+            }
+        }
         SessionState {
+            unconfirmed_routed,
+            routed_receipts: self.peer.routed_receipts.clone(),
             flows: self.flows.export_state(),
             local_instance: self.subflows.local_instance,
             peer_instance: self.peer.instance,
@@ -89,6 +104,8 @@ impl Session {
         }
         self.peer.instance = state.peer_instance;
         self.peer.receipts = state.receipts;
+        self.peer.routed_receipts = state.routed_receipts;
+        self.unconfirmed_routed = state.unconfirmed_routed;
         self.retired_instances = state.retired_instances;
         for (slot, generation) in
             self.subflows.iter_generations_mut().zip(state.subflow_generations)

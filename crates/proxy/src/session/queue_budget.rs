@@ -14,6 +14,7 @@ impl Session {
         self.flows.events.release_spare_capacity();
         self.datagrams.release_spare_capacity();
         self.routed.iter_mut().for_each(RoutedQueue::release_spare_capacity);
+        self.unconfirmed_routed.release_spare_capacity();
     }
 
     /// Returns whether a queue of `class` that holds `length` bytes may grow.

@@ -74,6 +74,7 @@ impl Session {
         if self.subflows.handle_receipts(now, &report, &self.routes, signals, &mut self.flows) {
             self.maintenance_at = now;
         }
+        self.unconfirmed_routed.handle_receipts(report.routed.as_deref());
         for receipt in report.datagrams {
             self.datagrams.handle_receipt(receipt);
         }
@@ -137,6 +138,7 @@ impl Session {
             subflows: self.subflows.make_receipts(now),
             datagrams: self.peer.receipts.take_receipts(),
             batch_micros: batch_time.min(MAX_PEER_BATCH_TIME).as_micros() as u16,
+            routed: Some(self.peer.routed_receipts.take_receipts()),
         };
         let mut frame = Vec::new();
         encode_record(&DatagramHeader::Report(report), &mut frame);
@@ -151,7 +153,7 @@ impl Session {
 
     pub(super) fn get_report_time(&self) -> Timestamp {
         let Some(reported_at) = self.peer.reported_at else { return Timestamp::ZERO };
-        let interval = if self.peer.receipts.is_full() {
+        let interval = if self.peer.receipts.is_full() || self.peer.routed_receipts.is_full() {
             Duration::ZERO
         } else if self.peer.unreported_bytes.max(self.flows.unannounced_bytes) >= REPORT_BYTES {
             MIN_REPORT_INTERVAL
@@ -159,7 +161,7 @@ impl Session {
             ATTACH_INTERVAL
         } else if self.peer.unreported_bytes > 0 || self.flows.has_unannounced_deliveries() {
             STREAM_REPORT_INTERVAL
-        } else if !self.peer.receipts.is_empty() {
+        } else if !(self.peer.receipts.is_empty() && self.peer.routed_receipts.is_empty()) {
             let is_lossy = self.hubs.reported_loss_percent >= MIN_REPORT_LOSS_PERCENT;
             if is_lossy { STREAM_REPORT_INTERVAL } else { DATAGRAM_REPORT_INTERVAL }
         } else if self.flows.get_flow_count() > 0

@@ -1,0 +1,216 @@
+//! Follows each routed UDP packet until the peer confirms it, so that its sender can be told of a
+//! loss. TCP repairs its own losses, and an error would abort a connection that is being opened.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use nestgate_wire::{Class, SpareCapacity, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use super::{Fragment, IPV6_FRAGMENT_HEADER, is_ipv4, parse_fragment};
+use crate::message::DatagramReceipt;
+
+/// A packet counts as lost without a receipt after one RTT and this time, which covers three reports.
+const RECEIPT_TIMEOUT: Duration = Duration::from_secs(1);
+/// The most unconfirmed packets of a class. Further ones are not followed.
+const MAX_UNCONFIRMED_COUNT: usize = 1 << 16;
+/// A packet's number has its class above this many bits of a counter, and so takes three bytes. The
+/// classes count apart because their paths can differ, which would split the ranges of the receipts.
+const COUNTER_BITS: u32 = 18;
+const COUNTER_MASK: u32 = (1 << COUNTER_BITS) - 1;
+/// The bytes that an ICMP error quotes: IPv6, fragment and UDP headers, and 64 bytes of payload.
+const QUOTE_LENGTH: usize = 120;
+/// The most datagrams whose fragments can leave interleaved and still be followed.
+const MAX_FRAGMENTED_COUNT: usize = 16;
+const PROTOCOL_UDP: u8 = 17;
+
+/// The routed packets of a session that have no receipt yet.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct UnconfirmedPackets {
+    classes: [ClassPackets; 4],
+    /// The identification and the start of the latest first fragments. An error must quote that.
+    first_fragments: VecDeque<(u32, Vec<u8>)>,
+    /// Whether the peer's latest report has said that it sends no receipts.
+    is_disabled: bool,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct ClassPackets {
+    /// One entry per counter value from `first_counter`; `None` once it is confirmed.
+    packets: VecDeque<Option<SentPacket>>,
+    first_counter: u32,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct SentPacket {
+    quote: Vec<u8>,
+    lost_at: Timestamp,
+}
+
+impl UnconfirmedPackets {
+    /// Returns the number for the header of a packet that leaves now; 0 if it needs no receipt.
+    pub(crate) fn record_packet(
+        &mut self,
+        now: Timestamp,
+        class: Class,
+        rtt: Duration,
+        packet: &[u8],
+    ) -> u32 {
+        if self.is_disabled || self.classes[class as usize].packets.len() >= MAX_UNCONFIRMED_COUNT {
+            return 0;
+        }
+        let Some(quote) = self.build_quote(packet) else { return 0 };
+        let ClassPackets { packets, first_counter } = &mut self.classes[class as usize];
+        let counter = (*first_counter + packets.len() as u32) & COUNTER_MASK;
+        packets.push_back(Some(SentPacket { quote, lost_at: now + rtt + RECEIPT_TIMEOUT }));
+        (class as u32 + 1) << COUNTER_BITS | counter
+    }
+
+    /// Takes the receipts of a report. `None` says that the peer's release sends none.
+    pub(crate) fn handle_receipts(&mut self, receipts: Option<&[DatagramReceipt]>) {
+        self.is_disabled = receipts.is_none();
+        if self.is_disabled {
+            self.classes.iter_mut().for_each(|class| class.packets.clear());
+        }
+        for receipt in receipts.into_iter().flatten() {
+            // A range can continue from the last counter value of one class into the next class.
+            for (index, class) in (1..).zip(&mut self.classes) {
+                let start = receipt.first.max(index << COUNTER_BITS);
+                let end =
+                    receipt.first.saturating_add(receipt.count).min((index + 1) << COUNTER_BITS);
+                if start < end {
+                    class.confirm_packets(start as u32 & COUNTER_MASK, (end - start) as usize);
+                }
+            }
+        }
+    }
+
+    pub(crate) fn poll_timeout(&self) -> Timestamp {
+        self.classes.iter().map(ClassPackets::poll_timeout).fold(Timestamp::MAX, Timestamp::min)
+    }
+
+    /// Returns the class and the start of a packet that counts as lost at `now`.
+    pub(crate) fn pop_lost_packet(&mut self, now: Timestamp) -> Option<(Class, Vec<u8>)> {
+        let mut classes = Class::ALL.into_iter().zip(&mut self.classes);
+        let (class, sent) = classes.find(|(_, sent)| sent.poll_timeout() <= now)?;
+        let packet = sent.packets.front_mut()?.take()?;
+        sent.remove_resolved();
+        Some((class, packet.quote))
+    }
+
+    pub(crate) fn release_spare_capacity(&mut self) {
+        self.classes.iter_mut().for_each(|class| class.packets.release_spare_capacity());
+    }
+
+    fn build_quote(&mut self, packet: &[u8]) -> Option<Vec<u8>> {
+        let quote = is_udp(packet).then(|| packet[..packet.len().min(QUOTE_LENGTH)].to_vec())?;
+        match parse_fragment(packet) {
+            None => {}
+            Some(Fragment { identification, is_first: true }) => {
+                self.first_fragments.truncate(MAX_FRAGMENTED_COUNT - 1);
+                self.first_fragments.push_front((identification, quote.clone()));
+            }
+            Some(Fragment { identification, .. }) => {
+                let first = self.first_fragments.iter().find(|first| first.0 == identification);
+                return first.map(|(_, quote)| quote.clone());
+            }
+        }
+        Some(quote)
+    }
+}
+
+impl ClassPackets {
+    fn confirm_packets(&mut self, counter: u32, count: usize) {
+        // The range can start before `first_counter`, because receipts are repeated.
+        let start = (counter.wrapping_sub(self.first_counter) & COUNTER_MASK) as usize;
+        let wrapped_end = (start + count).saturating_sub(1 << COUNTER_BITS);
+        let length = self.packets.len();
+        for range in [start.min(length)..(start + count).min(length), 0..wrapped_end.min(length)] {
+            self.packets.range_mut(range).for_each(|packet| *packet = None);
+        }
+        self.remove_resolved();
+    }
+
+    fn remove_resolved(&mut self) {
+        while self.packets.pop_front_if(|packet| packet.is_none()).is_some() {
+            self.first_counter = (self.first_counter + 1) & COUNTER_MASK;
+        }
+    }
+
+    fn poll_timeout(&self) -> Timestamp {
+        self.packets.front().and_then(Option::as_ref).map_or(Timestamp::MAX, |sent| sent.lost_at)
+    }
+}
+
+/// IPv6 extension headers other than the fragment header hide the protocol.
+pub(crate) fn is_udp(packet: &[u8]) -> bool {
+    let protocol_index = match packet.get(6) {
+        _ if is_ipv4(packet) => 9,
+        Some(&IPV6_FRAGMENT_HEADER) => 40,
+        _ => 6,
+    };
+    packet.get(protocol_index) == Some(&PROTOCOL_UDP)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PROTOCOL_TCP: u8 = 6;
+
+    /// An IPv4 packet whose last byte is `label`.
+    fn build_packet(protocol: u8, fragment_field: u16, label: u8) -> Vec<u8> {
+        let mut packet = vec![0; 29];
+        (packet[0], packet[9], packet[28]) = (0x45, protocol, label);
+        packet[6..8].copy_from_slice(&fragment_field.to_be_bytes());
+        packet
+    }
+
+    fn record_packet(sent: &mut UnconfirmedPackets, packet: &[u8]) -> u64 {
+        sent.record_packet(Timestamp::ZERO, Class::Voice, Duration::ZERO, packet).into()
+    }
+
+    fn confirm_range(sent: &mut UnconfirmedPackets, first: u64, count: u64) {
+        sent.handle_receipts(Some(&[DatagramReceipt { first, count, expired: false }]));
+    }
+
+    fn list_lost_labels(sent: &mut UnconfirmedPackets) -> Vec<u8> {
+        let pop_packet = || sent.pop_lost_packet(Timestamp::ZERO + RECEIPT_TIMEOUT);
+        std::iter::from_fn(pop_packet).map(|(_, quote)| quote[28]).collect()
+    }
+
+    #[test]
+    fn only_unconfirmed_udp_is_lost_also_when_the_counter_wraps() {
+        for first_counter in [0, COUNTER_MASK - 2] {
+            let mut sent = UnconfirmedPackets::default();
+            sent.classes[Class::Voice as usize].first_counter = first_counter;
+            assert_eq!(record_packet(&mut sent, &build_packet(PROTOCOL_TCP, 0, 9)), 0);
+            let numbers = [0, 1, 2, 3, 4]
+                .map(|it| record_packet(&mut sent, &build_packet(PROTOCOL_UDP, 0, it)));
+            confirm_range(&mut sent, numbers[0], 1);
+            confirm_range(&mut sent, numbers[0], 2);
+            confirm_range(&mut sent, numbers[3], 1);
+            assert_eq!(sent.pop_lost_packet(Timestamp::ZERO), None);
+            assert_eq!(list_lost_labels(&mut sent), [2, 4]);
+            confirm_range(&mut sent, 0, u64::MAX);
+        }
+    }
+
+    #[test]
+    fn lost_fragment_is_reported_with_the_first_of_its_datagram() {
+        let mut sent = UnconfirmedPackets::default();
+        let number = record_packet(&mut sent, &build_packet(PROTOCOL_UDP, 0x2000, 1));
+        record_packet(&mut sent, &build_packet(PROTOCOL_UDP, 100, 2));
+        confirm_range(&mut sent, number, 1);
+        assert_eq!(list_lost_labels(&mut sent), [1]);
+    }
+
+    #[test]
+    fn peer_without_receipts_causes_no_losses() {
+        let mut sent = UnconfirmedPackets::default();
+        record_packet(&mut sent, &build_packet(PROTOCOL_UDP, 0, 1));
+        sent.handle_receipts(None);
+        assert_eq!(record_packet(&mut sent, &build_packet(PROTOCOL_UDP, 0, 2)), 0);
+        assert_eq!(list_lost_labels(&mut sent), []);
+    }
+}
