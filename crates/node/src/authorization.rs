@@ -115,6 +115,10 @@ impl FlowKey {
         if let Some(record) = roster.and_then(|roster| roster.find_by_address(address)) {
             return authorize(Remote::Shop(Some(record.into())));
         }
+        if roster.is_some_and(|roster| roster.is_inventory_address(address)) {
+            // The shop is pending or revoked. A service's prefix can cover it, but does not lead to it.
+            return None;
+        }
         // The ranges can include a service's addresses. The connector knows which it is.
         authorize(Remote::Service).or_else(|| {
             let is_in_ranges = shop.shop_ranges.iter().any(|range| range.contains(&address));

@@ -33,13 +33,15 @@ pub use document::{
 pub use extension::Extensions;
 pub use keys::{KeyChain, MAX_KEY_ROTATIONS, Signature, SigningKey, VerifyingKey};
 pub use local_access::LocalRule;
-pub use roster::{MAX_PREFIXES_PER_SHOP, MAX_SHOPS, Roster, RosterError, ShopRecord};
+pub use roster::{
+    InventoryVersion, MAX_PREFIXES_PER_SHOP, MAX_SHOPS, Roster, RosterError, ShopRecord,
+};
 pub use shop_ranges::summarize_prefixes;
 pub use signed::{MAX_SIGNED_POLICY_BYTES, PolicyMetadata, SignedPolicy};
 pub use stage::{CanarySet, Stage};
 pub use syntax::{
-    DocumentError, HostRange, PortRange, Protocol, deserialize_prefixes, is_same_name,
-    normalize_name, parse_prefix, parse_toml, validate_name,
+    DocumentError, HostRange, PortRange, Protocol, deserialize_prefixes, find_name_index,
+    is_same_name, lowercase_name, normalize_name, parse_prefix, parse_toml, validate_name,
 };
 pub use tracker::{VersionAction, VersionTracker};
 pub use uplink::{

@@ -8,7 +8,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
 use crate::shop_ranges::summarize_prefixes;
-use crate::{normalize_name, validate_name};
+use crate::{lowercase_name, validate_name};
 
 /// The most shops in one deployment: twice the planned growth to 10,000.
 pub const MAX_SHOPS: usize = 20_000;
@@ -29,9 +29,28 @@ pub struct ShopRecord {
     pub prefixes: Vec<IpNet>,
 }
 
+/// Orders the signed inventories. The default stands for an unknown one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InventoryVersion {
+    /// How often the policy key had been replaced.
+    pub rotation_count: u32,
+    /// The sequence number of the signature, which is at least its Unix time in milliseconds.
+    pub sequence: u64,
+}
+
+impl InventoryVersion {
+    /// A retired key may be a stolen one, so its sequence numbers do not bind the next key. A new
+    /// store has fewer rotations than the one that it replaces, but a later time.
+    pub fn is_older_than(self, other: Self) -> bool {
+        self.sequence < other.sequence && self.rotation_count <= other.rotation_count
+    }
+}
+
 /// Shops with unique names and identifiers, and disjoint prefixes.
 #[derive(Clone, Debug, Default)]
 pub struct Roster {
+    /// That of the inventory which the shops are from.
+    pub version: InventoryVersion,
     shops: Vec<ShopRecord>,
     indexes_by_id: FxHashMap<GatewayId, usize>,
     /// Every prefix with its shop's index, sorted by address.
@@ -56,7 +75,7 @@ impl Roster {
         }
         let ranges =
             summarize_prefixes(&Vec::from_iter(prefixes.iter().map(|(prefix, _)| *prefix)));
-        Ok(Self { shops, indexes_by_id, prefixes, ranges, inventory_prefixes: Vec::new() })
+        Ok(Self { shops, indexes_by_id, prefixes, ranges, ..Self::default() })
     }
 
     /// Replaces the ranges by ones that cover `prefixes`, which can include shops that have no key.
@@ -95,7 +114,7 @@ impl Roster {
             if prefixes.len() > MAX_PREFIXES_PER_SHOP {
                 return Err(create_error(format!("has over {MAX_PREFIXES_PER_SHOP} prefixes")));
             }
-            if !normalized_names.insert(normalize_name(name)) {
+            if !normalized_names.insert(lowercase_name(name)) {
                 return Err(create_error("another shop has this name".to_owned()));
             }
             names.push(name);
@@ -124,6 +143,13 @@ impl Roster {
         let end = self.prefixes.partition_point(|(prefix, _)| prefix.network() <= address);
         let (prefix, index) = self.prefixes[..end].last()?;
         prefix.contains(&address).then(|| &self.shops[*index])
+    }
+
+    /// Whether `address` belongs to a shop of the inventory, which may be pending or revoked.
+    pub fn is_inventory_address(&self, address: IpAddr) -> bool {
+        let address = address.to_canonical();
+        let end = self.inventory_prefixes.partition_point(|prefix| prefix.network() <= address);
+        self.inventory_prefixes[..end].last().is_some_and(|prefix| prefix.contains(&address))
     }
 
     /// At most 16 prefixes that cover those of all shops.

@@ -86,7 +86,26 @@ pub fn validate_name(name: &str) -> Result<(), String> {
 /// The form in which names are compared. It removes the differences that keyboards and
 /// spreadsheets introduce: letter case, composed accents, no-break spaces and full-width letters.
 pub fn normalize_name(name: &str) -> String {
+    // The way through the capital letter folds the final sigma and "ß". The dotless "ı" shares its
+    // capital with "i", but is another letter.
+    let fold_case = |letter: char| match letter {
+        'ı' => letter.to_string(),
+        _ => letter.to_uppercase().flat_map(char::to_lowercase).collect(),
+    };
+    String::from_iter(lowercase_name(name).chars().map(fold_case)).nfkc().collect()
+}
+
+/// The form in which the names of a stored policy or inventory are unique. Two such names, like
+/// "Straße" and "Strasse", can have one [`normalize_name`].
+pub fn lowercase_name(name: &str) -> String {
     name.nfkc().flat_map(char::to_lowercase).collect()
+}
+
+/// The index of `name` in `names`. If several are the [same name](is_same_name), the one with the same
+/// [`lowercase_name`] wins.
+pub fn find_name_index<'a>(names: impl Iterator<Item = &'a str>, name: &str) -> Option<usize> {
+    let matches = names.enumerate().filter(|(_, other)| is_same_name(other, name));
+    Some(matches.min_by_key(|(_, other)| lowercase_name(other) != lowercase_name(name))?.0)
 }
 
 /// Compares two names in the form of [`normalize_name`].
@@ -297,4 +316,20 @@ fn list_key_spans(text: &str) -> Vec<(String, std::ops::Range<usize>)> {
 
 fn get_line_number(text: &str, offset: usize) -> usize {
     1 + text.bytes().take(offset).filter(|byte| *byte == b'\n').count()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn names_are_compared_with_full_case_folding() {
+        for (left, right) in [("ΒΌΛΟΣ", "Βόλος"), ("STRASSE", "Straße"), ("STRAẞE", "strasse")]
+        {
+            assert!(is_same_name(left, right), "{left} and {right}");
+        }
+        assert!(!is_same_name("Kır", "Kir"));
+        let find_index = |name| find_name_index(["Straße", "Strasse"].into_iter(), name);
+        assert_eq!(["STRASSE", "straße", "Weg"].map(find_index), [Some(1), Some(0), None]);
+    }
 }

@@ -5,7 +5,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use crate::{
     AccessRule, BreakoutRule, DocumentError, HubEntry, LinkRule, MAX_PREFIXES_PER_SHOP,
     POLICY_SCHEMA, PolicyDocument, PortRange, Protocol, Rule, Segment, Service, is_same_name,
-    normalize_name, validate_name,
+    lowercase_name, normalize_name, validate_name,
 };
 
 /// The most workers of one hub or connector.
@@ -46,16 +46,16 @@ pub(crate) fn validate_document(document: &PolicyDocument) -> Result<(), Documen
     let mut service_names = FxHashSet::default();
     for (index, service) in document.services.iter().enumerate() {
         let path = format!("service.{index}");
-        let is_unique = service_names.insert(normalize_name(&service.name));
+        let is_unique = service_names.insert(lowercase_name(&service.name));
         require!(is_unique, path, "name", "another service is named {:?}", service.name);
         validate_service(service, document, &path)?;
     }
-    let mut names = service_names.clone();
+    let mut names = FxHashSet::from_iter(service_names.iter().map(|name| normalize_name(name)));
     for (index, segment) in document.segments.iter().enumerate() {
-        let (path, name) = (format!("segment.{index}"), normalize_name(&segment.name));
+        let (path, name) = (format!("segment.{index}"), lowercase_name(&segment.name));
         require!(!service_names.contains(&name), path, "name", "a service is named {name:?}");
         validate_segment(segment, &path)?;
-        names.insert(name);
+        names.insert(normalize_name(&name));
     }
     for (index, rule) in document.access_rules.iter().enumerate() {
         validate_access_rule(rule, &names, &format!("access.{index}"))?;
@@ -114,7 +114,7 @@ fn validate_identities(document: &PolicyDocument) -> Result<(), DocumentError> {
     let mut names_by_id = FxHashMap::default();
     for (path, name, key) in hubs.chain(connectors) {
         validate_names([name], &path, "name")?;
-        let is_unique = names.insert(normalize_name(name));
+        let is_unique = names.insert(lowercase_name(name));
         require!(is_unique, path, "name", "another hub or connector is named {name:?}");
         if let Some(other) = names_by_id.insert(key.derive_id(), name) {
             let message = format!("{name:?} and {other:?} have the same key or key identifier");

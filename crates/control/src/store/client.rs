@@ -12,7 +12,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use nestgate_node::{StoreEvent, StoreRequest};
 use nestgate_policy::{MAX_SHOPS, SignedPolicy};
-use nestgate_wire::PolicyVersion;
+use nestgate_wire::{PolicyVersion, Role};
 
 use super::backend::WatchScope;
 use super::disk::PolicyFile;
@@ -28,6 +28,8 @@ const MAX_PENDING_READS: usize = MAX_SHOPS;
 const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(100);
 /// The pause after a failed operation.
 const RETRY_DELAY: Duration = Duration::from_millis(250);
+/// The time between two checks of whether the inventory is on the disk.
+const COPY_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// Wakes a worker's event loop when [`StoreHandle::poll_event`] has a new event.
 pub type Waker = Box<dyn Fn() + Send + Sync>;
@@ -99,6 +101,9 @@ pub fn start_store_client(
         resolver: Resolver::new(&gateway.state_directory),
         disk_version: AtomicU64::new(file.get_version().0),
         checked_policy: Mutex::default(),
+        has_guard: gateway.role == Role::Connector,
+        published_roster_count: AtomicU64::new(0),
+        saved_roster_count: AtomicU64::new(0),
     });
     client.spawn_thread("store-disk", move |client| client.serve_writes(file, &write_queue))?;
     if let Some(config) = store {
@@ -112,12 +117,8 @@ pub fn start_store_client(
         })?;
         let (copies, copy_queue) = mpsc::sync_channel(1);
         let copier = Arc::clone(&store);
-        client.spawn_thread("store-copy", move |_| {
-            // The copy matters only if the store is rolled back or tampered with later.
-            for error in copy_queue.iter().filter_map(|()| copier.save_newest_inventory().err()) {
-                tracing::warn!("{error:#}");
-            }
-        })?;
+        client
+            .spawn_thread("store-copy", move |client| client.serve_copies(&copier, &copy_queue))?;
         client.spawn_thread("store-watch", move |client| client.watch_store(&store, &copies))?;
     }
     let handles = receivers.into_iter().enumerate().map(|(worker_index, events)| StoreHandle {
@@ -144,6 +145,11 @@ struct Client {
     queues: Weak<RequestQueues>,
     resolver: Arc<Resolver>,
     disk_version: AtomicU64,
+    /// Whether a guard reads the saved inventory at the next boot.
+    has_guard: bool,
+    /// The rosters that the workers have got, and those whose inventory has reached the disk.
+    published_roster_count: AtomicU64,
+    saved_roster_count: AtomicU64,
     /// The policy that last passed the full check for a rollback, and the proof's revision then.
     checked_policy: Mutex<Option<(SignedPolicy, Option<u64>)>>,
 }
@@ -159,10 +165,33 @@ impl Client {
             };
             if self.retry_operation("persist the policy", persist_requests).is_some() {
                 self.disk_version.store(file.get_version().0, Ordering::SeqCst);
+                self.wait_for_inventory_copy();
                 for (worker_index, policy) in requests {
                     self.send_event(worker_index, StoreEvent::PolicyPersisted(policy.version()));
                 }
             }
+        }
+    }
+
+    fn serve_copies(&self, store: &Store, queue: &Receiver<()>) {
+        for () in queue {
+            self.retry_operation("save the inventory", || {
+                let count = self.published_roster_count.load(Ordering::SeqCst);
+                store.save_newest_inventory()?;
+                self.saved_roster_count.store(count, Ordering::SeqCst);
+                Ok(())
+            });
+        }
+    }
+
+    /// A version is acknowledged only once the disk has all that the guard needs.
+    fn wait_for_inventory_copy(&self) {
+        let count = self.published_roster_count.load(Ordering::SeqCst);
+        while self.has_guard
+            && self.saved_roster_count.load(Ordering::SeqCst) < count
+            && self.queues.strong_count() > 0
+        {
+            std::thread::sleep(COPY_POLL_INTERVAL);
         }
     }
 
@@ -221,7 +250,7 @@ impl Client {
             let watch = store.backend.start_watch(scope)?;
             let (enrolled, change) = store.update_view(&mut view)?;
             let has_changed = !matches!(change, ViewChange::None);
-            let roster = has_changed.then(|| enrolled.inventory.build_roster()).transpose();
+            let roster = has_changed.then(|| enrolled.build_roster()).transpose();
             // A roster costs a pass over all shops here and in each worker, so a series of
             // enrollments is published once a second.
             scope = if has_changed { WatchScope::OperatorKeys } else { WatchScope::All };
@@ -230,6 +259,7 @@ impl Client {
                 .and_then(|policy| Ok((policy, roster?)))
                 .inspect_err(|_| drop(view.take_if(|_| has_changed)))?;
             if let Some(roster) = roster {
+                self.published_roster_count.fetch_add(1, Ordering::SeqCst);
                 self.broadcast_event(&StoreEvent::RosterChanged(Arc::new(roster)));
                 // A full queue has a request that will save this inventory too.
                 let _ = copies.try_send(());

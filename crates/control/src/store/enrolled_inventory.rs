@@ -2,6 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 
+use nestgate_policy::{InventoryVersion, Roster, RosterError};
 use nestgate_wire::{GatewayId, PublicKey};
 
 use super::claim::Claims;
@@ -9,6 +10,7 @@ use super::{EnrollmentToken, Identity, Inventory, InventoryShop};
 
 pub(super) struct EnrolledInventory {
     pub(super) inventory: Inventory,
+    pub(super) version: InventoryVersion,
     /// The index of each token's shop, by the token's public key.
     indexes_by_token: HashMap<[u8; 32], usize>,
     /// The identifiers of the signed keys and of the claimed ones.
@@ -23,14 +25,24 @@ impl EnrolledInventory {
             shops.filter_map(|(index, shop)| Some((shop.token?.public_key, index))).collect();
         let keys = inventory.shops.iter().filter_map(InventoryShop::get_key);
         let used_ids = keys.map(|key| key.derive_id()).collect();
-        let mut enrolled =
-            Self { inventory, indexes_by_token: tokens.iter().copied().collect(), used_ids };
+        let mut enrolled = Self {
+            inventory,
+            version: InventoryVersion::default(),
+            indexes_by_token: tokens.iter().copied().collect(),
+            used_ids,
+        };
         for (token_key, index) in tokens {
             if let Some(claim) = claims.get(&token_key) {
                 enrolled.apply_claim(index, claim.device_key);
             }
         }
         enrolled
+    }
+
+    pub(super) fn build_roster(&self) -> Result<Roster, RosterError> {
+        let mut roster = self.inventory.build_roster()?;
+        roster.version = self.version;
+        Ok(roster)
     }
 
     /// The token with the public key `token_key`, and the index of its shop.

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use anyhow::{Context, bail};
 use ipnet::IpNet;
 use nestgate_policy::{
-    Policy, Roster, RosterError, ShopRecord, SignedPolicy, is_same_name, normalize_name,
+    Policy, Roster, RosterError, ShopRecord, SignedPolicy, find_name_index, normalize_name,
 };
 use nestgate_wire::PublicKey;
 use serde::{Deserialize, Serialize};
@@ -100,7 +100,7 @@ impl Inventory {
 
     /// The index of the shop with this name, ignoring letter case.
     pub fn find_index(&self, name: &str) -> anyhow::Result<usize> {
-        let index = self.shops.iter().position(|shop| is_same_name(&shop.name, name));
+        let index = find_name_index(self.shops.iter().map(|shop| shop.name.as_str()), name);
         index.with_context(|| format!("no shop is named {name:?}"))
     }
 

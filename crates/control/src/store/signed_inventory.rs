@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, MutexGuard, PoisonError};
 
 use anyhow::{Context, ensure};
-use nestgate_policy::{KeyChain, Signature, SigningKey, VerifyingKey};
+use nestgate_policy::{InventoryVersion, KeyChain, Signature, SigningKey, VerifyingKey};
 use nestgate_wire::{PublicKey, hash_with_label};
 use serde::{Deserialize, Serialize};
 use tracing::{debug, warn};
@@ -82,7 +82,10 @@ impl VerifiedInventory {
                 shop.identity = Identity::Revoked;
             }
         }
-        EnrolledInventory::new(inventory, &self.claims)
+        let mut enrolled = EnrolledInventory::new(inventory, &self.claims);
+        let rotation_count = self.get_key_chain().list_retired_keys().len() as u32;
+        enrolled.version = InventoryVersion { rotation_count, sequence: self.get_sequence() };
+        enrolled
     }
 
     /// Whether `key`, or a successor of it, has signed the inventory.

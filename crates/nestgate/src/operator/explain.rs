@@ -92,6 +92,12 @@ pub(super) fn explain_flow(arguments: &Arguments) -> anyhow::Result<ExitCode> {
     if other_shop.is_some_and(|other| other.name == shop.name) {
         return explain_local_flow(&policy, shop, protocol, source, arguments.to);
     }
+    if let Some(revoked) = inventory.shops.iter().find(|it| has_address(it, service_address))
+        && other_shop.is_none()
+    {
+        print_line(format_args!("denied:  the other shop, {}, is revoked", revoked.name))?;
+        return Ok(ExitCode::FAILURE);
+    }
     let is_outside = policy.classify(&shop.group, &flow) == Err(Denial::NoService);
     if policy.has_breakout() && is_outside && opened_by_shop && other_shop.is_none() {
         return explain_breakout_flow(&policy, shop, arguments.protocol, source.ip(), arguments.to);
