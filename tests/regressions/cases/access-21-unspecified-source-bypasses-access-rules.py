@@ -1,7 +1,8 @@
 """A shop can use only its own prefixes, and the first matching access rule decides.
 
 Trigger: a rule denies all flows that the shop's LANs open. A device without an address sends
-UDP to a real-time port of a server, from 0.0.0.0 and from ::. The LAN is a bridge.
+UDP to a real-time port of a server, from 0.0.0.0 and from ::. The LAN is a bridge. IPv6 is
+then tried again with `bridge-nf-call-ip6tables=0`, which is the path of a LAN without a bridge.
 Expected: the server receives nothing.
 Failure: both gateways take the flow for that of a [[forward]], which no segment contains, and
 deliver it from the connector's own address.
@@ -112,6 +113,10 @@ counts = {
     )
     for destination, source in SOURCES.items()
 }
+run_shell("shop", "sysctl -qw net.bridge.bridge-nf-call-ip6tables=0")
+counts[f"{SOURCES[APP_IPV6]} without bridge netfilter"] = count_deliveries(
+    ipaddress.ip_address(SOURCES[APP_IPV6]), ipaddress.ip_address(APP_IPV6), server
+)
 report_verdict(
     not any(counts.values()), f"of 10 datagrams from each source, the server received {counts}"
 )

@@ -3,7 +3,8 @@
 Trigger: a guest has a TCP connection to a till. The operator pushes the first access rule,
 which denies all flows that guests open, and the shop acknowledges it. The till sends the next
 segment.
-Expected: no further byte of the guest reaches the till.
+Expected: no further byte of the guest reaches the till. A connection that the till has opened to
+the guest goes on, although the guest sends its next segment.
 Failure: connection tracking starts with the rule, takes the till for the opener, and the
 connection goes on.
 With CONTROL=1, the earlier version already has a deny rule for another port, so the kernel
@@ -28,7 +29,7 @@ from harness.single_shop import (
 )
 from harness.sockets import is_echoed, open_socket
 
-TILL = (LAN_ADDRESS, 5900)
+TILL, GUEST = (LAN_ADDRESS, 5900), ("10.129.0.10", 9100)
 SEGMENT = """
 [[segment]]
 name = "guests"
@@ -58,6 +59,11 @@ guest = open_socket("guest", socket.SOCK_STREAM, timeout=2)
 guest.connect(TILL)
 till = listener.accept()[0]
 till.settimeout(2)
+guest_listener = open_socket("guest", socket.SOCK_STREAM, GUEST)
+guest_listener.listen()
+allowed_client = open_socket("lan", socket.SOCK_STREAM, timeout=2)
+allowed_client.connect(GUEST)
+allowed_server = guest_listener.accept()[0]
 extend_policy(DENY_RULE)
 assert not is_echoed("guest", TILL), "set-up failed: the rule does not deny a new connection"
 
@@ -71,7 +77,12 @@ with contextlib.suppress(OSError):
             break
         round_trip_count += 1
         time.sleep(0.1)
+is_allowed_alive = False
+with contextlib.suppress(OSError):
+    allowed_server.send(b"status")
+    is_allowed_alive = allowed_client.recv(64) == b"status"
 report_verdict(
-    round_trip_count == 0,
-    f"the denied connection made {round_trip_count} of 50 round trips after the acknowledgement",
+    round_trip_count == 0 and is_allowed_alive,
+    f"the denied connection made {round_trip_count} of 50 round trips after the acknowledgement; "
+    f"the allowed one {'goes on' if is_allowed_alive else 'is blocked'}",
 )
