@@ -226,8 +226,8 @@ pub enum Event {
         /// A shop's group; `None` on hubs and connectors.
         group: Option<String>,
     },
-    /// An application's packet that another connector has received. The driver treats it like one
-    /// of its own.
+    /// An application's packet that another connector has received, or that has waited for a lookup.
+    /// The driver treats it like one of its own, before it polls for the next event.
     PassedPacket {
         /// The IP packet.
         packet: Vec<u8>,
@@ -236,6 +236,10 @@ pub enum Event {
         /// The argument for [`Connector::pass_packet`](crate::Connector::pass_packet).
         hop: PoolHop,
     },
+    /// The driver calls [`Connector::answer_lookup`](crate::Connector::answer_lookup).
+    LookupRequested(crate::LookupRequest),
+    /// The driver repeats [`Connector::is_connection_unique`](crate::Connector::is_connection_unique).
+    LookupResumed(crate::LookupKey),
     /// A routed packet has found no path in time, or another connector has not confirmed a UDP packet.
     /// The driver reports it like a refusal.
     PacketUndelivered {
@@ -274,8 +278,10 @@ pub struct PoolPacket<'a> {
     pub received_at: Timestamp,
     /// Whether it belongs to proxied TCP.
     pub is_stream: bool,
-    /// The default value, unless it came from another connector.
+    /// The default value, unless it came in an [`Event::PassedPacket`].
     pub hop: PoolHop,
+    /// What the driver has of its flow.
+    pub presence: crate::FlowPresence,
 }
 
 /// The progress of a packet's search for the connector that owns its flow.
@@ -283,8 +289,14 @@ pub struct PoolPacket<'a> {
 pub struct PoolHop {
     /// How often the packet has been passed.
     pub(crate) count: u8,
-    /// Whether it has visited all reachable connectors that the shop prefers to the receiver.
+    /// Whether the receiver may open its flow without regard to more preferred connectors.
     pub(crate) is_in_order: bool,
+    /// The connector that has passed it.
+    #[serde(skip)]
+    pub sender: Option<GatewayId>,
+    /// When it began to wait for a lookup in this connector.
+    #[serde(skip)]
+    pub held_at: Option<Timestamp>,
 }
 
 /// What a shop knows of the inventory.

@@ -19,12 +19,14 @@ use rand::{RngExt, SeedableRng};
 use self::downlink::{Downlink, LegReceiver, replay_signals};
 use self::legs::{Leg, LegTable};
 use self::ownership::Ownership;
+pub(crate) use self::ownership::{Claim, Question};
+pub use self::ownership::{FlowPresence, LookupKey, LookupKind, LookupRequest};
 use crate::bare_probe::encode_probe;
 use crate::dialer::LocalIdentity;
 use crate::edge::{Drain, Peer, SESSION_TIMEOUT, SessionTable, relay_packet};
 use crate::message::{Message, ShopProfile};
 use crate::overload::WorkerDelay;
-use crate::policy_agent::PolicyAgent;
+use crate::policy_agent::{PolicyAgent, PolicyDownload};
 use crate::{
     ConnectorSettings, Event, Gateway, ReceivedPacket, Status, StoreEvent, Transmit, TunnelStatus,
     select_worker,
@@ -41,6 +43,7 @@ const OVERDUE_SILENCE: Duration = Duration::from_millis(500);
 pub struct Connector {
     identity: LocalIdentity,
     policy: PolicyAgent,
+    download: PolicyDownload,
     hubs: LegTable,
     /// Present if the driver intercepts packets.
     ownership: Option<Ownership>,
@@ -61,6 +64,7 @@ impl Connector {
         let mut rng = StdRng::from_seed(gateway.seed);
         Self {
             policy: PolicyAgent::new(&gateway),
+            download: PolicyDownload::default(),
             sessions: SessionTable::new(Side::Connector, &gateway.name, &gateway.key, &mut rng),
             identity: LocalIdentity {
                 key: gateway.key,
@@ -92,8 +96,13 @@ impl Connector {
     ) -> Result<(), DropCause> {
         let packet = Packet::parse(received.bytes)?;
         let Some((index, leg)) = self.hubs.find_recipient(&packet) else {
-            let pool = &mut self.ownership.as_mut().ok_or(DropCause::UnknownPeer)?.pool;
-            return pool.handle_packet(now, &self.identity, received, &mut self.sessions.events);
+            let ownership = self.ownership.as_mut().ok_or(DropCause::UnknownPeer)?;
+            return ownership.handle_packet(
+                now,
+                &self.identity,
+                received,
+                &mut self.sessions.events,
+            );
         };
         let mut receiver = LegReceiver {
             now,
@@ -214,6 +223,7 @@ impl Connector {
         }
         self.hubs.mark_unused_legs(self.sessions.peers.iter().filter_map(|(_, it)| it.state.leg));
         self.maintain_pool(now);
+        self.maintain_ownership(now);
         self.report_voice(now);
         for index in self.sessions.list_indexes() {
             if std::mem::take(&mut self.sessions.peers[index].state.depends_on_standby) {
@@ -223,7 +233,9 @@ impl Connector {
             let silence = now - peer.session.get_receive_time();
             let is_waiting = peer.state.is_routed_packet_unanswered(now, silence)
                 || (silence > OVERDUE_SILENCE && peer.session.is_confirmation_overdue(now))
-                || (silence > SILENCE_BEFORE_INVITATION && has_lost_session(now, peer))
+                || (silence > SILENCE_BEFORE_INVITATION
+                    && peer.session.flows.get_flow_count() > 0
+                    && is_signal_overdue(now, peer))
                 || (peer.session.flows.get_flow_count() > 0
                     && silence
                         > peer.session.get_report_interval(now) + SILENCE_BEFORE_INVITATION / 2);
@@ -244,17 +256,16 @@ impl Connector {
     }
 }
 
-/// Whether a shop with open flows has stopped naming this connector in its queries, as after a
+/// Whether a shop has stopped naming this connector in its queries, as after a
 /// restart. Each query draws a signal, and only a shop on a metered uplink queries rarely.
-fn has_lost_session(now: Timestamp, peer: &Peer<Downlink>) -> bool {
+fn is_signal_overdue(now: Timestamp, peer: &Peer<Downlink>) -> bool {
     let has_working_uplink = |is_metered| {
         (0..MAX_PATHS).any(|path| {
             peer.uplinks[path].is_some_and(|uplink| uplink.metered == is_metered)
                 && peer.session.get_signal(path).is_up()
         })
     };
-    peer.session.flows.get_flow_count() > 0
-        && peer.state.signalled_at.is_some_and(|at| now - at > SILENCE_BEFORE_INVITATION)
+    peer.state.signalled_at.is_some_and(|at| now - at > SILENCE_BEFORE_INVITATION)
         && (has_working_uplink(false) || !has_working_uplink(true))
 }
 
@@ -301,6 +312,10 @@ impl Gateway for Connector {
                 }
             });
             self.ownership.iter_mut().for_each(|ownership| ownership.set_policy(&policy));
+            // Hubs and shops know a connector by its key, so a version can rename it.
+            if let Some(entry) = policy.find_connector(self.identity.key.derive_public_key()) {
+                self.sessions.set_name(&entry.name);
+            }
             self.sessions.set_policy(now, policy);
             self.policy.announce_policy(None, &mut self.sessions.events);
         }
@@ -309,7 +324,7 @@ impl Gateway for Connector {
             self.update_leg(now, index);
         }
         if let Some(ownership) = &mut self.ownership {
-            ownership.pool.advance(now, &self.identity, &mut self.sessions.events);
+            ownership.advance(now, &self.identity, &mut self.sessions.events);
         }
         if now >= self.maintenance_at {
             self.maintenance_at = now + MAINTENANCE_INTERVAL;
@@ -323,7 +338,7 @@ impl Gateway for Connector {
     }
 
     fn poll_event(&mut self) -> Option<Event> {
-        self.sessions.events.pop_front()
+        self.sessions.events.pop_front().or_else(|| self.ownership.as_mut()?.poll_event())
     }
 
     fn poll_transmit(&mut self, now: Timestamp, buffer: &mut Vec<u8>) -> Option<Transmit> {
@@ -336,7 +351,7 @@ impl Gateway for Connector {
 
     fn poll_timeout(&self) -> Timestamp {
         let timeout = self.sessions.poll_timeout().min(self.read_at).min(self.maintenance_at);
-        let pool_at = self.ownership.as_ref().map_or(Timestamp::MAX, |it| it.pool.poll_timeout());
+        let pool_at = self.ownership.as_ref().map_or(Timestamp::MAX, Ownership::poll_timeout);
         timeout.min(pool_at).min(self.hubs.work_queue.poll_timeout())
     }
 

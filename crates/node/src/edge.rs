@@ -8,6 +8,7 @@ mod flows;
 mod handover;
 mod held_packets;
 mod interface;
+mod moved_flows;
 mod peer;
 mod refusal_log;
 mod routed;
@@ -38,6 +39,7 @@ use self::calls::CallTable;
 pub(crate) use self::drain::Drain;
 pub use self::handover::{EdgeState, HandoverError};
 pub(crate) use self::interface::EdgeRole;
+use self::moved_flows::MovedFlows;
 pub(crate) use self::peer::Peer;
 pub(crate) use self::refusal_log::{RefusalCause, RefusalLog};
 pub(crate) use self::routed::RoutedPacket;
@@ -72,6 +74,7 @@ pub(crate) struct SessionTable<State> {
     pub(crate) roster: Option<Arc<Roster>>,
     pub(crate) calls: CallTable,
     routed: RoutedState,
+    moved_flows: MovedFlows,
     pub(crate) budget: Arc<ResourceBudget>,
     pub(crate) refusals: RefusalLog,
     side: Side,
@@ -104,6 +107,7 @@ impl<State> SessionTable<State> {
             roster: None,
             calls: CallTable::default(),
             routed: RoutedState::default(),
+            moved_flows: MovedFlows::default(),
             budget: Arc::default(),
             refusals: RefusalLog::default(),
             side,
@@ -120,6 +124,15 @@ impl<State> SessionTable<State> {
             release_at: Timestamp::ZERO,
             rng: StdRng::from_rng(rng),
         }
+    }
+
+    /// The name by which the policy's services list this gateway.
+    pub(crate) fn get_name(&self) -> &str {
+        &self.name
+    }
+
+    pub(crate) fn set_name(&mut self, name: &str) {
+        name.clone_into(&mut self.name);
     }
 
     pub(crate) fn find_index(&self, id: GatewayId) -> Option<usize> {
@@ -226,6 +239,12 @@ impl<State> SessionTable<State> {
 
     /// Applies a policy to every session, before any of them sends again.
     pub(crate) fn set_policy(&mut self, now: Timestamp, policy: Arc<Policy>) {
+        // A version can rename a connector. Its key stays.
+        for (_, peer) in self.peers.iter_mut().filter(|_| self.side == Side::Shop) {
+            if let Some(entry) = policy.find_connector(peer.session.get_peer_key()) {
+                peer.name.clone_from(&entry.name);
+            }
+        }
         self.policy = Some(policy);
         for index in self.list_indexes() {
             self.apply_policy(now, index);
@@ -356,6 +375,7 @@ impl<State> SessionTable<State> {
         self.events.release_spare_capacity();
         self.flows.release_spare_capacity();
         self.routed.remove_expired(now);
+        self.moved_flows.remove_expired(now);
         for (_, peer) in &mut self.peers {
             peer.handles.release_spare_capacity();
             peer.session.release_spare_capacity();

@@ -389,6 +389,7 @@ impl Gateway for Hub {
             self.remove_revoked_peers();
             self.policy.announce_policy(None, &mut self.events);
             self.schedule_announcements(now, |_, query| query.newest_version < policy.version());
+            self.announce_version_to_connectors(policy.version());
         }
         if self.is_ready() {
             self.answer_initiation(now);

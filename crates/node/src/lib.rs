@@ -32,7 +32,7 @@ mod work_queue;
 
 pub use api::*;
 pub use call_quality::CallQuality;
-pub use connector::Connector;
+pub use connector::{Connector, FlowPresence, LookupKey, LookupKind, LookupRequest};
 pub use edge::{Edge, EdgeState, HandoverError};
 pub use health::*;
 pub use hub::Hub;

@@ -30,7 +30,7 @@ pub(crate) enum Message {
     Invite(GatewayId),
     /// Connector to hub: shops should open new flows elsewhere.
     Draining,
-    /// Either way between shop and hub: asks for `part_count` parts of a policy from `offset`.
+    /// Either way between shop and hub, or connector to hub: asks for `part_count` parts of a policy from `offset`.
     /// The sender also accepts a delta from `base_version`.
     PolicyRequest {
         version: PolicyVersion,
@@ -48,10 +48,11 @@ pub(crate) enum Message {
     },
     /// Connector to hub: asks for [`PoolMembers`](Self::PoolMembers).
     PoolQuery,
-    /// Hub to connector: some of the connector workers that it reaches.
-    PoolMembers(Vec<PoolMember>),
-    /// Connector to the connector that sends it packets: a reading of its clock, and what has arrived.
-    PoolClock { micros: u64, receipt: PoolReceipt },
+    /// Hub to connector: some of the connector workers that it reaches, and its newest policy.
+    PoolMembers(Vec<PoolMember>, PolicyVersion),
+    /// Connector to the connector that sends it packets: a reading of its clock, what has arrived,
+    /// and the lowest and highest source port in use. A connector that answers no lookups has none.
+    PoolClock { micros: u64, receipt: PoolReceipt, source_ports: Option<(u16, u16)> },
     /// Shop to its active hub: what its traffic gets.
     Report(Box<crate::TrafficReport>),
     /// Shop to its active hub, once: a call that has ended.
@@ -75,6 +76,10 @@ pub(crate) enum Message {
     DownstreamCall { shop: GatewayId, call: crate::call_quality::CallRecord },
     /// Either way between hub and shop: a part of an operator's diagnosis.
     Diagnostic(DiagnosticMessage),
+    /// Connector to connector: asks what it has of a flow.
+    PoolLookup(crate::connector::Question),
+    /// The answer to a [`PoolLookup`](Self::PoolLookup).
+    PoolClaim { question: crate::connector::Question, claim: crate::connector::Claim },
 }
 
 /// A message between an operator and a shop, which the hub cannot read.

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 
 use ipnet::IpNet;
-use nestgate_wire::{Class, LinkKind, PolicyVersion};
+use nestgate_wire::{Class, LinkKind, PolicyVersion, PublicKey};
 
 use crate::stage::Candidate;
 use crate::validate::validate_document;
@@ -72,6 +72,11 @@ impl Policy {
     /// The connectors.
     pub fn connectors(&self) -> &[ConnectorEntry] {
         &self.document.connectors
+    }
+
+    /// The connector with `key`.
+    pub fn find_connector(&self, key: PublicKey) -> Option<&ConnectorEntry> {
+        self.connectors().iter().find(|entry| entry.key == key)
     }
 
     /// The services. Their indexes can differ between versions; their names identify them.

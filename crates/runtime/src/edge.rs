@@ -7,6 +7,7 @@ mod flow_log;
 mod handover;
 mod listener;
 mod neighbor;
+mod pool;
 pub(crate) mod raw;
 mod socket_lookup;
 mod source_port;
@@ -52,8 +53,7 @@ use crate::worker::Applications;
 pub(crate) struct EdgeSettings<'a> {
     pub(crate) intercept: Option<&'a InterceptConfig>,
     pub(crate) forwards: &'a [ForwardConfig],
-    /// `None` at a shop.
-    pub(crate) connector_name: Option<String>,
+    pub(crate) is_connector: bool,
     pub(crate) worker_index: u16,
     pub(crate) worker_count: u16,
     pub(crate) log: EventLog,
@@ -74,8 +74,7 @@ pub(crate) struct EdgeSockets {
     reassembler: Reassembler,
     /// Present at a connector that has a TUN device.
     socket_lookup: Option<SocketLookup>,
-    /// `None` at a shop.
-    connector_name: Option<String>,
+    is_connector: bool,
     /// Each forward, with the index of its socket while this worker serves it.
     forwards: Vec<(ForwardConfig, Option<usize>)>,
     roster: Option<Arc<Roster>>,
@@ -116,7 +115,7 @@ impl EdgeSockets {
             packet_buffer: Vec::new(),
             reassembler: Reassembler::new(),
             socket_lookup: None,
-            connector_name: settings.connector_name,
+            is_connector: settings.is_connector,
             forwards: settings.forwards.iter().map(|forward| (forward.clone(), None)).collect(),
             roster: settings.roster,
             worker_index: settings.worker_index,
@@ -137,10 +136,10 @@ impl EdgeSockets {
             .inspect_err(|error| warn!(%error, "IPv6 traffic is not intercepted"));
         let name = format!("{TUN_NAME_PREFIX}{}", self.worker_index);
         // It makes TCP that goes on to another connector several times cheaper (journal/connector-pools.md).
-        let has_offload = self.connector_name.is_some() && !self.tcp.has_routed_ports();
+        let has_offload = self.is_connector && !self.tcp.has_routed_ports();
         let tun = TunDevice::open(&self.registry, &name, has_offload);
         self.tun = Some(tun.with_context(|| format!("cannot create {name} with /dev/net/tun"))?);
-        if self.connector_name.is_some() {
+        if self.is_connector {
             self.socket_lookup =
                 Some(SocketLookup::open().context("cannot open a sock_diag socket")?);
         }
@@ -273,7 +272,7 @@ impl<G: Edge> Applications<G> for EdgeSockets {
             Event::StreamUrgent { flow, offset } => {
                 self.tcp.streams.set_urgent_offset(flow, offset)
             }
-            Event::StreamConnected { flow, dscp } => self.tcp.syns.release(flow, dscp),
+            Event::StreamConnected { flow, dscp } => self.accept_syn(edge, flow, dscp),
             Event::StreamReadable(flow) | Event::StreamWritable(flow) => {
                 self.tcp.streams.schedule_flow(flow);
             }
@@ -298,16 +297,15 @@ impl<G: Edge> Applications<G> for EdgeSockets {
             Event::PassedPacket { packet, received_at, hop } => {
                 self.dispatch_packet(edge, &packet, received_at, Origin::Pool(hop));
             }
+            Event::LookupRequested(request) => self.answer_lookup(edge, request),
+            Event::LookupResumed(key) => self.resume_lookup(edge, key),
             Event::PacketUndelivered { quote } => {
                 let headers = nestgate_node::PacketHeaders::parse(&quote);
                 let sender = headers.filter(|it| it.permits_icmp_error())?.tuple.source.ip();
                 self.raw.report_packet(sender, &quote, raw::IcmpError::HostUnreachable);
             }
             Event::PolicyApplied { ref policy, .. } => {
-                if let Some(name) = self.connector_name.as_ref().filter(|_| self.tun.is_some()) {
-                    self.tcp.source_ports.device_ports = policy.get_source_ports(name);
-                    downcast_connector(edge).into_iter().for_each(Connector::join_pool);
-                }
+                self.join_pool(edge, policy);
                 self.tcp.resume_openings(edge);
                 return Some(event);
             }
@@ -332,6 +330,7 @@ impl<G: Edge> Applications<G> for EdgeSockets {
             warn!("{error:#}; retrying in a second");
         }
         self.tcp.handle_tick(edge);
+        self.report_source_ports(edge);
         self.datagrams.handle_tick();
         self.socket_lookup.iter_mut().for_each(SocketLookup::clear_cache);
         self.tun.iter_mut().for_each(|tun| tun.restore_device(&self.registry));

@@ -169,7 +169,7 @@ impl EdgeConfig<'_> {
             let log = supervisor.log.clone();
             let host_clock = crate::clock::HostClockReader::new(supervisor.config);
             let settings = EdgeSettings {
-                connector_name: (role == Role::Connector).then(|| supervisor.settings.name.clone()),
+                is_connector: role == Role::Connector,
                 intercept,
                 forwards,
                 worker_index,

@@ -342,7 +342,10 @@ impl EventSink<'_> {
         while let Some(event) = gateway.poll_event() {
             has_input |= matches!(
                 event,
-                Event::Datagram { .. } | Event::FlowOpened { .. } | Event::PassedPacket { .. }
+                Event::Datagram { .. }
+                    | Event::FlowOpened { .. }
+                    | Event::PassedPacket { .. }
+                    | Event::LookupResumed(_)
             );
             match applications.handle_event(gateway, event) {
                 Some(Event::Store(request)) => self.store.submit_request(request),

@@ -204,11 +204,14 @@ fn bird_announces_the_published_routes_and_follows_a_connector_that_freezes_dies
     network.start_gateway("connector-2");
     wait_for_routes(&network, PREFERRED_CONNECTORS);
     streams.iter().for_each(|(client, server)| exchange_bytes(client, server, 100_000));
-    wait_until("the call's replies are real-time again", || {
-        let statuses = network.fetch_statuses("connector-2");
-        can_send(&server, &phone, 172)
-            && can_send(&phone, &server, 172)
-            && statuses.iter().any(|it| it.classes[Class::Voice as usize].datagrams_delivered > 0)
+    let count_realtime_datagrams = |name| -> u64 {
+        let statuses = network.fetch_statuses(name);
+        statuses.iter().map(|it| it.classes[Class::Voice as usize].datagrams_delivered).sum()
+    };
+    let previous_count = count_realtime_datagrams("connector-1");
+    assert!(can_send(&server, &phone, 172) && can_send(&phone, &server, 172));
+    wait_until("the call's owner has carried both directions as real-time", || {
+        count_realtime_datagrams("connector-1") > previous_count
     });
 }
 

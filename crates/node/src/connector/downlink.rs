@@ -80,7 +80,9 @@ impl LegReceiver<'_> {
                     Ok(())
                 }
                 Message::Signal(signal) => self.handle_signal(signal),
-                message @ (Message::PoolMembers(_) | Message::PoolRelay { .. }) => {
+                message @ (Message::PoolMembers(..)
+                | Message::PoolRelay { .. }
+                | Message::PolicyPart { .. }) => {
                     self.pool_messages.push(message);
                     Ok(())
                 }

@@ -1,92 +1,283 @@
-//! Which connector, and which session, carries an application's packet.
+//! Which connector carries an application's packet.
 //!
-//! A connector keeps the packets of the flows that it knows. Other packets visit the connectors of
-//! their service in the shop's order of preference, until one knows the flow or can open it.
+//! A connector keeps the packets of the flows that it has. For any other flow it asks the other
+//! connectors, in a *lookup*, and holds the flow's packets until their answers name the owner. It
+//! opens a flow, or lets its kernel send a reset, only after a lookup of its own has found no owner.
 
+mod candidates;
+mod claim;
+mod lookups;
+mod reach;
+mod resets;
+#[cfg(test)]
+mod tests;
+
+use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use nestgate_policy::{Policy, Protocol, Roster, ShopRecord};
+use nestgate_policy::{Policy, Protocol};
 use nestgate_wire::{Class, DropCause, GatewayId, Timestamp};
-use rustc_hash::FxHashMap;
 
+use self::candidates::ConnectorOrders;
+pub(crate) use self::claim::{Claim, Question};
+pub use self::claim::{FlowPresence, LookupKey, LookupKind, LookupRequest};
+use self::claim::{Respondent, ShopReach, Verdict, select_owner};
+use self::lookups::{Answer, HeldPacket, LookupTable};
+use self::reach::PathHistory;
+use self::resets::PassedResets;
 use super::Connector;
 use super::downlink::Downlink;
 use super::pool::{OutgoingPacket, Pool};
 use super::pool_control::PoolControl;
 use crate::authorization::FlowKey;
-use crate::{PacketHeaders, PacketKind, PoolHop, PoolPacket, compute_rank, select_worker};
+use crate::dialer::LocalIdentity;
+use crate::message::ShopProfile;
+use crate::{Event, PacketHeaders, PoolHop, PoolPacket, ReceivedPacket, select_worker};
 
 /// A shop that gets routed packets and is silent for this long may have lost the session. It is
 /// above the RTT of a satellite link.
 const ROUTED_SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
-/// A hub sends a signal every second for each session that a shop has.
-const SIGNAL_TIMEOUT: Duration = Duration::from_secs(2);
-/// Ends a loop between connectors whose policy versions give different orders.
-const MAX_HOP_COUNT: u8 = 64;
+/// Ends a loop between connectors that disagree on the owner.
+const MAX_HOP_COUNT: u8 = 8;
+/// The longest wait of a TCP packet, which covers an upgrade, and of any other, whose sender must
+/// get its error within 2 s.
+const STREAM_HOLD_TIME: Duration = Duration::from_secs(5);
+const DATAGRAM_HOLD_TIME: Duration = Duration::from_millis(1500);
+/// A question is repeated after a quarter of the time that its lookup has taken, within this range.
+const RETRY_INTERVALS: [Duration; 2] = [Duration::from_millis(20), Duration::from_millis(250)];
+/// How much longer than an RTT the first datagram of a flow waits for a less preferred connector.
+const ANSWER_MARGIN: Duration = Duration::from_millis(50);
+/// How long an answer counts, unless it names the owner. An owner that has lost the flow since
+/// passes its packets on.
+const ANSWER_LIFETIME: Duration = Duration::from_secs(1);
+/// The time between lookups for a datagram flow that has an owner. They shorten such a detour.
+const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
+/// The bytes of a held packet that an upgrade hands over: a whole reset, or the quote of an error.
+const MAX_EXPORTED_LENGTH: usize = 120;
 
 /// What a connector needs to find the owner of a packet.
 pub(super) struct Ownership {
     pub(super) pool: Pool,
-    /// For a shop and the index of a service: its connectors, most preferred first.
-    orders: FxHashMap<(GatewayId, usize), Vec<GatewayId>>,
-    /// The source ports of each connector that shares them with others.
-    port_ranges: Vec<(GatewayId, std::ops::RangeInclusive<u16>)>,
     pub(super) control: PoolControl,
+    orders: ConnectorOrders,
+    lookups: LookupTable,
+    paths: PathHistory,
+    resets: PassedResets,
+}
+
+/// Another connector's answer, as its tunnel delivers it.
+pub(super) struct LookupAnswer {
+    pub(super) connector: GatewayId,
+    pub(super) question: Question,
+    pub(super) claim: Claim,
+}
+
+/// One attempt to decide a lookup.
+struct LookupAttempt {
+    key: LookupKey,
+    headers: PacketHeaders,
+    shop: GatewayId,
+    own_claim: Claim,
+    /// When its packet arrived at this connector, or when it began if it has none.
+    started_at: Timestamp,
 }
 
 impl Ownership {
-    pub(super) fn new(pool: Pool) -> Self {
-        Self {
-            pool,
-            orders: FxHashMap::default(),
-            port_ranges: Vec::new(),
-            control: PoolControl::default(),
+    pub(super) fn set_policy(&mut self, policy: &Policy) {
+        self.pool.set_policy(policy);
+        self.orders = ConnectorOrders::default();
+    }
+
+    /// Takes a packet of a tunnel between connectors.
+    pub(super) fn handle_packet(
+        &mut self,
+        now: Timestamp,
+        identity: &LocalIdentity,
+        packet: ReceivedPacket<'_>,
+        events: &mut VecDeque<Event>,
+    ) -> Result<(), DropCause> {
+        let result = self.pool.handle_packet(now, identity, packet, events);
+        for LookupAnswer { connector, question, claim } in self.pool.answers.drain(..) {
+            let queried_at = Timestamp::from_nanos(question.sent_nanos).min(now);
+            self.lookups.handle_answer(question.key, Answer { connector, claim, queried_at });
+        }
+        result
+    }
+
+    pub(super) fn advance(
+        &mut self,
+        now: Timestamp,
+        identity: &LocalIdentity,
+        events: &mut VecDeque<Event>,
+    ) {
+        self.pool.advance(now, identity, events);
+        self.lookups.advance(now);
+    }
+
+    pub(super) fn poll_event(&mut self) -> Option<Event> {
+        self.lookups.poll_event()
+    }
+
+    pub(super) fn poll_timeout(&self) -> Timestamp {
+        self.pool.poll_timeout().min(self.lookups.poll_timeout())
+    }
+
+    /// The packets that the next process must refuse, or offer again if they are TCP.
+    pub(super) fn export_packets(&self) -> Vec<Vec<u8>> {
+        let held = self.lookups.iter_held_packets().chain(self.resets.iter_packets());
+        let held = held.filter(|packet| packet.len() <= MAX_EXPORTED_LENGTH || !is_tcp(packet));
+        let quotes = held.map(|packet| packet[..packet.len().min(MAX_EXPORTED_LENGTH)].to_vec());
+        quotes.chain(self.pool.iter_unconfirmed_quotes().cloned()).collect()
+    }
+
+    /// A connector that passes a packet does not have its flow, whatever it has answered before.
+    fn record_sender(&mut self, now: Timestamp, attempt: &LookupAttempt, sender: GatewayId) {
+        let Ok(lookup) = self.lookups.open_lookup(now, attempt.key) else { return };
+        lookup.answers.retain(|answer| answer.connector != sender);
+        if self.pool.find_member(sender, attempt.shop).is_some_and(|it| it.source_ports.is_none()) {
+            lookup.answers.push(Answer {
+                connector: sender,
+                claim: Claim::default(),
+                queried_at: now,
+            });
         }
     }
 
-    pub(super) fn set_policy(&mut self, policy: &Policy) {
-        self.pool.set_policy(policy);
-        self.orders.clear();
-        let connectors = policy.connectors().iter();
-        self.port_ranges =
-            connectors.map(|it| (it.key.derive_id(), policy.get_source_ports(&it.name))).collect();
+    /// The reachable connector that has answered that it owns the flow.
+    fn find_known_owner(&mut self, now: Timestamp, attempt: &LookupAttempt) -> Option<GatewayId> {
+        let LookupAttempt { key, shop, .. } = *attempt;
+        self.lookups.find_lookup(&key)?;
+        let lookup = self.lookups.open_lookup(now, key).ok()?;
+        let owners = lookup.answers.iter().filter(|answer| {
+            answer.claim.is_conclusive(key.kind)
+                && self.pool.get_rtt(answer.connector, shop).is_some()
+        });
+        let owner = owners.min_by_key(|it| it.claim.presence != FlowPresence::Open)?.connector;
+        if key.kind == LookupKind::Datagram && now - lookup.queried_at >= REFRESH_INTERVAL {
+            lookup.queried_at = now;
+            for answer in &lookup.answers {
+                self.pool.send_question(answer.connector, shop, attempt.build_question(now));
+            }
+        }
+        Some(owner)
     }
 
-    /// The connectors that can own the packet's flow, in the order in which it visits them.
-    fn list_candidates(
-        &mut self,
-        policy: &Policy,
-        roster: &Roster,
-        (shop_id, shop): (GatewayId, &ShopRecord),
-        headers: &PacketHeaders,
-    ) -> Vec<GatewayId> {
-        let key = FlowKey::from_packet(headers);
-        let select_service = |key: FlowKey| {
-            Some(policy.classify(&shop.group, &key.build_descriptor(false)).ok()?.service)
-        };
-        let services = match headers.kind {
-            _ if roster.find_by_address(headers.tuple.source.ip()).is_some() => {
-                [policy.select_transit_service(&shop.group), None]
+    /// The connectors whose answers count, with `candidates` first.
+    fn list_respondents(
+        &self,
+        now: Timestamp,
+        attempt: &LookupAttempt,
+        candidates: &[GatewayId],
+    ) -> Vec<Respondent> {
+        let LookupAttempt { key, shop, own_claim, started_at, .. } = *attempt;
+        let (lookup, own_id) = (self.lookups.find_lookup(&key), self.pool.get_id());
+        // A connector of another pool has the connection if a newer policy has added it to this one.
+        let others = self.pool.iter_connectors().filter(|id| {
+            !candidates.contains(id) && (*id == own_id || key.kind == LookupKind::Segment)
+        });
+        let build_respondent = |id: GatewayId| {
+            let is_candidate = candidates.contains(&id);
+            let mut respondent = Respondent {
+                id,
+                is_candidate,
+                is_reachable: true,
+                is_awaited: true,
+                is_overdue: false,
+                claim: Some(own_claim),
+                is_fresh: true,
+            };
+            if id == own_id {
+                return Some(respondent);
             }
-            PacketKind::Opening => [select_service(key), None],
-            _ => [select_service(key.into_reply(0)), select_service(key)],
-        };
-        let mut candidates = Vec::new();
-        for service in services.into_iter().flatten() {
-            let order = self.orders.entry((shop_id, service)).or_insert_with(|| {
-                let names = &policy.services()[service].connectors;
-                let members = policy.connectors().iter().filter(|it| names.contains(&it.name));
-                let mut order: Vec<_> = members.map(|entry| entry.key.derive_id()).collect();
-                order.sort_by_cached_key(|id| compute_rank(shop_id, *id));
-                order
+            let (member, rtt) = (self.pool.find_member(id, shop), self.pool.get_rtt(id, shop));
+            let source_ports = member.and_then(|member| member.source_ports);
+            let can_have_flow = match source_ports {
+                Some((first, last)) if key.kind == LookupKind::SourcePort => {
+                    (first..=last).contains(&key.tuple.destination.port())
+                }
+                Some(_) => true,
+                None => is_candidate,
+            };
+            let answer = lookup.and_then(|lookup| lookup.find_answer(id)).filter(|answer| {
+                now - answer.queried_at < ANSWER_LIFETIME || answer.claim.is_conclusive(key.kind)
             });
-            for id in order {
-                if !candidates.contains(id) {
-                    candidates.push(*id);
+            let is_mute = rtt.is_some() && source_ports.is_none();
+            respondent.is_reachable = rtt.is_some();
+            respondent.is_awaited = rtt.is_some() || !self.pool.has_failed(now, id, shop);
+            respondent.is_overdue = now - started_at > rtt.unwrap_or_default() + ANSWER_MARGIN;
+            respondent.claim = answer.map(|it| it.claim).or(is_mute.then_some(Claim::UNKNOWN));
+            respondent.is_fresh = is_mute || answer.is_some_and(|it| it.queried_at >= started_at);
+            can_have_flow.then_some(respondent)
+        };
+        candidates.iter().copied().chain(others).filter_map(build_respondent).collect()
+    }
+
+    /// Asks the `respondents` that have not answered, and suspends the lookup.
+    fn ask_respondents(
+        &mut self,
+        now: Timestamp,
+        attempt: &LookupAttempt,
+        respondents: &[Respondent],
+    ) -> Result<(), DropCause> {
+        let lookup = self.lookups.open_lookup(now, attempt.key)?;
+        let interval =
+            ((now - attempt.started_at) / 4).clamp(RETRY_INTERVALS[0], RETRY_INTERVALS[1]);
+        if lookup.queried_at < attempt.started_at || now - lookup.queried_at >= interval {
+            lookup.queried_at = now;
+            let own_id = self.pool.get_id();
+            for respondent in respondents.iter().filter(|it| it.id != own_id) {
+                let is_final = respondent
+                    .get_fresh_claim()
+                    .is_some_and(|claim| claim.presence != FlowPresence::Answering);
+                if !is_final {
+                    self.pool.send_question(
+                        respondent.id,
+                        attempt.shop,
+                        attempt.build_question(now),
+                    );
                 }
             }
         }
-        candidates
+        let retry_at = lookup.queried_at + interval;
+        self.lookups.suspend_lookup(attempt.key, retry_at);
+        Ok(())
+    }
+
+    fn send_packet(
+        &mut self,
+        now: Timestamp,
+        connector: GatewayId,
+        attempt: &LookupAttempt,
+        packet: PoolPacket<'_>,
+    ) -> Result<(), DropCause> {
+        let LookupAttempt { key, headers, shop, .. } = *attempt;
+        let (count, is_in_order) =
+            (packet.hop.count.saturating_add(1), key.kind != LookupKind::Segment);
+        if key.kind == LookupKind::Segment {
+            self.resets.record_packet(now, connector, shop, packet.bytes);
+        }
+        let outgoing = OutgoingPacket {
+            shop,
+            class: if headers.protocol == Protocol::TCP { Class::Bulk } else { Class::Voice },
+            hop: PoolHop { count, is_in_order, ..PoolHop::default() },
+            received_at: packet.received_at,
+            needs_receipt: headers.protocol == Protocol::UDP && headers.permits_icmp_error(),
+            bytes: packet.bytes,
+        };
+        self.pool.send_packet(now, connector, outgoing)
+    }
+}
+
+impl LookupAttempt {
+    fn build_question(&self, now: Timestamp) -> Question {
+        let traffic_class = self.headers.traffic_class;
+        Question { key: self.key, traffic_class, sent_nanos: now.as_nanos() }
+    }
+
+    fn has_expired(&self, now: Timestamp) -> bool {
+        let is_datagram = self.key.kind == LookupKind::Datagram;
+        now - self.started_at >= if is_datagram { DATAGRAM_HOLD_TIME } else { STREAM_HOLD_TIME }
     }
 }
 
@@ -101,97 +292,252 @@ impl Downlink {
 impl Connector {
     /// Starts to exchange applications' packets with the other connectors. A driver that has a TUN
     /// device calls it. Further calls do nothing.
-    pub fn join_pool(&mut self) {
+    pub fn join_pool(&mut self, now: Timestamp) {
         if self.ownership.is_some() {
             return;
         }
-        let mut ownership = Ownership::new(Pool::new(&self.identity, &mut self.rng));
+        let mut ownership = Ownership {
+            pool: Pool::new(now, &self.identity, &mut self.rng),
+            control: PoolControl::default(),
+            orders: ConnectorOrders::default(),
+            lookups: LookupTable::default(),
+            paths: PathHistory::new(now, &self.sessions),
+            resets: PassedResets::default(),
+        };
         self.policy.get_policy().into_iter().for_each(|policy| ownership.set_policy(policy));
         self.ownership = Some(ownership);
     }
 
+    /// The name that the policy in force gives this connector's key, whatever its file says.
+    pub fn get_policy_name(&self) -> &str {
+        self.sessions.get_name()
+    }
+
+    /// Tells the pool which source ports this worker's connections can have.
+    pub fn set_source_ports(&mut self, ports: &RangeInclusive<u16>) {
+        if let Some(ownership) = &mut self.ownership {
+            ownership.pool.source_ports = (*ports.start(), *ports.end());
+        }
+    }
+
     /// Takes a packet for a shop, and returns true, unless its flow belongs here. The driver offers
-    /// the packets for which it has neither a socket nor a working datagram flow.
+    /// the packets for which it has neither a connection nor a working datagram flow. A held packet
+    /// returns as an [`Event::PassedPacket`].
     pub fn pass_packet(&mut self, now: Timestamp, packet: PoolPacket<'_>) -> bool {
+        self.join_pool(now);
         self.pass_to_owner(now, packet).unwrap_or_else(|cause| {
             self.drops.record(cause);
             true
         })
     }
 
-    /// Returns whether another worker has got the packet.
-    pub(super) fn pass_to_owner(
-        &mut self,
-        now: Timestamp,
-        packet: PoolPacket<'_>,
-    ) -> Result<bool, DropCause> {
-        let headers = self.sessions.parse_local_packet(packet.bytes).ok_or(DropCause::Malformed)?;
-        // Here it would draw a reset, which must not end a connection that another connector has.
-        let needs_socket = packet.is_stream && headers.kind != PacketKind::Opening;
-        let (Some(policy), Some(roster)) = (self.policy.get_policy(), &self.policy.roster) else {
-            return if needs_socket { Err(DropCause::NoRoute) } else { Ok(false) };
-        };
-        let Some(record) = roster.find_by_address(headers.tuple.destination.ip()) else {
-            return Ok(false);
-        };
-        let shop = record.key.derive_id();
-        let session = self.find_live_session(now, shop).filter(|_| !needs_socket);
-        if session.is_some() && self.sessions.is_tracked(now, shop, &headers) {
-            return Ok(false);
+    /// Whether no other connector has a connection with the addresses of `key`, whose kind is
+    /// [`LookupKind::Handshake`] or [`LookupKind::SourcePort`]. After `None`, the driver calls it
+    /// again on [`Event::LookupResumed`].
+    pub fn is_connection_unique(&mut self, now: Timestamp, key: LookupKey) -> Option<bool> {
+        self.join_pool(now);
+        let Some(shop) = self.find_shop(key) else { return Some(true) };
+        let lookup = self.ownership.as_ref()?.lookups.find_lookup(&key);
+        let started_at = lookup.and_then(|lookup| lookup.started_at).unwrap_or(now);
+        let (headers, own_claim) = (key.build_headers(0), Claim::default());
+        let attempt = LookupAttempt { key, headers, shop, own_claim, started_at };
+        let verdict = self.decide_lookup(now, &attempt);
+        let lookups = &mut self.ownership.as_mut()?.lookups;
+        if verdict == Ok(Verdict::Wait) && !attempt.has_expired(now) {
+            lookups.open_lookup(now, key).ok()?.started_at = Some(started_at);
+            return None;
         }
-        let key = FlowKey::from_packet(&headers);
-        let can_open = !self.sessions.is_draining
-            && session.is_some_and(|index| self.sessions.authorize(index, &key, true).is_some());
-        let Some(ownership) = &mut self.ownership else { return Ok(false) };
-        let candidates = ownership.list_candidates(
-            policy.select_for_shop(shop),
-            roster,
-            (shop, record),
-            &headers,
-        );
-        let Ownership { pool, port_ranges, .. } = ownership;
-        let own_id = pool.get_id();
-        let is_reachable = |id: &GatewayId| *id != own_id && pool.can_reach(*id, shop);
-        let port_owner = port_ranges.iter().find(|(id, ports)| {
-            ports.contains(&headers.tuple.destination.port()) && candidates.contains(id)
-        });
-        let port_owner = port_owner.map(|(id, _)| *id).filter(is_reachable);
-        let own_position = candidates.iter().position(|id| *id == own_id);
-        let remaining = &candidates[own_position.filter(|_| packet.hop.is_in_order).unwrap_or(0)..];
-        let next =
-            remaining.iter().copied().find(|id| is_reachable(id) || (*id == own_id && can_open));
-        let (connector, is_in_order) = match (port_owner, next) {
-            // A packet from another shop appears in the worker of that shop.
-            _ if select_worker(shop, self.identity.worker_count) != self.identity.worker_index => {
-                (own_id, false)
-            }
-            (Some(owner), _) if needs_socket && packet.hop.count == 0 => {
-                (owner, next == port_owner)
-            }
-            (_, Some(next)) if next == own_id => return Ok(false),
-            (_, Some(next)) => (next, true),
-            _ if needs_socket && !candidates.iter().all(|id| *id == own_id || is_reachable(id)) => {
-                return Err(DropCause::NoRoute);
-            }
-            _ => return Ok(false),
-        };
-        if packet.hop.count >= MAX_HOP_COUNT {
-            return Err(DropCause::NoRoute);
-        }
-        let outgoing = OutgoingPacket {
-            shop,
-            class: if headers.protocol == Protocol::TCP { Class::Bulk } else { Class::Voice },
-            hop: PoolHop { count: packet.hop.count + 1, is_in_order },
-            received_at: packet.received_at,
-            needs_receipt: headers.protocol == Protocol::UDP && headers.permits_icmp_error(),
-            bytes: packet.bytes,
-        };
-        pool.send_packet(now, connector, outgoing).map(|()| true)
+        lookups.close_lookup(key);
+        Some(!matches!(verdict, Ok(Verdict::Remote(_))))
     }
 
-    /// The session with `shop`, if the shop has it too.
-    fn find_live_session(&self, now: Timestamp, shop: GatewayId) -> Option<usize> {
-        let index = self.sessions.find_index(shop)?;
-        (now - self.sessions.peers[index].state.signalled_at? < SIGNAL_TIMEOUT).then_some(index)
+    /// Answers an [`Event::LookupRequested`]. `presence` is what the driver has of the flow.
+    pub fn answer_lookup(
+        &mut self,
+        now: Timestamp,
+        request: LookupRequest,
+        presence: FlowPresence,
+    ) {
+        let Question { key, traffic_class, .. } = request.question;
+        let claim = self.build_claim(now, key, &key.build_headers(traffic_class), presence);
+        self.ownership.iter_mut().for_each(|it| it.pool.send_answer(request, claim));
     }
+
+    pub(super) fn maintain_ownership(&mut self, now: Timestamp) {
+        if let Some(Ownership { pool, paths, resets, .. }) = &mut self.ownership {
+            paths.update(now, &self.sessions);
+            resets.repeat_lost(now, pool, &mut self.sessions.events);
+        }
+    }
+
+    /// Takes a result of [`Ownership::export_packets`].
+    pub(super) fn import_packet(&mut self, now: Timestamp, packet: Vec<u8>) {
+        self.sessions.events.push_back(if is_tcp(&packet) {
+            Event::PassedPacket { packet, received_at: now, hop: PoolHop::default() }
+        } else {
+            Event::PacketUndelivered { quote: packet }
+        });
+    }
+
+    /// Returns whether the packet is held, or another worker has got it.
+    fn pass_to_owner(&mut self, now: Timestamp, packet: PoolPacket<'_>) -> Result<bool, DropCause> {
+        let headers = self.sessions.parse_local_packet(packet.bytes).ok_or(DropCause::Malformed)?;
+        let key = LookupKey::from_packet(&headers, packet.is_stream);
+        let shop = match self.find_shop(key) {
+            Some(shop) => shop,
+            None if self.policy.roster.is_none() && key.kind == LookupKind::Segment => {
+                return Err(DropCause::NoRoute);
+            }
+            None => return Ok(false),
+        };
+        let own_claim = self.build_claim(now, key, &headers, packet.presence);
+        let started_at = packet.hop.held_at.unwrap_or(now);
+        let attempt = LookupAttempt { key, headers, shop, own_claim, started_at };
+        let result = self.route_packet(now, &attempt, packet);
+        if result.is_err() && !packet.is_stream && result != Err(DropCause::QueueFull) {
+            let quote = packet.bytes[..packet.bytes.len().min(MAX_EXPORTED_LENGTH)].to_vec();
+            self.sessions.events.push_back(Event::PacketUndelivered { quote });
+        }
+        result
+    }
+
+    /// The error is [`DropCause::QueueFull`] only if the pool reports the packet's loss itself.
+    fn route_packet(
+        &mut self,
+        now: Timestamp,
+        attempt: &LookupAttempt,
+        packet: PoolPacket<'_>,
+    ) -> Result<bool, DropCause> {
+        let LookupAttempt { key, shop, own_claim, started_at, .. } = *attempt;
+        let ownership = self.ownership.as_mut().ok_or(DropCause::NoRoute)?;
+        let was_held = packet.hop.held_at.is_some();
+        let is_queued = ownership.lookups.find_lookup(&key).is_some_and(|it| it.has_packets());
+        // A packet from another shop appears in the worker of that shop.
+        let verdict = if is_queued && !was_held {
+            Verdict::Wait
+        } else if select_worker(shop, self.identity.worker_count) != self.identity.worker_index {
+            let own_id = ownership.pool.get_id();
+            if ownership.pool.get_rtt(own_id, shop).is_some() {
+                Verdict::Remote(own_id)
+            } else {
+                ownership.ask_respondents(now, attempt, &[]).or(Err(DropCause::NoRoute))?;
+                Verdict::Wait
+            }
+        } else if own_claim.is_conclusive(key.kind) {
+            Verdict::Local
+        } else {
+            if let Some(sender) = packet.hop.sender.filter(|_| !was_held) {
+                ownership.record_sender(now, attempt, sender);
+            }
+            match ownership.find_known_owner(now, attempt) {
+                Some(owner) => Verdict::Remote(owner),
+                None => self.decide_lookup(now, attempt).or(Err(DropCause::NoRoute))?,
+            }
+        };
+        let ownership = self.ownership.as_mut().ok_or(DropCause::NoRoute)?;
+        match verdict {
+            Verdict::Local => {
+                ownership.lookups.close_lookup(key);
+                Ok(false)
+            }
+            Verdict::Remote(_) if packet.hop.count >= MAX_HOP_COUNT => Err(DropCause::NoRoute),
+            Verdict::Remote(owner) => {
+                ownership.send_packet(now, owner, attempt, packet).map(|()| true)
+            }
+            Verdict::Wait if attempt.has_expired(now) => {
+                ownership.lookups.resume_lookup(key);
+                Err(DropCause::NoRoute)
+            }
+            Verdict::Wait => {
+                let hop = PoolHop { held_at: Some(started_at), ..packet.hop };
+                let held = HeldPacket {
+                    bytes: packet.bytes.to_vec(),
+                    received_at: packet.received_at,
+                    hop,
+                };
+                ownership.lookups.hold_packet(key, held, was_held).or(Err(DropCause::NoRoute))?;
+                Ok(true)
+            }
+        }
+    }
+
+    /// Selects the owner from the answers so far. For [`Verdict::Wait`], it asks for the missing ones.
+    fn decide_lookup(
+        &mut self,
+        now: Timestamp,
+        attempt: &LookupAttempt,
+    ) -> Result<Verdict, DropCause> {
+        let LookupAttempt { key, shop, ref headers, .. } = *attempt;
+        let ownership = self.ownership.as_mut().ok_or(DropCause::NoRoute)?;
+        let (mut verdict, mut respondents) = (Verdict::Wait, Vec::new());
+        if let Some((policy, roster)) = self.policy.get_policy().zip(self.policy.roster.as_ref())
+            && let Some(record) = roster.get(shop)
+        {
+            let policy = policy.select_for_shop(shop);
+            let candidates =
+                ownership.orders.list_candidates(policy, roster, (shop, record), headers);
+            respondents = ownership.list_respondents(now, attempt, &candidates);
+            let (own_id, is_complete) =
+                (ownership.pool.get_id(), ownership.pool.knows_all_connectors(now));
+            verdict = select_owner(key.kind, own_id, &respondents, is_complete);
+        } else if key.kind == LookupKind::Datagram {
+            verdict = Verdict::Local;
+        }
+        if verdict == Verdict::Wait {
+            ownership.ask_respondents(now, attempt, &respondents)?;
+        }
+        Ok(verdict)
+    }
+
+    fn find_shop(&self, key: LookupKey) -> Option<GatewayId> {
+        let record = self.policy.roster.as_ref()?.find_by_address(key.tuple.destination.ip())?;
+        Some(record.key.derive_id())
+    }
+
+    fn build_claim(
+        &self,
+        now: Timestamp,
+        key: LookupKey,
+        headers: &PacketHeaders,
+        presence: FlowPresence,
+    ) -> Claim {
+        let mut claim = Claim { presence, ..Claim::default() };
+        if !matches!(key.kind, LookupKind::Datagram | LookupKind::Syn) {
+            return claim;
+        }
+        let Some((shop, ownership)) = self.find_shop(key).zip(self.ownership.as_ref()) else {
+            return claim;
+        };
+        let peer = self.sessions.find_index(shop).map(|index| &self.sessions.peers[index]);
+        claim.reach =
+            peer.and_then(|peer| ownership.paths.get_reach(now, peer)).unwrap_or_else(|| {
+                let has_hub = self.hubs.legs.iter().any(|(_, leg)| leg.dialer.is_working());
+                if has_hub { ShopReach::NoPath } else { ShopReach::NoHub }
+            });
+        if key.kind == LookupKind::Datagram
+            && presence == FlowPresence::Absent
+            && self.sessions.is_tracked(now, shop, headers)
+        {
+            claim.presence = FlowPresence::Held;
+        }
+        claim.can_open = !claim.is_conclusive(key.kind) && self.can_open_flow(shop, headers);
+        claim
+    }
+
+    fn can_open_flow(&self, shop: GatewayId, headers: &PacketHeaders) -> bool {
+        let Some((policy, roster)) = self.policy.get_policy().zip(self.policy.roster.as_ref())
+        else {
+            return false;
+        };
+        let authorize = |profile: ShopProfile| {
+            let (key, name) = (FlowKey::from_packet(headers), self.sessions.get_name());
+            key.authorize(policy.select_for_shop(shop), &profile, Some(roster), name, false)
+        };
+        !self.sessions.is_draining
+            && roster.get(shop).map(ShopProfile::from_record).and_then(authorize).is_some()
+    }
+}
+
+fn is_tcp(packet: &[u8]) -> bool {
+    PacketHeaders::parse(packet).is_some_and(|headers| headers.protocol == Protocol::TCP)
 }

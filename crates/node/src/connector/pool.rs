@@ -5,6 +5,7 @@
 //! tunnel to a worker is down, a second one runs through a hub.
 
 mod inbound;
+mod members;
 mod order;
 mod receipts;
 pub(super) mod relay;
@@ -25,8 +26,10 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use self::inbound::{InboundTunnels, NewSender};
+use self::members::{Member, Members};
 use self::order::ReorderDetector;
 use self::receipts::{LinkReceipts, UnconfirmedPackets};
+use super::ownership::{Claim, LookupAnswer, LookupRequest, Question};
 use crate::dialer::{Dialer, LocalIdentity};
 use crate::message::{Message, PoolMember};
 use crate::{Event, PoolHop, ReceivedPacket, Transmit, select_worker};
@@ -37,6 +40,10 @@ const KEEPALIVE: Duration = Duration::from_millis(500);
 const MAX_ADDRESSES: usize = 4;
 /// A tunnel that is down for this long, while hubs report its worker, is logged.
 const WARNING_DELAY: Duration = Duration::from_secs(10);
+
+/// Evidence of a connector that the policy in force may lack counts for this long. The shops then
+/// reset the streams of a connector that has stayed silent.
+const OUTDATED_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Precedes each part of a passed packet.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,6 +73,13 @@ pub(super) struct Pool {
     inbound: [InboundTunnels; 2],
     reorder_detector: ReorderDetector,
     unconfirmed: UnconfirmedPackets,
+    members: Members,
+    /// Until then, a connector that the policy in force lacks may carry flows.
+    outdated_until: Timestamp,
+    /// The lowest and the highest source port of this worker's connections.
+    pub(super) source_ports: (u16, u16),
+    /// The answers to this worker's lookups. The owner empties it after each packet.
+    pub(super) answers: Vec<LookupAnswer>,
     rng: StdRng,
 }
 
@@ -77,6 +91,8 @@ struct Link {
     is_relayed: bool,
     addresses: Vec<SocketAddr>,
     clock: Option<ClockSample>,
+    /// When `clock` got its first sample.
+    started_at: Timestamp,
     receipts: LinkReceipts,
     /// When to log that the tunnel is down.
     warning_at: Timestamp,
@@ -98,7 +114,7 @@ impl ClockSample {
 }
 
 impl Pool {
-    pub(super) fn new(identity: &LocalIdentity, rng: &mut StdRng) -> Self {
+    pub(super) fn new(now: Timestamp, identity: &LocalIdentity, rng: &mut StdRng) -> Self {
         Self {
             id: identity.key.derive_public_key().derive_id(),
             connectors: FxHashMap::default(),
@@ -110,6 +126,10 @@ impl Pool {
             inbound: [(); 2].map(|()| InboundTunnels::new(&identity.key, rng.random())),
             reorder_detector: ReorderDetector::default(),
             unconfirmed: UnconfirmedPackets::default(),
+            members: Members::new(now),
+            outdated_until: Timestamp::ZERO,
+            source_ports: (1, u16::MAX),
+            answers: Vec::new(),
             rng: StdRng::from_rng(rng),
         }
     }
@@ -118,9 +138,17 @@ impl Pool {
         self.id
     }
 
-    /// Whether this worker can have a reason to pass a packet.
-    pub(super) fn needs_members(&self) -> bool {
-        self.connectors.len() > 1 || self.has_shop_to_shop_rules
+    /// Records that a hub has a newer policy, or reaches a connector that the policy lacks.
+    pub(super) fn mark_outdated(&mut self, now: Timestamp) {
+        self.outdated_until = now + OUTDATED_TIMEOUT;
+    }
+
+    pub(super) fn knows_all_connectors(&self, now: Timestamp) -> bool {
+        now >= self.outdated_until
+    }
+
+    pub(super) fn iter_connectors(&self) -> impl Iterator<Item = GatewayId> {
+        self.connectors.keys().copied()
     }
 
     pub(super) fn set_policy(&mut self, policy: &Policy) {
@@ -131,6 +159,8 @@ impl Pool {
         self.has_shop_to_shop_rules = rules.any(|rule| {
             rule.action == Action::Allow && !rule.from.is_empty() && !rule.to.is_empty()
         });
+        self.outdated_until = Timestamp::ZERO;
+        self.members.retain_connectors(|id| self.connectors.contains_key(id));
         self.links.retain(|link| self.connectors.contains_key(&link.dialer.hub));
         self.inbound.iter_mut().for_each(|inbound| inbound.remove_revoked(&self.connectors));
     }
@@ -144,7 +174,10 @@ impl Pool {
     ) {
         let PoolMember { id, worker_index, worker_count, address } = member;
         let is_valid = worker_index < worker_count && worker_count <= MAX_WORKERS;
-        let Some(connector) = self.connectors.get(&id).filter(|_| is_valid) else { return };
+        if !is_valid {
+            return;
+        }
+        let Some(connector) = self.connectors.get(&id) else { return self.mark_outdated(now) };
         let is_needed = if id == self.id {
             self.has_shop_to_shop_rules && worker_index != identity.worker_index
         } else {
@@ -196,6 +229,7 @@ impl Pool {
                 is_relayed,
                 addresses,
                 clock: None,
+                started_at: now,
                 receipts: self.unconfirmed.add_link(),
                 warning_at: now + WARNING_DELAY,
             },
@@ -215,9 +249,50 @@ impl Pool {
         self.unconfirmed.iter_quotes()
     }
 
-    /// Whether the worker of `connector` that serves `shop` is reachable.
-    pub(super) fn can_reach(&self, connector: GatewayId, shop: GatewayId) -> bool {
-        self.links.iter().any(|link| link.can_carry(connector, shop))
+    /// The base RTT to the worker of `connector` that serves `shop`, if that is reachable.
+    pub(super) fn get_rtt(&self, connector: GatewayId, shop: GatewayId) -> Option<Duration> {
+        Some(self.find_link(connector, shop)?.dialer.get_path(0)?.get_base_rtt())
+    }
+
+    /// Since when the present tunnel to that worker has worked.
+    pub(super) fn get_link_start(
+        &self,
+        connector: GatewayId,
+        shop: GatewayId,
+    ) -> Option<Timestamp> {
+        Some(self.find_link(connector, shop)?.started_at)
+    }
+
+    /// What that worker has last reported.
+    pub(super) fn find_member(&self, connector: GatewayId, shop: GatewayId) -> Option<Member> {
+        self.members.find_member(connector, shop).copied()
+    }
+
+    /// Whether that worker has been silent for longer than a pause or an upgrade takes.
+    pub(super) fn has_failed(&self, now: Timestamp, connector: GatewayId, shop: GatewayId) -> bool {
+        self.members.has_failed(now, connector, shop)
+    }
+
+    /// Asks that worker, if it is reachable.
+    pub(super) fn send_question(
+        &mut self,
+        connector: GatewayId,
+        shop: GatewayId,
+        question: Question,
+    ) {
+        let link = self.links.iter_mut().find(|link| link.can_carry(connector, shop));
+        if let Some(path) = link.and_then(|link| link.dialer.get_path_mut(0)) {
+            Message::PoolLookup(question).send_on(path);
+            self.has_work = true;
+        }
+    }
+
+    pub(super) fn send_answer(&mut self, request: LookupRequest, claim: Claim) {
+        self.inbound[usize::from(request.is_relayed)].send_answer(request, claim);
+    }
+
+    fn find_link(&self, connector: GatewayId, shop: GatewayId) -> Option<&Link> {
+        self.links.iter().find(|link| link.can_carry(connector, shop))
     }
 
     /// Sends `packet` to the worker of `connector` that serves `shop`, if that is reachable.
@@ -269,10 +344,10 @@ impl Pool {
             Packet::Data(header) if inbound.has_key_index(header.key_index) => None,
             _ => links.find(|link| link.dialer.is_recipient(&packet)),
         };
-        let Some(Link { dialer, clock, receipts, warning_at, .. }) = link else {
-            let detector = &mut self.reorder_detector;
+        let Some(link) = link else {
+            let (detector, ports) = (&mut self.reorder_detector, self.source_ports);
             let sender =
-                inbound.handle_packet(now, &self.connectors, received, detector, events)?;
+                inbound.handle_packet(now, &self.connectors, received, ports, detector, events)?;
             if let Some(NewSender { member, is_new_process }) = sender {
                 if is_new_process {
                     self.links.retain(|link| {
@@ -284,15 +359,26 @@ impl Pool {
             return Ok(());
         };
         self.has_work = true;
+        let (connector, worker) = (link.dialer.hub, (link.worker_index, link.worker_count));
+        let Link { dialer, clock, started_at, receipts, warning_at, .. } = link;
         dialer.handle_packet(now, identity, received, |_, item| {
-            if let Received::Message(bytes) = item
-                && let Ok(Message::PoolClock { micros, receipt }) = Message::parse(bytes)
-            {
-                self.unconfirmed.handle_receipt(receipts, receipt);
-                let peer_time = Timestamp::from_nanos(micros.saturating_mul(1000));
-                if clock.is_none_or(|known| known.translate(now) < peer_time) {
-                    *clock = Some(ClockSample { local_time: now, peer_time });
+            let Received::Message(bytes) = item else { return };
+            match Message::parse(bytes) {
+                Ok(Message::PoolClock { micros, receipt, source_ports }) => {
+                    self.members.record_report(now, connector, worker, source_ports);
+                    self.unconfirmed.handle_receipt(receipts, receipt);
+                    let peer_time = Timestamp::from_nanos(micros.saturating_mul(1000));
+                    if clock.is_none() {
+                        *started_at = now;
+                    }
+                    if clock.is_none_or(|known| known.translate(now) < peer_time) {
+                        *clock = Some(ClockSample { local_time: now, peer_time });
+                    }
                 }
+                Ok(Message::PoolClaim { question, claim }) => {
+                    self.answers.push(LookupAnswer { connector, question, claim });
+                }
+                _ => {}
             }
         })?;
         *warning_at = now + WARNING_DELAY;
@@ -301,6 +387,7 @@ impl Pool {
     }
 
     pub(super) fn handle_pause(&mut self, now: Timestamp, duration: Duration) {
+        self.members.handle_pause(now, duration);
         self.links.iter_mut().for_each(|link| link.dialer.handle_pause(now, duration));
     }
 

@@ -52,23 +52,27 @@ impl Connector {
     }
 
     pub(super) fn query_pool_members(&mut self, leg: usize) {
-        if self.ownership.as_ref().is_some_and(|ownership| ownership.pool.needs_members())
+        if self.ownership.is_some()
             && let Some(path) = self.hubs.schedule_path(leg)
         {
             Message::PoolQuery.send_on(path);
         }
     }
 
-    /// Takes a `PoolMembers` or `PoolRelay` message from `leg`.
+    /// Takes a `PoolMembers`, `PoolRelay` or `PolicyPart` message from `leg`.
     pub(super) fn handle_pool_message(
         &mut self,
         now: Timestamp,
         leg: usize,
         message: Message,
     ) -> Result<(), DropCause> {
-        let ownership = self.ownership.as_mut().ok_or(DropCause::NoRoute)?;
+        self.download_policy(now, leg, &message);
+        let Some(ownership) = &mut self.ownership else { return Ok(()) };
         match message {
-            Message::PoolMembers(members) => {
+            Message::PoolMembers(members, newest_version) => {
+                if Some(newest_version) > self.policy.get_version() {
+                    ownership.pool.mark_outdated(now);
+                }
                 ownership.control.answered_at = Some(now);
                 for member @ PoolMember { id: connector, worker_index, .. } in members {
                     let address = RelayAddress { connector, worker_index, leg }.encode();
@@ -84,10 +88,26 @@ impl Connector {
             Message::PoolRelay { connector, worker_index, mut packet } => {
                 let remote = RelayAddress { connector, worker_index, leg }.encode();
                 let packet = ReceivedPacket::new(now, 0, remote, &mut packet);
-                ownership.pool.handle_packet(now, &self.identity, packet, &mut self.sessions.events)
+                ownership.handle_packet(now, &self.identity, packet, &mut self.sessions.events)
             }
-            _ => Err(DropCause::Malformed),
+            _ => Ok(()),
         }
+    }
+
+    /// Fetches a newer policy from a hub. A connector that is cut off from the store would otherwise
+    /// not know the connectors that have joined its pool since.
+    fn download_policy(&mut self, now: Timestamp, leg: usize, message: &Message) {
+        let Some(tunnel) = &mut self.hubs.legs[leg].dialer.tunnel else { return };
+        match message {
+            Message::PoolMembers(_, newest_version) => {
+                self.policy.request_parts(now, &mut self.download, *newest_version, tunnel);
+            }
+            Message::PolicyPart { .. } => {
+                self.policy.handle_transfer(now, message.clone(), &mut self.download, tunnel);
+            }
+            _ => return,
+        }
+        self.hubs.work_queue.mark_ready(leg);
     }
 
     /// Returns the pool's next direct packets, and queues its relayed ones on their legs.

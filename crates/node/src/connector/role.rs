@@ -7,7 +7,7 @@ use super::downlink::{Downlink, insert_session};
 use crate::authorization::FlowKey;
 use crate::edge::{EdgeRole, RoutedPacket, SessionTable};
 use crate::policy_agent::PolicyAgent;
-use crate::{EdgeState, Event, Gateway, PacketHeaders, Refusal, StoreEvent, select_worker};
+use crate::{EdgeState, Gateway, PacketHeaders, Refusal, StoreEvent, select_worker};
 
 impl EdgeRole for Connector {
     type PeerState = Downlink;
@@ -51,9 +51,9 @@ impl EdgeRole for Connector {
     }
 
     fn export_role_state(&mut self) -> EdgeState {
-        let quotes = self.ownership.iter().flat_map(|it| it.pool.iter_unconfirmed_quotes());
         let mut state = self.sessions.export_state(&self.policy);
-        state.unconfirmed_quotes = quotes.cloned().collect();
+        state.unconfirmed_quotes =
+            self.ownership.iter().flat_map(|it| it.export_packets()).collect();
         state
     }
 
@@ -61,8 +61,7 @@ impl EdgeRole for Connector {
         if let Some(roster) = state.roster.take() {
             self.handle_store_event(now, StoreEvent::RosterChanged(roster));
         }
-        let quotes = state.unconfirmed_quotes.drain(..);
-        self.sessions.events.extend(quotes.map(|quote| Event::PacketUndelivered { quote }));
+        state.unconfirmed_quotes.drain(..).for_each(|packet| self.import_packet(now, packet));
         self.sessions.import_state(now, state, Downlink::default);
     }
 }

@@ -77,9 +77,15 @@ impl<State> SessionTable<State> {
     ) -> Result<(), Refusal> {
         let (index, id) = *self.flows.get(&flow).ok_or(Refusal::NoPath)?;
         self.calls.record_datagram(now, flow, &self.peers[index]);
+        let peer = &self.peers[index];
+        let (peer_id, get_tuple) = (peer.id, || Some(peer.session.flows.get_opening(id)?.tuple));
+        let received_at = received_at - self.moved_flows.compute_added_age(now, peer_id, get_tuple);
         let result = self.update(index, |peer| {
             peer.session.send_datagram(now, id, received_at, traffic_class, payload)
         });
+        if result.is_ok() && self.side == Side::Shop {
+            self.moved_flows.record_datagram(now, peer_id);
+        }
         Ok(result.inspect_err(|_| self.calls.record_loss(flow))?)
     }
 
@@ -186,6 +192,9 @@ impl<State> SessionTable<State> {
                 let handle = peer.handles.remove(&summary.flow)?;
                 self.flows.remove(&handle);
                 if summary.opening.transport == Transport::Udp {
+                    if end != FlowEnd::Finished {
+                        self.moved_flows.record_reset(peer.id, summary.opening.tuple);
+                    }
                     self.release_datagram_flow(index, &summary, end);
                 }
                 let peer = &self.peers[index];

@@ -44,7 +44,12 @@ impl Hub {
         }
     }
 
-    pub(super) fn handle_connector_message(&mut self, index: usize, message: &Message) {
+    pub(super) fn handle_connector_message(
+        &mut self,
+        now: Timestamp,
+        index: usize,
+        message: &Message,
+    ) {
         let leg = &mut self.connectors.table.peers[index];
         match *message {
             Message::Draining => leg.state.is_draining = true,
@@ -53,6 +58,10 @@ impl Hub {
                 self.handle_downstream_report(connector, message);
             }
             Message::PoolQuery => self.send_pool_members(index),
+            Message::PolicyRequest { .. } => {
+                let tunnel = &mut self.connectors.table.schedule_peer(index).tunnel;
+                self.policy.handle_transfer(now, message.clone(), &mut Default::default(), tunnel);
+            }
             Message::PoolRelay { connector: id, worker_index, ref packet } => {
                 let relayed = Message::PoolRelay {
                     connector: leg.key.id,
@@ -85,7 +94,16 @@ impl Hub {
         });
         for part in members.collect::<Vec<_>>().chunks(MAX_POOL_MEMBERS) {
             let leg = self.connectors.table.schedule_peer(index);
-            Message::PoolMembers(part.to_vec()).send(&mut leg.tunnel);
+            Message::PoolMembers(part.to_vec(), self.policy.get_newest_version())
+                .send(&mut leg.tunnel);
+        }
+    }
+
+    /// A connector that cannot reach the store must know at once that its pool may have grown.
+    pub(super) fn announce_version_to_connectors(&mut self, version: PolicyVersion) {
+        let legs = &mut self.connectors.table;
+        for index in legs.list_indexes() {
+            Message::PoolMembers(Vec::new(), version).send(&mut legs.schedule_peer(index).tunnel);
         }
     }
 

@@ -113,7 +113,7 @@ impl Hub {
                 Message::InputDelay { micros } => {
                     self.connectors.table.peers[index].state.limiter.set_peer_delay(now, micros)
                 }
-                message => self.handle_connector_message(index, &message),
+                message => self.handle_connector_message(now, index, &message),
             }
         }
         self.update_connector_state(now, index);

@@ -188,6 +188,11 @@ impl FlowTable {
         self.send_control(ControlMessage::Connected { flow: id, dscp });
     }
 
+    /// The opening of an open flow.
+    pub fn get_opening(&self, id: FlowId) -> Option<FlowOpening> {
+        self.flows.get(&id)?.opening
+    }
+
     /// The opening of a stream whose local opener still waits for the destination.
     pub fn get_pending_opening(&self, id: FlowId) -> Option<FlowOpening> {
         self.flows.get(&id).filter(|flow| flow.is_connecting)?.opening

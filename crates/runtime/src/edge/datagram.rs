@@ -3,6 +3,7 @@
 //! All datagrams of a flow arrive on one socket, so the gateway reads them in their order.
 
 mod handover;
+mod order;
 mod receive;
 
 use std::collections::VecDeque;
@@ -14,7 +15,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use etherparse::{Ipv6Header, UdpHeader};
 use mio::{Interest, Registry};
-use nestgate_node::{DatagramId, DatagramOutcome, Edge, FlowHandle, FlowRequest, Refusal};
+use nestgate_node::{DatagramId, DatagramOutcome, Edge, FlowHandle, FlowRequest, PoolHop, Refusal};
 use nestgate_wire::{FlowTuple, MAX_REALTIME_AGE, SpareCapacity, Timestamp};
 use rustc_hash::FxHashMap;
 use rustix::thread::sched_getcpu;
@@ -23,6 +24,7 @@ use socket2::{Socket, Type};
 use tracing::debug;
 
 pub(super) use self::handover::DatagramFlowState;
+use self::order::ArrivalOrder;
 use super::backlog_barrier::BacklogBarrier;
 use super::dispatch::Origin;
 use super::neighbor::Neighbors;
@@ -126,10 +128,12 @@ struct Flow {
     addresses: Addresses,
     route: Route,
     held_count: usize,
-    /// The latest deadline that another flow with the same addresses has delivered. A call has two
-    /// flows after its route has moved to another connector, and must stay in order.
+    /// A call has two flows while it moves to another connector, and must stay in order. Only a
+    /// datagram with a later deadline was certainly sent after the other flow's latest was written.
     superseded_until: Timestamp,
+    written_at: Timestamp,
     has_siblings: bool,
+    order: ArrivalOrder,
     /// When the latest datagram that a socket has received for it arrived.
     received_at: Timestamp,
     /// The smallest MTU that a router toward the application has reported in IPv6.
@@ -191,6 +195,18 @@ impl Datagrams {
     /// Records that a socket has received a datagram of `flow` at `received_at`.
     pub(super) fn record_arrival(&mut self, flow: FlowHandle, received_at: Timestamp) {
         self.flows.entry(flow).and_modify(|flow| flow.received_at = received_at);
+    }
+
+    /// The arrival time to give a datagram of `flow`. It is too old if another way has overtaken it.
+    pub(super) fn order_datagram(
+        &mut self,
+        now: Timestamp,
+        flow: FlowHandle,
+        received_at: Timestamp,
+        hop: PoolHop,
+    ) -> Timestamp {
+        let Some(flow) = self.flows.get_mut(&flow) else { return received_at };
+        received_at - flow.order.record_datagram(now, received_at, hop)
     }
 
     /// Whether a datagram that has arrived after `time` follows all that a socket has received.
@@ -370,12 +386,18 @@ impl Datagrams {
         } else {
             DatagramOutcome::Lost
         };
+        let now = get_time();
+        if outcome == DatagramOutcome::Delivered {
+            flow.written_at = now;
+        }
         if flow.has_siblings && outcome == DatagramOutcome::Delivered {
             for sibling in self.handles[&flow.addresses].iter().filter(|it| **it != delivery.flow) {
-                self.flows.entry(*sibling).and_modify(|it| it.superseded_until = delivery.deadline);
+                self.flows
+                    .entry(*sibling)
+                    .and_modify(|it| it.superseded_until = now + MAX_REALTIME_AGE);
             }
         }
-        edge.confirm_datagram(get_time(), delivery.datagram_id, outcome);
+        edge.confirm_datagram(now, delivery.datagram_id, outcome);
     }
 
     /// Tells the application that a datagram of `flow` was not delivered.
@@ -426,11 +448,14 @@ impl Datagrams {
     fn insert_flow(&mut self, handle: FlowHandle, addresses: Addresses, route: Route) {
         let handles = self.handles.entry(addresses).or_default();
         let has_siblings = !handles.is_empty();
+        let mut superseded_until = Timestamp::ZERO;
         for sibling in handles.iter() {
-            self.flows.entry(*sibling).and_modify(|flow| flow.has_siblings = true);
+            self.flows.entry(*sibling).and_modify(|flow| {
+                flow.has_siblings = true;
+                superseded_until = superseded_until.max(flow.written_at + MAX_REALTIME_AGE);
+            });
         }
         handles.push(handle);
-        let superseded_until = Timestamp::ZERO;
         self.flows.insert(
             handle,
             Flow {
@@ -438,7 +463,9 @@ impl Datagrams {
                 route,
                 held_count: 0,
                 superseded_until,
+                written_at: Timestamp::ZERO,
                 has_siblings,
+                order: ArrivalOrder::default(),
                 received_at: Timestamp::ZERO,
                 path_mtu: None,
             },

@@ -3,14 +3,14 @@
 
 use std::net::IpAddr;
 
-use nestgate_node::{Edge, FlowRequest, PacketHeaders, PacketKind, PoolHop, PoolPacket, Refusal};
+use nestgate_node::{Edge, FlowRequest, PacketHeaders, PacketKind, PoolHop, Refusal};
 use nestgate_policy::Protocol;
 use nestgate_wire::{Timestamp, Transport};
 use tracing::debug;
 
+use super::EdgeSockets;
 use super::raw::IcmpError;
 use super::udp_packet::fragment_udp_packet;
-use super::{EdgeSockets, downcast_connector};
 use crate::clock::get_time;
 use crate::intercept::TUN_MTU;
 
@@ -120,22 +120,20 @@ impl EdgeSockets {
             Origin::Routed => None,
             _ => PacketHeaders::parse_datagram(packet).map(|(_, payload)| payload),
         };
+        let hop = if let Origin::Pool(hop) = origin { hop } else { PoolHop::default() };
         let mut has_no_path = origin == Origin::Refused;
         if let Some(payload) = payload.filter(|_| !has_no_path)
             && let Some(flow) = self.datagrams.find_flow(tuple)
         {
+            let received_at = self.datagrams.order_datagram(now, flow, received_at, hop);
             match edge.send_datagram(now, flow, received_at, traffic_class, payload) {
                 Err(Refusal::NoPath) => has_no_path = true,
                 result => return result,
             }
         }
         let is_stream = self.tcp.is_proxied(headers);
-        if self.can_belong_elsewhere(headers, is_stream) {
-            let hop = if let Origin::Pool(hop) = origin { hop } else { PoolHop::default() };
-            let packet = PoolPacket { bytes: packet, received_at, is_stream, hop };
-            if downcast_connector(edge).is_some_and(|it| it.pass_packet(now, packet)) {
-                return Ok(());
-            }
+        if self.pass_to_pool(edge, headers, packet, received_at, hop) {
+            return Ok(());
         }
         if has_no_path {
             return Err(Refusal::NoPath);
@@ -159,6 +157,7 @@ impl EdgeSockets {
             let is_from_shop = self.is_shop_address(tuple.source.ip());
             let flow = self.datagrams.open_transparent_flow(edge, request, is_from_shop)?;
             self.datagrams.record_arrival(flow, received_at);
+            let received_at = self.datagrams.order_datagram(now, flow, received_at, hop);
             return edge.send_datagram(get_time(), flow, received_at, traffic_class, payload);
         }
         if packet.len() <= TUN_MTU.into() {
@@ -200,13 +199,5 @@ impl EdgeSockets {
         if let Err(refusal) = self.datagrams.open_transparent_flow(edge, request, is_from_shop) {
             debug!(source = %tuple.source, %refusal, "cannot open a datagram flow");
         }
-    }
-
-    /// An application on a connector's own host can be unreachable from the other connectors.
-    fn can_belong_elsewhere(&mut self, headers: &PacketHeaders, is_stream: bool) -> bool {
-        let Some(sockets) = &mut self.socket_lookup else { return false };
-        let needs_socket = is_stream && headers.kind != PacketKind::Opening;
-        let has_socket = needs_socket && sockets.has_connection(headers.tuple);
-        !has_socket && !self.datagrams.neighbors.is_local(headers.tuple.source.ip())
     }
 }

@@ -30,6 +30,7 @@ impl EdgeSockets {
         if let Some(tun) = &mut self.tun {
             self.tcp.answer_syns(&self.raw, tun);
         }
+        self.tcp.start_pending_connections(edge);
         let mut sockets = Vec::new();
         let state = WorkerState {
             edge: edge.export_state()?,

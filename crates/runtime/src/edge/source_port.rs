@@ -3,9 +3,10 @@
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use nestgate_policy::PortRange;
-use nestgate_wire::FlowTuple;
+use nestgate_wire::{FlowTuple, Timestamp};
 use socket2::Socket;
 
 use crate::socket::{set_option, set_transparent};
@@ -19,10 +20,25 @@ const MAX_WINDOW_ATTEMPTS: usize = 8;
 const MAX_PORT_ATTEMPTS: usize = 64;
 /// From `linux/in.h`. It also applies to IPv6 sockets.
 const IP_LOCAL_PORT_RANGE: libc::c_int = 51;
+/// The time between searches for connections outside `device_ports`. It is that of `TIME_WAIT`.
+const SCAN_INTERVAL: Duration = Duration::from_secs(60);
+
+/// The result of [`SourcePorts::connect_from_device`].
+pub(super) enum PortSelection {
+    Connecting(Socket),
+    /// It is not known yet whether another connector uses this port.
+    Pending(u16),
+}
 
 pub(super) struct SourcePorts {
     /// The ports of connections that have a far device's address.
     pub(super) device_ports: RangeInclusive<u16>,
+    /// Covers `device_ports` and the ports of all those connections, also in `TIME_WAIT`. `None`
+    /// before the first search, as an upgrade hands over connections with any port.
+    used_ports: Option<RangeInclusive<u16>>,
+    /// Covers those that have been open at some time since the latest search.
+    recent_ports: RangeInclusive<u16>,
+    scan_at: Timestamp,
     /// Replies to a port of `routed_tcp_ports` would be routed, and never reach the socket.
     excluded_ports: Vec<PortRange>,
     /// The first ports of the windows in the host's ephemeral range, as of the gateway's start;
@@ -34,16 +50,52 @@ impl SourcePorts {
     pub(super) fn new(excluded_ports: Vec<PortRange>) -> Self {
         let text = std::fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range");
         let window_starts = text.ok().and_then(|text| parse_window_starts(&text));
-        Self { device_ports: 1..=u16::MAX, excluded_ports, window_starts }
+        Self {
+            device_ports: 1..=u16::MAX,
+            used_ports: None,
+            recent_ports: 1..=u16::MAX,
+            scan_at: Timestamp::ZERO,
+            excluded_ports,
+            window_starts,
+        }
+    }
+
+    pub(super) fn set_device_ports(&mut self, ports: RangeInclusive<u16>) {
+        if let Some(used_ports) = &mut self.used_ports {
+            *used_ports = extend_range(used_ports, [*ports.start(), *ports.end()]);
+            self.recent_ports = extend_range(&self.recent_ports, [*ports.start(), *ports.end()]);
+        } else {
+            (self.recent_ports, self.scan_at) = (ports.clone(), Timestamp::ZERO);
+        }
+        self.device_ports = ports;
+    }
+
+    /// Returns a range that covers the ports of all connections that have a far device's address.
+    /// `list_open_ports` returns those of the open ones.
+    pub(super) fn update_used_ports(
+        &mut self,
+        now: Timestamp,
+        list_open_ports: impl FnOnce() -> Vec<u16>,
+    ) -> RangeInclusive<u16> {
+        if now >= self.scan_at && self.used_ports.as_ref() != Some(&self.device_ports) {
+            self.scan_at = now + SCAN_INTERVAL;
+            let open_ports = extend_range(&self.device_ports, list_open_ports());
+            let bounds = [*open_ports.start(), *open_ports.end()];
+            self.used_ports = Some(extend_range(&self.recent_ports, bounds));
+            self.recent_ports = open_ports;
+        }
+        self.used_ports.clone().unwrap_or(1..=u16::MAX)
     }
 
     /// Starts a connection from the address in `tuple.source`, and from its port if that is one of
     /// `device_ports` and is free. An explicit `bind` is independent of the ephemeral range.
+    /// `is_unique` says whether no other connector uses a port, if that is known.
     pub(super) fn connect_from_device(
         &self,
         tuple: FlowTuple,
+        mut is_unique: impl FnMut(u16) -> Option<bool>,
         create_socket: impl Fn() -> io::Result<Socket>,
-    ) -> io::Result<Socket> {
+    ) -> io::Result<PortSelection> {
         let original = Some(tuple.source.port()).filter(|port| self.device_ports.contains(port));
         // Servers such as NFS trust a client whose port is below 1024.
         let last = *self.device_ports.end();
@@ -51,16 +103,24 @@ impl SourcePorts {
         let random = std::iter::repeat_with(|| rand::random_range(first..=last));
         let ports = original.into_iter().chain(random.take(MAX_PORT_ATTEMPTS));
         let ports = ports.filter(|port| !self.excluded_ports.iter().any(|it| it.contains(*port)));
-        connect_first_available(
+        let mut pending_port = None;
+        let ports = ports.map_while(|port| {
+            let is_unique = is_unique(port);
+            pending_port = is_unique.is_none().then_some(port);
+            Some(is_unique?.then_some(port))
+        });
+        let result = connect_first_available(
             tuple.destination,
-            ports.map(|port| {
+            ports.flatten().map(|port| {
                 let socket = create_socket()?;
                 set_transparent(&socket, tuple.source.ip())?;
                 socket.set_reuse_address(true)?;
                 socket.bind(&SocketAddr::new(tuple.source.ip(), port).into())?;
                 Ok(socket)
             }),
-        )
+        );
+        pending_port
+            .map_or(result.map(PortSelection::Connecting), |it| Ok(PortSelection::Pending(it)))
     }
 
     /// Starts a connection from an address and an ephemeral port of this host.
@@ -109,6 +169,16 @@ fn connect_first_available(
         .unwrap_or_else(|| Err(io::Error::from_raw_os_error(libc::EADDRNOTAVAIL)))
 }
 
+/// The smallest range that covers `range` and `ports`.
+fn extend_range(
+    range: &RangeInclusive<u16>,
+    ports: impl IntoIterator<Item = u16>,
+) -> RangeInclusive<u16> {
+    let extend =
+        |range: RangeInclusive<u16>, port: u16| port.min(*range.start())..=port.max(*range.end());
+    ports.into_iter().fold(range.clone(), extend)
+}
+
 fn parse_window_starts(text: &str) -> Option<RangeInclusive<u16>> {
     let mut bounds = text.split_whitespace().map(|bound| bound.parse::<u16>().ok());
     let starts = bounds.next()??..=bounds.next()??.checked_sub(WINDOW_LENGTH - 1)?;
@@ -118,6 +188,22 @@ fn parse_window_starts(text: &str) -> Option<RangeInclusive<u16>> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn used_ports_cover_an_old_range_until_its_connections_have_left_time_wait() {
+        let mut ports = SourcePorts::new(Vec::new());
+        let update = |ports: &mut SourcePorts, seconds, open_ports: &[u16]| {
+            let now = Timestamp::ZERO + Duration::from_secs(seconds);
+            ports.update_used_ports(now, || open_ports.to_vec())
+        };
+        ports.set_device_ports(2000..=3000);
+        assert_eq!(update(&mut ports, 0, &[1500]), 1500..=3000, "an inherited connection");
+        ports.set_device_ports(4000..=5000);
+        assert_eq!(update(&mut ports, 1, &[]), 1500..=5000);
+        assert_eq!(update(&mut ports, 60, &[2500]), 1500..=5000);
+        assert_eq!(update(&mut ports, 120, &[]), 2500..=5000);
+        assert_eq!(update(&mut ports, 180, &[]), 4000..=5000);
+    }
 
     #[test]
     fn windows_stay_inside_the_range() {

@@ -246,6 +246,11 @@ impl Streams {
         }
     }
 
+    pub(super) fn get_local_port(&self, flow: FlowHandle) -> Option<u16> {
+        let address = self.streams[*self.indexes.get(&flow)?].socket.local_addr().ok()?;
+        Some(address.as_socket()?.port())
+    }
+
     pub(super) fn resize_receive_buffer(&self, flow: FlowHandle, size: usize) {
         if let Some(&index) = self.indexes.get(&flow) {
             set_tcp_receive_buffer(&self.streams[index].socket, size);

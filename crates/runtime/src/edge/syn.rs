@@ -6,7 +6,7 @@
 use std::net::IpAddr;
 use std::time::Duration;
 
-use nestgate_node::{Edge, FlowHandle, FlowRequest, OpenRetry, Refusal};
+use nestgate_node::{Edge, FlowHandle, FlowPresence, FlowRequest, OpenRetry, Refusal};
 use nestgate_wire::{FlowTuple, ResetReason, SpareCapacity, Timestamp, Transport};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -63,6 +63,9 @@ struct Entry {
     syn: Syn,
     packet: Vec<u8>,
     state: State,
+    /// The DSCP of the answer, once the destination of a flow that is `Connecting` has accepted it.
+    #[serde(default)]
+    prepared_dscp: Option<u8>,
     retry: OpenRetry,
     created_at: Timestamp,
     expires_at: Timestamp,
@@ -107,6 +110,7 @@ impl SynTable {
             syn,
             packet: packet.to_vec(),
             state: State::AwaitingPolicy,
+            prepared_dscp: None,
             retry: OpenRetry::default(),
             created_at: now,
             expires_at: now + EXPIRY_MARGIN,
@@ -114,9 +118,41 @@ impl SynTable {
         self.open_flow(edge, tuple, entry);
     }
 
-    /// Passes the SYN of `flow` to the listener.
-    pub(super) fn release(&mut self, flow: FlowHandle, dscp: u8) {
-        if let Some(entry) = self.tuples.get(&flow).and_then(|tuple| self.entries.get_mut(tuple)) {
+    pub(super) fn get_presence(&self, tuple: FlowTuple) -> FlowPresence {
+        match self.entries.get(&tuple).map(|entry| (entry.state, entry.prepared_dscp)) {
+            None => FlowPresence::Absent,
+            Some((State::Connecting(_), Some(_))) => FlowPresence::Answering,
+            Some((State::AwaitingPolicy | State::Connecting(_), _)) => FlowPresence::Held,
+            Some((State::Released { .. }, _)) => FlowPresence::Open,
+            Some((State::Done, _)) => FlowPresence::Closed,
+        }
+    }
+
+    /// Records that the destination has accepted `flow`, and returns the tuple of its SYN.
+    pub(super) fn prepare_answer(&mut self, flow: FlowHandle, dscp: u8) -> Option<FlowTuple> {
+        let tuple = *self.tuples.get(&flow)?;
+        self.entries.get_mut(&tuple)?.prepared_dscp = Some(dscp);
+        Some(tuple)
+    }
+
+    /// The SYNs that wait for [`release`](Self::release) or [`cancel_answer`](Self::cancel_answer).
+    pub(super) fn list_prepared(&self) -> Vec<FlowTuple> {
+        let prepared = self.entries.iter().filter(|(_, entry)| entry.prepared_dscp.is_some());
+        prepared.map(|(tuple, _)| *tuple).collect()
+    }
+
+    /// Resets the flow of a SYN whose answer is prepared, and leaves its sender alone.
+    pub(super) fn cancel_answer(&mut self, edge: &mut impl Edge, tuple: FlowTuple) {
+        if self.get_presence(tuple) == FlowPresence::Answering {
+            self.remove_entry(edge, tuple);
+        }
+    }
+
+    /// Passes a SYN whose answer is prepared to the listener.
+    pub(super) fn release(&mut self, tuple: FlowTuple) {
+        if let Some(entry) = self.entries.get_mut(&tuple)
+            && let (State::Connecting(flow), Some(dscp)) = (entry.state, entry.prepared_dscp.take())
+        {
             entry.set_state(State::Released { flow, dscp });
             self.answers.push(Answer::Accept { syn: std::mem::take(&mut entry.packet), dscp });
         }
@@ -205,6 +241,7 @@ impl SynTable {
 
     fn open_flow(&mut self, edge: &mut impl Edge, tuple: FlowTuple, mut entry: Entry) {
         let request = FlowRequest { transport: Transport::Tcp, tuple, dscp: entry.syn.dscp };
+        entry.prepared_dscp = None;
         entry.state = match edge.open_flow(get_time(), request) {
             Ok(flow) => {
                 self.tuples.insert(flow, tuple);

@@ -1,23 +1,24 @@
 //! The TCP side of a worker: it opens, accepts and serves the connections of applications.
 
+use std::collections::HashMap;
 use std::io;
 
 use mio::Registry;
-use nestgate_node::{Edge, FlowHandle, PacketHeaders};
+use nestgate_node::{Edge, FlowHandle, LookupKey, LookupKind, PacketHeaders};
 use nestgate_policy::{PortRange, Protocol};
 use nestgate_wire::packet::Priority;
 use nestgate_wire::{FlowEnd, FlowTuple, ResetReason, Timestamp};
 use socket2::{Socket, Type};
 use tracing::debug;
 
-use super::SocketOptions;
 use super::listener::Listeners;
 use super::raw::RawSockets;
-use super::source_port::SourcePorts;
+use super::source_port::{PortSelection, SourcePorts};
 use super::stream::{Streams, classify_connect_error, configure_stream_socket};
 use super::syn::{Answer, SynTable};
 use super::tcp_packet::TcpPacket;
 use super::tun::TunDevice;
+use super::{SocketOptions, downcast_connector};
 use crate::clock::get_time;
 use crate::config::InterceptConfig;
 use crate::moderator::WakeupModerator;
@@ -28,8 +29,19 @@ pub(super) struct TcpProxy {
     pub(super) streams: Streams,
     pub(super) syns: SynTable,
     pub(super) source_ports: SourcePorts,
+    /// The flows that wait for a lookup of their source port, by the tuple of the replies. Each is
+    /// an admitted flow, and a lookup ends within seconds.
+    pending: HashMap<FlowTuple, PendingConnection>,
     options: SocketOptions,
     routed_ports: Vec<PortRange>,
+}
+
+#[derive(Clone, Copy)]
+struct PendingConnection {
+    flow: FlowHandle,
+    /// Its source port is the one to try first.
+    tuple: FlowTuple,
+    dscp: u8,
 }
 
 impl TcpProxy {
@@ -44,6 +56,7 @@ impl TcpProxy {
             streams: Streams::new(registry.try_clone()?),
             syns: SynTable::default(),
             source_ports: SourcePorts::new(routed_ports.clone()),
+            pending: HashMap::new(),
             options,
             routed_ports,
         })
@@ -125,7 +138,39 @@ impl TcpProxy {
         if !self.syns.resolve_simultaneous_open(edge, tuple, keeps_source_port) {
             return edge.reset_flow(get_time(), flow, ResetReason::ConnectTimeout);
         }
+        self.start_connection(edge, PendingConnection { flow, tuple, dscp }, true);
+    }
+
+    /// Continues the connection whose replies have `reply_tuple`, after a lookup of its source port.
+    pub(super) fn resume_connection(&mut self, edge: &mut impl Edge, reply_tuple: FlowTuple) {
+        let connection = self.pending.remove(&reply_tuple);
+        if let Some(connection) = connection.filter(|it| edge.get_flow_class(it.flow).is_some()) {
+            self.start_connection(edge, connection, true);
+        }
+    }
+
+    /// Gives each flow a socket, as a handover requires.
+    pub(super) fn start_pending_connections(&mut self, edge: &mut impl Edge) {
+        for connection in std::mem::take(&mut self.pending).into_values() {
+            if edge.get_flow_class(connection.flow).is_some() {
+                self.start_connection(edge, connection, false);
+            }
+        }
+    }
+
+    /// A SYN with the ports of another connector's connection would reset that connection.
+    fn start_connection(
+        &mut self,
+        edge: &mut impl Edge,
+        connection: PendingConnection,
+        can_wait: bool,
+    ) {
+        let PendingConnection { flow, mut tuple, dscp } = connection;
         let family = tuple.destination.ip();
+        let build_reply_tuple = move |port| FlowTuple {
+            source: tuple.destination,
+            destination: (tuple.source.ip(), port).into(),
+        };
         let create_stream_socket = || -> io::Result<Socket> {
             let socket = create_socket(family, Type::STREAM, None, self.options.get_mark())?;
             configure_stream_socket(&socket)?;
@@ -135,11 +180,29 @@ impl TcpProxy {
             Ok(socket)
         };
         let socket = if self.options.is_source_preserved(tuple) {
-            self.source_ports.connect_from_device(tuple, create_stream_socket)
+            let is_unique = |port| {
+                let key = LookupKey::for_stream(LookupKind::SourcePort, build_reply_tuple(port));
+                match downcast_connector(edge).filter(|_| can_wait) {
+                    _ if self.pending.contains_key(&key.tuple) => Some(false),
+                    Some(connector) => connector.is_connection_unique(get_time(), key),
+                    None => Some(true),
+                }
+            };
+            self.source_ports.connect_from_device(tuple, is_unique, create_stream_socket)
         } else {
-            self.source_ports.connect_from_host(tuple.destination, create_stream_socket)
+            let socket =
+                self.source_ports.connect_from_host(tuple.destination, create_stream_socket);
+            socket.map(PortSelection::Connecting)
         };
-        let result = socket.and_then(|socket| self.streams.insert(flow, socket, false));
+        let result = socket.and_then(|selection| match selection {
+            PortSelection::Connecting(socket) => self.streams.insert(flow, socket, false),
+            PortSelection::Pending(port) => {
+                tuple.source.set_port(port);
+                self.pending
+                    .insert(build_reply_tuple(port), PendingConnection { tuple, ..connection });
+                Ok(())
+            }
+        });
         if let Err(error) = result {
             debug!(destination = %tuple.destination, %error, "cannot connect");
             let reason = match classify_connect_error(&error) {

@@ -9,12 +9,13 @@ use nestgate_wire::packet::{DataHeader, Packet};
 use nestgate_wire::{DropCause, GatewayId, SecretKey, Timestamp, split_record};
 use rustc_hash::FxHashMap;
 
-use super::PartHeader;
 use super::order::{ReorderDetector, SenderRun};
+use super::{PartHeader, relay};
+use crate::connector::ownership::{Claim, LookupRequest};
 use crate::hub::acceptor::{Acceptor, Admission};
 use crate::hub::peers::PeerTable;
 use crate::message::{Message, PoolMember, PoolReceipt};
-use crate::{Event, ReceivedPacket, Transmit};
+use crate::{Event, PoolHop, ReceivedPacket, Transmit};
 
 /// The largest IPv6 packet.
 const MAX_PACKET_LENGTH: usize = 40 + 65_535;
@@ -74,6 +75,7 @@ impl InboundTunnels {
         now: Timestamp,
         connectors: &Connectors,
         packet: ReceivedPacket<'_>,
+        source_ports: (u16, u16),
         detector: &mut ReorderDetector,
         events: &mut VecDeque<Event>,
     ) -> Result<Option<NewSender>, DropCause> {
@@ -95,17 +97,43 @@ impl InboundTunnels {
         let &HandshakeParameters { run_id, worker_index, .. } =
             sender.tunnel.get_handshake_parameters().1;
         let run = SenderRun { run_id, worker_index };
-        sender.tunnel.handle_packet(now, arrival, header, Some(source), bytes, |item| {
-            if let Received::Relay(_, payload) = item {
-                events.extend(sender.state.receive_part(now, run, detector, payload));
-            }
-        })?;
+        let (connector, is_relayed) = (sender.key.id, relay::is_relayed(source.remote));
+        sender.tunnel.handle_packet(
+            now,
+            arrival,
+            header,
+            Some(source),
+            bytes,
+            |item| match item {
+                Received::Relay(_, payload) => {
+                    events
+                        .extend(sender.state.receive_part(now, connector, run, detector, payload));
+                }
+                Received::Message(bytes) => {
+                    if let Ok(Message::PoolLookup(question)) = Message::parse(bytes) {
+                        let request =
+                            LookupRequest { question, connector, worker_index, is_relayed };
+                        events.push_back(Event::LookupRequested(request));
+                    }
+                }
+                Received::Signal(_) => {}
+            },
+        )?;
         if now >= sender.state.clock_at {
             sender.state.clock_at = now + CLOCK_INTERVAL;
-            Message::PoolClock { micros: now.as_nanos() / 1000, receipt: sender.state.receipt }
+            let (micros, receipt) = (now.as_nanos() / 1000, sender.state.receipt);
+            Message::PoolClock { micros, receipt, source_ports: Some(source_ports) }
                 .send(&mut sender.tunnel);
         }
         Ok(new_sender)
+    }
+
+    pub(super) fn send_answer(&mut self, request: LookupRequest, claim: Claim) {
+        let LookupRequest { question, connector: id, worker_index, .. } = request;
+        if let Some(index) = self.senders.find_index(WorkerKey { id, worker_index }) {
+            Message::PoolClaim { question, claim }
+                .send(&mut self.senders.schedule_peer(index).tunnel);
+        }
     }
 
     pub(super) fn advance(&mut self, now: Timestamp, connectors: &Connectors) {
@@ -172,6 +200,7 @@ impl SenderState {
     fn receive_part(
         &mut self,
         now: Timestamp,
+        connector: GatewayId,
         run: SenderRun,
         detector: &mut ReorderDetector,
         payload: &[u8],
@@ -196,7 +225,7 @@ impl SenderState {
             received_at: received_at
                 - detector.record_packet(now, run, packet_number, &self.partial),
             packet: std::mem::take(&mut self.partial),
-            hop,
+            hop: PoolHop { sender: Some(connector), ..hop },
         })
     }
 }
@@ -228,7 +257,13 @@ mod tests {
             nestgate_wire::encode_record(&header, &mut payload);
             payload.extend_from_slice(part);
             let run = SenderRun { run_id: self.run_id, worker_index: 0 };
-            match self.tunnels[tunnel].receive_part(NOW, run, &mut self.detector, &payload)? {
+            match self.tunnels[tunnel].receive_part(
+                NOW,
+                GatewayId(1),
+                run,
+                &mut self.detector,
+                &payload,
+            )? {
                 Event::PassedPacket { packet, received_at, .. } => {
                     Some((packet, (NOW - received_at).as_millis()))
                 }

@@ -1,6 +1,6 @@
 //! Reads the datagrams of local applications.
 
-use nestgate_node::{Edge, FlowRequest, Refusal};
+use nestgate_node::{Edge, FlowRequest, PoolHop, Refusal};
 use nestgate_wire::{FlowTuple, Timestamp, Transport};
 
 use super::{Arrival, Datagrams, PendingDatagram, Route};
@@ -83,7 +83,8 @@ impl Datagrams {
             }
         };
         self.record_arrival(flow, received_at);
-        match (edge.send_datagram(now, flow, received_at, traffic_class, payload), ingress) {
+        let ordered_at = self.order_datagram(now, flow, received_at, PoolHop::default());
+        match (edge.send_datagram(now, flow, ordered_at, traffic_class, payload), ingress) {
             (Err(Refusal::NoPath), Some(Ingress::Transparent)) => {
                 self.queue_for_dispatch(arrival, received_at, Origin::Refused);
                 Ok(())

@@ -1,0 +1,157 @@
+use nestgate_wire::FlowTuple;
+
+use super::*;
+
+const IDS: [GatewayId; 3] = [GatewayId(1), GatewayId(2), GatewayId(3)];
+const IDLE: Claim =
+    Claim { presence: FlowPresence::Absent, reach: ShopReach::NoPath, can_open: true };
+const CONNECTED: Claim = Claim { reach: ShopReach::StablePath, ..IDLE };
+
+/// Three reachable candidates with fresh answers, in the shop's order.
+fn build_respondents(claims: [Claim; 3]) -> [Respondent; 3] {
+    std::array::from_fn(|index| Respondent {
+        id: IDS[index],
+        is_candidate: true,
+        is_reachable: true,
+        is_awaited: true,
+        is_overdue: false,
+        claim: Some(claims[index]),
+        is_fresh: true,
+    })
+}
+
+/// The index of the connector that all three select.
+#[track_caller]
+fn find_common_owner(kind: LookupKind, claims: [Claim; 3]) -> usize {
+    let owners =
+        IDS.map(|own_id| match select_owner(kind, own_id, &build_respondents(claims), true) {
+            Verdict::Local => own_id,
+            Verdict::Remote(id) => id,
+            Verdict::Wait => panic!("no verdict with all answers"),
+        });
+    assert_eq!(owners, [owners[0]; 3]);
+    IDS.iter().position(|id| *id == owners[0]).unwrap()
+}
+
+#[test]
+fn flow_leaves_its_owner_only_for_a_connector_with_a_stable_path() {
+    use ShopReach::*;
+    let reaches = [NoHub, NoPath, Interrupted, NewPath, StablePath];
+    for kind in [LookupKind::Syn, LookupKind::Datagram] {
+        for (owner_reach, other_reach) in reaches.into_iter().flat_map(|a| reaches.map(|b| (a, b)))
+        {
+            let owner = Claim { presence: FlowPresence::Held, reach: owner_reach, can_open: false };
+            let other = Claim { reach: other_reach, ..IDLE };
+            let moves = owner_reach <= NoPath && other_reach == StablePath;
+            let expected = if moves { 0 } else { 1 };
+            assert_eq!(
+                find_common_owner(kind, [other, owner, other]),
+                expected,
+                "{owner:?} {other:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn new_flow_avoids_connectors_that_drain_or_have_no_hub() {
+    let (draining, cut_off) =
+        (Claim { can_open: false, ..CONNECTED }, Claim { reach: ShopReach::NoHub, ..IDLE });
+    for kind in [LookupKind::Syn, LookupKind::Datagram] {
+        assert_eq!(find_common_owner(kind, [IDLE, IDLE, IDLE]), 0);
+        assert_eq!(find_common_owner(kind, [IDLE, IDLE, CONNECTED]), 2);
+        assert_eq!(find_common_owner(kind, [cut_off, IDLE, draining]), 1);
+    }
+}
+
+#[test]
+fn time_wait_gets_a_new_connection_but_no_packet_of_an_open_one() {
+    let closed = Claim { presence: FlowPresence::Closed, ..IDLE };
+    let open = Claim { presence: FlowPresence::Open, ..IDLE };
+    assert_eq!(find_common_owner(LookupKind::Syn, [CONNECTED, closed, IDLE]), 1);
+    assert_eq!(find_common_owner(LookupKind::Segment, [closed, IDLE, open]), 2);
+}
+
+#[test]
+fn reset_needs_a_fresh_denial_from_every_candidate() {
+    let decide = |change: fn(&mut Respondent), knows_all_connectors| {
+        let mut respondents = build_respondents([IDLE; 3]);
+        change(&mut respondents[0]);
+        select_owner(LookupKind::Segment, IDS[2], &respondents, knows_all_connectors)
+    };
+    let fail =
+        |it: &mut Respondent| (it.is_reachable, it.is_awaited, it.claim) = (false, false, None);
+    assert_eq!(decide(|_| {}, true), Verdict::Local);
+    assert_eq!(decide(|_| {}, false), Verdict::Wait);
+    assert_eq!(decide(|it| it.is_fresh = false, true), Verdict::Wait);
+    assert_eq!(decide(fail, true), Verdict::Wait);
+    assert_eq!(decide(|it| (it.is_candidate, it.claim) = (false, None), true), Verdict::Wait);
+    assert_eq!(decide(|it| it.claim = Some(Claim::UNKNOWN), true), Verdict::Remote(IDS[0]));
+}
+
+#[test]
+fn only_a_datagram_passes_over_a_slow_connector_that_is_less_preferred() {
+    let decide = |kind, slow_index: usize| {
+        let mut respondents = build_respondents([CONNECTED; 3]);
+        (respondents[slow_index].claim, respondents[slow_index].is_overdue) = (None, true);
+        select_owner(kind, IDS[1], &respondents, true)
+    };
+    assert_eq!(decide(LookupKind::Datagram, 2), Verdict::Remote(IDS[0]));
+    assert_eq!(decide(LookupKind::Datagram, 0), Verdict::Wait);
+    assert_eq!(decide(LookupKind::Syn, 2), Verdict::Wait);
+}
+
+#[test]
+fn two_connectors_never_answer_the_same_syn() {
+    let decide = |own_index: usize, presence| {
+        let mut claims = [IDLE; 3];
+        claims[1 - own_index].presence = presence;
+        select_owner(LookupKind::Handshake, IDS[own_index], &build_respondents(claims), true)
+    };
+    for index in [0, 1] {
+        assert_eq!(decide(index, FlowPresence::Held), Verdict::Local);
+        assert_eq!(decide(index, FlowPresence::Open), Verdict::Remote(IDS[1 - index]));
+    }
+    assert_eq!(decide(0, FlowPresence::Answering), Verdict::Wait);
+    assert_eq!(decide(1, FlowPresence::Answering), Verdict::Remote(IDS[0]));
+}
+
+fn build_key(port: u16) -> LookupKey {
+    let tuple =
+        FlowTuple { source: ([10, 0, 0, 1], port).into(), destination: ([10, 1, 0, 1], 1).into() };
+    LookupKey::for_stream(LookupKind::Segment, tuple)
+}
+
+fn hold_packet(table: &mut LookupTable, port: u16, bytes: Vec<u8>, was_held: bool) -> bool {
+    let (now, key) = (Timestamp::ZERO, build_key(port));
+    table.open_lookup(now, key).unwrap();
+    table.suspend_lookup(key, now);
+    let packet = HeldPacket { bytes, received_at: now, hop: PoolHop::default() };
+    table.hold_packet(key, packet, was_held).is_ok()
+}
+
+#[test]
+fn held_packets_return_in_order_and_wait_behind_the_first() {
+    let mut table = LookupTable::default();
+    let poll_number = |table: &mut LookupTable| match table.poll_event()? {
+        Event::PassedPacket { packet, .. } => Some(packet[0]),
+        _ => panic!("unexpected event"),
+    };
+    assert!((1..=3).all(|number| hold_packet(&mut table, 1, vec![number], false)));
+    assert_eq!(poll_number(&mut table), None);
+    table.advance(Timestamp::ZERO);
+    assert_eq!([(); 2].map(|()| poll_number(&mut table)), [Some(1), Some(2)]);
+    assert!(hold_packet(&mut table, 1, vec![2], true));
+    assert_eq!(poll_number(&mut table), None);
+    table.advance(Timestamp::ZERO);
+    assert_eq!([(); 3].map(|()| poll_number(&mut table)), [Some(2), Some(3), None]);
+}
+
+#[test]
+fn downloads_of_a_dead_connector_leave_room_for_handshakes() {
+    let mut table = LookupTable::default();
+    let held_count =
+        (0..1000).filter(|&port| hold_packet(&mut table, port, vec![0; 60_000], false)).count();
+    assert_eq!(held_count, 139);
+    assert!(hold_packet(&mut table, 1000, vec![0; 60], false));
+}
