@@ -10,14 +10,15 @@ mod service;
 mod token;
 
 use std::collections::VecDeque;
-use std::io::ErrorKind;
-use std::net::TcpStream;
+use std::io::{self, ErrorKind};
+use std::net::{SocketAddr, TcpStream};
 use std::time::Duration;
 
 use anyhow::{Context, bail};
 use nestgate_policy::HubEntry;
 use nestgate_wire::SecretKey;
 use serde::{Deserialize, Serialize};
+use socket2::{Domain, Socket, Type};
 
 use self::channel::Channel;
 pub use self::service::{EnrollmentService, start_enrollment_service};
@@ -28,6 +29,8 @@ use crate::tcp_fallback::{Preface, TCP_FALLBACK_PORT, create_client_session};
 
 /// Exceeds the RTT of a satellite link. A firewall that drops SYNs delays the next address this long.
 const FIRST_CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
+/// The TCP segments pass a path with an MTU of 596 bytes, also without ICMP errors.
+const SEGMENT_SIZE: u32 = 536;
 /// For the second attempt at an address. It covers two retransmissions of a SYN over that link.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// Covers the hub's queue of store writes.
@@ -63,7 +66,7 @@ pub fn enroll_device(token: &Token, key: &SecretKey) -> anyhow::Result<Enrollmen
         }
     }
     while let Some((hub_key, address, uses_tls, timeout)) = attempts.pop_front() {
-        let stream = TcpStream::connect_timeout(&address, timeout);
+        let stream = connect_stream(address, timeout);
         if timeout < CONNECT_TIMEOUT
             && stream.as_ref().is_err_and(|it| it.kind() == ErrorKind::TimedOut)
         {
@@ -97,4 +100,10 @@ enum Response {
     Refused(String),
     /// Another hub may succeed.
     Unavailable,
+}
+
+fn connect_stream(address: SocketAddr, timeout: Duration) -> io::Result<TcpStream> {
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+    socket.set_tcp_mss(SEGMENT_SIZE)?;
+    socket.connect_timeout(&address.into(), timeout).map(|()| socket.into())
 }

@@ -2,6 +2,7 @@
 //!
 //! Nothing here touches a tunnel packet.
 
+pub mod bypass;
 pub mod config;
 pub mod deadline_stream;
 pub mod deployment;

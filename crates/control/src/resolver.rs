@@ -3,6 +3,8 @@
 //! A gateway keeps each answer in its state directory, so that it can start while DNS is down, or
 //! while its DNS server is behind the tunnel.
 
+mod direct;
+
 use std::collections::{HashMap, HashSet};
 use std::io::{self, Write};
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
@@ -14,6 +16,7 @@ use anyhow::Context;
 use nestgate_policy::HubAddress;
 use tracing::{debug, info, warn};
 
+use crate::bypass::{is_bypass_enabled, record_destination};
 use crate::durable_file::replace_file;
 
 /// The most addresses of each family that are used for one name. Each gets every handshake.
@@ -71,10 +74,11 @@ impl Resolver {
             let text = fs::read_to_string(&path).unwrap_or_default();
             text.lines().filter_map(|line| line.parse().ok()).collect()
         });
+        saved_ips.iter().copied().for_each(record_destination);
         if !saved_ips.is_empty() {
             deliver(host, &saved_ips);
         }
-        let ips = match query_addresses(host) {
+        let ips = match query_addresses(host, &saved_ips) {
             Ok(ips) => ips,
             Err(error) => {
                 if self.lock_state().failed_hosts.insert(host.to_owned()) {
@@ -101,10 +105,25 @@ impl Resolver {
     }
 }
 
-fn query_addresses(host: &str) -> io::Result<Vec<IpAddr>> {
-    let mut ips: Vec<_> = (host, 0).to_socket_addrs()?.map(|address| address.ip()).collect();
+/// Resolves `host` without the system's resolver, if the gateway's own rules may block that.
+pub(crate) fn query_past_rules(host: &str) -> Option<Vec<IpAddr>> {
+    is_bypass_enabled().then(|| direct::query_servers(host))?
+}
+
+fn query_addresses(host: &str, saved_ips: &[IpAddr]) -> io::Result<Vec<IpAddr>> {
+    let (mut ips, retained_ips): (Vec<_>, _) = match (host, 0).to_socket_addrs() {
+        Ok(addresses) => (addresses.map(|address| address.ip()).collect(), &[][..]),
+        // If the server is behind the tunnel, this answer is from an uplink that captures DNS.
+        Err(error) => (query_past_rules(host).ok_or(error)?, saved_ips),
+    };
     ips.sort_unstable();
-    ips.dedup();
-    let families = ips.chunk_by(|first, second| first.is_ipv4() == second.is_ipv4());
-    Ok(families.flat_map(|family| family.iter().take(MAX_ADDRESSES_PER_FAMILY)).copied().collect())
+    let mut selected: Vec<IpAddr> = Vec::new();
+    for &ip in ips.iter().chain(retained_ips) {
+        let family_count = selected.iter().filter(|it| it.is_ipv4() == ip.is_ipv4()).count();
+        if family_count < MAX_ADDRESSES_PER_FAMILY && !selected.contains(&ip) {
+            record_destination(*selected.push_mut(ip));
+        }
+    }
+    selected.sort_unstable();
+    Ok(selected)
 }

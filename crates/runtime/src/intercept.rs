@@ -36,6 +36,7 @@ use self::access::LocalAccess;
 pub(crate) use self::guard::{check_guard, check_uplink_overlaps};
 pub use self::guard::{install_guard, remove_stale_rules};
 pub(crate) use self::guard_config::GuardConfig;
+pub(crate) use self::interfaces::list_host_routes;
 use self::lan::LanInstaller;
 use self::prefixes::RulePlan;
 use self::routing::{
@@ -50,6 +51,7 @@ use self::table_monitor::{TableMonitor, is_table_absent};
 use crate::config::{GatewayConfig, InterceptConfig};
 use crate::handover::Successor;
 use crate::netlink::Monitor;
+use nestgate_control::bypass;
 use nestgate_control::store::{load_stored_inventory, load_stored_policy};
 
 /// Marks the gateway's own packets, which use the host's ordinary routes.
@@ -116,6 +118,8 @@ pub(crate) struct RuleInputs {
     pub(crate) group: Option<String>,
     pub(crate) roster: Option<Arc<Roster>>,
     pub(crate) shop_addresses: ShopAddresses,
+    /// The latest result of [`bypass::list_destinations`].
+    control_addresses: Vec<std::net::IpAddr>,
     /// What a connector reaches; `None` for the first second of its run.
     pub(crate) reachability: Option<Reachability>,
 }
@@ -139,6 +143,8 @@ pub(crate) struct Interception {
 impl Interception {
     pub(crate) fn new(inputs: RuleInputs) -> anyhow::Result<Self> {
         guard::disable_icmp_host_limit();
+        // A connector routes TCP with the plain mark into the tunnel. The other affects only UDP.
+        bypass::enable_bypass(bypass::SocketMarks { udp: BYPASS_MARK, tcp: REPLY_MARK });
         let routing_groups = [
             libc::RTNLGRP_LINK,
             libc::RTNLGRP_IPV4_ROUTE,
@@ -283,7 +289,7 @@ impl Interception {
 
     /// The interfaces that lead to a shop's uplinks, also if no `[[uplink]]` names them.
     pub(crate) fn iter_uplink_names(&self) -> impl Iterator<Item = &String> {
-        self.installed_plan.iter().flat_map(|plan| &plan.uplink_names)
+        self.installed_plan.iter().flat_map(|plan| plan.uplink_names.union(&plan.control_names))
     }
 
     /// Whether [`update_rules`](Self::update_rules) is due, because the host's links, routes or
@@ -299,7 +305,10 @@ impl Interception {
         let is_relevant = |kind, message: &[u8]| {
             self.inputs.role == Role::Shop || !routing::is_main_table_change(kind, message)
         };
-        self.routing_monitor.take_changes(is_relevant) || is_damaged
+        let has_new_routes = self.routing_monitor.take_changes(is_relevant);
+        let previous =
+            std::mem::replace(&mut self.inputs.control_addresses, bypass::list_destinations());
+        has_new_routes || is_damaged || previous != self.inputs.control_addresses
     }
 
     /// Removes the rules, except for a shop's access rules, and for the guard if `block_when_stopped` is set.
@@ -345,6 +354,7 @@ impl RuleInputs {
             roster: roster.map(Arc::new),
             shop_addresses: addresses,
             reachability: None,
+            control_addresses: Vec::new(),
         }
     }
 

@@ -319,6 +319,7 @@ impl Endpoint {
             if family.is_ipv4() { elastic.ttl_v4() } else { elastic.unicast_hops_v6() }? as u8;
         // The socket that sends is set last, because it marks the endpoint as open.
         for (priority, socket) in [elastic, urgent].into_iter().enumerate().rev() {
+            nestgate_control::bypass::exempt_socket(&socket)?;
             let source = Source::Tunnel(self.index * 2 + priority);
             self.queues[priority].set_socket(registry, source, socket)?;
         }

@@ -5,6 +5,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
+use nestgate_control::bypass::record_destination;
 use nestgate_control::store::replace_file;
 use nestgate_node::{StoredUplinks, UplinkChange, UplinkSettings, UplinkSockets};
 use serde::Serialize;
@@ -14,6 +15,7 @@ use tracing::warn;
 
 use crate::clock::get_time;
 use crate::config::{ShopConfig, UplinkConfig};
+use crate::intercept::list_host_routes;
 use crate::log_queue::LogQueue;
 use crate::tunnel_socket::Binding;
 use crate::usage::{HostCounters, Usage, UsageRecord};
@@ -61,6 +63,10 @@ impl ShopUplinks {
         settings: &UplinkSettings,
         mark: Option<u32>,
     ) -> io::Result<Self> {
+        let hub_addresses = config.hubs.iter().flat_map(|hub| &hub.addresses);
+        hub_addresses
+            .filter_map(|it| it.get_socket_address())
+            .for_each(|it| record_destination(it.ip()));
         let directory = config.gateway.state_directory.clone();
         let record: UsageRecord = load_file(&directory.join(USAGE_FILE_NAME));
         let mut written = (record.clone(), settings.stored.clone());
@@ -118,6 +124,10 @@ impl ShopUplinks {
         let record = self.update_counts();
         let readings = self.usage.get_readings();
         worker.update_shop(move |shop| shop.set_uplink_readings(get_time(), readings));
+        // Only interception makes an uplink's interface useless as a LAN.
+        if let Some(Ok(routes)) = self.mark.map(|_| list_host_routes()) {
+            worker.update_shop(move |shop| shop.set_host_routes(routes));
+        }
         if self.saved.1.elapsed() >= SAVE_INTERVAL || record.is_far_ahead(&self.saved.0) {
             self.save_state(record);
         }

@@ -7,6 +7,7 @@ mod announcements;
 mod credentials;
 mod login;
 mod swap;
+mod transport;
 
 use std::io::{BufRead, BufReader};
 use std::sync::Mutex;

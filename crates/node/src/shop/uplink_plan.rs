@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use ipnet::IpNet;
 use nestgate_policy::{UplinkConfig, UplinkOverrides, validate_uplinks};
 use nestgate_wire::{MAX_PATHS, Timestamp};
 
@@ -28,9 +29,14 @@ const MIN_UPTIME: Duration = Duration::from_secs(2);
 /// After a restore, the new uplinks must work this long before the next attempt.
 const RETRY_UPTIME: Duration = Duration::from_secs(60);
 
+/// The names of the gateway's TUN devices start with this.
+const OWN_INTERFACE_PREFIX: &str = "nestgate";
+
 pub(super) struct UplinkPlan {
     configured: Vec<UplinkConfig>,
     lan_interfaces: Vec<String>,
+    /// Each destination of the host's main routing table, with its interface.
+    pub(super) host_routes: Vec<(IpNet, String)>,
     /// Indexed like the tunnels' paths. An uplink keeps its index while it exists.
     slots: [Slot; MAX_PATHS],
     /// The uplinks of the last change that completed.
@@ -91,6 +97,7 @@ impl UplinkPlan {
             proven,
             configured,
             lan_interfaces,
+            host_routes: Vec::new(),
             overrides: UplinkOverrides::default(),
             target: Vec::new(),
             phase: Phase::Starting,
@@ -132,14 +139,20 @@ impl UplinkPlan {
         )
     }
 
-    /// Takes what a policy that has come into force says. Returns whether the sockets must change.
-    pub(super) fn set_overrides(&mut self, now: Timestamp, overrides: UplinkOverrides) -> bool {
+    /// Takes what a policy that has come into force says, and the shop's own prefixes. Returns
+    /// whether the sockets must change.
+    pub(super) fn set_overrides(
+        &mut self,
+        now: Timestamp,
+        overrides: UplinkOverrides,
+        own_prefixes: &[IpNet],
+    ) -> bool {
         let target = overrides.resolve_uplinks(&self.configured);
         self.overrides = overrides;
         if target != self.configured
-            && let Err(error) = validate_uplinks(&target, &self.lan_interfaces)
+            && let Some(message) = self.find_error(&target, own_prefixes)
         {
-            self.phase = Phase::Rejected(error.message);
+            self.phase = Phase::Rejected(message);
             self.target.clear();
             return false;
         }
@@ -224,6 +237,28 @@ impl UplinkPlan {
         })
     }
 
+    /// The gateway drops the tunnel traffic that arrives on an uplink's interface. An uplink that the
+    /// shop has used stays valid, because a wrong prefix in the inventory can cover its subnet.
+    fn find_error(&self, target: &[UplinkConfig], own_prefixes: &[IpNet]) -> Option<String> {
+        if let Err(error) = validate_uplinks(target, &self.lan_interfaces) {
+            return Some(error.message);
+        }
+        let is_new = |name: &&String| {
+            self.proven.iter().chain(&self.configured).all(|it| it.interface.as_ref() != Some(name))
+        };
+        let mut added = target.iter().filter_map(|uplink| uplink.interface.as_ref()).filter(is_new);
+        added.find_map(|name| {
+            if name == "lo" || name.starts_with(OWN_INTERFACE_PREFIX) {
+                return Some(format!("{name:?} is internal to the host"));
+            }
+            let is_lan_route = |(prefix, interface): &&(IpNet, String)| {
+                interface == name && own_prefixes.iter().any(|own| own.contains(prefix))
+            };
+            let (prefix, _) = self.host_routes.iter().find(is_lan_route)?;
+            Some(format!("{name:?} leads to the shop's LAN {prefix}"))
+        })
+    }
+
     /// Includes those that carry only control messages.
     fn iter_uplinks(&self) -> impl Iterator<Item = (usize, &UplinkConfig)> {
         self.slots.iter().enumerate().filter_map(|(index, it)| Some((index, it.get_open_uplink()?)))
@@ -282,7 +317,10 @@ impl UplinkPlan {
         // Not all may fit. One working uplink precedes the target; without one, all proven ones do.
         let first = working.first().map_or(&self.proven[..], |uplink| std::slice::from_ref(uplink));
         let mut expected: Vec<UplinkConfig> = Vec::new();
-        for candidate in first.iter().chain(&self.target).chain(&self.proven).chain(working) {
+        // The correction of a change that is still open may have no other way to the shop.
+        let control_only = self.slots.iter().filter(|slot| slot.is_control_only);
+        let others = working.into_iter().chain(control_only.filter_map(Slot::get_open_uplink));
+        for candidate in first.iter().chain(&self.target).chain(&self.proven).chain(others) {
             if expected.len() < MAX_PATHS && !contains_links(&expected, [candidate]) {
                 let target = self.target.iter().find(|uplink| uplink.is_same_link(candidate));
                 let uplink = expected.push_mut(target.unwrap_or(candidate).clone());

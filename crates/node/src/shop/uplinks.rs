@@ -24,12 +24,18 @@ impl Shop {
         self.control_at = now;
     }
 
+    /// Takes each destination of the host's main routing table, with its interface. No policy can
+    /// then make an uplink of an interface that leads to the shop's own prefixes.
+    pub fn set_host_routes(&mut self, routes: Vec<(ipnet::IpNet, String)>) {
+        self.uplink_plan.host_routes = routes;
+    }
+
     /// Starts the change to the uplinks of the policy in force.
     pub(super) fn plan_uplinks(&mut self, now: Timestamp) {
         let policy = self.policy.get_version().and(self.policy.get_policy());
         let Some((policy, profile)) = policy.zip(self.profile.as_ref()) else { return };
         let overrides = policy.select_uplink_entries(self.policy.get_name(), &profile.group);
-        if self.uplink_plan.set_overrides(now, overrides) {
+        if self.uplink_plan.set_overrides(now, overrides, &profile.prefixes) {
             self.ping_paths(|_| true);
         }
         self.update_uplinks(now);

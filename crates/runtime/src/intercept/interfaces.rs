@@ -67,6 +67,15 @@ impl Interfaces {
     }
 }
 
+/// Each destination of the main table, with its interface.
+pub(crate) fn list_host_routes() -> anyhow::Result<Vec<(ipnet::IpNet, String)>> {
+    let routes = super::routing::RoutingTables::open()?.list_routes()?;
+    let routes = routes.into_iter().filter(|route| route.table == MAIN_TABLE);
+    Ok(routes
+        .filter_map(|it| Some((it.prefix, find_interface_name(it.interface_index)?)))
+        .collect())
+}
+
 pub(super) fn find_interface_name(index: u32) -> Option<String> {
     if_indextoname(index).ok()?.into_string().ok()
 }

@@ -42,6 +42,9 @@ impl LanRouting {
         let create_refusal = |table, prefix| Route { table, ..Route::for_guard(prefix) };
         rules.extend(LanRule::for_both_families(CLAIM_PRIORITY, LanAction::LookUp(CLAIM_TABLE)));
         routes.extend(plan.claimed_prefixes.iter().map(|it| create_refusal(CLAIM_TABLE, *it)));
+        for &address in &plan.control_prefixes {
+            routes.extend([CLAIM_TABLE, UNROUTED_TABLE].map(|it| Route::for_throw(it, address)));
+        }
         for &prefix in &plan.contained_prefixes {
             rules.extend([
                 LanRule::new(CONTAINMENT_PRIORITY, prefix, LanAction::LookUpSpecificRoute),

@@ -12,6 +12,10 @@ use super::lan_rule::MAX_DEFAULT_PREFIX_LENGTH;
 use super::routing::{LOOPBACK_INDEX, MAIN_TABLE, PROXY_TABLE, Route, RoutingTables, TUN_TABLE};
 use super::{RuleInputs, TUN_NAME_PREFIX};
 
+/// No router forwards these, and router advertisements, neighbor discovery and DHCP need them.
+const LINK_SCOPED_PREFIXES: [&str; 4] =
+    ["224.0.0.0/24", "255.255.255.255/32", "fe80::/10", "ff02::/16"];
+
 /// The destinations and interfaces that the rules name.
 #[derive(Default)]
 pub(super) struct RulePlan {
@@ -37,6 +41,11 @@ pub(super) struct RulePlan {
     pub(super) contained_prefixes: Vec<IpNet>,
     /// The parts of `contained_prefixes` whose best route leads to an uplink, and is no default route.
     pub(super) claimed_prefixes: Vec<IpNet>,
+    /// The addresses of hubs and DNS servers that are in `contained_prefixes`, but on no LAN.
+    pub(super) control_prefixes: Vec<IpNet>,
+    /// A connector's interfaces toward the hubs, store members and DNS servers that are in
+    /// `prefixes`. A strict reverse-path filter would drop their answers.
+    pub(super) control_names: BTreeSet<String>,
 }
 
 impl RuleInputs {
@@ -71,7 +80,27 @@ impl RuleInputs {
             let index = select_worker(shop.key.derive_id(), worker_count as u16);
             lists[usize::from(index)].extend(&shop.prefixes);
         }
-        RulePlan { prefixes: aggregate_worker_prefixes(&lists), ..RulePlan::default() }
+        let prefixes = aggregate_worker_prefixes(&lists);
+        let find_name = |address: IpNet| {
+            prefixes.iter().flatten().find(|prefix| prefix.contains(&address))?;
+            let main_routes = routes.iter().filter(|route| route.table == MAIN_TABLE);
+            let best = (main_routes.filter(|route| route.prefix.contains(&address)))
+                .max_by_key(|route| (route.prefix.prefix_len(), Reverse(route.metric)))?;
+            find_interface_name(best.interface_index)
+        };
+        let control_names = self.iter_control_addresses().filter_map(find_name).collect();
+        RulePlan { prefixes, control_names, ..RulePlan::default() }
+    }
+
+    /// The addresses to which the gateway's own [exempt](nestgate_control::bypass) sockets send.
+    fn iter_control_addresses(&self) -> impl Iterator<Item = IpNet> {
+        let hubs = self.policy.iter().flat_map(|policy| policy.hubs());
+        let addresses = hubs.flat_map(|hub| match self.role {
+            Role::Shop => &hub.addresses[..],
+            Role::Connector | Role::Hub => hub.get_connector_addresses(),
+        });
+        let hub_ips = addresses.filter_map(|address| Some(address.get_socket_address()?.ip()));
+        hub_ips.chain(self.control_addresses.iter().copied()).map(IpNet::from)
     }
 
     /// Describes each route through an uplink that lies within the prefix of a service or a shop.
@@ -109,6 +138,7 @@ impl RuleInputs {
         let own_prefixes = &self.shop_addresses.own_prefixes;
         let local_routes: Vec<_> = routes.iter().filter(|it| interfaces.is_local(it)).collect();
         let (mut prefixes, mut local_prefixes) = (Vec::new(), own_prefixes.clone());
+        let link_scoped = LINK_SCOPED_PREFIXES.map(|it| it.parse().expect("a valid prefix"));
         for prefix in remote_prefixes {
             let is_preferred = |route: &&&Route| {
                 prefix.contains(&route.prefix)
@@ -116,7 +146,7 @@ impl RuleInputs {
             };
             let specific = local_routes.iter().filter(is_preferred).map(|route| route.prefix);
             let excluded: Vec<_> = specific.chain(own_prefixes.iter().copied()).collect();
-            prefixes.extend(subtract_prefixes(*prefix, &excluded));
+            prefixes.extend(subtract_prefixes(*prefix, &[&excluded[..], &link_scoped].concat()));
             local_prefixes.extend(excluded);
         }
         let lan_prefixes = local_routes.iter().map(|it| it.prefix).filter(|it| it.prefix_len() > 1);
@@ -180,6 +210,11 @@ impl RuleInputs {
         };
         plan.contained_prefixes =
             plan.local_prefixes.iter().filter(is_contained).copied().collect();
+        let is_blocked = |address: &IpNet| {
+            plan.contained_prefixes.iter().any(|prefix| prefix.contains(address))
+                && routes.iter().all(|(route, _)| !route.prefix.contains(address))
+        };
+        plan.control_prefixes = self.iter_control_addresses().filter(is_blocked).collect();
     }
 }
 

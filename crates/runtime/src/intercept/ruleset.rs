@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::fmt::Display;
 
 use ipnet::IpNet;
+use nestgate_control::bypass::CONTROL_PRIORITY;
 use nestgate_policy::{Opener, PortRange, Protocol, Rule, is_same_name};
 use nestgate_wire::Role;
 
@@ -253,6 +254,10 @@ fn build_guard(inputs: &RuleInputs, plan: &RulePlan, lan_interfaces: &[String]) 
         let exceptions = LINK_MAINTENANCE.iter().filter(|_| hook == "output");
         let mut rules = Vec::from_iter(exceptions.map(ToString::to_string));
         if hook == "output" {
+            let priority = format!("{:x}:{:x}", CONTROL_PRIORITY >> 16, CONTROL_PRIORITY & 0xffff);
+            rules.push(format!(
+                "meta mark & {BYPASS_MASK} == {BYPASS_MARK} meta priority {priority} accept"
+            ));
             rules.extend([build_containment(plan), build_host_block(inputs, plan)].concat());
         }
         rules.extend(build_for_tunnel_prefixes("goto guard"));

@@ -7,6 +7,7 @@ mod congestion;
 pub(crate) mod connection;
 mod dial;
 pub(crate) mod limits;
+mod segment_size;
 
 use std::collections::{HashMap, VecDeque};
 use std::net::SocketAddr;
@@ -21,10 +22,12 @@ use slab::Slab;
 use tracing::debug;
 
 use self::connection::Connection;
+use self::segment_size::SegmentSize;
 use super::Binding;
 use crate::clock::get_time;
 use crate::event_source::{Source, register_source};
 use crate::moderator::RECEIVE_BUDGET;
+use crate::socket::get_tcp_info;
 use crate::time_budget::TimeBudget;
 
 /// A channel is closed when no authenticated path has used it for this long. At a shop, sending a
@@ -64,12 +67,15 @@ struct Channel {
     /// Indexed by [`Priority`].
     slots: [Slot; 2],
     used_at: Timestamp,
+    /// At a shop: that of the next connection.
+    segment_size: SegmentSize,
 }
 
 #[derive(Default)]
 struct Slot {
     connection: Option<Box<Connection>>,
-    next_dial_at: Timestamp,
+    /// At a shop: when the latest connection was dialled, and with which segment size.
+    latest_dial: Option<(Timestamp, SegmentSize)>,
     /// Whether [`TlsChannels::readable`] has it.
     is_readable: bool,
 }
@@ -203,7 +209,13 @@ impl TlsChannels {
     }
 
     fn insert_channel(&mut self, id: ChannelId, address: PathAddress) -> usize {
-        let channel = Channel { id, address, slots: Default::default(), used_at: get_time() };
+        let channel = Channel {
+            id,
+            address,
+            slots: Default::default(),
+            used_at: get_time(),
+            segment_size: SegmentSize::default(),
+        };
         let index = self.channels.insert(channel);
         self.by_address.insert(address, index);
         self.by_id.insert(id, index);
@@ -226,15 +238,16 @@ impl TlsChannels {
         index: usize,
         priority: Priority,
     ) {
-        let Channel { id: channel_id, address, ref mut slots, used_at: now } = self.channels[index];
+        let Channel { id: channel_id, address, ref mut slots, used_at: now, segment_size } =
+            self.channels[index];
         let slot = &mut slots[priority as usize];
         if slot.connection.is_none()
-            && now >= slot.next_dial_at
+            && slot.latest_dial.is_none_or(|(dialled_at, _)| now - dialled_at >= REDIAL_INTERVAL)
             && let PathTransport::Tls { worker_index } = address.transport
         {
-            slot.next_dial_at = now + REDIAL_INTERVAL;
+            slot.latest_dial = Some((now, segment_size));
             let preface = TunnelPreface { priority, worker_index, channel_id };
-            let result = dial::dial_hub(binding, address.remote, preface);
+            let result = dial::dial_hub(binding, address.remote, preface, segment_size.get_bytes());
             self.install_connection(registry, index, priority, result);
         }
     }
@@ -267,6 +280,12 @@ impl TlsChannels {
     fn close_connection(&mut self, index: usize, priority: Priority, error: &std::io::Error) {
         let channel = &mut self.channels[index];
         debug!(peer = %channel.address.remote.ip(), ?priority, %error, "a TLS connection has ended");
-        channel.slots[priority as usize].connection = None;
+        let slot = &mut channel.slots[priority as usize];
+        if let Some((connection, (dialled_at, size))) = slot.connection.take().zip(slot.latest_dial)
+        {
+            // The ACK of the SYN counts as one byte.
+            let was_established = get_tcp_info(&connection.socket).tcpi_bytes_acked > 0;
+            channel.segment_size = size.select_next(was_established, get_time() - dialled_at);
+        }
     }
 }

@@ -11,6 +11,7 @@ use rustls::sign::CertifiedKey;
 use ureq::Agent;
 use ureq::tls::{Certificate, ClientCert, PemItem, PrivateKey, RootCerts, TlsConfig, parse_pem};
 
+use super::transport::create_agent;
 use super::{Login, RESPONSE_TIMEOUT, TRANSFER_TIMEOUT};
 use crate::config::{EtcdConfig, read_key_file, read_text_file};
 
@@ -82,7 +83,7 @@ fn load_credentials(config: &EtcdConfig) -> anyhow::Result<Credentials> {
         .timeout_resolve(Some(RESPONSE_TIMEOUT))
         .timeout_connect(Some(RESPONSE_TIMEOUT))
         .timeout_global(Some(TRANSFER_TIMEOUT));
-    Ok(Credentials { agent: agent.build().into(), login: Login::load(config)? })
+    Ok(Credentials { agent: create_agent(agent.build()), login: Login::load(config)? })
 }
 
 fn read_certificates(path: &Path) -> anyhow::Result<Vec<Certificate<'static>>> {

@@ -32,7 +32,8 @@ impl Bench {
             "schema = 1\nuplink = [{entries}]\n[[hub]]\nname = 'h'\naddresses = ['192.0.2.1:1']\nkey = '{key}'"
         );
         let policy = Policy::parse(PolicyVersion(1), &text).unwrap();
-        self.plan.set_overrides(self.now, policy.select_uplink_entries("shop", "group"));
+        let overrides = policy.select_uplink_entries("shop", "group");
+        self.plan.set_overrides(self.now, overrides, &["10.1.0.0/16".parse().unwrap()]);
     }
 
     /// Runs while the uplinks that `working` names reach a hub, and returns the names in use.
@@ -64,6 +65,30 @@ fn addition_and_metering_need_no_proof() {
     assert!(!bench.plan.is_pending());
     assert_eq!(bench.run_for(1, ""), "ab");
     assert!(bench.stored.unwrap().proven[0].metered);
+}
+
+#[test]
+fn interface_of_a_lan_or_of_the_host_does_not_become_an_uplink() {
+    for (interface, expected) in [("tills", "a"), ("lo", "a"), ("nestgate0", "a"), ("modem", "ab")]
+    {
+        let mut bench = Bench::start(None);
+        let routes = [("10.1.2.0/24", "tills"), ("10.1.3.0/24", "a"), ("10.0.0.0/8", "modem")];
+        bench.plan.host_routes = routes.map(|it| (it.0.parse().unwrap(), it.1.to_owned())).into();
+        bench.push_entries(&format!("{{ name = 'b', kind = 'lte', interface = '{interface}' }}"));
+        assert_eq!(bench.run_for(1, "a"), expected, "{interface}");
+        assert_eq!(bench.plan.is_pending(), expected == "a", "{interface}");
+    }
+}
+
+#[test]
+fn control_only_uplink_outlasts_an_outage_while_the_replacement_is_dead() {
+    let mut bench = Bench::start(None);
+    bench.push_entries(REPLACEMENT);
+    assert_eq!(bench.run_for(30, "ab"), "b");
+    let mut bench = Bench::start(bench.stored);
+    bench.push_entries(REPLACEMENT);
+    assert_eq!(bench.run_for(10, ""), "b");
+    assert!(bench.plan.iter_uplinks().any(|(_, uplink)| uplink.name == "a"));
 }
 
 #[test]

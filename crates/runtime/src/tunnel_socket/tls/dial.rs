@@ -3,6 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 
+use nestgate_control::bypass::exempt_socket;
 use nestgate_control::tcp_fallback::{
     Preface, TCP_FALLBACK_PORT, TunnelPreface, create_client_session,
 };
@@ -17,9 +18,12 @@ pub(super) fn dial_hub(
     binding: &Binding,
     mut remote: SocketAddr,
     preface: TunnelPreface,
+    segment_size: u32,
 ) -> io::Result<Box<Connection>> {
     remote.set_port(TCP_FALLBACK_PORT);
     let socket = create_socket(remote.ip(), Type::STREAM, None, binding.mark)?;
+    exempt_socket(&socket)?;
+    socket.set_tcp_mss(segment_size)?;
     if let Some(interface) = &binding.interface {
         socket.bind_device(Some(interface.as_bytes()))?;
     }

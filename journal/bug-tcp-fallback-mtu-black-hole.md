@@ -1,0 +1,26 @@
+# The TCP fallback carried nothing past a smaller MTU without ICMP
+
+Found by an independent model tester: `uplinks-2`.
+
+## Symptom
+
+A network blocked UDP, and silently dropped packets over 1,492 bytes. No payment passed.
+
+## Cause
+
+The connections used the interface's segment size. The first full segment blocked each of them.
+
+## Fix
+
+A shop announces 1,220 bytes in its SYN, which limits both directions. After a connection that opened and failed within
+10 s, the next one uses 536 and then 196 bytes. Enrollment uses 536. The kernel's `tcp_mtu_probing` is a setting of
+each host, and acts later than the connection's timeout.
+
+## Cost
+
+By arithmetic, headers take 0.7 points more of a full segment. A link that fails twice in quick succession leaves the path
+on smaller segments until its next connection.
+
+## Tests
+
+`segment_size::tests`, and the script, which takes other sizes in `PATH_MTU`.
