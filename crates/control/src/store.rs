@@ -73,6 +73,8 @@ const CLAIM_PREFIX: &str = "enrollments/";
 const ACKNOWLEDGEMENT_PREFIX: &str = "acknowledgements/";
 const INVENTORY_COPY_NAME: &str = "inventory.signed";
 const POLICY_COPY_NAME: &str = "policy.signed";
+/// The issuer of the clients' certificates in an etcd cluster that `nestgate init` has created.
+const CLIENT_AUTHORITY_NAME: &str = "nestgate store authority";
 /// The first byte of an encoded inventory or acknowledgement table.
 const RECORD_FORMAT: u8 = 1;
 /// How often a compare-and-swap is tried. Each failure means that another writer succeeded.

@@ -22,7 +22,8 @@ use self::certificate::Authority;
 use self::program::{EtcdVersion, run_program};
 pub use self::recovery::StartOptions;
 pub use self::renewal::{RenewalStep, install_etcd_credentials};
-use super::etcd::{Login, OPERATOR_USER};
+use super::CLIENT_AUTHORITY_NAME;
+use super::etcd::{EtcdBackend, Login, OPERATOR_USER};
 use crate::config::{CONFIG_SCHEMA, EtcdConfig, create_directory, generate_seed, read_text_file};
 
 /// etcd's default of 1.5 MiB holds an inventory of about 10,000 shops.
@@ -49,18 +50,26 @@ pub fn create_etcd_cluster(
 /// Writes the same directories for the existing cluster of `operator`, under new authorities.
 /// Passwords stay, because the members' data has them, and they are of no use without a certificate.
 pub fn renew_etcd_credentials(directory: &Path, operator: &EtcdConfig) -> anyhow::Result<()> {
-    let parse_address = |url: &String| {
-        let address = url.trim_start_matches("https://").trim_end_matches('/').parse();
-        address.with_context(|| format!("the endpoint {url:?} is not https://IP:PORT"))
+    ensure!(!operator.is_external(), "the credentials of an external etcd are not nestgate's");
+    // The operator's endpoints can be in any order, and need not be the members' own addresses.
+    let members = recovery::list_members(&EtcdBackend::new(operator)?)?;
+    let find_address = |index| {
+        let name = get_member_name(index);
+        let member = members.iter().find(|member| member["name"] == *name);
+        let url = member.and_then(|member| member["peerURLs"][0].as_str());
+        let url = url.with_context(|| format!("{name} is not in the cluster; start it first"))?;
+        let peer: SocketAddr = url.trim_start_matches("https://").parse()?;
+        Ok(SocketAddr::new(peer.ip(), peer.port().saturating_sub(1)))
     };
-    let addresses =
-        operator.endpoints.iter().map(parse_address).collect::<anyhow::Result<Vec<_>>>()?;
+    let member_count = members.len().max(operator.endpoints.len());
+    let addresses = (0..member_count).map(find_address).collect::<anyhow::Result<Vec<_>>>()?;
     write_directories(directory, &addresses, generate_seed(), Login::load(operator)?).map(drop)
 }
 
-/// The credentials to give to hubs and connectors. A cluster without logins has only one set.
+/// The credentials to give to hubs and connectors. An external cluster, or one without logins, has
+/// only one set.
 pub(crate) fn find_gateway_credentials(operator: &EtcdConfig) -> EtcdConfig {
-    if !operator.get_login_file().exists() {
+    if !operator.get_login_file().exists() || operator.is_external() {
         return operator.clone();
     }
     let paths = build_client_config(&operator.key_file.with_file_name("../gateway"), [].iter());
@@ -73,7 +82,7 @@ fn write_directories(
     seed: [u8; 32],
     login: Option<Login>,
 ) -> anyhow::Result<Vec<EtcdMember>> {
-    let client_authority = Authority::new(seed, "nestgate store authority")?;
+    let client_authority = Authority::new(seed, CLIENT_AUTHORITY_NAME)?;
     // Raft's port accepts any write from any certificate of its authority.
     let peer_authority = Authority::new(seed, "nestgate store peer authority")?;
     let login = login.unwrap_or_else(|| Login {

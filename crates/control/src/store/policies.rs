@@ -139,7 +139,8 @@ impl Store {
         version: PolicyVersion,
     ) -> anyhow::Result<Option<SignedPolicy>> {
         let entry = self.backend.read_untrusted(&format!("{HISTORY_PREFIX}{version}"))?;
-        Ok(entry.and_then(|entry| decode_policy(&entry).ok()))
+        // The signature covers the version, but not the key that it is stored under.
+        Ok(entry.and_then(|entry| decode_policy(&entry).ok()).filter(|it| it.version() == version))
     }
 
     /// The current or a superseded policy, unverified.
@@ -148,14 +149,9 @@ impl Store {
         if current.version() == version {
             return Ok(current);
         }
-        let entry =
-            self.backend.read(&format!("{HISTORY_PREFIX}{version}"))?.with_context(|| {
-                format!(
-                    "the store has no version {version}; the current one is {}",
-                    current.version()
-                )
-            })?;
-        decode_policy(&entry)
+        self.find_superseded_policy(version)?.with_context(|| {
+            format!("the store has no version {version}; the current one is {}", current.version())
+        })
     }
 
     /// The superseded versions that the store has, newest first.

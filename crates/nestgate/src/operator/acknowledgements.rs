@@ -120,7 +120,7 @@ pub(super) fn print_status(
 }
 
 /// Repeats a failed `read` of the store until `has_timed_out`.
-fn retry_read<T>(
+pub(super) fn retry_read<T>(
     has_timed_out: impl Fn() -> bool,
     read: impl Fn() -> anyhow::Result<T>,
 ) -> anyhow::Result<T> {

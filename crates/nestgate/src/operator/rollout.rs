@@ -7,11 +7,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use nestgate_control::store::{PushOptions, StaleVersion};
-use nestgate_node::HealthLevel;
+use nestgate_node::{Fault, HealthLevel};
 use nestgate_policy::{CanarySet, SignedPolicy, Stage};
 use nestgate_wire::PolicyVersion;
 
 use super::Operator;
+use super::acknowledgements::retry_read;
 use crate::output::{join_items, print_line};
 use crate::status::sampler::{Fleet, GroupFilter, Sampler};
 use crate::status::{ShopStatus, list_shops};
@@ -21,6 +22,8 @@ const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 const REGRESSION_SAMPLE_COUNT: usize = 3;
 /// The most canaries that the reason for a rollback names.
 const MAX_NAMED_SHOPS: usize = 3;
+/// How long the promotion or the rollback waits for a store that is down.
+const DECISION_TIMEOUT: Duration = Duration::from_secs(3600);
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("canaries").multiple(true))]
@@ -105,21 +108,21 @@ pub(super) fn stage_policy(
         let stage = Stage { canaries: canaries.clone(), text: text.to_owned() };
         let version =
             replace_version(operator, &current, current.get_text()?, &description, Some(stage))?;
-        operator.store.read_policy_version(version)
+        let deadline = Instant::now() + DECISION_TIMEOUT;
+        retry_read(|| Instant::now() >= deadline, || operator.store.read_policy_version(version))
     };
     if arguments.hold {
         return push_stage().map(|_| ExitCode::SUCCESS);
     }
+    let was_staged = get_stage(&operator.store.read_policy()?).is_ok();
     let sample = sampler.take_sample();
-    let baseline = list_shops(&sample)
-        .into_iter()
-        .filter(|shop| shop.health.is_some() && shop.level < Some(HealthLevel::Offline));
-    let baseline: HashMap<_, _> = baseline.map(|shop| (shop.name, shop)).collect();
+    let shops = list_shops(&sample);
     ensure!(
-        canary_names.iter().any(|name| baseline.contains_key(name)),
+        shops.iter().any(|shop| canary_names.contains(shop.name) && is_online(shop)),
         "nothing was pushed, because the hubs report none of the selected shops as online{}",
         sample.errors.first().map(|error| format!(": {error:#}")).unwrap_or_default()
     );
+    let baseline = build_baseline(shops, was_staged);
     let staged = push_stage()?;
     let duration = humantime::format_duration(arguments.watch);
     eprintln!(
@@ -131,12 +134,58 @@ pub(super) fn stage_policy(
         canary_names,
         allow_denials: arguments.allow_denials,
     };
-    match watch.wait_for_regression(&sampler, arguments.watch) {
-        None => promote_version(operator, &staged),
-        Some(reason) => {
-            abort_version(operator, &staged, &format!(": {reason}")).map(|_| ExitCode::FAILURE)
+    let reason = watch.wait_for_regression(&sampler, arguments.watch);
+    let deadline = Instant::now() + DECISION_TIMEOUT;
+    let mut last_message = String::new();
+    loop {
+        match apply_decision(operator, &staged, reason.as_deref()) {
+            Err(error) if !error.is::<StaleVersion>() && Instant::now() < deadline => {
+                let message = format!("{error:#}");
+                if std::mem::replace(&mut last_message, message) != last_message {
+                    eprintln!("retrying: {last_message}");
+                }
+                std::thread::sleep(SAMPLE_INTERVAL);
+            }
+            result => return result.map(|()| ExitCode::from(u8::from(reason.is_some()))),
         }
     }
+}
+
+/// Rolls `staged` back if there is a `reason`, and otherwise promotes it. A repetition is harmless.
+fn apply_decision(
+    operator: &Operator,
+    staged: &SignedPolicy,
+    reason: Option<&str>,
+) -> anyhow::Result<()> {
+    let (stable_text, stage) = (staged.get_text()?, get_stage(staged)?);
+    let current = operator.store.read_policy()?;
+    let texts = (current.get_text()?, get_stage(&current).ok());
+    let resulting_text = if reason.is_some() { stable_text } else { &stage.text };
+    if texts == (resulting_text, None) {
+        operator.verify_policy(&current)?;
+        return print_line(format_args!("version {} has the resulting text", current.version()));
+    }
+    // A rotation of the key pushes the same stage under the next number.
+    let staged = if texts == (stable_text, Some(stage)) { &current } else { staged };
+    match reason {
+        None => promote_version(operator, staged).map(drop),
+        Some(reason) => abort_version(operator, staged, &format!(": {reason}")).map(drop),
+    }
+}
+
+fn is_online(shop: &ShopStatus<'_>) -> bool {
+    shop.health.is_some() && shop.level < Some(HealthLevel::Offline)
+}
+
+/// Selects the shops to watch. If a version `was_staged` already, its candidate may have caused any
+/// fault, so all shops count as healthy before the push.
+fn build_baseline(shops: Vec<ShopStatus<'_>>, was_staged: bool) -> HashMap<&str, ShopStatus<'_>> {
+    let select_shop = |shop| match was_staged {
+        true => Some(ShopStatus { health: None, level: Some(HealthLevel::Healthy), ..shop }),
+        false => Some(shop).filter(|shop| is_online(shop) || shop.level.is_none()),
+    };
+    let shops = shops.into_iter().filter(|shop| shop.has_connected).filter_map(select_shop);
+    shops.map(|shop| (shop.name, shop)).collect()
 }
 
 /// Gives the candidate of `staged` to every shop.
@@ -190,7 +239,7 @@ pub(super) fn get_next_version(current: &SignedPolicy) -> PolicyVersion {
 
 struct Watch<'a> {
     version: PolicyVersion,
-    /// The shops that were online before the push.
+    /// The watched shops, as they were before the push.
     baseline: HashMap<&'a str, ShopStatus<'a>>,
     canary_names: HashSet<&'a str>,
     allow_denials: bool,
@@ -233,13 +282,19 @@ impl Watch<'_> {
     }
 
     fn find_regression(&self, shop: &ShopStatus<'_>, is_final: bool) -> Option<String> {
-        let before = self.baseline[shop.name].health?;
-        let Some(after) = shop.health else { return Some(shop.describe_faults()) };
+        let before = &self.baseline[shop.name];
+        // A shop whose hub did not answer before the push may have been offline all along.
+        let Some(after) = shop.health else { return before.level.map(|_| shop.describe_faults()) };
         let denying_version = after.report.as_ref().and_then(|report| report.denying_version);
-        let has_new_fault = after.faults.iter().any(|fault| !before.faults.contains(fault));
-        if has_new_fault && after.get_level() >= before.get_level() {
+        let old_faults = before.health.map_or(&[][..], |health| &health.faults);
+        // These outlast their cause, which can be an earlier attempt with the same candidate.
+        let is_failure = |fault: &Fault| matches!(fault, Fault::PaymentsFail | Fault::CallsFail);
+        let has_new_fault = after.faults.iter().any(|fault| !old_faults.contains(fault));
+        if (has_new_fault && Some(after.get_level()) >= before.health.map(|it| it.get_level()))
+            || (is_final && after.faults.iter().any(is_failure))
+        {
             Some(shop.describe_faults())
-        } else if denying_version == Some(self.version) && !self.allow_denials {
+        } else if denying_version >= Some(self.version) && !self.allow_denials {
             Some("the policy denies its traffic".to_owned())
         } else {
             (is_final && after.policy_version < Some(self.version))
@@ -260,9 +315,31 @@ fn parse_percentage(text: &str) -> Result<f64, &'static str> {
 
 #[cfg(test)]
 mod tests {
-    use nestgate_node::{Fault, ShopHealth};
+    use nestgate_node::ShopHealth;
 
     use super::*;
+
+    #[test]
+    fn faults_that_an_earlier_attempt_may_have_caused_count() {
+        for (fault, was_staged, expected) in [
+            (Fault::NoConnector, false, false),
+            (Fault::NoConnector, true, true),
+            (Fault::Offline, true, true),
+            (Fault::PaymentsFail, false, true),
+        ] {
+            let policy_version = Some(PolicyVersion(2));
+            let health = ShopHealth { faults: vec![fault], policy_version, ..Default::default() };
+            let (level, health) = (Some(health.get_level()), Some(&health));
+            let shop = || ShopStatus { health, level, has_connected: true, ..Default::default() };
+            let watch = Watch {
+                version: PolicyVersion(2),
+                baseline: build_baseline(vec![shop()], was_staged),
+                canary_names: HashSet::from([""]),
+                allow_denials: false,
+            };
+            assert_eq!(watch.evaluate_sample(&[shop()], true).is_some(), expected, "{fault}");
+        }
+    }
 
     #[test]
     fn canaries_are_compared_with_the_other_shops() {

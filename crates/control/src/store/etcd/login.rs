@@ -5,11 +5,16 @@ use std::path::Path;
 use std::sync::PoisonError;
 
 use anyhow::Context;
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
 use serde_json::{Value, json};
 
 use super::{ErrorResponse, EtcdBackend, RESPONSE_TIMEOUT, encode_key, encode_range};
 use crate::config::{EtcdConfig, read_key_file, write_private_file};
-use crate::store::{ACKNOWLEDGEMENT_PREFIX, BASE_PREFIX, CLAIM_PREFIX, ENROLLMENT_KEY, POLICY_KEY};
+use crate::store::{
+    ACKNOWLEDGEMENT_PREFIX, BASE_PREFIX, CLAIM_PREFIX, CLIENT_AUTHORITY_NAME, ENROLLMENT_KEY,
+    POLICY_KEY,
+};
 
 /// The operator and the members, who may do anything.
 pub(in crate::store) const OPERATOR_USER: &str = "nestgate-operator";
@@ -20,6 +25,15 @@ const GATEWAY_USER: &str = "nestgate-gateway";
 pub(in crate::store) struct Login {
     pub(in crate::store) user: String,
     pub(in crate::store) password: String,
+}
+
+impl EtcdConfig {
+    /// Whether the certificate is from another authority than that of `nestgate init`.
+    pub(in crate::store) fn is_external(&self) -> bool {
+        let name = CLIENT_AUTHORITY_NAME.as_bytes();
+        CertificateDer::from_pem_file(&self.certificate_file)
+            .is_ok_and(|der| !der.windows(name.len()).any(|it| it == name))
+    }
 }
 
 impl Login {
@@ -33,7 +47,9 @@ impl Login {
         let parts = text.trim().split_once(':');
         let (user, password) =
             parts.with_context(|| format!("{}: expected USER:PASSWORD", path.display()))?;
-        Ok(Some(Self { user: user.to_owned(), password: password.to_owned() }))
+        // The login would turn on authentication for the other clients of an external cluster too.
+        let is_leftover = [OPERATOR_USER, GATEWAY_USER].contains(&user) && config.is_external();
+        Ok((!is_leftover).then(|| Self { user: user.to_owned(), password: password.to_owned() }))
     }
 
     pub(in crate::store) fn save(&self, path: &Path) -> anyhow::Result<()> {

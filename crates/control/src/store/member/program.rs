@@ -29,7 +29,16 @@ impl EtcdVersion {
                 "etcd {version} does not persist promotions: install the latest 3.5, and restart each member, before any upgrade to 3.6"
             );
         }
+        if !version.checks_nested_transactions() {
+            tracing::warn!(
+                "etcd {version} lets a hub write every key (CVE-2026-33343): install 3.4.42, 3.5.28, 3.6.9 or later"
+            );
+        }
         Ok(version)
+    }
+
+    fn checks_nested_transactions(self) -> bool {
+        !matches!(self.0, [3, 4, ..42] | [3, 5, ..28] | [3, 6, ..9])
     }
 
     /// Whether a member of this version can join members that all have at least `other`.

@@ -384,7 +384,7 @@ fn probe_address(address: SocketAddr) -> Probe {
 }
 
 /// In etcd 3.4 the list is local to one member, so a linearizable read of that member precedes it.
-fn list_members(peers: &EtcdBackend) -> anyhow::Result<Vec<Value>> {
+pub(super) fn list_members(peers: &EtcdBackend) -> anyhow::Result<Vec<Value>> {
     peers.read_revision(POLICY_KEY)?;
     let mut response = peers.call_method("cluster/member/list", &json!({}))?;
     Ok(serde_json::from_value(response["members"].take())?)

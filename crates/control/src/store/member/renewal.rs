@@ -33,8 +33,9 @@ pub fn install_etcd_credentials(
 ) -> anyhow::Result<()> {
     let [source_member, member] =
         [source, destination].map(|directory| super::EtcdMember::load(directory).ok());
+    let get_identity = |member: &super::EtcdMember| (member.index, member.addresses[member.index]);
     ensure!(
-        source_member.as_ref().map(|it| it.index) == member.as_ref().map(|it| it.index),
+        source_member.as_ref().map(get_identity) == member.as_ref().map(get_identity),
         "{} is not for the member or the client in {}",
         source.display(),
         destination.display()
