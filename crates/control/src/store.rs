@@ -17,6 +17,7 @@
 //! | `acknowledgements/newest-inventory` | a signed inventory that the store has lost | any client |
 //! | `receipts/REVISION-NONCE` | in etcd, nothing; it shows that a recent commit took place | operator |
 
+mod acknowledgements;
 mod backend;
 mod claim;
 mod client;
@@ -36,17 +37,18 @@ mod signed_inventory;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Mutex;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, bail};
 use nestgate_policy::VerifyingKey;
-use nestgate_wire::{PolicyVersion, hash_with_label};
+use nestgate_wire::hash_with_label;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+pub use self::acknowledgements::Acknowledgements;
+use self::acknowledgements::merge_acknowledgements;
 use self::backend::Backend;
 pub(crate) use self::claim::{Claim, TokenRefusal};
 pub use self::client::{StoreHandle, Waker, start_store_client};
@@ -79,9 +81,6 @@ const CLIENT_AUTHORITY_NAME: &str = "nestgate store authority";
 const RECORD_FORMAT: u8 = 1;
 /// How often a compare-and-swap is tried. Each failure means that another writer succeeded.
 const MAX_SWAP_ATTEMPTS: u64 = 100;
-
-/// The highest acknowledged version of each gateway, by name.
-pub type Acknowledgements = BTreeMap<String, PolicyVersion>;
 
 /// A connection to the store. Every read is linearizable.
 pub struct Store {
@@ -122,36 +121,6 @@ impl Store {
             inventory_cache: Mutex::default(),
         })
     }
-
-    /// The highest version that any hub or connector reports for each gateway.
-    pub fn read_acknowledgements(&self) -> anyhow::Result<Acknowledgements> {
-        let mut merged = Acknowledgements::new();
-        for entry in self.backend.read_prefix(ACKNOWLEDGEMENT_PREFIX)? {
-            merge_acknowledgements(
-                &mut merged,
-                decode_record::<Acknowledgements>(&entry.value).unwrap_or_default(),
-            );
-        }
-        Ok(merged)
-    }
-
-    /// Adds to the table of the gateway named `reporter`, which is that table's only writer.
-    fn record_acknowledgements(
-        &self,
-        reporter: &str,
-        batch: &Acknowledgements,
-    ) -> anyhow::Result<()> {
-        // Names can contain any character; keys are also file names.
-        let key = format!("{ACKNOWLEDGEMENT_PREFIX}{}", hash_to_hex(reporter.as_bytes()));
-        retry_swap(&key, || {
-            let entry = self.backend.read_untrusted(&key)?;
-            let revision = entry.as_ref().map(|entry| entry.revision);
-            let mut table =
-                entry.and_then(|entry| decode_record(&entry.value).ok()).unwrap_or_default();
-            merge_acknowledgements(&mut table, batch.clone());
-            Ok(self.backend.replace_value(&key, revision, &encode_record(&table)?)?.then_some(()))
-        })
-    }
 }
 
 /// Repeats `swap` while it returns `None`, which means that another writer has changed `key`.
@@ -166,16 +135,6 @@ fn retry_swap<T>(
         std::thread::sleep(Duration::from_millis(rand::random_range(0..5 * attempt)));
     }
     bail!("other writers changed {key} {MAX_SWAP_ATTEMPTS} times; nothing was written")
-}
-
-fn merge_acknowledgements(
-    table: &mut Acknowledgements,
-    updates: impl IntoIterator<Item = (String, PolicyVersion)>,
-) {
-    for (gateway, version) in updates {
-        let highest = table.entry(gateway).or_default();
-        *highest = version.max(*highest);
-    }
 }
 
 fn hash_to_hex(input: &[u8]) -> String {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use nestgate_policy::SigningKey;
-use nestgate_wire::{PublicKey, SecretKey};
+use nestgate_wire::{PolicyVersion, PublicKey, SecretKey};
 use tempfile::TempDir;
 
 use super::backend::{Entry, Precondition, Watch, WatchScope};
@@ -114,7 +114,10 @@ fn delayed_write_does_not_lower_an_acknowledged_version() {
     }
     // A paused etcd member resumes, and executes the attempt that had timed out.
     delayed_writes.lock().unwrap()[0](&DirectoryBackend::new(directory.path())).unwrap();
-    assert_eq!(store.read_acknowledgements().unwrap(), tables[1]);
+    assert_eq!(
+        store.read_acknowledgements(&Inventory::default().build_roster().unwrap()).unwrap(),
+        tables[1]
+    );
 }
 
 /// Commits an inventory of `shop_count` enrolled shops with unused tokens, and returns the tokens' keys.

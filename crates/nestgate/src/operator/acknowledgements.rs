@@ -64,7 +64,7 @@ pub(super) fn print_status(
     let mut sample_at = start;
     let (acknowledgements, states) = loop {
         let acknowledgements =
-            retry_read(has_timed_out, || operator.store.read_acknowledgements())?;
+            retry_read(has_timed_out, || operator.store.read_acknowledgements(&roster))?;
         if let Some(sampler) = sampler.as_ref().filter(|_| Instant::now() >= sample_at) {
             let sample = sampler.take_sample();
             let shops = list_shops(&sample).into_iter();

@@ -116,9 +116,9 @@ fn import_shops(
 }
 
 fn list_shops(operator: &Operator, json: bool) -> anyhow::Result<()> {
-    let shops = operator.store.read_inventory()?.shops;
-    let acknowledgements = operator.store.read_acknowledgements()?;
-    let entries = shops.iter().map(|shop| {
+    let inventory = operator.store.read_inventory()?;
+    let acknowledgements = operator.store.read_acknowledgements(&inventory.build_roster()?)?;
+    let entries = inventory.shops.iter().map(|shop| {
         let (state, key) = match shop.identity {
             Identity::Pending => ("pending", None),
             Identity::Enrolled(key) => ("enrolled", Some(key)),

@@ -90,13 +90,14 @@ impl Sampler {
             let port = port.or(hub.metrics_port).unwrap_or(DEFAULT_METRICS_PORT);
             Some(Target::Remote(hub.get_connector_addresses().first()?.with_port(port)))
         });
+        let roster = store.read_inventory()?.build_roster()?;
         Ok(Self {
             targets: targets.collect(),
             token: operator.metrics_token_file.as_deref().map(read_token).transpose()?,
             fleet: Arc::new(Fleet {
                 hubs: policy.hubs().to_vec(),
-                roster: store.read_inventory()?.build_roster()?,
-                acknowledgements: store.read_acknowledgements()?,
+                acknowledgements: store.read_acknowledgements(&roster)?,
+                roster,
             }),
         })
     }
