@@ -10,6 +10,7 @@ mod held_packets;
 mod interface;
 mod moved_flows;
 mod peer;
+mod queued_packets;
 mod refusal_log;
 mod routed;
 mod tracker;
@@ -88,7 +89,7 @@ pub(crate) struct SessionTable<State> {
     work_queue: WorkQueue,
     /// The sessions with payments, voice or control messages to send. It has no timers.
     urgent_queue: WorkQueue,
-    /// The counters of sessions that have ended.
+    /// The counters of sessions that have ended, and of packets that reached none.
     counters: [ClassCounters; 4],
     buffer: Vec<u8>,
     release_at: Timestamp,
@@ -264,7 +265,9 @@ impl<State> SessionTable<State> {
                 None => flows.reset_flow(summary.flow, ResetReason::Denied),
             }
         }
+        let withdrawn = self.withdraw_outdated_packets(now, index);
         self.peers[index].update_routes(now, &mut self.rng);
+        withdrawn.into_iter().for_each(|packet| self.requeue_packet(now, index, packet));
         self.schedule_session(index);
     }
 

@@ -150,7 +150,8 @@ impl EdgeSockets {
         let address = SocketAddr::new(loopback, 0);
         let (_, tcp) = self.open_listener(Transport::Tcp, address, Ingress::Transparent)?;
         let (_, udp) = self.open_listener(Transport::Udp, address, Ingress::Transparent)?;
-        Ok(ProxyPorts { tcp, udp })
+        let video = self.datagrams.open_video_listener(&self.registry, address)?;
+        Ok(ProxyPorts { tcp, udp, video })
     }
 
     fn open_listener(
@@ -231,9 +232,9 @@ impl<G: Edge> Applications<G> for EdgeSockets {
     ) {
         if priority == Priority::Urgent {
             edge.set_batch_time(moderator.get_batch_time());
-            self.datagrams.serve(edge, &self.raw, batch);
-            self.dispatch_datagrams(edge);
         }
+        self.datagrams.serve(edge, priority, &self.raw, batch);
+        self.dispatch_datagrams(edge);
         self.tcp.serve(edge, priority, moderator);
         if priority == Priority::Elastic {
             self.read_tun_device(edge);
@@ -333,7 +334,10 @@ impl<G: Edge> Applications<G> for EdgeSockets {
         self.report_source_ports(edge);
         self.datagrams.handle_tick();
         self.socket_lookup.iter_mut().for_each(SocketLookup::clear_cache);
-        self.tun.iter_mut().for_each(|tun| tun.restore_device(&self.registry));
+        if let Some(tun) = &mut self.tun {
+            edge.record_routed_drops(tun.count_new_drops());
+            tun.restore_device(&self.registry);
+        }
         self.flow_log.record_changed_flows(edge);
     }
 

@@ -83,6 +83,8 @@ pub(crate) const BREAKOUT_DEVICE: &str = "nestgate-out";
 pub(crate) const TUN_NAME_PREFIX: &str = "nestgate";
 /// The MTU of the TUN devices. The kernel fragments or refuses larger packets.
 pub(crate) const TUN_MTU: u16 = 1400;
+/// The longest IPv6 packet, with its fixed header. The default MTU of loopback is 39 bytes less.
+const MAX_IPV6_PACKET: u32 = 65_575;
 /// The name of the main nftables table, and the start of the others' names.
 const MAIN_NFTABLES_TABLE: &str = "nestgate";
 /// A successor keeps its predecessor's published routes for this long, in which it confirms its hubs.
@@ -99,6 +101,8 @@ pub(crate) struct WorkerTarget {
 pub(crate) struct ProxyPorts {
     pub(crate) tcp: u16,
     pub(crate) udp: u16,
+    /// The UDP port of real-time flows whose class is video or bulk.
+    pub(crate) video: u16,
 }
 
 /// Everything that the rules depend on.
@@ -238,6 +242,10 @@ impl Interception {
         routes: &BTreeSet<Route>,
         plan: &RulePlan,
     ) -> anyhow::Result<()> {
+        // A bridge's datagrams pass the loopback device, after which fragments are not reassembled.
+        if !plan.bridge_addresses.is_empty() && routing.find_mtu("lo") < Some(MAX_IPV6_PACKET) {
+            routing.enable_tun_device(LOOPBACK_INDEX, MAX_IPV6_PACKET)?;
+        }
         let mut devices = Vec::new();
         for worker in &self.inputs.workers {
             let device = if_nametoindex(worker.tun_name.as_str()).ok();

@@ -111,6 +111,9 @@ pub trait Edge: Gateway {
     /// Queues an IP packet from the TUN device.
     fn send_ip_packet(&mut self, now: Timestamp, packet: &[u8]) -> Result<(), Refusal>;
 
+    /// Counts packets that the TUN device has dropped. Their class is unknown, so they count as bulk.
+    fn record_routed_drops(&mut self, _packet_count: u64) {}
+
     /// Whether a datagram that has no flow must go to [`send_ip_packet`](Self::send_ip_packet),
     /// because it is not real-time.
     fn is_routed(&mut self, _now: Timestamp, _request: FlowRequest) -> bool {

@@ -43,6 +43,17 @@ impl HeldPackets {
         self.expires_at = self.expires_at.min(if is_denied { now } else { now + HOLD_TIME });
     }
 
+    /// Removes the packets for which `is_selected` holds.
+    pub(super) fn extract_packets(
+        &mut self,
+        mut is_selected: impl FnMut(&[u8]) -> bool,
+    ) -> Vec<Vec<u8>> {
+        self.packets
+            .extract_if(.., |packet| is_selected(&packet.bytes))
+            .map(|it| it.bytes)
+            .collect()
+    }
+
     /// Removes the packets if the outage has lasted too long.
     pub(super) fn take_expired(&mut self, now: Timestamp) -> Vec<HeldPacket> {
         if now >= self.expires_at { std::mem::take(&mut self.packets) } else { Vec::new() }

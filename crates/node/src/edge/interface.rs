@@ -208,6 +208,11 @@ impl<Role: EdgeRole> Edge for Role {
         self.get_sessions_mut().send_ip_packet(now, index, &routed, packet)
     }
 
+    fn record_routed_drops(&mut self, packet_count: u64) {
+        self.get_sessions_mut().counters[Class::Bulk as usize].routed_packets_dropped +=
+            packet_count;
+    }
+
     fn is_routed(&mut self, now: Timestamp, request: FlowRequest) -> bool {
         self.resolve_packet(now, &request.into()).is_ok_and(|(_, it)| !it.is_realtime)
     }

@@ -17,10 +17,14 @@ const DENY_SHOPS: &str = "[[segment]]\nname = 'lan'\n[[access]]\naction = 'deny'
 const DENY_SERVICE: &str = "[[access]]\naction = 'deny'\nfrom = ['service-1']\n";
 const DSCP_RULES: &str = "[[rule]]\ndscp = [46]\nclass = 'voice'\n[[rule]]\nclass = 'bulk'\n";
 
-/// Gives every gateway the first policy with `addition`.
-fn push_policy(network: &mut Network, version: u64, addition: &str) {
+/// Returns the network's policy with `addition`.
+fn sign_policy(network: &Network, version: u64, addition: &str) -> SignedPolicy {
     let text = format!("{}{addition}", network.policy.get_text().unwrap());
-    let policy = SignedPolicy::sign(&SigningKey::from_seed([9; 32]), PolicyVersion(version), &text);
+    SignedPolicy::sign(&SigningKey::from_seed([9; 32]), PolicyVersion(version), &text)
+}
+
+fn push_policy(network: &mut Network, version: u64, addition: &str) {
+    let policy = sign_policy(network, version, addition);
     network.policy = policy.clone();
     for gateway in 0..=NEIGHBOR {
         let (now, event) = (network.now, StoreEvent::PolicyChanged(policy.clone()));
@@ -93,6 +97,31 @@ fn routed_flow_ends_only_if_a_push_denies_its_opener() {
                 assert_eq!(route_packet(&mut network, *gateway, packet), expected);
             }
         }
+    }
+}
+
+/// The shop cannot get the new version during the outage, so it would deliver the packets.
+#[test]
+fn push_withdraws_the_waiting_packets_that_it_denies() {
+    for (addition, is_delivered) in
+        [(DENY_SERVICE, false), ("[[rule]]\nports = [4000]\nclass = 'payment'\n", true)]
+    {
+        let mut network = Network::new();
+        // The transfer makes the connector notice the outage.
+        network.open_flow(SHOP, Transport::Tcp, "10.0.3.9:1", "172.16.1.9:80").unwrap();
+        network.run_for(0.2);
+        let delays = std::mem::take(&mut network.uplink_delays);
+        network.run_for(0.8);
+        let packet = build_datagram(SERVER, DEVICE);
+        assert_eq!(route_packet(&mut network, CONNECTORS[0], &packet), Ok(false));
+        let (now, event) =
+            (network.now, StoreEvent::PolicyChanged(sign_policy(&network, 2, addition)));
+        network.get_gateway(CONNECTORS[0]).handle_store_event(now, event);
+        network.run_for(0.1);
+        network.uplink_delays = delays;
+        network.run_for(2.0);
+        assert_eq!(network.routed_packets.len(), usize::from(is_delivered));
+        assert_eq!(network.undelivered_packets.len(), usize::from(!is_delivered));
     }
 }
 

@@ -1,6 +1,7 @@
 //! The UDP sockets of proxied datagram flows.
 //!
-//! All datagrams of a flow arrive on one socket, so the gateway reads them in their order.
+//! All datagrams of a flow arrive on one socket, so the gateway reads them in their order. Video
+//! has a socket of its own, so that a flood of it neither delays nor displaces voice.
 
 mod handover;
 mod order;
@@ -16,6 +17,7 @@ use bytes::Bytes;
 use etherparse::{Ipv6Header, UdpHeader};
 use mio::{Interest, Registry};
 use nestgate_node::{DatagramId, DatagramOutcome, Edge, FlowHandle, FlowRequest, PoolHop, Refusal};
+use nestgate_wire::packet::Priority;
 use nestgate_wire::{FlowTuple, MAX_REALTIME_AGE, SpareCapacity, Timestamp};
 use rustc_hash::FxHashMap;
 use rustix::thread::sched_getcpu;
@@ -28,7 +30,7 @@ use self::order::ArrivalOrder;
 use super::backlog_barrier::BacklogBarrier;
 use super::dispatch::Origin;
 use super::neighbor::Neighbors;
-use super::raw::RawSockets;
+use super::raw::{RawSockets, set_error_reporting};
 use super::{Ingress, SocketOptions};
 use crate::clock::{WallClock, get_time};
 use crate::event_source::{Source, register_source};
@@ -80,8 +82,8 @@ pub(super) struct PendingDatagram {
 pub(super) struct Datagrams {
     options: SocketOptions,
     sockets: Slab<DatagramSocket>,
-    /// Indexes of readable sockets; they can be stale.
-    ready: VecDeque<usize>,
+    /// Indexes of readable sockets, by `Priority as usize`; they can be stale.
+    ready: [VecDeque<usize>; 2],
     flows: FxHashMap<FlowHandle, Flow>,
     /// Oldest first, and the oldest sends. There are two if both ends have opened one at once.
     handles: FxHashMap<Addresses, Vec<FlowHandle>>,
@@ -103,6 +105,7 @@ struct DatagramSocket {
     socket: Arc<Socket>,
     /// `None` for the connected socket of one flow.
     ingress: Option<Ingress>,
+    priority: Priority,
     is_queued: bool,
     /// Its flow has ended, and it is removed once it is empty.
     is_closing: bool,
@@ -134,8 +137,9 @@ struct Flow {
     written_at: Timestamp,
     has_siblings: bool,
     order: ArrivalOrder,
-    /// When the latest datagram that a socket has received for it arrived.
+    /// When the latest datagram that a socket has received for it arrived, and that socket's priority.
     received_at: Timestamp,
+    socket_priority: Priority,
     /// The smallest MTU that a router toward the application has reported in IPv6.
     path_mtu: Option<u16>,
 }
@@ -156,7 +160,7 @@ impl Datagrams {
         Ok(Self {
             options,
             sockets: Slab::new(),
-            ready: VecDeque::new(),
+            ready: Default::default(),
             flows: FxHashMap::default(),
             handles: FxHashMap::default(),
             pending: VecDeque::new(),
@@ -177,7 +181,18 @@ impl Datagrams {
         address: SocketAddr,
         ingress: Ingress,
     ) -> io::Result<(usize, u16)> {
-        let socket = inherit_or_open(format!("UDP {address}"), || {
+        self.open_named_listener(registry, format!("UDP {address}"), address, ingress)
+    }
+
+    /// `name` identifies the socket in a handover.
+    fn open_named_listener(
+        &mut self,
+        registry: &Registry,
+        name: String,
+        address: SocketAddr,
+        ingress: Ingress,
+    ) -> io::Result<(usize, u16)> {
+        let socket = inherit_or_open(name, || {
             let socket = self.options.create_listener(address, Type::DGRAM, ingress)?;
             configure_datagram_socket(&socket, address)?;
             socket.bind(&address.into())?;
@@ -185,6 +200,19 @@ impl Datagrams {
         })?;
         let port = to_ip_address(&socket.local_addr()?)?.port();
         Ok((self.insert_socket(registry, socket, Some(ingress))?, port))
+    }
+
+    /// Opens the TPROXY socket for video, and returns its port.
+    pub(super) fn open_video_listener(
+        &mut self,
+        registry: &Registry,
+        address: SocketAddr,
+    ) -> io::Result<u16> {
+        let name = format!("UDP video {address}");
+        let (index, port) =
+            self.open_named_listener(registry, name, address, Ingress::Transparent)?;
+        self.sockets[index].priority = Priority::Elastic;
+        Ok(port)
     }
 
     /// The flow for a datagram that a local application has sent with `tuple`.
@@ -293,7 +321,7 @@ impl Datagrams {
         if let Some(socket) = self.sockets.get_mut(index)
             && !std::mem::replace(&mut socket.is_queued, true)
         {
-            self.ready.push_back(index);
+            self.ready[socket.priority as usize].push_back(index);
         }
     }
 
@@ -309,7 +337,9 @@ impl Datagrams {
     }
 
     pub(super) fn poll_timeout(&self) -> Timestamp {
-        if !self.ready.is_empty() || self.step_count != self.wall_clock.get_step_count() {
+        if self.ready.iter().any(|ready| !ready.is_empty())
+            || self.step_count != self.wall_clock.get_step_count()
+        {
             Timestamp::ZERO
         } else if self.held.is_empty() {
             Timestamp::MAX
@@ -318,10 +348,11 @@ impl Datagrams {
         }
     }
 
-    /// Reads ready sockets for at most [`ITERATION_BUDGET`], and retries held datagrams.
+    /// Reads the ready sockets of `priority` for at most [`ITERATION_BUDGET`], and retries held datagrams.
     pub(super) fn serve(
         &mut self,
         edge: &mut impl Edge,
+        priority: Priority,
         raw: &RawSockets,
         batch: &mut ReceiveBatch,
     ) {
@@ -331,7 +362,7 @@ impl Datagrams {
             (0..self.sockets.capacity()).for_each(|index| self.set_ready(index));
         }
         let start = get_time();
-        while let Some(index) = self.ready.pop_front() {
+        while let Some(index) = self.ready[priority as usize].pop_front() {
             self.read_socket(edge, raw, batch, index);
             if get_time() - start >= ITERATION_BUDGET {
                 break;
@@ -439,6 +470,7 @@ impl Datagrams {
         Ok(self.sockets.insert(DatagramSocket {
             socket,
             ingress,
+            priority: Priority::Urgent,
             is_queued,
             is_closing,
             step_count,
@@ -467,6 +499,7 @@ impl Datagrams {
                 has_siblings,
                 order: ArrivalOrder::default(),
                 received_at: Timestamp::ZERO,
+                socket_priority: Priority::Urgent,
                 path_mtu: None,
             },
         );
@@ -497,6 +530,14 @@ fn write_datagram(
         Datagram { destination: Some(application), traffic_class, payload, ..Datagram::default() };
     let packet_length = Ipv6Header::LEN + UdpHeader::LEN + payload.len();
     let exceeded_mtu = flow.path_mtu.filter(|mtu| packet_length > usize::from(*mtu));
+    // While the option is on, ICMP errors would collect in the socket's receive buffer.
+    let send_on_socket = |index: usize, datagram| {
+        let socket = &sockets[index].socket;
+        set_error_reporting(socket, application.ip(), true)?;
+        let result = send_before(socket, datagram, deadline);
+        _ = set_error_reporting(socket, application.ip(), false);
+        result
+    };
     // An ICMP error for an earlier datagram fails one write on a connected socket.
     for _ in 0..2 {
         let result = match flow.route {
@@ -508,16 +549,16 @@ fn write_datagram(
                 raw.send_datagram(gateway, application, traffic_class, payload, deadline)
             }
             Route::Forward(index) => {
-                let datagram = Datagram { source: Some(gateway.ip()), ..datagram };
-                send_before(&sockets[index].socket, datagram, deadline)
+                send_on_socket(index, Datagram { source: Some(gateway.ip()), ..datagram })
             }
-            Route::Connected(index) => send_before(&sockets[index].socket, datagram, deadline),
+            Route::Connected(index) => send_on_socket(index, datagram),
         };
         match result {
             Ok(()) => return DatagramOutcome::Delivered,
             Err(error) if error.kind() == io::ErrorKind::TimedOut => {
                 return DatagramOutcome::Expired;
             }
+            Err(error) if error.raw_os_error() == Some(libc::ENOBUFS) => break,
             Err(error) => debug!(%application, %error, "cannot write a datagram"),
         }
     }

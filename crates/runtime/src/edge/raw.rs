@@ -214,9 +214,24 @@ pub(crate) fn open_raw_socket(
     Ok(socket)
 }
 
+/// Sets `IP_RECVERR`, without which a write succeeds although the interface's queue has dropped its
+/// datagram. Turning it off empties the socket's error queue.
+pub(super) fn set_error_reporting(
+    socket: &Socket,
+    family: IpAddr,
+    is_enabled: bool,
+) -> io::Result<()> {
+    let (level, name) = match family {
+        IpAddr::V4(_) => (libc::SOL_IP, libc::IP_RECVERR),
+        IpAddr::V6(_) => (libc::SOL_IPV6, libc::IPV6_RECVERR),
+    };
+    set_option(socket, level, name, is_enabled.into())
+}
+
 fn open_udp_socket(loopback: IpAddr, protocol: Protocol) -> io::Result<Socket> {
     let socket = open_raw_socket(loopback, protocol, Some(REPLY_MARK))?;
     set_transparent(&socket, loopback)?;
+    set_error_reporting(&socket, loopback, true)?;
     if loopback.is_ipv4() {
         // A packet-too-big error would go to the preserved source, which has not set DF here.
         set_option(&socket, libc::SOL_IP, libc::IP_MTU_DISCOVER, libc::IP_PMTUDISC_DONT)?;

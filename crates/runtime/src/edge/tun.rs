@@ -11,10 +11,13 @@ use tracing::{debug, warn};
 
 use crate::event_source::{Source, register_source};
 use crate::handover::inherit_or_open;
+use crate::reverse_path::ReversePathFilter;
 use crate::socket::{TUN_HEADER_LENGTH, create_tun_device, set_tun_offload};
 
 /// The flag `VIRTIO_NET_HDR_F_NEEDS_CSUM`.
 const NEEDS_CHECKSUM: u8 = 1;
+/// The index of the transmit direction's `drop` among the counters of `/proc/net/dev`.
+const TRANSMIT_DROP_INDEX: usize = 11;
 
 pub(super) struct TunDevice {
     file: Arc<File>,
@@ -24,6 +27,9 @@ pub(super) struct TunDevice {
     /// A time after which all waiting packets have arrived. The device has no receive timestamps.
     empty_at: Timestamp,
     served_at: Timestamp,
+    /// The latest reading of the kernel's count of packets that did not fit the device's queue.
+    drop_count: Option<u64>,
+    filter: ReversePathFilter,
 }
 
 impl TunDevice {
@@ -32,18 +38,24 @@ impl TunDevice {
         let file = inherit_or_open(format!("TUN {name}"), || create_tun_device(name))?;
         set_tun_offload(&file, has_offload)?;
         register_source(registry, &file, Source::TunDevice.into(), Interest::READABLE)?;
+        // An ICMP error from a router has a source that is not routed through the device.
+        let mut filter = ReversePathFilter::default();
+        filter.loosen_filter(name);
         Ok(Self {
+            filter,
             file,
             name: name.to_owned(),
             has_offload,
             is_readable: false,
             empty_at: Timestamp::ZERO,
             served_at: Timestamp::ZERO,
+            drop_count: read_drop_count(name),
         })
     }
 
-    /// Creates the device again if another program has deleted it.
+    /// Creates the device again if another program has deleted it, and keeps its filter loose.
     pub(super) fn restore_device(&mut self, registry: &Registry) {
+        self.filter.loosen_filter(&self.name);
         if self.file.write(&[]).is_err_and(|error| error.raw_os_error() == Some(libc::EBADFD)) {
             let result =
                 Self::open(registry, &self.name, self.has_offload).map(|device| *self = device);
@@ -53,6 +65,14 @@ impl TunDevice {
                 "another program deleted the TUN device; creating it again"
             );
         }
+    }
+
+    /// The packets that have overflowed the device's queue since the previous call.
+    pub(super) fn count_new_drops(&mut self) -> u64 {
+        let Some(drop_count) = read_drop_count(&self.name) else { return 0 };
+        self.drop_count
+            .replace(drop_count)
+            .map_or(0, |previous| drop_count.saturating_sub(previous))
     }
 
     /// Call it once after each poll, before reading.
@@ -88,6 +108,14 @@ impl TunDevice {
             debug!(%error, "cannot write a packet to the TUN device");
         }
     }
+}
+
+/// Unlike sysfs, this file always belongs to the thread's network namespace.
+fn read_drop_count(device_name: &str) -> Option<u64> {
+    let text = std::fs::read_to_string("/proc/thread-self/net/dev").ok()?;
+    let mut devices = text.lines().filter_map(|line| line.split_once(':'));
+    let (_, counters) = devices.find(|(name, _)| name.trim_start() == device_name)?;
+    counters.split_whitespace().nth(TRANSMIT_DROP_INDEX)?.parse().ok()
 }
 
 /// Does what a network card does with `csum_start` and `csum_offset`. The field holds the sum of

@@ -6,7 +6,7 @@ use std::fmt::Display;
 use ipnet::IpNet;
 use nestgate_control::bypass::CONTROL_PRIORITY;
 use nestgate_policy::{Opener, PortRange, Protocol, Rule, is_same_name};
-use nestgate_wire::Role;
+use nestgate_wire::{Class, Role};
 
 use super::prefixes::RulePlan;
 use super::{
@@ -18,8 +18,11 @@ use super::{
 pub(super) const DELETE_TABLE: &str = "table inet nestgate\ndelete table inet nestgate
 table ip nestgate_syn\ndelete table ip nestgate_syn
 table ip6 nestgate_syn\ndelete table ip6 nestgate_syn\n";
-/// The most datagram flows in each of the sets `replies` and `realtime`.
+/// The most datagram flows in each of the sets `replies`, `realtime` and `video`.
 const MAX_REPLY_FLOWS: usize = 262_144;
+/// Matches the packets for an unreachable route, whose own errors have a rate limit that no
+/// namespace can change.
+const NO_ROUTE: &str = "fib daddr oif missing";
 const REJECT: &str = "reject with icmpx host-unreachable";
 /// What the host needs to keep an uplink whose subnet lies within an intercepted prefix.
 const LINK_MAINTENANCE: [&str; 2] = [
@@ -47,7 +50,7 @@ pub(super) fn build_table(inputs: &RuleInputs, plan: &RulePlan) -> String {
     let shop_prefixes: Vec<_> = shops.flat_map(|shop| shop.prefixes.clone()).collect();
     for family @ Family { header, address_type, .. } in &FAMILIES {
         let key = format!("{address_type} . inet_service");
-        items.extend([("replies", "5m"), ("realtime", "2m")].map(|(name, timeout)| {
+        items.extend([("replies", "5m"), ("realtime", "2m"), ("video", "2m")].map(|(name, timeout)| {
             format!(
                 "set {name}_{header} {{ type {key} . {key}; flags dynamic, timeout; timeout {timeout}; size {MAX_REPLY_FLOWS}; }}"
             )
@@ -71,7 +74,8 @@ pub(super) fn build_table(inputs: &RuleInputs, plan: &RulePlan) -> String {
     ];
     items.extend([
         build_containment_chain(inputs, plan),
-        build_chain("realtime", None, &build_realtime_rules()),
+        build_flow_set_chain("realtime"),
+        build_flow_set_chain("video"),
         build_chain("classify", None, &build_classification(inputs)),
         build_chain("proxy", None, &build_proxy_rules(inputs)),
         build_chain("intercept", None, &build_interception(inputs)),
@@ -228,8 +232,10 @@ pub(super) fn build_guard_table(inputs: &RuleInputs, plan: &RulePlan) -> String 
     let lans = if inputs.role == Role::Shop { &inputs.config.interfaces[..] } else { &[] };
     let mut items = build_guard(inputs, plan, lans);
     items.push(build_containment_chain(inputs, plan));
-    // The errors of the unreachable routes have a rate limit that no namespace can change.
-    let refusal = format!("fib daddr type != local fib daddr oif missing {REJECT}");
+    // No packet passes this chain. Its expression makes the kernel reassemble fragments, without
+    // which `reject` finds the UDP checksum wrong and sends no error.
+    items.push(build_chain("reassembly", None, &["meta l4proto udp tproxy to :9".to_owned()]));
+    let refusal = format!("fib daddr type != local {NO_ROUTE} {REJECT}");
     let rules = [build_source_check(inputs), build_for_tunnel_prefixes(&refusal)].concat();
     items.push(build_chain("refusal", Some("filter hook prerouting priority filter"), &rules));
     wrap_table(&items)
@@ -268,8 +274,20 @@ fn build_guard(inputs: &RuleInputs, plan: &RulePlan, lan_interfaces: &[String]) 
         format!("meta mark {PROXY_MARK} oifname != \"lo\" drop"),
         format!("meta mark {TRANSIT_MARK} oifname != \"{TUN_NAME_PREFIX}*\" drop"),
     ];
+    items.push(build_tracking_chain(inputs, plan));
     items.push(build_chain("backstop", Some("filter hook postrouting priority filter"), &backstop));
     items
+}
+
+/// Turns connection tracking on where an access rule could ever apply between a shop's LANs. If it
+/// began with that rule, the next sender in each open flow would count as its opener. No packet
+/// passes the chain.
+fn build_tracking_chain(inputs: &RuleInputs, plan: &RulePlan) -> String {
+    let prefixes = &inputs.shop_addresses.own_prefixes;
+    let ipv6_count = prefixes.iter().filter(|prefix| prefix.addr().is_ipv6()).count();
+    let lan_count = plan.lan_names.len().max(ipv6_count).max(prefixes.len() - ipv6_count);
+    let is_needed = inputs.role == Role::Shop && lan_count > 1;
+    build_chain("tracking", None, is_needed.then(|| "ct state new".to_owned()).as_slice())
 }
 
 /// Drops packets from other interfaces, and delivers those of the gateway's TCP connections.
@@ -296,18 +314,24 @@ fn build_interception(inputs: &RuleInputs) -> Vec<String> {
 
 /// Hands marked packets to their worker's TPROXY socket, and lets the others reach a TUN device.
 fn build_proxy_rules(inputs: &RuleInputs) -> Vec<String> {
-    let mut rules =
-        Vec::from(["jump classify".to_owned(), format!("meta mark != {PROXY_MARK} accept")]);
+    let mut rules = vec![
+        "jump classify".to_owned(),
+        // The TUN device has vanished in a crash.
+        format!("meta mark != {PROXY_MARK} meta l4proto != tcp {NO_ROUTE} {REJECT}"),
+        format!("meta mark != {PROXY_MARK} accept"),
+    ];
     // An injected ICMP error belongs to one of the gateway's TCP sockets.
     rules.push("meta l4proto { icmp, icmpv6 } accept".to_owned());
     for (index, worker) in inputs.workers.iter().enumerate().rev() {
         for (Family { header, loopback, .. }, ports) in FAMILIES.iter().zip(worker.ports) {
             let set = if index == 0 { "tunnel".to_owned() } else { format!("worker{index}") };
-            for (protocol, port) in
-                ports.iter().flat_map(|ports| [("tcp", ports.tcp), ("udp", ports.udp)])
+            let Some(ports) = ports else { continue };
+            let is_video = format!("udp {} @video_{header}", format_flow_key(header));
+            for (condition, port) in
+                [("tcp", ports.tcp), (&is_video, ports.video), ("udp", ports.udp)]
             {
                 rules.push(format!(
-                    "{header} daddr @{set}_{header} meta l4proto {protocol} tproxy {header} to {loopback}:{port} accept"
+                    "{header} daddr @{set}_{header} meta l4proto {condition} tproxy {header} to {loopback}:{port} accept"
                 ));
             }
         }
@@ -317,15 +341,15 @@ fn build_proxy_rules(inputs: &RuleInputs) -> Vec<String> {
     rules
 }
 
-/// Marks a datagram, and records its flow so that later datagrams follow whatever their DSCP is.
-/// They then share one socket, which keeps their order and their arrival times.
-fn build_realtime_rules() -> Vec<String> {
+/// Marks a datagram, and adds its flow to the set `name`, so that later datagrams follow whatever
+/// their DSCP is. They then share one socket, which keeps their order and their arrival times.
+fn build_flow_set_chain(name: &str) -> String {
     let mut rules = build_for_families(|header| {
-        format!("update @realtime_{header} {{ {} }}", format_flow_key(header))
+        format!("update @{name}_{header} {{ {} }}", format_flow_key(header))
     });
     rules.push(format!("udp length {FLOW_RECORD_LENGTH} drop"));
     rules.push(format!("meta mark set {PROXY_MARK}"));
-    rules
+    build_chain(name, None, &rules)
 }
 
 fn format_flow_key(header: &str) -> String {
@@ -352,7 +376,9 @@ fn build_classification(inputs: &RuleInputs) -> Vec<String> {
         rules.push(proxy);
         return rules;
     };
-    for (set, verdict) in [("replies", &*proxy), ("realtime", "goto realtime")] {
+    for (set, verdict) in
+        [("video", "goto video"), ("replies", &*proxy), ("realtime", "goto realtime")]
+    {
         rules.extend(build_for_families(|header| {
             format!("{} @{set}_{header} {verdict}", format_flow_key(header))
         }));
@@ -368,6 +394,7 @@ fn build_classification(inputs: &RuleInputs) -> Vec<String> {
     let stable_rules = policy.document().rules.iter().chain(policy.iter_reverse_rules());
     for rule in candidate_rules.chain(stable_rules).chain([&default_rule]) {
         let verdict = match (rule.is_realtime(), rule.dscp.is_empty()) {
+            (true, _) if rule.class >= Class::Video => "goto video",
             (true, true) => &proxy,
             (true, false) => "goto realtime",
             (false, _) => "return",

@@ -25,7 +25,7 @@ impl Datagrams {
         self.wall_clock.detect_step();
         let has_valid_stamps = socket.step_count == self.wall_clock.get_step_count();
         if socket.is_queued {
-            self.ready.push_back(index);
+            self.ready[socket.priority as usize].push_back(index);
         } else {
             socket.step_count = step_count;
         }
@@ -82,7 +82,14 @@ impl Datagrams {
                 flow
             }
         };
-        self.record_arrival(flow, received_at);
+        if let Some(flow) = self.flows.get_mut(&flow) {
+            // The kernel's rules have moved the flow to the other socket, which was read first.
+            let priority = self.sockets[index].priority;
+            if priority != flow.socket_priority && received_at < flow.received_at {
+                return Err(Refusal::NoPath);
+            }
+            (flow.received_at, flow.socket_priority) = (received_at, priority);
+        }
         let ordered_at = self.order_datagram(now, flow, received_at, PoolHop::default());
         match (edge.send_datagram(now, flow, ordered_at, traffic_class, payload), ingress) {
             (Err(Refusal::NoPath), Some(Ingress::Transparent)) => {
