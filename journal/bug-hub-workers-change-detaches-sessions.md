@@ -18,4 +18,4 @@ next speaks for the shop, which covers a hub that one push removes and the next 
 
 ## Tests
 
-The script.
+`hub_entries::connector_keeps_its_sessions_through_the_removal_and_return_of_a_hub`, and the script.

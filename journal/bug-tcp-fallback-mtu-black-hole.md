@@ -16,6 +16,9 @@ A shop announces 1,220 bytes in its SYN, which limits both directions. After a c
 10 s, the next one uses 536 and then 196 bytes. Enrollment uses 536. The kernel's `tcp_mtu_probing` is a setting of
 each host, and acts later than the connection's timeout.
 
+With an MTU of 300, the first attempt still hung: the hub's part of the TLS handshake was lost, and the shop had nothing to
+send that could time out. It now gives up a handshake after 5 s.
+
 ## Cost
 
 By arithmetic, headers take 0.7 points more of a full segment. A link that fails twice in quick succession leaves the path

@@ -82,6 +82,8 @@ pub(crate) struct Dialer {
     next_address_at: Timestamp,
     tcp_fallback: TcpFallback,
     fallback: Fallback,
+    /// Whether the next handshake must not reach the worker of the present tunnel.
+    is_changing_target: bool,
 }
 
 impl Dialer {
@@ -118,6 +120,7 @@ impl Dialer {
             next_address_at: now,
             tcp_fallback: TcpFallback::default(),
             fallback: Fallback::new(worker_index),
+            is_changing_target: false,
         }
     }
 
@@ -361,10 +364,18 @@ impl Dialer {
         self.renew_handshake(now, identity, rng);
         let sockets = self.list_initiation_sockets(identity).into_iter();
         let pairs = sockets.flat_map(|socket| self.addresses.iter().map(move |&it| (socket, it)));
-        let addresses: Vec<_> =
+        let mut addresses: Vec<_> =
             pairs.map(|(socket, remote)| self.make_address(socket, remote)).collect();
+        addresses
+            .extend(self.find_rekey_address().filter(|it| !self.addresses.contains(&it.remote)));
         self.unsent_initiations.retain(|address| !addresses.contains(address));
         self.unsent_initiations.extend(addresses);
+    }
+
+    /// The working address. A tunnel must outlast a policy that lacks it, to carry the correction.
+    fn find_rekey_address(&self) -> Option<PathAddress> {
+        let tunnel = self.tunnel.as_ref().filter(|_| !self.is_changing_target)?;
+        tunnel.get_path(tunnel.find_control_path()?).map(Path::get_address)
     }
 
     fn list_initiation_sockets(&self, identity: &LocalIdentity) -> Vec<usize> {
@@ -431,6 +442,7 @@ impl Dialer {
         }
         self.incompatible_versions = None;
         self.fallback.switch_at = None;
+        self.is_changing_target = false;
         // The first feedback takes no longer than the handshake took.
         self.working_at = now + (now - *started_at).min(Duration::from_secs(1));
         self.handshake = None;

@@ -5,6 +5,7 @@ mod diagnostics;
 mod failover;
 mod hub_health;
 mod hub_link;
+mod hub_names;
 mod hub_poll;
 mod hub_pool;
 mod hub_probe;
@@ -36,6 +37,7 @@ use rand::{RngExt, SeedableRng};
 use self::failover::{Failover, Switch};
 use self::hub_health::HubHealth;
 use self::hub_link::HubLink;
+use self::hub_names::HubNames;
 use self::hub_poll::HubPoll;
 use self::hub_pool::HubPool;
 use self::keepalive::Activity;
@@ -86,6 +88,7 @@ pub struct Shop {
     profile: Option<ShopProfile>,
     profile_hash: u32,
     hubs: HubPool,
+    hub_names: HubNames,
     failover: Failover,
     rebinding: Rebinding,
     hub_health: HubHealth,
@@ -175,6 +178,7 @@ impl Shop {
             profile: None,
             profile_hash: 0,
             hubs,
+            hub_names: HubNames::default(),
             failover: Failover::default(),
             rebinding: Rebinding::default(),
             hub_health: HubHealth::default(),
@@ -365,11 +369,10 @@ impl Shop {
                 }
             }
         }
-        // A connector keeps sending through the worker that relayed the last attachment.
+        // A connector keeps sending through the worker that relayed the last attachment. A secondary
+        // hub loses its sessions with its answer.
         if has_new_worker && is_active {
             self.switch_hub(now, &Switch { hub, graceful: false });
-        } else if has_new_worker {
-            self.renew_secondary_attachments(now, hub);
         }
         for message in messages {
             self.handle_message(now, position, message);
@@ -388,6 +391,7 @@ impl Gateway for Shop {
 
     fn handle_store_event(&mut self, now: Timestamp, event: StoreEvent) {
         if let StoreEvent::HostResolved { host, ips } = &event {
+            self.hub_names.handle_lookup(now, host, ips);
             for link in &mut self.hubs.links {
                 link.dialer.handle_lookup(now, host, ips);
             }

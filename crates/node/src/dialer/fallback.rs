@@ -55,6 +55,7 @@ impl Dialer {
     /// Whether `source` belongs to the target that is not in use.
     pub(super) fn is_probed_address(&self, source: PathAddress) -> bool {
         !self.addresses.contains(&source.remote)
+            && self.find_rekey_address() != Some(source)
             && self
                 .names
                 .list_addresses(self.fallback.used_since.is_none())
@@ -116,6 +117,7 @@ impl Dialer {
     }
 
     fn restart_handshake(&mut self) {
+        self.is_changing_target = true;
         // Only the previous worker has the keys, so a path that failed could not recover.
         self.key_usage.request_rekey();
         // The change loses the packets in flight. A shop that has just started has none yet.

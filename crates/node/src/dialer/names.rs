@@ -10,10 +10,11 @@ use nestgate_wire::{Role, Timestamp};
 use super::Dialer;
 use crate::{Event, StoreRequest};
 
-/// The time between lookups while the hub does not answer. A working tunnel needs none.
+/// The time between lookups while the hub does not answer.
 const LOOKUP_INTERVAL: Duration = Duration::from_secs(2);
-/// The same while only the fallback answers.
-const FALLBACK_LOOKUP_INTERVAL: Duration = Duration::from_secs(30);
+/// A working tunnel needs lookups only while a name has no answer, or only the fallback responds. The
+/// time between those doubles up to this.
+const MAX_WORKING_LOOKUP_INTERVAL: Duration = Duration::from_secs(1800);
 
 #[derive(Default)]
 pub(super) struct AddressList {
@@ -21,7 +22,8 @@ pub(super) struct AddressList {
     /// The addresses of the [fallback](super::fallback) that `configured` lacks.
     fallback: Vec<HubAddress>,
     resolved: BTreeMap<String, Vec<IpAddr>>,
-    lookup_at: Timestamp,
+    looked_up_at: Option<Timestamp>,
+    working_interval: Duration,
 }
 
 impl AddressList {
@@ -31,6 +33,7 @@ impl AddressList {
         let add_worker =
             |address: &HubAddress| address.with_port(address.get_port().wrapping_add(worker_index));
         self.configured = addresses.iter().map(add_worker).collect();
+        self.working_interval = Duration::ZERO;
         let hosts: Vec<_> = self.iter_hosts().map(str::to_owned).collect();
         self.resolved.retain(|host, _| hosts.contains(host));
     }
@@ -67,10 +70,18 @@ impl AddressList {
 impl Dialer {
     /// Asks the driver to resolve the hub's names, if that is due.
     pub(crate) fn request_lookups(&mut self, now: Timestamp, events: &mut VecDeque<Event>) {
-        let is_working = self.is_working();
-        if now >= self.names.lookup_at && (!is_working || self.fallback.used_since.is_some()) {
-            let interval = if is_working { FALLBACK_LOOKUP_INTERVAL } else { LOOKUP_INTERVAL };
-            self.names.lookup_at = now + interval;
+        let (is_working, names) = (self.is_working(), &mut self.names);
+        if !is_working {
+            names.working_interval = Duration::ZERO;
+        }
+        let interval = names.working_interval.max(LOOKUP_INTERVAL);
+        let mut hosts = names.configured.iter().filter_map(HubAddress::get_host_name);
+        let is_needed = !is_working
+            || self.fallback.used_since.is_some()
+            || hosts.any(|host| !names.resolved.contains_key(host));
+        if is_needed && names.looked_up_at.is_none_or(|at| now - at >= interval) {
+            names.looked_up_at = Some(now);
+            names.working_interval = (2 * interval).min(MAX_WORKING_LOOKUP_INTERVAL);
             let hosts = self.names.iter_hosts();
             events
                 .extend(hosts.map(|host| Event::Store(StoreRequest::ResolveHost(host.to_owned()))));

@@ -60,6 +60,7 @@ impl Shop {
         self.drain.advance(now, &mut self.sessions);
         let is_waiting = self.send_queries(now);
         self.report_health(now);
+        self.hub_names.advance(now, &mut self.hubs, &mut self.sessions.events);
         for link in &mut self.hubs.links {
             link.dialer.request_lookups(now, &mut self.sessions.events);
         }
@@ -219,7 +220,8 @@ impl Shop {
         if self.policy.get_version().is_some() {
             self.hubs.set_policy_hubs(policy.hubs());
         }
-        self.services.set_policy(self.id, policy, &profile.group);
+        let connected: Vec<_> = self.sessions.peers.iter().map(|(_, peer)| peer.id).collect();
+        self.services.set_policy(self.id, policy, &profile.group, &connected);
         self.sessions.peers.iter_mut().for_each(|(_, peer)| peer.shop.clone_from(profile));
         self.sessions.set_policy(now, policy.clone());
         self.policy.announce_policy(Some(&profile.group), &mut self.sessions.events);

@@ -187,6 +187,12 @@ impl HubLink {
         self.answer.as_ref()?.connectors.iter().find(|report| report.id == connector)
     }
 
+    /// Whether the answer covers every connector that the shop watches.
+    pub(super) fn has_current_answer(&self) -> bool {
+        !self.needs_query
+            && self.answer.as_ref().is_some_and(|it| it.query_number == self.query_count)
+    }
+
     pub(super) fn has_key_conflict(&self) -> bool {
         self.answer.as_ref().is_some_and(|answer| answer.has_key_conflict)
     }

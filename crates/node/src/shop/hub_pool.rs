@@ -1,6 +1,7 @@
 //! The hubs that a shop knows, and the tunnels that it keeps: one active, one standby.
 
-use std::ops::Range;
+mod search;
+
 use std::time::Duration;
 
 use nestgate_policy::{HubAddress, HubEntry};
@@ -8,8 +9,9 @@ use nestgate_tunnel::Tunnel;
 use nestgate_wire::{GatewayId, Role, Timestamp};
 use rand::rngs::StdRng;
 
-use super::hub_link::{HubLink, SessionConnector, update_states};
-use crate::message::{ConnectorReport, ConnectorState};
+use self::search::Search;
+use super::hub_link::{HubLink, update_states};
+use crate::message::ConnectorReport;
 use crate::rendezvous::compute_rank;
 use crate::select_worker;
 
@@ -23,20 +25,10 @@ const URGENT_DIAL_GRACE: Duration = Duration::from_millis(250);
 const START_DIAL_GRACE: Duration = Duration::from_millis(750);
 /// The same for a hub that has answered before, so that a second failure finds a new standby.
 const REPLACEMENT_DIAL_GRACE: Duration = Duration::from_millis(500);
+/// The most hubs of other sites that a shop tries while its healthy hubs share one site.
+const MAX_OTHER_SITE_COUNT: usize = 3;
 /// A tunnel that is no longer needed stays this long, for the packets in flight.
 const LINGER: Duration = Duration::from_secs(3);
-/// While no hub with a tunnel reaches a connector, the other hubs are dialled in rounds at this
-/// interval. A paused connector makes all its shops do so, so the first round is small.
-const SEARCH_INTERVAL: Duration = Duration::from_millis(200);
-const FIRST_ROUND_SIZE: usize = 2;
-/// Each round is this many times as large as the previous one: three rounds cover 42 hubs.
-const ROUND_GROWTH: usize = 4;
-/// The next pass starts when the search has lasted twice as long, with a pause in this range.
-const SEARCH_BACKOFF: Range<Duration> = Duration::from_secs(4)..Duration::from_secs(120);
-/// The longest pause of a quiet shop that only prepares for a service's next flow.
-const MAX_QUIET_SEARCH_BACKOFF: Duration = Duration::from_secs(3600);
-/// A connector that rejects packets has usually exited, which a hub confirms within this time.
-const REJECTION_WAIT: Duration = Duration::from_secs(1);
 
 pub(super) struct HubPool {
     shop: GatewayId,
@@ -44,26 +36,23 @@ pub(super) struct HubPool {
     configured: Vec<HubEntry>,
     /// Every known hub, most preferred first.
     entries: Vec<(GatewayId, HubEntry)>,
+    /// The number of `entries` that are more than a last resort.
+    listed_count: usize,
     /// In the order of `entries`.
     pub(super) links: Vec<HubLink>,
-    search: Option<Search>,
-}
-
-/// The search for a hub that reaches a connector.
-struct Search {
-    started_at: Timestamp,
-    next_dial_at: Timestamp,
-    /// The index in `entries` of the next hub.
-    next_index: usize,
-    round_size: usize,
-    /// Whether traffic waits for the connector.
-    is_used: bool,
+    searches: Vec<Search>,
 }
 
 impl HubPool {
     pub(super) fn new(shop: GatewayId, configured: Vec<HubEntry>) -> Self {
-        let mut pool =
-            Self { shop, configured, entries: Vec::new(), links: Vec::new(), search: None };
+        let mut pool = Self {
+            shop,
+            configured,
+            entries: Vec::new(),
+            listed_count: 0,
+            links: Vec::new(),
+            searches: Vec::new(),
+        };
         pool.set_policy_hubs(&[]);
         pool
     }
@@ -76,8 +65,8 @@ impl HubPool {
         self.entries = all.map(|hub| (hub.key.derive_id(), hub.clone())).collect();
         self.entries
             .sort_by_cached_key(|(id, hub)| (!is_listed(hub), compute_rank(self.shop, *id)));
-        let candidates =
-            &self.entries[..if hubs.is_empty() { self.entries.len() } else { hubs.len() }];
+        self.listed_count = if hubs.is_empty() { self.entries.len() } else { hubs.len() };
+        let candidates = &self.entries[..self.listed_count];
         if let Some(position) =
             candidates.iter().position(|(_, hub)| hub.site != candidates[0].1.site)
         {
@@ -122,7 +111,8 @@ impl HubPool {
         self.links.iter_mut().find(|link| link.dialer.hub == hub)
     }
 
-    /// The most preferred hub beside `active` that reaches `connector`, unimpaired if there is one.
+    /// The most preferred hub beside `active` that reaches `connector`: unimpaired, and in another
+    /// site, if there is one.
     pub(super) fn find_standby(
         &self,
         active: GatewayId,
@@ -131,73 +121,10 @@ impl HubPool {
         let others = self.links.iter().filter(|link| link.dialer.hub != active);
         others
             .filter(|link| link.is_healthy() && link.can_reach(connector))
-            .min_by_key(|link| link.compute_rank(&[]))
+            .min_by_key(|link| {
+                (link.compute_rank(&[]), self.find_site(link.dialer.hub) == self.find_site(active))
+            })
             .map(|link| link.dialer.hub)
-    }
-
-    /// When [`search_connectors`](Self::search_connectors) dials its next round.
-    pub(super) fn get_search_time(&self, now: Timestamp) -> Timestamp {
-        let next_dial_at = self.search.as_ref().map(|search| search.next_dial_at);
-        next_dial_at.filter(|&at| at > now).unwrap_or(Timestamp::MAX)
-    }
-
-    /// Dials further hubs while none reaches one of `connectors` or knows of its exit. Their tunnels
-    /// stay for `LINGER`, in which the failover can choose one.
-    pub(super) fn search_connectors(
-        &mut self,
-        now: Timestamp,
-        connectors: &[SessionConnector],
-        is_quiet: bool,
-        rng: &mut StdRng,
-    ) {
-        let is_unreached = |connector: &&SessionConnector| {
-            let mut states = self.iter_reports(connector.id).map(|report| report.state).peekable();
-            // A hub has no report on a connector that it has not heard since its start.
-            (states.peek().is_some()
-                || (connector.is_used && self.links.iter().any(HubLink::is_healthy)))
-                && states.all(|state| {
-                    matches!(state, ConnectorState::Silent | ConnectorState::Rejecting)
-                })
-        };
-        let unreached = connectors.iter().filter(is_unreached).min_by_key(|it| !it.is_used);
-        let Some(&SessionConnector { id: connector, is_used }) = unreached else {
-            self.search = None;
-            return;
-        };
-        self.search.take_if(|search| !std::mem::replace(&mut search.is_used, is_used) && is_used);
-        let is_rejecting =
-            self.iter_reports(connector).any(|report| report.state == ConnectorState::Rejecting);
-        let search = self.search.get_or_insert(Search {
-            started_at: now,
-            next_dial_at: now + SEARCH_INTERVAL,
-            next_index: 0,
-            round_size: FIRST_ROUND_SIZE,
-            is_used,
-        });
-        if now < search.next_dial_at || (is_rejecting && now - search.started_at < REJECTION_WAIT) {
-            return;
-        }
-        let max_link_count = self.links.len() + search.round_size;
-        while self.links.len() < max_link_count
-            && let Some((id, hub)) = self.entries.get(search.next_index)
-        {
-            search.next_index += 1;
-            if self.links.iter().all(|link| link.dialer.hub != *id) {
-                self.links.push(create_link(now, self.shop, hub, &self.configured, rng));
-            }
-        }
-        if search.next_index < self.entries.len() {
-            search.next_dial_at = now + SEARCH_INTERVAL;
-            search.round_size *= ROUND_GROWTH;
-        } else {
-            let max_pause =
-                if is_quiet && !is_used { MAX_QUIET_SEARCH_BACKOFF } else { SEARCH_BACKOFF.end };
-            search.next_dial_at =
-                now + (now - search.started_at).clamp(SEARCH_BACKOFF.start, max_pause);
-            search.next_index = 0;
-            search.round_size = FIRST_ROUND_SIZE;
-        }
-        self.sort_links();
     }
 
     /// Dials hubs in order until two are healthy, and drops the tunnels after those. Only the first
@@ -247,6 +174,7 @@ impl HubPool {
                 required_count += 1;
             }
         }
+        self.keep_other_site(now, rng);
         self.links.retain(|link| now - link.needed_at < LINGER);
         let tunnels = self.links.iter().flat_map(|link| &link.dialer.tunnel);
         let needs_metered =
@@ -257,6 +185,29 @@ impl HubPool {
         }
         self.sort_links();
         dial_at
+    }
+
+    /// Keeps a tunnel to another site too, if failures have left the needed healthy hubs in one.
+    fn keep_other_site(&mut self, now: Timestamp, rng: &mut StdRng) {
+        let needed = self.links.iter().filter(|link| link.needed_at == now && link.is_healthy());
+        let sites: Vec<_> = needed.filter_map(|link| self.find_site(link.dialer.hub)).collect();
+        if sites.len() < HEALTHY_HUB_COUNT || sites.iter().any(|site| *site != sites[0]) {
+            return;
+        }
+        let listed = self.entries.iter().take(self.listed_count);
+        let others = listed.filter(|(_, hub)| hub.site != sites[0]).take(MAX_OTHER_SITE_COUNT);
+        for (id, hub) in others.cloned().collect::<Vec<_>>() {
+            self.keep_link(now, &hub, rng);
+            let is_usable =
+                |link: &HubLink| link.is_healthy() || now < link.get_change_time() + DIAL_GRACE;
+            if self.find_link(id).is_some_and(is_usable) {
+                break;
+            }
+        }
+    }
+
+    fn find_site(&self, hub: GatewayId) -> Option<&str> {
+        self.entries.iter().find(|entry| entry.0 == hub).map(|entry| entry.1.site.as_str())
     }
 
     fn sort_links(&mut self) {

@@ -104,15 +104,6 @@ impl Shop {
             || peer.state.move_due_since.is_some_and(|since| now - since >= RETURN_DELAY)
     }
 
-    /// Repeats the attachments to `hub`, another of whose workers or runs answers now.
-    pub(super) fn renew_secondary_attachments(&mut self, now: Timestamp, hub: GatewayId) {
-        for index in self.sessions.list_indexes() {
-            if self.sessions.peers[index].state.get_hub(None) == Some(hub) {
-                self.attach_to_secondary_hub(now, index, hub);
-            }
-        }
-    }
-
     fn poll_return(&mut self, now: Timestamp, index: usize, active: GatewayId) -> bool {
         let peer = &mut self.sessions.peers[index];
         let link = self.hubs.find_link(active).filter(|link| link.is_healthy());

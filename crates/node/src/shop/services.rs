@@ -24,6 +24,7 @@ pub(super) struct Services {
 }
 
 struct ServiceConnectors {
+    service_name: String,
     /// Most preferred first.
     connectors: Vec<(GatewayId, ConnectorEntry)>,
     /// The index of the connector that gets new flows.
@@ -103,8 +104,14 @@ impl Shop {
 
 impl Services {
     /// Keeps the current connectors, because a more preferred one may be down or full.
-    pub(super) fn set_policy(&mut self, shop: GatewayId, policy: &Policy, group: &str) {
-        let previous: Vec<_> = self.iter_current().collect();
+    /// A service that is new, as all are after an upgrade, starts with one of `connected`.
+    pub(super) fn set_policy(
+        &mut self,
+        shop: GatewayId,
+        policy: &Policy,
+        group: &str,
+        connected: &[GatewayId],
+    ) {
         let avoided: Vec<_> =
             self.pools.iter().filter_map(|pool| Some(pool.connectors[pool.avoided?].0)).collect();
         let find_load = |id: GatewayId| {
@@ -121,13 +128,18 @@ impl Services {
             let mut connectors: Vec<_> =
                 members.map(|entry| (entry.key.derive_id(), entry.clone())).collect();
             connectors.sort_by_cached_key(|(id, _)| compute_rank(shop, *id));
-            let current = connectors.iter().position(|(id, _)| previous.contains(id)).unwrap_or(0);
+            let previous = self.pools.iter().position(|pool| pool.service_name == service.name);
+            let previous = previous.and_then(|service| self.get_current(service));
+            let current = (connectors.iter().position(|(id, _)| Some(*id) == previous))
+                .or_else(|| connectors.iter().position(|(id, _)| connected.contains(id)))
+                .unwrap_or(0);
             let watched_count = current + WATCHED_PER_SERVICE;
             // Identifiers are uniform, so they spread the shops' moves.
             let fraction = f64::from(shop.0) / f64::from(u32::MAX);
             let move_delay =
                 MOVE_DELAY.start + (MOVE_DELAY.end - MOVE_DELAY.start).mul_f64(fraction);
             ServiceConnectors {
+                service_name: service.name.clone(),
                 loads: connectors.iter().map(|it| find_load(it.0).unwrap_or_default()).collect(),
                 move_delay,
                 avoided: connectors.iter().position(|(id, _)| avoided.contains(id)),
@@ -228,6 +240,7 @@ mod tests {
     fn full_connector_is_left_after_the_delay_and_only_for_one_with_capacity() {
         for (is_other_full, expected) in [(false, [0, 0, 1, 1, 0]), (true, [0; 5])] {
             let mut pool = ServiceConnectors {
+                service_name: String::new(),
                 connectors: Vec::new(),
                 current: 0,
                 settled_at: Timestamp::ZERO,
@@ -267,14 +280,31 @@ mod tests {
         let policy =
             create_policy("{ name = 'cards', connectors = ['a', 'b'], prefixes = ['10.0.0.0/8'] }");
         let mut services = Services::default();
-        services.set_policy(GatewayId(7), &policy, "default");
+        services.set_policy(GatewayId(7), &policy, "default", &[]);
         services.pools[0].current = 1;
         services.pools[0].avoided = Some(0);
         services.pools[0].loads[0].record_state(Timestamp::ZERO, true);
         let expected = services.get_current(0);
-        services.set_policy(GatewayId(7), &policy, "default");
+        services.set_policy(GatewayId(7), &policy, "default", &[]);
         assert_eq!(services.get_current(0), expected);
         assert_eq!(services.pools[0].avoid_full_connector(Timestamp::ZERO, &[0, 1]), Some(1));
+    }
+
+    #[test]
+    fn service_keeps_its_own_connector_and_starts_with_a_connected_one() {
+        let policy = create_policy(
+            "{ name = 'cards', connectors = ['a', 'b'], prefixes = ['10.0.0.0/16'] },
+            { name = 'stock', connectors = ['a', 'b'], prefixes = ['10.1.0.0/16'] }",
+        );
+        let mut services = Services::default();
+        services.set_policy(GatewayId(7), &policy, "default", &[]);
+        services.pools[1].current = 1;
+        let expected = Vec::from_iter(services.iter_current());
+        services.set_policy(GatewayId(7), &policy, "default", &[]);
+        assert_eq!(Vec::from_iter(services.iter_current()), expected);
+        let mut services = Services::default();
+        services.set_policy(GatewayId(7), &policy, "default", &expected[1..]);
+        assert_eq!(services.get_current(0), Some(expected[1]));
     }
 
     #[test]
@@ -284,7 +314,7 @@ mod tests {
             { name = 'stock', connectors = ['b'], prefixes = ['10.1.0.0/16'] }",
         );
         let mut services = Services::default();
-        services.set_policy(GatewayId(7), &policy, "default");
+        services.set_policy(GatewayId(7), &policy, "default", &[]);
         services.pools[0].has_working = true;
         assert!(services.iter_watched().map(Some).eq([1, 0].map(|it| services.get_current(it))));
     }

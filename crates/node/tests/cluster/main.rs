@@ -4,6 +4,7 @@
 
 mod field;
 mod handshake;
+mod hub_entries;
 mod network;
 mod routed;
 mod staged;

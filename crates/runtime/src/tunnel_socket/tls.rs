@@ -35,6 +35,9 @@ use crate::time_budget::TimeBudget;
 const UNUSED_TIMEOUT: Duration = Duration::from_secs(10);
 /// The least time between two attempts to open one connection.
 const REDIAL_INTERVAL: Duration = Duration::from_millis(500);
+/// A shop sends nothing while it waits for the hub's part of the TLS handshake, so TCP does not notice
+/// that the hub has given up. This equals the hub's own limit.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A packet can arrive this long after a later one on the other connection, and not count as lost.
 const MAX_REORDERING_TIME: Duration = Duration::from_secs(1);
 
@@ -238,6 +241,13 @@ impl TlsChannels {
         index: usize,
         priority: Priority,
     ) {
+        let Channel { ref slots, used_at: now, .. } = self.channels[index];
+        let Slot { connection, latest_dial, .. } = &slots[priority as usize];
+        if connection.as_ref().is_some_and(|connection| connection.is_handshaking())
+            && latest_dial.is_some_and(|(dialled_at, _)| now - dialled_at > HANDSHAKE_TIMEOUT)
+        {
+            self.close_connection(index, priority, &std::io::ErrorKind::TimedOut.into());
+        }
         let Channel { id: channel_id, address, ref mut slots, used_at: now, segment_size } =
             self.channels[index];
         let slot = &mut slots[priority as usize];

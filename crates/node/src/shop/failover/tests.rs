@@ -274,6 +274,23 @@ fn pausing_hub_is_left_only_after_a_newer_answer_of_a_much_quieter_one() {
 }
 
 #[test]
+fn backoff_for_one_connector_does_not_delay_the_search_for_another() {
+    let mut fixture = Fixture::new();
+    (0..2).for_each(|hub| fixture.get_answer(hub).connectors[0].state = ConnectorState::Silent);
+    let Fixture { now, mut pool, mut rng, .. } = fixture;
+    pool.links.iter_mut().for_each(|link| link.needs_query = false);
+    pool.set_policy_hubs(&(1..=4).map(make_hub_entry).collect::<Vec<_>>());
+    // No hub has a report on the second connector.
+    let connectors = [USED_CONNECTOR, SessionConnector { id: GatewayId(10), is_used: false }];
+    let times = (0..3000).step_by(100).filter(|&millis| {
+        let searched = &connectors[..if millis < 2000 { 1 } else { 2 }];
+        pool.search_connectors(now + Duration::from_millis(millis), searched, false, &mut rng);
+        pool.links.extract_if(.., |link| link.answer.is_none()).count() > 0
+    });
+    assert_eq!(Vec::from_iter(times), [200, 2200]);
+}
+
+#[test]
 fn further_hubs_are_dialled_only_while_all_find_a_connector_silent() {
     use ConnectorState::{Exited, Rejecting, Silent, Up};
     for (states, expected_times) in [

@@ -128,6 +128,10 @@ impl Connection {
         self.session.writer().write_vectored(&[IoSlice::new(&length), IoSlice::new(packet)]).is_ok()
     }
 
+    pub(super) fn is_handshaking(&self) -> bool {
+        self.session.is_handshaking()
+    }
+
     pub(super) fn has_output(&self) -> bool {
         self.session.wants_write()
     }
