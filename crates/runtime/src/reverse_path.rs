@@ -1,15 +1,18 @@
-//! Adapts the kernel's reverse-path filter for IPv4 to a shop's interfaces.
+//! Adapts the kernel's reverse-path filter for IPv4 to a gateway's interfaces.
 //!
 //! The settings are written through netlink, because the systemd unit mounts `/proc/sys` read-only.
 
 use std::collections::BTreeSet;
 use std::io;
+use std::net::Ipv4Addr;
 
-use netlink_packet_core::NLM_F_ACK;
-use netlink_packet_route::RouteNetlinkMessage;
+use netlink_packet_core::{NLM_F_ACK, NLM_F_CREATE, NLM_F_REPLACE};
+use netlink_packet_route::address::{AddressAttribute, AddressMessage, AddressScope};
 use netlink_packet_route::link::{
     AfSpecInet, AfSpecUnspec, InetDevConfRequest, LinkAttribute, LinkMessage,
 };
+use netlink_packet_route::{AddressFamily, RouteNetlinkMessage};
+use nix::net::if_::if_nametoindex;
 use tracing::{info, warn};
 
 use crate::netlink::RouteSocket;
@@ -17,11 +20,15 @@ use crate::netlink::RouteSocket;
 /// The values of `rp_filter`.
 const STRICT: u32 = 1;
 const LOOSE: u32 = 2;
+/// The address of a TUN device. It is local already, and its scope keeps it from being a source.
+const DEVICE_ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 110, 103, 1);
 
 #[derive(Default)]
 pub(crate) struct ReversePathFilter {
     /// The interfaces whose failure is in the log.
     failed_interfaces: BTreeSet<String>,
+    /// The TUN devices that were given [`DEVICE_ADDRESS`].
+    addressed_devices: BTreeSet<String>,
 }
 
 impl ReversePathFilter {
@@ -29,6 +36,18 @@ impl ReversePathFilter {
     pub(crate) fn loosen_filter(&mut self, uplink: &str) {
         if is_filter_strict(uplink) {
             self.change_setting(uplink, "rp_filter=2", InetDevConfRequest::RpFilter(LOOSE));
+        }
+    }
+
+    /// Lets a TUN device take a router's ICMP error, whose source is not routed through it. On an
+    /// interface without an address, the loose filter is strict too.
+    pub(crate) fn loosen_device_filter(&mut self, device: &str) {
+        self.loosen_filter(device);
+        if read_setting(device, "rp_filter") > 0
+            && self.addressed_devices.insert(device.to_owned())
+            && let Err(error) = add_device_address(device)
+        {
+            warn!(%error, "cannot give {device} an address, so the kernel drops routers' ICMP errors from it");
         }
     }
 
@@ -57,6 +76,17 @@ impl ReversePathFilter {
             Err(_) => {}
         }
     }
+}
+
+fn add_device_address(device: &str) -> io::Result<()> {
+    let mut address = AddressMessage::default();
+    address.header.family = AddressFamily::Inet;
+    address.header.prefix_len = 32;
+    address.header.scope = AddressScope::Host;
+    address.header.index = if_nametoindex(device)?;
+    address.attributes.push(AddressAttribute::Local(DEVICE_ADDRESS.into()));
+    let flags = NLM_F_ACK | NLM_F_CREATE | NLM_F_REPLACE;
+    RouteSocket::open()?.send_request(RouteNetlinkMessage::NewAddress(address), flags, drop)
 }
 
 pub(crate) fn is_filter_strict(interface: &str) -> bool {

@@ -38,9 +38,8 @@ impl TunDevice {
         let file = inherit_or_open(format!("TUN {name}"), || create_tun_device(name))?;
         set_tun_offload(&file, has_offload)?;
         register_source(registry, &file, Source::TunDevice.into(), Interest::READABLE)?;
-        // An ICMP error from a router has a source that is not routed through the device.
         let mut filter = ReversePathFilter::default();
-        filter.loosen_filter(name);
+        filter.loosen_device_filter(name);
         Ok(Self {
             filter,
             file,
@@ -55,7 +54,7 @@ impl TunDevice {
 
     /// Creates the device again if another program has deleted it, and keeps its filter loose.
     pub(super) fn restore_device(&mut self, registry: &Registry) {
-        self.filter.loosen_filter(&self.name);
+        self.filter.loosen_device_filter(&self.name);
         if self.file.write(&[]).is_err_and(|error| error.raw_os_error() == Some(libc::EBADFD)) {
             let result =
                 Self::open(registry, &self.name, self.has_offload).map(|device| *self = device);
