@@ -3,10 +3,10 @@
 use nestgate_tunnel::Received;
 use nestgate_wire::frame::RelayHeader;
 use nestgate_wire::packet::DataHeader;
-use nestgate_wire::{DropCause, GatewayId, MAX_PATHS, PathSignal, Timestamp};
+use nestgate_wire::{Class, DropCause, GatewayId, LinkKind, MAX_PATHS, PathSignal, Timestamp};
 
 use super::{ConnectorKey, ConnectorTable, Hub, ShopState, get_leg_keepalive};
-use crate::message::{DownlinkSignal, Message};
+use crate::message::{DownlinkSignal, Message, Uplink};
 use crate::{ReceivedPacket, select_worker};
 
 impl Hub {
@@ -151,6 +151,10 @@ impl ConnectorTable {
     }
 }
 
+/// Stands for the uplink of a path that is only ever reported as down.
+const UNDESCRIBED_UPLINK: Uplink =
+    Uplink { kind: LinkKind::Satellite, metered: true, lowest_class: Class::Payment };
+
 fn send_signal(
     now: Timestamp,
     shop: GatewayId,
@@ -159,9 +163,10 @@ fn send_signal(
     signal: PathSignal,
     connectors: &mut ConnectorTable,
 ) {
-    let (Some(attach_counter), Some(uplink)) =
-        (state.query.attach_counter, state.known_uplinks[path])
-    else {
+    // No query describes a path that carries only control messages. A connector can still have the
+    // uplink that had its index in the shop's previous run.
+    let uplink = state.known_uplinks[path].or(signal.is_up().then_some(UNDESCRIBED_UPLINK));
+    let (Some(attach_counter), Some(uplink)) = (state.query.attach_counter, uplink) else {
         return;
     };
     // The path of a removed uplink still answers for a moment.
