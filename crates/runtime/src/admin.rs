@@ -49,6 +49,9 @@ pub struct Snapshot {
     /// The release that the process runs.
     #[serde(default)]
     pub software_version: String,
+    /// The format of the kernel rules that the process installs, if it intercepts traffic.
+    #[serde(default)]
+    pub rule_format: u32,
     /// The state of each worker.
     pub workers: Vec<Status>,
     /// A shop's uplinks, in path order.
@@ -255,6 +258,7 @@ impl SnapshotSource {
     pub(crate) fn collect_snapshot(&self) -> io::Result<Snapshot> {
         Ok(Snapshot {
             software_version: env!("CARGO_PKG_VERSION").to_owned(),
+            rule_format: crate::intercept::RULE_FORMAT,
             workers: self.collect_statuses()?,
             breakout: self.breakout.list_statuses(),
             problems: self.health.list_problems(),

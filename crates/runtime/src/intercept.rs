@@ -5,6 +5,7 @@
 
 mod access;
 mod breakout;
+mod downgrade;
 pub(crate) mod firewall;
 mod guard;
 mod guard_config;
@@ -33,6 +34,7 @@ use nix::net::if_::if_nametoindex;
 use tracing::{error, info, warn};
 
 use self::access::LocalAccess;
+pub(crate) use self::downgrade::{RULE_FORMAT, remove_unknown_rules};
 pub(crate) use self::guard::{check_guard, check_uplink_overlaps};
 pub use self::guard::{install_guard, remove_stale_rules};
 pub(crate) use self::guard_config::GuardConfig;

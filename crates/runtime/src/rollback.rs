@@ -20,10 +20,11 @@ use nix::sys::signalfd::{SfdFlags, SignalFd};
 use serde::{Deserialize, Serialize};
 use tracing::{error, info};
 
-use crate::admin::{UPGRADE_CONFIRMATION, fetch_status, request_upgrade};
+use crate::admin::{UPGRADE_CONFIRMATION, fetch_snapshot, fetch_status, request_upgrade};
 use crate::config::ConfigFile;
 use crate::handover::{ROLLBACK_STATE_VARIABLE, Start, SuccessorProcess};
 use crate::health::{find_connectivity_fault, has_working_tunnel};
+use crate::intercept::remove_unknown_rules;
 use crate::service_manager::notify_service_manager;
 
 /// The time in which a new process must connect. That takes five round trips, or 3 s by satellite.
@@ -95,6 +96,9 @@ impl RollbackState {
         let (start, cause) = match poll_status(&self.admin_socket, is_connected, has_exited) {
             Ok(workers) if is_connected(&workers) => {
                 info!(successor_id, "the new process is connected");
+                if self.config.get("intercept").is_some() {
+                    hand_over_rules(&self.admin_socket);
+                }
                 notify_service_manager(&format!("MAINPID={successor_id}"));
                 _ = writeln!(
                     client,
@@ -133,6 +137,15 @@ pub fn load_config_or_roll_back<Config: ConfigFile>(
     crate::standard_error::start_writer_thread()?;
     let Some(start) = state.watch_successor()? else { return Ok(None) };
     Ok(Some((serde_json::from_value(state.config)?, start)))
+}
+
+/// Removes the kernel rules that the new process at `admin_socket` does not know, after a downgrade.
+pub(crate) fn hand_over_rules(admin_socket: &Path) {
+    let snapshot =
+        poll_status(admin_socket, |_| true, || false).and_then(|_| fetch_snapshot(admin_socket));
+    if let Err(error) = snapshot.and_then(|snapshot| remove_unknown_rules(&snapshot)) {
+        error!("cannot remove the rules that the new process may not know: {error:#}");
+    }
 }
 
 /// The path at which a package installs the next release. After a rollback, another file runs.

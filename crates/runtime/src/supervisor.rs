@@ -34,7 +34,7 @@ use crate::handover::{Handover, Start, Successor, SuccessorEnd, WatcherProcess};
 use crate::health::Health;
 use crate::intercept::{Interception, watch_table_deletions};
 use crate::reverse_path::ReversePathFilter;
-use crate::rollback::find_program_path;
+use crate::rollback::{find_program_path, hand_over_rules};
 use crate::service_manager::notify_service_manager;
 use crate::standard_error;
 use crate::uplinks::ShopUplinks;
@@ -171,6 +171,9 @@ impl<'a> Supervisor<'a> {
             // The rules and the state directory belong to the other process.
             self.log.flush();
             let Some(Upgrade { client, rollback: Some(rollback), .. }) = self.upgrade else {
+                if result.is_ok() && self.interception.is_some() {
+                    hand_over_rules(&self.config.get_admin_socket());
+                }
                 return result;
             };
             _ = standard_error::StandardError.flush();

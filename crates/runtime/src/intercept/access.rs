@@ -31,7 +31,8 @@ struct FlowFields {
     chain: &'static str,
     source: &'static str,
     destination: &'static str,
-    port: &'static str,
+    /// Each matches some of the flow's packets.
+    ports: &'static [&'static str],
 }
 
 /// Replies have the fields of their flow, so a new rule ends both directions. The
@@ -40,14 +41,15 @@ const TRACKED_FIELDS: FlowFields = FlowFields {
     chain: "tracked",
     source: "ct original {} saddr",
     destination: "ct reply {} saddr",
-    port: "ct reply proto-src",
+    // nft 1.0.6 cannot load its own listing of `ct reply proto-src`, which breaks a saved firewall.
+    ports: &["ct direction original th dport", "ct direction reply th sport"],
 };
 /// A packet that belongs to no tracked flow counts as an opener's.
 const UNTRACKED_FIELDS: FlowFields = FlowFields {
     chain: "untracked",
     source: "{} saddr",
     destination: "{} daddr",
-    port: "th dport",
+    ports: &["th dport"],
 };
 
 impl LocalAccess {
@@ -175,7 +177,7 @@ impl FlowFields {
         let translate_rules = |family| {
             rules.iter().filter_map(move |rule| self.translate_rule(family, rule, own_prefixes))
         };
-        FAMILIES.iter().flat_map(translate_rules).collect()
+        FAMILIES.iter().flat_map(translate_rules).flatten().collect()
     }
 
     /// Returns `None` if `local_rule` matches no address of `family`.
@@ -184,7 +186,7 @@ impl FlowFields {
         family: &Family,
         local_rule: &LocalRule<'_>,
         own_prefixes: &[IpNet],
-    ) -> Option<String> {
+    ) -> Option<Vec<String>> {
         let LocalRule { rule, sources, destinations, .. } = local_rule;
         let destinations = destinations.as_deref().unwrap_or(own_prefixes);
         let mut terms = Vec::new();
@@ -200,11 +202,14 @@ impl FlowFields {
             None => format_list(&["tcp", "udp"]).filter(|_| !rule.ports.is_empty()),
         };
         terms.extend(protocols.map(|protocols| format!("meta l4proto {protocols}")));
-        terms.extend(format_ports(&rule.ports).map(|ports| format!("{} {ports}", self.port)));
         let verdict = match rule.action {
             Action::Allow => "accept",
             Action::Deny => "reject with icmpx admin-prohibited",
         };
-        Some(format!("{} {verdict}", terms.join(" ")))
+        let terms = terms.join(" ");
+        let Some(ports) = format_ports(&rule.ports) else {
+            return Some(vec![format!("{terms} {verdict}")]);
+        };
+        Some(self.ports.iter().map(|field| format!("{terms} {field} {ports} {verdict}")).collect())
     }
 }

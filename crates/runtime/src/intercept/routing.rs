@@ -207,8 +207,15 @@ impl RoutingTables {
         find_first_error(
             expected.difference(&present).map(|it| self.add_rule(it.build_message())),
         )?;
-        let mut unexpected = present.iter().rev().filter(|rule| !expected.contains(rule));
-        unexpected.try_for_each(|it| self.delete_rule(it.build_message()))
+        self.delete_lan_rules(|rule| !expected.contains(rule))
+    }
+
+    pub(super) fn delete_lan_rules(
+        &self,
+        is_selected: impl Fn(&LanRule) -> bool,
+    ) -> anyhow::Result<()> {
+        let mut rules = self.list_lan_rules()?.into_iter().rev().filter(is_selected);
+        rules.try_for_each(|rule| self.delete_rule(rule.build_message()))
     }
 
     /// Returns one of `prefixes` that would follow the main table, given the kernel's `routes`.

@@ -1,0 +1,34 @@
+//! Removes the rules that a successor of an earlier release would never update.
+
+use std::collections::BTreeSet;
+
+use super::access::DELETE_ACCESS_TABLE;
+use super::lan::LanRouting;
+use super::lan_rule::{BARRIER_PRIORITY, BREAKOUT_PRIORITY};
+use super::routing::{CLAIM_TABLE, ICMP_ERROR_TABLE, Route, RoutingTables, TUN_TABLE};
+use super::run_transaction;
+use crate::admin::Snapshot;
+
+/// Increases when a release adds a table, a routing rule or a kind of route. Releases that report
+/// none have 0.
+pub(crate) const RULE_FORMAT: u32 = 1;
+
+/// Call it once the gateway with the status `successor` has taken over the rules.
+pub(crate) fn remove_unknown_rules(successor: &Snapshot) -> anyhow::Result<()> {
+    if successor.rule_format >= RULE_FORMAT {
+        return Ok(());
+    }
+    let routing = RoutingTables::open()?;
+    if !successor.software_version.starts_with("0.1.") {
+        let known_priorities = [BARRIER_PRIORITY, BREAKOUT_PRIORITY];
+        // It installs its own forwarding block again if it needs one.
+        routing.delete_lan_rules(|rule| !known_priorities.contains(&rule.priority))?;
+        let routes = routing.list_routes()?;
+        return routing.set_routes(CLAIM_TABLE..=ICMP_ERROR_TABLE, &routes, &BTreeSet::new());
+    }
+    LanRouting::default().install(&routing)?;
+    let mut guards = routing.list_routes()?;
+    guards.retain(|route| *route == Route::for_guard(route.prefix));
+    routing.set_routes(TUN_TABLE..=TUN_TABLE, &guards, &BTreeSet::new())?;
+    run_transaction(DELETE_ACCESS_TABLE)
+}
