@@ -8,7 +8,7 @@ With CONTROL=1, the guests' port is a routed interface of its own.
 
 from pathlib import Path
 
-from harness.case import IS_CONTROL, RUN_DIRECTORY, report_verdict
+from harness.case import IS_CONTROL, RUN_DIRECTORY, report_verdict, wait_until
 from harness.nodes import add_node, connect_nodes, run_shell
 from harness.single_shop import (
     LAN_ADDRESS,
@@ -61,4 +61,20 @@ run_on_hub("policy push policy.toml")
 run_on_hub("policy status --wait 10s")
 print(run_on_hub(f"explain --from {GUEST} --to {LAN_ADDRESS}:{TILL[1]} || true"))
 is_connected = is_echoed("guest", TILL)
-report_verdict(not is_connected, f"the denied guest connects to the till: {is_connected}")
+
+# Frames that the bridge forwards itself are not routed, also if they pass its firewall.
+add_node("neighbor")
+connect_nodes("neighbor", "eth0", "10.129.0.11", "shop", "lan2", "10.129.0.2")
+is_bridged = True
+if not IS_CONTROL:
+    run_shell(
+        "shop",
+        "ip addr flush dev lan2; ip link set lan2 master br0;"
+        " sysctl -qew net.bridge.bridge-nf-call-iptables=1",
+    )
+    start_echo_server("neighbor", ("10.129.0.11", 5900))
+    is_bridged = wait_until(lambda: is_echoed("guest", ("10.129.0.11", 5900)), 5) is not None
+report_verdict(
+    not is_connected and is_bridged,
+    f"the denied guest connects to the till: {is_connected}; to its neighbor: {is_bridged}",
+)
