@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::flow_descriptor::{FlowId, FlowOpening, Owner};
 
 /// A reliable message. These form the bytes of flow 0, so they arrive once and in order.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum ControlMessage {
     Open(FlowId, FlowOpening),
     /// The sender's stream ends after `length` bytes.
@@ -46,6 +46,8 @@ pub(crate) enum ControlMessage {
         offset: u64,
     },
     UrgentReceived(FlowId),
+    /// A routed ICMP error for a datagram whose receipt has already called it delivered.
+    DatagramError(Vec<u8>),
 }
 
 /// The start of a QUIC DATAGRAM frame.

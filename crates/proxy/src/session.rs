@@ -90,6 +90,8 @@ struct PeerState {
     instance: Option<u64>,
     receipts: ReceiptLog,
     routed_receipts: ReceiptLog,
+    /// The delivered datagrams for which no error has been sent on the control flow.
+    error_credit: u16,
     early_datagrams: Vec<(ApplicationHeader, Bytes)>,
     /// Stream bytes received since the last report.
     unreported_bytes: u64,
@@ -346,6 +348,8 @@ impl Session {
     /// Records that a received datagram was delivered, or had expired.
     pub fn confirm_datagram(&mut self, sequence: u64, expired: bool) {
         self.peer.receipts.record(sequence, expired);
+        self.peer.error_credit =
+            (self.peer.error_credit + u16::from(!expired)).min(routed::MAX_ERROR_CREDIT);
     }
 
     /// Queues a valid IP packet of at most [`ROUTED_MTU`](crate::ROUTED_MTU) bytes.

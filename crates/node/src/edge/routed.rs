@@ -199,6 +199,18 @@ impl<State> SessionTable<State> {
         if packet.len() > ROUTED_MTU {
             return Err(Refusal::TooBig { mtu: ROUTED_MTU as u16 });
         }
+        // The first hop between two shops confirms a datagram before the second hop can lose it.
+        let is_second_hop_error = routed.kind == PacketKind::Error
+            && routed.flow.is_some_and(|flow| flow.is_proxied)
+            && self
+                .roster
+                .as_ref()
+                .is_some_and(|it| it.find_by_address(routed.key.tuple.source.ip()).is_some());
+        if is_second_hop_error
+            && self.update(index, |peer| peer.session.send_datagram_error(packet))
+        {
+            return Ok(());
+        }
         let flow_hash = routed.key.compute_hash();
         let result =
             self.update(index, |peer| peer.session.send_routed(now, class, flow_hash, packet));

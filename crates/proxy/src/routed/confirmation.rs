@@ -85,6 +85,10 @@ impl UnconfirmedPackets {
         }
     }
 
+    pub(crate) fn is_disabled(&self) -> bool {
+        self.is_disabled
+    }
+
     pub(crate) fn poll_timeout(&self) -> Timestamp {
         self.classes.iter().map(ClassPackets::poll_timeout).fold(Timestamp::MAX, Timestamp::min)
     }

@@ -3,9 +3,32 @@
 use nestgate_wire::{Class, Timestamp};
 
 use super::Session;
+use crate::message::ControlMessage;
 use crate::routed::{RoutedQueue, is_udp};
 
+/// The longest ICMP error on the control flow. A gateway's own errors are shorter.
+const MAX_ERROR_LENGTH: usize = 576;
+/// Errors leave the control flow alone while it has this many unsent bytes, as it precedes voice.
+const MAX_ERROR_BACKLOG: usize = 32 << 10;
+/// The most errors in a row: one for each datagram of 2 s of video at 20 Mbit/s.
+pub(super) const MAX_ERROR_CREDIT: u16 = 4096;
+
 impl Session {
+    /// Sends an ICMP error for one of the peer's delivered datagrams reliably, if the limits allow.
+    /// Returns whether it did. The peer takes it as a routed packet.
+    pub fn send_datagram_error(&mut self, packet: &[u8]) -> bool {
+        let is_accepted = self.peer.error_credit > 0
+            && packet.len() <= MAX_ERROR_LENGTH
+            && self.flows.control.send.get_unsent_length() < MAX_ERROR_BACKLOG
+            // A peer that sends no receipts skips the message.
+            && !self.unconfirmed_routed.is_disabled();
+        if is_accepted {
+            self.peer.error_credit -= 1;
+            self.flows.send_control(ControlMessage::DatagramError(packet.to_vec()));
+        }
+        is_accepted
+    }
+
     /// Lets the owner filter the queued routed packets of `class` without borrowing the session.
     pub fn swap_routed_queue(&mut self, class: Class, queue: &mut RoutedQueue) {
         std::mem::swap(&mut self.routed[class as usize], queue);

@@ -99,6 +99,9 @@ impl FlowTable {
                 }
             }
             ControlMessage::Abort { flow, length } => self.handle_abort(now, flow, length),
+            ControlMessage::DatagramError(packet) => {
+                self.events.push_back(SessionEvent::Routed(packet.into()))
+            }
         }
         Ok(())
     }
@@ -128,7 +131,7 @@ impl FlowTable {
         }
     }
 
-    pub(super) fn send_control(&mut self, message: ControlMessage) {
+    pub(crate) fn send_control(&mut self, message: ControlMessage) {
         let mut bytes = Vec::with_capacity(64);
         encode_record(&message, &mut bytes);
         self.control.send.append(&bytes);
