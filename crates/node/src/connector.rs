@@ -7,6 +7,7 @@ mod pool;
 mod pool_control;
 mod reporter;
 mod role;
+mod transit;
 
 use std::time::Duration;
 

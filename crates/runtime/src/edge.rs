@@ -15,6 +15,7 @@ mod stream;
 mod syn;
 mod tcp;
 mod tcp_packet;
+mod transit;
 mod tun;
 mod udp_packet;
 
@@ -123,6 +124,7 @@ impl EdgeSockets {
             host_clock: settings.host_clock,
             flow_log: FlowLog::new(settings.log, settings.worker_index),
         };
+        sockets.tcp.streams.transits.roster.clone_from(&sockets.roster);
         sockets.open_forwards()?;
         Ok(sockets)
     }
@@ -236,6 +238,7 @@ impl<G: Edge> Applications<G> for EdgeSockets {
         self.datagrams.serve(edge, priority, &self.raw, batch);
         self.dispatch_datagrams(edge);
         self.tcp.serve(edge, priority, moderator);
+        self.send_transit_messages(edge);
         if priority == Priority::Elastic {
             self.read_tun_device(edge);
         }
@@ -296,7 +299,9 @@ impl<G: Edge> Applications<G> for EdgeSockets {
             Event::DatagramFlowNeeded(request) => self.open_requested_flow(edge, request),
             Event::IpPacket(packet) => self.deliver_packet(edge, &packet),
             Event::PassedPacket { packet, received_at, hop } => {
-                self.dispatch_packet(edge, &packet, received_at, Origin::Pool(hop));
+                if !self.receive_transit_message(edge, &packet, hop) {
+                    self.dispatch_packet(edge, &packet, received_at, Origin::Pool(hop));
+                }
             }
             Event::LookupRequested(request) => self.answer_lookup(edge, request),
             Event::LookupResumed(key) => self.resume_lookup(edge, key),
@@ -322,6 +327,7 @@ impl<G: Edge> Applications<G> for EdgeSockets {
     }
 
     fn set_roster(&mut self, roster: Arc<Roster>) {
+        self.tcp.streams.transits.roster = Some(roster.clone());
         self.roster = Some(roster);
     }
 
@@ -331,6 +337,7 @@ impl<G: Edge> Applications<G> for EdgeSockets {
             warn!("{error:#}; retrying in a second");
         }
         self.tcp.handle_tick(edge);
+        self.maintain_transits(edge);
         self.report_source_ports(edge);
         self.datagrams.handle_tick();
         self.socket_lookup.iter_mut().for_each(SocketLookup::clear_cache);

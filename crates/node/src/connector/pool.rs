@@ -263,6 +263,14 @@ impl Pool {
         Some(self.find_link(connector, shop)?.started_at)
     }
 
+    /// Whether a reachable worker has a release that answers no lookups.
+    pub(super) fn has_member_without_lookups(&self) -> bool {
+        self.links.iter().filter(|link| link.is_usable()).any(|link| {
+            let member = self.members.find_worker(link.dialer.hub, link.worker_index);
+            member.is_some_and(|member| member.source_ports.is_none())
+        })
+    }
+
     /// What that worker has last reported.
     pub(super) fn find_member(&self, connector: GatewayId, shop: GatewayId) -> Option<Member> {
         self.members.find_member(connector, shop).copied()

@@ -285,6 +285,12 @@ impl FlowTable {
         }
     }
 
+    /// The bytes of a stream that the peer has acknowledged. The end of stream counts as one.
+    pub fn get_acknowledged_length(&self, id: FlowId) -> Option<u64> {
+        let stream = &self.flows.get(&id)?.stream;
+        Some(stream.send.get_start() + u64::from(stream.is_finish_acknowledged))
+    }
+
     /// The number of open flows.
     pub fn get_flow_count(&self) -> usize {
         self.flows.len()

@@ -101,17 +101,19 @@ impl Listeners {
             for _ in 0..ACCEPT_BUDGET {
                 let Some((socket, request)) = listener.accept_connection() else { break };
                 let result = match syns.complete_handshake(request.tuple) {
-                    Handshake::Connected { flow, dscp } => {
+                    Handshake::Connected { flow, dscp, sequence_number } => {
                         _ = set_dscp(&socket, request.tuple.source.ip(), dscp);
-                        Ok(flow)
+                        Ok((flow, Some(sequence_number)))
                     }
                     // Dropping the socket resets the connection.
                     Handshake::FlowClosed => continue,
-                    Handshake::NotHeld => edge.open_flow(get_time(), request),
+                    Handshake::NotHeld => {
+                        edge.open_flow(get_time(), request).map(|flow| (flow, None))
+                    }
                 };
                 match result {
-                    Ok(flow) => {
-                        if let Err(error) = streams.insert(flow, socket, true) {
+                    Ok((flow, sequence_number)) => {
+                        if let Err(error) = streams.insert_accepted(flow, socket, sequence_number) {
                             warn!(%error, "cannot add a connection to epoll");
                             edge.reset_flow(get_time(), flow, ResetReason::LimitReached);
                         }

@@ -2,6 +2,7 @@
 
 mod handover;
 mod transfer;
+mod transit;
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
@@ -20,6 +21,9 @@ use socket2::Socket;
 use tracing::debug;
 
 pub(super) use self::handover::StreamState;
+use self::transit::{Transit, TransitTable};
+pub(super) use self::transit::{TransitEnd, TransitMessage};
+use super::tcp_packet::SynAck;
 use crate::clock::get_time;
 use crate::event_source::{Source, register_source};
 use crate::moderator::{STREAM_BUDGET, WakeupModerator};
@@ -40,7 +44,7 @@ const MAX_SLOW_RATE: f32 = 500_000.0;
 const RATE_AVERAGE_TIME: Duration = Duration::from_millis(200);
 /// A read of under two packets suggests an interactive stream, which never waits.
 const MIN_SLOW_READ: usize = 2800;
-/// The most SYN-ACKs whose DSCP is kept for a connection's first turn. Stray ones fill the table.
+/// The most SYN-ACKs that are kept for a connection's first turn. Stray ones fill the table.
 const MAX_SYN_ACKS: usize = 4096;
 /// The most unwritten urgent bytes of a flow. As in TCP, a further one replaces the latest.
 const MAX_URGENT_OFFSETS: usize = 256;
@@ -93,8 +97,9 @@ pub(super) struct Streams {
     backlogged: VecDeque<usize>,
     timers: BinaryHeap<Reverse<(Timestamp, usize)>>,
     pub(super) urgent_offsets: UrgentOffsets,
-    /// The DSCPs of the SYN-ACKs that had one, by their source and destination.
-    syn_ack_dscps: FxHashMap<FlowTuple, u8>,
+    pub(super) transits: TransitTable,
+    /// The SYN-ACKs that have passed a TUN device, by their source and destination.
+    syn_acks: FxHashMap<FlowTuple, SynAck>,
     buffer: Vec<u8>,
 }
 
@@ -145,6 +150,8 @@ struct Stream {
     /// The time of this stream's valid entry in `timers`.
     timer: Option<Timestamp>,
     confirm_interval: Duration,
+    /// Present if its application is in another shop.
+    transit: Option<Box<Transit>>,
 }
 
 impl Streams {
@@ -158,7 +165,8 @@ impl Streams {
             backlogged: VecDeque::new(),
             timers: BinaryHeap::new(),
             urgent_offsets: UrgentOffsets::default(),
-            syn_ack_dscps: FxHashMap::default(),
+            transits: TransitTable::default(),
+            syn_acks: FxHashMap::default(),
             buffer: vec![0; TURN_SIZE],
         }
     }
@@ -203,8 +211,22 @@ impl Streams {
             next_read_at: Timestamp::ZERO,
             timer: None,
             confirm_interval: CONFIRM_INTERVALS[0],
+            transit: None,
         });
         self.schedule_flow(flow);
+        Ok(())
+    }
+
+    /// Adds an accepted connection, whose SYN had `sequence_number` if that is known.
+    pub(super) fn insert_accepted(
+        &mut self,
+        flow: FlowHandle,
+        socket: Socket,
+        sequence_number: Option<u32>,
+    ) -> io::Result<()> {
+        self.insert(flow, socket, true)?;
+        let stream = &mut self.streams[self.indexes[&flow]];
+        stream.transit = self.transits.add_stream(flow, &stream.socket, sequence_number);
         Ok(())
     }
 
@@ -213,6 +235,12 @@ impl Streams {
         self.urgent_offsets.remove(&flow);
         let Some(index) = self.indexes.remove(&flow) else { return };
         let stream = self.streams.remove(index);
+        if let Some(transit) = stream.transit {
+            self.transits.remove_stream(flow, transit.end);
+            if end == Some(FlowEnd::Finished) {
+                self.transits.record_finished(get_time(), transit.end);
+            }
+        }
         // After a failed upgrade, the new process can still hold the socket. epoll would then report
         // its errors for the next stream with this index.
         _ = self.registry.deregister(&mut SourceFd(&stream.socket.as_raw_fd()));
@@ -229,7 +257,10 @@ impl Streams {
         stream.has_error |= event.is_error();
         // A host discards a closed socket after `tcp_fin_timeout`, and answers a probe with a
         // reset.
-        if event.is_read_closed() && !std::mem::replace(&mut stream.is_input_closed, true) {
+        if event.is_read_closed()
+            && !std::mem::replace(&mut stream.is_input_closed, true)
+            && stream.transit.is_none()
+        {
             _ = stream.socket.set_keepalive(false);
         }
         stream.is_readable |= event.is_readable() || event.is_read_closed();
@@ -263,11 +294,11 @@ impl Streams {
         offsets.push_back(offset);
     }
 
-    pub(super) fn record_syn_ack(&mut self, tuple: FlowTuple, dscp: u8) {
-        if self.syn_ack_dscps.len() >= MAX_SYN_ACKS {
-            self.syn_ack_dscps.clear();
+    pub(super) fn record_syn_ack(&mut self, tuple: FlowTuple, syn_ack: SynAck) {
+        if self.syn_acks.len() >= MAX_SYN_ACKS {
+            self.syn_acks.clear();
         }
-        self.syn_ack_dscps.insert(tuple, dscp);
+        self.syn_acks.insert(tuple, syn_ack);
     }
 
     pub(super) fn schedule_flow(&mut self, flow: FlowHandle) {
@@ -354,14 +385,27 @@ impl Streams {
                 self.close(flow, None);
                 return edge.reset_flow(now, flow, classify_connect_error(&error));
             }
-            let dscp = take_syn_ack_dscp(&mut self.syn_ack_dscps, &stream.socket);
-            edge.confirm_connection(now, flow, dscp.unwrap_or(0));
+            let syn_ack = take_syn_ack(&mut self.syn_acks, &stream.socket);
+            let sequence_number = syn_ack.map(|it| it.syn_sequence_number);
+            stream.transit = self.transits.add_stream(flow, &stream.socket, sequence_number);
+            edge.confirm_connection(now, flow, syn_ack.map_or(0, |it| it.dscp));
         }
         let urgent_offset = self.urgent_offsets.get_mut(&flow).and_then(|offsets| {
             while offsets.pop_front_if(|offset| *offset < stream.written).is_some() {}
             offsets.front().copied()
         });
-        stream.is_queued = stream.transfer(edge, now, urgent_offset, &mut self.buffer);
+        let confirmation_limit = stream
+            .transit
+            .as_ref()
+            .map_or(u64::MAX, |it| it.get_confirmation_limit(&self.transits));
+        stream.is_queued =
+            stream.transfer(edge, now, urgent_offset, confirmation_limit, &mut self.buffer);
+        if let Some(transit) = &mut stream.transit
+            && !transit.send_query(now, stream.written, &mut self.transits)
+        {
+            self.close(flow, None);
+            return edge.reset_flow(now, flow, ResetReason::PeerTimeout);
+        }
         if let State::Failed { .. } = stream.state {
             stream.report_failure(edge, now);
             if stream.has_read_end {
@@ -406,13 +450,13 @@ fn set_tcp_receive_buffer(socket: &Socket, size: usize) {
     }
 }
 
-fn take_syn_ack_dscp(dscps: &mut FxHashMap<FlowTuple, u8>, socket: &Socket) -> Option<u8> {
-    if dscps.is_empty() {
+fn take_syn_ack(syn_acks: &mut FxHashMap<FlowTuple, SynAck>, socket: &Socket) -> Option<SynAck> {
+    if syn_acks.is_empty() {
         return None;
     }
     let source = to_ip_address(&socket.peer_addr().ok()?).ok()?;
     let destination = to_ip_address(&socket.local_addr().ok()?).ok()?;
-    dscps.remove(&FlowTuple { source, destination })
+    syn_acks.remove(&FlowTuple { source, destination })
 }
 
 impl Stream {

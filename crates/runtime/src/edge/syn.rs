@@ -52,6 +52,8 @@ pub(super) enum Handshake {
     Connected {
         flow: FlowHandle,
         dscp: u8,
+        /// That of its SYN.
+        sequence_number: u32,
     },
     FlowClosed,
     /// It belongs to a static port forward, or the host has no TUN device.
@@ -163,7 +165,7 @@ impl SynTable {
         let State::Released { flow, dscp } = entry.state else { return Handshake::FlowClosed };
         entry.set_state(State::Done);
         self.tuples.remove(&flow);
-        Handshake::Connected { flow, dscp }
+        Handshake::Connected { flow, dscp, sequence_number: entry.syn.sequence_number }
     }
 
     /// Gives the sender of a held SYN the error that the far gateway got, or tries another gateway.

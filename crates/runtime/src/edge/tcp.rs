@@ -99,8 +99,8 @@ impl TcpProxy {
         let Some((tuple, kind)) = TcpPacket::parse(packet) else { return false };
         match kind {
             TcpPacket::Syn(syn) => self.syns.hold(edge, tuple, syn, packet),
-            TcpPacket::SynAck { dscp } => {
-                self.streams.record_syn_ack(tuple, dscp);
+            TcpPacket::SynAck(syn_ack) => {
+                self.streams.record_syn_ack(tuple, syn_ack);
                 raw.inject_packet(packet);
             }
             TcpPacket::IcmpError => raw.inject_packet(packet),
@@ -234,11 +234,14 @@ impl TcpProxy {
 
     pub(super) fn handle_tick(&mut self, edge: &mut impl Edge) {
         self.syns.remove_expired(edge);
+        self.streams.transits.remove_expired(get_time());
         self.resume_openings(edge);
     }
 
     pub(super) fn poll_timeout(&self) -> Timestamp {
-        let has_work = self.listeners.has_input() || !self.syns.answers.is_empty();
+        let has_work = self.listeners.has_input()
+            || !self.syns.answers.is_empty()
+            || !self.streams.transits.outgoing.is_empty();
         if has_work { Timestamp::ZERO } else { self.streams.poll_timeout() }
     }
 }

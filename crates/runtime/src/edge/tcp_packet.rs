@@ -13,9 +13,7 @@ const HOP_LIMIT: u8 = 64;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum TcpPacket {
     Syn(Syn),
-    SynAck {
-        dscp: u8,
-    },
+    SynAck(SynAck),
     /// An ICMP error that quotes a TCP segment.
     IcmpError,
 }
@@ -23,6 +21,13 @@ pub(super) enum TcpPacket {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Syn {
     pub(super) sequence_number: u32,
+    pub(super) dscp: u8,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct SynAck {
+    /// That of the SYN that it answers.
+    pub(super) syn_sequence_number: u32,
     pub(super) dscp: u8,
 }
 
@@ -44,8 +49,13 @@ impl TcpPacket {
             IpSlice::Ipv4(ip) => ip.header().dcp().value(),
             IpSlice::Ipv6(ip) => ip.header().traffic_class() >> 2,
         };
-        let syn = Syn { sequence_number: tcp.sequence_number(), dscp };
-        Some((parse_tuple(packet)?, if tcp.ack() { Self::SynAck { dscp } } else { Self::Syn(syn) }))
+        let kind = if tcp.ack() {
+            let syn_sequence_number = tcp.acknowledgment_number().wrapping_sub(1);
+            Self::SynAck(SynAck { syn_sequence_number, dscp })
+        } else {
+            Self::Syn(Syn { sequence_number: tcp.sequence_number(), dscp })
+        };
+        Some((parse_tuple(packet)?, kind))
     }
 }
 

@@ -62,6 +62,10 @@ impl Members {
         workers.get(&select_worker(shop, workers.values().next()?.worker_count))
     }
 
+    pub(super) fn find_worker(&self, connector: GatewayId, worker_index: u16) -> Option<&Member> {
+        self.workers.get(&connector)?.get(&worker_index)
+    }
+
     pub(super) fn has_failed(&self, now: Timestamp, connector: GatewayId, shop: GatewayId) -> bool {
         let heard_at = self.find_member(connector, shop).map_or(self.joined_at, |it| it.heard_at);
         now - heard_at >= FAILURE_TIMEOUT

@@ -7,7 +7,7 @@ use nestgate_node::FlowHandle;
 use nestgate_wire::Class;
 use serde::{Deserialize, Serialize};
 
-use super::{State, Streams};
+use super::{State, Streams, TransitEnd};
 
 #[derive(Serialize, Deserialize)]
 pub(in crate::edge) struct StreamState {
@@ -25,6 +25,8 @@ pub(in crate::edge) struct StreamState {
     urgent_offset: Option<u64>,
     written: u64,
     confirmed: u64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    transit: Option<TransitEnd>,
 }
 
 impl Streams {
@@ -44,6 +46,7 @@ impl Streams {
             urgent_offset: self.urgent_offsets.get(&stream.flow).and_then(|it| it.front().copied()),
             written: stream.written,
             confirmed: stream.confirmed,
+            transit: stream.transit.as_ref().map(|transit| transit.end),
         });
         states.collect()
     }
@@ -68,6 +71,11 @@ impl Streams {
             }
             stream.written = state.written;
             stream.confirmed = state.confirmed;
+            stream.transit = match state.transit {
+                Some(end) => Some(self.transits.insert_stream(state.flow, end)),
+                None if state.state == State::Connecting => None,
+                None => self.transits.add_stream(state.flow, &stream.socket, None),
+            };
         }
         Ok(())
     }

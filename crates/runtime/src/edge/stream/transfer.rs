@@ -26,12 +26,13 @@ impl Stream {
     }
 
     /// Takes one turn. Returns whether another turn could make progress. The byte at
-    /// `urgent_offset` is written as urgent data.
+    /// `urgent_offset` is written as urgent data, and at most `confirmation_limit` bytes are confirmed.
     pub(super) fn transfer(
         &mut self,
         edge: &mut impl Edge,
         now: Timestamp,
         urgent_offset: Option<u64>,
+        confirmation_limit: u64,
         buffer: &mut [u8],
     ) -> bool {
         let mut has_more_output = false;
@@ -51,7 +52,7 @@ impl Stream {
             self.needs_full_drain = true;
             self.is_input_closed = true;
         }
-        self.confirm_delivery(edge, now);
+        self.confirm_delivery(edge, now, confirmation_limit);
         self.read_from_application(edge, now, buffer) || has_more_output
     }
 
@@ -121,12 +122,12 @@ impl Stream {
 
     /// Confirms what the application's host has acknowledged. A returned `write` is not enough:
     /// the bytes would be lost with this process.
-    fn confirm_delivery(&mut self, edge: &mut impl Edge, now: Timestamp) {
+    fn confirm_delivery(&mut self, edge: &mut impl Edge, now: Timestamp, limit: u64) {
         if self.confirmed == self.written {
             return;
         }
         let Ok(unacknowledged_length) = get_unacknowledged_length(&self.socket) else { return };
-        let delivered = self.written.saturating_sub(unacknowledged_length);
+        let delivered = self.written.saturating_sub(unacknowledged_length).min(limit);
         if delivered > self.confirmed {
             self.confirmed = delivered;
             let is_finished = self.has_written_end && delivered == self.written;

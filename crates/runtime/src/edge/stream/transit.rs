@@ -1,0 +1,264 @@
+//! Confirms the bytes of a connection between two shops only when the second shop has.
+//!
+//! Such a connection is two flows, joined by a TCP connection between two *transit* sockets of the
+//! connectors. A TCP acknowledgement there proves only that a connector has the bytes. Each transit
+//! stream therefore queries the other for what its shop has acknowledged.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use nestgate_node::FlowHandle;
+use nestgate_policy::Roster;
+use nestgate_wire::{FlowTuple, SpareCapacity, Timestamp, encode_record, split_record};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use socket2::{Socket, TcpKeepalive};
+
+use super::Streams;
+use crate::socket::to_ip_address;
+
+/// Starts each message. No IP packet starts with it.
+const MESSAGE_TAG: u8 = 0;
+/// A query is repeated after an eighth of the time without progress, within this range.
+const QUERY_INTERVALS: [Duration; 2] = [Duration::from_millis(4), Duration::from_secs(1)];
+/// After this long without an answer, the other socket may be on a connector that gives none.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
+/// A stream is reset after this long without an answer, and a finished one answers for as long.
+const CONTACT_TIMEOUT: Duration = Duration::from_secs(15 * 60);
+/// The most finished connections that still answer. Further ones replace the oldest.
+const MAX_FINISHED_COUNT: usize = 1 << 16;
+/// A probe draws a reset once the other socket's connector is known to have exited. The probes
+/// together outlast [`CONTACT_TIMEOUT`].
+const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
+    .with_time(Duration::from_secs(1))
+    .with_interval(Duration::from_secs(8))
+    .with_retries(127);
+
+/// Identifies one end of a connection between transit sockets.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(in crate::edge) struct TransitEnd {
+    /// The source is this end's address, which belongs to the shop of its flow.
+    pub(in crate::edge) tuple: FlowTuple,
+    /// The sequence number of the SYN, which tells successive connections apart. A stream from a
+    /// release that did not record it has none.
+    sequence_number: Option<u32>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(in crate::edge) struct TransitMessage {
+    pub(in crate::edge) recipient: TransitEnd,
+    /// `None` in a query. In an answer, what the sender's shop has acknowledged; the end of stream
+    /// counts as one byte.
+    acknowledged_length: Option<u64>,
+}
+
+/// The queries of one transit stream.
+pub(super) struct Transit {
+    pub(super) end: TransitEnd,
+    /// The highest answer.
+    acknowledged_length: u64,
+    /// When the present wait for a higher answer began.
+    waiting_since: Option<Timestamp>,
+    queried_at: Timestamp,
+    /// For how long it has sent queries without an answer; `None` if the latest has one.
+    silence: Option<Duration>,
+}
+
+/// The transit streams of a worker.
+#[derive(Default)]
+pub(in crate::edge) struct TransitTable {
+    /// `None` at a shop.
+    pub(in crate::edge) roster: Option<Arc<Roster>>,
+    /// Whether a reachable connector answers no queries.
+    pub(in crate::edge) has_silent_connector: bool,
+    /// The owner empties it after each call that serves streams.
+    pub(in crate::edge) outgoing: Vec<TransitMessage>,
+    /// A tuple has several while a stream outlasts its TCP connection.
+    flows: FxHashMap<FlowTuple, Vec<FlowHandle>>,
+    /// The latest finished connection of each tuple, and when it expires.
+    finished: FxHashMap<FlowTuple, (TransitEnd, Timestamp)>,
+    /// The same, oldest first. It can hold replaced entries.
+    finished_order: VecDeque<(TransitEnd, Timestamp)>,
+}
+
+impl TransitEnd {
+    fn reverse(self) -> Self {
+        let FlowTuple { source, destination } = self.tuple;
+        Self { tuple: FlowTuple { source: destination, destination: source }, ..self }
+    }
+
+    fn is_same_connection(self, other: Self) -> bool {
+        self.sequence_number.zip(other.sequence_number).is_none_or(|(own, other)| own == other)
+    }
+}
+
+impl TransitMessage {
+    pub(in crate::edge) fn encode(&self) -> Vec<u8> {
+        let mut bytes = vec![MESSAGE_TAG];
+        encode_record(self, &mut bytes);
+        bytes
+    }
+
+    /// `None` for an IP packet.
+    pub(in crate::edge) fn parse(bytes: &[u8]) -> Option<Self> {
+        split_record(bytes.strip_prefix(&[MESSAGE_TAG])?).ok()?.0
+    }
+}
+
+impl Transit {
+    fn new(end: TransitEnd) -> Self {
+        Self {
+            end,
+            acknowledged_length: 0,
+            waiting_since: None,
+            queried_at: Timestamp::ZERO,
+            silence: None,
+        }
+    }
+
+    /// The most bytes that the stream may confirm.
+    pub(super) fn get_confirmation_limit(&self, table: &TransitTable) -> u64 {
+        let is_unanswered = self.silence >= Some(ANSWER_TIMEOUT);
+        if is_unanswered && table.has_silent_connector {
+            u64::MAX
+        } else {
+            self.acknowledged_length
+        }
+    }
+
+    /// Queues a query if one is due for a stream that has `written` bytes. Returns false if the
+    /// other end has been silent for [`CONTACT_TIMEOUT`].
+    pub(super) fn send_query(
+        &mut self,
+        now: Timestamp,
+        written: u64,
+        table: &mut TransitTable,
+    ) -> bool {
+        if self.acknowledged_length >= written {
+            return true;
+        }
+        let waiting_time = now - *self.waiting_since.get_or_insert(now);
+        if now - self.queried_at >= (waiting_time / 8).clamp(QUERY_INTERVALS[0], QUERY_INTERVALS[1])
+        {
+            let interval =
+                (now - std::mem::replace(&mut self.queried_at, now)).min(QUERY_INTERVALS[1]);
+            let limit = if table.has_silent_connector { ANSWER_TIMEOUT } else { CONTACT_TIMEOUT };
+            self.silence =
+                Some(self.silence.map_or(Duration::ZERO, |it| (it + interval).min(limit)));
+            let recipient = self.end.reverse();
+            table.outgoing.push(TransitMessage { recipient, acknowledged_length: None });
+        }
+        self.silence < Some(CONTACT_TIMEOUT)
+    }
+
+    fn handle_answer(&mut self, acknowledged_length: u64) {
+        self.silence = None;
+        if acknowledged_length > self.acknowledged_length {
+            self.acknowledged_length = acknowledged_length;
+            self.waiting_since = None;
+        }
+    }
+}
+
+impl TransitTable {
+    /// Adds `flow` if both addresses of its `socket` belong to shops.
+    pub(super) fn add_stream(
+        &mut self,
+        flow: FlowHandle,
+        socket: &Socket,
+        sequence_number: Option<u32>,
+    ) -> Option<Box<Transit>> {
+        let roster = self.roster.as_ref()?;
+        let select_shop_address = |address: io::Result<_>| {
+            let address = to_ip_address(&address.ok()?).ok()?;
+            roster.find_by_address(address.ip()).map(|_| address)
+        };
+        let destination = select_shop_address(socket.peer_addr())?;
+        let source = select_shop_address(socket.local_addr())?;
+        _ = socket.set_tcp_keepalive(&KEEPALIVE);
+        let end = TransitEnd { tuple: FlowTuple { source, destination }, sequence_number };
+        Some(self.insert_stream(flow, end))
+    }
+
+    pub(super) fn insert_stream(&mut self, flow: FlowHandle, end: TransitEnd) -> Box<Transit> {
+        self.flows.entry(end.tuple).or_default().push(flow);
+        Box::new(Transit::new(end))
+    }
+
+    pub(super) fn remove_stream(&mut self, flow: FlowHandle, end: TransitEnd) {
+        let flows = self.flows.entry(end.tuple).or_default();
+        flows.retain(|other| *other != flow);
+        if flows.is_empty() {
+            self.flows.remove(&end.tuple);
+        }
+    }
+
+    /// Keeps answering for an `end` whose shop has acknowledged everything.
+    pub(in crate::edge) fn record_finished(&mut self, now: Timestamp, end: TransitEnd) {
+        self.finished.insert(end.tuple, (end, now + CONTACT_TIMEOUT));
+        self.finished_order.push_back((end, now + CONTACT_TIMEOUT));
+        if self.finished_order.len() > MAX_FINISHED_COUNT {
+            self.remove_oldest_finished(Timestamp::MAX);
+        }
+    }
+
+    pub(in crate::edge) fn list_finished(&self) -> Vec<TransitEnd> {
+        self.finished_order.iter().map(|(end, _)| *end).collect()
+    }
+
+    pub(in crate::edge) fn remove_expired(&mut self, now: Timestamp) {
+        while self.remove_oldest_finished(now) {}
+        self.flows.release_spare_capacity();
+        self.finished.release_spare_capacity();
+        self.finished_order.release_spare_capacity();
+    }
+
+    /// Returns whether the oldest finished connection had expired at `now`.
+    fn remove_oldest_finished(&mut self, now: Timestamp) -> bool {
+        let oldest = self.finished_order.pop_front_if(|(_, expires_at)| *expires_at <= now);
+        let Some(entry @ (end, _)) = oldest else { return false };
+        if self.finished.get(&end.tuple) == Some(&entry) {
+            self.finished.remove(&end.tuple);
+        }
+        true
+    }
+}
+
+impl Streams {
+    /// Takes `message` and returns true, if its recipient is in this worker. `get_acknowledged_length`
+    /// gives what the shop of a flow has acknowledged.
+    pub(in crate::edge) fn handle_transit_message(
+        &mut self,
+        message: TransitMessage,
+        get_acknowledged_length: impl FnOnce(FlowHandle) -> Option<u64>,
+    ) -> bool {
+        let TransitMessage { recipient, acknowledged_length } = message;
+        let is_recipient = |flow: &FlowHandle| {
+            let transit = &self.streams[self.indexes[flow]].transit;
+            transit.as_ref().is_some_and(|it| it.end.is_same_connection(recipient))
+        };
+        let flows = self.transits.flows.get(&recipient.tuple);
+        let flow = flows.and_then(|flows| flows.iter().copied().find(is_recipient));
+        let finished = self.transits.finished.get(&recipient.tuple);
+        let answer = match (flow, acknowledged_length) {
+            (Some(flow), Some(length)) => {
+                let transit = &mut self.streams[self.indexes[&flow]].transit;
+                transit.iter_mut().for_each(|transit| transit.handle_answer(length));
+                self.schedule_flow(flow);
+                None
+            }
+            (Some(flow), None) => get_acknowledged_length(flow),
+            (None, None) if finished.is_some_and(|(end, _)| end.is_same_connection(recipient)) => {
+                Some(u64::MAX)
+            }
+            (None, _) => return false,
+        };
+        if answer.is_some() {
+            let recipient = recipient.reverse();
+            self.transits.outgoing.push(TransitMessage { recipient, acknowledged_length: answer });
+        }
+        true
+    }
+}
