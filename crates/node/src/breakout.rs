@@ -15,9 +15,9 @@ use std::time::Duration;
 
 use etherparse::IpSlice;
 use ipnet::IpNet;
-use nestgate_policy::{Policy, Protocol, ShopLan};
+use nestgate_policy::{FlowDescriptor, Policy, Protocol, Remote, ShopLan};
 use nestgate_proxy::RoutedQueue;
-use nestgate_wire::{FlowTuple, LinkKind, MAX_PATHS, PathSignal, Timestamp};
+use nestgate_wire::{FlowTuple, LinkKind, MAX_PATHS, PathSignal, PolicyVersion, Timestamp};
 use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 
@@ -103,6 +103,8 @@ pub struct Breakout {
     uplinks: [Uplink; MAX_PATHS],
     /// Whether flows that the table does not have are refused.
     pub is_full: bool,
+    /// The last staged version whose candidate has denied a packet that its stable text allows.
+    pub denying_version: Option<PolicyVersion>,
     packet_at: Option<Timestamp>,
     observe_at: Timestamp,
     sweep_at: Timestamp,
@@ -141,6 +143,7 @@ impl Breakout {
             fragments: FragmentTable::default(),
             uplinks: Default::default(),
             is_full: false,
+            denying_version: None,
             packet_at: None,
             observe_at: Timestamp::ZERO,
             sweep_at: Timestamp::ZERO,
@@ -185,7 +188,14 @@ impl Breakout {
         self.packet_at = Some(now);
         let key = (headers.protocol.0, tuple);
         let is_reportable = direction == Direction::Up && headers.permits_icmp_error();
-        let flow = self.route_flow(now, key).map_err(|it| is_reportable.then_some(it))?;
+        let flow = self.route_flow(now, key);
+        if direction == Direction::Up
+            && matches!(flow, Err(Refusal::Denied))
+            && self.is_allowed_by_stable_text(key)
+        {
+            self.denying_version = Some(self.policy.version());
+        }
+        let flow = flow.map_err(|it| is_reportable.then_some(it))?;
         if headers.kind != PacketKind::Error
             && (self.flows.len() < MAX_FLOWS || self.flows.contains_key(&key))
         {
@@ -272,6 +282,22 @@ impl Breakout {
             tuple.source.ip(),
             tuple.destination,
         )
+    }
+
+    /// The packets for a service that the candidate lacks arrive here too.
+    fn is_allowed_by_stable_text(&self, (protocol, tuple): (u8, FlowTuple)) -> bool {
+        let Some(stable) = self.policy.get_stable() else { return false };
+        let shop = ShopLan { group: &self.group, prefixes: &self.prefixes };
+        let FlowTuple { source, destination } = tuple;
+        let flow = FlowDescriptor {
+            protocol,
+            shop_address: source,
+            service_address: destination,
+            dscp: 0,
+            opened_by_shop: true,
+        };
+        stable.find_breakout_rule(shop, Protocol(protocol), source.ip(), destination).is_some()
+            || stable.authorize(shop, Remote::Service, &flow).is_ok()
     }
 
     /// A flow keeps its uplink, unless that is metered or has failed and another one is better.

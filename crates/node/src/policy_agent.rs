@@ -30,8 +30,6 @@ pub(crate) struct PolicyAgent {
     name: String,
     tracker: VersionTracker,
     policy: Option<Arc<Policy>>,
-    /// At a canary shop, the text that the other shops use.
-    pub(crate) stable_policy: Option<Arc<Policy>>,
     pub(crate) roster: Option<Arc<Roster>>,
     /// A shop leaves the store to its hub.
     shop: Option<GatewayId>,
@@ -48,7 +46,6 @@ impl PolicyAgent {
             name: settings.name.clone(),
             tracker: VersionTracker::new(settings.policy_key, settings.stored_policy.clone()),
             policy: None,
-            stable_policy: None,
             roster: None,
             shop: None,
             next_request_id: 0,
@@ -176,7 +173,6 @@ impl PolicyAgent {
                 }
                 VersionAction::Apply(policy) => {
                     let selected = self.shop.map_or(&policy, |shop| policy.select_for_shop(shop));
-                    self.stable_policy = (!Arc::ptr_eq(selected, &policy)).then(|| policy.clone());
                     return Some(self.policy.insert(selected.clone()).clone());
                 }
                 VersionAction::Acknowledge(version) => self.acknowledge_version(version, events),

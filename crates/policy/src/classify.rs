@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use ipnet::IpNet;
 use nestgate_wire::{Class, LinkKind, PolicyVersion, PublicKey};
@@ -23,6 +24,8 @@ pub struct Policy {
     /// See [`Rule::build_reverse_rule`]. Each has the index of its original.
     reverse_rules: Vec<(usize, Rule)>,
     pub(crate) candidate: Option<Candidate>,
+    /// In a candidate, the text that the other shops use.
+    pub(crate) stable: Option<Arc<Self>>,
 }
 
 impl Policy {
@@ -34,6 +37,7 @@ impl Policy {
             reverse_rules: build_reverse_rules(&document),
             document,
             candidate: None,
+            stable: None,
         })
     }
 
@@ -46,6 +50,7 @@ impl Policy {
             reverse_rules: build_reverse_rules(&document),
             document,
             candidate: None,
+            stable: None,
         })
     }
 
@@ -101,7 +106,9 @@ impl Policy {
     /// The source ports of the TCP connections that `connector` opens with a device's address. The
     /// ranges of all connectors in pools of two or more are disjoint.
     pub fn get_source_ports(&self, connector: &str) -> RangeInclusive<u16> {
-        let pools = self.services().iter().filter(|service| service.connectors.len() > 1);
+        // The pools of a staged candidate carry the canaries' connections.
+        let services = [self].into_iter().chain(self.get_candidate()).flat_map(Self::services);
+        let pools = services.filter(|service| service.connectors.len() > 1);
         let names: BTreeSet<_> = pools.flat_map(|service| &service.connectors).collect();
         let Some(index) = names.iter().position(|name| *name == connector) else {
             return 1..=u16::MAX;

@@ -69,11 +69,17 @@ impl Policy {
         self.candidate.as_ref().map(|candidate| &*candidate.policy)
     }
 
+    /// The policy of the other shops, if this is the candidate of a staged version.
+    pub fn get_stable(&self) -> Option<&Self> {
+        self.stable.as_deref()
+    }
+
     pub(crate) fn with_stage(mut self, stage: &Stage) -> Result<Self, PolicyError> {
-        let policy = Self::parse(self.version(), &stage.text)?;
+        let mut policy = Self::parse(self.version(), &stage.text)?;
         if policy.hubs() != self.hubs() || policy.connectors() != self.connectors() {
             return Err(PolicyError::StagedGateways);
         }
+        policy.stable = Some(Arc::new(self.clone()));
         self.candidate =
             Some(Candidate { canaries: stage.canaries.merge_ranges(), policy: Arc::new(policy) });
         Ok(self)

@@ -11,7 +11,7 @@ use anyhow::Context;
 use etherparse::IpSlice;
 use nestgate_node::breakout::{Breakout, BreakoutStatus, Direction, Observations};
 use nestgate_node::{Refusal, Shop};
-use nestgate_wire::{MAX_PATHS, Timestamp};
+use nestgate_wire::{MAX_PATHS, PolicyVersion, Timestamp};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use socket2::Socket;
 use tracing::{debug, info, warn};
@@ -93,6 +93,11 @@ impl BreakoutService {
         });
         state.uplinks = outputs.collect();
         Ok(())
+    }
+
+    /// See [`Breakout::denying_version`].
+    pub(crate) fn get_denying_version(&self) -> Option<PolicyVersion> {
+        lock_mutex(lock_mutex(&self.0).as_ref()?).breakout.denying_version
     }
 
     pub(crate) fn list_statuses(&self) -> Vec<BreakoutStatus> {

@@ -1,6 +1,7 @@
 use std::collections::VecDeque;
 
 use etherparse::{PacketBuilder, SlicedPacket, TcpOptionElement, TransportSlice};
+use nestgate_policy::{CanarySet, PolicyMetadata, SignedPolicy, SigningKey, Stage};
 use nestgate_wire::{PolicyVersion, SecretKey};
 
 use super::*;
@@ -21,6 +22,39 @@ fn create_breakout() -> Breakout {
     );
     let policy = Arc::new(Policy::parse(PolicyVersion(1), &text).unwrap());
     Breakout::new(policy, "default".to_owned(), vec!["10.128.0.0/24".parse().unwrap()])
+}
+
+#[test]
+fn canary_records_only_the_denials_of_what_the_stable_text_allows() {
+    let [hub, connector] = [1, 2].map(|it| SecretKey::from_seed([it; 32]).derive_public_key());
+    let build_text = |rules: &str| {
+        format!(
+            "schema = 1
+            hub = [{{ name = 'hub', addresses = ['192.0.2.1:1'], key = '{hub}' }}]
+            connector = [{{ name = 'a', key = '{connector}' }}]
+            segment = [{{ name = 'guests' }}]
+            {rules}"
+        )
+    };
+    let service = "service = [{ name = 's', connectors = ['a'], prefixes = ['203.0.113.0/24'] }]";
+    for (stable_rules, expected) in [
+        ("breakout = [{ from = ['guests'] }]", Some(PolicyVersion(2))),
+        (service, Some(PolicyVersion(2))),
+        ("breakout = [{ from = ['guests'], ports = [25] }]", None),
+    ] {
+        let text = build_text("breakout = [{ from = ['guests'], ports = [80] }]");
+        let stage = Some(Stage { canaries: CanarySet(vec![0..=0]), text });
+        let metadata = Some(PolicyMetadata { stage, ..PolicyMetadata::default() });
+        let (key, text) = (SigningKey::from_seed([3; 32]), build_text(stable_rules));
+        let signed = SignedPolicy::sign_with_metadata(&key, PolicyVersion(2), &text, metadata);
+        let policy = Arc::new(signed.verify(&key.derive_verifying_key()).unwrap());
+        let candidate = policy.select_for_shop(nestgate_wire::GatewayId(0)).clone();
+        let prefixes = vec!["10.128.0.0/24".parse().unwrap()];
+        let mut breakout = Breakout::new(candidate, "default".to_owned(), prefixes);
+        let result = breakout.handle_packet(get_time(0), &build_segment(Direction::Up, 1, None));
+        assert_eq!(result, Err(Some(Refusal::Denied)));
+        assert_eq!(breakout.denying_version, expected, "{stable_rules}");
+    }
 }
 
 fn get_time(millis: u64) -> Timestamp {

@@ -1,12 +1,13 @@
 //! Tells the active hub what the shop's traffic gets, and logs the changes of its paths.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::time::Duration;
 
 use nestgate_policy::Policy;
 use nestgate_tunnel::Tunnel;
-use nestgate_wire::{Class, ClassCounters, FlowEnd, GatewayId, Impairment, ResetReason, Timestamp};
+use nestgate_wire::{
+    Class, ClassCounters, FlowEnd, GatewayId, Impairment, PolicyVersion, ResetReason, Timestamp,
+};
 
 use super::Shop;
 use super::hub_link::HubState;
@@ -141,15 +142,28 @@ impl Shop {
         self.reporter.report.host_problem = problem;
     }
 
+    /// The version in force, if this shop is one of its canaries.
+    pub fn get_candidate_version(&self) -> Option<PolicyVersion> {
+        self.policy.get_policy()?.get_stable().map(Policy::version)
+    }
+
+    /// Records that the candidate of `version` has denied traffic outside the tunnel, which the
+    /// stable text allows.
+    pub fn record_denying_version(&mut self, version: PolicyVersion) {
+        let recorded = &mut self.reporter.report.denying_version;
+        *recorded = Some(version).max(*recorded);
+    }
+
     /// Counts a denied flow or packet. A payment that no service accepts has failed; one that an
     /// access rule denies is that rule's purpose.
     pub(super) fn record_denial(&mut self, key: &FlowKey) -> Refusal {
-        let is_allowed = |policy: Option<&Arc<Policy>>| {
+        let is_allowed = |policy: Option<&Policy>| {
             policy
                 .zip(self.profile.as_ref())
                 .is_some_and(|(policy, profile)| key.decide(policy, profile, None, true).is_some())
         };
-        if is_allowed(self.policy.stable_policy.as_ref()) && !is_allowed(self.policy.get_policy()) {
+        let policy = self.policy.get_policy().map(|policy| &**policy);
+        if is_allowed(policy.and_then(Policy::get_stable)) && !is_allowed(policy) {
             self.reporter.report.denying_version = self.policy.get_version();
         }
         let flow = key.build_descriptor(true);

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ipnet::IpNet;
 use nestgate_node::select_worker;
+use nestgate_policy::Policy;
 use nestgate_wire::Role;
 
 use super::interfaces::{Interfaces, find_interface_name};
@@ -124,7 +125,10 @@ impl RuleInputs {
 
     /// The services and the ranges of all shops.
     fn iter_remote_prefixes(&self) -> impl Iterator<Item = &IpNet> {
-        let services = self.policy.iter().flat_map(|policy| policy.services());
+        // A canary must see the traffic that its candidate no longer allows. With breakout, it does.
+        let policy = self.policy.as_deref();
+        let stable = policy.filter(|it| !it.has_breakout()).and_then(Policy::get_stable);
+        let services = policy.into_iter().chain(stable).flat_map(Policy::services);
         services.flat_map(|service| &service.prefixes).chain(&self.shop_addresses.shop_ranges)
     }
 

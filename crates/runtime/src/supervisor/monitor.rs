@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use nestgate_node::{HostProblem, Status};
+use nestgate_node::{HostProblem, Shop, Status};
 use nestgate_wire::Role;
 
 use super::versions::VersionLog;
@@ -54,6 +54,7 @@ impl Monitor {
             monitor.check_workers();
             monitor.check_host();
             monitor.report_host_problem();
+            monitor.report_staged_denials();
             thread::sleep(if monitor.is_ready { CHECK_INTERVAL } else { START_CHECK_INTERVAL });
         };
         thread::Builder::new().name("health".to_owned()).spawn(run_checks).map(drop)
@@ -105,6 +106,16 @@ impl Monitor {
         });
         let problem = problems.max_by_key(|it| it.is_error);
         worker.update_shop(|shop| shop.set_host_problem(problem));
+    }
+
+    /// A canary's worker sees only the denials of traffic for the tunnel.
+    fn report_staged_denials(&self) {
+        let (Role::Shop, [worker]) = (self.role, &self.source.workers[..]) else { return };
+        let version = worker.call_gateway(|it| it.downcast_mut::<Shop>()?.get_candidate_version());
+        let Ok(Some(version)) = version else { return };
+        if self.source.breakout.get_denying_version() == Some(version) {
+            worker.update_shop(move |shop| shop.record_denying_version(version));
+        }
     }
 
     /// A rolling restart proceeds when this holds. A shop has no replacement that would wait for it,
