@@ -306,6 +306,21 @@ pub struct ShopAddresses {
     pub own_prefixes: Vec<IpNet>,
     /// Prefixes that cover the LANs of all shops.
     pub shop_ranges: Vec<IpNet>,
+    /// The shop's group.
+    #[serde(default)]
+    pub group: Option<String>,
+    /// Where these values are from.
+    #[serde(default)]
+    pub source: Option<InventorySource>,
+}
+
+/// The hub that has told a shop its inventory entry, and the inventory that the hub had.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InventorySource {
+    /// The hub's identifier.
+    pub hub: GatewayId,
+    /// The version of its inventory.
+    pub version: nestgate_policy::InventoryVersion,
 }
 
 /// Work for the store or the local disk. Shops issue only `PersistPolicy` and `ResolveHost`.

@@ -172,6 +172,8 @@ pub(crate) struct Answer {
     pub(crate) accepts_events: bool,
     /// The hub's pauses that delay calls, in about the last 5 s.
     pub(crate) stall_count: u8,
+    /// That of the hub's inventory, which `profile` is from.
+    pub(crate) inventory_version: nestgate_policy::InventoryVersion,
 }
 
 impl Query {

@@ -11,6 +11,7 @@ mod hub_pool;
 mod hub_probe;
 mod keepalive;
 mod observation;
+mod profile;
 mod rebalance;
 mod rebinding;
 mod reporter;
@@ -41,6 +42,7 @@ use self::hub_names::HubNames;
 use self::hub_poll::HubPoll;
 use self::hub_pool::HubPool;
 use self::keepalive::Activity;
+use self::profile::ProfileHistory;
 use self::rebinding::Rebinding;
 use self::reporter::Reporter;
 use self::services::Services;
@@ -87,6 +89,7 @@ pub struct Shop {
     /// What the hubs' roster says about this shop, and its hash.
     profile: Option<ShopProfile>,
     profile_hash: u32,
+    profile_history: ProfileHistory,
     hubs: HubPool,
     hub_names: HubNames,
     failover: Failover,
@@ -177,6 +180,7 @@ impl Shop {
             hub_poll: HubPoll::default(),
             profile: None,
             profile_hash: 0,
+            profile_history: ProfileHistory::default(),
             hubs,
             hub_names: HubNames::default(),
             failover: Failover::default(),

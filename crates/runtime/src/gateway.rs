@@ -48,6 +48,7 @@ pub fn run_shop<G: Edge>(
     };
     let workers = edge.open_workers(&mut supervisor)?;
     let budget = create_budget(&config.gateway, workers.len())?;
+    let addresses = supervisor.interception.as_ref().map(|it| it.inputs.shop_addresses.clone());
     supervisor.run(workers, |gateway, _| {
         let settings =
             ShopSettings { gateway, hubs: config.hubs.clone(), uplinks: uplink_settings.clone() };
@@ -55,6 +56,7 @@ pub fn run_shop<G: Edge>(
         shop.set_budget(budget.clone());
         if let Some(shop) = (&mut shop as &mut dyn Gateway).downcast_mut::<nestgate_node::Shop>() {
             shop.enable_tcp_fallback();
+            shop.restore_addresses(addresses.clone().unwrap_or_default());
         }
         shop
     })

@@ -16,7 +16,6 @@ mod prefixes;
 mod routing;
 mod ruleset;
 mod state_file;
-mod stored_profile;
 mod table_monitor;
 
 use std::collections::BTreeSet;
@@ -47,7 +46,6 @@ use self::routing::{
 };
 use self::ruleset::{build_guard_table, build_table, build_update};
 use self::state_file::StateFile;
-use self::stored_profile::{StoredProfile, open_profile_file};
 pub(crate) use self::table_monitor::watch_table_deletions;
 use self::table_monitor::{TableMonitor, is_table_absent};
 use crate::config::{GatewayConfig, InterceptConfig};
@@ -89,6 +87,8 @@ pub(crate) const TUN_MTU: u16 = 1400;
 const MAX_IPV6_PACKET: u32 = 65_575;
 /// The name of the main nftables table, and the start of the others' names.
 const MAIN_NFTABLES_TABLE: &str = "nestgate";
+/// In the state directory: a shop's inventory entry, for its rules before it reaches a hub.
+const PROFILE_FILE_NAME: &str = "shop-addresses.json";
 /// A successor keeps its predecessor's published routes for this long, in which it confirms its hubs.
 const INHERITANCE_TIME: Duration = Duration::from_secs(3);
 
@@ -111,7 +111,7 @@ pub(crate) struct ProxyPorts {
 pub(crate) struct RuleInputs {
     pub(crate) role: Role,
     pub(crate) name: String,
-    /// Has `shop_addresses` and `group`.
+    /// Has `shop_addresses`.
     profile_file: StateFile,
     pub(crate) config: InterceptConfig,
     /// The `interface` of each of a shop's uplinks. Traffic from those is never intercepted.
@@ -349,8 +349,8 @@ impl RuleInputs {
             policy = policy.map(|policy| policy.select_for_shop(shop).clone());
         }
         let roster = load_stored_inventory(gateway).and_then(|it| it.build_roster().ok());
-        let profile_file = open_profile_file(&gateway.state_directory);
-        let StoredProfile { addresses, group } = profile_file.load_value().unwrap_or_default();
+        let profile_file = StateFile::new(gateway.state_directory.join(PROFILE_FILE_NAME));
+        let addresses: ShopAddresses = profile_file.load_value().unwrap_or_default();
         Self {
             role: gateway.role,
             name: gateway.name.clone(),
@@ -360,7 +360,7 @@ impl RuleInputs {
             workers: Vec::new(),
             policy,
             is_policy_in_force: false,
-            group,
+            group: addresses.group.clone(),
             roster: roster.map(Arc::new),
             shop_addresses: addresses,
             reachability: None,
@@ -374,14 +374,11 @@ impl RuleInputs {
             Event::PolicyApplied { policy, group } => {
                 self.policy = Some(policy);
                 self.is_policy_in_force = true;
-                if group != self.group {
-                    self.group = group;
-                    self.save_profile();
-                }
+                self.group = group;
             }
             Event::ShopAddresses(addresses) if addresses != self.shop_addresses => {
+                self.profile_file.save_value(&addresses);
                 self.shop_addresses = addresses;
-                self.save_profile();
             }
             Event::Reachability(reachability) => {
                 let connector_count = reachability.connectors.len();
@@ -416,11 +413,6 @@ impl RuleInputs {
 
     fn has_family(&self, is_ipv6: bool) -> bool {
         self.workers[0].ports[usize::from(is_ipv6)].is_some()
-    }
-
-    fn save_profile(&self) {
-        let (addresses, group) = (self.shop_addresses.clone(), self.group.clone());
-        self.profile_file.save_value(&StoredProfile { addresses, group });
     }
 
     /// `prefixes` and `devices`, the indexes of the TUN devices, have one element per worker.

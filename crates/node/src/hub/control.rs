@@ -282,6 +282,7 @@ impl Hub {
             is_stalling: self.stalls.is_stalling(),
             accepts_events: true,
             stall_count: self.stalls.get_count(),
+            inventory_version: self.policy.roster.as_ref().map(|it| it.version).unwrap_or_default(),
         })
     }
 }

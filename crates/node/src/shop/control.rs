@@ -137,10 +137,12 @@ impl Shop {
     fn handle_answer(&mut self, now: Timestamp, position: usize, mut answer: Answer) {
         let is_active =
             self.get_active_hub().is_none_or(|hub| hub == self.hubs.links[position].dialer.hub);
-        let link = &mut self.hubs.links[position];
-        if link.answer.as_ref().is_some_and(|known| known.number >= answer.number) {
+        let known = self.hubs.links[position].answer.as_ref();
+        if known.is_some_and(|known| known.number >= answer.number) {
             return;
         }
+        let has_new_profile = is_active && self.update_profile(position, &mut answer);
+        let link = &mut self.hubs.links[position];
         self.hub_poll.record_answer(now, link.dialer.hub, answer.newest_version);
         if let Some((_, version)) =
             answer.confirmation.filter(|confirmation| confirmation.0 == self.nonce)
@@ -150,10 +152,6 @@ impl Shop {
         if let Some(tunnel) = &mut link.dialer.tunnel {
             self.policy.request_parts(now, &mut self.download, answer.newest_version, tunnel);
         }
-        let profile = answer
-            .profile
-            .take()
-            .filter(|profile| is_active && self.profile.as_ref() != Some(profile));
         // An answer to an earlier query may lack connectors, but an exit cannot wait for the next.
         let is_decisive = answer.query_number == link.query_count
             || answer.connectors.iter().any(|report| {
@@ -183,13 +181,7 @@ impl Shop {
             let links = &mut self.hubs.links;
             links[position].needs_query |= self.services.update(now, &links[position], links);
         }
-        if let Some(profile) = profile {
-            self.profile_hash = profile.compute_hash();
-            self.sessions.events.push_back(crate::Event::ShopAddresses(crate::ShopAddresses {
-                own_prefixes: profile.prefixes.clone(),
-                shop_ranges: profile.shop_ranges.clone(),
-            }));
-            self.profile = Some(profile);
+        if has_new_profile {
             self.apply_policy(now);
         }
     }

@@ -6,7 +6,7 @@ use super::{ConnectorView, Shop};
 use crate::authorization::FlowKey;
 use crate::edge::{EdgeRole, RoutedPacket, SessionTable};
 use crate::policy_agent::PolicyAgent;
-use crate::{EdgeState, Event, PacketHeaders, Refusal, ShopAddresses};
+use crate::{EdgeState, PacketHeaders, Refusal};
 
 impl EdgeRole for Shop {
     type PeerState = ConnectorView;
@@ -67,13 +67,7 @@ impl EdgeRole for Shop {
     fn import_role_state(&mut self, now: Timestamp, mut state: EdgeState) {
         self.identity.udp_blocked_sockets = state.udp_blocked_uplinks;
         self.profile = state.shop_profile.take();
-        if let Some(profile) = &self.profile {
-            self.profile_hash = profile.compute_hash();
-            self.sessions.events.push_back(Event::ShopAddresses(ShopAddresses {
-                own_prefixes: profile.prefixes.clone(),
-                shop_ranges: profile.shop_ranges.clone(),
-            }));
-        }
+        self.announce_profile();
         self.attachment = state.attachment.map(|attachment| Attachment {
             counter: attachment.counter + 1,
             graceful: false,

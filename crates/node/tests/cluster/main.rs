@@ -5,6 +5,7 @@
 mod field;
 mod handshake;
 mod hub_entries;
+mod inventory;
 mod network;
 mod routed;
 mod staged;

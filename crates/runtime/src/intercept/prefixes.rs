@@ -296,6 +296,7 @@ mod tests {
         inputs.shop_addresses = ShopAddresses {
             own_prefixes: parse(&["172.16.1.0/24"]),
             shop_ranges: parse(&["172.16.0.0/22"]),
+            ..ShopAddresses::default()
         };
         let (lan, uplink) = (1001, 1002);
         let routes = [
