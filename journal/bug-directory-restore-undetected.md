@@ -18,6 +18,9 @@ A client that finds a copied inventory, and has no newer one, marks the policy's
 the commands of the recovery, which rewrite the inventory, and earlier releases understand it. A client with a newer
 copy uses that, as for any replayed inventory. `shops token` takes the newest policy that it can find.
 
+A new token would drop an enrollment that the backup lacks. So gateways write such enrollments back while the store
+still counts as restored (`enrollment_that_a_restore_has_lost_outlasts_the_replacement_of_its_token`).
+
 ## Cost
 
 None.

@@ -1,6 +1,6 @@
 # A repeated staged push promoted a failing candidate, and an outage left it staged
 
-An independent model tester found it (`operator-1`, `operator-6`).
+An independent model tester found it (`operator-1`, `operator-6`, `operator-8`).
 
 ## How it showed
 
@@ -26,4 +26,4 @@ version.
 
 ## Tests
 
-`operator-1`, `operator-6`, `faults_that_an_earlier_attempt_may_have_caused_count`.
+`operator-1`, `operator-6`, `operator-8`, `faults_that_an_earlier_attempt_may_have_caused_count`.

@@ -39,6 +39,10 @@ The last row is the one assumption. A violation needs all of these at once: a re
 it gives the shop a new version; no hub of P gets that version from the store or from any shop; and the shop restarts with an old
 disk while it does not reach that hub. The manual says to stop a hub when it is removed.
 
+Later, a shop stopped acknowledging a version while only hubs that it does not list hold it
+(`version_is_acknowledged_only_once_a_listed_hub_has_it`). A listed hub fetches the version from the shop, so that costs
+a few round trips. A violation now also needs that listed hub to be one that P lacks, because a version above P has added it.
+
 ## Options
 
 | option | why not |

@@ -3,6 +3,7 @@
 //! Each group of subcommands is a module with a clap `Command` enumeration and a function
 //! `run_command(Command) -> anyhow::Result<ExitCode>`.
 
+mod duration;
 mod gateway;
 mod logging;
 mod operator;

@@ -16,7 +16,7 @@ use anyhow::ensure;
 use nestgate_control::config::{ConfigFile, GatewayConfig, OperatorConfig};
 use nestgate_policy::HubAddress;
 use nestgate_runtime::admin::{Snapshot, read_token, request_drain};
-use nestgate_runtime::doctor::{Severity, check_host};
+use nestgate_runtime::doctor::{Finding, Severity, check_host};
 use nestgate_wire::Role;
 
 pub(crate) use self::fleet::{ShopStatus, list_shops};
@@ -109,7 +109,11 @@ pub(crate) fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         }
         Command::Doctor { config } => {
             let mut has_error = false;
-            for finding in check_host(&config)? {
+            let findings = check_host(&config).unwrap_or_else(|error| {
+                let (subject, severity) = ("configuration".to_owned(), Severity::Error);
+                vec![Finding { subject, severity, result: Err(error) }]
+            });
+            for finding in findings {
                 let subject = finding.subject;
                 print_line(match (finding.result, finding.severity) {
                     (Ok(()), _) => format!("ok       {subject}"),

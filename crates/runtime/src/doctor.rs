@@ -85,6 +85,9 @@ pub fn check_host(config_path: &Path) -> anyhow::Result<Vec<Finding>> {
             for port in (0..config.workers).map(|index| config.listen.port() + index) {
                 doctor.check_port(Transport::Udp, SocketAddr::new(config.listen.ip(), port));
             }
+            if let Some(address) = config.enrollment_listen {
+                doctor.check_port(Transport::Tcp, address);
+            }
             for address in config.list_tcp_addresses().into_iter().filter(|_| snapshot.is_none()) {
                 let result = bind_listener(address).map(drop);
                 doctor.add_finding(Severity::Warning, &format!("tcp {address}"), result);

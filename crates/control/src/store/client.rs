@@ -254,6 +254,12 @@ impl Client {
             // A roster costs a pass over all shops here and in each worker, so a series of
             // enrollments is published once a second.
             scope = if has_changed { WatchScope::OperatorKeys } else { WatchScope::All };
+            // A restored store needs them before the operator replaces their tokens.
+            if let ViewChange::Reloaded(state) = change
+                && let Err(error) = store.restore_claims(&state)
+            {
+                tracing::warn!("cannot restore the enrollments that the store has lost: {error:#}");
+            }
             // This read is last because it also proves that the inventory is not from a backup.
             let (policy, roster) = (self.read_policy(store))
                 .and_then(|policy| Ok((policy, roster?)))
@@ -263,11 +269,6 @@ impl Client {
                 self.broadcast_event(&StoreEvent::RosterChanged(Arc::new(roster)));
                 // A full queue has a request that will save this inventory too.
                 let _ = copies.try_send(());
-            }
-            if let ViewChange::Reloaded(state) = change
-                && let Err(error) = store.restore_claims(&state)
-            {
-                tracing::warn!("cannot restore the enrollments that the store has lost: {error:#}");
             }
             if published_policy.as_ref() != Some(&policy) {
                 published_policy = Some(policy.clone());

@@ -151,6 +151,10 @@ impl EtcdMember {
     pub fn save_backup(&self, snapshot: &Path) -> anyhow::Result<()> {
         let client = build_client_config(&self.directory, [self.addresses[self.index]].iter());
         let mut command = Command::new("etcdctl");
+        // etcdctl refuses a flag whose variable is set too.
+        for name in ["ENDPOINTS", "CACERT", "CERT", "KEY", "USER"] {
+            command.env_remove(format!("ETCDCTL_{name}"));
+        }
         if let Some(Login { user, password }) = Login::load(&client)? {
             // Other users can read a process's arguments, but not its environment.
             command.env("ETCDCTL_USER", format!("{user}:{password}"));

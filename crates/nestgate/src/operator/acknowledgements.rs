@@ -22,7 +22,7 @@ const MAX_LISTED_GATEWAYS: usize = 20;
 #[derive(clap::Args)]
 pub(super) struct StatusArguments {
     /// Wait this long (such as 10s) for all of them. The exit status is 1 on timeout.
-    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", value_parser = crate::duration::parse_duration)]
     wait: Option<Duration>,
     /// Count the shops that reach no hub as offline instead of lagging, and do not wait for them.
     #[arg(long)]

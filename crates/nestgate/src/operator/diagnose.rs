@@ -192,7 +192,7 @@ fn capture_headers(
 }
 
 fn parse_duration(text: &str, max: Duration) -> anyhow::Result<Duration> {
-    let duration = humantime::parse_duration(text)?;
+    let duration = crate::duration::parse_duration(text)?;
     let range = Duration::from_secs(1)..=max;
     ensure!(range.contains(&duration), "expected 1s to {}", humantime::format_duration(max));
     Ok(duration)

@@ -74,8 +74,7 @@ pub(super) fn explain_flow(arguments: &Arguments) -> anyhow::Result<ExitCode> {
             .context("no shop's prefixes contain --from or --to; pass --shop")?,
     };
     let stable = Arc::new(policy);
-    let policy =
-        shop.get_key().map_or(&stable, |key| stable.select_for_shop(key.derive_id())).clone();
+    let policy = select_policy(&stable, shop).clone();
     let origin =
         if Arc::ptr_eq(&policy, &stable) { origin } else { format!("the candidate of {origin}") };
     let opened_by_shop = !has_address(shop, arguments.to);
@@ -102,7 +101,7 @@ pub(super) fn explain_flow(arguments: &Arguments) -> anyhow::Result<ExitCode> {
     if policy.has_breakout() && is_outside && opened_by_shop && other_shop.is_none() {
         return explain_breakout_flow(&policy, shop, arguments.protocol, source.ip(), arguments.to);
     }
-    let (decision, description) = match describe_decision(&policy, shop, other_shop, &flow) {
+    let (decision, description) = match describe_decision(&stable, shop, other_shop, &flow) {
         Ok(result) => result,
         Err(cause) => {
             return print_line(format_args!("denied:  {cause}")).map(|()| ExitCode::FAILURE);
@@ -262,12 +261,18 @@ fn describe_match(index: usize, name: &Option<String>) -> String {
     format!("rule {}{name} is the first that matches", index + 1)
 }
 
+/// The stable text or the candidate, whichever applies to `shop`.
+fn select_policy<'a>(stable: &'a Arc<Policy>, shop: &InventoryShop) -> &'a Arc<Policy> {
+    shop.get_key().map_or(stable, |key| stable.select_for_shop(key.derive_id()))
+}
+
 fn describe_decision(
-    policy: &Policy,
+    stable: &Arc<Policy>,
     shop: &InventoryShop,
     other_shop: Option<&InventoryShop>,
     flow: &FlowDescriptor,
 ) -> Result<(Decision, String), String> {
+    let policy = select_policy(stable, shop);
     let decision @ Decision { class, service, realtime, rule, access_rule, .. } =
         authorize_flow(policy, shop, other_shop, flow)?;
     let connectors = policy.services()[service].connectors.join(", ");
@@ -279,6 +284,7 @@ fn describe_decision(
             opened_by_shop: !flow.opened_by_shop,
             ..*flow
         };
+        let policy = select_policy(stable, other);
         authorize_flow(policy, other, Some(shop), &inbound)
             .and_then(|decision| describe_links(policy, &other.group, decision.class))
             .map_err(|cause| format!("at {}: {cause}", other.name))?;

@@ -40,7 +40,7 @@ pub(super) struct RolloutArguments {
     group: Vec<String>,
     /// How long those shops must stay as healthy as before. The exit status is 1 after a rollback.
     #[arg(long, value_name = "DURATION", default_value = "5m", requires = "canaries")]
-    #[arg(value_parser = humantime::parse_duration)]
+    #[arg(value_parser = crate::duration::parse_duration)]
     watch: Duration,
     /// Do not watch: leave the version staged for `policy promote` or `policy rollback`.
     #[arg(long, requires = "canaries", conflicts_with = "watch")]

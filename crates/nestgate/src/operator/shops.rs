@@ -54,7 +54,7 @@ enum Command {
         all_pending: bool,
         /// How long the token is valid.
         #[arg(long, value_name = "DURATION", default_value = "7days")]
-        #[arg(value_parser = humantime::parse_duration)]
+        #[arg(value_parser = crate::duration::parse_duration)]
         lifetime: Duration,
     },
 }

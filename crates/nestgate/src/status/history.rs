@@ -179,7 +179,7 @@ pub(super) fn parse_time(text: &str) -> anyhow::Result<u64> {
     let mut times = ["", ":00", " 00:00:00"].into_iter().map(|rest| format!("{text}{rest}"));
     let time = times.find_map(|text| humantime::parse_rfc3339_weak(&text).ok());
     let time =
-        time.or_else(|| SystemTime::now().checked_sub(humantime::parse_duration(text).ok()?));
+        time.or_else(|| SystemTime::now().checked_sub(crate::duration::parse_duration(text).ok()?));
     let time =
         time.context("expected a time in UTC such as \"2027-01-08 18:00\", or an age such as 2h")?;
     Ok(time.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64)

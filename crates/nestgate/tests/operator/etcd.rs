@@ -427,6 +427,7 @@ fn credentials_are_renewed_while_the_store_and_a_hub_run() {
     for (arguments, expected) in [
         ("switch renewed/gateway hub-1", "`trust` must come first"),
         ("finish renewed/gateway hub-1", "`switch` must come first"),
+        ("trust renewed/client hub-1", "is for nestgate-operator"),
         ("trust renewed/member-2 etcd/member-1", "is not for the member"),
     ] {
         fixture.assert_output(&format!("store install-credentials {arguments}"), 2, expected);

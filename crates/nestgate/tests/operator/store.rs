@@ -4,13 +4,14 @@ use std::fs;
 use std::process::Command;
 use std::time::Duration;
 
-use nestgate_control::store::{Inventory, load_stored_policy};
+use nestgate_control::store::{Inventory, load_stored_inventory, load_stored_policy};
 use nestgate_node::{StoreEvent, StoreRequest};
 use nestgate_policy::SignedPolicy;
-use nestgate_wire::PolicyVersion;
+use nestgate_wire::{PolicyVersion, SecretKey};
 
 use crate::fixture::{
-    Fixture, assert_nothing_is_served, wait_for_event, wait_for_version, wait_until,
+    Fixture, allocate_address, assert_nothing_is_served, wait_for_event, wait_for_version,
+    wait_until,
 };
 use crate::shops::build_inventory;
 
@@ -188,6 +189,31 @@ fn revocation_does_not_make_a_partly_restored_directory_serve() {
     fixture.assert_output("policy push policy.toml", 2, "restored from a backup at version 1");
     fixture.assert_output("policy push policy.toml --after-restore 1", 0, "pushed version 2");
     wait_for_event(&handles[0], |event| has_shop_count(event, 1));
+}
+
+#[test]
+fn enrollment_that_a_restore_has_lost_outlasts_the_replacement_of_its_token() {
+    let fixture = Fixture::new(&format!("--hub {}", allocate_address()));
+    fixture.write_file("token", fixture.run_command("shops token shop-1"));
+    copy_files(&fixture, "store", "backup");
+    let hub = fixture.start_gateway("hub-1");
+    wait_until("the device enrolls", || fixture.is_successful("enroll new --token-file token"));
+    let key: SecretKey = fixture.read_file("new/gateway.key").parse().unwrap();
+    let expected = Some(key.derive_public_key());
+    wait_until("the hub has saved the enrollment", || {
+        let inventory = load_stored_inventory(&fixture.load_hub_config("hub-1").gateway);
+        inventory.is_some_and(|inventory| inventory.shops[0].get_key() == expected)
+    });
+    drop(hub);
+    fs::remove_dir_all(fixture.get_path("store")).unwrap();
+    copy_files(&fixture, "backup", "store");
+
+    let _hub = fixture.start_gateway("hub-1");
+    let read_key = || fixture.open_store().read_inventory().unwrap().shops[0].get_key();
+    wait_until("the hub has written the enrollment", || read_key() == expected);
+    fixture.run_command("shops token shop-1");
+    fixture.run_command("policy push policy.toml --after-restore 1");
+    assert_eq!(read_key(), expected);
 }
 
 #[test]

@@ -57,6 +57,19 @@ impl HubPoll {
 }
 
 impl Shop {
+    /// Whether only hubs that the newest policy does not list are known to hold it. A later run would
+    /// not wait for those, so the shop must not acknowledge it yet.
+    pub(super) fn is_version_from_removed_hub(&self) -> bool {
+        let Some(policy) = self.policy.get_newest_policy() else { return false };
+        if self.policy.get_acknowledged_version() >= Some(policy.version()) {
+            return false;
+        }
+        let versions = self.hub_poll.versions.iter();
+        let mut holders = versions.filter(|(_, version)| **version >= policy.version()).peekable();
+        holders.peek().is_some()
+            && holders.all(|(id, _)| policy.hubs().iter().all(|hub| hub.key.derive_id() != *id))
+    }
+
     /// Dials the hubs that may hold a newer version, and confirms the newest policy once none may.
     pub(super) fn poll_hubs(&mut self, now: Timestamp) {
         let poll = &mut self.hub_poll;

@@ -55,7 +55,9 @@ impl Shop {
                 progress_times[index].is_some_and(|at| now - at > TEST_INTERVAL)
             });
         }
-        self.policy.hold_acknowledgement(self.uplink_plan.is_pending());
+        self.policy.hold_acknowledgement(
+            self.uplink_plan.is_pending() || self.is_version_from_removed_hub(),
+        );
         if let Some(change) = self.uplink_plan.poll_change() {
             self.reporter.schedule_report();
             // The path of a closed socket counts as working until a packet is lost on it.

@@ -7,6 +7,7 @@ mod handshake;
 mod hub_entries;
 mod inventory;
 mod network;
+mod removed_hub;
 mod routed;
 mod staged;
 mod test_load;

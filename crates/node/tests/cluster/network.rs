@@ -59,6 +59,8 @@ pub(crate) struct Network {
     pub(crate) routed_packets: Vec<(usize, Vec<u8>)>,
     /// The quote of each ICMP host-unreachable error, with the gateway that sends it.
     pub(crate) undelivered_packets: Vec<(usize, Vec<u8>)>,
+    /// The version that each gateway has acknowledged last.
+    pub(crate) acknowledged_versions: BTreeMap<usize, PolicyVersion>,
     /// The latest packet for each source and destination.
     pub(crate) last_packets: BTreeMap<(usize, usize), Packet>,
     /// The IP bytes for each source and destination.
@@ -140,6 +142,7 @@ impl Network {
             flows: BTreeMap::new(),
             routed_packets: Vec::new(),
             undelivered_packets: Vec::new(),
+            acknowledged_versions: BTreeMap::new(),
             last_packets: BTreeMap::new(),
             sent_bytes: BTreeMap::new(),
             shop_source: SHOP,
@@ -399,6 +402,9 @@ impl Network {
                 let parse_delay = |name: String| Duration::from_millis(name[2..].parse().unwrap());
                 self.uplink_delays =
                     change.sockets.map(|it| Some(it?.interface.map_or(LINK_DELAY, parse_delay)));
+            }
+            Event::PolicyAcknowledged(version) => {
+                _ = self.acknowledged_versions.insert(index, version)
             }
             Event::PacketUndelivered { quote } => self.undelivered_packets.push((index, quote)),
             Event::DatagramFlowNeeded(request) => {

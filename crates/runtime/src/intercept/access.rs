@@ -5,7 +5,8 @@
 //! its replacement by a saved copy opens anything.
 
 use ipnet::IpNet;
-use nestgate_policy::{Action, LocalRule, ShopLan};
+use nestgate_policy::{Action, LocalRule, Policy, ShopLan};
+use nestgate_wire::PolicyVersion;
 
 use super::lan::{LanRouting, compute_access_mark};
 use super::lan_rule::{BARRIER_PRIORITY, LanAction, LanRule, list_default_prefixes};
@@ -16,6 +17,9 @@ use super::{RuleInputs, TUN_NAME_PREFIX, breakout};
 pub(super) const ACCESS_TABLE: &str = "nestgate_access";
 pub(super) const DELETE_ACCESS_TABLE: &str =
     "table inet nestgate_access\ndelete table inet nestgate_access\n";
+/// On a canary, it counts the packets that the candidate denies and the stable text allows.
+pub(super) const STAGED_DENIAL_CHAIN: &str = "staged_denial";
+const REJECTION: &str = "reject with icmpx admin-prohibited";
 const FORWARD_CHAIN: &str = "filter hook forward priority filter";
 
 /// What the kernel needs for the access rules of one shop.
@@ -101,24 +105,50 @@ impl LocalAccess {
             "ct state related meta l4proto { icmp, icmpv6 } accept",
             "goto tracked",
         ];
+        let stable = policy.get_stable().filter(|_| !rules.is_empty());
+        let build_rules = |fields: &FlowFields| {
+            let denial =
+                stable.map_or(REJECTION.to_owned(), |_| format!("goto {}_stable", fields.chain));
+            fields.build_rules(&rules, prefixes, ["accept", &denial])
+        };
         let mut chains = [
             ("validation", Some("filter hook prerouting priority raw"), validation),
             ("marking", Some("filter hook prerouting priority dstnat + 10"), marking),
             ("selection", Some(FORWARD_CHAIN), selection),
             ("decide", None, decision.map(str::to_owned).into()),
-            (TRACKED_FIELDS.chain, None, TRACKED_FIELDS.build_rules(&rules, prefixes)),
-            (UNTRACKED_FIELDS.chain, None, UNTRACKED_FIELDS.build_rules(&rules, prefixes)),
+            (TRACKED_FIELDS.chain, None, build_rules(&TRACKED_FIELDS)),
+            (UNTRACKED_FIELDS.chain, None, build_rules(&UNTRACKED_FIELDS)),
         ];
         if rules.is_empty() {
             chains[2..].iter_mut().for_each(|(.., rules)| rules.clear());
         }
         let mut chains = chains.map(|(name, kind, rules)| build_chain(name, kind, &rules)).to_vec();
+        if let Some(stable) = stable {
+            chains.extend(build_stable_chains(stable, ShopLan { group, prefixes }));
+        }
         if policy.has_breakout() {
             chains.push(breakout::build_chains(inputs, plan));
         }
         let routing = build_routing(inputs, plan, !rules.is_empty(), policy.has_breakout());
         Self { transaction: build_transaction(&chains), routing }
     }
+}
+
+/// The chains for the packets that a candidate denies. They reject every packet.
+fn build_stable_chains(stable: &Policy, shop: ShopLan<'_>) -> Vec<String> {
+    let (rules, count) = (stable.list_local_rules(shop), format!("goto {STAGED_DENIAL_CHAIN}"));
+    let mut chains = Vec::from([TRACKED_FIELDS, UNTRACKED_FIELDS].map(|fields| {
+        let mut rules = fields.build_rules(&rules, shop.prefixes, [&count, REJECTION]);
+        rules.push(count.clone());
+        build_chain(&format!("{}_stable", fields.chain), None, &rules)
+    }));
+    let rule = format!("counter {REJECTION} {}", format_comment(stable.version()));
+    chains.push(build_chain(STAGED_DENIAL_CHAIN, None, &[rule]));
+    chains
+}
+
+pub(super) fn format_comment(version: PolicyVersion) -> String {
+    format!("comment \"version {version}\"")
 }
 
 fn build_routing(
@@ -163,7 +193,7 @@ pub(super) fn build_blocking_table(prefixes: Option<&[IpNet]>) -> String {
     };
     // These can be bridged frames. The routing rules refuse those that are routed.
     let mut rules = vec!["meta iifkind \"bridge\" meta oifkind \"bridge\" accept".to_owned()];
-    rules.extend(conditions.iter().map(|it| format!("{it} reject with icmpx admin-prohibited")));
+    rules.extend(conditions.iter().map(|it| format!("{it} {REJECTION}")));
     build_transaction(&[build_chain("selection", Some(FORWARD_CHAIN), &rules)])
 }
 
@@ -173,9 +203,18 @@ fn build_transaction(chains: &[String]) -> String {
 }
 
 impl FlowFields {
-    fn build_rules(&self, rules: &[LocalRule<'_>], own_prefixes: &[IpNet]) -> Vec<String> {
+    /// `verdicts` are those for the actions `allow` and `deny`.
+    fn build_rules(
+        &self,
+        rules: &[LocalRule<'_>],
+        own_prefixes: &[IpNet],
+        verdicts: [&str; 2],
+    ) -> Vec<String> {
         let translate_rules = |family| {
-            rules.iter().filter_map(move |rule| self.translate_rule(family, rule, own_prefixes))
+            rules.iter().filter_map(move |rule| {
+                let verdict = verdicts[usize::from(rule.rule.action == Action::Deny)];
+                self.translate_rule(family, rule, own_prefixes, verdict)
+            })
         };
         FAMILIES.iter().flat_map(translate_rules).flatten().collect()
     }
@@ -186,6 +225,7 @@ impl FlowFields {
         family: &Family,
         local_rule: &LocalRule<'_>,
         own_prefixes: &[IpNet],
+        verdict: &str,
     ) -> Option<Vec<String>> {
         let LocalRule { rule, sources, destinations, .. } = local_rule;
         let destinations = destinations.as_deref().unwrap_or(own_prefixes);
@@ -202,10 +242,6 @@ impl FlowFields {
             None => format_list(&["tcp", "udp"]).filter(|_| !rule.ports.is_empty()),
         };
         terms.extend(protocols.map(|protocols| format!("meta l4proto {protocols}")));
-        let verdict = match rule.action {
-            Action::Allow => "accept",
-            Action::Deny => "reject with icmpx admin-prohibited",
-        };
         let terms = terms.join(" ");
         let Some(ports) = format_ports(&rule.ports) else {
             return Some(vec![format!("{terms} {verdict}")]);

@@ -6,8 +6,10 @@
 
 use std::io;
 
+use nestgate_wire::PolicyVersion;
 use serde_json::Value;
 
+use super::access::{ACCESS_TABLE, STAGED_DENIAL_CHAIN, format_comment};
 use super::{PROXY_MARK, TUN_NAME_PREFIX, run_tool};
 use crate::netlink::{HEADER_LENGTH, build_attribute, exchange_message, find_attribute};
 use crate::socket::create_netlink_socket;
@@ -158,4 +160,12 @@ fn read_counter(name: &str) -> io::Result<u64> {
     let data = find_attribute(&answer[attributes_start..length], NFTA_OBJ_DATA);
     let count = data.and_then(|data| find_attribute(data, NFTA_COUNTER_PACKETS)?.first_chunk());
     Ok(u64::from_be_bytes(*count.ok_or(io::ErrorKind::InvalidData)?))
+}
+
+/// Whether the candidate of `version` has denied a packet between LANs that its stable text allows.
+pub(crate) fn has_staged_denial(version: PolicyVersion) -> bool {
+    let arguments = ["list", "chain", "inet", ACCESS_TABLE, STAGED_DENIAL_CHAIN];
+    run_tool("nft", &arguments, "").is_ok_and(|listing| {
+        listing.contains(&format_comment(version)) && !listing.contains("counter packets 0 ")
+    })
 }

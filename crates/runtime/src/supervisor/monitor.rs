@@ -10,7 +10,7 @@ use nestgate_wire::Role;
 use super::versions::VersionLog;
 use crate::admin::SnapshotSource;
 use crate::health::{Severity, Subject, find_connectivity_fault, has_working_tunnel};
-use crate::intercept::firewall::FirewallMonitor;
+use crate::intercept::firewall::{FirewallMonitor, has_staged_denial};
 use crate::service_manager::notify_service_manager;
 
 /// The time between two checks, before and after the gateway is ready.
@@ -113,7 +113,8 @@ impl Monitor {
         let (Role::Shop, [worker]) = (self.role, &self.source.workers[..]) else { return };
         let version = worker.call_gateway(|it| it.downcast_mut::<Shop>()?.get_candidate_version());
         let Ok(Some(version)) = version else { return };
-        if self.source.breakout.get_denying_version() == Some(version) {
+        if self.source.breakout.get_denying_version() == Some(version) || has_staged_denial(version)
+        {
             worker.update_shop(move |shop| shop.record_denying_version(version));
         }
     }

@@ -4,9 +4,10 @@
 //! also writes its record under a key that sorts by the revision which its writer saw last. The
 //! count of writes of [`ENROLLMENT_KEY`] tells a reader whether it has found every record.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::atomic::Ordering;
 
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::{EtcdBackend, RESPONSE_TIMEOUT, decode_entry, encode_key, get_integer, get_revision};
 use crate::store::backend::{AnnouncementCursor, Announcements};
@@ -35,10 +36,10 @@ impl EtcdBackend {
         &self,
         since: Option<AnnouncementCursor>,
     ) -> anyhow::Result<Announcements> {
-        let mut ranges = Vec::from(
-            [ENROLLMENT_KEY, INVENTORY_KEY]
-                .map(|key| json!({ "key": encode_key(key), "keys_only": true })),
-        );
+        let mut ranges = vec![
+            json!({ "key": encode_key(ENROLLMENT_KEY), "keys_only": true }),
+            json!({ "key": encode_key(INVENTORY_KEY) }),
+        ];
         ranges.extend(since.map(|since| {
             json!({
                 "key": encode_key(&build_key(since.revision.saturating_sub(MAX_REVISION_LAG))),
@@ -49,14 +50,17 @@ impl EtcdBackend {
         let requests: Vec<_> =
             ranges.iter().map(|range| json!({ "request_range": range })).collect();
         let request = json!({ "success": requests });
-        let response = match self.call_method_within("kv/txn", &request, RESPONSE_TIMEOUT) {
-            // Any hub can fill the log beyond the size of one response.
-            Err(_) if since.is_some() => return self.read_announcement_log(None),
-            response => response?,
+        let responses = match self.call_method_within("kv/txn", &request, RESPONSE_TIMEOUT) {
+            Ok(response) => [0, 1, 2].map(|it| response["responses"][it]["response_range"].clone()),
+            // Any hub can fill the log beyond the size of one response, and etcd 3.4.16 refuses every
+            // transaction when it is full. Without the log, new announcements cause a full read.
+            Err(_) => {
+                let read_range = |index| self.call_method("kv/range", &ranges[index]);
+                [read_range(0)?, read_range(1)?, Value::Null]
+            }
         };
-        let cluster_id = get_integer(&response["header"]["cluster_id"]);
-        let [latest, inventory, log] =
-            [0, 1, 2].map(|index| &response["responses"][index]["response_range"]["kvs"]);
+        let cluster_id = self.cluster_id.load(Ordering::Relaxed);
+        let [latest, inventory, log] = responses.each_ref().map(|response| &response["kvs"]);
         let cursor = AnnouncementCursor {
             epoch: get_integer(&latest[0]["create_revision"]) ^ cluster_id,
             revision: get_integer(&latest[0]["mod_revision"]),
@@ -71,7 +75,11 @@ impl EtcdBackend {
         Ok(Announcements {
             cursor,
             records: is_complete.then_some(records),
-            inventory_revision: inventory.get(0).map(|pair| get_revision(pair, cluster_id)),
+            // A revision can recur after a rollback, but the value has a nonce.
+            inventory_revision: inventory.get(0).map(|pair| {
+                let hasher = BuildHasherDefault::<DefaultHasher>::default();
+                get_revision(pair, cluster_id) ^ hasher.hash_one(pair["value"].as_str())
+            }),
         })
     }
 }

@@ -12,6 +12,7 @@ use anyhow::{Context, ensure};
 use super::{build_client_config, build_peer_config};
 use crate::config::{EtcdConfig, read_text_file};
 use crate::durable_file::replace_file_with_mode;
+use crate::store::etcd::Login;
 
 /// A step of a renewal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,6 +44,10 @@ pub fn install_etcd_credentials(
     let [new_client, client] = [source, destination].map(|it| build_client_config(it, [].iter()));
     let key_metadata = fs::metadata(&client.key_file)
         .with_context(|| format!("cannot read {}", client.key_file.display()))?;
+    if let (Some(new), Some(installed)) = (Login::load(&new_client)?, Login::load(&client)?) {
+        let (source, destination) = (source.display(), destination.display());
+        ensure!(new.user == installed.user, "{source} is for {}, unlike {destination}", new.user);
+    }
     let mut pairs = vec![(new_client, client.clone())];
     if let Some(member) = member {
         let peer = build_peer_config(destination);
