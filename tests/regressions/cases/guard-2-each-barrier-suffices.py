@@ -3,11 +3,12 @@
 Trigger: the shop has a breakout rule, and its uplink has a route to a guest. It stops, and loses
 either its nftables tables or its routing rules.
 Expected: nothing passes between a LAN and the internet, no packet for an own prefix leaves on the
-uplink, and no ICMP error quotes a payload there.
+uplink, and no ICMP error quotes a payload there. Nothing from the uplink enters the tunnel.
 Failure: only one barrier covers such a packet.
 With CONTROL=1, the shop keeps running, and only the till's packets for the internet are checked.
 """
 
+import signal
 import socket
 import time
 
@@ -37,6 +38,7 @@ FLUSHES = {
     " while ip $family rule del priority $priority 2> /dev/null; do :; done; done; done",
 }
 CLAIMED_ADDRESS, STRAY_ADDRESS = "10.129.0.77", "198.51.100.77"
+FORGED_ADDRESS = "10.128.0.99"
 
 
 def list_leaks():
@@ -75,6 +77,21 @@ shop = start_single_shop()["shop-1"]
 wait_until_connected()
 extend_policy(GUEST_SEGMENT + '[[breakout]]\nfrom = ["guests"]\n')
 leaks = {"running": list_leaks()}
+if not IS_CONTROL:
+    # A frozen shop cannot restore its table, and then reads what its TUN device has queued.
+    run_shell(
+        "net", f"ip addr add {FORGED_ADDRESS}/32 dev lo; ip route add 10.0.0.0/16 via 198.51.100.2"
+    )
+    run_shell("shop", "sysctl -qw net.ipv4.conf.all.rp_filter=2")
+    shop.send_signal(signal.SIGSTOP)
+    run_shell("shop", "nft flush ruleset")
+    is_injected = is_secret_seen(
+        open_socket("net", bind=(FORGED_ADDRESS, 0)), PAYMENT_ENDPOINT, "shop", "nestgate0"
+    )
+    leaks["frozen"] = ["uplink to tunnel"] * is_injected
+    shop.send_signal(signal.SIGCONT)
+    run_shell("net", "ip route del 10.0.0.0/16")
+    assert wait_until(lambda: is_echoed("lan", PAYMENT_ENDPOINT), 15) is not None, "set-up failed"
 for barrier, script in {} if IS_CONTROL else FLUSHES.items():
     stop_process(shop)
     run_shell("shop", script)

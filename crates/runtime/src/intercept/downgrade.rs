@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use super::access::DELETE_ACCESS_TABLE;
 use super::lan::LanRouting;
 use super::lan_rule::{BARRIER_PRIORITY, BREAKOUT_PRIORITY};
-use super::routing::{CLAIM_TABLE, ICMP_ERROR_TABLE, Route, RoutingTables, TUN_TABLE};
+use super::routing::{CLAIM_TABLE, Route, RoutingTables, TUN_TABLE, UNTRUSTED_TABLE};
 use super::run_transaction;
 use crate::admin::Snapshot;
 
@@ -24,7 +24,7 @@ pub(crate) fn remove_unknown_rules(successor: &Snapshot) -> anyhow::Result<()> {
         // It installs its own forwarding block again if it needs one.
         routing.delete_lan_rules(|rule| !known_priorities.contains(&rule.priority))?;
         let routes = routing.list_routes()?;
-        return routing.set_routes(CLAIM_TABLE..=ICMP_ERROR_TABLE, &routes, &BTreeSet::new());
+        return routing.set_routes(CLAIM_TABLE..=UNTRUSTED_TABLE, &routes, &BTreeSet::new());
     }
     LanRouting::default().install(&routing)?;
     let mut guards = routing.list_routes()?;

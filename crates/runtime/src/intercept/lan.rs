@@ -17,6 +17,7 @@ use super::lan_rule::{
 use super::prefixes::RulePlan;
 use super::routing::{
     CLAIM_TABLE, ICMP_ERROR_TABLE, LAN_TABLES, Route, RoutingTables, UNROUTED_TABLE,
+    UNTRUSTED_TABLE,
 };
 use super::{
     ACCESS_MARK, ACCESS_MARK_MASK, RuleInputs, TUN_NAME_PREFIX, breakout, is_table_absent, run_tool,
@@ -37,7 +38,7 @@ pub(super) struct LanRouting {
 impl LanRouting {
     /// Keeps the packets for a shop's local addresses off its uplinks, and also the refusals for any
     /// other address, because they quote the payload of the refused packet.
-    fn for_containment(plan: &RulePlan) -> Self {
+    fn for_containment(inputs: &RuleInputs, plan: &RulePlan) -> Self {
         let Self { mut rules, mut routes } = Self::default();
         let create_refusal = |table, prefix| Route { table, ..Route::for_guard(prefix) };
         rules.extend(LanRule::for_both_families(CLAIM_PRIORITY, LanAction::LookUp(CLAIM_TABLE)));
@@ -59,7 +60,23 @@ impl LanRouting {
             rules.extend(ranges.iter().map(|it| LanRule { icmp_range: Some(*it), ..rule.clone() }));
         }
         routes.extend(plan.inner_prefixes.iter().map(|it| Route::for_throw(ICMP_ERROR_TABLE, *it)));
-        Self { rules, routes }
+        let mut routing = Self { rules, routes };
+        routing.add_input_barrier(inputs, plan);
+        routing
+    }
+
+    /// Keeps the packets from an uplink or an unlisted interface out of the TUN device while the
+    /// nftables table is missing. The worker cannot tell where they have arrived.
+    fn add_input_barrier(&mut self, inputs: &RuleInputs, plan: &RulePlan) {
+        let listed = &inputs.config.interfaces;
+        let others = plan.uplink_names.union(&plan.inner_names);
+        let unlisted = others.filter(|name| !listed.is_empty() && !listed.contains(name));
+        let rules = LanRule::for_both_families(CLAIM_PRIORITY, LanAction::LookUp(UNTRUSTED_TABLE));
+        for name in inputs.uplink_interfaces.iter().flatten().chain(unlisted) {
+            self.rules.extend(rules.clone().map(|rule| rule.with_interface(name)));
+        }
+        let refusals = plan.prefixes.iter().flatten().copied().map(Route::for_guard);
+        self.routes.extend(refusals.map(|route| Route { table: UNTRUSTED_TABLE, ..route }));
     }
 
     /// Makes the host forward only the packets to and from the tunnel, and the exempted ones.
@@ -137,7 +154,7 @@ impl<F: FnMut(&str) -> anyhow::Result<()>> LanInstaller<'_, F> {
         let own_prefixes = IpNet::aggregate(&inputs.shop_addresses.own_prefixes);
         let blocked_prefixes = (!inputs.needs_forwarding_block()).then_some(&own_prefixes[..]);
         if inputs.config.block_when_stopped {
-            expected = LanRouting::for_containment(plan);
+            expected = LanRouting::for_containment(inputs, plan);
         }
         match blocked_prefixes {
             Some(prefixes) => expected.add_lan_block(prefixes),
@@ -154,7 +171,7 @@ impl<F: FnMut(&str) -> anyhow::Result<()>> LanInstaller<'_, F> {
         let version_rules =
             LanRule::for_both_families(VERSION_PRIORITY, LanAction::Goto(CLAIM_PRIORITY));
         let stale_rules = LanRule::for_both_families(STALE_MARK_PRIORITY, LanAction::Prohibit);
-        let mut expected = LanRouting::for_containment(plan);
+        let mut expected = LanRouting::for_containment(inputs, plan);
         expected.rules.extend(version_rules.map(|rule| rule.with_mark(mark)));
         let any_mark = Some((ACCESS_MARK, ACCESS_MARK_MASK));
         expected.rules.extend(stale_rules.map(|rule| LanRule { mark: any_mark, ..rule }));

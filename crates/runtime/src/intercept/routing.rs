@@ -37,9 +37,11 @@ pub(super) const CLAIM_TABLE: u32 = 28268;
 pub(super) const UNROUTED_TABLE: u32 = 28269;
 /// Refuses all destinations that are not within the shop.
 pub(super) const ICMP_ERROR_TABLE: u32 = 28270;
+/// Refuses the intercepted prefixes, for the interfaces from which a shop takes no tunnel traffic.
+pub(super) const UNTRUSTED_TABLE: u32 = 28271;
 /// The tables of the tunnel's traffic, and those that [`LanRule`]s refer to.
 pub(super) const TUNNEL_TABLES: RangeInclusive<u32> = PROXY_TABLE..=PUBLISHED_TABLE;
-pub(super) const LAN_TABLES: RangeInclusive<u32> = BREAKOUT_TABLE..=ICMP_ERROR_TABLE;
+pub(super) const LAN_TABLES: RangeInclusive<u32> = BREAKOUT_TABLE..=UNTRUSTED_TABLE;
 pub(super) const MAIN_TABLE: u32 = libc::RT_TABLE_MAIN as u32;
 /// The metric that the kernel gives an IPv6 route by default.
 pub(super) const DEFAULT_METRIC: u32 = 1024;
