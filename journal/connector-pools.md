@@ -20,6 +20,8 @@ Options without a figure were compared by reasoning.
 
 ## Which connector is the owner
 
+This section describes the first design. [Lookups](bug-one-syn-opens-two-connections.md) have replaced it.
+
 A range of source ports per connector names the owner of a connection that a shop opened, but not of one that an application
 opened, nor after a connector is added and the ranges move. The first case is common: when a connector returns, BGP moves the
 routes back, and it would reset every connection that the other had accepted meanwhile. So the range is only the first guess.

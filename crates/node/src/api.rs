@@ -212,7 +212,12 @@ pub enum Event {
         payload_prefix: Vec<u8>,
     },
     /// A routed IP packet for the TUN device.
-    IpPacket(Bytes),
+    IpPacket {
+        /// The IP packet.
+        packet: Bytes,
+        /// Whether a local application has opened its flow.
+        is_reply: bool,
+    },
     /// The far gateway routes the datagrams of a real-time flow. The driver opens this flow, as if
     /// its application had sent a datagram, so that they use it.
     DatagramFlowNeeded(FlowRequest),

@@ -97,13 +97,7 @@ impl Connector {
     ) -> Result<(), DropCause> {
         let packet = Packet::parse(received.bytes)?;
         let Some((index, leg)) = self.hubs.find_recipient(&packet) else {
-            let ownership = self.ownership.as_mut().ok_or(DropCause::UnknownPeer)?;
-            return ownership.handle_packet(
-                now,
-                &self.identity,
-                received,
-                &mut self.sessions.events,
-            );
+            return self.handle_pool_packet(now, received);
         };
         let mut receiver = LegReceiver {
             now,
@@ -140,6 +134,7 @@ impl Connector {
                 tracing::info!(hub = leg.dialer.name, is_up = !was_up, "hub state changed");
                 self.query_pool_members(index);
             }
+            self.move_relays(now);
             for session in self.sessions.list_indexes() {
                 if self.sessions.peers[session].state.leg == Some(index) {
                     self.apply_leg_condition(now, session);

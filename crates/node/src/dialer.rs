@@ -129,6 +129,12 @@ impl Dialer {
         Self { kind: TunnelKind::Pool, ..Self::new(now, Role::Connector, entry, 0, rng) }
     }
 
+    /// Sends the packets of a tunnel with one path to `remote`, which is one of its addresses.
+    pub(crate) fn move_path(&mut self, now: Timestamp, remote: SocketAddr) {
+        self.next_address_at = now + ADDRESS_INTERVAL;
+        self.set_path_remote(now, 0, remote).into_iter().for_each(Path::send_ping);
+    }
+
     /// Takes the hub's entry in a newer policy. Working paths keep their addresses.
     pub(crate) fn update_entry(&mut self, role: Role, hub: &HubEntry, worker_index: u16) {
         self.names.set_entry(role, hub, worker_index);

@@ -259,10 +259,11 @@ impl<State> SessionTable<State> {
         peer.rules = make_path_rules(&policy, &peer.shop.group, &peer.uplinks);
         for summary in peer.session.flows.iter_summaries().collect::<Vec<_>>() {
             let profile = self.authorize_open_flow(now, index, &summary);
+            let profile = profile.ok_or_else(|| self.select_denial_reason(index, &summary));
             let flows = &mut self.peers[index].session.flows;
             match profile {
-                Some(profile) => flows.set_profile(summary.flow, profile),
-                None => flows.reset_flow(summary.flow, ResetReason::Denied),
+                Ok(profile) => flows.set_profile(summary.flow, profile),
+                Err(reason) => flows.reset_flow(summary.flow, reason),
             }
         }
         let withdrawn = self.withdraw_outdated_packets(now, index);

@@ -48,8 +48,9 @@ pub(crate) enum Message {
     },
     /// Connector to hub: asks for [`PoolMembers`](Self::PoolMembers).
     PoolQuery,
-    /// Hub to connector: some of the connector workers that it reaches, and its newest policy.
-    PoolMembers(Vec<PoolMember>, PolicyVersion),
+    /// Hub to connector: some of the connector workers that it reaches, its newest policy, and a
+    /// bit for each of those workers that is too slow for calls.
+    PoolMembers(Vec<PoolMember>, PolicyVersion, u64),
     /// Connector to the connector that sends it packets: a reading of its clock, what has arrived,
     /// and the lowest and highest source port in use. A connector that answers no lookups has none.
     PoolClock { micros: u64, receipt: PoolReceipt, source_ports: Option<(u16, u16)> },
@@ -80,6 +81,9 @@ pub(crate) enum Message {
     PoolLookup(crate::connector::Question),
     /// The answer to a [`PoolLookup`](Self::PoolLookup).
     PoolClaim { question: crate::connector::Question, claim: crate::connector::Claim },
+    /// Connector to the other connectors, which forward it to `hub`: this run of a worker cannot reach
+    /// that hub, but has not exited.
+    ConnectorAlive { connector: GatewayId, worker_index: u16, run_id: u64, hub: GatewayId },
 }
 
 /// A message between an operator and a shop, which the hub cannot read.

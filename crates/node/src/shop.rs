@@ -3,6 +3,7 @@
 mod control;
 mod diagnostics;
 mod failover;
+mod flow_moves;
 mod hub_health;
 mod hub_link;
 mod hub_names;
@@ -128,6 +129,8 @@ pub(crate) struct ConnectorView {
     secondary: Option<Attachment>,
     /// Since when the session has a reason to move to a secondary hub, or back.
     move_due_since: Option<Timestamp>,
+    /// Since when the session has had a path, but no subflow.
+    unconnected_since: Option<Timestamp>,
 }
 
 impl ConnectorView {
@@ -140,6 +143,7 @@ impl ConnectorView {
             used_at: None,
             secondary: None,
             move_due_since: None,
+            unconnected_since: None,
         }
     }
 

@@ -297,7 +297,7 @@ impl<G: Edge> Applications<G> for EdgeSockets {
                 self.datagrams.report_loss(&self.raw, flow, length, &payload_prefix);
             }
             Event::DatagramFlowNeeded(request) => self.open_requested_flow(edge, request),
-            Event::IpPacket(packet) => self.deliver_packet(edge, &packet),
+            Event::IpPacket { packet, is_reply } => self.deliver_packet(edge, &packet, is_reply),
             Event::PassedPacket { packet, received_at, hop } => {
                 if !self.receive_transit_message(edge, &packet, hop) {
                     self.dispatch_packet(edge, &packet, received_at, Origin::Pool(hop));

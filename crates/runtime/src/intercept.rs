@@ -13,6 +13,7 @@ mod interfaces;
 mod lan;
 mod lan_rule;
 mod prefixes;
+mod published;
 mod routing;
 mod ruleset;
 mod state_file;
@@ -26,7 +27,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use ipnet::IpNet;
-use nestgate_node::{Event, Reachability, ShopAddresses, compute_rank};
+use nestgate_node::{Event, Reachability, ShopAddresses};
 use nestgate_policy::{Policy, Roster};
 use nestgate_wire::{GatewayId, PolicyVersion, Role};
 use nix::net::if_::if_nametoindex;
@@ -110,7 +111,8 @@ pub(crate) struct ProxyPorts {
 /// Everything that the rules depend on.
 pub(crate) struct RuleInputs {
     pub(crate) role: Role,
-    pub(crate) name: String,
+    /// `None` if the key cannot be read.
+    id: Option<GatewayId>,
     /// Has `shop_addresses`.
     profile_file: StateFile,
     pub(crate) config: InterceptConfig,
@@ -353,7 +355,7 @@ impl RuleInputs {
         let addresses: ShopAddresses = profile_file.load_value().unwrap_or_default();
         Self {
             role: gateway.role,
-            name: gateway.name.clone(),
+            id: gateway.read_key().ok().map(|key| key.derive_public_key().derive_id()),
             profile_file,
             config,
             uplink_interfaces,
@@ -435,56 +437,18 @@ impl RuleInputs {
                 .for_each(|prefix| add_route(TUN_TABLE, *prefix, DEFAULT_METRIC, device));
         }
         // The kernel removes these routes with the device, however the process ends.
-        if let Some(device) = devices[0] {
-            for (prefix, metric) in self.list_published_prefixes() {
+        if let (Some(device), Some(policy), Some(roster), Some(id)) =
+            (devices[0], &self.policy, &self.roster, self.id)
+        {
+            for (prefix, metric) in
+                published::list_published_prefixes(policy, roster, id, self.reachability.as_ref())
+            {
                 add_route(PUBLISHED_TABLE, prefix, metric, device);
             }
         }
         routes.extend(all_prefixes.into_iter().map(Route::for_guard));
         routes
     }
-
-    /// The prefixes of the shops that may use this connector, each with its metric.
-    fn list_published_prefixes(&self) -> Vec<(IpNet, u32)> {
-        let (Some(policy), Some(roster)) = (&self.policy, &self.roster) else { return Vec::new() };
-        let find_id = |name: &String| {
-            Some(policy.connectors().iter().find(|entry| entry.name == *name)?.key.derive_id())
-        };
-        let Some(own_id) = find_id(&self.name) else { return Vec::new() };
-        let services = policy.services().iter().enumerate();
-        let pools: Vec<(usize, Vec<_>)> = services
-            .filter(|(_, service)| service.connectors.contains(&self.name))
-            .map(|(index, service)| {
-                (index, service.connectors.iter().filter_map(find_id).collect())
-            })
-            .collect();
-        let mut published = Vec::new();
-        for shop in roster.iter() {
-            let pool =
-                pools.iter().find(|(index, _)| policy.is_service_allowed(&shop.group, *index));
-            let Some((_, members)) = pool else { continue };
-            let shop_id = shop.key.derive_id();
-            let own_rank = compute_rank(shop_id, own_id);
-            let preferred = members.iter().filter(|id| compute_rank(shop_id, **id) < own_rank);
-            let metric = compute_metric(&Vec::from_iter(preferred), self.reachability.as_ref());
-            published.extend(shop.prefixes.iter().map(|prefix| (prefix.trunc(), metric)));
-        }
-        published
-    }
-}
-
-/// The metric of a shop's routes, given the connectors that the shop prefers to this one.
-fn compute_metric(preferred: &[&GatewayId], reachability: Option<&Reachability>) -> u32 {
-    /// The difference between two positions in a shop's order.
-    const STEP: u32 = 10;
-    /// A connector without a hub still refuses each datagram, which a router without a route does not.
-    const LAST_RESORT: u32 = 10_000;
-    let Some(reachability) = reachability.filter(|reachability| reachability.has_hub) else {
-        return LAST_RESORT + STEP * (1 + preferred.len() as u32);
-    };
-    let live_count = preferred.iter().filter(|id| reachability.connectors.contains(id)).count();
-    // A frozen connector keeps its routes, so the one that takes its position must undercut them.
-    STEP * (1 + live_count as u32) - u32::from(live_count < preferred.len())
 }
 
 fn run_transaction(transaction: &str) -> anyhow::Result<()> {

@@ -1,8 +1,8 @@
 """No published route outranks that of a frozen connector which is alone in its pool.
 
 Trigger: two services with different pools: payments on connector-1 and connector-2, stock on
-connector-3. connector-3 freezes (SIGSTOP). CONTROL=1 freezes the payment pool's first connector
-in a single pool instead.
+connector-3. Stock is the first service, so the route leads to connector-3, which freezes
+(SIGSTOP). CONTROL=1 freezes the payment pool's first connector in a single pool instead.
 Expected: within about 1.5 s a running connector publishes a lower metric than the frozen one,
 so that the router sends it the shop's packets.
 Failure: the frozen connector's metric 10 ties with the payment connector's 10 for good. A
@@ -60,12 +60,13 @@ if not IS_CONTROL:
     with Path(f"{RUN_DIRECTORY}/d/policy.toml").open("r+") as file:
         text = file.read().replace(', "connector-3"]', "]")
         file.seek(0)
-        file.write(text + STOCK_SERVICE)
+        file.write(text.replace("[[service]]", STOCK_SERVICE + "[[service]]", 1))
     assert run_operator_command("policy push policy.toml")[0] == 0
 launch_cluster()
 start_echo_server("app", PAYMENT_ENDPOINT)
 time.sleep(2)
 frozen = update_route(3)
+assert IS_CONTROL or frozen == 3, "set-up failed: the route leads to the payment pool"
 assert is_echoed("lan-1", PAYMENT_ENDPOINT), "set-up failed: no payment before the fault"
 signal_gateway(f"connector-{frozen}", signal.SIGSTOP)
 time.sleep(5)

@@ -80,6 +80,8 @@ pub(super) struct Pool {
     pub(super) source_ports: (u16, u16),
     /// The answers to this worker's lookups. The owner empties it after each packet.
     pub(super) answers: Vec<LookupAnswer>,
+    /// The `ConnectorAlive` messages to forward. The owner empties it likewise.
+    pub(super) alive_reports: Vec<Message>,
     rng: StdRng,
 }
 
@@ -130,6 +132,7 @@ impl Pool {
             outdated_until: Timestamp::ZERO,
             source_ports: (1, u16::MAX),
             answers: Vec::new(),
+            alive_reports: Vec::new(),
             rng: StdRng::from_rng(rng),
         }
     }
@@ -299,6 +302,26 @@ impl Pool {
         self.inbound[usize::from(request.is_relayed)].send_answer(request, claim);
     }
 
+    /// Sends `message` to the workers that have dialled this one.
+    pub(super) fn send_to_all(&mut self, message: &Message) {
+        self.inbound.iter_mut().for_each(|inbound| inbound.send_to_all(message));
+    }
+
+    /// Moves each relayed tunnel whose leg is impaired to one that is not.
+    pub(super) fn move_relays(&mut self, now: Timestamp, is_healthy: impl Fn(usize) -> bool) {
+        let is_usable = |address: &SocketAddr| {
+            relay::RelayAddress::decode(*address).is_some_and(|it| is_healthy(it.leg))
+        };
+        for link in self.links.iter_mut().filter(|link| link.is_relayed) {
+            if link.dialer.get_path(0).is_some_and(|path| !is_usable(&path.get_address().remote))
+                && let Some(address) = link.addresses.iter().copied().find(is_usable)
+            {
+                link.dialer.move_path(now, address);
+                self.has_work = true;
+            }
+        }
+    }
+
     fn find_link(&self, connector: GatewayId, shop: GatewayId) -> Option<&Link> {
         self.links.iter().find(|link| link.can_carry(connector, shop))
     }
@@ -382,6 +405,9 @@ impl Pool {
                     if clock.is_none_or(|known| known.translate(now) < peer_time) {
                         *clock = Some(ClockSample { local_time: now, peer_time });
                     }
+                }
+                Ok(report @ Message::ConnectorAlive { connector: id, .. }) if id == connector => {
+                    self.alive_reports.push(report);
                 }
                 Ok(Message::PoolClaim { question, claim }) => {
                     self.answers.push(LookupAnswer { connector, question, claim });

@@ -1,13 +1,18 @@
 //! What a connector's pool needs from hubs: the other connectors' addresses, and a relay.
 
+mod slow_members;
+
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use nestgate_wire::{DropCause, Timestamp};
 
+use self::slow_members::SlowMembers;
 use super::Connector;
 use super::ownership::Ownership;
 use super::pool::relay::RelayAddress;
 use crate::ReceivedPacket;
+use crate::dialer::LocalIdentity;
 use crate::message::{Message, PoolMember};
 use crate::{Event, Reachability, Transmit};
 
@@ -16,11 +21,14 @@ const QUERY_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a change of reachability must last before the routes follow. Shops and other
 /// connectors need about 300 ms on fiber to connect to a connector that has started.
 const ROUTE_HOLD_TIME: Duration = Duration::from_millis(500);
+/// A relayed tunnel leaves a leg that loses this fraction of its packets.
+const MAX_RELAY_LOSS: f32 = 0.02;
 
 #[derive(Default)]
 pub(super) struct PoolControl {
     answered_at: Option<Timestamp>,
     query_count: usize,
+    slow_members: SlowMembers,
     /// What is reachable, since when that has been so, and what the driver was last told.
     reachability: Reachability,
     changed_at: Option<Timestamp>,
@@ -34,7 +42,16 @@ impl Connector {
         let legs = self.hubs.legs.iter().filter(|(_, leg)| leg.dialer.is_working());
         let working: Vec<_> = legs.map(|(index, _)| index).collect();
         let has_hub = !working.is_empty();
-        let reachability = Reachability { has_hub, connectors: pool.iter_reachable().collect() };
+        control.slow_members.retain_connectors(|id| pool.iter_connectors().any(|it| it == id));
+        let is_fast = |id: &_| !control.slow_members.is_slow(now, *id);
+        let connectors = pool.iter_reachable().filter(is_fast).collect();
+        let reachability = Reachability { has_hub, connectors };
+        let unreached = self.hubs.legs.iter().filter(|(_, leg)| !leg.dialer.is_working());
+        for hub in BTreeSet::from_iter(unreached.map(|(_, leg)| leg.dialer.hub)) {
+            let LocalIdentity { worker_index, run_id, .. } = self.identity;
+            let connector = pool.get_id();
+            pool.send_to_all(&Message::ConnectorAlive { connector, worker_index, run_id, hub });
+        }
         if control.reachability != reachability {
             control.reachability = reachability.clone();
             control.changed_at = None;
@@ -49,6 +66,35 @@ impl Connector {
             let leg = working[control.query_count % working.len()];
             self.query_pool_members(leg);
         }
+        self.move_relays(now);
+    }
+
+    /// Moves the tunnels that run through a hub off the legs that are lossy or do not answer.
+    pub(super) fn move_relays(&mut self, now: Timestamp) {
+        let Some(ownership) = &mut self.ownership else { return };
+        ownership.pool.move_relays(now, |leg| {
+            let path = self.hubs.legs.get(leg).and_then(|leg| leg.dialer.get_path(0));
+            path.is_some_and(|it| {
+                it.is_up() && !it.is_suspect() && it.get_signal(now).loss < MAX_RELAY_LOSS
+            })
+        });
+    }
+
+    /// Takes a packet of a tunnel between connectors.
+    pub(super) fn handle_pool_packet(
+        &mut self,
+        now: Timestamp,
+        packet: ReceivedPacket<'_>,
+    ) -> Result<(), DropCause> {
+        let ownership = self.ownership.as_mut().ok_or(DropCause::UnknownPeer)?;
+        let result =
+            ownership.handle_packet(now, &self.identity, packet, &mut self.sessions.events);
+        for report in ownership.pool.alive_reports.drain(..) {
+            if let Message::ConnectorAlive { hub, .. } = report {
+                self.hubs.send_message(&report, |leg| leg.dialer.hub == hub && leg.condition.is_up);
+            }
+        }
+        result
     }
 
     pub(super) fn query_pool_members(&mut self, leg: usize) {
@@ -69,12 +115,15 @@ impl Connector {
         self.download_policy(now, leg, &message);
         let Some(ownership) = &mut self.ownership else { return Ok(()) };
         match message {
-            Message::PoolMembers(members, newest_version) => {
+            Message::PoolMembers(members, newest_version, mut slow_bits) => {
                 if Some(newest_version) > self.policy.get_version() {
                     ownership.pool.mark_outdated(now);
                 }
                 ownership.control.answered_at = Some(now);
                 for member @ PoolMember { id: connector, worker_index, .. } in members {
+                    let slow_members = &mut ownership.control.slow_members;
+                    slow_members.record_report(now, (connector, worker_index), slow_bits & 1 == 1);
+                    slow_bits >>= 1;
                     let address = RelayAddress { connector, worker_index, leg }.encode();
                     ownership.pool.add_member(now, &self.identity, member);
                     ownership.pool.add_member(
@@ -87,8 +136,7 @@ impl Connector {
             }
             Message::PoolRelay { connector, worker_index, mut packet } => {
                 let remote = RelayAddress { connector, worker_index, leg }.encode();
-                let packet = ReceivedPacket::new(now, 0, remote, &mut packet);
-                ownership.handle_packet(now, &self.identity, packet, &mut self.sessions.events)
+                self.handle_pool_packet(now, ReceivedPacket::new(now, 0, remote, &mut packet))
             }
             _ => Ok(()),
         }
@@ -99,7 +147,7 @@ impl Connector {
     fn download_policy(&mut self, now: Timestamp, leg: usize, message: &Message) {
         let Some(tunnel) = &mut self.hubs.legs[leg].dialer.tunnel else { return };
         match message {
-            Message::PoolMembers(_, newest_version) => {
+            Message::PoolMembers(_, newest_version, _) => {
                 self.policy.request_parts(now, &mut self.download, *newest_version, tunnel);
             }
             Message::PolicyPart { .. } => {

@@ -86,6 +86,15 @@ impl CallTable {
         }
     }
 
+    /// Whether the flow's call has lost 2% of its datagrams in the present interval.
+    pub(super) fn is_lossy(&self, flow: FlowHandle) -> bool {
+        let call = self.flows.get(&flow).and_then(|flow| flow.call.as_ref());
+        call.is_some_and(|Call { interval, .. }| {
+            interval.datagram_count >= MIN_DATAGRAM_COUNT
+                && 50 * interval.lost_count > interval.datagram_count
+        })
+    }
+
     /// The quality of the flow's current call, or else of its last.
     pub(super) fn get_quality(&self, flow: FlowHandle) -> Option<CallQuality> {
         let flow = self.flows.get(&flow)?;

@@ -1,6 +1,8 @@
 //! Authorizes the flows of all sessions, and maps them to the handles and events of the driver.
 
-use nestgate_proxy::{FlowId, FlowOpening, FlowProfile, FlowTable, Session, SessionEvent, Side};
+use nestgate_proxy::{
+    FlowId, FlowOpening, FlowProfile, FlowSummary, FlowTable, Session, SessionEvent, Side,
+};
 use nestgate_wire::{Class, FlowEnd, MAX_PATHS, ResetReason, Timestamp, Transport};
 
 use super::{RefusalCause, SessionTable};
@@ -41,8 +43,34 @@ impl<State> SessionTable<State> {
     ) -> Option<(usize, FlowOpening)> {
         let (index, id) = *self.flows.get(&flow)?;
         let session = &self.peers[index].session;
-        let is_reachable = (0..MAX_PATHS).any(|path| session.get_signal(path).is_up());
+        let is_reachable =
+            session.is_connected() && (0..MAX_PATHS).any(|path| session.get_signal(path).is_up());
         Some((index, session.flows.get_pending_opening(id).filter(|_| !is_reachable)?))
+    }
+
+    /// The index of the service of a flow in the session at `index`. A datagram flow can have been
+    /// opened again by its other end.
+    pub(crate) fn find_service(&self, index: usize, flow: &FlowSummary) -> Option<usize> {
+        let key = FlowKey::from_opening(&flow.opening);
+        let decide = |key| self.decide_flow(index, &key, flow.opened_locally);
+        Some(decide(key).or_else(|| decide(key.into_reply(key.dscp)))?.service)
+    }
+
+    /// Why a new policy ends a flow of the session at `index`. A stream that has no answer yet is
+    /// opened again, because only its connector may have left its service.
+    pub(super) fn select_denial_reason(&self, index: usize, flow: &FlowSummary) -> ResetReason {
+        let is_pending = self.peers[index].session.flows.get_pending_opening(flow.flow).is_some();
+        let key = FlowKey::from_opening(&flow.opening);
+        let is_allowed = || self.decide_flow(index, &key, true).is_some();
+        if is_pending && self.side == Side::Shop && is_allowed() {
+            ResetReason::PeerLost
+        } else {
+            ResetReason::Denied
+        }
+    }
+
+    pub(crate) fn is_lossy_call(&self, index: usize, flow: FlowId) -> bool {
+        self.peers[index].handles.get(&flow).is_some_and(|handle| self.calls.is_lossy(*handle))
     }
 
     /// Calls `change` with the session and identifier of an open flow.
@@ -227,9 +255,10 @@ impl<State> SessionTable<State> {
                 length: datagram.length,
                 payload_prefix: datagram.payload_prefix,
             },
-            SessionEvent::Routed(packet) => {
-                self.accept_ip_packet(index, &packet).then_some(Event::IpPacket(packet))?
-            }
+            SessionEvent::Routed(packet) => Event::IpPacket {
+                is_reply: self.accept_ip_packet(index, &packet)?.is_reply,
+                packet,
+            },
             SessionEvent::RoutedExpired(quote) => Event::PacketUndelivered { quote },
             SessionEvent::Attached(attachment) => {
                 peer.new_attachment = Some(attachment);

@@ -61,3 +61,29 @@ impl MovedFlows {
 fn build_key(tuple: FlowTuple) -> FlowTuple {
     tuple.min(reverse_tuple(tuple))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn another_connector_gets_datagrams_once_the_previous_ones_are_too_old() {
+        let make_time = |millis| Timestamp::ZERO + Duration::from_millis(millis);
+        let make_tuple = |port| FlowTuple {
+            source: ([10, 1, 0, 1], port).into(),
+            destination: ([10, 0, 0, 1], 5004).into(),
+        };
+        let (mut moved, previous, next) = (MovedFlows::default(), GatewayId(1), GatewayId(2));
+        moved.record_datagram(make_time(100), previous);
+        moved.record_reset(previous, reverse_tuple(make_tuple(1)));
+        let is_refused = |millis, connector, port| {
+            !moved
+                .compute_added_age(make_time(millis), connector, || Some(make_tuple(port)))
+                .is_zero()
+        };
+        assert!(is_refused(249, next, 1));
+        assert!(
+            !is_refused(250, next, 1) && !is_refused(101, next, 2) && !is_refused(101, previous, 1)
+        );
+    }
+}

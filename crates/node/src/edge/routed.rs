@@ -221,15 +221,13 @@ impl<State> SessionTable<State> {
         Ok(result?)
     }
 
-    /// Whether the policy allows a packet that the session at `index` has received.
-    pub(super) fn accept_ip_packet(&mut self, index: usize, packet: &[u8]) -> bool {
+    /// The key of a packet that the session at `index` has received, if the policy allows it.
+    pub(super) fn accept_ip_packet(&mut self, index: usize, packet: &[u8]) -> Option<FlowKey> {
         let peer = &self.peers[index];
         let (now, shop) = (peer.session.get_receive_time(), self.get_shop_id(index));
-        let Some(headers) = self.routed.fragments.parse_packet(Some(peer.id), packet) else {
-            return false;
-        };
+        let headers = self.routed.fragments.parse_packet(Some(peer.id), packet)?;
         if headers.kind == PacketKind::Error && self.has_other_shop_source(index, packet) {
-            return false;
+            return None;
         }
         let routed = self.resolve_packet(now, shop, &peer.shop, &headers, shop.is_some());
         if let Some(RoutedPacket { key, is_realtime: true, flow: Some(flow), .. }) = routed
@@ -237,11 +235,10 @@ impl<State> SessionTable<State> {
             && self.handle_bypassing_datagram(now, index, &key, flow)
         {
             self.send_error(now, index, &headers, packet, UnreachableCode::Host);
-            return false;
+            return None;
         }
-        let is_allowed =
-            routed.is_some_and(|it| self.admit_packet(now, index, &it, false).is_some());
-        if !is_allowed {
+        let allowed = routed.filter(|it| self.admit_packet(now, index, it, false).is_some());
+        if allowed.is_none() {
             self.refresh_denied_flow(now, shop, &headers, shop.is_some());
             // A shop cannot know that some packets are denied, such as one for another shop's segment.
             let source = headers.tuple.source.ip();
@@ -251,7 +248,7 @@ impl<State> SessionTable<State> {
                 self.send_error(now, index, &headers, packet, UnreachableCode::Prohibited);
             }
         }
-        is_allowed
+        allowed.map(|packet| packet.key)
     }
 
     /// At a connector: whether `packet` has the source address of a shop other than the session's. A

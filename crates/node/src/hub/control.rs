@@ -57,6 +57,14 @@ impl Hub {
                 let connector = leg.key.id;
                 self.handle_downstream_report(connector, message);
             }
+            Message::ConnectorAlive { connector: id, worker_index, run_id, .. } => {
+                let legs = &mut self.connectors.table;
+                if let Some(index) = legs.find_index(super::ConnectorKey { id, worker_index })
+                    && legs.peers[index].tunnel.get_handshake_parameters().1.run_id == run_id
+                {
+                    legs.peers[index].state.exit.alive_at = now;
+                }
+            }
             Message::PoolQuery => self.send_pool_members(index),
             Message::PolicyRequest { .. } => {
                 let tunnel = &mut self.connectors.table.schedule_peer(index).tunnel;
@@ -85,16 +93,19 @@ impl Hub {
 
     fn send_pool_members(&mut self, index: usize) {
         let members = self.connectors.table.peers.iter().filter_map(|(_, leg)| {
-            Some(PoolMember {
+            let member = PoolMember {
                 id: leg.key.id,
                 worker_index: leg.key.worker_index,
                 worker_count: leg.tunnel.get_handshake_parameters().1.worker_count,
                 address: leg.tunnel.get_path(0).filter(|path| path.is_up())?.get_address().remote,
-            })
+            };
+            Some((member, leg.state.lateness.is_slow))
         });
         for part in members.collect::<Vec<_>>().chunks(MAX_POOL_MEMBERS) {
             let leg = self.connectors.table.schedule_peer(index);
-            Message::PoolMembers(part.to_vec(), self.policy.get_newest_version())
+            let slow_bits = part.iter().rfold(0, |bits, member| bits << 1 | u64::from(member.1));
+            let members = part.iter().map(|member| member.0).collect();
+            Message::PoolMembers(members, self.policy.get_newest_version(), slow_bits)
                 .send(&mut leg.tunnel);
         }
     }
@@ -103,7 +114,8 @@ impl Hub {
     pub(super) fn announce_version_to_connectors(&mut self, version: PolicyVersion) {
         let legs = &mut self.connectors.table;
         for index in legs.list_indexes() {
-            Message::PoolMembers(Vec::new(), version).send(&mut legs.schedule_peer(index).tunnel);
+            Message::PoolMembers(Vec::new(), version, 0)
+                .send(&mut legs.schedule_peer(index).tunnel);
         }
     }
 

@@ -1,6 +1,7 @@
 //! Tells a connector's exit from a firewall's `reject`. Both answer with ICMP port-unreachable errors.
 //!
-//! Behind such a firewall the connector keeps sending, so only its silence confirms the errors.
+//! Behind such a firewall the connector keeps sending, to this hub or to the other connectors, so only
+//! its silence confirms the errors.
 
 use std::time::Duration;
 
@@ -16,6 +17,8 @@ const CONFIRMATION_TIME: Duration = Duration::from_millis(750);
 pub(super) struct ExitDetector {
     /// The first error since the connector last acknowledged a packet.
     rejected_at: Option<Timestamp>,
+    /// When another connector last reported that this one runs.
+    pub(super) alive_at: Timestamp,
 }
 
 impl ExitDetector {
@@ -28,7 +31,8 @@ impl ExitDetector {
         let Some(rejected_at) = self.get_rejection_time(path) else {
             return ConnectorState::Silent;
         };
-        let received_at = path.get_receive_time().unwrap_or_default().max(rejected_at);
+        let received_at =
+            path.get_receive_time().unwrap_or_default().max(self.alive_at).max(rejected_at);
         // Once the connector has outlived the first error, a later pause is no exit either.
         if received_at - rejected_at < CONFIRMATION_TIME && now - received_at >= CONFIRMATION_TIME {
             ConnectorState::Exited

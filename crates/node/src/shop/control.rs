@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use nestgate_proxy::FlowSummary;
 use nestgate_tunnel::Path;
 use nestgate_wire::{Attachment, GatewayId, MAX_PATHS, ResetReason, Timestamp, Transport};
 
@@ -290,11 +291,10 @@ impl Shop {
             let contact_at = peer.state.reachable_at.max(peer.session.get_receive_time());
             let (silence, timeout_at) = (now - contact_at, contact_at + CONNECTOR_TIMEOUT);
             // A quiet shop's latest answer can be older than the connector's return.
-            let has_timed_out = is_replaced
-                && link.is_some_and(|link| {
-                    link.needs_query |= link.queried_at < timeout_at && timeout_at < now;
-                    link.answered_at > timeout_at
-                });
+            let has_timed_out = link.is_some_and(|link| {
+                link.needs_query |= link.queried_at < timeout_at && timeout_at < now;
+                link.answered_at > timeout_at
+            });
             // A session that has seen no run yet waits for a restart only if it has no successor.
             let has_exited = report.is_some_and(|report| {
                 report.state == ConnectorState::Exited
@@ -312,12 +312,17 @@ impl Shop {
             if has_exited && is_exit_confirmed {
                 self.sessions.remove(index, ResetReason::PeerLost);
             } else if self.services.find_connector(peer.id).is_none() {
-                self.sessions.remove(index, ResetReason::Denied);
-            } else if has_timed_out || now - peer.session.get_receive_time() > SESSION_TIMEOUT {
+                self.remove_unlisted_session(index);
+            } else if (is_replaced && has_timed_out)
+                || now - peer.session.get_receive_time() > SESSION_TIMEOUT
+            {
                 self.sessions.remove(index, ResetReason::PeerTimeout);
             } else if is_replaced && (is_leaving || silence > DATAGRAM_MOVE_DELAY) {
                 self.sessions.reset_flows(index, Some(Transport::Udp), ResetReason::PeerTimeout);
-            } else if let Some(report) = report.filter(|_| state.is_reachable()) {
+            } else {
+                self.move_flows(index, has_timed_out, is_leaving || silence > DATAGRAM_MOVE_DELAY);
+                let Some(report) = report.filter(|_| state.is_reachable()) else { continue };
+                let peer = &mut self.sessions.peers[index];
                 peer.state.leg_rtt = report.rtt_micros as f32 / 1e6;
                 if peer
                     .state
@@ -330,6 +335,20 @@ impl Shop {
             }
         }
         self.refresh_signals(now);
+        self.update_unresponsive_connectors(now);
+    }
+
+    /// Ends the flows of the session at `index` that are better off on their service's current
+    /// connector. A full connector still carries calls well, so only those that suffer leave it.
+    fn move_flows(&mut self, index: usize, has_timed_out: bool, is_failing: bool) {
+        let is_avoided = self.services.is_avoided(self.sessions.peers[index].id);
+        if has_timed_out || is_failing || is_avoided {
+            self.reset_replaced_flows(index, |shop, flow: &FlowSummary| {
+                has_timed_out
+                    || (is_failing && flow.opening.transport == Transport::Udp)
+                    || (is_avoided && shop.sessions.is_lossy_call(index, flow.flow))
+            });
+        }
     }
 
     /// Sets keepalives and sends the queries that are due. Returns whether an answer is awaited.

@@ -21,6 +21,8 @@ const SETTLING_TIME: Duration = Duration::from_millis(500);
 pub(super) struct Services {
     /// Indexed like the policy's services. A service that the shop may not use has no connectors.
     pools: Vec<ServiceConnectors>,
+    /// The connectors that hubs reach, but that do not answer this shop.
+    pub(super) unresponsive: Vec<GatewayId>,
 }
 
 struct ServiceConnectors {
@@ -46,7 +48,7 @@ struct ServiceConnectors {
 }
 
 impl ServiceConnectors {
-    /// Chooses among the `working` connectors. Open flows stay with their connector in any case.
+    /// Chooses among the `working` connectors. Open flows stay with their connector.
     fn select_connector(
         &mut self,
         now: Timestamp,
@@ -162,8 +164,10 @@ impl Services {
             let get_state =
                 |index: usize| Some(link.find_report(pool.connectors.get(index)?.0)?.state);
             let is_up = |index: &usize| get_state(*index) == Some(ConnectorState::Up);
-            let working: Vec<_> =
-                (0..pool.connectors.len()).filter(is_up).take(WATCHED_PER_SERVICE).collect();
+            let is_responsive =
+                |index: &usize| !self.unresponsive.contains(&pool.connectors[*index].0);
+            let up = (0..pool.connectors.len()).filter(is_up);
+            let working: Vec<_> = up.filter(is_responsive).take(WATCHED_PER_SERVICE).collect();
             let is_silent = get_state(pool.current) == Some(ConnectorState::Silent);
             if let Some(first) = pool.select_connector(now, link, &working) {
                 if is_silent {
@@ -182,6 +186,13 @@ impl Services {
             pool.has_working = !working.is_empty();
         }
         has_grown
+    }
+
+    /// Whether a service has left `connector` because it is full or slow.
+    pub(super) fn is_avoided(&self, connector: GatewayId) -> bool {
+        self.pools
+            .iter()
+            .any(|pool| pool.avoided.is_some_and(|it| pool.connectors[it].0 == connector))
     }
 
     pub(super) fn get_current(&self, service: usize) -> Option<GatewayId> {

@@ -411,7 +411,7 @@ impl Network {
                 let flow = self.get_edge(index).open_flow(now, request).unwrap();
                 self.flows.insert((index, flow), FlowState::default());
             }
-            Event::IpPacket(packet) => self.routed_packets.push((index, packet.to_vec())),
+            Event::IpPacket { packet, .. } => self.routed_packets.push((index, packet.to_vec())),
             _ => {}
         }
     }

@@ -54,10 +54,14 @@ impl EdgeSockets {
     }
 
     /// Delivers a routed packet from the far gateway.
-    pub(super) fn deliver_packet(&mut self, edge: &mut impl Edge, packet: &[u8]) {
+    pub(super) fn deliver_packet(&mut self, edge: &mut impl Edge, packet: &[u8], is_reply: bool) {
         let headers = self.roster.as_ref().and_then(|_| PacketHeaders::parse(packet));
         if headers.is_some_and(|headers| self.is_shop_address(headers.tuple.destination.ip())) {
             self.dispatch_packet(edge, packet, get_time(), Origin::Routed);
+        } else if is_reply && !self.options.preserves_source {
+            // The kernel translates what comes from the TUN device, unless it knows the flow. It can
+            // have forgotten that, or the opener's packets can have entered another connector.
+            self.raw.send_packet(packet);
         } else if let Some(tun) = &mut self.tun {
             tun.write_packet(packet);
         }

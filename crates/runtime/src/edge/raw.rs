@@ -42,8 +42,20 @@ pub(crate) struct RawSockets {
     udp: [Option<Socket>; 2],
     icmp: [Option<Socket>; 2],
     injection: [Option<Socket>; 2],
+    /// Sends whole IP packets to applications, at a gateway that does not preserve sources.
+    packets: [Option<Socket>; 2],
     /// Sends IPv6 fragments. `IPV6_MTU` has no effect on a packet that fits its interface.
     fragments: Option<Socket>,
+}
+
+/// `sockets` are indexed by `is_ipv6`.
+fn send_ip_packet(sockets: &[Option<Socket>; 2], packet: &[u8]) {
+    let Ok(ip) = IpSlice::from_slice(packet) else { return };
+    let destination = ip.destination_addr();
+    let Some(socket) = &sockets[usize::from(destination.is_ipv6())] else { return };
+    if let Err(error) = socket.send_to(packet, &SocketAddr::new(destination, 0).into()) {
+        debug!(%destination, %error, "cannot send an IP packet");
+    }
 }
 
 impl RawSockets {
@@ -65,7 +77,12 @@ impl RawSockets {
                 open_udp_socket(v6, Protocol::UDP).ok(),
             ];
         }
-        Ok(Self { udp, icmp, injection, fragments })
+        let packets = [v4, v6].map(|family| {
+            let open =
+                || open_raw_socket(family, libc::IPPROTO_RAW.into(), options.get_mark()).ok();
+            (options.is_intercepting && !options.preserves_source).then(open)?
+        });
+        Ok(Self { udp, icmp, injection, packets, fragments })
     }
 
     /// Opens only the sockets of [`report_packet`](Self::report_packet).
@@ -75,12 +92,12 @@ impl RawSockets {
 
     /// Delivers an IP packet to the gateway's own transparent sockets, through the loopback device.
     pub(super) fn inject_packet(&self, packet: &[u8]) {
-        let Ok(ip) = IpSlice::from_slice(packet) else { return };
-        let destination = ip.destination_addr();
-        let Some(socket) = &self.injection[usize::from(destination.is_ipv6())] else { return };
-        if let Err(error) = socket.send_to(packet, &SocketAddr::new(destination, 0).into()) {
-            debug!(%destination, %error, "cannot inject a packet");
-        }
+        send_ip_packet(&self.injection, packet);
+    }
+
+    /// Sends an IP packet to a local application, with its source address unchanged.
+    pub(super) fn send_packet(&self, packet: &[u8]) {
+        send_ip_packet(&self.packets, packet);
     }
 
     /// Makes the kernel pass the later datagrams with `tuple` to the TPROXY socket.

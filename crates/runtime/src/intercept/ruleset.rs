@@ -91,6 +91,15 @@ pub(super) fn build_table(inputs: &RuleInputs, plan: &RulePlan) -> String {
             &build_mss_clamp(&inputs.config.routed_tcp_ports),
         ),
     ]);
+    if !inputs.config.preserve_source {
+        let rule =
+            format!("iifname \"{TUN_NAME_PREFIX}*\" oifname != \"{TUN_NAME_PREFIX}*\" masquerade");
+        items.push(build_chain(
+            "translation",
+            Some("nat hook postrouting priority srcnat - 1"),
+            &[rule],
+        ));
+    }
     items.extend(super::firewall::build_counters());
     wrap_table(&items) + &FAMILIES.each_ref().map(build_syn_table).concat()
 }

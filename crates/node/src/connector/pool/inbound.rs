@@ -128,6 +128,12 @@ impl InboundTunnels {
         Ok(new_sender)
     }
 
+    pub(super) fn send_to_all(&mut self, message: &Message) {
+        for index in self.senders.list_indexes() {
+            message.send(&mut self.senders.schedule_peer(index).tunnel);
+        }
+    }
+
     pub(super) fn send_answer(&mut self, request: LookupRequest, claim: Claim) {
         let LookupRequest { question, connector: id, worker_index, .. } = request;
         if let Some(index) = self.senders.find_index(WorkerKey { id, worker_index }) {

@@ -1,0 +1,88 @@
+//! The routes to the shops that a connector publishes for a routing daemon.
+
+use std::sync::Arc;
+
+use ipnet::IpNet;
+use nestgate_node::{Reachability, compute_rank};
+use nestgate_policy::{Policy, Roster};
+use nestgate_wire::GatewayId;
+
+/// The difference between two positions in a shop's order.
+const STEP: u32 = 10;
+/// A connector without a hub still refuses each datagram, which a router without a route does not.
+const LAST_RESORT: u32 = 10_000;
+
+/// The prefixes of the shops that may use the connector `own_id`, each with its metric.
+///
+/// A route serves all of a shop's services. So the shop's order covers all their connectors, those
+/// of its first service first.
+pub(super) fn list_published_prefixes(
+    policy: &Arc<Policy>,
+    roster: &Roster,
+    own_id: GatewayId,
+    reachability: Option<&Reachability>,
+) -> Vec<(IpNet, u32)> {
+    let texts: Vec<&Policy> = [&**policy].into_iter().chain(policy.get_candidate()).collect();
+    let pools: Vec<_> = texts.iter().map(|text| list_pools(text)).collect();
+    let mut published = Vec::new();
+    for shop in roster.iter() {
+        let shop_id = shop.key.derive_id();
+        let is_canary = !Arc::ptr_eq(policy.select_for_shop(shop_id), policy);
+        let (text, pools) = (texts[usize::from(is_canary)], &pools[usize::from(is_canary)]);
+        let allowed =
+            pools.iter().enumerate().filter(|(it, _)| text.is_service_allowed(&shop.group, *it));
+        let mut preferred = Vec::new();
+        for (_, pool) in allowed {
+            let own_rank = pool.contains(&own_id).then(|| compute_rank(shop_id, own_id));
+            for id in pool {
+                if own_rank.as_ref().is_none_or(|own| compute_rank(shop_id, *id) < *own)
+                    && !preferred.contains(id)
+                {
+                    preferred.push(*id);
+                }
+            }
+            if own_rank.is_some() {
+                let metric = compute_metric(&preferred, reachability);
+                published.extend(shop.prefixes.iter().map(|prefix| (prefix.trunc(), metric)));
+                break;
+            }
+        }
+    }
+    published
+}
+
+/// The connectors of each service.
+fn list_pools(policy: &Policy) -> Vec<Vec<GatewayId>> {
+    let list_members = |names: &[String]| {
+        let members = policy.connectors().iter().filter(|entry| names.contains(&entry.name));
+        members.map(|entry| entry.key.derive_id()).collect()
+    };
+    policy.services().iter().map(|service| list_members(&service.connectors)).collect()
+}
+
+/// The metric of a shop's routes, given the connectors that the shop prefers to this one.
+fn compute_metric(preferred: &[GatewayId], reachability: Option<&Reachability>) -> u32 {
+    let Some(reachability) = reachability.filter(|reachability| reachability.has_hub) else {
+        return LAST_RESORT + STEP * (1 + preferred.len() as u32);
+    };
+    let live_count = preferred.iter().filter(|id| reachability.connectors.contains(id)).count();
+    // A frozen connector keeps its routes, so the one that takes its position must undercut them.
+    let failed_count = (preferred.len() - live_count) as u32;
+    STEP * (1 + live_count as u32) - failed_count.min(STEP - 1)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_successor_undercuts_the_connector_that_froze_before_it() {
+        let ids = [1, 2, 3].map(GatewayId);
+        let compute = |position: usize, frozen_count: usize| {
+            let connectors = ids[frozen_count..].iter().copied().collect();
+            compute_metric(&ids[..position], Some(&Reachability { has_hub: true, connectors }))
+        };
+        assert_eq!([compute(0, 0), compute(1, 1), compute(2, 2)], [10, 9, 8]);
+        assert_eq!([compute(2, 0), compute(2, 1)], [30, 19]);
+    }
+}
