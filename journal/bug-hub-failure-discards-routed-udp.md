@@ -24,6 +24,8 @@ Routed TCP and ICMP have no receipts. TCP repairs the loss, and an error would a
 Taking a queue that had sent nothing for 250 ms for stalled dropped fragments on a link of 256 kbit/s. The path's state
 decides instead.
 
+Counting unconfirmed packets as drops made that counter wrong, because a hub can take only the receipts with it.
+
 ## Cost
 
 Two more bytes per routed UDP packet and one per other routed packet, up to three reports after the last one, and a copy

@@ -34,6 +34,8 @@ const SWEEP_INTERVAL: Duration = Duration::from_secs(10);
 /// A change of uplink resets a connection, so a shorter outage causes none. It exceeds a change of
 /// hub, and ends before a client's first SYN retransmission at 1 s.
 const OUTAGE_TOLERANCE: Duration = Duration::from_millis(500);
+/// How long an uplink counts as lacking a route for an address family.
+const NO_ROUTE_HOLD: Duration = Duration::from_secs(1);
 /// The time between two observations while packets pass, for [`ACTIVITY_HOLD`] after the last one.
 const OBSERVATION_INTERVAL: Duration = Duration::from_millis(10);
 const ACTIVITY_HOLD: Duration = Duration::from_secs(2);
@@ -115,6 +117,8 @@ struct Flow {
     rule: usize,
     uplink: usize,
     used_at: Timestamp,
+    /// Whether a reply has arrived on `uplink`.
+    has_reply: bool,
     window: ReceiveWindow,
 }
 
@@ -123,6 +127,8 @@ struct Uplink {
     observation: Option<UplinkObservation>,
     /// When its path was first observed as failed.
     failed_at: Option<Timestamp>,
+    /// Until when it has no route, indexed by `is_ipv6`.
+    unroutable_until: [Timestamp; 2],
     pinged_at: Timestamp,
     /// The sum of `byte_counts` at the last measurement or ping.
     measured_bytes: u64,
@@ -195,7 +201,8 @@ impl Breakout {
         {
             self.denying_version = Some(self.policy.version());
         }
-        let flow = flow.map_err(|it| is_reportable.then_some(it))?;
+        let mut flow = flow.map_err(|it| is_reportable.then_some(it))?;
+        flow.has_reply |= direction == Direction::Down;
         if headers.kind != PacketKind::Error
             && (self.flows.len() < MAX_FLOWS || self.flows.contains_key(&key))
         {
@@ -207,6 +214,17 @@ impl Breakout {
             uplink.byte_counts[direction as usize] += packet.len() as u64;
         }
         Ok((flow.uplink, direction))
+    }
+
+    /// Records that the kernel has no route for a packet of one family on `uplink`. The driver then
+    /// passes the packet to [`handle_packet`](Self::handle_packet) again, if this returns true. An
+    /// established flow stays, because a flap of the link removes the route too.
+    pub fn handle_missing_route(&mut self, now: Timestamp, uplink: usize, packet: &[u8]) -> bool {
+        let Some(headers) = self.fragments.parse_packet(None, packet) else { return false };
+        let is_ipv6 = headers.tuple.destination.is_ipv6();
+        self.uplinks[uplink].unroutable_until[usize::from(is_ipv6)] = now + NO_ROUTE_HOLD;
+        let flow = self.flows.get(&(headers.protocol.0, headers.tuple));
+        !flow.is_some_and(|flow| flow.has_reply && flow.uplink == uplink)
     }
 
     /// Returns the next packet that may leave, with its uplink's index and its direction.
@@ -309,9 +327,15 @@ impl Breakout {
             return Err(Refusal::LimitReached);
         }
         let links = self.policy.document().breakout_rules[rule].get_links();
+        let has_reply = |index| known.is_some_and(|flow| flow.has_reply && flow.uplink == index);
         let rank_uplink = |(index, uplink): (usize, &Uplink)| {
             let observation = uplink.observation.filter(|it| it.has_budget)?;
             let preference = links.iter().position(|kind| *kind == observation.kind)?;
+            let has_route =
+                now >= uplink.unroutable_until[usize::from(key.1.destination.is_ipv6())];
+            if !has_route && !has_reply(index) {
+                return None;
+            }
             // Where no hub answers, the internet may still work, so a failed uplink is a last resort.
             let has_failed = uplink.failed_at.is_some_and(|at| now - at >= OUTAGE_TOLERANCE);
             let is_change = known.is_none_or(|flow| flow.uplink != index);
@@ -323,6 +347,7 @@ impl Breakout {
             rule,
             uplink,
             used_at: now,
+            has_reply: has_reply(uplink),
             window: known.map(|it| it.window).unwrap_or_default(),
         })
     }

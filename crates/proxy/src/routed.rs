@@ -43,7 +43,7 @@ pub struct RoutedQueue {
     byte_count: usize,
     /// Until then, the queue can hold packets that have waited for a working path.
     stalled_until: Timestamp,
-    /// The packets that were accepted and never sent, or never confirmed.
+    /// The packets that were accepted and never sent.
     pub(crate) drop_count: u64,
 }
 

@@ -8,6 +8,7 @@ mod chunk_writer;
 mod copies;
 mod elastic;
 mod session_limiter;
+mod starvation;
 mod test_load;
 
 use std::time::Duration;
@@ -20,6 +21,7 @@ use self::chunk_writer::ChunkWriter;
 pub(crate) use self::copies::{Copies, HubMessage};
 use self::elastic::{ClassShares, OverheadFilter};
 pub(crate) use self::session_limiter::SessionLimiter;
+use self::starvation::StarvationGuard;
 use crate::congestion::controller::PathController;
 use crate::congestion::pacer::{Pacer, PriorityTraffic};
 use crate::datagram::DatagramSender;
@@ -55,6 +57,7 @@ pub(crate) struct PathSender {
     segmented_packet_id: u8,
     /// Per class, whether routed packets go before streams next.
     is_routed_turn: [bool; 4],
+    starvation_guards: [StarvationGuard; 4],
 }
 
 impl PathSender {
@@ -245,7 +248,26 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
         if self.routes.pinned[class as usize] != Some(path) {
             return None;
         }
-        self.send_datagram(path, class).or_else(|| self.send_routed(path, class, burst))
+        let is_contended = self.datagrams.has_queued(class)
+            && (!self.routed[class as usize].is_empty() || self.has_stream_data(path, class));
+        let turn_bytes = burst * self.get_packet_size(path);
+        let guard = &mut self.paths[path].starvation_guards[class as usize];
+        if !is_contended {
+            *guard = StarvationGuard::default();
+        } else if guard.take_turn(self.now, turn_bytes) {
+            return self.send_routed(path, class, burst);
+        }
+        let Some(bytes) = self.send_datagram(path, class) else {
+            return self.send_routed(path, class, burst);
+        };
+        self.paths[path].starvation_guards[class as usize].record_datagram(bytes);
+        Some(bytes)
+    }
+
+    fn has_stream_data(&mut self, path: usize, class: Class) -> bool {
+        self.get_unsent_class(path) == Some(class)
+            || (self.flows.get_scheduled_count(class) > 0
+                && self.flows.find_sendable_flow(class, self.compute_skip(path, class)).is_some())
     }
 
     /// Sends the next datagram of `class`, if there is one, and returns its bytes on `path`.
@@ -270,8 +292,7 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
         if self.routed[class as usize].is_empty() {
             return None;
         }
-        let has_stream_data = self.get_unsent_class(path) == Some(class)
-            || self.flows.find_sendable_flow(class, self.compute_skip(path, class)).is_some();
+        let has_stream_data = self.has_stream_data(path, class);
         let is_routed_turn = &mut self.paths[path].is_routed_turn[class as usize];
         *is_routed_turn = !*is_routed_turn || !has_stream_data;
         if !*is_routed_turn {

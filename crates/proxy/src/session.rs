@@ -375,7 +375,7 @@ impl Session {
         Ok(())
     }
 
-    /// Counts and reports a routed packet that has found no path, or has no receipt.
+    /// Counts and reports a routed packet that has waited in vain for a path.
     pub fn expire_routed(&mut self, class: Class, packet: Vec<u8>) {
         self.routed[class as usize].drop_count += 1;
         self.flows.events.push_back(SessionEvent::RoutedExpired(packet));

@@ -2,7 +2,7 @@
 //! rule, at a lower priority than the worker, so guests cannot delay a payment or a call.
 
 use std::fs::File;
-use std::io::{self, Read};
+use std::io::{self, ErrorKind, Read};
 use std::net::{IpAddr, SocketAddr};
 use std::sync::{Arc, Mutex, MutexGuard, Weak, mpsc};
 use std::time::Duration;
@@ -176,32 +176,45 @@ impl State {
         for _ in 0..READ_BUDGET {
             let length = match (&*self.device).read(buffer) {
                 Ok(length) => length,
-                Err(error) => return error.kind() == io::ErrorKind::WouldBlock,
+                Err(error) => return error.kind() == ErrorKind::WouldBlock,
             };
             let packet = buffer.get(TUN_HEADER_LENGTH..length).unwrap_or_default();
-            match self.breakout.handle_packet(get_time(), packet) {
-                Ok((uplink, Direction::Down)) => self.count_packet(uplink, packet),
-                Ok((_, Direction::Up)) | Err(None) => {}
-                Err(Some(refusal)) => {
-                    let error = match refusal {
-                        Refusal::Denied => IcmpError::Prohibited,
-                        _ => IcmpError::NetworkUnreachable,
-                    };
-                    if let Ok(ip) = IpSlice::from_slice(packet) {
-                        self.errors.report_packet(ip.source_addr(), packet, error);
-                    }
+            self.queue_packet(packet);
+        }
+        true
+    }
+
+    fn queue_packet(&mut self, packet: &[u8]) {
+        match self.breakout.handle_packet(get_time(), packet) {
+            Ok((uplink, Direction::Down)) => self.count_packet(uplink, packet),
+            Ok((_, Direction::Up)) | Err(None) => {}
+            Err(Some(refusal)) => {
+                let error = match refusal {
+                    Refusal::Denied => IcmpError::Prohibited,
+                    _ => IcmpError::NetworkUnreachable,
+                };
+                if let Ok(ip) = IpSlice::from_slice(packet) {
+                    self.errors.report_packet(ip.source_addr(), packet, error);
                 }
             }
         }
-        true
     }
 
     fn send_packets(&mut self) {
         while let Some((uplink, direction, packet)) = self.breakout.poll_packet(get_time()) {
             if direction == Direction::Down {
-                self.lan.send_packet(&packet);
-            } else if self.uplinks.get_mut(uplink).is_some_and(|it| it.send_packet(&packet)) {
-                self.count_packet(uplink, &packet);
+                _ = self.lan.send_packet(&packet);
+                continue;
+            }
+            let Some(output) = self.uplinks.get_mut(uplink) else { continue };
+            match output.send_packet(&packet).map_err(|error| error.kind()) {
+                Ok(()) => self.count_packet(uplink, &packet),
+                Err(ErrorKind::NetworkUnreachable | ErrorKind::AddrNotAvailable)
+                    if self.breakout.handle_missing_route(get_time(), uplink, &packet) =>
+                {
+                    self.queue_packet(&packet);
+                }
+                Err(_) => {}
             }
         }
     }
@@ -235,11 +248,8 @@ impl State {
 }
 
 impl Output {
-    /// Returns whether the kernel has taken `packet`.
-    fn send_packet(&mut self, packet: &[u8]) -> bool {
-        let Ok(destination) = IpSlice::from_slice(packet).map(|ip| ip.destination_addr()) else {
-            return false;
-        };
+    fn send_packet(&mut self, packet: &[u8]) -> io::Result<()> {
+        let destination = IpSlice::from_slice(packet).map_err(io::Error::other)?.destination_addr();
         let slot = &mut self.sockets[usize::from(destination.is_ipv6())];
         let result = slot.take().map_or_else(|| open_socket(&self.binding, destination), Ok);
         let result = result.and_then(|socket| {
@@ -247,9 +257,7 @@ impl Output {
             *slot = Some(socket);
             Ok(())
         });
-        result
-            .inspect_err(|error| debug!(%destination, %error, "cannot send a breakout packet"))
-            .is_ok()
+        result.inspect_err(|error| debug!(%destination, %error, "cannot send a breakout packet"))
     }
 }
 
@@ -261,6 +269,9 @@ fn open_socket(binding: &Binding, family: IpAddr) -> io::Result<Socket> {
     // Without an interface, only a source rule selects the uplink, so the other family has none.
     let is_needed = |it: &IpAddr| binding.interface.is_none() || it.is_ipv6() == family.is_ipv6();
     if let Some(address) = binding.address.filter(is_needed) {
+        if address.is_ipv6() != family.is_ipv6() {
+            return Err(ErrorKind::AddrNotAvailable.into());
+        }
         socket.bind(&SocketAddr::new(address, 0).into())?;
     }
     Ok(socket)

@@ -256,3 +256,19 @@ fn only_a_flows_own_device_may_send_an_icmp_error_about_it() {
         assert_eq!(breakout.handle_packet(now, &error), expected);
     }
 }
+
+#[test]
+fn flow_without_a_reply_avoids_an_uplink_that_has_no_route() {
+    let (mut breakout, now) = (create_breakout(), get_time(0));
+    let [fiber, lte] = [LinkKind::Fiber, LinkKind::Lte].map(|it| Some(build_observation(0, it)));
+    breakout.handle_observations(now, [fiber, lte, None, None]);
+    let [established, new] = [1, 2].map(|port| build_segment(Direction::Up, port, None));
+    breakout.handle_packet(now, &established).unwrap();
+    breakout.handle_packet(now, &build_segment(Direction::Down, 1, None)).unwrap();
+    assert!(!breakout.handle_missing_route(now, 0, &established));
+    assert_eq!(breakout.handle_packet(now, &established), Ok((0, Direction::Up)));
+    assert_eq!(breakout.handle_packet(now, &new), Ok((1, Direction::Up)));
+    assert!(breakout.handle_missing_route(now, 1, &new));
+    assert_eq!(breakout.handle_packet(now, &new), Err(Some(Refusal::NoPath)));
+    assert!(breakout.handle_packet(now + NO_ROUTE_HOLD, &new).is_ok());
+}

@@ -1,8 +1,8 @@
 //! The unsent datagrams of one class (`journal/realtime-overload.md`).
 //!
 //! Flows take turns by deficit round robin (Shreedhar and Varghese, 1995), so a flow that sends
-//! too much loses only its own datagrams. During an overload, a real-time flow skips to its newest
-//! frame: the link then carries whole, recent frames, and not the remains of expiring ones.
+//! too much loses only its own datagrams. During an overload, a real-time flow above its share skips
+//! to its newest frame: the link then carries whole, recent frames, and not the remains of expiring ones.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -48,12 +48,15 @@ struct Entry {
     datagram: QueuedDatagram,
     /// When the first datagram of its frame was received.
     frame_at: Timestamp,
+    /// The bytes that the other flows had sent when it was queued, less a constant of its flow.
+    other_bytes: usize,
 }
 
 #[derive(Default)]
 struct FlowQueue {
     entries: VecDeque<Entry>,
     queued_bytes: usize,
+    sent_bytes: usize,
     credit: isize,
     /// The frame of the latest datagram that left.
     started_frame_at: Option<Timestamp>,
@@ -77,6 +80,7 @@ pub(super) struct FairQueue {
     /// The keys of `flows`, in the order of their turns.
     turns: VecDeque<FlowId>,
     queued_bytes: usize,
+    sent_bytes: usize,
     overloaded_until: Timestamp,
     /// The storage of the latest flow that emptied. It saves a call one allocation per datagram.
     spare_entries: VecDeque<Entry>,
@@ -126,7 +130,11 @@ impl FairQueue {
         let frame_at = previous.map_or(at, |previous| previous.frame_at);
         queue.queued_bytes += datagram.get_size();
         self.queued_bytes += datagram.get_size();
-        queue.entries.push_back(Entry { datagram, frame_at });
+        queue.entries.push_back(Entry {
+            datagram,
+            frame_at,
+            other_bytes: self.sent_bytes - queue.sent_bytes,
+        });
         true
     }
 
@@ -145,8 +153,13 @@ impl FairQueue {
             let queue = self.flows.get_mut(&flow)?;
             let newest_frame_at = queue.entries.back().map(|entry| entry.frame_at);
             let kept_frames = [queue.started_frame_at, newest_frame_at];
+            // A flow may only have waited for the long frame of another, and then catches up.
+            let other_bytes = self.sent_bytes - queue.sent_bytes;
+            let passed_bytes = queue.entries.front().map_or(0, |it| other_bytes - it.other_bytes);
+            let is_above_share = queue.queued_bytes * (self.turns.len() - 1).max(1) > passed_bytes;
             while let Some(Entry { datagram, .. }) = queue.pop_if(|entry| {
                 let is_superseded = now < self.overloaded_until
+                    && is_above_share
                     && entry.datagram.realtime
                     && now - entry.frame_at > MAX_STANDING_DELAY
                     && !kept_frames.contains(&Some(entry.frame_at));
@@ -163,9 +176,11 @@ impl FairQueue {
             if queue.credit <= 0 && !continues_frame {
                 queue.credit += QUANTUM;
                 self.turns.rotate_left(1);
-            } else if let Some(Entry { datagram, frame_at }) = queue.pop_if(|_| true) {
+            } else if let Some(Entry { datagram, frame_at, .. }) = queue.pop_if(|_| true) {
                 queue.credit -= datagram.get_size() as isize;
                 queue.started_frame_at = Some(frame_at);
+                queue.sent_bytes += datagram.get_size();
+                self.sent_bytes += datagram.get_size();
                 self.queued_bytes -= datagram.get_size();
                 return Some(datagram);
             } else {
@@ -271,6 +286,13 @@ mod tests {
             assert!((47..=49).contains(&camera.frames.len()), "{}", camera.frames.len());
             assert!(camera.frames.values().all(|&count| count == CAMERA.count));
         }
+    }
+
+    #[test]
+    fn small_flow_loses_nothing_while_it_waits_for_the_long_frames_of_another() {
+        let large_camera = Source { interval_ms: 50, count: 60, ..CAMERA };
+        let results = run_link(&[large_camera, Source { count: 4, ..CAMERA }], true);
+        assert_eq!(results[1].frames.values().sum::<usize>(), 100 * 4);
     }
 
     #[test]

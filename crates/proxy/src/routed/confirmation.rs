@@ -93,13 +93,12 @@ impl UnconfirmedPackets {
         self.classes.iter().map(ClassPackets::poll_timeout).fold(Timestamp::MAX, Timestamp::min)
     }
 
-    /// Returns the class and the start of a packet that counts as lost at `now`.
-    pub(crate) fn pop_lost_packet(&mut self, now: Timestamp) -> Option<(Class, Vec<u8>)> {
-        let mut classes = Class::ALL.into_iter().zip(&mut self.classes);
-        let (class, sent) = classes.find(|(_, sent)| sent.poll_timeout() <= now)?;
+    /// Returns the start of a packet that counts as lost at `now`.
+    pub(crate) fn pop_lost_packet(&mut self, now: Timestamp) -> Option<Vec<u8>> {
+        let sent = self.classes.iter_mut().find(|sent| sent.poll_timeout() <= now)?;
         let packet = sent.packets.front_mut()?.take()?;
         sent.remove_resolved();
-        Some((class, packet.quote))
+        Some(packet.quote)
     }
 
     pub(crate) fn release_spare_capacity(&mut self) {
@@ -180,7 +179,7 @@ mod tests {
 
     fn list_lost_labels(sent: &mut UnconfirmedPackets) -> Vec<u8> {
         let pop_packet = || sent.pop_lost_packet(Timestamp::ZERO + RECEIPT_TIMEOUT);
-        std::iter::from_fn(pop_packet).map(|(_, quote)| quote[28]).collect()
+        std::iter::from_fn(pop_packet).map(|quote| quote[28]).collect()
     }
 
     #[test]

@@ -3,6 +3,7 @@
 use nestgate_wire::{Class, Timestamp};
 
 use super::Session;
+use crate::event::SessionEvent;
 use crate::message::ControlMessage;
 use crate::routed::{RoutedQueue, is_udp};
 
@@ -36,8 +37,9 @@ impl Session {
 
     /// Reports the UDP packets that have no receipt in time, or whose queue has had no working path.
     pub(super) fn expire_routed_packets(&mut self, now: Timestamp) {
-        while let Some((class, quote)) = self.unconfirmed_routed.pop_lost_packet(now) {
-            self.expire_routed(class, quote);
+        // These count as no drops, because only their receipts may be lost.
+        while let Some(quote) = self.unconfirmed_routed.pop_lost_packet(now) {
+            self.flows.events.push_back(SessionEvent::RoutedExpired(quote));
         }
         for class in Class::ALL {
             let signal = self.adjusted_routes.pinned[class as usize].map(|it| self.get_signal(it));
