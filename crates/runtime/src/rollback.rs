@@ -4,8 +4,10 @@
 //! if a package has replaced it. That closes all of its sockets. It then watches the new process,
 //! and either exits or becomes the gateway again, with the configuration that it had.
 
+use std::cell::Cell;
+use std::fs::File;
 use std::io::{self, Write};
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd, RawFd};
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -15,8 +17,10 @@ use std::{env, process, thread};
 use anyhow::{Context, anyhow};
 use nestgate_node::Status;
 use nestgate_wire::Role;
+use nix::sys::memfd::{MFdFlags, memfd_create};
 use nix::sys::signal::{SigSet, Signal};
 use nix::sys::signalfd::{SfdFlags, SignalFd};
+use rustix::process::Signal as ProcessSignal;
 use serde::{Deserialize, Serialize};
 use tracing::{error, info};
 
@@ -58,6 +62,7 @@ pub(crate) struct RollbackState {
     pub(crate) name: String,
     pub(crate) admin_socket: PathBuf,
     /// The configuration in force. Its file has the new one.
+    #[serde(skip)]
     pub(crate) config: serde_json::Value,
     /// The path at which a package installs the next release.
     pub(crate) program: Option<PathBuf>,
@@ -69,42 +74,71 @@ pub(crate) struct RollbackState {
 impl RollbackState {
     /// Replaces this process's image, and returns only an error. `client` awaits the outcome.
     pub(crate) fn execute_watcher(&self, client: UnixStream) -> anyhow::Error {
-        let mut arguments = env::args_os();
-        let state = serde_json::to_string(self).expect("the state has a JSON form");
-        let error = process::Command::new("/proc/self/exe")
-            .arg0(arguments.next().unwrap_or_default())
-            .args(arguments)
-            .env(ROLLBACK_STATE_VARIABLE, state)
-            .stdin(OwnedFd::from(client))
-            .exec();
+        let Err(error) = self.execute_program(&client);
         notify_service_manager(&format!("MAINPID={}", self.successor_id));
+        // The command itself checks that the new process carries traffic.
+        self.confirm_upgrade(&client);
         anyhow!(error).context("cannot execute /proc/self/exe to watch the new process")
     }
 
-    fn load() -> anyhow::Result<Option<Self>> {
+    fn execute_program(&self, client: &UnixStream) -> io::Result<std::convert::Infallible> {
+        // An environment variable holds only 128 KiB.
+        let mut config_file = File::from(memfd_create("configuration", MFdFlags::empty())?);
+        config_file.write_all(&serde_json::to_vec(&self.config)?)?;
+        let mut arguments = env::args_os();
+        Err(process::Command::new("/proc/self/exe")
+            .arg0(arguments.next().unwrap_or_default())
+            .args(arguments)
+            .env(ROLLBACK_STATE_VARIABLE, serde_json::to_string(&(self, config_file.as_raw_fd()))?)
+            .stdin(OwnedFd::from(client.try_clone()?))
+            .exec())
+    }
+
+    fn confirm_upgrade(&self, mut client: &UnixStream) {
+        let Self { name, successor_id, .. } = self;
+        _ = writeln!(
+            client,
+            "{UPGRADE_CONFIRMATION} {name}: process {successor_id} has taken over"
+        );
+    }
+
+    /// Returns the state without `config`, and the descriptor of the file that has it.
+    fn load() -> anyhow::Result<Option<(Self, RawFd)>> {
         let state = env::var(ROLLBACK_STATE_VARIABLE).ok().map(|text| serde_json::from_str(&text));
         state.transpose().with_context(|| format!("{ROLLBACK_STATE_VARIABLE} is invalid"))
     }
 
-    /// Returns how this process must start again, or `None` if the upgrade has succeeded.
+    /// Returns how this process must start again, or `None` if the upgrade has succeeded or the
+    /// gateway has been stopped.
     fn watch_successor(&self) -> anyhow::Result<Option<Start>> {
         let mut client = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
-        let Self { name, successor_id, .. } = self;
+        let successor_id = &self.successor_id;
         let successor = SuccessorProcess::open(*successor_id).ok();
         let has_exited = || successor.as_ref().is_none_or(|it| it.wait_for_exit(Duration::ZERO));
         let is_connected = |it: &[Status]| Connectivity::from_statuses(it) >= self.connectivity;
-        let (start, cause) = match poll_status(&self.admin_socket, is_connected, has_exited) {
+        let forwarder = SignalForwarder::new(successor.as_ref())?;
+        let is_draining = |workers: &[Status]| workers.iter().any(|worker| worker.draining);
+        let result = poll_status(
+            &self.admin_socket,
+            |workers| is_connected(workers) || is_draining(workers),
+            || forwarder.forward_signals() || has_exited(),
+        );
+        if forwarder.forward_signals() || result.as_deref().is_ok_and(is_draining) {
+            _ = writeln!(client, "the gateway was stopped before the new process had connected");
+            forwarder.wait_for_exit();
+            return Ok(None);
+        }
+        let (start, cause) = match result {
             Ok(workers) if is_connected(&workers) => {
                 info!(successor_id, "the new process is connected");
                 if self.config.get("intercept").is_some() {
                     hand_over_rules(&self.admin_socket);
                 }
                 notify_service_manager(&format!("MAINPID={successor_id}"));
-                _ = writeln!(
-                    client,
-                    "{UPGRADE_CONFIRMATION} {name}: process {successor_id} has taken over"
-                );
-                successor.iter().try_for_each(forward_stop_signal)?;
+                self.confirm_upgrade(&client);
+                if forwarder.forward_signals() {
+                    forwarder.wait_for_exit();
+                }
                 return Ok(None);
             }
             Ok(workers) => {
@@ -131,7 +165,11 @@ pub fn load_config_or_roll_back<Config: ConfigFile>(
     path: &Path,
     start: Start,
 ) -> anyhow::Result<Option<(Config, Start)>> {
-    let Some(state) = RollbackState::load()? else { return Ok(Some((Config::load(path)?, start))) };
+    let Some((mut state, descriptor)) = RollbackState::load()? else {
+        return Ok(Some((Config::load(path)?, start)));
+    };
+    state.config = serde_json::from_slice(&std::fs::read(format!("/proc/self/fd/{descriptor}"))?)?;
+    nix::unistd::close(descriptor)?;
     // The kernel has named the process after `/proc/self/exe`.
     _ = rustix::thread::set_name(c"nestgate");
     crate::standard_error::start_writer_thread()?;
@@ -150,13 +188,19 @@ pub(crate) fn hand_over_rules(admin_socket: &Path) {
 
 /// The path at which a package installs the next release. After a rollback, another file runs.
 pub(crate) fn find_program_path() -> Option<PathBuf> {
-    RollbackState::load().ok()?.map_or_else(|| env::current_exe().ok(), |state| state.program)
+    RollbackState::load().ok()?.map_or_else(|| env::current_exe().ok(), |(state, _)| state.program)
 }
 
 /// Upgrades the shop or connector at `admin_socket`, and returns its confirmation once the new process
 /// carries traffic.
 pub fn upgrade_gateway(admin_socket: &Path) -> anyhow::Result<String> {
-    let find_fault = |workers: &[Status]| workers.iter().find_map(find_connectivity_fault);
+    // Under `[fallback]`, a shop has sessions without a policy version.
+    let find_fault = |workers: &[Status]| {
+        let is_faulty = |it: &&Status| {
+            it.role != Role::Shop || Connectivity::from_statuses(workers) < Connectivity::Session
+        };
+        workers.iter().filter(is_faulty).find_map(find_connectivity_fault)
+    };
     let wait_for_traffic = || {
         let workers = poll_status(admin_socket, |it| find_fault(it).is_none(), || false)?;
         find_fault(&workers).map_or(Ok(()), |fault| Err(anyhow!(fault)))
@@ -178,15 +222,15 @@ pub fn upgrade_gateway(admin_socket: &Path) -> anyhow::Result<String> {
 }
 
 /// Returns the first status that `is_expected`, or the last result after [`CONNECT_TIMEOUT`] or
-/// once the process `has_exited`.
+/// once `is_aborted`.
 fn poll_status(
     admin_socket: &Path,
     is_expected: impl Fn(&[Status]) -> bool,
-    has_exited: impl Fn() -> bool,
+    is_aborted: impl Fn() -> bool,
 ) -> anyhow::Result<Vec<Status>> {
     let deadline = Instant::now() + CONNECT_TIMEOUT;
     loop {
-        let is_last = has_exited();
+        let is_last = is_aborted();
         let result = fetch_status(admin_socket);
         if is_last || result.as_deref().is_ok_and(&is_expected) || Instant::now() >= deadline {
             return result;
@@ -195,12 +239,36 @@ fn poll_status(
     }
 }
 
-/// The service manager stops the process that it knows. The signal is pending, because `exec` has
-/// kept the gateway's signal mask.
-fn forward_stop_signal(successor: &SuccessorProcess) -> io::Result<()> {
-    let signals = SigSet::from_iter([Signal::SIGTERM, Signal::SIGINT]);
-    if SignalFd::with_flags(&signals, SfdFlags::SFD_NONBLOCK)?.read_signal()?.is_some() {
-        successor.send_signal(rustix::process::Signal::TERM);
+/// Passes the stop signals of this process, which the service manager knows, to the new one. They stay
+/// pending, because `exec` has kept the gateway's signal mask.
+struct SignalForwarder<'a> {
+    signals: SignalFd,
+    successor: Option<&'a SuccessorProcess>,
+    has_forwarded: Cell<bool>,
+}
+
+impl<'a> SignalForwarder<'a> {
+    fn new(successor: Option<&'a SuccessorProcess>) -> io::Result<Self> {
+        let mask = SigSet::from_iter([Signal::SIGTERM, Signal::SIGINT]);
+        let signals = SignalFd::with_flags(&mask, SfdFlags::SFD_NONBLOCK | SfdFlags::SFD_CLOEXEC)?;
+        Ok(Self { signals, successor, has_forwarded: Cell::new(false) })
     }
-    Ok(())
+
+    /// Returns whether there has been a signal so far.
+    fn forward_signals(&self) -> bool {
+        while let Ok(Some(info)) = self.signals.read_signal() {
+            let is_interrupt = info.ssi_signo == Signal::SIGINT as u32;
+            let signal = if is_interrupt { ProcessSignal::INT } else { ProcessSignal::TERM };
+            self.successor.inspect(|successor| successor.send_signal(signal));
+            self.has_forwarded.set(true);
+        }
+        self.has_forwarded.get()
+    }
+
+    /// systemd kills the whole unit once its main process has exited, which would end the drain.
+    fn wait_for_exit(&self) {
+        while self.successor.is_some_and(|successor| !successor.wait_for_exit(POLL_INTERVAL)) {
+            self.forward_signals();
+        }
+    }
 }

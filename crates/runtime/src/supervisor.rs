@@ -7,7 +7,6 @@ mod upgrade;
 mod versions;
 
 use std::io::{self, Write};
-use std::os::unix::net::UnixStream;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -89,7 +88,6 @@ pub(crate) struct Supervisor<'a> {
     admin_socket: AdminSocket,
     sender: Sender<Notification>,
     notifications: Receiver<Notification>,
-    drain_clients: Vec<UnixStream>,
     pub(crate) roster: Option<Arc<Roster>>,
     /// Present until this process has taken over from a running one.
     successor: Option<Successor>,
@@ -146,7 +144,6 @@ impl<'a> Supervisor<'a> {
             admin_socket,
             sender,
             notifications,
-            drain_clients: Vec::new(),
             roster: successor.as_ref().and_then(|successor| successor.roster.clone()),
             watcher: successor.as_ref().and_then(|successor| successor.watcher.clone()),
             successor,
@@ -323,7 +320,9 @@ impl<'a> Supervisor<'a> {
                 }
                 Notification::TableDamaged => {}
                 Notification::Admin(AdminRequest::Drain(client)) => {
-                    self.drain_clients.extend(client);
+                    // The client waits for its stream to close, which only the exit may do.
+                    std::mem::forget(client);
+                    self.watcher.take().inspect(|watcher| watcher.announce_stop());
                     drain_deadline.get_or_insert_with(|| self.start_drain(workers));
                 }
                 Notification::Admin(AdminRequest::Upgrade(client)) => {
@@ -338,7 +337,10 @@ impl<'a> Supervisor<'a> {
                     }
                 }
                 Notification::SuccessorEnded(end) => self.fail_upgrade(end),
-                Notification::Interrupted => break,
+                Notification::Interrupted => {
+                    self.watcher.take().inspect(|watcher| watcher.announce_stop());
+                    break;
+                }
                 Notification::WorkerDrained(index) => is_drained[index] = true,
                 Notification::WorkerFailed(error) => return Err(error).context("a worker failed"),
             }

@@ -63,12 +63,15 @@ impl Damping {
     }
 }
 
+/// Video stays on a real-time capable path for this long after its last datagram.
+const VIDEO_DATAGRAM_HOLD_TIME: Duration = Duration::from_secs(10);
+
 /// What the policy and the configuration say about one path.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct PathRules {
     /// The preference of each class, lowest first; `None` if the class is denied.
     pub preferences: [Option<u8>; 4],
-    /// Whether the path is used only while no unmetered path works.
+    /// Whether the path is used only while no unmetered path can carry the class.
     pub metered: bool,
     /// Whether it is a satellite link. One that is fast enough for calls stalls at each handover,
     /// but too rarely to count as unsteady.
@@ -87,6 +90,9 @@ pub struct PathSelector {
     /// The end of the backoff after other senders have built a queue on that path.
     contended_until: Timestamp,
     next_decision_at: Timestamp,
+    /// The video datagrams so far, and until when their class needs a real-time capable path.
+    video_datagram_count: u64,
+    video_datagrams_until: Timestamp,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -209,6 +215,13 @@ impl PathSelector {
         self.qualities[path].record_signal(now, signal, has_backlog);
     }
 
+    /// Takes the number of video datagrams that local applications have sent so far.
+    pub fn record_video_datagrams(&mut self, now: Timestamp, count: u64) {
+        if std::mem::replace(&mut self.video_datagram_count, count) != count {
+            self.video_datagrams_until = now + VIDEO_DATAGRAM_HOLD_TIME;
+        }
+    }
+
     /// Chooses the routes. Call it when a path's state or the rules change, and at the decision time.
     pub fn select_routes(
         &mut self,
@@ -261,21 +274,29 @@ impl PathSelector {
             let preferences =
                 rules.map(|rules| rules.preferences.get(slot).copied().unwrap_or(Some(0)));
             let is_working = |path: usize| signals[path].is_up() && preferences[path].is_some();
-            let has_unmetered = (0..MAX_PATHS).any(|path| is_working(path) && !rules[path].metered);
+            let needs_realtime = (slot == Class::Voice as usize
+                || (slot == Class::Video as usize && now < self.video_datagrams_until))
+                && (0..MAX_PATHS).any(|path| is_working(path) && realtime_capable[path]);
+            let is_too_slow = |path: usize| needs_realtime && !realtime_capable[path];
+            let is_unmetered = |path: &usize| is_working(*path) && !rules[*path].metered;
+            let mut unmetered = (0..MAX_PATHS).filter(is_unmetered);
+            // Video streams stay off a metered path that only real-time video needs.
+            let avoids_metered_streams =
+                slot == Class::Video as usize && unmetered.clone().next().is_some();
+            let has_unmetered = unmetered.any(|path| !is_too_slow(path));
             let delays_streams =
                 self.qualities.each_ref().map(|quality| quality.delays_streams(now));
             let avoids_heavy_loss = (slot == Class::Video as usize || slot == Class::Bulk as usize)
                 && (0..MAX_PATHS)
-                    .any(|path| is_working(path) && !rules[path].metered && !delays_streams[path]);
+                    .any(|path| is_unmetered(&path) && !delays_streams[path] && !is_too_slow(path));
             let costs: [Option<f32>; MAX_PATHS] = std::array::from_fn(|path| {
                 let is_avoided = (has_unmetered && rules[path].metered)
                     || (avoids_heavy_loss && delays_streams[path]);
                 let is_usable = is_working(path) && !is_avoided;
-                let is_too_slow = slot == Class::Voice as usize && !routes.realtime_capable[path];
                 let preference = preferences[path].filter(|_| is_usable)?;
                 Some(
                     compute_cost(&signals[path], preference)
-                        + if is_too_slow { 100.0 } else { 0.0 },
+                        + if is_too_slow(path) { 100.0 } else { 0.0 },
                 )
             });
             let path = self.update_assignment(now, slot, &costs, is_decision, rng);
@@ -295,7 +316,9 @@ impl PathSelector {
             }
             if slot < Class::ALL.len() {
                 routes.pinned[slot] = path;
-                routes.usable[slot] = costs.map(|cost| cost.is_some());
+                routes.usable[slot] = std::array::from_fn(|path| {
+                    costs[path].is_some() && !(avoids_metered_streams && rules[path].metered)
+                });
                 routes.denied[slot] = preferences.map(|preference| preference.is_none());
             } else {
                 routes.control = path;

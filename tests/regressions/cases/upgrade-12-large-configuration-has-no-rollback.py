@@ -1,7 +1,8 @@
 """`upgrade` reports its outcome, and can roll back, whatever the size of the configuration.
 
-Trigger: a connector with one [[forward]] for each of 2,000 shops is reloaded with no change.
-Expected: `upgrade` exits 0.
+Trigger: a connector with one [[forward]] for each of 2,000 shops is reloaded with no change,
+and then with a `bind_address` that reaches no hub.
+Expected: the first `upgrade` exits 0, and the second is rolled back.
 Failure: it exits 2 with "the upgrade failed: " and no cause, although the new process has taken
 over. The old process has exited with "Argument list too long", so nothing watches the new one.
 CONTROL=1 has 200 forwards.
@@ -16,6 +17,7 @@ from harness.cluster import run_operator_command
 from harness.single_shop import (
     PAYMENT_ENDPOINT,
     build_single_shop,
+    edit_config,
     start_single_shop,
     wait_until_connected,
 )
@@ -34,8 +36,11 @@ old_process = start_single_shop()["connector-1"]
 wait_until_connected()
 exit_status, output = run_operator_command("upgrade --config connector-1/config.toml", "dc")
 time.sleep(1)
+edit_config("connector-1", "[gateway]\n", 'bind_address = "10.0.5.1"\n[gateway]\n')
+_, second_output = run_operator_command("upgrade --config connector-1/config.toml", "dc")
+is_rolled_back = "run again" in second_output and is_echoed("lan", PAYMENT_ENDPOINT, timeout=5)
 report_verdict(
-    exit_status == 0,
+    exit_status == 0 and is_rolled_back,
     f"`upgrade` exited {exit_status} ({output!r}); exit status of the old process:"
-    f" {old_process.poll()}; traffic passes: {is_echoed('lan', PAYMENT_ENDPOINT)}",
+    f" {old_process.poll()}; rolled back with traffic: {is_rolled_back}",
 )

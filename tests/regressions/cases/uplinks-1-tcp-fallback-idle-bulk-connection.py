@@ -2,17 +2,19 @@
 
 Trigger: the shop's network blocks UDP, and its NAT expires idle TCP mappings (here after 25 s;
 usually 5 to 60 min). A bulk connection is idle for longer than that, and then the server sends.
-Expected: the bytes arrive within 3 s.
+It sends again just after the NAT has lost all mappings, as in a restart.
+Expected: the bytes arrive within 3 s each time.
 Failure: nothing arrives, while payments work and the status shows the path as up.
 CONTROL=1 keeps the NAT's default timeout of 5 days.
 """
 
 import contextlib
 import socket
+import struct
 import time
 
 from harness.case import IS_CONTROL, report_verdict
-from harness.nodes import run_shell
+from harness.nodes import enter_namespace, run_shell
 from harness.single_shop import (
     PAYMENT_ENDPOINT,
     SERVER_ADDRESS,
@@ -23,6 +25,13 @@ from harness.single_shop import (
 from harness.sockets import is_echoed, open_socket, start_socket_thread
 
 NAT_TIMEOUT_S, BYTE_COUNT, MAX_STALL_S, WATCH_S = 25, 100_000, 3, 30
+
+
+def flush_nat_mappings():
+    netlink_netfilter, conntrack_delete, request_flag = 12, 0x102, 1
+    with enter_namespace("net"):
+        netlink = socket.socket(socket.AF_NETLINK, socket.SOCK_RAW, netlink_netfilter)
+    netlink.send(struct.pack("IHHIII", 20, conntrack_delete, request_flag, 0, 0, 0))
 
 
 def measure_download(server, client):
@@ -65,8 +74,12 @@ assert measure_download(server, client)[0] == BYTE_COUNT, (
 
 time.sleep(NAT_TIMEOUT_S + 5)
 received_count, seconds = measure_download(server, client)
+if not IS_CONTROL:
+    flush_nat_mappings()
+second_count, second_seconds = measure_download(server, client)
 report_verdict(
-    received_count == BYTE_COUNT and seconds <= MAX_STALL_S,
+    received_count == second_count == BYTE_COUNT and max(seconds, second_seconds) <= MAX_STALL_S,
+    f"{second_count} bytes in {second_seconds:.1f} s after the NAT's restart; "
     f"{received_count} of {BYTE_COUNT} bytes in {seconds:.1f} s after the idle period; payments"
     f" work: {is_echoed('lan', PAYMENT_ENDPOINT)}",
 )

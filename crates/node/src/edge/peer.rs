@@ -75,6 +75,11 @@ impl<State> Peer<State> {
     pub(super) fn update_routes(&mut self, now: Timestamp, rng: &mut StdRng) {
         let signals = std::array::from_fn(|path| *self.session.get_signal(path));
         let credit = self.session.get_clock_credit();
+        let mut counters = [ClassCounters::default(); 4];
+        self.session.add_counters(&mut counters);
+        let video = counters[Class::Video as usize];
+        self.selector
+            .record_video_datagrams(now, video.datagrams_delivered + video.datagrams_refused);
         self.session.set_routes(self.selector.select_routes(
             now,
             &signals,

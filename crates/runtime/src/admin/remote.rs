@@ -17,6 +17,7 @@ use nestgate_node::{DiagnosticMessage, Hub};
 use nestgate_policy::is_local_ip;
 use nestgate_wire::GatewayId;
 use serde::de::DeserializeOwned;
+use socket2::{Domain, Socket, Type};
 use ureq::http::{Method, Uri};
 use ureq::unversioned::resolver::{ResolvedSocketAddrs, Resolver};
 use ureq::unversioned::transport::{DefaultConnector, NextTimeout};
@@ -24,7 +25,7 @@ use ureq::unversioned::transport::{DefaultConnector, NextTimeout};
 use super::http::{REQUEST_TIMEOUT, Request, Response, read_token, start_server};
 use super::metrics::encode_metrics;
 use super::{Snapshot, SnapshotSource, TIMEOUT};
-use crate::handover::inherit_or_open;
+use crate::handover::{bind_beside_predecessor, inherit_or_open};
 use crate::shop_history::{ShopHistory, read_history};
 
 /// The longest response that the client reads, in bytes: 20,000 shops with four paths each.
@@ -157,12 +158,19 @@ pub(crate) fn start_http_server(
     let token = token_file.map(read_token).transpose()?;
     let certificate = StatusCertificate::from_token(token.as_deref())?;
     let tls_config = certificate.map(StatusCertificate::into_server_config).transpose()?;
-    let listener = inherit_or_open(format!("HTTP {address}"), || TcpListener::bind(address))
+    let listener = inherit_or_open(format!("HTTP {address}"), || bind_listener(address))
         .with_context(|| format!("cannot listen on metrics_address {address}"))?;
     let source = source.clone();
     Ok(start_server(listener, token, tls_config, THREAD_COUNT, move |request| {
         handle_request(request, &source)
     })?)
+}
+
+fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+    socket.set_reuse_address(true)?;
+    bind_beside_predecessor(&socket, address)?;
+    socket.listen(libc::SOMAXCONN).map(|()| socket.into())
 }
 
 fn handle_request(request: &Request, source: &SnapshotSource) -> io::Result<Response> {

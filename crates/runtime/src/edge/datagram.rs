@@ -34,7 +34,7 @@ use super::raw::{RawSockets, set_error_reporting};
 use super::{Ingress, SocketOptions};
 use crate::clock::{WallClock, get_time};
 use crate::event_source::{Source, register_source};
-use crate::handover::inherit_or_open;
+use crate::handover::{bind_beside_predecessor, inherit_or_open};
 use crate::socket::{
     Datagram, ReceiveBatch, create_socket, send_before, set_buffer_sizes, set_option, to_ip_address,
 };
@@ -195,7 +195,7 @@ impl Datagrams {
         let socket = inherit_or_open(name, || {
             let socket = self.options.create_listener(address, Type::DGRAM, ingress)?;
             configure_datagram_socket(&socket, address)?;
-            socket.bind(&address.into())?;
+            bind_beside_predecessor(&socket, address)?;
             Ok(socket)
         })?;
         let port = to_ip_address(&socket.local_addr()?)?.port();

@@ -23,6 +23,8 @@ pub(super) struct TunDevice {
     file: Arc<File>,
     name: String,
     has_offload: bool,
+    /// Whether the device has that setting. A predecessor reads it until the worker starts.
+    is_configured: bool,
     pub(super) is_readable: bool,
     /// A time after which all waiting packets have arrived. The device has no receive timestamps.
     empty_at: Timestamp,
@@ -36,7 +38,6 @@ impl TunDevice {
     /// With `has_offload`, a TCP packet can exceed the MTU, so it cannot be routed.
     pub(super) fn open(registry: &Registry, name: &str, has_offload: bool) -> io::Result<Self> {
         let file = inherit_or_open(format!("TUN {name}"), || create_tun_device(name))?;
-        set_tun_offload(&file, has_offload)?;
         register_source(registry, &file, Source::TunDevice.into(), Interest::READABLE)?;
         let mut filter = ReversePathFilter::default();
         filter.loosen_device_filter(name);
@@ -45,6 +46,7 @@ impl TunDevice {
             file,
             name: name.to_owned(),
             has_offload,
+            is_configured: false,
             is_readable: false,
             empty_at: Timestamp::ZERO,
             served_at: Timestamp::ZERO,
@@ -76,6 +78,11 @@ impl TunDevice {
 
     /// Call it once after each poll, before reading.
     pub(super) fn start_iteration(&mut self, now: Timestamp) {
+        if !std::mem::replace(&mut self.is_configured, true)
+            && let Err(error) = set_tun_offload(&self.file, self.has_offload)
+        {
+            warn!(device = self.name, %error, "cannot set the TUN device's offloads");
+        }
         if !self.is_readable {
             self.empty_at = self.served_at;
         }

@@ -1,8 +1,11 @@
 //! The listeners and devices that pass from one process to the next, by name.
 
 use std::io;
+use std::net::SocketAddr;
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
+
+use socket2::{SockRef, Socket};
 
 type Descriptor = dyn AsFd + Send + Sync;
 
@@ -26,6 +29,31 @@ pub(crate) fn inherit_or_open<T: AsFd + From<OwnedFd> + Send + Sync + 'static>(
     registry.open.retain(|(_, descriptor)| descriptor.strong_count() > 0);
     registry.open.push((name, Arc::<T>::downgrade(&value)));
     Ok(value)
+}
+
+/// Binds `socket`, also if unclaimed sockets of the predecessor have the port at an overlapping address.
+/// This process closes its copies of those, so that they end with the predecessor.
+pub(crate) fn bind_beside_predecessor(socket: &Socket, address: SocketAddr) -> io::Result<()> {
+    let error = match socket.bind(&address.into()) {
+        Err(error) if error.kind() == io::ErrorKind::AddrInUse => error,
+        result => return result,
+    };
+    let has_port = |(_, descriptor): &mut (String, OwnedFd)| {
+        let other = SockRef::from(&*descriptor);
+        let other_address = other.local_addr().ok().and_then(|address| address.as_socket());
+        other.r#type().ok() == socket.r#type().ok()
+            && other_address.is_some_and(|other| {
+                other.port() == address.port()
+                    && (other.ip().is_unspecified() || address.ip().is_unspecified())
+            })
+    };
+    let replaced: Vec<_> = lock_registry().inherited.extract_if(.., has_port).collect();
+    if replaced.is_empty() {
+        return Err(error);
+    }
+    replaced.iter().try_for_each(|(_, other)| SockRef::from(other).set_reuse_port(true))?;
+    socket.set_reuse_port(true)?;
+    socket.bind(&address.into())
 }
 
 /// Includes the unclaimed descriptors, which the previous configuration needs in a rollback.

@@ -27,6 +27,11 @@ impl WatcherProcess {
         Self { handle, deadline: Instant::now() + WATCH_TIMEOUT }
     }
 
+    /// Tells the watcher that the operator stops the gateway, so that it starts no other process.
+    pub(crate) fn announce_stop(&self) {
+        _ = pidfd_send_signal(&self.handle, Signal::TERM);
+    }
+
     /// Returns whether the upgrade has become final within `timeout`.
     pub(crate) fn wait_for_confirmation(&self, timeout: Duration) -> bool {
         let remaining = self.deadline.saturating_duration_since(Instant::now());

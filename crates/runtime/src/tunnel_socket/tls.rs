@@ -38,6 +38,11 @@ const REDIAL_INTERVAL: Duration = Duration::from_millis(500);
 /// A shop sends nothing while it waits for the hub's part of the TLS handshake, so TCP does not notice
 /// that the hub has given up. This equals the hub's own limit.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// A NAT can have dropped a connection that has been idle for this long. Only the shop can find out
+/// and dial again, so a hub then sends one packet of video or bulk on the urgent connection. While
+/// it has no connection for those, it does so at the interval.
+const MIN_NAT_TIMEOUT: Duration = Duration::from_secs(10);
+const DIVERSION_INTERVAL: Duration = Duration::from_millis(250);
 /// A packet can arrive this long after a later one on the other connection, and not count as lost.
 const MAX_REORDERING_TIME: Duration = Duration::from_secs(1);
 
@@ -72,6 +77,9 @@ struct Channel {
     used_at: Timestamp,
     /// At a shop: that of the next connection.
     segment_size: SegmentSize,
+    /// At a hub: when it last had video or bulk to send, and last diverted such a packet.
+    elastic_sent_at: Timestamp,
+    diverted_at: Timestamp,
 }
 
 #[derive(Default)]
@@ -81,6 +89,19 @@ struct Slot {
     latest_dial: Option<(Timestamp, SegmentSize)>,
     /// Whether [`TlsChannels::readable`] has it.
     is_readable: bool,
+}
+
+impl Channel {
+    /// At a hub that is about to send video or bulk: whether to divert one packet.
+    fn poll_diversion(&mut self, now: Timestamp) -> bool {
+        let is_due = now - std::mem::replace(&mut self.elastic_sent_at, now) >= MIN_NAT_TIMEOUT
+            || (self.slots[Priority::Elastic as usize].connection.is_none()
+                && now - self.diverted_at >= DIVERSION_INTERVAL);
+        if is_due {
+            self.diverted_at = now;
+        }
+        is_due
+    }
 }
 
 impl TlsChannels {
@@ -121,7 +142,10 @@ impl TlsChannels {
             let slot = &mut slots[priority as usize];
             slot.is_readable = false;
             let Some(connection) = &mut slot.connection else { continue };
+            let (is_shop, mut has_diverted_packet) = (slot.latest_dial.is_some(), false);
             let result = connection.receive_packets(|now, bytes| {
+                has_diverted_packet |= is_shop
+                    && matches!(Packet::parse(bytes), Ok(Packet::Data(it)) if it.priority != priority);
                 let arrival = Arrival { time: now, complete_until: now - MAX_REORDERING_TIME };
                 gateway.handle_packet(
                     now,
@@ -130,6 +154,9 @@ impl TlsChannels {
             });
             if connection.has_output() {
                 self.writable.push((index, priority));
+            }
+            if has_diverted_packet {
+                self.probe_elastic_connection(index);
             }
             match result {
                 Ok(true) => self.set_ready(index * 2 + priority as usize),
@@ -155,7 +182,7 @@ impl TlsChannels {
             (None, Some(_)) => self.insert_channel(rand::random(), address),
             (None, None) => return,
         };
-        let packets = payload.chunks(segment_size.max(1));
+        let mut packets = payload.chunks(segment_size.max(1));
         // A probe of the transport is a handshake, and needs only one connection.
         let (priority, required) = match packets.clone().next().map(Packet::parse) {
             Some(Ok(Packet::Data(header))) => (header.priority, &Priority::ALL[..]),
@@ -164,7 +191,18 @@ impl TlsChannels {
         if let Some(binding) = binding {
             self.channels[index].used_at = get_time();
             required.iter().for_each(|&it| self.open_connection(registry, binding, index, it));
+        } else if priority == Priority::Elastic && self.channels[index].poll_diversion(get_time()) {
+            self.queue_packets(index, Priority::Urgent, packets.by_ref().take(1));
         }
+        self.queue_packets(index, priority, packets);
+    }
+
+    fn queue_packets<'a>(
+        &mut self,
+        index: usize,
+        priority: Priority,
+        packets: impl Iterator<Item = &'a [u8]>,
+    ) {
         let Some(connection) = &mut self.channels[index].slots[priority as usize].connection else {
             return;
         };
@@ -211,6 +249,14 @@ impl TlsChannels {
         self.remove_channels(|channel| channel.address.socket == uplink_index);
     }
 
+    fn probe_elastic_connection(&mut self, index: usize) {
+        let slot = &mut self.channels[index].slots[Priority::Elastic as usize];
+        if let Some(connection) = &mut slot.connection {
+            connection.send_liveness_probe();
+            self.writable.push((index, Priority::Elastic));
+        }
+    }
+
     fn insert_channel(&mut self, id: ChannelId, address: PathAddress) -> usize {
         let channel = Channel {
             id,
@@ -218,6 +264,8 @@ impl TlsChannels {
             slots: Default::default(),
             used_at: get_time(),
             segment_size: SegmentSize::default(),
+            elastic_sent_at: get_time(),
+            diverted_at: Timestamp::ZERO,
         };
         let index = self.channels.insert(channel);
         self.by_address.insert(address, index);
@@ -248,7 +296,7 @@ impl TlsChannels {
         {
             self.close_connection(index, priority, &std::io::ErrorKind::TimedOut.into());
         }
-        let Channel { id: channel_id, address, ref mut slots, used_at: now, segment_size } =
+        let Channel { id: channel_id, address, ref mut slots, used_at: now, segment_size, .. } =
             self.channels[index];
         let slot = &mut slots[priority as usize];
         if slot.connection.is_none()
@@ -296,6 +344,10 @@ impl TlsChannels {
             // The ACK of the SYN counts as one byte.
             let was_established = get_tcp_info(&connection.socket).tcpi_bytes_acked > 0;
             channel.segment_size = size.select_next(was_established, get_time() - dialled_at);
+            if priority == Priority::Urgent {
+                // A NAT that has restarted has dropped both connections.
+                self.probe_elastic_connection(index);
+            }
         }
     }
 }

@@ -227,3 +227,17 @@ fn metered_path_takes_copies_only_when_a_failure_is_likely() {
         assert_eq!((routes.pinned[VOICE], routes.copy_paths), (Some(0), [expected; 2]));
     }
 }
+
+#[test]
+fn only_real_time_traffic_takes_a_metered_path_beside_a_satellite() {
+    let mut sender = Sender::new();
+    sender.rules[1].metered = true;
+    let use_satellite = |_, signals: &mut [PathSignal]| signals[0].base_rtt = 0.6;
+    assert_eq!(sender.run_for(3, use_satellite).pinned, [0, 1, 0, 0].map(Some));
+    sender.selector.record_video_datagrams(sender.now, 1);
+    let routes = sender.run_for(1, use_satellite);
+    assert_eq!(routes.pinned, [0, 1, 1, 0].map(Some));
+    assert_eq!(routes.usable[Class::Video as usize][..2], [true, false]);
+    assert_eq!(sender.run_for(10, use_satellite).pinned, [0, 1, 0, 0].map(Some));
+    assert_eq!(sender.run_for(1, |_, _| ()).pinned, [Some(0); 4]);
+}

@@ -128,6 +128,12 @@ impl Connection {
         self.session.writer().write_vectored(&[IoSlice::new(&length), IoSlice::new(packet)]).is_ok()
     }
 
+    /// Sends a TLS key update, so that TCP fails if the peer or a NAT has dropped the connection.
+    pub(super) fn send_liveness_probe(&mut self) {
+        // It fails only during the handshake, which has its own timeout.
+        _ = self.session.refresh_traffic_keys();
+    }
+
     pub(super) fn is_handshaking(&self) -> bool {
         self.session.is_handshaking()
     }
