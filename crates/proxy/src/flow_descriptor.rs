@@ -1,6 +1,6 @@
 //! What identifies and describes a flow.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use nestgate_wire::{Class, FlowTuple, Transport};
 use serde::{Deserialize, Serialize};
@@ -56,6 +56,18 @@ pub struct FlowOpening {
     /// If another shop has opened it: the hash of that shop's group, which the class depends on.
     #[serde(default)]
     pub opener_group: Option<u64>,
+    /// The client of a static port forward. The tuple has an unspecified address for it.
+    #[serde(default)]
+    pub forward_client: Option<IpAddr>,
+}
+
+impl FlowOpening {
+    /// The address and port of the application that has opened the flow.
+    pub fn get_source(&self) -> SocketAddr {
+        let source = self.tuple.source;
+        let client = self.forward_client.filter(|_| source.ip().is_unspecified());
+        client.map_or(source, |client| SocketAddr::new(client, source.port()))
+    }
 }
 
 /// The flows of one class that one host has opened.

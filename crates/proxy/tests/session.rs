@@ -134,6 +134,7 @@ fn make_opening(transport: Transport) -> FlowOpening {
         tuple: FlowTuple { source: address, destination: address },
         dscp: 0,
         opener_group: None,
+        forward_client: None,
     }
 }
 
@@ -456,7 +457,13 @@ fn new_process_confirms_the_datagrams_that_its_predecessor_delivered() {
     let mut pair = Pair::new();
     let address = "192.0.2.1:1".parse().unwrap();
     let tuple = FlowTuple { source: address, destination: address };
-    let opening = FlowOpening { transport: Transport::Udp, tuple, dscp: 0, opener_group: None };
+    let opening = FlowOpening {
+        transport: Transport::Udp,
+        tuple,
+        dscp: 0,
+        opener_group: None,
+        forward_client: None,
+    };
     let connector = &mut pair.sessions[CONNECTOR];
     let flow = connector.flows.open_flow(pair.now, opening, PROFILE).unwrap();
     pair.run_for(20, |_, _| false);

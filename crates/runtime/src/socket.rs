@@ -149,9 +149,9 @@ pub(crate) fn is_at_urgent_mark(socket: &Socket) -> bool {
     query_socket(socket, SocketQuery::AtUrgentMark).is_ok_and(|value| value != 0)
 }
 
-/// Whether a TCP socket's receive queue has no bytes.
-pub(crate) fn is_receive_queue_empty(socket: &Socket) -> bool {
-    query_socket(socket, SocketQuery::UnreadLength).is_ok_and(|length| length == 0)
+/// The bytes in the receive queue of a TCP socket that is not listening.
+pub(crate) fn get_unread_length(socket: &Socket) -> usize {
+    query_socket(socket, SocketQuery::UnreadLength).map_or(0, |length| length as usize)
 }
 
 /// `SIOCINQ`, `SIOCOUTQ` and `SIOCATMARK`, from `linux/sockios.h`.

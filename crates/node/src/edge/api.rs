@@ -1,5 +1,6 @@
 //! The interface between a shop or a connector and its applications' sockets.
 
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -31,6 +32,17 @@ pub trait Edge: Gateway {
     /// Opens a flow from a local application. Data can be written at once, but a driver that can
     /// delay the application's TCP handshake does so until [`Event::StreamConnected`].
     fn open_flow(&mut self, now: Timestamp, request: FlowRequest) -> Result<FlowHandle, Refusal>;
+
+    /// Like [`open_flow`](Self::open_flow), for a static port forward. The flow counts against the
+    /// share of `client`, whose address is not in the request.
+    fn open_forwarded_flow(
+        &mut self,
+        now: Timestamp,
+        request: FlowRequest,
+        _client: IpAddr,
+    ) -> Result<FlowHandle, Refusal> {
+        self.open_flow(now, request)
+    }
 
     /// Reports that the opener of a stream has retransmitted its SYN. If the far gateway is
     /// unreachable and another has replaced it, the flow ends with [`ResetReason::PeerLost`].
@@ -78,6 +90,11 @@ pub trait Edge: Gateway {
 
     /// Marks the end of the local application's bytes (a TCP half-close).
     fn finish_stream(&mut self, now: Timestamp, flow: FlowHandle);
+
+    /// Whether the far application's host has all of the local application's bytes, and their end.
+    fn is_finish_acknowledged(&mut self, _flow: FlowHandle) -> bool {
+        false
+    }
 
     /// The received bytes that are next in order.
     fn peek_stream(&self, flow: FlowHandle) -> StreamView<'_>;

@@ -36,7 +36,7 @@ impl<State> SessionTable<State> {
     ) -> Option<(FlowKey, FlowProfile)> {
         let mut key = FlowKey::from_opening(opening);
         if is_tracked_opening(opening) {
-            let FlowOpening { transport, tuple, dscp, opener_group } = *opening;
+            let FlowOpening { transport, tuple, dscp, opener_group, .. } = *opening;
             let headers = PacketHeaders::from(FlowRequest { transport, tuple, dscp });
             let (shop, is_from_shop) = (self.get_shop_id(index), self.is_from_shop(is_local));
             let profile = &self.peers[index].shop;

@@ -1,5 +1,6 @@
 //! The [`Edge`] interface, which is the same for shops and connectors.
 
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -53,7 +54,7 @@ impl From<DatagramRefusal> for Refusal {
 
 impl From<FlowRequest> for FlowOpening {
     fn from(FlowRequest { transport, tuple, dscp }: FlowRequest) -> Self {
-        Self { transport, tuple, dscp, opener_group: None }
+        Self { transport, tuple, dscp, opener_group: None, forward_client: None }
     }
 }
 
@@ -86,19 +87,42 @@ fn select_session(
     role.find_session(now, &FlowKey::from_opening(&opening))
 }
 
+fn open_flow(
+    role: &mut impl EdgeRole,
+    now: Timestamp,
+    request: FlowRequest,
+    opening: FlowOpening,
+) -> Result<FlowHandle, Refusal> {
+    let index = select_session(role, now, request);
+    let flow = index.and_then(|index| role.get_sessions_mut().open_flow(now, index, opening));
+    if flow == Err(Refusal::Denied) {
+        let cause = RefusalCause::Denied;
+        role.get_sessions_mut().refusals.record_refusal(cause, None, &opening);
+    }
+    flow
+}
+
 impl<Role: EdgeRole> Edge for Role {
     fn open_flow(&mut self, now: Timestamp, request: FlowRequest) -> Result<FlowHandle, Refusal> {
         let roster = self.get_sessions().roster.as_ref();
         let opener = roster.and_then(|roster| roster.find_by_address(request.tuple.source.ip()));
         let opener_group = opener.map(|shop| nestgate_policy::hash_group(&shop.group));
         let opening = FlowOpening { opener_group, ..request.into() };
-        let index = select_session(self, now, request);
-        let flow = index.and_then(|index| self.get_sessions_mut().open_flow(now, index, opening));
-        if flow == Err(Refusal::Denied) {
-            let cause = RefusalCause::Denied;
-            self.get_sessions_mut().refusals.record_refusal(cause, None, &opening);
-        }
-        flow
+        open_flow(self, now, request, opening)
+    }
+
+    fn open_forwarded_flow(
+        &mut self,
+        now: Timestamp,
+        request: FlowRequest,
+        client: IpAddr,
+    ) -> Result<FlowHandle, Refusal> {
+        open_flow(
+            self,
+            now,
+            request,
+            FlowOpening { forward_client: Some(client), ..request.into() },
+        )
     }
 
     fn set_budget(&mut self, budget: Arc<ResourceBudget>) {
@@ -158,6 +182,11 @@ impl<Role: EdgeRole> Edge for Role {
 
     fn finish_stream(&mut self, _now: Timestamp, flow: FlowHandle) {
         self.get_sessions_mut().update_flow(flow, |session, id| session.flows.finish_stream(id));
+    }
+
+    fn is_finish_acknowledged(&mut self, flow: FlowHandle) -> bool {
+        let flow = self.get_sessions_mut().find_flow_mut(flow);
+        flow.is_some_and(|(flows, id)| flows.is_finish_acknowledged(id))
     }
 
     fn peek_stream(&self, flow: FlowHandle) -> StreamView<'_> {

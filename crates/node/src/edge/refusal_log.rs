@@ -37,7 +37,8 @@ impl RefusalLog {
         opening: &FlowOpening,
     ) {
         let FlowOpening { transport, tuple, .. } = opening;
-        let (source, destination, text) = (tuple.source, tuple.destination, cause.describe());
+        let (source, destination, text) =
+            (opening.get_source(), tuple.destination, cause.describe());
         if let Some(entry) = self.entries.iter_mut().find(|entry| entry.cause == cause) {
             entry.suppressed_count += 1;
             tracing::debug!(peer, %transport, %source, %destination, cause = text, "refused a flow");

@@ -203,7 +203,13 @@ mod tests {
         let used_at = Timestamp::ZERO + Duration::from_secs(seconds);
         let address = ([10, 1, 0, 2], 5060).into();
         let tuple = FlowTuple { source: address, destination: address };
-        let opening = FlowOpening { transport: Transport::Udp, tuple, dscp: 0, opener_group: None };
+        let opening = FlowOpening {
+            transport: Transport::Udp,
+            tuple,
+            dscp: 0,
+            opener_group: None,
+            forward_client: None,
+        };
         TrackedFlow::new(used_at, GatewayId(1), &FlowKey::from_opening(&opening), true)
     }
 

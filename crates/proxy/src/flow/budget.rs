@@ -28,6 +28,8 @@ pub struct ResourceBudget {
     limit: Resources,
     flow_count: AtomicUsize,
     memory: AtomicUsize,
+    /// The part of `memory` that owners and shops hold beyond their shares.
+    excess_memory: AtomicUsize,
     /// The memory of the largest owner of each session that is large enough to lose flows.
     evictable_memories: Mutex<Vec<usize>>,
 }
@@ -48,6 +50,8 @@ pub enum Limit {
 pub(crate) struct Reservation {
     pub(crate) budget: Arc<ResourceBudget>,
     usage: Resources,
+    /// Its part of [`ResourceBudget::excess_memory`].
+    excess_memory: usize,
     /// Its element of [`ResourceBudget::evictable_memories`].
     evictable_memory: Option<usize>,
 }
@@ -59,6 +63,7 @@ impl ResourceBudget {
             limit,
             flow_count: AtomicUsize::new(0),
             memory: AtomicUsize::new(0),
+            excess_memory: AtomicUsize::new(0),
             evictable_memories: Mutex::default(),
         }
     }
@@ -88,7 +93,7 @@ impl Default for ResourceBudget {
 
 impl Reservation {
     pub(crate) fn new(budget: Arc<ResourceBudget>) -> Self {
-        Self { budget, usage: Resources::default(), evictable_memory: None }
+        Self { budget, usage: Resources::default(), excess_memory: 0, evictable_memory: None }
     }
 
     pub(crate) fn get_usage(&self) -> Resources {
@@ -103,6 +108,22 @@ impl Reservation {
                 .fetch_add(usage.flow_count.wrapping_sub(previous.flow_count), Ordering::Relaxed);
             memory.fetch_add(usage.memory.wrapping_sub(previous.memory), Ordering::Relaxed);
         }
+    }
+
+    pub(crate) fn set_excess_memory(&mut self, memory: usize) {
+        let previous = std::mem::replace(&mut self.excess_memory, memory);
+        if previous != memory {
+            self.budget.excess_memory.fetch_add(memory.wrapping_sub(previous), Ordering::Relaxed);
+        }
+    }
+
+    /// The usage of this session and of the gateway, without the memory beyond a share. That does not
+    /// count against other owners, because an eviction frees it when they need it.
+    pub(crate) fn get_usages_within_shares(&self) -> [Resources; 2] {
+        let total_excess = self.budget.excess_memory.load(Ordering::Relaxed);
+        [(self.usage, self.excess_memory), (self.budget.get_usage(), total_excess)].map(
+            |(usage, excess)| Resources { memory: usage.memory.saturating_sub(excess), ..usage },
+        )
     }
 
     /// Publishes the memory of the session's largest owner, or `None` if the session loses no flows.
@@ -127,6 +148,7 @@ impl Reservation {
 impl Drop for Reservation {
     fn drop(&mut self) {
         self.set_usage(Resources::default());
+        self.set_excess_memory(0);
         self.set_evictable_memory(None);
     }
 }

@@ -291,6 +291,11 @@ impl FlowTable {
         Some(stream.send.get_start() + u64::from(stream.is_finish_acknowledged))
     }
 
+    /// Whether the peer has acknowledged a stream's end.
+    pub fn is_finish_acknowledged(&self, id: FlowId) -> bool {
+        self.flows.get(&id).is_some_and(|flow| flow.stream.is_finish_acknowledged)
+    }
+
     /// The number of open flows.
     pub fn get_flow_count(&self) -> usize {
         self.flows.len()

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::EdgeSockets;
 use super::datagram::DatagramFlowState;
-use super::stream::{StreamState, TransitEnd, UrgentOffsets};
+use super::stream::{ClosedTransit, StreamState, UrgentOffsets};
 use super::syn::SynTable;
 use crate::clock::get_time;
 use crate::handover::Channel;
@@ -18,7 +18,7 @@ struct WorkerState {
     #[serde(default)]
     urgent_offsets: UrgentOffsets,
     #[serde(default)]
-    finished_transits: Vec<TransitEnd>,
+    closed_transits: Vec<ClosedTransit>,
     syns: SynTable,
     datagram_flows: Vec<DatagramFlowState>,
 }
@@ -38,7 +38,7 @@ impl EdgeSockets {
             edge: edge.export_state()?,
             streams: self.tcp.streams.export_state(&mut sockets),
             urgent_offsets: self.tcp.streams.urgent_offsets.clone(),
-            finished_transits: self.tcp.streams.transits.list_finished(),
+            closed_transits: self.tcp.streams.transits.list_closed(),
             syns: self.tcp.syns.clone(),
             datagram_flows: self.datagrams.export_state(&mut sockets),
         };
@@ -55,8 +55,8 @@ impl EdgeSockets {
         state.edge.roster.clone_from(&self.roster);
         edge.import_state(get_time(), state.edge)?;
         self.tcp.syns = state.syns;
-        for end in state.finished_transits {
-            self.tcp.streams.transits.record_finished(get_time(), end);
+        for closed in state.closed_transits {
+            self.tcp.streams.transits.record_closed(get_time(), closed);
         }
         self.tcp.streams.urgent_offsets = state.urgent_offsets;
         self.tcp.streams.import_state(state.streams, &mut sockets)?;

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use mio::{Interest, Registry};
-use nestgate_node::{Edge, FlowRequest, Refusal};
+use nestgate_node::{Edge, FlowHandle, FlowRequest, Refusal};
 use nestgate_wire::{ResetReason, Transport};
 use slab::Slab;
 use socket2::{Socket, Type};
@@ -108,7 +108,7 @@ impl Listeners {
                     // Dropping the socket resets the connection.
                     Handshake::FlowClosed => continue,
                     Handshake::NotHeld => {
-                        edge.open_flow(get_time(), request).map(|flow| (flow, None))
+                        open_flow(edge, &socket, request).map(|flow| (flow, None))
                     }
                 };
                 match result {
@@ -126,6 +126,20 @@ impl Listeners {
                 }
             }
         }
+    }
+}
+
+/// Opens the flow of a connection whose SYN was not held.
+fn open_flow(
+    edge: &mut impl Edge,
+    socket: &Socket,
+    request: FlowRequest,
+) -> Result<FlowHandle, Refusal> {
+    match socket.peer_addr().and_then(|address| to_ip_address(&address)) {
+        Ok(client) if request.tuple.source.ip().is_unspecified() => {
+            edge.open_forwarded_flow(get_time(), request, client.ip())
+        }
+        _ => edge.open_flow(get_time(), request),
     }
 }
 

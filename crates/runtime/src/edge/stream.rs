@@ -21,13 +21,13 @@ use socket2::Socket;
 use tracing::debug;
 
 pub(super) use self::handover::StreamState;
-use self::transit::{Transit, TransitTable};
-pub(super) use self::transit::{TransitEnd, TransitMessage};
+pub(super) use self::transit::{ClosedTransit, TransitMessage};
+use self::transit::{Transit, TransitEnd, TransitTable};
 use super::tcp_packet::SynAck;
 use crate::clock::get_time;
 use crate::event_source::{Source, register_source};
 use crate::moderator::{STREAM_BUDGET, WakeupModerator};
-use crate::socket::{set_option, to_ip_address};
+use crate::socket::{get_unread_length, set_option, to_ip_address};
 use crate::time_budget::TimeBudget;
 
 /// Bytes per send buffer, which the kernel doubles: 2 Gbit/s at 2 ms of LAN round-trip time.
@@ -133,6 +133,8 @@ struct Stream {
     is_mark_reported: bool,
     /// Whether the application's FIN or reset has arrived.
     is_input_closed: bool,
+    /// Whether keepalives wait until the application's bytes are delivered.
+    is_keepalive_suspended: bool,
     /// Whether `read` has returned the end of stream or an error.
     has_read_end: bool,
     has_read_fin: bool,
@@ -200,6 +202,7 @@ impl Streams {
             is_input_ordinary: false,
             is_mark_reported: false,
             is_input_closed: false,
+            is_keepalive_suspended: false,
             has_read_end: false,
             has_read_fin: false,
             has_written_end: false,
@@ -237,9 +240,8 @@ impl Streams {
         let stream = self.streams.remove(index);
         if let Some(transit) = stream.transit {
             self.transits.remove_stream(flow, transit.end);
-            if end == Some(FlowEnd::Finished) {
-                self.transits.record_finished(get_time(), transit.end);
-            }
+            let is_reset = end != Some(FlowEnd::Finished);
+            self.transits.record_closed(get_time(), ClosedTransit { end: transit.end, is_reset });
         }
         // After a failed upgrade, the new process can still hold the socket. epoll would then report
         // its errors for the next stream with this index.
@@ -261,6 +263,7 @@ impl Streams {
             && !std::mem::replace(&mut stream.is_input_closed, true)
             && stream.transit.is_none()
         {
+            stream.is_keepalive_suspended = true;
             _ = stream.socket.set_keepalive(false);
         }
         stream.is_readable |= event.is_readable() || event.is_read_closed();
@@ -282,9 +285,23 @@ impl Streams {
         Some(address.as_socket()?.port())
     }
 
+    /// Probes half-closed connections again once a reset can no longer lose their bytes.
+    pub(super) fn resume_keepalives(&mut self, edge: &mut impl Edge) {
+        for (_, stream) in &mut self.streams {
+            if stream.is_keepalive_suspended && edge.is_finish_acknowledged(stream.flow) {
+                stream.is_keepalive_suspended = false;
+                _ = stream.socket.set_keepalive(true);
+            }
+        }
+    }
+
     pub(super) fn resize_receive_buffer(&self, flow: FlowHandle, size: usize) {
         if let Some(&index) = self.indexes.get(&flow) {
-            set_tcp_receive_buffer(&self.streams[index].socket, size);
+            let Stream { socket, class, .. } = &self.streams[index];
+            // A stream's first turn sets the size in any case.
+            if class.is_some() {
+                set_tcp_receive_buffer(socket, size, usize::MAX);
+            }
         }
     }
 
@@ -375,7 +392,9 @@ impl Streams {
         if stream.class.is_none() {
             stream.class = edge.get_flow_class(stream.flow);
             if let Some(size) = edge.get_socket_buffer_size(stream.flow) {
-                set_tcp_receive_buffer(&stream.socket, size);
+                // The host's default can be larger. A sender's window is at most twice what it has
+                // sent, or the initial one, which `size` covers.
+                set_tcp_receive_buffer(&stream.socket, size, 4 * get_unread_length(&stream.socket));
             }
         }
         let flow = stream.flow;
@@ -436,10 +455,10 @@ impl Streams {
     }
 }
 
-/// Fixes the receive buffer at `size` bytes, or at its present size if that is larger. A buffer that
-/// shrinks drops segments within the advertised window, and their sender then backs off for seconds.
-fn set_tcp_receive_buffer(socket: &Socket, size: usize) {
-    let size = size.max(socket.recv_buffer_size().unwrap_or(0));
+/// Fixes the receive buffer at `size` bytes, but keeps up to `retained_size` of a larger one. A buffer
+/// that shrinks drops segments within the advertised window, and their sender then backs off for seconds.
+fn set_tcp_receive_buffer(socket: &Socket, size: usize, retained_size: usize) {
+    let size = size.max(socket.recv_buffer_size().unwrap_or(0).min(retained_size));
     let half_size = (size / 2) as i32;
     let result = set_option(socket, libc::SOL_SOCKET, libc::SO_RCVBUFFORCE, half_size)
         .or_else(|_| set_option(socket, libc::SOL_SOCKET, libc::SO_RCVBUF, half_size))

@@ -95,6 +95,10 @@ impl SynTable {
         if let Some(entry) = self.entries.get_mut(&tuple)
             && entry.syn.sequence_number == syn.sequence_number
         {
+            // It is a delayed copy, or else a new connection, whose SYN comes again after the expiry.
+            if entry.state == State::Done {
+                return;
+            }
             // With exponential backoff, the next interval is about the sum of the earlier ones.
             entry.expires_at = now + (now - entry.created_at) + EXPIRY_MARGIN;
             packet.clone_into(&mut entry.packet);

@@ -234,6 +234,7 @@ impl TcpProxy {
 
     pub(super) fn handle_tick(&mut self, edge: &mut impl Edge) {
         self.syns.remove_expired(edge);
+        self.streams.resume_keepalives(edge);
         self.streams.transits.remove_expired(get_time());
         self.resume_openings(edge);
     }

@@ -12,9 +12,12 @@ use super::FlowTable;
 use crate::flow_descriptor::FlowId;
 use crate::message::ControlMessage;
 
-/// An application that has written to an aborted stream is reset when it reads nothing for this long.
-/// It may be blocked in that write. The value covers a delayed ACK and two LAN retransmissions.
-const STALL_TIMEOUT: Duration = Duration::from_secs(2);
+/// An application whose writes have filled an aborted stream is reset when its host takes nothing for
+/// this long. It may be blocked for good. The value covers a delayed ACK and two LAN retransmissions.
+const BLOCKED_TIMEOUT: Duration = Duration::from_secs(2);
+/// The same for one that has written less. A host reopens its window only after the application has
+/// read about 64 KiB, so a slow reader shows no progress for a long time.
+const STALL_TIMEOUT: Duration = Duration::from_secs(15 * 60);
 
 /// The far application's reset, while it waits for the delivery of earlier bytes.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -72,10 +75,11 @@ impl FlowTable {
             let is_stalled = offset == abort.delivered_offset
                 && offset < flow.stream.get_received_offset()
                 && flow.stream.send.get_length() > 0;
+            let timeout = if flow.window.is_blocked() { BLOCKED_TIMEOUT } else { STALL_TIMEOUT };
             if !is_stalled {
                 abort.delivered_offset = offset;
                 abort.progress_at = now;
-            } else if now - abort.progress_at >= STALL_TIMEOUT {
+            } else if now - abort.progress_at >= timeout {
                 stalled.push(id);
             }
         }

@@ -153,7 +153,13 @@ mod tests {
         let (mut table, now, flow) = (FlowTable::new(Side::Shop), Timestamp::ZERO, FlowId(1));
         let address = "192.0.2.1:1".parse().unwrap();
         let tuple = FlowTuple { source: address, destination: address };
-        let opening = FlowOpening { transport: Transport::Udp, tuple, dscp: 0, opener_group: None };
+        let opening = FlowOpening {
+            transport: Transport::Udp,
+            tuple,
+            dscp: 0,
+            opener_group: None,
+            forward_client: None,
+        };
         table.handle_control_message(now, ControlMessage::Open(flow, opening)).unwrap();
         let header =
             ApplicationHeader { flow, sequence: 0, deadline: 0, fragment: None, traffic_class: 0 };

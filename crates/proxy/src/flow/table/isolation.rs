@@ -52,7 +52,7 @@ impl OwnerState {
 
 impl Flow {
     pub(super) fn get_owner(&self) -> Owner {
-        let address = self.opening.map(|opening| opening.tuple.source.ip());
+        let address = self.opening.map(|opening| opening.get_source().ip());
         Owner {
             address: address.unwrap_or(Ipv4Addr::UNSPECIFIED.into()),
             class: self.profile.class,
@@ -180,10 +180,23 @@ impl FlowTable {
         self.owners.retain(|_, state| state.usage.memory > 0);
         self.reservation.set_usage(session_usage);
         let limit = self.reservation.budget.get_limit().memory;
+        self.reservation.set_excess_memory(self.compute_excess_memory(limit, session_usage.memory));
         let largest_memory = self.owners.values().map(|state| state.usage.memory).max();
         let is_evictable = session_usage.memory > limit / EVICTION_DIVISOR;
         self.reservation.set_evictable_memory(largest_memory.filter(|_| is_evictable));
         self.measured_bytes = self.buffered_bytes;
+    }
+
+    /// The part of `session_memory` that exceeds the shares of [`compute_headroom`]. Flows that are idle
+    /// at their admission can fill afterwards.
+    fn compute_excess_memory(&self, limit: usize, session_memory: usize) -> usize {
+        let is_connector = self.side == Side::Connector;
+        let owners_excess = self.owners.iter().map(|(owner, state)| {
+            let limit = get_class_limit(limit, owner.class);
+            state.usage.memory.saturating_sub(if is_connector { limit / 5 * 2 } else { limit / 2 })
+        });
+        let session_share = if is_connector { limit / 3 * 2 } else { usize::MAX };
+        owners_excess.sum::<usize>().max(session_memory.saturating_sub(session_share))
     }
 
     /// Resets the largest flows of the largest owner while the gateway is above its memory limit.
@@ -229,9 +242,10 @@ fn compute_headroom(
     class: Class,
     usage: Resources,
 ) -> Resources {
-    let (limit, total) = (session.budget.get_limit(), session.budget.get_usage());
+    let limit = session.budget.get_limit();
+    let [session_usage, total] = session.get_usages_within_shares();
     let compute_for_session = |select: fn(Resources) -> usize| {
-        let threshold = if side == Side::Connector { select(session.get_usage()) / 2 } else { 0 };
+        let threshold = if side == Side::Connector { select(session_usage) / 2 } else { 0 };
         get_class_limit(select(limit), class).saturating_sub(select(total) + threshold)
     };
     let free_entries =

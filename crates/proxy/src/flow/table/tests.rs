@@ -74,7 +74,13 @@ fn create_profile(class: Class) -> FlowProfile {
 fn open_stream(table: &mut FlowTable, device: u8, class: Class) -> Result<FlowId, Limit> {
     let source = ([192, 0, 2, device], 1).into();
     let tuple = FlowTuple { source, destination: source };
-    let opening = FlowOpening { transport: Transport::Tcp, tuple, dscp: 0, opener_group: None };
+    let opening = FlowOpening {
+        transport: Transport::Tcp,
+        tuple,
+        dscp: 0,
+        opener_group: None,
+        forward_client: None,
+    };
     table.open_flow(table.advanced_at, opening, create_profile(class))
 }
 
@@ -174,21 +180,34 @@ fn idle_flows_that_all_fill_lose_only_their_owners_excess() {
     table.run_maintenance(Timestamp::ZERO);
     assert!((19 << 20..=20 << 20).contains(&budget.get_usage().memory), "{:?}", budget.get_usage());
     assert_eq!(table.get_class(bystander), Some(Class::Bulk));
+    let newcomer = open_stream(&mut table, 3, Class::Bulk).unwrap();
+    fill_stream(&mut table, newcomer);
+    table.run_maintenance(Timestamp::ZERO);
+    assert!(budget.get_usage().memory <= 20 << 20, "{:?}", budget.get_usage());
+    assert_eq!(table.get_class(newcomer), Some(Class::Bulk));
 }
 
 #[test]
-fn abort_waits_for_a_reader_that_has_written_nothing() {
-    for has_written in [false, true] {
+fn abort_waits_for_a_reader_that_is_not_blocked() {
+    // What the receiver writes, and the tenths of a second after which it is reset without reading.
+    for (written_length, expected_time) in [(0, None), (7, Some(9000)), (usize::MAX, Some(20))] {
         let mut pair = Pair::new();
         let id = open_stream(&mut pair.tables[SHOP], 1, Class::Bulk).unwrap();
         pair.tables[SHOP].write_stream(id, b"answer");
         pair.tables[SHOP].abort_stream(id, true);
         pair.exchange();
-        if has_written {
-            pair.tables[CONNECTOR].write_stream(id, b"request");
+        let mut reset_time = None;
+        for time in 1..10_000 {
+            match written_length {
+                usize::MAX => fill_stream(&mut pair.tables[CONNECTOR], id),
+                length if time == 1 => pair.tables[CONNECTOR].write_stream(id, &vec![0; length]),
+                _ => {}
+            }
+            pair.exchange();
+            reset_time = reset_time.or((!pair.ends[SHOP].is_empty()).then_some(time));
         }
-        (0..25).for_each(|_| pair.exchange());
-        if !has_written {
+        assert_eq!(reset_time, expected_time);
+        if expected_time.is_none() {
             assert_eq!(pair.deliver(id), 6);
             (0..2).for_each(|_| pair.exchange());
         }
@@ -224,7 +243,13 @@ fn flow_that_a_slower_path_skips_keeps_its_turn() {
 fn receive_opening(table: &mut FlowTable, id: FlowId) {
     let source = ([192, 0, 2, 1], 1).into();
     let tuple = FlowTuple { source, destination: source };
-    let opening = FlowOpening { transport: Transport::Tcp, tuple, dscp: 0, opener_group: None };
+    let opening = FlowOpening {
+        transport: Transport::Tcp,
+        tuple,
+        dscp: 0,
+        opener_group: None,
+        forward_client: None,
+    };
     let mut bytes = Vec::new();
     nestgate_wire::encode_record(&ControlMessage::Open(id, opening), &mut bytes);
     let offset = table.control.get_received_offset();

@@ -68,6 +68,11 @@ impl Window {
         self.recent_bytes = self.recent_bytes * decay + length as f32;
     }
 
+    /// Whether the application has been told that there is no write capacity.
+    pub(super) fn is_blocked(&self) -> bool {
+        self.blocked_at.is_some()
+    }
+
     /// The bytes in the socket's receive buffer, which fills only while the stream is blocked.
     pub(super) fn get_socket_memory(&self) -> usize {
         if self.blocked_at.is_some() { self.socket_buffer_size } else { 0 }

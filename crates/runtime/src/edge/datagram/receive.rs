@@ -77,7 +77,7 @@ impl Datagrams {
                     tuple: forward.build_tuple(tuple.source, tuple.destination),
                     dscp: traffic_class >> 2,
                 };
-                let flow = edge.open_flow(now, request)?;
+                let flow = edge.open_forwarded_flow(now, request, tuple.source.ip())?;
                 self.insert_flow(flow, tuple.into(), Route::Forward(index));
                 flow
             }

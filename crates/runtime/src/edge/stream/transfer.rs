@@ -8,7 +8,7 @@ use nestgate_wire::Timestamp;
 use tracing::debug;
 
 use super::{CONFIRM_INTERVALS, State, Stream, TURN_SIZE};
-use crate::socket::{get_unacknowledged_length, is_at_urgent_mark, is_receive_queue_empty};
+use crate::socket::{get_unacknowledged_length, get_unread_length, is_at_urgent_mark};
 
 impl Stream {
     pub(super) fn complete_connect(&mut self) -> io::Result<()> {
@@ -152,7 +152,7 @@ impl Stream {
             // A read stops before an urgent byte, unless that is its first. The first byte must
             // therefore be in the queue before the test for the mark.
             if !self.is_input_ordinary && !self.is_mark_reported {
-                if !self.is_input_closed && is_receive_queue_empty(&self.socket) {
+                if !self.is_input_closed && get_unread_length(&self.socket) == 0 {
                     self.is_readable = false;
                     break;
                 }

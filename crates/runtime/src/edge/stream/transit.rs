@@ -16,7 +16,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use socket2::{Socket, TcpKeepalive};
 
-use super::Streams;
+use super::{State, Streams};
 use crate::socket::to_ip_address;
 
 /// Starts each message. No IP packet starts with it.
@@ -25,10 +25,10 @@ const MESSAGE_TAG: u8 = 0;
 const QUERY_INTERVALS: [Duration; 2] = [Duration::from_millis(4), Duration::from_secs(1)];
 /// After this long without an answer, the other socket may be on a connector that gives none.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
-/// A stream is reset after this long without an answer, and a finished one answers for as long.
+/// A stream is reset after this long without an answer, and a closed one answers for as long.
 const CONTACT_TIMEOUT: Duration = Duration::from_secs(15 * 60);
-/// The most finished connections that still answer. Further ones replace the oldest.
-const MAX_FINISHED_COUNT: usize = 1 << 16;
+/// The most closed connections that still answer. Further ones replace the oldest.
+const MAX_CLOSED_COUNT: usize = 1 << 16;
 /// A probe draws a reset once the other socket's connector is known to have exited. The probes
 /// together outlast [`CONTACT_TIMEOUT`].
 const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
@@ -52,6 +52,16 @@ pub(in crate::edge) struct TransitMessage {
     /// `None` in a query. In an answer, what the sender's shop has acknowledged; the end of stream
     /// counts as one byte.
     acknowledged_length: Option<u64>,
+    /// Whether the sender's flow has ended with a reset. After both FINs, TCP can no longer say so.
+    is_reset: bool,
+}
+
+/// A connection whose stream is gone, and which still answers.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(in crate::edge) struct ClosedTransit {
+    pub(super) end: TransitEnd,
+    /// Otherwise its shop has acknowledged everything.
+    pub(super) is_reset: bool,
 }
 
 /// The queries of one transit stream.
@@ -77,10 +87,10 @@ pub(in crate::edge) struct TransitTable {
     pub(in crate::edge) outgoing: Vec<TransitMessage>,
     /// A tuple has several while a stream outlasts its TCP connection.
     flows: FxHashMap<FlowTuple, Vec<FlowHandle>>,
-    /// The latest finished connection of each tuple, and when it expires.
-    finished: FxHashMap<FlowTuple, (TransitEnd, Timestamp)>,
+    /// The latest closed connection of each tuple, and when it expires.
+    closed: FxHashMap<FlowTuple, (ClosedTransit, Timestamp)>,
     /// The same, oldest first. It can hold replaced entries.
-    finished_order: VecDeque<(TransitEnd, Timestamp)>,
+    closed_order: VecDeque<(ClosedTransit, Timestamp)>,
 }
 
 impl TransitEnd {
@@ -148,7 +158,11 @@ impl Transit {
             self.silence =
                 Some(self.silence.map_or(Duration::ZERO, |it| (it + interval).min(limit)));
             let recipient = self.end.reverse();
-            table.outgoing.push(TransitMessage { recipient, acknowledged_length: None });
+            table.outgoing.push(TransitMessage {
+                recipient,
+                acknowledged_length: None,
+                is_reset: false,
+            });
         }
         self.silence < Some(CONTACT_TIMEOUT)
     }
@@ -195,32 +209,31 @@ impl TransitTable {
         }
     }
 
-    /// Keeps answering for an `end` whose shop has acknowledged everything.
-    pub(in crate::edge) fn record_finished(&mut self, now: Timestamp, end: TransitEnd) {
-        self.finished.insert(end.tuple, (end, now + CONTACT_TIMEOUT));
-        self.finished_order.push_back((end, now + CONTACT_TIMEOUT));
-        if self.finished_order.len() > MAX_FINISHED_COUNT {
-            self.remove_oldest_finished(Timestamp::MAX);
+    pub(in crate::edge) fn record_closed(&mut self, now: Timestamp, closed: ClosedTransit) {
+        self.closed.insert(closed.end.tuple, (closed, now + CONTACT_TIMEOUT));
+        self.closed_order.push_back((closed, now + CONTACT_TIMEOUT));
+        if self.closed_order.len() > MAX_CLOSED_COUNT {
+            self.remove_oldest_closed(Timestamp::MAX);
         }
     }
 
-    pub(in crate::edge) fn list_finished(&self) -> Vec<TransitEnd> {
-        self.finished_order.iter().map(|(end, _)| *end).collect()
+    pub(in crate::edge) fn list_closed(&self) -> Vec<ClosedTransit> {
+        self.closed_order.iter().map(|(closed, _)| *closed).collect()
     }
 
     pub(in crate::edge) fn remove_expired(&mut self, now: Timestamp) {
-        while self.remove_oldest_finished(now) {}
+        while self.remove_oldest_closed(now) {}
         self.flows.release_spare_capacity();
-        self.finished.release_spare_capacity();
-        self.finished_order.release_spare_capacity();
+        self.closed.release_spare_capacity();
+        self.closed_order.release_spare_capacity();
     }
 
-    /// Returns whether the oldest finished connection had expired at `now`.
-    fn remove_oldest_finished(&mut self, now: Timestamp) -> bool {
-        let oldest = self.finished_order.pop_front_if(|(_, expires_at)| *expires_at <= now);
-        let Some(entry @ (end, _)) = oldest else { return false };
-        if self.finished.get(&end.tuple) == Some(&entry) {
-            self.finished.remove(&end.tuple);
+    /// Returns whether the oldest closed connection had expired at `now`.
+    fn remove_oldest_closed(&mut self, now: Timestamp) -> bool {
+        let oldest = self.closed_order.pop_front_if(|(_, expires_at)| *expires_at <= now);
+        let Some(entry @ (closed, _)) = oldest else { return false };
+        if self.closed.get(&closed.end.tuple) == Some(&entry) {
+            self.closed.remove(&closed.end.tuple);
         }
         true
     }
@@ -234,31 +247,35 @@ impl Streams {
         message: TransitMessage,
         get_acknowledged_length: impl FnOnce(FlowHandle) -> Option<u64>,
     ) -> bool {
-        let TransitMessage { recipient, acknowledged_length } = message;
+        let TransitMessage { recipient, acknowledged_length, is_reset } = message;
         let is_recipient = |flow: &FlowHandle| {
             let transit = &self.streams[self.indexes[flow]].transit;
             transit.as_ref().is_some_and(|it| it.end.is_same_connection(recipient))
         };
         let flows = self.transits.flows.get(&recipient.tuple);
         let flow = flows.and_then(|flows| flows.iter().copied().find(is_recipient));
-        let finished = self.transits.finished.get(&recipient.tuple);
-        let answer = match (flow, acknowledged_length) {
-            (Some(flow), Some(length)) => {
-                let transit = &mut self.streams[self.indexes[&flow]].transit;
-                transit.iter_mut().for_each(|transit| transit.handle_answer(length));
+        let closed = self.transits.closed.get(&recipient.tuple).map(|(closed, _)| *closed);
+        let closed = closed.filter(|closed| closed.end.is_same_connection(recipient));
+        let (acknowledged_length, is_reset) = match (flow, closed, acknowledged_length) {
+            (Some(flow), _, Some(length)) => {
+                let stream = &mut self.streams[self.indexes[&flow]];
+                stream.transit.iter_mut().for_each(|transit| transit.handle_answer(length));
+                if is_reset && stream.is_input_closed && stream.state == State::Established {
+                    stream.state = State::Failed { is_end_reliable: true };
+                }
                 self.schedule_flow(flow);
-                None
+                return true;
             }
-            (Some(flow), None) => get_acknowledged_length(flow),
-            (None, None) if finished.is_some_and(|(end, _)| end.is_same_connection(recipient)) => {
-                Some(u64::MAX)
-            }
-            (None, _) => return false,
+            (Some(flow), _, None) => (get_acknowledged_length(flow).unwrap_or(0), false),
+            (None, Some(ClosedTransit { is_reset: true, .. }), None) => (0, true),
+            (None, Some(_), None) => (u64::MAX, false),
+            (None, ..) => return false,
         };
-        if answer.is_some() {
-            let recipient = recipient.reverse();
-            self.transits.outgoing.push(TransitMessage { recipient, acknowledged_length: answer });
-        }
+        self.transits.outgoing.push(TransitMessage {
+            recipient: recipient.reverse(),
+            acknowledged_length: Some(acknowledged_length),
+            is_reset,
+        });
         true
     }
 }
