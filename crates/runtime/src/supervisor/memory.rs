@@ -28,6 +28,7 @@ pub(super) fn start_memory_thread() -> io::Result<()> {
     let statistics = File::open("/proc/self/statm").ok();
     let (mut previous_count, mut burst_at, mut released_at) = (0, Instant::now(), Instant::now());
     let (mut previous_cpu_time, mut has_huge_pages) = (read_cpu_time(), false);
+    let mut peak_heap_bytes = 0;
     let manage_memory = move || loop {
         thread::sleep(POLL_INTERVAL);
         let page_count = statistics.as_ref().and_then(count_anonymous_pages).unwrap_or(0);
@@ -38,8 +39,9 @@ pub(super) fn start_memory_thread() -> io::Result<()> {
         let used_time =
             cpu_time.saturating_sub(std::mem::replace(&mut previous_cpu_time, cpu_time));
         let heap_bytes = page_count * rustix::param::page_size();
-        if needs_huge_pages(heap_bytes, used_time.div_duration_f32(POLL_INTERVAL)) != has_huge_pages
-        {
+        peak_heap_bytes = heap_bytes.max(peak_heap_bytes);
+        let load = used_time.div_duration_f32(POLL_INTERVAL);
+        if needs_huge_pages(heap_bytes, peak_heap_bytes, load) != has_huge_pages {
             has_huge_pages = !has_huge_pages;
             allocator::set_huge_pages(has_huge_pages);
         }
@@ -53,9 +55,10 @@ pub(super) fn start_memory_thread() -> io::Result<()> {
 
 /// A busy gateway touches another shop's state with each packet, so small pages miss the TLB. But to
 /// form a huge page, the kernel fills the holes that a release has left, and mimalloc does not
-/// release those again. `load` is in cores.
-fn needs_huge_pages(heap_bytes: usize, load: f32) -> bool {
-    heap_bytes >= MIN_HUGE_HEAP_BYTES && load >= MIN_HUGE_LOAD
+/// release those again. A heap therefore gets them only near its peak. `load` is in cores.
+fn needs_huge_pages(heap_bytes: usize, peak_heap_bytes: usize, load: f32) -> bool {
+    heap_bytes >= MIN_HUGE_HEAP_BYTES.max(peak_heap_bytes - peak_heap_bytes / 8)
+        && load >= MIN_HUGE_LOAD
 }
 
 /// The resident pages, without those of files and of the receive rings.

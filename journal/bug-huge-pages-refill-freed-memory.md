@@ -1,0 +1,24 @@
+# A busy connector's memory climbed back after a burst
+
+Found by an independent model tester: `record-16`.
+
+## Symptom
+
+After a burst had been freed, resident memory grew by 12 MB every 10 s toward the peak, with no new flow.
+
+## Cause
+
+The heap was advised to use huge pages, and the kernel filled the released holes to form them.
+
+## Fix
+
+A heap gets new huge pages only within an eighth of its peak size. In the case, memory now stays at 52 MB after a peak
+of 137 MB.
+
+## Cost
+
+After a burst, a connector can lose the 3% of CPU time that huge pages save. This was not measured again.
+
+## Tests
+
+The case.
