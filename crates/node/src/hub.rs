@@ -93,6 +93,8 @@ struct ShopState {
     /// What the latest query that had an uplink at each index said about it.
     known_uplinks: [Option<Uplink>; MAX_PATHS],
     answer_count: u32,
+    /// The connectors with which the previous tunnel's run had a session, and the invitations left.
+    previous_sessions: Vec<(GatewayId, u8)>,
     /// The unsolicited answers that are still to be sent.
     announcement_count: u8,
     /// Whether the shop has sent no query since the latest announcement.
@@ -212,7 +214,13 @@ impl Hub {
         let (name, _) =
             find_member(&self.policy, peer, parameters.role).ok_or(DropCause::UnknownPeer)?;
         if parameters.role == Role::Shop {
+            let replaced = self.shops.find_index(peer).map(|index| &self.shops.peers[index]);
+            let replaced = replaced.filter(|shop| !shop.tunnel.is_rekey(&keys));
+            let sessions = replaced.map(|shop| shop.state.list_sessions());
             self.shops.install_keys(now, peer, name, keys);
+            if let Some((index, sessions)) = self.shops.find_index(peer).zip(sessions) {
+                self.shops.peers[index].state.previous_sessions = sessions;
+            }
         } else {
             self.connectors.worker_counts.insert(peer, parameters.worker_count);
             self.connectors.table.install_keys(

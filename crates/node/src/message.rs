@@ -11,8 +11,10 @@ use nestgate_wire::{
 };
 use serde::{Deserialize, Serialize};
 
-/// The most connectors in a query, so that the answer fits one packet.
-pub(crate) const MAX_WATCHED_CONNECTORS: usize = 40;
+/// The most connectors in a query, so that it fits one packet: over two for each of 64 services.
+pub(crate) const MAX_WATCHED_CONNECTORS: usize = 160;
+/// The most reports in one message, and the most connectors in [`Query::connectors`].
+pub(crate) const MAX_CONNECTORS_PER_MESSAGE: usize = 40;
 /// From this [`Answer::stall_count`], a shop compares the hub with its others.
 pub(crate) const MIN_STALL_COUNT: u8 = 3;
 
@@ -84,6 +86,8 @@ pub(crate) enum Message {
     /// Connector to the other connectors, which forward it to `hub`: this run of a worker cannot reach
     /// that hub, but has not exited.
     ConnectorAlive { connector: GatewayId, worker_index: u16, run_id: u64, hub: GatewayId },
+    /// Hub to shop, before the answer with `answer_number`: reports that do not fit that one.
+    FurtherReports { answer_number: u32, reports: Vec<ConnectorReport> },
 }
 
 /// A message between an operator and a shop, which the hub cannot read.
@@ -152,6 +156,8 @@ pub(crate) struct Query {
     pub(crate) profile_hash: u32,
     /// Whether this hub carries only the sessions whose connectors the active hub does not reach.
     pub(crate) is_secondary: bool,
+    /// The continuation of `connectors`. The hub appends it to those.
+    pub(crate) further_connectors: Vec<(GatewayId, bool)>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -286,7 +292,9 @@ pub(crate) struct DownlinkSignal {
 impl Message {
     pub(crate) fn parse(bytes: &[u8]) -> Result<Self, DropCause> {
         let is_valid = |message: &Self| match message {
-            Self::Query(query) => query.connectors.len() <= MAX_WATCHED_CONNECTORS,
+            Self::Query(query) => {
+                query.connectors.len() + query.further_connectors.len() <= MAX_WATCHED_CONNECTORS
+            }
             Self::Signal(signal) => {
                 usize::from(signal.path) < MAX_PATHS && signal.signal.is_valid()
             }

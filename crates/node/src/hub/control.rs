@@ -3,15 +3,30 @@
 use nestgate_tunnel::{MAX_NORMAL_PAUSE, Path};
 use nestgate_wire::{GatewayId, PolicyVersion, Timestamp};
 
-use super::{Confirmation, Hub, LEG_KEEPALIVE};
+use super::{Confirmation, Hub, LEG_KEEPALIVE, ShopState};
 use crate::message::{
-    Answer, Bottleneck, ConnectorReport, ConnectorState, MAX_POOL_MEMBERS, Message, PoolMember,
-    Query, ShopProfile,
+    Answer, Bottleneck, ConnectorReport, ConnectorState, MAX_CONNECTORS_PER_MESSAGE,
+    MAX_POOL_MEMBERS, MAX_WATCHED_CONNECTORS, Message, PoolMember, Query, ShopProfile,
 };
 use crate::{Event, StoreRequest, select_worker};
 
 /// The number of times that a change is announced, one maintenance interval apart at most.
 pub(super) const ANNOUNCEMENT_COUNT: u8 = 2;
+/// The number of queries after which a restarted shop is invited to a previous session.
+const INVITATION_COUNT: u8 = 5;
+
+impl ShopState {
+    /// The value of `previous_sessions` for the shop's next tunnel.
+    pub(super) fn list_sessions(&self) -> Vec<(GatewayId, u8)> {
+        let sessions = self.query.connectors.iter().filter(|watched| watched.1);
+        let mut ids: Vec<_> = sessions.map(|watched| watched.0).collect();
+        // A run can end before it has opened them.
+        ids.extend(self.previous_sessions.iter().map(|(id, _)| id));
+        ids.sort_unstable();
+        ids.dedup();
+        ids.into_iter().take(MAX_WATCHED_CONNECTORS).map(|id| (id, INVITATION_COUNT)).collect()
+    }
+}
 
 impl Hub {
     pub(super) fn handle_shop_message(
@@ -176,7 +191,7 @@ impl Hub {
             if *count > 0 {
                 *count -= 1;
                 has_more |= *count > 0;
-                self.make_answer(now, index).send(&mut self.shops.schedule_peer(index).tunnel);
+                self.send_unsolicited_answer(now, index);
                 self.send_all_signals(now, index);
                 self.forward_impairment_report(now, index);
             }
@@ -194,14 +209,15 @@ impl Hub {
             };
             if request_id >= first_request_id {
                 state.confirmation = Some(Confirmation::Read { nonce, version });
-                self.make_answer(now, index).send(&mut self.shops.schedule_peer(index).tunnel);
+                self.send_unsolicited_answer(now, index);
             } else {
                 self.has_waiting_shops = true;
             }
         }
     }
 
-    fn handle_query(&mut self, now: Timestamp, index: usize, path: usize, query: Query) {
+    fn handle_query(&mut self, now: Timestamp, index: usize, path: usize, mut query: Query) {
+        query.connectors.append(&mut query.further_connectors);
         let shop = &mut self.shops.peers[index];
         let state = &mut shop.state;
         if let Some(version) = query
@@ -239,18 +255,46 @@ impl Hub {
         state.query = query;
         state.has_unconfirmed_announcement = false;
         self.send_answer(now, index, path);
+        self.invite_to_previous_sessions(index);
         self.send_all_signals(now, index);
         self.forward_impairment_report(now, index);
     }
 
     fn send_answer(&mut self, now: Timestamp, index: usize, path: usize) {
-        let answer = self.make_answer(now, index);
+        let messages = split_answer(self.make_answer(now, index));
         if let Some(path) = self.shops.peers[index].tunnel.get_path_mut(path) {
-            answer.send_on(path);
+            messages.iter().for_each(|message| message.send_on(path));
         }
     }
 
-    fn make_answer(&mut self, now: Timestamp, index: usize) -> Message {
+    fn send_unsolicited_answer(&mut self, now: Timestamp, index: usize) {
+        for message in split_answer(self.make_answer(now, index)) {
+            message.send(&mut self.shops.schedule_peer(index).tunnel);
+        }
+    }
+
+    /// Invites a shop that has restarted to the connectors that still have a session with its previous
+    /// run. Its handshake ends that session, and would reset a flow that the connector opens later.
+    fn invite_to_previous_sessions(&mut self, index: usize) {
+        let shop = &mut self.shops.peers[index];
+        let ShopState { query, previous_sessions, .. } = &mut shop.state;
+        if query.nonce.is_some() {
+            return;
+        }
+        previous_sessions.retain_mut(|(connector, remaining_count)| {
+            let leg = self.connectors.find_leg(*connector, shop.key);
+            let is_due = !query.connectors.contains(&(*connector, true))
+                && leg
+                    .is_some_and(|leg| self.connectors.table.peers[leg].state.state.is_reachable());
+            if is_due {
+                Message::Invite(*connector).send(&mut shop.tunnel);
+            }
+            *remaining_count -= 1;
+            is_due && *remaining_count > 0
+        });
+    }
+
+    fn make_answer(&mut self, now: Timestamp, index: usize) -> Answer {
         let shop = &mut self.shops.peers[index];
         shop.state.answer_count += 1;
         let (state, legs) = (&shop.state, &self.connectors.table.peers);
@@ -278,7 +322,7 @@ impl Hub {
             .roster
             .as_ref()
             .and_then(|roster| ShopProfile::from_roster(roster, shop.key));
-        Message::Answer(Answer {
+        Answer {
             query_number: state.query.number,
             number: state.answer_count,
             newest_version: self.policy.get_newest_version(),
@@ -295,6 +339,16 @@ impl Hub {
             accepts_events: true,
             stall_count: self.stalls.get_count(),
             inventory_version: self.policy.roster.as_ref().map(|it| it.version).unwrap_or_default(),
-        })
+        }
     }
+}
+
+/// The messages that carry `answer`. The last is the answer itself.
+fn split_answer(mut answer: Answer) -> Vec<Message> {
+    let further =
+        answer.connectors.split_off(answer.connectors.len().min(MAX_CONNECTORS_PER_MESSAGE));
+    let answer_number = answer.number;
+    let parts = further.chunks(MAX_CONNECTORS_PER_MESSAGE);
+    let parts = parts.map(|part| Message::FurtherReports { answer_number, reports: part.to_vec() });
+    parts.chain([Message::Answer(answer)]).collect()
 }

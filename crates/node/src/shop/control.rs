@@ -15,7 +15,8 @@ use super::services::iter_preferred_connectors;
 use crate::authorization::make_path_rules;
 use crate::edge::SESSION_TIMEOUT;
 use crate::message::{
-    Answer, Bottleneck, ConnectorReport, ConnectorState, MAX_WATCHED_CONNECTORS, Message, Query,
+    Answer, Bottleneck, ConnectorReport, ConnectorState, MAX_CONNECTORS_PER_MESSAGE,
+    MAX_WATCHED_CONNECTORS, Message, Query,
 };
 use crate::shop_event::ShopEvent;
 
@@ -113,6 +114,9 @@ impl Shop {
         self.control_at = now;
         match message {
             Message::Answer(answer) => self.handle_answer(now, position, answer),
+            Message::FurtherReports { answer_number, reports } => {
+                self.hubs.links[position].record_further_reports(answer_number, reports)
+            }
             Message::ImpairmentReport => {
                 if self.get_active_hub() == Some(self.hubs.links[position].dialer.hub) {
                     self.hub_health.record_impairment_report(now);
@@ -153,6 +157,7 @@ impl Shop {
         if let Some(tunnel) = &mut link.dialer.tunnel {
             self.policy.request_parts(now, &mut self.download, answer.newest_version, tunnel);
         }
+        link.add_further_reports(&mut answer);
         // An answer to an earlier query may lack connectors, but an exit cannot wait for the next.
         let is_decisive = answer.query_number == link.query_count
             || answer.connectors.iter().any(|report| {
@@ -370,7 +375,13 @@ impl Shop {
         }
         connectors.truncate(MAX_WATCHED_CONNECTORS);
         let mut is_waiting = false;
-        let schedule = Schedule::new(self.activity, now - self.idle_at, &self.hubs, active);
+        let schedule = Schedule::new(
+            self.activity,
+            now - self.idle_at,
+            &self.hubs,
+            active,
+            &self.failover.permitted_classes,
+        );
         for link in &mut self.hubs.links {
             link.dialer.is_quiet = schedule.is_quiet();
             let Some(tunnel) = &mut link.dialer.tunnel else { continue };
@@ -399,11 +410,13 @@ impl Shop {
                 link.query_count += 1;
                 link.queried_at = now;
                 let hub = if attach_counter.is_some() { Some(link.dialer.hub) } else { active };
+                let mut watched = connectors.iter().map(|&(id, it)| (id, it == Some(hub)));
                 let query = Query {
                     number: link.query_count,
                     attach_counter,
                     uplinks: self.uplinks,
-                    connectors: connectors.iter().map(|&(id, it)| (id, it == Some(hub))).collect(),
+                    connectors: watched.by_ref().take(MAX_CONNECTORS_PER_MESSAGE).collect(),
+                    further_connectors: watched.collect(),
                     newest_version: self.policy.get_newest_version(),
                     acknowledged_version: self.policy.get_acknowledged_version(),
                     nonce: (!self.policy.is_confirmed()).then_some(self.nonce),

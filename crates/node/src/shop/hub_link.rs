@@ -1,6 +1,7 @@
 //! A shop's tunnel to one hub, and the state by which it ranks that hub (`journal/hub-choice.md`).
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use nestgate_policy::HubEntry;
@@ -10,7 +11,7 @@ use rand::rngs::StdRng;
 
 use super::rebalance::LoadHistory;
 use crate::dialer::Dialer;
-use crate::message::{Answer, ConnectorReport, MIN_STALL_COUNT};
+use crate::message::{Answer, ConnectorReport, MAX_WATCHED_CONNECTORS, MIN_STALL_COUNT};
 use crate::select_worker;
 use crate::shares::PathShares;
 
@@ -19,6 +20,8 @@ use crate::shares::PathShares;
 const STALL_RATIO: u8 = 4;
 /// The reports of two hubs on a connector that starts or stops agree within this time.
 const REPORT_SKEW: Duration = Duration::from_millis(900);
+/// A report in a message of its own serves this many later answers too, whose own may be lost.
+const MAX_REPORT_AGE: u32 = 3;
 
 /// What a shop knows about a hub, best first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -78,6 +81,8 @@ pub(super) struct HubLink {
     /// If this is a secondary hub: the latest counter of its sessions' attachments, and their shares.
     pub(super) secondary_counter: Option<u32>,
     pub(super) secondary_shares: PathShares,
+    /// The reports that did not fit their answers, with the numbers of those.
+    further_reports: BTreeMap<GatewayId, (u32, ConnectorReport)>,
     state: HubState,
     changed_at: Timestamp,
     /// Whether each path was up at the latest update; `None` if it has never been.
@@ -120,6 +125,7 @@ impl HubLink {
             lacks_connector_since: None,
             needed_at: now,
             secondary_counter: None,
+            further_reports: BTreeMap::new(),
             secondary_shares: PathShares::default(),
         }
     }
@@ -185,6 +191,27 @@ impl HubLink {
 
     pub(super) fn find_report(&self, connector: GatewayId) -> Option<&ConnectorReport> {
         self.answer.as_ref()?.connectors.iter().find(|report| report.id == connector)
+    }
+
+    pub(super) fn record_further_reports(
+        &mut self,
+        answer_number: u32,
+        reports: Vec<ConnectorReport>,
+    ) {
+        for report in reports {
+            if self.further_reports.len() < 2 * MAX_WATCHED_CONNECTORS {
+                self.further_reports.insert(report.id, (answer_number, report));
+            }
+        }
+    }
+
+    /// Completes `answer` with the reports that the hub has sent before it.
+    pub(super) fn add_further_reports(&mut self, answer: &mut Answer) {
+        self.further_reports.retain(|id, (number, _)| {
+            number.abs_diff(answer.number) <= MAX_REPORT_AGE
+                && answer.connectors.iter().all(|report| report.id != *id)
+        });
+        answer.connectors.extend(self.further_reports.values().map(|(_, report)| *report));
     }
 
     /// Whether the answer covers every connector that the shop watches.

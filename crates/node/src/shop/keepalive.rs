@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use nestgate_tunnel::Tunnel;
-use nestgate_wire::GatewayId;
+use nestgate_tunnel::{Path, Tunnel};
+use nestgate_wire::{Class, GatewayId, MAX_PATHS, MAX_REALTIME_DELAY};
 
 use super::hub_pool::HubPool;
 
@@ -50,22 +50,39 @@ pub(super) struct Schedule {
     /// Whether the shop would take seconds to notice a dead hub. That is safe only with a standby,
     /// through which a connector can wake it.
     is_quiet: bool,
+    /// For each uplink: the first class that it permits, and that no unmetered one can carry.
+    dependent_classes: [Option<Class>; MAX_PATHS],
 }
 
 impl Schedule {
-    /// `active_time` is the time since the shop was last idle.
+    /// `active_time` is the time since the shop was last idle. `permitted_classes` is indexed by uplink
+    /// and class.
     pub(super) fn new(
         activity: Activity,
         active_time: Duration,
         pool: &HubPool,
         active: Option<GatewayId>,
+        permitted_classes: &[[bool; 4]; MAX_PATHS],
     ) -> Self {
         let tunnel = active.and_then(|hub| pool.find_link(hub)?.dialer.tunnel.as_ref());
         let is_metered = tunnel.and_then(is_control_path_metered);
         let has_standby =
             pool.links.iter().any(|link| Some(link.dialer.hub) != active && link.is_healthy());
         let is_quiet = active_time < MAX_QUIET_ACTIVITY && is_metered == Some(true) && has_standby;
-        Self { activity, is_metered, is_quiet }
+        let can_carry = |class: Class, index: usize, path: &Path| {
+            let is_fast = path.get_base_rtt().as_secs_f32() < 2.0 * MAX_REALTIME_DELAY;
+            permitted_classes[index][class as usize] && (is_fast || class != Class::Voice)
+        };
+        let dependent_classes = std::array::from_fn(|index| {
+            let (tunnel, path) = (tunnel?, tunnel?.get_path(index)?);
+            Class::ALL.into_iter().find(|&class| {
+                let mut unmetered =
+                    tunnel.iter_paths().filter(|(_, it)| it.is_up() && !it.is_metered);
+                can_carry(class, index, path)
+                    && !unmetered.any(|(other, path)| can_carry(class, other, path))
+            })
+        });
+        Self { activity, is_metered, is_quiet, dependent_classes }
     }
 
     pub(super) fn is_quiet(self) -> bool {
@@ -81,6 +98,13 @@ impl Schedule {
                 (path.is_metered && self.is_quiet, path.is_metered && has_unmetered);
             let is_control = !path.is_metered && control.is_none_or(|control| control == index);
             path.set_keepalive(match is_active {
+                // Payments depend on it as on an only uplink. For other classes, keep the NAT mapping.
+                true if is_unused && self.dependent_classes[index] == Some(Class::Payment) => {
+                    compute_quiet_keepalive(path.get_base_rtt())
+                }
+                _ if is_unused && self.dependent_classes[index].is_some() => {
+                    QUIET_STANDBY_KEEPALIVE
+                }
                 true if is_unused => UNUSED_ACTIVE_KEEPALIVE,
                 false if is_unused => UNUSED_STANDBY_KEEPALIVE,
                 true if is_quiet => compute_quiet_keepalive(path.get_base_rtt()),
