@@ -9,17 +9,20 @@ Failure: the hubs take the errors and the silence for an exit, and the shop rese
 import socket
 import time
 
-from harness.case import IS_CONTROL, get_error_name, report_verdict
+from harness.case import IS_CONTROL, get_error_name, get_option, report_verdict
 from harness.cluster import ECHO_ENDPOINT, build_topology, find_preferred_connector, launch_cluster
 from harness.nodes import run_shell
 from harness.sockets import open_socket
 
+CONNECTOR_COUNT = get_option("CONNECTOR_COUNT", 2)
 VERDICT, HUBS = "drop" if IS_CONTROL else "reject", "172.20.0.0/16"
 RULES = f"""nft 'table ip fault {{
 chain input {{ type filter hook input priority 0; ip saddr {HUBS} {VERDICT}; }};
 chain output {{ type filter hook output priority 0; ip daddr {HUBS} ip protocol udp drop; }}; }}'"""
 
-build_topology(shop_count=1, connector_count=2, has_etcd=False, has_lte=False, has_delay=False)
+build_topology(
+    shop_count=1, connector_count=CONNECTOR_COUNT, has_etcd=False, has_lte=False, has_delay=False
+)
 launch_cluster()
 connector = f"connector-{find_preferred_connector(1)}"
 connection = open_socket("lan-1", socket.SOCK_STREAM, timeout=15)

@@ -4,6 +4,7 @@
 //! connectors, in a *lookup*, and holds the flow's packets until their answers name the owner. It
 //! opens a flow, or lets its kernel send a reset, only after a lookup of its own has found no owner.
 
+mod attempt;
 mod candidates;
 mod claim;
 mod lookups;
@@ -19,10 +20,11 @@ use std::time::Duration;
 use nestgate_policy::{Policy, Protocol};
 use nestgate_wire::{Class, DropCause, GatewayId, Timestamp};
 
+use self::attempt::LookupAttempt;
 use self::candidates::ConnectorOrders;
 pub(crate) use self::claim::{Claim, Question};
 pub use self::claim::{FlowPresence, LookupKey, LookupKind, LookupRequest};
-use self::claim::{Respondent, ShopReach, Verdict, select_owner};
+use self::claim::{ShopReach, Verdict, select_owner};
 use self::lookups::{Answer, HeldPacket, LookupTable};
 use self::reach::PathHistory;
 use self::resets::PassedResets;
@@ -40,19 +42,6 @@ use crate::{Event, PacketHeaders, PoolHop, PoolPacket, ReceivedPacket, select_wo
 const ROUTED_SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Ends a loop between connectors that disagree on the owner.
 const MAX_HOP_COUNT: u8 = 8;
-/// The longest wait of a TCP packet, which covers an upgrade, and of any other, whose sender must
-/// get its error within 2 s.
-const STREAM_HOLD_TIME: Duration = Duration::from_secs(5);
-const DATAGRAM_HOLD_TIME: Duration = Duration::from_millis(1500);
-/// A question is repeated after a quarter of the time that its lookup has taken, within this range.
-const RETRY_INTERVALS: [Duration; 2] = [Duration::from_millis(20), Duration::from_millis(250)];
-/// How much longer than an RTT the first datagram of a flow waits for a less preferred connector.
-const ANSWER_MARGIN: Duration = Duration::from_millis(50);
-/// How long an answer counts, unless it names the owner. An owner that has lost the flow since
-/// passes its packets on.
-const ANSWER_LIFETIME: Duration = Duration::from_secs(1);
-/// The time between lookups for a datagram flow that has an owner. They shorten such a detour.
-const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
 /// The bytes of a held packet that an upgrade hands over: a whole reset, or the quote of an error.
 const MAX_EXPORTED_LENGTH: usize = 120;
 
@@ -71,16 +60,6 @@ pub(super) struct LookupAnswer {
     pub(super) connector: GatewayId,
     pub(super) question: Question,
     pub(super) claim: Claim,
-}
-
-/// One attempt to decide a lookup.
-struct LookupAttempt {
-    key: LookupKey,
-    headers: PacketHeaders,
-    shop: GatewayId,
-    own_claim: Claim,
-    /// When its packet arrived at this connector, or when it began if it has none.
-    started_at: Timestamp,
 }
 
 impl Ownership {
@@ -131,119 +110,6 @@ impl Ownership {
         quotes.chain(self.pool.iter_unconfirmed_quotes().cloned()).collect()
     }
 
-    /// A connector that passes a packet does not have its flow, whatever it has answered before.
-    fn record_sender(&mut self, now: Timestamp, attempt: &LookupAttempt, sender: GatewayId) {
-        let Ok(lookup) = self.lookups.open_lookup(now, attempt.key) else { return };
-        lookup.answers.retain(|answer| answer.connector != sender);
-        if self.pool.find_member(sender, attempt.shop).is_some_and(|it| it.source_ports.is_none()) {
-            lookup.answers.push(Answer {
-                connector: sender,
-                claim: Claim::default(),
-                queried_at: now,
-            });
-        }
-    }
-
-    /// The reachable connector that has answered that it owns the flow.
-    fn find_known_owner(&mut self, now: Timestamp, attempt: &LookupAttempt) -> Option<GatewayId> {
-        let LookupAttempt { key, shop, .. } = *attempt;
-        self.lookups.find_lookup(&key)?;
-        let lookup = self.lookups.open_lookup(now, key).ok()?;
-        let owners = lookup.answers.iter().filter(|answer| {
-            answer.claim.is_conclusive(key.kind)
-                && self.pool.get_rtt(answer.connector, shop).is_some()
-        });
-        let owner = owners.min_by_key(|it| it.claim.presence != FlowPresence::Open)?.connector;
-        if key.kind == LookupKind::Datagram && now - lookup.queried_at >= REFRESH_INTERVAL {
-            lookup.queried_at = now;
-            for answer in &lookup.answers {
-                self.pool.send_question(answer.connector, shop, attempt.build_question(now));
-            }
-        }
-        Some(owner)
-    }
-
-    /// The connectors whose answers count, with `candidates` first.
-    fn list_respondents(
-        &self,
-        now: Timestamp,
-        attempt: &LookupAttempt,
-        candidates: &[GatewayId],
-    ) -> Vec<Respondent> {
-        let LookupAttempt { key, shop, own_claim, started_at, .. } = *attempt;
-        let (lookup, own_id) = (self.lookups.find_lookup(&key), self.pool.get_id());
-        // A connector of another pool has the connection if a newer policy has added it to this one.
-        let others = self.pool.iter_connectors().filter(|id| {
-            !candidates.contains(id) && (*id == own_id || key.kind == LookupKind::Segment)
-        });
-        let build_respondent = |id: GatewayId| {
-            let is_candidate = candidates.contains(&id);
-            let mut respondent = Respondent {
-                id,
-                is_candidate,
-                is_reachable: true,
-                is_awaited: true,
-                is_overdue: false,
-                claim: Some(own_claim),
-                is_fresh: true,
-            };
-            if id == own_id {
-                return Some(respondent);
-            }
-            let (member, rtt) = (self.pool.find_member(id, shop), self.pool.get_rtt(id, shop));
-            let source_ports = member.and_then(|member| member.source_ports);
-            let can_have_flow = match source_ports {
-                Some((first, last)) if key.kind == LookupKind::SourcePort => {
-                    (first..=last).contains(&key.tuple.destination.port())
-                }
-                Some(_) => true,
-                None => is_candidate,
-            };
-            let answer = lookup.and_then(|lookup| lookup.find_answer(id)).filter(|answer| {
-                now - answer.queried_at < ANSWER_LIFETIME || answer.claim.is_conclusive(key.kind)
-            });
-            let is_mute = rtt.is_some() && source_ports.is_none();
-            respondent.is_reachable = rtt.is_some();
-            respondent.is_awaited = rtt.is_some() || !self.pool.has_failed(now, id, shop);
-            respondent.is_overdue = now - started_at > rtt.unwrap_or_default() + ANSWER_MARGIN;
-            respondent.claim = answer.map(|it| it.claim).or(is_mute.then_some(Claim::UNKNOWN));
-            respondent.is_fresh = is_mute || answer.is_some_and(|it| it.queried_at >= started_at);
-            can_have_flow.then_some(respondent)
-        };
-        candidates.iter().copied().chain(others).filter_map(build_respondent).collect()
-    }
-
-    /// Asks the `respondents` that have not answered, and suspends the lookup.
-    fn ask_respondents(
-        &mut self,
-        now: Timestamp,
-        attempt: &LookupAttempt,
-        respondents: &[Respondent],
-    ) -> Result<(), DropCause> {
-        let lookup = self.lookups.open_lookup(now, attempt.key)?;
-        let interval =
-            ((now - attempt.started_at) / 4).clamp(RETRY_INTERVALS[0], RETRY_INTERVALS[1]);
-        if lookup.queried_at < attempt.started_at || now - lookup.queried_at >= interval {
-            lookup.queried_at = now;
-            let own_id = self.pool.get_id();
-            for respondent in respondents.iter().filter(|it| it.id != own_id) {
-                let is_final = respondent
-                    .get_fresh_claim()
-                    .is_some_and(|claim| claim.presence != FlowPresence::Answering);
-                if !is_final {
-                    self.pool.send_question(
-                        respondent.id,
-                        attempt.shop,
-                        attempt.build_question(now),
-                    );
-                }
-            }
-        }
-        let retry_at = lookup.queried_at + interval;
-        self.lookups.suspend_lookup(attempt.key, retry_at);
-        Ok(())
-    }
-
     fn send_packet(
         &mut self,
         now: Timestamp,
@@ -266,18 +132,6 @@ impl Ownership {
             bytes: packet.bytes,
         };
         self.pool.send_packet(now, connector, outgoing)
-    }
-}
-
-impl LookupAttempt {
-    fn build_question(&self, now: Timestamp) -> Question {
-        let traffic_class = self.headers.traffic_class;
-        Question { key: self.key, traffic_class, sent_nanos: now.as_nanos() }
-    }
-
-    fn has_expired(&self, now: Timestamp) -> bool {
-        let is_datagram = self.key.kind == LookupKind::Datagram;
-        now - self.started_at >= if is_datagram { DATAGRAM_HOLD_TIME } else { STREAM_HOLD_TIME }
     }
 }
 

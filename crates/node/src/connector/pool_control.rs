@@ -21,6 +21,8 @@ const QUERY_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a change of reachability must last before the routes follow. Shops and other
 /// connectors need about 300 ms on fiber to connect to a connector that has started.
 const ROUTE_HOLD_TIME: Duration = Duration::from_millis(500);
+/// The routes follow after this long in any case, or one flapping connector would stop all updates.
+const MAX_ROUTE_HOLD_TIME: Duration = Duration::from_millis(1250);
 /// A relayed tunnel leaves a leg that loses this fraction of its packets.
 const MAX_RELAY_LOSS: f32 = 0.02;
 
@@ -33,6 +35,8 @@ pub(super) struct PoolControl {
     reachability: Reachability,
     changed_at: Option<Timestamp>,
     reported: Option<Reachability>,
+    /// Since when `reported` has been outdated.
+    outdated_at: Option<Timestamp>,
 }
 
 impl Connector {
@@ -57,7 +61,10 @@ impl Connector {
             control.changed_at = None;
         }
         let is_stable = now - *control.changed_at.get_or_insert(now) >= ROUTE_HOLD_TIME;
-        if is_stable && control.reported.as_ref() != Some(&reachability) {
+        let is_outdated = control.reported.as_ref() != Some(&reachability);
+        control.outdated_at = is_outdated.then(|| control.outdated_at.unwrap_or(now));
+        if control.outdated_at.take_if(|at| is_stable || now - *at >= MAX_ROUTE_HOLD_TIME).is_some()
+        {
             control.reported = Some(reachability.clone());
             self.sessions.events.push_back(Event::Reachability(reachability));
         }

@@ -230,8 +230,11 @@ pub(super) fn select_owner(
     if best.is_some_and(|(.., claim)| claim.is_conclusive(kind)) {
         return verdict;
     }
-    // Without a socket, the local kernel answers the segment with a reset.
-    let needs_proof = kind == LookupKind::Segment && best.is_none();
+    // The local kernel would answer a segment with a reset. A connector of another pool would deny
+    // a flow that the policy allows.
+    let is_candidate = respondents.iter().any(|it| it.id == own_id && it.is_candidate);
+    let is_segment = kind == LookupKind::Segment;
+    let needs_proof = best.is_none() && (is_segment || !is_candidate);
     let is_missing = |(position, respondent): (usize, &Respondent)| {
         let has_flow = respondent.claim.is_some_and(Claim::has_flow);
         let has_answered = respondent.claim.is_some()
@@ -245,7 +248,9 @@ pub(super) fn select_owner(
         let is_required = respondent.is_awaited || (needs_proof && respondent.is_candidate);
         is_required && !has_answered && !is_dispensable
     };
-    if respondents.iter().enumerate().any(is_missing) || (needs_proof && !knows_all_connectors) {
+    if respondents.iter().enumerate().any(is_missing)
+        || (needs_proof && is_segment && !knows_all_connectors)
+    {
         return Verdict::Wait;
     }
     verdict

@@ -1,5 +1,6 @@
 use nestgate_wire::FlowTuple;
 
+use super::claim::Respondent;
 use super::*;
 
 const IDS: [GatewayId; 3] = [GatewayId(1), GatewayId(2), GatewayId(3)];
@@ -87,6 +88,16 @@ fn reset_needs_a_fresh_denial_from_every_candidate() {
     assert_eq!(decide(fail, true), Verdict::Wait);
     assert_eq!(decide(|it| (it.is_candidate, it.claim) = (false, None), true), Verdict::Wait);
     assert_eq!(decide(|it| it.claim = Some(Claim::UNKNOWN), true), Verdict::Remote(IDS[0]));
+}
+
+#[test]
+fn connector_of_another_pool_does_not_deny_a_flow_whose_pool_is_down() {
+    let mut respondents = build_respondents([Claim::default(); 3]);
+    (respondents[1].is_candidate, respondents[2].is_candidate) = (false, false);
+    assert_eq!(select_owner(LookupKind::Syn, IDS[2], &respondents, true), Verdict::Local);
+    respondents[0] =
+        Respondent { is_reachable: false, is_awaited: false, claim: None, ..respondents[0] };
+    assert_eq!(select_owner(LookupKind::Syn, IDS[2], &respondents, true), Verdict::Wait);
 }
 
 #[test]

@@ -1,0 +1,13 @@
+"""A firewall that rejects the hubs, and cuts a connector off from all others, resets live flows.
+
+Trigger: that of pool-3, with one connector. CONTROL=1 drops the packets instead.
+Expected: the connector still runs, so its connection stalls and continues.
+Failure: nobody can tell the fault from an exit, and the shop resets the connection.
+"""
+
+import os
+import runpy
+from pathlib import Path
+
+os.environ["CONNECTOR_COUNT"] = "1"
+runpy.run_path(str(next(Path(__file__).parent.glob("pool-3-*.py"))))
