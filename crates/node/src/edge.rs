@@ -27,7 +27,7 @@ use nestgate_tunnel::{Path, PathSelector};
 use nestgate_wire::frame::RelayHeader;
 use nestgate_wire::packet::Priority;
 use nestgate_wire::{
-    ClassCounters, DropCause, DropCounters, GatewayId, HostClock, PublicKey, ResetReason,
+    Class, ClassCounters, DropCause, DropCounters, GatewayId, HostClock, PublicKey, ResetReason,
     SecretKey, SpareCapacity, Timestamp, Transport,
 };
 use rand::SeedableRng;
@@ -173,7 +173,14 @@ impl<State> SessionTable<State> {
 
     /// Ends a session, and resets its flows.
     pub(crate) fn remove(&mut self, index: usize, reason: ResetReason) {
-        self.update(index, |peer| peer.session.reset(reason));
+        self.update(index, |peer| {
+            peer.session.reset(reason);
+            peer.session.discard_routed_packets();
+            for (class, queue) in Class::ALL.into_iter().zip(&mut peer.held_packets) {
+                let packets = queue.take_expired(Timestamp::MAX);
+                packets.into_iter().for_each(|it| peer.session.expire_routed(class, it.bytes));
+            }
+        });
         let peer = self.peers.remove(index);
         tracing::info!(peer = peer.name, %reason, "session ended");
         peer.session.add_counters(&mut self.counters);

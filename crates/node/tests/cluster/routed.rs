@@ -118,6 +118,24 @@ fn every_routed_datagram_around_an_outage_is_delivered_or_refused() {
     }
 }
 
+#[test]
+fn routed_datagram_is_refused_when_its_session_ends() {
+    let mut network = Network::new();
+    network.exited_connector = Some(CONNECTORS[0]);
+    let mut accepted = BTreeSet::new();
+    for port in 1..100 {
+        let (now, packet) = (network.now, build_datagram((DEVICE, port), (SERVER, 53)));
+        accepted.extend(network.get_edge(SHOP).send_ip_packet(now, &packet).map(|()| packet));
+        network.run_for(0.02);
+    }
+    network.run_for(3.0);
+    assert!(!accepted.is_empty());
+    assert_eq!(
+        BTreeSet::from_iter(network.undelivered_packets.into_iter().map(|it| it.1)),
+        accepted
+    );
+}
+
 /// Only the priority subflow has no large packets.
 #[test]
 fn largest_routed_packet_has_room_for_its_number_in_the_priority_subflow() {

@@ -95,7 +95,10 @@ impl UnconfirmedPackets {
 
     /// Returns the start of a packet that counts as lost at `now`.
     pub(crate) fn pop_lost_packet(&mut self, now: Timestamp) -> Option<Vec<u8>> {
-        let sent = self.classes.iter_mut().find(|sent| sent.poll_timeout() <= now)?;
+        let sent = self
+            .classes
+            .iter_mut()
+            .find(|sent| !sent.packets.is_empty() && sent.poll_timeout() <= now)?;
         let packet = sent.packets.front_mut()?.take()?;
         sent.remove_resolved();
         Some(packet.quote)

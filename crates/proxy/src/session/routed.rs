@@ -5,6 +5,7 @@ use nestgate_wire::{Class, Timestamp};
 use super::Session;
 use crate::event::SessionEvent;
 use crate::message::ControlMessage;
+use crate::quic::subflow_set::SubflowIndex;
 use crate::routed::{RoutedQueue, is_udp};
 
 /// The longest ICMP error on the control flow. A gateway's own errors are shorter.
@@ -37,19 +38,40 @@ impl Session {
 
     /// Reports the UDP packets that have no receipt in time, or whose queue has had no working path.
     pub(super) fn expire_routed_packets(&mut self, now: Timestamp) {
-        // These count as no drops, because only their receipts may be lost.
+        self.report_unconfirmed_packets(now);
+        for class in Class::ALL {
+            let has_path = self.adjusted_routes.pinned[class as usize].is_some_and(|path| {
+                let signal = self.get_signal(path);
+                let has_subflow = self.subflows.is_usable(SubflowIndex::new(path, class));
+                signal.is_up() && !signal.is_suspect && has_subflow
+            });
+            let packets = self.routed[class as usize].extract_stalled_packets(now, has_path);
+            self.drop_routed_packets(class, packets);
+        }
+    }
+
+    /// Reports all UDP packets that are queued or have no receipt, because the session ends.
+    pub fn discard_routed_packets(&mut self) {
+        self.report_unconfirmed_packets(Timestamp::MAX);
+        for class in Class::ALL {
+            let packets = self.routed[class as usize].extract_packets(|_, _| true);
+            self.drop_routed_packets(class, packets);
+        }
+    }
+
+    /// These count as no drops, because only their receipts may be lost.
+    fn report_unconfirmed_packets(&mut self, now: Timestamp) {
         while let Some(quote) = self.unconfirmed_routed.pop_lost_packet(now) {
             self.flows.events.push_back(SessionEvent::RoutedExpired(quote));
         }
-        for class in Class::ALL {
-            let signal = self.adjusted_routes.pinned[class as usize].map(|it| self.get_signal(it));
-            let has_path = signal.is_some_and(|signal| signal.is_up() && !signal.is_suspect);
-            for packet in self.routed[class as usize].extract_stalled_packets(now, has_path) {
-                if is_udp(&packet) {
-                    self.expire_routed(class, packet);
-                } else {
-                    self.routed[class as usize].drop_count += 1;
-                }
+    }
+
+    fn drop_routed_packets(&mut self, class: Class, packets: Vec<Vec<u8>>) {
+        for packet in packets {
+            if is_udp(&packet) {
+                self.expire_routed(class, packet);
+            } else {
+                self.routed[class as usize].drop_count += 1;
             }
         }
     }

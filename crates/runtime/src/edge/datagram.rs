@@ -215,6 +215,15 @@ impl Datagrams {
         Ok(port)
     }
 
+    /// Sets whether TPROXY can select the video sockets. If not, the next rule selects the other one.
+    pub(super) fn enable_video_sockets(&self, is_enabled: bool) {
+        for (_, video) in self.sockets.iter().filter(|(_, it)| it.priority == Priority::Elastic) {
+            if let Err(error) = video.socket.set_ip_transparent_v4(is_enabled) {
+                debug!(%error, is_enabled, "cannot set IP_TRANSPARENT on a video socket");
+            }
+        }
+    }
+
     /// The flow for a datagram that a local application has sent with `tuple`.
     pub(super) fn find_flow(&self, tuple: FlowTuple) -> Option<FlowHandle> {
         self.handles.get(&tuple.into())?.first().copied()
@@ -330,6 +339,8 @@ impl Datagrams {
     }
 
     pub(super) fn handle_tick(&mut self) {
+        // A handover, even one that has failed, leaves them disabled.
+        self.enable_video_sockets(true);
         self.neighbors.remove_expired(get_time());
         self.flows.release_spare_capacity();
         self.handles.release_spare_capacity();

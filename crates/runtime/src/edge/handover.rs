@@ -33,6 +33,8 @@ impl EdgeSockets {
             self.tcp.answer_syns(&self.raw, tun);
         }
         self.tcp.start_pending_connections(edge);
+        // A successor of another release may not read them, and keeps the kernel's rules at first.
+        self.datagrams.enable_video_sockets(false);
         let mut sockets = Vec::new();
         let state = WorkerState {
             edge: edge.export_state()?,
