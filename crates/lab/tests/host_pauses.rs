@@ -9,7 +9,8 @@ use nestgate_lab::scenario::{Plan, Scenario};
 use nestgate_lab::sim::{SimOptions, Stack, evaluate_simulation};
 
 /// The messages by which a gateway reports a failed uplink, hub or connector, or reacts to one.
-const FAILURE_MESSAGES: [&str; 6] = [
+const FAILURE_MESSAGES: [&str; 7] = [
+    "restarted a subflow",
     "uplink failed",
     "traffic moved",
     "active hub changed",
@@ -42,6 +43,11 @@ fn list_logged_failures(name: &str) -> Vec<String> {
 #[test]
 fn pauses_are_not_reported_as_failures() {
     assert_eq!(list_logged_failures("paused-hosts"), [""; 0]);
+}
+
+#[test]
+fn starved_shop_does_not_withdraw_its_chunks() {
+    assert_eq!(list_logged_failures("overload/starved-shop"), [""; 0]);
 }
 
 #[test]

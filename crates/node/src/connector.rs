@@ -291,6 +291,7 @@ impl Gateway for Connector {
     fn handle_pause(&mut self, now: Timestamp, duration: Duration) {
         self.hubs.legs.iter_mut().for_each(|(_, leg)| leg.dialer.handle_pause(now, duration));
         self.ownership.iter_mut().for_each(|it| it.pool.handle_pause(now, duration));
+        self.sessions.peers.iter_mut().for_each(|(_, peer)| peer.session.handle_pause(duration));
     }
 
     fn advance(&mut self, now: Timestamp) {

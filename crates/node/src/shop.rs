@@ -413,6 +413,7 @@ impl Gateway for Shop {
         self.failover.handle_pause(duration);
         self.hub_health.handle_pause(duration);
         for (_, peer) in &mut self.sessions.peers {
+            peer.session.handle_pause(duration);
             // The hub's latest answer is older than the pause, so a connector's silence excludes it.
             let last_contact_at = peer.state.reachable_at.max(peer.session.get_receive_time());
             peer.state.reachable_at = (last_contact_at + duration).min(now);

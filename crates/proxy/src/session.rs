@@ -173,6 +173,11 @@ impl Session {
         }
     }
 
+    /// Takes the length of a pause of this gateway, before the packets that have waited for it.
+    pub fn handle_pause(&mut self, duration: Duration) {
+        self.subflows.handle_pause(duration);
+    }
+
     /// Whether video or bulk that may use `path` has unsent bytes, or a test loads it.
     pub fn has_elastic_backlog(&self, path: usize) -> bool {
         self.flows.advanced_at < self.paths[path].test_load_until

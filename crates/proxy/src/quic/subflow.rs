@@ -60,6 +60,15 @@ pub(crate) struct SentChunk {
     pub(crate) sent_at: Timestamp,
 }
 
+/// The first report since the last one that confirmed a chunk.
+#[derive(Clone, Copy)]
+pub(crate) struct StallStart {
+    /// The peer's clock in that report.
+    pub(crate) reported_at: Timestamp,
+    /// When this end read it, plus the length of this end's later pauses.
+    pub(crate) read_at: Timestamp,
+}
+
 /// Every turn of the scheduler reads the fields up to `sent_chunks`, so they share a cache line.
 #[repr(C, align(64))]
 pub(crate) struct Subflow {
@@ -87,8 +96,7 @@ pub(crate) struct Subflow {
     peer_instance: Option<u64>,
     pub(crate) elastic: ElasticState,
     pub(crate) created_at: Timestamp,
-    /// The peer's clock in the first report since the last one that confirmed a chunk.
-    pub(crate) stalled_since: Option<Timestamp>,
+    pub(crate) stalled_since: Option<StallStart>,
     local_instance: u64,
     /// At the shop, until the connector confirms the handshake.
     handshake_repeater: Option<Box<HandshakeRepeater>>,

@@ -12,7 +12,7 @@ use crate::flow::table::FlowTable;
 use crate::message::{Report, SubflowReceipt};
 use crate::quic::connection::{ConnectionKind, ConnectionSettings};
 use crate::quic::segment::SEGMENT_MARKER;
-use crate::quic::subflow::{SentChunk, Subflow, SubflowSettings};
+use crate::quic::subflow::{SentChunk, StallStart, Subflow, SubflowSettings};
 use crate::quic::tls::Credentials;
 use crate::side::Side;
 
@@ -283,6 +283,14 @@ impl SubflowSet {
         }
     }
 
+    /// Excludes a pause of this end from the stalls of its subflows.
+    pub(crate) fn handle_pause(&mut self, duration: Duration) {
+        let subflows = self.slots.iter_mut().filter_map(|slot| slot.current.as_mut());
+        for start in subflows.filter_map(|subflow| subflow.stalled_since.as_mut()) {
+            start.read_at += duration;
+        }
+    }
+
     /// Replaces closed and unanswered subflows, and at the shop connects the missing ones.
     /// Returns when the next handshake starts.
     pub(crate) fn run_maintenance(
@@ -404,7 +412,6 @@ impl SubflowSet {
         flows: &mut FlowTable,
     ) -> bool {
         let mut has_restarted = false;
-        // On the peer's clock, a pause of this end does not look like a stall.
         let reported_at = Timestamp::from_nanos(report.clock.saturating_mul(1000));
         for index in SubflowIndex::iter_all() {
             let Some(subflow) = &mut self.slots[index.0].current else { continue };
@@ -427,7 +434,11 @@ impl SubflowSet {
             if !signals[path].is_up() {
                 continue;
             }
-            let stall_time = reported_at - *subflow.stalled_since.get_or_insert(reported_at);
+            let start =
+                subflow.stalled_since.get_or_insert(StallStart { reported_at, read_at: now });
+            // Reports from a pause of this end cannot confirm what it had yet to send, so it must have
+            // run for half of the stall. The other half is a margin for the reports' jitter.
+            let stall_time = (reported_at - start.reported_at).min(2 * (now - start.read_at));
             let is_throttled = is_behind_long_queue(subflow, signals[path]);
             let can_suspend = class != Class::Payment
                 && self.find_alternative(now, path, class, routes, signals).is_some();
