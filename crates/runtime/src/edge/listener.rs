@@ -16,7 +16,7 @@ use super::syn::{Handshake, SynTable};
 use super::{Ingress, SocketOptions};
 use crate::clock::get_time;
 use crate::event_source::{Source, register_source};
-use crate::handover::inherit_or_open;
+use crate::handover::{bind_beside_predecessor, inherit_or_open};
 use crate::socket::{get_syn_dscp, set_dscp, set_option, to_ip_address};
 
 /// The most connections that wait in the kernel, for example for the first policy.
@@ -50,7 +50,7 @@ impl Listeners {
             configure_stream_socket(&socket)?;
             set_option(&socket, libc::SOL_TCP, libc::TCP_SAVE_SYN, 1)?;
             socket.set_reuse_address(true)?;
-            socket.bind(&address.into())?;
+            bind_beside_predecessor(&socket, address)?;
             socket.listen(BACKLOG)?;
             Ok(socket)
         })?;

@@ -4,14 +4,17 @@
 //! the packets that this table has not marked with the confirmed version, so neither its removal nor
 //! its replacement by a saved copy opens anything.
 
+mod named_sets;
+
 use ipnet::IpNet;
 use nestgate_policy::{Action, LocalRule, Policy, ShopLan};
 use nestgate_wire::PolicyVersion;
 
+use self::named_sets::NamedSets;
 use super::lan::{LanRouting, compute_access_mark};
 use super::lan_rule::{BARRIER_PRIORITY, LanAction, LanRule, list_default_prefixes};
 use super::prefixes::RulePlan;
-use super::ruleset::{FAMILIES, Family, build_chain, format_list, format_names, format_ports};
+use super::ruleset::{FAMILIES, Family, build_chain, format_names};
 use super::{RuleInputs, TUN_NAME_PREFIX, breakout};
 
 pub(super) const ACCESS_TABLE: &str = "nestgate_access";
@@ -106,10 +109,11 @@ impl LocalAccess {
             "goto tracked",
         ];
         let stable = policy.get_stable().filter(|_| !rules.is_empty());
-        let build_rules = |fields: &FlowFields| {
+        let mut sets = NamedSets::default();
+        let mut build_rules = |fields: &FlowFields| {
             let denial =
                 stable.map_or(REJECTION.to_owned(), |_| format!("goto {}_stable", fields.chain));
-            fields.build_rules(&rules, prefixes, ["accept", &denial])
+            fields.build_rules(&rules, prefixes, ["accept", &denial], &mut sets)
         };
         let mut chains = [
             ("validation", Some("filter hook prerouting priority raw"), validation),
@@ -124,21 +128,21 @@ impl LocalAccess {
         }
         let mut chains = chains.map(|(name, kind, rules)| build_chain(name, kind, &rules)).to_vec();
         if let Some(stable) = stable {
-            chains.extend(build_stable_chains(stable, ShopLan { group, prefixes }));
+            chains.extend(build_stable_chains(stable, ShopLan { group, prefixes }, &mut sets));
         }
         if policy.has_breakout() {
             chains.push(breakout::build_chains(inputs, plan));
         }
         let routing = build_routing(inputs, plan, !rules.is_empty(), policy.has_breakout());
-        Self { transaction: build_transaction(&chains), routing }
+        Self { transaction: build_transaction(&sets, &chains), routing }
     }
 }
 
 /// The chains for the packets that a candidate denies. They reject every packet.
-fn build_stable_chains(stable: &Policy, shop: ShopLan<'_>) -> Vec<String> {
+fn build_stable_chains(stable: &Policy, shop: ShopLan<'_>, sets: &mut NamedSets) -> Vec<String> {
     let (rules, count) = (stable.list_local_rules(shop), format!("goto {STAGED_DENIAL_CHAIN}"));
     let mut chains = Vec::from([TRACKED_FIELDS, UNTRACKED_FIELDS].map(|fields| {
-        let mut rules = fields.build_rules(&rules, shop.prefixes, [&count, REJECTION]);
+        let mut rules = fields.build_rules(&rules, shop.prefixes, [&count, REJECTION], sets);
         rules.push(count.clone());
         build_chain(&format!("{}_stable", fields.chain), None, &rules)
     }));
@@ -194,12 +198,16 @@ pub(super) fn build_blocking_table(prefixes: Option<&[IpNet]>) -> String {
     // These can be bridged frames. The routing rules refuse those that are routed.
     let mut rules = vec!["meta iifkind \"bridge\" meta oifkind \"bridge\" accept".to_owned()];
     rules.extend(conditions.iter().map(|it| format!("{it} {REJECTION}")));
-    build_transaction(&[build_chain("selection", Some(FORWARD_CHAIN), &rules)])
+    build_transaction(
+        &NamedSets::default(),
+        &[build_chain("selection", Some(FORWARD_CHAIN), &rules)],
+    )
 }
 
-fn build_transaction(chains: &[String]) -> String {
+fn build_transaction(sets: &NamedSets, chains: &[String]) -> String {
     let (table, chains) = (format!("table inet {ACCESS_TABLE}"), chains.join("\n"));
-    format!("{table}\nflush {table}\n{table} {{\n{chains}\n}}\n")
+    let sets = sets.build_commands();
+    format!("{table}\nflush {table}\n{sets}{table} {{\n{chains}\n}}\n")
 }
 
 impl FlowFields {
@@ -209,14 +217,14 @@ impl FlowFields {
         rules: &[LocalRule<'_>],
         own_prefixes: &[IpNet],
         verdicts: [&str; 2],
+        sets: &mut NamedSets,
     ) -> Vec<String> {
-        let translate_rules = |family| {
-            rules.iter().filter_map(move |rule| {
-                let verdict = verdicts[usize::from(rule.rule.action == Action::Deny)];
-                self.translate_rule(family, rule, own_prefixes, verdict)
-            })
+        let pairs = FAMILIES.iter().flat_map(|family| rules.iter().map(move |rule| (family, rule)));
+        let translate_rule = |(family, rule): (_, &LocalRule<'_>)| {
+            let verdict = verdicts[usize::from(rule.rule.action == Action::Deny)];
+            self.translate_rule(family, rule, own_prefixes, verdict, sets)
         };
-        FAMILIES.iter().flat_map(translate_rules).flatten().collect()
+        pairs.filter_map(translate_rule).flatten().collect()
     }
 
     /// Returns `None` if `local_rule` matches no address of `family`.
@@ -226,6 +234,7 @@ impl FlowFields {
         local_rule: &LocalRule<'_>,
         own_prefixes: &[IpNet],
         verdict: &str,
+        sets: &mut NamedSets,
     ) -> Option<Vec<String>> {
         let LocalRule { rule, sources, destinations, .. } = local_rule;
         let destinations = destinations.as_deref().unwrap_or(own_prefixes);
@@ -235,15 +244,16 @@ impl FlowFields {
         {
             let Some(prefixes) = prefixes else { continue };
             let field = field.replace("{}", family.header);
-            terms.push(format!("{field} {}", family.format_prefixes(prefixes)?));
+            terms.push(format!("{field} {}", sets.add_prefixes(family, prefixes)?));
         }
         let protocols = match rule.protocol {
             Some(protocol) => Some(protocol.0.to_string()),
-            None => format_list(&["tcp", "udp"]).filter(|_| !rule.ports.is_empty()),
+            None if rule.ports.is_empty() => None,
+            None => Some(sets.add_list("inet_proto", "{ tcp, udp }".to_owned())),
         };
         terms.extend(protocols.map(|protocols| format!("meta l4proto {protocols}")));
         let terms = terms.join(" ");
-        let Some(ports) = format_ports(&rule.ports) else {
+        let Some(ports) = sets.add_ports(&rule.ports) else {
             return Some(vec![format!("{terms} {verdict}")]);
         };
         Some(self.ports.iter().map(|field| format!("{terms} {field} {ports} {verdict}")).collect())

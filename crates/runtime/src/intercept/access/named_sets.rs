@@ -1,0 +1,81 @@
+//! The sets that access rules share. The time to load anonymous sets grows with the square of their
+//! number (`journal/bug-many-access-rules-fail-the-upgrade.md`).
+
+use std::collections::BTreeMap;
+
+use ipnet::IpNet;
+use nestgate_policy::PortRange;
+
+use super::ACCESS_TABLE;
+use crate::intercept::ruleset::{Family, format_ports};
+
+/// The name of the set with each nftables type and list of elements.
+#[derive(Default)]
+pub(super) struct NamedSets(BTreeMap<(&'static str, String), String>);
+
+impl NamedSets {
+    /// Returns the operand that matches the `prefixes` of `family`; `None` if there are none.
+    pub(super) fn add_prefixes(&mut self, family: &Family, prefixes: &[IpNet]) -> Option<String> {
+        let key_type = if family.header == "ip" { "ipv4_addr" } else { "ipv6_addr" };
+        Some(self.add_list(key_type, family.format_prefixes(prefixes)?))
+    }
+
+    /// Returns the operand that matches `ranges`; `None` if there are none.
+    pub(super) fn add_ports(&mut self, ranges: &[PortRange]) -> Option<String> {
+        // The intervals of a named set must not overlap.
+        let mut ranges = ranges.to_vec();
+        ranges.sort_unstable_by_key(|range| range.first);
+        ranges.dedup_by(|next, merged| {
+            let overlaps = next.first <= merged.last;
+            if overlaps {
+                merged.last = merged.last.max(next.last);
+            }
+            overlaps
+        });
+        Some(self.add_list("inet_service", format_ports(&ranges)?))
+    }
+
+    /// Returns the operand that matches `list`, an anonymous set. One with a single element costs nothing.
+    pub(super) fn add_list(&mut self, key_type: &'static str, list: String) -> String {
+        if !list.contains(',') {
+            return list;
+        }
+        let name = format!("{key_type}_{}", self.0.len());
+        format!("@{}", self.0.entry((key_type, list)).or_insert(name))
+    }
+
+    /// The commands that give each set its elements. A flush of the table keeps those of the previous
+    /// version, and a name fixes the type.
+    pub(super) fn build_commands(&self) -> String {
+        let build_set = |((key_type, list), name): (&(&str, String), &String)| {
+            let set = format!("inet {ACCESS_TABLE} {name}");
+            format!(
+                "add set {set} {{ type {key_type}; flags interval; }}\nflush set {set}\nadd element {set} {list}\n"
+            )
+        };
+        self.0.iter().map(build_set).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn equal_ports_share_one_set_without_overlaps() {
+        let mut sets = NamedSets::default();
+        let mut add_ports = |ranges: &[(u16, u16)]| {
+            sets.add_ports(&Vec::from_iter(
+                ranges.iter().map(|&(first, last)| PortRange { first, last }),
+            ))
+        };
+        assert_eq!(add_ports(&[(80, 90), (85, 99)]).unwrap(), "{ 80-99 }");
+        assert_eq!(
+            add_ports(&[(443, 443), (80, 90), (85, 86)]),
+            add_ports(&[(80, 90), (443, 443)])
+        );
+        let commands = sets.build_commands();
+        assert_eq!(commands.lines().count(), 3);
+        assert!(commands.ends_with("inet_service_0 { 80-90, 443 }\n"), "{commands}");
+    }
+}
