@@ -179,8 +179,13 @@ pub fn load_config_or_roll_back<Config: ConfigFile>(
 
 /// Removes the kernel rules that the new process at `admin_socket` does not know, after a downgrade.
 pub(crate) fn hand_over_rules(admin_socket: &Path) {
-    let snapshot =
-        poll_status(admin_socket, |_| true, || false).and_then(|_| fetch_snapshot(admin_socket));
+    // Until this process exits, its own thread can take a request, which then fails.
+    let deadline = Instant::now() + CONNECT_TIMEOUT;
+    let mut snapshot = fetch_snapshot(admin_socket);
+    while snapshot.is_err() && Instant::now() < deadline {
+        thread::sleep(POLL_INTERVAL);
+        snapshot = fetch_snapshot(admin_socket);
+    }
     if let Err(error) = snapshot.and_then(|snapshot| remove_unknown_rules(&snapshot)) {
         error!("cannot remove the rules that the new process may not know: {error:#}");
     }
