@@ -11,22 +11,24 @@ With bulk denied on satellite and the LTE budget spent, 2.1 MB to port 853 cross
 ## Cause
 
 The exemption raised the flow to a class that could use all of its uplinks, and so also gave it that class's other
-uplinks.
+uplinks and preferences.
 
 ## Fix
 
-It considers only classes that can use no uplink which the flow's own class is denied. Of those it takes the one with
-the most uplinks, then one with the same preferences, then the lowest.
+A flow is raised only to a class with the same link rules. If there is none, it stays in its own class. While that class
+has no working uplink but shed ones, it is routed over those, and its other flows are paused: streams block and
+datagrams are refused, as they are without a path.
 
 ## Rejected
 
-Link rules per flow: routes, queues and subflows are all per class.
+The first fix only restricted the choice of the class. DNS then stopped in the reported set-up, and `uplinks-6` still
+failed. Link rules per flow were rejected, because routes, queues and subflows are all per class.
 
 ## Cost
 
-If every higher class may use a link that the flow's class is denied, the flow stays in its class, and the budget sheds
-it. A `[[rule]]` that gives DNS another class avoids that.
+In that state, `status` shows the class on the shed uplink, and packets that were already queued for the class still
+leave on it.
 
 ## Tests
 
-Both cases, and the unit test of `budget_exemption.rs`.
+Both cases, and the unit test of `budget_exemption.rs`. `uplinks-6` also checks that other bulk stays shed, and resumes.

@@ -23,6 +23,9 @@ The table drops tunnel traffic from a foreign source that is not routed to its i
 sends the host's refusals only to addresses within the shop. It matches their type and code as a destination port, which
 is where the kernel keeps them in a lookup.
 
+A lead of the same tester had the same cause: during a reload, packets from an uplink reached the TUN device. A routing
+rule now refuses the intercepted prefixes for the uplinks and the unlisted interfaces of a shop.
+
 ## Rejected
 
 Copies of the LAN routes: the kernel deletes them with the link, and a stopped gateway does not restore them. A rule

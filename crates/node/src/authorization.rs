@@ -7,6 +7,7 @@ use nestgate_proxy::{FlowOpening, FlowProfile};
 use nestgate_tunnel::PathRules;
 use nestgate_wire::{Class, FlowTuple, MAX_PATHS, Transport};
 
+use crate::budget_exemption::{SessionRules, list_exempt_preferences};
 use crate::message::{ShopProfile, Uplink};
 use crate::packet::PacketHeaders;
 
@@ -156,8 +157,8 @@ pub(crate) fn make_path_rules(
     policy: &Policy,
     group: &str,
     uplinks: &[Option<Uplink>; MAX_PATHS],
-) -> [PathRules; MAX_PATHS] {
-    uplinks.map(|uplink| {
+) -> SessionRules {
+    let paths = uplinks.map(|uplink| {
         uplink.map_or_else(PathRules::default, |Uplink { kind, metered, lowest_class }| PathRules {
             preferences: Class::ALL.map(|class| {
                 policy.get_link_preference(group, class, kind).filter(|_| class <= lowest_class)
@@ -165,5 +166,6 @@ pub(crate) fn make_path_rules(
             metered,
             is_satellite: kind == nestgate_wire::LinkKind::Satellite,
         })
-    })
+    });
+    SessionRules { paths, exempt_preferences: list_exempt_preferences(policy, group, uplinks) }
 }

@@ -1,7 +1,12 @@
 //! Keeps the services that every payment depends on working while a monthly budget sheds their class.
+//!
+//! Such a flow takes a higher class with the same link rules. If there is none, it stays in its own.
+//! That class then uses a shed uplink while it has no other, and only its exempt flows send.
 
 use nestgate_policy::{Policy, Protocol};
-use nestgate_wire::{Class, MAX_PATHS};
+use nestgate_proxy::FlowOpening;
+use nestgate_tunnel::PathRules;
+use nestgate_wire::{Class, MAX_PATHS, PathSignal};
 
 use crate::authorization::FlowKey;
 use crate::message::Uplink;
@@ -11,9 +16,53 @@ const EXEMPT_TCP_PORTS: [u16; 2] = [53, 853];
 /// The server ports of DNS, of DHCP and DHCPv6 relays, and of NTP, without which TLS fails.
 const EXEMPT_UDP_PORTS: [u16; 4] = [53, 67, 547, 123];
 
-/// The class in which a flow travels, given that the policy assigns it `class`. An exempt flow takes
-/// the class that can use the most of the uplinks which the policy permits to `class`, and no other one.
-/// Among those, it takes one that orders them as `class` does, and then the lowest.
+/// The rules of one session's paths.
+#[derive(Default)]
+pub(crate) struct SessionRules {
+    pub(crate) paths: [PathRules; MAX_PATHS],
+    /// For each class that keeps its exempt flows, its preference of each path without the budgets.
+    pub(crate) exempt_preferences: [[Option<u8>; MAX_PATHS]; 4],
+}
+
+impl SessionRules {
+    /// The rules for the present `signals`, and the classes in which only exempt flows may then send.
+    pub(crate) fn select_rules(
+        &self,
+        signals: &[PathSignal; MAX_PATHS],
+    ) -> ([PathRules; MAX_PATHS], [bool; 4]) {
+        let mut rules = self.paths;
+        let shed_classes = std::array::from_fn(|class| {
+            let has_path = |preferences: [Option<u8>; MAX_PATHS]| {
+                preferences
+                    .iter()
+                    .zip(signals)
+                    .any(|(rank, signal)| rank.is_some() && signal.is_up())
+            };
+            let exempt = self.exempt_preferences[class];
+            let is_shed = has_path(exempt) && !has_path(self.paths.map(|it| it.preferences[class]));
+            for (rules, rank) in rules.iter_mut().zip(exempt).filter(|_| is_shed) {
+                rules.preferences[class] = rank;
+            }
+            is_shed
+        });
+        (rules, shed_classes)
+    }
+}
+
+pub(crate) fn is_exempt(key: &FlowKey) -> bool {
+    let server_port = if key.is_reply { key.tuple.source } else { key.tuple.destination }.port();
+    match key.protocol {
+        Protocol::TCP => EXEMPT_TCP_PORTS.contains(&server_port),
+        Protocol::UDP => EXEMPT_UDP_PORTS.contains(&server_port),
+        _ => false,
+    }
+}
+
+pub(crate) fn is_exempt_opening(opening: &FlowOpening) -> bool {
+    is_exempt(&FlowKey::from_opening(opening))
+}
+
+/// The class in which a flow travels, given that the policy assigns it `class`.
 pub(crate) fn apply_budget_exemption(
     key: &FlowKey,
     class: Class,
@@ -21,27 +70,46 @@ pub(crate) fn apply_budget_exemption(
     group: &str,
     uplinks: &[Option<Uplink>; MAX_PATHS],
 ) -> Class {
-    let server_port = if key.is_reply { key.tuple.source } else { key.tuple.destination }.port();
-    let is_exempt = match key.protocol {
-        Protocol::TCP => EXEMPT_TCP_PORTS.contains(&server_port),
-        Protocol::UDP => EXEMPT_UDP_PORTS.contains(&server_port),
-        _ => false,
-    };
-    if !is_exempt {
-        return class;
-    }
-    let list_ranks =
-        |class| uplinks.map(|uplink| policy.get_link_preference(group, class, uplink?.kind));
-    let own_ranks = list_ranks(class);
-    let rate_class = |candidate: &Class| {
-        let ranks = list_ranks(*candidate);
-        let usable = (0..MAX_PATHS).filter(|&index| {
-            ranks[index].is_some() && uplinks[index].is_some_and(|it| *candidate <= it.lowest_class)
-        });
-        let is_permitted = usable.clone().all(|index| own_ranks[index].is_some());
-        (is_permitted, usable.count(), ranks == own_ranks)
-    };
-    Class::ALL[..=class as usize].iter().copied().max_by_key(rate_class).unwrap_or(class)
+    is_exempt(key)
+        .then(|| find_exempt_class(class, policy, group, uplinks))
+        .flatten()
+        .unwrap_or(class)
+}
+
+/// See [`SessionRules::exempt_preferences`].
+pub(crate) fn list_exempt_preferences(
+    policy: &Policy,
+    group: &str,
+    uplinks: &[Option<Uplink>; MAX_PATHS],
+) -> [[Option<u8>; MAX_PATHS]; 4] {
+    Class::ALL.map(|class| match find_exempt_class(class, policy, group, uplinks) {
+        Some(_) => [None; MAX_PATHS],
+        None => list_preferences(class, policy, group, uplinks),
+    })
+}
+
+/// The lowest class that has the link rules of `class`, and that none of its uplinks sheds.
+fn find_exempt_class(
+    class: Class,
+    policy: &Policy,
+    group: &str,
+    uplinks: &[Option<Uplink>; MAX_PATHS],
+) -> Option<Class> {
+    let preferences = list_preferences(class, policy, group, uplinks);
+    let permitted = uplinks.iter().zip(preferences).filter_map(|(uplink, rank)| rank.and(*uplink));
+    let lowest_class = permitted.map(|uplink| uplink.lowest_class).fold(class, Class::min);
+    let mut candidates = Class::ALL[..=lowest_class as usize].iter().copied();
+    candidates
+        .rfind(|candidate| list_preferences(*candidate, policy, group, uplinks) == preferences)
+}
+
+fn list_preferences(
+    class: Class,
+    policy: &Policy,
+    group: &str,
+    uplinks: &[Option<Uplink>; MAX_PATHS],
+) -> [Option<u8>; MAX_PATHS] {
+    uplinks.map(|uplink| policy.get_link_preference(group, class, uplink?.kind))
 }
 
 #[cfg(test)]

@@ -4,12 +4,14 @@ it for DNS.
 Trigger: a link rule denies bulk the satellite. The budget of the shop's LTE uplink is spent,
 and its fiber fails. A flow to TCP port 853, whose class is bulk, transfers 1 MB.
 Expected: it uses LTE, as docs/uplinks.md and `nestgate explain` say, and never the satellite.
+Other bulk stays shed, and its open connection continues when the fiber is back.
 Failure: all of it crosses the satellite.
 CONTROL=1 gives LTE a budget that is not spent.
 """
 
 import contextlib
 import json
+import select
 import socket
 import time
 from pathlib import Path
@@ -22,11 +24,23 @@ from harness.single_shop import (
     start_single_shop,
     wait_until_connected,
 )
-from harness.sockets import open_socket, start_echo_server, start_socket_thread
+from harness.sockets import (
+    is_echoed,
+    open_socket,
+    receive_exactly,
+    start_echo_server,
+    start_socket_thread,
+)
 
 BYTE_COUNT, MAX_OVERHEAD_BYTES = 1_000_000, 100_000
 BUDGET_MB = 1000 if IS_CONTROL else 0
 SERVER = (SERVER_ADDRESS, 853)
+BULK_SERVER = (SERVER_ADDRESS, 25000)
+
+
+def echo_datagrams(server):
+    while True:
+        server.sendto(*server.recvfrom(2048))
 
 
 def count_interface_bytes(name):
@@ -46,8 +60,14 @@ run_shell("hub", f"cd d; '{BINARY}' policy push policy.toml")
 start_single_shop()
 wait_until_connected()
 start_echo_server("app", SERVER)
+start_echo_server("app", BULK_SERVER)
+bulk_client = open_socket("lan", socket.SOCK_STREAM, timeout=5)
+bulk_client.connect(BULK_SERVER)
+for port in 53, BULK_SERVER[1]:
+    start_socket_thread(echo_datagrams, open_socket("app", bind=(SERVER_ADDRESS, port)))
 run_shell("net", "ip link set shop0 down")
 time.sleep(3)
+bulk_client.sendall(bytes(100))
 
 satellite_bytes, received_count = -count_interface_bytes("wan2"), 0
 with contextlib.suppress(OSError), open_socket("lan", socket.SOCK_STREAM, timeout=5) as client:
@@ -56,8 +76,17 @@ with contextlib.suppress(OSError), open_socket("lan", socket.SOCK_STREAM, timeou
     while received_count < BYTE_COUNT and (data := client.recv(65536)):
         received_count += len(data)
 satellite_bytes += count_interface_bytes("wan2")
+has_dns = is_echoed("lan", (SERVER_ADDRESS, 53), socket.SOCK_DGRAM, timeout=5)
+has_bulk = is_echoed("lan", BULK_SERVER, socket.SOCK_DGRAM)
+has_bulk |= bool(select.select([bulk_client], [], [], 0)[0])
+run_shell("net", "ip link set shop0 up")
+bulk_client.settimeout(20)
+receive_exactly(bulk_client, 100)
 report_verdict(
-    received_count == BYTE_COUNT and satellite_bytes < MAX_OVERHEAD_BYTES,
+    received_count == BYTE_COUNT
+    and satellite_bytes < MAX_OVERHEAD_BYTES
+    and has_dns
+    and has_bulk == IS_CONTROL,
     f"{satellite_bytes} bytes on the denied satellite; {received_count} of {BYTE_COUNT} bytes"
-    " echoed",
+    f" echoed; DNS over UDP works: {has_dns}; other bulk passes: {has_bulk}",
 )

@@ -1,7 +1,7 @@
 //! One session of a shop or a connector, with its choice of paths.
 
 use nestgate_proxy::{FlowId, FlowSummary, SegmentJoiner, Session};
-use nestgate_tunnel::{PathRules, PathSelector};
+use nestgate_tunnel::PathSelector;
 use nestgate_wire::{
     Attachment, Class, ClassCounters, FlowEnd, GatewayId, LinkKind, MAX_PATHS, PathSignal,
     Timestamp,
@@ -10,6 +10,7 @@ use rand::rngs::StdRng;
 use rustc_hash::FxHashMap;
 
 use super::held_packets::{HeldPacket, HeldPackets};
+use crate::budget_exemption::{SessionRules, is_exempt_opening};
 use crate::message::{ShopProfile, Uplink};
 use crate::{FlowHandle, FlowRecord, SessionStatus};
 
@@ -25,7 +26,7 @@ pub(crate) struct Peer<State> {
     pub(crate) state: State,
     pub(super) segments: SegmentJoiner,
     pub(super) selector: PathSelector,
-    pub(super) rules: [PathRules; MAX_PATHS],
+    pub(super) rules: SessionRules,
     pub(super) needs_routes: bool,
     /// Indexed by `Class as usize`.
     pub(super) held_packets: [HeldPackets; 4],
@@ -74,19 +75,15 @@ impl<State> Peer<State> {
 
     pub(super) fn update_routes(&mut self, now: Timestamp, rng: &mut StdRng) {
         let signals = std::array::from_fn(|path| *self.session.get_signal(path));
+        let (rules, shed_classes) = self.rules.select_rules(&signals);
+        self.session.flows.set_shed_classes(shed_classes, is_exempt_opening);
         let credit = self.session.get_clock_credit();
         let mut counters = [ClassCounters::default(); 4];
         self.session.add_counters(&mut counters);
         let video = counters[Class::Video as usize];
         self.selector
             .record_video_datagrams(now, video.datagrams_delivered + video.datagrams_refused);
-        self.session.set_routes(self.selector.select_routes(
-            now,
-            &signals,
-            &self.rules,
-            credit,
-            rng,
-        ));
+        self.session.set_routes(self.selector.select_routes(now, &signals, &rules, credit, rng));
         let control = self.session.get_routes().control.and_then(|path| self.uplinks[path]);
         self.session.is_metered = control.is_some_and(|uplink| uplink.metered);
         self.session.set_wired_paths(
@@ -99,9 +96,11 @@ impl<State> Peer<State> {
     fn update_held_packets(&mut self, now: Timestamp) {
         for (class, queue) in Class::ALL.into_iter().zip(&mut self.held_packets) {
             let routes = self.session.get_routes();
-            let has_path = routes.pinned[class as usize].is_some();
+            let is_shed = self.session.flows.is_class_shed(class);
+            let has_path = routes.pinned[class as usize].is_some() && !is_shed;
             if !has_path {
-                queue.record_outage(now, !routes.denied[class as usize].contains(&false));
+                queue
+                    .record_outage(now, is_shed || !routes.denied[class as usize].contains(&false));
             }
             for packet in queue.take_expired(now) {
                 self.session.expire_routed(class, packet.bytes);

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::SessionTable;
 use super::tracker::{FlowTracker, FragmentTable, TrackedFlow, TrackingKey};
 use crate::authorization::FlowKey;
+use crate::budget_exemption::is_exempt;
 use crate::message::ShopProfile;
 use crate::packet::{
     PacketHeaders, PacketKind, UnreachableCode, build_unreachable_error, parse_source_address,
@@ -210,6 +211,9 @@ impl<State> SessionTable<State> {
             && self.update(index, |peer| peer.session.send_datagram_error(packet))
         {
             return Ok(());
+        }
+        if self.peers[index].session.flows.is_class_shed(class) && !is_exempt(&routed.key) {
+            return Err(nestgate_proxy::DatagramRefusal::NoPath.into());
         }
         let flow_hash = routed.key.compute_hash();
         let result =

@@ -89,7 +89,7 @@ impl Shop {
             return Default::default();
         };
         let rules = make_path_rules(policy, &profile.group, &self.uplinks);
-        rules.map(|rules| rules.preferences.map(|preference| preference.is_some()))
+        rules.paths.map(|rules| rules.preferences.map(|preference| preference.is_some()))
     }
 
     /// A shop is never idle before it has an active hub.

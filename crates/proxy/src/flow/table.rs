@@ -7,6 +7,7 @@ mod datagram;
 mod handover;
 mod isolation;
 mod round_robin;
+mod shedding;
 #[cfg(test)]
 mod tests;
 mod window;
@@ -21,6 +22,7 @@ use self::coalescing::{Coalescer, UnansweredWrites};
 pub(crate) use self::handover::FlowTableState;
 use self::isolation::OwnerState;
 use self::round_robin::schedule_flow;
+use self::shedding::Shedding;
 use self::window::Window;
 use crate::datagram::DatagramReceiver;
 use crate::error::ProtocolError;
@@ -49,6 +51,8 @@ struct Flow {
     /// Whether the local application has reset its connection. Without an `opening`: whether the
     /// flow's data was evicted, so that its opening must be refused.
     is_aborted: bool,
+    /// See [`FlowTable::set_shed_classes`].
+    is_shed: bool,
     peer_abort: Option<PeerAbort>,
     stream: Stream,
     window: Window,
@@ -66,6 +70,7 @@ impl Flow {
             is_admitted: false,
             is_connecting: false,
             is_aborted: false,
+            is_shed: false,
             peer_abort: None,
             stream: Stream::default(),
             window: Window::default(),
@@ -89,6 +94,7 @@ pub struct FlowTable {
     highest_remote_id: u64,
     /// The flows with unsent bytes, per class, in round-robin order.
     schedules: [VecDeque<FlowId>; 4],
+    shedding: Shedding,
     pub(crate) coalescer: Coalescer,
     /// The bytes that video has sent since its schedule last rotated.
     video_turn_bytes: usize,
@@ -123,6 +129,7 @@ impl FlowTable {
             next_local_id: if side == Side::Shop { 2 } else { 1 },
             highest_remote_id: 0,
             schedules: Default::default(),
+            shedding: Shedding::default(),
             coalescer: Coalescer::default(),
             video_turn_bytes: 0,
             read_ahead: [0; 4],
@@ -206,6 +213,7 @@ impl FlowTable {
             self.schedules[previous.class as usize].retain(|&other| other != id);
             self.schedules[profile.class as usize].push_back(id);
         }
+        self.update_shedding(id);
     }
 
     /// Ends a flow at both ends, and discards its undelivered bytes.
@@ -313,7 +321,13 @@ impl FlowTable {
         }
         let events = std::mem::take(&mut self.events);
         let reservation = Reservation::new(self.reservation.budget.clone());
-        *self = Self { events, reservation, counters: self.counters, ..Self::new(self.side) };
+        *self = Self {
+            events,
+            reservation,
+            counters: self.counters,
+            shedding: self.shedding,
+            ..Self::new(self.side)
+        };
     }
 
     /// Runs the periodic checks of all flows.

@@ -25,19 +25,25 @@ impl FlowTable {
         header: ApplicationHeader,
         payload: Bytes,
     ) -> Option<Bytes> {
-        let profile = self.refresh_datagram_flow(now, header.flow)?;
+        let profile = self.record_datagram_activity(now, header.flow)?.profile;
         self.flows.get_mut(&header.flow)?.datagrams.receive(header, payload, profile.realtime)
     }
 
-    /// Records activity on a datagram flow, and returns its profile.
+    /// Records that a datagram flow sends, and returns its profile. It counts and refuses a shed flow.
     pub(crate) fn refresh_datagram_flow(
         &mut self,
         now: Timestamp,
         id: FlowId,
     ) -> Option<FlowProfile> {
+        let &Flow { profile, is_shed, .. } = self.record_datagram_activity(now, id)?;
+        self.counters[profile.class as usize].datagrams_refused += u64::from(is_shed);
+        (!is_shed).then_some(profile)
+    }
+
+    fn record_datagram_activity(&mut self, now: Timestamp, id: FlowId) -> Option<&Flow> {
         let flow = self.flows.get_mut(&id).filter(|flow| flow.is_datagram_flow())?;
         flow.datagram_at = now;
-        Some(flow.profile)
+        Some(flow)
     }
 
     pub(super) fn close_idle_flows(&mut self, now: Timestamp) {

@@ -83,6 +83,7 @@ impl FlowTable {
 
 pub(super) fn schedule_flow(schedules: &mut [VecDeque<FlowId>; 4], id: FlowId, flow: &mut Flow) {
     if flow.stream.send.get_unsent_length() > 0
+        && !flow.is_shed
         && !std::mem::replace(&mut flow.stream.is_scheduled, true)
     {
         schedules[flow.profile.class as usize].push_back(id);
