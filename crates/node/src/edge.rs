@@ -68,6 +68,8 @@ pub(crate) struct SessionTable<State> {
     pub(crate) peers: Slab<Peer<State>>,
     pub(crate) events: VecDeque<Event>,
     pub(crate) is_draining: bool,
+    /// Until then, a drain still accepts the streams whose openers have accepted them early.
+    late_openings_until: Timestamp,
     pub(crate) batch_time: Duration,
     pub(crate) host_clock: HostClock,
     pub(crate) realtime_packet_count: u64,
@@ -102,6 +104,7 @@ impl<State> SessionTable<State> {
             peers: Slab::new(),
             events: VecDeque::new(),
             is_draining: false,
+            late_openings_until: Timestamp::ZERO,
             batch_time: Duration::ZERO,
             host_clock: HostClock::default(),
             realtime_packet_count: 0,

@@ -49,11 +49,10 @@ def scan_ports(start):
         scanner.sendto(build_syn(50000 + index // 30000, port), (TARGET, port))
 
 
-def time_request(durations, connection=None):
+def time_request(durations, connection):
     """Appends a request's (start time, duration). A failed request takes an infinite time."""
     sent_at = time.time()
     try:
-        connection = connection or socket.create_connection(PAYMENT_ENDPOINT, timeout=20)
         connection.sendall(bytes(256))
         receive_exactly(connection, 256)
         durations.append((sent_at, time.time() - sent_at))
@@ -61,24 +60,33 @@ def time_request(durations, connection=None):
         durations.append((sent_at, math.inf))
 
 
+def time_new_payment(request_durations, payment_durations):
+    started_at = time.time()
+    try:
+        time_request(request_durations, socket.create_connection(PAYMENT_ENDPOINT, timeout=20))
+        payment_durations.append((started_at, time.time() - started_at))
+    except OSError:
+        payment_durations.append((started_at, math.inf))
+
+
 def send_payments(end_time):
-    """Returns the durations of 20 requests a second on one connection, and of 5 on new ones."""
-    held_durations, new_durations, threads = [], [], []
+    """Returns the durations of all requests, and of the payments on new connections."""
+    request_durations, new_durations, threads = [], [], []
 
     def send_on_held_connection():
         connection = socket.create_connection(PAYMENT_ENDPOINT, timeout=20)
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         while (sent_at := time.time()) < end_time:
-            time_request(held_durations, connection)
+            time_request(request_durations, connection)
             sleep_until(sent_at + 0.05)
 
     threads.append(start_thread(send_on_held_connection))
     while time.time() < end_time:
-        threads.append(start_thread(time_request, new_durations))
+        threads.append(start_thread(time_new_payment, request_durations, new_durations))
         time.sleep(0.2)
     for thread in threads:
         thread.join()
-    return held_durations, new_durations
+    return request_durations, new_durations
 
 
 build_topology(
@@ -93,7 +101,7 @@ wait_for_scan = fork_in_node("lan-1", scan_ports, start)
 start_echo_server("app", PAYMENT_ENDPOINT)
 get_call = start_call(1, end + 2)
 wait_for_payments = fork_in_node("lan-1", send_payments, end + 2)
-held_requests, new_requests = wait_for_payments()
+all_requests, new_requests = wait_for_payments()
 wait_for_scan()
 
 call = [
@@ -105,7 +113,7 @@ call = [
 loss = call.count(False) / len(call)
 longest_request, longest_new_payment = (
     max(duration for sent_at, duration in requests if start <= sent_at < end)
-    for requests in (held_requests, new_requests)
+    for requests in (all_requests, new_requests)
 )
 report_verdict(
     loss < 0.02 and longest_request < 0.5 and longest_new_payment < 1,

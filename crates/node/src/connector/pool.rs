@@ -266,11 +266,11 @@ impl Pool {
         Some(self.find_link(connector, shop)?.started_at)
     }
 
-    /// Whether a reachable worker has a release that answers no lookups.
-    pub(super) fn has_member_without_lookups(&self) -> bool {
-        self.links.iter().filter(|link| link.is_usable()).any(|link| {
+    /// The reachable connectors whose release answers no lookups. One can repeat.
+    pub(super) fn iter_members_without_lookups(&self) -> impl Iterator<Item = GatewayId> {
+        self.links.iter().filter(|link| link.is_usable()).filter_map(|link| {
             let member = self.members.find_worker(link.dialer.hub, link.worker_index);
-            member.is_some_and(|member| member.source_ports.is_none())
+            member?.source_ports.is_none().then_some(link.dialer.hub)
         })
     }
 

@@ -46,9 +46,9 @@ impl Connector {
         }
     }
 
-    /// Whether a reachable connector has a release that ignores those messages.
-    pub fn has_member_without_transit_messages(&self) -> bool {
-        self.ownership.as_ref().is_some_and(|it| it.pool.has_member_without_lookups())
+    /// The reachable connectors whose release ignores those messages. One can repeat.
+    pub fn list_members_without_transit_messages(&self) -> Vec<GatewayId> {
+        self.ownership.iter().flat_map(|it| it.pool.iter_members_without_lookups()).collect()
     }
 
     /// The bytes of a stream that its shop has acknowledged. The end of stream counts as one.

@@ -7,6 +7,9 @@ use nestgate_wire::{ResetReason, Timestamp};
 use super::SessionTable;
 use crate::Event;
 
+/// How long openings can still arrive from gateways that have not heard of a drain.
+const LATE_OPENING_TIME: Duration = Duration::from_secs(2);
+
 /// The end of a drain at a shop or a connector.
 #[derive(Default)]
 pub(crate) struct Drain {
@@ -25,6 +28,7 @@ impl Drain {
     ) {
         if !std::mem::replace(&mut sessions.is_draining, true) {
             self.reset_at = Some(now + timeout);
+            sessions.late_openings_until = now + LATE_OPENING_TIME.min(timeout / 4);
         }
     }
 
@@ -34,6 +38,7 @@ impl Drain {
         const LINGER: Duration = Duration::from_millis(500);
         if self.reset_at.take_if(|reset_at| now >= *reset_at || !sessions.has_streams()).is_some() {
             self.exit_at = Some(now + LINGER);
+            sessions.late_openings_until = Timestamp::ZERO;
         }
         if self.exit_at.is_some() {
             for index in sessions.list_indexes() {

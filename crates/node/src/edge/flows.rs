@@ -270,13 +270,16 @@ impl<State> SessionTable<State> {
     fn handle_opening(&mut self, index: usize, id: FlowId, opening: FlowOpening) -> Option<Event> {
         // After an outage, an opening can arrive together with its timeout.
         self.peers[index].session.flows.get_class(id)?;
-        // The opener still holds its SYN, and tries another gateway.
-        if self.is_draining {
+        let now = self.peers[index].session.get_receive_time();
+        let authorized = self.authorize_opening(now, index, &opening, false);
+        // An opener that still holds its SYN tries another gateway.
+        let is_accepted_early = opening.transport == Transport::Tcp
+            && (opening.tuple.source.ip().is_unspecified()
+                || authorized.is_some_and(|(_, profile)| profile.early_accept));
+        if self.is_draining && !(is_accepted_early && now < self.late_openings_until) {
             self.peers[index].session.flows.reset_flow(id, ResetReason::Shutdown);
             return None;
         }
-        let now = self.peers[index].session.get_receive_time();
-        let authorized = self.authorize_opening(now, index, &opening, false);
         let peer = &mut self.peers[index];
         let result = authorized.ok_or(RefusalCause::Denied).and_then(|(key, profile)| {
             peer.session.flows.accept_flow(id, profile).map_err(RefusalCause::Limit)?;

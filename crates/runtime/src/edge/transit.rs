@@ -27,8 +27,9 @@ impl EdgeSockets {
     }
 
     pub(super) fn maintain_transits(&mut self, edge: &mut impl Edge) {
-        self.tcp.streams.transits.has_silent_connector =
-            downcast_connector(edge).is_some_and(|it| it.has_member_without_transit_messages());
+        self.tcp.streams.transits.silent_connectors = downcast_connector(edge)
+            .map(|it| it.list_members_without_transit_messages())
+            .unwrap_or_default();
     }
 
     fn deliver_transit_message(
@@ -38,7 +39,7 @@ impl EdgeSockets {
         hop: PoolHop,
     ) {
         let get_acknowledged_length = |flow| connector.get_acknowledged_length(flow);
-        if !self.tcp.streams.handle_transit_message(message, get_acknowledged_length) {
+        if !self.tcp.streams.handle_transit_message(message, hop.sender, get_acknowledged_length) {
             let address = message.recipient.tuple.source.ip();
             connector.pass_transit_message(get_time(), address, &message.encode(), hop);
         }

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use nestgate_node::FlowHandle;
 use nestgate_policy::Roster;
-use nestgate_wire::{FlowTuple, SpareCapacity, Timestamp, encode_record, split_record};
+use nestgate_wire::{FlowTuple, GatewayId, SpareCapacity, Timestamp, encode_record, split_record};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use socket2::{Socket, TcpKeepalive};
@@ -74,6 +74,15 @@ pub(super) struct Transit {
     queried_at: Timestamp,
     /// For how long it has sent queries without an answer; `None` if the latest has one.
     silence: Option<Duration>,
+    other_end: Location,
+}
+
+/// Where the other end of a connection is, by its latest message.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Location {
+    Unknown,
+    ThisWorker,
+    Connector(GatewayId),
 }
 
 /// The transit streams of a worker.
@@ -81,8 +90,8 @@ pub(super) struct Transit {
 pub(in crate::edge) struct TransitTable {
     /// `None` at a shop.
     pub(in crate::edge) roster: Option<Arc<Roster>>,
-    /// Whether a reachable connector answers no queries.
-    pub(in crate::edge) has_silent_connector: bool,
+    /// The reachable connectors that answer no queries.
+    pub(in crate::edge) silent_connectors: Vec<GatewayId>,
     /// The owner empties it after each call that serves streams.
     pub(in crate::edge) outgoing: Vec<TransitMessage>,
     /// A tuple has several while a stream outlasts its TCP connection.
@@ -125,17 +134,14 @@ impl Transit {
             waiting_since: None,
             queried_at: Timestamp::ZERO,
             silence: None,
+            other_end: Location::Unknown,
         }
     }
 
     /// The most bytes that the stream may confirm.
     pub(super) fn get_confirmation_limit(&self, table: &TransitTable) -> u64 {
         let is_unanswered = self.silence >= Some(ANSWER_TIMEOUT);
-        if is_unanswered && table.has_silent_connector {
-            u64::MAX
-        } else {
-            self.acknowledged_length
-        }
+        if is_unanswered && self.can_be_silent(table) { u64::MAX } else { self.acknowledged_length }
     }
 
     /// Queues a query if one is due for a stream that has `written` bytes. Returns false if the
@@ -154,17 +160,21 @@ impl Transit {
         {
             let interval =
                 (now - std::mem::replace(&mut self.queried_at, now)).min(QUERY_INTERVALS[1]);
-            let limit = if table.has_silent_connector { ANSWER_TIMEOUT } else { CONTACT_TIMEOUT };
+            let limit = if self.can_be_silent(table) { ANSWER_TIMEOUT } else { CONTACT_TIMEOUT };
             self.silence =
                 Some(self.silence.map_or(Duration::ZERO, |it| (it + interval).min(limit)));
-            let recipient = self.end.reverse();
-            table.outgoing.push(TransitMessage {
-                recipient,
-                acknowledged_length: None,
-                is_reset: false,
-            });
+            table.queue_query(self.end);
         }
         self.silence < Some(CONTACT_TIMEOUT)
+    }
+
+    /// Whether the other end can be on a connector that answers no queries.
+    fn can_be_silent(&self, table: &TransitTable) -> bool {
+        match self.other_end {
+            Location::Unknown => !table.silent_connectors.is_empty(),
+            Location::ThisWorker => false,
+            Location::Connector(id) => table.silent_connectors.contains(&id),
+        }
     }
 
     fn handle_answer(&mut self, acknowledged_length: u64) {
@@ -198,7 +208,18 @@ impl TransitTable {
 
     pub(super) fn insert_stream(&mut self, flow: FlowHandle, end: TransitEnd) -> Box<Transit> {
         self.flows.entry(end.tuple).or_default().push(flow);
+        // The query and its answer tell both ends each other's location before any byte depends on it.
+        self.queue_query(end);
         Box::new(Transit::new(end))
+    }
+
+    fn queue_query(&mut self, sender: TransitEnd) {
+        let recipient = sender.reverse();
+        self.outgoing.push(TransitMessage {
+            recipient,
+            acknowledged_length: None,
+            is_reset: false,
+        });
     }
 
     pub(super) fn remove_stream(&mut self, flow: FlowHandle, end: TransitEnd) {
@@ -245,6 +266,7 @@ impl Streams {
     pub(in crate::edge) fn handle_transit_message(
         &mut self,
         message: TransitMessage,
+        sender: Option<GatewayId>,
         get_acknowledged_length: impl FnOnce(FlowHandle) -> Option<u64>,
     ) -> bool {
         let TransitMessage { recipient, acknowledged_length, is_reset } = message;
@@ -254,6 +276,10 @@ impl Streams {
         };
         let flows = self.transits.flows.get(&recipient.tuple);
         let flow = flows.and_then(|flows| flows.iter().copied().find(is_recipient));
+        if let Some(transit) = flow.and_then(|it| self.streams[self.indexes[&it]].transit.as_mut())
+        {
+            transit.other_end = sender.map_or(Location::ThisWorker, Location::Connector);
+        }
         let closed = self.transits.closed.get(&recipient.tuple).map(|(closed, _)| *closed);
         let closed = closed.filter(|closed| closed.end.is_same_connection(recipient));
         let (acknowledged_length, is_reset) = match (flow, closed, acknowledged_length) {
