@@ -96,4 +96,18 @@ for name in ["data centre"] if IS_CONTROL else ["printer", "internet"]:
     assert denial_counts[name] > 0, "set-up failed: the candidate denies nothing"
     if "status=0" in output:
         promotions[name] = denial_counts[name]
-report_verdict(not promotions, f"promoted candidates, with their denied connections: {promotions}")
+
+# What the current text denies too is no reason for a rollback.
+restricted_text = current_text + ADDITIONS["printer"]
+write_policy(restricted_text)
+run_on_hub("policy push policy.toml")
+run_on_hub("policy status --wait 10s")
+start_socket_thread(connect_repeatedly, "printer")
+write_policy(f"# unchanged\n{restricted_text}")
+output = run_on_hub("policy push policy.toml --shop shop-1 --watch 5s || true")
+is_harmless_promoted = "promoted" in output
+report_verdict(
+    not promotions and is_harmless_promoted,
+    f"promoted candidates, with their denied connections: {promotions};"
+    f" a harmless one is promoted: {is_harmless_promoted}",
+)
