@@ -15,8 +15,13 @@ A shop sent only its new flows elsewhere, and the published routes ignored a con
 Once a shop has left a connector, its calls follow if they lose over 2% of their datagrams toward it. A connector that is
 only full carries calls well, and a move refuses 150 ms of them, so other calls stay.
 
-Hubs mark slow workers in their lists of members. After 3 s of such reports, the other connectors undercut the slow one's
-routes for 60 s, as they do a frozen one's. The slow connector could not do that promptly itself.
+Hubs mark, in their lists of members, the slow workers that were late for most of the last second. After four such reports
+over 3 s, the other connectors undercut the slow one's routes, as they do a frozen one's, for 60 s or until it restarts.
+
+## Failed attempt
+
+The mark was first the one that shops get, from 12% of late samples in 4 s. A distant connector on a busy machine then lost
+its routes for 60 s, also across a restart, and `connectors-19` failed in its set-up. That mark also outlasts an outage.
 
 ## Cost
 

@@ -22,7 +22,7 @@ use nestgate_wire::packet::Packet;
 use nestgate_wire::{Class, DRIFT_DIVISOR, DropCause, GatewayId, Role, Timestamp, encode_record};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
 use self::inbound::{InboundTunnels, NewSender};
@@ -82,6 +82,8 @@ pub(super) struct Pool {
     pub(super) answers: Vec<LookupAnswer>,
     /// The `ConnectorAlive` messages to forward. The owner empties it likewise.
     pub(super) alive_reports: Vec<Message>,
+    /// The connectors whose processes have been replaced. The owner empties it periodically.
+    pub(super) restarted: FxHashSet<GatewayId>,
     rng: StdRng,
 }
 
@@ -133,6 +135,7 @@ impl Pool {
             source_ports: (1, u16::MAX),
             answers: Vec::new(),
             alive_reports: Vec::new(),
+            restarted: FxHashSet::default(),
             rng: StdRng::from_rng(rng),
         }
     }
@@ -381,6 +384,7 @@ impl Pool {
                 inbound.handle_packet(now, &self.connectors, received, ports, detector, events)?;
             if let Some(NewSender { member, is_new_process }) = sender {
                 if is_new_process {
+                    self.restarted.insert(member.id);
                     self.links.retain(|link| {
                         link.dialer.hub != member.id || link.worker_index != member.worker_index
                     });

@@ -46,7 +46,9 @@ impl Connector {
         let legs = self.hubs.legs.iter().filter(|(_, leg)| leg.dialer.is_working());
         let working: Vec<_> = legs.map(|(index, _)| index).collect();
         let has_hub = !working.is_empty();
-        control.slow_members.retain_connectors(|id| pool.iter_connectors().any(|it| it == id));
+        let restarted = std::mem::take(&mut pool.restarted);
+        let is_listed = |id| pool.iter_connectors().any(|it| it == id);
+        control.slow_members.retain_connectors(|id| is_listed(id) && !restarted.contains(&id));
         let is_fast = |id: &_| !control.slow_members.is_slow(now, *id);
         let connectors = pool.iter_reachable().filter(is_fast).collect();
         let reachability = Reachability { has_hub, connectors };

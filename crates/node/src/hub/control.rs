@@ -114,7 +114,7 @@ impl Hub {
                 worker_count: leg.tunnel.get_handshake_parameters().1.worker_count,
                 address: leg.tunnel.get_path(0).filter(|path| path.is_up())?.get_address().remote,
             };
-            Some((member, leg.state.lateness.is_slow))
+            Some((member, leg.state.lateness.is_mostly_late()))
         });
         for part in members.collect::<Vec<_>>().chunks(MAX_POOL_MEMBERS) {
             let leg = self.connectors.table.schedule_peer(index);

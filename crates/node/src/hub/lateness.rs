@@ -17,6 +17,8 @@ const SAMPLE_WEIGHT: f32 = 0.005;
 /// value, and stays slow down to the second. A single hold needs 0.5 s to reach the first.
 const SLOW_EXCESS: f32 = 0.12;
 const RECOVERED_EXCESS: f32 = 0.08;
+/// The samples of the last second.
+const RECENT_COUNT: u32 = 50;
 
 impl Hub {
     /// Samples every leg if that is due. Delay that all legs share is the hub's own, or its network's.
@@ -49,11 +51,20 @@ pub(super) struct Lateness {
     /// The moving average of the samples, from 0 to 1.
     late_fraction: f32,
     pub(super) is_slow: bool,
+    /// A bit for each of the latest samples that was late.
+    recent_samples: u64,
 }
 
 impl Lateness {
+    /// Whether the connector is slow, and was late for most of the last second. Unlike `is_slow`,
+    /// this ends soon after a pause or an outage.
+    pub(super) fn is_mostly_late(&self) -> bool {
+        self.is_slow && 2 * self.recent_samples.count_ones() > RECENT_COUNT
+    }
+
     /// Returns whether `is_slow` has changed. `min_fraction` is the least `late_fraction` of all legs.
     fn record_sample(&mut self, is_late: bool, min_fraction: f32) -> bool {
+        self.recent_samples = (self.recent_samples << 1 | u64::from(is_late)) % (1 << RECENT_COUNT);
         self.late_fraction += SAMPLE_WEIGHT * (f32::from(is_late) - self.late_fraction);
         let max_excess = if self.is_slow { RECOVERED_EXCESS } else { SLOW_EXCESS };
         let is_slow = self.late_fraction - min_fraction > max_excess;
@@ -64,6 +75,15 @@ impl Lateness {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn connector_is_not_mostly_late_half_a_second_after_an_outage() {
+        let mut lateness = Lateness::default();
+        (0..500).for_each(|_| _ = lateness.record_sample(true, 0.0));
+        assert!(lateness.is_mostly_late());
+        (0..25).for_each(|_| _ = lateness.record_sample(false, 0.0));
+        assert!(lateness.is_slow && !lateness.is_mostly_late());
+    }
 
     #[test]
     fn connector_is_slow_only_while_it_is_late_more_often_than_the_best() {

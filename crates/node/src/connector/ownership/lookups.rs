@@ -8,8 +8,10 @@ use nestgate_wire::{DropCause, GatewayId, SpareCapacity, Timestamp};
 use super::claim::{Claim, LookupKey, LookupKind};
 use crate::{Event, PoolHop};
 
-/// The most lookups. A full table forgets those for which nothing waits.
+/// The most lookups. A full table forgets those for which nothing waits, and those of stray TCP
+/// packets that wait for a failed connector. It does so at most once in [`EVICTION_INTERVAL`].
 const MAX_LOOKUP_COUNT: usize = 1 << 16;
+const EVICTION_INTERVAL: Duration = Duration::from_millis(250);
 /// The most memory for held packets. TCP packets with much payload get only half of it, as those of
 /// a dead connector's flows wait in vain.
 const MAX_HELD_BYTES: usize = 16 << 20;
@@ -57,6 +59,7 @@ pub(super) struct LookupTable {
     ready: VecDeque<LookupKey>,
     held_bytes: usize,
     sweep_at: Timestamp,
+    evict_at: Timestamp,
 }
 
 impl Lookup {
@@ -93,11 +96,12 @@ impl LookupTable {
         key: LookupKey,
     ) -> Result<&mut Lookup, DropCause> {
         if self.lookups.len() >= MAX_LOOKUP_COUNT && !self.lookups.contains_key(&key) {
-            // A scan must free a quarter of the table, or each packet would cause one.
-            if 4 * (self.timers.len() + self.ready.len()) > 3 * MAX_LOOKUP_COUNT {
+            if now >= self.evict_at {
+                self.evict_lookups(now);
+            }
+            if self.lookups.len() >= MAX_LOOKUP_COUNT {
                 return Err(DropCause::QueueFull);
             }
-            self.lookups.retain(|_, lookup| lookup.is_in_use());
         }
         let lookup = self.lookups.entry(key).or_default();
         lookup.used_at = now;
@@ -191,6 +195,20 @@ impl LookupTable {
 
     pub(super) fn iter_held_packets(&self) -> impl Iterator<Item = &[u8]> {
         self.lookups.values().flat_map(|lookup| &lookup.packets).map(|packet| &packet.bytes[..])
+    }
+
+    fn evict_lookups(&mut self, now: Timestamp) {
+        self.evict_at = now + EVICTION_INTERVAL;
+        self.lookups.retain(|key, lookup| {
+            let held_at = lookup.packets.front().and_then(|packet| packet.hop.held_at);
+            let is_stuck = key.kind == LookupKind::Segment
+                && held_at.is_some_and(|held_at| now - held_at >= EVICTION_INTERVAL);
+            if is_stuck {
+                self.held_bytes -= lookup.held_bytes;
+                lookup.retry_at.into_iter().for_each(|at| _ = self.timers.remove(&(at, *key)));
+            }
+            lookup.is_in_use() && !is_stuck
+        });
     }
 
     pub(super) fn resume_lookup(&mut self, key: LookupKey) {

@@ -137,7 +137,11 @@ fn hold_packet(table: &mut LookupTable, port: u16, bytes: Vec<u8>, was_held: boo
     let (now, key) = (Timestamp::ZERO, build_key(port));
     table.open_lookup(now, key).unwrap();
     table.suspend_lookup(key, now);
-    let packet = HeldPacket { bytes, received_at: now, hop: PoolHop::default() };
+    let packet = HeldPacket {
+        bytes,
+        received_at: now,
+        hop: PoolHop { held_at: Some(now), ..PoolHop::default() },
+    };
     table.hold_packet(key, packet, was_held).is_ok()
 }
 
@@ -156,6 +160,16 @@ fn held_packets_return_in_order_and_wait_behind_the_first() {
     assert_eq!(poll_number(&mut table), None);
     table.advance(Timestamp::ZERO);
     assert_eq!([(); 3].map(|()| poll_number(&mut table)), [Some(2), Some(3), None]);
+}
+
+#[test]
+fn stray_segments_that_fill_the_table_give_way_to_a_new_flow() {
+    let mut table = LookupTable::default();
+    assert!((0..=u16::MAX).all(|port| hold_packet(&mut table, port, vec![0; 40], false)));
+    let key = LookupKey { kind: LookupKind::Syn, ..build_key(1) };
+    assert!(table.open_lookup(Timestamp::ZERO, key).is_err());
+    assert!(table.open_lookup(Timestamp::ZERO + Duration::from_millis(250), key).is_ok());
+    assert_eq!((table.poll_timeout(), table.iter_held_packets().count()), (Timestamp::MAX, 0));
 }
 
 #[test]
