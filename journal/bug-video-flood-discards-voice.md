@@ -16,8 +16,11 @@ All real-time UDP arrived on one socket, which the worker read as urgent work.
 The kernel's rules keep video flows in a set, whose datagrams go to a second socket. The worker reads that with video
 and bulk. A datagram is refused if its flow has moved to the other socket, and a later one was read there.
 
-The video socket itself can still overflow without an error, and so can the voice socket in a flood of voice. The kernel
-does not know the class of replies, so they use the voice socket.
+The video socket itself can still overflow without an error, and so can the voice socket in a flood of voice.
+
+The first fix left video in the voice socket if the far end had opened its flow (`realtime-4`, by another such tester),
+because the rules do not know the class of a reply. The worker now compares each flow's class with its socket once a
+second, and corrects the sets with [a packet that a rule records](bug-mixed-dscp-splits-flow.md).
 
 ## Cost
 
@@ -25,5 +28,5 @@ Two more sockets per worker. Real-time video waits like other video while a work
 
 ## Tests
 
-The case. In one run, 239 of 985 voice datagrams were delivered and all others refused in time, with a longest gap of
+Both cases. In one run of `record-8`, 239 of 985 voice datagrams were delivered and all others refused in time, with a longest gap of
 0.9 s.

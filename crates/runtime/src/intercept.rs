@@ -75,9 +75,10 @@ const ACCESS_MARK_MASK: u32 = 0xffff_0000;
 const BREAKOUT_REPLY_MARK: u32 = 0x6e67_0006;
 /// This plus the index of an uplink marks the breakout traffic that leaves on it.
 pub(crate) const BREAKOUT_MARK: u32 = 0x6e67_0008;
-/// The UDP length of a packet with [`PROXY_MARK`] that only adds its flow to the kernel's set of
-/// real-time flows. It is below the header's length, so no socket could receive the packet.
-pub(crate) const FLOW_RECORD_LENGTH: u16 = 1;
+/// The UDP lengths of packets with [`PROXY_MARK`] that only assign their flow to the TPROXY socket
+/// for voice, or for video. They are below the header's length, so no socket could receive them.
+pub(crate) const VOICE_RECORD_LENGTH: u16 = 1;
+pub(crate) const VIDEO_RECORD_LENGTH: u16 = 2;
 /// The TUN device of breakout traffic.
 pub(crate) const BREAKOUT_DEVICE: &str = "nestgate-out";
 /// A TUN device's name is this prefix followed by its worker's index.

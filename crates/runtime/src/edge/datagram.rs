@@ -140,6 +140,8 @@ struct Flow {
     /// When the latest datagram that a socket has received for it arrived, and that socket's priority.
     received_at: Timestamp,
     socket_priority: Priority,
+    /// When to check next that this is the priority of its class.
+    check_class_at: Timestamp,
     /// The smallest MTU that a router toward the application has reported in IPv6.
     path_mtu: Option<u16>,
 }
@@ -511,6 +513,7 @@ impl Datagrams {
                 order: ArrivalOrder::default(),
                 received_at: Timestamp::ZERO,
                 socket_priority: Priority::Urgent,
+                check_class_at: Timestamp::ZERO,
                 path_mtu: None,
             },
         );

@@ -5,6 +5,7 @@ use std::net::IpAddr;
 
 use nestgate_node::{Edge, FlowRequest, PacketHeaders, PacketKind, PoolHop, Refusal};
 use nestgate_policy::Protocol;
+use nestgate_wire::packet::Priority;
 use nestgate_wire::{Timestamp, Transport};
 use tracing::debug;
 
@@ -182,7 +183,7 @@ impl EdgeSockets {
     ) -> Result<(), Refusal> {
         let tuple = headers.tuple;
         if headers.permits_icmp_error() && !self.is_shop_address(tuple.source.ip()) {
-            self.raw.record_realtime_flow(tuple);
+            self.raw.record_realtime_flow(tuple, Priority::Urgent);
         }
         let flow = self.datagrams.find_flow(tuple);
         let is_in_order = flow.is_none_or(|flow| self.datagrams.is_in_order(flow, received_at));

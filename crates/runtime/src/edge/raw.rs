@@ -7,13 +7,14 @@ use etherparse::{
     Icmpv4Header, Icmpv4Type, Icmpv6Header, Icmpv6Type, IpNumber, IpSlice, Ipv4Header, Ipv6Header,
     UdpHeader, icmpv4, icmpv6,
 };
+use nestgate_wire::packet::Priority;
 use nestgate_wire::{FlowTuple, Timestamp};
 use socket2::{Protocol, SockFilter, Socket, Type};
 use tracing::{debug, warn};
 
 use super::SocketOptions;
 use super::udp_packet::{build_udp_packet, fragment_udp_packet};
-use crate::intercept::{FLOW_RECORD_LENGTH, PROXY_MARK, REPLY_MARK};
+use crate::intercept::{PROXY_MARK, REPLY_MARK, VIDEO_RECORD_LENGTH, VOICE_RECORD_LENGTH};
 use crate::socket::{
     Datagram, create_socket, send_before, set_buffer_sizes, set_option, set_transparent,
 };
@@ -100,14 +101,18 @@ impl RawSockets {
         send_ip_packet(&self.packets, packet);
     }
 
-    /// Makes the kernel pass the later datagrams with `tuple` to the TPROXY socket.
-    pub(super) fn record_realtime_flow(&self, tuple: FlowTuple) {
+    /// Makes the kernel pass the later datagrams with `tuple` to the TPROXY socket of `priority`.
+    pub(super) fn record_realtime_flow(&self, tuple: FlowTuple, priority: Priority) {
+        let length = match priority {
+            Priority::Urgent => VOICE_RECORD_LENGTH,
+            Priority::Elastic => VIDEO_RECORD_LENGTH,
+        };
         let Some(mut packet) = build_quoted_headers(tuple.source, tuple.destination, 0) else {
             return;
         };
         // The UDP header ends with its length and its checksum.
         let offset = packet.len() - 4;
-        packet[offset..offset + 2].copy_from_slice(&FLOW_RECORD_LENGTH.to_be_bytes());
+        packet[offset..offset + 2].copy_from_slice(&length.to_be_bytes());
         self.inject_packet(&packet);
     }
 

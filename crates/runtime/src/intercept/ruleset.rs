@@ -10,8 +10,8 @@ use nestgate_wire::{Class, Role};
 
 use super::prefixes::RulePlan;
 use super::{
-    BYPASS_MARK, BYPASS_MASK, FLOW_RECORD_LENGTH, PROXY_MARK, REPLY_MARK, RuleInputs, SYN_MARK,
-    TRANSIT_MARK, TUN_MTU, TUN_NAME_PREFIX,
+    BYPASS_MARK, BYPASS_MASK, PROXY_MARK, REPLY_MARK, RuleInputs, SYN_MARK, TRANSIT_MARK, TUN_MTU,
+    TUN_NAME_PREFIX, VIDEO_RECORD_LENGTH, VOICE_RECORD_LENGTH,
 };
 
 /// Deletes the tables if they exist. What follows in a file is applied in the same transaction.
@@ -356,7 +356,7 @@ fn build_flow_set_chain(name: &str) -> String {
     let mut rules = build_for_families(|header| {
         format!("update @{name}_{header} {{ {} }}", format_flow_key(header))
     });
-    rules.push(format!("udp length {FLOW_RECORD_LENGTH} drop"));
+    rules.push(format!("udp length {VOICE_RECORD_LENGTH}-{VIDEO_RECORD_LENGTH} drop"));
     rules.push(format!("meta mark set {PROXY_MARK}"));
     build_chain(name, None, &rules)
 }
@@ -379,7 +379,12 @@ fn build_classification(inputs: &RuleInputs) -> Vec<String> {
         format!("tcp flags & (syn | rst) == syn {header} dscp != 0 {divert}")
     }));
     rules.extend([format!("meta l4proto tcp {proxy}"), "meta l4proto != udp return".to_owned()]);
-    rules.push(format!("meta mark {PROXY_MARK} udp length {FLOW_RECORD_LENGTH} goto realtime"));
+    let [voice_record, video_record] = [VOICE_RECORD_LENGTH, VIDEO_RECORD_LENGTH]
+        .map(|length| format!("meta mark {PROXY_MARK} udp length {length}"));
+    rules.extend(build_for_families(|header| {
+        format!("{voice_record} delete @video_{header} {{ {} }}", format_flow_key(header))
+    }));
+    rules.extend([format!("{voice_record} goto realtime"), format!("{video_record} goto video")]);
     let is_group_known = inputs.role != Role::Shop || inputs.is_policy_in_force;
     let Some(policy) = inputs.policy.as_ref().filter(|_| is_group_known) else {
         rules.push(proxy);

@@ -1,7 +1,10 @@
 //! Reads the datagrams of local applications.
 
+use std::time::Duration;
+
 use nestgate_node::{Edge, FlowRequest, PoolHop, Refusal};
-use nestgate_wire::{FlowTuple, Timestamp, Transport};
+use nestgate_wire::packet::Priority;
+use nestgate_wire::{Class, FlowTuple, Timestamp, Transport};
 
 use super::{Arrival, Datagrams, PendingDatagram, Route};
 use crate::clock::get_time;
@@ -10,6 +13,9 @@ use crate::edge::dispatch::Origin;
 use crate::edge::raw::RawSockets;
 use crate::edge::udp_packet::build_udp_packet;
 use crate::socket::ReceiveBatch;
+
+/// How often a flow's class is compared with the socket on which its datagrams arrive.
+const CLASS_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Datagrams {
     pub(super) fn read_socket(
@@ -41,7 +47,7 @@ impl Datagrams {
             let stamp = received.wall_nanos.filter(|_| has_valid_stamps);
             let received_at = stamp
                 .map_or(Timestamp::ZERO, |stamp| self.wall_clock.convert_stamp(stamp).min(now));
-            if self.send_arrival(edge, now, index, &arrival, received_at).is_err() {
+            if self.send_arrival(edge, raw, now, index, &arrival, received_at).is_err() {
                 let Arrival { tuple, payload, .. } = arrival;
                 raw.report_datagram(tuple.source, tuple.destination, payload.len(), payload);
             } else {
@@ -57,6 +63,7 @@ impl Datagrams {
     fn send_arrival(
         &mut self,
         edge: &mut impl Edge,
+        raw: &RawSockets,
         now: Timestamp,
         index: usize,
         arrival: &Arrival<'_>,
@@ -82,13 +89,23 @@ impl Datagrams {
                 flow
             }
         };
-        if let Some(flow) = self.flows.get_mut(&flow) {
+        let handle = flow;
+        if let Some(flow) = self.flows.get_mut(&handle) {
             // The kernel's rules have moved the flow to the other socket, which was read first.
             let priority = self.sockets[index].priority;
             if priority != flow.socket_priority && received_at < flow.received_at {
                 return Err(Refusal::NoPath);
             }
             (flow.received_at, flow.socket_priority) = (received_at, priority);
+            // The rules do not know the class of a reply, or that a push has changed a class.
+            if now >= flow.check_class_at && matches!(ingress, Some(Ingress::Transparent)) {
+                flow.check_class_at = now + CLASS_CHECK_INTERVAL;
+                let is_elastic = edge.get_flow_class(handle) >= Some(Class::Video);
+                let expected = if is_elastic { Priority::Elastic } else { Priority::Urgent };
+                if priority != expected {
+                    raw.record_realtime_flow(tuple, expected);
+                }
+            }
         }
         let ordered_at = self.order_datagram(now, flow, received_at, PoolHop::default());
         match (edge.send_datagram(now, flow, ordered_at, traffic_class, payload), ingress) {
