@@ -473,6 +473,9 @@ pub struct FlowRecord {
     pub acknowledged_bytes: u64,
     /// Bytes that this gateway delivered to the local application, and so acknowledges.
     pub delivered_bytes: u64,
+    /// Whether the far application has reset the connection instead of answering.
+    #[serde(skip)]
+    pub is_request_aborted: bool,
     /// How the flow ended; `None` while it is open.
     pub end: Option<FlowEnd>,
     /// For a voice flow, what the local application's current or last call got.

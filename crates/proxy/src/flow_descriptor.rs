@@ -42,6 +42,9 @@ pub struct FlowSummary {
     pub acknowledged_bytes: u64,
     /// Stream bytes that this end has delivered.
     pub delivered_bytes: u64,
+    /// Whether the far application has reset a stream that was open in both directions, without an
+    /// answer to this end's last bytes.
+    pub is_request_aborted: bool,
 }
 
 /// What the opener of a flow says about it. Each end classifies it by its own policy.

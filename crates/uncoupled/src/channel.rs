@@ -161,6 +161,7 @@ impl Flow {
             accepted_bytes: 0,
             acknowledged_bytes: 0,
             delivered_bytes: 0,
+            is_request_aborted: false,
             end: None,
         };
         Self {

@@ -142,6 +142,7 @@ impl<State> Peer<State> {
             accepted_bytes,
             acknowledged_bytes,
             delivered_bytes,
+            is_request_aborted: summary.is_request_aborted,
             end,
             call,
         }

@@ -39,6 +39,10 @@ pub(super) struct Reporter {
     unanswered_times: VecDeque<Timestamp>,
     /// Whether a payment connection has ended normally since the last query.
     has_finished_payment: bool,
+    /// The payments in a row that the server has reset after earlier bytes, such as a TLS handshake.
+    aborted_payment_count: u32,
+    /// When bytes first arrived after the last of those. Only time tells an answer from a handshake.
+    answered_after_abort_at: Option<Timestamp>,
     payment_failed_at: Option<Timestamp>,
     voice: RecentCounts,
     /// The packets from the active hub on each uplink, and the tunnel that they were last read from.
@@ -66,9 +70,19 @@ impl Reporter {
             record.opened_locally && record.accepted_bytes > 0 && record.delivered_bytes == 0;
         match record.end.filter(|_| record.class == Class::Payment) {
             None => {}
+            Some(_) if record.opened_locally && record.is_request_aborted && !is_unanswered => {
+                self.aborted_payment_count = self.aborted_payment_count.saturating_add(1);
+                self.answered_after_abort_at = None;
+                self.unanswered_times.clear();
+                self.has_finished_payment = true;
+                self.record_failed_payment();
+            }
             Some(FlowEnd::Finished | FlowEnd::Reset(ResetReason::Application))
                 if !is_unanswered =>
             {
+                if record.delivered_bytes > 0 {
+                    self.clear_aborted_payments();
+                }
                 // Its last bytes, such as the end of a TLS session, need no answer.
                 self.unanswered_times.clear();
                 self.has_finished_payment = true;
@@ -86,16 +100,26 @@ impl Reporter {
         let previous = std::mem::replace(&mut self.payments, counters);
         let has_finished_payment = std::mem::take(&mut self.has_finished_payment);
         if counters.stream_bytes_delivered != previous.stream_bytes_delivered {
-            self.report.consecutive_payment_failures = 0;
+            self.report.consecutive_payment_failures = self.aborted_payment_count;
+            self.answered_after_abort_at.get_or_insert(now);
             self.unanswered_times.clear();
         } else if counters.stream_bytes_accepted != previous.stream_bytes_accepted
             && !has_finished_payment
         {
             self.unanswered_times.push_back(now);
         }
+        if self.answered_after_abort_at.is_some_and(|time| now - time >= PAYMENT_TIMEOUT) {
+            self.clear_aborted_payments();
+        }
         while self.unanswered_times.pop_front_if(|time| now - *time >= PAYMENT_TIMEOUT).is_some() {
             self.record_failed_payment();
         }
+    }
+
+    fn clear_aborted_payments(&mut self) {
+        let count = &mut self.report.consecutive_payment_failures;
+        *count = count.saturating_sub(std::mem::take(&mut self.aborted_payment_count));
+        self.answered_after_abort_at = None;
     }
 
     /// A hub of an earlier release takes only calls, and confirms nothing.
@@ -316,5 +340,41 @@ fn describe_impairment(impairment: Impairment) -> &'static str {
         Impairment::HubLossy => "the previous hub loses packets",
         Impairment::HubDropsLargePackets => "the previous hub drops large packets",
         Impairment::HubStalls => "the previous hub's process freezes",
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use nestgate_wire::{FlowTuple, Transport};
+
+    use super::*;
+
+    #[test]
+    fn handshakes_hide_no_aborted_payments_and_an_answer_ends_the_series() {
+        let address = "192.0.2.1:1".parse().unwrap();
+        let record = FlowRecord {
+            flow: crate::FlowHandle(0),
+            peer: String::new(),
+            opened_locally: true,
+            transport: Transport::Tcp,
+            tuple: FlowTuple { source: address, destination: address },
+            class: Class::Payment,
+            accepted_bytes: 2,
+            acknowledged_bytes: 2,
+            delivered_bytes: 1,
+            is_request_aborted: true,
+            end: Some(FlowEnd::Reset(ResetReason::Application)),
+            call: None,
+        };
+        let (mut reporter, mut counters) = (Reporter::default(), ClassCounters::default());
+        for _ in 0..3 {
+            reporter.record_closed_flow(&record);
+            counters.stream_bytes_delivered += 1;
+            reporter.check_payment_answers(Timestamp::ZERO, counters);
+        }
+        assert_eq!(reporter.report.consecutive_payment_failures, 3);
+        reporter.check_payment_answers(Timestamp::ZERO + PAYMENT_TIMEOUT, counters);
+        assert_eq!(reporter.report.consecutive_payment_failures, 0);
+        assert_eq!(reporter.report.failed_payment_count, 3);
     }
 }

@@ -430,6 +430,7 @@ impl FlowTable {
             accepted_bytes: flow.stream.send.get_end(),
             acknowledged_bytes: flow.stream.send.get_start(),
             delivered_bytes: flow.stream.delivered.offset,
+            is_request_aborted: flow.peer_abort.is_some() && flow.is_awaiting_answer(),
         })
     }
 

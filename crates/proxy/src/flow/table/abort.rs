@@ -55,6 +55,14 @@ impl FlowTable {
         }
     }
 
+    /// Records the far application's reset of a flow that is about to be removed.
+    pub(super) fn record_peer_reset(&mut self, now: Timestamp, id: FlowId) {
+        if let Some(flow) = self.flows.get_mut(&id).filter(|flow| !flow.is_aborted) {
+            let delivered_offset = flow.stream.delivered.offset;
+            flow.peer_abort = Some(PeerAbort { length: None, delivered_offset, progress_at: now });
+        }
+    }
+
     /// Resets a flow that the peer has aborted, if nothing is left to deliver.
     pub(super) fn complete_abort(&mut self, id: FlowId) {
         let Some(flow) = self.flows.get(&id) else { return };

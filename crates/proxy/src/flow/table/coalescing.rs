@@ -54,6 +54,12 @@ impl Coalescer {
 }
 
 impl Flow {
+    /// Whether this end has written last, and neither end has finished.
+    pub(super) fn is_awaiting_answer(&self) -> bool {
+        let stream = &self.stream;
+        self.unanswered.count > 0 && !stream.is_send_finished && !stream.is_receive_finished()
+    }
+
     fn is_one_way(&self) -> bool {
         matches!(self.profile.class, Class::Video | Class::Bulk)
             && self.unanswered.length > ONE_WAY_LENGTH

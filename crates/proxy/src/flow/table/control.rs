@@ -82,6 +82,9 @@ impl FlowTable {
                 {
                     self.refused_at[class as usize] = Some(now);
                 }
+                if reason == Some(ResetReason::Application) {
+                    self.record_peer_reset(now, id);
+                }
                 self.remove_flow(id, reason.map_or(FlowEnd::Finished, FlowEnd::Reset));
             }
             ControlMessage::Connected { flow, dscp } => self.handle_connected(flow, dscp),
