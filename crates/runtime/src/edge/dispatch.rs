@@ -28,7 +28,7 @@ pub(super) enum Origin {
     Proxied,
     /// Like `Proxied`, and its flow has no path.
     Refused,
-    /// Another connector or worker.
+    /// Another connector or worker, or the queue of a lookup.
     Pool(PoolHop),
 }
 
@@ -88,8 +88,10 @@ impl EdgeSockets {
         if let Some(mtu) = headers.parse_datagram_mtu(packet) {
             self.datagrams.reduce_path_mtu(headers.tuple, mtu);
         }
-        // The sender could not know whether a datagram flow here needs it whole.
-        if matches!(origin, Origin::Pool(_)) && headers.is_udp_fragment() {
+        // The sender could not know whether a datagram flow here needs it whole. A fragment that
+        // was only held must follow the others, which may have found the owner without a wait.
+        if matches!(origin, Origin::Pool(hop) if hop.sender.is_some()) && headers.is_udp_fragment()
+        {
             if let Some(packet) = self.reassembler.add_fragment(&headers, packet) {
                 self.dispatch_packet(edge, &packet, received_at, origin);
             }
