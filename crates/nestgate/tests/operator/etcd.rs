@@ -4,6 +4,7 @@ use std::fs;
 use std::io::{Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpStream};
 use std::process::Command;
+use std::time::Duration;
 
 use nestgate_control::config::{ConfigFile, ConnectorConfig};
 use nestgate_control::store::{EtcdMember, StartOptions, load_stored_inventory};
@@ -194,19 +195,24 @@ fn rolled_back_snapshot_elects_no_member_that_lacks_a_confirmed_push() {
     fixture.assert_output("policy push policy.toml", 0, "pushed version 2");
     members[0].kill();
 
-    // Only member 2 has version 2. It fails as soon as member 1 takes part in Raft.
+    // Only member 2 has version 2. It pauses for less than an election may take, and fails as soon
+    // as member 1 takes part in Raft.
+    members[1].send_signal("STOP");
     members[2] = start_member(&fixture, 3);
     wait_for_listener(&fixture, 3);
     let previous_count = count_promotions(&fixture);
     members[0] = start_first_member_from_snapshot(&fixture);
-    wait_for_listener(&fixture, 1);
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            std::thread::sleep(Duration::from_secs(2));
+            members[1].send_signal("CONT");
+        });
+        wait_for_listener(&fixture, 1);
+        let log = fixture.get_path("etcd/member-3/data/etcd/member/wal");
+        let search = Command::new("grep").args(["-rqa", "/nestgate/history/1"]).arg(log).status();
+        assert!(search.unwrap().success(), "members 1 and 3 are a majority without version 2");
+    });
     members[1].kill();
-    let has_version_2 = |number: usize| {
-        let log = fixture.get_path(&format!("etcd/member-{number}/data/etcd/member/wal"));
-        let mut command = Command::new("grep");
-        command.args(["-rqa", "/nestgate/history/1"]).arg(log).status().unwrap().success()
-    };
-    assert!(has_version_2(3), "members 1 and 3 are a majority without version 2");
     members[1] = start_member(&fixture, 2);
     wait_until("a member votes", || count_promotions(&fixture) > previous_count);
     wait_for_quorum(&fixture);
