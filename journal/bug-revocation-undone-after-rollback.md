@@ -29,6 +29,12 @@ merged. Imports and tokens have no order across two such branches.
 The first draft wrote its copy as soon as the store lacked one, which can make `rm -r` of a directory store fail.
 Gateways now wait 1 s in that case.
 
+A key that an enrollment has revoked has no signature of the operator until the next commit (`backup-2`). Each client
+that has seen the enrollment keeps the revocation, and so does the operator's copy after any command. If no command ran
+in between, and the token is replaced while no gateway with its disk runs, a gateway with an empty disk admits that key
+until the new token is used. Taking such revocations from a proof was rejected: a stolen hub and a replaced token could
+then revoke a shop's key.
+
 ## Cost
 
 One more request per full read of the inventory. `inventory.signed` can have a second record, which earlier releases

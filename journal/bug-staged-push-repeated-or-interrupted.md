@@ -14,9 +14,11 @@ rollback were tried once.
 
 ## Fix
 
-If the current version is staged, every shop counts as healthy before the push. That holds for the other shops too, so
-the comparison stays fair. Failing payments or calls count at the end in any case, because they outlast a rollback. A
-shop whose hub missed the first sample is watched too. The decision is repeated for an hour; it recognizes its own
+A canary that has a candidate already counts as healthy before the push. A canary's failing payments or calls count at
+the end in any case, because they outlast a rollback. The first fix reset the other shops too, for a fair comparison;
+one shop that had long been offline then hid a failing canary (`backup-1`).
+
+A shop whose hub missed the first sample is watched too. The decision is repeated for an hour; it recognizes its own
 result, and follows a rotation of the key.
 
 ## Cost

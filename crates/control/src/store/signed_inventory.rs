@@ -240,8 +240,12 @@ impl Store {
         let known = self.load_known_inventory(&mut self.lock_cache());
         let state = retry_swap(INVENTORY_KEY, || self.try_read_state(&mut self.lock_cache()))?;
         // An operator who changes no shop needs the key chain and the revocations after a restore too.
+        let list_revoked_keys = |it: &VerifiedInventory| it.build_inventory().revoked_keys;
         if self.is_operator
-            && known.is_none_or(|known| known.signature != state.verified.signature)
+            && known.is_none_or(|known| {
+                known.signature != state.verified.signature
+                    || list_revoked_keys(&known) != list_revoked_keys(&state.verified)
+            })
             && let Err(error) = self.save_newest_inventory()
         {
             debug!("{error:#}");

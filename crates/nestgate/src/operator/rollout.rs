@@ -114,7 +114,11 @@ pub(super) fn stage_policy(
     if arguments.hold {
         return push_stage().map(|_| ExitCode::SUCCESS);
     }
-    let was_staged = get_stage(&operator.store.read_policy()?).is_ok();
+    let current = operator.store.read_policy()?;
+    let was_selected = |id| get_stage(&current).is_ok_and(|stage| stage.canaries.contains(id));
+    let repeated = sampler.fleet.roster.iter().filter(|shop| was_selected(shop.key.derive_id()));
+    let repeated_names =
+        &repeated.map(|shop| shop.name.as_str()).collect::<HashSet<_>>() & &canary_names;
     let sample = sampler.take_sample();
     let shops = list_shops(&sample);
     ensure!(
@@ -122,7 +126,7 @@ pub(super) fn stage_policy(
         "nothing was pushed, because the hubs report none of the selected shops as online{}",
         sample.errors.first().map(|error| format!(": {error:#}")).unwrap_or_default()
     );
-    let baseline = build_baseline(shops, was_staged);
+    let baseline = build_baseline(shops, &repeated_names);
     let staged = push_stage()?;
     let duration = humantime::format_duration(arguments.watch);
     eprintln!(
@@ -177,10 +181,13 @@ fn is_online(shop: &ShopStatus<'_>) -> bool {
     shop.health.is_some() && shop.level < Some(HealthLevel::Offline)
 }
 
-/// Selects the shops to watch. If a version `was_staged` already, its candidate may have caused any
-/// fault, so all shops count as healthy before the push.
-fn build_baseline(shops: Vec<ShopStatus<'_>>, was_staged: bool) -> HashMap<&str, ShopStatus<'_>> {
-    let select_shop = |shop| match was_staged {
+/// Selects the shops to watch. The canaries in `repeated_names` have a candidate already, which may
+/// have caused any fault, so they count as healthy before the push.
+fn build_baseline<'a>(
+    shops: Vec<ShopStatus<'a>>,
+    repeated_names: &HashSet<&str>,
+) -> HashMap<&'a str, ShopStatus<'a>> {
+    let select_shop = |shop: ShopStatus<'a>| match repeated_names.contains(shop.name) {
         true => Some(ShopStatus { health: None, level: Some(HealthLevel::Healthy), ..shop }),
         false => Some(shop).filter(|shop| is_online(shop) || shop.level.is_none()),
     };
@@ -291,7 +298,9 @@ impl Watch<'_> {
         let is_failure = |fault: &Fault| matches!(fault, Fault::PaymentsFail | Fault::CallsFail);
         let has_new_fault = after.faults.iter().any(|fault| !old_faults.contains(fault));
         if (has_new_fault && Some(after.get_level()) >= before.health.map(|it| it.get_level()))
-            || (is_final && after.faults.iter().any(is_failure))
+            || (is_final
+                && self.canary_names.contains(shop.name)
+                && after.faults.iter().any(is_failure))
         {
             Some(shop.describe_faults())
         } else if denying_version >= Some(self.version) && !self.allow_denials {
@@ -333,7 +342,10 @@ mod tests {
             let shop = || ShopStatus { health, level, has_connected: true, ..Default::default() };
             let watch = Watch {
                 version: PolicyVersion(2),
-                baseline: build_baseline(vec![shop()], was_staged),
+                baseline: build_baseline(
+                    vec![shop()],
+                    &was_staged.then_some("").into_iter().collect(),
+                ),
                 canary_names: HashSet::from([""]),
                 allow_denials: false,
             };
