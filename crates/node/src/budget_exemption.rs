@@ -51,7 +51,12 @@ impl SessionRules {
 
 pub(crate) fn is_exempt(key: &FlowKey) -> bool {
     let server_port = if key.is_reply { key.tuple.source } else { key.tuple.destination }.port();
-    match key.protocol {
+    is_budget_exempt(key.protocol, server_port)
+}
+
+/// Whether flows to `server_port` continue on an uplink whose monthly budget sheds their class.
+pub fn is_budget_exempt(protocol: Protocol, server_port: u16) -> bool {
+    match protocol {
         Protocol::TCP => EXEMPT_TCP_PORTS.contains(&server_port),
         Protocol::UDP => EXEMPT_UDP_PORTS.contains(&server_port),
         _ => false,

@@ -31,6 +31,7 @@ mod uplinks;
 mod work_queue;
 
 pub use api::*;
+pub use budget_exemption::is_budget_exempt;
 pub use call_quality::CallQuality;
 pub use connector::{Connector, FlowPresence, LookupKey, LookupKind, LookupRequest};
 pub use edge::{Edge, EdgeState, HandoverError};

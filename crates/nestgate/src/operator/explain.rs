@@ -115,7 +115,8 @@ pub(super) fn explain_flow(arguments: &Arguments) -> anyhow::Result<ExitCode> {
         (None, None) => return Ok(ExitCode::SUCCESS),
     };
     let is_striped = is_striped(&flow, decision.class);
-    print_line(describe_uplinks(&snapshot, &policy, shop, &decision, is_striped)?)?;
+    let is_exempt = nestgate_node::is_budget_exempt(arguments.protocol, arguments.to.port());
+    print_line(describe_uplinks(&snapshot, &policy, shop, &decision, is_striped, is_exempt)?)?;
     Ok(ExitCode::SUCCESS)
 }
 
@@ -171,6 +172,7 @@ fn describe_uplinks(
     shop: &InventoryShop,
     &Decision { class, service, realtime, .. }: &Decision,
     is_striped: bool,
+    is_exempt: bool,
 ) -> anyhow::Result<String> {
     let status = snapshot.workers.iter().find(|status| is_same_name(&status.name, &shop.name));
     let status = status.with_context(|| format!("that gateway is not the shop {:?}", shop.name))?;
@@ -187,7 +189,12 @@ fn describe_uplinks(
         let get_preference = |kind| policy.get_link_preference(&shop.group, class, kind);
         let verdict = match path.state {
             _ if path.kind.and_then(get_preference).is_none() => "unused: a link rule denies it",
-            _ if class > usage.get_lowest_class() => "unused: its monthly budget sheds the class",
+            PathState::Up if is_exempt && class > usage.get_lowest_class() => {
+                "permitted: the flow is exempt from its monthly budget"
+            }
+            _ if !is_exempt && class > usage.get_lowest_class() => {
+                "unused: its monthly budget sheds the class"
+            }
             state if state != PathState::Up => "unused: it has failed",
             _ if realtime && !is_striped && !path.realtime_capable => "unused: too slow for 150 ms",
             _ if session.pinned_paths[class as usize] == Some(path.index) => "the first choice",
