@@ -19,6 +19,7 @@ pub(crate) fn remove_unknown_rules(successor: &Snapshot) -> anyhow::Result<()> {
         return Ok(());
     }
     let routing = RoutingTables::open()?;
+    [false, true].into_iter().try_for_each(|is_ipv6| routing.delete_transit_rules(is_ipv6))?;
     if !successor.software_version.starts_with("0.1.") {
         let known_priorities = [BARRIER_PRIORITY, BREAKOUT_PRIORITY];
         // It installs its own forwarding block again if it needs one.

@@ -181,6 +181,11 @@ impl RoutingTables {
         rules.into_iter().try_for_each(|it| self.add_rule(it))
     }
 
+    pub(super) fn delete_transit_rules(&self, is_ipv6: bool) -> anyhow::Result<()> {
+        let rules = build_transit_rules(FAMILIES[usize::from(is_ipv6)]);
+        rules.into_iter().try_for_each(|it| self.delete_rule(it))
+    }
+
     /// Leaves only the rules and the routes that make `prefixes` unreachable.
     pub(super) fn set_guard(&self, prefixes: &[IpNet]) -> anyhow::Result<()> {
         let routes = prefixes.iter().copied().map(Route::for_guard).collect();
@@ -191,7 +196,7 @@ impl RoutingTables {
             if prefixes.iter().any(|prefix| family == prefix.addr().into()) {
                 self.add_rule(tun_rule)?;
             } else {
-                build_transit_rules(family).into_iter().try_for_each(|it| self.delete_rule(it))?;
+                self.delete_transit_rules(family == AddressFamily::Inet6)?;
                 self.delete_rule(tun_rule)?;
             }
         }
