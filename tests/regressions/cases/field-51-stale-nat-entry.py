@@ -51,7 +51,7 @@ def start_flow(source_port, port):
 
 
 build_single_shop()
-if IS_CONTROL != "1":
+if not IS_CONTROL:
     run_shell(
         "shop",
         "nft 'add table ip nat; add chain ip nat postrouting { type nat hook postrouting priority"

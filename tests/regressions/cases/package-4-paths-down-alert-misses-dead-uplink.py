@@ -67,7 +67,7 @@ assert wait_until(is_alert_active, 60) is not None, (
     "set-up failed: the alert did not notice the cut"
 )
 
-if IS_CONTROL != "1":
+if not IS_CONTROL:
     for name in "hub-1", "hub-2":
         gateways[name].terminate()
         gateways[name].wait()

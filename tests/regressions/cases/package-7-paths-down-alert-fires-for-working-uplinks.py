@@ -63,7 +63,7 @@ assert wait_until(lambda: query_prometheus("nestgate_shop_health == 0"), 40) is 
     "set-up failed: no healthy shop"
 )
 
-if IS_CONTROL != "1":
+if not IS_CONTROL:
     is_first_hub = query_prometheus("nestgate_shop_health == 0")[0]["metric"]["instance"].endswith(
         ":9464"
     )

@@ -57,7 +57,7 @@ problems = [problem["subject"] for problem in snapshot["problems"]]
 exit_status, history = run_operator_command("history shop-1", "hub")
 has_outage, has_warning = "uplink failed" in history, exit_status != 0 or "warning" in history
 report_verdict(
-    ("state_directory" in problems) != bool(IS_CONTROL) and (has_outage or has_warning),
+    ("state_directory" in problems) != IS_CONTROL and (has_outage or has_warning),
     f"problems: {problems}; history has the outage: {has_outage}, a warning: {has_warning}; "
     f"dropped lines: {snapshot['dropped_log_line_count']}",
 )

@@ -6,7 +6,7 @@ without MSS clamping).
 Expected: a payment and a transfer in each direction work, as they do over UDP with the same
 MTU.
 Failure: no payment within 30 s.
-CONTROL=1 leaves the size limit out. CONTROL=udp keeps it, and permits UDP.
+CONTROL=1 leaves the size limit out. PERMIT_UDP=1 keeps it, and permits UDP.
 """
 
 import contextlib
@@ -42,8 +42,8 @@ build_single_shop(
 # Without segmentation offload, the router sees packets of the size that a wire would carry.
 run_shell("hub", "ip addr add 192.0.2.2/24 dev eth0; ip link set eth0 gso_max_segs 1")
 run_shell("shop", "ip link set wan0 gso_max_segs 1")
-rules = "" if IS_CONTROL == "udp" else "iifname shop0 meta l4proto udp drop;"
-if IS_CONTROL != "1":
+rules = "" if os.environ.get("PERMIT_UDP") else "iifname shop0 meta l4proto udp drop;"
+if not IS_CONTROL:
     rules += (
         f"iifname shop0 meta length > {PATH_MTU} drop; oifname shop0 meta length > {PATH_MTU} drop;"
     )
