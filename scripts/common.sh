@@ -89,12 +89,25 @@ install_unstable_wireguard_go() {
     rm --recursive "$directory"
 }
 
-# Builds the previous release from the repository's history, as target/previous/debug/nestgate.
+# Builds the release with commit $1 from the repository's history, as target/previous/nestgate-$1.
 build_previous_release() {
-    local commit=68382b9 directory=target/previous
+    local commit=$1 directory=target/previous
+    [[ -x $directory/nestgate-$commit ]] && return
     [[ -d $directory/$commit ]] || git archive --prefix "$directory/$commit/" "$commit" | tar --extract
     CARGO_PROFILE_DEV_DEBUG=false CARGO_INCREMENTAL=0 cargo build --locked --package nestgate \
-        --manifest-path "$directory/$commit/Cargo.toml" --target-dir "$directory"
+        --bin nestgate --manifest-path "$directory/$commit/Cargo.toml" --target-dir "$directory/$commit/target"
+    cp "$directory/$commit/target/debug/nestgate" "$directory/nestgate-$commit"
+    rm --recursive "${directory:?}/$commit"
+}
+
+# Creates the root file system of the regression cases' systemd hosts.
+install_debian_root() {
+    local directory=/var/tmp/nestgate-debian-root
+    local packages=systemd,systemd-sysv,dbus,iproute2,nftables,procps,curl,python3,ca-certificates,sudo
+    packages+=,etcd-server,etcd-client,tcpdump,iputils-ping
+    [[ -x $directory/usr/bin/etcd && ! -d $directory/debootstrap ]] && return
+    install_packages debootstrap
+    run_as_root debootstrap --variant=minbase "--include=$packages" bookworm "$directory"
 }
 
 install_test_dependencies() {
@@ -102,6 +115,7 @@ install_test_dependencies() {
     install_packages bind9-dnsutils bird2 dnsmasq-base etcd-client etcd-server ethtool faketime ffmpeg \
         iperf3 iputils-ping openssl prometheus rsync sip-tester tcpdump wireguard-go wireguard-tools
     install_packages chromium curl openvpn postgresql rtsp-server-perl
+    install_debian_root
     install_python_environment
     cargo nextest --version >/dev/null 2>&1 || cargo install --locked cargo-nextest@0.9.143
 }
