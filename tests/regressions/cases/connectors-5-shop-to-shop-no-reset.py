@@ -74,9 +74,7 @@ pairs = [
     if source != destination
 ]
 source, destination = next(
-    pair
-    for pair in pairs
-    if (first_connectors[pair[0]] == first_connectors[pair[1]]) == IS_CONTROL
+    pair for pair in pairs if (first_connectors[pair[0]] == first_connectors[pair[1]]) == IS_CONTROL
 )
 listener = open_socket(
     f"lan-{destination}", socket.SOCK_STREAM, (get_lan_address(destination), 2222)

@@ -13,6 +13,7 @@ import fcntl
 import random
 import select
 import socket
+import threading
 import time
 
 from harness.case import IS_CONTROL, report_verdict
@@ -26,6 +27,7 @@ from harness.sockets import open_socket, start_socket_thread
 
 DELAY = 0.05 if IS_CONTROL else 0
 SIOCATMARK = 0x8905
+message_ends = threading.Semaphore(0)
 ADDRESS, CONNECTION_COUNT, MESSAGE_COUNT = (SERVER_ADDRESS, 25000), 20, 200
 
 
@@ -39,12 +41,15 @@ def count_unmarked_bytes(connection, message_count):
             marks.add((len(ordinary_bytes), connection.recv(1, socket.MSG_OOB)))
         elif data := connection.recv(65536):
             ordinary_bytes += data
+            if b"z" in data:
+                message_ends.release()
         else:
             expected_marks = {(4 * index + 3, b"!") for index in range(message_count)}
             return max(ordinary_bytes.count(b"!"), len(expected_marks - marks))
 
 
 def send_messages(connection, count, max_gap):
+    """An urgent byte replaces an unread one, so each waits until the previous has arrived."""
     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     for _ in range(count):
         connection.send(b"abc")
@@ -55,6 +60,7 @@ def send_messages(connection, count, max_gap):
         time.sleep(0.02)
         connection.send(b"z")
         time.sleep(0.02)
+        assert message_ends.acquire(timeout=5)
     connection.close()
 
 
