@@ -6,6 +6,9 @@
 //! Each shop trails the reference clock by less than the delay of its fastest uplink, so its packets
 //! still arrive on time. Its events keep their exact times, and one visit handles all that are due,
 //! which amortizes the cache misses (see `journal/hosted-shops.md`).
+//!
+//! A shop that trails by more is paused for the missed time, like a process without a core. If it ran
+//! through that time, no packet of it would get an answer, and its repairs would delay the thread more.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
@@ -40,6 +43,8 @@ const MIN_VISIT_INTERVAL: Duration = Duration::from_micros(100);
 const MAX_VISIT_INTERVAL: Duration = Duration::from_millis(10);
 /// A visit stops this far before the present, at most: the emulator's lateness in passing on packets.
 const MAX_INPUT_MARGIN: Duration = Duration::from_millis(1);
+/// A late shop runs through as much of the missed time as makes its packets at most this late.
+const MAX_PACKET_LATENESS: Duration = Duration::from_millis(20);
 /// The shortest sleep. Shops that become due during it share one wake-up.
 const MIN_SLEEP: Duration = Duration::from_micros(300);
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
@@ -266,6 +271,13 @@ impl HostThread {
             self.accuracy.lateness.record(slot.shop.push_packet(time, socket, packet));
         });
         let interval = slot.time..end;
+        let pause = (end - slot.time).saturating_sub(slot.uplink_delay + MAX_PACKET_LATENESS);
+        if !pause.is_zero() {
+            slot.shop.pause_during(slot.time..slot.time + pause);
+            // A paused shop sends no packets that could be late, so each missed visit counts.
+            let missed_count = pause.div_duration_f64(slot.visit_interval).ceil() as u64;
+            self.accuracy.lateness.record_many(pause + MAX_PACKET_LATENESS, missed_count);
+        }
         slot.time = slot.time.max(end);
         for wait in self.mailboxes.send_from_shop(shop, self.clock, slot.shop.run_until(end)) {
             self.accuracy.lateness.record(wait.saturating_sub(slot.uplink_delay));

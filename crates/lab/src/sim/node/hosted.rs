@@ -1,6 +1,7 @@
 //! A simulated shop on a network outside the simulator, for `lab run --shop-processes`.
 
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -121,6 +122,15 @@ impl HostedShop {
     ) -> impl Iterator<Item = (Timestamp, Packet)> {
         self.node.run_until(&self.environment, end);
         self.node.external_packets.iter_mut().flat_map(|packets| packets.drain(..))
+    }
+
+    /// Runs only the applications in `interval`, up to whose start the shop has run. The gateway's
+    /// input waits, as in the socket buffers of a process.
+    pub(crate) fn pause_during(&mut self, interval: Range<Timestamp>) {
+        let was_paused = std::mem::replace(&mut self.node.is_paused, true);
+        self.node.wake(interval.start);
+        self.node.run_until(&self.environment, interval.end);
+        self.apply_action(interval.end, ShopAction::SetPaused(was_paused));
     }
 
     /// Applies `action` at `now`, up to which the shop has run.
