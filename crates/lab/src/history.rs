@@ -92,6 +92,8 @@ pub enum Record {
         /// Its gateways, with the hosted shops.
         gateways: Vec<GatewayIndex>,
     },
+    /// A thread of a gateway or of the lab waited for a core at this time of the drain.
+    CpuShortage(Timestamp),
 }
 
 /// Where an application runs.
@@ -131,8 +133,15 @@ pub enum ApplicationEvent {
     DatagramsSent(Batch<SentDatagram>),
     /// Datagrams that it received, in order of arrival.
     DatagramsReceived(Batch<ReceivedDatagram>),
-    /// The sequence number of a datagram for which the sender's socket returned an error.
+    /// The sequence number of a datagram whose send call returned an error.
     DatagramRefused(u32),
+    /// The sender has read an ICMP error for a datagram.
+    DatagramError {
+        /// The datagram's sequence number.
+        sequence: u32,
+        /// When the error was read.
+        time: Timestamp,
+    },
 }
 
 impl ApplicationEvent {

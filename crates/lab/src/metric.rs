@@ -65,7 +65,7 @@ pub(crate) fn measure_shop(shop: &ShopHistory<'_>, check: &Check) -> Option<Meas
         Metric::VoiceAddedRttP99Ms => realtime::measure_added_rtt(selection),
         Metric::VoiceDeliveredPct => realtime::measure_share(selection, |d| d.delay.is_some()),
         Metric::VoiceUnaccountedPct => {
-            realtime::measure_share(selection, |d| d.delay.is_none() && !d.is_refused)
+            realtime::measure_share(selection, |d| d.delay.is_none() && d.refusal_delay.is_none())
         }
         Metric::VideoFramesPct => realtime::measure_frames(selection),
         Metric::PathReversals => realtime::measure_reversals(selection),

@@ -212,12 +212,13 @@ impl Application {
     }
 
     /// Takes the UDP payload that an ICMP error quotes, of which 32 bytes suffice.
-    pub fn handle_datagram_error(&mut self, quoted_payload: &[u8]) {
+    pub fn handle_datagram_error(&mut self, time: Timestamp, quoted_payload: &[u8]) {
         if let Some(header) = DatagramHeader::parse(quoted_payload)
             && self.datagram_endpoints.contains_key(&header.flow)
             && header.sequence != datagram::ANNOUNCEMENT_SEQUENCE
         {
-            self.state.record(header.flow, ApplicationEvent::DatagramRefused(header.sequence));
+            let event = ApplicationEvent::DatagramError { sequence: header.sequence, time };
+            self.state.record(header.flow, event);
         }
     }
 

@@ -24,7 +24,7 @@ use crate::workload::DATAGRAM_HEADER_BYTES;
 const SHOPS_PER_BATCH: usize = 256;
 /// The HTML report plots the worst shop of each check, and about this many others.
 const PLOTTED_SHOP_COUNT: usize = 32;
-/// The stack whose gateways must report flow logs and policy versions.
+/// The stack whose gateways must report flow logs, policy versions and every lost datagram.
 const PRODUCT_STACK: &str = "coupled";
 
 /// The results of the shops that were evaluated so far.
@@ -75,7 +75,7 @@ pub(super) fn evaluate_run(
     };
     for batch in Vec::from_iter(0..partitions.len()).chunks(SHOPS_PER_BATCH) {
         let results: Vec<_> =
-            batch.par_iter().map(|&index| evaluate_shop(&decode(index), has_plots)).collect();
+            batch.par_iter().map(|&index| evaluate_shop(&decode(index), options)).collect();
         results.into_iter().for_each(|result| totals.merge(result, &scenario.checks));
     }
 
@@ -123,7 +123,8 @@ pub(super) fn evaluate_run(
     report
 }
 
-fn evaluate_shop(shop: &ShopHistory<'_>, has_plots: bool) -> Totals {
+fn evaluate_shop(shop: &ShopHistory<'_>, options: &CheckOptions) -> Totals {
+    let has_plots = options.report_directory.is_some();
     let checks = shop.run.plan.scenario.checks.iter().map(|check| {
         let measurement = metric::measure_shop(shop, check);
         if metric::is_pooled(check) {
@@ -141,7 +142,7 @@ fn evaluate_shop(shop: &ShopHistory<'_>, has_plots: bool) -> Totals {
     let timeline =
         has_plots.then(|| (shop.plan.group.clone(), Timeline::from_shop(shop).into_group()));
     Totals {
-        findings: Findings::from_shop(shop),
+        findings: Findings::from_shop(shop, options.stack == PRODUCT_STACK),
         checks: checks.collect(),
         traffic: TrafficTotals::new(shop),
         timelines: timeline.into_iter().collect(),

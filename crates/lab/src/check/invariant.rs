@@ -56,13 +56,14 @@ impl Findings {
         findings
     }
 
-    pub(super) fn from_shop(shop: &ShopHistory<'_>) -> Self {
+    /// `has_receipts` says whether the stack under test confirms the delivery of datagrams.
+    pub(super) fn from_shop(shop: &ShopHistory<'_>, has_receipts: bool) -> Self {
         let mut findings = Self::default();
         stream::check_streams(shop, &mut findings);
         stream::check_flow_log(shop, &mut findings);
         datagram::check_order(shop, &mut findings);
         datagram::check_age(shop, &mut findings);
-        datagram::check_refusals(shop, &mut findings);
+        datagram::check_refusals(shop, has_receipts, &mut findings);
         policy::check_denied_links(shop, &mut findings);
         findings
     }

@@ -14,6 +14,8 @@ use super::generator::{Generators, Request};
 use super::machines::cluster::Cluster;
 use super::noise::NoiseThreads;
 use super::os::clock::{ReferenceClock, read_monotonic_time_ns};
+use super::os::cpu_shortage::CpuShortageDetector;
+use super::os::system;
 use super::progress::Progress;
 use super::{Options, RecordSender, Sandbox};
 use crate::history::{HarnessRecord, Record};
@@ -143,6 +145,8 @@ fn run_schedule(
     let mut injector = FaultInjector::new(&plan, clock, records.clone());
     let mut progress = Progress::new(&plan);
     let mut last_activity = plan.get_stop_time();
+    let mut shortage_detector = CpuShortageDetector::default();
+    let mut cpu_shortage_at = Timestamp::ZERO;
     let mut time = Timestamp::ZERO;
     while time < last_activity + IDLE_TIME {
         time += STEP_INTERVAL;
@@ -154,7 +158,15 @@ fn run_schedule(
         }
         thread::sleep(clock.get_delay(time));
         let activity = generators.get_activity();
-        let is_before_end = time < plan.get_run_end(activity.last_read_time);
+        // Only a silence in which every thread could run shows that the missing bytes are lost.
+        if time > plan.get_stop_time().max(activity.last_read_time + IDLE_TIME) {
+            let gateways = testbed.gateways.values().filter_map(|it| it.process.get_host_pid());
+            if shortage_detector.poll_shortage(gateways.chain([system::get_own_host_pid()])) {
+                cpu_shortage_at = time;
+                _ = records.send(vec![Record::CpuShortage(time)]);
+            }
+        }
+        let is_before_end = time < plan.get_run_end(activity.last_read_time.max(cpu_shortage_at));
         let counts = [
             vec![u64::from(activity.has_open_flows), u64::from(is_before_end)],
             testbed.emulator.get_byte_counts(Role::Hub),

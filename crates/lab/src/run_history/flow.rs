@@ -20,7 +20,8 @@ pub(crate) struct FlowHistory {
     pub(crate) datagrams: [Vec<Datagram>; 2],
     /// The deliveries, in order of arrival.
     pub(crate) deliveries: [Vec<Delivery>; 2],
-    refused_sequences: [Vec<u32>; 2],
+    /// The sequence number and the time of each refusal. The time is 0 if the send call failed.
+    refusals: [Vec<(u32, f64)>; 2],
 }
 
 /// One TCP connection.
@@ -59,7 +60,8 @@ pub(crate) struct Datagram {
     pub(crate) sent_at: f64,
     pub(crate) length: u16,
     pub(crate) starts_frame: bool,
-    pub(crate) is_refused: bool,
+    /// The seconds until the sender's socket first returned an error for it.
+    pub(crate) refusal_delay: Option<f64>,
     /// The one-way delay in seconds, if it was delivered.
     pub(crate) delay: Option<f64>,
     /// The host of the far end that took over last.
@@ -89,7 +91,7 @@ impl FlowHistory {
                     sent_at: get_entry_time(&batch, entry.offset_micros),
                     length: entry.length,
                     starts_frame: entry.starts_frame,
-                    is_refused: false,
+                    refusal_delay: None,
                     delay: None,
                     sender: host,
                 }));
@@ -102,7 +104,10 @@ impl FlowHistory {
                 }));
             }
             ApplicationEvent::DatagramRefused(sequence) => {
-                self.refused_sequences[outbound].push(sequence);
+                self.refusals[outbound].push((sequence, 0.0));
+            }
+            ApplicationEvent::DatagramError { sequence, time } => {
+                self.refusals[outbound].push((sequence, time.as_secs_f64()));
             }
         }
     }
@@ -117,9 +122,11 @@ impl FlowHistory {
             }
             datagrams.sort_by_key(|d| (d.sequence, std::cmp::Reverse(first_sequences[&d.sender])));
             datagrams.dedup_by_key(|datagram| datagram.sequence);
-            for sequence in std::mem::take(&mut self.refused_sequences[direction]) {
+            for (sequence, time) in std::mem::take(&mut self.refusals[direction]) {
                 if let Ok(index) = datagrams.binary_search_by_key(&sequence, |d| d.sequence) {
-                    datagrams[index].is_refused = true;
+                    let Datagram { sent_at, refusal_delay, .. } = &mut datagrams[index];
+                    let delay = (time - *sent_at).max(0.0);
+                    *refusal_delay = Some(refusal_delay.map_or(delay, |other| other.min(delay)));
                 }
             }
             // The order at one receiver is its order of reading, whatever its timestamps say.

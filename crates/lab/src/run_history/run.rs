@@ -29,6 +29,8 @@ pub(crate) struct RunHistory {
     pub(crate) control_delays: Vec<Histogram>,
     pub(crate) harness: HarnessRecord,
     pub(crate) noise: MeasuredNoise,
+    /// The time of the last [`Record::CpuShortage`], or 0.
+    pub(crate) cpu_shortage_at: f64,
     /// Violations that need no analysis: the invariant's number, the time and a description.
     pub(crate) incidents: Vec<(usize, f64, String)>,
     /// The bytes of accepted connections that failed within their headers, and where they were read.
@@ -64,6 +66,7 @@ impl RunHistory {
             control_delays: vec![Histogram::default(); plan.shops.len()],
             harness: HarnessRecord::default(),
             noise: MeasuredNoise::default(),
+            cpu_shortage_at: 0.0,
             incidents: Vec::new(),
             incomplete_headers: Vec::new(),
             not_run: BTreeSet::new(),
@@ -134,6 +137,9 @@ impl RunHistory {
             Record::ControlDelay { shop, added_delay } => {
                 let Some(delays) = self.control_delays.get_mut(*shop) else { return false };
                 delays.record(*added_delay);
+            }
+            Record::CpuShortage(time) => {
+                self.cpu_shortage_at = self.cpu_shortage_at.max(time.as_secs_f64())
             }
             Record::Noise(noise) => self.noise.add_record(noise),
             Record::Placement { machine, gateways } => {

@@ -81,7 +81,7 @@ impl Lan {
         let now = clock.to_local(self.sockets.now);
         while let Some(datagram) = self.sockets.sent_datagrams.pop_front() {
             if self.forward_datagram(edge, clock, &datagram).is_none() {
-                self.application.handle_datagram_error(&datagram.payload);
+                self.application.handle_datagram_error(self.sockets.now, &datagram.payload);
             }
         }
         if self.sockets.now >= self.syn_retransmission_at {
@@ -177,7 +177,7 @@ impl Lan {
                 edge.confirm_datagram(now, datagram_id, outcome);
             }
             Event::DatagramUndelivered { payload_prefix, .. } => {
-                self.application.handle_datagram_error(&payload_prefix)
+                self.application.handle_datagram_error(self.sockets.now, &payload_prefix)
             }
             Event::PolicyApplied { .. } => self.schedule_pending_streams(),
             _ => {}

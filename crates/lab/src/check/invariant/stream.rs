@@ -79,14 +79,16 @@ pub(super) fn check_streams(shop: &ShopHistory<'_>, findings: &mut Findings) {
     }
 }
 
-/// Whether the shop's bytes were still arriving when the run reached its longest extension.
+/// Whether the shop's bytes were still arriving, or CPU time was still short, when the run reached its
+/// longest extension.
 fn was_interrupted(shop: &ShopHistory<'_>) -> bool {
     let connections = shop.flows.iter().flat_map(|(_, flow)| flow.connections.values());
     let streams = connections.flat_map(|connection| &connection.streams);
     let last_read_time =
         streams.filter_map(|stream| Some(stream.read.0.last()?.0.end)).fold(0.0, f64::max);
     let plan = &shop.run.plan;
-    plan.get_run_end(to_timestamp(last_read_time)) == plan.get_run_end(Timestamp::MAX)
+    let last_active_time = last_read_time.max(shop.run.cpu_shortage_at);
+    plan.get_run_end(to_timestamp(last_active_time)) == plan.get_run_end(Timestamp::MAX)
 }
 
 /// Returns how `stream` violates an invariant, and the cause. An error excuses missing bytes only if

@@ -22,7 +22,7 @@ fn create_history() -> History {
 fn assert_violates(expected: &[usize], change: impl FnOnce(&mut History)) {
     let mut history = create_history();
     change(&mut history);
-    let report = history.evaluate(create_options());
+    let report = history.evaluate(CheckOptions { stack: "coupled".to_owned(), ..create_options() });
     let violated = report.invariants.iter().filter(|invariant| invariant.violation_count > 0);
     assert_eq!(Vec::from_iter(violated.map(|invariant| invariant.number)), expected, "{report}");
     assert_eq!(report.exit_status, u8::from(!expected.is_empty()), "{report}");
@@ -96,6 +96,14 @@ fn invariant_2_tells_lost_bytes_from_late_ones() {
     assert_eq!(count_lost_and_late(|history| history.read(UPLOAD, 20.1, 2)), [0, 1]);
     assert_eq!(count_lost_and_late(|history| history.read(UPLOAD, 20.1, 1)), [1, 0]);
     assert_eq!(count_lost_and_late(|history| history.read(UPLOAD, 319.0, 1)), [0, 1]);
+    assert_eq!(
+        count_lost_and_late(|h| h.records.push(Record::CpuShortage(to_timestamp(300.0)))),
+        [1, 0]
+    );
+    assert_eq!(
+        count_lost_and_late(|h| h.records.push(Record::CpuShortage(to_timestamp(319.0)))),
+        [0, 1]
+    );
     let read_acknowledged_bytes_late = |history: &mut History| {
         history.add_connection_event(UPLOAD, UP, ConnectionEvent::Failed(to_timestamp(3.0)));
         history.add_flow_log(Role::Shop, 3.0, json!({ "acknowledged_bytes": 1002 }));
@@ -214,33 +222,35 @@ fn invariant_4_does_not_excuse_a_frozen_receiver() {
 }
 
 #[test]
-fn invariant_5_requires_a_refusal_after_the_detection_time() {
-    // The hub fails at 1 s and the base RTT is 20 ms, so the rule applies after 2.02 s.
-    for (sequence, outcome, expected) in [
-        (100, Delivery::Dropped, &[][..]),
-        (102, Delivery::Dropped, &[5]),
-        (102, Delivery::Refused, &[]),
-    ] {
-        assert_violates(expected, |history| {
-            history.add_fault("at_s = 1; kind = 'hub_kill'; hub = 'busiest'", &[0]);
-            history.add_datagram(CALL, DOWN, sequence, 100, outcome);
-        });
+fn invariant_5_requires_a_refusal_before_during_and_after_a_failover() {
+    // The hub fails at 1 s, which is the time of datagram 50.
+    for sequence in [10, 49, 50, 60, 100, 102] {
+        for (outcome, expected) in [(Delivery::Dropped, &[5][..]), (Delivery::Refused, &[])] {
+            assert_violates(expected, |history| {
+                history.add_fault("at_s = 1; kind = 'hub_kill'; hub = 'busiest'", &[0]);
+                history.add_datagram(CALL, DOWN, sequence, 100, outcome);
+            });
+        }
     }
 }
 
 #[test]
-fn invariant_5_lets_one_link_loss_explain_one_datagram() {
-    for (dropped_count, expected) in [(1, &[][..]), (2, &[5])] {
+fn invariant_5_does_not_excuse_a_link_loss() {
+    assert_violates(&[5], |history| {
+        history.add_link(get_uplink(0), 8, |recorder, time_s| {
+            recorder.record_loss(to_timestamp(time_s));
+        });
+        history.add_datagram(CAMERA, UP, 200, 100, Delivery::Dropped);
+    });
+}
+
+#[test]
+fn invariant_5_limits_the_delay_of_a_refusal() {
+    for (time_s, expected) in [(2.99, &[][..]), (3.01, &[5])] {
         assert_violates(expected, |history| {
-            history.add_fault("at_s = 1; kind = 'hub_kill'; hub = 'busiest'", &[0]);
-            history.add_link(get_uplink(0), 8, |recorder, time_s| {
-                if time_s == 4.0 {
-                    recorder.record_loss(to_timestamp(time_s));
-                }
-            });
-            for sequence in 200..200 + dropped_count {
-                history.add_datagram(CAMERA, UP, sequence, 100, Delivery::Dropped);
-            }
+            history.add_datagram(CAMERA, UP, 50, 100, Delivery::Dropped);
+            let time = to_timestamp(time_s);
+            history.add_event(CAMERA, UP, ApplicationEvent::DatagramError { sequence: 50, time });
         });
     }
 }

@@ -229,7 +229,7 @@ impl SocketTable {
             let (source, length) = (message.address, message.bytes);
             let payload = &self.buffer[..length];
             if flags.contains(MsgFlags::MSG_ERRQUEUE) {
-                application.handle_datagram_error(payload);
+                application.handle_datagram_error(self.clock.get_time(), payload);
             } else if let Some(source) = source {
                 self.received_datagram_count += 1;
                 let received_at = received_at.unwrap_or_else(|| self.clock.get_time());
