@@ -21,3 +21,8 @@ previous run did not deliver its bytes. If both of the shop's hubs have restarte
 ## Tests
 
 The script.
+
+## A related stall
+
+With these changes in place, overlap seed 10757 stalled for 3.1 s: a shop restarted on a lossy hub, and its standby lacked
+one connector. The third hub was dialled only after the verdict. It is now dialled during the test.

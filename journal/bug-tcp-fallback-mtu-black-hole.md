@@ -19,10 +19,13 @@ each host, and acts later than the connection's timeout.
 With an MTU of 300, the first attempt still hung: the hub's part of the TLS handshake was lost, and the shop had nothing to
 send that could time out. It now gives up a handshake after 5 s.
 
+At first every early failure counted, and a tester's flapping link (`lockout-2`) ended on 196 bytes. A failure now counts
+only if the connection's largest write is unacknowledged, or the hub has given up before a full segment arrived.
+
 ## Cost
 
-By arithmetic, headers take 0.7 points more of a full segment. A link that fails twice in quick succession leaves the path
-on smaller segments until its next connection.
+By arithmetic, headers take 0.7 points more of a full segment. An outage that begins with a new connection's first large segment
+leaves the path on smaller segments until its next connection.
 
 ## Tests
 

@@ -11,7 +11,7 @@ use nestgate_wire::{Class, GatewayId, MAX_PATHS, Timestamp};
 use rand::RngExt;
 
 use super::Shop;
-use super::hub_link::ImpairmentRecord;
+use super::hub_link::{HubLink, ImpairmentRecord};
 use super::hub_probe::{PairedProbe, Verdict};
 use crate::bare_probe::encode_probe;
 
@@ -184,6 +184,7 @@ impl Shop {
             return Timestamp::MAX;
         };
         let Some(index) = self.sessions.find_index(connector) else { return Timestamp::MAX };
+        self.hubs.links.iter_mut().for_each(HubLink::confirm_lacking_connector);
         test.is_confirming = self.hub_health.can_confirm_report(now);
         let mut bare_probes = Vec::new();
         let loss = self.sessions.update(index, |peer| {

@@ -172,6 +172,15 @@ impl HubLink {
             || self.lacks_connector_since.is_some_and(|at| self.answered_at >= at + REPORT_SKEW)
     }
 
+    /// Counts a connector that only another hub reaches at once, because traffic may soon need a hub
+    /// that reaches all.
+    pub(super) fn confirm_lacking_connector(&mut self) {
+        let confirmed_since = self.answered_at - REPORT_SKEW;
+        self.lacks_connector_since
+            .iter_mut()
+            .for_each(|since| *since = confirmed_since.min(*since));
+    }
+
     pub(super) fn count_reached(&self, connectors: &[SessionConnector]) -> ReachCount {
         let reached = connectors.iter().filter(|connector| self.can_reach(connector.id));
         ReachCount { used: reached.clone().filter(|it| it.is_used).count(), total: reached.count() }

@@ -22,7 +22,7 @@ use slab::Slab;
 use tracing::debug;
 
 use self::connection::Connection;
-use self::segment_size::SegmentSize;
+use self::segment_size::{Failure, SegmentSize};
 use super::Binding;
 use crate::clock::get_time;
 use crate::event_source::{Source, register_source};
@@ -341,9 +341,17 @@ impl TlsChannels {
         let slot = &mut channel.slots[priority as usize];
         if let Some((connection, (dialled_at, size))) = slot.connection.take().zip(slot.latest_dial)
         {
-            // The ACK of the SYN counts as one byte.
-            let was_established = get_tcp_info(&connection.socket).tcpi_bytes_acked > 0;
-            channel.segment_size = size.select_next(was_established, get_time() - dialled_at);
+            let has_timed_out = error.raw_os_error() == Some(libc::ETIMEDOUT);
+            let next = size.select_next(&Failure {
+                lifetime: get_time() - dialled_at,
+                acknowledged_bytes: get_tcp_info(&connection.socket).tcpi_bytes_acked,
+                has_hub_given_up: !has_timed_out,
+                segments: connection.segments,
+            });
+            // The other connection may have found a size that this one had no reason to test.
+            if next.get_bytes() != size.get_bytes() {
+                channel.segment_size = next;
+            }
             if priority == Priority::Urgent {
                 // A NAT that has restarted has dropped both connections.
                 self.probe_elastic_connection(index);

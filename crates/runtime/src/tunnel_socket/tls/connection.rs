@@ -10,6 +10,7 @@ use socket2::Socket;
 
 use super::congestion::{AlgorithmSelector, DEFAULT_ALGORITHM};
 use super::limits::Permit;
+use super::segment_size::SegmentRecord;
 use crate::clock::get_time;
 use crate::socket::{get_tcp_info, set_option};
 use crate::usage::Meter;
@@ -50,6 +51,7 @@ pub(crate) struct Connection {
     /// At a shop, the counter of its uplink.
     pub(super) meter: Option<Arc<Meter>>,
     metered_bytes: u64,
+    pub(super) segments: SegmentRecord,
 }
 
 impl Connection {
@@ -82,6 +84,7 @@ impl Connection {
             permit: None,
             meter: None,
             metered_bytes: 0,
+            segments: SegmentRecord::default(),
         }))
     }
 
@@ -108,6 +111,7 @@ impl Connection {
             }
             let Some(packet) = rest.get_mut(..length) else { break };
             deliver(now, packet);
+            self.segments.record_packet(length + FRAME_OVERHEAD);
             offset += 2 + length;
         }
         self.input.drain(..offset);
@@ -145,6 +149,7 @@ impl Connection {
     pub(super) fn flush_output(&mut self) -> io::Result<()> {
         let written_bytes = write_records(&mut self.session, &self.socket)?;
         self.queued_bytes = self.queued_bytes.saturating_sub(written_bytes);
+        self.segments.record_write(written_bytes);
         Ok(())
     }
 

@@ -20,16 +20,61 @@ impl SegmentSize {
         SEGMENT_SIZES[self.0]
     }
 
-    /// The size that follows a connection which has failed `lifetime` after its SYN.
-    pub(super) fn select_next(self, was_established: bool, lifetime: Duration) -> Self {
-        let last = SEGMENT_SIZES.len() - 1;
-        match (was_established, lifetime < MAX_BLOCKED_LIFETIME) {
-            (true, true) => Self((self.0 + 1).min(last)),
+    /// The size that follows a connection with this one.
+    pub(super) fn select_next(self, failure: &Failure) -> Self {
+        let larger = Self(self.0.saturating_sub(1));
+        let smaller = SEGMENT_SIZES.get(self.0 + 1);
+        if failure.acknowledged_bytes == 0 {
             // Some firewalls drop a SYN that announces less than 500 bytes.
-            (false, _) if self.0 < last => self,
-            _ => Self(self.0.saturating_sub(1)),
+            return if smaller.is_some() { self } else { larger };
         }
+        if failure.lifetime >= MAX_BLOCKED_LIFETIME {
+            return larger;
+        }
+        let SegmentRecord { sent_length, sent_end, received_length, .. } = failure.segments;
+        let is_blocked = smaller.is_some_and(|&smaller| {
+            // An outage leaves the largest segment acknowledged, and ends in a timeout at the shop.
+            (sent_length > smaller as usize && failure.acknowledged_bytes <= sent_end)
+                || (failure.has_hub_given_up && received_length < self.get_bytes() as usize)
+        });
+        Self(self.0 + usize::from(is_blocked))
     }
+}
+
+/// The largest segments of one connection, as far as its writes and its packets show them.
+#[derive(Clone, Copy, Default)]
+pub(super) struct SegmentRecord {
+    written_bytes: u64,
+    /// The first of the longest writes, up to the largest size: its length, and the offset of its end.
+    sent_length: usize,
+    sent_end: u64,
+    received_length: usize,
+}
+
+impl SegmentRecord {
+    pub(super) fn record_write(&mut self, length: usize) {
+        let segment_length = length.min(SEGMENT_SIZES[0] as usize);
+        if segment_length > self.sent_length {
+            self.sent_length = segment_length;
+            self.sent_end = self.written_bytes + segment_length as u64;
+        }
+        self.written_bytes += length as u64;
+    }
+
+    pub(super) fn record_packet(&mut self, length: usize) {
+        self.received_length = self.received_length.max(length);
+    }
+}
+
+/// How a shop's connection has ended.
+pub(super) struct Failure {
+    /// The time since its SYN.
+    pub(super) lifetime: Duration,
+    /// The SYN counts as one.
+    pub(super) acknowledged_bytes: u64,
+    /// Whether the hub has reset it, or has not completed the TLS handshake.
+    pub(super) has_hub_given_up: bool,
+    pub(super) segments: SegmentRecord,
 }
 
 #[cfg(test)]
@@ -37,14 +82,26 @@ mod tests {
     use super::*;
 
     #[test]
-    fn size_falls_only_after_an_established_connection_has_failed_early() {
-        let mut size = SegmentSize::default();
-        let failures =
-            [(false, 4), (true, 2), (false, 4), (true, 2), (true, 2), (false, 4), (true, 60)];
-        let sizes = failures.map(|(was_established, seconds)| {
-            size = size.select_next(was_established, Duration::from_secs(seconds));
-            size.get_bytes()
-        });
-        assert_eq!(sizes, [1220, 536, 536, 196, 196, 536, 1220]);
+    fn size_falls_only_if_the_largest_segment_may_have_been_blocked() {
+        // The index before, acknowledged bytes, whether the hub has given up, the longest received
+        // packet, the lifetime in seconds, and the expected size.
+        for (index, acknowledged_bytes, has_hub_given_up, received_length, seconds, expected) in [
+            (0, 301, false, 100, 2, 536),
+            (1, 301, false, 100, 2, 196),
+            (2, 301, false, 100, 2, 196),
+            (0, 1701, false, 100, 2, 1220),
+            (0, 1701, true, 100, 5, 536),
+            (0, 1701, true, 1400, 5, 1220),
+            (1, 0, false, 0, 4, 536),
+            (2, 0, false, 0, 4, 536),
+            (1, 1701, false, 1400, 60, 1220),
+        ] {
+            let mut segments = SegmentRecord::default();
+            [300, 1400, 1400].into_iter().for_each(|length| segments.record_write(length));
+            segments.record_packet(received_length);
+            let lifetime = Duration::from_secs(seconds);
+            let failure = Failure { lifetime, acknowledged_bytes, has_hub_given_up, segments };
+            assert_eq!(SegmentSize(index).select_next(&failure).get_bytes(), expected);
+        }
     }
 }
