@@ -89,14 +89,23 @@ impl FlowKey {
         is_from_shop: bool,
     ) -> Option<Decision> {
         let decide = |key: &Self| key.decide_for_opener(policy, shop, roster, is_from_shop);
-        let mut decision = decide(self)?;
-        if self.is_class_reversed
-            && let Some(Decision { class, realtime, rule, .. }) =
-                decide(&Self { is_reply: !self.is_reply, ..*self })
-        {
-            decision = Decision { class, realtime, rule, ..decision };
+        let decision = decide(self)?;
+        if !self.is_class_reversed {
+            return Some(decision);
         }
-        Some(decision)
+        // The other end lends only its class, so it need not be allowed to open flows. Where it is,
+        // its decision also knows the group whose rules apply between two shops.
+        let reversed = Self { is_reply: !self.is_reply, ..*self };
+        Some(match decide(&reversed) {
+            Some(Decision { class, realtime, rule, .. }) => {
+                Decision { class, realtime, rule, ..decision }
+            }
+            None => policy.replace_class(
+                &shop.group,
+                &reversed.build_descriptor(is_from_shop),
+                decision,
+            ),
+        })
     }
 
     fn decide_for_opener(

@@ -123,6 +123,17 @@ impl Policy {
         self.select_class(group, flow, 0).class
     }
 
+    /// `decision` with the class that the rules give to `flow`, whether or not that is allowed.
+    pub fn replace_class(
+        &self,
+        group: &str,
+        flow: &FlowDescriptor,
+        decision: Decision,
+    ) -> Decision {
+        let Decision { class, realtime, rule, .. } = self.select_class(group, flow, 0);
+        Decision { class, realtime, rule, ..decision }
+    }
+
     pub(crate) fn select_class(
         &self,
         group: &str,

@@ -143,18 +143,19 @@ impl<State> SessionTable<State> {
         let mut key = flow.map_or(sender_key, |flow| flow.build_key(sender_key, is_from_shop));
         let mut decision = decide(key)?;
         // The decision that the flow would have if this packet had been its first.
-        let needs_alternative = key != sender_key && kind == PacketKind::Data;
-        let alternative = needs_alternative.then(|| decide(sender_key)).flatten();
-        if let Some(alternative) = alternative
+        let alternative_key =
+            FlowKey { dscp: sender_key.dscp, is_class_reversed: key.is_reply, ..key };
+        if alternative_key != key
+            && kind == PacketKind::Data
+            && let Some(alternative) = decide(alternative_key)
             && is_promotion(policy, &key, &decision, &alternative)
         {
-            key = FlowKey { dscp: sender_key.dscp, is_class_reversed: key.is_reply, ..key };
-            decision = alternative;
+            (key, decision) = (alternative_key, alternative);
         }
         let is_realtime = decision.realtime && kind == PacketKind::Data;
         // Any connector can take over a datagram flow, unless only a reply is allowed.
         let needs_peer = |flow: &TrackedFlow| match is_realtime {
-            true => !flow.is_proxied || (key.is_reply && alternative.is_none()),
+            true => !flow.is_proxied || (key.is_reply && decide(sender_key).is_none()),
             false => key.is_reply,
         };
         let peer = flow.filter(needs_peer).map(|flow| flow.peer);

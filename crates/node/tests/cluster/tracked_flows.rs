@@ -169,15 +169,15 @@ fn reply_opens_the_flow_that_a_push_has_made_real_time() {
 
 #[test]
 fn marked_reply_makes_a_flow_real_time_before_a_later_rule() {
-    let mut network = Network::new();
-    push_policy(&mut network, 2, DSCP_RULES);
-    assert_eq!(
-        route_packet(&mut network, CONNECTORS[0], &build_datagram(SERVER, DEVICE)),
-        Ok(true)
-    );
-    open_flow(&mut network, SHOP, [DEVICE, SERVER], VOICE_DSCP).unwrap();
-    for gateway in [SHOP, CONNECTORS[0]] {
-        assert_eq!(list_classes(&mut network, gateway), [Class::Voice]);
+    for access_rule in ["", DENY_SHOPS] {
+        let mut network = Network::new();
+        push_policy(&mut network, 2, &format!("{DSCP_RULES}{access_rule}"));
+        let request = build_datagram(SERVER, DEVICE);
+        assert_eq!(route_packet(&mut network, CONNECTORS[0], &request), Ok(true));
+        open_flow(&mut network, SHOP, [DEVICE, SERVER], VOICE_DSCP).unwrap();
+        for gateway in [SHOP, CONNECTORS[0]] {
+            assert_eq!(list_classes(&mut network, gateway), [Class::Voice]);
+        }
     }
 }
 
