@@ -11,7 +11,7 @@ use std::time::Duration;
 use nestgate_wire::{SpareCapacity, Timestamp};
 use rustc_hash::FxHashMap;
 
-pub(crate) use self::confirmation::{UnconfirmedPackets, is_udp};
+pub(crate) use self::confirmation::UnconfirmedPackets;
 
 /// The largest routed IP packet. It fits one QUIC DATAGRAM frame on a 1,500-byte path.
 pub const ROUTED_MTU: usize = 1400;

@@ -26,6 +26,10 @@ const MAX_FRAME_GAP: Duration = Duration::from_micros(500);
 const MAX_FRAME_DURATION: Duration = Duration::from_millis(10);
 /// During an overload, a frame that has waited this long yields to a newer one of its flow.
 const MAX_STANDING_DELAY: Duration = Duration::from_millis(20);
+/// During an overload, a flow far below its share waits at most this long for the frame of another.
+const MAX_SMALL_FLOW_WAIT: Duration = Duration::from_millis(50);
+/// The flows, from the next turn on, among which such a flow is looked for.
+const MAX_SEARCHED_FLOWS: usize = 16;
 /// An overload ends this long after the latest dropped real-time datagram.
 const OVERLOAD_HOLD: Duration = Duration::from_millis(500);
 
@@ -65,6 +69,14 @@ struct FlowQueue {
 impl FlowQueue {
     fn is_inside_frame(&self) -> bool {
         self.entries.front().is_some_and(|entry| Some(entry.frame_at) == self.started_frame_at)
+    }
+
+    /// The mean bytes that each other one of `flow_count` flows has sent while its oldest datagram
+    /// has waited. All flows have sent `total_bytes`.
+    fn compute_share(&self, total_bytes: usize, flow_count: usize) -> usize {
+        let other_bytes = total_bytes - self.sent_bytes;
+        let passed_bytes = self.entries.front().map_or(0, |it| other_bytes - it.other_bytes);
+        passed_bytes / (flow_count - 1).max(1)
     }
 
     fn pop_if(&mut self, predicate: impl FnOnce(&mut Entry) -> bool) -> Option<Entry> {
@@ -148,15 +160,17 @@ impl FairQueue {
         keeps_frames: bool,
         mut handle_drop: impl FnMut(QueuedDatagram),
     ) -> Option<QueuedDatagram> {
+        if keeps_frames && now < self.overloaded_until {
+            self.promote_small_flow(now);
+        }
         loop {
             let flow = *self.turns.front()?;
             let queue = self.flows.get_mut(&flow)?;
             let newest_frame_at = queue.entries.back().map(|entry| entry.frame_at);
             let kept_frames = [queue.started_frame_at, newest_frame_at];
             // A flow may only have waited for the long frame of another, and then catches up.
-            let other_bytes = self.sent_bytes - queue.sent_bytes;
-            let passed_bytes = queue.entries.front().map_or(0, |it| other_bytes - it.other_bytes);
-            let is_above_share = queue.queued_bytes * (self.turns.len() - 1).max(1) > passed_bytes;
+            let is_above_share =
+                queue.queued_bytes > queue.compute_share(self.sent_bytes, self.turns.len());
             while let Some(Entry { datagram, .. }) = queue.pop_if(|entry| {
                 let is_superseded = now < self.overloaded_until
                     && is_above_share
@@ -187,6 +201,20 @@ impl FairQueue {
                 self.turns.pop_front();
                 self.spare_entries = self.flows.remove(&flow)?.entries;
             }
+        }
+    }
+
+    /// Gives the turn to a small flow that a long frame would otherwise delay until it expires.
+    fn promote_small_flow(&mut self, now: Timestamp) {
+        let is_overdue = |flow: &FlowId| {
+            let queue = &self.flows[flow];
+            queue.entries.front().is_some_and(|it| now - it.frame_at > MAX_SMALL_FLOW_WAIT)
+                && 2 * queue.queued_bytes <= queue.compute_share(self.sent_bytes, self.turns.len())
+        };
+        let index = self.turns.iter().take(MAX_SEARCHED_FLOWS).position(is_overdue);
+        if let Some(flow) = index.and_then(|index| self.turns.remove(index)) {
+            self.turns.push_front(flow);
+            self.flows.entry(flow).and_modify(|queue| queue.credit = queue.credit.max(1));
         }
     }
 
@@ -293,6 +321,14 @@ mod tests {
         let large_camera = Source { interval_ms: 50, count: 60, ..CAMERA };
         let results = run_link(&[large_camera, Source { count: 4, ..CAMERA }], true);
         assert_eq!(results[1].frames.values().sum::<usize>(), 100 * 4);
+    }
+
+    #[test]
+    fn small_flow_interrupts_a_frame_that_takes_all_of_its_time() {
+        let large_camera = Source { interval_ms: 100, count: 110, ..CAMERA };
+        let results = run_link(&[large_camera, Source { count: 2, ..CAMERA }], true);
+        assert_eq!(results[1].frames.values().sum::<usize>(), 100 * 2);
+        assert!(results[1].max_wait <= MAX_SMALL_FLOW_WAIT + Duration::from_millis(10));
     }
 
     #[test]

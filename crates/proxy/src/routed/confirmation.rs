@@ -78,6 +78,8 @@ impl UnconfirmedPackets {
                 let start = receipt.first.max(index << COUNTER_BITS);
                 let end =
                     receipt.first.saturating_add(receipt.count).min((index + 1) << COUNTER_BITS);
+                // The start of a very long range has the counter values of the next packets.
+                let start = start.max(end.saturating_sub(2 * MAX_UNCONFIRMED_COUNT as u64));
                 if start < end {
                     class.confirm_packets(start as u32 & COUNTER_MASK, (end - start) as usize);
                 }
@@ -108,7 +110,8 @@ impl UnconfirmedPackets {
         self.classes.iter_mut().for_each(|class| class.packets.release_spare_capacity());
     }
 
-    fn build_quote(&mut self, packet: &[u8]) -> Option<Vec<u8>> {
+    /// What an error about `packet` must quote; `None` unless it is UDP with a known first fragment.
+    pub(crate) fn build_quote(&mut self, packet: &[u8]) -> Option<Vec<u8>> {
         let quote = is_udp(packet).then(|| packet[..packet.len().min(QUOTE_LENGTH)].to_vec())?;
         match parse_fragment(packet) {
             None => {}
@@ -149,7 +152,7 @@ impl ClassPackets {
 }
 
 /// IPv6 extension headers other than the fragment header hide the protocol.
-pub(crate) fn is_udp(packet: &[u8]) -> bool {
+fn is_udp(packet: &[u8]) -> bool {
     let protocol_index = match packet.get(6) {
         _ if is_ipv4(packet) => 9,
         Some(&IPV6_FRAGMENT_HEADER) => 40,
@@ -200,6 +203,16 @@ mod tests {
             assert_eq!(list_lost_labels(&mut sent), [2, 4]);
             confirm_range(&mut sent, 0, u64::MAX);
         }
+    }
+
+    #[test]
+    fn range_of_all_counter_values_confirms_no_later_packet() {
+        let mut sent = UnconfirmedPackets::default();
+        sent.classes[Class::Voice as usize].first_counter = COUNTER_MASK;
+        let [_, first] =
+            [1, 2].map(|it| record_packet(&mut sent, &build_packet(PROTOCOL_UDP, 0, it)));
+        confirm_range(&mut sent, first, 1 << COUNTER_BITS);
+        assert_eq!(list_lost_labels(&mut sent), [2]);
     }
 
     #[test]

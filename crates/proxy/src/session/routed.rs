@@ -6,7 +6,7 @@ use super::Session;
 use crate::event::SessionEvent;
 use crate::message::ControlMessage;
 use crate::quic::subflow_set::SubflowIndex;
-use crate::routed::{RoutedQueue, is_udp};
+use crate::routed::RoutedQueue;
 
 /// The longest ICMP error on the control flow. A gateway's own errors are shorter.
 const MAX_ERROR_LENGTH: usize = 576;
@@ -68,8 +68,8 @@ impl Session {
 
     fn drop_routed_packets(&mut self, class: Class, packets: Vec<Vec<u8>>) {
         for packet in packets {
-            if is_udp(&packet) {
-                self.expire_routed(class, packet);
+            if let Some(quote) = self.unconfirmed_routed.build_quote(&packet) {
+                self.expire_routed(class, quote);
             } else {
                 self.routed[class as usize].drop_count += 1;
             }
