@@ -14,7 +14,7 @@ through a forward, it does not.
 
 ## Fix
 
-For its first 2 s, and at most a quarter of its timeout, a drain still serves such openings.
+Until the last 20 s of its timeout, or the last three quarters of a shorter one, a drain still serves such openings.
 
 ## Cost
 

@@ -7,8 +7,8 @@ use nestgate_wire::{ResetReason, Timestamp};
 use super::SessionTable;
 use crate::Event;
 
-/// How long openings can still arrive from gateways that have not heard of a drain.
-const LATE_OPENING_TIME: Duration = Duration::from_secs(2);
+/// The last part of a drain's timeout, in which it accepts no stream at all.
+const FINISH_TIME: Duration = Duration::from_secs(20);
 
 /// The end of a drain at a shop or a connector.
 #[derive(Default)]
@@ -28,7 +28,7 @@ impl Drain {
     ) {
         if !std::mem::replace(&mut sessions.is_draining, true) {
             self.reset_at = Some(now + timeout);
-            sessions.late_openings_until = now + LATE_OPENING_TIME.min(timeout / 4);
+            sessions.late_openings_until = now + (timeout - FINISH_TIME.min(timeout / 4 * 3));
         }
     }
 

@@ -30,6 +30,8 @@ pub struct ResourceBudget {
     memory: AtomicUsize,
     /// The part of `memory` that owners and shops hold beyond their shares.
     excess_memory: AtomicUsize,
+    /// The part of `memory` that the flows of video and bulk hold.
+    elastic_memory: AtomicUsize,
     /// The memory of the largest owner of each session that is large enough to lose flows.
     evictable_memories: Mutex<Vec<usize>>,
 }
@@ -52,6 +54,8 @@ pub(crate) struct Reservation {
     usage: Resources,
     /// Its part of [`ResourceBudget::excess_memory`].
     excess_memory: usize,
+    /// Its part of [`ResourceBudget::elastic_memory`].
+    elastic_memory: usize,
     /// Its element of [`ResourceBudget::evictable_memories`].
     evictable_memory: Option<usize>,
 }
@@ -64,6 +68,7 @@ impl ResourceBudget {
             flow_count: AtomicUsize::new(0),
             memory: AtomicUsize::new(0),
             excess_memory: AtomicUsize::new(0),
+            elastic_memory: AtomicUsize::new(0),
             evictable_memories: Mutex::default(),
         }
     }
@@ -93,7 +98,13 @@ impl Default for ResourceBudget {
 
 impl Reservation {
     pub(crate) fn new(budget: Arc<ResourceBudget>) -> Self {
-        Self { budget, usage: Resources::default(), excess_memory: 0, evictable_memory: None }
+        Self {
+            budget,
+            usage: Resources::default(),
+            excess_memory: 0,
+            elastic_memory: 0,
+            evictable_memory: None,
+        }
     }
 
     pub(crate) fn get_usage(&self) -> Resources {
@@ -111,10 +122,20 @@ impl Reservation {
     }
 
     pub(crate) fn set_excess_memory(&mut self, memory: usize) {
-        let previous = std::mem::replace(&mut self.excess_memory, memory);
-        if previous != memory {
-            self.budget.excess_memory.fetch_add(memory.wrapping_sub(previous), Ordering::Relaxed);
-        }
+        set_part(&self.budget.excess_memory, &mut self.excess_memory, memory);
+    }
+
+    pub(crate) fn set_elastic_memory(&mut self, memory: usize) {
+        set_part(&self.budget.elastic_memory, &mut self.elastic_memory, memory);
+    }
+
+    /// The memory of this session and of the gateway that no flow of video or bulk holds.
+    pub(crate) fn get_urgent_memories(&self) -> [usize; 2] {
+        let total_elastic = self.budget.elastic_memory.load(Ordering::Relaxed);
+        [
+            self.usage.memory.saturating_sub(self.elastic_memory),
+            self.budget.get_usage().memory.saturating_sub(total_elastic),
+        ]
     }
 
     /// The usage of this session and of the gateway, without the memory beyond a share. That does not
@@ -149,7 +170,16 @@ impl Drop for Reservation {
     fn drop(&mut self) {
         self.set_usage(Resources::default());
         self.set_excess_memory(0);
+        self.set_elastic_memory(0);
         self.set_evictable_memory(None);
+    }
+}
+
+/// Changes a session's `part` of `total` to `value`.
+fn set_part(total: &AtomicUsize, part: &mut usize, value: usize) {
+    let previous = std::mem::replace(part, value);
+    if previous != value {
+        total.fetch_add(value.wrapping_sub(previous), Ordering::Relaxed);
     }
 }
 

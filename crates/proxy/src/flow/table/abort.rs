@@ -15,7 +15,9 @@ use crate::message::ControlMessage;
 /// An application whose writes have filled an aborted stream is reset when its host takes nothing for
 /// this long. It may be blocked for good. The value covers a delayed ACK and two LAN retransmissions.
 const BLOCKED_TIMEOUT: Duration = Duration::from_secs(2);
-/// The same for one that has written less. A host reopens its window only after the application has
+/// After this long without progress, any further write draws the reset, as it would through a router.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
+/// The timeout for one that has written less, and then stopped. A host reopens its window only after the application has
 /// read about 64 KiB, so a slow reader shows no progress for a long time.
 const STALL_TIMEOUT: Duration = Duration::from_secs(15 * 60);
 
@@ -27,6 +29,9 @@ pub(super) struct PeerAbort {
     /// The delivered offset at `progress_at`.
     delivered_offset: u64,
     progress_at: Timestamp,
+    /// The bytes that the local application had written at the last check.
+    #[serde(default)]
+    written_length: u64,
 }
 
 impl FlowTable {
@@ -50,7 +55,12 @@ impl FlowTable {
     pub(super) fn handle_abort(&mut self, now: Timestamp, id: FlowId, length: Option<u64>) {
         if let Some(flow) = self.flows.get_mut(&id) {
             let delivered_offset = flow.stream.delivered.offset;
-            flow.peer_abort = Some(PeerAbort { length, delivered_offset, progress_at: now });
+            flow.peer_abort = Some(PeerAbort {
+                length,
+                delivered_offset,
+                progress_at: now,
+                written_length: flow.stream.send.get_end(),
+            });
             self.complete_abort(id);
         }
     }
@@ -59,7 +69,12 @@ impl FlowTable {
     pub(super) fn record_peer_reset(&mut self, now: Timestamp, id: FlowId) {
         if let Some(flow) = self.flows.get_mut(&id).filter(|flow| !flow.is_aborted) {
             let delivered_offset = flow.stream.delivered.offset;
-            flow.peer_abort = Some(PeerAbort { length: None, delivered_offset, progress_at: now });
+            flow.peer_abort = Some(PeerAbort {
+                length: None,
+                delivered_offset,
+                progress_at: now,
+                written_length: flow.stream.send.get_end(),
+            });
         }
     }
 
@@ -83,7 +98,14 @@ impl FlowTable {
             let is_stalled = offset == abort.delivered_offset
                 && offset < flow.stream.get_received_offset()
                 && flow.stream.send.get_length() > 0;
-            let timeout = if flow.window.is_blocked() { BLOCKED_TIMEOUT } else { STALL_TIMEOUT };
+            let written_length = flow.stream.send.get_end();
+            let has_written =
+                std::mem::replace(&mut abort.written_length, written_length) != written_length;
+            let timeout = match (flow.window.is_blocked(), has_written) {
+                (true, _) => BLOCKED_TIMEOUT,
+                (false, true) => WRITE_TIMEOUT,
+                (false, false) => STALL_TIMEOUT,
+            };
             if !is_stalled {
                 abort.delivered_offset = offset;
                 abort.progress_at = now;

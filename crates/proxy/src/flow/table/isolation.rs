@@ -181,6 +181,8 @@ impl FlowTable {
         self.reservation.set_usage(session_usage);
         let limit = self.reservation.budget.get_limit().memory;
         self.reservation.set_excess_memory(self.compute_excess_memory(limit, session_usage.memory));
+        let elastic = self.owners.iter().filter(|(owner, _)| owner.class >= Class::Video);
+        self.reservation.set_elastic_memory(elastic.map(|(_, state)| state.usage.memory).sum());
         let largest_memory = self.owners.values().map(|state| state.usage.memory).max();
         let is_evictable = session_usage.memory > limit / EVICTION_DIVISOR;
         self.reservation.set_evictable_memory(largest_memory.filter(|_| is_evictable));
@@ -250,10 +252,18 @@ fn compute_headroom(
     };
     let free_entries =
         get_class_limit(MAX_FLOWS, class).saturating_sub(session.get_usage().flow_count);
+    let mut memory = compute_for_session(|it| it.memory);
+    // Video and bulk can fill the reserve after their admission, and an eviction then frees it.
+    if class < Class::Video {
+        let reserve = limit.memory - get_class_limit(limit.memory, Class::Bulk);
+        let [session_memory, total_memory] = session.get_urgent_memories();
+        let threshold = if side == Side::Connector { session_memory / 2 } else { 0 };
+        memory = memory.max(reserve.saturating_sub(total_memory + threshold));
+    }
     Resources {
         flow_count: compute_for_session(|it| it.flow_count)
             .min(free_entries)
             .saturating_sub(usage.flow_count),
-        memory: compute_for_session(|it| it.memory).saturating_sub(usage.memory),
+        memory: memory.saturating_sub(usage.memory),
     }
 }

@@ -190,7 +190,10 @@ fn idle_flows_that_all_fill_lose_only_their_owners_excess() {
 #[test]
 fn abort_waits_for_a_reader_that_is_not_blocked() {
     // What the receiver writes, and the tenths of a second after which it is reset without reading.
-    for (written_length, expected_time) in [(0, None), (7, Some(9000)), (usize::MAX, Some(20))] {
+    // A single byte is written again and again.
+    for (written_length, expected_time) in
+        [(0, None), (7, Some(9000)), (1, Some(100)), (usize::MAX, Some(20))]
+    {
         let mut pair = Pair::new();
         let id = open_stream(&mut pair.tables[SHOP], 1, Class::Bulk).unwrap();
         pair.tables[SHOP].write_stream(id, b"answer");
@@ -200,7 +203,9 @@ fn abort_waits_for_a_reader_that_is_not_blocked() {
         for time in 1..10_000 {
             match written_length {
                 usize::MAX => fill_stream(&mut pair.tables[CONNECTOR], id),
-                length if time == 1 => pair.tables[CONNECTOR].write_stream(id, &vec![0; length]),
+                length if time == 1 || length == 1 => {
+                    pair.tables[CONNECTOR].write_stream(id, &vec![0; length])
+                }
                 _ => {}
             }
             pair.exchange();

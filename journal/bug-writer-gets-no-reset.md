@@ -1,0 +1,26 @@
+# A device that only writes got no reset from a dead server
+
+Found by an independent model tester: `recovery-2`. The fix of `streams-5` caused it.
+
+## Symptom
+
+A device with unread bytes beyond its receive buffer went on writing small records for up to 15 minutes after its server
+had reset.
+
+## Cause
+
+Only a receiver that had filled its window was reset early.
+
+## Fix
+
+A write that comes after 10 s without progress also draws the reset.
+
+## Cost
+
+It used to take 2 s. A gateway sees only the host's acknowledgements, which a Linux receiver sends after reading about
+64 KiB, so it cannot tell a slow reader from none. With 10 s, a receiver that keeps writing must read about 7 kB/s to
+get all bytes before a reset.
+
+## Tests
+
+The case, and `abort_waits_for_a_reader_that_is_not_blocked`.
