@@ -14,7 +14,8 @@ The exception for bridged frames matched every packet that left by the bridge it
 
 ## Fix
 
-It now applies only to frames for another Ethernet address than the bridge's.
+It now applies only to frames for another Ethernet address than those of the bridge and its ports.
+The first fix omitted the ports, for which the kernel routes too (`rules-3`).
 
 ## Rejected
 
@@ -23,8 +24,9 @@ prefix.
 
 ## Cost
 
-If the bridge's address changes while the shop is stopped, routed frames match the exception until it starts.
+If a port joins or an address changes while the shop is stopped, frames for that address match the exception until it
+starts.
 
 ## Tests
 
-`access-18`, which also checks that bridged frames pass.
+`rules-3`, and `access-18`, which also checks that bridged frames pass.

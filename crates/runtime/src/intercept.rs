@@ -42,8 +42,8 @@ pub(crate) use self::interfaces::list_host_routes;
 use self::lan::LanInstaller;
 use self::prefixes::RulePlan;
 use self::routing::{
-    DEFAULT_METRIC, LOOPBACK_INDEX, PROXY_TABLE, PUBLISHED_TABLE, Route, RoutingTables, TUN_TABLE,
-    TUNNEL_TABLES, find_first_error,
+    DEFAULT_METRIC, LOOPBACK_INDEX, PROXY_TABLE, PUBLISHED_TABLE, Route, RoutingTables,
+    TRANSIT_TABLE, TUN_TABLE, TUNNEL_TABLES, find_first_error,
 };
 use self::ruleset::{build_guard_table, build_table, build_update};
 use self::state_file::StateFile;
@@ -68,9 +68,9 @@ const SYN_MARK: u32 = 0x6e67_0003;
 /// Marks the packets that a connector's own sockets send from one shop to another.
 const TRANSIT_MARK: u32 = 0x6e67_0004;
 /// Marks the packets between a shop's LANs that its access rules will decide on. The bits outside
-/// the mask are the lowest ones of the policy version.
+/// the mask depend on the policy version and the inventory entry. kube-proxy uses the two above them.
 const ACCESS_MARK: u32 = 0x6e68_0000;
-const ACCESS_MARK_MASK: u32 = 0xffff_0000;
+const ACCESS_MARK_MASK: u32 = 0xffff_c000;
 /// Marks the replies to breakout traffic, after their address is translated back.
 const BREAKOUT_REPLY_MARK: u32 = 0x6e67_0006;
 /// This plus the index of an uplink marks the breakout traffic that leaves on it.
@@ -257,7 +257,7 @@ impl Interception {
             device.map_or(Ok(()), |index| routing.enable_tun_device(index, TUN_MTU.into()))?;
             devices.push(device);
         }
-        let mut expected = self.inputs.build_routes(&plan.prefixes, &devices);
+        let mut expected = self.inputs.build_routes(plan, &devices);
         let inherited = routes.iter().filter(|route| route.table == PUBLISHED_TABLE);
         let is_unsettled =
             self.get_inheritance_end().is_some() || self.inputs.reachability.is_none();
@@ -418,24 +418,27 @@ impl RuleInputs {
         self.workers[0].ports[usize::from(is_ipv6)].is_some()
     }
 
-    /// `prefixes` and `devices`, the indexes of the TUN devices, have one element per worker.
-    fn build_routes(&self, prefixes: &[Vec<IpNet>], devices: &[Option<u32>]) -> BTreeSet<Route> {
+    /// `devices`, the indexes of the TUN devices, has one element per worker.
+    fn build_routes(&self, plan: &RulePlan, devices: &[Option<u32>]) -> BTreeSet<Route> {
         let mut routes = BTreeSet::new();
         let mut add_route = |table, prefix: IpNet, metric, interface_index| {
             if self.has_family(prefix.addr().is_ipv6()) {
                 routes.insert(Route { table, prefix, metric, interface_index, has_gateway: false });
             }
         };
-        let all_prefixes = IpNet::aggregate(&prefixes.concat());
+        let all_prefixes = IpNet::aggregate(&plan.prefixes.concat());
         for &prefix in &all_prefixes {
             add_route(PROXY_TABLE, prefix, DEFAULT_METRIC, LOOPBACK_INDEX);
         }
-        for (prefixes, device) in prefixes.iter().zip(devices) {
-            // Local applications need a route while a deleted TUN device is created again.
-            let device = device.unwrap_or(LOOPBACK_INDEX);
-            prefixes
-                .iter()
-                .for_each(|prefix| add_route(TUN_TABLE, *prefix, DEFAULT_METRIC, device));
+        for (table, lists) in [(TUN_TABLE, &plan.prefixes), (TRANSIT_TABLE, &plan.transit_prefixes)]
+        {
+            for (prefixes, device) in lists.iter().zip(devices) {
+                // Local applications need a route while a deleted TUN device is created again.
+                let device = device.unwrap_or(LOOPBACK_INDEX);
+                prefixes
+                    .iter()
+                    .for_each(|prefix| add_route(table, *prefix, DEFAULT_METRIC, device));
+            }
         }
         // The kernel removes these routes with the device, however the process ends.
         if let (Some(device), Some(policy), Some(roster), Some(id)) =
@@ -448,6 +451,9 @@ impl RuleInputs {
             }
         }
         routes.extend(all_prefixes.into_iter().map(Route::for_guard));
+        let guards =
+            IpNet::aggregate(&plan.transit_prefixes.concat()).into_iter().map(Route::for_guard);
+        routes.extend(guards.map(|route| Route { table: TRANSIT_TABLE, ..route }));
         routes
     }
 }

@@ -11,10 +11,11 @@ use nestgate_policy::{Action, LocalRule, Policy, ShopLan};
 use nestgate_wire::PolicyVersion;
 
 use self::named_sets::NamedSets;
+pub(super) use self::named_sets::build_set_deletions;
 use super::lan::{LanRouting, compute_access_mark};
 use super::lan_rule::{BARRIER_PRIORITY, LanAction, LanRule, list_default_prefixes};
 use super::prefixes::RulePlan;
-use super::ruleset::{FAMILIES, Family, build_chain, format_names};
+use super::ruleset::{FAMILIES, Family, build_chain, format_list, format_names};
 use super::{RuleInputs, TUN_NAME_PREFIX, breakout};
 
 pub(super) const ACCESS_TABLE: &str = "nestgate_access";
@@ -81,12 +82,15 @@ impl LocalAccess {
             return Self::allow_all();
         }
         let (mut validation, mut marking, mut selection) = (Vec::new(), Vec::new(), Vec::new());
-        let mark = format!("meta mark 0 meta mark set {}", compute_access_mark(policy.version()));
+        let mark =
+            format!("meta mark 0 meta mark set {}", compute_access_mark(inputs, policy.version()));
         // With `bridge-nf-call-iptables`, frames within one bridge pass the forward hook too. Only
-        // those for the bridge's own address are routed.
-        selection.extend(plan.bridge_addresses.iter().map(|(name, address)| {
-            let address = address.map(|byte| format!("{byte:02x}")).join(":");
-            format!("iifname {name:?} oifname {name:?} ether daddr != {address} accept")
+        // those for an address of the bridge or of one of its ports are routed.
+        selection.extend(plan.bridge_addresses.iter().filter_map(|(name, addresses)| {
+            let format_address =
+                |address: &[u8; 6]| address.map(|it| format!("{it:02x}")).join(":");
+            let addresses = format_list(&Vec::from_iter(addresses.iter().map(format_address)))?;
+            Some(format!("iifname {name:?} oifname {name:?} ether daddr != {addresses} accept"))
         }));
         for family @ Family { header, .. } in &FAMILIES {
             let Some(own) = family.format_prefixes(prefixes) else { continue };

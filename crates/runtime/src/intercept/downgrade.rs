@@ -5,7 +5,9 @@ use std::collections::BTreeSet;
 use super::access::DELETE_ACCESS_TABLE;
 use super::lan::LanRouting;
 use super::lan_rule::{BARRIER_PRIORITY, BREAKOUT_PRIORITY};
-use super::routing::{CLAIM_TABLE, Route, RoutingTables, TUN_TABLE, UNTRUSTED_TABLE};
+use super::routing::{
+    CLAIM_TABLE, Route, RoutingTables, TRANSIT_TABLE, TUN_TABLE, UNTRUSTED_TABLE,
+};
 use super::run_transaction;
 use crate::admin::Snapshot;
 
@@ -20,6 +22,7 @@ pub(crate) fn remove_unknown_rules(successor: &Snapshot) -> anyhow::Result<()> {
     }
     let routing = RoutingTables::open()?;
     [false, true].into_iter().try_for_each(|is_ipv6| routing.delete_transit_rules(is_ipv6))?;
+    routing.set_routes(TRANSIT_TABLE..=TRANSIT_TABLE, &routing.list_routes()?, &BTreeSet::new())?;
     if !successor.software_version.starts_with("0.1.") {
         let known_priorities = [BARRIER_PRIORITY, BREAKOUT_PRIORITY];
         // It installs its own forwarding block again if it needs one.

@@ -7,9 +7,11 @@
 use std::collections::BTreeSet;
 
 use ipnet::IpNet;
-use nestgate_wire::{PolicyVersion, Role};
+use nestgate_wire::{PolicyVersion, Role, hash_with_label};
 
-use super::access::{ACCESS_TABLE, DELETE_ACCESS_TABLE, LocalAccess, build_blocking_table};
+use super::access::{
+    ACCESS_TABLE, DELETE_ACCESS_TABLE, LocalAccess, build_blocking_table, build_set_deletions,
+};
 use super::lan_rule::{
     CLAIM_PRIORITY, CONTAINMENT_PRIORITY, EXEMPTION_PRIORITY, FORWARDING_BLOCK_PRIORITY, LanAction,
     LanRule, STALE_MARK_PRIORITY, UNROUTED_PRIORITY, VERSION_PRIORITY, list_default_prefixes,
@@ -43,6 +45,15 @@ impl LanRouting {
         let create_refusal = |table, prefix| Route { table, ..Route::for_guard(prefix) };
         rules.extend(LanRule::for_both_families(CLAIM_PRIORITY, LanAction::LookUp(CLAIM_TABLE)));
         routes.extend(plan.claimed_prefixes.iter().map(|it| create_refusal(CLAIM_TABLE, *it)));
+        // The reverse-path filter looks up the sender of an ARP request or of a packet for the host, with
+        // the uplink's address as the source. An unbound socket or an ICMP error has no source yet.
+        for &prefix in plan.claimed_prefixes.iter().filter(|prefix| prefix.addr().is_ipv4()) {
+            let rule = LanRule::new(STALE_MARK_PRIORITY, prefix, LanAction::LookUpSpecificRoute);
+            let create_rule = |source: &IpNet| LanRule { source: Some(*source), ..rule.clone() };
+            rules.extend(
+                plan.uplink_addresses.iter().map(|it| create_rule(it).with_interface("lo")),
+            );
+        }
         for &address in &plan.control_prefixes {
             routes.extend([CLAIM_TABLE, UNROUTED_TABLE].map(|it| Route::for_throw(it, address)));
         }
@@ -114,9 +125,13 @@ impl LanRouting {
     }
 }
 
-/// The mark of the packets that the access table of `version` decides on.
-pub(super) fn compute_access_mark(version: PolicyVersion) -> u32 {
-    ACCESS_MARK | (version.0 as u32 & !ACCESS_MARK_MASK)
+/// The mark of the packets that the access table decides on. It names what that table is built from:
+/// the policy `version`, and the shop's entry in the inventory.
+pub(super) fn compute_access_mark(inputs: &RuleInputs, version: PolicyVersion) -> u32 {
+    let entry = (&inputs.group, &inputs.shop_addresses.own_prefixes);
+    let entry = serde_json::to_vec(&entry).expect("prefixes have a JSON form");
+    let hash = u32::from_be_bytes(hash_with_label(b"access mark", &entry).as_chunks().0[0]);
+    ACCESS_MARK | (hash.wrapping_add(version.0 as u32) & !ACCESS_MARK_MASK)
 }
 
 /// The access mark of the kernel's confirmed version. It has none after a boot, and two after an
@@ -167,7 +182,7 @@ impl<F: FnMut(&str) -> anyhow::Result<()>> LanInstaller<'_, F> {
     /// Installs the rules of the policy in force. Call it once the tunnel's rules have that policy.
     pub(super) fn install_confirmed_rules(&mut self, version: PolicyVersion) -> anyhow::Result<()> {
         let Self { inputs, plan, routing, .. } = *self;
-        let mark = compute_access_mark(version);
+        let mark = compute_access_mark(inputs, version);
         let version_rules =
             LanRule::for_both_families(VERSION_PRIORITY, LanAction::Goto(CLAIM_PRIORITY));
         let stale_rules = LanRule::for_both_families(STALE_MARK_PRIORITY, LanAction::Prohibit);
@@ -200,7 +215,8 @@ impl<F: FnMut(&str) -> anyhow::Result<()>> LanInstaller<'_, F> {
     /// the routing rules refuse what that version's table would decide on.
     fn repair_table(&mut self, mark: u32) -> anyhow::Result<()> {
         let stored_version = self.inputs.policy.as_ref().map(|policy| policy.version());
-        if self.installed_table.is_some() || stored_version.map(compute_access_mark) != Some(mark) {
+        let stored_mark = stored_version.map(|version| compute_access_mark(self.inputs, version));
+        if self.installed_table.is_some() || stored_mark != Some(mark) {
             return Ok(());
         }
         let listing = run_tool("nft", &["list", "table", "inet", ACCESS_TABLE], "");
@@ -215,7 +231,7 @@ impl<F: FnMut(&str) -> anyhow::Result<()>> LanInstaller<'_, F> {
         let is_installed = self.installed_table.take().is_some_and(|it| it == transaction);
         if !is_installed && (transaction != DELETE_ACCESS_TABLE || !is_table_absent(ACCESS_TABLE)?)
         {
-            (self.run_transaction)(&transaction)?;
+            (self.run_transaction)(&(transaction.clone() + &build_set_deletions(&transaction)))?;
         }
         *self.installed_table = Some(transaction);
         Ok(())

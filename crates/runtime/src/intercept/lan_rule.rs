@@ -13,7 +13,7 @@ use super::routing::{MAIN_TABLE, find_unspecified};
 
 /// Names the version that the kernel's rules have, and lets that version's mark skip the next rule.
 pub(super) const VERSION_PRIORITY: u32 = 87;
-/// Refuses what the access table of another version has marked.
+/// Refuses what the access table of another version has marked. Also exempts from the next rule.
 pub(super) const STALE_MARK_PRIORITY: u32 = 88;
 /// Refuses a shop's own addresses for which an uplink has the best route.
 pub(super) const CLAIM_PRIORITY: u32 = 89;

@@ -30,8 +30,12 @@ pub(super) struct RulePlan {
     /// The interfaces that `[intercept]` lists, and the others that lead to a shop's own prefixes. If
     /// it lists none, all of `inner_names`.
     pub(super) lan_names: BTreeSet<String>,
-    /// The Ethernet address of each bridge in `lan_names`.
-    pub(super) bridge_addresses: BTreeMap<String, [u8; 6]>,
+    /// The Ethernet addresses of each bridge in `lan_names`, and of its ports.
+    pub(super) bridge_addresses: BTreeMap<String, BTreeSet<[u8; 6]>>,
+    /// The IPv4 addresses of the uplinks.
+    pub(super) uplink_addresses: Vec<IpNet>,
+    /// Like `prefixes`, with only those of the shops. Empty at a shop.
+    pub(super) transit_prefixes: Vec<Vec<IpNet>>,
     /// The interfaces that have a route, and are neither an uplink nor the gateway's own.
     pub(super) inner_names: BTreeSet<String>,
     /// A shop's own prefixes, and those of the routes through `inner_names`.
@@ -53,7 +57,8 @@ impl RuleInputs {
     /// The plan for the kernel's `routes` and its present links.
     pub(super) fn load_plan(&self, routing: &RoutingTables, routes: &BTreeSet<Route>) -> RulePlan {
         let mut plan = self.build_plan(routes);
-        let find_bridge = |name: &String| Some((name.clone(), routing.find_bridge_address(name)?));
+        let find_bridge =
+            |name: &String| Some((name.clone(), routing.find_bridge_addresses(name)?));
         plan.bridge_addresses = plan.lan_names.iter().filter_map(find_bridge).collect();
         plan
     }
@@ -73,14 +78,15 @@ impl RuleInputs {
         if self.role == Role::Shop {
             return self.build_shop_plan(&prefixes, routes);
         }
-        prefixes.extend(self.roster.iter().flat_map(|roster| roster.get_inventory_prefixes()));
         let worker_count = self.workers.len().max(1);
         let mut lists = vec![Vec::new(); worker_count];
-        lists[0] = prefixes;
+        lists[0].extend(self.roster.iter().flat_map(|roster| roster.get_inventory_prefixes()));
         for shop in self.roster.iter().flat_map(|roster| roster.iter()) {
             let index = select_worker(shop.key.derive_id(), worker_count as u16);
             lists[usize::from(index)].extend(&shop.prefixes);
         }
+        let transit_prefixes = aggregate_worker_prefixes(&lists);
+        lists[0].extend(prefixes);
         let prefixes = aggregate_worker_prefixes(&lists);
         let find_name = |address: IpNet| {
             prefixes.iter().flatten().find(|prefix| prefix.contains(&address))?;
@@ -90,7 +96,7 @@ impl RuleInputs {
             find_interface_name(best.interface_index)
         };
         let control_names = self.iter_control_addresses().filter_map(find_name).collect();
-        RulePlan { prefixes, control_names, ..RulePlan::default() }
+        RulePlan { prefixes, transit_prefixes, control_names, ..RulePlan::default() }
     }
 
     /// The addresses to which the gateway's own [exempt](nestgate_control::bypass) sockets send.
@@ -164,6 +170,12 @@ impl RuleInputs {
             ..RulePlan::default()
         };
         self.add_inner_routes(&mut plan, &interfaces, routes);
+        let addresses = routes.iter().filter(|route| {
+            route.table == u32::from(libc::RT_TABLE_LOCAL)
+                && route.prefix.addr().is_ipv4()
+                && interfaces.is_uplink(route.interface_index)
+        });
+        plan.uplink_addresses = addresses.map(|route| route.prefix).collect();
         plan.claimed_prefixes =
             list_claimed_prefixes(&plan.contained_prefixes, &interfaces, routes);
         plan

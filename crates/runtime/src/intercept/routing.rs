@@ -19,6 +19,8 @@ use super::lan_rule::LanRule;
 use super::{BYPASS_MARK, BYPASS_MASK, PROXY_MARK};
 use crate::netlink::{HEADER_LENGTH, RouteSocket};
 
+/// Like [`TUN_TABLE`], but with only the shops' prefixes. A connector's `prefixes` can cover a service.
+pub(super) const TRANSIT_TABLE: u32 = 28262;
 /// Delivers packets with [`PROXY_MARK`] locally. It has no default route, because with
 /// `src_valid_mark=1` that would make every source address look like the host's own.
 pub(super) const PROXY_TABLE: u32 = 28263;
@@ -40,7 +42,7 @@ pub(super) const ICMP_ERROR_TABLE: u32 = 28270;
 /// Refuses the intercepted prefixes, for the interfaces from which a shop takes no tunnel traffic.
 pub(super) const UNTRUSTED_TABLE: u32 = 28271;
 /// The tables of the tunnel's traffic, and those that [`LanRule`]s refer to.
-pub(super) const TUNNEL_TABLES: RangeInclusive<u32> = PROXY_TABLE..=PUBLISHED_TABLE;
+pub(super) const TUNNEL_TABLES: RangeInclusive<u32> = TRANSIT_TABLE..=PUBLISHED_TABLE;
 pub(super) const LAN_TABLES: RangeInclusive<u32> = BREAKOUT_TABLE..=UNTRUSTED_TABLE;
 pub(super) const MAIN_TABLE: u32 = libc::RT_TABLE_MAIN as u32;
 /// The metric that the kernel gives an IPv6 route by default.
@@ -144,18 +146,27 @@ impl RoutingTables {
         )
     }
 
-    /// Returns the Ethernet address of `interface_name`, if that is a bridge.
-    pub(super) fn find_bridge_address(&self, interface_name: &str) -> Option<[u8; 6]> {
-        let attributes = self.list_link_attributes(interface_name);
-        let is_bridge = |attribute: &LinkAttribute| match attribute {
+    /// Returns the Ethernet addresses of `interface_name` and of its ports, if that is a bridge.
+    pub(super) fn find_bridge_addresses(&self, interface_name: &str) -> Option<BTreeSet<[u8; 6]>> {
+        let mut attributes = self.list_link_attributes(interface_name);
+        attributes.iter().find(|attribute| match attribute {
             LinkAttribute::LinkInfo(items) => items.contains(&LinkInfo::Kind(InfoKind::Bridge)),
             _ => false,
-        };
-        let address = attributes.iter().find_map(|attribute| match attribute {
+        })?;
+        let is_port =
+            LinkAttribute::Controller(nix::net::if_::if_nametoindex(interface_name).ok()?);
+        let request = RouteNetlinkMessage::GetLink(LinkMessage::default());
+        let result = self.0.send_request(request, NLM_F_DUMP, |answer| match answer {
+            RouteNetlinkMessage::NewLink(link) if link.attributes.contains(&is_port) => {
+                attributes.extend(link.attributes)
+            }
+            _ => {}
+        });
+        let addresses = attributes.iter().filter_map(|attribute| match attribute {
             LinkAttribute::Address(bytes) => bytes[..].try_into().ok(),
             _ => None,
         });
-        address.filter(|_| attributes.iter().any(is_bridge))
+        result.ok().map(|()| addresses.collect())
     }
 
     /// Returns none if the interface does not exist.
@@ -188,8 +199,13 @@ impl RoutingTables {
 
     /// Leaves only the rules and the routes that make `prefixes` unreachable.
     pub(super) fn set_guard(&self, prefixes: &[IpNet]) -> anyhow::Result<()> {
-        let routes = prefixes.iter().copied().map(Route::for_guard).collect();
-        self.set_routes(TUNNEL_TABLES, &self.list_routes()?, &routes)?;
+        let present = self.list_routes()?;
+        let mut routes = BTreeSet::from_iter(prefixes.iter().copied().map(Route::for_guard));
+        // The kernel can still send for the closed sockets of a connector.
+        let is_transit_guard =
+            |it: &&Route| it.table == TRANSIT_TABLE && it.interface_index == NO_INTERFACE;
+        routes.extend(present.iter().filter(is_transit_guard).filter(|_| !prefixes.is_empty()));
+        self.set_routes(TUNNEL_TABLES, &present, &routes)?;
         for family in FAMILIES {
             let [proxy_rule, tun_rule] = build_rules(family);
             self.delete_rule(proxy_rule)?;
@@ -324,7 +340,7 @@ fn build_transit_rules(family: AddressFamily) -> [RuleMessage; 2] {
         IpProtocol::from(libc::IPPROTO_ICMPV6 as u8)
     };
     [IpProtocol::Tcp, icmp].map(|protocol| {
-        let mut rule = build_mark_rule(family, TUN_PRIORITY, TUN_TABLE, BYPASS_MARK, u32::MAX);
+        let mut rule = build_mark_rule(family, TUN_PRIORITY, TRANSIT_TABLE, BYPASS_MARK, u32::MAX);
         rule.attributes.push(RuleAttribute::IpProtocol(protocol));
         rule
     })

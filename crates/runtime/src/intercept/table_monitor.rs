@@ -1,4 +1,4 @@
-//! Detects that another program has removed a part of the gateway's nftables tables.
+//! Detects that another program has changed the gateway's nftables tables.
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -29,7 +29,7 @@ impl TableMonitor {
     /// Runs `transaction`, and tells its notifications from those of other programs.
     pub(super) fn run_transaction(&mut self, transaction: &str) -> anyhow::Result<()> {
         let first_generation = read_generation()?;
-        self.is_damaged |= self.monitor.take_changes(is_table_deletion);
+        self.is_damaged |= self.monitor.take_changes(is_table_change);
         run_transaction(transaction)?;
         let senders = RefCell::new(BTreeSet::new());
         let has_overflowed = self.monitor.take_changes(|_, message| {
@@ -43,13 +43,13 @@ impl TableMonitor {
         Ok(())
     }
 
-    /// Whether another program may have removed something since the last call.
+    /// Whether another program may have changed something since the last call.
     pub(super) fn take_damage(&mut self) -> bool {
-        self.monitor.take_changes(is_table_deletion) | std::mem::take(&mut self.is_damaged)
+        self.monitor.take_changes(is_table_change) | std::mem::take(&mut self.is_damaged)
     }
 }
 
-/// Starts threads that call `handle_change` as soon as a part of the gateway's tables is deleted, or
+/// Starts threads that call `handle_change` as soon as one of the gateway's tables is changed, or
 /// an interface or one of its addresses changes, because the rules name interfaces.
 pub(crate) fn watch_table_deletions(
     handle_change: impl Fn() + Clone + Send + 'static,
@@ -67,7 +67,7 @@ pub(crate) fn watch_table_deletions(
             }
         })
     };
-    start_thread("nftables", open_monitor()?, is_table_deletion)?;
+    start_thread("nftables", open_monitor()?, is_table_change)?;
     start_thread("links", links, |_, _| true)?;
     Ok(())
 }
@@ -86,11 +86,9 @@ fn open_monitor() -> anyhow::Result<Monitor> {
         .context("cannot subscribe to changes of nftables")
 }
 
-/// Whether a notification of type `kind` says that a part of the gateway's tables was deleted.
-fn is_table_deletion(kind: u16, message: &[u8]) -> bool {
-    const DELETIONS: [i32; 3] =
-        [libc::NFT_MSG_DELTABLE, libc::NFT_MSG_DELRULE, libc::NFT_MSG_DELSETELEM];
-    DELETIONS.contains(&(kind & 0xff).into()) && is_about_own_table(message)
+/// Whether a notification concerns the gateway's tables. A saved firewall can also only add to them.
+fn is_table_change(_kind: u16, message: &[u8]) -> bool {
+    is_about_own_table(message)
 }
 
 fn is_about_own_table(message: &[u8]) -> bool {

@@ -1,13 +1,15 @@
 //! The sets that access rules share. The time to load anonymous sets grows with the square of their
 //! number (`journal/bug-many-access-rules-fail-the-upgrade.md`).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ipnet::IpNet;
 use nestgate_policy::PortRange;
+use nestgate_wire::hash_with_label;
 
-use super::ACCESS_TABLE;
+use super::{ACCESS_TABLE, DELETE_ACCESS_TABLE};
 use crate::intercept::ruleset::{Family, format_ports};
+use crate::intercept::run_tool;
 
 /// The name of the set with each nftables type and list of elements.
 #[derive(Default)]
@@ -40,12 +42,13 @@ impl NamedSets {
         if !list.contains(',') {
             return list;
         }
-        let name = format!("{key_type}_{}", self.0.len());
+        // A saved firewall that is loaded without a flush adds its elements to a set of the same name.
+        let hash = hash_with_label(b"set", list.as_bytes());
+        let name = format!("{key_type}_{:x}", u64::from_be_bytes(hash.as_chunks().0[0]));
         format!("@{}", self.0.entry((key_type, list)).or_insert(name))
     }
 
-    /// The commands that give each set its elements. A flush of the table keeps those of the previous
-    /// version, and a name fixes the type.
+    /// The commands that give each set its elements.
     pub(super) fn build_commands(&self) -> String {
         let build_set = |((key_type, list), name): (&(&str, String), &String)| {
             let set = format!("inet {ACCESS_TABLE} {name}");
@@ -55,6 +58,22 @@ impl NamedSets {
         };
         self.0.iter().map(build_set).collect()
     }
+}
+
+/// The commands that delete the kernel's sets which `transaction` does not fill. A flush keeps them.
+pub(in crate::intercept) fn build_set_deletions(transaction: &str) -> String {
+    if transaction == DELETE_ACCESS_TABLE {
+        return String::new();
+    }
+    let prefix = format!("flush set inet {ACCESS_TABLE} ");
+    let used = BTreeSet::from_iter(transaction.lines().filter_map(|it| it.strip_prefix(&prefix)));
+    // nft 1.0.6 lists the sets of all tables even if the command names one. Unused sets match nothing.
+    let listing = run_tool("nft", &["--terse", "list", "sets", "inet"], "").unwrap_or_default();
+    let header = format!("table inet {ACCESS_TABLE} {{");
+    let lines = listing.lines().skip_while(|line| *line != header).take_while(|line| *line != "}");
+    let names = lines.filter_map(|it| it.trim().strip_prefix("set ")?.strip_suffix(" {"));
+    let unused = names.filter(|name| !used.contains(name));
+    unused.map(|name| format!("delete set inet {ACCESS_TABLE} {name}\n")).collect()
 }
 
 #[cfg(test)]
@@ -76,6 +95,6 @@ mod tests {
         );
         let commands = sets.build_commands();
         assert_eq!(commands.lines().count(), 3);
-        assert!(commands.ends_with("inet_service_0 { 80-90, 443 }\n"), "{commands}");
+        assert!(commands.ends_with(" { 80-90, 443 }\n"), "{commands}");
     }
 }
