@@ -20,8 +20,6 @@ use rand::{RngExt, SeedableRng};
 use self::downlink::{Downlink, LegReceiver, replay_signals};
 use self::legs::{Leg, LegTable};
 use self::ownership::Ownership;
-pub(crate) use self::ownership::{Claim, Question};
-pub use self::ownership::{FlowPresence, LookupKey, LookupKind, LookupRequest};
 use crate::bare_probe::encode_probe;
 use crate::dialer::LocalIdentity;
 use crate::edge::{Drain, Peer, SESSION_TIMEOUT, SessionTable, relay_packet};

@@ -80,9 +80,9 @@ pub(crate) enum Message {
     /// Either way between hub and shop: a part of an operator's diagnosis.
     Diagnostic(DiagnosticMessage),
     /// Connector to connector: asks what it has of a flow.
-    PoolLookup(crate::connector::Question),
+    PoolLookup(crate::claim::Question),
     /// The answer to a [`PoolLookup`](Self::PoolLookup).
-    PoolClaim { question: crate::connector::Question, claim: crate::connector::Claim },
+    PoolClaim { question: crate::claim::Question, claim: crate::claim::Claim },
     /// Connector to the other connectors, which forward it to `hub`: this run of a worker cannot reach
     /// that hub, but has not exited.
     ConnectorAlive { connector: GatewayId, worker_index: u16, run_id: u64, hub: GatewayId },

@@ -6,7 +6,6 @@
 
 mod attempt;
 mod candidates;
-mod claim;
 mod lookups;
 mod reach;
 mod resets;
@@ -22,9 +21,6 @@ use nestgate_wire::{Class, DropCause, GatewayId, Timestamp};
 
 use self::attempt::LookupAttempt;
 use self::candidates::ConnectorOrders;
-pub(crate) use self::claim::{Claim, Question};
-pub use self::claim::{FlowPresence, LookupKey, LookupKind, LookupRequest};
-use self::claim::{ShopReach, Verdict, select_owner};
 use self::lookups::{Answer, HeldPacket, LookupTable};
 use self::reach::PathHistory;
 use self::resets::PassedResets;
@@ -33,6 +29,10 @@ use super::downlink::Downlink;
 use super::pool::{OutgoingPacket, Pool};
 use super::pool_control::PoolControl;
 use crate::authorization::FlowKey;
+use crate::claim::{
+    Claim, FlowPresence, LookupKey, LookupKind, LookupRequest, Question, ShopReach, Verdict,
+    select_owner,
+};
 use crate::dialer::LocalIdentity;
 use crate::message::ShopProfile;
 use crate::{Event, PacketHeaders, PoolHop, PoolPacket, ReceivedPacket, select_worker};

@@ -5,9 +5,9 @@ use std::time::Duration;
 use nestgate_wire::{DropCause, GatewayId, Timestamp};
 
 use super::Ownership;
-use super::claim::{Claim, FlowPresence, LookupKey, LookupKind, Question, Respondent};
 use super::lookups::Answer;
 use crate::PacketHeaders;
+use crate::claim::{Claim, FlowPresence, LookupKey, LookupKind, Question, Respondent};
 
 /// The longest wait of a TCP packet, which covers an upgrade, and of any other, whose sender must
 /// get its error within 2 s.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use nestgate_wire::{DropCause, GatewayId, SpareCapacity, Timestamp};
 
-use super::claim::{Claim, LookupKey, LookupKind};
+use crate::claim::{Claim, LookupKey, LookupKind};
 use crate::{Event, PoolHop};
 
 /// The most lookups. A full table forgets those for which nothing waits, and those of stray TCP

@@ -5,7 +5,7 @@ use std::time::Duration;
 use nestgate_wire::{GatewayId, MAX_PATHS, Timestamp};
 use rustc_hash::FxHashMap;
 
-use super::claim::ShopReach;
+use crate::claim::ShopReach;
 use crate::connector::downlink::Downlink;
 use crate::connector::is_signal_overdue;
 use crate::edge::{Peer, SessionTable};

@@ -1,7 +1,7 @@
 use nestgate_wire::FlowTuple;
 
-use super::claim::Respondent;
 use super::*;
+use crate::claim::Respondent;
 
 const IDS: [GatewayId; 3] = [GatewayId(1), GatewayId(2), GatewayId(3)];
 const IDLE: Claim =

@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 
 use super::order::{ReorderDetector, SenderRun};
 use super::{PartHeader, relay};
-use crate::connector::ownership::{Claim, LookupRequest};
+use crate::claim::{Claim, LookupRequest};
 use crate::hub::acceptor::{Acceptor, Admission};
 use crate::hub::peers::PeerTable;
 use crate::message::{Message, PoolMember, PoolReceipt};

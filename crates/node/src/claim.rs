@@ -95,24 +95,24 @@ pub(crate) struct Claim {
 
 /// A connector that takes part in a lookup.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Respondent {
-    pub(super) id: GatewayId,
+pub(crate) struct Respondent {
+    pub(crate) id: GatewayId,
     /// Whether the policy lets it carry the flow.
-    pub(super) is_candidate: bool,
-    pub(super) is_reachable: bool,
+    pub(crate) is_candidate: bool,
+    pub(crate) is_reachable: bool,
     /// Whether it is reachable, or has been until recently.
-    pub(super) is_awaited: bool,
+    pub(crate) is_awaited: bool,
     /// Whether a datagram has waited for its answer for as long as a call can afford.
-    pub(super) is_overdue: bool,
+    pub(crate) is_overdue: bool,
     /// Its latest answer, unless that has expired.
-    pub(super) claim: Option<Claim>,
+    pub(crate) claim: Option<Claim>,
     /// Whether the question left after the packet had arrived. Only such an answer proves that the
     /// connector lacks the packet's flow.
-    pub(super) is_fresh: bool,
+    pub(crate) is_fresh: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Verdict {
+pub(crate) enum Verdict {
     /// This connector has the flow or opens it. If no connector can, this one refuses the packet.
     Local,
     Remote(GatewayId),
@@ -136,7 +136,7 @@ impl LookupKey {
     }
 
     /// The headers of a packet of the flow.
-    pub(super) fn build_headers(self, traffic_class: u8) -> PacketHeaders {
+    pub(crate) fn build_headers(self, traffic_class: u8) -> PacketHeaders {
         let is_syn = matches!(self.kind, LookupKind::Syn | LookupKind::Handshake);
         let kind = if is_syn { PacketKind::Opening } else { PacketKind::Data };
         let (protocol, tuple) = (Protocol(self.protocol), self.tuple);
@@ -153,11 +153,11 @@ impl LookupRequest {
 
 impl Claim {
     /// What is assumed of a connector that answers no lookups. It returns a packet that it declines.
-    pub(super) const UNKNOWN: Self =
+    pub(crate) const UNKNOWN: Self =
         Self { presence: FlowPresence::Unknown, reach: ShopReach::StablePath, can_open: true };
 
     /// Whether the connector keeps the flow, whatever the others answer.
-    pub(super) fn is_conclusive(self, kind: LookupKind) -> bool {
+    pub(crate) fn is_conclusive(self, kind: LookupKind) -> bool {
         match (kind, self.presence) {
             (LookupKind::Datagram, _) => self.has_flow() && self.reach >= ShopReach::NewPath,
             (LookupKind::Syn, FlowPresence::Held) => self.reach >= ShopReach::Interrupted,
@@ -202,14 +202,14 @@ impl Respondent {
         self.claim.filter(|_| self.is_reachable)
     }
 
-    pub(super) fn get_fresh_claim(&self) -> Option<Claim> {
+    pub(crate) fn get_fresh_claim(&self) -> Option<Claim> {
         self.claim.filter(|_| self.is_fresh)
     }
 }
 
 /// Decides a lookup. `respondents` are in the shop's order, and include the connector `own_id`.
 /// Unless `knows_all_connectors`, one that is not among them can have the flow.
-pub(super) fn select_owner(
+pub(crate) fn select_owner(
     kind: LookupKind,
     own_id: GatewayId,
     respondents: &[Respondent],
