@@ -51,6 +51,14 @@ pub(crate) fn get_unspecified(address: IpAddr) -> IpAddr {
     if address.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() }
 }
 
+/// Whether a socket that is bound to `listen` receives what is sent to `destination`.
+pub(crate) fn covers_address(listen: SocketAddr, destination: SocketAddr) -> bool {
+    let (listen_ip, destination_ip) = (listen.ip().to_canonical(), destination.ip().to_canonical());
+    let is_wildcard =
+        listen_ip.is_unspecified() && (listen_ip.is_ipv6() || destination_ip.is_ipv4());
+    listen.port() == destination.port() && (is_wildcard || listen_ip == destination_ip)
+}
+
 /// Converts an IPv4-mapped address to IPv4, and clears the IPv6 flow label.
 pub(crate) fn canonicalize_address(mut address: SocketAddr) -> SocketAddr {
     if let SocketAddr::V6(address) = &mut address {

@@ -5,16 +5,42 @@ use std::net::SocketAddr;
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
-use socket2::{SockRef, Socket};
+use socket2::{SockRef, Socket, Type};
+
+use crate::socket::covers_address;
 
 type Descriptor = dyn AsFd + Send + Sync;
 
-static REGISTRY: Mutex<Registry> = Mutex::new(Registry { open: Vec::new(), inherited: Vec::new() });
+static REGISTRY: Mutex<Registry> =
+    Mutex::new(Registry { open: Vec::new(), inherited: Vec::new(), replaced: Vec::new() });
 
-/// Both lists are in the order of opening, which distinguishes equal names.
+/// `open` and `inherited` are in the order of opening, which distinguishes equal names.
 struct Registry {
     open: Vec<(String, Weak<Descriptor>)>,
     inherited: Vec<(String, OwnedFd)>,
+    /// The inherited sockets that this process has closed. The predecessor may still have them open.
+    replaced: Vec<Binding>,
+}
+
+/// The type and local address of a socket.
+#[derive(Clone, Copy)]
+struct Binding {
+    kind: Type,
+    address: SocketAddr,
+}
+
+impl Binding {
+    /// Returns `None` unless `descriptor` is an IP socket.
+    fn from_descriptor(descriptor: &impl AsFd) -> Option<Self> {
+        let socket = SockRef::from(descriptor);
+        Some(Self { kind: socket.r#type().ok()?, address: socket.local_addr().ok()?.as_socket()? })
+    }
+
+    fn overlaps(self, other: Self) -> bool {
+        self.kind == other.kind
+            && (covers_address(self.address, other.address)
+                || covers_address(other.address, self.address))
+    }
 }
 
 /// Returns the predecessor's descriptor with `name`, or else calls `open`. While the result is alive,
@@ -38,20 +64,22 @@ pub(crate) fn bind_beside_predecessor(socket: &Socket, address: SocketAddr) -> i
         Err(error) if error.kind() == io::ErrorKind::AddrInUse => error,
         result => return result,
     };
-    let has_port = |(_, descriptor): &mut (String, OwnedFd)| {
-        let other = SockRef::from(&*descriptor);
-        let other_address = other.local_addr().ok().and_then(|address| address.as_socket());
-        other.r#type().ok() == socket.r#type().ok()
-            && other_address.is_some_and(|other| {
-                other.port() == address.port()
-                    && (other.ip().is_unspecified() || address.ip().is_unspecified())
-            })
-    };
-    let replaced: Vec<_> = lock_registry().inherited.extract_if(.., has_port).collect();
-    if replaced.is_empty() {
+    let binding = Binding { kind: socket.r#type()?, address };
+    let overlaps = |other: Binding| binding.overlaps(other);
+    let Registry { open, inherited, replaced } = &mut *lock_registry();
+    // SO_REUSEPORT would hide a conflict within the configuration until the next start.
+    if open.iter().filter_map(|(_, it)| Binding::from_descriptor(&it.upgrade()?)).any(overlaps) {
         return Err(error);
     }
-    replaced.iter().try_for_each(|(_, other)| SockRef::from(other).set_reuse_port(true))?;
+    for (_, other) in
+        inherited.extract_if(.., |(_, it)| Binding::from_descriptor(it).is_some_and(overlaps))
+    {
+        SockRef::from(&other).set_reuse_port(true)?;
+        replaced.extend(Binding::from_descriptor(&other));
+    }
+    if !replaced.iter().copied().any(overlaps) {
+        return Err(error);
+    }
     socket.set_reuse_port(true)?;
     socket.bind(&address.into())
 }
@@ -67,9 +95,42 @@ pub(super) fn list_open_descriptors() -> io::Result<(Vec<String>, Vec<Arc<Descri
 
 /// Replaces the inherited descriptors, and closes those that nothing has claimed.
 pub(super) fn set_inherited_descriptors(descriptors: Vec<(String, OwnedFd)>) {
-    lock_registry().inherited = descriptors;
+    let mut registry = lock_registry();
+    registry.inherited = descriptors;
+    registry.replaced.clear();
 }
 
 fn lock_registry() -> MutexGuard<'static, Registry> {
     REGISTRY.lock().expect("no holder of this lock panics")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::Ipv4Addr;
+
+    use socket2::Domain;
+
+    use super::*;
+
+    #[test]
+    fn wildcard_listener_is_split_into_addresses_that_do_not_overlap() {
+        for kind in [Type::STREAM, Type::DGRAM] {
+            let open_listener = |ip: Ipv4Addr, port: u16| {
+                let socket = Socket::new(Domain::IPV4, kind, None)?;
+                bind_beside_predecessor(&socket, (ip, port).into())?;
+                if kind == Type::STREAM {
+                    socket.listen(1)?;
+                }
+                Ok(socket)
+            };
+            let predecessor = open_listener(Ipv4Addr::UNSPECIFIED, 0).unwrap();
+            let port = Binding::from_descriptor(&predecessor).unwrap().address.port();
+            let inherited = predecessor.try_clone().unwrap().into();
+            set_inherited_descriptors(vec![("wildcard".to_owned(), inherited)]);
+            let results = [[127, 0, 0, 1], [127, 0, 0, 2], [0; 4]]
+                .map(|ip| inherit_or_open(format!("{ip:?}"), || open_listener(ip.into(), port)));
+            let errors = results.each_ref().map(|it| it.as_ref().err().map(io::Error::kind));
+            assert_eq!(errors, [None, None, Some(io::ErrorKind::AddrInUse)], "{kind:?}");
+        }
+    }
 }
