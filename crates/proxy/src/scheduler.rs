@@ -221,6 +221,7 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
         }
     }
 
+    /// Whether the streams of `class` may use `path`. Other packets only need it to be pinned.
     fn can_use(&self, path: usize, class: Class) -> bool {
         self.routes.usable[class as usize][path]
             && self.subflows.is_usable(SubflowIndex::new(path, class))
@@ -229,10 +230,14 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
     fn has_work(&mut self, path: usize, class: Class) -> bool {
         let has_packets = self.routes.pinned[class as usize] == Some(path)
             && (self.datagrams.has_queued(class) || !self.routed[class as usize].is_empty());
-        (has_packets || self.flows.get_scheduled_count(class) > 0)
+        (has_packets && self.subflows.is_usable(SubflowIndex::new(path, class)))
+            || self.has_sendable_flow(path, class)
+    }
+
+    fn has_sendable_flow(&mut self, path: usize, class: Class) -> bool {
+        self.flows.get_scheduled_count(class) > 0
             && self.can_use(path, class)
-            && (has_packets
-                || self.flows.find_sendable_flow(class, self.compute_skip(path, class)).is_some())
+            && self.flows.find_sendable_flow(class, self.compute_skip(path, class)).is_some()
     }
 
     /// The largest QUIC packet that `path` carries without fragmentation.
@@ -265,9 +270,7 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
     }
 
     fn has_stream_data(&mut self, path: usize, class: Class) -> bool {
-        self.get_unsent_class(path) == Some(class)
-            || (self.flows.get_scheduled_count(class) > 0
-                && self.flows.find_sendable_flow(class, self.compute_skip(path, class)).is_some())
+        self.get_unsent_class(path) == Some(class) || self.has_sendable_flow(path, class)
     }
 
     /// Sends the next datagram of `class`, if there is one, and returns its bytes on `path`.

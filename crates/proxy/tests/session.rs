@@ -434,6 +434,38 @@ fn rate_limited_stream_completes_on_a_slower_pinned_path() {
 }
 
 #[test]
+fn pinned_path_without_streams_carries_datagrams_and_routed_packets() {
+    for is_routed in [false, true] {
+        let mut pair = Pair::new();
+        let mut routes = *pair.sessions[SHOP].get_routes();
+        routes.usable[Class::Video as usize][0] = false;
+        pair.sessions[SHOP].set_routes(routes);
+        let flow = pair.open_flow(SHOP, Transport::Udp, Class::Video);
+        pair.run_for(100, |_, _| false);
+        pair.start_transfer(SHOP, Class::Video, 50_000);
+        let pinned_packet_count = Cell::new(0);
+        for _ in 0..20 {
+            let shop = &mut pair.sessions[SHOP];
+            if is_routed {
+                shop.send_routed(pair.now, Class::Video, 1, &[0x45; 500]).unwrap();
+            } else {
+                shop.send_datagram(pair.now, flow, pair.now, 0, &[0; 500]).unwrap();
+            }
+            pair.run_for(100, |sender, packet| {
+                let is_pinned_video =
+                    (sender, packet.path, packet.class) == (SHOP, 0, Class::Video);
+                if is_pinned_video && packet.payload.len() > 500 {
+                    pinned_packet_count.set(pinned_packet_count.get() + 1);
+                }
+                false
+            });
+        }
+        assert_eq!(pinned_packet_count.get(), 20, "is_routed {is_routed}");
+        assert_eq!(pair.read_lengths[CONNECTOR], 50_000);
+    }
+}
+
+#[test]
 fn lost_last_packet_of_bulk_is_sent_again_while_routed_packets_fill_the_path() {
     let mut pair = Pair::new();
     let usable = [std::array::from_fn(|path| path == 0); 4];

@@ -252,7 +252,7 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
         }
         let mut bytes = 0;
         // The streams of either class first complete the packet that has begun to leave.
-        if self.get_unsent_class(path).is_none() {
+        if self.get_unsent_class(path).is_none() && self.can_use(path, class) {
             bytes = self.seal_chunks(path, class);
         }
         let sender = &mut self.paths[path];

@@ -1,0 +1,26 @@
+# Video that was pinned to metered LTE was never sent
+
+Found by an independent model tester: `recovery-7` and `recovery-8`.
+
+## Symptom
+
+A shop had fiber, metered LTE and a satellite. While the fiber was down, every real-time video datagram expired, and the
+routed packets of the video class stopped too.
+
+## Cause
+
+The selector pins video to LTE, but clears `Routes::usable` there to keep video streams on the satellite. The scheduler
+required `usable` for datagrams and routed packets too.
+
+## Fix
+
+The scheduler applies `usable` only to streams. Datagrams and routed packets leave on the pinned path.
+
+## Cost
+
+A class has one pinned path. While real-time video uses the metered uplink, the other datagrams and routed packets of
+the video class use its data plan too.
+
+## Tests
+
+`pinned_path_without_streams_carries_datagrams_and_routed_packets` in `crates/proxy/tests/session.rs`, and the scripts.
