@@ -38,6 +38,11 @@ fn tunnel_traffic_never_leaves_in_clear_and_rules_are_repaired() {
         !cluster.hub.run_script("nft list counter inet observer leaked").contains("packets 0 ")
     };
     let list_rules = |cluster: &Cluster| cluster.shop.run_script("ip -4 rule; ip -6 rule");
+    // The tunnel can carry packets before the kernel has the confirmed version's rules.
+    wait_until("the forwarding block is removed", || {
+        let rules = list_rules(&cluster);
+        rules.contains("\n87:") && !rules.contains("\n94:")
+    });
     let running_rules = list_rules(&cluster);
 
     cluster.send_signal("shop", Signal::SIGKILL);
