@@ -4,11 +4,9 @@ use std::hash::BuildHasher;
 
 use nestgate_policy::{Decision, FlowDescriptor, Policy, Protocol, Remote, Roster, ShopLan};
 use nestgate_proxy::{FlowOpening, FlowProfile};
-use nestgate_tunnel::PathRules;
-use nestgate_wire::{Class, FlowTuple, MAX_PATHS, Transport};
+use nestgate_wire::{FlowTuple, Transport};
 
-use crate::budget_exemption::{SessionRules, list_exempt_preferences};
-use crate::message::{ShopProfile, Uplink};
+use crate::message::ShopProfile;
 use crate::packet::PacketHeaders;
 
 /// The fields of a flow or a routed packet that the policy reads.
@@ -159,22 +157,4 @@ impl FlowKey {
         let early_accept = rule.is_some_and(|index| policy.document().rules[index].early_accept);
         is_member.then_some(FlowProfile { class, realtime, early_accept })
     }
-}
-
-/// What the policy allows on each uplink of a shop in `group`.
-pub(crate) fn make_path_rules(
-    policy: &Policy,
-    group: &str,
-    uplinks: &[Option<Uplink>; MAX_PATHS],
-) -> SessionRules {
-    let paths = uplinks.map(|uplink| {
-        uplink.map_or_else(PathRules::default, |Uplink { kind, metered, lowest_class }| PathRules {
-            preferences: Class::ALL.map(|class| {
-                policy.get_link_preference(group, class, kind).filter(|_| class <= lowest_class)
-            }),
-            metered,
-            is_satellite: kind == nestgate_wire::LinkKind::Satellite,
-        })
-    });
-    SessionRules { paths, exempt_preferences: list_exempt_preferences(policy, group, uplinks) }
 }

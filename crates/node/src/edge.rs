@@ -46,8 +46,8 @@ pub(crate) use self::refusal_log::{RefusalCause, RefusalLog};
 pub(crate) use self::routed::RoutedPacket;
 use self::routed::RoutedState;
 pub(crate) use self::tracker::FragmentTable;
-use crate::authorization::make_path_rules;
 use crate::message::ShopProfile;
+use crate::path_rules::make_path_rules;
 use crate::work_queue::WorkQueue;
 use crate::{Event, FlowHandle};
 

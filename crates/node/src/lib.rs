@@ -20,6 +20,7 @@ mod message;
 mod open_retry;
 mod overload;
 mod packet;
+mod path_rules;
 mod policy_agent;
 mod rendezvous;
 mod settings;

@@ -26,8 +26,8 @@ use crate::intercept::firewall::check_chain_policies;
 use crate::intercept::{check_guard, check_uplink_overlaps, run_tool};
 use crate::reverse_path::is_filter_strict;
 use crate::socket::{create_socket, create_tun_device, get_unspecified};
+use crate::stored_uplinks::load_uplink_settings;
 use crate::tls_listener::bind_listener;
-use crate::uplinks::load_uplink_settings;
 use nestgate_control::store::Store;
 
 /// The smallest socket buffer limit of a hub or a connector in bytes: 10 ms at 3.35 Gbit/s.

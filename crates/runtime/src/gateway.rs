@@ -20,10 +20,11 @@ use crate::edge::{EdgeSettings, EdgeSockets};
 pub use crate::handover::Start;
 use crate::intercept::{BYPASS_MARK, GuardConfig, Interception, RuleInputs};
 use crate::socket::ReceiveRing;
+use crate::stored_uplinks::load_uplink_settings;
 use crate::supervisor::Supervisor;
 use crate::tls_listener::start_listener;
 use crate::tunnel_socket::Binding;
-use crate::uplinks::{ShopUplinks, load_uplink_settings};
+use crate::uplinks::ShopUplinks;
 use crate::worker::EventLoop;
 use nestgate_control::enrollment::start_enrollment_service;
 
@@ -189,6 +190,7 @@ impl EdgeConfig<'_> {
             // Until the store answers, the worker must refuse each datagram: the kernel refuses few.
             let inputs = RuleInputs::load(supervisor.config, config.clone(), uplinks);
             let mut inputs = inputs.with_workers(targets.collect::<anyhow::Result<_>>()?);
+            inputs.forwards = forwards.to_vec();
             inputs.roster = supervisor.roster.clone().or(inputs.roster);
             supervisor.interception = Some(Interception::new(inputs)?);
         }

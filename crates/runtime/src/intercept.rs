@@ -49,7 +49,7 @@ use self::ruleset::{build_guard_table, build_table, build_update};
 use self::state_file::StateFile;
 pub(crate) use self::table_monitor::watch_table_deletions;
 use self::table_monitor::{TableMonitor, is_table_absent};
-use crate::config::{GatewayConfig, InterceptConfig};
+use crate::config::{ForwardConfig, GatewayConfig, InterceptConfig};
 use crate::handover::Successor;
 use crate::netlink::Monitor;
 use nestgate_control::bypass;
@@ -120,6 +120,7 @@ pub(crate) struct RuleInputs {
     /// The `interface` of each of a shop's uplinks. Traffic from those is never intercepted.
     pub(crate) uplink_interfaces: Vec<Option<String>>,
     pub(crate) workers: Vec<WorkerTarget>,
+    pub(crate) forwards: Vec<ForwardConfig>,
     /// The policy in force or, before that, the one on the disk.
     pub(crate) policy: Option<Arc<Policy>>,
     pub(crate) is_policy_in_force: bool,
@@ -361,6 +362,7 @@ impl RuleInputs {
             config,
             uplink_interfaces,
             workers: Vec::new(),
+            forwards: Vec::new(),
             policy,
             is_policy_in_force: false,
             group: addresses.group.clone(),

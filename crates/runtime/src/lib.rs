@@ -25,6 +25,7 @@ mod service_manager;
 pub mod shop_history;
 mod socket;
 pub mod standard_error;
+mod stored_uplinks;
 mod supervisor;
 mod time_budget;
 mod tls_listener;

@@ -186,7 +186,9 @@ pub(crate) fn hand_over_rules(admin_socket: &Path) {
         thread::sleep(POLL_INTERVAL);
         snapshot = fetch_snapshot(admin_socket);
     }
-    if let Err(error) = snapshot.and_then(|snapshot| remove_unknown_rules(&snapshot)) {
+    if let Err(error) =
+        snapshot.and_then(|it| remove_unknown_rules(it.rule_format, &it.software_version))
+    {
         error!("cannot remove the rules that the new process may not know: {error:#}");
     }
 }

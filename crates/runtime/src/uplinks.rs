@@ -1,15 +1,13 @@
 //! The main thread's part in a shop's uplinks: their sockets, their byte counts and their files.
 
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, Write};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use anyhow::Context;
 use nestgate_control::bypass::record_destination;
 use nestgate_control::store::replace_file;
 use nestgate_node::{StoredUplinks, UplinkChange, UplinkSettings, UplinkSockets};
 use serde::Serialize;
-use serde::de::DeserializeOwned;
 use time::OffsetDateTime;
 use tracing::warn;
 
@@ -17,12 +15,12 @@ use crate::clock::get_time;
 use crate::config::{ShopConfig, UplinkConfig};
 use crate::intercept::list_host_routes;
 use crate::log_queue::LogQueue;
+use crate::stored_uplinks::{UPLINKS_FILE_NAME, list_interfaces, load_file};
 use crate::tunnel_socket::Binding;
 use crate::usage::{HostCounters, Usage, UsageRecord};
 use crate::worker::{Command, WorkerHandle};
 
 const USAGE_FILE_NAME: &str = "usage.json";
-const UPLINKS_FILE_NAME: &str = "uplinks.json";
 /// The longest time between two saves of the counts. A power loss discards at most this much.
 const SAVE_INTERVAL: Duration = Duration::from_secs(60);
 /// One save in progress, and later ones.
@@ -41,20 +39,6 @@ pub(crate) struct ShopUplinks {
     writer: LogQueue<State>,
     /// What the writer was last given, and when.
     saved: (UsageRecord, Instant),
-}
-
-/// The uplinks of `config`, and those in its state directory.
-pub(crate) fn load_uplink_settings(config: &ShopConfig) -> UplinkSettings {
-    UplinkSettings {
-        configured: config.uplinks.clone(),
-        lan_interfaces: config.get_lan_interfaces().to_vec(),
-        stored: load_file(&config.gateway.state_directory.join(UPLINKS_FILE_NAME)),
-    }
-}
-
-/// The `interface` of each uplink with which the shop of `config` starts.
-pub(crate) fn load_uplink_interfaces(config: &ShopConfig) -> Vec<Option<String>> {
-    list_interfaces(&config.uplinks, &load_uplink_settings(config).list_initial_sockets())
 }
 
 impl ShopUplinks {
@@ -147,25 +131,6 @@ impl ShopUplinks {
     fn save_state(&mut self, record: UsageRecord) {
         self.writer.try_push((record.clone(), self.stored.clone()));
         self.saved = (record, Instant::now());
-    }
-}
-
-/// The interface of a configured uplink does not become a LAN when the policy removes that uplink.
-fn list_interfaces(configured: &[UplinkConfig], sockets: &UplinkSockets) -> Vec<Option<String>> {
-    let is_added =
-        |uplink: &&UplinkConfig| configured.iter().all(|it| it.interface != uplink.interface);
-    let uplinks = configured.iter().chain(sockets.iter().flatten().filter(is_added));
-    uplinks.map(|uplink| uplink.interface.clone()).collect()
-}
-
-/// An absent or unreadable file counts as empty.
-fn load_file<T: DeserializeOwned + Default>(path: &Path) -> T {
-    match std::fs::read(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => T::default(),
-        bytes => (bytes.context("cannot read it"))
-            .and_then(|bytes| Ok(serde_json::from_slice(&bytes)?))
-            .inspect_err(|error| warn!("ignoring {}: {error:#}", path.display()))
-            .unwrap_or_default(),
     }
 }
 

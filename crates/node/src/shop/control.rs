@@ -12,12 +12,12 @@ use super::hub_link::{HubState, SessionConnector};
 use super::keepalive::{Activity, Schedule};
 use super::secondary::set_attachment;
 use super::services::iter_preferred_connectors;
-use crate::authorization::make_path_rules;
 use crate::edge::SESSION_TIMEOUT;
 use crate::message::{
     Answer, Bottleneck, ConnectorReport, ConnectorState, MAX_CONNECTORS_PER_MESSAGE,
     MAX_WATCHED_CONNECTORS, Message, Query,
 };
+use crate::path_rules::make_path_rules;
 use crate::shop_event::ShopEvent;
 
 /// The time between runs of the control loop: during a comparison of hubs, while something is

@@ -9,21 +9,20 @@ use super::routing::{
     CLAIM_TABLE, Route, RoutingTables, TRANSIT_TABLE, TUN_TABLE, UNTRUSTED_TABLE,
 };
 use super::run_transaction;
-use crate::admin::Snapshot;
 
 /// Increases when a release adds a table, a routing rule or a kind of route. Releases that report
 /// none have 0.
 pub(crate) const RULE_FORMAT: u32 = 1;
 
-/// Call it once the gateway with the status `successor` has taken over the rules.
-pub(crate) fn remove_unknown_rules(successor: &Snapshot) -> anyhow::Result<()> {
-    if successor.rule_format >= RULE_FORMAT {
+/// Call it once a successor with `rule_format` and `software_version` has taken over the rules.
+pub(crate) fn remove_unknown_rules(rule_format: u32, software_version: &str) -> anyhow::Result<()> {
+    if rule_format >= RULE_FORMAT {
         return Ok(());
     }
     let routing = RoutingTables::open()?;
     [false, true].into_iter().try_for_each(|is_ipv6| routing.delete_transit_rules(is_ipv6))?;
     routing.set_routes(TRANSIT_TABLE..=TRANSIT_TABLE, &routing.list_routes()?, &BTreeSet::new())?;
-    if !successor.software_version.starts_with("0.1.") {
+    if !software_version.starts_with("0.1.") {
         let known_priorities = [BARRIER_PRIORITY, BREAKOUT_PRIORITY];
         // It installs its own forwarding block again if it needs one.
         routing.delete_lan_rules(|rule| !known_priorities.contains(&rule.priority))?;

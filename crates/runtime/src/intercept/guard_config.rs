@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::RuleInputs;
 use super::state_file::StateFile;
 use crate::config::{ConfigFile, ConnectorConfig, GatewayConfig, InterceptConfig, ShopConfig};
-use crate::uplinks::load_uplink_interfaces;
+use crate::stored_uplinks::load_uplink_interfaces;
 
 const FILE_NAME: &str = "guard.json";
 /// The systemd units set it to a directory that does not depend on the configuration file.

@@ -2,17 +2,19 @@
 
 use std::collections::BTreeSet;
 use std::fmt::Display;
+use std::net::IpAddr;
 
 use ipnet::IpNet;
 use nestgate_control::bypass::CONTROL_PRIORITY;
 use nestgate_policy::{Opener, PortRange, Protocol, Rule, is_same_name};
-use nestgate_wire::{Class, Role};
+use nestgate_wire::{Class, Role, Transport};
 
 use super::prefixes::RulePlan;
 use super::{
     BYPASS_MARK, BYPASS_MASK, PROXY_MARK, REPLY_MARK, RuleInputs, SYN_MARK, TRANSIT_MARK, TUN_MTU,
     TUN_NAME_PREFIX, VIDEO_RECORD_LENGTH, VOICE_RECORD_LENGTH,
 };
+use crate::config::ForwardConfig;
 
 /// Deletes the tables if they exist. What follows in a file is applied in the same transaction.
 pub(super) const DELETE_TABLE: &str = "table inet nestgate\ndelete table inet nestgate
@@ -67,6 +69,7 @@ pub(super) fn build_table(inputs: &RuleInputs, plan: &RulePlan) -> String {
     });
     let output = [
         remember_replies,
+        vec![format!("meta mark {TRANSIT_MARK} accept")],
         build_connector_output(inputs),
         LINK_MAINTENANCE.map(str::to_owned).into(),
         vec![format!("meta mark & {BYPASS_MASK} == {BYPASS_MARK} accept")],
@@ -84,7 +87,14 @@ pub(super) fn build_table(inputs: &RuleInputs, plan: &RulePlan) -> String {
             Some("filter hook prerouting priority mangle"),
             &build_for_tunnel_prefixes("goto intercept"),
         ),
-        build_chain("output", Some("route hook output priority mangle"), &output.concat()),
+        // While a table is replaced, a packet can pass both tables. That of an earlier release would
+        // proxy a packet with `TRANSIT_MARK`, so it must come first.
+        build_chain("output", Some("route hook output priority mangle + 1"), &output.concat()),
+        build_chain(
+            "forwards",
+            Some("filter hook input priority filter"),
+            &build_forward_check(inputs),
+        ),
         build_chain(
             "clamp",
             Some("filter hook forward priority mangle"),
@@ -299,16 +309,40 @@ fn build_tracking_chain(inputs: &RuleInputs, plan: &RulePlan) -> String {
     build_chain("tracking", None, is_needed.then(|| "ct state new".to_owned()).as_slice())
 }
 
-/// Drops packets from other interfaces, and delivers those of the gateway's TCP connections.
-fn build_interception(inputs: &RuleInputs) -> Vec<String> {
-    let mut rules = vec!["fib daddr type local accept".to_owned()];
-    rules.extend(
-        inputs.uplink_interfaces.iter().flatten().map(|name| format!("iifname {name:?} drop")),
-    );
+/// Drops packets from an uplink, or from an interface outside `interfaces`.
+fn build_interface_check(inputs: &RuleInputs) -> Vec<String> {
+    let uplinks = inputs.uplink_interfaces.iter().flatten();
+    let mut rules = Vec::from_iter(uplinks.map(|name| format!("iifname {name:?} drop")));
     if !inputs.config.interfaces.is_empty() {
         let others = inputs.config.interfaces.iter().map(|name| format!(" iifname != {name:?}"));
         rules.push(format!("iifname != \"lo\"{} drop", others.collect::<String>()));
     }
+    rules
+}
+
+/// Applies that check to the forwards: Linux accepts a packet for a local address on any interface.
+fn build_forward_check(inputs: &RuleInputs) -> Vec<String> {
+    let checks = build_interface_check(inputs);
+    let build_rules = |ForwardConfig { transport, listen, .. }: &ForwardConfig| {
+        let address = match listen.ip().to_canonical() {
+            IpAddr::V4(ip) if ip.is_unspecified() => "meta nfproto ipv4".to_owned(),
+            IpAddr::V6(ip) if ip.is_unspecified() => String::new(),
+            IpAddr::V4(ip) => format!("ip daddr {ip}"),
+            IpAddr::V6(ip) => format!("ip6 daddr {ip}"),
+        };
+        let protocol = if *transport == Transport::Tcp { "tcp" } else { "udp" };
+        let condition =
+            format!("{address} {protocol} dport {} fib daddr type local", listen.port());
+        checks.iter().map(move |check| format!("{condition} {check}"))
+    };
+    let from_tunnel = format!("iifname \"{TUN_NAME_PREFIX}*\" accept");
+    [from_tunnel].into_iter().chain(inputs.forwards.iter().flat_map(build_rules)).collect()
+}
+
+/// Drops packets from other interfaces, and delivers those of the gateway's TCP connections.
+fn build_interception(inputs: &RuleInputs) -> Vec<String> {
+    let mut rules = vec!["fib daddr type local accept".to_owned()];
+    rules.extend(build_interface_check(inputs));
     rules.extend(build_source_check(inputs));
     // Other TCP goes to a TUN device: it is routed, or another connector may have its connection.
     let unmarked_tcp = format!("tcp flags & (syn | ack) != syn meta mark != {PROXY_MARK}");
