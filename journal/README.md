@@ -5,6 +5,9 @@ so its constants and figures may have changed. The pages under [docs/](../README
 The last column marks entries whose design or results were replaced. "The first release" is commit `5796d34`, with protocol
 version 1, and "the second release" is 0.1.0, commit `68382b9`.
 
+Each file `bug-*.md` describes one bug: who found it, how it showed, its cause, its fix and its tests. The names such as
+`store-11` are those of the [regression cases](../tests/regressions/README.md).
+
 ## Architecture and protocol
 
 | entry | subject | superseded |
