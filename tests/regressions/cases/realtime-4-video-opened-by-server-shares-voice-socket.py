@@ -1,4 +1,4 @@
-"""Voice does not share a receive queue with video (BUGS.md, group G; B3).
+"""Voice does not share a receive queue with video.
 
 Trigger: as in record-8, a shop has 2 ms of CPU time per 100 ms, and cameras send more video
 (DSCP 34) than it can read. Here the recorder in the data centre sends the first datagram of
