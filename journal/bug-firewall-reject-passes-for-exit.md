@@ -1,6 +1,6 @@
 # A firewall's `reject` passed for a connector's exit
 
-Known from [false resets](false-resets.md), and reproduced by the case `pool-3`.
+Known from [false resets](false-resets.md), and reproduced by the cases `pool-3` and `pool-5`.
 
 ## Symptom
 
@@ -13,20 +13,30 @@ Port-unreachable errors and 0.75 s of silence are all that a hub sees of an exit
 
 ## Fix
 
-A connector that cannot reach a hub tells the other connectors four times a second, and they tell that hub. The report
-counts as a packet from the connector, so its streams get the 30 s of a silent one. New flows and calls move as before.
+The first fix made a connector that cannot reach a hub tell the other connectors, which tell that hub. It left the
+resets if the firewall also cut the connector off from them, or if there was none (`pool-5`).
+
+Now each connector worker keeps an idle TLS connection to each hub's port 443, which hubs already serve. The kernel closes
+it with a FIN however the process ends. Once a run has opened one, the hub reports its exit only after that FIN. A
+reset or a timeout of the connection proves nothing, since a firewall causes those too.
+
+| other proof | why not |
+| --- | --- |
+| a helper process that sends a last message | systemd, a container's exit and `killall` end it together with the connector |
+| an nftables table that dies with the process, and suppresses the host's errors | it needs privileges, and misses a firewall on the way that answers from the connector's address |
 
 ## What remains
 
-The resets remain if the firewall also cuts the connector off from all other connectors, or if there is none. Every packet
-that any gateway then receives equals that of an exit. A hub would need a proof that a dead process can give, such as the
-FIN of a TCP connection to each hub, which is not built. Without one, the choice is between these resets and a wait of 30 s
-after every crash, and the promise about exits requires the former.
+A connector that never reaches the hub's port 443, or a hub or connector of an older release, has no such connection.
+The errors and the silence then decide as before, because the promise about exits rules out a wait of 30 s after every
+crash.
 
 ## Cost
 
-While a hub is down, each worker sends each other connector four small messages a second.
+One idle TCP connection per connector worker and hub, with a keepalive every 10 s. If it has broken and the connector dies
+before it is replaced, shops learn of the exit only from the restart or after 30 s.
 
 ## Tests
 
-The case, which fails without the fix.
+`pool-5` has one connector. `pool-3` has two, and hubs without a TCP listener. `connectors-5` shows that a kill is still
+recognized.

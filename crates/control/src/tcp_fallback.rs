@@ -1,4 +1,5 @@
-//! The TLS connections on a hub's TCP port 443, which carry tunnels and enrollments.
+//! The TLS connections on a hub's TCP port 443, which carry tunnels and enrollments, or show
+//! that a connector runs.
 //!
 //! TLS is there because firewalls admit it. It authenticates neither end, and is trusted no more
 //! than UDP is: everything inside has a Noise handshake with the hub's key.
@@ -6,6 +7,7 @@
 use std::io::{self, Write};
 use std::net::IpAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use nestgate_wire::packet::Priority;
 use rustls::client::Resumption;
@@ -16,15 +18,22 @@ use rustls::server::NoServerSessionStorage;
 use rustls::{
     ClientConfig, ClientConnection, DigitallySignedStruct, ServerConfig, SignatureScheme,
 };
+use socket2::TcpKeepalive;
 
 /// The port that shops dial, at each of a hub's addresses.
 pub const TCP_FALLBACK_PORT: u16 = 443;
 /// The bytes of an encoded [`Preface`].
 pub const PREFACE_LENGTH: usize = 24;
+/// Keeps a firewall's state for an idle liveness connection, so that its FIN passes.
+pub const LIVENESS_KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
+    .with_time(Duration::from_secs(10))
+    .with_interval(Duration::from_secs(10))
+    .with_retries(6);
 
 const MAGIC: [u8; 4] = *b"ngt1";
 const TUNNEL: u8 = 1;
 const ENROLLMENT: u8 = 2;
+const LIVENESS: u8 = 3;
 
 /// A random number that joins the two connections of one path.
 pub type ChannelId = [u8; 16];
@@ -36,6 +45,11 @@ pub enum Preface {
     Tunnel(TunnelPreface),
     /// The messages of an enrollment follow.
     Enrollment,
+    /// The hub answers with one byte, and nothing follows until the connector's process ends.
+    Liveness {
+        /// That of the connector's worker, which it sends only in encrypted handshakes.
+        run_id: u64,
+    },
 }
 
 /// What a connection with tunnel packets belongs to.
@@ -56,6 +70,10 @@ impl Preface {
         bytes[..4].copy_from_slice(&MAGIC);
         match self {
             Self::Enrollment => bytes[4] = ENROLLMENT,
+            Self::Liveness { run_id } => {
+                bytes[4] = LIVENESS;
+                bytes[5..13].copy_from_slice(&run_id.to_be_bytes());
+            }
             Self::Tunnel(TunnelPreface { priority, worker_index, channel_id }) => {
                 let [high, low] = worker_index.to_be_bytes();
                 bytes[4..8].copy_from_slice(&[TUNNEL, *priority as u8, high, low]);
@@ -69,6 +87,9 @@ impl Preface {
     pub fn parse(bytes: &[u8; PREFACE_LENGTH]) -> Option<Self> {
         match *bytes.strip_prefix(&MAGIC)? {
             [ENROLLMENT, ..] => Some(Self::Enrollment),
+            [LIVENESS, ref rest @ ..] => {
+                Some(Self::Liveness { run_id: u64::from_be_bytes(*rest.first_chunk()?) })
+            }
             [TUNNEL, priority, high, low, ref channel_id @ ..] => {
                 Some(Self::Tunnel(TunnelPreface {
                     priority: *Priority::ALL.get(usize::from(priority))?,

@@ -251,6 +251,8 @@ pub enum Event {
         /// The start of the IP packet.
         quote: Vec<u8>,
     },
+    /// A connector's tunnel to a hub has come up or has failed.
+    HubStateChanged,
     /// What a connector reaches has changed, and with it the metrics of the routes that it publishes.
     Reachability(Reachability),
     /// A shop has learned its addresses, or they have changed.
@@ -263,6 +265,18 @@ pub enum Event {
     Diagnostic(DiagnosticRequest),
     /// A drain is complete, and the process can exit.
     Drained,
+}
+
+/// What a hub knows of a connector's process from its liveness connections.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Liveness {
+    /// It has never opened one.
+    #[default]
+    Unknown,
+    /// It has opened one, and its kernel has not closed that.
+    Running,
+    /// Its kernel has closed the last one with a FIN.
+    Ended,
 }
 
 /// What a connector reaches.

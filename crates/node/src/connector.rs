@@ -9,11 +9,13 @@ mod reporter;
 mod role;
 mod transit;
 
+use std::collections::BTreeMap;
+use std::net::IpAddr;
 use std::time::Duration;
 
 use nestgate_proxy::Side;
 use nestgate_wire::packet::{Packet, Priority};
-use nestgate_wire::{DropCause, DropCounters, MAX_PATHS, ResetReason, Role, Timestamp};
+use nestgate_wire::{DropCause, DropCounters, GatewayId, MAX_PATHS, ResetReason, Role, Timestamp};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -87,6 +89,22 @@ impl Connector {
         }
     }
 
+    /// The identifier of this worker's run, as its hubs know it.
+    pub fn get_run_id(&self) -> u64 {
+        self.identity.run_id
+    }
+
+    /// Each hub of the policy, with its address if a tunnel to it works.
+    pub fn list_hub_addresses(&self) -> BTreeMap<GatewayId, Option<IpAddr>> {
+        let mut hubs = BTreeMap::new();
+        for (_, Leg { dialer, .. }) in &self.hubs.legs {
+            let path = dialer.get_path(0).filter(|path| path.is_up());
+            let address: &mut Option<_> = hubs.entry(dialer.hub).or_default();
+            *address = address.or(path.map(|path| path.get_address().remote.ip()));
+        }
+        hubs
+    }
+
     fn receive_packet(
         &mut self,
         now: Timestamp,
@@ -131,6 +149,7 @@ impl Connector {
             if leg.condition.is_up != was_up {
                 tracing::info!(hub = leg.dialer.name, is_up = !was_up, "hub state changed");
                 self.query_pool_members(index);
+                self.sessions.events.push_back(Event::HubStateChanged);
             }
             self.move_relays(now);
             for session in self.sessions.list_indexes() {

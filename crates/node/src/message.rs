@@ -88,6 +88,8 @@ pub(crate) enum Message {
     ConnectorAlive { connector: GatewayId, worker_index: u16, run_id: u64, hub: GatewayId },
     /// Hub to shop, before the answer with `answer_number`: reports that do not fit that one.
     FurtherReports { answer_number: u32, reports: Vec<ConnectorReport> },
+    /// Hub to connector: the process with this run of a worker has ended.
+    ConnectorExited { connector: GatewayId, run_id: u64 },
 }
 
 /// A message between an operator and a shop, which the hub cannot read.

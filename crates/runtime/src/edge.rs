@@ -6,6 +6,7 @@ mod dispatch;
 mod flow_log;
 mod handover;
 mod listener;
+mod liveness;
 mod neighbor;
 mod pool;
 pub(crate) mod raw;
@@ -35,6 +36,7 @@ use tracing::{debug, warn};
 use self::datagram::{Datagrams, Delivery};
 use self::dispatch::Origin;
 use self::flow_log::FlowLog;
+use self::liveness::LivenessDialer;
 use self::raw::RawSockets;
 use self::socket_lookup::SocketLookup;
 use self::tcp::TcpProxy;
@@ -55,6 +57,8 @@ pub(crate) struct EdgeSettings<'a> {
     pub(crate) intercept: Option<&'a InterceptConfig>,
     pub(crate) forwards: &'a [ForwardConfig],
     pub(crate) is_connector: bool,
+    /// The source address of a connector's packets to its hubs.
+    pub(crate) bind_address: Option<IpAddr>,
     pub(crate) worker_index: u16,
     pub(crate) worker_count: u16,
     pub(crate) log: EventLog,
@@ -76,6 +80,7 @@ pub(crate) struct EdgeSockets {
     /// Present at a connector that has a TUN device.
     socket_lookup: Option<SocketLookup>,
     is_connector: bool,
+    liveness: LivenessDialer,
     /// Each forward, with the index of its socket while this worker serves it.
     forwards: Vec<(ForwardConfig, Option<usize>)>,
     roster: Option<Arc<Roster>>,
@@ -117,6 +122,7 @@ impl EdgeSockets {
             reassembler: Reassembler::new(),
             socket_lookup: None,
             is_connector: settings.is_connector,
+            liveness: LivenessDialer::new(settings.bind_address),
             forwards: settings.forwards.iter().map(|forward| (forward.clone(), None)).collect(),
             roster: settings.roster,
             worker_index: settings.worker_index,
@@ -192,6 +198,10 @@ impl EdgeSockets {
             }
         }
         Ok(())
+    }
+
+    fn maintain_liveness(&mut self, edge: &mut impl Edge) {
+        downcast_connector(edge).into_iter().for_each(|it| self.liveness.maintain_connections(it));
     }
 
     /// Closes the forwards that the roster has moved to another worker.
@@ -303,6 +313,7 @@ impl<G: Edge> Applications<G> for EdgeSockets {
                     self.dispatch_packet(edge, &packet, received_at, Origin::Pool(hop));
                 }
             }
+            Event::HubStateChanged => self.maintain_liveness(edge),
             Event::LookupRequested(request) => self.answer_lookup(edge, request),
             Event::LookupResumed(key) => self.resume_lookup(edge, key),
             Event::PacketUndelivered { quote } => {
@@ -338,6 +349,7 @@ impl<G: Edge> Applications<G> for EdgeSockets {
         }
         self.tcp.handle_tick(edge);
         self.maintain_transits(edge);
+        self.maintain_liveness(edge);
         self.report_source_ports(edge);
         self.datagrams.handle_tick();
         self.socket_lookup.iter_mut().for_each(SocketLookup::clear_cache);

@@ -173,6 +173,7 @@ impl EdgeConfig<'_> {
             let host_clock = crate::clock::HostClockReader::new(supervisor.config);
             let settings = EdgeSettings {
                 is_connector: role == Role::Connector,
+                bind_address: self.bindings.first().and_then(|binding| binding.address),
                 intercept,
                 forwards,
                 worker_index,

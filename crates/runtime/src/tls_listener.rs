@@ -1,7 +1,9 @@
 //! A hub's listener. Its thread completes the TLS handshakes, so they take no time from a worker.
 
+mod liveness;
+
 use std::collections::BTreeMap;
-use std::io::{ErrorKind, Read};
+use std::io::{ErrorKind, Read, Write};
 use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
 use std::sync::Arc;
@@ -18,6 +20,7 @@ use nix::sys::resource::{Resource, getrlimit};
 use socket2::{Socket, Type};
 use tracing::{debug, warn};
 
+use self::liveness::LivenessConnections;
 use crate::event_source::register_source;
 use crate::health::{Health, Subject};
 use crate::socket::{create_socket, to_ip_address};
@@ -72,6 +75,7 @@ pub(crate) fn start_listener(
         config: create_server_config()?,
         limits: ConnectionLimits::new(getrlimit(Resource::RLIMIT_NOFILE)?.0),
         handshakes: BTreeMap::new(),
+        liveness: LivenessConnections::new(),
         accepted_count: 0,
         warned_at: None,
         workers,
@@ -115,6 +119,7 @@ struct Listener {
     limits: ConnectionLimits,
     /// By their tokens, which increase, so the oldest is first.
     handshakes: BTreeMap<Token, Box<Handshake>>,
+    liveness: LivenessConnections,
     accepted_count: usize,
     warned_at: Option<Instant>,
     workers: Vec<WorkerHandle>,
@@ -137,13 +142,15 @@ impl Listener {
         _ = rustix::process::nice(NICE_INCREMENT);
         let mut events = Events::with_capacity(BATCH_SIZE);
         loop {
-            let timeout = if self.accept_connections() { Duration::ZERO } else { CHECK_INTERVAL };
+            let interval = self.liveness.report_runs(&self.workers).min(CHECK_INTERVAL);
+            let timeout = if self.accept_connections() { Duration::ZERO } else { interval };
             // A valid epoll descriptor fails only with EINTR, which leaves `events` empty.
             _ = self.poll.poll(&mut events, Some(timeout));
             for event in &events {
                 if let Err(error) = self.advance_handshake(event.token()) {
                     debug!("closed a TLS connection: {error:#}");
                 }
+                self.liveness.handle_event(event.token());
             }
             while let Some(oldest) = self.handshakes.first_entry()
                 && oldest.get().started_at.elapsed() > HANDSHAKE_TIMEOUT
@@ -205,9 +212,16 @@ impl Listener {
             self.handshakes.insert(token, handshake);
             return Ok(());
         };
-        let Handshake { socket, remote, session, permit, .. } = *handshake;
-        self.poll.registry().deregister(&mut SourceFd(&socket.as_raw_fd()))?;
+        let Handshake { socket, remote, mut session, permit, .. } = *handshake;
+        if !matches!(preface, Preface::Liveness { .. }) {
+            self.poll.registry().deregister(&mut SourceFd(&socket.as_raw_fd()))?;
+        }
         match preface {
+            Preface::Liveness { run_id } => {
+                session.writer().write_all(&[0])?;
+                write_records(&mut session, &socket)?;
+                self.liveness.add_connection(token, socket, run_id, permit)?;
+            }
             Preface::Enrollment => {
                 let service = self.enrollment.as_ref().context("`enrollment_listen` is not set")?;
                 socket.set_nonblocking(false)?;

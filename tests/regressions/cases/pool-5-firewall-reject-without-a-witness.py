@@ -1,8 +1,9 @@
 """A firewall that rejects the hubs, and cuts a connector off from all others, resets live flows.
 
-Trigger: that of pool-3, with one connector. CONTROL=1 drops the packets instead.
+Trigger: that of pool-3, with one connector, and hubs with their default TCP listener. CONTROL=1
+drops the packets instead.
 Expected: the connector still runs, so its connection stalls and continues.
-Failure: nobody can tell the fault from an exit, and the shop resets the connection.
+Failure: the hubs take the fault for an exit, and the shop resets the connection.
 """
 
 import os
@@ -10,4 +11,5 @@ import runpy
 from pathlib import Path
 
 os.environ["CONNECTOR_COUNT"] = "1"
+os.environ["HAS_TCP_LISTENER"] = "1"
 runpy.run_path(str(next(Path(__file__).parent.glob("pool-3-*.py"))))

@@ -82,6 +82,7 @@ impl LegReceiver<'_> {
                 Message::Signal(signal) => self.handle_signal(signal),
                 message @ (Message::PoolMembers(..)
                 | Message::PoolRelay { .. }
+                | Message::ConnectorExited { .. }
                 | Message::PolicyPart { .. }) => {
                     self.pool_messages.push(message);
                     Ok(())

@@ -333,6 +333,12 @@ impl Connector {
             respondents = ownership.list_respondents(now, attempt, &candidates);
             let (own_id, is_complete) =
                 (ownership.pool.get_id(), ownership.pool.knows_all_connectors(now));
+            // An end of a connection between shops cannot send its reset once its process has ended.
+            if key.kind == LookupKind::Segment
+                && roster.find_by_address(key.tuple.source.ip()).is_some()
+            {
+                respondents.retain(|it| it.is_awaited || !ownership.pool.has_exited(it.id));
+            }
             verdict = select_owner(key.kind, own_id, &respondents, is_complete);
         } else if key.kind == LookupKind::Datagram {
             verdict = Verdict::Local;

@@ -288,6 +288,18 @@ impl Pool {
         self.members.has_failed(now, connector, shop)
     }
 
+    /// Takes a hub's report that the run `run_id` of a worker of `connector` has ended.
+    pub(super) fn record_exit(&mut self, connector: GatewayId, run_id: u64) {
+        if self.connectors.contains_key(&connector) {
+            self.members.record_exit(connector, run_id);
+        }
+    }
+
+    /// Whether the latest process of `connector` that this worker knows has ended.
+    pub(super) fn has_exited(&self, connector: GatewayId) -> bool {
+        self.members.has_exited(connector)
+    }
+
     /// Asks that worker, if it is reachable.
     pub(super) fn send_question(
         &mut self,
@@ -383,7 +395,8 @@ impl Pool {
             let (detector, ports) = (&mut self.reorder_detector, self.source_ports);
             let sender =
                 inbound.handle_packet(now, &self.connectors, received, ports, detector, events)?;
-            if let Some(NewSender { member, is_new_process }) = sender {
+            if let Some(NewSender { member, run_id, is_new_process }) = sender {
+                self.members.record_run(member.id, run_id);
                 if is_new_process {
                     self.restarted.insert(member.id);
                     self.links.retain(|link| {

@@ -114,7 +114,7 @@ impl Connector {
         }
     }
 
-    /// Takes a `PoolMembers`, `PoolRelay` or `PolicyPart` message from `leg`.
+    /// Takes a `PoolMembers`, `PoolRelay`, `ConnectorExited` or `PolicyPart` message from `leg`.
     pub(super) fn handle_pool_message(
         &mut self,
         now: Timestamp,
@@ -146,6 +146,10 @@ impl Connector {
             Message::PoolRelay { connector, worker_index, mut packet } => {
                 let remote = RelayAddress { connector, worker_index, leg }.encode();
                 self.handle_pool_packet(now, ReceivedPacket::new(now, 0, remote, &mut packet))
+            }
+            Message::ConnectorExited { connector, run_id } => {
+                ownership.pool.record_exit(connector, run_id);
+                Ok(())
             }
             _ => Ok(()),
         }

@@ -80,7 +80,10 @@ impl Hub {
                     legs.peers[index].state.exit.alive_at = now;
                 }
             }
-            Message::PoolQuery => self.send_pool_members(index),
+            Message::PoolQuery => {
+                self.send_pool_members(index);
+                self.announce_exits(&self.connectors.table.list_indexes(), &[index]);
+            }
             Message::PolicyRequest { .. } => {
                 let tunnel = &mut self.connectors.table.schedule_peer(index).tunnel;
                 self.policy.handle_transfer(now, message.clone(), &mut Default::default(), tunnel);
@@ -151,6 +154,7 @@ impl Hub {
                 select_worker(shop, worker_count) == key.worker_index
                     && query.connectors.iter().any(|watched| watched.0 == key.id)
             });
+            self.announce_exits(&[index], &self.connectors.table.list_indexes());
         }
     }
 

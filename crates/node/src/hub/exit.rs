@@ -1,14 +1,17 @@
 //! Tells a connector's exit from a firewall's `reject`. Both answer with ICMP port-unreachable errors.
 //!
-//! Behind such a firewall the connector keeps sending, to this hub or to the other connectors, so only
-//! its silence confirms the errors.
+//! The FIN of the connector's liveness connection decides. If the connector has never opened one,
+//! only its silence confirms the errors: behind such a firewall it keeps sending, to this hub or to
+//! the other connectors.
 
 use std::time::Duration;
 
 use nestgate_tunnel::Path;
 use nestgate_wire::Timestamp;
 
-use crate::message::ConnectorState;
+use super::Hub;
+use crate::Liveness;
+use crate::message::{ConnectorState, Message};
 
 /// A running connector pings a failed path three times within this.
 const CONFIRMATION_TIME: Duration = Duration::from_millis(750);
@@ -19,6 +22,7 @@ pub(super) struct ExitDetector {
     rejected_at: Option<Timestamp>,
     /// When another connector last reported that this one runs.
     pub(super) alive_at: Timestamp,
+    liveness: Liveness,
 }
 
 impl ExitDetector {
@@ -33,8 +37,14 @@ impl ExitDetector {
         };
         let received_at =
             path.get_receive_time().unwrap_or_default().max(self.alive_at).max(rejected_at);
-        // Once the connector has outlived the first error, a later pause is no exit either.
-        if received_at - rejected_at < CONFIRMATION_TIME && now - received_at >= CONFIRMATION_TIME {
+        let can_have_exited = match self.liveness {
+            // Once the connector has outlived the first error, a later pause is no exit either.
+            Liveness::Unknown => received_at - rejected_at < CONFIRMATION_TIME,
+            Liveness::Running => false,
+            Liveness::Ended => true,
+        };
+        // After an upgrade, the successor replaces the tunnel within this time.
+        if can_have_exited && now - received_at >= CONFIRMATION_TIME {
             ConnectorState::Exited
         } else {
             ConnectorState::Rejecting
@@ -43,5 +53,34 @@ impl ExitDetector {
 
     fn get_rejection_time(&self, path: &Path) -> Option<Timestamp> {
         self.rejected_at.filter(|_| self.rejected_at > path.get_progress_time())
+    }
+}
+
+impl Hub {
+    /// Calls `find_liveness` with the run identifier of each connector worker. After `None`, the
+    /// previous state remains.
+    pub fn update_liveness(&mut self, mut find_liveness: impl FnMut(u64) -> Option<Liveness>) {
+        for (_, leg) in &mut self.connectors.table.peers {
+            let run_id = leg.tunnel.get_handshake_parameters().1.run_id;
+            leg.state.exit.liveness = find_liveness(run_id).unwrap_or(leg.state.exit.liveness);
+        }
+    }
+
+    /// Tells the connector workers at `recipients` about the exits of those at `indexes`.
+    pub(super) fn announce_exits(&mut self, indexes: &[usize], recipients: &[usize]) {
+        let legs = &mut self.connectors.table;
+        for &index in indexes {
+            let leg = &legs.peers[index];
+            if leg.state.state != ConnectorState::Exited {
+                continue;
+            }
+            let run_id = leg.tunnel.get_handshake_parameters().1.run_id;
+            let message = Message::ConnectorExited { connector: leg.key.id, run_id };
+            for &recipient in recipients {
+                if legs.peers[recipient].state.state.is_reachable() {
+                    message.send(&mut legs.schedule_peer(recipient).tunnel);
+                }
+            }
+        }
     }
 }

@@ -42,6 +42,7 @@ struct SenderState {
 /// A worker that has completed its handshake.
 pub(super) struct NewSender {
     pub(super) member: PoolMember,
+    pub(super) run_id: u64,
     /// Whether it replaces another process. After an upgrade, both have the same address.
     pub(super) is_new_process: bool,
 }
@@ -197,7 +198,7 @@ impl InboundTunnels {
             pending.keys,
         );
         let member = PoolMember { id, worker_index, worker_count, address: source.remote };
-        Ok(NewSender { member, is_new_process })
+        Ok(NewSender { member, run_id, is_new_process })
     }
 }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use nestgate_wire::{GatewayId, Timestamp};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::select_worker;
 
@@ -23,6 +23,10 @@ pub(in crate::connector) struct Member {
 pub(super) struct Members {
     /// Per connector, by the index of the worker.
     workers: FxHashMap<GatewayId, FxHashMap<u16, Member>>,
+    /// Per connector, the run of the worker that has last completed a handshake.
+    run_ids: FxHashMap<GatewayId, u64>,
+    /// The connectors that have not been heard since a hub announced their exit.
+    exited: FxHashSet<GatewayId>,
     /// When this worker joined the pool.
     joined_at: Timestamp,
 }
@@ -42,10 +46,30 @@ impl Members {
         let workers = self.workers.entry(connector).or_default();
         workers.retain(|_, member| member.worker_count == worker_count);
         workers.insert(worker_index, Member { worker_count, heard_at: now, source_ports });
+        self.exited.remove(&connector);
+    }
+
+    pub(super) fn record_run(&mut self, connector: GatewayId, run_id: u64) {
+        self.run_ids.insert(connector, run_id);
+        self.exited.remove(&connector);
+    }
+
+    /// Ignores the exit of another run than the known one. A hub that the next process does not reach
+    /// goes on announcing it.
+    pub(super) fn record_exit(&mut self, connector: GatewayId, run_id: u64) {
+        if self.run_ids.get(&connector).is_none_or(|known| *known == run_id) {
+            self.exited.insert(connector);
+        }
+    }
+
+    pub(super) fn has_exited(&self, connector: GatewayId) -> bool {
+        self.exited.contains(&connector)
     }
 
     pub(super) fn retain_connectors(&mut self, is_retained: impl Fn(&GatewayId) -> bool) {
         self.workers.retain(|connector, _| is_retained(connector));
+        self.run_ids.retain(|connector, _| is_retained(connector));
+        self.exited.retain(is_retained);
     }
 
     /// This worker's own pause is not the others' silence.
@@ -69,5 +93,23 @@ impl Members {
     pub(super) fn has_failed(&self, now: Timestamp, connector: GatewayId, shop: GatewayId) -> bool {
         let heard_at = self.find_member(connector, shop).map_or(self.joined_at, |it| it.heard_at);
         now - heard_at >= FAILURE_TIMEOUT
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_exit_of_the_known_run_counts() {
+        let (mut members, connector) = (Members::default(), GatewayId(1));
+        members.record_run(connector, 2);
+        members.record_exit(connector, 1);
+        assert!(!members.has_exited(connector));
+        members.record_exit(connector, 2);
+        assert!(members.has_exited(connector));
+        members.record_run(connector, 3);
+        members.record_exit(connector, 2);
+        assert!(!members.has_exited(connector));
     }
 }
