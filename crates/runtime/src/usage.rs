@@ -17,6 +17,8 @@ use time::OffsetDateTime;
 
 /// A wall clock before this year has not been set.
 const FIRST_VALID_YEAR: i32 = 2026;
+/// Two readings of the wall clock that are at most this many seconds apart are of a running clock.
+const MAX_CLOCK_STEP_S: i64 = 3600;
 /// The value of `schema` in the usage file.
 const USAGE_SCHEMA: u32 = 1;
 /// A count is saved early when it has grown by this share and by these bytes.
@@ -50,9 +52,53 @@ pub(crate) struct UsageRecord {
     /// The kernel's counters that `used_bytes` includes.
     #[serde(default)]
     counters: HostCounters,
+    /// The latest valid reading of the wall clock, in seconds since 1970.
+    #[serde(default)]
+    clock_s: i64,
+    /// The month that was left last. It continues if the clock returns to it.
+    #[serde(default)]
+    other_month: Option<MonthRecord>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct MonthRecord {
+    month: i32,
+    used_bytes: BTreeMap<String, u64>,
+    /// [`UsageRecord::clock_s`] when the month was left.
+    clock_s: i64,
 }
 
 impl UsageRecord {
+    /// The bytes count in an earlier month too, which is the true one if the clock is ahead.
+    fn add_bytes(&mut self, name: &str, byte_count: u64) {
+        let earlier = self.other_month.as_mut().filter(|other| Some(other.month) < self.month);
+        for counts in earlier.map(|it| &mut it.used_bytes).into_iter().chain([&mut self.used_bytes])
+        {
+            let count = counts.entry(name.to_owned()).or_default();
+            *count = count.saturating_add(byte_count);
+        }
+    }
+
+    /// Selects the month for the wall clock `now`. A clock that is behind, as after a boot without a
+    /// working RTC, changes nothing, unless it shows that the present month began by mistake.
+    fn follow_clock(&mut self, now: OffsetDateTime) {
+        let Some(current) = compute_month(now.unix_timestamp()) else { return };
+        let clock_s = std::mem::replace(&mut self.clock_s, now.unix_timestamp());
+        let month = *self.month.get_or_insert(current);
+        let resumed = self.other_month.take_if(|other| {
+            other.month == current && (current > month || self.clock_s > other.clock_s)
+        });
+        // Without this, a month in the far future would never end.
+        let has_run_into_month = compute_month(clock_s) == Some(current - 1)
+            && self.clock_s - clock_s <= MAX_CLOCK_STEP_S;
+        if current != month && (current > month || resumed.is_some() || has_run_into_month) {
+            let counts = resumed.map(|other| other.used_bytes).unwrap_or_default();
+            let used_bytes = std::mem::replace(&mut self.used_bytes, counts);
+            self.other_month = Some(MonthRecord { month, used_bytes, clock_s });
+            self.month = Some(current);
+        }
+    }
+
     /// Whether a crash would now lose more than [`MAX_UNSAVED_PERCENT`] of a count, or the first
     /// reading of an interface.
     pub(crate) fn is_far_ahead(&self, saved: &Self) -> bool {
@@ -71,6 +117,9 @@ pub(crate) struct HostCounters {
     boot_id: String,
     /// By name. An absent interface has the index 0.
     interfaces: BTreeMap<String, InterfaceCounter>,
+    /// The last reading of each absent interface. A renamed one returns with its counters.
+    #[serde(default)]
+    absent_interfaces: BTreeMap<String, InterfaceCounter>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -101,12 +150,25 @@ impl HostCounters {
         Ok(Self {
             boot_id: fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default(),
             interfaces: counters.collect(),
+            absent_interfaces: BTreeMap::new(),
         })
+    }
+
+    fn remember_absent_interfaces(&mut self, earlier: &Self) {
+        let is_same_boot = self.boot_id == earlier.boot_id;
+        let absent = self.interfaces.iter().filter(|(_, it)| it.index == 0 && is_same_boot);
+        let readings =
+            absent.filter_map(|(name, _)| Some((name.clone(), *earlier.find_reading(name)?)));
+        self.absent_interfaces = readings.collect();
+    }
+
+    fn find_reading(&self, name: &str) -> Option<&InterfaceCounter> {
+        self.absent_interfaces.get(name).or(self.interfaces.get(name))
     }
 
     /// The bytes since `earlier`. An interface that `earlier` lacks counts from now.
     fn compute_increase(&self, earlier: &Self, name: &str) -> Option<u64> {
-        let (current, previous) = (self.interfaces.get(name)?, earlier.interfaces.get(name)?);
+        let (current, previous) = (self.interfaces.get(name)?, earlier.find_reading(name)?);
         let is_continued = (&self.boot_id, current.index) == (&earlier.boot_id, previous.index);
         let increase = current.byte_count.checked_sub(previous.byte_count);
         Some(increase.filter(|_| is_continued).unwrap_or(current.byte_count))
@@ -143,28 +205,27 @@ impl Usage {
 
     /// Adds the traffic since the last call, and restarts the counts if a later month has begun.
     /// Without `counters`, every uplink counts its socket's packets.
-    pub(crate) fn update_counts(&self, now: OffsetDateTime, counters: HostCounters) -> UsageRecord {
+    pub(crate) fn update_counts(
+        &self,
+        now: OffsetDateTime,
+        mut counters: HostCounters,
+    ) -> UsageRecord {
         let Ledger { record, sockets, meters } = &mut *self.lock_ledger();
+        // An interface's increase can cover a long stop, so it counts in the month that follows that.
+        let mut interface_increases = Vec::new();
         for (uplink, meter) in sockets.iter().zip(meters) {
             let socket_bytes = meter.0.swap(0, Ordering::Relaxed);
             let Some(uplink) = uplink else { continue };
             let interface = uplink.interface.as_ref();
-            let increase = interface.and_then(|it| counters.compute_increase(&record.counters, it));
-            let count = record.used_bytes.entry(uplink.name.clone()).or_default();
-            *count = count.saturating_add(increase.unwrap_or(socket_bytes));
-        }
-        record.counters = counters;
-        let current =
-            (now.year() >= FIRST_VALID_YEAR).then(|| now.year() * 12 + now.month() as i32);
-        record.month = match (record.month, current) {
-            (Some(saved), Some(current)) if current > saved => {
-                record.used_bytes.clear();
-                Some(current)
+            match interface.and_then(|it| counters.compute_increase(&record.counters, it)) {
+                Some(increase) => interface_increases.push((&uplink.name, increase)),
+                None => record.add_bytes(&uplink.name, socket_bytes),
             }
-            // The clock stepped back across the start of the month, which must not begin twice.
-            (Some(saved), Some(current)) if current == saved - 1 => Some(saved),
-            (saved, current) => current.or(saved),
-        };
+        }
+        counters.remember_absent_interfaces(&record.counters);
+        record.counters = counters;
+        record.follow_clock(now);
+        interface_increases.into_iter().for_each(|(name, count)| record.add_bytes(name, count));
         record.clone()
     }
 
@@ -197,6 +258,12 @@ impl Usage {
     fn lock_ledger(&self) -> MutexGuard<'_, Ledger> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
+}
+
+/// The months since year 0 at `clock_s` seconds since 1970; `None` if the clock has not been set.
+fn compute_month(clock_s: i64) -> Option<i32> {
+    let time = OffsetDateTime::from_unix_timestamp(clock_s).ok()?;
+    (time.year() >= FIRST_VALID_YEAR).then(|| time.year() * 12 + time.month() as i32)
 }
 
 /// The interface of the uplink with `index`, unless another uplink shares it.
@@ -242,6 +309,35 @@ mod tests {
         }
     }
 
+    fn build_counters(boot_id: &str, index: u32, byte_count: u64) -> HostCounters {
+        let interfaces = [("wwan0".to_owned(), InterfaceCounter { index, byte_count })].into();
+        HostCounters { boot_id: boot_id.to_owned(), interfaces, ..HostCounters::default() }
+    }
+
+    #[test]
+    fn wrong_clock_loses_no_count_and_holds_no_month() {
+        const DAY: i64 = 86_400;
+        // Each step has the seconds since 1 February and the expected count, and adds 1,000 bytes.
+        let cases: [&[(i64, u64)]; 4] = [
+            // The clock is months behind.
+            &[(DAY, 1000), (-70 * DAY, 2000), (2 * DAY, 3000), (29 * DAY, 1000)],
+            // It is briefly in the next month, which then begins with the bytes of that time.
+            &[(DAY, 1000), (30 * DAY, 1000), (2 * DAY, 3000), (3 * DAY, 4000), (29 * DAY, 2000)],
+            // It is briefly years ahead.
+            &[(DAY, 1000), (900 * DAY, 1000), (2 * DAY, 3000), (29 * DAY, 1000)],
+            // It is years ahead from the start.
+            &[(900 * DAY, 1000), (DAY, 2000), (28 * DAY - 1, 3000), (28 * DAY, 1000)],
+        ];
+        for steps in cases {
+            let mut record = UsageRecord::default();
+            for (&(offset_s, expected_bytes), number) in steps.iter().zip(0..) {
+                let counters = build_counters("a", 5, 1000 * number);
+                let count = count_after_restart(&mut record, FEBRUARY_2027 + offset_s, counters);
+                assert_eq!(count, expected_bytes, "step {number} of {steps:?}");
+            }
+        }
+    }
+
     #[test]
     fn interface_counts_across_reboots_and_new_devices() {
         let mut record = UsageRecord::default();
@@ -253,9 +349,11 @@ mod tests {
             ("b", 6, 100, 81_600),
             ("b", 7, 200, 81_800),
             ("b", 7, 50, 81_850),
+            ("b", 0, 0, 81_850),
+            ("b", 0, 0, 81_850),
+            ("b", 7, 60, 81_860),
         ] {
-            let interfaces = [("wwan0".to_owned(), InterfaceCounter { index, byte_count })].into();
-            let counters = HostCounters { boot_id: boot_id.to_owned(), interfaces };
+            let counters = build_counters(boot_id, index, byte_count);
             assert_eq!(count_after_restart(&mut record, FEBRUARY_2027, counters), expected_bytes);
         }
     }
