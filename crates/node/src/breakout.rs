@@ -3,6 +3,7 @@
 //! A [`Breakout`] authorizes each flow, chooses its uplink, and limits both directions of every uplink
 //! to what the tunnel leaves free. The host's kernel does the address translation.
 
+mod outage;
 mod rate;
 #[cfg(test)]
 mod tests;
@@ -21,19 +22,17 @@ use nestgate_wire::{FlowTuple, LinkKind, MAX_PATHS, PathSignal, PolicyVersion, T
 use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 
+use self::outage::Outage;
 use self::rate::{LinkSample, RateController};
 use self::window::ReceiveWindow;
 use crate::edge::FragmentTable;
 use crate::packet::reverse_tuple;
 use crate::{PacketHeaders, PacketKind, Refusal};
 
-/// The most flows that keep their uplink. Further ones always take the best.
+/// The most flows in the table. The uplink of a further or an idle one is that of its [`Translation`].
 const MAX_FLOWS: usize = 16_384;
 const FLOW_TIMEOUT: Duration = Duration::from_secs(120);
 const SWEEP_INTERVAL: Duration = Duration::from_secs(10);
-/// A change of uplink resets a connection, so a shorter outage causes none. It exceeds a change of
-/// hub, and ends before a client's first SYN retransmission at 1 s.
-const OUTAGE_TOLERANCE: Duration = Duration::from_millis(500);
 /// How long an uplink counts as lacking a route for an address family.
 const NO_ROUTE_HOLD: Duration = Duration::from_secs(1);
 /// The time between two observations while packets pass, for [`ACTIVITY_HOLD`] after the last one.
@@ -70,12 +69,26 @@ pub struct UplinkObservation {
     pub signal: PathSignal,
     /// When that signal was last renewed.
     pub measured_at: Option<Timestamp>,
-    /// The IP bytes of that path, indexed by [`Direction`].
+    /// The IP bytes of all its tunnels since the start, indexed by [`Direction`].
     pub tunnel_bytes: [u64; 2],
 }
 
 /// One observation per index of an uplink.
 pub type Observations = [Option<UplinkObservation>; MAX_PATHS];
+
+/// The host's address translation of a flow, which outlasts the gateway's process and its table.
+#[derive(Clone, Copy, Debug)]
+pub struct Translation {
+    /// The index of the uplink whose address the flow has.
+    pub uplink: usize,
+    /// Whether a reply has arrived.
+    pub has_reply: bool,
+    /// The window scale of a TCP connection's client.
+    pub window_scale: Option<u8>,
+}
+
+/// Takes the IP protocol of a flow, and its tuple from the LAN to the internet.
+pub type TranslationLookup = Box<dyn Fn(u8, FlowTuple) -> Option<Translation> + Send>;
 
 /// The breakout traffic of one uplink. Arrays are indexed by [`Direction`].
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -103,7 +116,9 @@ pub struct Breakout {
     flows: HashMap<(u8, FlowTuple), Flow>,
     fragments: FragmentTable,
     uplinks: [Uplink; MAX_PATHS],
-    /// Whether flows that the table does not have are refused.
+    /// Finds the flows that `flows` lacks.
+    pub find_translation: TranslationLookup,
+    /// Whether new flows are refused.
     pub is_full: bool,
     /// The last staged version whose candidate has denied a packet that its stable text allows.
     pub denying_version: Option<PolicyVersion>,
@@ -125,8 +140,7 @@ struct Flow {
 #[derive(Default)]
 struct Uplink {
     observation: Option<UplinkObservation>,
-    /// When its path was first observed as failed.
-    failed_at: Option<Timestamp>,
+    outage: Outage,
     /// Until when it has no route, indexed by `is_ipv6`.
     unroutable_until: [Timestamp; 2],
     pinged_at: Timestamp,
@@ -148,6 +162,7 @@ impl Breakout {
             flows: HashMap::new(),
             fragments: FragmentTable::default(),
             uplinks: Default::default(),
+            find_translation: Box::new(|_, _| None),
             is_full: false,
             denying_version: None,
             packet_at: None,
@@ -194,7 +209,7 @@ impl Breakout {
         self.packet_at = Some(now);
         let key = (headers.protocol.0, tuple);
         let is_reportable = direction == Direction::Up && headers.permits_icmp_error();
-        let flow = self.route_flow(now, key);
+        let flow = self.route_flow(now, key, headers.kind);
         if direction == Direction::Up
             && matches!(flow, Err(Refusal::Denied))
             && self.is_allowed_by_stable_text(key)
@@ -254,14 +269,18 @@ impl Breakout {
             return None;
         }
         self.observe_at = now + OBSERVATION_INTERVAL;
-        Some(self.uplinks.each_mut().map(|uplink| uplink.poll_ping(now)))
+        let has_outage = self.uplinks.iter().any(|uplink| uplink.outage.needs_pings());
+        Some(self.uplinks.each_mut().map(|uplink| uplink.poll_ping(now, has_outage)))
     }
 
     /// Takes the result of [`Shop::observe_uplinks`](crate::Shop::observe_uplinks).
     pub fn handle_observations(&mut self, now: Timestamp, observations: Observations) {
         for (uplink, observation) in self.uplinks.iter_mut().zip(observations) {
             match observation {
-                Some(observation) => uplink.handle_observation(now, observation),
+                Some(observation) => {
+                    uplink.outage.update_state(now, observation.is_up, &observations);
+                    uplink.handle_observation(now, observation);
+                }
                 None => *uplink = Uplink::default(),
             }
         }
@@ -319,10 +338,18 @@ impl Breakout {
     }
 
     /// A flow keeps its uplink, unless that is metered or has failed and another one is better.
-    fn route_flow(&self, now: Timestamp, key: (u8, FlowTuple)) -> Result<Flow, Refusal> {
-        let known = self.flows.get(&key);
+    fn route_flow(
+        &self,
+        now: Timestamp,
+        key: (u8, FlowTuple),
+        kind: PacketKind,
+    ) -> Result<Flow, Refusal> {
+        let known = self.flows.get(&key).copied();
         let rule = known.map(|flow| flow.rule).or_else(|| self.find_rule(key));
         let rule = rule.ok_or(Refusal::Denied)?;
+        let known = known.or_else(|| {
+            (kind != PacketKind::Opening).then(|| self.restore_flow(now, key, rule))?
+        });
         if known.is_none() && self.is_full {
             return Err(Refusal::LimitReached);
         }
@@ -337,9 +364,18 @@ impl Breakout {
                 return None;
             }
             // Where no hub answers, the internet may still work, so a failed uplink is a last resort.
-            let has_failed = uplink.failed_at.is_some_and(|at| now - at >= OUTAGE_TOLERANCE);
+            let has_failed = uplink.outage.has_failed(now, has_reply(index));
             let is_change = known.is_none_or(|flow| flow.uplink != index);
-            Some((has_failed, observation.is_metered, is_change, preference, index))
+            // A change resets a connection, so the new uplink must be known to work.
+            let is_risky = is_change && !observation.is_up && known.is_some_and(|it| it.has_reply);
+            Some((
+                has_failed || is_risky,
+                is_risky,
+                observation.is_metered,
+                is_change,
+                preference,
+                index,
+            ))
         };
         let ranks = self.uplinks.iter().enumerate().filter_map(rank_uplink);
         let (.., uplink) = ranks.min().ok_or(Refusal::NoPath)?;
@@ -350,6 +386,14 @@ impl Breakout {
             has_reply: has_reply(uplink),
             window: known.map(|it| it.window).unwrap_or_default(),
         })
+    }
+
+    fn restore_flow(&self, now: Timestamp, key: (u8, FlowTuple), rule: usize) -> Option<Flow> {
+        let Translation { uplink, has_reply, window_scale } =
+            (self.find_translation)(key.0, key.1)?;
+        let rtt = self.uplinks.get(uplink)?.observation?.signal.base_rtt;
+        let window = ReceiveWindow::for_open_connection(window_scale, rtt.into());
+        Some(Flow { rule, uplink, used_at: now, has_reply, window })
     }
 }
 
@@ -373,9 +417,6 @@ impl Uplink {
     fn handle_observation(&mut self, now: Timestamp, observation: UplinkObservation) {
         let UplinkObservation { is_up, signal, measured_at, tunnel_bytes, .. } = observation;
         let previous = self.observation.replace(observation);
-        // An uplink that has never worked gets no tolerance.
-        let failed_at = previous.map_or(Timestamp::ZERO, |_| now);
-        self.failed_at = (!is_up).then(|| self.failed_at.unwrap_or(failed_at));
         let is_fresh = previous.is_none_or(|it| it.measured_at != measured_at);
         if is_fresh {
             self.measured_bytes = self.byte_counts.iter().sum();
@@ -398,13 +439,15 @@ impl Uplink {
         }
     }
 
-    /// Whether traffic has passed that the tunnel's own packets have not measured.
-    fn poll_ping(&mut self, now: Timestamp) -> bool {
+    /// Whether traffic has passed that the tunnel's own packets have not measured, or an outage of
+    /// any uplink needs a ping, as `has_outage` says.
+    fn poll_ping(&mut self, now: Timestamp, has_outage: bool) -> bool {
         let Some(UplinkObservation { signal, measured_at, .. }) = self.observation else {
             return false;
         };
         let byte_count = self.byte_counts.iter().sum::<u64>();
         let (since, interval) = match byte_count - self.measured_bytes {
+            0..BYTES_PER_PING if has_outage => (Timestamp::ZERO, MAX_PING_INTERVAL),
             0 => return false,
             1..BYTES_PER_PING => (measured_at.unwrap_or_default(), MAX_PING_INTERVAL),
             _ => (Timestamp::ZERO, PING_INTERVALS[usize::from(!signal.carries_realtime)]),

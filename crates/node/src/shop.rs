@@ -43,6 +43,7 @@ use self::hub_names::HubNames;
 use self::hub_poll::HubPoll;
 use self::hub_pool::HubPool;
 use self::keepalive::Activity;
+use self::observation::TunnelBytes;
 use self::profile::ProfileHistory;
 use self::rebinding::Rebinding;
 use self::reporter::Reporter;
@@ -80,6 +81,7 @@ pub struct Shop {
     uplinks: [Option<Uplink>; MAX_PATHS],
     uplink_plan: UplinkPlan,
     uplink_readings: [UplinkReading; MAX_PATHS],
+    tunnel_bytes: TunnelBytes,
     policy: PolicyAgent,
     download: PolicyDownload,
     /// The local policy, and the time from which it applies if no version is confirmed.
@@ -177,6 +179,7 @@ impl Shop {
             uplinks,
             uplink_plan,
             uplink_readings: Default::default(),
+            tunnel_bytes: TunnelBytes::default(),
             policy: PolicyAgent::for_shop(&gateway, id),
             download: PolicyDownload::default(),
             fallback: None,
@@ -391,6 +394,7 @@ impl Shop {
 
 impl Gateway for Shop {
     fn handle_packet(&mut self, now: Timestamp, packet: ReceivedPacket<'_>) {
+        self.tunnel_bytes.record_packet(&packet);
         let admission = self.input_wait.admit_packet(now, &packet);
         if let Err(cause) = admission.and_then(|()| self.receive_packet(now, packet)) {
             self.drops.record(cause);
@@ -456,7 +460,9 @@ impl Gateway for Shop {
     }
 
     fn poll_transmit(&mut self, now: Timestamp, buffer: &mut Vec<u8>) -> Option<Transmit> {
-        self.hubs.links.iter_mut().find_map(|link| link.dialer.poll_transmit(now, buffer))
+        let mut links = self.hubs.links.iter_mut();
+        let transmit = links.find_map(|link| link.dialer.poll_transmit(now, buffer));
+        transmit.inspect(|transmit| self.tunnel_bytes.record_transmit(transmit))
     }
 
     fn poll_early_transmit(&mut self, now: Timestamp, buffer: &mut Vec<u8>) -> Option<Transmit> {

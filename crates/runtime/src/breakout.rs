@@ -9,9 +9,9 @@ use std::time::Duration;
 
 use anyhow::Context;
 use etherparse::IpSlice;
-use nestgate_node::breakout::{Breakout, BreakoutStatus, Direction, Observations};
+use nestgate_node::breakout::{Breakout, BreakoutStatus, Direction, Observations, Translation};
 use nestgate_node::{Refusal, Shop};
-use nestgate_wire::{MAX_PATHS, PolicyVersion, Timestamp};
+use nestgate_wire::{FlowTuple, MAX_PATHS, PolicyVersion, Timestamp};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use socket2::Socket;
 use tracing::{debug, info, warn};
@@ -19,7 +19,8 @@ use tracing::{debug, info, warn};
 use crate::clock::get_time;
 use crate::edge::raw::{IcmpError, RawSockets, open_raw_socket};
 use crate::handover::inherit_or_open;
-use crate::intercept::{BREAKOUT_DEVICE, BREAKOUT_MARK, RuleInputs};
+use crate::intercept::{BREAKOUT_DEVICE, BREAKOUT_MARK, FIRST_ZONE, RuleInputs};
+use crate::netlink::conntrack::ConntrackSocket;
 use crate::socket::{TUN_HEADER_LENGTH, create_tun_device};
 use crate::tunnel_socket::Binding;
 use crate::worker::{Command, WorkerHandle};
@@ -110,6 +111,9 @@ fn start_thread(mut breakout: Breakout, worker: WorkerHandle) -> io::Result<Arc<
     let observations =
         worker.call_gateway(|gateway| observe_uplinks(gateway, [false; MAX_PATHS]))?;
     breakout.handle_observations(get_time(), observations);
+    let conntrack = ConntrackSocket::open()?;
+    breakout.find_translation =
+        Box::new(move |protocol, tuple| find_translation(&conntrack, protocol, tuple));
     let state = Arc::new(Mutex::new(State {
         breakout,
         device: open_device()?,
@@ -168,6 +172,19 @@ fn observe_uplinks(
         .downcast_mut::<Shop>()
         .map(|shop| shop.observe_uplinks(get_time(), pings))
         .unwrap_or_default()
+}
+
+/// A flow that has changed its uplink has an entry in the zone of each, and the latest expires last.
+fn find_translation(
+    conntrack: &ConntrackSocket,
+    protocol: u8,
+    tuple: FlowTuple,
+) -> Option<Translation> {
+    let zones = (0..MAX_PATHS).zip(FIRST_ZONE..);
+    let entries = zones
+        .filter_map(|(uplink, zone)| Some((uplink, conntrack.find_entry(protocol, tuple, zone)?)));
+    let (uplink, entry) = entries.max_by_key(|(_, entry)| (entry.has_reply, entry.timeout_s))?;
+    Some(Translation { uplink, has_reply: entry.has_reply, window_scale: entry.window_scale })
 }
 
 impl State {

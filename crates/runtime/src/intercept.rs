@@ -18,6 +18,7 @@ mod routing;
 mod ruleset;
 mod state_file;
 mod table_monitor;
+mod translations;
 
 use std::collections::BTreeSet;
 use std::io::Write;
@@ -34,6 +35,7 @@ use nix::net::if_::if_nametoindex;
 use tracing::{error, info, warn};
 
 use self::access::LocalAccess;
+pub(crate) use self::breakout::FIRST_ZONE;
 pub(crate) use self::downgrade::{RULE_FORMAT, remove_unknown_rules};
 pub(crate) use self::guard::{check_guard, check_uplink_overlaps};
 pub use self::guard::{install_guard, remove_stale_rules};
@@ -49,6 +51,7 @@ use self::ruleset::{build_guard_table, build_table, build_update};
 use self::state_file::StateFile;
 pub(crate) use self::table_monitor::watch_table_deletions;
 use self::table_monitor::{TableMonitor, is_table_absent};
+use self::translations::InterceptedPrefixes;
 use crate::config::{ForwardConfig, GatewayConfig, InterceptConfig};
 use crate::handover::Successor;
 use crate::netlink::Monitor;
@@ -140,6 +143,7 @@ pub(crate) struct Interception {
     pub(crate) installed_table: String,
     /// `None` before the rules are installed.
     installed_plan: Option<RulePlan>,
+    intercepted_prefixes: InterceptedPrefixes,
     /// The last transaction of the access table; `None` while the kernel's table is unknown.
     installed_access: Option<String>,
     /// The version of an inherited `installed_table`, until the first update.
@@ -168,6 +172,7 @@ impl Interception {
             inputs,
             installed_table: String::new(),
             installed_plan: None,
+            intercepted_prefixes: InterceptedPrefixes::default(),
             installed_access: None,
             inherited_version: None,
             inherited_until: Instant::now(),
@@ -185,6 +190,7 @@ impl Interception {
         let transaction = build_table(&self.inputs, &plan) + &access.transaction;
         run_tool("nft", &["--check", "-f", "-"], &transaction)?;
         self.installed_table.clone_from(&successor.installed_table);
+        self.intercepted_prefixes = InterceptedPrefixes::new(&plan);
         self.inherited_version = successor.rule_version;
         self.inherited_until = Instant::now() + INHERITANCE_TIME;
         Ok(())
@@ -286,6 +292,7 @@ impl Interception {
             self.table_monitor.run_transaction(&build_update(&previous, &table))?;
             info!(prefix_count = plan.prefixes.concat().len(), "installed the interception rules");
             self.installed_table = table;
+            self.intercepted_prefixes.delete_stale_translations(plan);
         }
         Ok(())
     }

@@ -1,5 +1,7 @@
 //! Requests to the kernel's routing tables, and notifications of changes.
 
+pub(crate) mod conntrack;
+
 use std::io::{self, Read};
 use std::os::fd::AsRawFd;
 

@@ -48,7 +48,7 @@ impl PathAddress {
     }
 
     /// Bytes of the IP header and of the transport's headers.
-    pub(crate) fn get_header_length(&self) -> usize {
+    pub fn get_header_length(&self) -> usize {
         let ip_length = if self.remote.ip().to_canonical().is_ipv4() { 20 } else { 40 };
         ip_length + if self.is_tcp() { TLS_OVERHEAD } else { 8 }
     }

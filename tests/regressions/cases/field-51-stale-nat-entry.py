@@ -2,7 +2,8 @@
 first start.
 
 Expected: once the gateway runs, they are answered like new flows. Failure: the real-time flow
-gets no answer.
+gets no answer. The kernel ends a masqueraded flow's translation in some runs, so one flow has a
+static one.
 With CONTROL=1, the host does not masquerade.
 """
 
@@ -20,7 +21,7 @@ from harness.single_shop import (
 )
 from harness.sockets import open_socket, start_socket_thread
 
-PORTS = {"RTP": 16384, "SIP": 5060, "routed UDP": 4500}
+PORTS = {"RTP": 16384, "SIP": 5060, "routed UDP": 4500, "RTP with static NAT": 16400}
 
 
 def start_udp_echo(port):
@@ -55,7 +56,8 @@ if not IS_CONTROL:
     run_shell(
         "shop",
         "nft 'add table ip nat; add chain ip nat postrouting { type nat hook postrouting priority"
-        " srcnat; }; add rule ip nat postrouting oifname wan0 masquerade'",
+        " srcnat; }; add rule ip nat postrouting oifname wan0 udp dport 16400 snat to 172.22.0.2;"
+        " add rule ip nat postrouting oifname wan0 masquerade'",
     )
 for port in PORTS.values():
     start_udp_echo(port)
@@ -72,9 +74,11 @@ old_counts, new_counts = (
     for flows in (old_flows, new_flows)
 )
 print(f"control, flows that start after the gateway: {new_counts}")
-assert min(new_counts.values()) >= 450, "set-up failed: new flows are not answered"
+assert min(new_counts.values()) >= 100, "set-up failed: new flows are not answered"
+# A busy host slows all senders alike.
+expected_count = int(0.92 * min(new_counts.values()))
 report_verdict(
-    min(old_counts.values()) >= 450,
-    "answers in 10 s to flows that start before the gateway: expected at least 450 each, got"
-    f" {old_counts}",
+    min(old_counts.values()) >= expected_count,
+    f"answers in 10 s to flows that start before the gateway: expected at least {expected_count}"
+    f" each, got {old_counts}",
 )

@@ -31,6 +31,8 @@ const MEASUREMENT_TIME: f64 = 0.04;
 /// A full link has this share of the measured rate, at least [`MIN_DECREASE`] of the last estimate.
 const DECREASE: f64 = 0.95;
 const MIN_DECREASE: f64 = 0.6;
+/// A lasting queue this far above the threshold lowers a limit that the traffic does not reach.
+const MAX_UNLIMITED_DELAY: f64 = 0.025;
 /// The relative growth per second after a decrease. It doubles in each second of backlog, up to a factor of e
 /// in [`GROWTH_ROUNDS`], at which the queue reaches about 20 ms before the next decrease acts.
 const INITIAL_GROWTH: f64 = 0.02;
@@ -48,7 +50,7 @@ pub(super) struct LinkSample {
     pub(super) queue_delay: Option<f64>,
     pub(super) jitter: f64,
     pub(super) base_rtt: f64,
-    /// Cumulative counts. That of the tunnel starts again at a change of hub.
+    /// Cumulative counts.
     pub(super) tunnel_bytes: u64,
     pub(super) breakout_bytes: u64,
 }
@@ -116,7 +118,10 @@ impl RateController {
         let has_backlog = std::mem::take(&mut self.has_backlog);
         let total_rate = self.tunnel_rate + self.breakout_rate;
         if excess_delay > 0.0 {
-            self.decrease_capacity(now, round, total_rate, has_backlog);
+            // Where the link has become much slower than the limit, no packet waits in the gateway.
+            let is_overloading =
+                excess_delay > MAX_UNLIMITED_DELAY && self.breakout_rate > MIN_RATE;
+            self.decrease_capacity(now, round, total_rate, has_backlog || is_overloading);
         } else {
             self.decrease_at = None;
             self.capacity = self.capacity.max(total_rate);
@@ -170,13 +175,13 @@ impl RateController {
         elapsed.min(AVERAGE_TIME)
     }
 
-    fn decrease_capacity(&mut self, now: Timestamp, round: f64, rate: f64, has_backlog: bool) {
+    fn decrease_capacity(&mut self, now: Timestamp, round: f64, rate: f64, has_demand: bool) {
         if self.decrease_at.is_some_and(|at| now < at) {
             return;
         }
         // One delay spike on a lightly loaded link says nothing about its capacity.
         let is_lasting = self.decrease_at.is_some();
-        if rate > MIN_DECREASE * self.capacity || (is_lasting && has_backlog) {
+        if rate > MIN_DECREASE * self.capacity || (is_lasting && has_demand) {
             let estimate =
                 (DECREASE * rate).clamp(MIN_DECREASE * self.capacity, DECREASE * self.capacity);
             self.capacity = estimate.max(MIN_RATE);

@@ -203,6 +203,108 @@ fn limit_follows_a_lower_capacity_and_recovers_from_a_longer_route() {
 }
 
 #[test]
+fn limit_follows_a_link_that_becomes_much_slower_while_no_packet_waits() {
+    // Only the tunnel has shown the capacity, and the downloads stay far below the limit.
+    let mut controller = RateController::default();
+    let (mut tunnel_bytes, mut breakout_bytes) = (0, 0);
+    for millis in (0..4000).step_by(10) {
+        let is_slow = millis >= 1000;
+        tunnel_bytes += if is_slow { 0 } else { 750_000 };
+        breakout_bytes += if is_slow { 25_000 } else { 0 };
+        let queue_delay = Some(if is_slow { 0.3 } else { 0.0 });
+        let sample =
+            LinkSample { queue_delay, jitter: 0.0, base_rtt: 0.02, tunnel_bytes, breakout_bytes };
+        controller.handle_sample(get_time(millis), &sample);
+    }
+    assert!(controller.get_limit() < 2.5e6, "{} bytes per second", controller.get_limit());
+}
+
+/// Observes fiber and LTE every 10 ms of `period`. Each is up or down, and answers until a time.
+fn observe_period(
+    breakout: &mut Breakout,
+    period: std::ops::Range<u64>,
+    is_lte_metered: bool,
+    states: [(bool, u64); 2],
+) {
+    for millis in period.step_by(10) {
+        let [fiber, lte] = [(LinkKind::Fiber, 0), (LinkKind::Lte, 1)].map(|(kind, index)| {
+            let (is_up, answered_ms) = states[index];
+            let is_metered = is_lte_metered && kind == LinkKind::Lte;
+            let observation = build_observation(millis.min(answered_ms), kind);
+            Some(UplinkObservation { is_up, is_metered, ..observation })
+        });
+        breakout.handle_observations(get_time(millis), [fiber, lte, None, None]);
+    }
+}
+
+const UP: (bool, u64) = (true, u64::MAX);
+const DOWN: (bool, u64) = (false, 0);
+
+/// Passes a packet in each direction of the open connection from `port`, and returns their uplink.
+fn exchange_segments(breakout: &mut Breakout, millis: u64, port: u16) -> usize {
+    let [uplink, _] = [Direction::Up, Direction::Down].map(|direction| {
+        let segment = build_segment(direction, port, Some(1));
+        breakout.handle_packet(get_time(millis), &segment).unwrap().0
+    });
+    uplink
+}
+
+#[test]
+fn outage_of_the_hubs_moves_no_flow() {
+    let mut breakout = create_breakout();
+    for (period, states, expected_uplink) in [
+        (0..1000, [UP, UP], 0),
+        // The failure shows on LTE much later.
+        (1000..3000, [DOWN, (true, 1000)], 0),
+        (3000..5000, [DOWN, DOWN], 0),
+        (5000..8000, [DOWN, UP], 0),
+        (8000..9000, [UP, UP], 0),
+        // The fiber fails during the next outage.
+        (9000..10_000, [DOWN, DOWN], 0),
+        (10_000..21_000, [DOWN, UP], 1),
+    ] {
+        observe_period(&mut breakout, period.clone(), false, states);
+        assert_eq!(exchange_segments(&mut breakout, period.end, 1), expected_uplink, "{period:?}");
+    }
+}
+
+#[test]
+fn flow_leaves_a_metered_uplink_only_for_one_that_works() {
+    let mut breakout = create_breakout();
+    for (period, states, expected_uplink) in [
+        (0..1000, [DOWN, UP], 1),
+        (1000..3000, [DOWN, DOWN], 1),
+        (3000..3100, [DOWN, UP], 1),
+        (3100..3200, [UP, UP], 0),
+    ] {
+        observe_period(&mut breakout, period.clone(), true, states);
+        assert_eq!(exchange_segments(&mut breakout, period.end, 1), expected_uplink, "{period:?}");
+    }
+}
+
+#[test]
+fn flow_that_the_table_lacks_keeps_the_uplink_and_the_window_scale_of_its_translation() {
+    let mut breakout = create_breakout();
+    breakout.find_translation = Box::new(|_, tuple| {
+        let translation = Translation { uplink: 1, has_reply: true, window_scale: Some(7) };
+        (tuple.source.port() <= 2).then_some(translation)
+    });
+    observe_period(&mut breakout, 0..1000, false, [UP, DOWN]);
+    let now = get_time(1000);
+    breakout.is_full = true;
+    assert_eq!(exchange_segments(&mut breakout, 1000, 1), 1);
+    let (.., packet) = breakout.poll_packet(now).unwrap();
+    let Some(TransportSlice::Tcp(tcp)) = SlicedPacket::from_ip(&packet).unwrap().transport else {
+        panic!()
+    };
+    assert_eq!(tcp.window_size(), (2 * SEGMENT_LENGTH as u16).div_ceil(1 << 7));
+    breakout.is_full = false;
+    assert_eq!(exchange_segments(&mut breakout, 1000, 3), 0);
+    let syn = build_segment(Direction::Up, 2, None);
+    assert_eq!(breakout.handle_packet(now, &syn), Ok((0, Direction::Up)));
+}
+
+#[test]
 fn flow_changes_its_uplink_only_after_a_lasting_failure_or_to_leave_a_metered_one() {
     for is_metered in [false, true] {
         let mut breakout = create_breakout();

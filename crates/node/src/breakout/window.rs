@@ -40,6 +40,11 @@ pub(super) struct ReceiveWindow {
 }
 
 impl ReceiveWindow {
+    /// The limit of a connection whose handshake has passed earlier. `rtt` is in seconds.
+    pub(super) fn for_open_connection(scale: Option<u8>, rtt: f64) -> Self {
+        Self { scale: scale.map(|scale| scale.min(MAX_SCALE)), rtt, ..Self::default() }
+    }
+
     /// Lowers the window in a client's `packet`. `rate` is the uplink's limit in bytes per second.
     pub(super) fn limit_packet(&mut self, now: Timestamp, rate: f64, packet: &mut [u8]) {
         let Some((offset, header)) = parse_tcp_header(packet) else { return };
@@ -48,7 +53,7 @@ impl ReceiveWindow {
             self.released_at = now;
         }
         let Some(scale) = self.scale else { return };
-        if now - self.released_at > IDLE_TIME || header.syn() {
+        if now - self.released_at > IDLE_TIME || header.syn() || self.bytes == 0.0 {
             self.is_starting = true;
             self.bytes = (rate * INITIAL_TIME).max(MIN_WINDOW);
         }

@@ -17,16 +17,17 @@ use super::ruleset::{build_chain, format_list, format_names};
 use super::{BREAKOUT_DEVICE, BREAKOUT_MARK, BREAKOUT_REPLY_MARK, RuleInputs, TUN_NAME_PREFIX};
 
 /// The conntrack zone of the first uplink.
-const FIRST_ZONE: u32 = 28263;
+pub(crate) const FIRST_ZONE: u16 = 28263;
 const ETHERNET_MTU: u32 = 1500;
 const MIN_IPV6_MTU: u32 = 1280;
 
 pub(super) fn build_chains(inputs: &RuleInputs, plan: &RulePlan) -> String {
-    let indexes = 0..MAX_PATHS as u32;
+    let indexes = 0..MAX_PATHS as u16;
+    let get_mark = |index| BREAKOUT_MARK + u32::from(index);
     let assign_zone = |index| {
-        format!("meta mark {} ct original zone set {}", BREAKOUT_MARK + index, FIRST_ZONE + index)
+        format!("meta mark {} ct original zone set {}", get_mark(index), FIRST_ZONE + index)
     };
-    let last_mark = BREAKOUT_MARK + indexes.end - 1;
+    let last_mark = get_mark(indexes.end - 1);
     let zones = format_list(&Vec::from_iter(indexes.clone().map(|index| FIRST_ZONE + index)));
     let is_translated = format!("ct original zone {}", zones.unwrap_or_default());
     [
