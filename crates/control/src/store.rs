@@ -60,8 +60,8 @@ pub(crate) use self::inventory_follower::InventoryView;
 use self::inventory_patch::InventoryCache;
 pub(crate) use self::member::find_gateway_credentials;
 pub use self::member::{
-    EtcdMember, RenewalStep, StartOptions, create_etcd_cluster, install_etcd_credentials,
-    renew_etcd_credentials,
+    EtcdMember, MemberLaunch, RenewalStep, StartOptions, create_etcd_cluster,
+    install_etcd_credentials, renew_etcd_credentials,
 };
 pub use self::policies::{PushOptions, RestoredStore, StaleVersion, get_operator_name};
 use crate::config::{GatewayConfig, OperatorConfig, StoreConfig};

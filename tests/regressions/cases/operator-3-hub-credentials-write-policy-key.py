@@ -71,9 +71,9 @@ first_value = call_etcd("kv/range", {"key": POLICY_KEY}, token)["kvs"][0]["value
 run_setup("policy push policy.toml")
 
 request = {"success": [{"request_put": {"key": POLICY_KEY, "value": first_value}}]}
-if not IS_CONTROL:
-    request = {"success": [{"request_txn": request}]}
-print(call_etcd("kv/txn", request, token))
+nested = [{"success": [{"request_txn": request}]}, {"success": [{"requestTxn": request}]}]
+for transaction in [request] if IS_CONTROL else nested:
+    print(call_etcd("kv/txn", transaction, token))
 status, output = run_nestgate("policy status")
 report_verdict(
     status == 0 and "current version: 2" in output,

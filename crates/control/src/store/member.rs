@@ -4,7 +4,9 @@
 //! the disk that can be lost.
 
 mod certificate;
+mod filter;
 mod identity;
+mod launch;
 mod program;
 mod recovery;
 mod renewal;
@@ -19,6 +21,7 @@ use nestgate_policy::parse_toml;
 use serde::{Deserialize, Serialize};
 
 use self::certificate::Authority;
+pub use self::launch::MemberLaunch;
 use self::program::{EtcdVersion, run_program};
 pub use self::recovery::StartOptions;
 pub use self::renewal::{RenewalStep, install_etcd_credentials};
@@ -28,6 +31,9 @@ use crate::config::{CONFIG_SCHEMA, EtcdConfig, create_directory, generate_seed, 
 
 /// etcd's default of 1.5 MiB holds an inventory of about 10,000 shops.
 const MAX_REQUEST_BYTES: usize = 16 << 20;
+
+/// The directory of the credentials of hubs and connectors, and the subject of their certificate.
+const GATEWAY_NAME: &str = "gateway";
 
 /// A member drops its Raft log from memory after this many writes, except for the last 5,000
 /// entries. The default of etcd 3.4 and 3.5 is 100,000.
@@ -96,7 +102,7 @@ fn write_directories(
         login.save(&paths.get_login_file())
     };
     write_client("client", None, &login)?;
-    write_client("gateway", None, &login.derive_gateway_login())?;
+    write_client(GATEWAY_NAME, None, &login.derive_gateway_login())?;
     let mut members = Vec::new();
     for (index, address) in addresses.iter().enumerate() {
         ensure!(address.port() < u16::MAX, "{address} leaves no port for etcd's peers");
@@ -189,7 +195,7 @@ impl EtcdMember {
         self.add_identity_arguments(&mut command, initial_cluster);
         command
             .args(["--initial-cluster-state", state, "--listen-peer-urls", &self.get_peer_url()])
-            .args(["--listen-client-urls", &client_url, "--advertise-client-urls", &client_url])
+            .args(["--advertise-client-urls", &client_url])
             // Compaction by revision runs only every five minutes, and imports are large.
             .args(["--auto-compaction-mode=periodic", "--auto-compaction-retention=15s"])
             // The check would keep a member out while any other is down. A member removes only
@@ -202,7 +208,15 @@ impl EtcdMember {
             .arg(format!("--snapshot-count={SNAPSHOT_COUNT}"))
             .args(["--pre-vote", "--logger=zap", "--log-level=warn"])
             .arg(format!("--max-request-bytes={MAX_REQUEST_BYTES}"));
-        for (prefix, credentials) in [("--", client), ("--peer-", peer)] {
+        let mut tls_ports = vec![("--peer-", peer)];
+        if version.needs_request_filter() {
+            command.current_dir(self.get_socket_directory());
+            command.arg(format!("--listen-client-urls=unix://{}", filter::SOCKET_NAME));
+        } else {
+            command.args(["--listen-client-urls", &client_url]);
+            tls_ports.push(("--", client));
+        }
+        for (prefix, credentials) in tls_ports {
             command.arg(format!("{prefix}client-cert-auth"));
             command.arg(format!("{prefix}trusted-ca-file")).arg(&credentials.ca_file);
             command.arg(format!("{prefix}cert-file")).arg(&credentials.certificate_file);

@@ -1,6 +1,6 @@
 //! `nestgate store`.
 
-use std::os::unix::process::{CommandExt, parent_id};
+use std::os::unix::process::parent_id;
 use std::path::PathBuf;
 use std::process;
 use std::time::Duration;
@@ -35,6 +35,9 @@ pub(crate) enum Command {
     /// Let the member that runs as the parent process vote once it has caught up.
     #[command(hide = true)]
     Promote { member: PathBuf, parent_pid: u32 },
+    /// Serve the client port of the member that runs as the parent process.
+    #[command(hide = true)]
+    Filter { member: PathBuf },
     /// Save a snapshot of a running member.
     Backup { member: PathBuf, snapshot: PathBuf },
     /// Rebuild a member from a snapshot, after the loss of a majority. Repeat it for every member.
@@ -71,13 +74,20 @@ pub(super) fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Run { member: directory, new_cluster, trust_disk } => {
             let member = EtcdMember::load(&directory)?;
             let options = StartOptions { is_new_cluster: new_cluster, is_disk_trusted: trust_disk };
-            let mut etcd = member.prepare_start(options)?;
-            // This process becomes etcd, so that signals and the service manager reach it directly.
-            let mut promoter = process::Command::new(std::env::current_exe()?);
-            promoter.args(["store", "promote"]).arg(directory).arg(process::id().to_string());
-            promoter.spawn().context("cannot start the promotion")?;
-            Err(etcd.exec()).context("cannot run etcd; install the etcd-server package")
+            let launch = member.prepare_start(options)?;
+            let program = std::env::current_exe()?;
+            let [mut promoter, filter] = ["promote", "filter"].map(|name| {
+                let mut command = process::Command::new(&program);
+                command.args(["store", name]).arg(&directory);
+                command
+            });
+            promoter
+                .arg(process::id().to_string())
+                .spawn()
+                .context("cannot start the promotion")?;
+            launch.execute_etcd(filter)
         }
+        Command::Filter { member } => EtcdMember::load(&member)?.run_filter(),
         Command::Promote { member, parent_pid } => {
             let member = EtcdMember::load(&member)?;
             while parent_id() == parent_pid

@@ -8,6 +8,8 @@ use std::time::Duration;
 
 use nestgate_control::config::{ConfigFile, ConnectorConfig};
 use nestgate_control::store::{EtcdMember, StartOptions, load_stored_inventory};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 
 use crate::fixture::{
     Fixture, Process, allocate_address, assert_nothing_is_served, wait_for_event, wait_for_version,
@@ -287,14 +289,15 @@ fn restored_cluster_serves_nothing_until_the_next_push() {
     wait_for_version(&handles[0], 6);
 }
 
-/// Runs `etcdctl` with the credentials and the file `input` in `directory`, and returns its error message.
+/// Runs `etcdctl` with the login and the file `input` in `directory`, and returns its error message.
+/// It presents the operator's certificate, because the request filter refuses gRPC with a gateway's.
 pub(crate) fn run_etcdctl(
     fixture: &Fixture,
     directory: &str,
     arguments: &str,
 ) -> Result<(), String> {
     let mut command = Command::new("etcdctl");
-    command.current_dir(fixture.get_path(directory)).args(arguments.split(' '));
+    command.current_dir(fixture.get_path("etcd/client")).args(arguments.split(' '));
     command.args(["--cacert=etcd-ca.pem", "--cert=etcd.pem", "--key=etcd.key", "--endpoints"]);
     command.arg(get_member_address(fixture, 1).to_string());
     if let Ok(login) = fs::read_to_string(fixture.get_path(directory).join("etcd.login")) {
@@ -305,6 +308,16 @@ pub(crate) fn run_etcdctl(
     }
     let output = command.output().unwrap();
     output.status.success().then_some(()).ok_or(String::from_utf8(output.stderr).unwrap())
+}
+
+/// Whether member 1 accepts the files `{name}.pem` and `{name}.key` on its client port plus `port_offset`.
+pub(crate) fn is_certificate_accepted(fixture: &Fixture, name: &str, port_offset: u16) -> bool {
+    let mut address = get_member_address(fixture, 1);
+    address.set_port(address.port() + port_offset);
+    let mut command = Command::new("openssl");
+    command.args(["s_client", "-tls1_2", "-connect", &address.to_string()]);
+    command.args(["-cert", &format!("{name}.pem"), "-key", &format!("{name}.key")]);
+    command.current_dir(fixture.get_path("")).output().unwrap().status.success()
 }
 
 fn get_member_address(fixture: &Fixture, number: usize) -> SocketAddr {
@@ -334,18 +347,7 @@ fn hub_credentials_change_neither_the_state_nor_the_cluster() {
     fs::remove_file(fixture.get_path("hub-1/etcd.login")).unwrap();
     run_etcdctl(&fixture, "hub-1", "get /nestgate/state/policy").unwrap_err();
 
-    let address = get_member_address(&fixture, 1);
-    let can_reach_peer_port = |name: &str| {
-        let mut command = Command::new("openssl");
-        command.args([
-            "s_client",
-            "-tls1_2",
-            "-connect",
-            &format!("{}:{}", address.ip(), address.port() + 1),
-        ]);
-        command.args(["-cert", &format!("{name}.pem"), "-key", &format!("{name}.key")]);
-        command.current_dir(fixture.get_path("")).output().unwrap().status.success()
-    };
+    let can_reach_peer_port = |name| is_certificate_accepted(&fixture, name, 1);
     assert!(can_reach_peer_port("etcd/member-1/peer") && !can_reach_peer_port("hub-1/etcd"));
 }
 
@@ -374,6 +376,25 @@ fn member_that_cannot_start_keeps_its_data_and_blocks_no_other() {
     members[1] = start_member(&fixture, 2);
     wait_until("member 2 votes", || count_promotions(&fixture) == 7);
     assert!(!data.join("etcd.previous").exists());
+}
+
+#[test]
+fn member_exits_with_its_request_filter() {
+    let (fixture, mut members) = start_cluster(1);
+    let pid = members[0].0.id();
+    let children = fs::read_to_string(format!("/proc/{pid}/task/{pid}/children")).unwrap();
+    let is_filter = |child: &&str| {
+        fs::read_to_string(format!("/proc/{child}/cmdline"))
+            .is_ok_and(|it| it.contains("\0filter\0"))
+    };
+    let filter = children.split_whitespace().find(is_filter);
+    assert_eq!(filter.is_some(), fixture.get_path("etcd/member-1/data/socket").exists());
+    // A corrected release of etcd has none.
+    let Some(filter) = filter else { return };
+    kill(Pid::from_raw(filter.parse().unwrap()), Signal::SIGKILL).unwrap();
+    wait_until("etcd exits", || members[0].0.try_wait().unwrap().is_some());
+    members[0] = start_member(&fixture, 1);
+    wait_for_quorum(&fixture);
 }
 
 #[test]
@@ -463,6 +484,6 @@ fn credentials_are_renewed_while_the_store_and_a_hub_run() {
         }
     }
     run_etcdctl(&fixture, "hub-1", "get /nestgate/state/policy").unwrap();
-    copy_files(&fixture, "hub-1/etcd-ca.pem", "old-hub/etcd-ca.pem");
-    run_etcdctl(&fixture, "old-hub", "get /nestgate/state/policy").unwrap_err();
+    assert!(is_certificate_accepted(&fixture, "hub-1/etcd", 0));
+    assert!(!is_certificate_accepted(&fixture, "old-hub/etcd", 0));
 }

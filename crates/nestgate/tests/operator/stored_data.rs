@@ -11,7 +11,7 @@ use std::time::UNIX_EPOCH;
 use serde_json::Value;
 
 use crate::cluster::{start_echo_server, wait_for_connection};
-use crate::etcd::run_etcdctl;
+use crate::etcd::{is_certificate_accepted, run_etcdctl};
 use crate::fixture::{Fixture, Process, wait_until};
 use crate::store::copy_files;
 
@@ -155,9 +155,8 @@ fn etcd_deployment_of_version_1_carries_traffic_and_its_backup_is_restored() {
     start_gateways(&fixture, "127.0.72");
     let message = run_etcdctl(&fixture, "hub-1", "del /nestgate/state/policy").unwrap_err();
     assert!(message.contains("permission denied"), "{message}");
-    copy_files(&fixture, "renewed/gateway/etcd-ca.pem", "old-hub/etcd-ca.pem");
-    run_etcdctl(&fixture, "old-hub", "get --command-timeout=1s /nestgate/state/policy")
-        .unwrap_err();
+    assert!(is_certificate_accepted(&fixture, "hub-1/etcd", 0));
+    assert!(!is_certificate_accepted(&fixture, "old-hub/etcd", 0));
 
     drop(members);
     check_backup(&fixture, "127.0.72", 4);

@@ -29,16 +29,12 @@ impl EtcdVersion {
                 "etcd {version} does not persist promotions: install the latest 3.5, and restart each member, before any upgrade to 3.6"
             );
         }
-        if !version.checks_nested_transactions() {
-            tracing::warn!(
-                "etcd {version} lets a hub write every key (CVE-2026-33343): install 3.4.42, 3.5.28, 3.6.9 or later"
-            );
-        }
         Ok(version)
     }
 
-    fn checks_nested_transactions(self) -> bool {
-        !matches!(self.0, [3, 4, ..42] | [3, 5, ..28] | [3, 6, ..9])
+    /// Whether the release checks no permission inside a nested transaction (CVE-2026-33343).
+    pub(super) fn needs_request_filter(self) -> bool {
+        matches!(self.0, [3, 4, ..42] | [3, 5, ..28] | [3, 6, ..9])
     }
 
     /// Whether a member of this version can join members that all have at least `other`.
@@ -93,7 +89,8 @@ impl ChildProcess {
         unsafe {
             command.pre_exec(|| Ok(prctl::set_pdeathsig(Signal::SIGKILL)?));
         }
-        command.spawn().map(Self).context("cannot run etcd")
+        let child = command.spawn().map(Self);
+        child.with_context(|| format!("cannot run {}", command.get_program().display()))
     }
 
     pub(super) fn poll_exit(&mut self) -> anyhow::Result<Option<ExitStatus>> {

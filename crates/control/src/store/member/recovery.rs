@@ -18,7 +18,7 @@ use serde_json::{Value, json};
 use tracing::{info, warn};
 
 use super::program::{ChildProcess, EtcdVersion, run_program};
-use super::{EtcdMember, build_client_config, format_peer_url, get_peer_address};
+use super::{EtcdMember, MemberLaunch, build_client_config, format_peer_url, get_peer_address};
 use crate::config::create_directory;
 use crate::durable_file::acquire_lock_within;
 use crate::store::POLICY_KEY;
@@ -57,12 +57,17 @@ pub struct StartOptions {
 type LearnerWait = Option<(Value, Instant)>;
 
 impl EtcdMember {
-    /// Blocks until this stopped member can start safely, and returns the command that runs it.
+    /// Blocks until this stopped member can start safely, and returns what runs it.
     /// While it runs, [`promote`](Self::promote) must be called until it succeeds.
-    pub fn prepare_start(&self, options: StartOptions) -> anyhow::Result<Command> {
+    pub fn prepare_start(&self, options: StartOptions) -> anyhow::Result<MemberLaunch> {
         let lock = acquire_lock_within(&self.directory, LOCK_TIMEOUT).context("the member runs")?;
         let address = self.addresses[self.index];
-        ensure!(!probe_address(address).is_listening(), "{address} is in use: the member runs");
+        // The request filter of a killed member exits a moment after etcd.
+        let deadline = Instant::now() + LOCK_TIMEOUT;
+        while probe_address(address).is_listening() {
+            ensure!(Instant::now() < deadline, "{address} is in use: the member runs");
+            std::thread::sleep(RETRY_DELAY);
+        }
         let version =
             self.check_installation().context("the member cannot start; its data is unchanged")?;
         let is_first_start = !self.has_data()? && options.is_new_cluster;
@@ -75,7 +80,7 @@ impl EtcdMember {
         };
         // etcd holds the lock until it exits.
         command.stdin(lock);
-        Ok(command)
+        Ok(MemberLaunch { etcd: command, listener: self.bind_client_port(version)? })
     }
 
     /// Makes this member a voter if it is a learner. It fails until the member has caught up.
@@ -101,8 +106,6 @@ impl EtcdMember {
     /// Checks what etcd needs to start: its program, flags, credentials, ports and directory.
     fn check_installation(&self) -> anyhow::Result<EtcdVersion> {
         let version = EtcdVersion::read_installed()?;
-        // etcd parses every flag before it acts on `--version`.
-        run_program(self.build_restart_command(version).arg("--version"))?;
         self.connect_to_peers()?;
         match self.find_peer_credentials() {
             Some(credentials) => drop(EtcdBackend::new(&credentials)?),
@@ -119,6 +122,11 @@ impl EtcdMember {
         let file = tempfile::tempfile_in(&directory);
         file.and_then(|mut file| file.write_all(&[0]).and_then(|()| file.sync_all()))
             .with_context(|| format!("cannot write to {}", directory.display()))?;
+        if version.needs_request_filter() {
+            self.create_filter()?;
+        }
+        // etcd parses every flag before it acts on `--version`.
+        run_program(self.build_restart_command(version).arg("--version"))?;
         Ok(version)
     }
 
@@ -206,6 +214,8 @@ impl EtcdMember {
         let member = self.connect_to_member(self.addresses[self.index])?;
         let mut command = self.build_restart_command(version);
         command.stdin(lock.try_clone()?);
+        let start_filter = |listener| anyhow::Ok(self.create_filter()?.start_thread(listener)?);
+        let _filter = self.bind_client_port(version)?.map(start_filter).transpose()?;
         let mut etcd = ChildProcess::spawn(command)?;
         let mut deadline = Instant::now() + CATCH_UP_TIMEOUT;
         while Instant::now() < deadline {

@@ -9,9 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use nestgate_control::deployment::Deployment;
-use nestgate_control::store::{
-    EtcdMember, PushOptions, StaleVersion, StartOptions, Store, create_etcd_cluster,
-};
+use nestgate_control::store::{EtcdMember, PushOptions, StaleVersion, Store, create_etcd_cluster};
 use nestgate_runtime::config::{ConfigFile, OperatorConfig, StoreConfig};
 use nestgate_wire::PolicyVersion;
 
@@ -84,10 +82,8 @@ fn count_members(hub_count: usize) -> usize {
 impl StoreMember {
     /// Starts a member of a new cluster.
     pub(crate) fn start(member: EtcdMember, process: Process) -> anyhow::Result<Self> {
-        let options = StartOptions { is_new_cluster: true, ..StartOptions::default() };
-        let command = process.namespace.run(|| member.prepare_start(options))?;
-        process.start(command).context("--store etcd needs etcd")?;
-        Ok(Self { process, member })
+        let member = Self { process, member };
+        member.run_member(&["--new-cluster"]).map(|()| member)
     }
 
     /// Starts the member again, as its service does. A stale disk is deleted like a lost one,
@@ -96,8 +92,12 @@ impl StoreMember {
         if disk != Disk::Kept && self.member.get_data_directory().exists() {
             std::fs::remove_dir_all(self.member.get_data_directory())?;
         }
+        self.run_member(&[])
+    }
+
+    fn run_member(&self, options: &[&str]) -> anyhow::Result<()> {
         let mut command = Command::new(find_gateway_program()?);
-        command.args(["store", "run"]).arg(self.member.get_directory());
+        command.args(["store", "run"]).arg(self.member.get_directory()).args(options);
         self.process.start(command)
     }
 }
