@@ -30,6 +30,7 @@ pub use self::remote::{fetch_remote_snapshot, fetch_shop_history, relay_diagnost
 use crate::event_log::EventLog;
 use crate::handover::inherit_or_open;
 use crate::health::{Health, Problem};
+use crate::request_gate::RequestGate;
 use crate::standard_error::DROPPED_LINE_COUNT;
 use crate::usage::Usage;
 use crate::worker::{Command, WorkerHandle};
@@ -158,14 +159,18 @@ impl AdminSocket {
     pub(crate) fn start_serving(
         &self,
         source: SnapshotSource,
+        gate: RequestGate,
         supervisor: Sender<impl From<AdminRequest> + Send + 'static>,
     ) -> io::Result<()> {
         let listener = self.listener.try_clone()?;
         let path = self.path.clone();
         thread::Builder::new().name("admin".to_owned()).spawn(move || {
-            serve_connections(listener.incoming(), |stream| {
-                check_peer(&stream, &path)?;
-                serve_client(stream, &source, &supervisor)
+            serve_connections(|| {
+                gate.admit_request(&listener, || {
+                    let (stream, _) = listener.accept()?;
+                    check_peer(&stream, &path)?;
+                    serve_client(stream, &source, &supervisor)
+                })
             });
         })?;
         Ok(())
@@ -206,12 +211,9 @@ fn serve_client(
     }
 }
 
-fn serve_connections<Stream>(
-    incoming: impl Iterator<Item = io::Result<Stream>>,
-    serve_stream: impl Fn(Stream) -> io::Result<()>,
-) {
-    for stream in incoming {
-        if let Err(error) = stream.and_then(&serve_stream) {
+fn serve_connections(serve_next_connection: impl Fn() -> io::Result<()>) {
+    loop {
+        if let Err(error) = serve_next_connection() {
             debug!(%error, "an admin request failed");
             // A lack of descriptors fails every `accept` at once.
             thread::sleep(Duration::from_millis(10));

@@ -179,13 +179,7 @@ pub fn load_config_or_roll_back<Config: ConfigFile>(
 
 /// Removes the kernel rules that the new process at `admin_socket` does not know, after a downgrade.
 pub(crate) fn hand_over_rules(admin_socket: &Path) {
-    // Until this process exits, its own thread can take a request, which then fails.
-    let deadline = Instant::now() + CONNECT_TIMEOUT;
-    let mut snapshot = fetch_snapshot(admin_socket);
-    while snapshot.is_err() && Instant::now() < deadline {
-        thread::sleep(POLL_INTERVAL);
-        snapshot = fetch_snapshot(admin_socket);
-    }
+    let snapshot = fetch_snapshot(admin_socket);
     if let Err(error) =
         snapshot.and_then(|it| remove_unknown_rules(it.rule_format, &it.software_version))
     {

@@ -19,6 +19,7 @@ use nestgate_node::{Event, Gateway, GatewaySettings, UplinkChange};
 use nestgate_policy::Roster;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::sys::signal::{SigSet, Signal};
+use nix::sys::signalfd::{SfdFlags, SignalFd};
 use tracing::{info, warn};
 
 use self::monitor::Monitor;
@@ -32,6 +33,7 @@ use crate::event_log::{EventLog, LogEvent};
 use crate::handover::{Handover, Start, Successor, SuccessorEnd, WatcherProcess};
 use crate::health::Health;
 use crate::intercept::{Interception, watch_table_deletions};
+use crate::request_gate::RequestGate;
 use crate::reverse_path::ReversePathFilter;
 use crate::rollback::{find_program_path, hand_over_rules};
 use crate::service_manager::notify_service_manager;
@@ -86,6 +88,7 @@ pub(crate) struct Supervisor<'a> {
     pub(crate) uplinks: Option<ShopUplinks>,
     breakout: BreakoutService,
     admin_socket: AdminSocket,
+    request_gate: RequestGate,
     sender: Sender<Notification>,
     notifications: Receiver<Notification>,
     pub(crate) roster: Option<Arc<Roster>>,
@@ -127,7 +130,8 @@ impl<'a> Supervisor<'a> {
         let successor = successor.transpose().context("cannot take over the running gateway")?;
         let admin_socket = AdminSocket::bind(config.get_admin_socket(), successor.is_some())?;
         let log = config.flow_log.clone().map(EventLog::start).transpose()?.unwrap_or_default();
-        start_signal_thread(signals, sender.clone(), log.clone())?;
+        let request_gate = RequestGate::default();
+        start_signal_thread(signals, request_gate.clone(), sender.clone(), log.clone())?;
         memory::start_memory_thread()?;
         crate::cpu_quota::start_quota_thread()?;
         Ok(Self {
@@ -142,6 +146,7 @@ impl<'a> Supervisor<'a> {
             uplinks: None,
             breakout: BreakoutService::default(),
             admin_socket,
+            request_gate,
             sender,
             notifications,
             roster: successor.as_ref().and_then(|successor| successor.roster.clone()),
@@ -260,7 +265,8 @@ impl<'a> Supervisor<'a> {
             let result = started.map_err(Into::into).and_then(|()| {
                 successor.map_or(Ok(()), Successor::take_over)?;
                 self.admin_socket.is_shared = false;
-                self.admin_socket.start_serving(source.clone(), self.sender.clone())?;
+                let gate = self.request_gate.clone();
+                self.admin_socket.start_serving(source.clone(), gate, self.sender.clone())?;
                 let GatewayConfig { role, name, .. } = self.config;
                 info!(%role, name, workers = handles.len(), "started");
                 Monitor::start(*role, source.clone(), versions.clone())?;
@@ -281,6 +287,8 @@ impl<'a> Supervisor<'a> {
             let sender = self.sender.clone();
             watch_table_deletions(move || _ = sender.send(Notification::TableDamaged))?;
         }
+        let request_gate = self.request_gate.clone();
+        let mut closed_gate = None;
         let mut drain_deadline = None;
         let mut is_drained = vec![false; workers.len()];
         let mut update_rules_at = Some(Instant::now());
@@ -332,7 +340,14 @@ impl<'a> Supervisor<'a> {
                     self.offer_handover(successor, workers.len(), is_draining)
                 }
                 Notification::SuccessorReady(handover) => {
+                    let Some(closed_gate) = closed_gate.take() else {
+                        closed_gate = Some(request_gate.close());
+                        // The requests that have passed the gate come first.
+                        _ = self.sender.send(Notification::SuccessorReady(handover));
+                        continue;
+                    };
                     if self.complete_handover(handover, source, is_draining) {
+                        std::mem::forget(closed_gate);
                         break;
                     }
                 }
@@ -377,12 +392,15 @@ impl<'a> Supervisor<'a> {
 
 fn start_signal_thread(
     signals: SigSet,
+    gate: RequestGate,
     supervisor: Sender<Notification>,
     log: EventLog,
 ) -> io::Result<()> {
+    let signals = SignalFd::with_flags(&signals, SfdFlags::SFD_NONBLOCK | SfdFlags::SFD_CLOEXEC)?;
     thread::Builder::new().name("signals".to_owned()).spawn(move || {
-        while let Ok(signal) = signals.wait() {
-            match signal {
+        let handle_signal = || {
+            let Some(info) = signals.read_signal()? else { return Ok(()) };
+            match Signal::try_from(info.ssi_signo as i32)? {
                 Signal::SIGTERM => {
                     _ = supervisor.send(Notification::Admin(AdminRequest::Drain(None)))
                 }
@@ -390,7 +408,9 @@ fn start_signal_thread(
                 Signal::SIGHUP => log.reopen_file(),
                 _ => {}
             }
-        }
+            Ok(())
+        };
+        while gate.admit_request(&signals, handle_signal).is_ok() {}
     })?;
     Ok(())
 }

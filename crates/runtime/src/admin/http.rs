@@ -105,7 +105,8 @@ pub fn start_server(
         let shared = shared.clone();
         thread::Builder::new().name("http".to_owned()).spawn(move || {
             let (listener, token, tls_config, handle_request) = &*shared;
-            serve_connections(listener.incoming(), |stream| {
+            serve_connections(|| {
+                let (stream, _) = listener.accept()?;
                 // A wildcard address includes the public ones, where nobody should reach the status.
                 let ends = [stream.local_addr()?, stream.peer_addr()?];
                 if is_wildcard && !ends.iter().all(|end| nestgate_policy::is_local_ip(end.ip())) {
