@@ -33,10 +33,9 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $value | humanizePercentage }} of the voice from {{ $labels.instance }} is not delivered."
+      # A hub that a shop has left without notice reports all of its uplinks as down.
       - alert: NestgatePathsDown
-        expr: |
-          sum by (kind) (nestgate_paths{peer_role="shop", state!="up"})
-            / sum by (kind) (nestgate_paths{peer_role="shop"}) > 0.05
+        expr: 1 - avg by (kind) (max by (shop, uplink, kind) (nestgate_shop_uplink_up)) > 0.05
         for: 5m
         labels: { severity: warning }
         annotations:

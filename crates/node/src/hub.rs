@@ -54,6 +54,9 @@ const KEY_CONFLICT_DURATION: Duration = Duration::from_secs(10 * 60);
 /// without feedback the hub pings, so that its status shows a path that failed while it was idle.
 const IDLE_PATH_TIMEOUT: Duration = Duration::from_secs(4);
 const METERED_IDLE_PATH_TIMEOUT: Duration = Duration::from_secs(150);
+/// The same toward a shop whose standby this hub is. Each exceeds two of that shop's keepalives.
+const STANDBY_PATH_TIMEOUT: Duration = Duration::from_secs(20);
+const METERED_STANDBY_PATH_TIMEOUT: Duration = Duration::from_secs(630);
 /// A drain ends when no shop has used the hub for `DRAIN_QUIET_TIME`, which covers the packets in
 /// flight on a satellite, or after `DRAIN_TIMEOUT`.
 const DRAIN_QUIET_TIME: Duration = Duration::from_millis(1500);
@@ -279,9 +282,14 @@ impl Hub {
     }
 
     fn ping_silent_paths(&mut self, now: Timestamp, index: usize) {
+        let is_attached = self.shops.peers[index].state.query.attach_counter.is_some();
         let is_silent = |path: &Path| {
-            let timeout =
-                if path.is_metered { METERED_IDLE_PATH_TIMEOUT } else { IDLE_PATH_TIMEOUT };
+            let timeout = match (is_attached, path.is_metered) {
+                (true, false) => IDLE_PATH_TIMEOUT,
+                (true, true) => METERED_IDLE_PATH_TIMEOUT,
+                (false, false) => STANDBY_PATH_TIMEOUT,
+                (false, true) => METERED_STANDBY_PATH_TIMEOUT,
+            };
             path.is_up() && path.get_progress_time().is_some_and(|time| now - time > timeout)
         };
         if self.shops.peers[index].tunnel.iter_paths().any(|(_, path)| is_silent(path)) {
@@ -318,9 +326,9 @@ impl Hub {
             }
             let is_active = state.query.is_hub_active();
             if state.query.attach_counter.is_some() {
-                self.ping_silent_paths(now, index);
                 self.repeat_announcement(now, index);
             }
+            self.ping_silent_paths(now, index);
             if is_active {
                 self.shops.peers[index].update_health(now);
             } else {

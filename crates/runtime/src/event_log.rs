@@ -113,6 +113,9 @@ impl EventLog {
     }
 
     pub(crate) fn get_failure(&self) -> Option<String> {
+        if self.queue.as_ref().is_some_and(LogQueue::is_blocked) {
+            return Some("opening or writing the file blocks".to_owned());
+        }
         self.state.failure.lock().expect("no holder of this lock panics").clone()
     }
 }

@@ -1,9 +1,9 @@
 //! Separates the threads that log from a file or pipe that can block or fail.
 
 use std::io::{self, ErrorKind, Write};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::mpsc::{Sender, channel};
+use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -11,6 +11,8 @@ use std::time::{Duration, Instant};
 const WRITE_INTERVAL: Duration = Duration::from_millis(5);
 /// The longest time by which a blocked log delays the exit of the process.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
+/// A write that takes longer counts as blocked.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A bounded queue to a writer thread.
 #[derive(Clone)]
@@ -19,6 +21,7 @@ pub(crate) struct LogQueue<T> {
     capacity: usize,
     /// The items in the queue or in the writer's current batch.
     pending_count: Arc<AtomicUsize>,
+    write_started_at: Arc<Mutex<Option<Instant>>>,
 }
 
 impl<T: Send + 'static> LogQueue<T> {
@@ -29,12 +32,22 @@ impl<T: Send + 'static> LogQueue<T> {
         mut write_items: impl FnMut(&[T]) + Send + 'static,
     ) -> io::Result<Self> {
         let (sender, receiver) = channel();
-        let queue = Self { sender, capacity, pending_count: Arc::default() };
+        let queue = Self {
+            sender,
+            capacity,
+            pending_count: Arc::default(),
+            write_started_at: Arc::default(),
+        };
         let pending_count = queue.pending_count.clone();
+        let started_at = queue.write_started_at.clone();
+        let set_start =
+            move |time| *started_at.lock().expect("no holder of this lock panics") = time;
         thread::Builder::new().name(thread_name.to_owned()).spawn(move || {
             for first in &receiver {
                 let items: Vec<_> = [first].into_iter().chain(receiver.try_iter()).collect();
+                set_start(Some(Instant::now()));
                 write_items(&items);
+                set_start(None);
                 pending_count.fetch_sub(items.len(), Ordering::Relaxed);
                 thread::sleep(WRITE_INTERVAL);
             }
@@ -48,6 +61,11 @@ impl<T: Send + 'static> LogQueue<T> {
         let is_queued = has_capacity && self.sender.send(item).is_ok();
         self.pending_count.fetch_sub(usize::from(!is_queued), Ordering::Relaxed);
         is_queued
+    }
+
+    pub(crate) fn is_blocked(&self) -> bool {
+        let started_at = *self.write_started_at.lock().expect("no holder of this lock panics");
+        started_at.is_some_and(|time| time.elapsed() > WRITE_TIMEOUT)
     }
 
     /// Waits until the queue is empty, for at most [`FLUSH_TIMEOUT`].
@@ -121,6 +139,9 @@ mod tests {
         let (unblock, blocked) = channel::<()>();
         let queue = LogQueue::start("test", 3, move |_| _ = blocked.recv()).unwrap();
         assert_eq!([0; 5].map(|item| queue.try_push(item)), [true, true, true, false, false]);
+        while !queue.is_blocked() {
+            thread::sleep(WRITE_INTERVAL);
+        }
         drop(unblock);
         queue.flush();
         assert!(queue.try_push(0));

@@ -269,7 +269,7 @@ impl<'a> Supervisor<'a> {
                 self.admin_socket.start_serving(source.clone(), gate, self.sender.clone())?;
                 let GatewayConfig { role, name, .. } = self.config;
                 info!(%role, name, workers = handles.len(), "started");
-                Monitor::start(*role, source.clone(), versions.clone())?;
+                Monitor::start(self.config, source.clone(), versions.clone())?;
                 self.supervise_workers(&source, versions)
             });
             handles.iter().for_each(|handle| handle.send_command(Command::Stop));

@@ -13,7 +13,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from threading import Event
 
-from harness.case import IS_CONTROL, kill_children, report_verdict
+from harness.case import IS_CONTROL, RUN_DIRECTORY, kill_children, report_verdict
 from harness.cluster import run_operator_command
 from harness.single_shop import build_single_shop, start_single_shop, wait_until_connected
 
@@ -22,7 +22,7 @@ def is_status_answered():
     with socket.socket(socket.AF_UNIX) as stream:
         stream.settimeout(20)
         try:
-            stream.connect("d/shop-1/state/admin.sock")
+            stream.connect(f"{RUN_DIRECTORY}/d/shop-1/state/admin.sock")
             stream.sendall(b"status\n")
             return "workers" in json.load(stream.makefile())
         except (OSError, ValueError):

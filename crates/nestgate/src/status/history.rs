@@ -107,10 +107,9 @@ pub(super) fn fetch_history(
             Ok(history) => {
                 let hub = history.hub;
                 merged.warnings.extend(
-                    history
-                        .complete_from_ms
-                        .filter(|time| time > period.start())
-                        .map(|time| format!("the events of {hub} start at {}", format_time(time))),
+                    history.complete_from_ms.filter(|time| time > period.start()).map(|time| {
+                        format!("the events of {hub} are incomplete before {}", format_time(time))
+                    }),
                 );
                 let attach_hub = |event| MergedEvent { hub: hub.clone(), event };
                 events.extend(history.events.into_iter().map(attach_hub));
@@ -124,18 +123,28 @@ pub(super) fn fetch_history(
     MergedHistory { events, ..merged }
 }
 
-/// A hub worker that a shop has left without notice logs it as offline. This drops such an event,
-/// unless that worker had the shop's latest attachment.
+/// A hub worker that a shop has left without notice logs it as offline. This drops such an event if
+/// the shop has a later attachment. An upgrade raises the counter without an event, events can be
+/// lost, and a restart resets the counter.
 fn remove_false_outages(events: &mut Vec<MergedEvent>) {
-    let mut latest = None;
+    let (mut latest, mut restarted_ms) = (None, None);
     events.retain_mut(|MergedEvent { hub, event }| {
         let Some(counter) = event.fields.remove("attach_counter") else { return true };
+        let counter = counter.as_u64();
         if let Some(hub) = event.fields.get("hub") {
             latest = Some((hub.clone(), counter));
+            restarted_ms = (counter == Some(0)).then_some(event.unix_ms).or(restarted_ms);
             return true;
         }
         let is_offline = event.fields.get("health").is_some_and(|health| health == "offline");
-        !is_offline || latest.as_ref().is_none_or(|it| it.0 == **hub && it.1 == counter)
+        let has_restarted =
+            restarted_ms.is_some_and(|it| event.unix_ms - it <= MAX_OFFLINE_DELAY_MS);
+        let is_superseded =
+            |(latest_hub, latest_counter): &(Value, _)| match latest_hub == hub.as_str() {
+                true => counter < *latest_counter,
+                false => counter <= *latest_counter || has_restarted,
+            };
+        !(is_offline && latest.as_ref().is_some_and(is_superseded))
     });
 }
 
@@ -195,6 +204,25 @@ mod tests {
             assert_eq!(parse_time(text).unwrap(), 86_400_000, "{text}");
         }
         assert!(parse_time("1970-01-02T00:00:00+01:00").is_err() && parse_time("18:00").is_err());
+    }
+
+    #[test]
+    fn outage_is_dropped_only_after_a_later_attachment() {
+        let is_kept = |latest_counter: u32, hub: &str, counter: u32| {
+            let events = [
+                serde_json::json!({ "hub": "a", "attach_counter": latest_counter }),
+                serde_json::json!({ "health": "offline", "attach_counter": counter }),
+            ];
+            let mut events = Vec::from(events.map(|fields| {
+                let fields = serde_json::from_value(fields).unwrap();
+                let event = HistoryEvent { unix_ms: 0, message: String::new(), fields };
+                MergedEvent { hub: hub.into(), event }
+            }));
+            remove_false_outages(&mut events);
+            events.len() == 2
+        };
+        assert!(is_kept(3, "a", 3) && is_kept(0, "a", 1) && is_kept(3, "b", 4));
+        assert!(!is_kept(3, "a", 1) && !is_kept(3, "b", 2) && !is_kept(0, "b", 5));
     }
 
     #[test]

@@ -23,10 +23,15 @@ const NFTA_OBJ_NAME: u16 = 2;
 const NFTA_OBJ_TYPE: u16 = 3;
 const NFTA_OBJ_DATA: u16 = 4;
 const NFTA_COUNTER_PACKETS: u16 = 2;
+const NFTA_GEN_ID: u16 = 1;
 const NFT_OBJECT_COUNTER: u32 = 1;
+/// Drops in this many intervals of 2 s without a passed packet show that a hook drops everything,
+/// unless the second number of intervals had no packet.
+const MIN_DROP_INTERVAL_COUNT: u32 = 5;
+const MAX_IDLE_INTERVAL_COUNT: u32 = 15;
 
 /// A netfilter hook that application traffic passes.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 enum Hook {
     Input,
     Forward,
@@ -67,37 +72,94 @@ struct CounterPair {
     name: String,
     /// The latest readings, in the order of [`STAGES`].
     counts: [u64; 2],
-    /// Whether none passed in the latest interval that had any.
-    is_blocked: bool,
+    /// The intervals with offered packets since one last passed.
+    drop_interval_count: u32,
+    /// The intervals without packets since the latest of those.
+    idle_interval_count: u32,
+    /// The ruleset's generation before the latest interval in which a packet passed.
+    passed_generation: Option<u32>,
+}
+
+impl CounterPair {
+    /// Takes the readings at the end of an interval that started at `generation`.
+    fn record_counts(&mut self, counts: [u64; 2], generation: Option<u32>) {
+        // The counters restart when the table is replaced.
+        let [has_offered, has_passed] =
+            [0, 1].map(|stage| counts[stage] != self.counts[stage] && counts[stage] > 0);
+        self.counts = counts;
+        if has_passed || (has_offered && counts[1] >= counts[0]) {
+            (self.drop_interval_count, self.passed_generation) = (0, generation);
+        } else if has_offered {
+            (self.drop_interval_count, self.idle_interval_count) =
+                (self.drop_interval_count + 1, 0);
+        } else {
+            self.idle_interval_count = self.idle_interval_count.saturating_add(1);
+            if self.idle_interval_count > MAX_IDLE_INTERVAL_COUNT {
+                self.drop_interval_count = self.drop_interval_count.min(1);
+            }
+        }
+    }
+
+    /// A firewall may filter some packets on purpose. A few drops therefore count only if it denies
+    /// by default, and has passed nothing in its present `generation`.
+    fn is_blocked(
+        &self,
+        generation: Option<u32>,
+        denies_by_default: impl FnOnce() -> bool,
+    ) -> bool {
+        self.drop_interval_count >= MIN_DROP_INTERVAL_COUNT
+            || (self.drop_interval_count > 0
+                && self.passed_generation != generation
+                && denies_by_default())
+    }
 }
 
 /// Reads the counters periodically.
-pub(crate) struct FirewallMonitor(Vec<CounterPair>);
+pub(crate) struct FirewallMonitor {
+    pairs: Vec<CounterPair>,
+    /// The kernel increments this at each change of any nftables table.
+    generation: Option<u32>,
+    /// The result of [`list_denying_chains`] in that generation, once it was needed.
+    denying_chains: Option<Vec<(Hook, String)>>,
+}
 
 impl FirewallMonitor {
     pub(crate) fn new() -> Self {
         let list_pairs = |hook: Hook| {
             hook.list_conditions().into_iter().enumerate().map(move |(index, condition)| {
                 let name = format!("{}{index}", hook.get_name());
-                CounterPair { hook, condition, name, counts: [0; 2], is_blocked: false }
+                CounterPair {
+                    hook,
+                    condition,
+                    name,
+                    counts: [0; 2],
+                    drop_interval_count: 0,
+                    idle_interval_count: 0,
+                    passed_generation: None,
+                }
             })
         };
-        Self(Hook::ALL.into_iter().flat_map(list_pairs).collect())
+        let pairs = Hook::ALL.into_iter().flat_map(list_pairs).collect();
+        Self { pairs, generation: None, denying_chains: None }
     }
 
     /// Describes the hooks that drop all of the traffic.
     pub(crate) fn find_fault(&mut self) -> Option<String> {
         let mut faults = Vec::new();
-        for pair in &mut self.0 {
-            // The counters restart when the table is replaced.
+        let previous_generation = std::mem::replace(&mut self.generation, read_generation().ok());
+        self.denying_chains.take_if(|_| self.generation != previous_generation);
+        for pair in &mut self.pairs {
             let counts = STAGES
                 .map(|(stage, _)| read_counter(&format!("{}_{stage}", pair.name)).unwrap_or(0));
-            let [has_offered, has_passed] =
-                [0, 1].map(|stage| counts[stage] != pair.counts[stage] && counts[stage] > 0);
-            let is_balanced = has_offered && counts[1] >= counts[0];
-            pair.is_blocked = (pair.is_blocked || has_offered) && !has_passed && !is_balanced;
-            pair.counts = counts;
-            faults.extend(pair.is_blocked.then(|| pair.hook.describe_remedy()));
+            pair.record_counts(counts, previous_generation);
+            let is_blocked = pair.is_blocked(self.generation, || {
+                let list_chains = || list_denying_chains().unwrap_or_default();
+                self.denying_chains
+                    .get_or_insert_with(list_chains)
+                    .iter()
+                    .any(|it| it.0 == pair.hook)
+            });
+            faults.extend(is_blocked.then(|| pair.hook.describe_remedy()));
         }
         faults.dedup();
         let remedies = faults.join("; ");
@@ -117,15 +179,25 @@ pub(crate) fn build_counters() -> Vec<String> {
             )
         })
     };
-    FirewallMonitor::new().0.into_iter().flat_map(build_items).collect()
+    FirewallMonitor::new().pairs.into_iter().flat_map(build_items).collect()
 }
 
-/// Fails for an nftables chain whose policy is `drop`, unless its table names the gateway's traffic.
-/// This needs no running gateway, but another rule may accept the traffic.
+/// Fails if there is a denying chain. This needs no running gateway, but another rule may accept the
+/// traffic.
 pub(crate) fn check_chain_policies() -> anyhow::Result<()> {
+    let describe_fault = |(hook, chain): (Hook, String)| {
+        format!("chain `{chain}` has `policy drop`, and {}", hook.describe_remedy())
+    };
+    let faults: Vec<_> = list_denying_chains()?.into_iter().map(describe_fault).collect();
+    anyhow::ensure!(faults.is_empty(), faults.join("; "));
+    Ok(())
+}
+
+/// Returns each nftables chain whose policy is `drop`, unless its table names the gateway's traffic.
+fn list_denying_chains() -> anyhow::Result<Vec<(Hook, String)>> {
     let listing: Value =
         serde_json::from_str(&run_tool("nft", &["--json", "list", "chains"], "")?)?;
-    let mut faults = Vec::new();
+    let mut chains = Vec::new();
     for item in listing["nftables"].as_array().into_iter().flatten() {
         let [family, table, name, hook, policy] = ["family", "table", "name", "hook", "policy"]
             .map(|key| item["chain"][key].as_str().unwrap_or_default());
@@ -133,33 +205,40 @@ pub(crate) fn check_chain_policies() -> anyhow::Result<()> {
         let Some(hook) = hook else { continue };
         let rules = run_tool("nft", &["list", "table", family, table], "")?;
         if !hook.list_conditions().iter().all(|condition| rules.contains(condition)) {
-            faults.push(format!(
-                "chain `{family} {table} {name}` has `policy drop`, and {}",
-                hook.describe_remedy()
-            ));
+            chains.push((hook, format!("{family} {table} {name}")));
         }
     }
-    anyhow::ensure!(faults.is_empty(), faults.join("; "));
-    Ok(())
+    Ok(chains)
 }
 
 /// Asks the kernel directly, because running `nft` this often would cost milliseconds of CPU time.
+/// Returns the attributes of the answer.
+fn query_nftables(message_type: i32, attributes: &[Vec<u8>]) -> io::Result<Vec<u8>> {
+    let kind = (libc::NFNL_SUBSYS_NFTABLES << 8 | message_type) as u16;
+    let family_header = [libc::NFPROTO_INET as u8, 0, 0, 0];
+    let request = [&family_header[..], &attributes.concat()].concat();
+    let mut answer = [0; 256];
+    let socket = create_netlink_socket(libc::NETLINK_NETFILTER)?;
+    let length = exchange_message(&socket, kind, 0, &request, &mut answer)?;
+    Ok(answer[HEADER_LENGTH + family_header.len()..length].to_vec())
+}
+
 fn read_counter(name: &str) -> io::Result<u64> {
-    let kind = (libc::NFNL_SUBSYS_NFTABLES << 8 | libc::NFT_MSG_GETOBJ) as u16;
-    let family_header = vec![libc::NFPROTO_INET as u8, 0, 0, 0];
-    let attributes_start = HEADER_LENGTH + family_header.len();
-    let request = [
-        family_header,
+    let attributes = [
         build_attribute(NFTA_OBJ_TABLE, b"nestgate\0"),
         build_attribute(NFTA_OBJ_NAME, format!("{name}\0").as_bytes()),
         build_attribute(NFTA_OBJ_TYPE, &NFT_OBJECT_COUNTER.to_be_bytes()),
     ];
-    let mut answer = [0; 256];
-    let socket = create_netlink_socket(libc::NETLINK_NETFILTER)?;
-    let length = exchange_message(&socket, kind, 0, &request.concat(), &mut answer)?;
-    let data = find_attribute(&answer[attributes_start..length], NFTA_OBJ_DATA);
+    let answer = query_nftables(libc::NFT_MSG_GETOBJ, &attributes)?;
+    let data = find_attribute(&answer, NFTA_OBJ_DATA);
     let count = data.and_then(|data| find_attribute(data, NFTA_COUNTER_PACKETS)?.first_chunk());
     Ok(u64::from_be_bytes(*count.ok_or(io::ErrorKind::InvalidData)?))
+}
+
+fn read_generation() -> io::Result<u32> {
+    let answer = query_nftables(libc::NFT_MSG_GETGEN, &[])?;
+    let generation = find_attribute(&answer, NFTA_GEN_ID).and_then(|it| it.first_chunk());
+    Ok(u32::from_be_bytes(*generation.ok_or(io::ErrorKind::InvalidData)?))
 }
 
 /// Whether the candidate of `version` has denied a packet between LANs that its stable text allows.
@@ -168,4 +247,17 @@ pub(crate) fn has_staged_denial(version: PolicyVersion) -> bool {
     run_tool("nft", &arguments, "").is_ok_and(|listing| {
         listing.contains(&format_comment(version)) && !listing.contains("counter packets 0 ")
     })
+}
+
+#[test]
+fn few_drops_count_only_under_a_denying_chain_that_has_passed_nothing() {
+    let mut pair = FirewallMonitor::new().pairs.remove(0);
+    pair.record_counts([1, 1], Some(1));
+    pair.record_counts([2, 1], Some(1));
+    assert!(!pair.is_blocked(Some(1), || true) && !pair.is_blocked(Some(2), || false));
+    assert!(pair.is_blocked(Some(2), || true));
+    (3..7).for_each(|count| pair.record_counts([count, 1], Some(1)));
+    assert!(pair.is_blocked(Some(1), || false));
+    (0..=MAX_IDLE_INTERVAL_COUNT).for_each(|_| pair.record_counts([6, 1], Some(1)));
+    assert!(!pair.is_blocked(Some(1), || false) && pair.is_blocked(Some(2), || true));
 }

@@ -1,17 +1,21 @@
 //! The thread that checks a gateway's health, and tells the service manager when it is ready.
 
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use nestgate_node::{HostProblem, Shop, Status};
 use nestgate_wire::Role;
+use nix::sys::statvfs::{FsFlags, statvfs};
 
 use super::versions::VersionLog;
 use crate::admin::SnapshotSource;
+use crate::config::GatewayConfig;
 use crate::health::{Severity, Subject, find_connectivity_fault, has_working_tunnel};
 use crate::intercept::firewall::{FirewallMonitor, has_staged_denial};
 use crate::service_manager::notify_service_manager;
+use crate::shop_history::check_history;
 
 /// The time between two checks, before and after the gateway is ready.
 const START_CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -26,6 +30,7 @@ const START_TIMEOUT: Duration = Duration::from_secs(90);
 
 pub(super) struct Monitor {
     role: Role,
+    state_directory: PathBuf,
     source: SnapshotSource,
     versions: Arc<VersionLog>,
     firewall: FirewallMonitor,
@@ -37,12 +42,13 @@ pub(super) struct Monitor {
 
 impl Monitor {
     pub(super) fn start(
-        role: Role,
+        config: &GatewayConfig,
         source: SnapshotSource,
         versions: Arc<VersionLog>,
     ) -> io::Result<()> {
         let mut monitor = Self {
-            role,
+            role: config.role,
+            state_directory: config.state_directory.clone(),
             source,
             versions,
             firewall: FirewallMonitor::new(),
@@ -87,6 +93,7 @@ impl Monitor {
         let fault = unacknowledged.filter(|_| uninstalled.is_none()).map(|version| {
             format!("policy version {version} is in force but unacknowledged, because it cannot be written to the disk")
         });
+        let fault = fault.or(check_history()).or_else(|| check_disk(&self.state_directory));
         health.record_check(Subject::STATE_DIRECTORY, fault);
         health.record_check(Subject::FLOW_LOG, log.get_failure());
         if self.role != Role::Hub {
@@ -131,4 +138,15 @@ impl Monitor {
             && (self.policy_applied_at.get_or_insert_with(Instant::now).elapsed() >= PEER_TIMEOUT
                 || workers.iter().all(|worker| has_working_tunnel(worker, peer_role)))
     }
+}
+
+/// Returns why `directory` accepts no data. A periodic write would wear a shop's flash memory.
+fn check_disk(directory: &Path) -> Option<String> {
+    let disk = statvfs(directory).ok()?;
+    // A file system without a limit reports a total of 0.
+    let is_full = (disk.blocks() > 0 && disk.blocks_available() == 0)
+        || (disk.files() > 0 && disk.files_available() == 0);
+    let is_read_only = disk.flags().contains(FsFlags::ST_RDONLY);
+    let state = is_read_only.then_some("read-only").or(is_full.then_some("full"))?;
+    Some(format!("the disk of {} is {state}", directory.display()))
 }
