@@ -11,7 +11,7 @@ use slab::Slab;
 use socket2::{Socket, Type};
 use tracing::{debug, warn};
 
-use super::stream::{Streams, configure_stream_socket};
+use super::stream::{Streams, configure_stream_socket, limit_window_scale};
 use super::syn::{Handshake, SynTable};
 use super::{Ingress, SocketOptions};
 use crate::clock::get_time;
@@ -54,6 +54,8 @@ impl Listeners {
             socket.listen(BACKLOG)?;
             Ok(socket)
         })?;
+        // An inherited listener has the options of its first process.
+        limit_window_scale(&socket)?;
         let port = to_ip_address(&socket.local_addr()?)?.port();
         let token = Source::Listener(self.0.vacant_key()).into();
         register_source(registry, &socket, token, Interest::READABLE)?;

@@ -1,6 +1,7 @@
 //! The TCP connections of proxied streams.
 
 mod handover;
+mod receive_buffer;
 mod transfer;
 mod transit;
 
@@ -21,13 +22,15 @@ use socket2::Socket;
 use tracing::debug;
 
 pub(super) use self::handover::StreamState;
+use self::receive_buffer::ReceiveBuffer;
+pub(super) use self::receive_buffer::limit_window_scale;
 pub(super) use self::transit::{ClosedTransit, TransitMessage};
 use self::transit::{Transit, TransitEnd, TransitTable};
 use super::tcp_packet::SynAck;
 use crate::clock::get_time;
 use crate::event_source::{Source, register_source};
 use crate::moderator::{STREAM_BUDGET, WakeupModerator};
-use crate::socket::{get_unread_length, set_option, to_ip_address};
+use crate::socket::{set_option, to_ip_address};
 use crate::time_budget::TimeBudget;
 
 /// Bytes per send buffer, which the kernel doubles: 2 Gbit/s at 2 ms of LAN round-trip time.
@@ -57,7 +60,7 @@ pub(super) fn configure_stream_socket(socket: &Socket) -> io::Result<()> {
     socket.set_out_of_band_inline(true)?;
     // The host's `tcp_keepalive_*` settings apply, so an idle device may sleep for two hours.
     socket.set_keepalive(true)?;
-    // Without `SO_RCVBUF` in the handshake, the window scale suits the host's largest buffer.
+    limit_window_scale(socket)?;
     set_option(socket, libc::SOL_SOCKET, libc::SO_SNDBUFFORCE, SEND_BUFFER_SIZE)
         .or_else(|_| socket.set_send_buffer_size(SEND_BUFFER_SIZE as usize))
 }
@@ -118,6 +121,7 @@ enum State {
 struct Stream {
     flow: FlowHandle,
     socket: Socket,
+    receive_buffer: ReceiveBuffer,
     /// The class at its first turn.
     class: Option<Class>,
     is_queued: bool,
@@ -192,6 +196,7 @@ impl Streams {
         entry.insert(Stream {
             flow,
             socket,
+            receive_buffer: ReceiveBuffer::default(),
             class: None,
             is_queued: false,
             state: if is_connected { State::Established } else { State::Connecting },
@@ -295,12 +300,12 @@ impl Streams {
         }
     }
 
-    pub(super) fn resize_receive_buffer(&self, flow: FlowHandle, size: usize) {
+    pub(super) fn resize_receive_buffer(&mut self, flow: FlowHandle, size: usize) {
         if let Some(&index) = self.indexes.get(&flow) {
-            let Stream { socket, class, .. } = &self.streams[index];
-            // A stream's first turn sets the size in any case.
-            if class.is_some() {
-                set_tcp_receive_buffer(socket, size, usize::MAX);
+            let Stream { socket, receive_buffer, .. } = &mut self.streams[index];
+            // A connected stream's first turn sets the size in any case.
+            if receive_buffer.has_size() {
+                receive_buffer.resize(socket, size);
             }
         }
     }
@@ -391,11 +396,6 @@ impl Streams {
         let Some(stream) = self.streams.get_mut(index) else { return };
         if stream.class.is_none() {
             stream.class = edge.get_flow_class(stream.flow);
-            if let Some(size) = edge.get_socket_buffer_size(stream.flow) {
-                // The host's default can be larger. A sender's window is at most twice what it has
-                // sent, or the initial one, which `size` covers.
-                set_tcp_receive_buffer(&stream.socket, size, 4 * get_unread_length(&stream.socket));
-            }
         }
         let flow = stream.flow;
         if stream.state == State::Connecting && (stream.is_writable || stream.has_error) {
@@ -408,6 +408,13 @@ impl Streams {
             let sequence_number = syn_ack.map(|it| it.syn_sequence_number);
             stream.transit = self.transits.add_stream(flow, &stream.socket, sequence_number);
             edge.confirm_connection(now, flow, syn_ack.map_or(0, |it| it.dscp));
+        }
+        // Before the handshake, the size would also select the window scale.
+        if stream.state != State::Connecting
+            && !stream.receive_buffer.has_size()
+            && let Some(size) = edge.get_socket_buffer_size(flow)
+        {
+            stream.receive_buffer.resize(&stream.socket, size);
         }
         let urgent_offset = self.urgent_offsets.get_mut(&flow).and_then(|offsets| {
             while offsets.pop_front_if(|offset| *offset < stream.written).is_some() {}
@@ -452,20 +459,6 @@ impl Streams {
             stream.timer = Some(time);
             self.timers.push(Reverse((time, index)));
         }
-    }
-}
-
-/// Fixes the receive buffer at `size` bytes, but keeps up to `retained_size` of a larger one. A buffer
-/// that shrinks drops segments within the advertised window, and their sender then backs off for seconds.
-fn set_tcp_receive_buffer(socket: &Socket, size: usize, retained_size: usize) {
-    let size = size.max(socket.recv_buffer_size().unwrap_or(0).min(retained_size));
-    let half_size = (size / 2) as i32;
-    let result = set_option(socket, libc::SOL_SOCKET, libc::SO_RCVBUFFORCE, half_size)
-        .or_else(|_| set_option(socket, libc::SOL_SOCKET, libc::SO_RCVBUF, half_size))
-        // The kernel lowers the clamp for a small buffer, and does not raise it for a larger one.
-        .and_then(|()| set_option(socket, libc::SOL_TCP, libc::TCP_WINDOW_CLAMP, size as i32));
-    if let Err(error) = result {
-        debug!(%error, size, "cannot resize a receive buffer");
     }
 }
 

@@ -1,6 +1,6 @@
 //! Moves the bytes, the end and the errors of one TCP connection between its socket and its flow.
 
-use std::io::{self, IoSlice, Read};
+use std::io::{self, IoSlice};
 use std::net::Shutdown;
 
 use nestgate_node::Edge;
@@ -163,9 +163,12 @@ impl Stream {
             }
             let capacity = edge.poll_write_capacity(self.flow).min(budget);
             if capacity == 0 {
+                if self.read_length == 0 && self.receive_buffer.has_size() {
+                    self.receive_buffer.compact_segments(&self.socket);
+                }
                 break;
             }
-            match (&self.socket).read(&mut buffer[..capacity]) {
+            match self.receive_buffer.read_bytes(&self.socket, &mut buffer[..capacity]) {
                 Ok(0) => {
                     self.has_read_end = true;
                     self.has_read_fin = self.state != State::Failed { is_end_reliable: false };
