@@ -11,6 +11,8 @@ use crate::flow_descriptor::{FlowId, FlowOpening, FlowSummary};
 pub enum SessionEvent {
     /// The peer opened a flow. The owner accepts or resets it.
     Opened(FlowId, FlowOpening),
+    /// A local stream has sent its opening, and has the second identifier instead of the first.
+    Renumbered(FlowId, FlowId),
     /// The opener of a stream may complete its handshake, with this DSCP.
     Connected(FlowId, u8),
     /// A stream has new bytes, or its end.

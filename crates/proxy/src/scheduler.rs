@@ -57,6 +57,8 @@ pub(crate) struct PathSender {
     segmented_packet_id: u8,
     /// Per class, whether routed packets go before streams next.
     is_routed_turn: [bool; 4],
+    /// Whether deferred control messages take the next turn of bulk.
+    is_message_turn: bool,
     starvation_guards: [StarvationGuard; 4],
 }
 
@@ -119,6 +121,7 @@ pub(crate) struct Scheduler<'a, Emit> {
 impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
     /// Sends all that is allowed now, and returns when to run again.
     pub(crate) fn run(mut self) -> Timestamp {
+        self.flows.release_urgent_openings();
         let (mut order, mut active_count) = ([0; MAX_PATHS], 0);
         for path in 0..MAX_PATHS {
             if self.is_idle(path) {
@@ -147,8 +150,9 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
                 && (matches!(class, Class::Video | Class::Bulk)
                     || self.routes.pinned[class as usize] == Some(path))
         };
-        let has_control =
-            self.routes.control == Some(path) && self.flows.control.send.get_unsent_length() > 0;
+        let has_control = self.routes.control == Some(path)
+            && (self.flows.control.send.get_unsent_length() > 0
+                || self.flows.has_elastic_messages());
         self.now < self.subflows.idle_until[path]
             && !has_control
             && !Class::ALL.into_iter().any(has_chunks)

@@ -74,6 +74,8 @@ pub struct Session {
     /// When this end last began to send through another hub.
     attached_at: Timestamp,
     received_at: Timestamp,
+    /// The latest maintenance at which no stream bytes waited for a receipt.
+    confirmed_at: Timestamp,
     /// See [`Session::is_idle`].
     idle_at: Timestamp,
     /// Whether the control path is metered.
@@ -136,6 +138,7 @@ impl Session {
             is_attachment_unconfirmed: false,
             attached_at: Timestamp::ZERO,
             received_at: now,
+            confirmed_at: now,
             idle_at: now,
             is_metered: false,
             maintenance_at: now,
@@ -411,6 +414,7 @@ impl Session {
         emit: impl FnMut(InnerPacket<'_>),
     ) -> Timestamp {
         self.needs_turn = false;
+        self.update_reachability(now);
         if now >= self.maintenance_at {
             let signals = self.paths.each_ref().map(|path| &path.controller.signal);
             let connect_at = self.subflows.run_maintenance(now, signals, &mut self.flows);

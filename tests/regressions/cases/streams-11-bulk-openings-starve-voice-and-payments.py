@@ -3,7 +3,7 @@
 Trigger: a shop has an uplink of 2 Mbit/s, a call and a till. Another device scans the TCP ports
 of one server for 10 s, at 10,000 SYNs per second. The policy classifies these ports as bulk.
 Expected: the call loses under 2% of its datagrams, and the till's requests take under 0.5 s
-(the RTT is 25 ms). Each new payment connects and is answered within 1 s.
+(the RTT is 25 ms). Each new payment connects, is answered and ends within 1 s.
 Failure: the call loses about a quarter, and requests take over 1 s. The openings and resets of
 bulk flows travel on the control flow, which goes before voice and payments, and has no limit
 per owner.
@@ -63,8 +63,12 @@ def time_request(durations, connection):
 def time_new_payment(request_durations, payment_durations):
     started_at = time.time()
     try:
-        time_request(request_durations, socket.create_connection(PAYMENT_ENDPOINT, timeout=20))
-        payment_durations.append((started_at, time.time() - started_at))
+        with socket.create_connection(PAYMENT_ENDPOINT, timeout=20) as connection:
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            time_request(request_durations, connection)
+            connection.shutdown(socket.SHUT_WR)
+            has_ended = connection.recv(1) == b""
+        payment_durations.append((started_at, time.time() - started_at if has_ended else math.inf))
     except OSError:
         payment_durations.append((started_at, math.inf))
 

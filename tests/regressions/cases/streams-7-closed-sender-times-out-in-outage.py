@@ -1,9 +1,9 @@
 """Bytes written before `close()` are delivered across an outage of up to 15 minutes.
 
-Trigger: the shop's uplink is down. A client writes 400,000 bytes and calls `close()`; both
-calls succeed at once. The uplink returns after 7 minutes. To take 30 s instead, the client's
-host gets `tcp_rto_max_ms = 2000` (Linux 6.15 and later), unless REAL_TIME=1 is set.
-Expected: the server gets all bytes and the end of stream.
+Trigger: the shop's uplink is down. Clients and servers write 400 kB to 10 MB and call `close()`;
+both calls succeed at once. The uplink returns after almost 15 minutes. To take 30 s instead, their
+hosts get `tcp_rto_max_ms = 2000` (Linux 6.15 and later), unless REAL_TIME=1 is set.
+Expected: each receiver gets all bytes and the end of stream.
 Failure: about 200,000 bytes and a reset. The shop reads only 128 KiB ahead while it has no
 path, so the rest stays in the client's orphaned socket, which Linux discards after about 5.5
 minutes of a zero window.
@@ -17,6 +17,7 @@ import time
 from harness.case import IS_CONTROL, report_verdict
 from harness.nodes import run_shell, set_node_cut
 from harness.single_shop import (
+    LAN_ADDRESS,
     SERVER_ADDRESS,
     build_single_shop,
     start_single_shop,
@@ -24,33 +25,57 @@ from harness.single_shop import (
 )
 from harness.sockets import open_socket
 
-LENGTH = 100_000 if IS_CONTROL else 400_000
-ADDRESS = (SERVER_ADDRESS, 25000)
+LENGTHS = [100_000] if IS_CONTROL else [400_000, 1_000_000, 4_000_000, 10_000_000]
+SO_SNDBUFFORCE = 32
 IS_REAL_TIME = bool(os.environ.get("REAL_TIME"))
+
+
+def open_connection(sender_node, receiver_node, address, length):
+    """Returns (sender, receiver, payload). The sender's buffer takes the whole payload."""
+    with open_socket(receiver_node, socket.SOCK_STREAM, address, timeout=5) as listener:
+        listener.listen(1)
+        sender = open_socket(sender_node, socket.SOCK_STREAM, timeout=5)
+        if length > 400_000:
+            sender.setsockopt(socket.SOL_SOCKET, SO_SNDBUFFORCE, length)
+        sender.connect(address)
+        return sender, listener.accept()[0], os.urandom(length)
+
+
+def describe_loss(receiver, payload):
+    """Returns None if `receiver` gets `payload` and the end of stream."""
+    received, end = bytearray(), "end of stream"
+    receiver.settimeout(15)
+    try:
+        while data := receiver.recv(1 << 16):
+            received += data
+    except OSError as error:
+        end = type(error).__name__
+    if (received, end) == (payload, "end of stream"):
+        return None
+    return f"{len(received)} of {len(payload)} bytes, then {end}"
+
 
 build_single_shop()
 if not IS_REAL_TIME:
-    run_shell("lan", "sysctl -qw net.ipv4.tcp_rto_max_ms=2000")
+    for node in "lan", "app":
+        run_shell(node, "sysctl -qw net.ipv4.tcp_rto_max_ms=2000")
 start_single_shop()
 wait_until_connected()
-listener = open_socket("app", socket.SOCK_STREAM, ADDRESS, timeout=5)
-listener.listen(1)
-client = open_socket("lan", socket.SOCK_STREAM, timeout=5)
-client.connect(ADDRESS)
-server = listener.accept()[0]
+connections = [
+    open_connection(sender_node, receiver_node, (address, 25000 + index), length)
+    for sender_node, receiver_node, address in (
+        ("lan", "app", SERVER_ADDRESS),
+        ("app", "lan", LAN_ADDRESS),
+    )
+    for index, length in enumerate(LENGTHS)
+]
 set_node_cut("shop", "wan0")
-client.sendall(bytes(LENGTH))
-client.close()
-time.sleep(420 if IS_REAL_TIME else 30)
+for sender, _, payload in connections:
+    sender.sendall(payload)
+    sender.close()
+time.sleep(880 if IS_REAL_TIME else 30)
 set_node_cut("shop", False)
-
-received_bytes, end = 0, "end of stream"
-server.settimeout(15)
-try:
-    while data := server.recv(1 << 16):
-        received_bytes += len(data)
-except OSError as error:
-    end = type(error).__name__
+losses = [loss for _, *arguments in connections if (loss := describe_loss(*arguments))]
 report_verdict(
-    received_bytes == LENGTH, f"the server got {received_bytes} of {LENGTH} bytes, then {end}"
+    not losses, f"{len(losses)} of {len(connections)} transfers are incomplete: {losses}"
 )

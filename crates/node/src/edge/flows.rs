@@ -205,6 +205,12 @@ impl<State> SessionTable<State> {
         let peer = &mut self.peers[index];
         Some(match event {
             SessionEvent::Opened(id, opening) => return self.handle_opening(index, id, opening),
+            SessionEvent::Renumbered(previous_id, id) => {
+                let handle = peer.handles.remove(&previous_id)?;
+                peer.handles.insert(id, handle);
+                self.flows.insert(handle, (index, id));
+                return None;
+            }
             SessionEvent::Connected(id, dscp) => {
                 Event::StreamConnected { flow: *peer.handles.get(&id)?, dscp }
             }

@@ -58,6 +58,9 @@ pub enum HandoverError {
 
 impl<State> SessionTable<State> {
     pub(crate) fn export_state(&mut self, policy: &PolicyAgent) -> EdgeState {
+        for index in self.list_indexes() {
+            self.update(index, |peer| peer.session.flows.release_deferred_messages());
+        }
         let peers = self.peers.iter_mut().map(|(index, peer)| {
             self.work_queue.mark_ready(index);
             PeerState {

@@ -27,6 +27,8 @@ pub(crate) struct SendBuffer {
     /// Sorted, disjoint ranges that no subflow holds.
     unsent: VecDeque<Range<u64>>,
     unsent_length: usize,
+    /// The last bytes, which are not in `unsent` yet.
+    withheld_length: usize,
 }
 
 impl SendBuffer {
@@ -39,8 +41,10 @@ impl SendBuffer {
         buffer
     }
 
+    /// The unsent ranges, and the withheld one.
     pub(crate) fn iter_unsent(&self) -> impl Iterator<Item = Range<u64>> {
-        self.unsent.iter().cloned()
+        let withheld = self.end - self.withheld_length as u64..self.end;
+        self.unsent.iter().cloned().chain((!withheld.is_empty()).then_some(withheld))
     }
 
     pub(crate) fn get_start(&self) -> u64 {
@@ -59,10 +63,27 @@ impl SendBuffer {
         self.unsent_length
     }
 
-    pub(crate) fn append(&mut self, mut data: &[u8]) {
-        let start = self.end;
+    pub(crate) fn get_withheld_length(&self) -> usize {
+        self.withheld_length
+    }
+
+    pub(crate) fn append(&mut self, data: &[u8]) {
+        self.append_withheld(data);
+        self.release_withheld(usize::MAX);
+    }
+
+    /// Makes at most `max_length` withheld bytes unsent.
+    pub(crate) fn release_withheld(&mut self, max_length: usize) {
+        let start = self.end - self.withheld_length as u64;
+        let length = self.withheld_length.min(max_length);
+        self.withheld_length -= length;
+        self.mark_unsent(start..start + length as u64);
+    }
+
+    /// Appends bytes that cannot be taken before [`release_withheld`](Self::release_withheld).
+    pub(crate) fn append_withheld(&mut self, mut data: &[u8]) {
         self.end += data.len() as u64;
-        self.mark_unsent(start..self.end);
+        self.withheld_length += data.len();
         if let Some(last) = self.blocks.back_mut() {
             let (head, tail) = data.split_at(data.len().min(BLOCK_SIZE - last.len()));
             last.reserve_exact(BLOCK_SIZE - last.len());
@@ -131,6 +152,7 @@ impl SendBuffer {
     pub(crate) fn acknowledge(&mut self, offset: u64) -> usize {
         let length = offset.saturating_sub(self.start) as usize;
         self.start += length as u64;
+        self.withheld_length = self.withheld_length.min(self.get_length());
         while let Some(first) = self.unsent.front_mut().filter(|first| first.start < offset) {
             self.unsent_length -= (first.end.min(offset) - first.start) as usize;
             first.start = offset;

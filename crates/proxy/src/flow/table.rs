@@ -4,10 +4,12 @@ mod abort;
 mod coalescing;
 mod control;
 mod datagram;
+mod deferral;
 mod handover;
 mod isolation;
 mod round_robin;
 mod shedding;
+mod stalled_writers;
 #[cfg(test)]
 mod tests;
 mod window;
@@ -19,6 +21,7 @@ use nestgate_wire::{Class, ClassCounters, FlowEnd, ResetReason, Timestamp, Trans
 
 use self::abort::PeerAbort;
 use self::coalescing::{Coalescer, UnansweredWrites};
+use self::deferral::DeferredMessages;
 pub(crate) use self::handover::FlowTableState;
 use self::isolation::OwnerState;
 use self::round_robin::schedule_flow;
@@ -90,6 +93,9 @@ pub struct FlowTable {
     side: Side,
     flows: BTreeMap<FlowId, Box<Flow>>,
     pub(crate) control: Stream,
+    deferred: DeferredMessages,
+    /// Whether the session has no path, or its peer has stopped answering.
+    pub(crate) is_peer_unreachable: bool,
     next_local_id: u64,
     highest_remote_id: u64,
     /// The flows with unsent bytes, per class, in round-robin order.
@@ -126,6 +132,8 @@ impl FlowTable {
             side,
             flows: BTreeMap::new(),
             control: Stream::default(),
+            deferred: DeferredMessages::default(),
+            is_peer_unreachable: false,
             next_local_id: if side == Side::Shop { 2 } else { 1 },
             highest_remote_id: 0,
             schedules: Default::default(),
@@ -148,7 +156,7 @@ impl FlowTable {
         }
     }
 
-    /// Opens a flow.
+    /// Opens a flow. [`SessionEvent::Renumbered`] can change a stream's identifier later.
     pub fn open_flow(
         &mut self,
         now: Timestamp,
@@ -163,16 +171,19 @@ impl FlowTable {
             return Err(Limit::ControlBacklog);
         }
         self.advanced_at = now;
-        let id = FlowId(self.next_local_id);
+        let id = self.select_flow_id(opening.transport, profile.class);
         let flow = self.flows.entry(id).or_insert(Flow::new(now));
         flow.opening = Some(opening);
         flow.is_connecting = opening.transport == Transport::Tcp;
         self.accept_flow(id, profile).inspect_err(|_| drop(self.flows.remove(&id)))?;
-        self.next_local_id += 2;
         if profile.early_accept {
             self.handle_connected(id, 0);
         }
-        self.send_control(ControlMessage::Open(id, opening));
+        if self.is_provisional(id) {
+            self.deferred.insert_opening(id, &opening, profile.class);
+        } else {
+            self.send_opening(opening);
+        }
         Ok(id)
     }
 
@@ -219,18 +230,30 @@ impl FlowTable {
     /// Ends a flow at both ends, and discards its undelivered bytes.
     pub fn reset_flow(&mut self, id: FlowId, reason: ResetReason) {
         self.announce_delivery(id);
-        if self.remove_flow(id, FlowEnd::Reset(reason)) {
+        let must_defer = self.must_defer_reset(id, reason);
+        if !self.remove_flow(id, FlowEnd::Reset(reason)) || self.is_provisional(id) {
+            return;
+        }
+        if must_defer {
+            self.defer_reset(id, reason);
+        } else {
             self.send_control(ControlMessage::Close(id, Some(reason)));
         }
     }
 
     /// Appends bytes, at most the write capacity, to a stream.
     pub fn write_stream(&mut self, id: FlowId, data: &[u8]) {
+        let id = self.release_opening(id);
         let Some(flow) = self.flows.get_mut(&id).filter(|flow| !flow.stream.is_send_finished)
         else {
             return;
         };
-        flow.stream.send.append(data);
+        if flow.window.credit > 0 || flow.stream.send.get_withheld_length() > 0 {
+            flow.window.credit = flow.window.credit.saturating_sub(data.len());
+            flow.stream.send.append_withheld(data);
+        } else {
+            flow.stream.send.append(data);
+        }
         self.counters[flow.profile.class as usize].stream_bytes_accepted += data.len() as u64;
         if !self.coalescer.defer_write(id, flow, data.len()) {
             schedule_flow(&mut self.schedules, id, flow);
@@ -240,6 +263,7 @@ impl FlowTable {
 
     /// Makes the next byte urgent. The stream has no write capacity until the peer knows that.
     pub fn mark_urgent(&mut self, id: FlowId) {
+        let id = self.release_opening(id);
         if let Some(flow) = self.flows.get_mut(&id) {
             flow.window.is_held = true;
             let offset = flow.stream.send.get_end();
@@ -249,6 +273,7 @@ impl FlowTable {
 
     /// Ends the local application's bytes.
     pub fn finish_stream(&mut self, id: FlowId) {
+        let id = self.release_opening(id);
         if let Some(flow) = self.flows.get_mut(&id).filter(|flow| !flow.stream.is_send_finished) {
             flow.stream.is_send_finished = true;
             let length = flow.stream.send.get_end();
@@ -335,6 +360,7 @@ impl FlowTable {
         self.close_idle_flows(now);
         self.reset_stalled_aborts(now);
         self.enforce_limits(now);
+        self.grant_write_credits(now);
     }
 
     /// Takes a chunk from a subflow.
@@ -406,6 +432,9 @@ impl FlowTable {
     fn remove_flow(&mut self, id: FlowId, end: FlowEnd) -> bool {
         let Some(flow) = self.flows.remove(&id) else { return false };
         self.buffered_bytes -= flow.stream.send.get_length() + flow.stream.get_held_length();
+        if let Some(opening) = flow.opening.filter(|_| self.is_provisional(id)) {
+            self.deferred.remove_opening(id, &opening);
+        }
         if flow.is_admitted {
             self.release_flow(flow.get_owner());
         }

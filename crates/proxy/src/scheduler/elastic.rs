@@ -192,7 +192,8 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
                 unsent_class == Some(class)
                     || (self.has_work(path, class) && self.is_within_limit(path, class))
             });
-            let class = self.paths[path].shares.select_class(has_video, has_bulk);
+            let has_messages = self.has_deferred_messages(path);
+            let class = self.paths[path].shares.select_class(has_video, has_bulk || has_messages);
             if class.is_none() && !self.has_test_load(path) {
                 return false;
             }
@@ -206,13 +207,36 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
                 self.timeout = self.now;
                 return true;
             }
+            let is_message_turn = &mut self.paths[path].is_message_turn;
+            if class == Some(Class::Bulk) {
+                *is_message_turn = has_messages && !(*is_message_turn && has_bulk);
+            }
             let bytes = match class {
+                Some(Class::Bulk) if *is_message_turn => self.send_deferred_messages(path),
                 Some(class) => self.send_elastic_turn(path, class, burst),
                 None => self.send_padding(path),
             };
             burst = burst.saturating_sub(bytes.div_ceil(wire_size));
             self.paths[path].pacer.record_elastic_turn();
         }
+    }
+
+    /// Whether openings or refusals of video and bulk wait for the pacer of `path`.
+    fn has_deferred_messages(&self, path: usize) -> bool {
+        self.flows.has_elastic_messages()
+            && self.routes.control == Some(path)
+            && self.subflows.is_usable(SubflowIndex::new(path, Class::Payment))
+    }
+
+    /// Sends one packet of those messages in a turn of bulk, and returns its bytes.
+    fn send_deferred_messages(&mut self, path: usize) -> usize {
+        self.flows.release_elastic_messages(self.get_packet_size(path) - DATAGRAM_OVERHEAD);
+        let mut bytes = 0;
+        while self.write_control(SubflowIndex::new(path, Class::Payment)) {
+            bytes += self.flush(path, Class::Payment, Content::Message);
+        }
+        self.paths[path].shares.charge_turn(Class::Bulk, bytes);
+        bytes
     }
 
     /// Returns the one path that `class` may use while the data centre is full. That bottleneck is

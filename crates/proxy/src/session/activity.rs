@@ -13,6 +13,9 @@ const IDLE_DELAY: Duration = Duration::from_millis(900);
 /// A busy session looks for payload only at this interval, because that reads every subflow.
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
+/// A peer that has not answered stream bytes for this long counts as unreachable.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
+
 impl Session {
     /// Whether the session has had no payload in either direction, sent or waiting, for some time.
     pub fn is_idle(&self, now: Timestamp) -> bool {
@@ -42,9 +45,19 @@ impl Session {
         }
     }
 
+    /// Call it before the maintenance of the flows.
+    pub(super) fn update_reachability(&mut self, now: Timestamp) {
+        if now >= self.maintenance_at && !self.has_unconfirmed_bytes() {
+            self.confirmed_at = now;
+        }
+        self.flows.is_peer_unreachable = self.routes.control.is_none()
+            || now - self.received_at.max(self.confirmed_at) >= ANSWER_TIMEOUT;
+    }
+
     /// Whether stream bytes wait for a path or for a receipt.
     pub(super) fn has_unconfirmed_bytes(&self) -> bool {
         self.flows.control.send.get_length() > 0
+            || self.flows.has_deferred_messages()
             || Class::ALL.into_iter().any(|class| self.flows.get_scheduled_count(class) > 0)
             || self.subflows.has_sent_chunks()
     }

@@ -38,6 +38,7 @@ impl FlowTable {
     /// Records that the local application has reset its connection. `is_drained` says that all
     /// of its bytes are written to the stream; otherwise another call follows when they are.
     pub fn abort_stream(&mut self, id: FlowId, is_drained: bool) {
+        let id = self.release_opening(id);
         self.announce_delivery(id);
         let Some(flow) = self.flows.get_mut(&id) else { return };
         let stream = &flow.stream;

@@ -106,6 +106,28 @@ impl FlowTable {
         Ok(state.get_window_limit())
     }
 
+    /// Counts `length` further bytes for `owner`, if it keeps `quarter_count` quarters of the limit as
+    /// headroom. Returns whether it did. The next measurement replaces them with the real usage.
+    pub(super) fn reserve_memory(
+        &mut self,
+        owner: Owner,
+        length: usize,
+        quarter_count: usize,
+    ) -> bool {
+        let Some(state) = self.owners.get_mut(&owner) else { return false };
+        let limit = get_class_limit(self.reservation.budget.get_limit().memory, owner.class);
+        let headroom = compute_headroom(&self.reservation, self.side, owner.class, state.usage);
+        if headroom.memory < limit / 4 * quarter_count + length {
+            return false;
+        }
+        let mut session_usage = self.reservation.get_usage();
+        for usage in [&mut session_usage, &mut state.usage] {
+            usage.memory += length;
+        }
+        self.reservation.set_usage(session_usage);
+        true
+    }
+
     /// Reverses [`admit_flow`](Self::admit_flow). The next measurement releases the memory.
     pub(super) fn release_flow(&mut self, owner: Owner) {
         let mut session_usage = self.reservation.get_usage();

@@ -71,7 +71,12 @@ fn create_profile(class: Class) -> FlowProfile {
     FlowProfile { class, ..Flow::new(Timestamp::ZERO).profile }
 }
 
+/// Opens a stream, and sends its opening at once.
 fn open_stream(table: &mut FlowTable, device: u8, class: Class) -> Result<FlowId, Limit> {
+    request_stream(table, device, class).map(|id| table.release_opening(id))
+}
+
+fn request_stream(table: &mut FlowTable, device: u8, class: Class) -> Result<FlowId, Limit> {
     let source = ([192, 0, 2, device], 1).into();
     let tuple = FlowTuple { source, destination: source };
     let opening = FlowOpening {
@@ -283,4 +288,123 @@ fn flow_that_is_evicted_before_its_opening_is_refused() {
     assert_eq!(table.buffered_bytes, 0);
     receive_opening(&mut table, FlowId(2));
     assert_eq!((table.get_flow_count(), table.events.len()), (0, 0));
+}
+
+#[test]
+fn scan_delays_neither_a_payment_nor_another_devices_opening() {
+    let mut pair = Pair::new();
+    let shop = &mut pair.tables[SHOP];
+    exhaust_requests(shop, 1);
+    let other = request_stream(shop, 2, Class::Bulk).unwrap();
+    let payment = request_stream(shop, 1, Class::Payment).unwrap();
+    assert!(shop.control.send.get_length() < 1300 && !shop.is_provisional(payment));
+    shop.release_elastic_messages(200);
+    assert!(
+        shop.events.iter().any(|it| matches!(it, SessionEvent::Renumbered(id, _) if *id == other))
+    );
+    shop.release_deferred_messages();
+    pair.exchange();
+    assert!(
+        pair.tables[SHOP].flows.keys().all(|id| id.0 <= pair.tables[CONNECTOR].highest_remote_id)
+    );
+}
+
+/// Requests bulk streams until one is refused.
+fn exhaust_requests(table: &mut FlowTable, device: u8) {
+    while request_stream(table, device, Class::Bulk).is_ok() {}
+}
+
+#[test]
+fn attempts_that_end_during_an_outage_leave_no_backlog() {
+    for class in Class::ALL {
+        let mut table = FlowTable::new(Side::Shop);
+        table.is_peer_unreachable = true;
+        for _ in 0..30_000 {
+            let id = request_stream(&mut table, 1, class).unwrap();
+            table.reset_flow(id, ResetReason::ConnectTimeout);
+        }
+        let waiting = request_stream(&mut table, 1, Class::Payment).unwrap();
+        table.is_peer_unreachable = false;
+        table.release_urgent_openings();
+        assert!(table.flows.keys().all(|&id| !table.is_provisional(id)), "{waiting:?}");
+        table.release_deferred_messages();
+        assert!(table.control.send.get_length() < 17_000, "{class:?}");
+    }
+}
+
+#[test]
+fn refusals_of_a_scan_wait_and_all_arrive() {
+    let mut pair = Pair::new();
+    let ids: Vec<_> =
+        (0..2000).map(|_| open_stream(&mut pair.tables[SHOP], 1, Class::Bulk).unwrap()).collect();
+    pair.exchange();
+    let connector = &mut pair.tables[CONNECTOR];
+    ids.iter().for_each(|&id| connector.reset_flow(id, ResetReason::ConnectFailed));
+    assert!(connector.control.send.get_length() < 1300);
+    connector.release_deferred_messages();
+    pair.exchange();
+    assert_eq!(pair.ends[SHOP].len(), ids.len());
+}
+
+#[test]
+fn first_write_sends_a_waiting_opening() {
+    let mut pair = Pair::new();
+    let shop = &mut pair.tables[SHOP];
+    let id = (0..100).map(|_| request_stream(shop, 1, Class::Bulk).unwrap()).last().unwrap();
+    shop.write_stream(id, b"request");
+    let Some(&SessionEvent::Renumbered(_, id)) = shop.events.back() else { panic!("{id:?}") };
+    pair.exchange();
+    assert_eq!(pair.deliver(id), 7);
+}
+
+/// Runs a writer with endless input for 15 minutes. Returns its longest wait in seconds.
+fn write_without_deliveries(pair: &mut Pair, id: FlowId) -> u32 {
+    let (mut wait, mut longest_wait) = (0, 0);
+    for _ in 0..900 {
+        pair.now += Duration::from_secs(1);
+        let table = &mut pair.tables[SHOP];
+        table.advanced_at = pair.now;
+        table.run_maintenance(pair.now);
+        wait = if table.poll_write_capacity(id) > 0 { 0 } else { wait + 1 };
+        longest_wait = longest_wait.max(wait);
+        fill_stream(table, id);
+    }
+    longest_wait
+}
+
+#[test]
+fn blocked_writer_continues_before_its_host_discards_a_closed_socket() {
+    for (is_outage, expected_length) in [(false, 9 << 17), (true, 68 << 17)] {
+        let mut pair = Pair::new();
+        let id = open_stream(&mut pair.tables[SHOP], 1, Class::Bulk).unwrap();
+        pair.tables[SHOP].is_peer_unreachable = is_outage;
+        assert!(write_without_deliveries(&mut pair, id) <= 100);
+        assert_eq!(pair.tables[SHOP].flows[&id].stream.send.get_length(), expected_length);
+        pair.tables[SHOP].finish_stream(id);
+        pair.tables[SHOP].is_peer_unreachable = false;
+        // The receiver gets no more than a window, however much the sender holds.
+        for _ in 0..20 {
+            pair.exchange();
+            pair.tables[SHOP].wake_writer(pair.now, id);
+        }
+        let mut length = pair.deliver(id);
+        assert_eq!(length, 320 << 10);
+        for _ in 0..200 {
+            pair.exchange();
+            length += pair.deliver(id);
+        }
+        assert_eq!(length, expected_length);
+        assert!(pair.tables[SHOP].is_finish_acknowledged(id));
+    }
+}
+
+#[test]
+fn blocked_writer_takes_no_memory_that_others_need() {
+    let (mut pair, budget) = (Pair::new(), create_budget(100, 2 << 20));
+    pair.tables[SHOP].set_budget(budget.clone());
+    pair.tables[SHOP].is_peer_unreachable = true;
+    let id = open_stream(&mut pair.tables[SHOP], 1, Class::Bulk).unwrap();
+    write_without_deliveries(&mut pair, id);
+    assert!(budget.get_usage().memory < 1 << 20, "{:?}", budget.get_usage());
+    assert!(open_stream(&mut pair.tables[SHOP], 1, Class::Bulk).is_ok());
 }

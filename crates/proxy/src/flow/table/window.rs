@@ -5,10 +5,11 @@
 
 use std::time::Duration;
 
-use nestgate_wire::Timestamp;
+use nestgate_wire::{ClassCounters, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use super::FlowTable;
+use super::round_robin::schedule_flow;
+use super::{Flow, FlowTable};
 use crate::event::SessionEvent;
 use crate::flow::stream::FLOW_WINDOW;
 use crate::flow_descriptor::FlowId;
@@ -46,6 +47,9 @@ pub(super) struct Window {
     /// When the application was told that there is no write capacity.
     blocked_at: Option<Timestamp>,
     socket_buffer_size: usize,
+    /// The bytes that the application may write beyond the window. See `stalled_writers`.
+    #[serde(skip)]
+    pub(super) credit: usize,
 }
 
 impl Default for Window {
@@ -57,6 +61,7 @@ impl Default for Window {
             delivered_at: Timestamp::ZERO,
             blocked_at: None,
             socket_buffer_size: INITIAL_SOCKET_BUFFER,
+            credit: 0,
         }
     }
 }
@@ -73,9 +78,18 @@ impl Window {
         self.blocked_at.is_some()
     }
 
+    pub(super) fn get_block_start(&self) -> Option<Timestamp> {
+        self.blocked_at
+    }
+
+    /// The bytes to read from a full socket so that the kernel opens its window.
+    pub(super) fn get_credit_step(&self) -> usize {
+        (self.socket_buffer_size / 4).max(INITIAL_SOCKET_BUFFER)
+    }
+
     /// The bytes in the socket's receive buffer, which fills only while the stream is blocked.
     pub(super) fn get_socket_memory(&self) -> usize {
-        if self.blocked_at.is_some() { self.socket_buffer_size } else { 0 }
+        if self.blocked_at.is_some() { self.socket_buffer_size } else { self.credit }
     }
 
     /// Whether it acts like the window of a new stream.
@@ -96,6 +110,20 @@ impl Window {
         let size =
             1 << (self.get_size() / 8).clamp(self.socket_buffer_size, MAX_SOCKET_BUFFER).ilog2();
         (std::mem::replace(&mut self.socket_buffer_size, size) != size).then_some(size)
+    }
+}
+
+impl Flow {
+    /// Returns whether the application was blocked.
+    pub(super) fn end_backpressure(
+        &mut self,
+        now: Timestamp,
+        counters: &mut [ClassCounters; 4],
+    ) -> bool {
+        let Some(blocked_at) = self.window.blocked_at.take() else { return false };
+        counters[self.profile.class as usize].backpressure_micros +=
+            (now - blocked_at).as_micros() as u64;
+        true
     }
 }
 
@@ -120,19 +148,34 @@ impl FlowTable {
         self.wake_writer(now, id);
     }
 
+    /// Gives free room in the window to the withheld bytes, and then to the application.
     pub(crate) fn wake_writer(&mut self, now: Timestamp, id: FlowId) {
-        if self.get_write_capacity(id) > 0
-            && let Some(flow) = self.flows.get_mut(&id)
-            && let Some(blocked_at) = flow.window.blocked_at.take()
-        {
-            self.counters[flow.profile.class as usize].backpressure_micros +=
-                (now - blocked_at).as_micros() as u64;
-            self.events.push_back(SessionEvent::Writable(id));
+        let capacity = self.get_window_capacity(id);
+        let Some(flow) = self.flows.get_mut(&id).filter(|_| capacity > 0) else { return };
+        let withheld_length = flow.stream.send.get_withheld_length();
+        if withheld_length > 0 {
+            flow.stream.send.release_withheld(capacity);
+            schedule_flow(&mut self.schedules, id, flow);
+        }
+        if capacity > withheld_length && !flow.window.is_held {
+            flow.window.credit = 0;
+            if flow.end_backpressure(now, &mut self.counters) {
+                self.events.push_back(SessionEvent::Writable(id));
+            }
         }
     }
 
     fn get_write_capacity(&self, id: FlowId) -> usize {
         let Some(flow) = self.flows.get(&id).filter(|flow| !flow.window.is_held) else { return 0 };
+        if flow.window.credit > 0 || flow.stream.send.get_withheld_length() > 0 {
+            return flow.window.credit;
+        }
+        self.get_window_capacity(id)
+    }
+
+    /// The bytes that may become unsent.
+    fn get_window_capacity(&self, id: FlowId) -> usize {
+        let Some(flow) = self.flows.get(&id) else { return 0 };
         let (class, send) = (flow.profile.class as usize, &flow.stream.send);
         let minimum =
             if self.is_single_path[class] { SINGLE_PATH_READ_AHEAD } else { MIN_READ_AHEAD };
@@ -140,7 +183,7 @@ impl FlowTable {
         let capacity = flow
             .window
             .get_size()
-            .saturating_sub(send.get_length())
+            .saturating_sub(send.get_length() - send.get_withheld_length())
             .min(read_ahead.saturating_sub(send.get_unsent_length()));
         if capacity < MIN_WRITE { 0 } else { capacity }
     }
