@@ -47,7 +47,9 @@ use crate::config::{ForwardConfig, InterceptConfig};
 use crate::event_log::EventLog;
 use crate::event_source::Source;
 use crate::handover::Channel;
-use crate::intercept::{BYPASS_MARK, ProxyPorts, TUN_NAME_PREFIX, WorkerTarget};
+use crate::intercept::{
+    BYPASS_MARK, ProxyPorts, TUN_NAME_PREFIX, WorkerTarget, attach_forward_filter,
+};
 use crate::moderator::WakeupModerator;
 use crate::socket::{ReceiveBatch, create_socket, get_unspecified, set_transparent};
 use crate::worker::Applications;
@@ -412,8 +414,9 @@ impl SocketOptions {
         ingress: Ingress,
     ) -> io::Result<Socket> {
         let socket = create_socket(address.ip(), kind, None, self.get_mark())?;
-        if let Ingress::Transparent = ingress {
-            set_transparent(&socket, address.ip())?;
+        match ingress {
+            Ingress::Transparent => set_transparent(&socket, address.ip())?,
+            Ingress::Forward { .. } => attach_forward_filter(&socket)?,
         }
         Ok(socket)
     }

@@ -18,7 +18,7 @@ use crate::clock::get_time;
 use crate::config::{ConnectorConfig, ForwardConfig, HubConfig, ShopConfig};
 use crate::edge::{EdgeSettings, EdgeSockets};
 pub use crate::handover::Start;
-use crate::intercept::{BYPASS_MARK, GuardConfig, Interception, RuleInputs};
+use crate::intercept::{BYPASS_MARK, GuardConfig, Interception, RuleInputs, update_forward_filter};
 use crate::socket::ReceiveRing;
 use crate::stored_uplinks::load_uplink_settings;
 use crate::supervisor::Supervisor;
@@ -166,6 +166,15 @@ impl EdgeConfig<'_> {
         let Self { role, forwards, worker_count, .. } = self;
         let intercept = self.guard.intercept.as_ref();
         self.bindings.iter_mut().for_each(|binding| binding.mark = intercept.map(|_| BYPASS_MARK));
+        let inputs = intercept.map(|config| {
+            let uplinks = supervisor.list_uplink_interfaces();
+            // Until the store answers, the worker must refuse each datagram: the kernel refuses few.
+            let mut inputs = RuleInputs::load(supervisor.config, config.clone(), uplinks);
+            inputs.forwards = forwards.to_vec();
+            inputs.roster = supervisor.roster.clone().or(inputs.roster);
+            inputs
+        });
+        inputs.as_ref().map_or(Ok(()), update_forward_filter)?;
         let mut workers = Vec::new();
         for worker_index in 0..worker_count {
             let event_loop = EventLoop::new(&self.bindings, role)?;
@@ -185,14 +194,9 @@ impl EdgeConfig<'_> {
             let sockets = EdgeSockets::open(event_loop.get_registry(), settings)?;
             workers.push((event_loop, sockets));
         }
-        if let Some(config) = intercept {
+        if let Some(inputs) = inputs {
             let targets = workers.iter_mut().map(|(_, sockets)| sockets.open_interception());
-            let uplinks = supervisor.list_uplink_interfaces();
-            // Until the store answers, the worker must refuse each datagram: the kernel refuses few.
-            let inputs = RuleInputs::load(supervisor.config, config.clone(), uplinks);
-            let mut inputs = inputs.with_workers(targets.collect::<anyhow::Result<_>>()?);
-            inputs.forwards = forwards.to_vec();
-            inputs.roster = supervisor.roster.clone().or(inputs.roster);
+            let inputs = inputs.with_workers(targets.collect::<anyhow::Result<_>>()?);
             supervisor.interception = Some(Interception::new(inputs)?);
         }
         self.guard.save_copy();

@@ -7,8 +7,10 @@ mod access;
 mod breakout;
 mod downgrade;
 pub(crate) mod firewall;
+mod forward_filter;
 mod guard;
 mod guard_config;
+mod input_barrier;
 mod interfaces;
 mod lan;
 mod lan_rule;
@@ -23,7 +25,7 @@ mod translations;
 use std::collections::BTreeSet;
 use std::io::Write;
 use std::process::{Command, Stdio};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
@@ -37,6 +39,9 @@ use tracing::{error, info, warn};
 use self::access::LocalAccess;
 pub(crate) use self::breakout::FIRST_ZONE;
 pub(crate) use self::downgrade::{RULE_FORMAT, remove_unknown_rules};
+pub(crate) use self::forward_filter::{
+    attach_forward_filter, register_forward, update_forward_filter,
+};
 pub(crate) use self::guard::{check_guard, check_uplink_overlaps};
 pub use self::guard::{install_guard, remove_stale_rules};
 pub(crate) use self::guard_config::GuardConfig;
@@ -55,6 +60,7 @@ use self::translations::InterceptedPrefixes;
 use crate::config::{ForwardConfig, GatewayConfig, InterceptConfig};
 use crate::handover::Successor;
 use crate::netlink::Monitor;
+use crate::reverse_path::ReversePathFilter;
 use nestgate_control::bypass;
 use nestgate_control::store::{load_stored_inventory, load_stored_policy};
 
@@ -76,6 +82,8 @@ const ACCESS_MARK: u32 = 0x6e68_0000;
 const ACCESS_MARK_MASK: u32 = 0xffff_c000;
 /// Marks the replies to breakout traffic, after their address is translated back.
 const BREAKOUT_REPLY_MARK: u32 = 0x6e67_0006;
+/// Exempts a packet at a connector from the routing rules for interfaces outside `interfaces`.
+const ADMITTED_MARK: u32 = 0x6e67_0007;
 /// This plus the index of an uplink marks the breakout traffic that leaves on it.
 pub(crate) const BREAKOUT_MARK: u32 = 0x6e67_0008;
 /// The UDP lengths of packets with [`PROXY_MARK`] that only assign their flow to the TPROXY socket
@@ -130,6 +138,10 @@ pub(crate) struct RuleInputs {
     /// A shop's group.
     pub(crate) group: Option<String>,
     pub(crate) roster: Option<Arc<Roster>>,
+    /// The roster on the disk. Any other is from the store.
+    stored_roster: Weak<Roster>,
+    /// Whether a connector's kernel has guarded the shops of a roster from the store since the boot.
+    has_confirmed_guard: bool,
     pub(crate) shop_addresses: ShopAddresses,
     /// The latest result of [`bypass::list_destinations`].
     control_addresses: Vec<std::net::IpAddr>,
@@ -244,6 +256,7 @@ impl Interception {
         if result.is_ok() && !is_closing {
             result = self.update_lan_rules(&routing, &plan);
         }
+        let result = result.and(update_forward_filter(&self.inputs));
         self.installed_plan = Some(plan);
         result.map(|()| version.unwrap_or_default())
     }
@@ -260,6 +273,9 @@ impl Interception {
         }
         let mut devices = Vec::new();
         for worker in &self.inputs.workers {
+            if self.inputs.has_admission_mark() {
+                ReversePathFilter::default().validate_by_mark(&worker.tun_name);
+            }
             let device = if_nametoindex(worker.tun_name.as_str()).ok();
             device.map_or(Ok(()), |index| routing.enable_tun_device(index, TUN_MTU.into()))?;
             devices.push(device);
@@ -360,6 +376,7 @@ impl RuleInputs {
             policy = policy.map(|policy| policy.select_for_shop(shop).clone());
         }
         let roster = load_stored_inventory(gateway).and_then(|it| it.build_roster().ok());
+        let roster = roster.map(Arc::new);
         let profile_file = StateFile::new(gateway.state_directory.join(PROFILE_FILE_NAME));
         let addresses: ShopAddresses = profile_file.load_value().unwrap_or_default();
         Self {
@@ -373,7 +390,10 @@ impl RuleInputs {
             policy,
             is_policy_in_force: false,
             group: addresses.group.clone(),
-            roster: roster.map(Arc::new),
+            stored_roster: roster.as_ref().map(Arc::downgrade).unwrap_or_default(),
+            has_confirmed_guard: gateway.role == Role::Connector
+                && guard::has_confirmed_guard().unwrap_or(false),
+            roster,
             shop_addresses: addresses,
             reachability: None,
             control_addresses: Vec::new(),
@@ -412,15 +432,24 @@ impl RuleInputs {
     }
 
     /// Whether the host must forward nothing outside the tunnel, because any destination may belong in
-    /// it or be denied: while a shop has no confirmed version, or a connector no inventory on its disk.
+    /// it or be denied: while a shop has no confirmed version, or a connector no confirmed inventory.
     fn needs_forwarding_block(&self) -> bool {
         let has_breakout = self.policy.as_ref().is_some_and(|policy| policy.has_breakout());
         match self.role {
             Role::Shop => {
                 !self.is_policy_in_force && (self.config.block_when_stopped || has_breakout)
             }
-            Role::Connector | Role::Hub => self.config.block_when_stopped && self.roster.is_none(),
+            Role::Connector | Role::Hub => {
+                let is_confirmed = |roster: &Arc<Roster>| {
+                    self.has_confirmed_guard || Arc::as_ptr(roster) != self.stored_roster.as_ptr()
+                };
+                self.config.block_when_stopped && !self.roster.as_ref().is_some_and(is_confirmed)
+            }
         }
+    }
+
+    fn has_admission_mark(&self) -> bool {
+        self.role == Role::Connector && !self.config.interfaces.is_empty()
     }
 
     fn has_family(&self, is_ipv6: bool) -> bool {

@@ -34,7 +34,7 @@ from harness.sockets import is_echoed, open_socket
 
 FLUSHES = {
     "nftables": "nft flush ruleset",
-    "routing rules": "for family in -4 -6; do for priority in $(seq 87 97); do"
+    "routing rules": "for family in -4 -6; do for priority in $(seq 85 97); do"
     " while ip $family rule del priority $priority 2> /dev/null; do :; done; done; done",
 }
 CLAIMED_ADDRESS, STRAY_ADDRESS = "10.129.0.77", "198.51.100.77"

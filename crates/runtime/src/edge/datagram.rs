@@ -200,6 +200,9 @@ impl Datagrams {
             bind_beside_predecessor(&socket, address)?;
             Ok(socket)
         })?;
+        if let Ingress::Forward { .. } = ingress {
+            crate::intercept::register_forward(&socket)?;
+        }
         let port = to_ip_address(&socket.local_addr()?)?.port();
         Ok((self.insert_socket(registry, socket, Some(ingress))?, port))
     }

@@ -12,7 +12,7 @@ use super::run_transaction;
 
 /// Increases when a release adds a table, a routing rule or a kind of route. Releases that report
 /// none have 0.
-pub(crate) const RULE_FORMAT: u32 = 1;
+pub(crate) const RULE_FORMAT: u32 = 2;
 
 /// Call it once a successor with `rule_format` and `software_version` has taken over the rules.
 pub(crate) fn remove_unknown_rules(rule_format: u32, software_version: &str) -> anyhow::Result<()> {

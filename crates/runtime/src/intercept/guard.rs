@@ -13,7 +13,7 @@ use super::access::{ACCESS_TABLE, DELETE_ACCESS_TABLE};
 use super::lan::{LanInstaller, LanRouting, find_confirmed_mark};
 use super::lan_rule::FORWARDING_BLOCK_PRIORITY;
 use super::prefixes::RulePlan;
-use super::routing::{RoutingTables, find_first_error};
+use super::routing::{Route, RoutingTables, find_first_error};
 use super::ruleset::{DELETE_TABLE, build_guard_table};
 use super::{
     GuardConfig, MAIN_NFTABLES_TABLE, RuleInputs, TUN_NAME_PREFIX, is_table_absent, run_transaction,
@@ -47,14 +47,24 @@ fn install_rules(config: GuardConfig) -> anyhow::Result<()> {
     let installed_table = &mut None;
     let mut installer = LanInstaller { inputs, plan, routing, installed_table, run_transaction };
     // The plan has the prefixes of the kernel's routes too. An existing table can be a saved copy.
+    // The block goes first, because a guard without it counts as confirmed.
     find_first_error([
+        installer.install_unconfirmed_rules(),
         if inputs.config.block_when_stopped {
             replace_rules_with_guard(inputs, plan)
         } else {
             Ok(())
         },
-        installer.install_unconfirmed_rules(),
     ])
+}
+
+/// Whether a connector's kernel has guard routes and no forwarding block. Only a roster from the store
+/// ends the block that each boot begins with.
+pub(super) fn has_confirmed_guard() -> anyhow::Result<bool> {
+    let routing = RoutingTables::open()?;
+    let rules = routing.list_lan_rules()?;
+    Ok(rules.iter().all(|rule| rule.priority != FORWARDING_BLOCK_PRIORITY)
+        && routing.list_routes()?.iter().any(|route| *route == Route::for_guard(route.prefix)))
 }
 
 /// Returns `false` if a gateway runs or has left its guard, so that no block is needed.

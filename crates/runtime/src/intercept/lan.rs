@@ -12,6 +12,7 @@ use nestgate_wire::{PolicyVersion, Role, hash_with_label};
 use super::access::{
     ACCESS_TABLE, DELETE_ACCESS_TABLE, LocalAccess, build_blocking_table, build_set_deletions,
 };
+use super::input_barrier::is_input_barrier;
 use super::lan_rule::{
     CLAIM_PRIORITY, CONTAINMENT_PRIORITY, EXEMPTION_PRIORITY, FORWARDING_BLOCK_PRIORITY, LanAction,
     LanRule, STALE_MARK_PRIORITY, UNROUTED_PRIORITY, VERSION_PRIORITY, list_default_prefixes,
@@ -19,7 +20,7 @@ use super::lan_rule::{
 use super::prefixes::RulePlan;
 use super::routing::{
     CLAIM_TABLE, ICMP_ERROR_TABLE, LAN_TABLES, Route, RoutingTables, UNROUTED_TABLE,
-    UNTRUSTED_TABLE,
+    UNTRUSTED_TABLE, find_first_error,
 };
 use super::{
     ACCESS_MARK, ACCESS_MARK_MASK, RuleInputs, TUN_NAME_PREFIX, breakout, is_table_absent, run_tool,
@@ -74,20 +75,6 @@ impl LanRouting {
         let mut routing = Self { rules, routes };
         routing.add_input_barrier(inputs, plan);
         routing
-    }
-
-    /// Keeps the packets from an uplink or an unlisted interface out of the TUN device while the
-    /// nftables table is missing. The worker cannot tell where they have arrived.
-    fn add_input_barrier(&mut self, inputs: &RuleInputs, plan: &RulePlan) {
-        let listed = &inputs.config.interfaces;
-        let others = plan.uplink_names.union(&plan.inner_names);
-        let unlisted = others.filter(|name| !listed.is_empty() && !listed.contains(name));
-        let rules = LanRule::for_both_families(CLAIM_PRIORITY, LanAction::LookUp(UNTRUSTED_TABLE));
-        for name in inputs.uplink_interfaces.iter().flatten().chain(unlisted) {
-            self.rules.extend(rules.clone().map(|rule| rule.with_interface(name)));
-        }
-        let refusals = plan.prefixes.iter().flatten().copied().map(Route::for_guard);
-        self.routes.extend(refusals.map(|route| Route { table: UNTRUSTED_TABLE, ..route }));
     }
 
     /// Makes the host forward only the packets to and from the tunnel, and the exempted ones.
@@ -157,19 +144,40 @@ impl<F: FnMut(&str) -> anyhow::Result<()>> LanInstaller<'_, F> {
     pub(super) fn install_unconfirmed_rules(&mut self) -> anyhow::Result<()> {
         let Self { inputs, plan, routing, .. } = *self;
         let mut expected = LanRouting::default();
+        let has_barrier = inputs.config.block_when_stopped || !inputs.workers.is_empty();
         if inputs.role != Role::Shop {
             if inputs.needs_forwarding_block() {
                 expected.add_forwarding_block();
             }
-            return routing.set_lan_rules(&expected.rules);
+            if has_barrier {
+                expected.add_input_barrier(inputs, plan);
+            }
+            // Listing a connector's routes takes long.
+            return match expected.routes.is_empty() {
+                true => routing.set_lan_rules(&expected.rules),
+                false => expected.install(routing),
+            };
         }
-        if let Some(mark) = find_confirmed_mark(&routing.list_lan_rules()?) {
-            return self.repair_table(mark);
+        let mut rules = routing.list_lan_rules()?;
+        if let Some(mark) = find_confirmed_mark(&rules) {
+            // The configuration and the host's LANs may have changed since that version's rules.
+            expected.add_input_barrier(inputs, plan);
+            rules.retain(|rule| !is_input_barrier(rule));
+            rules.extend(expected.rules);
+            let tables = UNTRUSTED_TABLE..=UNTRUSTED_TABLE;
+            let results = [
+                routing.set_routes(tables, &routing.list_routes()?, &expected.routes),
+                routing.set_lan_rules(&rules),
+                self.repair_table(mark),
+            ];
+            return find_first_error(results);
         }
         let own_prefixes = IpNet::aggregate(&inputs.shop_addresses.own_prefixes);
         let blocked_prefixes = (!inputs.needs_forwarding_block()).then_some(&own_prefixes[..]);
         if inputs.config.block_when_stopped {
             expected = LanRouting::for_containment(inputs, plan);
+        } else if has_barrier {
+            expected.add_input_barrier(inputs, plan);
         }
         match blocked_prefixes {
             Some(prefixes) => expected.add_lan_block(prefixes),

@@ -11,6 +11,10 @@ use netlink_packet_route::rule::{
 
 use super::routing::{MAIN_TABLE, find_unspecified};
 
+/// Lets the interfaces that `interfaces` lists skip the next rule.
+pub(super) const ADMISSION_PRIORITY: u32 = 85;
+/// Drops the packets for the tunnel.
+pub(super) const UNLISTED_PRIORITY: u32 = 86;
 /// Names the version that the kernel's rules have, and lets that version's mark skip the next rule.
 pub(super) const VERSION_PRIORITY: u32 = 87;
 /// Refuses what the access table of another version has marked. Also exempts from the next rule.
@@ -165,7 +169,7 @@ impl LanRule {
         };
         let has_own_priority = matches!(
             rule.priority,
-            VERSION_PRIORITY..=CLAIM_PRIORITY | BARRIER_PRIORITY..=UNROUTED_PRIORITY
+            ADMISSION_PRIORITY..=CLAIM_PRIORITY | BARRIER_PRIORITY..=UNROUTED_PRIORITY
         );
         (is_own && has_own_priority).then_some(rule)
     }

@@ -32,6 +32,8 @@ pub(super) struct RulePlan {
     pub(super) lan_names: BTreeSet<String>,
     /// The Ethernet addresses of each bridge in `lan_names`, and of its ports.
     pub(super) bridge_addresses: BTreeMap<String, BTreeSet<[u8; 6]>>,
+    /// Each LAN's name, with the parts of the shop's own prefixes that are not routed through it.
+    pub(super) foreign_sources: Vec<(String, IpNet)>,
     /// The IPv4 addresses of the uplinks.
     pub(super) uplink_addresses: Vec<IpNet>,
     /// Like `prefixes`, with only those of the shops. Empty at a shop.
@@ -206,6 +208,10 @@ impl RuleInputs {
         let lan_names = routes.iter().filter(|(route, _)| is_lan(route)).map(|(_, name)| name);
         plan.lan_names = lan_names.chain(&self.config.interfaces).cloned().collect();
         plan.inner_names = routes.iter().map(|(_, name)| name.clone()).collect();
+        for lan in &plan.lan_names {
+            let sources = list_foreign_sources(own_prefixes, lan, &routes);
+            plan.foreign_sources.extend(sources.into_iter().map(|source| (lan.clone(), source)));
+        }
 
         let list_prefixes = |is_lan| {
             let routes = routes.iter().filter(|(_, name)| plan.lan_names.contains(name) == is_lan);
@@ -232,6 +238,21 @@ impl RuleInputs {
         };
         plan.control_prefixes = self.iter_control_addresses().filter(is_blocked).collect();
     }
+}
+
+/// The parts of `prefixes` that have no route through `lan`, or a longer one through only other interfaces.
+fn list_foreign_sources(prefixes: &[IpNet], lan: &str, routes: &[(&Route, String)]) -> Vec<IpNet> {
+    let list_routed_parts = |(route, _): &(&Route, String)| {
+        let longer = routes.iter().filter(|(other, name)| {
+            name != lan
+                && other.table == route.table
+                && other.prefix.prefix_len() > route.prefix.prefix_len()
+        });
+        subtract_prefixes(route.prefix, &Vec::from_iter(longer.map(|(other, _)| other.prefix)))
+    };
+    let own_routes = routes.iter().filter(|(_, name)| name == lan);
+    let routed: Vec<_> = own_routes.flat_map(list_routed_parts).collect();
+    IpNet::aggregate(&prefixes.iter().flat_map(|it| subtract_prefixes(*it, &routed)).collect())
 }
 
 /// The parts of `prefixes` whose best route in the main table leads to an uplink, and is no default route.
@@ -341,6 +362,17 @@ mod tests {
         let others = "10.1.0.0/24 10.2.0.0/24 10.3.0.0/24";
         let lists = ["10.1.0.0/24 10.2.0.0/25 10.3.0.0/16", others].map(parse);
         assert_eq!(aggregate_worker_prefixes(&lists), ["10.3.0.0/16", others].map(parse));
+    }
+
+    #[test]
+    fn source_is_foreign_unless_its_best_route_can_lead_to_the_lan() {
+        let parse = |text: &str| Vec::from_iter(text.split(' ').map(|it| it.parse().unwrap()));
+        let routes = parse("10.0.0.0/23 10.0.1.0/24 10.0.2.0/24 10.0.2.0/24");
+        let routes = Vec::from_iter(routes.into_iter().map(Route::for_guard));
+        let routes = Vec::from_iter(routes.iter().zip(["a", "b", "a", "b"].map(str::to_owned)));
+        let list_sources = |lan| list_foreign_sources(&parse("10.0.0.0/22"), lan, &routes);
+        assert_eq!(list_sources("a"), parse("10.0.1.0/24 10.0.3.0/24"));
+        assert_eq!(list_sources("b"), parse("10.0.0.0/24 10.0.3.0/24"));
     }
 
     #[test]

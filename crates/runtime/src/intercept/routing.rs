@@ -15,7 +15,7 @@ use netlink_packet_route::route::{
 use netlink_packet_route::rule::{RuleAction, RuleAttribute, RuleFlags, RuleMessage};
 use netlink_packet_route::{AddressFamily, IpProtocol, RouteNetlinkMessage};
 
-use super::lan_rule::LanRule;
+use super::lan_rule::{LanAction, LanRule};
 use super::{BYPASS_MARK, BYPASS_MASK, PROXY_MARK};
 use crate::netlink::{HEADER_LENGTH, RouteSocket};
 
@@ -39,7 +39,7 @@ pub(super) const CLAIM_TABLE: u32 = 28268;
 pub(super) const UNROUTED_TABLE: u32 = 28269;
 /// Refuses all destinations that are not within the shop.
 pub(super) const ICMP_ERROR_TABLE: u32 = 28270;
-/// Refuses the intercepted prefixes, for the interfaces from which a shop takes no tunnel traffic.
+/// Drops the packets for the intercepted prefixes, from the interfaces where a gateway takes no tunnel traffic.
 pub(super) const UNTRUSTED_TABLE: u32 = 28271;
 /// The tables of the tunnel's traffic, and those that [`LanRule`]s refer to.
 pub(super) const TUNNEL_TABLES: RangeInclusive<u32> = TRANSIT_TABLE..=PUBLISHED_TABLE;
@@ -52,6 +52,8 @@ pub(super) const LOOPBACK_INDEX: u32 = 1;
 const NO_INTERFACE: u32 = 0;
 /// That of a throw route, which continues the lookup with the next rule.
 const THROW: u32 = u32::MAX;
+/// That of a route that drops a packet without an ICMP error.
+const BLACKHOLE: u32 = u32::MAX - 1;
 /// The priorities of the routing rules of the tunnel's traffic.
 const PROXY_PRIORITY: u32 = 90;
 const TUN_PRIORITY: u32 = 91;
@@ -63,7 +65,7 @@ pub(super) struct Route {
     pub(super) table: u32,
     pub(super) prefix: IpNet,
     pub(super) metric: u32,
-    /// That of the first next hop, if there are several.
+    /// A route with several next hops is listed once for each.
     pub(super) interface_index: u32,
     pub(super) has_gateway: bool,
 }
@@ -77,6 +79,10 @@ impl Route {
 
     pub(super) fn for_throw(table: u32, prefix: IpNet) -> Self {
         Self { table, prefix, metric: 1, interface_index: THROW, has_gateway: false }
+    }
+
+    pub(super) fn for_drop(table: u32, prefix: IpNet) -> Self {
+        Self { interface_index: BLACKHOLE, ..Self::for_throw(table, prefix) }
     }
 
     pub(super) fn is_own(&self) -> bool {
@@ -97,7 +103,7 @@ impl RoutingTables {
         let request = RouteNetlinkMessage::GetRoute(RouteMessage::default());
         let result = self.0.send_request(request, NLM_F_DUMP, |answer| {
             if let RouteNetlinkMessage::NewRoute(message) = answer {
-                routes.extend(parse_route(message));
+                routes.extend(parse_route(message).into_iter().flatten());
             }
         });
         result.context("cannot list the routes").map(|()| routes)
@@ -227,9 +233,8 @@ impl RoutingTables {
     /// exempts from, so it is added first and deleted last. After an error, no rule is deleted.
     pub(super) fn set_lan_rules(&self, expected: &BTreeSet<LanRule>) -> anyhow::Result<()> {
         let present = self.list_lan_rules()?;
-        find_first_error(
-            expected.difference(&present).map(|it| self.add_rule(it.build_message())),
-        )?;
+        let missing = sort_for_addition(expected.difference(&present).cloned());
+        find_first_error(missing.iter().map(|it| self.add_rule(it.build_message())))?;
         self.delete_lan_rules(|rule| !expected.contains(rule))
     }
 
@@ -237,7 +242,8 @@ impl RoutingTables {
         &self,
         is_selected: impl Fn(&LanRule) -> bool,
     ) -> anyhow::Result<()> {
-        let mut rules = self.list_lan_rules()?.into_iter().rev().filter(is_selected);
+        let mut rules =
+            sort_for_addition(self.list_lan_rules()?).into_iter().rev().filter(is_selected);
         rules.try_for_each(|rule| self.delete_rule(rule.build_message()))
     }
 
@@ -296,6 +302,13 @@ impl RoutingTables {
             result => result,
         }
     }
+}
+
+/// The kernel skips a jump that has no target, so the targets come first.
+fn sort_for_addition(rules: impl IntoIterator<Item = LanRule>) -> Vec<LanRule> {
+    let mut rules = Vec::from_iter(rules);
+    rules.sort_by_key(|rule| rule.action != LanAction::Continue);
+    rules
 }
 
 /// Whether a notification of type `kind` concerns a route of the main table.
@@ -374,6 +387,7 @@ fn build_route(route: &Route) -> RouteMessage {
             (RouteType::Unreachable, RouteScope::Universe)
         }
         Route { interface_index: THROW, .. } => (RouteType::Throw, RouteScope::Universe),
+        Route { interface_index: BLACKHOLE, .. } => (RouteType::BlackHole, RouteScope::Universe),
         _ => (RouteType::Unicast, RouteScope::Link),
     };
     // systemd-networkd removes the routes and rules of other programs, except for the kernel's.
@@ -385,13 +399,13 @@ fn build_route(route: &Route) -> RouteMessage {
         RouteAttribute::Destination(route.prefix.addr().into()),
         RouteAttribute::Priority(route.metric),
     ];
-    if route.interface_index != THROW {
+    if ![THROW, BLACKHOLE].contains(&route.interface_index) {
         message.attributes.push(RouteAttribute::Oif(route.interface_index));
     }
     message
 }
 
-fn parse_route(message: RouteMessage) -> Option<Route> {
+fn parse_route(message: RouteMessage) -> Option<Vec<Route>> {
     let header = message.header;
     let mut address = find_unspecified(header.address_family)?;
     let mut route = Route {
@@ -401,6 +415,7 @@ fn parse_route(message: RouteMessage) -> Option<Route> {
         interface_index: 0,
         has_gateway: false,
     };
+    let mut hop_interfaces = Vec::new();
     for attribute in message.attributes {
         match attribute {
             RouteAttribute::Destination(RouteAddress::Inet(value)) => address = value.into(),
@@ -410,7 +425,7 @@ fn parse_route(message: RouteMessage) -> Option<Route> {
             RouteAttribute::Oif(index) => route.interface_index = index,
             RouteAttribute::Gateway(_) | RouteAttribute::Via(_) => route.has_gateway = true,
             RouteAttribute::MultiPath(next_hops) => {
-                route.interface_index = next_hops.first()?.interface_index;
+                hop_interfaces.extend(next_hops.iter().map(|hop| hop.interface_index));
                 route.has_gateway = true;
             }
             _ => {}
@@ -418,14 +433,15 @@ fn parse_route(message: RouteMessage) -> Option<Route> {
     }
     route.prefix = IpNet::new(address, header.destination_prefix_length).ok()?;
     let is_cached = header.flags.contains(RouteFlags::Cloned);
-    match header.kind {
-        _ if is_cached => None,
-        RouteType::Unicast | RouteType::Local => Some(route),
+    let interfaces = match header.kind {
+        _ if is_cached => return None,
+        RouteType::Unicast if !hop_interfaces.is_empty() => hop_interfaces,
+        RouteType::Unicast | RouteType::Local => vec![route.interface_index],
         // An unreachable IPv6 route is listed with the loopback interface.
-        RouteType::Unreachable if route.is_own() => {
-            Some(Route { interface_index: NO_INTERFACE, ..route })
-        }
-        RouteType::Throw if route.is_own() => Some(Route { interface_index: THROW, ..route }),
-        _ => None,
-    }
+        RouteType::Unreachable if route.is_own() => vec![NO_INTERFACE],
+        RouteType::Throw if route.is_own() => vec![THROW],
+        RouteType::BlackHole if route.is_own() => vec![BLACKHOLE],
+        _ => return None,
+    };
+    Some(interfaces.into_iter().map(|interface_index| Route { interface_index, ..route }).collect())
 }

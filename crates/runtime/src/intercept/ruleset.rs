@@ -101,6 +101,9 @@ pub(super) fn build_table(inputs: &RuleInputs, plan: &RulePlan) -> String {
             &build_mss_clamp(&inputs.config.routed_tcp_ports),
         ),
     ]);
+    let admission = super::input_barrier::build_admission_rules(inputs);
+    let hook = Some("filter hook prerouting priority dstnat + 10");
+    items.extend((!admission.is_empty()).then(|| build_chain("admission", hook, &admission)));
     if !inputs.config.preserve_source {
         let rule =
             format!("iifname \"{TUN_NAME_PREFIX}*\" oifname != \"{TUN_NAME_PREFIX}*\" masquerade");

@@ -1,0 +1,101 @@
+//! A socket filter that keeps packets from an uplink or an unlisted interface off the forwards. Their
+//! addresses are local, so no routing rule applies, and a firewall reload removes the nftables check.
+
+use std::io;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
+
+use libc::{BPF_ABS, BPF_JGE, BPF_JGT, BPF_JMP, BPF_K, BPF_LD, BPF_RET, BPF_W};
+use nix::net::if_::if_nameindex;
+use socket2::{SockFilter, Socket};
+
+use super::{RuleInputs, TUN_NAME_PREFIX};
+
+/// The results of a socket filter, which are the number of bytes to keep.
+const ACCEPT: u32 = u32::MAX;
+const DROP: u32 = 0;
+
+static FORWARDS: Mutex<Forwards> = Mutex::new(Forwards { ranges: Vec::new(), sockets: Vec::new() });
+
+struct Forwards {
+    /// The first and the last of each run of refused interface indexes, in ascending order.
+    ///
+    /// An accepted connection keeps the filter of its listener, and so does an earlier release after a
+    /// downgrade. So the filter must not refuse an interface that appears later.
+    ranges: Vec<(u32, u32)>,
+    sockets: Vec<Weak<Socket>>,
+}
+
+/// Gives a forward's new socket the current filter. Call it before the socket is bound.
+pub(crate) fn attach_forward_filter(socket: &Socket) -> io::Result<()> {
+    attach_filter(socket, &lock_forwards().ranges)
+}
+
+/// Gives a forward's new or inherited socket the current filter, and each later one.
+pub(crate) fn register_forward(socket: &Arc<Socket>) -> io::Result<()> {
+    let mut forwards = lock_forwards();
+    forwards.sockets.retain(|socket| socket.strong_count() > 0);
+    forwards.sockets.push(Arc::downgrade(socket));
+    attach_filter(socket, &forwards.ranges)
+}
+
+/// Makes the filter refuse those of the host's present interfaces that `inputs` does not admit.
+pub(crate) fn update_forward_filter(inputs: &RuleInputs) -> anyhow::Result<()> {
+    if inputs.forwards.is_empty() {
+        return Ok(());
+    }
+    let listed = &inputs.config.interfaces;
+    let is_refused = |name: &str| {
+        let is_own = name == "lo" || name.starts_with(TUN_NAME_PREFIX);
+        inputs.uplink_interfaces.iter().flatten().any(|uplink| uplink == name)
+            || !(is_own || listed.is_empty() || listed.iter().any(|it| it == name))
+    };
+    let interfaces = if_nameindex()?;
+    let verdicts =
+        interfaces.iter().map(|it| (it.index(), is_refused(&it.name().to_string_lossy())));
+    let ranges = list_refused_ranges(verdicts.collect());
+    let mut forwards = lock_forwards();
+    if forwards.ranges != ranges {
+        let mut sockets = forwards.sockets.iter().filter_map(Weak::upgrade);
+        sockets.try_for_each(|socket| attach_filter(&socket, &ranges))?;
+        forwards.ranges = ranges;
+    }
+    Ok(())
+}
+
+/// `verdicts` has the index of each interface, and whether it is refused.
+fn list_refused_ranges(mut verdicts: Vec<(u32, bool)>) -> Vec<(u32, u32)> {
+    verdicts.sort_unstable();
+    let runs = verdicts.chunk_by(|first, second| first.1 == second.1).filter(|run| run[0].1);
+    runs.map(|run| (run[0].0, run[run.len() - 1].0)).collect()
+}
+
+fn attach_filter(socket: &Socket, ranges: &[(u32, u32)]) -> io::Result<()> {
+    let interface_index = (libc::SKF_AD_OFF + libc::SKF_AD_IFINDEX) as u32;
+    let mut program = vec![(BPF_LD | BPF_W | BPF_ABS, 0, 0, interface_index)];
+    for &(first, last) in ranges {
+        program.extend([
+            (BPF_JMP | BPF_JGT | BPF_K, 2, 0, last),
+            (BPF_JMP | BPF_JGE | BPF_K, 0, 1, first),
+            (BPF_RET | BPF_K, 0, 0, DROP),
+        ]);
+    }
+    program.push((BPF_RET | BPF_K, 0, 0, ACCEPT));
+    let program =
+        program.into_iter().map(|(code, jt, jf, k)| SockFilter::new(code as u16, jt, jf, k));
+    socket.attach_filter(&Vec::from_iter(program))
+}
+
+fn lock_forwards() -> MutexGuard<'static, Forwards> {
+    FORWARDS.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ranges_span_no_admitted_interface_and_no_later_one() {
+        let verdicts = vec![(9, true), (1, false), (2, true), (5, true), (7, false)];
+        assert_eq!(list_refused_ranges(verdicts), [(2, 5), (9, 9)]);
+    }
+}
