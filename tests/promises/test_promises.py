@@ -72,9 +72,11 @@ def assert_no_violation(record, violations):
     assert not violations, "\n".join([f"{len(violations)} violations:", *lines])
 
 
-def get_allowance(record, start, end):
-    """Returns the seconds by which a limit may be exceeded because the machine was busy."""
-    return 0 if IS_BENCHMARK else record.measure_harness_error(start, end)
+def extend_limit(record, limit_s, start, end):
+    """Adds the time for which the machine was busy to `limit_s`, up to a third of it."""
+    if IS_BENCHMARK:
+        return limit_s
+    return limit_s + min(limit_s / 3, record.measure_harness_error(start, end))
 
 
 def get_datagram_id(event):
@@ -173,7 +175,7 @@ def test_no_datagram_is_older_than_150_ms(record):
         start, end = send_times[get_datagram_id(event)], event["time"]
         age_s = end - start
         max_age_s = max(max_age_s, age_s)
-        if age_s > MAX_AGE_S and age_s > MAX_AGE_S + get_allowance(record, start, end):
+        if age_s > MAX_AGE_S and age_s > extend_limit(record, MAX_AGE_S, start, end):
             violations.append((end, f"{event} is {age_s:.4f} s old"))
     print(f"\n{len(record.events['datagram_received'])} datagrams,", end=" ")
     print(f"up to {max_age_s * 1000:.1f} ms old")
@@ -188,15 +190,13 @@ def test_flows_resume_within_3_s(record):
         outages = record.list_faults([key[0], *CONNECTORS], kinds={*STOP_KINDS, "cut"})
         outages += [fault for fault in record.faults if set(fault["nodes"]) == set(HUBS)]
         outages += backoffs[key[:2]]
-        if key[1] != "CALL":
-            outages += list_retransmission_backoffs(record)
         # An outage restarts the time limit.
         times = [time for time in times if record.start < time < record.end]
         times += [time for outage in outages for time in (outage["start"], outage["time"])]
         for start, end in pairwise(sorted([record.start, *times, record.end])):
             middle = (start + end) / 2
             if end - start > 0.2 and not any(overlaps_interval(o, middle, middle) for o in outages):
-                if end - start > MAX_FAILOVER_S + get_allowance(record, start, end):
+                if end - start > extend_limit(record, MAX_FAILOVER_S, start, end):
                     violations.append((start, f"{key} stalled for {end - start:.2f} s"))
                 longest_stalls[key[1]] = max(longest_stalls[key[1]], end - start)
     print(
@@ -204,16 +204,6 @@ def test_flows_resume_within_3_s(record):
     )
     assert_no_violation(record, violations)
     assert longest_stalls
-
-
-def list_retransmission_backoffs(record):
-    """Returns the intervals in which the server's TCP may still wait for a retransmission timeout.
-
-    The router avoids a paused or cut connector, so its sockets miss the server's segments. The
-    timeout then grows to at most the duration of the fault.
-    """
-    faults = record.list_faults(CONNECTORS, kinds=["pause", "cut"])
-    return [{"start": f["time"], "time": 2 * f["time"] - f["start"]} for f in faults]
 
 
 def list_connect_backoffs(record):
@@ -238,7 +228,7 @@ def test_calls_leave_a_failed_connector_within_3_s(record):
     calls = {key: times for key, times in list_progress_times(record).items() if key[1] == "CALL"}
     for fault in record.list_faults(CONNECTORS, kinds=["kill", "pause", "cut"]):
         start = fault["start"]
-        end = start + MAX_FAILOVER_S + get_allowance(record, start, fault["time"])
+        end = start + extend_limit(record, MAX_FAILOVER_S, start, fault["time"])
         overlapping = [f for f in record.faults if overlaps_interval(f, start - 1, end)]
         if overlapping == [fault] and end < fault["time"]:
             checked_count += 1
@@ -288,7 +278,7 @@ def test_every_datagram_is_delivered_or_refused(record):
             end = refusals[key]["time"]
             max_delay_s = max(max_delay_s, end - start)
             is_late = end - start > MAX_REFUSAL_DELAY_S
-            if is_late and end - start > MAX_REFUSAL_DELAY_S + get_allowance(record, start, end):
+            if is_late and end - start > extend_limit(record, MAX_REFUSAL_DELAY_S, start, end):
                 violations[key[:2], "refused late", int(start)].append(start)
     print(f"\n{len(refusals)} refusals within {max_delay_s:.2f} s,", end=" ")
     print(f"{len(delivered & refusals.keys())} of them of delivered datagrams")
@@ -429,7 +419,7 @@ def test_memory_use_is_flat(record, node):
     """Buffers grow to their limits at first, so the last third may exceed the others a little."""
     medians = compute_medians_of_thirds(list_samples(record, node, "memory_mb"))
     print(f"\n{node}: median MB by third {medians}", end="")
-    assert medians[2] <= 1.1 * max(medians[:2]) + 2
+    assert medians[2] <= 1.05 * max(medians[:2]) + 0.5
 
 
 @pytest.mark.skipif(not SOAK_MINUTES, reason="NESTGATE_SOAK_MINUTES is not set")

@@ -70,12 +70,10 @@ fn run_applications(route: PoolRoute) {
     ];
     let _load =
         network.start_program(lan, &format!("iperf3 --client {FIRST_SERVER} --bidir --time 0"));
-    let mut is_full = [false; 4];
-    wait_until("each uplink has reached 90% load in both directions", || {
-        let loads = network.measure_loads(|| thread::sleep(Duration::from_millis(500)));
+    wait_until("each uplink has 90% load in both directions", || {
+        let loads = network.measure_loads(|| thread::sleep(Duration::from_secs(1)));
         println!("loads before the clients start: {loads:.2?}");
-        is_full.iter_mut().zip(loads).for_each(|(is_full, load)| *is_full |= load >= MIN_LOAD);
-        is_full == [true; 4]
+        loads.iter().all(|load| *load >= MIN_LOAD)
     });
 
     let hub = network.find_active_hub(SHOP_NAMES[SHOP]);

@@ -60,13 +60,7 @@ fn throughput_test_finds_each_rate_and_bounds_its_use_of_a_metered_uplink() {
             .internet
             .run_script(&format!("tc qdisc add dev {uplink}-1 {}", format_shaper(down_mbit)));
     }
-    // With a second hub, a pause of the first would cause a failover, which ends a test.
-    network.start_gateway("hub-1");
-    for name in ["connector-1", "shop-1"] {
-        network.start_gateway(name);
-        network.wait_until_ready(name);
-    }
-    network.wait_for_row("shop-1", &["healthy"]);
+    network.start_all_gateways();
     let skipped = "skipping the metered uplink lte";
     let fiber =
         network.assert_fleet_output("diagnose shop-1 throughput --duration 3s --json", 0, skipped);

@@ -37,7 +37,8 @@ impl Network {
     #[track_caller]
     pub(crate) fn wait_for_history(&self, expected: &str) {
         wait_until(&format!("the history has {expected:?}"), || {
-            self.run_fleet_command("history shop-1").1.contains(expected)
+            let (status, output) = self.run_fleet_command("history shop-1");
+            status == 0 && output.contains(expected)
         });
     }
 
@@ -80,13 +81,15 @@ fn failing_payments_and_loss_rank_a_shop_as_worst_and_a_dead_shop_stays_listed()
         network.lans[1].enter(|| TcpStream::connect(address)).unwrap_err();
     }
     network.wait_for_row("shop-2", &["failing", "payments fail"]);
-    network.add_uplink_loss(3);
-    // A hub counts loss from its first sample of a shop, which one short transfer can precede.
-    wait_until("shop-3 shows its loss", || {
-        let (client, server) = network.open_stream(2, 0);
-        exchange_bytes(&client, &server, 200_000);
-        network.has_row("shop-3", &["degraded", "an uplink loses packets"])
+    // A hub counts loss from its first sample of a shop, which precedes this line.
+    wait_until("a hub has logged the health of shop-3", || {
+        let log = network.read_log(network.find_active_hub("shop-3"));
+        has_line(&log, &["shop health changed", "shop-3"])
     });
+    network.add_uplink_loss(3);
+    let (client, server) = network.open_stream(2, 0);
+    exchange_bytes(&client, &server, 200_000);
+    network.wait_for_row("shop-3", &["degraded", "an uplink loses packets"]);
     wait_until("shops 2 and 3 are the worst", || {
         let (_, output) = network.run_fleet_command(&format!("{STATUS_COMMAND} --worst 2 --json"));
         let shops: Vec<Value> = serde_json::from_str(&output).unwrap();

@@ -1,15 +1,16 @@
 //! Detects pauses of the machine, during which a correct gateway drops datagrams for their age.
 
 use std::ops::Range;
+use std::process::Command;
 use std::sync::{LazyLock, Mutex};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
-use nix::unistd::Pid;
+use nix::unistd::{Pid, gettid};
 
-/// How long [`run_probe`] tries to get a valid result.
-const TIMEOUT: Duration = Duration::from_secs(120);
+/// How often [`run_probe`] tries to get a valid result.
+const MAX_ATTEMPT_COUNT: usize = 5;
 const SLEEP_INTERVAL: Duration = Duration::from_millis(20);
 /// With less pause than this, a gateway has at least 50 ms of a datagram's age limit for itself.
 const MIN_TOTAL_PAUSE: Duration = Duration::from_millis(100);
@@ -42,8 +43,7 @@ pub(crate) fn start_pause_monitors() {
 /// traffic passes nor that it is blocked, so only then is `probe` called again.
 #[track_caller]
 pub(crate) fn run_probe<T, E>(mut probe: impl FnMut() -> Result<T, E>) -> Result<T, E> {
-    let deadline = Instant::now() + TIMEOUT;
-    loop {
+    for _ in 0..MAX_ATTEMPT_COUNT {
         let started_at = Instant::now();
         let result = probe();
         let pause = sum_pauses(started_at - RECOVERY_TIME);
@@ -51,9 +51,9 @@ pub(crate) fn run_probe<T, E>(mut probe: impl FnMut() -> Result<T, E>) -> Result
             return result;
         }
         println!("a probe is invalid, because the machine paused for {pause:?}");
-        assert!(started_at < deadline, "the machine has paused during every probe");
         thread::sleep(RECOVERY_TIME);
     }
+    panic!("the machine has paused during each of {MAX_ATTEMPT_COUNT} probes");
 }
 
 /// The time since `start` in which any core was paused.
@@ -79,6 +79,10 @@ fn start_monitor(core: usize) -> &'static Mutex<CoreRecord> {
         let mut cores = CpuSet::new();
         cores.set(core).unwrap();
         sched_setaffinity(Pid::from_raw(0), &cores).unwrap();
+        // At the highest priority, no load delays this thread.
+        let arguments = ["--fifo", "--pid", "99", &gettid().to_string()];
+        assert!(Command::new("chrt").args(arguments).status().unwrap().success());
+        record.lock().unwrap().woken_at = Instant::now();
         loop {
             thread::sleep(SLEEP_INTERVAL);
             let mut record = record.lock().unwrap();

@@ -208,10 +208,10 @@ fn bird_announces_the_published_routes_and_follows_a_connector_that_freezes_dies
         let statuses = network.fetch_statuses(name);
         statuses.iter().map(|it| it.classes[Class::Voice as usize].datagrams_delivered).sum()
     };
-    let previous_count = count_realtime_datagrams("connector-1");
+    let previous_counts = ["connector-1", "shop-2"].map(|it| (it, count_realtime_datagrams(it)));
     assert!(can_send(&server, &phone, 172) && can_send(&phone, &server, 172));
     wait_until("the call's owner has carried both directions as real-time", || {
-        count_realtime_datagrams("connector-1") > previous_count
+        previous_counts.iter().all(|(name, count)| count_realtime_datagrams(name) > *count)
     });
 }
 

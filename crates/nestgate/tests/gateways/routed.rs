@@ -114,7 +114,7 @@ fn sip_arrives_however_late_and_needs_no_state_in_the_gateways() {
 }
 
 #[test]
-#[ignore = "takes over 5 minutes"]
+#[ignore = "takes over 5 minutes; scripts/test runs it beside other tests"]
 fn phone_is_reachable_after_all_idle_timeouts() {
     let network = Network::start(PoolRoute::Static(1));
     let (phone, server) = register_phone(&network);

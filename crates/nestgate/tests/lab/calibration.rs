@@ -6,27 +6,26 @@ use std::process::Stdio;
 use serde_json::Value;
 
 use crate::fixture::{Lab, read_stdout, wait_until};
+use crate::pauses::{run_probe, start_pause_monitors};
 
 const HUB: &str = "198.18.0.1";
 
 #[test]
 fn iperf3_measures_the_rate_and_ping_the_buffer() {
     let lab = start_links("rate");
+    start_pause_monitors();
+    let options = "--reverse --congestion cubic --time 4 --omit 1";
     // A TCP segment with timestamps has 1,448 bytes of payload in 1,500.
-    let report = run_iperf3(
-        &lab,
-        "shop-0",
-        "--reverse --congestion cubic --time 4 --length 8K --interval 0.2",
-    );
-    let mbit = compute_median_mbit(&report);
-    assert_within("the IP rate down, in Mbit/s", mbit * 1500.0 / 1448.0, 46.0..51.0);
+    run_probe(|| check_ip_rate(&run_iperf3(&lab, "shop-0", options), 1448.0, 46.0..51.0)).unwrap();
 
-    let mut ping = lab.create_node_command("shop-0", &format!("ping -c 150 -i 0.02 {HUB}"));
-    let ping = ping.stdout(Stdio::piped()).spawn().expect("ping starts");
-    let options = "--udp --bitrate 30M --length 1472 --time 4 --get-server-output";
-    let mbit = compute_median_mbit(&run_iperf3(&lab, "shop-0", options)["server_output_json"]);
-    assert_within("the IP rate up, in Mbit/s", mbit * 1500.0 / 1472.0, 18.5..20.5);
-    let times = parse_ping_times(&ping.wait_with_output().expect("ping ends").stdout);
+    let times = run_probe(|| {
+        let mut ping = lab.create_node_command("shop-0", &format!("ping -c 150 -i 0.02 {HUB}"));
+        let ping = ping.stdout(Stdio::piped()).spawn().expect("ping starts");
+        let report = run_iperf3(&lab, "shop-0", "--udp --bitrate 30M --length 1472 --time 4");
+        let times = parse_ping_times(&ping.wait_with_output().expect("ping ends").stdout);
+        check_ip_rate(&report, 1472.0, 18.5..20.5).map(|()| times)
+    });
+    let times = times.unwrap();
     assert_within("the median RTT with a full buffer", times[times.len() / 2], 115.0..126.0);
 }
 
@@ -81,8 +80,7 @@ fn start_links(test_name: &str) -> Lab {
 }
 
 fn run_iperf3(lab: &Lab, node: &str, options: &str) -> Value {
-    let mut server =
-        lab.create_node_command("hub-0", "iperf3 --server --one-off --json --interval 0.2");
+    let mut server = lab.create_node_command("hub-0", "iperf3 --server --one-off --json");
     let mut server = server.stdout(Stdio::null()).spawn().expect("iperf3 starts");
     wait_until("iperf3 listens", || {
         read_stdout(&mut lab.create_node_command("hub-0", "ss -Hltn")).contains(":5201")
@@ -93,13 +91,12 @@ fn run_iperf3(lab: &Lab, node: &str, options: &str) -> Value {
     serde_json::from_str(&report).expect("iperf3 prints JSON")
 }
 
-/// Unlike the mean rate, the median of the intervals does not depend on a pause of the machine.
-fn compute_median_mbit(report: &Value) -> f64 {
-    let intervals = report["intervals"].as_array().expect("a list of intervals").iter();
-    let mut rates: Vec<_> =
-        intervals.map(|it| it["sum"]["bits_per_second"].as_f64().expect("a rate")).collect();
-    rates.sort_by(f64::total_cmp);
-    rates[rates.len() / 2] / 1e6
+/// Checks the mean rate in Mbit/s of 1,500-byte packets with `payload_length` bytes each.
+fn check_ip_rate(report: &Value, payload_length: f64, expected: Range<f64>) -> Result<(), String> {
+    let payload_rate = report["end"]["sum_received"]["bits_per_second"].as_f64().expect("a rate");
+    let mbit = payload_rate / 1e6 * 1500.0 / payload_length;
+    println!("the IP rate in Mbit/s: {mbit:.3}");
+    expected.contains(&mbit).then_some(()).ok_or(format!("{mbit} Mbit/s, expected {expected:?}"))
 }
 
 /// Returns the round-trip times of `count` requests. ping waits only two RTTs for its last reply,

@@ -5,5 +5,8 @@ mod fixture;
 mod hosted;
 mod machines;
 mod noise;
+#[allow(clippy::unwrap_used)]
+#[path = "../gateways/pauses.rs"]
+mod pauses;
 mod peers;
 mod pinned;

@@ -36,11 +36,11 @@ fn test_load_fills_either_direction_beside_a_call_and_ends_by_itself() {
             network.run_for(0.002);
         }
         let start_bytes = count_bytes(&mut network);
-        let delivery = run_call(&mut network, 2, renew_load);
+        let delivery = run_call(&mut network, 5, renew_load);
         let utilization =
-            (count_bytes(&mut network) - start_bytes) / (2.0 * network.link_bytes_per_s);
+            (count_bytes(&mut network) - start_bytes) / (5.0 * network.link_bytes_per_s);
         assert!(
-            delivery > 0.98 && (0.85..1.02).contains(&utilization),
+            delivery > 0.99 && (0.85..1.02).contains(&utilization),
             "{delivery}, {utilization}"
         );
         assert!(network.max_queue_delay.as_millis() < 30, "{:?}", network.max_queue_delay);
