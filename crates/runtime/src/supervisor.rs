@@ -2,6 +2,7 @@
 
 mod memory;
 mod monitor;
+mod queue;
 mod rules;
 mod upgrade;
 mod versions;
@@ -10,7 +11,7 @@ use std::io::{self, Write};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::mpsc::{self, Receiver, Sender};
+use std::sync::mpsc::{self, Sender};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -23,6 +24,7 @@ use nix::sys::signalfd::{SfdFlags, SignalFd};
 use tracing::{info, warn};
 
 use self::monitor::Monitor;
+use self::queue::NotificationQueue;
 use self::upgrade::Upgrade;
 use self::versions::VersionLog;
 use crate::admin::{AdminRequest, AdminSocket, SnapshotSource, send_request, start_http_server};
@@ -90,7 +92,7 @@ pub(crate) struct Supervisor<'a> {
     admin_socket: AdminSocket,
     request_gate: RequestGate,
     sender: Sender<Notification>,
-    notifications: Receiver<Notification>,
+    notifications: NotificationQueue,
     pub(crate) roster: Option<Arc<Roster>>,
     /// Present until this process has taken over from a running one.
     successor: Option<Successor>,
@@ -148,7 +150,7 @@ impl<'a> Supervisor<'a> {
             admin_socket,
             request_gate,
             sender,
-            notifications,
+            notifications: NotificationQueue::new(notifications),
             roster: successor.as_ref().and_then(|successor| successor.roster.clone()),
             watcher: successor.as_ref().and_then(|successor| successor.watcher.clone()),
             successor,
@@ -298,7 +300,9 @@ impl<'a> Supervisor<'a> {
                 warn!(drain_timeout_s = self.config.drain_timeout_s, "the drain timed out");
                 break;
             }
-            update_rules_at = self.maintain_rules(update_rules_at, workers, versions);
+            if !self.notifications.has_rule_input() {
+                update_rules_at = self.maintain_rules(update_rules_at, workers, versions);
+            }
             if let Some(uplinks) = &mut self.uplinks {
                 uplinks.report_usage(&workers[0]);
             }
@@ -307,7 +311,9 @@ impl<'a> Supervisor<'a> {
                 .flatten()
                 .fold(now + CHECK_INTERVAL, Instant::min);
             let timeout = deadline.saturating_duration_since(Instant::now());
-            let Ok(notification) = self.notifications.recv_timeout(timeout) else { continue };
+            let Some(notification) = self.notifications.receive_notification(timeout) else {
+                continue;
+            };
             let is_draining = drain_deadline.is_some();
             let inputs = self.interception.as_mut().map(|interception| &mut interception.inputs);
             match notification {
