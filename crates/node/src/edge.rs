@@ -12,6 +12,7 @@ mod moved_flows;
 mod peer;
 mod queued_packets;
 mod refusal_log;
+mod reopening;
 mod routed;
 mod tracker;
 
@@ -43,6 +44,8 @@ pub(crate) use self::interface::EdgeRole;
 use self::moved_flows::MovedFlows;
 pub(crate) use self::peer::Peer;
 pub(crate) use self::refusal_log::{RefusalCause, RefusalLog};
+use self::reopening::Reopenings;
+pub(crate) use self::reopening::{detach_unsent_streams, reopen_streams};
 pub(crate) use self::routed::RoutedPacket;
 use self::routed::RoutedState;
 pub(crate) use self::tracker::FragmentTable;
@@ -68,8 +71,9 @@ pub(crate) struct SessionTable<State> {
     pub(crate) peers: Slab<Peer<State>>,
     pub(crate) events: VecDeque<Event>,
     pub(crate) is_draining: bool,
-    /// Until then, a drain still accepts the streams whose openers have accepted them early.
-    late_openings_until: Timestamp,
+    /// During a drain, until when a service's only connector accepts streams. `None` once it accepts no
+    /// flow at all.
+    late_openings_until: Option<Timestamp>,
     pub(crate) batch_time: Duration,
     pub(crate) host_clock: HostClock,
     pub(crate) realtime_packet_count: u64,
@@ -78,6 +82,7 @@ pub(crate) struct SessionTable<State> {
     pub(crate) calls: CallTable,
     routed: RoutedState,
     moved_flows: MovedFlows,
+    reopenings: Reopenings,
     pub(crate) budget: Arc<ResourceBudget>,
     pub(crate) refusals: RefusalLog,
     side: Side,
@@ -104,7 +109,7 @@ impl<State> SessionTable<State> {
             peers: Slab::new(),
             events: VecDeque::new(),
             is_draining: false,
-            late_openings_until: Timestamp::ZERO,
+            late_openings_until: None,
             batch_time: Duration::ZERO,
             host_clock: HostClock::default(),
             realtime_packet_count: 0,
@@ -112,6 +117,7 @@ impl<State> SessionTable<State> {
             calls: CallTable::default(),
             routed: RoutedState::default(),
             moved_flows: MovedFlows::default(),
+            reopenings: Reopenings::default(),
             budget: Arc::default(),
             refusals: RefusalLog::default(),
             side,
@@ -388,6 +394,7 @@ impl<State> SessionTable<State> {
         self.release_at = now + RELEASE_INTERVAL;
         self.events.release_spare_capacity();
         self.flows.release_spare_capacity();
+        self.reopenings.retries.release_spare_capacity();
         self.routed.remove_expired(now);
         self.moved_flows.remove_expired(now);
         for (_, peer) in &mut self.peers {

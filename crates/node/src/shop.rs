@@ -52,7 +52,7 @@ use self::uplink_plan::UplinkPlan;
 use self::uplinks::describe_uplinks;
 use crate::bare_probe::parse_probe;
 use crate::dialer::LocalIdentity;
-use crate::edge::{Drain, SessionTable, relay_packet};
+use crate::edge::{Drain, SessionTable, detach_unsent_streams, relay_packet, reopen_streams};
 use crate::input_wait::InputWait;
 use crate::message::{Message, ShopProfile, Uplink};
 use crate::policy_agent::{PolicyAgent, PolicyDownload};
@@ -399,6 +399,7 @@ impl Gateway for Shop {
         if let Err(cause) = admission.and_then(|()| self.receive_packet(now, packet)) {
             self.drops.record(cause);
         }
+        reopen_streams(self, now);
     }
 
     fn handle_store_event(&mut self, now: Timestamp, event: StoreEvent) {
@@ -440,7 +441,9 @@ impl Gateway for Shop {
             || self.is_hub_test_due(now)
         {
             self.run_control_loop(now);
+            detach_unsent_streams(self, now);
         }
+        reopen_streams(self, now);
         self.run_sessions(now, Priority::Elastic);
         if self.activity != Activity::Busy && self.activity != self.get_activity(now) {
             self.control_at = now;

@@ -1,7 +1,7 @@
 //! What a session tells its owner.
 
 use bytes::Bytes;
-use nestgate_wire::{Attachment, FlowEnd};
+use nestgate_wire::{Attachment, FlowEnd, ResetReason};
 
 use crate::datagram::{ReceivedDatagram, UndeliveredDatagram};
 use crate::flow_descriptor::{FlowId, FlowOpening, FlowSummary};
@@ -25,6 +25,18 @@ pub enum SessionEvent {
     SocketBufferResized(FlowId, usize),
     /// A flow has ended.
     Closed(Box<FlowSummary>, FlowEnd),
+    /// A stream that a shop has accepted early has ended before any of its bytes has reached the
+    /// destination. Another session can [reopen](crate::FlowTable::reopen_stream) it.
+    Detached {
+        /// Its last state.
+        summary: Box<FlowSummary>,
+        /// Why it has ended.
+        reason: ResetReason,
+        /// All that the local application has written.
+        bytes: Vec<u8>,
+        /// Whether the end of stream follows them.
+        is_finished: bool,
+    },
     /// A datagram has arrived.
     Datagram(ReceivedDatagram),
     /// A datagram of this end expired or was lost.

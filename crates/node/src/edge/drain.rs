@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
-use nestgate_wire::{ResetReason, Timestamp};
+use nestgate_proxy::{FlowOpening, Side};
+use nestgate_wire::{ResetReason, Timestamp, Transport};
 
 use super::SessionTable;
 use crate::Event;
+use crate::authorization::FlowKey;
 
 /// The last part of a drain's timeout, in which it accepts no stream at all.
 const FINISH_TIME: Duration = Duration::from_secs(20);
@@ -28,7 +30,7 @@ impl Drain {
     ) {
         if !std::mem::replace(&mut sessions.is_draining, true) {
             self.reset_at = Some(now + timeout);
-            sessions.late_openings_until = now + (timeout - FINISH_TIME.min(timeout / 4 * 3));
+            sessions.late_openings_until = Some(now + (timeout - FINISH_TIME.min(timeout / 4 * 3)));
         }
     }
 
@@ -38,7 +40,7 @@ impl Drain {
         const LINGER: Duration = Duration::from_millis(500);
         if self.reset_at.take_if(|reset_at| now >= *reset_at || !sessions.has_streams()).is_some() {
             self.exit_at = Some(now + LINGER);
-            sessions.late_openings_until = Timestamp::ZERO;
+            sessions.late_openings_until = None;
         }
         if self.exit_at.is_some() {
             for index in sessions.list_indexes() {
@@ -48,5 +50,26 @@ impl Drain {
         if self.exit_at.take_if(|exit_at| now >= *exit_at).is_some() {
             sessions.events.push_back(Event::Drained);
         }
+    }
+}
+
+impl<State> SessionTable<State> {
+    /// Whether a drain serves `opening` of the session at `index`. It does if no other connector can,
+    /// while a stream has time to finish. A datagram flow needs no such time.
+    pub(super) fn admits_late_opening(
+        &self,
+        now: Timestamp,
+        index: usize,
+        opening: &FlowOpening,
+    ) -> bool {
+        let count_connectors = || {
+            let decision = self.decide_flow(index, &FlowKey::from_opening(opening), false)?;
+            let policy = self.select_policy(self.get_shop_id(index))?;
+            Some(policy.services().get(decision.service)?.connectors.len())
+        };
+        let is_in_time = |until| now < until || opening.transport == Transport::Udp;
+        self.side == Side::Connector
+            && self.late_openings_until.is_some_and(is_in_time)
+            && count_connectors() == Some(1)
     }
 }

@@ -5,6 +5,7 @@ use nestgate_proxy::{
 };
 use nestgate_wire::{Class, FlowEnd, MAX_PATHS, ResetReason, Timestamp, Transport};
 
+use super::reopening::DetachedStream;
 use super::{RefusalCause, SessionTable};
 use crate::authorization::FlowKey;
 use crate::budget_exemption::apply_budget_exemption;
@@ -42,10 +43,14 @@ impl<State> SessionTable<State> {
         flow: FlowHandle,
     ) -> Option<(usize, FlowOpening)> {
         let (index, id) = *self.flows.get(&flow)?;
+        let opening = self.peers[index].session.flows.get_pending_opening(id)?;
+        (!self.is_reachable(index)).then_some((index, opening))
+    }
+
+    /// Whether the session at `index` has a subflow and a working path.
+    pub(super) fn is_reachable(&self, index: usize) -> bool {
         let session = &self.peers[index].session;
-        let is_reachable =
-            session.is_connected() && (0..MAX_PATHS).any(|path| session.get_signal(path).is_up());
-        Some((index, session.flows.get_pending_opening(id).filter(|_| !is_reachable)?))
+        session.is_connected() && (0..MAX_PATHS).any(|path| session.get_signal(path).is_up())
     }
 
     /// The index of the service of a flow in the session at `index`. A datagram flow can have been
@@ -222,9 +227,22 @@ impl<State> SessionTable<State> {
             SessionEvent::SocketBufferResized(id, size) => {
                 Event::SocketBufferResized { flow: *peer.handles.get(&id)?, size }
             }
+            SessionEvent::Detached { summary, reason, bytes, is_finished } => {
+                let handle = peer.handles.remove(&summary.flow)?;
+                self.flows.remove(&handle);
+                let opening = summary.opening;
+                if reason == ResetReason::LimitReached {
+                    self.refusals.record_refusal(RefusalCause::Reset, Some(&peer.name), &opening);
+                }
+                let record = peer.make_record(&summary, handle, Some(FlowEnd::Reset(reason)), None);
+                let stream = DetachedStream { record, opening, bytes, is_finished };
+                self.reopenings.detached.push(stream);
+                return None;
+            }
             SessionEvent::Closed(summary, end) => {
                 let handle = peer.handles.remove(&summary.flow)?;
                 self.flows.remove(&handle);
+                self.reopenings.retries.remove(&handle);
                 if summary.opening.transport == Transport::Udp {
                     if end != FlowEnd::Finished {
                         self.moved_flows.record_reset(peer.id, summary.opening.tuple);
@@ -278,11 +296,7 @@ impl<State> SessionTable<State> {
         self.peers[index].session.flows.get_class(id)?;
         let now = self.peers[index].session.get_receive_time();
         let authorized = self.authorize_opening(now, index, &opening, false);
-        // An opener that still holds its SYN tries another gateway.
-        let is_accepted_early = opening.transport == Transport::Tcp
-            && (opening.tuple.source.ip().is_unspecified()
-                || authorized.is_some_and(|(_, profile)| profile.early_accept));
-        if self.is_draining && !(is_accepted_early && now < self.late_openings_until) {
+        if self.is_draining && !self.admits_late_opening(now, index, &opening) {
             self.peers[index].session.flows.reset_flow(id, ResetReason::Shutdown);
             return None;
         }

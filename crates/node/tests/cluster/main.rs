@@ -8,6 +8,7 @@ mod hub_entries;
 mod inventory;
 mod network;
 mod removed_hub;
+mod reopening;
 mod routed;
 mod staged;
 mod test_load;
@@ -254,11 +255,16 @@ fn draining_connector_keeps_its_streams_until_the_given_timeout() {
 
 #[test]
 fn draining_gateway_refuses_an_opening_that_is_in_flight() {
-    let (device, server) = ("10.0.3.9:4000", "172.16.1.9:80");
-    for (opener, acceptor, source, destination) in
-        [(SHOP, CONNECTORS[0], device, server), (CONNECTORS[0], SHOP, server, device)]
-    {
-        let mut network = start_upload();
+    let (device, server) = ("10.0.3.9:4000", "172.16.8.9:80");
+    for is_from_shop in [true, false] {
+        let mut network = Network::new();
+        network.open_flow(SHOP, Transport::Tcp, "10.0.3.9:4001", server).unwrap();
+        network.run_for(3.0);
+        let connector = network.flows.keys().next().unwrap().0;
+        let (opener, acceptor, source, destination) = match is_from_shop {
+            true => (SHOP, connector, device, server),
+            false => (connector, SHOP, server, device),
+        };
         let flow = network.open_flow(opener, Transport::Tcp, source, destination).unwrap();
         let now = network.now;
         network.get_gateway(acceptor).start_drain(now, Duration::from_secs(30));

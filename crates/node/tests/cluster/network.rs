@@ -374,7 +374,10 @@ impl Network {
                 let event = StoreEvent::PolicyPersisted(policy.version());
                 self.get_gateway(index).handle_store_event(now, event);
             }
-            Event::FlowOpened { flow, .. } => {
+            Event::FlowOpened { flow, transport, .. } => {
+                if transport == Transport::Tcp {
+                    self.get_edge(index).confirm_connection(now, flow, 0);
+                }
                 self.flows.insert((index, flow), FlowState::default());
             }
             Event::StreamReadable(flow) => {

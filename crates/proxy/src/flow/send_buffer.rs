@@ -29,6 +29,8 @@ pub(crate) struct SendBuffer {
     unsent_length: usize,
     /// The last bytes, which are not in `unsent` yet.
     withheld_length: usize,
+    /// Whether any byte may have left the gateway.
+    is_transmitted: bool,
 }
 
 impl SendBuffer {
@@ -38,6 +40,7 @@ impl SendBuffer {
         buffer.append(data);
         buffer.unsent_length = unsent.iter().map(|range| (range.end - range.start) as usize).sum();
         buffer.unsent = unsent.into();
+        buffer.is_transmitted = buffer.end > 0;
         buffer
     }
 
@@ -61,6 +64,10 @@ impl SendBuffer {
 
     pub(crate) fn get_unsent_length(&self) -> usize {
         self.unsent_length
+    }
+
+    pub(crate) fn is_transmitted(&self) -> bool {
+        self.is_transmitted
     }
 
     pub(crate) fn get_withheld_length(&self) -> usize {
@@ -117,6 +124,7 @@ impl SendBuffer {
             }
         }
         self.unsent_length -= (taken.end - taken.start) as usize;
+        self.is_transmitted = true;
         Some(taken)
     }
 

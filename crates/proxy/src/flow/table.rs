@@ -7,6 +7,7 @@ mod datagram;
 mod deferral;
 mod handover;
 mod isolation;
+mod reopening;
 mod round_robin;
 mod shedding;
 mod stalled_writers;
@@ -24,6 +25,7 @@ use self::coalescing::{Coalescer, UnansweredWrites};
 use self::deferral::DeferredMessages;
 pub(crate) use self::handover::FlowTableState;
 use self::isolation::OwnerState;
+use self::reopening::Reopening;
 use self::round_robin::schedule_flow;
 use self::shedding::Shedding;
 use self::window::Window;
@@ -51,6 +53,7 @@ struct Flow {
     is_admitted: bool,
     /// Whether the local opener waits for [`SessionEvent::Connected`].
     is_connecting: bool,
+    reopening: Reopening,
     /// Whether the local application has reset its connection. Without an `opening`: whether the
     /// flow's data was evicted, so that its opening must be refused.
     is_aborted: bool,
@@ -72,6 +75,7 @@ impl Flow {
             profile: FlowProfile { class: Class::Bulk, realtime: true, early_accept: false },
             is_admitted: false,
             is_connecting: false,
+            reopening: Reopening::Impossible,
             is_aborted: false,
             is_shed: false,
             peer_abort: None,
@@ -175,6 +179,7 @@ impl FlowTable {
         let flow = self.flows.entry(id).or_insert(Flow::new(now));
         flow.opening = Some(opening);
         flow.is_connecting = opening.transport == Transport::Tcp;
+        flow.reopening = Reopening::new(self.side, &opening, profile);
         self.accept_flow(id, profile).inspect_err(|_| drop(self.flows.remove(&id)))?;
         if profile.early_accept {
             self.handle_connected(id, 0);
@@ -266,6 +271,8 @@ impl FlowTable {
         let id = self.release_opening(id);
         if let Some(flow) = self.flows.get_mut(&id) {
             flow.window.is_held = true;
+            // The marks are not kept.
+            flow.reopening = Reopening::Impossible;
             let offset = flow.stream.send.get_end();
             self.send_control(ControlMessage::Urgent { flow: id, offset });
         }
@@ -445,7 +452,7 @@ impl FlowTable {
         if let Some(summary) = self.summarize(id, &flow) {
             self.counters[summary.class as usize].flows_reset +=
                 u64::from(end != FlowEnd::Finished);
-            self.events.push_back(SessionEvent::Closed(Box::new(summary), end));
+            self.events.push_back(flow.build_end_event(summary, end));
         }
         true
     }

@@ -2,6 +2,7 @@
 
 use nestgate_wire::{FlowEnd, RecordError, ResetReason, Timestamp, encode_record, split_record};
 
+use super::reopening::Reopening;
 use super::{Flow, FlowTable};
 use crate::error::ProtocolError;
 use crate::event::SessionEvent;
@@ -81,13 +82,17 @@ impl FlowTable {
                     && let Some(class) = self.get_class(id)
                 {
                     self.refused_at[class as usize] = Some(now);
+                    self.record_answer(id, Reopening::Refused);
                 }
                 if reason == Some(ResetReason::Application) {
                     self.record_peer_reset(now, id);
                 }
                 self.remove_flow(id, reason.map_or(FlowEnd::Finished, FlowEnd::Reset));
             }
-            ControlMessage::Connected { flow, dscp } => self.handle_connected(flow, dscp),
+            ControlMessage::Connected { flow, dscp } => {
+                self.record_answer(flow, Reopening::Impossible);
+                self.handle_connected(flow, dscp)
+            }
             ControlMessage::WindowLimit { owner, halvings } => {
                 self.handle_window_limit(now, owner, halvings)
             }

@@ -4,6 +4,7 @@ use nestgate_wire::{Class, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::abort::PeerAbort;
+use super::reopening::Reopening;
 use super::round_robin::schedule_flow;
 use super::window::Window;
 use super::{Flow, FlowId, FlowTable};
@@ -28,6 +29,8 @@ struct FlowState {
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_connecting: bool,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_reopenable: bool,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_aborted: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     peer_abort: Option<PeerAbort>,
@@ -44,6 +47,7 @@ impl FlowTable {
             opening: flow.opening,
             class: flow.profile.class,
             is_connecting: flow.is_connecting,
+            is_reopenable: flow.reopening == Reopening::Unanswered,
             is_aborted: flow.is_aborted,
             peer_abort: flow.peer_abort,
             stream: flow.stream.export_state(),
@@ -70,6 +74,9 @@ impl FlowTable {
             flow.profile.class = state.class;
             flow.is_admitted = state.opening.is_some();
             flow.is_connecting = state.is_connecting;
+            if state.is_reopenable {
+                flow.reopening = Reopening::Unanswered;
+            }
             flow.is_aborted = state.is_aborted;
             flow.peer_abort = state.peer_abort;
             flow.stream = state.stream.into();
