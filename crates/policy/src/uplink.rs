@@ -71,8 +71,8 @@ pub struct UplinkEntry {
     pub shops: Vec<String>,
     /// Selects the uplink with this name.
     pub name: Option<String>,
-    /// With `name`, the uplink's kind; a shop that lacks the uplink then gets it. Without, it selects
-    /// the uplinks of this kind.
+    /// With `name`, the uplink's kind; a shop that lacks the uplink then gets it, if an entry binds
+    /// it. Without, it selects the uplinks of this kind.
     pub kind: Option<LinkKind>,
     /// With `bind_address`, replaces both keys of the uplink.
     pub interface: Option<String>,
@@ -142,13 +142,26 @@ impl UplinkOverrides {
             }
         }
         uplinks.retain_mut(|uplink| apply_entries(uplink, self.0.iter()));
+        // An unbound socket would take another uplink's route, past its metering and its link rules.
+        let is_only_uplink = uplinks.len() == 1;
+        uplinks.retain(|uplink| {
+            is_only_uplink
+                || uplink.get_binding() != (&None, None)
+                || configured.iter().any(|it| it.name == uplink.name)
+        });
         uplinks
     }
 
     /// The name in an entry that is meant for this very shop, and configures none of its uplinks.
     pub fn find_unknown_name(&self, configured: &[UplinkConfig]) -> Option<&str> {
+        let resolved = self.resolve_uplinks(configured);
+        let is_bound = |name: &&str| {
+            let bound = self.0.iter().filter(|entry| entry.get_binding().is_some());
+            bound.flat_map(|entry| &entry.name).any(|other| is_same_name(name, other))
+        };
         let added = self.0.iter().filter_map(|entry| entry.kind.and(entry.name.as_deref()));
-        let known = added.chain(configured.iter().map(|uplink| uplink.name.as_str()));
+        let uplinks = configured.iter().chain(&resolved).map(|uplink| uplink.name.as_str());
+        let known = added.filter(is_bound).chain(uplinks);
         let entries = self.0.iter().filter(|it| !it.shops.is_empty() && it.enabled != Some(false));
         let mut names = entries.filter_map(|entry| entry.name.as_deref());
         names.find(|name| !known.clone().any(|other| is_same_name(name, other)))

@@ -270,6 +270,25 @@ fn uplink_keys_come_from_the_most_specific_entry() {
 }
 
 #[test]
+fn entry_without_a_binding_adds_no_uplink_beside_another() {
+    let interface = Some("wan0".into());
+    let configured = [UplinkConfig { interface, ..UplinkConfig::new("wan0", LinkKind::Fiber) }];
+    for (keys, expected_names, expected_unknown) in [
+        ("", &["wan0"][..], None),
+        ("shops = ['Oslo']", &["wan0"], Some("wwan0")),
+        ("shops = ['Oslo']\ninterface = 'wwan0'", &["wan0", "wwan0"], None),
+        ("[[uplink]]\nname = 'wan0'\nenabled = false", &["wwan0"], None),
+    ] {
+        let entry = format!("\n[[uplink]]\nname = 'wwan0'\nkind = 'lte'\n{keys}");
+        let policy = parse_policy(&(build_text() + &entry)).unwrap();
+        let overrides = policy.select_uplink_entries("Oslo", "default");
+        let uplinks = overrides.resolve_uplinks(&configured);
+        assert_eq!(Vec::from_iter(uplinks.iter().map(|it| &it.name)), expected_names, "{keys}");
+        assert_eq!(overrides.find_unknown_name(&configured), expected_unknown, "{keys}");
+    }
+}
+
+#[test]
 fn invalid_uplink_entries_are_refused() {
     for (entry, expected) in [
         ("metered = true", "expected a `name` or a `kind`"),
