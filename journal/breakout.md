@@ -49,8 +49,8 @@ One run of 20 s each, which includes 2 to 4 s of start-up. A cell has the call's
 
 ## What remains
 
-- Two of 72 calls in the final runs had 31 and 34 ms, beside BBR with jitter and beside pages. The likely cause, not traced, is the fast growth
-  of the estimate after a time without a queue, which overshoots by more when the traffic comes in bursts.
+- Two of 72 calls in the final runs had 31 and 34 ms, beside BBR with jitter and beside pages. `bug-breakout-pages-delay-calls.md` has the
+  cause of the second.
 - QUIC downloads have no window to lower, so expect the first row for them. They were not measured.
 - One download gets only half of a 3 Mbit/s link. Probably the serialization of a few packets passes the threshold of 5 ms there.
 - The hubs and the fleet's status do not show breakout, except in the uplinks' monthly bytes.

@@ -18,6 +18,9 @@ const MIN_RATE: f64 = 128e3 / 8.0;
 const INITIAL_CAPACITY: f64 = 1e6 / 8.0;
 /// A sender in slow start sends twice what is released, so a burst starts at under half of the limit.
 const MIN_RAMP: f64 = 0.4;
+/// The capacity grows only from this released share. Bursts that end earlier have not tested it, and
+/// a later one would reach the link's rate at the ramp's full speed.
+const MIN_PROBING_RAMP: f64 = 0.9;
 /// The time constant with which the released share of the limit follows a lower demand.
 const RAMP_DECAY_TIME: f64 = 0.3;
 /// The queue delay, above the jitter, that shows a full link: a sixth of a call's 30 ms.
@@ -126,8 +129,10 @@ impl RateController {
             self.decrease_at = None;
             self.capacity = self.capacity.max(total_rate);
             if has_backlog && self.breakout_rate > MIN_USED_SHARE * self.pacing_rate {
-                self.growth = (self.growth * elapsed.exp2()).min(max_growth);
-                self.capacity *= 1.0 + self.growth * elapsed;
+                if self.ramp >= MIN_PROBING_RAMP {
+                    self.growth = (self.growth * elapsed.exp2()).min(max_growth);
+                    self.capacity *= 1.0 + self.growth * elapsed;
+                }
                 self.ramp = (self.ramp * (1.0 + (max_growth - self.growth) * elapsed)).min(1.0);
             } else if self.growth < max_growth {
                 let used_share =

@@ -101,6 +101,17 @@ struct Link {
 /// Runs eight downloads whose senders have no congestion control, and obey only the receive window.
 /// Returns the link's queue delay in seconds and the delivered bytes, for each millisecond.
 fn simulate_downloads(duration_ms: u64, get_link: impl Fn(u64) -> Link) -> Vec<(f64, usize)> {
+    simulate_pages(duration_ms, u32::MAX, get_link)
+}
+
+/// Like [`simulate_downloads`], but each ends after `length` bytes. The next eight follow a pause.
+fn simulate_pages(
+    duration_ms: u64,
+    length: u32,
+    get_link: impl Fn(u64) -> Link,
+) -> Vec<(f64, usize)> {
+    const PAUSE_MS: u64 = 1300;
+    let (mut started_ms, mut delivered_ms) = (0, 0);
     let mut breakout = create_breakout();
     let (mut to_server, mut to_guest) = (VecDeque::<(u64, Vec<u8>)>::new(), VecDeque::new());
     let (mut sent_bytes, mut free_at, mut tunnel_bytes) = ([0; 8], 0.0f64, 0.0);
@@ -117,8 +128,12 @@ fn simulate_downloads(duration_ms: u64, get_link: impl Fn(u64) -> Link) -> Vec<(
             observation.tunnel_bytes[1] = tunnel_bytes as u64;
             breakout.handle_observations(now, [Some(observation), None, None, None]);
         }
+        if millis > delivered_ms + PAUSE_MS {
+            (started_ms, delivered_ms, sent_bytes) = (millis, millis, [0; 8]);
+        }
+        let port = Some(millis - started_ms).filter(|port| *port < 8);
         let mut inputs =
-            Vec::from_iter((millis < 8).then(|| build_segment(Direction::Up, millis as u16, None)));
+            Vec::from_iter(port.map(|port| build_segment(Direction::Up, port as u16, None)));
         while let Some((_, packet)) = to_server.pop_front_if(|(at, _)| *at <= millis) {
             let Some(TransportSlice::Tcp(tcp)) = SlicedPacket::from_ip(&packet).unwrap().transport
             else {
@@ -129,7 +144,7 @@ fn simulate_downloads(duration_ms: u64, get_link: impl Fn(u64) -> Link) -> Vec<(
             let mut segments = Vec::from_iter(tcp.syn().then_some(None));
             let sent = &mut sent_bytes[usize::from(port)];
             while !tcp.syn()
-                && *sent + SEGMENT_LENGTH as u32 <= tcp.acknowledgment_number() + window
+                && *sent + SEGMENT_LENGTH as u32 <= length.min(tcp.acknowledgment_number() + window)
             {
                 *sent += SEGMENT_LENGTH as u32;
                 segments.push(Some(*sent));
@@ -160,6 +175,7 @@ fn simulate_downloads(duration_ms: u64, get_link: impl Fn(u64) -> Link) -> Vec<(
             );
             breakout.handle_packet(now, &answer).unwrap();
             delivered_bytes += packet.len();
+            delivered_ms = millis;
         }
         samples.push((free_at - seconds, delivered_bytes));
     }
@@ -183,6 +199,17 @@ fn downloads_fill_most_of_what_the_tunnel_leaves_and_keep_the_queue_short() {
         let (_, goodput_mbit) = summarize_samples(&samples[5000..]);
         let description = format!("{rate_mbit} Mbit/s: {delay_ms} ms, {goodput_mbit} Mbit/s");
         assert!(delay_ms < 25.0 && goodput_mbit + tunnel_mbit > 0.75 * rate_mbit, "{description}");
+    }
+}
+
+#[test]
+fn pages_keep_the_queue_short() {
+    for rate_mbit in [7.0, 10.0, 14.0, 20.0, 30.0, 50.0] {
+        let link = Link { rate_mbit, tunnel_mbit: 0.1, extra_delay: 0.0 };
+        let (delay_ms, goodput_mbit) =
+            summarize_samples(&simulate_pages(120_000, 130_000, |_| link));
+        let description = format!("{rate_mbit} Mbit/s: {delay_ms} ms, {goodput_mbit} Mbit/s");
+        assert!(delay_ms < 15.0 && goodput_mbit > 2.4, "{description}");
     }
 }
 
