@@ -8,6 +8,7 @@ mod quality;
 #[cfg(test)]
 mod tests;
 
+use std::cmp::Ordering;
 use std::time::Duration;
 
 use nestgate_wire::{
@@ -289,13 +290,18 @@ impl PathSelector {
             let avoids_heavy_loss = (slot == Class::Video as usize || slot == Class::Bulk as usize)
                 && (0..MAX_PATHS)
                     .any(|path| is_unmetered(&path) && !delays_streams[path] && !is_too_slow(path));
-            let costs: [Option<f32>; MAX_PATHS] = std::array::from_fn(|path| {
+            let usable_preferences: [Option<u8>; MAX_PATHS] = std::array::from_fn(|path| {
                 let is_avoided = (has_unmetered && rules[path].metered)
                     || (avoids_heavy_loss && delays_streams[path]);
-                let is_usable = is_working(path) && !is_avoided;
-                let preference = preferences[path].filter(|_| is_usable)?;
+                preferences[path].filter(|_| is_working(path) && !is_avoided)
+            });
+            let fast_preferences =
+                std::array::from_fn(|path| usable_preferences[path].filter(|_| !is_too_slow(path)));
+            let costs: [Option<f32>; MAX_PATHS] = std::array::from_fn(|path| {
+                let preference = usable_preferences[path]?;
                 Some(
                     compute_cost(&signals[path], preference)
+                        + compute_rtt_offset(signals, &fast_preferences, preference)
                         + if is_too_slow(path) { 100.0 } else { 0.0 },
                 )
             });
@@ -319,6 +325,8 @@ impl PathSelector {
                 routes.usable[slot] = std::array::from_fn(|path| {
                     costs[path].is_some() && !(avoids_metered_streams && rules[path].metered)
                 });
+                let pinned_preference = path.and_then(|path| preferences[path]);
+                routes.less_preferred[slot] = preferences.map(|it| it > pinned_preference);
                 routes.denied[slot] = preferences.map(|preference| preference.is_none());
             } else {
                 routes.control = path;
@@ -459,6 +467,24 @@ fn exceeds_immediate_switch_threshold(cost: f32, best_cost: f32) -> bool {
 /// as the budget tightens when real-time traffic arrives.
 fn compute_cost(signal: &PathSignal, preference: u8) -> f32 {
     signal.base_rtt + compute_load_cost(signal) + PREFERENCE_COST * f32::from(preference)
+}
+
+/// What cancels the lead in base RTT that the paths with `preference` have over more preferred ones,
+/// with the relative gain that a move needs. Only queues and loss then outweigh the policy's order.
+fn compute_rtt_offset(
+    signals: &[PathSignal; MAX_PATHS],
+    preferences: &[Option<u8>; MAX_PATHS],
+    preference: u8,
+) -> f32 {
+    let (mut max_preferred_rtt, mut min_rtt) = (0.0f32, f32::INFINITY);
+    for (signal, other) in signals.iter().zip(preferences) {
+        match other.map(|other| other.cmp(&preference)) {
+            Some(Ordering::Less) => max_preferred_rtt = max_preferred_rtt.max(signal.base_rtt),
+            Some(Ordering::Equal) => min_rtt = min_rtt.min(signal.base_rtt),
+            _ => {}
+        }
+    }
+    (max_preferred_rtt / (1.0 - MIN_RELATIVE_GAIN) - min_rtt).max(0.0)
 }
 
 fn compute_load_cost(signal: &PathSignal) -> f32 {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::identifier::named_enum;
-use crate::{MAX_PATHS, PathSignal};
+use crate::{Class, MAX_PATHS, PathSignal};
 
 /// With a greater age bound, in seconds, less than 10 ms of the 150 ms limit would remain for queues.
 pub const MAX_REALTIME_DELAY: f32 = 0.140;
@@ -26,12 +26,27 @@ pub struct Routes {
     pub is_overloaded: bool,
     /// What is wrong with each working path.
     pub impairments: [Option<Impairment>; MAX_PATHS],
-    /// The working paths that each class may use now.
+    /// The working paths that the streams of each class may use now. Real-time video can be pinned
+    /// to a metered path that is not among them.
     pub usable: [[bool; MAX_PATHS]; 4],
+    /// The paths that the policy ranks after the pinned one. They take only a class's backlog.
+    pub less_preferred: [[bool; MAX_PATHS]; 4],
     /// The paths that the policy forbids to each class.
     pub denied: [[bool; MAX_PATHS]; 4],
     /// The paths that can deliver a real-time datagram within its age limit.
     pub realtime_capable: [bool; MAX_PATHS],
+}
+
+impl Routes {
+    /// The path of the routed packets of `class`: the pinned one, unless streams avoid that.
+    pub fn get_routed_path(&self, class: Class) -> Option<usize> {
+        let (pinned, usable) = (self.pinned[class as usize]?, self.usable[class as usize]);
+        Some(if usable[pinned] {
+            pinned
+        } else {
+            usable.iter().position(|it| *it).unwrap_or(pinned)
+        })
+    }
 }
 
 named_enum! {

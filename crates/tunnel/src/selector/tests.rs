@@ -241,3 +241,21 @@ fn only_real_time_traffic_takes_a_metered_path_beside_a_satellite() {
     assert_eq!(sender.run_for(10, use_satellite).pinned, [0, 1, 0, 0].map(Some));
     assert_eq!(sender.run_for(1, |_, _| ()).pinned, [Some(0); 4]);
 }
+
+#[test]
+fn preferred_path_is_chosen_at_any_rtt_until_it_has_a_long_queue() {
+    const PAYMENT: usize = Class::Payment as usize;
+    for (base_rtt, queue_delay, expected_paths) in
+        [(0.06, 0.0, [1, 1]), (0.11, 0.0, [1, 1]), (0.6, 0.0, [1, 0]), (0.06, 0.15, [0, 0])]
+    {
+        let mut sender = Sender::new();
+        sender.run_for(1, |_, _| {});
+        sender.rules[0].preferences = [Some(1); 4];
+        let routes = sender.run_for(10, |_, signals| {
+            (signals[1].base_rtt, signals[1].queue_delay) = (base_rtt, queue_delay);
+        });
+        let paths = [PAYMENT, VOICE].map(|class| routes.pinned[class].unwrap());
+        assert_eq!(paths, expected_paths, "base_rtt {base_rtt}, queue_delay {queue_delay}");
+        assert_eq!(routes.less_preferred[PAYMENT][..2], [paths[0] == 1, false]);
+    }
+}
