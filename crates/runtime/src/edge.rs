@@ -266,15 +266,16 @@ impl<G: Edge> Applications<G> for EdgeSockets {
             {
                 self.datagrams.connect_to_shop(flow, tuple);
             }
-            // Without the opener's address, the second shop could not apply its access rules.
+            // Only the TUN device leads to the second shop.
             Event::FlowOpened { flow, tuple, .. }
-                if self.is_shop_address(tuple.destination.ip())
-                    && !(self.options.preserves_source && self.tun.is_some()) =>
+                if self.is_shop_address(tuple.destination.ip()) && self.tun.is_none() =>
             {
                 edge.reset_flow(get_time(), flow, ResetReason::Denied);
             }
             Event::FlowOpened { flow, transport: Transport::Tcp, tuple, dscp, .. } => {
-                self.tcp.connect_stream(edge, flow, tuple, dscp);
+                let preserves_source =
+                    self.options.is_stream_source_preserved(tuple, self.roster.as_deref());
+                self.tcp.connect_stream(edge, flow, tuple, dscp, preserves_source);
             }
             Event::FlowOpened { flow, transport: Transport::Udp, tuple, .. } => {
                 if let Err(error) = self.datagrams.connect(&self.registry, flow, tuple) {
@@ -405,6 +406,13 @@ impl SocketOptions {
 
     fn is_source_preserved(self, tuple: FlowTuple) -> bool {
         self.preserves_source && !tuple.source.ip().is_unspecified()
+    }
+
+    /// A second shop always needs the opener's address, for its access rules.
+    fn is_stream_source_preserved(mut self, tuple: FlowTuple, roster: Option<&Roster>) -> bool {
+        let destination = tuple.destination.ip();
+        self.preserves_source |= roster.is_some_and(|it| it.find_by_address(destination).is_some());
+        self.is_source_preserved(tuple)
     }
 
     fn create_listener(

@@ -54,8 +54,8 @@ use self::routing::{
 };
 use self::ruleset::{build_guard_table, build_table, build_update};
 use self::state_file::StateFile;
-pub(crate) use self::table_monitor::watch_table_deletions;
 use self::table_monitor::{TableMonitor, is_table_absent};
+pub(crate) use self::table_monitor::{TableProbe, watch_table_deletions};
 use self::translations::InterceptedPrefixes;
 use crate::config::{ForwardConfig, GatewayConfig, InterceptConfig};
 use crate::handover::Successor;
@@ -104,6 +104,8 @@ const MAIN_NFTABLES_TABLE: &str = "nestgate";
 const PROFILE_FILE_NAME: &str = "shop-addresses.json";
 /// A successor keeps its predecessor's published routes for this long, in which it confirms its hubs.
 const INHERITANCE_TIME: Duration = Duration::from_secs(3);
+/// The predecessor undoes an upgrade within this time. An earlier release does not say when it is final.
+const ROLLBACK_TIME: Duration = Duration::from_secs(15);
 
 /// Where rules send the traffic of one worker.
 pub(crate) struct WorkerTarget {
@@ -162,6 +164,8 @@ pub(crate) struct Interception {
     inherited_version: Option<PolicyVersion>,
     /// The end of [`INHERITANCE_TIME`], or the start of a process that has no predecessor.
     inherited_until: Instant,
+    /// The end of [`ROLLBACK_TIME`], until it has passed.
+    rollback_deadline: Option<Instant>,
     routing_monitor: Monitor,
     table_monitor: TableMonitor,
 }
@@ -188,6 +192,7 @@ impl Interception {
             installed_access: None,
             inherited_version: None,
             inherited_until: Instant::now(),
+            rollback_deadline: None,
             routing_monitor: Monitor::open(libc::NETLINK_ROUTE, routing_mask)?,
             table_monitor: TableMonitor::open()?,
         })
@@ -204,6 +209,7 @@ impl Interception {
         self.installed_table.clone_from(&successor.installed_table);
         self.intercepted_prefixes = InterceptedPrefixes::new(&plan);
         self.inherited_version = successor.rule_version;
+        self.rollback_deadline = Some(Instant::now() + ROLLBACK_TIME);
         self.inherited_until = Instant::now() + INHERITANCE_TIME;
         Ok(())
     }
@@ -292,7 +298,8 @@ impl Interception {
         let result = routing.set_routes(TUNNEL_TABLES, routes, &expected);
         for is_ipv6 in [false, true].into_iter().filter(|it| self.inputs.has_family(*it)) {
             routing.add_rules(is_ipv6)?;
-            if self.inputs.role == Role::Connector {
+            // After a crash of this process, they would stop an earlier release's flows between shops.
+            if self.inputs.role == Role::Connector && self.rollback_deadline.is_none() {
                 routing.add_transit_rules(is_ipv6)?;
             }
         }
@@ -330,7 +337,8 @@ impl Interception {
     }
 
     /// Whether [`update_rules`](Self::update_rules) is due, because the host's links, routes or
-    /// routing rules have changed, or another program has removed a part of the nftables table.
+    /// routing rules have changed, another program has removed a part of the nftables table, or the
+    /// upgrade to this process has become final.
     pub(crate) fn detect_host_changes(&mut self) -> bool {
         let is_damaged = self.table_monitor.take_damage();
         if is_damaged {
@@ -345,7 +353,11 @@ impl Interception {
         let has_new_routes = self.routing_monitor.take_changes(is_relevant);
         let previous =
             std::mem::replace(&mut self.inputs.control_addresses, bypass::list_destinations());
-        has_new_routes || is_damaged || previous != self.inputs.control_addresses
+        let deadline = self.rollback_deadline.take_if(|it| *it <= Instant::now());
+        has_new_routes
+            || is_damaged
+            || deadline.is_some()
+            || previous != self.inputs.control_addresses
     }
 
     /// Removes the rules, except for a shop's access rules, and for the guard if `block_when_stopped` is set.

@@ -81,7 +81,9 @@ impl EdgeSockets {
             let records = edge.iter_flow_records();
             let connected =
                 records.filter(|it| it.transport == Transport::Tcp && !it.opened_locally);
-            let from_devices = connected.filter(|it| self.options.is_source_preserved(it.tuple));
+            let from_devices = connected.filter(|it| {
+                self.options.is_stream_source_preserved(it.tuple, self.roster.as_deref())
+            });
             from_devices.filter_map(|it| self.tcp.streams.get_local_port(it.flow)).collect()
         });
         downcast_connector(edge).into_iter().for_each(|it| it.set_source_ports(&ports));

@@ -21,6 +21,7 @@ use super::tun::TunDevice;
 use super::{SocketOptions, downcast_connector};
 use crate::clock::get_time;
 use crate::config::InterceptConfig;
+use crate::intercept::TableProbe;
 use crate::moderator::WakeupModerator;
 use crate::socket::{create_socket, set_dscp};
 
@@ -34,6 +35,7 @@ pub(super) struct TcpProxy {
     pending: HashMap<FlowTuple, PendingConnection>,
     options: SocketOptions,
     routed_ports: Vec<PortRange>,
+    table_probe: Option<TableProbe>,
 }
 
 #[derive(Clone, Copy)]
@@ -42,6 +44,7 @@ struct PendingConnection {
     /// Its source port is the one to try first.
     tuple: FlowTuple,
     dscp: u8,
+    preserves_source: bool,
 }
 
 impl TcpProxy {
@@ -59,6 +62,7 @@ impl TcpProxy {
             pending: HashMap::new(),
             options,
             routed_ports,
+            table_probe: intercept.map(|_| TableProbe::open()).transpose()?,
         })
     }
 
@@ -112,6 +116,13 @@ impl TcpProxy {
     pub(super) fn answer_syns(&mut self, raw: &RawSockets, tun: &mut TunDevice) {
         for answer in self.syns.answers.drain(..) {
             match answer {
+                // Without its TPROXY rule, IPv6 would answer with a reset. The sender repeats the SYN.
+                Answer::Accept { syn, .. }
+                    if syn[0] >> 4 == 6
+                        && self
+                            .table_probe
+                            .as_ref()
+                            .is_some_and(TableProbe::is_main_table_absent) => {}
                 Answer::Accept { syn, dscp: 0 } => raw.inject_packet(&syn),
                 Answer::Accept { syn, dscp } => {
                     // The loopback device delivers the SYN within the call, unless RPS defers it.
@@ -132,13 +143,18 @@ impl TcpProxy {
         flow: FlowHandle,
         tuple: FlowTuple,
         dscp: u8,
+        preserves_source: bool,
     ) {
-        let keeps_source_port = self.options.is_source_preserved(tuple)
-            && self.source_ports.device_ports.contains(&tuple.source.port());
+        let keeps_source_port =
+            preserves_source && self.source_ports.device_ports.contains(&tuple.source.port());
         if !self.syns.resolve_simultaneous_open(edge, tuple, keeps_source_port) {
             return edge.reset_flow(get_time(), flow, ResetReason::ConnectTimeout);
         }
-        self.start_connection(edge, PendingConnection { flow, tuple, dscp }, true);
+        self.start_connection(
+            edge,
+            PendingConnection { flow, tuple, dscp, preserves_source },
+            true,
+        );
     }
 
     /// Continues the connection whose replies have `reply_tuple`, after a lookup of its source port.
@@ -165,7 +181,7 @@ impl TcpProxy {
         connection: PendingConnection,
         can_wait: bool,
     ) {
-        let PendingConnection { flow, mut tuple, dscp } = connection;
+        let PendingConnection { flow, mut tuple, dscp, preserves_source } = connection;
         let family = tuple.destination.ip();
         let build_reply_tuple = move |port| FlowTuple {
             source: tuple.destination,
@@ -179,7 +195,7 @@ impl TcpProxy {
             }
             Ok(socket)
         };
-        let socket = if self.options.is_source_preserved(tuple) {
+        let socket = if preserves_source {
             let is_unique = |port| {
                 let key = LookupKey::for_stream(LookupKind::SourcePort, build_reply_tuple(port));
                 match downcast_connector(edge).filter(|_| can_wait) {

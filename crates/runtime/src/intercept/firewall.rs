@@ -10,9 +10,9 @@ use nestgate_wire::PolicyVersion;
 use serde_json::Value;
 
 use super::access::{ACCESS_TABLE, STAGED_DENIAL_CHAIN, format_comment};
+use super::table_monitor::{TableProbe, read_generation};
 use super::{PROXY_MARK, TUN_NAME_PREFIX, run_tool};
-use crate::netlink::{HEADER_LENGTH, build_attribute, exchange_message, find_attribute};
-use crate::socket::create_netlink_socket;
+use crate::netlink::{build_attribute, find_attribute};
 
 /// The suffix and the priority of the two counting chains of a hook. The first follows the gateway's
 /// own drops, and precedes the priority `filter`, which is 0.
@@ -23,7 +23,6 @@ const NFTA_OBJ_NAME: u16 = 2;
 const NFTA_OBJ_TYPE: u16 = 3;
 const NFTA_OBJ_DATA: u16 = 4;
 const NFTA_COUNTER_PACKETS: u16 = 2;
-const NFTA_GEN_ID: u16 = 1;
 const NFT_OBJECT_COUNTER: u32 = 1;
 /// Drops in this many intervals of 2 s without a passed packet show that a hook drops everything,
 /// unless the second number of intervals had no packet.
@@ -211,34 +210,16 @@ fn list_denying_chains() -> anyhow::Result<Vec<(Hook, String)>> {
     Ok(chains)
 }
 
-/// Asks the kernel directly, because running `nft` this often would cost milliseconds of CPU time.
-/// Returns the attributes of the answer.
-fn query_nftables(message_type: i32, attributes: &[Vec<u8>]) -> io::Result<Vec<u8>> {
-    let kind = (libc::NFNL_SUBSYS_NFTABLES << 8 | message_type) as u16;
-    let family_header = [libc::NFPROTO_INET as u8, 0, 0, 0];
-    let request = [&family_header[..], &attributes.concat()].concat();
-    let mut answer = [0; 256];
-    let socket = create_netlink_socket(libc::NETLINK_NETFILTER)?;
-    let length = exchange_message(&socket, kind, 0, &request, &mut answer)?;
-    Ok(answer[HEADER_LENGTH + family_header.len()..length].to_vec())
-}
-
 fn read_counter(name: &str) -> io::Result<u64> {
     let attributes = [
         build_attribute(NFTA_OBJ_TABLE, b"nestgate\0"),
         build_attribute(NFTA_OBJ_NAME, format!("{name}\0").as_bytes()),
         build_attribute(NFTA_OBJ_TYPE, &NFT_OBJECT_COUNTER.to_be_bytes()),
     ];
-    let answer = query_nftables(libc::NFT_MSG_GETOBJ, &attributes)?;
+    let answer = TableProbe::open()?.send_request(libc::NFT_MSG_GETOBJ, &attributes.concat())?;
     let data = find_attribute(&answer, NFTA_OBJ_DATA);
     let count = data.and_then(|data| find_attribute(data, NFTA_COUNTER_PACKETS)?.first_chunk());
     Ok(u64::from_be_bytes(*count.ok_or(io::ErrorKind::InvalidData)?))
-}
-
-fn read_generation() -> io::Result<u32> {
-    let answer = query_nftables(libc::NFT_MSG_GETGEN, &[])?;
-    let generation = find_attribute(&answer, NFTA_GEN_ID).and_then(|it| it.first_chunk());
-    Ok(u32::from_be_bytes(*generation.ok_or(io::ErrorKind::InvalidData)?))
 }
 
 /// Whether the candidate of `version` has denied a packet between LANs that its stable text allows.

@@ -69,6 +69,15 @@ impl RuleInputs {
         let mut prefixes = self.config.prefixes.clone();
         if self.role == Role::Shop {
             prefixes.extend(self.iter_remote_prefixes());
+        } else {
+            // A connector delivers to the services, so the longer prefix decides.
+            let services = self.policy.iter().flat_map(|policy| policy.services());
+            let services: Vec<_> = services.flat_map(|service| service.prefixes.clone()).collect();
+            let subtract_services = |prefix: IpNet| {
+                let longer = services.iter().filter(|it| it.prefix_len() > prefix.prefix_len());
+                subtract_prefixes(prefix, &Vec::from_iter(longer.copied()))
+            };
+            prefixes = prefixes.into_iter().flat_map(subtract_services).collect();
         }
         if !self.is_policy_in_force {
             // The disk can be older than what an earlier process has acknowledged.

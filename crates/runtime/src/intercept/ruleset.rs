@@ -152,15 +152,25 @@ pub(super) fn build_update(previous: &str, next: &str) -> String {
 /// With `bridge-nf-call-iptables=1`, prerouting runs inside a bridge, and the IP layer then discards
 /// the socket that TPROXY has selected. Such a datagram passes prerouting again on the loopback
 /// device. In the input hook, the kernel has already dropped frames for other hosts and martians.
-fn build_syn_table(Family { header, loopback, .. }: &Family) -> String {
+fn build_syn_table(Family { header, loopback, is_ipv6, .. }: &Family) -> String {
     let rule = format!("meta mark {SYN_MARK} dup to {header} daddr drop");
     let prerouting =
         build_chain("prerouting", Some("filter hook prerouting priority mangle + 1"), &[rule]);
     let datagram = format!("meta mark {PROXY_MARK} meta l4proto udp iif != \"lo\"");
     let loopback = loopback.trim_matches(['[', ']']);
+    // `dup` lowers the hop limit, but not the sum that the kernel has stored for the whole packet. UDP
+    // would then find a wrong checksum. In IPv4, the header's own checksum keeps that sum.
+    let increments = (0..=u8::MAX).map(|limit| format!("{limit} : {}", limit.wrapping_add(1)));
+    let increment = is_ipv6.then(|| {
+        format!(
+            "ip6 hoplimit set ip6 hoplimit map {{ {} }} ",
+            Vec::from_iter(increments).join(", ")
+        )
+    });
+    let increment = increment.unwrap_or_default();
     let rules = [
         format!("{datagram} socket transparent 1 accept"),
-        format!("{datagram} dup to {loopback} device \"lo\" drop"),
+        format!("{datagram} {increment}dup to {loopback} device \"lo\" drop"),
     ];
     let input = build_chain("input", Some("filter hook input priority mangle"), &rules);
     format!("table {header} nestgate_syn {{\n{prerouting}\n{input}\n}}\n")

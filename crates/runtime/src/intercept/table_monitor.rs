@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use std::io;
 
 use anyhow::Context;
+use socket2::Socket;
 
 use super::{MAIN_NFTABLES_TABLE, run_transaction};
 use crate::netlink::{HEADER_LENGTH, Monitor, build_attribute, exchange_message, find_attribute};
@@ -73,12 +74,38 @@ pub(crate) fn watch_table_deletions(
 }
 
 /// Asks the kernel directly, because running `nft` this often would cost milliseconds of CPU time.
-pub(super) fn is_table_absent(name: &str) -> io::Result<bool> {
-    let name = build_attribute(NFTA_TABLE_NAME, format!("{name}\0").as_bytes());
-    match send_request(libc::NFT_MSG_GETTABLE, &name) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(true),
-        result => result.map(|_| false),
+/// A worker must keep it open, because closing it waits for a running transaction.
+pub(crate) struct TableProbe(Socket);
+
+impl TableProbe {
+    pub(crate) fn open() -> io::Result<Self> {
+        create_netlink_socket(libc::NETLINK_NETFILTER).map(Self)
     }
+
+    pub(crate) fn is_main_table_absent(&self) -> bool {
+        self.is_table_absent(MAIN_NFTABLES_TABLE).unwrap_or(false)
+    }
+
+    fn is_table_absent(&self, name: &str) -> io::Result<bool> {
+        let name = build_attribute(NFTA_TABLE_NAME, format!("{name}\0").as_bytes());
+        match self.send_request(libc::NFT_MSG_GETTABLE, &name) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(true),
+            result => result.map(|_| false),
+        }
+    }
+
+    /// Returns the attributes in the first bytes of the answer.
+    pub(super) fn send_request(&self, kind: libc::c_int, attributes: &[u8]) -> io::Result<Vec<u8>> {
+        let kind = (libc::NFNL_SUBSYS_NFTABLES << 8 | kind) as u16;
+        let request = [&[libc::NFPROTO_INET as u8, 0, 0, 0], attributes].concat();
+        let mut answer = [0; 256];
+        let length = exchange_message(&self.0, kind, 0, &request, &mut answer)?;
+        Ok(answer.get(ATTRIBUTES_START..length).unwrap_or_default().to_vec())
+    }
+}
+
+pub(super) fn is_table_absent(name: &str) -> io::Result<bool> {
+    TableProbe::open()?.is_table_absent(name)
 }
 
 fn open_monitor() -> anyhow::Result<Monitor> {
@@ -97,18 +124,9 @@ fn is_about_own_table(message: &[u8]) -> bool {
 }
 
 /// The number that each transaction in this network namespace increases by one.
-fn read_generation() -> anyhow::Result<u32> {
-    let attributes = send_request(libc::NFT_MSG_GETGEN, &[]);
+pub(super) fn read_generation() -> anyhow::Result<u32> {
+    let attributes = TableProbe::open()?.send_request(libc::NFT_MSG_GETGEN, &[]);
     let attributes = attributes.context("cannot read the generation of the nftables ruleset")?;
     let bytes = find_attribute(&attributes, NFTA_GEN_ID).and_then(|value| value.first_chunk());
     Ok(u32::from_be_bytes(*bytes.context("the kernel's answer has no NFTA_GEN_ID")?))
-}
-
-/// Returns the attributes in the first bytes of the answer.
-fn send_request(kind: libc::c_int, attributes: &[u8]) -> io::Result<Vec<u8>> {
-    let kind = (libc::NFNL_SUBSYS_NFTABLES << 8 | kind) as u16;
-    let request = [&[libc::NFPROTO_INET as u8, 0, 0, 0], attributes].concat();
-    let (socket, mut answer) = (create_netlink_socket(libc::NETLINK_NETFILTER)?, [0; 64]);
-    let length = exchange_message(&socket, kind, 0, &request, &mut answer)?;
-    Ok(answer.get(ATTRIBUTES_START..length).unwrap_or_default().to_vec())
 }

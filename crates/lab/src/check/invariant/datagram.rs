@@ -6,7 +6,7 @@ use std::ops::Range;
 use super::Findings;
 use crate::history::Host;
 use crate::run_history::{Datagram, ShopHistory};
-use crate::scenario::Direction;
+use crate::scenario::{Direction, FaultAction};
 
 /// The promised age limit.
 const MAX_AGE_MICROS: u32 = 150_000;
@@ -97,13 +97,17 @@ fn is_sender_stopped(shop: &ShopHistory<'_>, datagram: &Datagram) -> bool {
     let deadline = datagram.sent_at + MAX_REFUSAL_DELAY_S;
     let overlaps =
         |stop: &Range<f64>| stop.start <= deadline && datagram.sent_at <= stop.end + START_TIME_S;
+    let mut connector_stops = shop.faults.iter().filter(|fault| {
+        matches!(fault.action, FaultAction::ConnectorKill { .. } | FaultAction::ConnectorPause)
+            && overlaps(&fault.interval)
+    });
     match datagram.sender {
         Host::Shop(_) => shop.list_stops().any(overlaps),
         // Behind a router, any connector can be the one that took the datagram.
-        Host::Connector(_) if shop.run.plan.get_pool_route().is_some() => (shop.faults.iter())
-            .any(|fault| !fault.connectors.is_empty() && overlaps(&fault.interval)),
-        Host::Connector(index) => (shop.faults.iter())
-            .any(|fault| fault.connectors.contains(&index) && overlaps(&fault.interval)),
+        Host::Connector(_) if shop.run.plan.get_pool_route().is_some() => {
+            connector_stops.any(|fault| !fault.connectors.is_empty())
+        }
+        Host::Connector(index) => connector_stops.any(|fault| fault.connectors.contains(&index)),
     }
 }
 
