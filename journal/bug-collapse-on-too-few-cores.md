@@ -18,7 +18,7 @@ hosted shops failed, while the 4 shop processes passed through the same hubs and
    withdrew its chunks and suspended the path, again and again. With 200 shop processes on 3 cores, that happened over
    1,200 times, and the drain took 230 s. Those shops shared 0.6 cores, so most of that time was a plain shortage.
 
-A third possible cause is open: in the simulator, [saturated hubs do not recover](bug-saturated-hubs-never-recover.md).
+A third possible cause showed in the simulator: [saturated hubs did not recover](bug-saturated-hubs-never-recover.md).
 
 ## Fixes
 

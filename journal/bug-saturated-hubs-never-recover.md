@@ -1,35 +1,53 @@
-# Saturated hubs do not recover after the traffic has ended
+# Saturated hubs did not recover after the traffic had ended
 
-Open. Found while tracing [the collapse of `failover-storm`](bug-collapse-on-too-few-cores.md); its case is `storm-1`. It
-has been shown only in the simulator, with `23df9d0` too. It may be a further cause of the collapses on 32 cores.
+Found while tracing [the collapse of `failover-storm`](bug-collapse-on-too-few-cores.md); its case is `storm-1`. It was
+shown only in the simulator, with `23df9d0` too. All figures are single simulated runs of that scenario's traffic, in which
+one of three hubs crashes.
 
 ## Symptom
 
-Each row is one run of seed 41 with the traffic of `failover-storm`, for 15 s.
+With 40 shops on hubs that have 4% of a core each, the hubs had 33,000 packets/s instead of 8,000, and carried 0.4 of
+22 Mbit/s. Over 400 flows made no progress for 10 s and got no error. Shops still changed hubs 230 s after the traffic's
+end. 200 shops did the same at 12%.
 
-| shops | hubs, and each one's share of a core | packets/s at the hubs | result |
-| --- | --- | --- | --- |
-| 40 | 3 at 5.5%, one crashes | 8,000 | all bytes in time |
-| 40 | 3 at 4%, one crashes | 33,000 | 0.4 of 22 Mbit/s; over 400 `lost_bytes` |
-| 40 | 3 at 4% | | shops still change hubs 230 s after the traffic's end |
-| 14 | 1 at 4% | 2,700 | all bytes in time |
-| 200 | 3 at 20%, one crashes | 41,000 | all bytes in time |
-| 200 | 3 at 12%, one crashes | | shops still change hubs 90 s after the traffic's end |
+## Cause
 
-These `lost_bytes` are flows that made no progress for 10 s, and got no error.
+A hub whose urgent packets exceed it drops those that have waited 40 ms, feedback included. Every end took that for a
+failure of its path, and each reaction added packets. The three hubs together dropped 20,000 packets/s from the shops,
+and pings were the largest kind among the few that passed. They also sent 5,200 packets/s to the shops, although they
+relayed almost nothing to them. In the cost model, dropping took 42% of their time and that sending 40%.
 
-## Cause, in part
+Dropped feedback also failed the legs, so connectors seemed silent and shops changed hubs. The queue of video and bulk
+had no limit in time. It reached 24 s at 2% of a core, and held mostly handshakes that had long been replaced.
 
-A hub whose urgent packets exceed it drops those that have waited 40 ms, answers and feedback included. Uplinks, hubs and
-connectors then seem to fail in turn, and each shop changes its hub about twice a second. The reactions quadruple the
-packet rate, which keeps the hubs saturated. Which packets dominate was not measured.
+## Fix
 
-## Failed attempt
+The hub says that it is saturated, in a new frame that earlier releases skip. The table has the changes in the order in
+which they were added, with the case's 4%.
 
-From a shop's fifth failover in a row, it neither compared hubs nor failed over for 0.5 to 8 s. The hubs still had 28,000
-packets/s and did not recover, so changes of hub are not the only source. The attempt was not kept.
+| change | longest stall (s) | voice delivered (%) |
+| --- | --- | --- |
+| At most four pings a second at both ends, two queries a second, no copies through such a hub, no move between two | 14 | 23 |
+| From a leg, the hub drops only real-time datagrams | 13 | 27 |
+| Timeouts are 1.5 s longer, drops are no loss of the path, and the source port stays | 0.2 | 99.9 |
+| Video and bulk wait at most 0.4 s, and a path whose MTU has fallen probes again | 2.9 | 71 |
 
-## Next step
+No byte is lost from the first row on. The last row is for slower hubs. At 4%, two hubs are so close to their capacity that
+any change decides whether they saturate again after the crash. At 3%, and with 200 shops at 12%, calls alone exceed the
+hubs, and all bytes arrive after the traffic's end.
 
-Count the hubs' packets by kind. The suspects are pings on suspect paths, `HubSuspect` notices, and copies of payments.
-One budget per shop for all of these, which shrinks while every hub is suspect, would bound them.
+## Failed attempts
+
+- A backoff of failovers: the hubs still had 28,000 packets/s.
+- Dropping only real-time datagrams, and queueing the rest without a limit: 530 flows were lost. Limits of 100 and 300 ms
+  beside the notice delivered no voice.
+- At least 100 ms between all pings avoided the onset in this case, but would slow every failover. It was not kept.
+
+## Cost
+
+While a hub is saturated and for 3 s more, a failed uplink is found 1.5 s later, and the hub's crash up to 1 s later.
+Shops of earlier releases ignore the notice.
+
+## Tests
+
+`storm-1` and `scenarios/overload/saturated-hubs.toml`.

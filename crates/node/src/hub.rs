@@ -178,8 +178,16 @@ impl Hub {
         &mut self,
         now: Timestamp,
         received: ReceivedPacket<'_>,
+        admission: Result<(), DropCause>,
     ) -> Result<(), DropCause> {
-        let header = match Packet::parse(received.bytes)? {
+        let packet = Packet::parse(received.bytes)?;
+        if let Packet::Data(header) = packet
+            && let Some(index) = self.connectors.table.find_by_key_index(header.key_index)
+        {
+            return self.receive_from_connector(now, index, header, received, admission);
+        }
+        admission?;
+        let header = match packet {
             Packet::Initiation { checksum, cookie, message } => {
                 return self.acceptor.handle_initiation(
                     now,
@@ -192,13 +200,11 @@ impl Hub {
             Packet::Response { .. } | Packet::Cookie { .. } => return Err(DropCause::Malformed),
             Packet::Data(header) => header,
         };
-        if let Some(index) = self.connectors.table.find_by_key_index(header.key_index) {
-            self.receive_from_connector(now, index, header, received)
-        } else if let Some(index) = self.shops.find_by_key_index(header.key_index) {
+        if let Some(index) = self.shops.find_by_key_index(header.key_index) {
             self.receive_from_shop(now, index, header, received)
         } else {
             self.confirm_keys(now, header, received.bytes)?;
-            self.receive_packet(now, received)
+            self.receive_packet(now, received, admission)
         }
     }
 
@@ -352,7 +358,7 @@ impl Hub {
 impl Gateway for Hub {
     fn handle_packet(&mut self, now: Timestamp, packet: ReceivedPacket<'_>) {
         let admission = self.worker_delay.admit_packet(now, &packet);
-        if let Err(cause) = admission.and_then(|()| self.receive_packet(now, packet)) {
+        if let Err(cause) = self.receive_packet(now, packet, admission) {
             self.drops.record(cause);
         }
     }

@@ -10,11 +10,41 @@ use crate::ReceivedPacket;
 /// A wait counts only if every packet of this time has it, so a burst or a short pause does not.
 pub(crate) const INTERVAL: Duration = Duration::from_millis(20);
 
-/// Where urgent packets alone exceed a worker, those that have waited longer are dropped. A call's
-/// datagram passes a hub and a connector within its 150 ms.
-const MAX_URGENT_WAIT: Duration = Duration::from_millis(40);
-/// That starts once their queue has not drained for this long. The backlog of a pause drains sooner.
-const URGENT_OVERLOAD_TIME: Duration = Duration::from_millis(500);
+/// Where urgent packets alone exceed a worker. A call's datagram then passes a hub and a connector
+/// within its 150 ms.
+const URGENT_LIMIT: WaitLimit =
+    WaitLimit { max_wait: Duration::from_millis(40), overload_time: Duration::from_millis(500) };
+/// Where rate limits do not help. With a longer queue, each handshake would be replaced before its
+/// answer, and the replacements would keep that queue.
+const ELASTIC_LIMIT: WaitLimit =
+    WaitLimit { max_wait: Duration::from_millis(400), overload_time: Duration::from_secs(2) };
+
+/// Packets that have waited over `max_wait` are dropped once their queue has not drained for
+/// `overload_time`. The backlog of a pause drains sooner.
+struct WaitLimit {
+    max_wait: Duration,
+    overload_time: Duration,
+}
+
+/// When the first of the latest packets with a long wait was read, and the last.
+#[derive(Default)]
+struct Backlog(Option<(Timestamp, Timestamp)>);
+
+impl Backlog {
+    fn admit_packet(
+        &mut self,
+        now: Timestamp,
+        wait: Duration,
+        limit: &WaitLimit,
+    ) -> Result<(), DropCause> {
+        // A gap between two reads is a pause, which starts a backlog of its own.
+        let backlog = self.0.filter(|&(_, read_at)| now - read_at < limit.max_wait);
+        let since = backlog.map_or(now, |(since, _)| since);
+        self.0 = (wait > limit.max_wait / 2).then_some((since, now));
+        let is_stale = wait > limit.max_wait && now - since > limit.overload_time;
+        if is_stale { Err(DropCause::QueueFull) } else { Ok(()) }
+    }
+}
 
 /// The least wait of an elastic packet in each interval, as in CoDel (RFC 8289).
 #[derive(Default)]
@@ -26,35 +56,26 @@ pub(crate) struct InputWait {
     read_at: Timestamp,
     /// The wait of that packet.
     latest_wait: Duration,
-    /// When the first of the latest urgent packets with a long wait was read, and the last.
-    urgent_backlog: Option<(Timestamp, Timestamp)>,
+    urgent_backlog: Backlog,
+    elastic_backlog: Backlog,
 }
 
 impl InputWait {
-    /// Records the wait of `packet`, and refuses an urgent one in a standing queue.
+    /// Records the wait of `packet`, and refuses a stale one in a standing queue.
     pub(crate) fn admit_packet(
         &mut self,
         now: Timestamp,
         packet: &ReceivedPacket<'_>,
     ) -> Result<(), DropCause> {
         if Priority::from_packet(packet.bytes) == Priority::Urgent {
-            return self.admit_urgent_packet(now, now - packet.arrival.time);
+            return self.urgent_backlog.admit_packet(now, now - packet.arrival.time, &URGENT_LIMIT);
         }
         // A packet that found the queue empty has waited for a pause, and not for other packets.
         let was_empty = packet.arrival.time > std::mem::replace(&mut self.read_at, now);
         let wait = if was_empty { Duration::ZERO } else { now - packet.arrival.time };
         self.latest_wait = wait;
         self.min_wait = Some(self.min_wait.map_or(wait, |min_wait| min_wait.min(wait)));
-        Ok(())
-    }
-
-    fn admit_urgent_packet(&mut self, now: Timestamp, wait: Duration) -> Result<(), DropCause> {
-        // A gap between two reads is a pause, which starts a backlog of its own.
-        let backlog = self.urgent_backlog.filter(|&(_, read_at)| now - read_at < MAX_URGENT_WAIT);
-        let since = backlog.map_or(now, |(since, _)| since);
-        self.urgent_backlog = (wait > MAX_URGENT_WAIT / 2).then_some((since, now));
-        let is_stale = wait > MAX_URGENT_WAIT && now - since > URGENT_OVERLOAD_TIME;
-        if is_stale { Err(DropCause::QueueFull) } else { Ok(()) }
+        self.elastic_backlog.admit_packet(now, wait, &ELASTIC_LIMIT)
     }
 
     /// Ends the interval if it is over, and returns its length.
@@ -79,7 +100,7 @@ mod tests {
 
     #[test]
     fn stale_urgent_packets_are_dropped_in_a_standing_queue_but_not_after_a_pause() {
-        let (mut input_wait, mut now) = (InputWait::default(), Timestamp::ZERO);
+        let (mut backlog, mut now) = (Backlog::default(), Timestamp::ZERO);
         // The gap before a phase, its packets at one per millisecond, their wait, and the drops.
         for (gap_ms, packet_count, wait_ms, expected) in [
             (0, 400, 2000, 0),
@@ -92,7 +113,7 @@ mod tests {
             now += Duration::from_millis(gap_ms);
             let drops = (0..packet_count).filter(|_| {
                 now += Duration::from_millis(1);
-                input_wait.admit_urgent_packet(now, Duration::from_millis(wait_ms)).is_err()
+                backlog.admit_packet(now, Duration::from_millis(wait_ms), &URGENT_LIMIT).is_err()
             });
             assert_eq!(drops.count(), expected, "{packet_count} packets after {wait_ms} ms");
         }

@@ -11,7 +11,7 @@ mod queue_filter;
 use std::num::NonZero;
 use std::time::Duration;
 
-use nestgate_tunnel::Path;
+use nestgate_tunnel::{Path, SATURATION_NOTICE_INTERVAL};
 use nestgate_wire::{Class, DropCause, PathSignal, RateLimits, Timestamp};
 
 use self::onset_filter::OnsetFilter;
@@ -85,6 +85,9 @@ const MIN_LEG_CAPACITY: f64 = 5e5;
 /// that from the second. Both limits then stay at their minimum (`journal/slow-connectors.md`).
 const SATURATION_DELAY: f64 = 0.2;
 const RECURRING_SATURATION_DELAY: f64 = 0.05;
+/// A hub tells its shops that it is saturated for this long after it has dropped a stale packet.
+/// They need that time to repair their sessions, before they may ping at the full rate again.
+const SATURATION_HOLD: Duration = Duration::from_secs(3);
 
 /// The wait of a worker's video and bulk for CPU time, and its traffic.
 #[derive(Default)]
@@ -95,6 +98,9 @@ pub(crate) struct WorkerDelay {
     rate: f64,
     /// A worker with a lasting backlog is full at any rate, as on a host that withholds its CPU time.
     backlog: OnsetFilter,
+    /// The end of `SATURATION_HOLD`, and the earliest time of the next notice.
+    saturated_until: Timestamp,
+    next_notice_at: Timestamp,
 }
 
 /// The measurements of one update interval that all legs of a worker share.
@@ -114,7 +120,17 @@ impl WorkerDelay {
         packet: &ReceivedPacket<'_>,
     ) -> Result<(), DropCause> {
         self.record_bytes(packet.bytes.len());
-        self.input_wait.admit_packet(now, packet)
+        let admission = self.input_wait.admit_packet(now, packet);
+        admission.inspect_err(|_| self.saturated_until = now + SATURATION_HOLD)
+    }
+
+    /// Returns whether a hub must now tell its shops that it drops stale packets.
+    pub(crate) fn poll_saturation_notice(&mut self, now: Timestamp) -> bool {
+        let is_due = (self.next_notice_at..self.saturated_until).contains(&now);
+        if is_due {
+            self.next_notice_at = now + SATURATION_NOTICE_INTERVAL;
+        }
+        is_due
     }
 
     pub(crate) fn record_bytes(&mut self, byte_count: usize) {

@@ -47,6 +47,10 @@ const PASSIVE_RETRY_LIMIT: Duration = Duration::from_secs(5);
 /// They are just under one keepalive of an unused uplink, and under two of a metered one.
 const RETURN_PING_INTERVAL: Duration = Duration::from_millis(900);
 const METERED_RETURN_PING_INTERVAL: Duration = Duration::from_secs(115);
+/// The least time between pings while the hub is saturated. Faster ones would keep it saturated.
+const THROTTLED_PING_INTERVAL: Duration = Duration::from_millis(250);
+/// Feedback is then overdue this much later, which leaves a real failure 1 s of the promised 3 s.
+const SATURATION_ALLOWANCE: Duration = Duration::from_millis(1500);
 
 /// Each deadline leads to the next state, and progress back to the first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -83,6 +87,10 @@ pub(crate) struct Liveness {
     paused_at: Option<Timestamp>,
     /// See [`Liveness::record_peer_activity`].
     peer_active_at: Timestamp,
+    /// Whether the hub is saturated. Pings are then at least [`THROTTLED_PING_INTERVAL`] apart.
+    pub(crate) is_throttled: bool,
+    /// Whether a ping waits for the end of that interval.
+    pub(crate) has_deferred_ping: bool,
 }
 
 impl Liveness {
@@ -101,6 +109,8 @@ impl Liveness {
             pause_effect_until: Timestamp::ZERO,
             paused_at: None,
             peer_active_at: Timestamp::MAX,
+            is_throttled: false,
+            has_deferred_ping: false,
         }
     }
 
@@ -191,6 +201,7 @@ impl Liveness {
     /// Records a sent packet that needs feedback.
     pub(crate) fn record_sent(&mut self, now: Timestamp, sequence: u64) {
         self.sent_at = Some(now);
+        self.has_deferred_ping = false;
         match self.outstanding.back() {
             Some(&(_, at)) if now - at < ENTRY_SPACING => {}
             _ if self.outstanding.len() == MAX_ENTRIES => {}
@@ -290,6 +301,12 @@ impl Liveness {
     /// When the next ping is due.
     pub(crate) fn get_ping_time(&self) -> Timestamp {
         let Some(sent_at) = self.sent_at else { return Timestamp::ZERO };
+        let due_at = if self.has_deferred_ping { sent_at } else { self.compute_ping_time(sent_at) };
+        if self.is_throttled { due_at.max(sent_at + THROTTLED_PING_INTERVAL) } else { due_at }
+    }
+
+    /// When a ping must follow the packet that left at `sent_at`.
+    fn compute_ping_time(&self, sent_at: Timestamp) -> Timestamp {
         if !self.is_up() {
             let outage = sent_at - self.failed_at;
             let limit = match self.keepalive {
@@ -333,7 +350,8 @@ impl Liveness {
     fn get_overdue_time(&self, index: usize, silence: Duration) -> Timestamp {
         self.outstanding.get(index).map_or(Timestamp::MAX, |&(_, sent_at)| {
             let silence = silence + self.timeout / 8;
-            (sent_at + self.timeout).max(self.progress_at.unwrap_or_default() + silence)
+            let allowance = if self.is_throttled { SATURATION_ALLOWANCE } else { Duration::ZERO };
+            (sent_at + self.timeout).max(self.progress_at.unwrap_or_default() + silence) + allowance
         })
     }
 }

@@ -109,6 +109,10 @@ impl MtuSearch {
         if self.is_suspect { SAFE_SIZE.max(self.floor).min(self.confirmed) } else { self.confirmed }
     }
 
+    pub(crate) fn is_below_base_size(&self) -> bool {
+        self.get_size() < BASE_SIZE
+    }
+
     /// Without `can_raise`, only the size in use is tested.
     pub(crate) fn get_probe_time(&self, can_raise: bool) -> Timestamp {
         if can_raise || self.probe.is_some() { self.next_probe_at } else { Timestamp::MAX }

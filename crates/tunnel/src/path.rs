@@ -248,8 +248,23 @@ impl Path {
         self.send_ping();
     }
 
-    /// Queues a ping.
+    /// Queues a ping. While the hub is saturated, it can wait for a quarter of a second.
     pub fn send_ping(&mut self) {
+        if self.liveness.is_throttled {
+            self.liveness.has_deferred_ping = true;
+            self.update_check_time();
+        } else {
+            self.queue_ping();
+        }
+    }
+
+    /// Limits the rate of pings, extends the timeouts and suspends MTU probes, or ends that.
+    pub(crate) fn set_throttled(&mut self, is_throttled: bool) {
+        self.liveness.is_throttled = is_throttled;
+        self.update_check_time();
+    }
+
+    fn queue_ping(&mut self) {
         self.push_signalling(&Frame::Ping);
         self.is_eliciting = true;
     }
@@ -449,8 +464,9 @@ impl Path {
         let packet_count = feedback.packet_count.wrapping_add(lost_probe_count);
         self.estimator.handle_feedback(now, Feedback { packet_count, ..feedback }, delay);
         self.collector.set_base_rtt(self.get_base_rtt());
-        // TCP loses packets only with a connection, which is an outage too.
-        if !self.is_up() || self.address.is_tcp() {
+        // TCP loses packets only with a connection, which is an outage too. What a saturated hub drops
+        // is no loss of the path, and must cause no repeats.
+        if !self.is_up() || self.address.is_tcp() || self.liveness.is_throttled {
             self.outage_sequence = self.sent_sequence;
         }
         // The first report after an outage can be from before it, or count its packets as unread.
@@ -497,7 +513,7 @@ impl Path {
             if self.is_eliciting || self.queues.has_frames(Priority::Elastic) {
                 self.send_at[Priority::Elastic as usize] = Timestamp::ZERO;
             } else {
-                self.send_ping();
+                self.queue_ping();
             }
         }
         if self.can_probe_mtu() && self.probe_size.is_none() {
@@ -669,7 +685,11 @@ impl Path {
     }
 
     fn can_probe_mtu(&self) -> bool {
-        self.is_up() && self.validation.is_none() && !self.address.is_tcp()
+        self.is_up()
+            && self.validation.is_none()
+            && !self.address.is_tcp()
+            // A saturated hub drops probes of any size, and fragments would add to its load.
+            && (!self.liveness.is_throttled || self.mtu.is_below_base_size())
     }
 
     /// TCP carries packets of any size.

@@ -14,6 +14,11 @@ use crate::liveness::State;
 use crate::path::{Batch, Path};
 use crate::replay::expand_counter;
 
+/// The time between two calls of [`Tunnel::announce_saturation`].
+pub const SATURATION_NOTICE_INTERVAL: Duration = Duration::from_millis(400);
+/// A notice counts for this long, so that one can be lost.
+const SATURATION_NOTICE_LIFETIME: Duration = Duration::from_secs(1);
+
 /// What a packet held for the layer above.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Received<'a> {
@@ -37,12 +42,15 @@ pub struct Tunnel {
     paths: [Option<Box<Path>>; MAX_PATHS],
     /// The timestamp of the peer's newest feedback.
     peer_micros: Option<u32>,
+    /// Present while the hub is saturated: when its latest notice expires.
+    saturated_until: Option<Timestamp>,
 }
 
 impl Tunnel {
     /// Creates a tunnel without paths.
     pub fn new(kind: TunnelKind, keys: SessionKeys) -> Self {
-        Self { kind, keys, previous_keys: None, paths: Default::default(), peer_micros: None }
+        let paths = Default::default();
+        Self { kind, keys, previous_keys: None, paths, peer_micros: None, saturated_until: None }
     }
 
     /// What each side said in the latest handshake: the local and the remote parameters.
@@ -214,12 +222,37 @@ impl Tunnel {
             has_feedback |= matches!(item, Received::Signal(_));
             deliver(item)
         });
+        if result == Ok(true) && self.keys.remote.role == Role::Hub {
+            self.set_saturation(Some(now + SATURATION_NOTICE_LIFETIME));
+        }
         if has_feedback
             && self.peer_micros.is_none_or(|newest| sent_micros.wrapping_sub(newest) as i32 > 0)
         {
             self.peer_micros = Some(sent_micros);
         }
-        result
+        result.map(drop)
+    }
+
+    /// At a hub that drops packets for lack of CPU time: makes both ends ping rarely,
+    /// and wait longer for feedback.
+    pub fn announce_saturation(&mut self, now: Timestamp) {
+        self.set_saturation(Some(now + SATURATION_NOTICE_LIFETIME));
+        let control = self.find_control_path();
+        for (index, path) in self.iter_paths_mut() {
+            if control.is_none_or(|control| control == index) {
+                path.push_signalling(&Frame::Saturated);
+            }
+        }
+    }
+
+    /// Whether the hub has recently called [`announce_saturation`](Self::announce_saturation).
+    pub fn is_hub_saturated(&self) -> bool {
+        self.saturated_until.is_some()
+    }
+
+    fn set_saturation(&mut self, until: Option<Timestamp>) {
+        self.saturated_until = until;
+        self.iter_paths_mut().for_each(|(_, path)| path.set_throttled(until.is_some()));
     }
 
     /// Takes a pause of this gateway that has lasted `duration` and ended at `now`.
@@ -229,6 +262,9 @@ impl Tunnel {
 
     /// Runs the timers, and returns whether a path has just failed or become suspect.
     pub fn handle_timeout(&mut self, now: Timestamp) -> bool {
+        if self.saturated_until.is_some_and(|until| now >= until) {
+            self.set_saturation(None);
+        }
         let new_states = self.paths.iter_mut().flatten().filter_map(|path| {
             path.handle_timeout(now, self.peer_micros).then(|| path.get_liveness_state())
         });
@@ -262,6 +298,7 @@ impl Tunnel {
     }
 }
 
+/// Returns whether one of `frames` is [`Frame::Saturated`].
 fn handle_frames(
     now: Timestamp,
     arrived_at: Timestamp,
@@ -269,7 +306,8 @@ fn handle_frames(
     delay: u32,
     mut frames: &[u8],
     deliver: &mut impl FnMut(Received<'_>),
-) -> Result<(), DropCause> {
+) -> Result<bool, DropCause> {
+    let mut has_saturation_notice = false;
     while let Some(frame) = Frame::parse(&mut frames)? {
         match frame {
             Frame::Ping => path.handle_ping(now),
@@ -280,6 +318,7 @@ fn handle_frames(
             }
             Frame::Challenge(token) => path.push_signalling(&Frame::ChallengeResponse(token)),
             Frame::ChallengeResponse(token) => path.handle_challenge_response(token),
+            Frame::Saturated => has_saturation_notice = true,
             Frame::Fragment(header, payload) => {
                 path.collector.record_frame(arrived_at, 0);
                 if let Some(whole) = path.fragments.insert(header, payload) {
@@ -292,7 +331,7 @@ fn handle_frames(
             }
         }
     }
-    Ok(())
+    Ok(has_saturation_notice)
 }
 
 fn deliver_payload(
@@ -313,6 +352,7 @@ fn deliver_payload(
         }
         Frame::Unknown { .. } => path.collector.record_frame(arrived_at, 0),
         Frame::Ping
+        | Frame::Saturated
         | Frame::Feedback(_)
         | Frame::Fragment(..)
         | Frame::Challenge(_)

@@ -33,6 +33,7 @@ const LAST_HALF: u8 = 5;
 const FRAGMENT: u8 = 6;
 const CHALLENGE: u8 = 7;
 const CHALLENGE_RESPONSE: u8 = 8;
+const SATURATED: u8 = 9;
 /// The low six bits hold the deferrable flag, the real-time flag, the class and the path.
 const RELAY: u8 = 0x80;
 
@@ -54,6 +55,8 @@ pub enum Frame<'a> {
     Challenge(Token),
     /// That proof.
     ChallengeResponse(Token),
+    /// The sender drops packets for lack of CPU time, so its silence shows no failed path.
+    Saturated,
     /// An inner packet.
     Relay(RelayHeader, &'a [u8]),
     /// A frame of a later release, which the receiver skips.
@@ -164,6 +167,10 @@ impl<'a> Frame<'a> {
                 buffer.push(CHALLENGE_RESPONSE);
                 token
             }
+            Self::Saturated => {
+                buffer.push(SATURATED);
+                &[]
+            }
             Self::Relay(RelayHeader { peer, path, class, realtime, deferrable }, payload) => {
                 let flags = u8::from(deferrable) << 5 | u8::from(realtime) << 4;
                 buffer.push(RELAY | flags | (class as u8) << 2 | path as u8);
@@ -214,6 +221,7 @@ impl<'a> Frame<'a> {
                     }
                     CHALLENGE => Self::Challenge(payload.try_into().ok()?),
                     CHALLENGE_RESPONSE => Self::ChallengeResponse(payload.try_into().ok()?),
+                    SATURATED => Self::Saturated,
                     _ => Self::Unknown { kind, payload },
                 };
                 Some((frame, rest))
@@ -250,6 +258,7 @@ mod tests {
             Frame::Fragment(FragmentHeader { id: 9, index: 7, count: 8 }, b"part"),
             Frame::Challenge(*b"question"),
             Frame::ChallengeResponse(*b"response"),
+            Frame::Saturated,
             Frame::Relay(header, b"inner"),
         ] {
             let mut bytes = Vec::new();

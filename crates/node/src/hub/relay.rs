@@ -1,6 +1,8 @@
 //! The hub's forwarding path: inner packets in both directions, and downlink signals.
 
-use nestgate_tunnel::Received;
+use std::time::Duration;
+
+use nestgate_tunnel::{Path, Received};
 use nestgate_wire::frame::RelayHeader;
 use nestgate_wire::packet::DataHeader;
 use nestgate_wire::{Class, DropCause, GatewayId, LinkKind, MAX_PATHS, PathSignal, Timestamp};
@@ -63,12 +65,15 @@ impl Hub {
         Ok(())
     }
 
+    /// `realtime_admission` is an error if the packet is from a standing queue. Only its
+    /// real-time datagrams are then dropped: lost feedback would fail the leg for all of its shops.
     pub(super) fn receive_from_connector(
         &mut self,
         now: Timestamp,
         index: usize,
         header: DataHeader,
         packet: ReceivedPacket<'_>,
+        realtime_admission: Result<(), DropCause>,
     ) -> Result<(), DropCause> {
         if header.path != 0 {
             return Err(DropCause::Malformed);
@@ -78,6 +83,9 @@ impl Hub {
         let source = Some(packet.get_source());
         leg.tunnel.handle_packet(now, packet.arrival, header, source, packet.bytes, |item| {
             let result = match item {
+                Received::Relay(relay, _) if relay.realtime && realtime_admission.is_err() => {
+                    realtime_admission
+                }
                 Received::Relay(relay, payload) => {
                     self.realtime_packet_count += u64::from(relay.realtime);
                     self.shops.find_index(relay.peer).ok_or(DropCause::NoRoute).and_then(|shop| {
@@ -122,6 +130,14 @@ impl Hub {
 
     pub(super) fn update_rate_limits(&mut self, now: Timestamp) {
         let Some(sample) = self.worker_delay.poll_sample(now) else { return };
+        if self.worker_delay.poll_saturation_notice(now) {
+            for index in self.shops.list_indexes() {
+                let tunnel = &self.shops.peers[index].tunnel;
+                if tunnel.iter_paths().any(|(_, path)| is_recently_used(now, path)) {
+                    self.shops.schedule_peer(index).tunnel.announce_saturation(now);
+                }
+            }
+        }
         let table = &mut self.connectors.table;
         for (index, leg) in &mut table.peers {
             if let Some(path) = leg.tunnel.get_path_mut(0) {
@@ -149,6 +165,13 @@ impl ConnectorTable {
         let worker_index = select_worker(shop, *self.worker_counts.get(&connector)?);
         self.table.find_index(ConnectorKey { id: connector, worker_index })
     }
+}
+
+/// A shop that has been silent for this long adds no load, and may pay for each saturation notice.
+const MAX_NOTICE_SILENCE: Duration = Duration::from_secs(5);
+
+fn is_recently_used(now: Timestamp, path: &Path) -> bool {
+    path.get_receive_time().is_some_and(|at| now - at < MAX_NOTICE_SILENCE)
 }
 
 /// Stands for the uplink of a path that is only ever reported as down.

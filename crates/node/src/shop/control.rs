@@ -25,6 +25,8 @@ use crate::shop_event::ShopEvent;
 const COMPARISON_INTERVAL: Duration = Duration::from_millis(5);
 const BUSY_INTERVAL: Duration = Duration::from_millis(50);
 const IDLE_INTERVAL: Duration = Duration::from_millis(250);
+/// The least time between queries to a saturated hub.
+const SATURATED_QUERY_INTERVAL: Duration = Duration::from_millis(500);
 /// While other connectors work, datagram flows leave a silent one after the first time, and its
 /// streams are reset after the second.
 const DATAGRAM_MOVE_DELAY: Duration = Duration::from_secs(1);
@@ -384,6 +386,8 @@ impl Shop {
         );
         for link in &mut self.hubs.links {
             link.dialer.is_quiet = schedule.is_quiet();
+            let is_throttled =
+                link.is_saturated() && now < link.queried_at + SATURATED_QUERY_INTERVAL;
             let Some(tunnel) = &mut link.dialer.tunnel else { continue };
             let attachment = self.attachment.filter(|it| it.hub == link.dialer.hub);
             let attach_counter = attachment.map(|it| it.counter).or(link.secondary_counter);
@@ -405,6 +409,9 @@ impl Shop {
                 None => continue,
             };
             is_waiting |= is_unanswered;
+            if is_throttled {
+                continue;
+            }
             let is_urgent = std::mem::take(&mut link.needs_query);
             if is_urgent || now >= link.queried_at + interval {
                 link.query_count += 1;

@@ -345,7 +345,11 @@ fn find_best(
     connectors: &[SessionConnector],
     is_candidate: impl Fn(&HubLink) -> bool,
 ) -> Option<usize> {
-    let candidates =
-        (0..links.len()).filter(|&index| index != active && is_candidate(&links[index]));
+    let is_active_saturated = links.get(active).is_some_and(HubLink::is_saturated);
+    // A move between two saturated hubs gains nothing, and adds to the load of both.
+    let is_futile = |link: &HubLink| link.is_saturated() && is_active_saturated;
+    let candidates = (0..links.len()).filter(|&index| {
+        index != active && !is_futile(&links[index]) && is_candidate(&links[index])
+    });
     candidates.min_by_key(|&index| links[index].compute_rank(connectors))
 }

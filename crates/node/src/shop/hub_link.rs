@@ -147,6 +147,12 @@ impl HubLink {
         self.state <= HubState::Impaired
     }
 
+    /// Whether the hub says that it drops packets for lack of CPU time. Copies, probes and
+    /// further shops would keep it in that state.
+    pub(super) fn is_saturated(&self) -> bool {
+        self.dialer.tunnel.as_ref().is_some_and(Tunnel::is_hub_saturated)
+    }
+
     /// When [`is_healthy`](Self::is_healthy) last changed.
     pub(super) fn get_change_time(&self) -> Timestamp {
         self.changed_at

@@ -120,7 +120,7 @@ impl HubPool {
     ) -> Option<GatewayId> {
         let others = self.links.iter().filter(|link| link.dialer.hub != active);
         others
-            .filter(|link| link.is_healthy() && link.can_reach(connector))
+            .filter(|link| link.is_healthy() && link.can_reach(connector) && !link.is_saturated())
             .min_by_key(|link| {
                 (link.compute_rank(&[]), self.find_site(link.dialer.hub) == self.find_site(active))
             })

@@ -47,6 +47,7 @@ impl Shop {
                 let is_active = self.get_active_hub() == Some(link.dialer.hub);
                 let path = link.dialer.get_path(uplink);
                 link.dialer.is_awaiting_feedback(now)
+                    || link.is_saturated()
                     || path.is_some_and(|path| !path.is_suspect() || (is_active && path.is_up()))
             };
             let reaches_connectors = |link: &HubLink| {
