@@ -39,6 +39,9 @@ pub struct SessionState {
     /// It includes the queued packets, which the new process does not get.
     #[serde(default)]
     unconfirmed_routed: UnconfirmedPackets,
+    /// The second hop of a datagram between shops can still fail in the new process.
+    #[serde(default)]
+    error_credit: u16,
 }
 
 impl Session {
@@ -55,6 +58,7 @@ impl Session {
         }
         SessionState {
             unconfirmed_routed,
+            error_credit: self.peer.error_credit,
             routed_receipts: self.peer.routed_receipts.clone(),
             flows: self.flows.export_state(),
             local_instance: self.subflows.local_instance,
@@ -104,6 +108,7 @@ impl Session {
         }
         self.peer.instance = state.peer_instance;
         self.peer.receipts = state.receipts;
+        self.peer.error_credit = state.error_credit;
         self.peer.routed_receipts = state.routed_receipts;
         self.unconfirmed_routed = state.unconfirmed_routed;
         self.retired_instances = state.retired_instances;
