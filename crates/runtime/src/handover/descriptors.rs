@@ -59,9 +59,21 @@ pub(crate) fn inherit_or_open<T: AsFd + From<OwnedFd> + Send + Sync + 'static>(
 
 /// Binds `socket`, also if unclaimed sockets of the predecessor have the port at an overlapping address.
 /// This process closes its copies of those, so that they end with the predecessor.
+///
+/// An interface without a carrier may have no address yet, so a process without a predecessor also binds
+/// an absent address. A reload fails for it instead, which stops nothing.
 pub(crate) fn bind_beside_predecessor(socket: &Socket, address: SocketAddr) -> io::Result<()> {
     let error = match socket.bind(&address.into()) {
         Err(error) if error.kind() == io::ErrorKind::AddrInUse => error,
+        Err(error)
+            if error.kind() == io::ErrorKind::AddrNotAvailable
+                && lock_registry().inherited.is_empty() =>
+        {
+            tracing::warn!(%address, "no interface has this address; listening from when one does");
+            // Linux applies this option to IPv6 sockets too.
+            socket.set_freebind_v4(true)?;
+            return socket.bind(&address.into());
+        }
         result => return result,
     };
     let binding = Binding { kind: socket.r#type()?, address };
