@@ -56,6 +56,9 @@ impl Listeners {
         })?;
         // An inherited listener has the options of its first process.
         limit_window_scale(&socket)?;
+        if let Ingress::Forward { .. } = ingress {
+            crate::intercept::register_forward(&socket)?;
+        }
         let port = to_ip_address(&socket.local_addr()?)?.port();
         let token = Source::Listener(self.0.vacant_key()).into();
         register_source(registry, &socket, token, Interest::READABLE)?;
