@@ -23,8 +23,8 @@ change nothing.
 
 ## What remains, and what failed
 
-If the second operator commits before any holder of the newer inventory has read the store, only the revoked keys are
-merged. Imports and tokens have no order across two such branches.
+If the second operator commits before any holder of the newer inventory has read the store, this merges only the revoked
+keys. [A log of changes](bug-second-operator-loses-changes.md) merges the rest.
 
 The first draft wrote its copy as soon as the store lacked one, which can make `rm -r` of a directory store fail.
 Gateways now wait 1 s in that case.

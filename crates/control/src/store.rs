@@ -6,7 +6,7 @@
 //! | key | value | writer |
 //! | --- | --- | --- |
 //! | `state/policy` | the current signed policy | operator |
-//! | `state/inventory` | the name of the base inventory, the changes since, and the signature | operator |
+//! | `state/inventory` | the name of the base inventory, the changes since, the signature, and when each shop last changed | operator |
 //! | `inventory/GENERATION-NONCE` | a base inventory | operator |
 //! | `history/VERSION` | a superseded signed policy | operator |
 //! | `enrollments/EXPIRY-HASH` | a device's key, signed with its token | hubs |
@@ -29,6 +29,7 @@ mod import;
 mod inventory;
 mod inventory_copy;
 mod inventory_follower;
+mod inventory_merge;
 mod inventory_patch;
 mod member;
 mod policies;

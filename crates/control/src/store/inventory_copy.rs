@@ -1,7 +1,7 @@
 //! The copies of the inventory that outlast a rollback of the store.
 //!
 //! Each client keeps the newest inventory that it has verified on its disk. If the store lacks that
-//! inventory or one of its revocations, the client writes it there as a proof, for the clients whose
+//! inventory or one of its changes, the client writes it there as a proof, for the clients whose
 //! own copies are old. It has the operator's signature, so no gateway can change a shop with one.
 
 use std::fs;
@@ -44,10 +44,12 @@ impl Store {
         let Some(verified) = self.load_known_inventory(&mut self.lock_cache()) else {
             return Ok(());
         };
-        let mut bytes = encode_record(&*verified)?;
-        if !verified.lost_revocations.is_empty() {
-            bytes.extend(encode_record(&verified.lost_revocations)?);
-        }
+        let bytes = [
+            encode_record(&*verified)?,
+            encode_record(&verified.lost_revocations)?,
+            encode_record(&(&verified.change_log, &verified.lost_shops))?,
+        ]
+        .concat();
         if fs::read(path).is_ok_and(|saved| saved == bytes) {
             return Ok(());
         }
@@ -59,12 +61,17 @@ impl Store {
     /// The proof in the store, unverified.
     pub(super) fn read_inventory_proof(&self) -> anyhow::Result<Option<VerifiedInventory>> {
         let entry = self.backend.read_untrusted(PROOF_KEY)?;
-        Ok(entry.and_then(|entry| decode_record(entry.value.strip_prefix(PROOF_HEADER)?).ok()))
+        Ok(entry.and_then(|entry| {
+            let bytes = entry.value.strip_prefix(PROOF_HEADER)?;
+            let (proof, rest) = split_record::<VerifiedInventory>(bytes).ok()?;
+            Some(proof.with_change_log(decode_record(rest).unwrap_or_default(), self.policy_key))
+        }))
     }
 
     /// Also makes the running gateways read the proof.
     pub(super) fn write_inventory_proof(&self, proof: &VerifiedInventory) -> anyhow::Result<()> {
-        self.write_proof(PROOF_KEY, &encode_record(proof)?)?;
+        let records = [encode_record(proof)?, encode_record(&proof.change_log)?];
+        self.write_proof(PROOF_KEY, &records.concat())?;
         self.announce_claims()
     }
 
@@ -90,8 +97,10 @@ pub fn load_stored_inventory(gateway: &GatewayConfig) -> Option<Inventory> {
 fn load_inventory_copy(path: &Path, policy_key: VerifyingKey) -> Option<Arc<VerifiedInventory>> {
     let bytes = fs::read(path).ok()?;
     let (mut copy, rest) = split_record::<VerifiedInventory>(&bytes).ok()?;
-    copy.lost_revocations = decode_record(rest).unwrap_or_default();
-    copy.is_signed_by(policy_key).then(|| Arc::new(copy))
+    let (lost_revocations, rest) = split_record(rest).unwrap_or_default();
+    let (change_log, lost_shops) = decode_record(rest).unwrap_or_default();
+    (copy.lost_revocations, copy.lost_shops) = (lost_revocations, lost_shops);
+    copy.is_signed_by(policy_key).then(|| Arc::new(copy.with_change_log(change_log, policy_key)))
 }
 
 fn read_file_identity(path: &Path) -> Option<[u8; 8]> {

@@ -1,6 +1,6 @@
 //! Stores the inventory as an immutable base and a small patch, so that a revocation writes a few
 //! kilobytes. A compare-and-swap of the patch, which names its base, commits both. The signature
-//! follows the patch in the same value.
+//! and the log of changes follow the patch in the same value.
 
 use std::sync::Arc;
 
@@ -9,6 +9,7 @@ use nestgate_wire::PublicKey;
 use serde::{Deserialize, Serialize};
 
 use super::backend::Precondition;
+use super::inventory_merge::ChangeLog;
 use super::signed_inventory::{InventorySignature, VerifiedInventory};
 use super::{
     BASE_PREFIX, INVENTORY_KEY, Inventory, InventoryShop, Store, decode_record, encode_record,
@@ -45,6 +46,7 @@ pub(super) struct InventoryCache {
 pub(super) struct StoredInventory {
     /// The inventory and its signature, or why they cannot be decoded.
     pub(super) content: anyhow::Result<(Inventory, Option<InventorySignature>)>,
+    pub(super) change_log: Option<ChangeLog>,
     /// The revision of the patch; `None` before the first write.
     pub(super) revision: Option<u64>,
     /// Whether the patch was copied into the store.
@@ -67,6 +69,7 @@ impl Store {
             let build_result = |content| {
                 Ok(StoredInventory {
                     content,
+                    change_log: None,
                     revision,
                     is_restored,
                     patch: Patch::default(),
@@ -96,10 +99,13 @@ impl Store {
                 };
                 cache.base_key = base_key;
             }
-            let signature = (!rest.is_empty()).then(|| decode_record(rest)).transpose();
+            let signature = (!rest.is_empty()).then(|| split_record(rest)).transpose();
+            let rest = signature.iter().flatten().next().map(|(_, rest)| *rest);
+            let change_log = rest.and_then(|rest| decode_record(rest).ok());
+            let signature = signature.map(|it| it.map(|(signature, _)| signature));
             let content = signature.map(|signature| (patch.apply_to(&cache.base), signature));
             let base = Arc::clone(&cache.base);
-            return Ok(StoredInventory { content, revision, is_restored, patch, base });
+            return Ok(StoredInventory { content, change_log, revision, is_restored, patch, base });
         }
     }
 
@@ -109,7 +115,7 @@ impl Store {
         &self,
         state: &StoredInventory,
         inventory: &Inventory,
-        signature: &InventorySignature,
+        (signature, log): (&InventorySignature, &ChangeLog),
         mut preconditions: Vec<Precondition>,
     ) -> anyhow::Result<bool> {
         let Patch { generation, nonce, .. } = state.patch;
@@ -134,7 +140,8 @@ impl Store {
             };
             self.backend.write(&patch.get_base_key(), &encode_record(inventory)?)?;
         }
-        let value = [encode_record(&patch)?, encode_record(signature)?].concat();
+        let value =
+            [encode_record(&patch)?, encode_record(signature)?, encode_record(log)?].concat();
         preconditions.push(Precondition::new(INVENTORY_KEY, state.revision));
         let is_committed = self.backend.commit_value(INVENTORY_KEY, &value, &preconditions)?;
         if is_committed && needs_base {

@@ -1,7 +1,7 @@
 //! Signs and verifies the inventory, so that write access to the store changes no shop.
 //!
 //! A client uses its own copy, or another client's, while the store has a forged or an older
-//! inventory. It never forgets a revocation, even if a newer inventory lacks it.
+//! inventory. It never forgets a revocation or another change, even if a newer inventory lacks it.
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, MutexGuard, PoisonError};
@@ -15,9 +15,10 @@ use tracing::{debug, warn};
 use super::backend::Precondition;
 use super::claim::{Claim, Claims, merge_claims};
 use super::enrolled_inventory::EnrolledInventory;
+use super::inventory_merge::{Branch, ChangeLog, LostShops};
 use super::inventory_patch::{InventoryCache, StoredInventory};
 use super::{
-    INVENTORY_KEY, Identity, Inventory, POLICY_KEY, Store, encode_record, get_unix_time, retry_swap,
+    INVENTORY_KEY, Inventory, POLICY_KEY, Store, encode_record, get_unix_time, retry_swap,
 };
 
 const INVENTORY_LABEL: &[u8] = b"nestgate inventory v1";
@@ -42,6 +43,10 @@ impl InventorySignature {
         Ok(Self { key_chain, sequence, signature })
     }
 
+    pub(super) fn get_sequence(&self) -> u64 {
+        self.sequence
+    }
+
     fn verify_inventory(
         &self,
         trusted_key: VerifyingKey,
@@ -62,11 +67,53 @@ pub(super) struct VerifiedInventory {
     /// The revoked keys that `inventory` lacks, because it derives from a store that was rolled back.
     #[serde(skip)]
     pub(super) lost_revocations: BTreeSet<PublicKey>,
+    /// The other changes that it lacks for that reason.
+    #[serde(skip)]
+    pub(super) lost_shops: LostShops,
+    #[serde(skip)]
+    pub(super) change_log: Option<ChangeLog>,
 }
 
 impl VerifiedInventory {
     fn new(inventory: Inventory, signature: Option<InventorySignature>) -> Self {
-        Self { inventory, signature, claims: Claims::new(), lost_revocations: BTreeSet::new() }
+        let (claims, lost_revocations, lost_shops) = Default::default();
+        Self { inventory, signature, claims, lost_revocations, lost_shops, change_log: None }
+    }
+
+    /// Keeps `log` only if it has this inventory's signer, a successor of `policy_key` or that key.
+    pub(super) fn with_change_log(self, log: Option<ChangeLog>, policy_key: VerifyingKey) -> Self {
+        let is_authentic = |log: &ChangeLog| {
+            let signer = self.find_signer(policy_key);
+            self.signature.as_ref().is_some_and(|signature| log.is_authentic(signer, signature))
+        };
+        Self { change_log: log.filter(is_authentic), ..self }
+    }
+
+    fn get_branch(&self) -> Branch<'_> {
+        let (sequence, log) = (self.get_sequence(), self.change_log.as_ref());
+        Branch { inventory: &self.inventory, sequence, log }
+    }
+
+    /// The inventory with the changes that it lacks, and without its claims.
+    fn merge_lost_changes(&self) -> Inventory {
+        let mut inventory = self.inventory.clone();
+        inventory.revoked_keys.extend(&self.lost_revocations);
+        self.lost_shops.apply_to(&mut inventory);
+        inventory
+    }
+
+    /// Adds the changes of `other` that this inventory lacks. Returns whether `other` has signed any.
+    fn add_lost_shops(&mut self, other: &Self, policy_key: VerifyingKey) -> bool {
+        // A retired key may be a stolen one.
+        if other.find_signer(policy_key) != self.find_signer(policy_key) {
+            return false;
+        }
+        let mut lost_shops = std::mem::take(&mut self.lost_shops);
+        lost_shops.add_changes(self.get_branch(), other.lost_shops.iter_changes());
+        let has_signed_change = other.signature != self.signature
+            && lost_shops.add_changes(self.get_branch(), other.get_branch().iter_changes());
+        self.lost_shops = lost_shops;
+        has_signed_change
     }
 
     /// The inventory with its enrollments.
@@ -75,14 +122,7 @@ impl VerifiedInventory {
     }
 
     pub(super) fn apply_claims(&self) -> EnrolledInventory {
-        let mut inventory = self.inventory.clone();
-        inventory.revoked_keys.extend(&self.lost_revocations);
-        for shop in &mut inventory.shops {
-            if shop.get_key().is_some_and(|key| self.lost_revocations.contains(&key)) {
-                shop.identity = Identity::Revoked;
-            }
-        }
-        let mut enrolled = EnrolledInventory::new(inventory, &self.claims);
+        let mut enrolled = EnrolledInventory::new(self.merge_lost_changes(), &self.claims);
         let rotation_count = self.get_key_chain().list_retired_keys().len() as u32;
         enrolled.version = InventoryVersion { rotation_count, sequence: self.get_sequence() };
         enrolled
@@ -210,9 +250,14 @@ impl Store {
             let sequence = previous.saturating_add(1).max(get_unix_time().as_millis() as u64);
             let signature =
                 InventorySignature::new(next_key.unwrap_or(key), key_chain, sequence, &inventory)?;
+            let previous = match next_key {
+                Some(_) => Branch { inventory: &inventory, sequence, log: None },
+                None => verified.get_branch(),
+            };
+            let log = ChangeLog::sign(next_key.unwrap_or(key), previous, &inventory, &signature)?;
             let preconditions = self.read_claim_preconditions(&previous_inventory, &inventory)?;
             let Some(preconditions) = preconditions else { return Ok(None) };
-            if !self.swap_inventory(&stored, &inventory, &signature, preconditions)? {
+            if !self.swap_inventory(&stored, &inventory, (&signature, &log), preconditions)? {
                 return Ok(None);
             }
             if !is_signed && stored.revision.is_some() {
@@ -226,7 +271,8 @@ impl Store {
             if has_proof && let Err(error) = self.delete_inventory_proof() {
                 debug!("the proof of a rollback remains until the next change: {error:#}");
             }
-            let verified = Arc::new(VerifiedInventory::new(inventory, Some(signature)));
+            let verified = VerifiedInventory::new(inventory, Some(signature));
+            let verified = Arc::new(VerifiedInventory { change_log: Some(log), ..verified });
             self.lock_cache().verified = Some(Arc::clone(&verified));
             // The copy matters only if the store is rolled back or tampered with later.
             if let Err(error) = self.save_newest_inventory() {
@@ -244,6 +290,7 @@ impl Store {
         if self.is_operator
             && known.is_none_or(|known| {
                 known.signature != state.verified.signature
+                    || known.lost_shops != state.verified.lost_shops
                     || list_revoked_keys(&known) != list_revoked_keys(&state.verified)
             })
             && let Err(error) = self.save_newest_inventory()
@@ -259,20 +306,34 @@ impl Store {
         let known = self.load_known_inventory(cache);
         let proof = self.read_inventory_proof()?;
         let stored = self.read_stored_inventory(cache)?;
-        // The inventories whose revocations count, besides the newest one.
+        // The inventories whose changes count, besides the newest one.
         let mut others = Vec::new();
-        let (mut verified, mut is_rejected) =
-            match (self.verify_stored(&stored, known.as_deref()), &known) {
-                (Ok(older), Some(known)) if known.is_newer_than(&older, self.policy_key) => {
-                    others.push(older);
-                    (self.use_known_inventory(known, "it is an older one"), true)
-                }
-                (Ok(verified), _) => (verified, false),
-                (Err(error), Some(known)) => {
-                    (self.use_known_inventory(known, &format!("{error:#}")), true)
-                }
-                (Err(error), None) => return Err(error.context("the store's inventory is invalid")),
-            };
+        let (mut verified, mut is_rejected) = match (
+            self.verify_stored(&stored, known.as_deref()),
+            &known,
+        ) {
+            (Ok(older), Some(known)) if known.is_newer_than(&older, self.policy_key) => {
+                others.push(older);
+                (self.use_known_inventory(known, "it is an older one"), true)
+            }
+            (Ok(verified), _) => (verified, false),
+            (Err(error), Some(known)) => {
+                (self.use_known_inventory(known, &format!("{error:#}")), true)
+            }
+            (Err(error), None) => {
+                // Any hub can write an old proof, so a gateway waits for the operator's repair.
+                let proof = proof
+                    .as_ref()
+                    .filter(|it| self.is_operator && it.is_signed_by(self.policy_key));
+                let Some(proof) = proof else {
+                    return Err(error.context("the store's inventory is invalid"));
+                };
+                warn!(
+                    "using another client's inventory, because the store's is invalid: {error:#}"
+                );
+                (proof.clone(), true)
+            }
+        };
         if stored.is_restored && !is_rejected && verified.signature.is_some() {
             // A restore can skip the file of the policy, which decides whether the store serves.
             let precondition = Precondition::new(INVENTORY_KEY, stored.revision);
@@ -282,20 +343,26 @@ impl Store {
         let proof = proof.filter(|it| it.is_signed_by(verified.find_signer(self.policy_key)));
         let mut proven_claims = Vec::new();
         if let Some(proof) = &proof {
-            let mut other =
-                VerifiedInventory::new(proof.inventory.clone(), proof.signature.clone());
+            let mut other = VerifiedInventory { claims: Claims::new(), ..proof.clone() };
+            proven_claims.extend(proof.claims.values());
             if proof.is_newer_than(&verified, self.policy_key) {
                 warn!("using another client's inventory, because the store has an older one");
                 std::mem::swap(&mut verified, &mut other);
-                proven_claims.extend(proof.claims.values());
                 is_rejected = true;
             }
             others.push(other);
         }
-        let stored_claims = self.read_claims(&verified.inventory)?;
+        let has_lost_shops =
+            known.as_ref().is_some_and(|known| verified.add_lost_shops(known, self.policy_key));
+        for other in &others {
+            verified.add_lost_shops(other, self.policy_key);
+        }
+        verified.lost_shops.remove_conflicts(&verified.inventory);
+        let merged = verified.merge_lost_changes();
+        let stored_claims = self.read_claims(&merged)?;
         let known_claims = known.as_ref().map(|known| known.claims.clone()).unwrap_or_default();
         let new_claims = [&stored_claims[..], &proven_claims].concat();
-        verified.claims = merge_claims(&verified.inventory, &known_claims, &new_claims);
+        verified.claims = merge_claims(&merged, &known_claims, &new_claims);
         // A claim that came after its token's removal must revoke no key.
         if verified.claims.keys().any(|token_key| !known_claims.contains_key(token_key))
             && self.backend.read_revision(INVENTORY_KEY)? != stored.revision
@@ -309,7 +376,7 @@ impl Store {
             let has_lost_keys = verified.add_revocations(&known.inventory.revoked_keys);
             let is_newest = known.signature == verified.signature;
             let is_proven = proof.as_ref().is_some_and(|it| it.signature == known.signature);
-            if (has_lost_keys || is_newest)
+            if (has_lost_keys || has_lost_shops || is_newest)
                 && !is_proven
                 && let Err(error) = self.write_inventory_proof(&known)
             {
@@ -339,7 +406,7 @@ impl Store {
         let stored_claims: Claims =
             state.stored_claims.iter().map(|claim| (claim.token_key, *claim)).collect();
         let mut has_written = false;
-        for token in state.verified.inventory.iter_unused_tokens() {
+        for token in state.verified.merge_lost_changes().iter_unused_tokens() {
             let claim = state.verified.claims.get(&token.public_key);
             if let Some(claim) = claim.filter(|it| stored_claims.get(&it.token_key) != Some(it)) {
                 has_written |= self.write_claim(&token, claim)? == Some(*claim);
@@ -370,7 +437,8 @@ impl Store {
             // The first release stored a hash of each token's secret, which verifies no claim.
             inventory.shops.iter_mut().for_each(|shop| shop.token = None);
         }
-        Ok(VerifiedInventory::new(inventory, signature.clone()))
+        let verified = VerifiedInventory::new(inventory, signature.clone());
+        Ok(verified.with_change_log(stored.change_log.clone(), self.policy_key))
     }
 
     /// Whether the last push was by the first release, which signed no inventory. That release

@@ -223,6 +223,72 @@ fn revocation_outlasts_a_newer_inventory_from_a_rolled_back_store() {
     assert_eq!(list_identities(&open_store(&directory, "another-hub")), expected);
 }
 
+fn add_shop(inventory: &mut Inventory, name: &str, prefix: &str, key_seed: u8) {
+    let (name, group) = (name.to_owned(), "default".to_owned());
+    let identity = Identity::Enrolled(create_device_key(key_seed));
+    let prefixes = vec![prefix.parse().unwrap()];
+    inventory.shops.push(InventoryShop { name, group, prefixes, identity, token: None });
+}
+
+#[test]
+fn later_change_of_each_shop_outlasts_a_newer_inventory_from_a_rolled_back_store() {
+    let directory = TempDir::new().unwrap();
+    let [first, second, hub] = ["first", "second", "hub"].map(|it| open_store(&directory, it));
+    commit_shops(&first, 2);
+    let roll_back = take_snapshot(&directory);
+    change_inventory(&first, |inventory| {
+        inventory.shops[0].token = None;
+        inventory.shops[1].group = "first".to_owned();
+        add_shop(inventory, "kept", "10.1.0.0/24", 10);
+        add_shop(inventory, "overlapping", "10.2.0.0/24", 11);
+    });
+    hub.read_inventory().unwrap();
+    roll_back();
+    std::thread::sleep(Duration::from_millis(20));
+    change_inventory(&second, |inventory| {
+        inventory.shops.iter_mut().for_each(|shop| shop.group = "second".to_owned());
+        add_shop(inventory, "later", "10.2.0.0/16", 12);
+    });
+
+    let describe_shops = |client: &Store| {
+        let shops = client.read_inventory().unwrap().shops.into_iter();
+        shops
+            .map(|it| format!("{} {} {}", it.name, it.group, it.token.is_some()))
+            .collect::<Vec<_>>()
+    };
+    let expected =
+        ["shop-0 second false", "shop-1 second true", "later default false", "kept default false"];
+    assert_eq!(describe_shops(&hub), expected);
+    assert_eq!(describe_shops(&open_store(&directory, "new-hub")), expected);
+    let proof = hub.read_inventory_proof().unwrap().unwrap();
+    hub.save_newest_inventory().unwrap();
+    hub.delete_inventory_proof().unwrap();
+    assert_eq!(describe_shops(&open_store(&directory, "hub")), expected);
+    change_inventory(&first, |_| ());
+    assert_eq!(describe_shops(&open_store(&directory, "another-hub")), expected);
+
+    // A hub that repeats the proof undoes no later change.
+    change_inventory(&second, |inventory| inventory.shops[3].group = "last".to_owned());
+    hub.write_inventory_proof(&proof).unwrap();
+    assert_eq!(describe_shops(&hub)[3..], ["kept last false"]);
+}
+
+#[test]
+fn claim_in_a_proof_needs_its_tokens_signature() {
+    let directory = TempDir::new().unwrap();
+    let (operator, hub) = (open_store(&directory, "operator"), open_store(&directory, "hub"));
+    let token_key = commit_shops(&operator, 1)[0].derive_verifying_key().to_bytes();
+    let mut proof = Arc::unwrap_or_clone(hub.read_inventory_state().unwrap().verified);
+    let mut claim = Claim::new(&SigningKey::from_seed([9; 32]), create_device_key(9));
+    claim.token_key = token_key;
+    proof.claims.insert(token_key, claim);
+    hub.write_inventory_proof(&proof).unwrap();
+    hub.backend.write(INVENTORY_KEY, b"damaged").unwrap();
+    let expected = [Identity::Enrolled(create_device_key(0))];
+    let new_operator = Store { is_operator: true, ..open_store(&directory, "new-operator") };
+    assert_eq!(list_identities(&new_operator), expected);
+}
+
 #[test]
 fn proof_with_another_signature_revokes_nothing() {
     let [directory, other_directory] = [(); 2].map(|()| TempDir::new().unwrap());

@@ -12,6 +12,8 @@ use crate::store::{copy_files, has_shop_count};
 const INVENTORY_FILE: &str = "store/state/inventory";
 /// The bytes of an inventory's signature record with no rotation: format, chain, sequence, signature.
 const SIGNATURE_RECORD_BYTES: usize = 1 + 1 + 6 + 64;
+/// The log of changes that follows it, after one import: two parts with one run each, and a signature.
+const LOG_RECORD_BYTES: usize = 1 + 2 * (1 + 1 + 8) + 64;
 
 fn read_bytes(fixture: &Fixture, name: &str) -> Vec<u8> {
     fs::read(fixture.get_path(name)).unwrap_or_default()
@@ -39,7 +41,10 @@ fn forged_unsigned_replayed_and_corrupt_inventories_change_no_shop() {
     assert_shop_count(&fixture, 2);
     for (content, cause) in [
         (read_bytes(&Fixture::new(""), INVENTORY_FILE), "the signature does not match"),
-        (replayed[..replayed.len() - SIGNATURE_RECORD_BYTES].to_vec(), "it has no signature"),
+        (
+            replayed[..replayed.len() - SIGNATURE_RECORD_BYTES - LOG_RECORD_BYTES].to_vec(),
+            "it has no signature",
+        ),
         (replayed[..40].to_vec(), "is corrupt"),
         (replayed, "it is an older one"),
     ] {
