@@ -19,3 +19,11 @@ they have crossed the network in clear, and need a replacement anyway.
 
 Every holder of the token, such as Prometheus, can imitate a status port. The certificate permits offline guesses of the
 token, so the token must be random; that of `init` has 256 bits.
+
+## Tokens of 0.1.0
+
+They stayed in clear after every gateway was upgraded (`status-1`), although the upgrade needs no other step. Such a
+token now derives a certificate too. The port tells TLS from HTTP by the first byte, so scrapers keep working, and a
+command falls back only if the server closes the handshake or answers without TLS. That stops whoever only reads the
+network. Whoever can reset the handshake still gets the token: a hub of an earlier release does exactly that, and must be
+served. The prefix `ngtls1-` remains the operator's statement that no such hub is left.

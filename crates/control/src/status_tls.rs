@@ -12,10 +12,16 @@ use ureq::tls::{Certificate, RootCerts, TlsConfig};
 
 use crate::tcp_fallback::{build_server_config, create_provider};
 
-/// A token with this prefix is sent and accepted only over TLS. Those of release 0.1.0 lack it.
+/// A token with this prefix is sent and accepted only over TLS. Those of release 0.1.0 lack it,
+/// and must also work with gateways and clients that use them in clear.
 pub const TLS_TOKEN_PREFIX: &str = "ngtls1-";
 /// The DNS name in the certificate.
 pub const SERVER_NAME: &str = "nestgate";
+
+/// Whether `token` may be sent and accepted without TLS.
+pub fn is_clear_text_permitted(token: &str) -> bool {
+    !token.starts_with(TLS_TOKEN_PREFIX)
+}
 
 /// A self-signed certificate that is valid from 1975 to 4096, and its key.
 pub struct StatusCertificate {
@@ -24,12 +30,13 @@ pub struct StatusCertificate {
 }
 
 impl StatusCertificate {
-    /// Returns `None` unless `token` starts with [`TLS_TOKEN_PREFIX`].
+    /// Returns `None` without a token.
     pub fn from_token(token: Option<&str>) -> anyhow::Result<Option<Self>> {
-        let Some(secret) = token.and_then(|token| token.strip_prefix(TLS_TOKEN_PREFIX)) else {
-            return Ok(None);
+        let Some(token) = token else { return Ok(None) };
+        let seed = match token.strip_prefix(TLS_TOKEN_PREFIX) {
+            Some(secret) => hash_with_label(b"nestgate status tls v1", secret.as_bytes()),
+            None => hash_with_label(b"nestgate status optional tls v1", token.as_bytes()),
         };
-        let seed = hash_with_label(b"nestgate status tls v1", secret.as_bytes());
         let key = SecretKey::from_seed(seed).derive_signing_key().to_pkcs8v1()?;
         let key = KeyPair::try_from(key.as_ref())?;
         let certificate = CertificateParams::new([SERVER_NAME.to_owned()])?.self_signed(&key)?;

@@ -1,7 +1,7 @@
 //! A minimal HTTP server for requests without a body, which checks a token.
 
 use std::io::{self, Read, Write};
-use std::net::TcpListener;
+use std::net::{TcpListener, TcpStream};
 use std::path::Path;
 use std::sync::Arc;
 use std::thread;
@@ -11,7 +11,8 @@ use anyhow::ensure;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use nestgate_control::deadline_stream::DeadlineStream;
-use rustls::{ServerConfig, ServerConnection};
+use nestgate_control::status_tls::is_clear_text_permitted;
+use rustls::{ContentType, ServerConfig, ServerConnection};
 use subtle::ConstantTimeEq;
 
 use super::{TIMEOUT, serve_connections};
@@ -115,7 +116,10 @@ pub fn start_server(
                 stream.set_nodelay(true)?;
                 let stream =
                     &mut DeadlineStream { stream, deadline: Instant::now() + REQUEST_TIMEOUT };
-                let session = tls_config.clone().map(ServerConnection::new).transpose();
+                let is_clear_text = token.as_deref().is_some_and(is_clear_text_permitted)
+                    && !has_tls_handshake(&stream.stream)?;
+                let tls_config = tls_config.clone().filter(|_| !is_clear_text);
+                let session = tls_config.map(ServerConnection::new).transpose();
                 let mut session = session.map_err(io::Error::other)?;
                 let request = match &mut session {
                     Some(session) => read_request(&mut rustls::Stream::new(session, stream))?,
@@ -139,6 +143,13 @@ pub fn start_server(
         })?;
     }
     Ok(())
+}
+
+/// Waits for the client's first byte.
+fn has_tls_handshake(stream: &TcpStream) -> io::Result<bool> {
+    let mut first = [0];
+    stream.set_read_timeout(Some(REQUEST_TIMEOUT))?;
+    stream.peek(&mut first).map(|_| ContentType::from(first[0]) == ContentType::Handshake)
 }
 
 fn write_response(stream: &mut dyn Write, response: &Response) -> io::Result<()> {
