@@ -1,0 +1,47 @@
+"""The key of a replaced device stays revoked, whatever is restored.
+
+Trigger: a replacement device enrolls after the backup, and no command of the operator follows. The
+store is restored while no gateway runs, and the operator replaces the used token. The gateways
+start with empty disks, except for hub-1.
+Expected: the previous device carries no traffic.
+Failure: nothing that the operator has signed revokes its key, so hub-1 cannot prove that to the
+others.
+CONTROL=1 runs `shops list` between the enrollment and the loss of the store.
+"""
+
+import time
+from pathlib import Path
+
+from harness.case import IS_CONTROL, RUN_DIRECTORY, report_verdict, wait_until
+from harness.nodes import add_node, run_shell
+from harness.single_host import is_shop_served, run_on_host, run_setup, start_on_host
+from harness.sockets import start_echo_server
+
+GATEWAYS = "hub-1", "hub-2", "connector-1"
+
+add_node("host")
+run_setup("init d", ".")
+Path(RUN_DIRECTORY, "d/token").write_text(run_setup("shops token shop-1").splitlines()[-1])
+run_shell("host", "cp -a d/store backup")
+processes = [start_on_host(name) for name in (*GATEWAYS, "shop-1")]
+start_echo_server("host", ("127.0.0.1", 8080))
+assert wait_until(is_shop_served, 20) is not None, "set-up failed: no tunnel"
+run_setup("enroll replacement --token-file token")
+assert wait_until(lambda: not is_shop_served(), 10) is not None, "set-up failed: not revoked"
+if IS_CONTROL:
+    run_setup("shops list")
+time.sleep(2)
+
+for process in processes:
+    process.kill()
+    process.wait()
+run_shell("host", "rm -r d/store d/hub-2/state d/connector-1/state; cp -a backup d/store")
+run_setup("shops token shop-1")
+run_setup("policy push policy.toml --after-restore 1")
+start_on_host("hub-1")
+time.sleep(3)
+for name in "hub-2", "connector-1", "shop-1":
+    start_on_host(name)
+is_served = wait_until(is_shop_served, 30) is not None
+run_on_host("shops list")
+report_verdict(not is_served, f"the replaced device carries traffic: {is_served}")
