@@ -2,6 +2,7 @@
 
 mod api;
 mod calls;
+mod candidate;
 mod datagram_flows;
 mod drain;
 mod flows;
@@ -33,7 +34,7 @@ use nestgate_wire::{
 };
 use rand::SeedableRng;
 use rand::rngs::StdRng;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use slab::Slab;
 
 pub use self::api::Edge;
@@ -90,6 +91,8 @@ pub(crate) struct SessionTable<State> {
     credentials: Arc<Credentials>,
     /// A shop's is already selected for that shop.
     policy: Option<Arc<Policy>>,
+    /// The peers with traffic that the candidate of `policy` stops. Each has had a session under it.
+    denied_peers: FxHashSet<GatewayId>,
     indexes: FxHashMap<GatewayId, usize>,
     flows: FxHashMap<FlowHandle, (usize, FlowId)>,
     next_handle: u64,
@@ -124,6 +127,7 @@ impl<State> SessionTable<State> {
             name: name.to_owned(),
             credentials: Arc::new(Credentials::new(side, key)),
             policy: None,
+            denied_peers: FxHashSet::default(),
             indexes: FxHashMap::default(),
             flows: FxHashMap::default(),
             next_handle: 1,
@@ -261,6 +265,9 @@ impl<State> SessionTable<State> {
             if let Some(entry) = policy.find_connector(peer.session.get_peer_key()) {
                 peer.name.clone_from(&entry.name);
             }
+        }
+        if self.policy.as_ref().is_some_and(|current| current.version() != policy.version()) {
+            self.denied_peers.clear();
         }
         self.policy = Some(policy);
         for index in self.list_indexes() {

@@ -90,6 +90,8 @@ pub(crate) enum Message {
     FurtherReports { answer_number: u32, reports: Vec<ConnectorReport> },
     /// Hub to connector: the process with this run of a worker has ended.
     ConnectorExited { connector: GatewayId, run_id: u64 },
+    /// Connector to a canary's active hub: the candidate of `version` stops traffic of that shop.
+    CandidateDenial { shop: GatewayId, version: PolicyVersion },
 }
 
 /// A message between an operator and a shop, which the hub cannot read.

@@ -108,6 +108,14 @@ pub(super) fn explain_flow(arguments: &Arguments) -> anyhow::Result<ExitCode> {
         }
     };
     print_line(description)?;
+    let mut shops = [shop].into_iter().chain(other_shop);
+    if let Some(pending) = shops.find(|shop| shop.identity == Identity::Pending) {
+        let name = &pending.name;
+        print_line(format_args!(
+            "denied:  {name} is pending; the lines above apply once it has enrolled"
+        ))?;
+        return Ok(ExitCode::FAILURE);
+    }
     let token = arguments.token_file.as_deref().map(read_token).transpose()?;
     let snapshot = match (&arguments.gateway, arguments.remote) {
         (Some(path), _) => fetch_snapshot(&GatewayConfig::load(path)?.get_admin_socket())?,

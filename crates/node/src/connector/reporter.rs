@@ -1,4 +1,5 @@
-//! Tells each shop's active hub what the voice toward that shop gets. Only its sender knows that.
+//! Tells each shop's active hub what only the connector knows: what the voice toward that shop gets, and
+//! whether a candidate stops its traffic.
 
 use std::time::Duration;
 
@@ -6,6 +7,7 @@ use nestgate_wire::{Class, ClassCounters, GatewayId, Timestamp};
 use rustc_hash::FxHashMap;
 
 use super::Connector;
+use super::legs::Leg;
 use crate::LossCounts;
 use crate::health::{REPORT_INTERVAL, RecentCounts};
 use crate::message::Message;
@@ -32,6 +34,7 @@ impl Connector {
             return;
         }
         self.reporter.reported_at = now;
+        self.report_candidate_denials();
         self.reporter.shops.retain(|shop, _| self.sessions.find_index(*shop).is_some());
         for index in self.sessions.list_indexes() {
             let peer = &self.sessions.peers[index];
@@ -55,15 +58,33 @@ impl Connector {
         }
     }
 
+    fn report_candidate_denials(&mut self) {
+        for (shop, version) in Vec::from_iter(self.sessions.iter_candidate_denials()) {
+            let message = Message::CandidateDenial { shop, version };
+            // A denied flow opens no session, so the shop's hub can be unknown.
+            if self.find_active_leg(shop).is_some() {
+                self.send_to_active_hub(shop, &message);
+            } else {
+                self.hubs.send_message(&message, reads_reports);
+            }
+        }
+    }
+
+    fn find_active_leg(&self, shop: GatewayId) -> Option<usize> {
+        self.sessions.peers[self.sessions.find_index(shop)?].state.leg
+    }
+
     fn send_to_active_hub(&mut self, shop: GatewayId, message: &Message) {
-        let leg = self.sessions.find_index(shop).and_then(|it| self.sessions.peers[it].state.leg);
-        // A hub of an earlier release would count the message as a malformed packet.
-        let is_current = |leg: &usize| {
-            let tunnel = self.hubs.legs.get(*leg).and_then(|leg| leg.dialer.tunnel.as_ref());
-            tunnel.is_some_and(|it| it.get_handshake_parameters().1.versions.max >= FIRST_VERSION)
-        };
+        let leg = self.find_active_leg(shop);
+        let is_current = |leg: &usize| self.hubs.legs.get(*leg).is_some_and(reads_reports);
         if let Some(path) = leg.filter(is_current).and_then(|leg| self.hubs.schedule_path(leg)) {
             message.send_on(path);
         }
     }
+}
+
+/// A hub of an earlier release would count the messages as malformed packets.
+fn reads_reports(leg: &Leg) -> bool {
+    let tunnel = leg.dialer.tunnel.as_ref();
+    tunnel.is_some_and(|it| it.get_handshake_parameters().1.versions.max >= FIRST_VERSION)
 }

@@ -42,6 +42,7 @@ impl<State> SessionTable<State> {
             let profile = &self.peers[index].shop;
             let Some(packet) = self.resolve_packet(now, shop, profile, &headers, is_from_shop)
             else {
+                self.check_denied_packet(now, index, &headers, is_local);
                 self.refresh_denied_flow(now, shop, &headers, is_from_shop);
                 return None;
             };
@@ -50,12 +51,13 @@ impl<State> SessionTable<State> {
                 key = self.find_realtime_key(index, FlowKey { dscp, ..key }).unwrap_or(key);
             }
         }
+        self.check_candidate(index, &key, is_local);
         Some((key, self.authorize_tracked_key(index, &key, is_local)?))
     }
 
     /// The profile that the policy in force gives to an open flow; `None` if it denies the flow.
     pub(super) fn authorize_open_flow(
-        &self,
+        &mut self,
         now: Timestamp,
         index: usize,
         summary: &FlowSummary,
@@ -64,6 +66,7 @@ impl<State> SessionTable<State> {
         let is_from_shop = self.is_from_shop(summary.opened_locally);
         let flow = self.find_flow_of_opening(now, index, summary);
         let key = flow.map_or(key, |flow| flow.build_key(key, is_from_shop));
+        self.check_candidate(index, &key, summary.opened_locally);
         self.authorize_tracked_key(index, &key, summary.opened_locally)
     }
 

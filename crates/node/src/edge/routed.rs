@@ -182,7 +182,27 @@ impl<State> SessionTable<State> {
         let address = headers.tuple.destination.ip();
         let record = self.roster.as_ref().and_then(|roster| roster.find_by_address(address));
         let shop = record.map(|record| record.key.derive_id());
+        if let Some(index) = shop.and_then(|shop| self.find_index(shop)) {
+            self.check_denied_packet(now, index, headers, true);
+        }
         self.refresh_denied_flow(now, shop, headers, self.is_from_shop(true));
+    }
+
+    /// Like [`check_candidate`](Self::check_candidate), for a packet that the policy denies.
+    pub(super) fn check_denied_packet(
+        &mut self,
+        now: Timestamp,
+        index: usize,
+        headers: &PacketHeaders,
+        is_local: bool,
+    ) {
+        let (key, is_from_shop) = (FlowKey::from_packet(headers), self.is_from_shop(is_local));
+        let flow = self.find_tracked_flow(now, self.get_shop_id(index), headers, is_from_shop);
+        self.check_candidate(
+            index,
+            &flow.map_or(key, |it| it.build_key(key, is_from_shop)),
+            is_local,
+        );
     }
 
     /// Queues a local application's packet in the session at `index`.
@@ -244,6 +264,7 @@ impl<State> SessionTable<State> {
         }
         let allowed = routed.filter(|it| self.admit_packet(now, index, it, false).is_some());
         if allowed.is_none() {
+            self.check_denied_packet(now, index, &headers, false);
             self.refresh_denied_flow(now, shop, &headers, shop.is_some());
             // A shop cannot know that some packets are denied, such as one for another shop's segment.
             let source = headers.tuple.source.ip();
@@ -291,6 +312,9 @@ impl<State> SessionTable<State> {
         is_local: bool,
     ) -> Option<FlowProfile> {
         let profile = self.authorize(index, &key, is_local)?;
+        if is_local {
+            self.check_candidate(index, &key, is_local);
+        }
         if kind != PacketKind::Error {
             let mut flow =
                 TrackedFlow::new(now, self.peers[index].id, &key, self.is_from_shop(is_local));

@@ -80,6 +80,9 @@ impl Hub {
                     legs.peers[index].state.exit.alive_at = now;
                 }
             }
+            Message::CandidateDenial { shop, version } => {
+                self.record_denying_version(shop, version)
+            }
             Message::PoolQuery => {
                 self.send_pool_members(index);
                 self.announce_exits(&self.connectors.table.list_indexes(), &[index]);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nestgate_policy::Roster;
-use nestgate_wire::{Class, GatewayId, MAX_PATHS, Timestamp};
+use nestgate_wire::{Class, GatewayId, MAX_PATHS, PolicyVersion, Timestamp};
 
 use super::peers::HubPeer;
 use super::{Hub, ShopState};
@@ -50,6 +50,8 @@ pub(super) struct ShopMonitor {
     uplinks: [[RecentCounts; 2]; MAX_PATHS],
     /// Each connector's recent voice toward the shop, and the update before that report.
     downstream_voice: Vec<(GatewayId, LossCounts, Timestamp)>,
+    /// The latest version whose candidate stops traffic of the shop at a connector.
+    denying_version: Option<PolicyVersion>,
     next_event_number: u64,
     /// The updates until the token bucket is full.
     refill_count: usize,
@@ -104,6 +106,14 @@ impl Hub {
     /// The hub's name.
     pub fn get_name(&self) -> &str {
         self.policy.get_name()
+    }
+
+    pub(super) fn record_denying_version(&mut self, shop: GatewayId, version: PolicyVersion) {
+        let is_known = self.policy.get_version() >= Some(version);
+        if let Some(index) = self.shops.find_index(shop).filter(|_| is_known) {
+            let recorded = &mut self.shops.peers[index].state.monitor.denying_version;
+            *recorded = Some(version).max(*recorded);
+        }
     }
 
     /// Takes a `DownstreamVoice` or a `DownstreamCall`, and ignores other messages.
@@ -223,7 +233,10 @@ impl HubPeer<GatewayId, ShopState> {
         let voice_loss = DirectedLoss::from(monitor.get_voice_counts());
         ShopHealth {
             faults: self.list_faults(now),
-            report: monitor.report.clone(),
+            report: monitor.report.clone().map(|report| TrafficReport {
+                denying_version: report.denying_version.max(monitor.denying_version),
+                ..report
+            }),
             policy_version: self.state.query.acknowledged_version,
             voice_loss_pct: voice_loss.get_max_pct(),
             voice_loss: Some(voice_loss),

@@ -208,6 +208,8 @@ impl Shop {
     /// Call this after the queries of a run of the control loop.
     pub(super) fn report_health(&mut self, now: Timestamp) {
         self.log_path_changes(now);
+        let denial = self.sessions.iter_candidate_denials().next();
+        denial.into_iter().for_each(|(_, version)| self.record_denying_version(version));
         // Payments also time out while no query can leave.
         let [payment, voice, ..] = self.sessions.sum_counters();
         self.reporter.check_payment_answers(now, payment);

@@ -18,6 +18,11 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 /// The load ends this long after its last renewal, which covers several lost requests.
 const LOAD_DURATION: Duration = Duration::from_millis(500);
 
+/// How long a test waits for a path and a connector: above the 3 s of a hub failover.
+const FAILOVER_TIMEOUT: Duration = Duration::from_secs(4);
+/// One direction starts again after at most this many changes of hub.
+const MAX_RESTART_COUNT: usize = 2;
+
 /// Held during a test, because two would share the uplink, or the shop's CPU.
 static TEST_LOCK: Mutex<()> = Mutex::new(());
 
@@ -26,7 +31,7 @@ static TEST_LOCK: Mutex<()> = Mutex::new(());
 pub struct UplinkThroughput {
     /// The uplink's name.
     pub uplink: String,
-    /// The hub that the test crossed.
+    /// The hub that the test crossed last.
     pub hub: String,
     /// The round-trip time to that hub with empty queues.
     pub base_rtt_ms: f64,
@@ -64,36 +69,61 @@ pub(super) fn measure_throughput(
     let index = names.iter().position(|name| *name == uplink);
     let index =
         index.with_context(|| format!("no uplink is named {uplink}: {}", names.join(", ")))?;
-    let Sample { hub, path, .. } = take_sample(source, index, false, Duration::ZERO)?;
-    let measure = |is_down| measure_direction(source, options, &hub, index, is_down);
-    let (up, down) = (measure(false)?, measure(true)?);
+    // An uplink that is down from the start fails at once.
+    take_sample(source, index, false, Duration::ZERO)?;
+    let measure = |is_down| measure_direction(source, options, index, is_down);
+    let ((up, _), (down, Sample { hub, path, .. })) = (measure(false)?, measure(true)?);
     Ok(UplinkThroughput { uplink, hub, base_rtt_ms: path.base_rtt_ms, up, down })
 }
 
+/// Also returns the first sample of the hub that it has measured.
 fn measure_direction(
     source: &SnapshotSource,
     options: &ThroughputOptions,
-    hub: &str,
     index: usize,
     is_down: bool,
-) -> anyhow::Result<Throughput> {
-    let first = take_sample(source, index, is_down, LOAD_DURATION)?;
+) -> anyhow::Result<(Throughput, Sample)> {
+    let wait_for_sample = |load_duration| {
+        let deadline = Instant::now() + FAILOVER_TIMEOUT;
+        loop {
+            match take_sample(source, index, is_down, load_duration) {
+                Err(_) if Instant::now() < deadline => thread::sleep(SAMPLE_INTERVAL),
+                result => return result,
+            }
+        }
+    };
     let count_bytes = |sample: &Sample| sample.path.sent_bytes + sample.path.received_bytes;
-    let count_used_bytes =
-        |sample: &Sample| count_bytes(sample).saturating_sub(count_bytes(&first));
-    let (mut samples, mut is_truncated) = (Vec::new(), false);
+    let mut first = wait_for_sample(LOAD_DURATION)?;
+    // Each hub's path has its own counters.
+    let (mut used_bytes, mut counter) = (0, (first.hub.clone(), count_bytes(&first)));
+    let mut count_used_bytes = |sample: &Sample| {
+        let (hub, count) =
+            std::mem::replace(&mut counter, (sample.hub.clone(), count_bytes(sample)));
+        used_bytes += if hub == sample.hub { counter.1.saturating_sub(count) } else { 0 };
+        used_bytes
+    };
+    let (mut samples, mut is_truncated, mut restart_count) = (Vec::new(), false, 0);
     let duration = options.duration.min(MAX_TEST_DURATION);
     while samples.len() < 2 || (first.time.elapsed() < duration && !is_truncated) {
         thread::sleep(SAMPLE_INTERVAL);
-        let sample = take_sample(source, index, is_down, LOAD_DURATION)?;
-        ensure!(sample.hub == hub, "the shop has moved from {hub} to {}", sample.hub);
-        is_truncated = options.max_bytes.is_some_and(|limit| count_used_bytes(&sample) >= limit);
-        samples.push(sample);
+        let sample = wait_for_sample(LOAD_DURATION)?;
+        let used_bytes = count_used_bytes(&sample);
+        is_truncated = options.max_bytes.is_some_and(|limit| used_bytes >= limit);
+        if sample.hub == first.hub {
+            samples.push(sample);
+            continue;
+        }
+        restart_count += 1;
+        ensure!(
+            restart_count <= MAX_RESTART_COUNT,
+            "the shop has changed its hub {restart_count} times"
+        );
+        (first, samples) = (sample, Vec::new());
     }
-    take_sample(source, index, is_down, Duration::ZERO)?;
+    wait_for_sample(Duration::ZERO)?;
     // The packets in flight belong to this direction's bytes.
     thread::sleep(SAMPLE_INTERVAL + Duration::from_secs_f64(first.path.base_rtt_ms / 1e3));
-    let last = take_sample(source, index, is_down, Duration::ZERO)?;
+    let last = wait_for_sample(Duration::ZERO)?;
     ensure!(
         !is_down || last.test_packet_count > first.test_packet_count,
         "no test packet has arrived from the connector; its release may have no throughput test"
@@ -106,7 +136,7 @@ fn measure_direction(
     } else {
         settled.iter().map(|sample| sample.path.delivery_mbit).sum::<f64>() / settled.len() as f64
     };
-    Ok(Throughput { mbit, used_bytes: count_used_bytes(&last), is_truncated })
+    Ok((Throughput { mbit, used_bytes: count_used_bytes(&last), is_truncated }, first))
 }
 
 /// Also sets the load for the next `load_duration`.
