@@ -5,6 +5,7 @@ mod age_bound;
 mod early_datagram;
 mod handover;
 mod hubs;
+mod keyframes;
 mod queue_budget;
 mod report;
 mod routed;
@@ -63,6 +64,8 @@ pub struct Session {
     routed: [RoutedQueue; 4],
     unconfirmed_routed: UnconfirmedPackets,
     routed_until: [Timestamp; MAX_PATHS],
+    /// Until then, this end counts as sending a call.
+    call_until: Timestamp,
     copies: Copies,
     hubs: HubState,
     session_limiter: SessionLimiter,
@@ -129,6 +132,7 @@ impl Session {
             routed: Default::default(),
             unconfirmed_routed: UnconfirmedPackets::default(),
             routed_until: Default::default(),
+            call_until: Timestamp::ZERO,
             copies: Copies::default(),
             hubs: HubState::default(),
             session_limiter: SessionLimiter::default(),
@@ -347,6 +351,9 @@ impl Session {
                 Some(_) => self.datagrams.push(flow, profile, received_at, traffic_class, payload),
                 None => Err(DatagramRefusal::NoPath),
             };
+        if let Some(path) = path.filter(|_| profile.realtime && result.is_ok()) {
+            self.request_keyframe_rate(now, profile.class, path);
+        }
         self.wake_pinned_path(profile.class);
         self.datagrams.outcomes.counters[profile.class as usize].datagrams_refused +=
             u64::from(result.is_err());

@@ -540,3 +540,29 @@ fn call_travels_in_direct_packets_whose_loss_the_receiver_measures() {
     let voice = counters[Class::Voice as usize];
     assert_eq!((voice.datagrams_delivered, voice.datagrams_lost), (80, 20));
 }
+
+#[test]
+fn first_keyframe_is_delivered_unless_a_call_needs_the_path() {
+    for (sender, has_call) in [(SHOP, false), (CONNECTOR, false), (SHOP, true)] {
+        let mut pair = Pair::new_unconnected();
+        pair.delays[0] = Duration::from_millis(20);
+        let routes =
+            Routes { realtime_capable: [true; MAX_PATHS], ..*pair.sessions[sender].get_routes() };
+        pair.sessions[sender].set_routes(routes);
+        pair.run_for(1000, |_, _| false);
+        let (now, session) = (pair.now, &mut pair.sessions[sender]);
+        for (class, datagram_count) in [(Class::Voice, usize::from(has_call)), (Class::Video, 100)]
+        {
+            let profile = FlowProfile { class, realtime: true, ..PROFILE };
+            let flow = session.flows.open_flow(now, make_opening(Transport::Udp), profile).unwrap();
+            for _ in 0..datagram_count {
+                session.send_datagram(now, flow, now, 0, &[0; 1200]).unwrap();
+            }
+        }
+        pair.run_for(2000, |_, _| false);
+        let mut counters = Default::default();
+        pair.sessions[sender].add_counters(&mut counters);
+        let delivered_count = counters[Class::Video as usize].datagrams_delivered;
+        assert_eq!(delivered_count == 100, !has_call, "sender {sender}: {delivered_count}");
+    }
+}

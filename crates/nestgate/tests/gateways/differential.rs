@@ -22,7 +22,6 @@ use socket2::{Domain, Protocol, Socket, Type};
 
 use crate::cluster::*;
 use crate::network::*;
-use crate::pauses::run_probe;
 
 const DEFAULT_SEQUENCE_COUNT: u64 = 200;
 const MAX_STEP_COUNT: usize = 14;
@@ -71,17 +70,6 @@ trait Conversation {
     fn apply_step(&mut self, step: &Self::Step) -> Vec<String>;
 
     fn observe_state(&mut self) -> Self::State;
-
-    /// Whether datagrams that expire during a pause can lead to `_actual` instead of `_expected`.
-    fn can_result_from_expiry(_expected: &Self::State, _actual: &Self::State) -> bool {
-        false
-    }
-}
-
-/// The first step of a replay whose effects differ from the routers'.
-struct Difference {
-    description: String,
-    can_result_from_expiry: bool,
 }
 
 /// A step, the results of its calls, and the state after it.
@@ -130,11 +118,6 @@ fn compare_sequences(route: PoolRoute) {
     let first_seed = read_variable("NESTGATE_FIRST_SEED").unwrap_or(default_seed);
     let networks = [Network::create_plain(route), Network::start(route)];
     networks.iter().for_each(configure_hosts);
-    // A new session starts at a low rate, at which a burst of real-time datagrams would expire.
-    for shop in 0..DEVICES.len() {
-        let (client, server) = networks[1].open_stream(shop, 0);
-        exchange_bytes(&client, &server, 5_000_000);
-    }
     let (compared_count, difference_count) = (AtomicUsize::new(0), AtomicUsize::new(0));
     let compare_seeds = |offset| {
         let seeds =
@@ -227,12 +210,7 @@ fn compare_conversations<C: Conversation>(
     create_conversation: impl Fn(usize) -> C,
 ) -> Result<(), String> {
     let trace = record_trace(create_conversation(0), rng.clone(), QUIET_TIME);
-    let replay = |trace: &Trace<C>| {
-        run_probe(|| match replay_trace(create_conversation(1), trace) {
-            Err(Difference { description, can_result_from_expiry: true }) => Err(description),
-            result => Ok(result.map_err(|difference| difference.description)),
-        })?
-    };
+    let replay = |trace: &Trace<C>| replay_trace(create_conversation(1), trace);
     replay(&trace).or_else(|description| {
         // nestgate gets a second attempt only if the routers' first trace was incomplete.
         let slow_trace = record_trace(create_conversation(0), rng.clone(), LONG_QUIET_TIME);
@@ -261,25 +239,18 @@ fn record_trace<C: Conversation>(
     trace
 }
 
-fn replay_trace<C: Conversation>(mut conversation: C, trace: &Trace<C>) -> Result<(), Difference> {
+fn replay_trace<C: Conversation>(mut conversation: C, trace: &Trace<C>) -> Result<(), String> {
     let mut history = String::new();
     for (index, (step, expected_results, expected_state)) in trace.iter().enumerate() {
         writeln!(history, "  {step:?}").unwrap();
         let results = conversation.apply_step(step);
-        let build_difference = |description, state: &C::State| Difference {
-            description,
-            can_result_from_expiry: C::can_result_from_expiry(expected_state, state),
-        };
-        check_equal(&history, expected_results, &results)
-            .map_err(|description| build_difference(description, &conversation.observe_state()))?;
+        check_equal(&history, expected_results, &results)?;
         let deadline = Instant::now() + EFFECT_TIMEOUT;
         while conversation.observe_state() != *expected_state && Instant::now() < deadline {
             thread::sleep(Duration::from_millis(2));
         }
         thread::sleep(if index + 1 == trace.len() { LONG_QUIET_TIME } else { QUIET_TIME });
-        let state = conversation.observe_state();
-        check_equal(&history, expected_state, &state)
-            .map_err(|description| build_difference(description, &state))?;
+        check_equal(&history, expected_state, &conversation.observe_state())?;
     }
     Ok(())
 }

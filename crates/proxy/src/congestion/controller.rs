@@ -2,6 +2,7 @@
 //! the rate law.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use nestgate_wire::{PathSignal, Timestamp};
 
@@ -16,6 +17,9 @@ use super::state::State;
 
 /// A smaller rise of the base RTT, in seconds, hides no queue that matters.
 const MIN_BASE_RTT_RISE: f32 = 0.001;
+
+/// A requested burst rate lasts as long as the datagrams of its burst.
+const BURST_HOLD: Duration = Duration::from_millis(150);
 
 /// The controller of one path.
 pub(crate) struct PathController {
@@ -33,6 +37,8 @@ pub(crate) struct PathController {
     overload: OverloadBound,
     /// The present or next interval of `State::ProbeRtt`; empty if none is planned.
     probe_rtt_interval: Range<Timestamp>,
+    /// When the model's `burst_rate` expires.
+    burst_until: Timestamp,
     /// Whether voice or payments have waited for their rate since the previous sample.
     pub(crate) has_priority_backlog: bool,
 }
@@ -50,6 +56,7 @@ impl Default for PathController {
             loss: LossBound::default(),
             overload: OverloadBound::default(),
             probe_rtt_interval: Range::default(),
+            burst_until: Timestamp::ZERO,
             has_priority_backlog: false,
         }
     }
@@ -96,6 +103,9 @@ impl PathController {
             self.hidden_queue.record_hub_change(now, &self.signal, &signal);
         }
         self.signal = signal;
+        if now >= self.burst_until {
+            self.model.burst_rate = 0.0;
+        }
         self.model.was_rate_limited = self.overload.was_limited(now);
         let signal = self.hidden_queue.correct_signal(now, signal);
         self.model.update_delays(&signal, self.estimate, total_rate);
@@ -172,6 +182,18 @@ impl PathController {
     /// Sets whether the path carries routed flows, whose endpoints have a slow start of their own.
     pub(crate) fn set_carries_routed(&mut self, carries_routed: bool) {
         self.model.carries_routed = carries_routed;
+    }
+
+    /// Asks `Startup` for `rate`, in bytes per second. Returns whether the send limits can have changed.
+    pub(crate) fn request_burst_rate(&mut self, now: Timestamp, rate: f64) -> bool {
+        let is_raised = self.state == State::Startup
+            && !self.model.was_rate_limited
+            && rate > self.estimate.max(self.model.burst_rate);
+        if is_raised {
+            self.model.burst_rate = rate;
+            self.burst_until = now + BURST_HOLD;
+        }
+        is_raised
     }
 
     /// What may be sent from `now` until the next signal.

@@ -33,6 +33,8 @@ const SERIALIZATION_ERROR: f64 = 0.0004;
 /// Up to that rate, the first round sends this much per base RTT. It exceeds the ten packets of
 /// RFC 6928, because a round is longer than an RTT.
 const INITIAL_WINDOW: f64 = 20_000.0;
+/// A burst of real-time video, which cannot wait for a second round, may have this much instead.
+const MAX_BURST_WINDOW: f64 = 100_000.0;
 /// Many shops can start together behind a hub or an upstream. So above that window, the rate grows
 /// by at most itself in this time.
 const MIN_DOUBLING_TIME: f64 = 0.16;
@@ -257,8 +259,9 @@ fn compute_gain(state: State, model: &PathModel, estimate: f64) -> f64 {
                 .min(MAX_STARTUP_GAIN);
             let routed_rate =
                 if model.carries_routed { ROUTED_STARTUP_GAIN * estimate } else { 0.0 };
-            let initial_rate =
-                if model.base_rtt > 0.0 { INITIAL_WINDOW / model.base_rtt } else { 0.0 };
+            let window =
+                (model.burst_rate * model.base_rtt).clamp(INITIAL_WINDOW, MAX_BURST_WINDOW);
+            let initial_rate = if model.base_rtt > 0.0 { window / model.base_rtt } else { 0.0 };
             gain.max(initial_rate.max(routed_rate).min(line_rate) / estimate)
         }
         State::ProbeUp => {

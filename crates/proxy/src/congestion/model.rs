@@ -92,6 +92,8 @@ pub(super) struct PathModel {
     pub(super) is_queue_empty: bool,
     pub(super) carries_realtime: bool,
     pub(super) carries_routed: bool,
+    /// The rate that a recent burst of real-time video needs; 0 without one.
+    pub(super) burst_rate: f64,
     /// Whether the data centre limits the session, or has done so recently.
     pub(super) was_rate_limited: bool,
     /// From 0 to 1 as delay spikes become frequent.
