@@ -176,10 +176,16 @@ impl Connector {
 
     /// Takes a packet for a shop, and returns true, unless its flow belongs here. The driver offers
     /// the packets for which it has neither a connection nor a working datagram flow. A held packet
-    /// returns as an [`Event::PassedPacket`].
-    pub fn pass_packet(&mut self, now: Timestamp, packet: PoolPacket<'_>) -> bool {
+    /// returns as an [`Event::PassedPacket`]. One that `is_from_host`, this connector's own, goes only
+    /// to a connector that has its flow.
+    pub fn pass_packet(
+        &mut self,
+        now: Timestamp,
+        packet: PoolPacket<'_>,
+        is_from_host: bool,
+    ) -> bool {
         self.join_pool(now);
-        self.pass_to_owner(now, packet).unwrap_or_else(|cause| {
+        self.pass_to_owner(now, packet, is_from_host).unwrap_or_else(|cause| {
             self.drops.record(cause);
             true
         })
@@ -194,7 +200,8 @@ impl Connector {
         let lookup = self.ownership.as_ref()?.lookups.find_lookup(&key);
         let started_at = lookup.and_then(|lookup| lookup.started_at).unwrap_or(now);
         let (headers, own_claim) = (key.build_headers(0), Claim::default());
-        let attempt = LookupAttempt { key, headers, shop, own_claim, started_at };
+        let attempt =
+            LookupAttempt { key, headers, shop, own_claim, started_at, is_from_host: false };
         let verdict = self.decide_lookup(now, &attempt);
         let lookups = &mut self.ownership.as_mut()?.lookups;
         if verdict == Ok(Verdict::Wait) && !attempt.has_expired(now) {
@@ -234,7 +241,12 @@ impl Connector {
     }
 
     /// Returns whether the packet is held, or another worker has got it.
-    fn pass_to_owner(&mut self, now: Timestamp, packet: PoolPacket<'_>) -> Result<bool, DropCause> {
+    fn pass_to_owner(
+        &mut self,
+        now: Timestamp,
+        packet: PoolPacket<'_>,
+        is_from_host: bool,
+    ) -> Result<bool, DropCause> {
         let headers = self.sessions.parse_local_packet(packet.bytes).ok_or(DropCause::Malformed)?;
         let key = LookupKey::from_packet(&headers, packet.is_stream);
         let shop = match self.find_shop(key) {
@@ -246,7 +258,7 @@ impl Connector {
         };
         let own_claim = self.build_claim(now, key, &headers, packet.presence);
         let started_at = packet.hop.held_at.unwrap_or(now);
-        let attempt = LookupAttempt { key, headers, shop, own_claim, started_at };
+        let attempt = LookupAttempt { key, headers, shop, own_claim, started_at, is_from_host };
         let result = self.route_packet(now, &attempt, packet);
         if result.is_err() && !packet.is_stream && result != Err(DropCause::QueueFull) {
             let quote = packet.bytes[..packet.bytes.len().min(MAX_EXPORTED_LENGTH)].to_vec();

@@ -28,12 +28,13 @@ impl EdgeSockets {
         if key.kind == LookupKind::Segment && sockets.was_open(key.tuple) {
             return false;
         }
-        if !self.is_pooled(key.tuple) {
+        let is_from_host = !self.is_pooled(key.tuple);
+        if is_from_host && key.kind == LookupKind::Syn {
             return false;
         }
         let presence = self.find_presence(key);
         let packet = PoolPacket { bytes, received_at, is_stream, hop, presence };
-        downcast_connector(edge).is_some_and(|it| it.pass_packet(get_time(), packet))
+        downcast_connector(edge).is_some_and(|it| it.pass_packet(get_time(), packet, is_from_host))
     }
 
     pub(super) fn answer_lookup(&mut self, edge: &mut impl Edge, request: LookupRequest) {
@@ -101,7 +102,8 @@ impl EdgeSockets {
         }
     }
 
-    /// An application on a connector's own host can be unreachable from the other connectors.
+    /// Whether another connector may open the flow. An application on a connector's own host can be
+    /// unreachable from the others.
     fn is_pooled(&mut self, tuple: FlowTuple) -> bool {
         self.socket_lookup.is_some() && !self.datagrams.neighbors.is_local(tuple.source.ip())
     }

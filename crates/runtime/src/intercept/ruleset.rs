@@ -25,6 +25,8 @@ const MAX_REPLY_FLOWS: usize = 262_144;
 /// Matches the packets for an unreachable route, whose own errors have a rate limit that no
 /// namespace can change.
 const NO_ROUTE: &str = "fib daddr oif missing";
+/// The priority of the packets that [`build_host_output`] labels. Queueing disciplines treat it like 0.
+const HOST_PRIORITY: &str = "6e68:0";
 const REJECT: &str = "reject with icmpx host-unreachable";
 /// What the host needs to keep an uplink whose subnet lies within an intercepted prefix.
 const LINK_MAINTENANCE: [&str; 2] = [
@@ -73,6 +75,7 @@ pub(super) fn build_table(inputs: &RuleInputs, plan: &RulePlan) -> String {
         build_connector_output(inputs),
         LINK_MAINTENANCE.map(str::to_owned).into(),
         vec![format!("meta mark & {BYPASS_MASK} == {BYPASS_MARK} accept")],
+        build_host_output(inputs),
         build_for_tunnel_prefixes("fib daddr type != local jump classify"),
     ];
     items.extend([
@@ -187,9 +190,27 @@ fn build_mss_clamp(routed_ports: &[PortRange]) -> Vec<String> {
     ["iifname", "oifname"].map(build_rules).concat()
 }
 
+fn has_pool(inputs: &RuleInputs) -> bool {
+    inputs.role == Role::Connector
+        && inputs.policy.as_ref().is_some_and(|policy| policy.connectors().len() > 1)
+}
+
+/// Labels the TCP packets of the host's own applications, whose connections another connector may
+/// carry. They then differ from those that a worker injects, which have the same mark.
+fn build_host_output(inputs: &RuleInputs) -> Vec<String> {
+    if !has_pool(inputs) {
+        return Vec::new();
+    }
+    let label = format!(
+        "tcp flags & (syn | ack) != syn meta mark != {PROXY_MARK} fib daddr type != local meta priority set {HOST_PRIORITY}"
+    );
+    // `dup` passes the output hook on its way to a TUN device.
+    [vec![format!("meta mark {SYN_MARK} accept")], build_for_tunnel_prefixes(&label)].concat()
+}
+
 /// The rules for the packets that a connector's own sockets send from or to a shop's address.
 fn build_connector_output(inputs: &RuleInputs) -> Vec<String> {
-    let has_pool = inputs.policy.as_ref().is_some_and(|policy| policy.connectors().len() > 1);
+    let has_pool = has_pool(inputs);
     let build_rules = |family @ Family { header, .. }: &Family| {
         let (from_shop, to_shop) =
             (format!("{header} saddr @shops_{header}"), format!("{header} daddr @shops_{header}"));
@@ -357,6 +378,11 @@ fn build_interception(inputs: &RuleInputs) -> Vec<String> {
     let mut rules = vec!["fib daddr type local accept".to_owned()];
     rules.extend(build_interface_check(inputs));
     rules.extend(build_source_check(inputs));
+    if has_pool(inputs) {
+        let from_host = format!("meta mark {PROXY_MARK} meta priority {HOST_PRIORITY}");
+        rules.push(format!("{from_host} socket transparent 1 goto proxy"));
+        rules.push(format!("{from_host} meta mark set {SYN_MARK} accept"));
+    }
     // Other TCP goes to a TUN device: it is routed, or another connector may have its connection.
     let unmarked_tcp = format!("tcp flags & (syn | ack) != syn meta mark != {PROXY_MARK}");
     rules.extend([

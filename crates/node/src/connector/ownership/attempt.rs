@@ -31,6 +31,8 @@ pub(super) struct LookupAttempt {
     pub(super) own_claim: Claim,
     /// When its packet arrived at this connector, or when it began if it has none.
     pub(super) started_at: Timestamp,
+    /// Whether the application is on this connector's host, so that no other may open the flow.
+    pub(super) is_from_host: bool,
 }
 
 impl LookupAttempt {
@@ -94,7 +96,7 @@ impl Ownership {
         attempt: &LookupAttempt,
         candidates: &[GatewayId],
     ) -> Vec<Respondent> {
-        let LookupAttempt { key, shop, own_claim, started_at, .. } = *attempt;
+        let LookupAttempt { key, shop, own_claim, started_at, is_from_host, .. } = *attempt;
         let (lookup, own_id) = (self.lookups.find_lookup(&key), self.pool.get_id());
         // A connector of another pool has the connection if a newer policy has added it to this one.
         let others = self.pool.iter_connectors().filter(|id| {
@@ -130,7 +132,9 @@ impl Ownership {
             respondent.is_reachable = rtt.is_some();
             respondent.is_awaited = rtt.is_some() || !self.pool.has_failed(now, id, shop);
             respondent.is_overdue = now - started_at > rtt.unwrap_or_default() + ANSWER_MARGIN;
-            respondent.claim = answer.map(|it| it.claim).or(is_mute.then_some(Claim::UNKNOWN));
+            let claim = answer.map(|it| it.claim).or(is_mute.then_some(Claim::UNKNOWN));
+            respondent.claim =
+                claim.map(|it| Claim { can_open: it.can_open && !is_from_host, ..it });
             respondent.is_fresh = is_mute || answer.is_some_and(|it| it.queried_at >= started_at);
             can_have_flow.then_some(respondent)
         };
