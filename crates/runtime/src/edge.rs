@@ -19,6 +19,7 @@ mod tcp_packet;
 mod transit;
 mod tun;
 mod udp_packet;
+mod udp_ports;
 
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
@@ -26,7 +27,7 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use mio::Registry;
-use nestgate_node::{Connector, Edge, Event, Gateway, select_worker};
+use nestgate_node::{Connector, Edge, Event, FlowHandle, Gateway, select_worker};
 use nestgate_policy::Roster;
 use nestgate_wire::packet::Priority;
 use nestgate_wire::{FlowTuple, ResetReason, Timestamp, Transport};
@@ -42,6 +43,7 @@ use self::socket_lookup::SocketLookup;
 use self::tcp::TcpProxy;
 use self::tun::TunDevice;
 use self::udp_packet::Reassembler;
+use self::udp_ports::UdpPorts;
 use crate::clock::{HostClockReader, get_time};
 use crate::config::{ForwardConfig, InterceptConfig};
 use crate::event_log::EventLog;
@@ -75,6 +77,7 @@ pub(crate) struct EdgeSockets {
     options: SocketOptions,
     tcp: TcpProxy,
     datagrams: Datagrams,
+    udp_ports: UdpPorts,
     raw: RawSockets,
     tun: Option<TunDevice>,
     packet_buffer: Vec<u8>,
@@ -119,6 +122,7 @@ impl EdgeSockets {
                 "[intercept] needs CAP_NET_ADMIN, CAP_NET_RAW and a loopback interface that is up",
             )?,
             datagrams: Datagrams::new(registry, options)?,
+            udp_ports: UdpPorts::new(),
             tun: None,
             packet_buffer: Vec::new(),
             reassembler: Reassembler::new(),
@@ -202,6 +206,29 @@ impl EdgeSockets {
         Ok(())
     }
 
+    fn connect_datagram_flow(
+        &mut self,
+        edge: &mut impl Edge,
+        flow: FlowHandle,
+        tuple: FlowTuple,
+    ) -> Result<(), ResetReason> {
+        let needs_port = !self.options.is_source_preserved(tuple);
+        if needs_port && !self.udp_ports.has_headroom(edge, flow) {
+            return Err(ResetReason::LimitReached);
+        }
+        self.datagrams.connect(&self.registry, flow, tuple).map_err(|error| {
+            debug!(destination = %tuple.destination, %error, "cannot connect");
+            // A UDP socket that finds no free port gets `EAGAIN`.
+            let is_limit = error.kind() == io::ErrorKind::WouldBlock
+                || stream::classify_connect_error(&error) == ResetReason::LimitReached;
+            if is_limit { ResetReason::LimitReached } else { ResetReason::ConnectFailed }
+        })?;
+        if needs_port {
+            self.udp_ports.add_flow(edge, flow);
+        }
+        Ok(())
+    }
+
     fn maintain_liveness(&mut self, edge: &mut impl Edge) {
         downcast_connector(edge).into_iter().for_each(|it| self.liveness.maintain_connections(it));
     }
@@ -278,9 +305,8 @@ impl<G: Edge> Applications<G> for EdgeSockets {
                 self.tcp.connect_stream(edge, flow, tuple, dscp, preserves_source);
             }
             Event::FlowOpened { flow, transport: Transport::Udp, tuple, .. } => {
-                if let Err(error) = self.datagrams.connect(&self.registry, flow, tuple) {
-                    debug!(destination = %tuple.destination, %error, "cannot connect");
-                    edge.reset_flow(get_time(), flow, ResetReason::ConnectFailed);
+                if let Err(reason) = self.connect_datagram_flow(edge, flow, tuple) {
+                    edge.reset_flow(get_time(), flow, reason);
                 }
             }
             Event::SocketBufferResized { flow, size } => {
@@ -296,6 +322,7 @@ impl<G: Edge> Applications<G> for EdgeSockets {
             Event::FlowClosed(record) => {
                 self.tcp.close_flow(edge, record.flow, record.end);
                 self.datagrams.close(record.flow);
+                self.udp_ports.remove_flow(record.flow);
                 self.flow_log.record_closed_flow(*record);
             }
             Event::Datagram { flow, deadline, traffic_class, payload, datagram_id } => {
@@ -355,6 +382,7 @@ impl<G: Edge> Applications<G> for EdgeSockets {
         self.maintain_liveness(edge);
         self.report_source_ports(edge);
         self.datagrams.handle_tick();
+        self.udp_ports.release_spare_capacity();
         self.socket_lookup.iter_mut().for_each(SocketLookup::clear_cache);
         if let Some(tun) = &mut self.tun {
             edge.record_routed_drops(tun.count_new_drops());

@@ -4,7 +4,7 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use nestgate_wire::{Class, ResetReason, Timestamp};
+use nestgate_wire::{Class, GatewayId, ResetReason, Timestamp};
 
 use super::{EdgeState, HandoverError};
 #[cfg(doc)]
@@ -64,6 +64,11 @@ pub trait Edge: Gateway {
 
     /// The class of an open flow, if the gateway has classes.
     fn get_flow_class(&mut self, _flow: FlowHandle) -> Option<Class> {
+        None
+    }
+
+    /// The far gateway of an open flow, and the address of the application that has opened it.
+    fn find_flow_opener(&self, _flow: FlowHandle) -> Option<(GatewayId, IpAddr)> {
         None
     }
 

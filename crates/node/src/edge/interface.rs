@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nestgate_proxy::{DatagramRefusal, FlowOpening};
-use nestgate_wire::{Class, HostClock, ResetReason, Timestamp};
+use nestgate_wire::{Class, GatewayId, HostClock, ResetReason, Timestamp};
 
 use super::datagram_flows::is_tracked_opening;
 use super::{RefusalCause, RoutedPacket, SessionTable};
@@ -159,6 +159,13 @@ impl<Role: EdgeRole> Edge for Role {
 
     fn get_flow_class(&mut self, flow: FlowHandle) -> Option<Class> {
         self.get_sessions_mut().find_flow_mut(flow).and_then(|(flows, id)| flows.get_class(id))
+    }
+
+    fn find_flow_opener(&self, flow: FlowHandle) -> Option<(GatewayId, IpAddr)> {
+        let sessions = self.get_sessions();
+        let (index, id) = *sessions.flows.get(&flow)?;
+        let peer = &sessions.peers[index];
+        Some((peer.id, peer.session.flows.get_opening(id)?.get_source().ip()))
     }
 
     fn is_stream_one_way(&mut self, flow: FlowHandle) -> bool {

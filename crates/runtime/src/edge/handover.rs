@@ -62,6 +62,9 @@ impl EdgeSockets {
         }
         self.tcp.streams.urgent_offsets = state.urgent_offsets;
         self.tcp.streams.import_state(state.streams, &mut sockets)?;
+        for flow in state.datagram_flows.iter().filter_map(DatagramFlowState::get_connected_flow) {
+            self.udp_ports.add_flow(edge, flow);
+        }
         Ok(self.datagrams.import_state(&self.registry, state.datagram_flows, sockets)?)
     }
 }

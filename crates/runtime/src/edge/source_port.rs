@@ -48,8 +48,7 @@ pub(super) struct SourcePorts {
 
 impl SourcePorts {
     pub(super) fn new(excluded_ports: Vec<PortRange>) -> Self {
-        let text = std::fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range");
-        let window_starts = text.ok().and_then(|text| parse_window_starts(&text));
+        let window_starts = read_port_range().and_then(|text| parse_window_starts(&text));
         Self {
             device_ports: 1..=u16::MAX,
             used_ports: None,
@@ -179,9 +178,23 @@ fn extend_range(
     ports.into_iter().fold(range.clone(), extend)
 }
 
-fn parse_window_starts(text: &str) -> Option<RangeInclusive<u16>> {
+/// The host's ephemeral ports, in IPv4 and IPv6.
+pub(super) fn read_ephemeral_ports() -> Option<RangeInclusive<u16>> {
+    parse_port_range(&read_port_range()?)
+}
+
+fn read_port_range() -> Option<String> {
+    std::fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").ok()
+}
+
+fn parse_port_range(text: &str) -> Option<RangeInclusive<u16>> {
     let mut bounds = text.split_whitespace().map(|bound| bound.parse::<u16>().ok());
-    let starts = bounds.next()??..=bounds.next()??.checked_sub(WINDOW_LENGTH - 1)?;
+    Some(bounds.next()??..=bounds.next()??)
+}
+
+fn parse_window_starts(text: &str) -> Option<RangeInclusive<u16>> {
+    let (first, last) = parse_port_range(text)?.into_inner();
+    let starts = first..=last.checked_sub(WINDOW_LENGTH - 1)?;
     (!starts.is_empty()).then_some(starts)
 }
 

@@ -28,6 +28,13 @@ enum RouteState {
     Connected,
 }
 
+impl DatagramFlowState {
+    /// The flow, if it has a socket of its own.
+    pub(in crate::edge) fn get_connected_flow(&self) -> Option<FlowHandle> {
+        matches!(self.route, RouteState::Connected).then_some(self.flow)
+    }
+}
+
 impl Datagrams {
     /// Appends the socket of each flow that has its own to `sockets`.
     pub(in crate::edge) fn export_state<'a>(
