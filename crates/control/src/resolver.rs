@@ -4,6 +4,7 @@
 //! while its DNS server is behind the tunnel.
 
 mod direct;
+mod record;
 
 use std::collections::{HashMap, HashSet};
 use std::io::{self, Write};
@@ -16,11 +17,9 @@ use anyhow::Context;
 use nestgate_policy::HubAddress;
 use tracing::{debug, info, warn};
 
+use self::record::HostRecord;
 use crate::bypass::{is_bypass_enabled, record_destination};
 use crate::durable_file::replace_file;
-
-/// The most addresses of each family that are used for one name. Each gets every handshake.
-const MAX_ADDRESSES_PER_FAMILY: usize = 4;
 
 /// Resolves `address` if it is a name. It blocks.
 pub fn resolve_address(address: &HubAddress) -> anyhow::Result<Vec<SocketAddr>> {
@@ -38,8 +37,8 @@ pub(crate) struct Resolver {
 struct LookupState {
     pending_hosts: HashSet<String>,
     failed_hosts: HashSet<String>,
-    /// The last answers, which are newer than the files if the disk is not writable.
-    answers: HashMap<String, Vec<IpAddr>>,
+    /// They are newer than the files if the disk is not writable.
+    records: HashMap<String, HostRecord>,
 }
 
 impl Resolver {
@@ -67,35 +66,50 @@ impl Resolver {
         }
     }
 
+    /// Takes an address of `host` at which a hub answers. Returns whether that replaces earlier
+    /// addresses, which the next lookup then delivers and saves.
+    pub(crate) fn confirm_address(&self, host: &str, ip: IpAddr) -> bool {
+        self.lock_state().records.get_mut(host).is_some_and(|record| record.confirm_address(ip))
+    }
+
     fn resolve_host(&self, host: &str, deliver: impl Fn(&str, &[IpAddr])) {
         let path = self.cache_directory.join(host);
-        let answer = self.lock_state().answers.get(host).cloned();
-        let saved_ips = answer.unwrap_or_else(|| {
-            let text = fs::read_to_string(&path).unwrap_or_default();
-            text.lines().filter_map(|line| line.parse().ok()).collect()
-        });
-        saved_ips.iter().copied().for_each(record_destination);
-        if !saved_ips.is_empty() {
-            deliver(host, &saved_ips);
-        }
-        let ips = match query_addresses(host, &saved_ips) {
-            Ok(ips) => ips,
-            Err(error) => {
-                if self.lock_state().failed_hosts.insert(host.to_owned()) {
-                    warn!(host, %error, ?saved_ips, "cannot resolve a hub's name");
-                }
-                return;
-            }
+        let saved = HostRecord::parse(&fs::read_to_string(&path).unwrap_or_default());
+        let known_ips = (self.lock_state().records.entry(host.to_owned()))
+            .or_insert_with(|| saved.clone())
+            .list_addresses();
+        let deliver_addresses = |ips: &[IpAddr]| {
+            ips.iter().copied().for_each(record_destination);
+            deliver(host, ips);
         };
-        self.lock_state().failed_hosts.remove(host);
-        if ips != saved_ips {
+        if !known_ips.is_empty() {
+            deliver_addresses(&known_ips);
+        }
+        let answer = query_addresses(host);
+        let mut state = self.lock_state();
+        let LookupState { records, failed_hosts, .. } = &mut *state;
+        let record = records.entry(host.to_owned()).or_default();
+        match answer {
+            Ok(ips) => {
+                failed_hosts.remove(host);
+                record.add_answer(ips);
+            }
+            Err(error) if failed_hosts.insert(host.to_owned()) => {
+                warn!(host, %error, saved_ips = ?known_ips, "cannot resolve a hub's name");
+            }
+            Err(_) => {}
+        }
+        let record = record.clone();
+        drop(state);
+        let ips = record.list_addresses();
+        if ips != known_ips {
             info!(host, ?ips, "resolved a hub's name");
-            self.lock_state().answers.insert(host.to_owned(), ips.clone());
-            deliver(host, &ips);
-            let result =
-                fs::create_dir_all(&self.cache_directory).map_err(Into::into).and_then(|()| {
-                    replace_file(&path, |file| ips.iter().try_for_each(|ip| writeln!(file, "{ip}")))
-                });
+            deliver_addresses(&ips);
+        }
+        if record != saved {
+            let result = fs::create_dir_all(&self.cache_directory)
+                .map_err(Into::into)
+                .and_then(|()| replace_file(&path, |file| write!(file, "{record}")));
             result.unwrap_or_else(|error| debug!(host, "cannot save the addresses: {error:#}"));
         }
     }
@@ -110,20 +124,9 @@ pub(crate) fn query_past_rules(host: &str) -> Option<Vec<IpAddr>> {
     is_bypass_enabled().then(|| direct::query_servers(host))?
 }
 
-fn query_addresses(host: &str, saved_ips: &[IpAddr]) -> io::Result<Vec<IpAddr>> {
-    let (mut ips, retained_ips): (Vec<_>, _) = match (host, 0).to_socket_addrs() {
-        Ok(addresses) => (addresses.map(|address| address.ip()).collect(), &[][..]),
-        // If the server is behind the tunnel, this answer is from an uplink that captures DNS.
-        Err(error) => (query_past_rules(host).ok_or(error)?, saved_ips),
-    };
-    ips.sort_unstable();
-    let mut selected: Vec<IpAddr> = Vec::new();
-    for &ip in ips.iter().chain(retained_ips) {
-        let family_count = selected.iter().filter(|it| it.is_ipv4() == ip.is_ipv4()).count();
-        if family_count < MAX_ADDRESSES_PER_FAMILY && !selected.contains(&ip) {
-            record_destination(*selected.push_mut(ip));
-        }
+fn query_addresses(host: &str) -> io::Result<Vec<IpAddr>> {
+    match (host, 0).to_socket_addrs() {
+        Ok(addresses) => Ok(addresses.map(|address| address.ip()).collect()),
+        Err(error) => query_past_rules(host).ok_or(error),
     }
-    selected.sort_unstable();
-    Ok(selected)
 }

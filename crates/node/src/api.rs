@@ -342,7 +342,7 @@ pub struct InventorySource {
     pub version: nestgate_policy::InventoryVersion,
 }
 
-/// Work for the store or the local disk. Shops issue only `PersistPolicy` and `ResolveHost`.
+/// Work for the store or the local disk. Shops issue only `PersistPolicy` and the requests about names.
 #[derive(Clone, Debug)]
 pub enum StoreRequest {
     /// Start a linearizable read of the current policy, and answer with
@@ -356,6 +356,13 @@ pub enum StoreRequest {
     PersistPolicy(SignedPolicy),
     /// Look up a hub's DNS name, and answer with [`StoreEvent::HostResolved`] unless that fails.
     ResolveHost(String),
+    /// A hub answers at one of a name's addresses, so those of earlier answers are no longer needed.
+    ConfirmAddress {
+        /// The DNS name.
+        host: String,
+        /// The address.
+        ip: std::net::IpAddr,
+    },
     /// Record in the store that a gateway (this one, or a hub's shop) acknowledged a version.
     RecordAcknowledgement {
         /// The gateway's name.

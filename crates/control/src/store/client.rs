@@ -71,6 +71,11 @@ impl StoreHandle {
                     });
                 });
             }
+            StoreRequest::ConfirmAddress { host, ip } => {
+                if self.client.resolver.confirm_address(&host, ip) {
+                    self.submit_request(StoreRequest::ResolveHost(host));
+                }
+            }
             StoreRequest::RecordAcknowledgement { gateway, version } => {
                 let _ = self.queues.acknowledgements.send((self.worker_index, gateway, version));
             }

@@ -5,6 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use nestgate_policy::{HubAddress, HubEntry};
+use nestgate_tunnel::Tunnel;
 use nestgate_wire::{Role, Timestamp};
 
 use super::Dialer;
@@ -22,6 +23,8 @@ pub(super) struct AddressList {
     /// The addresses of the [fallback](super::fallback) that `configured` lacks.
     fallback: Vec<HubAddress>,
     resolved: BTreeMap<String, Vec<IpAddr>>,
+    /// The working addresses that the driver has been told about since the latest answer.
+    confirmed: Vec<IpAddr>,
     looked_up_at: Option<Timestamp>,
     working_interval: Duration,
 }
@@ -70,6 +73,7 @@ impl AddressList {
 impl Dialer {
     /// Asks the driver to resolve the hub's names, if that is due.
     pub(crate) fn request_lookups(&mut self, now: Timestamp, events: &mut VecDeque<Event>) {
+        self.confirm_addresses(events);
         let (is_working, names) = (self.is_working(), &mut self.names);
         if !is_working {
             names.working_interval = Duration::ZERO;
@@ -88,6 +92,21 @@ impl Dialer {
         }
     }
 
+    fn confirm_addresses(&mut self, events: &mut VecDeque<Event>) {
+        let AddressList { resolved, confirmed, .. } = &mut self.names;
+        let paths = self.tunnel.iter().flat_map(Tunnel::iter_paths);
+        for (_, path) in paths.filter(|(_, path)| path.is_up()) {
+            let ip = path.get_address().remote.ip();
+            let hosts = resolved.iter().filter(|(_, ips)| ips.contains(&ip));
+            if !confirmed.contains(&ip) && hosts.clone().next().is_some() {
+                confirmed.push(ip);
+                let requests =
+                    hosts.map(|(host, _)| StoreRequest::ConfirmAddress { host: host.clone(), ip });
+                events.extend(requests.map(Event::Store));
+            }
+        }
+    }
+
     /// Takes the result of any dialer's lookup, and returns whether this hub's addresses changed.
     pub(crate) fn handle_lookup(&mut self, now: Timestamp, host: &str, ips: &[IpAddr]) -> bool {
         let is_own = self.names.iter_hosts().any(|it| it == host);
@@ -95,6 +114,7 @@ impl Dialer {
             return false;
         }
         self.names.resolved.insert(host.to_owned(), ips.to_vec());
+        self.names.confirmed.clear();
         self.apply_target();
         self.retry_at = now;
         true
