@@ -45,6 +45,7 @@ define_tests!(
     similar_paths,
     slow_link_added,
     stalled_reader,
+    standby_only_on_metered,
     upgrade_many_flows,
     upgrades,
     wrong_clock,

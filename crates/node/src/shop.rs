@@ -10,6 +10,7 @@ mod hub_names;
 mod hub_poll;
 mod hub_pool;
 mod hub_probe;
+mod hub_routes;
 mod keepalive;
 mod observation;
 mod profile;
@@ -63,7 +64,8 @@ use crate::{
 };
 
 /// The longest time that a drain gives open streams: no other gateway takes the new ones meanwhile.
-const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
+/// With the time for the resets, the shop exits within 2 s.
+const DRAIN_TIMEOUT: Duration = Duration::from_millis(1400);
 
 /// Above the time in which a store confirms a policy over a satellite link, which is about 3 s.
 const FALLBACK_DELAY: Duration = Duration::from_secs(5);

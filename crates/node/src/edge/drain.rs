@@ -34,6 +34,11 @@ impl Drain {
         }
     }
 
+    /// When [`advance`](Self::advance) has work, at the latest.
+    pub(crate) fn get_deadline(&self) -> Timestamp {
+        self.reset_at.or(self.exit_at).unwrap_or(Timestamp::MAX)
+    }
+
     /// Call it periodically.
     pub(crate) fn advance<State>(&mut self, now: Timestamp, sessions: &mut SessionTable<State>) {
         /// Covers the one-way delay of a satellite.

@@ -9,6 +9,7 @@ use nestgate_wire::{Attachment, GatewayId, MAX_PATHS, ResetReason, Timestamp, Tr
 use super::Shop;
 use super::failover::Switch;
 use super::hub_link::{HubState, SessionConnector};
+use super::hub_routes::compare_routes;
 use super::keepalive::{Activity, Schedule};
 use super::secondary::set_attachment;
 use super::services::iter_preferred_connectors;
@@ -45,8 +46,9 @@ impl Shop {
         self.apply_new_policies(now);
         let active = self.get_active_hub();
         let test_at = self.test_hubs(now);
-        let dial_at = self.hubs.update_links(now, active, &mut self.rng);
         let connectors = self.list_session_connectors(now);
+        compare_routes(now, &mut self.hubs.links, &connectors);
+        let dial_at = self.hubs.update_links(now, active, &mut self.rng);
         self.search_needed_connectors(now);
         self.failover.permitted_classes = self.list_permitted_classes();
         if let Some(switch) =
@@ -75,6 +77,7 @@ impl Shop {
         };
         self.control_at = (now + interval).min(test_at).min(self.failover.get_move_time());
         self.control_at = self.control_at.min(self.hubs.get_search_time(now)).min(dial_at);
+        self.control_at = self.control_at.min(self.drain.get_deadline());
     }
 
     fn search_needed_connectors(&mut self, now: Timestamp) {
@@ -402,9 +405,11 @@ impl Shop {
                 Some(rtt) if is_unanswered || !self.policy.is_confirmed() => {
                     2 * BUSY_INTERVAL + rtt
                 }
-                Some(_) => {
-                    schedule.get_query_interval(attachment.is_some() && self.reporter.has_changes())
-                }
+                Some(_) => schedule.get_query_interval(
+                    tunnel,
+                    attach_counter.is_some(),
+                    attachment.is_some() && self.reporter.has_changes(),
+                ),
                 None if link.query_count == 0 => Duration::ZERO,
                 None => continue,
             };

@@ -9,6 +9,7 @@ use nestgate_tunnel::{Path, Tunnel};
 use nestgate_wire::{GatewayId, Impairment, MAX_PATHS, Role, Timestamp};
 use rand::rngs::StdRng;
 
+use super::hub_routes::RouteComparison;
 use super::rebalance::LoadHistory;
 use crate::dialer::Dialer;
 use crate::message::{Answer, ConnectorReport, MAX_WATCHED_CONNECTORS, MIN_STALL_COUNT};
@@ -32,7 +33,7 @@ pub(super) enum HubState {
     Recovering,
     /// It sheds video or bulk.
     Full,
-    /// It loses packets or stalls.
+    /// It loses packets, stalls, or is too slow for calls that another hub can carry.
     Impaired,
     /// It still works, and has asked its shops to leave.
     Draining,
@@ -76,6 +77,7 @@ pub(super) struct HubLink {
     /// Until then, each query comes with an impairment report.
     pub(super) reports_impairment_until: Timestamp,
     pub(super) load: LoadHistory,
+    pub(super) routes: RouteComparison,
     /// When the pool last had a use for this link.
     pub(super) needed_at: Timestamp,
     /// If this is a secondary hub: the latest counter of its sessions' attachments, and their shares.
@@ -119,6 +121,7 @@ impl HubLink {
             is_lossy_reference: false,
             reports_impairment_until: Timestamp::ZERO,
             load: LoadHistory::default(),
+            routes: RouteComparison::default(),
             state: HubState::Connecting,
             stalling_since: None,
             stalls_more: false,
@@ -175,6 +178,7 @@ impl HubLink {
     pub(super) fn is_deficient(&self) -> bool {
         self.get_impairment().is_some()
             || self.is_lossy_reference
+            || self.routes.needs_replacement
             || self.lacks_connector_since.is_some_and(|at| self.answered_at >= at + REPORT_SKEW)
     }
 
@@ -262,7 +266,9 @@ impl HubLink {
             Some(_) if !self.dialer.is_working() => HubState::Down,
             Some(answer) if answer.is_draining => HubState::Draining,
             Some(answer) if !answer.has_connectors => HubState::Down,
-            Some(_) if self.get_impairment().is_some() => HubState::Impaired,
+            Some(_) if self.get_impairment().is_some() || self.routes.is_slower => {
+                HubState::Impaired
+            }
             Some(_) if self.load.get_full_time(now).is_some() => HubState::Full,
             Some(_) if !self.load.has_capacity(now) => HubState::Recovering,
             Some(_) => HubState::Up,

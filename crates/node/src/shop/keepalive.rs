@@ -15,7 +15,7 @@ const CONTROL_PATH_KEEPALIVE: Duration = Duration::from_millis(100);
 const ACTIVE_KEEPALIVE: Duration = Duration::from_secs(1);
 const STANDBY_KEEPALIVE: Duration = Duration::from_secs(8);
 /// The same for a metered uplink beside a working unmetered one. They cost 0.6 MB a day.
-const UNUSED_ACTIVE_KEEPALIVE: Duration = Duration::from_secs(60);
+const UNUSED_ACTIVE_KEEPALIVE: Duration = Duration::from_secs(72);
 const UNUSED_STANDBY_KEEPALIVE: Duration = Duration::from_secs(300);
 /// An idle shop with only metered uplinks is quiet. After a NAT rebinding or a crash of both hubs,
 /// only its own ping starts the recovery. So it pings its active hub after the 3 s for which a flow
@@ -27,6 +27,8 @@ const RECOVERY_RTTS: u32 = 7;
 const QUIET_STANDBY_KEEPALIVE: Duration = Duration::from_secs(18);
 /// The active hub announces its changes, and the shop queries early to report its own.
 const QUIET_QUERY_INTERVAL: Duration = Duration::from_secs(120);
+/// The same for a standby that only an otherwise unused metered uplink reaches.
+const METERED_STANDBY_QUERY_INTERVAL: Duration = Duration::from_secs(900);
 /// It stays quiet during a shorter activity, such as one payment.
 const MAX_QUIET_ACTIVITY: Duration = Duration::from_secs(3);
 
@@ -92,16 +94,19 @@ impl Schedule {
     /// Sets the keepalives of a tunnel to the active hub or to another.
     pub(super) fn set_keepalives(self, tunnel: &mut Tunnel, is_active: bool) {
         let control = tunnel.find_control_path();
-        let has_unmetered = is_control_path_metered(tunnel).or(self.is_metered) == Some(false);
+        let has_unmetered = is_control_path_metered(tunnel).or(self.is_metered) == Some(false)
+            || self.is_metered_standby(tunnel, is_active);
         for (index, path) in tunnel.iter_paths_mut() {
             let (is_quiet, is_unused) =
                 (path.is_metered && self.is_quiet, path.is_metered && has_unmetered);
             let is_control = !path.is_metered && control.is_none_or(|control| control == index);
+            let is_awaited = self.dependent_classes[index].is_some_and(|class| {
+                class == Class::Payment || (!path.is_up() && self.activity != Activity::Idle)
+            });
             path.set_keepalive(match is_active {
-                // Payments depend on it as on an only uplink. For other classes, keep the NAT mapping.
-                true if is_unused && self.dependent_classes[index] == Some(Class::Payment) => {
-                    compute_quiet_keepalive(path.get_base_rtt())
-                }
+                // Payments depend on it as on an only uplink, and other traffic may wait for its
+                // return. Otherwise a dependent class needs only the NAT mapping.
+                true if is_unused && is_awaited => compute_quiet_keepalive(path.get_base_rtt()),
                 _ if is_unused && self.dependent_classes[index].is_some() => {
                     QUIET_STANDBY_KEEPALIVE
                 }
@@ -117,8 +122,26 @@ impl Schedule {
     }
 
     /// The time between answered queries. `has_report` says whether a change waits for the next one.
-    pub(super) fn get_query_interval(self, has_report: bool) -> Duration {
-        if self.is_quiet && !has_report { QUIET_QUERY_INTERVAL } else { QUERY_INTERVAL }
+    pub(super) fn get_query_interval(
+        self,
+        tunnel: &Tunnel,
+        is_active: bool,
+        has_report: bool,
+    ) -> Duration {
+        if self.is_metered_standby(tunnel, is_active) {
+            METERED_STANDBY_QUERY_INTERVAL
+        } else if self.is_quiet && !has_report {
+            QUIET_QUERY_INTERVAL
+        } else {
+            QUERY_INTERVAL
+        }
+    }
+
+    /// Whether only a metered uplink reaches a standby, while an unmetered one reaches the active hub.
+    fn is_metered_standby(self, tunnel: &Tunnel, is_active: bool) -> bool {
+        !is_active
+            && self.is_metered == Some(false)
+            && is_control_path_metered(tunnel) == Some(true)
     }
 }
 

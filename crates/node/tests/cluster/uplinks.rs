@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use nestgate_node::{StoreEvent, UplinkHealth};
+use nestgate_node::{Event, StoreEvent, UplinkHealth};
 use nestgate_policy::{SignedPolicy, SigningKey, UplinkConfig};
 use nestgate_wire::{LinkKind, PathState, PolicyVersion, Transport};
 
@@ -128,6 +128,57 @@ fn connector_uses_the_metered_uplink_after_a_restart_with_fewer_paths() {
     let previous_count = network.sum_flows(SHOP, |flow| flow.read_bytes);
     network.run_for(1.0);
     assert!(network.sum_flows(SHOP, |flow| flow.read_bytes) > previous_count);
+}
+
+#[test]
+fn call_beside_a_satellite_resumes_soon_after_the_modem_returns() {
+    for outage_s in [100, 104, 108] {
+        let mut network = Network::new();
+        push_entry(
+            &mut network,
+            2,
+            &format!("{MODEM}\n[[uplink]]\nname = 'wan'\ninterface = 'ms300'"),
+        );
+        network.run_for(30.0);
+        let call =
+            network.open_flow(SHOP, Transport::Udp, "10.0.3.9:5004", "172.16.1.9:5004").unwrap();
+        network.run_for(1.0);
+        let count_delivered = |network: &mut Network, duration_s| {
+            let get_count =
+                |it: &Network| it.sum_flows(CONNECTORS[0], |it| it.datagram_count as u64);
+            let previous_count = get_count(network);
+            for _ in 0..10 * duration_s {
+                let now = network.now;
+                _ = network.get_edge(SHOP).send_datagram(now, call, now, 0, &[0; 172]);
+                network.run_for(0.1);
+            }
+            get_count(network) - previous_count
+        };
+        assert!(count_delivered(&mut network, 3) > 0);
+        let modem_delay = Some(Duration::from_millis(30));
+        let modem = network.uplink_delays.iter().position(|it| *it == modem_delay).unwrap();
+        network.uplink_delays[modem] = None;
+        assert_eq!(count_delivered(&mut network, outage_s), 0);
+        network.uplink_delays[modem] = modem_delay;
+        assert!(count_delivered(&mut network, 3) > 0, "after an outage of {outage_s} s");
+    }
+}
+
+#[test]
+fn shop_with_an_open_stream_drains_within_two_seconds() {
+    let mut network = Network::new();
+    network.open_flow(SHOP, Transport::Tcp, "10.0.3.9:4000", "172.16.1.9:80").unwrap();
+    network.run_for(1.1);
+    let start = network.now;
+    let shop = network.get_gateway(SHOP);
+    shop.start_drain(start, Duration::from_secs(30));
+    let mut now = start;
+    while !std::iter::from_fn(|| shop.poll_event()).any(|it| matches!(it, Event::Drained)) {
+        now = shop.poll_timeout().max(now + Duration::from_millis(1));
+        shop.advance(now);
+        while shop.poll_transmit(now, &mut Vec::new()).is_some() {}
+        assert!(now - start < Duration::from_millis(1950));
+    }
 }
 
 fn get_modem_health(network: &mut Network) -> UplinkHealth {
