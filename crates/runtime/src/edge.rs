@@ -86,7 +86,7 @@ pub(crate) struct EdgeSockets {
     socket_lookup: Option<SocketLookup>,
     is_connector: bool,
     liveness: LivenessDialer,
-    /// Each forward, with the index of its socket while this worker serves it.
+    /// Each forward, with the index of its socket. Only the worker that serves a UDP forward has one.
     forwards: Vec<(ForwardConfig, Option<usize>)>,
     roster: Option<Arc<Roster>>,
     worker_index: u16,
@@ -193,7 +193,8 @@ impl EdgeSockets {
     fn open_forwards(&mut self) -> anyhow::Result<()> {
         for index in 0..self.forwards.len() {
             let (forward, socket_index) = &self.forwards[index];
-            if socket_index.is_none() && self.is_forward_owner(forward) {
+            let is_needed = forward.transport == Transport::Tcp || self.is_forward_owner(forward);
+            if socket_index.is_none() && is_needed {
                 let ForwardConfig { transport, listen, destination } = *forward;
                 let (socket_index, _) = self
                     .open_listener(transport, listen, Ingress::Forward { destination })
@@ -203,7 +204,19 @@ impl EdgeSockets {
                 self.forwards[index].1 = Some(socket_index);
             }
         }
+        self.assign_tcp_forwards();
         Ok(())
+    }
+
+    /// Connections wait in the kernel until the roster says which worker serves their shop.
+    fn assign_tcp_forwards(&mut self) {
+        let is_owner_known = self.roster.is_some() || self.worker_count == 1;
+        for (forward, index) in &self.forwards {
+            if let Some(index) = index.filter(|_| forward.transport == Transport::Tcp) {
+                let is_accepting = is_owner_known && self.is_forward_owner(forward);
+                self.tcp.listeners.set_accepting(index, is_accepting);
+            }
+        }
     }
 
     fn connect_datagram_flow(
@@ -233,19 +246,14 @@ impl EdgeSockets {
         downcast_connector(edge).into_iter().for_each(|it| self.liveness.maintain_connections(it));
     }
 
-    /// Closes the forwards that the roster has moved to another worker.
+    /// Closes the UDP forwards that the roster has moved to another worker.
     fn close_moved_forwards(&mut self, edge: &mut impl Edge) {
         for index in 0..self.forwards.len() {
             let is_moved = !self.is_forward_owner(&self.forwards[index].0);
             let (forward, socket_index) = &mut self.forwards[index];
-            match (socket_index.take_if(|_| is_moved), forward.transport) {
-                (None, _) => {}
-                (Some(index), Transport::Tcp) => self.tcp.listeners.close(index),
-                (Some(index), Transport::Udp) => {
-                    for flow in self.datagrams.close_listener(index) {
-                        edge.reset_flow(get_time(), flow, ResetReason::Shutdown);
-                    }
-                }
+            let closed = socket_index.take_if(|_| is_moved && forward.transport == Transport::Udp);
+            for flow in closed.into_iter().flat_map(|it| self.datagrams.close_listener(it)) {
+                edge.reset_flow(get_time(), flow, ResetReason::Shutdown);
             }
         }
     }
@@ -370,6 +378,7 @@ impl<G: Edge> Applications<G> for EdgeSockets {
     fn set_roster(&mut self, roster: Arc<Roster>) {
         self.tcp.streams.transits.roster = Some(roster.clone());
         self.roster = Some(roster);
+        self.assign_tcp_forwards();
     }
 
     fn handle_tick(&mut self, edge: &mut G) {

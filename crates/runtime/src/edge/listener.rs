@@ -1,8 +1,9 @@
 //! Accepts the TCP connections of local applications.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError, Weak};
 
 use mio::{Interest, Registry};
 use nestgate_node::{Edge, FlowHandle, FlowRequest, Refusal};
@@ -24,6 +25,11 @@ const BACKLOG: i32 = 4096;
 /// The most connections that one iteration of the event loop accepts per listener.
 const ACCEPT_BUDGET: usize = 16;
 
+/// The sockets of the forwards, by their listening address and destination. All workers share them,
+/// so that the waiting connections stay when the inventory gives a forward to another worker.
+static FORWARD_SOCKETS: Mutex<BTreeMap<(SocketAddr, SocketAddr), Weak<Socket>>> =
+    Mutex::new(BTreeMap::new());
+
 #[derive(Default)]
 pub(super) struct Listeners(Slab<Listener>);
 
@@ -32,6 +38,8 @@ struct Listener {
     address: SocketAddr,
     ingress: Ingress,
     is_readable: bool,
+    /// Whether this worker takes its connections.
+    is_accepting: bool,
     /// A connection that waits for the first policy. Later ones wait in the backlog.
     held: Option<(Socket, FlowRequest)>,
 }
@@ -45,31 +53,40 @@ impl Listeners {
         address: SocketAddr,
         ingress: Ingress,
     ) -> io::Result<(usize, u16)> {
-        let socket = inherit_or_open(format!("TCP {address}"), || {
-            let socket = options.create_listener(address, Type::STREAM, ingress)?;
-            configure_stream_socket(&socket)?;
-            set_option(&socket, libc::SOL_TCP, libc::TCP_SAVE_SYN, 1)?;
-            socket.set_reuse_address(true)?;
-            bind_beside_predecessor(&socket, address)?;
-            socket.listen(BACKLOG)?;
-            Ok(socket)
-        })?;
-        // An inherited listener has the options of its first process.
-        limit_window_scale(&socket)?;
-        if let Ingress::Forward { .. } = ingress {
-            crate::intercept::register_forward(&socket)?;
-        }
+        let socket = match ingress {
+            Ingress::Transparent => open_socket(options, address, ingress)?,
+            Ingress::Forward { destination } => {
+                let mut sockets = FORWARD_SOCKETS.lock().unwrap_or_else(PoisonError::into_inner);
+                let shared = sockets.entry((address, destination)).or_default();
+                // A second forward of this worker with the same addresses must fail to bind.
+                let is_new =
+                    |socket: &_| self.0.iter().all(|(_, it)| !Arc::ptr_eq(&it.socket, socket));
+                let socket = shared.upgrade().filter(is_new);
+                let socket = socket.map_or_else(|| open_socket(options, address, ingress), Ok)?;
+                *shared = Arc::downgrade(&socket);
+                socket
+            }
+        };
         let port = to_ip_address(&socket.local_addr()?)?.port();
         let token = Source::Listener(self.0.vacant_key()).into();
         register_source(registry, &socket, token, Interest::READABLE)?;
         Ok((
-            self.0.insert(Listener { socket, address, ingress, is_readable: false, held: None }),
+            self.0.insert(Listener {
+                socket,
+                address,
+                ingress,
+                is_readable: false,
+                is_accepting: true,
+                held: None,
+            }),
             port,
         ))
     }
 
-    pub(super) fn close(&mut self, index: usize) {
-        self.0.remove(index);
+    pub(super) fn set_accepting(&mut self, index: usize, is_accepting: bool) {
+        let listener = &mut self.0[index];
+        listener.is_readable |= is_accepting && !listener.is_accepting;
+        listener.is_accepting = is_accepting;
     }
 
     pub(super) fn set_ready(&mut self, index: usize) {
@@ -134,6 +151,28 @@ impl Listeners {
     }
 }
 
+fn open_socket(
+    options: SocketOptions,
+    address: SocketAddr,
+    ingress: Ingress,
+) -> io::Result<Arc<Socket>> {
+    let socket = inherit_or_open(format!("TCP {address}"), || {
+        let socket = options.create_listener(address, Type::STREAM, ingress)?;
+        configure_stream_socket(&socket)?;
+        set_option(&socket, libc::SOL_TCP, libc::TCP_SAVE_SYN, 1)?;
+        socket.set_reuse_address(true)?;
+        bind_beside_predecessor(&socket, address)?;
+        socket.listen(BACKLOG)?;
+        Ok(socket)
+    })?;
+    // An inherited listener has the options of its first process.
+    limit_window_scale(&socket)?;
+    if let Ingress::Forward { .. } = ingress {
+        crate::intercept::register_forward(&socket)?;
+    }
+    Ok(socket)
+}
+
 /// Opens the flow of a connection whose SYN was not held.
 fn open_flow(
     edge: &mut impl Edge,
@@ -155,6 +194,10 @@ impl Listener {
         }
         if let Some(connection) = self.held.take() {
             return Some(connection);
+        }
+        if !self.is_accepting {
+            self.is_readable = false;
+            return None;
         }
         let result = self.socket.accept4(libc::SOCK_NONBLOCK | libc::SOCK_CLOEXEC);
         let result = result.and_then(|(socket, remote)| {
