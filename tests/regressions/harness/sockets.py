@@ -115,6 +115,31 @@ def get_longest_stall(read_times, start_time):
     return round(max(later - earlier for earlier, later in intervals), 2)
 
 
+def time_writer_reset(client_node, server_node, address, response_length, timeout_s):
+    """The server sends `response_length` bytes and resets. The client writes and never reads.
+
+    Returns the name of the client's error, and the seconds from the reset to it.
+    """
+    listener = open_socket(server_node, socket.SOCK_STREAM, address)
+    listener.listen()
+    client = open_socket(client_node, socket.SOCK_STREAM, timeout=5)
+    client.connect(address)
+    server = listener.accept()[0]
+    server.settimeout(5)
+    server.sendall(bytes(response_length))
+    time.sleep(1)
+    server.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    server.close()
+    reset_at, outcome = time.time(), "no error"
+    try:
+        while time.time() - reset_at < timeout_s:
+            client.sendall(bytes(100))
+            time.sleep(0.1)
+    except OSError as error:
+        outcome = get_error_name(error)
+    return outcome, time.time() - reset_at
+
+
 def read_numbers(udp_socket, flags, numbers):
     """Adds the sequence number of each datagram, or of each ICMP error's quote, to `numbers`."""
     poller = select.poll()

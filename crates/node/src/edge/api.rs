@@ -82,6 +82,12 @@ pub trait Edge: Gateway {
         None
     }
 
+    /// For a stream that continues in another flow: whether its far application has reset. The caller
+    /// then calls `abort_stream` for that flow, whose receiver's gateway decides how long to wait.
+    fn forward_abort(&mut self, _flow: FlowHandle) -> bool {
+        false
+    }
+
     /// How many bytes [`write_stream`](Self::write_stream) accepts now. After it has returned 0,
     /// [`Event::StreamWritable`] announces new capacity.
     fn poll_write_capacity(&mut self, flow: FlowHandle) -> usize;

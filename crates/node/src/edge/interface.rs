@@ -152,6 +152,12 @@ impl<Role: EdgeRole> Edge for Role {
             .update_flow(flow, |session, id| session.flows.abort_stream(id, is_drained));
     }
 
+    fn forward_abort(&mut self, flow: FlowHandle) -> bool {
+        self.get_sessions_mut()
+            .find_flow_mut(flow)
+            .is_some_and(|(flows, id)| flows.forward_abort(id))
+    }
+
     fn reset_flow(&mut self, _now: Timestamp, flow: FlowHandle, reason: ResetReason) {
         self.get_sessions_mut()
             .update_flow(flow, |session, id| session.flows.reset_flow(id, reason));

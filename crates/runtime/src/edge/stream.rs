@@ -426,6 +426,9 @@ impl Streams {
             .map_or(u64::MAX, |it| it.get_confirmation_limit(&self.transits));
         stream.is_queued =
             stream.transfer(edge, now, urgent_offset, confirmation_limit, &mut self.buffer);
+        if let Some(transit) = &mut stream.transit {
+            transit.exchange_aborts(edge, now, flow, &self.transits);
+        }
         if let Some(transit) = &mut stream.transit
             && !transit.send_query(now, stream.written, &mut self.transits)
         {

@@ -32,6 +32,9 @@ pub(super) struct PeerAbort {
     /// The bytes that the local application had written at the last check.
     #[serde(default)]
     written_length: u64,
+    /// See [`FlowTable::forward_abort`].
+    #[serde(default)]
+    is_forwarded: bool,
 }
 
 impl FlowTable {
@@ -61,9 +64,17 @@ impl FlowTable {
                 delivered_offset,
                 progress_at: now,
                 written_length: flow.stream.send.get_end(),
+                is_forwarded: false,
             });
             self.complete_abort(id);
         }
+    }
+
+    /// Returns whether the far application has reset. The caller then tells the next flow toward the
+    /// receiver, and no timeout applies here: only the receiver's gateway can tell a stall from an outage.
+    pub fn forward_abort(&mut self, id: FlowId) -> bool {
+        let abort = self.flows.get_mut(&id).and_then(|flow| flow.peer_abort.as_mut());
+        abort.map(|abort| abort.is_forwarded = true).is_some()
     }
 
     /// Records the far application's reset of a flow that is about to be removed.
@@ -75,6 +86,7 @@ impl FlowTable {
                 delivered_offset,
                 progress_at: now,
                 written_length: flow.stream.send.get_end(),
+                is_forwarded: false,
             });
         }
     }
@@ -96,7 +108,8 @@ impl FlowTable {
         for (&id, flow) in &mut self.flows {
             let Some(abort) = &mut flow.peer_abort else { continue };
             let offset = flow.stream.delivered.offset;
-            let is_stalled = offset == abort.delivered_offset
+            let is_stalled = !abort.is_forwarded
+                && offset == abort.delivered_offset
                 && offset < flow.stream.get_received_offset()
                 && flow.stream.send.get_length() > 0;
             let written_length = flow.stream.send.get_end();

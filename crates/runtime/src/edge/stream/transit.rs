@@ -9,7 +9,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use nestgate_node::FlowHandle;
+use nestgate_node::{Edge, FlowHandle};
 use nestgate_policy::Roster;
 use nestgate_wire::{FlowTuple, GatewayId, SpareCapacity, Timestamp, encode_record, split_record};
 use rustc_hash::FxHashMap;
@@ -53,6 +53,7 @@ pub(in crate::edge) struct TransitMessage {
     /// counts as one byte.
     acknowledged_length: Option<u64>,
     /// Whether the sender's flow has ended with a reset. After both FINs, TCP can no longer say so.
+    /// In a query: whether its shop's application has reset, and the remaining bytes still follow.
     is_reset: bool,
 }
 
@@ -75,6 +76,10 @@ pub(super) struct Transit {
     /// For how long it has sent queries without an answer; `None` if the latest has one.
     silence: Option<Duration>,
     other_end: Location,
+    /// Whether the application in this stream's shop has reset.
+    is_aborted: bool,
+    /// Whether a query has said that of the other shop, and this stream's flow has not been told.
+    has_pending_abort: bool,
 }
 
 /// Where the other end of a connection is, by its latest message.
@@ -135,6 +140,8 @@ impl Transit {
             queried_at: Timestamp::ZERO,
             silence: None,
             other_end: Location::Unknown,
+            is_aborted: false,
+            has_pending_abort: false,
         }
     }
 
@@ -142,6 +149,20 @@ impl Transit {
     pub(super) fn get_confirmation_limit(&self, table: &TransitTable) -> u64 {
         let is_unanswered = self.silence >= Some(ANSWER_TIMEOUT);
         if is_unanswered && self.can_be_silent(table) { u64::MAX } else { self.acknowledged_length }
+    }
+
+    /// Passes an application's reset between `flow` and the queries, ahead of its remaining bytes.
+    pub(super) fn exchange_aborts(
+        &mut self,
+        edge: &mut impl Edge,
+        now: Timestamp,
+        flow: FlowHandle,
+        table: &TransitTable,
+    ) {
+        self.is_aborted = !self.can_be_silent(table) && edge.forward_abort(flow);
+        if std::mem::take(&mut self.has_pending_abort) {
+            edge.abort_stream(now, flow, false);
+        }
     }
 
     /// Queues a query if one is due for a stream that has `written` bytes. Returns false if the
@@ -163,7 +184,7 @@ impl Transit {
             let limit = if self.can_be_silent(table) { ANSWER_TIMEOUT } else { CONTACT_TIMEOUT };
             self.silence =
                 Some(self.silence.map_or(Duration::ZERO, |it| (it + interval).min(limit)));
-            table.queue_query(self.end);
+            table.queue_query(self.end, self.is_aborted);
         }
         self.silence < Some(CONTACT_TIMEOUT)
     }
@@ -209,17 +230,13 @@ impl TransitTable {
     pub(super) fn insert_stream(&mut self, flow: FlowHandle, end: TransitEnd) -> Box<Transit> {
         self.flows.entry(end.tuple).or_default().push(flow);
         // The query and its answer tell both ends each other's location before any byte depends on it.
-        self.queue_query(end);
+        self.queue_query(end, false);
         Box::new(Transit::new(end))
     }
 
-    fn queue_query(&mut self, sender: TransitEnd) {
+    fn queue_query(&mut self, sender: TransitEnd, is_reset: bool) {
         let recipient = sender.reverse();
-        self.outgoing.push(TransitMessage {
-            recipient,
-            acknowledged_length: None,
-            is_reset: false,
-        });
+        self.outgoing.push(TransitMessage { recipient, acknowledged_length: None, is_reset });
     }
 
     pub(super) fn remove_stream(&mut self, flow: FlowHandle, end: TransitEnd) {
@@ -279,6 +296,7 @@ impl Streams {
         if let Some(transit) = flow.and_then(|it| self.streams[self.indexes[&it]].transit.as_mut())
         {
             transit.other_end = sender.map_or(Location::ThisWorker, Location::Connector);
+            transit.has_pending_abort |= is_reset && acknowledged_length.is_none();
         }
         let closed = self.transits.closed.get(&recipient.tuple).map(|(closed, _)| *closed);
         let closed = closed.filter(|closed| closed.end.is_same_connection(recipient));
@@ -292,7 +310,12 @@ impl Streams {
                 self.schedule_flow(flow);
                 return true;
             }
-            (Some(flow), _, None) => (get_acknowledged_length(flow).unwrap_or(0), false),
+            (Some(flow), _, None) => {
+                if is_reset {
+                    self.schedule_flow(flow);
+                }
+                (get_acknowledged_length(flow).unwrap_or(0), false)
+            }
             (None, Some(ClosedTransit { is_reset: true, .. }), None) => (0, true),
             (None, Some(_), None) => (u64::MAX, false),
             (None, ..) => return false,
