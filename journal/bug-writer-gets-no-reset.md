@@ -24,3 +24,6 @@ get all bytes before a reset.
 ## Tests
 
 The case, and `abort_waits_for_a_reader_that_is_not_blocked`.
+
+`resets-1` expects the reset after 2 s, and is expected to fail. A receiver that reads 10 kB/s sends the same
+acknowledgements for 6 s as one that reads nothing, so a timeout of 2 s would discard bytes that it is owed.

@@ -32,6 +32,8 @@ pub struct ResourceBudget {
     excess_memory: AtomicUsize,
     /// The part of `memory` that the flows of video and bulk hold.
     elastic_memory: AtomicUsize,
+    /// What the streams of sessions in an outage can still take before their writers block.
+    expected_memory: AtomicUsize,
     /// The memory of the largest owner of each session that is large enough to lose flows.
     evictable_memories: Mutex<Vec<usize>>,
 }
@@ -56,6 +58,8 @@ pub(crate) struct Reservation {
     excess_memory: usize,
     /// Its part of [`ResourceBudget::elastic_memory`].
     elastic_memory: usize,
+    /// Its part of [`ResourceBudget::expected_memory`].
+    expected_memory: usize,
     /// Its element of [`ResourceBudget::evictable_memories`].
     evictable_memory: Option<usize>,
 }
@@ -69,6 +73,7 @@ impl ResourceBudget {
             memory: AtomicUsize::new(0),
             excess_memory: AtomicUsize::new(0),
             elastic_memory: AtomicUsize::new(0),
+            expected_memory: AtomicUsize::new(0),
             evictable_memories: Mutex::default(),
         }
     }
@@ -103,6 +108,7 @@ impl Reservation {
             usage: Resources::default(),
             excess_memory: 0,
             elastic_memory: 0,
+            expected_memory: 0,
             evictable_memory: None,
         }
     }
@@ -127,6 +133,15 @@ impl Reservation {
 
     pub(crate) fn set_elastic_memory(&mut self, memory: usize) {
         set_part(&self.budget.elastic_memory, &mut self.elastic_memory, memory);
+    }
+
+    pub(crate) fn set_expected_memory(&mut self, memory: usize) {
+        set_part(&self.budget.expected_memory, &mut self.expected_memory, memory);
+    }
+
+    /// The gateway's memory once all streams of the sessions in an outage are blocked.
+    pub(crate) fn get_projected_memory(&self) -> usize {
+        self.budget.get_usage().memory + self.budget.expected_memory.load(Ordering::Relaxed)
     }
 
     /// The memory of this session and of the gateway that no flow of video or bulk holds.
@@ -171,6 +186,7 @@ impl Drop for Reservation {
         self.set_usage(Resources::default());
         self.set_excess_memory(0);
         self.set_elastic_memory(0);
+        self.set_expected_memory(0);
         self.set_evictable_memory(None);
     }
 }

@@ -178,9 +178,12 @@ impl FlowTable {
             }
         }
         messages.into_iter().for_each(|message| self.send_control(message));
+        // In an outage all sockets can fill, whose windows TCP cannot retract. The process yields to them.
+        let is_memory_short = self.is_peer_unreachable && !self.is_projection_within(4);
+        let max_limit = if is_memory_short { MIN_WINDOW } else { FLOW_WINDOW };
         let mut changed = Vec::new();
         for (&id, flow) in self.flows.iter_mut().filter(|(_, flow)| !flow.is_datagram_flow()) {
-            let limit = self.owners[&flow.get_owner()].get_window_limit();
+            let limit = self.owners[&flow.get_owner()].get_window_limit().min(max_limit);
             if std::mem::replace(&mut flow.window.limit, limit) != limit {
                 changed.push(id);
             }
@@ -188,7 +191,20 @@ impl FlowTable {
         changed.into_iter().for_each(|id| self.apply_window(now, id));
     }
 
+    /// Whether the present outages leave the gateway within `quarter_count` quarters of its memory limit.
+    pub(super) fn is_projection_within(&self, quarter_count: usize) -> bool {
+        let limit = self.reservation.budget.get_limit().memory;
+        self.reservation.get_projected_memory() <= limit / 4 * quarter_count
+    }
+
     fn measure_usage(&mut self) {
+        let streams = self.flows.values().filter(|flow| !flow.is_datagram_flow());
+        let expected = streams.map(|it| it.window.get_expected_memory(it.stream.send.get_length()));
+        self.reservation.set_expected_memory(if self.is_peer_unreachable {
+            expected.sum()
+        } else {
+            0
+        });
         let mut session_usage = Resources { flow_count: 0, memory: self.queued_packet_bytes };
         self.owners.values_mut().for_each(|state| state.usage = Resources::default());
         for flow in self.flows.values() {

@@ -34,7 +34,8 @@ impl FlowTable {
     /// Gives write credit to each stream that has been blocked for long enough.
     pub(super) fn grant_write_credits(&mut self, now: Timestamp) {
         let schedules = [OUTAGE_SCHEDULE, STALL_SCHEDULE];
-        let schedules = &schedules[usize::from(!self.is_peer_unreachable)..];
+        let uses_outage_schedule = self.is_peer_unreachable && self.is_projection_within(2);
+        let schedules = &schedules[usize::from(!uses_outage_schedule)..];
         let due_flows = self.flows.iter().filter_map(|(&id, flow)| {
             let blocked_time = now - flow.window.get_block_start()?;
             let length = flow.stream.send.get_length() + flow.window.get_credit_step();

@@ -408,3 +408,39 @@ fn blocked_writer_takes_no_memory_that_others_need() {
     assert!(budget.get_usage().memory < 1 << 20, "{:?}", budget.get_usage());
     assert!(open_stream(&mut pair.tables[SHOP], 1, Class::Bulk).is_ok());
 }
+
+#[test]
+fn outage_leaves_the_memory_to_the_sockets_that_can_still_fill() {
+    let budget = create_budget(1000, 36 << 20);
+    let mut shops = [(); 10].map(|()| {
+        let mut table = FlowTable::new(Side::Connector);
+        table.set_budget(budget.clone());
+        let ids = [(); 20].map(|()| open_stream(&mut table, 1, Class::Bulk).unwrap());
+        table.is_peer_unreachable = true;
+        table.run_maintenance(Timestamp::ZERO);
+        (table, ids)
+    });
+    for seconds in 0..10 {
+        for (table, ids) in &mut shops {
+            table.run_maintenance(Timestamp::ZERO + Duration::from_secs(seconds));
+            ids.iter().for_each(|&id| fill_stream(table, id));
+        }
+    }
+    assert!(budget.get_usage().memory <= 36 << 20, "{:?}", budget.get_usage());
+    assert_eq!(budget.get_usage().flow_count, 200);
+}
+
+#[test]
+fn forwarded_abort_has_no_timeout() {
+    let mut pair = Pair::new();
+    let id = open_stream(&mut pair.tables[SHOP], 1, Class::Bulk).unwrap();
+    pair.tables[SHOP].write_stream(id, b"answer");
+    pair.exchange();
+    assert!(!pair.tables[CONNECTOR].forward_abort(id));
+    pair.tables[SHOP].abort_stream(id, true);
+    pair.exchange();
+    assert!(pair.tables[CONNECTOR].forward_abort(id));
+    fill_stream(&mut pair.tables[CONNECTOR], id);
+    (0..9000).for_each(|_| pair.exchange());
+    assert_eq!(pair.deliver(id), 6);
+}

@@ -92,6 +92,12 @@ impl Window {
         if self.blocked_at.is_some() { self.socket_buffer_size } else { self.credit }
     }
 
+    /// The further bytes that a stream with `length` unacknowledged ones takes in an outage.
+    pub(super) fn get_expected_memory(&self, length: usize) -> usize {
+        let socket_memory = self.socket_buffer_size.saturating_sub(self.get_socket_memory());
+        if self.is_blocked() { 0 } else { socket_memory + MIN_READ_AHEAD.saturating_sub(length) }
+    }
+
     /// Whether it acts like the window of a new stream.
     pub(super) fn is_initial(&self) -> bool {
         self.get_size() == INITIAL_WINDOW
